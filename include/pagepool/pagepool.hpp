@@ -1,0 +1,122 @@
+// The host library: reads and writes 4 KiB pages held on a pool of memory servers.
+//
+// Every page is a linearizable register. Accesses report through Request::status and never throw.
+// Connecting and the calls on regions throw Error.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "pagepool/request.hpp"
+
+namespace pagepool {
+
+/// A failed call. what() names the cause.
+class Error : public std::runtime_error {
+ public:
+  Error(Status status, const std::string& message) : std::runtime_error(message), status_(status) {}
+  [[nodiscard]] Status status() const { return status_; }
+
+ private:
+  Status status_;
+};
+
+/// One event loop and one background thread, shared by any number of clients.
+///
+/// A thread that waits in a call does the I/O itself. The background thread takes over whenever none does,
+/// so leases are renewed and requests complete while the program computes.
+class Context {
+ public:
+  Context();
+  ~Context();
+  Context(const Context&) = delete;
+  Context& operator=(const Context&) = delete;
+
+  /// Does I/O and runs completions on this thread, until some have run or `timeout` has passed.
+  /// Returns how many ran. Optional: it spares an asynchronous program a thread switch for each request.
+  std::size_t poll(std::chrono::nanoseconds timeout);
+
+  class Impl;
+
+ private:
+  friend class Client;
+  std::unique_ptr<Impl> impl_;
+};
+
+struct Options {
+  std::string config;  ///< Path of the pool's TOML file. Empty means $PAGEPOOL_CONFIG.
+  std::string name;    ///< Shown by `pagepool hosts`. Empty means "hostname:pid".
+  std::chrono::microseconds timeout{100'000};           ///< For an access that sets none.
+  std::chrono::milliseconds directory_timeout{10'000};  ///< For connecting, renew() and the calls on regions.
+  std::size_t max_in_flight = 1024;                     ///< Requests submitted and not complete.
+  std::shared_ptr<Context> context;  ///< Empty means one of a few that the whole process shares.
+};
+
+/// Runs when a request is complete, on a thread that is doing the Context's I/O. It may submit().
+/// It must not throw, make a call that waits, or destroy a Client.
+using Completion = std::function<void(Request&)>;
+
+/// One host of the pool, with its own connections and lease. Any thread may call it.
+///
+/// One client's writes to one page take effect in the order of submission. Nothing else that overlaps in time
+/// has an order. A new write to a page abandons this client's write in doubt there: that one landed before
+/// the new one or never will, and its outcome can no longer be had.
+class Client {
+ public:
+  /// Joins the pool. Throws `invalid` (bad file), `denied` (wrong key) or `unavailable` (no directory).
+  explicit Client(const Options& options = {});
+  /// Waits for requests in flight, then leaves the pool.
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  /// Reserves room for two copies of `pages` pages, all zeros, and opens the region.
+  /// Throws `exists`, `no_space`, `invalid` or `unavailable`.
+  Region create_region(std::string_view name, std::uint64_t pages);
+  /// Fetches the region's layout, which this client needs before any access. Throws `no_region` or
+  /// `unavailable`.
+  Region open_region(std::string_view name);
+  /// Discards the region for every host. Throws `no_region` or `unavailable`.
+  void drop_region(std::string_view name);
+  /// All regions, in name order. Throws `unavailable`.
+  std::vector<Region> list_regions();
+
+  /// Each runs the Request of the same name and returns it, complete.
+  Request read(const Region& region, std::uint64_t page, Request::Page into);
+  Request write(const Region& region, std::uint64_t page, Request::ConstPage from);
+  Request write_if(const Region& region, std::uint64_t page, Request::ConstPage from, std::uint64_t expected);
+  Request fetch_add(const Region& region, std::uint64_t page, std::uint32_t offset, std::uint64_t addend);
+
+  /// Runs one request and returns its status. If it is in doubt and unchanged, this finds out its outcome.
+  Status run(Request& request);
+  /// Runs any number of requests together, and returns whether all are `ok`. Each has its own status, and
+  /// its timeout counts from when it gets one of the `max_in_flight` places. A batch is not atomic.
+  bool run(std::span<Request> batch);
+
+  /// Starts as many of the first requests as `max_in_flight` allows and returns that number, without waiting.
+  /// `done` runs exactly once for each of them, and never inside this call.
+  [[nodiscard]] std::size_t submit(std::span<Request> requests, const Completion& done);
+  /// Waits until every request submitted before this call is complete and its Completion has returned.
+  void flush();
+
+  /// Takes a new lease after `lease_expired`. Other hosts may have given this one up for dead meanwhile, so
+  /// check that its work is still its own. Writes in doubt stay unknown. Throws `fenced` or `unavailable`.
+  void renew();
+
+  /// This incarnation's number, as `pagepool hosts` and `pagepool fence` know it.
+  [[nodiscard]] std::uint64_t id() const;
+
+  class Impl;
+
+ private:
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace pagepool

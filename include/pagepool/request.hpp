@@ -1,0 +1,137 @@
+// The values that pagepool's calls take and return.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+
+namespace pagepool {
+
+inline constexpr std::size_t kPageSize = 4096;
+
+/// How a call ended, and what the program must do about it.
+enum class Status : std::uint8_t {
+  ok,             ///< Done. A write is on two servers.
+  conflict,       ///< A conditional write found another version and changed nothing.
+  retry,          ///< It had no effect and never will. Try again.
+  unavailable,    ///< As `retry`, but the servers needed are away, so it may take long.
+  in_doubt,       ///< A write was sent and not answered. Run the same Request again to get its true outcome.
+  lease_expired,  ///< Refused until Client::renew(). Request::in_doubt tells whether a write may have landed.
+  lost,           ///< Both copies of the page are gone.
+  corrupt,        ///< No copy of the page matches its checksum.
+  no_region,      ///< The region does not exist, or was dropped.
+  exists,         ///< A region has that name already.
+  out_of_range,   ///< The page is past the end of the region.
+  no_space,       ///< The pool, or an overcommitted server, is full. It had no effect.
+  invalid,        ///< A bad argument or setting, or use of a client after fork().
+  denied,         ///< The pool did not accept this client's key.
+  fenced,         ///< The pool has retired this client for good. Only a new Client can go on.
+};
+
+/// The enumerator's name, such as "in_doubt".
+[[nodiscard]] constexpr const char* to_string(Status status) {
+  switch (status) {
+    case Status::ok:
+      return "ok";
+    case Status::conflict:
+      return "conflict";
+    case Status::retry:
+      return "retry";
+    case Status::unavailable:
+      return "unavailable";
+    case Status::in_doubt:
+      return "in_doubt";
+    case Status::lease_expired:
+      return "lease_expired";
+    case Status::lost:
+      return "lost";
+    case Status::corrupt:
+      return "corrupt";
+    case Status::no_region:
+      return "no_region";
+    case Status::exists:
+      return "exists";
+    case Status::out_of_range:
+      return "out_of_range";
+    case Status::no_space:
+      return "no_space";
+    case Status::invalid:
+      return "invalid";
+    case Status::denied:
+      return "denied";
+    case Status::fenced:
+      return "fenced";
+  }
+  return "unknown";
+}
+
+/// A named array of pages. Ids are never reused, so a dropped region stays dropped.
+struct Region {
+  std::uint32_t id = 0;
+  std::uint64_t pages = 0;
+  std::string name;
+};
+
+enum class Operation : std::uint8_t { read, write, write_if, fetch_add };
+
+/// One access to one page, and then its result. Make it with one of the four static functions.
+/// The Request and its buffer belong to the library from submission until completion.
+struct [[nodiscard]] Request {
+  using Page = std::span<std::byte, kPageSize>;
+  using ConstPage = std::span<const std::byte, kPageSize>;
+
+  /// Fills `into` with the page's latest acknowledged write, or zeros if it was never written.
+  /// `into` holds nothing of use unless the status is `ok`.
+  static Request read(const Region& region, std::uint64_t page, Page into) {
+    return {.operation = Operation::read, .region = region.id, .page = page, .into = into.data()};
+  }
+
+  /// Replaces the page.
+  static Request write(const Region& region, std::uint64_t page, ConstPage from) {
+    return {.operation = Operation::write, .region = region.id, .page = page, .from = from.data()};
+  }
+
+  /// Replaces the page if its version is `expected`, and otherwise gives `conflict`.
+  static Request write_if(const Region& region, std::uint64_t page, ConstPage from, std::uint64_t expected) {
+    return {.operation = Operation::write_if,
+            .region = region.id,
+            .page = page,
+            .from = from.data(),
+            .operand = expected};
+  }
+
+  /// Adds `addend`, modulo 2^64, to the little-endian word at byte `offset`, a multiple of 8. It is a write.
+  static Request fetch_add(const Region& region, std::uint64_t page, std::uint32_t offset,
+                           std::uint64_t addend) {
+    return {.operation = Operation::fetch_add,
+            .region = region.id,
+            .page = page,
+            .operand = addend,
+            .offset = offset};
+  }
+
+  [[nodiscard]] bool ok() const { return status == Status::ok; }
+
+  Operation operation = Operation::read;
+  std::uint32_t region = 0;
+  std::uint64_t page = 0;
+  std::byte* into = nullptr;
+  const std::byte* from = nullptr;
+  std::uint64_t operand = 0;  ///< The expected version, or the addend.
+  std::uint32_t offset = 0;
+  /// The call ends within this time, and the library retries inside it. Zero means Options::timeout.
+  std::chrono::microseconds timeout{0};
+  void* user = nullptr;  ///< The program's own; the library does not touch it.
+
+  Status status = Status::retry;
+  /// The write may have landed, or may yet. Set with `in_doubt`, and with any status that hides the outcome.
+  bool in_doubt = false;
+  /// With `ok` and `conflict`: how many writes the page has taken, this one included. 0 if never written.
+  std::uint64_t version = 0;
+  std::uint64_t previous = 0;  ///< For fetch_add: the word before the addition.
+  std::uint64_t ticket = 0;    ///< Names a write in doubt, so that running it again cannot apply it twice.
+};
+
+}  // namespace pagepool

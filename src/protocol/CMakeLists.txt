@@ -1,0 +1,1 @@
+pagepool_layer(protocol pagepool_base Boost::headers)

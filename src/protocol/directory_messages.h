@@ -1,0 +1,195 @@
+// Between the directory and nodes, hosts and operators. They dial each directory in turn until one leads.
+// A directory that does not lead closes the link. The leader says nothing that is not yet committed.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/frame.h"
+#include "protocol/placement.h"
+
+namespace pagepool {
+
+// Nodes
+
+/// What an operator tells a shard about itself.
+struct NodeProfile {
+  std::string server;  ///< The name that all shards of one process share.
+  std::string zone;
+  uint32_t shard = 0;
+  uint32_t shards = 1;
+  Address address;
+  uint64_t capacity_pages = 0;
+  bool overcommit = false;  ///< Regions may reserve more than the capacity.
+};
+
+/// The first message on a link. The answer is a complete View, Evicted or Refused.
+struct Join {
+  static constexpr MessageType kType{50};
+  NodeProfile profile;
+  uint64_t process = 0;  ///< Drawn at random by each start of a server, and shared by its shards.
+  NodeId node{};         ///< Who the shard is, or none to become a new member.
+  NodeId
+      former{};  ///< Who it was last. With `process` and the shard's number, makes a repeated Join harmless.
+  std::vector<NodeId> remnants;  ///< Its evicted selves whose copies it still has.
+  Position position;             ///< Of the last View that it applied.
+};
+
+/// What a node needs of the table: everything if `complete`, and otherwise what changed since the last View.
+/// The leader answers each Report with one, even if nothing changed. It is applied in the order of its
+/// fields.
+struct View {
+  static constexpr MessageType kType{51};
+  bool complete = false;
+  NodeId self{};
+  Position position;
+  Epoch horizon{};  ///< The highest epoch handed out by `position`.
+  NodeId newest{};  ///< The highest node id handed out. One up to here that is not a member is evicted.
+  std::vector<Member> members;
+  std::vector<NodeId> forgotten;  ///< Evicted nodes that no lineage names any more.
+  HostRoster roster;              ///< Only if `complete`.
+  std::vector<HostId> retired;
+  /// Each change to a run whose old or new placement has a copy on this node, or a remnant of it in its
+  /// lineage.
+  std::vector<Run> runs;
+  uint64_t pages_per_second =
+      0;  ///< Limits each move and backup move that this node sends. Zero is no limit.
+};
+
+struct Evicted {
+  static constexpr MessageType kType{52};
+};
+
+/// The server exits and prints the reason.
+struct Refused {
+  static constexpr MessageType kType{53};
+  std::string reason;
+};
+
+/// An estimate of the accesses to a page, or to the extent that starts there, since the last Report with a
+/// sample.
+struct Heat {
+  PageKey key = 0;
+  uint64_t accesses = 0;
+};
+
+/// Sent at each heartbeat, and at once when `suspects` grows or a host's retirement takes hold.
+struct Report {
+  static constexpr MessageType kType{54};
+  /// The node has applied the table up to this index, and has no unfinished write of a host retired by then.
+  uint64_t settled = 0;
+  std::vector<NodeId> suspects;  ///< Partners that are silent, or whose link broke and has not come back.
+  uint64_t pages_held = 0;
+  uint64_t accesses = 0;    ///< Since this shard started.
+  uint64_t pages_sent = 0;  ///< By transfers, since this shard started.
+  Duration sampled{};  ///< The time that the two lists cover: about a second, or zero if there is no sample.
+  std::vector<Heat> extents;
+  std::vector<Heat> hot_pages;
+};
+
+// The three requests below are answered only by the change that they cause, and are sent again on a new link.
+// The directory ignores one that names an intent or epoch that is no longer the run's.
+
+/// The source has frozen `range`, which starts at the intent's cursor, and the target has confirmed all of
+/// it.
+struct Publish {
+  static constexpr MessageType kType{55};
+  Range range;
+  Epoch since{};
+};
+
+/// The source gives up what is left of the intent within `range`.
+struct Abandon {
+  static constexpr MessageType kType{56};
+  Range range;
+  Epoch since{};
+};
+
+/// The primary has copied all of `range` to the incoming backup, or found it full if `failed`.
+struct Filled {
+  static constexpr MessageType kType{57};
+  Range range;
+  Epoch epoch{};
+  bool failed = false;
+};
+
+// Hosts
+
+/// The first message on a link. The answer is Enrolled, and Members follow whenever they change.
+struct Enrol {
+  static constexpr MessageType kType{70};
+  std::string name;
+  uint64_t nonce =
+      0;          ///< Drawn at random by each client. Makes a repeated Enrol harmless, and proves `host`.
+  HostId host{};  ///< None to become a new incarnation.
+};
+
+/// Also sent unasked when the host is retired.
+struct Enrolled {
+  static constexpr MessageType kType{71};
+  HostId host{};
+  bool retired = false;
+};
+
+/// If `complete`, these are all the nodes that are not evicted.
+struct Members {
+  static constexpr MessageType kType{72};
+  bool complete = false;
+  std::vector<Member> members;
+};
+
+/// The host's keep-alive, which the directory echoes with no waits.
+struct Presence {
+  static constexpr MessageType kType{73};
+  bool expired = false;  ///< The host's lease has lapsed and the program has not renewed.
+  /// Accesses since the last Presence: entry i counts those that took from 2^(i/4) to 2^((i+1)/4)
+  /// microseconds.
+  std::vector<uint32_t> waits;
+};
+
+/// Retires the sender.
+struct Leave {
+  static constexpr MessageType kType{74};
+};
+
+enum class RegionVerb : uint8_t { kCreate, kOpen, kDrop, kList, kLocate };
+
+/// A host sends it again, unchanged, on a new link, and gets the first outcome of a create or drop.
+struct RegionCall {
+  static constexpr MessageType kType{75};
+  uint64_t tag = 0;  ///< Rises with each call of one host.
+  RegionVerb verb{};
+  std::string name;
+  uint64_t pages = 0;  ///< To create.
+  PageKey key = 0;     ///< To locate: the layout of its whole extent comes back.
+};
+
+struct LocatedRun {
+  Range range;
+  Location location;
+};
+
+struct RegionReply {
+  static constexpr MessageType kType{76};
+  uint64_t tag = 0;
+  Status status{};
+  std::string message;
+  std::vector<Region> regions;
+  std::vector<LocatedRun> layout;
+};
+
+// Operators
+
+/// A JSON object with a "command". Every command may be repeated safely.
+struct AdminCall {
+  static constexpr MessageType kType{90};
+  std::string json;
+};
+
+struct AdminReply {
+  static constexpr MessageType kType{91};
+  std::string json;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,60 @@
+// A frame is a header, a message's encoded fields, and a payload of whole pages.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "protocol/codec.h"
+
+namespace pagepool {
+
+inline constexpr uint16_t kProtocolVersion = 1;
+
+enum class PoolId : uint32_t {};
+/// Each message names its own as kType.
+enum class MessageType : uint16_t {};
+
+struct FrameHeader {
+  uint32_t checksum;  ///< Of the rest of the header and the fields. Pages carry their own from end to end.
+  PoolId pool;
+  uint16_t version;
+  MessageType type;
+  uint32_t fields_size;
+  uint32_t payload_size;
+};
+static_assert(sizeof(FrameHeader) == 20);
+
+/// A view into the receiver's buffer, valid only during the call that is given it.
+struct Frame {
+  MessageType type{};
+  Bytes fields;
+  Bytes payload;
+};
+
+struct ParsedFrame {
+  size_t size = 0;  ///< Bytes that the frame takes, as far as known. `frame` is set once that many have come.
+  std::optional<Frame> frame;
+  std::string_view error;  ///< If not empty, why the stream cannot be read on.
+};
+
+/// Looks for one frame of at most `max_size` bytes at the front of `stream`.
+[[nodiscard]] ParsedFrame parse_frame(Bytes stream, PoolId pool, size_t max_size);
+
+/// Writes the header at `start`, in front of the `fields_size` bytes that are already in place.
+void seal_frame(std::byte* start, PoolId pool, MessageType type, size_t fields_size, size_t payload_size);
+
+/// Decodes `frame` as whichever of `Messages` it is and calls `handle(message)`. False if it is none of them.
+template <typename... Messages, typename Handle>
+[[nodiscard]] bool dispatch(const Frame& frame, Handle&& handle) {
+  const auto attempt = [&]<typename Message>(std::type_identity<Message> /*which*/) {
+    if (frame.type != Message::kType) return false;
+    auto message = codec::decode<Message>(frame.fields);
+    if (message) handle(*message);
+    return message.has_value();
+  };
+  return (attempt(std::type_identity<Messages>{}) || ...);
+}
+
+}  // namespace pagepool

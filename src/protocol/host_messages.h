@@ -1,0 +1,109 @@
+// Between a host and a node. The host dials.
+#pragma once
+
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/frame.h"
+#include "protocol/placement.h"
+
+namespace pagepool {
+
+/// The first message on a link. It ends the host's links of lower generation at that node.
+struct HostHello {
+  static constexpr MessageType kType{10};
+  HostId host{};
+  NodeId node{};            ///< Whom the host means to reach. Any other node closes the link.
+  uint64_t generation = 0;  ///< Higher for each link that this host dials.
+};
+
+enum class Standing : uint8_t {
+  kContinued,  ///< The host's lease here had not lapsed, and is renewed.
+  kNew,        ///< It has none. Its next message starts one, so it sends none until it is vouched for.
+  kRetired,
+};
+
+struct HostWelcome {
+  static constexpr MessageType kType{11};
+  Standing standing{};
+  Duration lease{};
+};
+
+/// The host will never again send a write numbered below `floor`, except those in `open`.
+struct Confirmation {
+  uint64_t floor = 0;
+  std::vector<uint64_t> open;
+};
+
+/// Any message renews the lease at the node, but only this one is answered for it. A node closes a lapsed
+/// link.
+struct Renew {
+  static constexpr MessageType kType{12};
+  Instant sent{};
+  Confirmation confirmation;
+};
+
+struct Renewed {
+  static constexpr MessageType kType{13};
+  Instant sent{};
+};
+
+/// A write or write_if carries the page as its payload.
+struct Access {
+  static constexpr MessageType kType{14};
+  uint64_t tag = 0;  ///< Names this attempt, and comes back in the Answer.
+  PageKey key = 0;
+  Epoch epoch{};             ///< Of the host's Location for the page.
+  Instant sent{};            ///< The host's clock, read after the program made the call.
+  uint32_t patience_us = 0;  ///< How long the node may park the access before it answers kBusy.
+  Operation operation{};
+  bool mapped = false;    ///< The host holds this node's grant for the page.
+  bool verify = false;    ///< An earlier answer failed its checksum, so check the stored page and mend it.
+  uint64_t sequence = 0;  ///< Numbers the host's writes from 1. Every attempt at one write has the same.
+  uint64_t operand = 0;
+  uint32_t offset = 0;
+  uint32_t checksum = 0;
+};
+
+/// Any verdict but the first two says only that this attempt had no effect.
+enum class Verdict : uint8_t {
+  kDone,
+  kConflict,
+  kBusy,     ///< Try here again, after a pause.
+  kNotHere,  ///< The host's Location is old or names another node. A Mapping came first, if the node has one.
+  kUnavailable,  ///< The run is being merged, or waits for its sources.
+  kCorrupt,
+  kFull,
+};
+
+/// A read that is done carries the page as its payload, unless `version` is 0.
+struct Answer {
+  static constexpr MessageType kType{15};
+  uint64_t tag = 0;
+  Verdict verdict{};
+  uint64_t version = 0;
+  uint64_t previous = 0;
+  uint32_t checksum = 0;
+};
+
+/// Where pages are. For each page the host keeps the Location with the highest epoch.
+struct Mapping {
+  static constexpr MessageType kType{16};
+  Range range;
+  Location location;
+  bool granted = false;  ///< The host is now a holder, until a Revoke or the end of this link.
+};
+
+/// The host drops this node's grants within `range`, keeps their locations as hints, and acknowledges.
+struct Revoke {
+  static constexpr MessageType kType{17};
+  uint64_t id = 0;
+  Range range;
+};
+
+struct Revoked {
+  static constexpr MessageType kType{18};
+  uint64_t id = 0;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,89 @@
+// The seam between protocol logic and the world. The runtime and the simulator both implement Network.
+#pragma once
+
+#include <cstring>
+#include <string_view>
+
+#include "base/time.h"
+#include "protocol/frame.h"
+#include "protocol/ids.h"
+
+namespace pagepool {
+
+/// One connection: ordered and reliable until it closes. Ids are never reused.
+enum class LinkId : uint64_t {};
+inline constexpr LinkId kNoLink{};
+
+/// Which key the dialling end of a link has proved.
+enum class Role : uint8_t { kHost, kOperator, kServer };
+
+enum class CloseReason : uint8_t {
+  kBroken,  ///< Refused, reset, ended, garbled, or dropped because the peer stopped reading.
+  kDenied,  ///< The two ends disagree on the key, the pool or the protocol version.
+};
+
+/// A state machine's effects. No call blocks, and none calls back into the machine.
+class Network {
+ public:
+  explicit Network(PoolId pool) : pool_(pool) {}
+  virtual ~Network() = default;
+  Network(const Network&) = delete;
+  Network& operator=(const Network&) = delete;
+
+  /// The link takes messages at once, and sends them when both ends have proved the key.
+  /// A failure arrives as on_close. There is no timeout.
+  [[nodiscard]] virtual LinkId dial(const Address& address) = 0;
+  /// Sends what it can without waiting, then closes. No event follows for this link.
+  virtual void close(LinkId link) = 0;
+  /// Bytes queued on `link` that the system has not yet taken.
+  [[nodiscard]] virtual size_t backlog(LinkId link) const = 0;
+  /// Counts a rare branch. `event` is a string literal in snake_case.
+  virtual void note(std::string_view event) = 0;
+  /// Tells the operator something.
+  virtual void log(std::string_view line) = 0;
+
+  /// Queues `message` and returns room for its payload, to be filled before the next call on this object.
+  /// What is sent on a closed link is discarded.
+  template <typename Message>
+  [[nodiscard]] MutableBytes start(LinkId link, const Message& message, size_t payload_size) {
+    const size_t fields_size = codec::size_of(message);
+    const MutableBytes room = append(link, sizeof(FrameHeader) + fields_size + payload_size);
+    codec::encode_into(message, room.data() + sizeof(FrameHeader));
+    seal_frame(room.data(), pool_, Message::kType, fields_size, payload_size);
+    return room.last(payload_size);
+  }
+
+  template <typename Message>
+  void send(LinkId link, const Message& message, Bytes payload = {}) {
+    const MutableBytes room = start(link, message, payload.size());
+    if (!payload.empty()) std::memcpy(room.data(), payload.data(), payload.size());
+  }
+
+  /// `size` more bytes at the end of the link's queue, for one whole frame.
+  [[nodiscard]] virtual MutableBytes append(LinkId link, size_t size) = 0;
+  [[nodiscard]] PoolId pool() const { return pool_; }
+
+ private:
+  PoolId pool_;
+};
+
+/// Protocol logic with no socket, thread or clock inside. One thread at a time calls it.
+/// `now` never falls, and was read after the event that it comes with had arrived.
+class Machine {
+ public:
+  Machine() = default;
+  virtual ~Machine() = default;
+  Machine(const Machine&) = delete;
+  Machine& operator=(const Machine&) = delete;
+
+  /// Someone has dialled this machine and proved the key of `role`.
+  virtual void on_accept(LinkId link, Role role, Instant now) = 0;
+  virtual void on_frame(LinkId link, const Frame& frame, Instant now) = 0;
+  virtual void on_close(LinkId link, CloseReason reason, Instant now) = 0;
+  /// Runs at the start, after each group of events, and at the time that it last returned, so it must be
+  /// cheap when nothing is due. Returning `now` asks for another turn as soon as waiting events have been
+  /// served.
+  virtual Instant on_turn(Instant now) = 0;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,119 @@
+// Between two nodes. Each dials the other for its own requests, and answers come back on the same link.
+#pragma once
+
+#include <vector>
+
+#include "protocol/host_messages.h"
+
+namespace pagepool {
+
+/// The first message on a link. Any node but `to` closes it.
+struct PeerHello {
+  static constexpr MessageType kType{30};
+  NodeId from{};
+  NodeId to{};
+};
+
+/// The outcome of a host's latest write to a page, which a resend gets again.
+struct WriteRecord {
+  PageKey key = 0;
+  HostId host{};
+  uint64_t sequence = 0;
+  uint64_t version = 0;
+  uint64_t previous = 0;
+  bool conflict = false;
+};
+
+/// An ordered write, with the whole page as its payload unless it is a conflict.
+struct Replicate {
+  static constexpr MessageType kType{31};
+  uint64_t id = 0;              ///< Rises with each write that the primary orders.
+  uint64_t finished_below = 0;  ///< The primary has finished all of its writes with a lower id.
+  Epoch epoch{};
+  Version version;
+  uint32_t checksum = 0;
+  WriteRecord record;
+};
+
+struct Replicated {
+  static constexpr MessageType kType{32};
+  uint64_t id = 0;
+  Epoch epoch{};
+};
+
+/// The heartbeat between partners, which also asks for a read lease.
+struct Ping {
+  static constexpr MessageType kType{33};
+  uint64_t number = 0;
+  Instant asked{};
+  Duration lease{};  ///< Answering promises not to take over from the sender for this long.
+  uint64_t finished_below = 0;
+};
+
+struct Pong {
+  static constexpr MessageType kType{34};
+  uint64_t number = 0;
+  Instant asked{};
+  Duration lease{};
+};
+
+struct HostConfirmation {
+  HostId host{};
+  Confirmation confirmation;
+};
+
+/// Passes on what hosts have confirmed, so that backups can drop write records too.
+struct Confirmations {
+  static constexpr MessageType kType{35};
+  std::vector<HostConfirmation> hosts;
+};
+
+/// Why pages are copied. It decides which placement the receiver must see to accept them.
+enum class Purpose : uint8_t { kMove, kFill, kMerge, kMend };
+
+struct PageHeader {
+  PageKey key = 0;
+  Version version;
+  uint32_t checksum = 0;
+  bool damaged = false;  ///< Known not to match its checksum. It is copied so that it stays an error.
+};
+
+/// Every page and write record that the sender has in `range`. The payload is the pages, in order.
+struct Pages {
+  static constexpr MessageType kType{36};
+  uint64_t transfer = 0;
+  Purpose purpose{};
+  Epoch epoch{};
+  NodeId origin{};  ///< Whose copy this is: the sender's, or that of an evicted node that it is heir to.
+  Range range;
+  std::vector<PageHeader> pages;
+  std::vector<WriteRecord> records;
+};
+
+enum class Receipt : uint8_t { kStored, kWrongEpoch, kFull };
+
+struct PagesReceived {
+  static constexpr MessageType kType{37};
+  uint64_t transfer = 0;
+  Range range;
+  uint32_t pages = 0;
+  Receipt receipt{};
+};
+
+/// Asks for a transfer of `origin`'s copy of `range`, to merge or mend. It is repeated until the pages come.
+struct Pull {
+  static constexpr MessageType kType{38};
+  Purpose purpose{};
+  Epoch epoch{};
+  NodeId origin{};
+  Range range;
+};
+
+/// A move's source asks whether the target serves `range` yet. The target echoes it once it does.
+struct Handover {
+  static constexpr MessageType kType{39};
+  Range range;
+  Epoch epoch{};
+};
+
+}  // namespace pagepool

@@ -1,0 +1,100 @@
+// What the directory's table says of pages, nodes and hosts. docs/protocol.md gives the transitions.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "protocol/ids.h"
+
+namespace pagepool {
+
+enum class Condition : uint8_t {
+  kServed,   ///< `primary` is whole and serves.
+  kMerging,  ///< No member has a whole copy. `primary`, if any, rebuilds one from `sources` and serves
+             ///< nothing.
+  kLost,
+};
+
+/// Who may hold acknowledged writes, from the eviction that left one whole copy until there are two again.
+/// A run can be rebuilt from `keeper` alone, or from `elder` together with every witness.
+struct Lineage {
+  NodeId elder{};                 ///< The evicted half of the last whole pair.
+  NodeId keeper{};                ///< The other half, which went on as primary.
+  std::vector<NodeId> witnesses;  ///< Each unfinished backup that the keeper has had since.
+  bool solo = false;              ///< The keeper had no backup for a time, and so read without a lease.
+
+  [[nodiscard]] bool names(NodeId node) const {
+    return node == elder || node == keeper || std::ranges::find(witnesses, node) != witnesses.end();
+  }
+  bool operator==(const Lineage&) const = default;
+};
+
+/// The table's entry for a run of pages. An epoch of zero means that the pages no longer exist.
+struct Placement {
+  PageKey extent = 0;  ///< First key of the extent that holds the run. Runs never span extents.
+  Epoch epoch{};
+  Epoch tenure{};  ///< The epoch from which `primary` has been primary without a break.
+  Condition condition = Condition::kServed;
+  NodeId primary{};
+  NodeId backup{};    ///< A whole copy, if there is a second one.
+  NodeId incoming{};  ///< A backup that takes writes and is being filled. It was assigned at `epoch`.
+  NodeId target{};    ///< The intent to move the primary there.
+  /// With `target`, the epoch that published slices take. When merging, the epoch that assigned `primary` its
+  /// copy.
+  Epoch since{};
+  uint32_t slice = 0;  ///< With `target`, the most pages to freeze at a time.
+  Lineage lineage;
+  std::vector<NodeId> sources;  ///< When merging, the evicted nodes to pull from. Empty while they are away.
+
+  [[nodiscard]] bool exists() const { return epoch != Epoch{}; }
+  [[nodiscard]] bool replicates_to(NodeId node) const { return node == backup || node == incoming; }
+  [[nodiscard]] bool has_copy_on(NodeId node) const {
+    return node == primary || node == target || replicates_to(node);
+  }
+  bool operator==(const Placement&) const = default;
+};
+
+struct Run {
+  Range range;
+  Placement placement;
+};
+
+/// The part of a Placement that a host needs.
+struct Location {
+  Epoch epoch{};
+  NodeId primary{};
+  NodeId backup{};  ///< Whom to ask when the primary does not answer.
+  Condition condition = Condition::kServed;
+
+  bool operator==(const Location&) const = default;
+};
+
+[[nodiscard]] inline Location location_of(const Placement& placement) {
+  const NodeId second = placement.backup != kNoNode ? placement.backup : placement.incoming;
+  return {placement.epoch, placement.primary, second, placement.condition};
+}
+
+/// What servers and hosts know of a node.
+struct Member {
+  NodeId id{};
+  Address address;
+  bool evicted = false;
+  NodeId heir{};  ///< Once evicted, the node that the same shard rejoined as, which keeps this one's copies.
+};
+
+/// Tells which hosts are retired, in space proportional to the number that are not.
+struct HostRoster {
+  HostId horizon{1};             ///< No host from here on is retired.
+  absl::btree_set<HostId> live;  ///< The hosts below the horizon that are not.
+
+  [[nodiscard]] bool is_retired(HostId host) const { return host < horizon && !live.contains(host); }
+  void retire(HostId host) {
+    for (; horizon <= host; horizon = HostId{raw(horizon) + 1}) live.insert(horizon);
+    live.erase(host);
+  }
+};
+
+}  // namespace pagepool

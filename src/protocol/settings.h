@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace pagepool {
+
+/// The pool's timeouts and sizes. The TOML file's [settings] table overrides them by name.
+struct Settings {
+  /// How long a silent host keeps its lease. It renews five times in that span.
+  Duration host_lease = 5s;
+  /// How long a host may be out of touch with a working directory before it is retired.
+  Duration host_retirement = 10min;
+  /// How long a connection may take to open, or leave a renewal unanswered, before it is redialled.
+  Duration link_timeout = 1500ms;
+  /// How long a primary may read alone on one grant from its backup. Zero confirms every read with the
+  /// backup.
+  Duration read_lease = 100ms;
+  /// How long a holder has to acknowledge a revocation before it is fenced.
+  Duration revoke_deadline = 50ms;
+  /// The interval between a node's messages to each partner and to the directory.
+  Duration heartbeat = 100ms;
+  /// How long a node may be silent before it is suspected.
+  Duration silence = 550ms;
+  /// How long the directory's leader may commit nothing before a standby takes over.
+  Duration takeover = 600ms;
+  /// How long a move may keep a slice frozen, before it has asked to publish, until it gives up.
+  Duration copy_timeout = 2s;
+  /// The most by which the rates of two clocks may differ.
+  uint32_t clock_drift_percent = 10;
+  /// The most pages that one intent revokes. An intent never spans extents.
+  uint32_t move_range_pages = 1U << 18U;
+  /// The most pages that a move freezes, copies and publishes at a time.
+  uint32_t move_slice_pages = 256;
+  /// How many moves and fills one node may send at a time.
+  uint32_t moves_per_node = 2;
+  /// The most pages in one message of a copy, which is what an access may have to wait behind.
+  uint32_t copy_chunk_pages = 8;
+  /// The most pages that one copy may have sent and not had confirmed.
+  uint32_t copy_window_pages = 256;
+
+  /// The most that another clock can gain or lose on ours in `span`.
+  [[nodiscard]] Duration drift_over(Duration span) const { return span / 100 * clock_drift_percent; }
+};
+
+}  // namespace pagepool
