@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "directory/store.h"
+#include "protocol/machine.h"
+#include "protocol/placement.h"
+#include "protocol/settings.h"
+
+namespace pagepool {
+
+class Leader;
+class Ledger;
+class Outbox;
+class Table;
+
+/// Counts since this process started.
+struct DirectoryCounters {
+  uint64_t terms = 0;  ///< Times that it has become the leader.
+  uint64_t commits = 0;
+  uint64_t committed_bytes = 0;
+  uint64_t snapshots = 0;
+  uint64_t messages = 0;  ///< Received while leading.
+};
+
+/// One directory process: a warm standby that follows the log in etcd, and leads when nobody else does.
+/// It only accepts links. Call on_turn after on_store, as after any other event.
+class Directory final : public Machine {
+ public:
+  /// `name` is shown to operators. `seed` must be random, and differ at each start: terms are drawn from it.
+  Directory(Network& network, Store& store, const Settings& settings, std::string name, uint64_t seed);
+  ~Directory() override;
+
+  void on_accept(LinkId link, Role role, Instant now) override;
+  void on_frame(LinkId link, const Frame& frame, Instant now) override;
+  void on_close(LinkId link, CloseReason reason, Instant now) override;
+  Instant on_turn(Instant now) override;
+  void on_store(const StoreAnswer& answer, Instant now);
+
+  [[nodiscard]] bool leads() const;
+  /// Whether it leads, or has caught up with the log within the last `takeover`.
+  [[nodiscard]] bool is_current(Instant now) const;
+  /// Why it has stopped for good, if it has. The process should print that and exit.
+  [[nodiscard]] const std::optional<std::string>& halted() const;
+  [[nodiscard]] DirectoryCounters counters() const;
+  /// The reply to the `status` command. It does not wait for a commit, so it is only for display.
+  /// A standby gives only "leader" and "leads".
+  [[nodiscard]] std::string status(Instant now) const;
+
+  /// A standby's table is committed. A leader's is ahead of what is, unless is_settled().
+  [[nodiscard]] const Table& table() const;
+  /// table()'s runs, for a caller that needs no more.
+  [[nodiscard]] const RangeMap<Placement>& runs() const;
+  [[nodiscard]] bool is_settled() const;
+
+  /// Starts no more moves, and never takes over. Once the moves in flight are done, a leader hands over.
+  void begin_stop();
+  /// The process may exit without delaying anything.
+  [[nodiscard]] bool stopped() const;
+
+ private:
+  void follow_role(Instant now);
+
+  Network& network_;
+  Settings settings_;
+  std::unique_ptr<Ledger> ledger_;
+  std::unique_ptr<Outbox> outbox_;  ///< With leader_, only while leading.
+  std::unique_ptr<Leader> leader_;
+  uint64_t messages_ = 0;
+  bool stopping_ = false;
+};
+
+}  // namespace pagepool
