@@ -27,6 +27,8 @@ struct Settings {
   Duration takeover = 600ms;
   /// How long a move may keep a slice frozen, before it has asked to publish, until it gives up.
   Duration copy_timeout = 2s;
+  /// How long an accepted connection has to prove its key.
+  Duration handshake_timeout = 10s;
   /// The most by which the rates of two clocks may differ.
   uint32_t clock_drift_percent = 10;
   /// The most pages that one intent revokes. An intent never spans extents.

@@ -1,0 +1,44 @@
+// The pool's TOML file, which hosts, servers, directories and operators all read. See docs/configuration.md.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/settings.h"
+#include "runtime/credentials.h"
+
+namespace pagepool {
+
+/// One [[directory]]. A host's file needs only `name` and `address`; an address left out has port 0.
+struct DirectoryEntry {
+  std::string name;
+  Address address;
+  Address http;  ///< Metrics, the health check and the dashboard.
+  Address etcd_client;
+  Address etcd_peer;
+  std::filesystem::path etcd_data;  ///< Once loaded, a relative path has been joined to the file's folder.
+};
+
+struct Config {
+  Credentials credentials;
+  std::vector<DirectoryEntry> directories;
+  Settings settings;
+
+  [[nodiscard]] std::vector<Address> directory_addresses() const;
+  /// Throws Error(invalid) if there is none of that name.
+  [[nodiscard]] const DirectoryEntry& directory(std::string_view name) const;
+};
+
+/// Reads `path`, or $PAGEPOOL_CONFIG if that is empty. Throws Error(invalid) that names the file, line and
+/// cause.
+[[nodiscard]] Config load_config(const std::filesystem::path& path);
+
+/// The text of a file that load_config() reads back as `config`.
+[[nodiscard]] std::string format_config(const Config& config);
+
+/// A new pool id and three new keys.
+[[nodiscard]] Credentials generate_credentials();
+
+}  // namespace pagepool

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string_view>
+
+#include "protocol/machine.h"
+#include "runtime/config.h"
+#include "runtime/loop.h"
+
+namespace pagepool {
+
+class LinkTable;
+class Schedule;
+
+/// One machine's Network on a Loop. Declare it before the machine, which then dies first:
+///
+///     Endpoint endpoint(loop, config, Role::kServer);
+///     Shard shard(endpoint, ...);
+///     endpoint.attach(shard);
+///
+/// Endpoints may come and go while the loop runs, but not inside a call to their own machine.
+class Endpoint final : public Network {
+ public:
+  using Log = std::function<void(std::string_view)>;
+
+  /// Dials with the key of `role`, and throws Error(invalid) if `config` lacks it. No `log` means silence.
+  Endpoint(Loop& loop, const Config& config, Role role, Log log = {});
+  /// Closes every link as close() does, and tells the machine nothing.
+  ~Endpoint() override;
+
+  /// Accepts links of all three roles, and returns the port, which the system picks if it is 0.
+  /// Throws Error(invalid) if a key is missing or the address cannot be had.
+  uint16_t listen(const Address& address);
+  /// Events flow to `machine` from the next settle() on. Call this before the loop runs again.
+  void attach(Machine& machine);
+  /// Asks for a turn at the next settle(), after the machine was called from outside the loop.
+  void touch();
+
+  /// How often each event has been noted, by the machine or by the runtime.
+  [[nodiscard]] const std::map<std::string_view, uint64_t>& notes() const { return notes_; }
+  [[nodiscard]] size_t open_links() const { return open_links_; }
+
+  [[nodiscard]] LinkId dial(const Address& address) override;
+  void close(LinkId link) override;
+  [[nodiscard]] size_t backlog(LinkId link) const override;
+  void note(std::string_view event) override { ++notes_[event]; }
+  void log(std::string_view line) override;
+  [[nodiscard]] MutableBytes append(LinkId link, size_t size) override;
+
+ private:
+  friend class LinkTable;
+
+  LinkTable& links_;
+  Schedule& schedule_;
+  Credentials credentials_;
+  Role role_;
+  Duration handshake_timeout_;
+  Log log_;
+  Machine* machine_ = nullptr;
+  size_t seat_;
+  size_t open_links_ = 0;
+  std::map<std::string_view, uint64_t> notes_;
+};
+
+}  // namespace pagepool

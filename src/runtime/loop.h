@@ -1,0 +1,75 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <functional>
+#include <future>
+#include <memory>
+
+#include "base/time.h"
+#include "runtime/system.h"
+
+namespace pagepool {
+
+class Endpoint;
+
+/// An epoll loop that drives any number of machines, each through an Endpoint.
+///
+/// One thread at a time may use a loop and its endpoints. The calls marked "any thread" need no lock, so that
+/// several threads can take turns under a mutex of their own:
+///
+///     lock;  Instant until = loop.settle();
+///     unlock;  loop.wait(until - clock_now(), events);
+///     lock;  loop.dispatch(events);  loop.settle();
+///
+/// After fork() the child shares the parent's sockets, so it must neither use nor destroy the loop.
+class Loop {
+ public:
+  /// What one wait() found. It is harmless to dispatch events that have gone stale.
+  struct Events {
+    std::array<epoll_event, 256> ready;
+    size_t count = 0;
+  };
+
+  /// Throws Error if the process is out of descriptors. A loop must outlive its endpoints.
+  Loop();
+  ~Loop();
+  Loop(const Loop&) = delete;
+  Loop& operator=(const Loop&) = delete;
+
+  /// Any thread. Returns when something has happened, or after `timeout`, which may be zero or less.
+  void wait(Duration timeout, Events& events) const;
+  /// Reads sockets and hands frames to machines. Runs posted functions.
+  void dispatch(const Events& events);
+  /// Gives a turn to each machine that had events, was touched or is due, and then sends what is queued.
+  /// Returns when to settle next if nothing happens before: a time that has passed, a later one or kNever.
+  Instant settle();
+
+  /// Settles, waits and dispatches until stop().
+  void run();
+  /// Any thread. Makes run() settle once more and return.
+  void stop();
+  /// Any thread. Ends a wait(), now or when the next one starts.
+  void wake() const;
+  /// Any thread. Runs `work` in a dispatch(), in the order of posting. If it calls a machine, it should also
+  /// touch() that machine's endpoint.
+  void post(std::function<void()> work);
+
+  /// Any thread. Posts `work`, and gives its result. That never comes if the loop has stopped.
+  template <typename Work>
+  [[nodiscard]] auto ask(Work work) {
+    auto task = std::make_shared<std::packaged_task<decltype(work())()>>(std::move(work));
+    auto result = task->get_future();
+    post([task] { (*task)(); });
+    return result;
+  }
+
+  struct Parts;
+
+ private:
+  friend class Endpoint;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,84 @@
+#include "runtime/system.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/random.h>
+
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <ctime>
+
+#include "base/check.h"
+#include "pagepool/pagepool.hpp"
+
+namespace pagepool {
+
+Instant clock_now() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+void fill_random(MutableBytes bytes) {
+  POOL_CHECK(getentropy(bytes.data(), bytes.size()) == 0, "no randomness: errno {}", errno);
+}
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+void throw_errno(std::string_view what) {
+  throw Error(Status::invalid, fmt::format("{}: {}", what, std::generic_category().message(errno)));
+}
+
+Descriptor open_file(const std::filesystem::path& path, int flags, mode_t mode) {
+  Descriptor file(::open(path.c_str(), flags | O_CLOEXEC, mode));
+  if (!file) throw_errno("cannot open " + path.string());
+  return file;
+}
+
+size_t read_fully(const Descriptor& file, MutableBytes room, const std::filesystem::path& path) {
+  size_t filled = 0;
+  while (filled < room.size()) {
+    const ssize_t count = ::read(file.get(), room.data() + filled, room.size() - filled);
+    if (count == 0) break;
+    if (count < 0 && errno != EINTR) throw_errno("cannot read " + path.string());
+    if (count > 0) filled += count;
+  }
+  return filled;
+}
+
+void write_fully(const Descriptor& file, Bytes bytes, const std::filesystem::path& path) {
+  while (!bytes.empty()) {
+    const ssize_t count = ::write(file.get(), bytes.data(), bytes.size());
+    if (count < 0 && errno != EINTR) throw_errno("cannot write " + path.string());
+    if (count > 0) bytes = bytes.subspan(count);
+  }
+}
+
+std::string read_text(const std::filesystem::path& path) {
+  const Descriptor file = open_file(path, O_RDONLY);
+  std::string text;
+  std::array<char, 4096> piece{};
+  while (const size_t count = read_fully(file, std::as_writable_bytes(std::span(piece)), path)) {
+    text.append(piece.data(), count);
+    if (text.size() > size_t{1} << 20U) throw Error(Status::invalid, path.string() + " is larger than 1 MiB");
+  }
+  return text;
+}
+
+void write_text(const std::filesystem::path& path, std::string_view text) {
+  const std::filesystem::path draft = fmt::format("{}.{:x}", path.string(), random_value<uint32_t>());
+  try {
+    write_fully(open_file(draft, O_WRONLY | O_CREAT | O_EXCL), std::as_bytes(std::span(text)), path);
+    if (::rename(draft.c_str(), path.c_str()) != 0) throw_errno("cannot write " + path.string());
+  } catch (const Error&) {
+    ::unlink(draft.c_str());
+    throw;
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,149 @@
+#include "runtime/units.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <optional>
+
+#include "pagepool/pagepool.hpp"
+
+namespace pagepool {
+namespace {
+
+struct Unit {
+  std::string_view name;
+  uint64_t scale;
+};
+
+constexpr auto kTimeUnits = std::to_array<Unit>({{"h", 3'600'000'000'000},
+                                                 {"min", 60'000'000'000},
+                                                 {"s", 1'000'000'000},
+                                                 {"ms", 1'000'000},
+                                                 {"us", 1'000},
+                                                 {"ns", 1}});
+
+[[noreturn]] void refuse(std::string_view text, std::string_view wanted) {
+  throw Error(Status::invalid, fmt::format("'{}' is not {}", text, wanted));
+}
+
+/// A number, which may have a fraction, and then the unit in lower case.
+struct Quantity {
+  double number = 0;
+  std::string unit;
+
+  [[nodiscard]] std::optional<uint64_t> times(double scale) const {
+    const double product = number * scale;
+    if (product >= 0x1p62) return std::nullopt;
+    return std::llround(product);
+  }
+};
+
+std::optional<Quantity> split_quantity(std::string_view text) {
+  if (text.empty() || !absl::ascii_isdigit(text.front())) return std::nullopt;
+  Quantity quantity;
+  const auto [rest, error] =
+      std::from_chars(text.begin(), text.end(), quantity.number, std::chars_format::fixed);
+  if (error != std::errc{}) return std::nullopt;
+  quantity.unit = absl::AsciiStrToLower(std::string(rest, text.end()));
+  absl::StripAsciiWhitespace(&quantity.unit);
+  return quantity;
+}
+
+std::optional<double> size_scale(std::string_view unit) {
+  if (unit.empty() || unit == "b") return 1;
+  const size_t prefix = std::string_view("kmgtp").find(unit.front());
+  const std::string_view rest = unit.substr(1);
+  if (prefix == std::string_view::npos) return std::nullopt;
+  if (rest == "b") return std::pow(1000, prefix + 1);
+  if (rest.empty() || rest == "i" || rest == "ib") return std::pow(1024, prefix + 1);
+  return std::nullopt;
+}
+
+std::optional<uint64_t> whole_number(std::string_view text) {
+  uint64_t value = 0;
+  const auto [rest, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc{} || rest != text.end()) return std::nullopt;
+  return value;
+}
+
+bool is_word(std::string_view text, std::string_view punctuation) {
+  return !text.empty() && std::ranges::all_of(text, [&](char letter) {
+    return absl::ascii_isalnum(letter) || punctuation.find(letter) != std::string_view::npos;
+  });
+}
+
+}  // namespace
+
+uint64_t parse_count(std::string_view text, uint64_t most) {
+  const std::optional<uint64_t> value = whole_number(text);
+  if (!value) refuse(text, "a whole number from 0 up");
+  if (*value > most) refuse(text, fmt::format("a whole number from 0 to {}", most));
+  return *value;
+}
+
+Duration parse_duration(std::string_view text) {
+  if (text == "0") return {};
+  if (const auto quantity = split_quantity(text)) {
+    const auto* unit = std::ranges::find(kTimeUnits, quantity->unit, &Unit::name);
+    if (unit != kTimeUnits.end()) {
+      if (const auto count = quantity->times(static_cast<double>(unit->scale))) return Duration(*count);
+    }
+  }
+  refuse(text, "a duration such as 250us, 100ms, 1.5s, 10min or 2h");
+}
+
+uint64_t parse_size(std::string_view text) {
+  if (const auto quantity = split_quantity(text)) {
+    if (const auto scale = size_scale(quantity->unit)) {
+      if (const auto bytes = quantity->times(*scale)) return *bytes;
+    }
+  }
+  refuse(text, "a size such as 4096, 400MB or 1.5GiB");
+}
+
+Address parse_address(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  std::string_view host = text.substr(0, colon);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  if (bracketed) host = host.substr(1, host.size() - 2);
+  const uint64_t port =
+      colon == std::string_view::npos ? 0 : whole_number(text.substr(colon + 1)).value_or(0);
+  if (!is_word(host, bracketed ? ":.%" : ".-_") || port == 0 || port > UINT16_MAX) {
+    refuse(text, "an address such as 10.0.0.1:7100, name:7100 or [::1]:7100");
+  }
+  return {std::string(host), static_cast<uint16_t>(port)};
+}
+
+std::string parse_name(std::string_view text) {
+  if (!is_word(text, ".-_") || !absl::ascii_isalnum(text.front()) || text.size() > 63) {
+    refuse(text, "a name: a letter or digit, then up to 62 letters, digits, dots, dashes and underscores");
+  }
+  return std::string(text);
+}
+
+std::string format_duration(Duration duration) {
+  if (duration == Duration::zero()) return "0s";
+  const auto count = static_cast<uint64_t>(duration.count());
+  const Unit& unit =
+      *std::ranges::find_if(kTimeUnits, [&](const Unit& each) { return count % each.scale == 0; });
+  return fmt::format("{}{}", count / unit.scale, unit.name);
+}
+
+std::string format_size(uint64_t bytes) {
+  constexpr std::array kNames{"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
+  auto number = static_cast<double>(bytes);
+  size_t unit = 0;
+  for (; number >= 1024; ++unit) number /= 1024;
+  return fmt::format("{:.4g} {}", number, kNames.at(unit));
+}
+
+std::string format_address(const Address& address) {
+  if (address.host.find(':') != std::string::npos) return fmt::format("[{}]:{}", address.host, address.port);
+  return fmt::format("{}:{}", address.host, address.port);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,30 @@
+// Values as people type them. Each parser throws Error(invalid) that quotes the text and shows a good one.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+#include "protocol/ids.h"
+
+namespace pagepool {
+
+/// Digits only, up to `most`.
+[[nodiscard]] uint64_t parse_count(std::string_view text, uint64_t most = UINT64_MAX);
+/// "250us", "100ms", "1.5s", "10min", "2h" or "0".
+[[nodiscard]] Duration parse_duration(std::string_view text);
+/// "4096", "400MB" or "1.5GiB". KB to PB count in thousands; KiB to PiB, and K to P, in 1024s.
+[[nodiscard]] uint64_t parse_size(std::string_view text);
+/// "10.0.0.1:7100", "name:7100" or "[::1]:7100".
+[[nodiscard]] Address parse_address(std::string_view text);
+/// The name of a server, zone or directory: up to 63 letters, digits, dots, dashes and underscores.
+[[nodiscard]] std::string parse_name(std::string_view text);
+
+/// Exact, in the largest unit that divides it.
+[[nodiscard]] std::string format_duration(Duration duration);
+/// Rounded for people: "1.5 GiB".
+[[nodiscard]] std::string format_size(uint64_t bytes);
+[[nodiscard]] std::string format_address(const Address& address);
+
+}  // namespace pagepool
