@@ -1,0 +1,9 @@
+// Each function adds one group of subcommands, and is listed in main.cpp.
+#pragma once
+
+#include "cli/command.h"
+
+namespace pagepool {
+
+
+}  // namespace pagepool

@@ -1,0 +1,27 @@
+#include <sys/resource.h>
+
+#include <csignal>
+#include <vector>
+
+#include "cli/commands.h"
+
+namespace {
+
+/// A server has a link to every host, which is far more than the usual soft limit of 1024.
+void allow_every_descriptor() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+int main(int count, char** arguments) {
+  using namespace pagepool;
+  allow_every_descriptor();
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  const std::vector<Declaration> declarations{
+  };
+  return run_program(std::span(arguments, count), declarations);
+}
