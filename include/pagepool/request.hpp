@@ -21,7 +21,7 @@ enum class Status : std::uint8_t {
   lease_expired,  ///< Refused until Client::renew(). Request::in_doubt tells whether a write may have landed.
   lost,           ///< Both copies of the page are gone.
   corrupt,        ///< No copy of the page matches its checksum.
-  no_region,      ///< The region does not exist, or was dropped.
+  no_region,      ///< The region does not exist, was dropped, or has not been opened by this client.
   exists,         ///< A region has that name already.
   out_of_range,   ///< The page is past the end of the region.
   no_space,       ///< The pool, or an overcommitted server, is full. It had no effect.
@@ -113,6 +113,12 @@ struct [[nodiscard]] Request {
   }
 
   [[nodiscard]] bool ok() const { return status == Status::ok; }
+  /// Whether running this write in doubt again may still give its outcome. It cannot after the lease has
+  /// expired or this client has sent a later write to the page. Running it then changes nothing and gives
+  /// `in_doubt` at once, so loop on this and not on the status.
+  [[nodiscard]] bool resolvable() const { return in_doubt && (ticket & kResolvable) != 0; }
+
+  static constexpr std::uint64_t kResolvable = std::uint64_t{1} << 63U;  ///< A bit of `ticket`.
 
   Operation operation = Operation::read;
   std::uint32_t region = 0;

@@ -1,0 +1,1 @@
+pagepool_layer(host pagepool_protocol)

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <vector>
+
+#include "host/lease.h"
+#include "host/locator.h"
+#include "host/mapping_cache.h"
+#include "host/node_links.h"
+#include "host/outcomes.h"
+#include "host/wait_histogram.h"
+#include "host/write_order.h"
+
+namespace pagepool {
+
+inline constexpr size_t kMostInFlight = size_t{1} << 20U;
+
+/// The requests in flight: sends each to the right node, tries again, and ends it by its deadline.
+class Accesses {
+ public:
+  struct Parts {
+    Network& network;
+    const Settings& settings;
+    const Lease& lease;
+    const MappingCache& mappings;
+    NodeLinks& nodes;
+    Locator& locator;
+    WriteOrder& writes;
+    WaitHistogram& waits;
+  };
+
+  Accesses(const Parts& parts, Duration default_timeout) : parts_(parts), default_timeout_(default_timeout) {}
+
+  void submit(Request& request, uint64_t cookie, Instant now);
+  /// False if no honest node could have sent it.
+  [[nodiscard]] bool on_answer(NodeLink& link, const Answer& answer, Bytes payload, Instant now);
+  /// Links or mappings have changed: tries again whatever is paused or has lost its link.
+  void reroute(Instant now);
+  /// Ends every request with the lease's refusal. Writes in doubt stay unknown.
+  void refuse_all(Instant now);
+  [[nodiscard]] Instant on_turn(Instant now);
+
+  void take_completed(std::vector<Completed>& into) {
+    into.clear();
+    into.swap(completed_);
+  }
+  [[nodiscard]] size_t in_flight() const { return flights_.size() - free_.size(); }
+
+ private:
+  struct Flight {
+    enum class State : uint8_t { kFree, kQueued, kPaused, kSent };
+
+    [[nodiscard]] bool writes() const { return request->operation != Operation::read; }
+
+    Request* request = nullptr;
+    uint64_t cookie = 0;
+    PageKey key = 0;
+    Instant submitted{};
+    Instant deadline{};
+    Instant due{};  ///< When its pause ends, and otherwise the deadline.
+    // The latest attempt.
+    uint64_t tag = 0;
+    LinkId link{};
+    Epoch epoch{};
+
+    uint32_t checksum = 0;
+    uint32_t pauses = 0;
+    State state = State::kFree;
+    Status failure = Status::retry;  ///< What the deadline would end it with.
+    bool rerun = false;
+    bool doubt = false;  ///< An attempt before the latest went unanswered.
+    bool verify = false;
+  };
+
+  [[nodiscard]] Status check(const Request& request) const;
+  [[nodiscard]] Slot take_slot();
+  void attempt(Slot slot, Instant now);
+  [[nodiscard]] NodeLink* route(Flight& flight, const Location& location, Instant now);
+  void send(Slot slot, NodeLink& link, Epoch epoch, Instant now);
+  void pause(Slot slot, Instant now);
+  [[nodiscard]] bool on_outcome(Slot slot, const Answer& answer, Bytes payload, Instant now);
+  void on_not_here(Slot slot, bool named, Instant now);
+  void time_out(Slot slot, Instant now);
+  void finish(Slot slot, Status status, Instant now);
+
+  Parts parts_;
+  Duration default_timeout_;
+  std::vector<Flight> flights_;
+  std::vector<Slot> free_;
+  std::vector<Slot> unblocked_;  ///< Writes that have come to the front of their page's queue.
+  std::vector<Completed> completed_;
+  uint64_t attempts_ = 0;
+  Instant wake_ = kNever;  ///< No flight is due earlier. It may be stale, which costs one needless sweep.
+};
+
+}  // namespace pagepool

@@ -1,0 +1,64 @@
+#include "host/directory_link.h"
+
+#include <utility>
+
+#include "host/pacing.h"
+
+namespace pagepool {
+
+void DirectoryLink::send(RegionCall& call) {
+  if (call.tag == 0) call.tag = ++last_tag_;
+  network_.send(link_, call);
+}
+
+void DirectoryLink::plan_presence(Instant now) {
+  due_ = next_beat(now, std::min(settings_.host_lease, settings_.host_retirement) / 5, profile_.nonce);
+}
+
+bool DirectoryLink::on_enrolled(HostId host, Instant now) {
+  if (host == HostId{} || (host_ != HostId{} && host != host_)) return false;
+  host_ = host;
+  enrolled_ = true;
+  denied_ = false;
+  failures_ = 0;
+  answer_due_ = kNever;
+  plan_presence(now);
+  return true;
+}
+
+void DirectoryLink::close() {
+  if (link_ != kNoLink) network_.close(std::exchange(link_, kNoLink));
+  enrolled_ = false;
+  answer_due_ = kNever;
+}
+
+bool DirectoryLink::fail(CloseReason reason, Instant now) {
+  close();
+  const size_t count = profile_.directories.size();
+  next_ = (next_ + 1) % count;
+  denied_ = denied_ || reason == CloseReason::kDenied;
+  due_ = now;
+  if (++failures_ % count != 0) return false;
+  due_ += redial_pause(settings_, static_cast<uint32_t>(failures_ / count) + 1, profile_.nonce);
+  return std::exchange(denied_, false);
+}
+
+Instant DirectoryLink::on_turn(Instant now) {
+  if (now >= answer_due_) {
+    network_.note("host_directory_timed_out");
+    fail(CloseReason::kBroken, now);
+  }
+  if (now < due_) return std::min(due_, answer_due_);
+  if (link_ == kNoLink) {
+    link_ = network_.dial(profile_.directories[next_]);
+    network_.send(link_, Enrol{profile_.name, profile_.nonce, host_});
+    due_ = kNever;
+  } else {
+    network_.send(link_, Presence{lease_.refusal() == Status::lease_expired, waits_.take()});
+    plan_presence(now);
+  }
+  answer_due_ = std::min(answer_due_, now + settings_.link_timeout);
+  return std::min(due_, answer_due_);
+}
+
+}  // namespace pagepool

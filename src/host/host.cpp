@@ -1,0 +1,240 @@
+#include "host/host.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+
+namespace pagepool {
+namespace {
+
+constexpr const char* kRetired = "the pool has retired this client; only a new one can go on";
+
+bool is_valid(const RegionReply& reply) {
+  return reply.tag != 0 && reply.status <= Status::fenced &&
+         std::ranges::all_of(reply.regions,
+                             [](const Region& region) { return MappingCache::is_valid(region); }) &&
+         std::ranges::all_of(reply.layout, [](const LocatedRun& run) {
+           return MappingCache::is_valid(run.range, run.location);
+         });
+}
+
+std::string list_of(const std::vector<Address>& addresses) {
+  std::string text;
+  for (const Address& address : addresses) {
+    text += fmt::format("{}{}:{}", text.empty() ? "" : ", ", address.host, address.port);
+  }
+  return text;
+}
+
+}  // namespace
+
+Host::Host(Network& network, const Settings& settings, HostProfile profile)
+    : network_(network),
+      settings_(settings),
+      profile_(std::move(profile)),
+      writes_(profile_.nonce),
+      nodes_(network, settings_, profile_.nonce, lease_, writes_),
+      directory_(network, settings_, profile_, lease_, waits_),
+      calls_(directory_, mappings_, results_),
+      locator_(network, settings_, directory_, mappings_),
+      accesses_({network, settings_, lease_, mappings_, nodes_, locator_, writes_, waits_},
+                profile_.timeout) {
+  POOL_CHECK(!profile_.directories.empty(), "a host needs a directory's address");
+}
+
+void Host::submit(Request& request, Instant now, uint64_t cookie) {
+  check_lease(now);
+  accesses_.submit(request, cookie, now);
+}
+
+CallId Host::renew(Instant now) {
+  check_lease(now);
+  if (lease_.state() == Lease::State::kExpired) lease_.enter(Lease::State::kRenewing);
+  const CallId id{++calls_made_};
+  renewals_.push_back({id, now + profile_.directory_timeout});
+  return id;
+}
+
+CallId Host::call(RegionVerb verb, std::string name, uint64_t pages, Instant now) {
+  const CallId id{++calls_made_};
+  calls_.start(id, {.verb = verb, .name = std::move(name), .pages = pages}, now + profile_.directory_timeout);
+  return id;
+}
+
+void Host::leave(Instant now) {
+  if (directory_.enrolled_link() != kNoLink) network_.send(directory_.id(), Leave{});
+  retire(now);
+}
+
+bool Host::holds_grant(NodeId node, PageKey key) const {
+  const NodeLink* link = nodes_.find(node);
+  return link != nullptr && link->grants.find(key) != nullptr;
+}
+
+void Host::check_lease(Instant now) {
+  if (now < lease_.end()) return;
+  network_.note("host_lease_expired");
+  expire(now);
+}
+
+void Host::expire(Instant now) {
+  lease_.enter(Lease::State::kExpired);
+  nodes_.close_all(now);
+  accesses_.refuse_all(now);
+}
+
+void Host::retire(Instant now) {
+  lease_.enter(Lease::State::kRetired);
+  nodes_.close_all(now);
+  directory_.close();
+  accesses_.refuse_all(now);
+}
+
+void Host::fail_calls(Status status, const std::string& message) {
+  calls_.fail_all(status, message);
+  // Once it knows the members, a host renews without the directory.
+  if (status == Status::denied && nodes_.knows_members()) return;
+  for (const Renewal& renewal : std::exchange(renewals_, {}))
+    results_.push_back({renewal.call, status, message});
+}
+
+// When renew() may return, as things stand. Once one node has answered, the others get only a moment: an
+// access waits for a link that is opening, and a server that has stopped must not hold the program up.
+Instant Host::joined_at() const {
+  if (!nodes_.knows_members()) return kNever;
+  if (lease_.state() != Lease::State::kRenewing && nodes_.all_tried()) return Instant::min();
+  return lease_.held() ? lease_.began() + settings_.heartbeat : kNever;
+}
+
+Instant Host::settle_renewals(Instant now) {
+  if (renewals_.empty()) return kNever;
+  // In an empty pool the lease begins with the first server, as it does for a host that has just joined.
+  if (lease_.state() == Lease::State::kRenewing && nodes_.empty()) lease_.enter(Lease::State::kAwaited);
+  const Instant joined = joined_at();
+  std::erase_if(renewals_, [&](const Renewal& renewal) {
+    if (now < std::min(joined, renewal.deadline)) return false;
+    CallResult& result = results_.emplace_back(CallResult{.call = renewal.call});
+    if (now >= joined || lease_.held()) return true;
+    result.status = Status::unavailable;
+    result.message = nodes_.knows_members() ? "no memory server answered"
+                                            : "no directory answered at " + list_of(profile_.directories);
+    return true;
+  });
+  if (!renewals_.empty()) return std::min(joined, renewals_.front().deadline);
+  if (lease_.state() == Lease::State::kRenewing) expire(now);
+  return kNever;
+}
+
+void Host::on_accept(LinkId link, Role /*role*/, Instant /*now*/) { network_.close(link); }
+
+void Host::on_frame(LinkId link, const Frame& frame, Instant now) {
+  check_lease(now);
+  if (NodeLink* node = nodes_.find(link)) {
+    if (on_node_frame(*node, frame, now)) return;
+    nodes_.fail(*node, now);
+  } else if (link == directory_.id()) {
+    if (on_directory_frame(frame, now)) return;
+    directory_.fail(CloseReason::kBroken, now);
+  } else {
+    return;
+  }
+  network_.note("host_refused_frame");
+}
+
+bool Host::on_node_frame(NodeLink& link, const Frame& frame, Instant now) {
+  bool accepted = false;
+  const auto on_answer = [&](const Answer& answer) {
+    accepted = link.ready() && accesses_.on_answer(link, answer, frame.payload, now);
+  };
+  const auto on_other = [&](const auto& message) {
+    accepted = frame.payload.empty() && receive(link, message, now);
+  };
+  return (dispatch<Answer>(frame, on_answer) ||
+          dispatch<HostWelcome, Renewed, Mapping, Revoke>(frame, on_other)) &&
+         accepted;
+}
+
+bool Host::receive(NodeLink& link, const HostWelcome& welcome, Instant now) {
+  if (welcome.standing != Standing::kRetired) return nodes_.on_welcome(link, welcome, now);
+  retire(now);
+  return true;
+}
+
+bool Host::receive(NodeLink& link, const Renewed& renewed, Instant now) {
+  return nodes_.on_renewed(link, renewed, now);
+}
+
+bool Host::receive(NodeLink& link, const Mapping& mapping, Instant /*now*/) {
+  if (!link.ready() || !MappingCache::is_valid(mapping.range, mapping.location)) return false;
+  mappings_.learn(mapping.range, mapping.location);
+  link.named = mapping.range;
+  if (mapping.granted) link.grants.assign(mapping.range, true);
+  return true;
+}
+
+bool Host::receive(NodeLink& link, const Revoke& revoke, Instant /*now*/) {
+  if (!link.ready()) return false;  // It has no grants, and an answer would start a lease.
+  link.grants.erase(revoke.range);
+  network_.send(link.id, Revoked{revoke.id});
+  return true;
+}
+
+bool Host::on_directory_frame(const Frame& frame, Instant now) {
+  if (!frame.payload.empty()) return false;
+  if (directory_.enrolled_link() == kNoLink && frame.type != Enrolled::kType) return false;
+  bool accepted = false;
+  return dispatch<Enrolled, Members, Presence, RegionReply>(
+             frame, [&](auto& message) { accepted = receive(message, now); }) &&
+         accepted;
+}
+
+bool Host::receive(const Enrolled& enrolled, Instant now) {
+  if (!enrolled.retired) return directory_.on_enrolled(enrolled.host, now);
+  retire(now);
+  return true;
+}
+
+bool Host::receive(const Members& members, Instant now) {
+  if (std::ranges::find(members.members, kNoNode, &Member::id) != members.members.end()) return false;
+  nodes_.update(id(), members, now);
+  return true;
+}
+
+bool Host::receive(const Presence& /*echo*/, Instant /*now*/) {
+  directory_.on_echo();
+  return true;
+}
+
+bool Host::receive(RegionReply& reply, Instant now) {
+  if (!is_valid(reply)) return false;
+  if (locator_.on_reply(reply, now)) accesses_.reroute(now);
+  return calls_.on_reply(reply);
+}
+
+void Host::on_close(LinkId link, CloseReason reason, Instant now) {
+  check_lease(now);
+  if (NodeLink* node = nodes_.find(link)) {
+    nodes_.fail(*node, now);
+  } else if (link == directory_.id() && directory_.fail(reason, now)) {
+    fail_calls(Status::denied, fmt::format("the directory at {} has another key, pool id or protocol version",
+                                           list_of(profile_.directories)));
+  }
+}
+
+Instant Host::on_turn(Instant now) {
+  check_lease(now);
+  if (lease_.state() == Lease::State::kRetired) {
+    fail_calls(Status::fenced, kRetired);
+    return accesses_.on_turn(now);
+  }
+  const Instant directory = directory_.on_turn(now);
+  const Instant calls = calls_.on_turn(now);
+  (void)nodes_.on_turn(now);
+  if (nodes_.take_changed()) accesses_.reroute(now);
+  const Instant renewals = settle_renewals(now);
+  const Instant accesses = accesses_.on_turn(now);
+  // Asked again, because a write just sent may have brought a Renew with it.
+  return std::min({directory, calls, renewals, accesses, nodes_.on_turn(now), lease_.end()});
+}
+
+}  // namespace pagepool

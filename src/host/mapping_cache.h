@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string_view>
+
+#include "base/range_map.h"
+#include "protocol/placement.h"
+
+namespace pagepool {
+
+/// Where the pages of the open regions are, as runs. These are hints: nodes check every access.
+/// Grants are kept with the link that made them, so they neither split runs here nor outlive it.
+class MappingCache {
+ public:
+  using Entry = RangeMap<Location>::Entry;
+
+  [[nodiscard]] static bool is_valid(const Region& region);
+  [[nodiscard]] static bool is_valid(Range range, const Location& location);
+
+  void open(const Region& region) { regions_.insert_or_assign(region.id, region); }
+  /// The region has been dropped.
+  void forget(uint32_t region);
+  void forget(std::string_view name);
+
+  /// Keeps `location` for each page of an open region in `range` unless it has one as recent.
+  /// Returns whether any page changed.
+  bool learn(Range range, const Location& location);
+
+  /// Valid until the next change.
+  [[nodiscard]] const Entry* find(PageKey key) const { return locations_.find(key); }
+  /// `no_region`, `out_of_range`, or `ok` if the page is in an open region.
+  [[nodiscard]] Status check(uint32_t region, uint64_t page) const;
+  [[nodiscard]] size_t runs() const { return locations_.size(); }
+
+ private:
+  absl::btree_map<uint32_t, Region> regions_;
+  RangeMap<Location> locations_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "host/lease.h"
+#include "host/write_order.h"
+#include "protocol/directory_messages.h"
+#include "protocol/machine.h"
+#include "protocol/settings.h"
+
+namespace pagepool {
+
+/// A member node and the host's current connection to it.
+struct NodeLink {
+  enum class State : uint8_t { kDown, kDialled, kUnvouched, kReady };
+
+  /// A hello or Renew that awaits its answer. A link has one at a time.
+  struct Question {
+    Instant sent{};
+    uint64_t order = 0;  ///< Among all questions and welcomes, since the clock may stand still.
+  };
+
+  [[nodiscard]] bool ready() const { return state == State::kReady; }
+  /// On its way up for the first time, so worth waiting for.
+  [[nodiscard]] bool opening() const { return !ready() && failures == 0; }
+
+  NodeId node{};
+  Address address;
+  LinkId id{};
+  State state = State::kDown;
+  uint32_t failures = 0;  ///< Since a Renew was last answered.
+  uint32_t writes = 0;    ///< Since the last Renew.
+  bool renew_again = false;
+  Duration term{};
+  Instant due{};  ///< When to dial if down, and when to renew if ready.
+  std::optional<Question> question;
+  uint64_t welcomed = 0;  ///< The order of its welcome.
+  RangeMap<bool> grants;
+  Range named;  ///< Of the last Mapping, unless an Answer has come since.
+};
+
+/// Keeps a link to every member node, and the lease alive over them.
+class NodeLinks {
+ public:
+  NodeLinks(Network& network, const Settings& settings, uint64_t nonce, Lease& lease,
+            const WriteOrder& writes)
+      : network_(network), settings_(settings), nonce_(nonce), lease_(lease), writes_(writes) {}
+
+  /// Null unless it is a member, or its current link. Valid until the next update().
+  [[nodiscard]] NodeLink* find(NodeId node) const { return find_in(by_node_, node); }
+  [[nodiscard]] NodeLink* find(LinkId link) const { return find_in(by_link_, link); }
+
+  void update(HostId host, const Members& members, Instant now);
+  [[nodiscard]] bool on_welcome(NodeLink& link, const HostWelcome& welcome, Instant now);
+  [[nodiscard]] bool on_renewed(NodeLink& link, const Renewed& renewed, Instant now);
+  void on_write_sent(NodeLink& link, Instant now);
+  /// Closes a link that is of no more use, and plans to dial it again.
+  void fail(NodeLink& link, Instant now);
+  /// Closes every link. They are dialled again, at once, when a lease is wanted.
+  void close_all(Instant now);
+  [[nodiscard]] Instant on_turn(Instant now);
+
+  /// Whether a link has come up or gone down, or the lease has begun, since the last call.
+  [[nodiscard]] bool take_changed() { return std::exchange(changed_, false); }
+  [[nodiscard]] bool knows_members() const { return knows_members_; }
+  [[nodiscard]] bool empty() const { return links_.empty(); }
+  /// Whether every link has either failed or come up.
+  [[nodiscard]] bool all_tried() const;
+
+ private:
+  template <typename Id>
+  static NodeLink* find_in(const absl::flat_hash_map<Id, NodeLink*>& index, Id id) {
+    const auto found = index.find(id);
+    return found == index.end() ? nullptr : found->second;
+  }
+
+  void add(const Member& member, Instant now);
+  void remove(NodeId node);
+  void dial(NodeLink& link, Instant now);
+  void close(NodeLink& link);
+  void ask(NodeLink& link, Instant now);
+  void renew(NodeLink& link, Instant now);
+  void make_ready(NodeLink& link, Instant now);
+  void plan_renewal(NodeLink& link, Instant now);
+  void count_renewal(NodeLink& link, Instant now);
+  void seek_vouchers(Instant now);
+  [[nodiscard]] Instant tend(NodeLink& link, Instant now);
+
+  Network& network_;
+  const Settings& settings_;
+  uint64_t nonce_;
+  Lease& lease_;
+  const WriteOrder& writes_;
+  HostId host_{};
+  std::map<NodeId, NodeLink> links_;
+  absl::flat_hash_map<NodeId, NodeLink*> by_node_;  ///< Never iterated.
+  absl::flat_hash_map<LinkId, NodeLink*> by_link_;  ///< Never iterated.
+  uint64_t order_ = 0;
+  size_t unvouched_ = 0;
+  bool vouchers_wanted_ = false;
+  bool changed_ = false;
+  bool knows_members_ = false;
+  Instant wake_ = kNever;
+};
+
+}  // namespace pagepool

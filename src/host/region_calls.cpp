@@ -1,0 +1,47 @@
+#include "host/region_calls.h"
+
+namespace pagepool {
+
+void RegionCalls::start(CallId id, RegionCall message, Instant deadline) {
+  calls_.push_back({id, std::move(message), deadline});
+}
+
+void RegionCalls::finish(Status status, std::string message, std::vector<Region> regions) {
+  results_.push_back({calls_.front().id, status, std::move(message), std::move(regions)});
+  calls_.pop_front();
+}
+
+bool RegionCalls::on_reply(RegionReply& reply) {
+  if (calls_.empty() || calls_.front().message.tag != reply.tag) return true;
+  const RegionCall& call = calls_.front().message;
+  if (reply.status == Status::ok && (call.verb == RegionVerb::kCreate || call.verb == RegionVerb::kOpen)) {
+    if (reply.regions.size() != 1) return false;
+    mappings_.open(reply.regions.front());
+    for (const LocatedRun& run : reply.layout) mappings_.learn(run.range, run.location);
+  }
+  const bool dropped = reply.status == Status::ok && call.verb == RegionVerb::kDrop;
+  if (dropped || reply.status == Status::no_region) mappings_.forget(call.name);
+  finish(reply.status, std::move(reply.message), std::move(reply.regions));
+  return true;
+}
+
+void RegionCalls::fail_all(Status status, const std::string& message) {
+  while (!calls_.empty()) finish(status, message);
+}
+
+Instant RegionCalls::advance(Instant now) {
+  while (!calls_.empty() && now >= calls_.front().deadline) {
+    const RegionCall& call = calls_.front().message;
+    const bool changes = call.verb == RegionVerb::kCreate || call.verb == RegionVerb::kDrop;
+    finish(Status::unavailable, changes && call.tag != 0
+                                    ? "the directory did not answer in time, and may yet carry out the call"
+                                    : "the directory did not answer in time");
+  }
+  if (calls_.empty()) return kNever;
+  Call& call = calls_.front();
+  const LinkId link = directory_.enrolled_link();
+  if (link != kNoLink && std::exchange(call.sent_on, link) != link) directory_.send(call.message);
+  return call.deadline;
+}
+
+}  // namespace pagepool
