@@ -1,0 +1,111 @@
+/* A primary reads under its backup's lease while clocks drift and stand still.
+ *
+ * Time passes in ticks. Either the primary's clock or the host's may miss any number of ticks, as in a paused
+ * virtual machine, and the backup's may gain DRIFT ticks. Messages take any time. A read is stale if the
+ * promoted backup was serving before the program made the call.
+ */
+
+#define NEVER 255
+
+#ifdef WITHOUT_DRIFT_MARGIN
+#define TERM LEASE
+#else
+#define TERM (LEASE - DRIFT)
+#endif
+
+byte ticks, gained;
+byte primary_clock, backup_clock, host_clock;
+bit primary_stopped, host_stopped;
+
+byte pair_host = NEVER, pair_node;          /* The latest stamp of the host, and when it arrived. */
+byte stamp = NEVER;                         /* A Renew in flight. */
+
+mtype = { idle, sent, arrived };
+mtype ping = idle;                          /* `arrived` means that the Pong is on its way. */
+byte ping_asked, ping_pair_host, ping_pair_node;
+bit ping_after_read;
+
+byte grant_asked = NEVER, grant_pair_host, grant_pair_node;
+bit grant_after_read;
+
+byte promised_until;
+bit knows_of_eviction, successor_serves;
+
+mtype read = idle;
+byte read_sent;
+bit read_is_late;
+
+#ifdef WITHOUT_ONE_RUNNING_CLOCK
+#define MAY_STOP(other) true
+#else
+#define MAY_STOP(other) !other
+#endif
+
+#ifdef WITHOUT_OWN_CLOCK
+#define OWN_CLOCK_AGREES true
+#else
+#define OWN_CLOCK_AGREES (primary_clock < grant_asked + TERM)
+#endif
+
+#define WITHIN_TERM(host, node) (host != NEVER && node + read_sent < host + grant_asked + TERM)
+#if defined(WITHOUT_HOST_CLOCK)
+#define HOST_CLOCK_AGREES true
+#elif defined(WITHOUT_EARLIER_PAIR)
+#define HOST_CLOCK_AGREES WITHIN_TERM(pair_host, pair_node)
+#else
+#define HOST_CLOCK_AGREES WITHIN_TERM(grant_pair_host, grant_pair_node)
+#endif
+
+active proctype clocks() {
+end:
+  do
+  :: atomic { ticks < TICKS ->
+       ticks++; backup_clock++;
+       if
+       :: primary_clock++; host_clock++
+       :: MAY_STOP(host_stopped) -> primary_stopped = true; host_clock++
+       :: MAY_STOP(primary_stopped) -> host_stopped = true; primary_clock++
+       fi }
+  :: d_step { gained < DRIFT -> gained++; backup_clock++ }
+  od
+}
+
+active proctype host() {
+end:
+  do
+  :: d_step { stamp == NEVER -> stamp = host_clock }
+  :: d_step { read == idle -> read = sent; read_sent = host_clock; read_is_late = successor_serves }
+  od
+}
+
+active proctype primary() {
+end:
+  do
+  :: d_step { stamp != NEVER -> pair_host = stamp; pair_node = primary_clock; stamp = NEVER }
+  :: d_step { ping == idle ->
+       ping = sent; ping_asked = primary_clock; ping_pair_host = pair_host; ping_pair_node = pair_node;
+       ping_after_read = read == arrived }
+  :: d_step { ping == arrived ->
+#ifdef WITHOUT_COUNTING_FROM_ASKING
+       ping_asked = primary_clock;
+#endif
+#ifdef WITHOUT_ASKING_AFTER_READ
+       ping_after_read = read == arrived;
+#endif
+       grant_asked = ping_asked; grant_after_read = ping_after_read;
+       grant_pair_host = ping_pair_host; grant_pair_node = ping_pair_node;
+       ping = idle; ping_asked = 0; ping_pair_host = 0; ping_pair_node = 0; ping_after_read = false }
+  :: d_step { read == sent -> read = arrived }
+  :: d_step { read == arrived && grant_asked != NEVER && (grant_after_read || (OWN_CLOCK_AGREES && HOST_CLOCK_AGREES)) ->
+       assert(!read_is_late) }
+  od
+}
+
+active proctype backup() {
+end:
+  do
+  :: d_step { ping == sent && !knows_of_eviction -> ping = arrived; promised_until = backup_clock + LEASE }
+  :: knows_of_eviction = true
+  :: d_step { knows_of_eviction && backup_clock >= promised_until -> successor_serves = true }
+  od
+}
