@@ -1,0 +1,1 @@
+pagepool_layer(bench pagepool_runtime nlohmann_json::nlohmann_json Threads::Threads)

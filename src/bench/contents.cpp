@@ -1,0 +1,46 @@
+#include "bench/contents.h"
+
+#include <array>
+
+namespace pagepool::bench {
+namespace {
+
+constexpr auto kNoise = [] {
+  std::array<uint64_t, Contents::kFillerWords> noise{};
+  for (size_t i = 0; i < noise.size(); ++i) noise[i] = scramble(i + 1);
+  return noise;
+}();
+
+/// Keyed noise takes two vector instructions a word, and differs in every word between any two writes.
+class Filler {
+ public:
+  Filler(uint64_t page, ValueId value)
+      : addend_(scramble(scramble(page) + value)), mask_(scramble(addend_)) {}
+  uint64_t operator[](size_t word) const { return (kNoise[word] + addend_) ^ mask_; }
+
+ private:
+  uint64_t addend_;
+  uint64_t mask_;
+};
+
+}  // namespace
+
+void Contents::generate(uint64_t page, ValueId written) {
+  counter = 0;
+  value = written;
+  const Filler words(page, written);
+  for (size_t i = 0; i < kFillerWords; ++i) filler[i] = words[i];
+}
+
+ValueId Contents::identify(uint64_t page) const {
+  uint64_t difference = 0;
+  if (value == kZeros) {
+    for (const uint64_t word : filler) difference |= word;
+  } else {
+    const Filler words(page, value);
+    for (size_t i = 0; i < kFillerWords; ++i) difference |= filler[i] ^ words[i];
+  }
+  return difference == 0 ? value : kGarbage;
+}
+
+}  // namespace pagepool::bench

@@ -1,0 +1,41 @@
+// The bytes that the load writes: a function of the page, the writer and the write's number.
+#pragma once
+
+#include <cstdint>
+
+#include "pagepool/request.hpp"
+
+namespace pagepool::bench {
+
+/// Names one write to a page: the writing process in the high half, and its count of writes to that page.
+using ValueId = uint64_t;
+inline constexpr ValueId kZeros = 0;
+inline constexpr ValueId kGarbage = UINT64_MAX;
+
+[[nodiscard]] constexpr ValueId value_id(uint32_t writer, uint32_t number) {
+  return uint64_t{writer} << 32U | number;
+}
+[[nodiscard]] constexpr uint32_t writer_of(ValueId value) { return static_cast<uint32_t>(value >> 32U); }
+[[nodiscard]] constexpr uint32_t number_of(ValueId value) { return static_cast<uint32_t>(value); }
+
+/// SplitMix64's finalizer: a bijection in which every bit of the result depends on every bit of `word`.
+[[nodiscard]] constexpr uint64_t scramble(uint64_t word) {
+  word = (word ^ word >> 30U) * 0xbf58476d1ce4e5b9;
+  word = (word ^ word >> 27U) * 0x94d049bb133111eb;
+  return word ^ word >> 31U;
+}
+
+struct alignas(64) Contents {
+  static constexpr size_t kFillerWords = kPageSize / 8 - 2;
+
+  uint64_t counter;  ///< Zero when written. It is the word that fetch_add raises.
+  ValueId value;
+  uint64_t filler[kFillerWords];  // NOLINT(modernize-avoid-c-arrays)
+
+  void generate(uint64_t page, ValueId written);
+  /// The write to `page` that gives exactly these bytes, the counter aside, or kZeros, or kGarbage.
+  [[nodiscard]] ValueId identify(uint64_t page) const;
+};
+static_assert(sizeof(Contents) == kPageSize);
+
+}  // namespace pagepool::bench

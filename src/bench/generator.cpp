@@ -1,0 +1,239 @@
+#include "bench/generator.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace pagepool::bench {
+namespace {
+
+constexpr Duration kRetryPause = 1ms;
+constexpr Duration kLongestWait = 20ms;
+constexpr uint64_t kFillWidth = 64;
+/// A generator that is behind must still take in answers.
+constexpr int kMostStartsBetweenPolls = 64;
+constexpr uint32_t kMostComplaints = 10;
+
+bool answered(const Request& request) { return request.ok() || request.status == Status::conflict; }
+
+bool worth_retrying(Status status) {
+  return status == Status::retry || status == Status::unavailable || status == Status::in_doubt ||
+         status == Status::lease_expired;
+}
+
+/// Otherwise a write in doubt stays so, and the next try is a new write.
+bool worth_resubmitting(const Request& request) {
+  return request.status == Status::in_doubt && request.resolvable();
+}
+
+bool replaces_page(Operation operation) {
+  return operation == Operation::write || operation == Operation::write_if;
+}
+
+}  // namespace
+
+Generator::Generator(Workload& workload, Backend& backend, Range hosts)
+    : workload_(workload),
+      options_(workload.options),
+      hosts_(hosts),
+      chooser_(options_, hosts.first),
+      tally_(options_.slice),
+      depths_(hosts.size()),
+      renewed_(hosts.size()),
+      group_(backend.connect(hosts)) {}
+
+void Generator::reset(Pace pace, Time start, Time end) {
+  pace_ = pace;
+  start_ = start;
+  end_ = end;
+  tally_ = Tally(options_.slice);
+}
+
+Tally Generator::fill() {
+  reset(Pace::kFill, Clock::now(), Time::max());
+  run_closed(kFillWidth);
+  return std::move(tally_);
+}
+
+Tally Generator::run(Time start, Time end) {
+  if (options_.blocking || options_.dependent) {
+    reset(Pace::kBlocking, start, end);
+    run_blocking();
+  } else if (options_.rate > 0) {
+    reset(Pace::kOpen, start, end);
+    run_open();
+  } else {
+    reset(Pace::kClosed, start, end);
+    run_closed(hosts_.size() * options_.depth);
+  }
+  return std::move(tally_);
+}
+
+void Generator::run_open() {
+  const double rate = options_.rate * static_cast<double>(hosts_.size()) / options_.hosts;
+  Time next = start_ + chooser_.gap(rate);
+  for (Time now = Clock::now(); !over(now); now = Clock::now()) {
+    for (int started = 0; next <= now && started < kMostStartsBetweenPolls; ++started) {
+      tally_.record_lateness(next - start_, now - next);
+      start_next(chooser_.below(hosts_.size()), next);
+      next += chooser_.gap(rate);
+      now = Clock::now();
+    }
+    step(next - now);
+  }
+  finish_all();
+}
+
+void Generator::run_closed(uint64_t width) {
+  for (uint64_t i = 0; i < width; ++i) start_next(i % hosts_.size(), Clock::now());
+  finish_all();
+}
+
+void Generator::run_blocking() {
+  for (Time now = Clock::now(); !over(now); now = Clock::now()) {
+    const uint32_t host = chooser_.below(hosts_.size());
+    if (options_.dependent) {
+      start(host, Operation::read,
+            (last_word_ % options_.pages + chooser_.below(options_.pages)) % options_.pages, now);
+    } else {
+      start_next(host, now);
+    }
+    finish_all();
+  }
+}
+
+void Generator::finish_all() {
+  while (idle_.size() < accesses_.size()) step(kLongestWait);
+}
+
+void Generator::start_next(uint32_t host, Time intended) {
+  if (pace_ == Pace::kFill) {
+    const uint64_t index = workload_.next_to_fill++;
+    if (index < options_.pages) start(host, Operation::write, index, intended);
+    return;
+  }
+  const Operation operation = chooser_.operation();
+  start(host, operation, chooser_.page(intended - start_), intended);
+}
+
+void Generator::start(uint32_t host, Operation operation, uint64_t index, Time intended) {
+  if (depths_[host] == kMaxDepth) return tally_.record_drop(intended - start_);
+  ++depths_[host];
+  if (idle_.empty()) idle_.push_back(&accesses_.emplace_back());
+  Access& access = *idle_.back();
+  idle_.pop_back();
+  access.host = host;
+  access.operation = operation;
+  access.index = index;
+  access.intended = intended;
+  begin_call(access);
+}
+
+void Generator::begin_call(Access& access) {
+  access.floor = workload_.verifier.floor(access.index);
+  access.value = kZeros;
+  Request& request = access.request;
+  request = {.operation = access.operation, .page = access.index * workload_.stride, .user = &access};
+  if (replaces_page(access.operation)) {
+    access.write = workload_.verifier.begin_write(access.index);
+    access.value = access.write.value;
+    access.contents.generate(request.page, access.value);
+    request.from = reinterpret_cast<const std::byte*>(&access.contents);
+    if (access.operation == Operation::write_if) request.operand = access.floor.version;
+  } else if (access.operation == Operation::fetch_add) {
+    request.offset = offsetof(Contents, counter);
+    request.operand = 1;
+  } else {
+    // The buffer may still hold this very page, which would pass for an answer that filled in nothing.
+    access.contents.value = kGarbage;
+    access.contents.filler[Contents::kFillerWords - 1] = kGarbage;
+    request.into = reinterpret_cast<std::byte*>(&access.contents);
+  }
+  access.invoked = Clock::now();
+  if (workload_.history) workload_.history->record_call(access, hosts_.first + access.host);
+  send(access);
+}
+
+void Generator::send(Access& access) {
+  if (pace_ != Pace::kBlocking) return group_->submit(access.host, access.request);
+  group_->run(access.host, access.request);
+  on_result(access, Clock::now());
+}
+
+void Generator::step(Duration timeout) {
+  if (!pausing_.empty()) timeout = std::min(timeout, pausing_.front()->resumes - Clock::now());
+  done_.clear();
+  group_->poll(options_.spin ? 0ns : std::clamp(timeout, 0ns, kLongestWait), done_);
+  const Time now = Clock::now();
+  for (Request* request : done_) on_result(*static_cast<Access*>(request->user), now);
+  while (!pausing_.empty() && pausing_.front()->resumes <= now) {
+    Access& access = *pausing_.front();
+    pausing_.pop_front();
+    resume(access);
+  }
+}
+
+void Generator::resume(Access& access) {
+  const Status status = access.request.status;
+  if (worth_resubmitting(access.request)) return send(access);
+  if (status == Status::lease_expired && renewed_[access.host] < access.invoked) {
+    group_->renew(access.host);
+    renewed_[access.host] = Clock::now();
+  }
+  begin_call(access);
+}
+
+void Generator::on_result(Access& access, Time now) {
+  const Status status = access.request.status;
+  tally_.record_try(status);
+  // A host that was paused has used up its patience, and would never renew if its first refusal were final.
+  const bool first_lapse = status == Status::lease_expired && renewed_[access.host] < access.intended;
+  const bool patient = now - access.intended < options_.patience;
+  const bool again = worth_retrying(status) && (patient || first_lapse);
+  if (!again || !worth_resubmitting(access.request)) end_call(access, now);
+  if (!again) return finish(access, now, answered(access.request));
+  access.resumes = now + kRetryPause;
+  pausing_.push_back(&access);
+}
+
+void Generator::end_call(Access& access, Time now) {
+  const Request& request = access.request;
+  if (replaces_page(access.operation) && !request.in_doubt) {
+    workload_.verifier.end_write(access.index, access.write, request.ok());
+  }
+  const Verdict verdict = answered(request) ? judge(access) : Verdict::kRight;
+  if (workload_.history) workload_.history->record_return(access, hosts_.first + access.host, now);
+  if (verdict == Verdict::kRight) return;
+  tally_.record_wrong();
+  if (workload_.complaints++ < kMostComplaints) {
+    fmt::print(stderr, "wrong: page {} is {}: value {:#x} at version {}, after write {} and version {}\n",
+               request.page, to_string(verdict), access.value, request.version, access.floor.number,
+               access.floor.version);
+  }
+}
+
+Verdict Generator::judge(Access& access) {
+  Verifier& verifier = workload_.verifier;
+  if (access.operation == Operation::read) {
+    access.value = access.contents.identify(access.request.page);
+    last_word_ = access.contents.filler[0];
+    const Verdict verdict =
+        verifier.judge_read(access.index, access.floor, access.value, access.contents.counter);
+    if (verdict != Verdict::kRight) return verdict;
+  }
+  return verifier.judge_version(access.index, access.floor, access.request);
+}
+
+void Generator::finish(Access& access, Time now, bool succeeded) {
+  const auto* watched = workload_.watched.find(access.request.page);
+  tally_.record({.intended = access.intended - start_,
+                 .ended = now - start_,
+                 .holding = watched != nullptr ? watched->value : Holding::kNone,
+                 .read = access.operation == Operation::read,
+                 .succeeded = succeeded});
+  --depths_[access.host];
+  idle_.push_back(&access);
+  if ((pace_ == Pace::kClosed || pace_ == Pace::kFill) && !over(now)) start_next(access.host, now);
+}
+
+}  // namespace pagepool::bench

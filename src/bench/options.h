@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/time.h"
+
+namespace pagepool::bench {
+
+enum class Distribution : uint8_t { kUniform, kZipf, kHotspot };
+
+/// The most accesses that one host may have unfinished. The open loop drops an arrival beyond it.
+inline constexpr uint32_t kMaxDepth = 1024;
+
+/// Describes a load. `pagepool bench --help` gives the meaning of each field.
+struct LoadOptions {
+  uint32_t hosts = 1;
+  uint32_t threads = 1;
+  double rate = 0;
+  uint32_t depth = 1;
+  bool blocking = false;
+  bool dependent = false;
+  Duration duration = 10s;
+  Duration patience = 10s;
+
+  uint64_t pages = 0;
+  Distribution distribution = Distribution::kUniform;
+  double zipf_exponent = 0.99;
+  double hot_pages = 0.01;
+  double hot_accesses = 0.9;
+  Duration hot_period = 1s;
+  double reads = 0.8;
+  double write_ifs = 0;
+  double adds = 0;
+  uint64_t seed = 1;
+
+  bool fill = false;
+  bool fill_only = false;
+  bool filled = false;
+  bool sole_writer = false;
+
+  bool pin = false;
+  bool spin = false;
+  bool gate = false;
+  std::string watch;
+  Duration slice = 100ms;
+  std::string history;
+};
+
+/// Throws Error(invalid) that names an option that is out of range, or two that do not go together.
+void check_options(const LoadOptions& options);
+
+}  // namespace pagepool::bench
