@@ -24,13 +24,13 @@ class Endpoint final : public Network {
  public:
   using Log = std::function<void(std::string_view)>;
 
-  /// Dials with the key of `role`, and throws Error(invalid) if `config` lacks it. No `log` means silence.
+  /// Dials with the key of `role`, and throws Error(denied) if `config` lacks it. No `log` means silence.
   Endpoint(Loop& loop, const Config& config, Role role, Log log = {});
   /// Closes every link as close() does, and tells the machine nothing.
   ~Endpoint() override;
 
   /// Accepts links of all three roles, and returns the port, which the system picks if it is 0.
-  /// Throws Error(invalid) if a key is missing or the address cannot be had.
+  /// Throws Error if a key is missing or the address cannot be had.
   uint16_t listen(const Address& address);
   /// Events flow to `machine` from the next settle() on. Call this before the loop runs again.
   void attach(Machine& machine);
@@ -58,7 +58,7 @@ class Endpoint final : public Network {
   Duration handshake_timeout_;
   Log log_;
   Machine* machine_ = nullptr;
-  size_t seat_;
+  size_t seat_ = 0;
   size_t open_links_ = 0;
   std::map<std::string_view, uint64_t> notes_;
 };

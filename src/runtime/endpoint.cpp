@@ -1,0 +1,60 @@
+#include "runtime/endpoint.h"
+
+#include <fmt/core.h>
+
+#include "pagepool/pagepool.hpp"
+#include "runtime/loop_parts.h"
+
+namespace pagepool {
+namespace {
+
+void require_key(const Credentials& credentials, Role role) {
+  if (credentials.key(role)) return;
+  throw Error(Status::denied,
+              fmt::format("this needs the {} key, and the pool's file does not have it", name_of(role)));
+}
+
+}  // namespace
+
+Endpoint::Endpoint(Loop& loop, const Config& config, Role role, Log log)
+    : Network(config.credentials.pool),
+      links_(loop.parts_->links),
+      schedule_(loop.parts_->schedule),
+      credentials_(config.credentials),
+      role_(role),
+      handshake_timeout_(config.settings.handshake_timeout),
+      log_(std::move(log)) {
+  require_key(credentials_, role);
+  seat_ = schedule_.add_seat();
+}
+
+Endpoint::~Endpoint() {
+  links_.close_all(*this);
+  schedule_.remove_seat(seat_);
+}
+
+uint16_t Endpoint::listen(const Address& address) {
+  for (const Role role : kRoles) require_key(credentials_, role);
+  return links_.listen(*this, address);
+}
+
+void Endpoint::attach(Machine& machine) {
+  machine_ = &machine;
+  schedule_.attach(seat_, machine);
+}
+
+void Endpoint::touch() { schedule_.touch(seat_); }
+
+LinkId Endpoint::dial(const Address& address) { return links_.dial(*this, address); }
+
+void Endpoint::close(LinkId link) { links_.close(*this, link); }
+
+size_t Endpoint::backlog(LinkId link) const { return links_.backlog(*this, link); }
+
+MutableBytes Endpoint::append(LinkId link, size_t size) { return links_.append(*this, link, size); }
+
+void Endpoint::log(std::string_view line) {
+  if (log_) log_(line);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,60 @@
+#include "runtime/links/frame_reader.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <utility>
+
+namespace pagepool {
+namespace {
+
+FrameReader::Arrival nothing(ssize_t count) {
+  return {.ended = count == 0 || (errno != EAGAIN && errno != EINTR)};
+}
+
+}  // namespace
+
+FrameReader::Arrival FrameReader::read(int socket, MutableBytes shared) {
+  return missing_ == 0 ? read_fresh(socket, shared) : read_rest(socket, shared);
+}
+
+FrameReader::Arrival FrameReader::read_fresh(int socket, MutableBytes shared) {
+  const ssize_t count = ::recv(socket, shared.data() + stub_size_, shared.size() - stub_size_, 0);
+  if (count <= 0) return nothing(count);
+  std::copy_n(stub_.begin(), stub_size_, shared.begin());
+  return {.following = shared.first(std::exchange(stub_size_, 0) + count)};
+}
+
+FrameReader::Arrival FrameReader::read_rest(int socket, MutableBytes shared) {
+  const size_t wanted = std::min(missing_, shared.size());
+  std::array pieces{iovec{frame_.memory.get() + frame_.end, wanted},
+                    iovec{shared.data(), shared.size() - wanted}};
+  msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  const ssize_t count = ::recvmsg(socket, &message, 0);
+  if (count <= 0) return nothing(count);
+  const size_t kept = std::min<size_t>(count, wanted);
+  frame_.extend(kept);
+  missing_ -= kept;
+  if (missing_ > 0) return {};
+  return {.finished = std::exchange(frame_, {}), .following = shared.first(count - kept)};
+}
+
+void FrameReader::keep(Bytes start, size_t size, ChunkPool& pool) {
+  if (start.size() < sizeof(FrameHeader)) {
+    std::ranges::copy(start, stub_.begin());
+    stub_size_ = start.size();
+    return;
+  }
+  frame_ = pool.take(size);
+  std::ranges::copy(start, frame_.extend(start.size()).begin());
+  missing_ = size - start.size();
+}
+
+void FrameReader::clear(ChunkPool& pool) {
+  pool.give_back(std::exchange(frame_, {}));
+  missing_ = 0;
+  stub_size_ = 0;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "runtime/credentials.h"
+
+namespace pagepool {
+
+/// One end of the exchange in which both ends of a link prove one role's key, without sending it:
+///
+///     dialler:   Greeting   role, nonce
+///     listener:  Challenge  nonce, HMAC(key, "listener", pool, version, role, both nonces)
+///     dialler:   Response   HMAC(key, "dialler", the same)
+///
+/// Both nonces are fresh, so no proof can be replayed, and the labels differ, so none can be reflected.
+class Handshake {
+ public:
+  /// 256 bits, in a form that the codec can carry.
+  struct Token {
+    uint64_t first, second, third, fourth;
+  };
+  static constexpr size_t kMaxFrameSize = 128;
+
+  enum class Outcome : uint8_t { kPending, kProved, kDenied, kGarbled };
+  struct Step {
+    Outcome outcome{};
+    std::vector<std::byte> reply;  ///< To send, whatever the outcome.
+  };
+
+  /// A dialler names its role. A listener has every key, and learns the role from the Greeting.
+  Handshake(const Credentials& credentials, std::optional<Role> dialling_as);
+
+  [[nodiscard]] std::vector<std::byte> greeting() const;
+  [[nodiscard]] Step on_frame(const Frame& frame);
+  /// Tells a peer of another pool or version why the link ends. It needs to read only the header.
+  [[nodiscard]] std::vector<std::byte> denial() const;
+  [[nodiscard]] Role role() const { return role_; }
+
+ private:
+  enum class Awaiting : uint8_t { kGreeting, kChallenge, kResponse };
+
+  [[nodiscard]] Token proof(const char* side) const;
+  [[nodiscard]] bool is_proof(const Token& token, const char* side) const;
+
+  const Credentials& credentials_;
+  Awaiting awaiting_;
+  Role role_;
+  Token dialler_nonce_{};
+  Token listener_nonce_{};
+};
+
+}  // namespace pagepool

@@ -1,0 +1,161 @@
+// The part of LinkTable that takes a link from a listener or an address to the end of its handshake.
+#include <fmt/core.h>
+
+#include <cerrno>
+
+#include "runtime/links/link_table.h"
+#include "runtime/units.h"
+
+namespace pagepool {
+namespace {
+
+/// Servers send each other batches of pages, and a directory's answer may hold a whole table.
+constexpr size_t kMaxTrustedFrameSize = size_t{256} << 20U;
+constexpr size_t kMaxClientFrameSize = size_t{1} << 20U;
+/// A crowd of new hosts is let in a few at a time, between the accesses of the others.
+constexpr int kAcceptsPerEvent = 8;
+constexpr Duration kAcceptPause = 50ms;
+constexpr Duration kResolverPoll = 1ms;
+
+bool is_shortage(int error) {
+  return error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM;
+}
+
+}  // namespace
+
+uint16_t LinkTable::listen(Endpoint& owner, const Address& address) {
+  Descriptor socket = listen_on(address);
+  Link& listener = add(owner, Stage::kListening);
+  if (!adopt(listener, std::move(socket), EPOLLIN)) throw_errno("cannot watch " + format_address(address));
+  return local_port(listener.socket);
+}
+
+void LinkTable::accept_from(Link& listener) {
+  Endpoint& owner = *listener.owner;
+  for (int count = 0; count < kAcceptsPerEvent; ++count) {
+    Descriptor socket(accept4(listener.socket.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) {
+      if (!is_shortage(errno)) return;
+      // The listener stays readable, so watching it now would spin.
+      complain(owner, "out_of_descriptors",
+               "cannot accept a connection: " + std::generic_category().message(errno));
+      watch(listener, 0);
+      reminders_.emplace(clock_now() + kAcceptPause, Reminder{listener.id});
+      return;
+    }
+    Link& link = add(owner, Stage::kProving);
+    link.accepted = true;
+    link.handshake = std::make_unique<Handshake>(owner.credentials_, std::nullopt);
+    if (adopt(link, std::move(socket), EPOLLIN)) {
+      reminders_.emplace(clock_now() + owner.handshake_timeout_, Reminder{link.id});
+    } else {
+      remove(link);
+    }
+  }
+}
+
+LinkId LinkTable::dial(Endpoint& owner, const Address& address) {
+  Link& link = add(owner, Stage::kResolving);
+  connect(link, address);
+  return link.id;
+}
+
+void LinkTable::connect(Link& link, const Address& address) {
+  const Instant now = clock_now();
+  const Resolver::Answer answer = resolver_.resolve(address, now);
+  if (answer.pending) {
+    reminders_.emplace(now + kResolverPoll, Reminder{link.id, address});
+  } else if (!answer.address) {
+    complain(*link.owner, "unknown_host", fmt::format("cannot find the host {}", address.host));
+    fail_later(link);
+  } else if (adopt(link, connect_to(*answer.address), EPOLLOUT)) {
+    link.stage = Stage::kConnecting;
+  } else {
+    if (is_shortage(errno)) {
+      complain(*link.owner, "out_of_descriptors", "cannot dial: " + std::generic_category().message(errno));
+    }
+    fail_later(link);
+  }
+}
+
+/// These few bytes go ahead of the link's queue. A socket that has sent next to nothing has room for them.
+void LinkTable::send_handshake(Link& link, Bytes bytes) {
+  if (!bytes.empty() &&
+      ::send(link.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) != std::ssize(bytes)) {
+    shutdown(link.socket.get(), SHUT_RDWR);
+  }
+}
+
+/// If the connection was refused, the read that follows finds out.
+void LinkTable::greet(Link& link) {
+  link.stage = Stage::kProving;
+  link.handshake = std::make_unique<Handshake>(link.owner->credentials_, link.owner->role_);
+  send_handshake(link, link.handshake->greeting());
+  watch(link, EPOLLIN);
+}
+
+void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) {
+  const Handshake::Step step = link.handshake->on_frame(frame);
+  send_handshake(link, step.reply);
+  switch (step.outcome) {
+    case Handshake::Outcome::kPending:
+      return;
+    case Handshake::Outcome::kProved:
+      return open(link, now);
+    case Handshake::Outcome::kDenied:
+      return deny(link, fmt::format("our {} keys differ", name_of(link.handshake->role())));
+    case Handshake::Outcome::kGarbled:
+      complain(*link.owner, "link_garbled",
+               fmt::format("dropped {}: it did not prove a key first", peer_host(link.socket)));
+      return fail(link, CloseReason::kBroken);
+  }
+}
+
+void LinkTable::open(Link& link, Instant now) {
+  const Role role = link.handshake->role();
+  link.handshake.reset();
+  link.stage = Stage::kOpen;
+  link.max_frame_size = link.accepted && role != Role::kServer ? kMaxClientFrameSize : kMaxTrustedFrameSize;
+  if (link.accepted) {
+    link.owner->machine_->on_accept(link.id, role, now);
+  } else {
+    send(link);
+  }
+}
+
+void LinkTable::deny(Link& link, std::string_view cause) {
+  complain(*link.owner, "link_denied", fmt::format("refused {}: {}", peer_host(link.socket), cause));
+  fail(link, CloseReason::kDenied);
+}
+
+void LinkTable::on_reminder(const Reminder& reminder) {
+  Link* link = find(reminder.id);
+  if (link == nullptr) return;
+  if (link->stage == Stage::kListening) {
+    watch(*link, EPOLLIN);
+  } else if (link->stage == Stage::kResolving) {
+    connect(*link, reminder.address);
+  } else if (link->stage == Stage::kProving) {
+    link->owner->note("handshake_timed_out");
+    remove(*link);
+  }
+}
+
+void LinkTable::run_chores() {
+  if (!reminders_.empty()) {
+    const Instant now = clock_now();
+    while (!reminders_.empty() && reminders_.begin()->first <= now) {
+      on_reminder(reminders_.extract(reminders_.begin()).mapped());
+    }
+  }
+  for (const LinkId id : std::exchange(failed_, {})) {
+    if (Link* link = find(id)) fail(*link, CloseReason::kBroken);
+  }
+}
+
+Instant LinkTable::next_chore() const {
+  if (!failed_.empty()) return Instant{};
+  return reminders_.empty() ? kNever : reminders_.begin()->first;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,215 @@
+#include "runtime/links/link_table.h"
+
+#include <fmt/core.h>
+
+namespace pagepool {
+namespace {
+
+/// The most that one link is read at a time, so that a bulk copy cannot hold up the others.
+constexpr size_t kReadSize = size_t{128} << 10U;
+/// A peer that dialled us is not read while this much waits for it, so it cannot ask faster than it listens.
+constexpr size_t kPauseBacklog = size_t{1} << 20U;
+constexpr size_t kMaxBacklog = size_t{128} << 20U;
+
+/// An id is a serial number above the number of its slot, so it is found at once and never reused.
+constexpr unsigned kSlotBits = 24;
+uint32_t slot_of(LinkId id) { return raw(id) & ((1U << kSlotBits) - 1); }
+
+}  // namespace
+
+LinkTable::LinkTable(int epoll) : epoll_(epoll), shared_input_(chunks_.take(kReadSize)) {
+  shared_input_.extend(kReadSize);
+}
+
+LinkTable::Link* LinkTable::find(LinkId id) const {
+  const uint32_t slot = slot_of(id);
+  return id != kNoLink && slot < slots_.size() && slots_[slot]->id == id ? slots_[slot].get() : nullptr;
+}
+
+LinkTable::Link* LinkTable::find(const Endpoint& owner, LinkId id) const {
+  Link* link = find(id);
+  return link != nullptr && link->owner == &owner ? link : nullptr;
+}
+
+LinkTable::Link& LinkTable::add(Endpoint& owner, Stage stage) {
+  if (vacant_.empty()) {
+    vacant_.push_back(slots_.size());
+    slots_.push_back(std::make_unique<Link>());
+  }
+  Link& link = *slots_[vacant_.back()];
+  link.id = LinkId{(++links_made_ << kSlotBits) | vacant_.back()};
+  vacant_.pop_back();
+  link.owner = &owner;
+  link.stage = stage;
+  if (stage != Stage::kListening) ++owner.open_links_;
+  return link;
+}
+
+void LinkTable::remove(Link& link) {
+  // Closing is not enough: epoll would go on watching a socket that a forked child still has.
+  if (link.socket) epoll_ctl(epoll_, EPOLL_CTL_DEL, link.socket.get(), nullptr);
+  if (link.stage != Stage::kListening) --link.owner->open_links_;
+  link.output.clear(chunks_);
+  link.input.clear(chunks_);
+  vacant_.push_back(slot_of(link.id));
+  link = Link{};
+}
+
+bool LinkTable::adopt(Link& link, Descriptor socket, uint32_t interest) {
+  epoll_event event{interest, {.u64 = raw(link.id)}};
+  if (!socket || epoll_ctl(epoll_, EPOLL_CTL_ADD, socket.get(), &event) != 0) return false;
+  link.socket = std::move(socket);
+  link.interest = interest;
+  return true;
+}
+
+void LinkTable::watch(Link& link, uint32_t interest) const {
+  if (std::exchange(link.interest, interest) == interest) return;
+  epoll_event event{interest, {.u64 = raw(link.id)}};
+  epoll_ctl(epoll_, EPOLL_CTL_MOD, link.socket.get(), &event);
+}
+
+void LinkTable::fail(Link& link, CloseReason reason) {
+  Endpoint& owner = *link.owner;
+  const LinkId id = link.id;
+  const bool machine_knows = !link.accepted || link.handshake == nullptr;
+  remove(link);
+  if (!machine_knows) return;
+  owner.touch();
+  owner.machine_->on_close(id, reason, clock_now());
+}
+
+void LinkTable::fail_later(Link& link) {
+  link.stage = Stage::kFailed;
+  link.output.clear(chunks_);
+  failed_.push_back(link.id);
+}
+
+void LinkTable::close(const Endpoint& owner, LinkId id) {
+  Link* link = find(owner, id);
+  if (link == nullptr) return;
+  for (size_t before = 0; link->stage == Stage::kOpen && link->output.size() != before;) {
+    before = link->output.size();
+    if (!link->output.send(link->socket.get(), chunks_)) break;
+  }
+  remove(*link);
+}
+
+void LinkTable::close_all(const Endpoint& owner) {
+  for (const auto& link : slots_) close(owner, link->id);
+}
+
+size_t LinkTable::backlog(const Endpoint& owner, LinkId id) const {
+  const Link* link = find(owner, id);
+  return link == nullptr ? 0 : link->output.size();
+}
+
+MutableBytes LinkTable::append(const Endpoint& owner, LinkId id, size_t size) {
+  Link* link = find(owner, id);
+  if (link != nullptr && link->output.size() > kMaxBacklog) {
+    complain(*link->owner, "link_overflowed",
+             fmt::format("dropped {}, which stopped reading", peer_host(link->socket)));
+    fail_later(*link);
+  }
+  if (link == nullptr || link->stage == Stage::kFailed) {
+    if (discarded_.size() < size) discarded_.resize(size);
+    return std::span(discarded_).first(size);
+  }
+  if (!std::exchange(link->written, true)) written_.push_back(id);
+  return link->output.append(size, chunks_);
+}
+
+void LinkTable::flush() {
+  for (const LinkId id : written_) {
+    Link* link = find(id);
+    if (link == nullptr) continue;
+    link->written = false;
+    if (link->stage != Stage::kOpen) continue;
+    if ((link->interest & EPOLLOUT) == 0) {
+      send(*link);
+    } else {
+      watch_open(*link);
+    }
+  }
+  written_.clear();
+}
+
+void LinkTable::send(Link& link) {
+  if (!link.output.send(link.socket.get(), chunks_)) {
+    // The peer's last words may be unread, so the reading side reports the end once it has passed them on.
+    shutdown(link.socket.get(), SHUT_RDWR);
+    link.output.clear(chunks_);
+  }
+  watch_open(link);
+}
+
+void LinkTable::watch_open(Link& link) const {
+  // Only the accepting end pauses, or two ends could each wait for the other to read.
+  const bool paused = link.accepted && link.output.size() > kPauseBacklog;
+  watch(link, (paused ? 0U : EPOLLIN) | (link.output.size() == 0 ? 0U : EPOLLOUT));
+}
+
+void LinkTable::on_event(LinkId id, uint32_t events) {
+  Link* link = find(id);
+  if (link == nullptr || link->stage == Stage::kFailed) return;
+  if (link->stage == Stage::kListening) return accept_from(*link);
+  if (link->stage == Stage::kConnecting) return greet(*link);
+  if (link->stage == Stage::kOpen && (events & EPOLLOUT) != 0) {
+    send(*link);
+    link->owner->touch();
+  }
+  if ((events & ~EPOLLOUT) != 0) receive(*link);
+}
+
+void LinkTable::receive(Link& link) {
+  FrameReader::Arrival arrival = link.input.read(link.socket.get(), shared_input_.filled());
+  if (arrival.ended) return fail(link, CloseReason::kBroken);
+  const Instant now = clock_now();
+  link.owner->touch();
+  if (deliver(link, arrival.finished.filled(), now)) std::ignore = deliver(link, arrival.following, now);
+  chunks_.give_back(std::move(arrival.finished));
+}
+
+/// False if the link has ended.
+bool LinkTable::deliver(Link& link, Bytes stream, Instant now) {
+  const LinkId id = link.id;
+  while (!stream.empty()) {
+    const ParsedFrame parsed = parse_frame(stream, link.owner->pool(), link.max_frame_size);
+    if (!parsed.error.empty()) {
+      refuse_stream(link, parsed.error);
+      return false;
+    }
+    if (!parsed.frame) {
+      link.input.keep(stream, parsed.size, chunks_);
+      break;
+    }
+    if (link.stage == Stage::kOpen) {
+      link.owner->machine_->on_frame(id, *parsed.frame, now);
+    } else {
+      continue_handshake(link, *parsed.frame, now);
+    }
+    if (link.id != id || link.stage == Stage::kFailed) return false;
+    stream = stream.subspan(parsed.size);
+  }
+  return true;
+}
+
+void LinkTable::refuse_stream(Link& link, std::string_view error) {
+  if (link.stage == Stage::kProving) {
+    send_handshake(link, link.handshake->denial());
+    return deny(link, fmt::format("it sent {}", error));
+  }
+  complain(*link.owner, "link_garbled", fmt::format("dropped {}: it sent {}", peer_host(link.socket), error));
+  fail(link, CloseReason::kBroken);
+}
+
+/// Counts every case, but logs at most ten a second: a stranger must not be able to fill the disk.
+void LinkTable::complain(Endpoint& owner, std::string_view event, std::string_view line) {
+  owner.note(event);
+  const Instant now = clock_now();
+  if (quiet_until_ > now + 1s) return;
+  quiet_until_ = std::max(quiet_until_, now) + 100ms;
+  owner.log(line);
+}
+
+}  // namespace pagepool

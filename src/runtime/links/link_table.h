@@ -1,0 +1,101 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "runtime/endpoint.h"
+#include "runtime/links/frame_reader.h"
+#include "runtime/links/handshake.h"
+#include "runtime/links/resolver.h"
+#include "runtime/links/send_queue.h"
+
+namespace pagepool {
+
+/// Every socket of one loop. link_table.cpp moves the bytes of open links, and link_setup.cpp opens them.
+///
+/// A machine may close any link inside any call to it, and a closed link's slot is reused. So an event or a
+/// list names a link by its id, and code that has called a machine checks the id again before it goes on.
+class LinkTable {
+ public:
+  explicit LinkTable(int epoll);
+
+  // For endpoints, which can reach only their own links.
+  uint16_t listen(Endpoint& owner, const Address& address);
+  [[nodiscard]] LinkId dial(Endpoint& owner, const Address& address);
+  [[nodiscard]] MutableBytes append(const Endpoint& owner, LinkId id, size_t size);
+  [[nodiscard]] size_t backlog(const Endpoint& owner, LinkId id) const;
+  void close(const Endpoint& owner, LinkId id);
+  void close_all(const Endpoint& owner);
+
+  // For the loop.
+  void on_event(LinkId id, uint32_t events);
+  /// Does what does not wait on a socket, and reports the failures that happened inside calls from machines.
+  void run_chores();
+  /// One send for each link that was written to, in the order of their first writes.
+  void flush();
+  [[nodiscard]] Instant next_chore() const;
+
+ private:
+  enum class Stage : uint8_t { kListening, kResolving, kConnecting, kProving, kOpen, kFailed };
+
+  struct Link {
+    LinkId id = kNoLink;
+    Endpoint* owner = nullptr;
+    Descriptor socket;
+    Stage stage{};
+    bool accepted = false;
+    bool written = false;   ///< It is in written_.
+    uint32_t interest = 0;  ///< What epoll watches for.
+    size_t max_frame_size = Handshake::kMaxFrameSize;
+    SendQueue output;
+    FrameReader input;
+    std::unique_ptr<Handshake> handshake;
+  };
+
+  /// A link to look at again: to resume listening, to ask the resolver again, or to end its handshake.
+  struct Reminder {
+    LinkId id;
+    Address address;
+  };
+
+  [[nodiscard]] Link* find(LinkId id) const;
+  [[nodiscard]] Link* find(const Endpoint& owner, LinkId id) const;
+  Link& add(Endpoint& owner, Stage stage);
+  void remove(Link& link);
+  [[nodiscard]] bool adopt(Link& link, Descriptor socket, uint32_t interest);
+  void watch(Link& link, uint32_t interest) const;
+  void fail(Link& link, CloseReason reason);
+  void fail_later(Link& link);
+
+  void receive(Link& link);
+  [[nodiscard]] bool deliver(Link& link, Bytes stream, Instant now);
+  void refuse_stream(Link& link, std::string_view error);
+  void send(Link& link);
+  void watch_open(Link& link) const;
+
+  void accept_from(Link& listener);
+  void connect(Link& link, const Address& address);
+  void send_handshake(Link& link, Bytes bytes);
+  void greet(Link& link);
+  void continue_handshake(Link& link, const Frame& frame, Instant now);
+  void open(Link& link, Instant now);
+  void deny(Link& link, std::string_view cause);
+  void on_reminder(const Reminder& reminder);
+  void complain(Endpoint& owner, std::string_view event, std::string_view line);
+
+  int epoll_;
+  std::vector<std::unique_ptr<Link>> slots_;
+  std::vector<uint32_t> vacant_;
+  uint64_t links_made_ = 0;
+  ChunkPool chunks_;
+  Chunk shared_input_;
+  std::vector<std::byte> discarded_;
+  std::vector<LinkId> written_;
+  std::vector<LinkId> failed_;
+  std::multimap<Instant, Reminder> reminders_;
+  Resolver resolver_;
+  Instant quiet_until_{};
+};
+
+}  // namespace pagepool

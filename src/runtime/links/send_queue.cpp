@@ -1,0 +1,46 @@
+#include "runtime/links/send_queue.h"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+
+namespace pagepool {
+namespace {
+
+constexpr size_t kChunksPerSend = 16;
+constexpr int kFlags = MSG_NOSIGNAL | MSG_DONTWAIT;
+
+ssize_t send_chunks(int socket, std::span<const Chunk> chunks) {
+  if (chunks.size() == 1) return ::send(socket, chunks[0].filled().data(), chunks[0].filled().size(), kFlags);
+  std::array<iovec, kChunksPerSend> pieces{};
+  msghdr message{.msg_iov = pieces.data(), .msg_iovlen = std::min(chunks.size(), pieces.size())};
+  for (size_t i = 0; i < message.msg_iovlen; ++i) {
+    pieces[i] = {chunks[i].filled().data(), chunks[i].filled().size()};
+  }
+  return ::sendmsg(socket, &message, kFlags);
+}
+
+}  // namespace
+
+bool SendQueue::send(int socket, ChunkPool& pool) {
+  if (size_ == 0) return true;
+  const ssize_t count = send_chunks(socket, chunks_);
+  if (count < 0) return errno == EAGAIN || errno == EINTR;
+  consume(count, pool);
+  return true;
+}
+
+void SendQueue::consume(size_t count, ChunkPool& pool) {
+  size_ -= count;
+  auto chunk = chunks_.begin();
+  for (; chunk != chunks_.end() && chunk->filled().size() <= count; ++chunk) {
+    count -= chunk->filled().size();
+    pool.give_back(std::move(*chunk));
+  }
+  if (chunk != chunks_.end()) chunk->begin += count;
+  chunks_.erase(chunks_.begin(), chunk);
+  if (chunks_.empty() && chunks_.capacity() > 2 * kChunksPerSend) chunks_.shrink_to_fit();
+}
+
+}  // namespace pagepool

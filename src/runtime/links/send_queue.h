@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/links/chunk_pool.h"
+
+namespace pagepool {
+
+/// What one link has yet to send, as a chain of chunks. Bytes never move once they are queued.
+class SendQueue {
+ public:
+  /// `size` more contiguous bytes at the back.
+  [[nodiscard]] MutableBytes append(size_t size, ChunkPool& pool) {
+    if (chunks_.empty() || chunks_.back().room() < size) chunks_.push_back(pool.take(size));
+    size_ += size;
+    return chunks_.back().extend(size);
+  }
+
+  /// Offers the front of the queue to `socket` in one system call. False if the connection has failed.
+  [[nodiscard]] bool send(int socket, ChunkPool& pool);
+  void clear(ChunkPool& pool) { consume(size_, pool); }
+  [[nodiscard]] size_t size() const { return size_; }
+
+ private:
+  void consume(size_t count, ChunkPool& pool);
+
+  std::vector<Chunk> chunks_;
+  size_t size_ = 0;
+};
+
+}  // namespace pagepool

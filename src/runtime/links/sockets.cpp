@@ -1,0 +1,87 @@
+#include "runtime/links/sockets.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "pagepool/pagepool.hpp"
+#include "runtime/units.h"
+
+namespace pagepool {
+namespace {
+
+sockaddr* generic(sockaddr_storage& storage) { return reinterpret_cast<sockaddr*>(&storage); }
+const sockaddr* generic(const sockaddr_storage& storage) {
+  return reinterpret_cast<const sockaddr*>(&storage);
+}
+
+/// An accepted socket inherits these options from its listener.
+Descriptor open_socket(const SocketAddress& address) {
+  Descriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return socket;
+  const int on = 1;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+  return socket;
+}
+
+}  // namespace
+
+std::optional<SocketAddress> look_up(const Address& address, Lookup lookup) {
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV | (lookup == Lookup::kNumeric ? AI_NUMERICHOST : 0),
+                       .ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  if (getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &list) != 0) return {};
+  const addrinfo* best = list;
+  while (best != nullptr && best->ai_family != AF_INET) best = best->ai_next;
+  if (best == nullptr) best = list;
+  SocketAddress found{.size = best->ai_addrlen};
+  std::memcpy(&found.storage, best->ai_addr, found.size);
+  freeaddrinfo(list);
+  return found;
+}
+
+Descriptor listen_on(const Address& address) {
+  const std::string failure = "cannot listen on " + format_address(address);
+  const std::optional<SocketAddress> found = look_up(address, Lookup::kByName);
+  if (!found) throw Error(Status::invalid, failure + ": no such host");
+  Descriptor socket = open_socket(*found);
+  const int on = 1;
+  if (!socket || setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
+      bind(socket.get(), generic(found->storage), found->size) != 0 || listen(socket.get(), SOMAXCONN) != 0) {
+    throw_errno(failure);
+  }
+  return socket;
+}
+
+Descriptor connect_to(const SocketAddress& address) {
+  Descriptor socket = open_socket(address);
+  if (socket && connect(socket.get(), generic(address.storage), address.size) != 0 && errno != EINPROGRESS) {
+    return {};
+  }
+  return socket;
+}
+
+uint16_t local_port(const Descriptor& socket) {
+  SocketAddress address{.size = sizeof address.storage};
+  getsockname(socket.get(), generic(address.storage), &address.size);
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  return ntohs(reinterpret_cast<const sockaddr_in*>(&address.storage)->sin_port);
+}
+
+std::string peer_host(const Descriptor& socket) {
+  SocketAddress address{.size = sizeof address.storage};
+  std::array<char, NI_MAXHOST> host{};
+  if (getpeername(socket.get(), generic(address.storage), &address.size) != 0 ||
+      getnameinfo(generic(address.storage), address.size, host.data(), host.size(), nullptr, 0,
+                  NI_NUMERICHOST) != 0) {
+    return "a peer";
+  }
+  return host.data();
+}
+
+}  // namespace pagepool

@@ -1,0 +1,32 @@
+// Opens non-blocking TCP sockets that do not delay small packets.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <optional>
+
+#include "protocol/ids.h"
+#include "runtime/system.h"
+
+namespace pagepool {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = 0;
+};
+
+enum class Lookup : uint8_t { kNumeric, kByName };
+
+/// A lookup by name may wait for DNS. IPv4 wins where a name has both, so that listener and dialler agree.
+[[nodiscard]] std::optional<SocketAddress> look_up(const Address& address, Lookup lookup);
+
+/// Throws Error(invalid) that names the address and the cause.
+[[nodiscard]] Descriptor listen_on(const Address& address);
+/// Starts to connect. The result is empty, with errno set, if that fails at once.
+[[nodiscard]] Descriptor connect_to(const SocketAddress& address);
+
+[[nodiscard]] uint16_t local_port(const Descriptor& socket);
+/// For logs.
+[[nodiscard]] std::string peer_host(const Descriptor& socket);
+
+}  // namespace pagepool

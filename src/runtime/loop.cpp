@@ -1,0 +1,92 @@
+#include "runtime/loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/check.h"
+#include "runtime/loop_parts.h"
+
+namespace pagepool {
+namespace {
+
+void run_posted(Loop::Parts& parts) {
+  // The bell is cleared first, so work that is posted from now on rings it again.
+  eventfd_t rings = 0;
+  eventfd_read(parts.bell.get(), &rings);
+  std::vector<std::function<void()>> batch;
+  {
+    const std::lock_guard lock(parts.posted_mutex);
+    batch.swap(parts.posted);
+  }
+  for (const auto& work : batch) work();
+}
+
+}  // namespace
+
+Loop::Loop() : parts_(std::make_unique<Parts>()) {
+  parts_->bell = Descriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  epoll_event event{EPOLLIN, {.u64 = raw(kNoLink)}};
+  if (!parts_->epoll || !parts_->bell ||
+      epoll_ctl(parts_->epoll.get(), EPOLL_CTL_ADD, parts_->bell.get(), &event) != 0) {
+    throw_errno("cannot start an event loop");
+  }
+}
+
+Loop::~Loop() = default;
+
+void Loop::wait(Duration timeout, Events& events) const {
+  timeout = std::clamp<Duration>(timeout, 0s, 1h);
+  const timespec limit{timeout / 1s, (timeout % 1s).count()};
+  const int count = epoll_pwait2(parts_->epoll.get(), events.ready.data(),
+                                 static_cast<int>(events.ready.size()), &limit, nullptr);
+  POOL_CHECK(count >= 0 || errno == EINTR, "epoll_pwait2, which needs Linux 5.11, failed with errno {}",
+             errno);
+  events.count = std::max(count, 0);
+}
+
+void Loop::dispatch(const Events& events) {
+  for (const epoll_event& event : std::span(events.ready).first(events.count)) {
+    const LinkId id{event.data.u64};
+    if (id == kNoLink) {
+      run_posted(*parts_);
+    } else {
+      parts_->links.on_event(id, event.events);
+    }
+  }
+}
+
+Instant Loop::settle() {
+  parts_->links.run_chores();
+  parts_->schedule.run_turns();
+  parts_->links.flush();
+  return std::min(parts_->schedule.next_turn(), parts_->links.next_chore());
+}
+
+void Loop::run() {
+  Events events;
+  for (Instant until = settle(); !parts_->stopping; until = settle()) {
+    wait(until - clock_now(), events);
+    dispatch(events);
+  }
+  parts_->stopping = false;
+  settle();
+}
+
+void Loop::stop() {
+  parts_->stopping = true;
+  wake();
+}
+
+void Loop::wake() const { eventfd_write(parts_->bell.get(), 1); }
+
+void Loop::post(std::function<void()> work) {
+  {
+    const std::lock_guard lock(parts_->posted_mutex);
+    parts_->posted.push_back(std::move(work));
+  }
+  wake();
+}
+
+}  // namespace pagepool

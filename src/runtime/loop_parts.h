@@ -1,0 +1,22 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "runtime/links/link_table.h"
+#include "runtime/schedule.h"
+
+namespace pagepool {
+
+/// What a Loop shares with its endpoints and hides from everyone else.
+struct Loop::Parts {
+  Descriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
+  Descriptor bell;  ///< An eventfd, which epoll knows as kNoLink.
+  LinkTable links{epoll.get()};
+  Schedule schedule;
+  std::atomic<bool> stopping = false;
+  std::mutex posted_mutex;
+  std::vector<std::function<void()>> posted;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,52 @@
+#include "runtime/schedule.h"
+
+#include "runtime/system.h"
+
+namespace pagepool {
+
+size_t Schedule::add_seat() {
+  if (vacant_.empty()) {
+    seats_.emplace_back();
+    return seats_.size() - 1;
+  }
+  const size_t seat = vacant_.back();
+  vacant_.pop_back();
+  return seat;
+}
+
+void Schedule::remove_seat(size_t seat) {
+  seats_[seat].machine = nullptr;
+  seats_[seat].due = kNever;
+  vacant_.push_back(seat);
+}
+
+void Schedule::attach(size_t seat, Machine& machine) {
+  seats_[seat].machine = &machine;
+  touch(seat);
+}
+
+void Schedule::touch_due(Instant now) {
+  earliest_ = kNever;
+  for (size_t seat = 0; seat < seats_.size(); ++seat) {
+    if (seats_[seat].due <= now) {
+      touch(seat);
+    } else {
+      earliest_ = std::min(earliest_, seats_[seat].due);
+    }
+  }
+}
+
+void Schedule::run_turns() {
+  if (const Instant now = clock_now(); now >= earliest_) touch_due(now);
+  running_.swap(touched_);
+  for (const size_t seat : running_) {
+    seats_[seat].touched = false;
+    if (seats_[seat].machine == nullptr) continue;
+    const Instant due = seats_[seat].machine->on_turn(clock_now());
+    seats_[seat].due = due;
+    earliest_ = std::min(earliest_, due);
+  }
+  running_.clear();
+}
+
+}  // namespace pagepool
