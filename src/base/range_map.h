@@ -42,6 +42,12 @@ class RangeMap {
     return it != by_end_.end() && it->second.range.first <= key ? &it->second : nullptr;
   }
 
+  /// The entry that holds `key`, or else the next one.
+  [[nodiscard]] const Entry* first_from(uint64_t key) const {
+    const auto it = by_end_.upper_bound(key);
+    return it != by_end_.end() ? &it->second : nullptr;
+  }
+
   /// Calls `visit(range, value)` in key order for each entry, clipped to `within`. It must not change the
   /// map.
   template <typename Visit>

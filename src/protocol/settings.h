@@ -29,6 +29,10 @@ struct Settings {
   Duration copy_timeout = 2s;
   /// How long an accepted connection has to prove its key.
   Duration handshake_timeout = 10s;
+  /// How long the rebalancer waits after a server joins or leaves. A load must stay uneven for twice as long.
+  Duration rebalance_delay = 5s;
+  /// How long the rebalancer leaves pages alone that were moved by hand or for their load.
+  Duration pin_time = 10min;
   /// The most by which the rates of two clocks may differ.
   uint32_t clock_drift_percent = 10;
   /// The most pages that one intent revokes. An intent never spans extents.
@@ -41,6 +45,8 @@ struct Settings {
   uint32_t copy_chunk_pages = 8;
   /// The most pages that one copy may have sent and not had confirmed.
   uint32_t copy_window_pages = 256;
+  /// The least that the directory logs between two snapshots.
+  uint32_t snapshot_log_bytes = 128U << 10U;
 
   /// The most that another clock can gain or lose on ours in `span`.
   [[nodiscard]] Duration drift_over(Duration span) const { return span / 100 * clock_drift_percent; }
