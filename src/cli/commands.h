@@ -5,5 +5,6 @@
 
 namespace pagepool {
 
+void declare_init(const Command& program);
 
 }  // namespace pagepool

@@ -209,6 +209,23 @@ const DirectoryEntry& Config::directory(std::string_view name) const {
   return *entry;
 }
 
+Config Config::limited_to(Role role) const {
+  Config limited = *this;
+  std::fill(limited.credentials.keys.begin() + raw(role) + 1, limited.credentials.keys.end(), std::nullopt);
+  return limited;
+}
+
+DirectoryEntry numbered_directory(size_t number, const Address& address,
+                                  const std::filesystem::path& data_folder) {
+  const auto port = [&](int offset) { return static_cast<uint16_t>(address.port + offset); };
+  return {.name = fmt::format("d{}", number),
+          .address = address,
+          .http = {kLoopback, port(1)},
+          .etcd_client = {address.host, port(2)},
+          .etcd_peer = {address.host, port(3)},
+          .etcd_data = data_folder / fmt::format("etcd{}", number)};
+}
+
 Config load_config(const std::filesystem::path& path) {
   if (!path.empty()) return ConfigReader(path).read();
   const char* from_environment =

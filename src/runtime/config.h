@@ -21,6 +21,13 @@ struct DirectoryEntry {
   std::filesystem::path etcd_data;  ///< Once loaded, a relative path has been joined to the file's folder.
 };
 
+inline constexpr const char* kLoopback = "127.0.0.1";
+inline constexpr int kDirectoryPorts = 4;
+
+/// The entry "d<number>", on kDirectoryPorts ports from that of `address`. HTTP stays on loopback.
+[[nodiscard]] DirectoryEntry numbered_directory(size_t number, const Address& address,
+                                                const std::filesystem::path& data_folder);
+
 struct Config {
   Credentials credentials;
   std::vector<DirectoryEntry> directories;
@@ -29,6 +36,8 @@ struct Config {
   [[nodiscard]] std::vector<Address> directory_addresses() const;
   /// Throws Error(invalid) if there is none of that name.
   [[nodiscard]] const DirectoryEntry& directory(std::string_view name) const;
+  /// Without the keys of the roles above `role`.
+  [[nodiscard]] Config limited_to(Role role) const;
 };
 
 /// Reads `path`, or $PAGEPOOL_CONFIG if that is empty. Throws Error(invalid) that names the file, line and

@@ -37,8 +37,7 @@ Loop::Loop() : parts_(std::make_unique<Parts>()) {
 Loop::~Loop() = default;
 
 void Loop::wait(Duration timeout, Events& events) const {
-  timeout = std::clamp<Duration>(timeout, 0s, 1h);
-  const timespec limit{timeout / 1s, (timeout % 1s).count()};
+  const timespec limit = to_timespec(std::clamp<Duration>(timeout, 0s, 1h));
   const int count = epoll_pwait2(parts_->epoll.get(), events.ready.data(),
                                  static_cast<int>(events.ready.size()), &limit, nullptr);
   POOL_CHECK(count >= 0 || errno == EINTR, "epoll_pwait2, which needs Linux 5.11, failed with errno {}",

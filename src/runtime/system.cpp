@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sched.h>
 #include <sys/random.h>
 
 #include <array>
@@ -28,6 +29,16 @@ std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
   return name.data();
+}
+
+std::vector<uint32_t> usable_cores() {
+  cpu_set_t set{};
+  sched_getaffinity(0, sizeof set, &set);
+  std::vector<uint32_t> cores;
+  for (uint32_t core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  }
+  return cores;
 }
 
 void throw_errno(std::string_view what) {
@@ -70,15 +81,23 @@ std::string read_text(const std::filesystem::path& path) {
   return text;
 }
 
-void write_text(const std::filesystem::path& path, std::string_view text) {
-  const std::filesystem::path draft = fmt::format("{}.{:x}", path.string(), random_value<uint32_t>());
-  try {
-    write_fully(open_file(draft, O_WRONLY | O_CREAT | O_EXCL), std::as_bytes(std::span(text)), path);
-    if (::rename(draft.c_str(), path.c_str()) != 0) throw_errno("cannot write " + path.string());
-  } catch (const Error&) {
-    ::unlink(draft.c_str());
-    throw;
+DraftFile::DraftFile(std::filesystem::path path, mode_t mode)
+    : path_(std::move(path)),
+      draft_(fmt::format("{}.partial-{:08x}", path_.string(), random_value<uint32_t>())),
+      file_(::open(draft_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode)) {
+  if (!file_) throw_errno("cannot write " + path_.string());
+}
+
+void DraftFile::publish() const {
+  if (::fsync(file_.get()) != 0 || ::rename(draft_.c_str(), path_.c_str()) != 0) {
+    throw_errno("cannot write " + path_.string());
   }
+}
+
+void write_text(const std::filesystem::path& path, std::string_view text) {
+  const DraftFile draft(path, 0600);
+  write_fully(draft.file(), std::as_bytes(std::span(text)), path);
+  draft.publish();
 }
 
 }  // namespace pagepool

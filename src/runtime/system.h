@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -15,6 +16,8 @@ namespace pagepool {
 
 /// CLOCK_BOOTTIME.
 [[nodiscard]] Instant clock_now();
+
+[[nodiscard]] inline timespec to_timespec(Duration span) { return {span / 1s, (span % 1s).count()}; }
 
 void fill_random(MutableBytes bytes);
 
@@ -27,6 +30,8 @@ template <typename T>
 }
 
 [[nodiscard]] std::string host_name();
+/// The numbers of the cores that this thread may run on.
+[[nodiscard]] std::vector<uint32_t> usable_cores();
 
 /// Throws Error(invalid) that says "`what`: " and errno's text.
 [[noreturn]] void throw_errno(std::string_view what);
@@ -61,6 +66,26 @@ class Descriptor {
 void write_fully(const Descriptor& file, Bytes bytes, const std::filesystem::path& path);
 /// The whole of a file of at most 1 MiB.
 [[nodiscard]] std::string read_text(const std::filesystem::path& path);
+
+/// A file that is written under another name, so that `path` shows what it had before or all that is new.
+class DraftFile {
+ public:
+  DraftFile(std::filesystem::path path, mode_t mode);
+  /// Removes the draft unless it was published.
+  ~DraftFile() { ::unlink(draft_.c_str()); }
+  DraftFile(const DraftFile&) = delete;
+  DraftFile& operator=(const DraftFile&) = delete;
+
+  [[nodiscard]] const Descriptor& file() const { return file_; }
+  /// Puts the draft on disk, and then in place.
+  void publish() const;
+
+ private:
+  std::filesystem::path path_;
+  std::filesystem::path draft_;
+  Descriptor file_;
+};
+
 /// Writes a file for its owner alone. Readers see the old text or all of the new.
 void write_text(const std::filesystem::path& path, std::string_view text);
 

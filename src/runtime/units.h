@@ -21,6 +21,9 @@ namespace pagepool {
 /// The name of a server, zone or directory: up to 63 letters, digits, dots, dashes and underscores.
 [[nodiscard]] std::string parse_name(std::string_view text);
 
+/// Rounds up.
+[[nodiscard]] constexpr uint64_t pages_for(uint64_t bytes) { return (bytes + kPageSize - 1) / kPageSize; }
+
 /// Exact, in the largest unit that divides it.
 [[nodiscard]] std::string format_duration(Duration duration);
 /// Rounded for people: "1.5 GiB".

@@ -1,0 +1,147 @@
+#include "runtime/block_supplier.h"
+
+#include <pthread.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "runtime/system.h"
+
+namespace pagepool {
+namespace {
+
+constexpr size_t kArenaBlocks = 512;
+constexpr size_t kArenaSize = (kArenaBlocks + 1) * kBlockSize;  // One more, to align the rest.
+constexpr size_t kIdleStock = 2;
+constexpr size_t kMostStock = 32;
+constexpr Duration kReviewInterval = 200ms;
+
+std::byte* pop(std::vector<std::byte*>& blocks) {
+  std::byte* block = blocks.back();
+  blocks.pop_back();
+  return block;
+}
+
+/// False if the system has no memory. Before Linux 5.14 this does nothing, and the first write faults
+/// instead.
+bool populate(std::byte* block) {
+  return madvise(block, kBlockSize, MADV_POPULATE_WRITE) == 0 || errno != ENOMEM;
+}
+
+}  // namespace
+
+class BlockSupplier::Source final : public BlockSource {
+ public:
+  explicit Source(BlockSupplier& supplier) : supplier_(supplier) {}
+
+  std::byte* acquire() override {
+    std::unique_lock lock(supplier_.mutex_);
+    ++acquired;
+    wanted = std::min(wanted + 1, kMostStock);
+    std::byte* block = stock.empty() ? supplier_.take_vacant() : pop(stock);
+    lock.unlock();
+    supplier_.work_.notify_one();
+    return block;
+  }
+
+  void release(std::byte* block) override {
+    {
+      const std::lock_guard lock(supplier_.mutex_);
+      supplier_.released_.push_back(block);
+    }
+    supplier_.work_.notify_one();
+  }
+
+  void discard(MutableBytes pages) override { madvise(pages.data(), pages.size(), MADV_DONTNEED); }
+
+  /// Keeps a quarter of what the shard took since the last review.
+  void review() {
+    wanted = std::min(kIdleStock + std::exchange(acquired, 0) / 4, kMostStock);
+    while (stock.size() > wanted) supplier_.released_.push_back(pop(stock));
+  }
+
+  [[nodiscard]] size_t shortfall() const { return wanted - std::min(wanted, stock.size()); }
+
+  std::vector<std::byte*> stock;
+  size_t wanted = kIdleStock;
+  size_t acquired = 0;
+
+ private:
+  BlockSupplier& supplier_;
+};
+
+BlockSupplier::BlockSupplier(size_t shards) : sources_(shards) {
+  for (auto& source : sources_) source = std::make_unique<Source>(*this);
+  thread_ = std::thread([this] { run(); });
+}
+
+BlockSupplier::~BlockSupplier() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  work_.notify_one();
+  thread_.join();
+  for (void* arena : arenas_) munmap(arena, kArenaSize);
+}
+
+BlockSource& BlockSupplier::source(size_t shard) const { return *sources_.at(shard); }
+
+std::byte* BlockSupplier::take_vacant() {
+  if (vacant_.empty()) {
+    void* arena =
+        mmap(nullptr, kArenaSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (arena == MAP_FAILED) return nullptr;
+    arenas_.push_back(arena);
+    madvise(arena, kArenaSize, MADV_HUGEPAGE);
+    // A core dump with the pages in it would take minutes, while hosts wait for the process to die.
+    madvise(arena, kArenaSize, MADV_DONTDUMP);
+    size_t size = kArenaSize;
+    auto* first = static_cast<std::byte*>(std::align(kBlockSize, kArenaBlocks * kBlockSize, arena, size));
+    for (size_t block = kArenaBlocks; block-- > 0;) vacant_.push_back(first + block * kBlockSize);
+  }
+  return pop(vacant_);
+}
+
+bool BlockSupplier::restock(Source& source, std::unique_lock<std::mutex>& lock) {
+  std::byte* block = take_vacant();
+  if (block == nullptr) return false;
+  lock.unlock();
+  const bool ready = populate(block);
+  if (!ready) madvise(block, kBlockSize, MADV_DONTNEED);
+  lock.lock();
+  (ready ? source.stock : vacant_).push_back(block);
+  return ready;
+}
+
+bool BlockSupplier::do_one_job(std::unique_lock<std::mutex>& lock) {
+  const bool frees = !released_.empty();
+  if (frees) {
+    std::byte* block = pop(released_);
+    lock.unlock();
+    madvise(block, kBlockSize, MADV_DONTNEED);
+    lock.lock();
+    vacant_.push_back(block);
+  }
+  Source& neediest = **std::ranges::max_element(sources_, {}, &Source::shortfall);
+  return (neediest.shortfall() > 0 && restock(neediest, lock)) || frees;
+}
+
+void BlockSupplier::run() {
+  pthread_setname_np(pthread_self(), "blocks");
+  // So that waking this thread never takes the core from the shard that woke it.
+  const sched_param priority{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &priority);
+
+  std::unique_lock lock(mutex_);
+  for (Instant next_review{}; !stopping_;) {
+    if (const Instant now = clock_now(); now >= next_review) {
+      for (const auto& source : sources_) source->review();
+      next_review = now + kReviewInterval;
+    }
+    if (!do_one_job(lock)) work_.wait_for(lock, kReviewInterval);
+  }
+}
+
+}  // namespace pagepool

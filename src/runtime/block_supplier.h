@@ -1,0 +1,47 @@
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/time.h"
+#include "server/block_source.h"
+
+namespace pagepool {
+
+/// Real memory for the shards of one process, in huge pages where the system has them.
+///
+/// Clearing a new block takes about as long as a hundred accesses, so one background thread does that ahead
+/// of need, and also gives released blocks back. Addresses are reserved a gibibyte at a time and never
+/// unmapped: a mapping for each block would pass vm.max_map_count at 128 GiB, and unmapping stalls every
+/// other thread.
+class BlockSupplier {
+ public:
+  explicit BlockSupplier(size_t shards);
+  ~BlockSupplier();
+  BlockSupplier(const BlockSupplier&) = delete;
+  BlockSupplier& operator=(const BlockSupplier&) = delete;
+
+  [[nodiscard]] BlockSource& source(size_t shard) const;
+
+ private:
+  class Source;
+
+  void run();
+  [[nodiscard]] bool do_one_job(std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] bool restock(Source& source, std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] std::byte* take_vacant();
+
+  std::mutex mutex_;  ///< Guards all below and each Source. It is never held while memory is touched.
+  std::condition_variable work_;
+  std::vector<std::unique_ptr<Source>> sources_;
+  std::vector<std::byte*> released_;
+  std::vector<std::byte*> vacant_;  ///< Addresses with no memory behind them.
+  std::vector<void*> arenas_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace pagepool
