@@ -2,6 +2,9 @@
 //
 // Every page is a linearizable register. Accesses report through Request::status and never throw.
 // Connecting and the calls on regions throw Error.
+//
+// A Client or Context does not survive fork(). In the child its accesses give `invalid`, its other calls
+// throw it, and destroying it is harmless. The child may make new ones.
 #pragma once
 
 #include <chrono>
@@ -41,6 +44,7 @@ class Context {
 
   /// Does I/O and runs completions on this thread, until some have run or `timeout` has passed.
   /// Returns how many ran. Optional: it spares an asynchronous program a thread switch for each request.
+  /// Within 2 ms of a poll(), submit() leaves the sending to the next one, so that requests share packets.
   std::size_t poll(std::chrono::nanoseconds timeout);
 
   class Impl;
@@ -59,8 +63,9 @@ struct Options {
   std::shared_ptr<Context> context;  ///< Empty means one of a few that the whole process shares.
 };
 
-/// Runs when a request is complete, on a thread that is doing the Context's I/O. It may submit().
-/// It must not throw, make a call that waits, or destroy a Client.
+/// Runs when a request is complete: in poll(), flush() or ~Client(), or else on the background thread. A
+/// Context runs one at a time, so a slow one delays the rest, and one that outlasts the lease may cost it. It
+/// may submit(). It must not throw or destroy a Client. A call that waits gives `invalid` there.
 using Completion = std::function<void(Request&)>;
 
 /// One host of the pool, with its own connections and lease. Any thread may call it.
@@ -72,7 +77,7 @@ class Client {
  public:
   /// Joins the pool. Throws `invalid` (bad file), `denied` (wrong key) or `unavailable` (no directory).
   explicit Client(const Options& options = {});
-  /// Waits for requests in flight, then leaves the pool.
+  /// Waits for requests in flight, then leaves the pool. Meanwhile submit() starts nothing.
   ~Client();
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
@@ -101,7 +106,7 @@ class Client {
   bool run(std::span<Request> batch);
 
   /// Starts as many of the first requests as `max_in_flight` allows and returns that number, without waiting.
-  /// `done` runs exactly once for each of them, and never inside this call.
+  /// `done`, which may be empty, runs exactly once for each of them, and never inside this call.
   [[nodiscard]] std::size_t submit(std::span<Request> requests, const Completion& done);
   /// Waits until every request submitted before this call is complete and its Completion has returned.
   void flush();

@@ -1,0 +1,1 @@
+pagepool_layer(client pagepool_host pagepool_runtime Threads::Threads)

@@ -1,0 +1,91 @@
+#include <fmt/core.h>
+
+#include "client/session.h"
+
+namespace pagepool {
+namespace {
+
+// The other half is left for threads in blocking calls.
+constexpr size_t kMostPlaces = kMostInFlight / 2;
+
+void check(const Options& options) {
+  const auto require = [](bool condition, const std::string& rule) {
+    if (!condition) throw Error(Status::invalid, rule);
+  };
+  require(options.timeout.count() > 0, "timeout must be positive");
+  require(options.directory_timeout.count() > 0, "directory_timeout must be positive");
+  require(options.max_in_flight >= 1 && options.max_in_flight <= kMostPlaces,
+          fmt::format("max_in_flight must be from 1 to {}", kMostPlaces));
+  require(options.name.size() <= kLongestName, fmt::format("name must be at most {} bytes", kLongestName));
+}
+
+Request complete(Client& client, Request request) {
+  client.run(request);
+  return request;
+}
+
+}  // namespace
+
+Client::Client(const Options& options) {
+  check(options);
+  const Config config = load_config(options.config);
+  impl_ = std::make_unique<Impl>(options, config, options.context ? options.context : shared_context());
+  impl_->join();
+}
+
+Client::~Client() {
+  if (impl_->guard().forked()) {
+    std::ignore = impl_.release();
+  } else if (Context::Impl::in_completion()) {
+    // Leaving waits for completions, this one included. A garbage collector can bring a program here.
+    start_quiet_thread([impl = std::shared_ptr<Impl>(std::move(impl_))] {}).detach();
+  }
+}
+
+Region Client::create_region(std::string_view name, uint64_t pages) {
+  return impl_->call(RegionVerb::kCreate, name, pages).front();
+}
+
+Region Client::open_region(std::string_view name) { return impl_->call(RegionVerb::kOpen, name).front(); }
+
+void Client::drop_region(std::string_view name) { impl_->call(RegionVerb::kDrop, name); }
+
+std::vector<Region> Client::list_regions() { return impl_->call(RegionVerb::kList, {}); }
+
+Request Client::read(const Region& region, uint64_t page, Request::Page into) {
+  return complete(*this, Request::read(region, page, into));
+}
+
+Request Client::write(const Region& region, uint64_t page, Request::ConstPage from) {
+  return complete(*this, Request::write(region, page, from));
+}
+
+Request Client::write_if(const Region& region, uint64_t page, Request::ConstPage from, uint64_t expected) {
+  return complete(*this, Request::write_if(region, page, from, expected));
+}
+
+Request Client::fetch_add(const Region& region, uint64_t page, uint32_t offset, uint64_t addend) {
+  return complete(*this, Request::fetch_add(region, page, offset, addend));
+}
+
+Status Client::run(Request& request) {
+  impl_->run({&request, 1});
+  return request.status;
+}
+
+bool Client::run(std::span<Request> batch) {
+  impl_->run(batch);
+  return std::ranges::all_of(batch, &Request::ok);
+}
+
+size_t Client::submit(std::span<Request> requests, const Completion& done) {
+  return impl_->submit(requests, done);
+}
+
+void Client::flush() { impl_->flush(); }
+
+void Client::renew() { impl_->renew(); }
+
+uint64_t Client::id() const { return impl_->id(); }
+
+}  // namespace pagepool

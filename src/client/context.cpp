@@ -1,0 +1,68 @@
+#include <pthread.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+
+#include "client/driver.h"
+
+namespace pagepool {
+namespace {
+
+constexpr unsigned kMostSharedContexts = 8;
+
+struct SharedContexts {
+  ForkGuard guard;
+  std::mutex mutex;
+  std::vector<std::weak_ptr<Context>> contexts{
+      std::clamp(std::thread::hardware_concurrency(), 1U, kMostSharedContexts)};
+};
+
+// Never destroyed, so that clients may outlive main(), and replaced in a child, where its mutex may be held.
+SharedContexts& shared_contexts() {
+  static std::atomic<SharedContexts*> current{nullptr};
+  SharedContexts* seen = current.load();
+  if (seen != nullptr && !seen->guard.forked()) return *seen;
+  auto fresh = std::make_unique<SharedContexts>();
+  return current.compare_exchange_strong(seen, fresh.get()) ? *fresh.release() : *seen;
+}
+
+}  // namespace
+
+std::shared_ptr<Context> shared_context() {
+  SharedContexts& shared = shared_contexts();
+  const std::lock_guard held(shared.mutex);
+  std::weak_ptr<Context>& least_used =
+      *std::ranges::min_element(shared.contexts, {}, &std::weak_ptr<Context>::use_count);
+  std::shared_ptr<Context> context = least_used.lock();
+  if (!context) least_used = context = std::make_shared<Context>();
+  return context;
+}
+
+std::thread start_quiet_thread(std::function<void()> work) {
+  // A thread inherits its mask, so no signal can reach it before it runs.
+  struct Blocked {
+    Blocked() {
+      sigset_t all;
+      sigfillset(&all);
+      pthread_sigmask(SIG_SETMASK, &all, &before);
+    }
+    ~Blocked() { pthread_sigmask(SIG_SETMASK, &before, nullptr); }
+    sigset_t before{};
+  } const blocked;
+  try {
+    return std::thread(std::move(work));
+  } catch (const std::system_error& error) {
+    throw Error(Status::unavailable, std::string("cannot start a thread: ") + error.what());
+  }
+}
+
+Context::Context() : impl_(std::make_unique<Impl>()) {}
+
+Context::~Context() {
+  if (impl_->guard().forked()) std::ignore = impl_.release();
+}
+
+size_t Context::poll(std::chrono::nanoseconds timeout) { return impl_->poll(timeout); }
+
+}  // namespace pagepool

@@ -1,0 +1,176 @@
+#include "client/driver.h"
+
+#include <algorithm>
+
+#include "host/outcomes.h"
+
+namespace pagepool {
+namespace {
+
+/// How long the program's threads are trusted to come back to the loop. The background thread looks this
+/// often, so the sockets go unwatched for at most twice as long: well within a revocation's deadline.
+constexpr Duration kGrace = 2ms;
+
+thread_local const Context::Impl* completing_for = nullptr;
+
+}  // namespace
+
+Context::Impl::Impl() : thread_(start_quiet_thread([this] { run_in_background(); })) {}
+
+Context::Impl::~Impl() {
+  {
+    const Lock held = lock();
+    stopping_ = true;
+    rouse(background_);
+  }
+  thread_.join();
+}
+
+bool Context::Impl::in_completion() { return completing_for != nullptr; }
+
+void Context::Impl::check_may_wait() const {
+  guard_.check();
+  if (in_completion()) throw Error(Status::invalid, "a Completion must not make a call that waits");
+}
+
+bool Context::Impl::is_polled(Instant now) const {
+  const auto polls = [](const Waiter* waiter) {
+    return waiter != nullptr && waiter->kind == Waiter::Kind::kPoll;
+  };
+  return now < polled_at_ + kGrace || polls(leader_) || std::ranges::any_of(followers_, polls);
+}
+
+void Context::Impl::rouse(Waiter& waiter) {
+  if (&waiter != leader_) return waiter.roused.notify_one();
+  if (std::exchange(leader_wakes_, Instant::min()) != Instant::min()) loop_.wake();
+}
+
+void Context::Impl::settle() {
+  unsent_ = false;
+  next_settle_ = loop_.settle();
+  if (leader_ != nullptr && next_settle_ < leader_wakes_) rouse(*leader_);
+  if (can_complete()) rouse_completers();
+}
+
+void Context::Impl::rouse_completers() {
+  const auto rouse_if_willing = [&](Waiter* waiter) {
+    if (waiter != nullptr && waiter->kind != Waiter::Kind::kCall) rouse(*waiter);
+  };
+  rouse_if_willing(leader_);
+  std::ranges::for_each(followers_, rouse_if_willing);
+  if (can_complete() && (parked_ || !is_polled(clock_now()))) rouse(background_);
+}
+
+void Context::Impl::on_submitted(size_t count, Instant now) {
+  asynchronous_ += count;
+  unsent_ = true;
+  if (completing_for == this || (leader_ == nullptr && is_polled(now))) return;
+  settle();
+  hand_over();
+}
+
+void Context::Impl::lead(Lock& lock, Waiter& waiter, Instant until) {
+  if (unsent_) settle();
+  if (waiter.kind != Waiter::Kind::kCall && can_complete()) until = Instant{};
+  leader_ = &waiter;
+  leader_wakes_ = until = std::min(until, next_settle_);
+  lock.unlock();
+  loop_.wait(until - clock_now(), events_);
+  lock.lock();
+  leader_ = nullptr;
+  if (waiter.kind == Waiter::Kind::kPoll) polled_at_ = clock_now();
+  loop_.dispatch(events_);
+  settle();
+}
+
+void Context::Impl::follow(Lock& lock, Waiter& waiter, Instant until) {
+  const Instant now = clock_now();
+  if (now >= until) return;
+  called_at_ = now;  // If the background thread leads, this makes its turn the last.
+  followers_.push_back(&waiter);
+  waiter.roused.wait_for(lock, std::min<Duration>(until - now, kLongestTimeout));
+  std::erase(followers_, &waiter);
+}
+
+// Looks at the sockets even when completions are ready, so that requests which fail at once and are submitted
+// again cannot starve the rest.
+size_t Context::Impl::take_turn(Lock& lock, Waiter& waiter, Instant until) {
+  const bool completes = waiter.kind != Waiter::Kind::kCall;
+  if (leader_ == nullptr) {
+    lead(lock, waiter, until);
+  } else if (!completes || !can_complete()) {
+    follow(lock, waiter, until);
+  }
+  called_at_ = clock_now();
+  if (waiter.kind == Waiter::Kind::kPoll) polled_at_ = called_at_;
+  return completes && can_complete() ? run_completions(lock) : 0;
+}
+
+void Context::Impl::hand_over() {
+  if (leader_ != nullptr) return;
+  if (!followers_.empty()) {
+    rouse(*followers_.back());
+  } else if (parked_ || (asynchronous_ > 0 && !is_polled(clock_now()))) {
+    rouse(background_);
+  }
+}
+
+size_t Context::Impl::run_completions(Lock& lock) {
+  completing_ = true;
+  running_.swap(finished_);
+  const size_t count = running_.size();
+  asynchronous_ -= count;
+  for (const Finished& one : running_) one.submission->before_completion();
+  hand_over();
+
+  lock.unlock();
+  completing_for = this;
+  for (const Finished& one : running_) one.submission->complete(*one.request);
+  completing_for = nullptr;
+  lock.lock();
+
+  for (const Finished& one : running_) one.submission->after_completion();
+  running_.clear();
+  completing_ = false;
+  if (unsent_) settle();
+  rouse_completers();
+  return count;
+}
+
+size_t Context::Impl::poll(Duration timeout) {
+  check_may_wait();
+  Lock held = lock();
+  Waiter waiter{Waiter::Kind::kPoll};
+  polled_at_ = clock_now();
+  const Instant until = polled_at_ + std::clamp<Duration>(timeout, {}, kLongestTimeout);
+  if (unsent_) settle();
+  size_t count = 0;
+  do {
+    count = take_turn(held, waiter, until);
+  } while (count == 0 && polled_at_ < until);
+  if (count > 0) polled_at_ = clock_now();
+  hand_over();
+  return count;
+}
+
+void Context::Impl::run_in_background() {
+  Lock held = lock();
+  while (!stopping_) {
+    const Instant now = clock_now();
+    const bool called = now < called_at_ + kGrace;
+    const bool needed = !is_polled(now) && leader_ == nullptr && (asynchronous_ > 0 || !called);
+    if (needed) lead(held, background_, kNever);
+    if (can_complete() && !is_polled(clock_now())) {
+      run_completions(held);
+    } else if (!needed && leader_ != nullptr && !called) {
+      parked_ = true;  // A long wait, whose thread hands over when it ends.
+      background_.roused.wait(held);
+      parked_ = false;
+    } else if (!needed) {
+      hand_over();
+      background_.roused.wait_for(held, kGrace);
+    }
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "client/driver.h"
+#include "host/host.h"
+#include "runtime/endpoint.h"
+
+namespace pagepool {
+
+/// Keeps a name that the directory would refuse from making a frame too large for it to read.
+inline constexpr size_t kLongestName = 255;
+
+/// A Host on a Context's loop, and the calls that wait for it. The Context's mutex guards all of it.
+class Client::Impl final : private Machine {
+ public:
+  Impl(const Options& options, const Config& config, std::shared_ptr<Context> context);
+  ~Impl() override;
+
+  [[nodiscard]] const ForkGuard& guard() const { return driver_.guard(); }
+  [[nodiscard]] uint64_t id() const { return id_; }
+
+  void join();
+  void renew();
+  std::vector<Region> call(RegionVerb verb, std::string_view name, uint64_t pages = 0);
+  void run(std::span<Request> batch);
+  size_t submit(std::span<Request> requests, Completion done);
+  void flush();
+
+ private:
+  /// Whom a request's cookie names.
+  class Owner {
+   public:
+    virtual void on_finished(Request& request) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+  struct Batch;
+  struct Job;
+  struct Call {
+    CallId id{};
+    Waiter waiter;
+    std::optional<CallResult> result;
+  };
+
+  void start(std::span<Request> requests, Owner& owner, Instant now);
+  [[nodiscard]] size_t free_places() const { return places_ - std::min(places_, taken_); }
+  std::vector<Region> await(Context::Impl::Lock& lock, CallId id);
+  void flush(Context::Impl::Lock& lock);
+
+  void on_accept(LinkId link, Role role, Instant now) override { host_->on_accept(link, role, now); }
+  void on_frame(LinkId link, const Frame& frame, Instant now) override { host_->on_frame(link, frame, now); }
+  void on_close(LinkId link, CloseReason reason, Instant now) override { host_->on_close(link, reason, now); }
+  Instant on_turn(Instant now) override;
+
+  std::shared_ptr<Context> context_;
+  Context::Impl& driver_;
+  // Optional so that they can come and go under the lock.
+  std::optional<Endpoint> endpoint_;
+  std::optional<Host> host_;
+  uint64_t id_ = 0;
+  size_t places_;
+  size_t taken_ = 0;
+  bool closing_ = false;
+  uint64_t jobs_started_ = 0;
+  std::list<Job> jobs_;  ///< In the order of submission.
+  std::list<Job> spare_jobs_;
+  std::vector<Call*> calls_;
+  std::vector<Completed> completed_;
+};
+
+}  // namespace pagepool
