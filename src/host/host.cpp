@@ -225,7 +225,7 @@ Instant Host::on_turn(Instant now) {
   check_lease(now);
   if (lease_.state() == Lease::State::kRetired) {
     fail_calls(Status::fenced, kRetired);
-    return accesses_.on_turn(now);
+    return kNever;
   }
   const Instant directory = directory_.on_turn(now);
   const Instant calls = calls_.on_turn(now);

@@ -1,0 +1,1 @@
+pagepool_test(host pagepool_host)

@@ -1,0 +1,145 @@
+#include "tests/host/host_story.h"
+
+namespace pagepool {
+namespace {
+
+class Leases : public HostStory {
+ protected:
+  std::string read_outcome() {
+    submit(read);
+    return outcome(read);
+  }
+
+  Request read = Request::read(region, 5, buffer);
+};
+
+TEST_F(Leases, TheTermCountsFromTheSendingLessTheDrift) {
+  enrol({member(kA)});
+  welcome(kA, Standing::kNew);
+  const Instant sent = now;
+  now += 1s;
+  answer_renewals(kA);
+  EXPECT_EQ(host.lease().end(), sent + 4500ms);
+}
+
+TEST_F(Leases, AnIdleHostKeepsItsLeaseWithoutTheDirectory) {
+  join();
+  cut(directory());
+  pass(1min);
+  EXPECT_TRUE(host.lease().held());
+  EXPECT_EQ(network.noted("host_link_timed_out"), 0);
+}
+
+TEST_F(Leases, APausedHostIsRefusedUntilItRenews) {
+  join();
+  submit(read);
+  const Access access = access_at(kA);
+  now += settings.host_lease;
+  answer(kA, access, Verdict::kDone);
+  EXPECT_EQ(outcome(read), "lease_expired");
+  pass(10s);
+  EXPECT_EQ(link(kA), kNoLink);
+  EXPECT_EQ(read_outcome(), "lease_expired");
+
+  cut(directory());
+  renew();
+  welcome(kA, Standing::kNew);
+  EXPECT_EQ(read_outcome(), "lease_expired");
+  answer_renewals(kA);
+  pass(settings.heartbeat);
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_EQ(results[0].status, Status::ok);
+  EXPECT_EQ(read_outcome(), "unfinished");
+  EXPECT_EQ(access_at(kA).key, key(5));
+}
+
+TEST_F(Leases, ALapsedLinkCarriesNothingUntilAnotherNodeVouches) {
+  join();
+  cut(link(kA));
+  network.take_one<HostHello>(link(kA));
+  welcome(kA, Standing::kNew);
+  submit(read);
+  EXPECT_THAT(network.link(link(kA)).frames, testing::IsEmpty());
+  answer(kB, access_at(kB), Verdict::kNotHere);
+  answer_renewals(kC);
+  EXPECT_EQ(access_at(kA).key, key(5));
+}
+
+TEST_F(Leases, ARenewalFromBeforeTheWelcomeDoesNotVouch) {
+  join();
+  cut(link(kA));
+  pass(1s, false);
+  welcome(kA, Standing::kNew);
+  answer_renewals(kB);
+  EXPECT_EQ(network.noted("host_link_vouched_for"), 0);
+  answer_renewals(kB);
+  EXPECT_EQ(network.noted("host_link_vouched_for"), 1);
+}
+
+TEST_F(Leases, AHostWhoseClockStoodStillCannotVouchForItself) {
+  join();
+  for (const NodeId node : {kA, kB, kC}) cut(link(node));
+  for (const NodeId node : {kA, kB, kC}) welcome(node, Standing::kNew);
+  submit(read);
+  pass(100ms);
+  EXPECT_EQ(outcome(read), "unavailable");
+  EXPECT_TRUE(quiet(kA) && quiet(kB));
+  pass(settings.host_lease);
+  EXPECT_EQ(read_outcome(), "lease_expired");
+}
+
+TEST_F(Leases, InAnEmptyPoolTheLeaseBeginsWithTheFirstServer) {
+  renew();
+  enrol({});
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_EQ(results[0].status, Status::ok);
+  pass(1min);
+  tell(directory(), Members{.members = {member(kA)}});
+  welcome(kA, Standing::kNew);
+  answer_renewals(kA);
+  EXPECT_TRUE(host.lease().held());
+}
+
+TEST_F(Leases, ARenewalThatNoServerAnswersFailsAndRevivesNothingLater) {
+  join();
+  now += settings.host_lease;
+  renew();
+  pass(10s);
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_EQ(results[0].status, Status::unavailable);
+  EXPECT_EQ(link(kA), kNoLink);
+  EXPECT_EQ(read_outcome(), "lease_expired");
+}
+
+TEST_F(Leases, ALinkThatLeavesARenewalUnansweredIsRedialledWithAHigherGeneration) {
+  join();
+  const LinkId first = link(kA);
+  const uint64_t generation = network.take_one<HostHello>(first).generation;
+  pass(1s + settings.link_timeout, false);
+  EXPECT_FALSE(network.is_open(first));
+  EXPECT_GT(network.take_one<HostHello>(link(kA)).generation, generation);
+}
+
+TEST_F(Leases, AnInventedRenewalExtendsNothing) {
+  join();
+  const Instant end = host.lease().end();
+  const LinkId first = link(kA);
+  tell(first, Renewed{now + 1h});
+  EXPECT_FALSE(network.is_open(first));
+  EXPECT_EQ(host.lease().end(), end);
+}
+
+TEST_F(Leases, RetirementIsForGood) {
+  join();
+  cut(link(kA));
+  welcome(kA, Standing::kRetired);
+  EXPECT_EQ(read_outcome(), "fenced");
+  renew();
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_EQ(results[0].status, Status::fenced);
+  EXPECT_EQ(directory(), kNoLink);
+  EXPECT_EQ(wake, kNever);
+}
+
+}  // namespace
+}  // namespace pagepool

@@ -1,0 +1,110 @@
+#include "tests/host/host_story.h"
+
+namespace pagepool {
+namespace {
+
+using Reads = Joined;
+
+TEST_F(Reads, APageIsCheckedAndAnUnwrittenOneIsZeros) {
+  const Page stored = page_of_bytes(9);
+  Request read = Request::read(region, 5, buffer);
+  submit(read);
+  tell(link(kA), Answer{access_at(kA).tag, Verdict::kDone, 4, 0, page_checksum(key(5), stored)}, stored);
+  EXPECT_EQ(outcome(read), "ok");
+  EXPECT_EQ(read.version, 4);
+  EXPECT_EQ(buffer, stored);
+
+  submit(read);
+  answer(kA, access_at(kA), Verdict::kDone);
+  EXPECT_EQ(outcome(read), "ok");
+  EXPECT_EQ(buffer, Page{});
+}
+
+TEST_F(Reads, AnotherPagesBytesAreAskedForAgainWithVerification) {
+  const Page other = page_of_bytes(9);
+  Request read = Request::read(region, 5, buffer);
+  submit(read);
+  tell(link(kA), Answer{access_at(kA).tag, Verdict::kDone, 4, 0, page_checksum(key(6), other)}, other);
+  const Access again = access_at(kA);
+  EXPECT_TRUE(again.verify);
+  answer(kA, again, Verdict::kCorrupt);
+  EXPECT_EQ(outcome(read), "corrupt");
+  EXPECT_NE(buffer, other);
+}
+
+TEST_F(Reads, AnAnswerAfterTheDeadlineTouchesNothing) {
+  Request late = Request::read(region, 5, buffer);
+  submit(late);
+  const Access first = access_at(kA);
+  EXPECT_LT(first.patience_us, 50'000);
+  pass(99ms);
+  EXPECT_EQ(outcome(late), "retry");
+
+  Request next = Request::read(region, 6, buffer);
+  submit(next);
+  answer(kA, first, Verdict::kDone);
+  EXPECT_EQ(outcome(next), "unfinished");
+  EXPECT_EQ(buffer, page_of_bytes(1));
+}
+
+TEST_F(Reads, BadRequestsAreRefusedWithoutAMessage) {
+  Request negative = Request::read(region, 0, buffer);
+  negative.timeout = -1us;
+  std::vector<std::pair<Request, std::string>> cases{
+      {Request::read(region, region.pages, buffer), "out_of_range"},
+      {Request::read(region, uint64_t{1} << kPageBits, buffer), "out_of_range"},
+      {Request::read({.id = 4}, 0, buffer), "no_region"},
+      {Request::read({.id = region.id + (1U << 28U)}, 0, buffer), "no_region"},
+      {Request::fetch_add(region, 0, 4, 1), "invalid"},
+      {Request::fetch_add(region, 0, kPageSize, 1), "invalid"},
+      {Request{.region = region.id}, "invalid"},
+      {Request{.operation = Operation{9}, .region = region.id}, "invalid"},
+      {negative, "invalid"}};
+  for (auto& [request, expected] : cases) {
+    submit(request);
+    EXPECT_EQ(outcome(request), expected);
+  }
+  EXPECT_TRUE(quiet(kA));
+}
+
+TEST_F(Reads, TheLongestTimeoutDoesNotOverflow) {
+  Request read = Request::read(region, 5, buffer);
+  read.timeout = std::chrono::microseconds::max();
+  submit(read);
+  pass(20s);
+  answer(kA, access_at(kA), Verdict::kDone);
+  EXPECT_EQ(outcome(read), "ok");
+}
+
+TEST_F(Reads, AMalformedAnswerClosesTheLink) {
+  Request read = Request::read(region, 5, buffer);
+  submit(read);
+  const std::vector<std::pair<Answer, size_t>> cases{
+      {{.verdict = Verdict::kDone, .version = 1}, 100}, {{.verdict = Verdict::kDone, .version = 1}, 0},
+      {{.verdict = Verdict::kDone}, kPageSize},         {{.verdict = Verdict::kConflict}, 0},
+      {{.verdict = Verdict::kBusy}, kPageSize},         {{.verdict = Verdict{99}}, 0}};
+  for (auto [message, size] : cases) {
+    const LinkId used = link(kA);
+    message.tag = access_at(kA).tag;
+    tell(used, message, Bytes(buffer).first(size));
+    EXPECT_FALSE(network.is_open(used));
+    answer(kB, access_at(kB), Verdict::kNotHere);
+    welcome(kA, Standing::kContinued);
+    ASSERT_EQ(outcome(read), "unfinished");
+    answer(kA, access_at(kA), Verdict::kDone);
+    pass(1s);
+    submit(read);
+  }
+}
+
+TEST(WaitHistogram, HasFourBucketsToAnOctave) {
+  WaitHistogram waits;
+  for (const Duration wait : {0ns, 1000ns, 1200ns, 1500ns, 1700ns, 2000ns, 5000ns}) waits.record(wait);
+  EXPECT_THAT(waits.take(), testing::ElementsAre(2, 1, 1, 1, 1, 0, 0, 0, 0, 1));
+  waits.record(1000h);
+  EXPECT_EQ(waits.take().size(), 104);
+  EXPECT_THAT(waits.take(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace pagepool

@@ -1,0 +1,186 @@
+#include <deque>
+
+#include "tests/host/host_story.h"
+
+namespace pagepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Writes : public Joined {
+ protected:
+  /// Runs `request` against a node that never answers, and returns what was sent.
+  Access leave_in_doubt(Request& request) {
+    submit(request);
+    const Access access = access_at(kA);
+    pass(100ms);
+    EXPECT_EQ(outcome(request), "in_doubt");
+    return access;
+  }
+
+  void expect_unknown(Request& request) {
+    submit(request);
+    EXPECT_EQ(outcome(request), "in_doubt");
+    EXPECT_TRUE(request.in_doubt);
+    EXPECT_FALSE(request.resolvable());
+    EXPECT_TRUE(quiet(kA));
+  }
+
+  Request write = Request::write(region, 5, buffer);
+  Request later = Request::fetch_add(region, 5, 8, 1);
+};
+
+TEST_F(Writes, OnePagesWritesGoOneAtATimeInOrder) {
+  Request elsewhere = Request::write(region, 6, buffer);
+  submit(write);
+  submit(later);
+  const Access first = access_at(kA);
+  EXPECT_EQ(first.checksum, page_checksum(key(5), buffer));
+  submit(elsewhere);
+  EXPECT_EQ(access_at(kA).key, key(6));
+
+  answer(kA, first, Verdict::kDone, 1);
+  const Access second = access_at(kA);
+  EXPECT_GT(second.sequence, first.sequence);
+  tell(link(kA), Answer{second.tag, Verdict::kDone, 2, 41});
+  EXPECT_EQ(outcome(later), "ok");
+  EXPECT_EQ(later.previous, 41);
+}
+
+TEST_F(Writes, AQueuedWriteThatRunsOutOfTimeLeavesTheQueueWhole) {
+  Request last = Request::fetch_add(region, 5, 16, 1);
+  later.timeout = 10ms;
+  for (Request* request : {&write, &later, &last}) submit(*request);
+  pass(10ms);
+  EXPECT_EQ(outcome(later), "retry");
+  answer(kA, access_at(kA), Verdict::kDone, 1);
+  EXPECT_EQ(access_at(kA).offset, 16);
+}
+
+TEST_F(Writes, AWriteThatIsAlwaysRefusedEndsAsRetryAndNotInDoubt) {
+  submit(write);
+  const Instant submitted = now;
+  while (outcome(write) == "unfinished") {
+    for (const auto& sent : network.take<Access>(link(kA))) {
+      pass(8ms);
+      answer(kA, sent.message, Verdict::kBusy);
+    }
+    pass(1ms);
+  }
+  EXPECT_EQ(outcome(write), "retry");
+  EXPECT_FALSE(write.in_doubt);
+  EXPECT_LT(now - submitted, 100ms);
+}
+
+TEST_F(Writes, ARefusalDoesNotEndTheDoubtOfAnEarlierAttempt) {
+  submit(write);
+  const Access first = access_at(kA);
+  cut(link(kA));
+  const Access second = access_at(kB);
+  EXPECT_EQ(second.sequence, first.sequence);
+  answer(kB, second, Verdict::kFull);
+  EXPECT_EQ(outcome(write), "no_space");
+  EXPECT_TRUE(write.resolvable());
+}
+
+TEST_F(Writes, ADamagedWriteIsSentAgain) {
+  submit(write);
+  const Access first = access_at(kA);
+  answer(kA, first, Verdict::kCorrupt);
+  pass(1ms);
+  EXPECT_EQ(access_at(kA).sequence, first.sequence);
+}
+
+TEST_F(Writes, ARerunSendsTheSameNumberWhichStaysUnconfirmedUntilAnswered) {
+  const Access first = leave_in_doubt(write);
+  pass(1s);
+  EXPECT_THAT(confirmation.open, ElementsAre(first.sequence));
+
+  write.timeout = 5s;
+  submit(write);
+  const Access second = access_at(kA);
+  EXPECT_EQ(second.sequence, first.sequence);
+  answer(kA, first, Verdict::kBusy);
+  pass(1s);
+  EXPECT_THAT(confirmation.open, ElementsAre(first.sequence));
+
+  answer(kA, second, Verdict::kDone, 3);
+  EXPECT_EQ(outcome(write), "ok");
+  EXPECT_FALSE(write.in_doubt);
+  pass(1s);
+  EXPECT_GT(confirmation.floor, first.sequence);
+  EXPECT_THAT(confirmation.open, IsEmpty());
+}
+
+TEST_F(Writes, ARerunWithOtherBytesIsANewWrite) {
+  const Access first = leave_in_doubt(write);
+  buffer.back() = std::byte{2};
+  submit(write);
+  EXPECT_GT(access_at(kA).sequence, first.sequence);
+}
+
+TEST_F(Writes, AnAbandonedWriteIsNeverSentAgain) {
+  leave_in_doubt(write);
+  leave_in_doubt(later);
+  expect_unknown(write);
+  expect_unknown(write);
+  EXPECT_TRUE(later.resolvable());
+}
+
+TEST_F(Writes, ALaterWriteThatWasNeverSentAbandonsNothing) {
+  submit(write);
+  submit(later);
+  const Access first = access_at(kA);
+  pass(100ms);
+  EXPECT_EQ(outcome(later), "retry");
+  submit(write);
+  EXPECT_EQ(access_at(kA).sequence, first.sequence);
+}
+
+TEST_F(Writes, TheOldestOfTooManyDoubtsBecomesUnknown) {
+  leave_in_doubt(write);
+  std::deque<Request> many;
+  for (uint64_t page = 0; page < WriteOrder::kMostDoubts; ++page) {
+    submit(many.emplace_back(Request::fetch_add(region, 100 + page, 0, 1)));
+  }
+  network.take<Access>(link(kA));
+  pass(2s);
+  EXPECT_EQ(confirmation.open.size(), WriteOrder::kMostDoubts);
+  expect_unknown(write);
+}
+
+TEST_F(Writes, ALapsedLeaseLeavesAWriteUnknownForGood) {
+  submit(write);
+  now += settings.host_lease;
+  answer(kA, access_at(kA), Verdict::kDone, 1);
+  EXPECT_EQ(outcome(write), "lease_expired");
+  EXPECT_TRUE(write.in_doubt);
+  EXPECT_FALSE(write.resolvable());
+
+  renew();
+  welcome(kA, Standing::kContinued);
+  expect_unknown(write);
+}
+
+TEST_F(Writes, ManyWritesBringARenewalThatConfirmsOnlyFinishedOnes) {
+  uint64_t sequence = 0;
+  for (int count = 0; count < 256; ++count) {
+    submit(write);
+    const Access access = access_at(kA);
+    sequence = access.sequence;
+    answer(kA, access, Verdict::kDone, 1);
+  }
+  EXPECT_EQ(network.take_one<Renew>(link(kA)).confirmation.floor, sequence);
+}
+
+TEST_F(Writes, NothingMoreIsQueuedForANodeThatDoesNotRead) {
+  network.link(link(kA)).backlog = size_t{5} << 20U;
+  submit(write);
+  pass(100ms);
+  EXPECT_EQ(outcome(write), "retry");
+  EXPECT_TRUE(quiet(kA));
+}
+
+}  // namespace
+}  // namespace pagepool
