@@ -38,6 +38,7 @@ struct Replicate {
 struct Replicated {
   static constexpr MessageType kType{32};
   uint64_t id = 0;
+  PageKey key = 0;
   Epoch epoch{};
 };
 
@@ -55,6 +56,7 @@ struct Pong {
   uint64_t number = 0;
   Instant asked{};
   Duration lease{};
+  bool full = false;  ///< The sender has no room for a page that it does not hold yet.
 };
 
 struct HostConfirmation {
@@ -107,6 +109,7 @@ struct Pull {
   Epoch epoch{};
   NodeId origin{};
   Range range;
+  NodeId elder{};  ///< If `origin` is pulled as a witness, the elder of that lineage.
 };
 
 /// A move's source asks whether the target serves `range` yet. The target echoes it once it does.

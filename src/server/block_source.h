@@ -11,7 +11,8 @@ namespace pagepool {
 inline constexpr uint32_t kBlockPages = 512;
 inline constexpr size_t kBlockSize = kBlockPages * kPageSize;
 
-/// Where one shard gets its memory. The shard's thread calls it between accesses, so every call must be quick.
+/// Where one shard gets its memory. The shard's thread calls it between accesses, so every call must be
+/// quick.
 class BlockSource {
  public:
   BlockSource() = default;
@@ -23,7 +24,8 @@ class BlockSource {
   [[nodiscard]] virtual std::byte* acquire() = 0;
   /// Gives a block back to the system.
   virtual void release(std::byte* block) = 0;
-  /// Gives back the memory behind whole pages of a block that stays in use. They may be written again at once.
+  /// Gives back the memory behind whole pages of a block that stays in use. They may be written again at
+  /// once.
   virtual void discard(MutableBytes pages) = 0;
 };
 

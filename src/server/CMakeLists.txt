@@ -1,0 +1,1 @@
+pagepool_layer(server pagepool_protocol)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/peer_messages.h"
+#include "server/node_context.h"
+
+namespace pagepool {
+
+/// Which writes their hosts will never send again. Those are refused, and only then are their records
+/// dropped.
+class ConfirmedWrites {
+ public:
+  explicit ConfirmedWrites(NodeContext& context) : context_(context) {}
+
+  [[nodiscard]] bool contains(HostId host, uint64_t sequence) const;
+  void learn(HostId host, Confirmation confirmation);
+  /// As learn(), and remembers to pass it on to the backups.
+  void learn_from_host(HostId host, Confirmation confirmation);
+  /// What hosts have confirmed here since the last call.
+  [[nodiscard]] Confirmations take_news();
+
+  /// Starts a pass over the write records, which on_turn() carries on.
+  void start_sweep();
+  void on_turn();
+
+ private:
+  NodeContext& context_;
+  absl::flat_hash_map<HostId, Confirmation> by_host_;
+  absl::btree_set<HostId> news_;
+  bool sweeping_ = false;
+};
+
+}  // namespace pagepool

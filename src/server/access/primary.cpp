@@ -1,0 +1,229 @@
+#include "server/access/primary.h"
+
+#include <cstring>
+
+namespace pagepool {
+namespace {
+
+/// Parked accesses are refused this much early, so that one pass serves many of them.
+constexpr Duration kDeadlineGrain = 1ms;
+
+bool carries_page(Operation operation) {
+  return operation == Operation::write || operation == Operation::write_if;
+}
+
+/// Adds to one word of `page` and returns what it was.
+uint64_t add_to_word(PageBuffer& page, uint32_t offset, uint64_t addend) {
+  uint64_t previous = 0;
+  std::memcpy(&previous, &page[offset], sizeof previous);
+  const uint64_t sum = previous + addend;
+  std::memcpy(&page[offset], &sum, sizeof sum);
+  return previous;
+}
+
+}  // namespace
+
+bool Primary::is_well_formed(const Access& access, Bytes page) {
+  return access.operation <= Operation::fetch_add &&
+         page.size() == (carries_page(access.operation) ? kPageSize : 0) &&
+         (access.operation != Operation::fetch_add ||
+          (access.offset % sizeof(uint64_t) == 0 && access.offset < kPageSize)) &&
+         (access.operation == Operation::read || access.sequence != 0) &&
+         HostClock::is_plausible(access.sent);
+}
+
+void Primary::on_access(Session& session, const Access& access, Bytes page) {
+  session.clock.observe(access.sent, context_.now, context_.settings);
+  const Call call{session, access, page, parts_.partners.pings()};
+  if (!page.empty() && page_checksum(access.key, page) != access.checksum) {
+    context_.network.note("write_damaged_on_wire");
+    refuse(call, Verdict::kCorrupt);
+  } else if (attempt(call) == Progress::kMustWait) {
+    park(call);
+  }
+}
+
+Primary::Progress Primary::attempt(const Call& call) {
+  const Access& access = call.access;
+  if (call.session.fence != 0) return refuse(call, Verdict::kBusy);
+
+  const auto* run = context_.table.runs.find(access.key);
+  if (context_.table.is_behind(run != nullptr ? &run->value : nullptr, access.epoch))
+    return Progress::kMustWait;
+  if (run == nullptr || run->value.primary != context_.self) return redirect(call, run);
+  const Placement& placement = run->value;
+  if (placement.condition != Condition::kServed) return refuse(call, Verdict::kUnavailable);
+  if (parts_.mover.is_frozen(access.key) || parts_.takeover.withholds(access.key)) return Progress::kMustWait;
+
+  // A write from before this tenure may have been applied elsewhere, confirmed, and its record dropped.
+  if (access.operation != Operation::read && access.epoch < placement.tenure) return redirect(call, run);
+
+  if (!access.mapped || access.epoch != placement.epoch) offer_mapping(call, *run);
+  parts_.heat.count(placement.extent, access.key);
+  return access.operation == Operation::read ? read(call, placement) : write(call, placement);
+}
+
+Primary::Progress Primary::read(const Call& call, const Placement& placement) {
+  const Access& access = call.access;
+  const bool backup_agrees = holds_lease(call, placement.backup);
+  const bool incoming_agrees = holds_lease(call, placement.incoming);
+  if (!backup_agrees || !incoming_agrees) return Progress::kMustWait;
+  if (const auto stopped = access.verify ? stop_if_damaged(call) : std::nullopt) return *stopped;
+
+  const StoredPage page = context_.copies.pages.find(access.key).value_or(StoredPage{});
+  const Answer answer{access.tag, Verdict::kDone, page.stamp.version.count, 0, page.stamp.checksum};
+  context_.network.send(call.session.link, answer, page.data);
+  ++context_.counters.reads;
+  return Progress::kAnswered;
+}
+
+bool Primary::holds_lease(const Call& call, NodeId grantor) {
+  if (grantor == kNoNode) return true;
+  const Partners::Grant grant = parts_.partners.grant_from(grantor);
+  if (grant.ping > call.pings_before) return true;
+  const Duration term = grant.term - context_.settings.drift_over(grant.term);
+  if (grant.ping != 0 && context_.now < grant.asked + term) {
+    if (call.session.clock.is_within(call.access.sent, grant.asked, term, context_.settings)) return true;
+    context_.network.note("lease_doubted_by_host_clock");
+  }
+  parts_.partners.request_grant(grantor);
+  return false;
+}
+
+Primary::Progress Primary::write(const Call& call, const Placement& placement) {
+  if (const auto answered = answer_if_seen(call)) return *answered;
+  if (placement.backup == kNoNode && placement.incoming == kNoNode) {
+    context_.network.note("write_refused_without_backup");
+    return refuse(call, Verdict::kBusy);
+  }
+  for (const NodeId node : {placement.backup, placement.incoming}) {
+    if (node != kNoNode && !parts_.partners.takes_writes(node)) return refuse(call, Verdict::kBusy);
+  }
+  if (!parts_.replicator.has_room()) return refuse(call, Verdict::kBusy);
+  return order(call, placement);
+}
+
+std::optional<Primary::Progress> Primary::answer_if_seen(const Call& call) {
+  const Access& access = call.access;
+  const HostId host = call.session.host;
+  Replicator::Write* unfinished = parts_.replicator.last_from(host, access.key);
+  const auto record =
+      unfinished != nullptr ? unfinished->record : context_.copies.records.find(access.key, host);
+
+  if (parts_.confirmed.contains(host, access.sequence) || (record && access.sequence < record->sequence)) {
+    context_.network.note("abandoned_write_refused");
+    return refuse(call, Verdict::kBusy);
+  }
+  if (!record || access.sequence != record->sequence) return std::nullopt;
+  context_.network.note("resent_write_recognised");
+  if (unfinished != nullptr) {
+    unfinished->reply_to = {call.session.link, access.tag};
+  } else {
+    context_.network.send(call.session.link, answer_from(*record, access.tag));
+  }
+  return Progress::kAnswered;
+}
+
+Primary::Progress Primary::order(const Call& call, const Placement& placement) {
+  const Access& access = call.access;
+  const auto before = parts_.replicator.latest(access.key);
+  if (!before && (context_.frames.full() || parts_.partners.is_full(location_of(placement).backup))) {
+    return refuse(call, Verdict::kFull);
+  }
+  // The new checksum would bless whatever damage the page has.
+  if (access.operation == Operation::fetch_add && before && !before->intact()) {
+    return stop_if_damaged(call).value_or(Progress::kMustWait);
+  }
+
+  const uint64_t count = before ? before->stamp.version.count : 0;
+  const bool conflict = access.operation == Operation::write_if && access.operand != count;
+  auto write = parts_.replicator.blank();
+  write->record = {access.key, call.session.host, access.sequence, conflict ? count : count + 1, 0, conflict};
+  write->stamp = {{placement.epoch, count + 1}, access.checksum};
+  write->reply_to = {call.session.link, access.tag};
+  if (access.operation == Operation::fetch_add) {
+    write->data.fill(std::byte{0});
+    if (before) std::ranges::copy(before->data, write->data.begin());
+    write->record.previous = add_to_word(write->data, access.offset, access.operand);
+    write->stamp.checksum = page_checksum(access.key, write->data);
+  } else if (!conflict) {
+    std::ranges::copy(call.page, write->data.begin());
+  }
+  parts_.replicator.start(std::move(write), placement);
+  ++context_.counters.writes;
+  return Progress::kAnswered;
+}
+
+std::optional<Primary::Progress> Primary::stop_if_damaged(const Call& call) {
+  const Health health = parts_.mender.examine(call.access.key);
+  if (health == Health::kIntact) return std::nullopt;
+  return health == Health::kMending ? Progress::kMustWait : refuse(call, Verdict::kCorrupt);
+}
+
+void Primary::offer_mapping(const Call& call, const RangeMap<Placement>::Entry& run) {
+  const bool granted = run.value.target == kNoNode;
+  if (granted) parts_.holders.add(run.value.extent, call.session.link);
+  if (granted || call.access.epoch != run.value.epoch) {
+    context_.network.send(call.session.link, Mapping{run.range, location_of(run.value), granted});
+  }
+}
+
+Primary::Progress Primary::redirect(const Call& call, const RangeMap<Placement>::Entry* run) {
+  if (run != nullptr) {
+    context_.network.send(call.session.link, Mapping{run->range, location_of(run->value)});
+  } else if (const auto* gone = parts_.forwarding.find(call.access.key)) {
+    context_.network.send(call.session.link, Mapping{gone->range, gone->value});
+  }
+  return refuse(call, Verdict::kNotHere);
+}
+
+Primary::Progress Primary::refuse(const Call& call, Verdict verdict) {
+  context_.network.send(call.session.link, Answer{call.access.tag, verdict});
+  ++context_.counters.refusals;
+  return Progress::kAnswered;
+}
+
+void Primary::park(const Call& call) {
+  if (parked_.size() >= kMaxParked) {
+    refuse(call, Verdict::kBusy);
+    return;
+  }
+  const Duration patience =
+      std::min<Duration>(std::chrono::microseconds(call.access.patience_us), context_.settings.silence);
+  Parked& parked = parked_.emplace_back(
+      Parked{call.session.link, call.access, call.pings_before, context_.now + patience});
+  if (!call.page.empty()) {
+    parked.page = buffers_.take();
+    std::ranges::copy(call.page, parked.page->begin());
+  }
+  first_deadline_ = std::min(first_deadline_, parked.deadline);
+  context_.turn_by(first_deadline_);
+}
+
+void Primary::on_turn() {
+  const bool try_again = std::exchange(context_.unpark, false);
+  if (!context_.reached(first_deadline_) && !try_again) return;
+  first_deadline_ = kNever;
+  std::erase_if(parked_, [&](Parked& parked) {
+    if (keeps_waiting(parked, try_again)) {
+      first_deadline_ = std::min(first_deadline_, parked.deadline);
+      return false;
+    }
+    if (parked.page) buffers_.give(std::move(parked.page));
+    return true;
+  });
+  context_.turn_by(first_deadline_);
+}
+
+bool Primary::keeps_waiting(const Parked& parked, bool try_again) {
+  Session* session = parts_.sessions.find(parked.link);
+  if (session == nullptr) return false;
+  const Call call{*session, parked.access, parked.page ? Bytes(*parked.page) : Bytes{}, parked.pings_before};
+  if (context_.now + kDeadlineGrain < parked.deadline)
+    return !try_again || attempt(call) == Progress::kMustWait;
+  context_.network.note("parked_access_timed_out");
+  refuse(call, Verdict::kBusy);
+  return false;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "server/access/confirmed_writes.h"
+#include "server/access/forwarding.h"
+#include "server/access/heat_sampler.h"
+#include "server/access/holders.h"
+#include "server/access/replicator.h"
+#include "server/copying/mender.h"
+#include "server/copying/mover.h"
+#include "server/copying/takeover.h"
+
+namespace pagepool {
+
+/// Serves hosts' accesses. attempt() is the fence: every rule about who may touch a page is checked there.
+class Primary {
+ public:
+  struct Parts {
+    Sessions& sessions;
+    Partners& partners;
+    Holders& holders;
+    Replicator& replicator;
+    const ConfirmedWrites& confirmed;
+    const Forwarding& forwarding;
+    const Mover& mover;
+    const Takeover& takeover;
+    Mender& mender;
+    HeatSampler& heat;
+  };
+
+  Primary(NodeContext& context, Parts parts) : context_(context), parts_(parts) {}
+
+  /// False if no working host would send this.
+  [[nodiscard]] static bool is_well_formed(const Access& access, Bytes page);
+  void on_access(Session& session, const Access& access, Bytes page);
+  /// Tries the parked accesses again if they may go now, and refuses those whose time is up.
+  void on_turn();
+
+  [[nodiscard]] size_t parked() const { return parked_.size(); }
+
+ private:
+  static constexpr size_t kMaxParked = 8192;
+
+  enum class Progress : uint8_t { kAnswered, kMustWait };
+
+  struct Call {
+    Session& session;
+    const Access& access;
+    Bytes page;
+    uint64_t pings_before;  ///< Any Ping with a higher number was sent after the access had arrived.
+  };
+  struct Parked {
+    LinkId link{};
+    Access access;
+    uint64_t pings_before = 0;
+    Instant deadline{};
+    std::unique_ptr<PageBuffer> page;
+  };
+
+  [[nodiscard]] Progress attempt(const Call& call);
+  [[nodiscard]] Progress read(const Call& call, const Placement& placement);
+  [[nodiscard]] bool holds_lease(const Call& call, NodeId grantor);
+  [[nodiscard]] Progress write(const Call& call, const Placement& placement);
+  [[nodiscard]] std::optional<Progress> answer_if_seen(const Call& call);
+  [[nodiscard]] Progress order(const Call& call, const Placement& placement);
+  [[nodiscard]] std::optional<Progress> stop_if_damaged(const Call& call);
+
+  void offer_mapping(const Call& call, const RangeMap<Placement>::Entry& run);
+  [[nodiscard]] Progress redirect(const Call& call, const RangeMap<Placement>::Entry* run);
+  Progress refuse(const Call& call, Verdict verdict);
+  void park(const Call& call);
+  [[nodiscard]] bool keeps_waiting(const Parked& parked, bool try_again);
+
+  NodeContext& context_;
+  Parts parts_;
+  std::vector<Parked> parked_;
+  Instant first_deadline_ = kNever;
+  Recycler<PageBuffer> buffers_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,71 @@
+#include "server/copying/intake.h"
+
+namespace pagepool {
+namespace {
+
+Bytes page_at(Bytes payload, size_t index) { return payload.subspan(index * kPageSize, kPageSize); }
+
+bool arrived_whole(const Pages& chunk, Bytes payload) {
+  if (payload.size() != chunk.pages.size() * kPageSize) return false;
+  for (size_t index = 0; const PageHeader& page : chunk.pages) {
+    const Bytes data = page_at(payload, index++);
+    if (!chunk.range.contains(page.key) || (!page.damaged && page_checksum(page.key, data) != page.checksum))
+      return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+void Intake::on_pages(LinkId link, NodeId from, const Pages& chunk, Bytes payload) {
+  if (!arrived_whole(chunk, payload)) {
+    context_.network.note("transfer_damaged_on_wire");
+    return callers_.close(link);
+  }
+  Receipt receipt = Receipt::kWrongEpoch;
+  if (context_.table.all_of(
+          chunk.range, [&](const Placement& placement) { return is_expected(from, chunk, placement); })) {
+    receipt = store(chunk, payload);
+  }
+  if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMerge)
+    repairer_.on_merged(chunk.origin, chunk.range);
+  context_.network.send(
+      link, PagesReceived{chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt});
+}
+
+bool Intake::is_expected(NodeId from, const Pages& chunk, const Placement& placement) const {
+  const NodeId self = context_.self;
+  switch (chunk.purpose) {
+    case Purpose::kMove:
+      return placement.since == chunk.epoch && placement.target == self && placement.primary == from;
+    case Purpose::kFill:
+      return placement.epoch == chunk.epoch && placement.incoming == self && placement.primary == from;
+    case Purpose::kMerge:
+      return placement.epoch == chunk.epoch && placement.primary == self &&
+             placement.condition == Condition::kMerging;
+    case Purpose::kMend:
+      return placement.epoch == chunk.epoch;
+  }
+  return false;
+}
+
+Receipt Intake::store(const Pages& chunk, Bytes payload) {
+  PageStore& pages = context_.copies.pages;
+  if (chunk.purpose == Purpose::kMend) {
+    // A backup's records may be of writes that are not finished, so a mend takes none.
+    for (size_t index = 0; const PageHeader& page : chunk.pages)
+      mender_.on_page(page, page_at(payload, index++));
+    return Receipt::kStored;
+  }
+  if (!chunk.pages.empty() && context_.frames.full()) return Receipt::kFull;
+  for (size_t index = 0; const PageHeader& page : chunk.pages) {
+    const Bytes data = page_at(payload, index++);
+    if (page.damaged && pages.find(page.key).value_or(StoredPage{}).stamp.version == page.version) continue;
+    if (!pages.put(page.key, {page.version, page.checksum}, data)) return Receipt::kFull;
+  }
+  for (const WriteRecord& record : chunk.records) context_.copies.records.keep(record);
+  context_.counters.pages_received += chunk.pages.size();
+  return Receipt::kStored;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,53 @@
+#include "server/copying/mender.h"
+
+namespace pagepool {
+namespace {
+
+constexpr int kPagesPerScrub = 64;
+
+}  // namespace
+
+Health Mender::examine(PageKey key) {
+  const auto page = context_.copies.pages.find(key);
+  if (!page || page->intact()) return Health::kIntact;
+  const Placement* placement = context_.table.placement_of(key);
+  const NodeId other = placement == nullptr                  ? kNoNode
+                       : placement->primary == context_.self ? placement->backup
+                                                             : placement->primary;
+  if (other == kNoNode) return Health::kBeyondRepair;
+
+  const auto [attempt, is_new] = attempts_.try_emplace(key, Attempt{context_.now});
+  if (is_new) {
+    context_.network.note("damaged_page_found");
+    partners_.send(other, Pull{Purpose::kMend, placement->epoch, other, only(key)});
+  }
+  return attempt->second.failed ? Health::kBeyondRepair : Health::kMending;
+}
+
+void Mender::on_page(const PageHeader& header, Bytes data) {
+  const auto attempt = attempts_.find(header.key);
+  const auto page = context_.copies.pages.find(header.key);
+  // Another version means that a write is under way, which replaces the page when it finishes.
+  if (attempt == attempts_.end() || !page || page->stamp.version != header.version) return;
+  if (!header.damaged && context_.copies.pages.put(header.key, {header.version, header.checksum}, data)) {
+    context_.network.note("damaged_page_mended");
+    attempts_.erase(attempt);
+  } else {
+    attempt->second.failed = true;
+  }
+  context_.wake_parked();
+}
+
+void Mender::on_heartbeat() {
+  absl::erase_if(attempts_, [&](const auto& entry) {
+    return context_.now - entry.second.started > context_.settings.silence;
+  });
+  for (int count = 0; count < kPagesPerScrub; ++count) {
+    const auto page = context_.copies.pages.first_in({scrubbed_to_, kEverything.end});
+    scrubbed_to_ = page ? page->key + 1 : 0;
+    if (!page) return;
+    if (examine(page->key) == Health::kBeyondRepair) context_.network.note("page_beyond_repair");
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "server/links/partners.h"
+
+namespace pagepool {
+
+enum class Health : uint8_t { kIntact, kMending, kBeyondRepair };
+
+/// Finds this node's pages that do not match their checksums, and replaces them from the other whole copy.
+class Mender {
+ public:
+  Mender(NodeContext& context, Partners& partners) : context_(context), partners_(partners) {}
+
+  /// Checks a page, and starts mending it if need be. Parked accesses are woken when that ends.
+  [[nodiscard]] Health examine(PageKey key);
+  /// The other copy has come.
+  void on_page(const PageHeader& header, Bytes data);
+  /// Examines the next few pages, so that damage nobody reads is found while the other copy is good.
+  void on_heartbeat();
+
+ private:
+  struct Attempt {
+    Instant started{};
+    bool failed = false;
+  };
+
+  NodeContext& context_;
+  Partners& partners_;
+  absl::btree_map<PageKey, Attempt> attempts_;
+  PageKey scrubbed_to_ = 0;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,138 @@
+#include "server/copying/mover.h"
+
+#include "base/check.h"
+
+namespace pagepool {
+
+void Mover::on_turn() {
+  for (Move& move : moves_) advance(move);
+}
+
+void Mover::advance(Move& move) {
+  if (move.step == Step::kRevoking && parts_.holders.is_done(move.revocation)) rest(move);
+
+  if (move.step == Step::kResting && context_.reached(move.pacer.paid_at)) {
+    move.frozen = next_slice(move).range;
+    move.frozen_at = context_.now;
+    move.step = Step::kFreezing;
+  }
+  if (move.step == Step::kFreezing && !parts_.replicator.any_in(move.frozen)) {
+    move.copy = parts_.transfers.start(
+        {Purpose::kMove, move.intent.target, move.intent.since, context_.self, move.frozen, true});
+    move.step = Step::kCopying;
+  }
+  if (move.step == Step::kCopying && move.copy->state() == Transfer::State::kDone) {
+    move.step = Step::kPublishing;
+    ask_directory(move);
+  }
+  if (move.step == Step::kFreezing || move.step == Step::kCopying) {
+    const bool refused = move.step == Step::kCopying && move.copy->state() == Transfer::State::kReceiverFull;
+    if (refused || context_.reached(move.frozen_at + context_.settings.copy_timeout)) abandon(move);
+  }
+}
+
+void Mover::rest(Move& move) {
+  move.step = Step::kResting;
+  move.frozen = {};
+  move.copy = nullptr;
+  // The slice is paid for before it is frozen, so a rate limit never lengthens a freeze.
+  if (const uint64_t rate = context_.table.pages_per_second; rate != 0)
+    move.pacer.charge(next_slice(move).pages, rate, context_.now);
+}
+
+PageStore::Prefix Mover::next_slice(const Move& move) const {
+  return context_.copies.pages.prefix(move.remaining, std::max(move.intent.slice, 1U));
+}
+
+void Mover::abandon(Move& move) {
+  context_.network.note("move_abandoned");
+  move.step = Step::kAbandoned;
+  move.frozen = {};
+  move.copy = nullptr;
+  context_.wake_parked();
+  ask_directory(move);
+}
+
+void Mover::ask_directory(const Move& move) {
+  if (move.step == Step::kPublishing) parts_.directory.send(Publish{move.frozen, move.intent.since});
+  if (move.step == Step::kAbandoned) parts_.directory.send(Abandon{move.remaining, move.intent.since});
+}
+
+void Mover::on_new_directory() {
+  for (const Move& move : moves_) ask_directory(move);
+}
+
+bool Mover::on_change(Range range, const Placement& placement) {
+  const bool is_intent = placement.primary == context_.self && placement.target != kNoNode;
+  bool is_new = is_intent;
+  bool published = false;
+  for (Move& move : moves_) {
+    if (!range.overlaps(move.remaining)) continue;
+    if (is_intent && placement.since == move.intent.since) {
+      is_new = false;
+    } else {
+      published = take_verdict(move, range.clipped_to(move.remaining), placement) || published;
+    }
+  }
+  std::erase_if(moves_, [](const Move& move) { return move.remaining.empty(); });
+  if (is_new)
+    moves_.push_back(
+        {placement, range, range, parts_.holders.revoke(placement.extent, range), {context_.now}});
+  return published;
+}
+
+bool Mover::take_verdict(Move& move, Range decided, const Placement& placement) {
+  // A complete View does not say whether a missing range was published or dropped. Waiting suits both.
+  const bool left = placement.primary != context_.self;
+  const bool published = left && move.step == Step::kPublishing && move.frozen.covers(decided);
+  POOL_CHECK(published || !left || !placement.exists(), "pages from {} left without being copied",
+             decided.first);
+  if (published) {
+    hand_over(move, decided);
+  } else {
+    context_.network.note("move_cancelled");
+  }
+
+  if (decided.first == move.remaining.first) {
+    move.remaining.first = decided.end;
+  } else {
+    move.remaining.end = decided.first;
+  }
+  if (published && decided.end == move.whole.end) {
+    const Location location{move.intent.since, move.intent.target, move.intent.backup};
+    parts_.holders.announce(move.intent.extent, {move.whole, location});
+  }
+  if (!move.frozen.empty() && !move.frozen.overlaps(move.remaining)) rest(move);
+  return published;
+}
+
+void Mover::hand_over(const Move& move, Range range) {
+  leaving_.push_back({{range, move.intent.since}, move.intent.target});
+  parts_.partners.send(move.intent.target, leaving_.back().handover);
+}
+
+void Mover::on_handover(const Handover& handover) {
+  std::erase_if(leaving_, [&](const Leaving& slice) {
+    if (slice.handover.range != handover.range || slice.handover.epoch != handover.epoch) return false;
+    free(handover.range);
+    return true;
+  });
+}
+
+void Mover::on_heartbeat() {
+  std::erase_if(leaving_, [&](const Leaving& slice) {
+    // An evicted target will never answer. Its remnant and the backup hold the pages now.
+    const bool evicted = context_.table.is_evicted(slice.target);
+    if (evicted) free(slice.handover.range);
+    if (!evicted) parts_.partners.send(slice.target, slice.handover);
+    return evicted;
+  });
+}
+
+void Mover::free(Range range) {
+  // Whatever has been assigned to this node since is a new copy.
+  for (const Range gap : context_.table.runs.gaps(range)) context_.copies.erase(gap);
+  context_.turn_by(context_.now);
+}
+
+}  // namespace pagepool

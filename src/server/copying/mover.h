@@ -1,0 +1,82 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "server/access/holders.h"
+#include "server/access/replicator.h"
+#include "server/copying/transfers.h"
+#include "server/links/directory_link.h"
+
+namespace pagepool {
+
+/// Drives the moves of which this node is the source: revoke, copy, publish, remap, free.
+class Mover {
+ public:
+  struct Parts {
+    DirectoryLink& directory;
+    Partners& partners;
+    Holders& holders;
+    const Replicator& replicator;
+    Transfers& transfers;
+  };
+
+  Mover(NodeContext& context, Parts parts) : context_(context), parts_(parts) {}
+
+  [[nodiscard]] bool is_frozen(PageKey key) const {
+    return std::ranges::any_of(moves_, [&](const Move& move) { return move.frozen.contains(key); });
+  }
+
+  /// Starts a move for a new intent, and takes any other change as the verdict on the intent that was there.
+  /// Returns whether the pages have gone to the target, in which case freeing them is this object's job.
+  [[nodiscard]] bool on_change(Range range, const Placement& placement);
+  /// The target serves `handover.range`.
+  void on_handover(const Handover& handover);
+  /// Repeats the requests that the previous link to the directory may have lost.
+  void on_new_directory();
+  void on_heartbeat();
+  void on_turn();
+
+ private:
+  enum class Step : uint8_t {
+    kRevoking,
+    kResting,   ///< Between slices.
+    kFreezing,  ///< The slice's unfinished writes are finishing.
+    kCopying,
+    kPublishing,  ///< Only the directory's verdict ends this step.
+    kAbandoned,
+  };
+
+  struct Move {
+    Placement intent;
+    Range whole;
+    Range remaining;  ///< It starts at the intent's cursor.
+    Holders::RevocationId revocation = 0;
+    Pacer pacer;
+    Step step = Step::kRevoking;
+    Range frozen;
+    Instant frozen_at{};
+    std::shared_ptr<Transfer> copy;
+  };
+  /// A published slice that is kept until the target serves it.
+  struct Leaving {
+    Handover handover;
+    NodeId target{};
+  };
+
+  void advance(Move& move);
+  void rest(Move& move);
+  [[nodiscard]] PageStore::Prefix next_slice(const Move& move) const;
+  void abandon(Move& move);
+  void ask_directory(const Move& move);
+  [[nodiscard]] bool take_verdict(Move& move, Range decided, const Placement& placement);
+  void hand_over(const Move& move, Range range);
+  void free(Range range);
+
+  NodeContext& context_;
+  Parts parts_;
+  std::vector<Move> moves_;
+  std::vector<Leaving> leaving_;
+};
+
+}  // namespace pagepool

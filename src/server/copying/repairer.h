@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "server/copying/takeover.h"
+#include "server/links/directory_link.h"
+
+namespace pagepool {
+
+/// Fills the incoming backups of this node's runs. A run that is merging first pulls its sources.
+class Repairer {
+ public:
+  Repairer(NodeContext& context, DirectoryLink& directory, Partners& partners, Transfers& transfers,
+           const Takeover& takeover)
+      : context_(context),
+        directory_(directory),
+        partners_(partners),
+        transfers_(transfers),
+        takeover_(takeover) {}
+
+  void on_change(Range range, const Placement& placement);
+  /// All that `origin` had of `range` is now here.
+  void on_merged(NodeId origin, Range range);
+  /// Repeats the reports that the previous link to the directory may have lost.
+  void on_new_directory();
+  void on_turn();
+
+ private:
+  struct Source {
+    NodeId origin{};
+    NodeId elder{};  ///< Set if `origin` is a witness.
+    PageKey merged_to = 0;
+    Instant ask_at{};
+  };
+  struct Job {
+    Range range;
+    Epoch epoch{};
+    NodeId incoming{};
+    bool elective = false;  ///< A backup that moves, as opposed to one that is missing.
+    std::vector<Source> sources;
+    std::shared_ptr<Transfer> fill;
+  };
+
+  void admit();
+  [[nodiscard]] bool advance(Job& job);
+  [[nodiscard]] bool pull_sources(Job& job);
+  void report(const Job& job);
+
+  NodeContext& context_;
+  DirectoryLink& directory_;
+  Partners& partners_;
+  Transfers& transfers_;
+  const Takeover& takeover_;
+  std::deque<Job> waiting_;  ///< Repairs come before backups that merely move.
+  std::vector<Job> active_;
+  std::vector<Job> reported_;
+};
+
+}  // namespace pagepool

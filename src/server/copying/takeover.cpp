@@ -1,0 +1,43 @@
+#include "server/copying/takeover.h"
+
+namespace pagepool {
+
+void Takeover::begin(Range range, bool was_backup) {
+  contested_until_ = callers_.evicted_leases_end();
+  if (context_.now < contested_until_) {
+    context_.network.note("promotion_waits_for_lease");
+    contested_.assign(range, true);
+  }
+  if (!was_backup) return;
+  for (const PageKey key : backup_.unfinished_in(range)) unsettled_[key] = nullptr;
+}
+
+void Takeover::on_change(Range range) {
+  for (auto it = unsettled_.lower_bound(range.first); it != unsettled_.end() && it->first < range.end;) {
+    const Placement* placement = context_.table.placement_of(it->first);
+    // A merge serves nothing until all of it is on two servers.
+    if (placement == nullptr || placement->backup != kNoNode || placement->condition != Condition::kServed) {
+      it = unsettled_.erase(it);
+      continue;
+    }
+    const TransferPlan plan{Purpose::kFill, placement->incoming, placement->epoch,
+                            context_.self,  only(it->first),     true};
+    it->second = plan.to != kNoNode ? transfers_.start(plan) : nullptr;
+    ++it;
+  }
+}
+
+void Takeover::on_turn() {
+  if (!contested_.empty() && context_.reached(contested_until_)) {
+    contested_ = {};
+    context_.wake_parked();
+  }
+  absl::erase_if(unsettled_, [&](const auto& entry) {
+    if (!entry.second || entry.second->state() != Transfer::State::kDone) return false;
+    context_.network.note("unfinished_write_settled");
+    context_.wake_parked();
+    return true;
+  });
+}
+
+}  // namespace pagepool

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "server/access/backup.h"
+#include "server/copying/transfers.h"
+
+namespace pagepool {
+
+/// What a node must wait for, after it becomes a run's primary, before it shows the pages to anybody.
+class Takeover {
+ public:
+  Takeover(NodeContext& context, const Callers& callers, const Backup& backup, Transfers& transfers)
+      : context_(context), callers_(callers), backup_(backup), transfers_(transfers) {}
+
+  /// This node has become primary of `range`. `was_backup` if it took the old primary's writes there.
+  void begin(Range range, bool was_backup);
+  /// The placement of `range` has changed.
+  void on_change(Range range);
+  void on_turn();
+
+  /// Whether the old primary may still be serving reads of the page.
+  [[nodiscard]] bool is_contested(PageKey key) const {
+    return !contested_.empty() && contested_.find(key) != nullptr;
+  }
+  [[nodiscard]] bool withholds(PageKey key) const {
+    return is_contested(key) || (!unsettled_.empty() && unsettled_.contains(key));
+  }
+
+ private:
+  NodeContext& context_;
+  const Callers& callers_;
+  const Backup& backup_;
+  Transfers& transfers_;
+  RangeMap<bool> contested_;
+  Instant contested_until_{};
+  /// Pages with a write that may be on this node alone, each with its copy to the incoming backup.
+  absl::btree_map<PageKey, std::shared_ptr<Transfer>> unsettled_;
+};
+
+}  // namespace pagepool

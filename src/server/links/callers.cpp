@@ -1,0 +1,52 @@
+#include "server/links/callers.h"
+
+namespace pagepool {
+
+Callers::~Callers() {
+  for (const auto& [link, caller] : callers_) context_.network.close(link);
+}
+
+const Callers::Caller* Callers::hear(LinkId link) {
+  const auto it = callers_.find(link);
+  if (it == callers_.end()) return nullptr;
+  it->second.heard = context_.now;
+  return &it->second;
+}
+
+void Callers::on_hello(LinkId link, const PeerHello& hello) {
+  if (hello.to != context_.self || context_.table.is_evicted(hello.from)) {
+    context_.network.note("stale_peer_refused");
+    return close(link);
+  }
+  callers_.at(link).node = hello.from;
+}
+
+void Callers::on_ping(LinkId link, NodeId node, const Ping& ping) {
+  const Duration lease = std::clamp(ping.lease, Duration{0}, context_.settings.read_lease);
+  Instant& lease_end = lease_ends_[node];
+  lease_end = std::max(lease_end, context_.now + lease);
+  all_leases_end_ = std::max(all_leases_end_, lease_end);
+  context_.network.send(link, Pong{ping.number, ping.asked, lease, context_.frames.full()});
+}
+
+void Callers::close(LinkId link) {
+  if (callers_.erase(link) != 0) context_.network.close(link);
+}
+
+void Callers::prune() {
+  const LocalTable& table = context_.table;
+  absl::erase_if(callers_, [&](const auto& entry) {
+    const auto& [link, caller] = entry;
+    const bool unwanted = (caller.node != kNoNode && table.is_evicted(caller.node)) ||
+                          context_.now - caller.heard > context_.settings.host_lease;
+    if (unwanted) context_.network.close(link);
+    return unwanted;
+  });
+  absl::erase_if(lease_ends_, [&](const auto& entry) {
+    const auto& [node, lease_end] = entry;
+    if (table.is_evicted(node)) evicted_leases_end_ = std::max(evicted_leases_end_, lease_end);
+    return table.is_evicted(node);
+  });
+}
+
+}  // namespace pagepool

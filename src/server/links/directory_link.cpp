@@ -1,0 +1,31 @@
+#include "server/links/directory_link.h"
+
+namespace pagepool {
+
+bool DirectoryLink::redial_if_due(Instant now) {
+  if (link_ != kNoLink && now >= due_) {
+    network_.note("node_left_silent_directory");
+    drop(now);
+  }
+  if (now < due_) return false;
+  link_ = network_.dial(directories_[current_]);
+  due_ = now + settings_.takeover;
+  return true;
+}
+
+void DirectoryLink::heard(Instant now) {
+  joined_ = true;
+  failures_ = 0;
+  due_ = now + settings_.takeover;
+}
+
+void DirectoryLink::drop(Instant now) {
+  network_.close(link_);
+  link_ = kNoLink;
+  joined_ = false;
+  current_ = (current_ + 1) % directories_.size();
+  const bool tried_all = ++failures_ % directories_.size() == 0;
+  due_ = tried_all ? now + settings_.heartbeat / 2 : now;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/directory_messages.h"
+#include "protocol/machine.h"
+#include "protocol/settings.h"
+
+namespace pagepool {
+
+/// A shard's connection to whichever directory leads.
+class DirectoryLink {
+ public:
+  DirectoryLink(Network& network, const Settings& settings, std::vector<Address> directories)
+      : network_(network), settings_(settings), directories_(std::move(directories)) {}
+
+  /// Gives up on a silent directory, and dials the next when it is time. True if it did: the caller sends
+  /// Join.
+  [[nodiscard]] bool redial_if_due(Instant now);
+  /// A View has come.
+  void heard(Instant now);
+  /// Closes the link, and tries the next directory soon.
+  void drop(Instant now);
+
+  /// Lost if no directory has taken this shard in. Whoever needs an answer sends again after a complete View.
+  template <typename Message>
+  void send(const Message& message) {
+    if (joined_) network_.send(link_, message);
+  }
+
+  [[nodiscard]] LinkId link() const { return link_; }
+  [[nodiscard]] bool joined() const { return joined_; }
+  [[nodiscard]] Instant due() const { return due_; }
+
+ private:
+  Network& network_;
+  const Settings& settings_;
+  std::vector<Address> directories_;
+  size_t current_ = 0;
+  size_t failures_ = 0;
+  LinkId link_ = kNoLink;
+  bool joined_ = false;
+  Instant due_{};
+};
+
+}  // namespace pagepool

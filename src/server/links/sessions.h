@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "protocol/host_messages.h"
+#include "server/links/host_clock.h"
+#include "server/node_context.h"
+
+namespace pagepool {
+
+/// One host's link to this node, and its lease here.
+struct Session {
+  LinkId link{};
+  HostId host{};
+  Instant lease_end{};
+  bool leased = false;  ///< False while a host that had no lease here has said nothing since its hello.
+  uint64_t fence = 0;   ///< The revocation of everything that the host must acknowledge before it is served.
+  HostClock clock;
+};
+
+/// The hosts that are linked to this node. A host has at most one session.
+class Sessions {
+ public:
+  explicit Sessions(NodeContext& context) : context_(context) {}
+  ~Sessions();
+  Sessions(const Sessions&) = delete;
+  Sessions& operator=(const Sessions&) = delete;
+
+  /// Answers the hello, or closes the link.
+  void open(LinkId link, const HostHello& hello);
+  /// The link's session with its lease renewed. Null if it has none, or if the lease had lapsed, which ends
+  /// it.
+  [[nodiscard]] Session* renew(LinkId link);
+  /// The link's session if its lease holds. The pointer is good until a session opens.
+  [[nodiscard]] Session* find(LinkId link);
+  void end(LinkId link);
+  /// Ends the sessions that have lapsed, and forgets the hosts that are retired.
+  void prune();
+
+  [[nodiscard]] size_t size() const { return sessions_.size(); }
+
+ private:
+  /// Outlives sessions, so that a hello which was overtaken by a later one is refused.
+  struct KnownHost {
+    uint64_t generation = 0;
+    LinkId link = kNoLink;
+    Instant lease_end = Instant::min();
+  };
+
+  NodeContext& context_;
+  absl::flat_hash_map<LinkId, Session> sessions_;
+  absl::btree_map<HostId, KnownHost> hosts_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/range_map.h"
+#include "protocol/placement.h"
+
+namespace pagepool {
+
+/// The part of the directory's table that one node has heard of.
+struct LocalTable {
+  RangeMap<Placement> runs;  ///< Only those with a copy on this node.
+  absl::btree_map<NodeId, Member> members;
+  NodeId newest{};
+  Epoch horizon{};
+  HostRoster roster;
+  uint64_t pages_per_second = 0;
+
+  [[nodiscard]] const Placement* placement_of(PageKey key) const {
+    const auto* run = runs.find(key);
+    return run != nullptr ? &run->value : nullptr;
+  }
+
+  /// Whether all of `range` has a copy here and a placement that passes `test`.
+  template <typename Test>
+  [[nodiscard]] bool all_of(Range range, Test test) const {
+    uint64_t passed = 0;
+    runs.for_each(
+        range, [&](Range part, const Placement& placement) { passed += test(placement) ? part.size() : 0; });
+    return !range.empty() && passed == range.size();
+  }
+
+  /// Whether someone who names `epoch` for a page knows of a change that has yet to reach this node.
+  [[nodiscard]] bool is_behind(const Placement* placement, Epoch epoch) const {
+    return epoch > (placement != nullptr ? placement->epoch : horizon);
+  }
+
+  [[nodiscard]] bool is_evicted(NodeId node) const {
+    const auto it = members.find(node);
+    return it != members.end() ? it->second.evicted : node <= newest;
+  }
+
+  [[nodiscard]] NodeId heir_of(NodeId node) const {
+    const auto it = members.find(node);
+    return it != members.end() ? it->second.heir : kNoNode;
+  }
+};
+
+}  // namespace pagepool

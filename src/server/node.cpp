@@ -1,0 +1,154 @@
+// Routes a node's messages and timers. node_view.cpp applies the directory's changes.
+#include "server/node.h"
+
+#include "base/overloaded.h"
+
+namespace pagepool {
+namespace {
+
+constexpr uint64_t kHeartbeatsPerSweep = 4;
+
+}  // namespace
+
+Node::Node(NodeContext context, DirectoryLink& directory)
+    : context_(std::move(context)),
+      directory_(directory),
+      partners_(context_,
+                {.relinked = [this](NodeId node) { replicator_.on_relinked(node); },
+                 .bulk_link_lost = [this](NodeId node) { transfers_.on_link_lost(node); },
+                 .finished_below = [this](NodeId node) { return replicator_.finished_below(node); }}) {}
+
+void Node::on_frame(LinkId link, const Frame& frame) {
+  bool understood = true;
+  if (Session* session = sessions_.renew(link)) {
+    understood = from_host(*session, frame);
+  } else if (const NodeId partner = partners_.node_at(link); partner != kNoNode) {
+    understood = from_partner(partner, frame);
+  } else if (const auto* caller = callers_.hear(link)) {
+    understood = caller->node != kNoNode ? from_caller(link, caller->node, frame)
+                                         : from_stranger(link, caller->role, frame);
+  }
+  if (understood) return;
+  context_.network.note("malformed_message");
+  on_close(link);
+}
+
+void Node::on_close(LinkId link) {
+  sessions_.end(link);
+  callers_.close(link);
+  partners_.on_close(link);
+}
+
+bool Node::from_stranger(LinkId link, Role role, const Frame& frame) {
+  if (role == Role::kServer)
+    return dispatch<PeerHello>(frame, [&](const PeerHello& hello) { callers_.on_hello(link, hello); });
+  return dispatch<HostHello>(frame, [&](const HostHello& hello) {
+    callers_.hand_over(link);
+    sessions_.open(link, hello);
+  });
+}
+
+bool Node::from_host(Session& session, const Frame& frame) {
+  bool well_formed = true;
+  const Overloaded handle{
+      [&](const Access& access) {
+        well_formed = Primary::is_well_formed(access, frame.payload);
+        if (well_formed) primary_.on_access(session, access, frame.payload);
+      },
+      [&](Renew& renew) {
+        well_formed = HostClock::is_plausible(renew.sent);
+        if (!well_formed) return;
+        session.clock.observe(renew.sent, context_.now, context_.settings);
+        confirmed_.learn_from_host(session.host, std::move(renew.confirmation));
+        context_.network.send(session.link, Renewed{renew.sent});
+      },
+      [&](const Revoked& revoked) { holders_.on_revoked(session, revoked); },
+  };
+  return dispatch<Access, Renew, Revoked>(frame, handle) && well_formed;
+}
+
+bool Node::from_caller(LinkId link, NodeId from, const Frame& frame) {
+  const Overloaded handle{
+      [&](const Replicate& write) { backup_.on_replicate(link, from, write, frame.payload); },
+      [&](const Pages& chunk) { intake_.on_pages(link, from, chunk, frame.payload); },
+      [&](const Ping& ping) {
+        backup_.on_finished(from, ping.finished_below);
+        callers_.on_ping(link, from, ping);
+      },
+      [&](Confirmations& news) {
+        for (HostConfirmation& item : news.hosts) confirmed_.learn(item.host, std::move(item.confirmation));
+      },
+      [&](const Pull& pull) { transfers_.on_pull(from, pull); },
+      [&](const Handover& handover) {
+        handovers_.emplace_back(link, handover);
+        echo_handovers();
+      },
+  };
+  return dispatch<Replicate, Pages, Ping, Confirmations, Pull, Handover>(frame, handle);
+}
+
+bool Node::from_partner(NodeId from, const Frame& frame) {
+  const Overloaded handle{
+      [&](const Replicated& confirmation) {
+        replicator_.on_replicated(from, confirmation);
+        if (mover_.is_frozen(confirmation.key)) context_.turn_by(context_.now);
+      },
+      [&](const PagesReceived& receipt) { transfers_.on_received(from, receipt); },
+      [&](const Pong& pong) { partners_.on_pong(from, pong); },
+      [&](const Handover& handover) { mover_.on_handover(handover); },
+  };
+  return dispatch<Replicated, PagesReceived, Pong, Handover>(frame, handle);
+}
+
+Instant Node::on_turn() {
+  if (context_.now < context_.next_turn) return context_.next_turn;
+  context_.next_turn = kNever;
+  if (context_.now >= next_heartbeat_) heartbeat();
+  if (partners_.take_news()) report();
+  context_.turn_by(next_heartbeat_);
+
+  takeover_.on_turn();
+  // Before the mover, so that a slice that has just thawed is served before the next one freezes.
+  primary_.on_turn();
+  partners_.on_turn();
+  holders_.on_turn();
+  mover_.on_turn();
+  repairer_.on_turn();
+  transfers_.on_turn();
+  confirmed_.on_turn();
+  context_.turn_by(context_.frames.tidy(context_.now));
+  return context_.next_turn;
+}
+
+void Node::heartbeat() {
+  next_heartbeat_ = context_.now + context_.settings.heartbeat;
+  if (std::exchange(survey_is_stale_, false)) survey_table();
+  partners_.on_heartbeat(named_);
+  callers_.prune();
+  replicator_.on_heartbeat();
+  mover_.on_heartbeat();
+  mender_.on_heartbeat();
+  forwarding_.age(context_.now);
+  handovers_.clear();  // Their sources ask again at each heartbeat.
+  report();
+
+  if (++heartbeats_ % kHeartbeatsPerSweep != 0) return;
+  sessions_.prune();
+  holders_.keep_only(primary_extents_);
+  backup_.keep_only(named_);
+  if (const Confirmations news = confirmed_.take_news(); !news.hosts.empty()) {
+    for (const NodeId node : named_) partners_.send(node, news);
+  }
+  confirmed_.start_sweep();
+}
+
+void Node::report() {
+  if (!replicator_.any_from_retired_host()) settled_ = applied_;
+  const ShardCounters& counters = context_.counters;
+  Report report{settled_, partners_.suspects(), context_.frames.used(), counters.reads + counters.writes,
+                counters.pages_sent};
+  heat_.fill(report, context_.now);
+  directory_.send(report);
+}
+
+}  // namespace pagepool

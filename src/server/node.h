@@ -1,0 +1,81 @@
+#pragma once
+
+#include <vector>
+
+#include "server/access/backup.h"
+#include "server/access/primary.h"
+#include "server/copying/intake.h"
+
+namespace pagepool {
+
+/// A shard for as long as it is one member of the pool. It routes messages and table changes to its parts.
+/// Destroying it closes its links and forgets its unfinished writes.
+class Node {
+ public:
+  Node(NodeContext context, DirectoryLink& directory);
+
+  /// Must be called before each event.
+  void set_time(Instant now) { context_.now = now; }
+  void on_view(const View& view);
+  void on_accept(LinkId link, Role role) { callers_.accept(link, role); }
+  void on_frame(LinkId link, const Frame& frame);
+  void on_close(LinkId link);
+  [[nodiscard]] Instant on_turn();
+
+  /// Gives up the copies. The node must be destroyed next.
+  [[nodiscard]] Remnant take_remnant() {
+    return {std::move(context_.copies), std::move(context_.table.runs), callers_.all_leases_end()};
+  }
+
+  [[nodiscard]] const NodeContext& context() const { return context_; }
+  [[nodiscard]] size_t hosts() const { return sessions_.size(); }
+  [[nodiscard]] size_t parked_accesses() const { return primary_.parked(); }
+  [[nodiscard]] size_t unfinished_writes() const { return replicator_.size(); }
+
+ private:
+  [[nodiscard]] bool from_host(Session& session, const Frame& frame);
+  [[nodiscard]] bool from_stranger(LinkId link, Role role, const Frame& frame);
+  [[nodiscard]] bool from_caller(LinkId link, NodeId from, const Frame& frame);
+  [[nodiscard]] bool from_partner(NodeId from, const Frame& frame);
+
+  void learn_members(const View& view);
+  void learn_run(Range range, const Placement& placement);
+  void change_copy(Range range, const Placement& before, const Placement& after, bool handed_over);
+  void echo_handovers();
+
+  void heartbeat();
+  void survey_table();
+  void report();
+
+  NodeContext context_;
+  DirectoryLink& directory_;
+  Sessions sessions_{context_};
+  Callers callers_{context_};
+  Partners partners_;
+  Holders holders_{context_, sessions_};
+  ConfirmedWrites confirmed_{context_};
+  Replicator replicator_{context_, partners_};
+  Backup backup_{context_, callers_};
+  Mender mender_{context_, partners_};
+  Transfers transfers_{context_, partners_, mender_};
+  Takeover takeover_{context_, callers_, backup_, transfers_};
+  Repairer repairer_{context_, directory_, partners_, transfers_, takeover_};
+  Intake intake_{context_, callers_, mender_, repairer_};
+  Mover mover_{context_, {directory_, partners_, holders_, replicator_, transfers_}};
+  Forwarding forwarding_;
+  HeatSampler heat_;
+  Primary primary_{context_,
+                   {sessions_, partners_, holders_, replicator_, confirmed_, forwarding_, mover_, takeover_,
+                    mender_, heat_}};
+
+  std::vector<std::pair<LinkId, Handover>> handovers_;  ///< Sources that wait for this node to serve.
+  absl::btree_set<NodeId> named_;                       ///< The other nodes in this one's placements.
+  absl::btree_set<PageKey> primary_extents_;
+  bool survey_is_stale_ = true;
+  uint64_t applied_ = 0;
+  uint64_t settled_ = 0;
+  uint64_t heartbeats_ = 0;
+  Instant next_heartbeat_{};
+};
+
+}  // namespace pagepool

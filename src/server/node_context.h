@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/machine.h"
+#include "protocol/settings.h"
+#include "server/local_table.h"
+#include "server/store/copies.h"
+
+namespace pagepool {
+
+/// Totals since the shard started.
+struct ShardCounters {
+  uint64_t reads = 0;
+  uint64_t writes = 0;
+  uint64_t refusals = 0;
+  uint64_t pages_sent = 0;
+  uint64_t pages_received = 0;
+};
+
+/// What all parts of one node share.
+struct NodeContext {
+  Network& network;
+  const Settings& settings;
+  FramePool& frames;
+  Remnants& remnants;
+  ShardCounters& counters;
+  NodeId self;
+  Copies copies;
+  LocalTable table;
+  Instant now{};
+  Instant next_turn{};
+  /// Something that a parked access may be waiting for has happened.
+  bool unpark = false;
+
+  /// Asks for a turn no later than `when`. Each turn forgets all such requests, so parts repeat theirs.
+  void turn_by(Instant when) { next_turn = std::min(next_turn, when); }
+
+  /// Whether `when` has come. If not, asks for a turn then.
+  [[nodiscard]] bool reached(Instant when) {
+    if (now < when) turn_by(when);
+    return now >= when;
+  }
+
+  void wake_parked() {
+    unpark = true;
+    turn_by(now);
+  }
+};
+
+}  // namespace pagepool

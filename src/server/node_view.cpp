@@ -1,0 +1,120 @@
+// Applies the directory's changes to a node. Views can be missed, so each change is judged only by the
+// placement before it and the placement after.
+#include "server/node.h"
+
+namespace pagepool {
+namespace {
+
+/// The epoch that assigned `node` a copy that is not yet whole, or zero if it has no such copy.
+Epoch unfinished_since(const Placement& placement, NodeId node) {
+  if (placement.incoming == node) return placement.epoch;
+  const bool merges = placement.primary == node && placement.condition == Condition::kMerging;
+  return merges || placement.target == node ? placement.since : Epoch{};
+}
+
+}  // namespace
+
+void Node::on_view(const View& view) {
+  LocalTable& table = context_.table;
+  applied_ = view.position.index;
+  table.horizon = view.horizon;
+  table.newest = view.newest;
+  table.pages_per_second = view.pages_per_second;
+  if (view.complete || !view.members.empty() || !view.forgotten.empty()) learn_members(view);
+
+  if (view.complete) table.roster = view.roster;
+  for (const HostId host : view.retired) table.roster.retire(host);
+  if (view.complete || !view.retired.empty()) sessions_.prune();
+
+  if (view.complete) {
+    RangeMap<bool> listed;
+    for (const Run& run : view.runs) listed.assign(run.range, true);
+    for (const Range gap : listed.gaps(kEverything)) {
+      for (const auto& gone : table.runs.slice(gap)) learn_run(gone.range, {});
+    }
+  }
+  for (const Run& run : view.runs) {
+    learn_run(run.range, run.placement);
+    for (auto& [node, remnant] : context_.remnants) {
+      if (!run.placement.has_copy_on(node) && !run.placement.lineage.names(node))
+        remnant->copies.erase(run.range);
+    }
+  }
+
+  backup_.on_view();
+  echo_handovers();
+  context_.wake_parked();
+  if (view.complete) {
+    mover_.on_new_directory();
+    repairer_.on_new_directory();
+  }
+  if (view.complete || !view.retired.empty()) report();
+}
+
+void Node::learn_members(const View& view) {
+  auto& members = context_.table.members;
+  if (view.complete) members.clear();
+  for (const Member& member : view.members) members[member.id] = member;
+  for (const NodeId node : view.forgotten) members.erase(node);
+  absl::erase_if(context_.remnants, [&](const auto& remnant) { return !members.contains(remnant.first); });
+  partners_.drop_evicted();
+  callers_.prune();
+  survey_is_stale_ = true;
+}
+
+void Node::learn_run(Range range, const Placement& placement) {
+  RangeMap<Placement>& runs = context_.table.runs;
+  if (context_.table.all_of(range, [&](const Placement& known) { return known == placement; })) return;
+  auto before = runs.slice(range);
+  for (const Range gap : runs.gaps(range)) before.push_back({gap, {}});
+
+  if (placement.has_copy_on(context_.self)) {
+    runs.assign(range, placement);
+  } else {
+    runs.erase(range);
+    if (placement.exists()) forwarding_.remember(range, location_of(placement));
+  }
+  survey_is_stale_ = true;
+
+  const bool handed_over = mover_.on_change(range, placement);
+  for (const auto& [part, old] : before) change_copy(part, old, placement, handed_over);
+  replicator_.on_change(range);
+  takeover_.on_change(range);
+  repairer_.on_change(range, placement);
+  // With a lease in hand before the first slice is published, its first reads do not wait for one.
+  if (placement.target == context_.self) partners_.request_grant(placement.backup);
+}
+
+void Node::change_copy(Range range, const Placement& before, const Placement& after, bool handed_over) {
+  const NodeId self = context_.self;
+  const Epoch assigned = unfinished_since(after, self);
+  const bool starts_afresh = assigned != Epoch{} && assigned != unfinished_since(before, self);
+  const bool is_surplus = before.exists() && !after.has_copy_on(self) && !handed_over;
+  if (starts_afresh || is_surplus) context_.copies.erase(range);
+  if (after.primary == self && before.primary != self) takeover_.begin(range, before.replicates_to(self));
+}
+
+void Node::echo_handovers() {
+  std::erase_if(handovers_, [&](const auto& waiting) {
+    const auto& [link, handover] = waiting;
+    const Placement* placement = context_.table.placement_of(handover.range.first);
+    if (context_.table.is_behind(placement, handover.epoch)) return false;
+    context_.network.send(link, handover);
+    return true;
+  });
+}
+
+void Node::survey_table() {
+  named_.clear();
+  primary_extents_.clear();
+  context_.table.runs.for_each(kEverything, [&](Range /*range*/, const Placement& placement) {
+    named_.insert({placement.primary, placement.backup, placement.incoming, placement.target});
+    if (placement.primary != context_.self) return;
+    primary_extents_.insert(placement.extent);
+    for (const NodeId source : placement.sources) named_.insert(context_.table.heir_of(source));
+  });
+  named_.erase(kNoNode);
+  named_.erase(context_.self);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,125 @@
+#include "server/shard.h"
+
+#include <fmt/core.h>
+
+#include "base/overloaded.h"
+#include "server/node.h"
+
+namespace pagepool {
+namespace {
+
+/// The directory reserves room for every page, but counts a copy as gone a moment before it is freed here.
+uint64_t frame_limit(const NodeProfile& profile) {
+  constexpr uint64_t kLeastSlack = 4096;
+  return profile.capacity_pages + (profile.overcommit ? 0 : profile.capacity_pages / 64 + kLeastSlack);
+}
+
+}  // namespace
+
+Shard::Shard(Network& network, BlockSource& blocks, ShardConfig config)
+    : network_(network),
+      config_(std::move(config)),
+      frames_(blocks, frame_limit(config_.profile)),
+      directory_(network, config_.settings, config_.directories) {}
+
+Shard::~Shard() = default;
+
+Node* Shard::node_at(Instant now) {
+  if (node_) node_->set_time(now);
+  return node_.get();
+}
+
+void Shard::on_accept(LinkId link, Role role, Instant now) {
+  if (Node* node = node_at(now)) return node->on_accept(link, role);
+  network_.close(link);
+}
+
+void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
+  if (link != directory_.link()) {
+    if (Node* node = node_at(now)) node->on_frame(link, frame);
+    return;
+  }
+  const Overloaded handle{
+      [&](const View& view) { on_view(view, now); },
+      [&](const Evicted& /*evicted*/) { on_evicted(now); },
+      [&](const Refused& refused) { refusal_ = refused.reason; },
+  };
+  if (!dispatch<View, Evicted, Refused>(frame, handle)) directory_.drop(now);
+}
+
+void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
+  if (link != directory_.link()) {
+    if (Node* node = node_at(now)) node->on_close(link);
+    return;
+  }
+  // A shard that holds pages stays up whatever a directory says.
+  if (reason == CloseReason::kDenied && position_.index == 0) {
+    refusal_ = "the directory does not accept this server's key, pool id or protocol version";
+  }
+  directory_.drop(now);
+}
+
+Instant Shard::on_turn(Instant now) {
+  if (!refusal_.empty()) return kNever;
+  if (directory_.redial_if_due(now)) join();
+  Node* node = node_at(now);
+  return std::min(directory_.due(), node != nullptr ? node->on_turn() : kNever);
+}
+
+void Shard::join() {
+  Join join{config_.profile, config_.process, node_ ? node_->context().self : kNoNode, former_, {},
+            position_};
+  for (const auto& [node, remnant] : remnants_) join.remnants.push_back(node);
+  network_.send(directory_.link(), join);
+}
+
+void Shard::on_view(const View& view, Instant now) {
+  const bool follows = view.position.index >= position_.index && (view.complete || directory_.joined());
+  if (!follows || (node_ && view.self != node_->context().self)) {
+    network_.note("outdated_directory_refused");
+    return directory_.drop(now);
+  }
+  const bool evicted = std::ranges::any_of(
+      view.members, [&](const Member& member) { return member.id == view.self && member.evicted; });
+  if (evicted) return on_evicted(now);
+
+  position_ = view.position;
+  directory_.heard(now);
+  if (!node_) {
+    network_.log(fmt::format("shard {} is node {}", config_.profile.shard, raw(view.self)));
+    NodeContext context{network_,  config_.settings,    frames_, remnants_, counters_,
+                        view.self, {PageStore(frames_)}};
+    node_ = std::make_unique<Node>(std::move(context), directory_);
+  }
+  node_at(now)->on_view(view);
+}
+
+void Shard::on_evicted(Instant now) {
+  directory_.drop(now);
+  if (!node_) return;
+  former_ = node_->context().self;
+  network_.note("node_learned_of_eviction");
+  network_.log(
+      fmt::format("node {} was evicted; it keeps its copies for merges and joins again", raw(former_)));
+  remnants_[former_] = std::make_unique<Remnant>(node_->take_remnant());
+  node_.reset();
+}
+
+const NodeContext* Shard::node() const { return node_ ? &node_->context() : nullptr; }
+
+ShardStats Shard::stats() const {
+  ShardStats stats{.counters = counters_,
+                   .joined = directory_.joined(),
+                   .pages_held = frames_.used(),
+                   .remnants = remnants_.size()};
+  if (!node_) return stats;
+  stats.node = node_->context().self;
+  stats.runs = node_->context().table.runs.size();
+  stats.hosts = node_->hosts();
+  stats.parked_accesses = node_->parked_accesses();
+  stats.unfinished_writes = node_->unfinished_writes();
+  stats.write_records = node_->context().copies.records.size();
+  return stats;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/directory_messages.h"
+#include "server/links/directory_link.h"
+#include "server/node_context.h"
+
+namespace pagepool {
+
+class Node;
+
+struct ShardConfig {
+  Settings settings;
+  NodeProfile profile;
+  std::vector<Address> directories;
+  uint64_t process = 0;  ///< Drawn at random by each start of a server.
+};
+
+struct ShardStats {
+  ShardCounters counters;
+  NodeId node{};        ///< None while it waits to become a member.
+  bool joined = false;  ///< It is in touch with the directory.
+  uint64_t pages_held = 0;
+  uint64_t runs = 0;
+  uint64_t hosts = 0;
+  uint64_t parked_accesses = 0;
+  uint64_t unfinished_writes = 0;
+  uint64_t write_records = 0;
+  uint64_t remnants = 0;
+};
+
+/// One thread's share of a memory server. It joins the pool as a node, and as a new one after each eviction.
+class Shard final : public Machine {
+ public:
+  Shard(Network& network, BlockSource& blocks, ShardConfig config);
+  ~Shard() override;
+
+  void on_accept(LinkId link, Role role, Instant now) override;
+  void on_frame(LinkId link, const Frame& frame, Instant now) override;
+  void on_close(LinkId link, CloseReason reason, Instant now) override;
+  Instant on_turn(Instant now) override;
+
+  /// If not empty, why the pool will not have this shard. It has stopped trying.
+  [[nodiscard]] const std::string& refusal() const { return refusal_; }
+  [[nodiscard]] ShardStats stats() const;
+  /// The present member's id, table and copies, or null between memberships.
+  [[nodiscard]] const NodeContext* node() const;
+  [[nodiscard]] const Remnants& remnants() const { return remnants_; }
+
+ private:
+  void join();
+  void on_view(const View& view, Instant now);
+  void on_evicted(Instant now);
+  [[nodiscard]] Node* node_at(Instant now);
+
+  Network& network_;
+  ShardConfig config_;
+  FramePool frames_;
+  Remnants remnants_;
+  ShardCounters counters_;
+  DirectoryLink directory_;
+  std::unique_ptr<Node> node_;
+  NodeId former_{};
+  Position position_;
+  std::string refusal_;
+};
+
+}  // namespace pagepool

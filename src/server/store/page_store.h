@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "server/store/frame_pool.h"
+
+namespace pagepool {
+
+/// A view of a page in a store, valid until the store changes.
+struct StoredPage {
+  PageKey key = 0;
+  PageStamp stamp;
+  Bytes data;
+
+  [[nodiscard]] bool intact() const { return page_checksum(key, data) == stamp.checksum; }
+};
+
+/// The written pages of one node, in key order. Stamps and index take 28 bytes a page.
+class PageStore {
+ public:
+  explicit PageStore(FramePool& frames) : frames_(frames) {}
+  ~PageStore() { erase(kEverything); }
+  PageStore(PageStore&&) = default;
+
+  [[nodiscard]] std::optional<StoredPage> find(PageKey key) const;
+  /// The first page in `range`.
+  [[nodiscard]] std::optional<StoredPage> first_in(Range range) const;
+
+  struct Prefix {
+    Range range;
+    uint32_t pages = 0;
+  };
+  /// The longest start of `range` that holds at most `pages` pages.
+  [[nodiscard]] Prefix prefix(Range range, uint32_t pages) const;
+
+  /// Stores the page unless a newer version is here. False only if the system has no memory.
+  [[nodiscard]] bool put(PageKey key, PageStamp stamp, Bytes data);
+  void erase(Range range);
+
+ private:
+  static constexpr uint64_t kChunkPages = 512;
+
+  /// Consecutive keys. Only those that are present take a place in `frames`, so sparse regions stay cheap.
+  struct Chunk {
+    std::array<uint64_t, kChunkPages / 64> present{};
+    std::vector<FrameId> frames;
+
+    [[nodiscard]] bool has(uint64_t slot) const { return ((present[slot / 64] >> (slot % 64)) & 1U) != 0; }
+    /// How many pages come before `slot`.
+    [[nodiscard]] size_t rank(uint64_t slot) const;
+  };
+
+  /// Calls `visit(key, frame)` for the pages in `range` until it returns false.
+  template <typename Visit>
+  void scan(Range range, Visit visit) const;
+  [[nodiscard]] StoredPage view(PageKey key, FrameId frame) const {
+    return {key, frames_.stamp(frame), Bytes(frames_.data(frame), kPageSize)};
+  }
+
+  FramePool& frames_;
+  absl::btree_map<uint64_t, std::unique_ptr<Chunk>> chunks_;
+};
+
+}  // namespace pagepool
