@@ -1,0 +1,1 @@
+pagepool_test(protocol pagepool_protocol)

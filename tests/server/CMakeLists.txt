@@ -1,0 +1,1 @@
+pagepool_test(server pagepool_server)

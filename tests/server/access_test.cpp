@@ -1,0 +1,94 @@
+#include "tests/server/shard_stage.h"
+
+namespace pagepool {
+namespace {
+
+using Accesses = ShardStage;
+
+TEST_F(Accesses, AWriteIsNeitherAnsweredNorShownUntilTheBackupHasIt) {
+  start(pair(kSelf, kSecond, 1));
+  const LinkId writer = connect_host(1);
+  const LinkId reader = connect_host(2);
+  write(writer, 1, 1, 0xaa);
+  read(reader, 1);
+  grant_leases(kSecond);
+  EXPECT_TRUE(is_unanswered(writer));
+  EXPECT_EQ(answer(reader).version, 0U);
+
+  confirm_writes(kSecond);
+  EXPECT_EQ(answer(writer).version, 1U);
+  read(reader, 1);
+  grant_leases(kSecond);
+  EXPECT_EQ(network_.take<Answer>(reader).at(0).payload, filled(0xaa));
+}
+
+TEST_F(Accesses, AResentWriteGetsItsFirstOutcomeAndLeavesALaterOneAlone) {
+  start(pair(kSelf, kSecond, 1));
+  write(connect_host(1), 1, 1, 0xaa);
+  write(connect_host(2), 1, 1, 0xbb);
+  confirm_writes(kSecond);
+
+  const LinkId again = connect_host(1, 2);
+  write(again, 1, 1, 0xaa);
+  EXPECT_EQ(answer(again).version, 1U);
+  EXPECT_EQ(shard_.node()->copies.pages.find(kPage).value().data[0], std::byte{0xbb});
+}
+
+TEST_F(Accesses, AWriteFromBeforeThisTenureIsRefused) {
+  start(pair(kSelf, kSecond, 5));
+  const LinkId host = connect_host(1);
+  write(host, 4, 1, 0xaa);
+  EXPECT_EQ(answer(host).verdict, Verdict::kNotHere);
+  EXPECT_EQ(network_.take_one<Mapping>(host).location.epoch, Epoch{5});
+}
+
+TEST_F(Accesses, APacketThatComesAfterTheLeaseEndsTheLink) {
+  start(pair(kSelf, kSecond, 1));
+  const LinkId host = connect_host(1);
+  now_ += Settings{}.host_lease;
+  write(host, 1, 1, 0xaa);
+  EXPECT_FALSE(network_.is_open(host));
+  EXPECT_EQ(shard_.stats().unfinished_writes, 0U);
+}
+
+TEST_F(Accesses, APrimaryWhoseClockStoodStillAsksItsBackupAgain) {
+  start(pair(kSelf, kSecond, 1));
+  const LinkId host = connect_host(1);
+  read(host, 1);
+  grant_leases(kSecond);
+  ASSERT_EQ(answer(host).verdict, Verdict::kDone);
+  read(host, 1);
+  ASSERT_EQ(answer(host).verdict, Verdict::kDone);
+
+  host_clock_ahead_ = Settings{}.read_lease;
+  read(host, 1);
+  EXPECT_TRUE(is_unanswered(host));
+}
+
+TEST_F(Accesses, APromotedBackupWaitsForItsGrantAndForASecondCopyOfUnfinishedWrites) {
+  start(pair(kSecond, kSelf, 1));
+  const LinkId primary = connect_peer(kSecond);
+  tell(primary, Ping{1, now_, 100ms, 0});
+  const WriteRecord record{kPage, HostId{1}, 1, 1};
+  tell(primary, Replicate{1, 1, Epoch{1}, {Epoch{1}, 1}, page_checksum(kPage, filled(0xaa)), record},
+       filled(0xaa));
+
+  Placement promoted = pair(kSelf, kNoNode, 2);
+  promoted.incoming = kThird;
+  change(kRun, promoted, kSecond);
+  EXPECT_FALSE(network_.is_open(primary));
+  const LinkId host = connect_host(2);
+  read(host, 2);
+  pass(99ms);
+  EXPECT_EQ(network_.link(bulk(kThird)).frames.size(), 2U) << "a hello and the unfinished write, but no fill";
+  pass(2ms);
+  grant_leases(kThird);
+  EXPECT_TRUE(is_unanswered(host));
+
+  confirm_pages(kThird);
+  grant_leases(kThird);
+  EXPECT_EQ(answer(host).version, 1U);
+}
+
+}  // namespace
+}  // namespace pagepool

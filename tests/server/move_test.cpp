@@ -1,0 +1,79 @@
+#include "tests/server/shard_stage.h"
+
+namespace pagepool {
+namespace {
+
+class Moves : public ShardStage {
+ protected:
+  /// One holder has written one page, and the directory has committed an intent to move the run.
+  void SetUp() override {
+    start(pair(kSelf, kSecond, 1));
+    holder_ = connect_host(1);
+    write(holder_, 1, 1, 0xaa);
+    confirm_writes(kSecond);
+    ASSERT_EQ(answer(holder_).verdict, Verdict::kDone);
+    ASSERT_TRUE(network_.take_one<Mapping>(holder_).granted);
+
+    Placement intent = pair(kSelf, kSecond, 1);
+    intent.target = kThird;
+    intent.since = Epoch{2};
+    intent.slice = 256;
+    change(kRun, intent);
+  }
+
+  void acknowledge_revocation() { tell(holder_, Revoked{network_.take_one<Revoke>(holder_).id}); }
+
+  LinkId holder_{};
+};
+
+TEST_F(Moves, EachStepWaitsForTheOneBefore) {
+  EXPECT_EQ(bulk(kThird), kNoLink);
+  acknowledge_revocation();
+  EXPECT_TRUE(network_.take<Publish>(directory()).empty());
+  confirm_pages(kThird);
+  EXPECT_EQ(network_.take_one<Publish>(directory()).range, kRun);
+
+  read(holder_, 1);
+  EXPECT_TRUE(is_unanswered(holder_));
+  change(kRun, pair(kThird, kSecond, 2));
+  EXPECT_EQ(answer(holder_).verdict, Verdict::kNotHere);
+  EXPECT_EQ(network_.take<Mapping>(holder_).at(0).message.location.primary, kThird);
+
+  EXPECT_EQ(shard_.stats().pages_held, 1U);
+  tell(partner(kThird), network_.take_one<Handover>(partner(kThird)));
+  EXPECT_EQ(shard_.stats().pages_held, 0U);
+}
+
+TEST_F(Moves, ASilentHolderIsFencedUntilItHasDroppedEverything) {
+  ASSERT_EQ(network_.take_one<Revoke>(holder_).range, kRun);
+  pass(Settings{}.revoke_deadline);
+  EXPECT_NE(bulk(kThird), kNoLink);
+  const auto fence = network_.take_one<Revoke>(holder_);
+  EXPECT_EQ(fence.range, kEverything);
+  read(holder_, 1);
+  EXPECT_EQ(answer(holder_).verdict, Verdict::kBusy);
+}
+
+TEST_F(Moves, NoTimeoutThawsASliceOnceItHasAskedToPublish) {
+  acknowledge_revocation();
+  confirm_pages(kThird);
+  pass(Settings{}.copy_timeout * 2);
+  write(holder_, 1, 2, 0xbb);
+  pass(500ms);
+  EXPECT_EQ(answer(holder_).verdict, Verdict::kBusy);
+  EXPECT_EQ(shard_.stats().unfinished_writes, 0U);
+  EXPECT_TRUE(network_.take<Abandon>(directory()).empty());
+}
+
+TEST_F(Moves, AFullTargetLeavesThePagesAtTheSource) {
+  acknowledge_revocation();
+  const auto chunk = network_.take_one<Pages>(bulk(kThird));
+  tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 1, Receipt::kFull});
+  EXPECT_EQ(network_.take_one<Abandon>(directory()).range, kRun);
+  read(holder_, 1);
+  grant_leases(kSecond);
+  EXPECT_EQ(answer(holder_).version, 1U);
+}
+
+}  // namespace
+}  // namespace pagepool

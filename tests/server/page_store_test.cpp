@@ -1,0 +1,80 @@
+#include "server/store/page_store.h"
+
+#include <gtest/gtest.h>
+#include <malloc.h>
+
+#include <map>
+#include <random>
+
+#include "tests/server/heap_blocks.h"
+
+namespace pagepool {
+namespace {
+
+class PageStoreTest : public testing::Test {
+ protected:
+  void put(PageKey key, uint64_t count) {
+    const std::vector<std::byte> data(kPageSize, static_cast<std::byte>(count));
+    ASSERT_TRUE(store_.put(key, {{Epoch{1}, count}, page_checksum(key, data)}, data));
+  }
+  void tidy() {
+    for (Instant now{}; now != kNever;) now = frames_.tidy(now);
+  }
+
+  HeapBlocks blocks_;
+  FramePool frames_{blocks_, 1U << 20U};
+  PageStore store_{frames_};
+};
+
+TEST_F(PageStoreTest, AgreesWithAMapAndKeepsTheNewestVersion) {
+  std::mt19937_64 random(1);
+  std::map<PageKey, uint64_t> model;
+  for (int step = 0; step < 30000; ++step) {
+    const PageKey key = random() % 3000;
+    if (step % 200 == 0) {
+      const Range range{key, key + random() % 1200};
+      store_.erase(range);
+      model.erase(model.lower_bound(range.first), model.lower_bound(range.end));
+      tidy();
+    } else {
+      const uint64_t count = 1 + random() % 100;
+      put(key, count);
+      model[key] = std::max(model[key], count);
+    }
+    const auto expected = model.lower_bound(random() % 3000);
+    if (expected == model.end()) continue;
+    const StoredPage page = store_.find(expected->first).value();
+    ASSERT_EQ(page.stamp.version.count, expected->second);
+    ASSERT_TRUE(page.intact());
+    const auto next = store_.first_in({expected->first + 1, kEverything.end});
+    ASSERT_EQ(next ? next->key : 0, std::next(expected) != model.end() ? std::next(expected)->first : 0);
+    ASSERT_EQ(frames_.used(), model.size());
+  }
+}
+
+TEST_F(PageStoreTest, APrefixCountsOnlyWrittenPages) {
+  for (const PageKey key : {10, 700, 90000}) put(key, 1);
+  EXPECT_EQ(store_.prefix({0, 100000}, 2).range, (Range{0, 90000}));
+  EXPECT_EQ(store_.prefix({11, 100000}, 2).range, (Range{11, 100000}));
+}
+
+TEST_F(PageStoreTest, FreedMemoryGoesBackEvenFromBlocksStillInUse) {
+  for (PageKey key = 0; key < 3 * uint64_t{kBlockPages}; ++key) put(key, 1);
+  store_.erase({100, kEverything.end});
+  tidy();
+  EXPECT_EQ(blocks_.held, 1U);
+  EXPECT_EQ(blocks_.discarded_pages, kBlockPages - 100);
+  EXPECT_TRUE(store_.find(99).value().intact());
+}
+
+TEST_F(PageStoreTest, OverheadIsUnderOnePercent) {
+  constexpr size_t kPages = size_t{40} * kBlockPages;
+  const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const size_t before = heap();
+  for (PageKey key = 0; key < kPages; ++key) put(key, 1);
+  if (heap() == before) GTEST_SKIP() << "a sanitizer has replaced the allocator";
+  EXPECT_LT(heap() - before, kPages * kPageSize / 100 * 101);
+}
+
+}  // namespace
+}  // namespace pagepool

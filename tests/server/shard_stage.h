@@ -1,0 +1,127 @@
+// One real shard, with the directory, its partners and hosts played by the test.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "server/shard.h"
+#include "tests/server/heap_blocks.h"
+#include "tests/support/fake_network.h"
+
+namespace pagepool {
+
+class ShardStage : public testing::Test {
+ protected:
+  static constexpr NodeId kSelf{1};
+  static constexpr NodeId kSecond{2};
+  static constexpr NodeId kThird{3};
+  static constexpr Range kRun{page_key(1, 0), page_key(1, 100)};
+  static constexpr PageKey kPage = page_key(1, 7);
+
+  static Address address_of(NodeId node) { return {"node", static_cast<uint16_t>(raw(node))}; }
+  static std::vector<std::byte> filled(int byte) {
+    return std::vector(kPageSize, static_cast<std::byte>(byte));
+  }
+  static Placement pair(NodeId primary, NodeId backup, uint64_t epoch) {
+    return {.extent = kRun.first,
+            .epoch = Epoch{epoch},
+            .tenure = Epoch{epoch},
+            .primary = primary,
+            .backup = backup};
+  }
+
+  void start(const Placement& placement) {
+    pass(0s);
+    View view{
+        .complete = true, .self = kSelf, .position = {1, 1}, .horizon = placement.epoch, .newest = kThird};
+    for (const NodeId node : {kSelf, kSecond, kThird}) view.members.push_back({node, address_of(node)});
+    view.runs.push_back({kRun, placement});
+    tell(directory(), view);
+  }
+
+  void change(Range range, const Placement& placement, NodeId evicted = kNoNode) {
+    View view{.self = kSelf, .position = {1, 1}, .horizon = placement.epoch, .newest = kThird};
+    if (evicted != kNoNode) view.members.push_back({evicted, address_of(evicted), true});
+    view.runs.push_back({range, placement});
+    tell(directory(), view);
+  }
+
+  void pass(Duration time) {
+    now_ += time;
+    while (shard_.on_turn(now_) <= now_) {
+    }
+  }
+
+  template <typename Message>
+  void tell(LinkId link, const Message& message, Bytes payload = {}) {
+    deliver(shard_, link, message, now_, payload);
+    pass(1us);
+  }
+
+  LinkId connect(Role role) {
+    const LinkId link = network_.accept();
+    shard_.on_accept(link, role, now_);
+    return link;
+  }
+  LinkId connect_host(uint64_t host, uint64_t generation = 1) {
+    const LinkId link = connect(Role::kHost);
+    tell(link, HostHello{HostId{host}, kSelf, generation});
+    return link;
+  }
+  LinkId connect_peer(NodeId node) {
+    const LinkId link = connect(Role::kServer);
+    tell(link, PeerHello{node, kSelf});
+    return link;
+  }
+
+  LinkId directory() { return network_.link_to({"directory", 1}); }
+  /// The first link that the shard dialled to `node`. Its link for transfers is the newest.
+  LinkId partner(NodeId node) {
+    uint64_t id = 1;
+    while (network_.link(LinkId{id}).address != address_of(node)) ++id;
+    return LinkId{id};
+  }
+  LinkId bulk(NodeId node) { return network_.link_to(address_of(node)); }
+
+  Access access(Operation operation, uint64_t epoch) {
+    return {.key = kPage,
+            .epoch = Epoch{epoch},
+            .sent = now_ + host_clock_ahead_,
+            .patience_us = 500'000,
+            .operation = operation};
+  }
+  void read(LinkId host, uint64_t epoch) { tell(host, access(Operation::read, epoch)); }
+  void write(LinkId host, uint64_t epoch, uint64_t sequence, int byte) {
+    Access message = access(Operation::write, epoch);
+    message.sequence = sequence;
+    message.checksum = page_checksum(kPage, filled(byte));
+    tell(host, message, filled(byte));
+  }
+
+  void confirm_writes(NodeId backup) {
+    for (const auto& [write, page] : network_.take<Replicate>(partner(backup))) {
+      tell(partner(backup), Replicated{write.id, write.record.key, write.epoch});
+    }
+  }
+  void grant_leases(NodeId backup) {
+    for (const auto& [ping, none] : network_.take<Ping>(partner(backup)))
+      tell(partner(backup), Pong{ping.number, ping.asked, ping.lease});
+  }
+  void confirm_pages(NodeId receiver) {
+    for (const auto& [chunk, pages] : network_.take<Pages>(bulk(receiver))) {
+      tell(bulk(receiver), PagesReceived{chunk.transfer, chunk.range,
+                                         static_cast<uint32_t>(chunk.pages.size()), Receipt::kStored});
+    }
+  }
+
+  bool is_unanswered(LinkId host) { return network_.take<Answer>(host).empty(); }
+  Answer answer(LinkId host) { return network_.take_one<Answer>(host); }
+
+  FakeNetwork network_;
+  HeapBlocks blocks_;
+  Shard shard_{
+      network_, blocks_, {Settings{.takeover = 1h}, {.capacity_pages = 1000}, {{"directory", 1}}, 1}};
+  Instant now_{1h};
+  Duration host_clock_ahead_{};
+};
+
+}  // namespace pagepool
