@@ -6,7 +6,7 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
 # Each folder may use only those listed before it.
-foreach(folder base protocol server host directory runtime client bench cli)
+foreach(folder base protocol server host directory runtime service client bench cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
     add_subdirectory(src/${folder})
   endif()

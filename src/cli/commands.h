@@ -6,5 +6,9 @@
 namespace pagepool {
 
 void declare_init(const Command& program);
+void declare_etcd(const Command& program);
+void declare_status(const Command& program);
+void declare_movement(const Command& program);
+void declare_failures(const Command& program);
 
 }  // namespace pagepool

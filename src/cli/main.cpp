@@ -22,7 +22,7 @@ int main(int count, char** arguments) {
   allow_every_descriptor();
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const std::vector<Declaration> declarations{
-      declare_init,
+      declare_init, declare_etcd, declare_status, declare_movement, declare_failures,
   };
   return run_program(std::span(arguments, count), declarations);
 }

@@ -1,0 +1,68 @@
+# docs/operations.md says what to do about each alert. Scrape every process as job "pagepool".
+groups:
+  - name: pagepool
+    rules:
+      - alert: PagepoolPagesLost
+        expr: max(pagepool_pages_lost) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} pages are lost. pagepool status names their regions."
+      - alert: PagepoolPagesUnavailable
+        expr: max(pagepool_pages_unavailable) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} pages wait for a server that is down."
+      - alert: PagepoolRepairStalled
+        expr: >-
+          max(pagepool_pages_short_of_copies) > 0
+          and max(pagepool_pages_short_of_copies) >= max(pagepool_pages_short_of_copies offset 1m)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} pages lack a second copy, and the number is not falling."
+      - alert: PagepoolNoLeader
+        expr: absent(pagepool_directory_leads == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No directory leads, so a failed server cannot be replaced."
+      - alert: PagepoolDirectoryOutOfTouch
+        expr: pagepool_directory_current == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The directory at {{ $labels.instance }} cannot follow the log in etcd."
+      - alert: PagepoolEtcdMemberDown
+        expr: pagepool_etcd_member_up == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The etcd member beside {{ $labels.instance }} is not in a quorum."
+      - alert: PagepoolProcessDown
+        expr: up{job="pagepool"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: PagepoolDrainStalled
+        expr: >-
+          max by (server) (pagepool_drain_left_bytes) > 0
+          and max by (server) (pagepool_drain_left_bytes) >= max by (server) (pagepool_drain_left_bytes offset 5m)
+          and max by (server) (pagepool_drain_paused) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The drain of {{ $labels.server }} makes no progress."
+      - alert: PagepoolServerNearlyFull
+        expr: max by (server) (pagepool_server_reserved_bytes / pagepool_server_capacity_bytes) > 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} is {{ $value | humanizePercentage }} reserved."
+      - alert: PagepoolSlowAccesses
+        expr: max(pagepool_access_p99_seconds) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hosts measure a p99 of {{ $value | humanizeDuration }}."

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "runtime/endpoint.h"
+
+namespace pagepool {
+
+/// Sends the commands of docs/admin.md to whichever directory leads. Calls block. One thread uses it.
+class AdminClient {
+ public:
+  static constexpr Duration kPatience = 5s;
+
+  /// Throws Error(invalid) if `config` lacks the operator's key.
+  explicit AdminClient(const Config& config);
+
+  /// Returns a reply that says "ok", repeating the call while there is no leader or it is busy.
+  /// Throws Error: `unavailable` after `patience`, `denied`, or the directory's refusal.
+  nlohmann::json call(const nlohmann::json& request, Duration patience = kPatience);
+  [[nodiscard]] nlohmann::json status(Duration patience = kPatience) {
+    return call({{"command", "status"}}, patience);
+  }
+
+ private:
+  struct Mailbox final : Machine {
+    void on_accept(LinkId /*link*/, Role /*role*/, Instant /*now*/) override {}
+    void on_frame(LinkId link, const Frame& frame, Instant now) override;
+    void on_close(LinkId link, CloseReason reason, Instant now) override;
+    Instant on_turn(Instant /*now*/) override { return kNever; }
+
+    std::optional<std::string> reply;
+    std::optional<CloseReason> closed;
+  };
+
+  std::optional<nlohmann::json> try_one_directory(const std::string& request);
+
+  std::vector<DirectoryEntry> directories_;
+  Duration link_timeout_;
+  size_t current_ = 0;
+  LinkId link_{};
+  Loop loop_;
+  Endpoint endpoint_;
+  Mailbox mailbox_;
+};
+
+}  // namespace pagepool

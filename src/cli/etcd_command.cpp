@@ -1,0 +1,29 @@
+#include "cli/commands.h"
+#include "cli/daemon.h"
+#include "service/etcd/member_guard.h"
+
+namespace pagepool {
+
+void declare_etcd(const Command& program) {
+  struct Options {
+    std::string name;
+    bool alone = false;
+  };
+  auto options = std::make_shared<Options>();
+  program.subcommand("etcd", "Run a directory's etcd member, once it is safe for it to vote")
+      .required("--name", options->name, "The directory's name in the pool's file")
+      .flag("--alone", options->alone,
+            "After most members are lost for good: start a new cluster from this disk")
+      .footer(
+          "Always start members with this command: one with an empty or old disk can vote commits away.\n"
+          "While the others have a quorum, the member discards its disk and rejoins as a learner.\n"
+          "Otherwise it waits until every member has been started, and the newest logs go first.\n"
+          "Use --alone once, by hand. If that disk lacks a commit that a server knows, the directory halts.")
+      .run([options](const Invocation& call) -> Exit {
+        const Config config = call.config();
+        run_etcd_member(EtcdCluster(config, daemon_log("etcd " + options->name)),
+                        config.directory(options->name), options->alone);
+      });
+}
+
+}  // namespace pagepool

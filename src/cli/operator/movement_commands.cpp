@@ -1,0 +1,186 @@
+// drain, replace, rebalance and move.
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+#include "cli/operator/text.h"
+#include "cli/operator/waiting.h"
+#include "pagepool/pagepool.hpp"
+#include "runtime/units.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::json;
+
+void refuse_if(bool clash, const char* why) {
+  if (clash) throw Error(Status::invalid, why);
+}
+
+/// What drains and rebalancing both take.
+struct Pace {
+  std::optional<uint64_t> rate;
+  bool pause = false;
+  bool resume = false;
+  bool wait = false;
+
+  void declare(const Command& command, const std::string& wait_help) {
+    const Command::Target rate_target("RATE", "", [this](std::string_view text) {
+      if (text.ends_with("/s")) text.remove_suffix(2);
+      rate = parse_size(text);
+      refuse_if(*rate > 0 && *rate < kPageSize,
+                "that is less than a page a second: give a unit, as in 400MB/s");
+    });
+    command.option("--rate", rate_target, "The most to send, such as 400MB/s; 0 lifts the limit")
+        .flag("--wait", wait, wait_help)
+        .flag("--pause", pause, "Start no more moves until --resume")
+        .flag("--resume", resume, "Go on after --pause");
+  }
+
+  void add_to(json& request) const {
+    refuse_if(pause && (resume || wait), "--pause goes with neither --resume nor --wait");
+    if (rate) request["rate"] = *rate;
+    if (pause || resume) request["paused"] = pause;
+  }
+};
+
+struct DrainOptions {
+  std::string server;
+  std::optional<std::string> replacement;
+  std::optional<uint32_t> batch;
+  Pace pace;
+  bool cancel = false;
+  bool dry_run = false;
+};
+
+json drain_request(const DrainOptions& options) {
+  const Pace& pace = options.pace;
+  json request = {{"command", options.cancel ? "cancel_drain" : "drain"}, {"server", options.server}};
+  if (options.cancel) {
+    refuse_if(pace.rate || pace.pause || pace.resume || pace.wait || options.batch || options.dry_run,
+              "--cancel takes no other option");
+    return request;
+  }
+  refuse_if(options.batch == 0U, "--batch must be at least 1");
+  pace.add_to(request);
+  if (pace.pause || pace.resume) request["existing"] = true;
+  if (options.replacement) request["replacement"] = *options.replacement;
+  if (options.batch) request["batch"] = *options.batch;
+  if (options.dry_run) request["dry_run"] = true;
+  return request;
+}
+
+Exit drain(const Invocation& call, const DrainOptions& options) {
+  const json request = drain_request(options);
+  AdminClient admin(call.config());
+  json reply = admin.call(request);
+  reply["server"] = options.server;
+  if (options.cancel) {
+    call.report(reply, fmt::format("{} is not draining, and takes copies again.", options.server));
+  } else if (options.dry_run) {
+    call.report(reply,
+                fmt::format("Draining {} would move {} copies ({}), and they fit. Nothing was changed.",
+                            options.server, printable(reply.at("copies")), format_pages(reply.at("copies"))));
+  } else if (options.pace.wait) {
+    reply["drain"] = await_drain(admin, options.server);
+    call.report(reply, fmt::format("{} is drained and safe to switch off.", options.server));
+  } else {
+    call.report(reply, fmt::format("Drain of {}: {}.", options.server, describe_drain(reply.at("drain"))));
+  }
+  return Exit::kOk;
+}
+
+void declare_drain_options(const Command& command, const std::shared_ptr<DrainOptions>& options) {
+  options->pace.declare(command, "Show progress, and return when the server is safe to switch off");
+  command.flag("--cancel", options->cancel, "End the drain: the server takes copies again")
+      .flag("--dry-run", options->dry_run, "Say what would move and whether it fits")
+      .option("--batch", options->batch,
+              "Pages to move at a time; 1 runs the five steps for each page singly")
+      .footer(
+          "The drain goes on if this command or the directory's leader ends.\n"
+          "Run the command again to watch it, or to change its --rate.")
+      .run([options](const Invocation& call) { return drain(call, *options); });
+}
+
+struct RebalanceOptions {
+  Pace pace;
+  bool now = false;
+  bool on = false;
+  bool off = false;
+};
+
+Exit rebalance(const Invocation& call, const RebalanceOptions& options) {
+  json request = {{"command", "rebalance"}};
+  options.pace.add_to(request);
+  refuse_if(options.on && options.off, "--on and --off exclude each other");
+  if (options.on || options.off) request["enabled"] = options.on;
+  if (options.now || request.size() == 1) request["now"] = true;
+  AdminClient admin(call.config());
+  json reply = admin.call(request);
+  if (options.pace.wait) {
+    reply = poll_until(admin, {{"command", "rebalance"}}, [](const json& polled) {
+      const json& state = polled.at("rebalance");
+      if (state.at("paused")) throw std::runtime_error("rebalancing is paused: use --resume");
+      return !state.at("active");
+    });
+  }
+  call.report(reply, describe_rebalance(reply.at("rebalance")));
+  return Exit::kOk;
+}
+
+struct MoveOptions {
+  std::string region;
+  uint64_t page = 0;
+  std::string to;
+  Duration timeout = 1min;
+};
+
+Exit move(const Invocation& call, const MoveOptions& options) {
+  AdminClient admin(call.config());
+  const Instant deadline = clock_now() + options.timeout;
+  const json request = {
+      {"command", "move"}, {"region", options.region}, {"page", options.page}, {"to", options.to}};
+  const json reply = poll_until(admin, request, [&](const json& polled) {
+    if (!polled.at("done") && clock_now() > deadline) {
+      throw Error(Status::unavailable,
+                  "the page has not moved yet: see 'pagepool locate', or run this again");
+    }
+    return polled.at("done").get<bool>();
+  });
+  call.report(reply, fmt::format("Page {} of {} is on {}.", options.page, options.region, options.to));
+  return Exit::kOk;
+}
+
+}  // namespace
+
+void declare_movement(const Command& program) {
+  auto moved = std::make_shared<MoveOptions>();
+  program.subcommand("move", "Move one page's primary copy, and return when it has moved")
+      .required("NAME", moved->region, "The region")
+      .required("PAGE", moved->page, "The page's number")
+      .required("--to", moved->to, "A server other than the page's backup")
+      .option("--timeout", moved->timeout, "How long to wait")
+      .run([moved](const Invocation& call) { return move(call, *moved); });
+
+  auto drained = std::make_shared<DrainOptions>();
+  declare_drain_options(program.subcommand("drain", "Move every copy off a server")
+                            .required("SERVER", drained->server, "The server's name"),
+                        drained);
+
+  auto replaced = std::make_shared<DrainOptions>();
+  declare_drain_options(program.subcommand("replace", "Drain a server onto another")
+                            .required("OLD", replaced->server, "The server to empty")
+                            .required("NEW", replaced->replacement, "A running server to take its copies"),
+                        replaced);
+
+  auto balanced = std::make_shared<RebalanceOptions>();
+  const Command balance =
+      program.subcommand("rebalance", "Even out the servers now, or steer the automatic rebalancing");
+  balanced->pace.declare(balance, "Return when there is nothing more to move");
+  balance
+      .flag("--now", balanced->now, "Run once, even if rebalancing is off; the default with no other option")
+      .flag("--on", balanced->on, "Rebalance whenever it is needed, as a new pool does")
+      .flag("--off", balanced->off, "Rebalance only when told to")
+      .run([balanced](const Invocation& call) { return rebalance(call, *balanced); });
+}
+
+}  // namespace pagepool

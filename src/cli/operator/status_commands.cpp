@@ -1,0 +1,64 @@
+// status, locate and hosts, which change nothing.
+#include <fmt/core.h>
+
+#include "cli/admin_client.h"
+#include "cli/commands.h"
+#include "cli/operator/text.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::json;
+
+Exit status(const Invocation& call, bool check) {
+  const json reply = AdminClient(call.config()).status();
+  call.report(reply, describe_status(reply));
+  return check && !has_every_copy(reply) ? Exit::kFailed : Exit::kOk;
+}
+
+struct PageName {
+  std::string region;
+  uint64_t page = 0;
+};
+
+Exit locate(const Invocation& call, const PageName& name) {
+  const json reply =
+      AdminClient(call.config()).call({{"command", "locate"}, {"region", name.region}, {"page", name.page}});
+  std::vector<TextRow> rows;
+  for (const char* field : {"primary", "backup", "epoch", "condition"})
+    rows.push_back({field, printable(reply.at(field))});
+  if (!reply.at("target").is_null()) rows.push_back({"moving to", printable(reply.at("target"))});
+  if (!reply.at("incoming").is_null()) rows.push_back({"new backup", printable(reply.at("incoming"))});
+  call.report(reply, format_table(rows));
+  return Exit::kOk;
+}
+
+Exit hosts(const Invocation& call) {
+  const json reply = AdminClient(call.config()).call({{"command", "hosts"}});
+  std::vector<TextRow> rows{{"ID", "NAME", "LEASE", "LAST HEARD"}};
+  for (const json& host : reply.at("hosts")) {
+    rows.push_back({printable(host.at("id")), printable(host.at("name")), printable(host.at("state")),
+                    fmt::format("{:.1f} s ago", host.at("silent_ms").get<double>() / 1000)});
+  }
+  call.report(reply, format_table(rows));
+  return Exit::kOk;
+}
+
+}  // namespace
+
+void declare_status(const Command& program) {
+  auto check = std::make_shared<bool>(false);
+  program.subcommand("status", "Show whether every page has two copies, the servers, and what is moving")
+      .flag("--check", *check, "Exit with 1 unless every page has two copies")
+      .run([check](const Invocation& call) { return status(call, *check); });
+
+  auto page = std::make_shared<PageName>();
+  program.subcommand("locate", "Show where a page's copies are")
+      .required("NAME", page->region, "The region")
+      .required("PAGE", page->page, "The page's number")
+      .run([page](const Invocation& call) { return locate(call, *page); });
+
+  program.subcommand("hosts", "List the hosts and the state of their leases").run(hosts);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,142 @@
+#include "cli/operator/text.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "runtime/units.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::json;
+
+uint64_t count(const json& object, const char* field) { return object.at(field).get<uint64_t>(); }
+
+std::string limit_of(const json& work) {
+  return count(work, "rate") == 0 ? "" : ", limited to " + format_rate(work.at("rate"));
+}
+
+std::string names_in(const json& list) {
+  TextRow names(list.size());
+  std::ranges::transform(list, names.begin(), printable);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+TextRow health_lines(const json& status) {
+  if (has_every_copy(status)) return {"OK: every page has two copies."};
+  TextRow lines;
+  if (const uint64_t lost = count(status, "pages_lost"); lost > 0) {
+    lines.push_back(fmt::format("LOST: {} pages, in {}.", lost, names_in(status.at("lost_regions"))));
+  }
+  if (const uint64_t away = count(status, "pages_unavailable"); away > 0) {
+    lines.push_back(
+        fmt::format("UNAVAILABLE: {} pages, in {}.", away, names_in(status.at("unavailable_regions"))));
+  }
+  if (const uint64_t short_of = count(status, "pages_short_of_copies"); short_of > 0) {
+    lines.push_back(
+        fmt::format("AT RISK: {} pages ({}) lack a second copy.", short_of, format_pages(short_of)));
+  }
+  return lines;
+}
+
+std::string server_table(const json& servers) {
+  std::vector<TextRow> rows{
+      {"SERVER", "STATE", "ZONE", "FULL", "RESERVED", "WRITTEN", "CAPACITY", "ACCESSES/S"}};
+  for (const json& server : servers) {
+    const bool silent = !server.at("in_touch").get<bool>() && server.at("state") != "down";
+    rows.push_back({printable(server.at("name")), printable(server.at("state")) + (silent ? " (silent)" : ""),
+                    printable(server.at("zone")),
+                    fmt::format("{:.1f}%", 100 * server.at("fullness").get<double>()),
+                    format_pages(server.at("copies")), format_pages(server.at("pages_held")),
+                    format_pages(server.at("capacity_pages")),
+                    fmt::format("{:.0f}", server.at("accesses_per_s").get<double>())});
+  }
+  return format_table(rows);
+}
+
+TextRow movement_lines(const json& status) {
+  constexpr size_t kMovesShown = 8;
+  TextRow lines;
+  for (const json& server : status.at("servers")) {
+    if (server.at("drain").is_null()) continue;
+    lines.push_back(
+        fmt::format("Drain of {}: {}.", printable(server.at("name")), describe_drain(server.at("drain"))));
+  }
+  lines.push_back(describe_rebalance(status.at("rebalance")));
+  const uint64_t in_flight = count(status, "moves_in_flight");
+  lines.push_back(in_flight == 0 ? "Nothing is moving." : fmt::format("Moves in flight: {}", in_flight));
+  const json& moves = status.at("moves");
+  for (size_t i = 0; i < std::min(moves.size(), kMovesShown); ++i) {
+    const json& move = moves[i];
+    lines.push_back(fmt::format("  {} -> {}: {}, {} of {} from page {}", printable(move.at("from")),
+                                printable(move.at("to")), printable(move.at("kind")),
+                                format_pages(move.at("pages")), printable(move.at("region")),
+                                count(move, "first_page")));
+  }
+  return lines;
+}
+
+}  // namespace
+
+std::string format_table(const std::vector<TextRow>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const TextRow& row : rows) {
+    for (size_t i = 0; i + 1 < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size() + 2);
+  }
+  std::string text;
+  for (const TextRow& row : rows) {
+    if (!text.empty()) text += '\n';
+    for (size_t i = 0; i < row.size(); ++i) text += fmt::format("{:<{}}", row[i], widths[i]);
+  }
+  return text;
+}
+
+std::string printable(const json& value) {
+  if (value.is_null()) return "-";
+  const std::string escaped = value.dump();
+  return value.is_string() ? escaped.substr(1, escaped.size() - 2) : escaped;
+}
+
+std::string format_pages(uint64_t pages) { return format_size(pages * kPageSize); }
+
+std::string format_rate(double rate) {
+  if (rate >= 999.5e6) return fmt::format("{:.2f} GB/s", rate / 1e9);
+  return rate >= 999.5e3 ? fmt::format("{:.3g} MB/s", rate / 1e6) : fmt::format("{:.3g} KB/s", rate / 1e3);
+}
+
+bool has_every_copy(const json& status) {
+  return count(status, "pages_short_of_copies") + count(status, "pages_unavailable") +
+             count(status, "pages_lost") ==
+         0;
+}
+
+std::string describe_status(const json& status) {
+  const json& p99 = status.at("p99");
+  const bool recent = !p99.empty() && p99.back().at("age_s") < 5;
+  return fmt::format("{}\nLeader {}. Regions: {} ({}). Hosts: {}.{}\n\n{}\n\n{}",
+                     fmt::join(health_lines(status), "\n"), printable(status.at("leader")),
+                     count(status, "regions"), format_pages(status.at("pages")), count(status, "hosts"),
+                     recent ? fmt::format(" p99: {} us.", count(p99.back(), "p99_us")) : "",
+                     server_table(status.at("servers")), fmt::join(movement_lines(status), "\n"));
+}
+
+std::string describe_drain(const json& drain) {
+  if (drain.at("safe_to_switch_off")) return "done, safe to switch off";
+  std::string text = fmt::format("{} of {} left", format_pages(drain.at("copies_left")),
+                                 format_pages(drain.at("copies_total")));
+  if (!drain.at("replacement").is_null()) text += ", to " + printable(drain.at("replacement"));
+  text += limit_of(drain);
+  if (drain.at("paused")) text += ", paused";
+  if (!drain.at("blocked").is_null()) text += ", blocked: " + printable(drain.at("blocked"));
+  return text;
+}
+
+std::string describe_rebalance(const json& rebalance) {
+  const char* state = rebalance.at("active") ? "at work" : "on, with nothing to move";
+  if (rebalance.at("paused")) state = "paused";
+  if (!rebalance.at("enabled")) state = rebalance.at("active") ? "off, finishing one run" : "off";
+  return fmt::format("Rebalancing is {}{}.", state, limit_of(rebalance));
+}
+
+}  // namespace pagepool

@@ -1,0 +1,25 @@
+// The directory's replies, as text for people.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+namespace pagepool {
+
+using TextRow = std::vector<std::string>;
+
+/// Aligned columns, with no newline at the end.
+[[nodiscard]] std::string format_table(const std::vector<TextRow>& rows);
+/// A value for a terminal: "-" for null, and no control characters, since hosts choose their own names.
+[[nodiscard]] std::string printable(const nlohmann::json& value);
+[[nodiscard]] std::string format_pages(uint64_t pages);
+/// Bytes a second, in the decimal units in which rates are typed: "400 MB/s".
+[[nodiscard]] std::string format_rate(double rate);
+
+[[nodiscard]] bool has_every_copy(const nlohmann::json& status);
+[[nodiscard]] std::string describe_status(const nlohmann::json& status);
+[[nodiscard]] std::string describe_drain(const nlohmann::json& drain);
+[[nodiscard]] std::string describe_rebalance(const nlohmann::json& rebalance);
+
+}  // namespace pagepool

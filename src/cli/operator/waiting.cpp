@@ -1,0 +1,81 @@
+#include "cli/operator/waiting.h"
+
+#include <fmt/core.h>
+#include <sys/ioctl.h>
+
+#include <thread>
+
+#include "cli/operator/drain_progress.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::json;
+
+/// One line that is redrawn on a terminal. Anywhere else, a new line each second if it has changed.
+class ProgressLine {
+ public:
+  ProgressLine() = default;
+  ProgressLine(const ProgressLine&) = delete;
+  ProgressLine& operator=(const ProgressLine&) = delete;
+  ~ProgressLine() {
+    if (terminal_ && !shown_.empty()) std::ignore = std::fputc('\n', stderr);
+  }
+
+  void show(const std::string& line, bool last) {
+    if (line == shown_ || (!terminal_ && !last && clock_now() < next_line_)) return;
+    shown_ = line;
+    next_line_ = clock_now() + 1s;
+    const std::string text =
+        terminal_ ? fmt::format("\r{}\x1b[K", line.substr(0, columns() - 1)) : line + "\n";
+    std::ignore = std::fputs(text.c_str(), stderr);
+  }
+
+ private:
+  static size_t columns() {
+    winsize size{};
+    return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 80;
+  }
+
+  bool terminal_ = isatty(STDERR_FILENO) == 1;
+  std::string shown_;
+  Instant next_line_;
+};
+
+const json& drain_of(const json& status, const std::string& name) {
+  for (const json& server : status.at("servers")) {
+    if (server.at("name") != name) continue;
+    const json& drain = server.at("drain");
+    if (!drain.is_null() && (server.at("state") != "down" || drain.at("safe_to_switch_off"))) return drain;
+    if (server.at("state") == "down") break;
+    throw std::runtime_error(fmt::format("the drain of {} was cancelled, or the server was restarted", name));
+  }
+  throw std::runtime_error(
+      fmt::format("{} went down before it was drained: see 'pagepool status' for the repair", name));
+}
+
+}  // namespace
+
+json poll_until(AdminClient& admin, const json& request, const std::function<bool(const json&)>& finished) {
+  constexpr Duration kOutage = 2min;
+  json reply = admin.call(request);
+  for (Duration pause = 2ms; !finished(reply); pause = std::min<Duration>(pause * 2, 100ms)) {
+    std::this_thread::sleep_for(pause);
+    reply = admin.call(request, kOutage);
+  }
+  return reply;
+}
+
+json await_drain(AdminClient& admin, const std::string& server) {
+  DrainProgress progress;
+  ProgressLine line;
+  const json last = poll_until(admin, {{"command", "status"}}, [&](const json& status) {
+    const json& drain = drain_of(status, server);
+    const bool safe = drain.at("safe_to_switch_off");
+    line.show(fmt::format("{} {}", server, progress.update(drain, clock_now())), safe);
+    return safe;
+  });
+  return drain_of(last, server);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,18 @@
+// Commands return at once, so waiting for their effect is polling. None of it holds any state in the pool.
+#pragma once
+
+#include <functional>
+
+#include "cli/admin_client.h"
+
+namespace pagepool {
+
+/// Repeats `request` until `finished(reply)`, and returns that reply. It outlasts a change of leader.
+nlohmann::json poll_until(AdminClient& admin, const nlohmann::json& request,
+                          const std::function<bool(const nlohmann::json&)>& finished);
+
+/// Shows progress on stderr, and returns the drain's last state once `server` is safe to switch off.
+/// Throws if the drain ends in any other way.
+nlohmann::json await_drain(AdminClient& admin, const std::string& server);
+
+}  // namespace pagepool

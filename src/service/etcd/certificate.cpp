@@ -1,0 +1,93 @@
+#include "service/etcd/certificate.h"
+
+#include <openssl/pem.h>
+#include <openssl/sha.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+#include <system_error>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+
+namespace pagepool {
+namespace {
+
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+std::shared_ptr<EVP_PKEY> derive_key(std::string_view secret) {
+  const std::string labelled = fmt::format("pagepool etcd key {}", secret);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> seed{};
+  SHA256(reinterpret_cast<const unsigned char*>(labelled.data()), labelled.size(), seed.data());
+  return {EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()), EVP_PKEY_free};
+}
+
+void set_name(X509_NAME* name, const char* text) {
+  X509_NAME_add_entry_by_txt(name, "O", MBSTRING_ASC, reinterpret_cast<const unsigned char*>(text), -1, -1,
+                             0);
+}
+
+constexpr const char* kAuthority = "pagepool authority";
+
+std::shared_ptr<X509> issue(EVP_PKEY* key, const char* subject, const Extensions& extensions) {
+  std::shared_ptr<X509> made(X509_new(), X509_free);
+  X509_set_version(made.get(), X509_VERSION_3);
+  ASN1_INTEGER_set(X509_get_serialNumber(made.get()), 1);
+  // Valid whatever the wall clock says. A certificate ends when the pool's keys are replaced.
+  ASN1_TIME_set_string_X509(X509_getm_notBefore(made.get()), "19700101000000Z");
+  ASN1_TIME_set_string_X509(X509_getm_notAfter(made.get()), "99991231235959Z");
+  set_name(X509_get_subject_name(made.get()), subject);
+  set_name(X509_get_issuer_name(made.get()), kAuthority);
+  X509_set_pubkey(made.get(), key);
+  for (const auto& [id, value] : extensions) {
+    X509_EXTENSION* extension = X509V3_EXT_conf_nid(nullptr, nullptr, id, value.c_str());
+    if (extension == nullptr) throw std::runtime_error(fmt::format("cannot certify '{}'", value));
+    X509_add_ext(made.get(), extension, -1);
+    X509_EXTENSION_free(extension);
+  }
+  POOL_CHECK(X509_sign(made.get(), key, nullptr) > 0, "cannot sign a certificate");
+  return made;
+}
+
+std::string alternative_name(const std::string& host) {
+  const std::shared_ptr<ASN1_OCTET_STRING> address(a2i_IPADDRESS(host.c_str()), ASN1_OCTET_STRING_free);
+  return (address ? "IP:" : "DNS:") + host;
+}
+
+template <typename Write>
+void write_pem(const std::filesystem::path& path, Write write) {
+  const std::shared_ptr<BIO> file(BIO_new_file(path.c_str(), "w"), BIO_free);
+  if (!file || write(file.get()) != 1 || BIO_flush(file.get()) != 1) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+  }
+}
+
+}  // namespace
+
+EtcdCertificate::EtcdCertificate(std::string_view secret, const std::string& host)
+    : key_(derive_key(secret)),
+      authority_(issue(key_.get(), kAuthority,
+                       {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "keyCertSign"}})),
+      own_(issue(
+          key_.get(), "pagepool directory",
+          {{NID_ext_key_usage, "serverAuth,clientAuth"}, {NID_subject_alt_name, alternative_name(host)}})) {}
+
+void EtcdCertificate::require_on(SSL_CTX& context) const {
+  SSL_CTX_use_certificate(&context, own_.get());
+  SSL_CTX_use_PrivateKey(&context, key_.get());
+  X509_STORE_add_cert(SSL_CTX_get_cert_store(&context), authority_.get());
+  SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+}
+
+void EtcdCertificate::write_to(const std::filesystem::path& folder) const {
+  std::filesystem::create_directories(folder);
+  std::filesystem::permissions(folder, std::filesystem::perms::owner_all);
+  write_pem(folder / "ca.pem", [&](BIO* file) { return PEM_write_bio_X509(file, authority_.get()); });
+  write_pem(folder / "cert.pem", [&](BIO* file) { return PEM_write_bio_X509(file, own_.get()); });
+  write_pem(folder / "key.pem", [&](BIO* file) {
+    return PEM_write_bio_PrivateKey(file, key_.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+}  // namespace pagepool

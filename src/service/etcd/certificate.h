@@ -1,0 +1,30 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace pagepool {
+
+/// What etcd's members and clients prove to each other. Each process derives the same authority from a
+/// secret and signs its own certificate, so there is nothing to hand out or renew.
+class EtcdCertificate {
+ public:
+  /// `host` is the name or address at which the holder listens.
+  EtcdCertificate(std::string_view secret, const std::string& host);
+
+  /// Makes `context` present this certificate, and accept only peers whose own comes from the same secret.
+  void require_on(SSL_CTX& context) const;
+  /// Writes ca.pem, cert.pem and key.pem, for etcd and etcdctl. Only the owner may enter `folder`.
+  void write_to(const std::filesystem::path& folder) const;
+
+ private:
+  std::shared_ptr<EVP_PKEY> key_;
+  std::shared_ptr<X509> authority_;
+  std::shared_ptr<X509> own_;
+};
+
+}  // namespace pagepool

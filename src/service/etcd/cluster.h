@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "runtime/endpoint.h"
+
+namespace pagepool {
+
+/// The etcd under a pool's directories: one member beside each, under the same name.
+struct EtcdCluster {
+  /// Throws Error(invalid) if `config` lacks a key or an address that etcd needs.
+  EtcdCluster(const Config& config, Endpoint::Log log);
+
+  std::vector<DirectoryEntry> members;
+  std::string token;  ///< Tells this pool's cluster from others.
+  /// For EtcdCertificate. It takes both the operator's key and the servers'.
+  std::string secret;
+  /// Both etcd's election timeout and the time that a member has to answer.
+  Duration patience{};
+  Endpoint::Log log;  ///< Called from any thread.
+};
+
+}  // namespace pagepool

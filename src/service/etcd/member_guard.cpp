@@ -1,0 +1,141 @@
+#include "service/etcd/member_guard.h"
+
+#include <fmt/core.h>
+
+#include <atomic>
+#include <future>
+#include <mutex>
+
+#include "pagepool/pagepool.hpp"
+#include "service/etcd/member_process.h"
+#include "service/etcd/rejoin.h"
+#include "service/etcd/start_rule.h"
+#include "service/http/http_server.h"
+
+namespace pagepool {
+namespace {
+
+using State = MemberSighting::State;
+using Action = StartStep::Action;
+
+constexpr const char* kWaitingPath = "/pagepool/waiting";
+
+/// Holds the member's client port until etcd may have it, and tells other guards there what its disk holds.
+class Guard {
+ public:
+  Guard(const EtcdCluster& cluster, const DirectoryEntry& own)
+      : cluster_(cluster),
+        own_(own),
+        folders_(own.etcd_data),
+        certificate_(cluster.secret, own.etcd_client.host),
+        server_(own.etcd_client, {{kWaitingPath, [this] { return describe(); }}}, &certificate_) {
+    certificate_.write_to(folders_.tls);
+  }
+
+  void wait_until_safe() {
+    std::string said;
+    for (;; std::this_thread::sleep_for(cluster_.patience / 10)) {
+      const auto self = std::ranges::find(cluster_.members, own_.name, &DirectoryEntry::name);
+      const StartStep step = next_start_step(survey(), self - cluster_.members.begin());
+      if (std::exchange(said, step.reason) != step.reason) cluster_.log(step.reason);
+      if (step.action == Action::kOfferToFound) founding_ = true;
+      if (step.action == Action::kFound) std::filesystem::remove_all(folders_.voter);
+      if (step.action == Action::kFound || step.action == Action::kResume) return;
+      if (step.action == Action::kRejoin && rejoin()) return;
+    }
+  }
+
+  void check_may_start_alone() {
+    if (own_log().empty()) throw Error(Status::invalid, "there is no etcd log in " + folders_.voter.string());
+    for (const MemberSighting& member : survey()) {
+      if (member.state == State::kRunning || member.state == State::kServing) {
+        throw Error(Status::invalid,
+                    fmt::format("{} is running: stop it first, or leave out --alone", member.name));
+      }
+      if (member.log > own_log()) {
+        throw Error(Status::invalid, fmt::format("{} has a newer log: use --alone there", member.name));
+      }
+    }
+  }
+
+ private:
+  /// Not read until the port has shown that etcd is not running here.
+  LogEnd own_log() {
+    const std::scoped_lock lock(mutex_);
+    if (!log_) log_ = read_log_end(folders_.voter);
+    return *log_;
+  }
+
+  HttpReply describe() {
+    const LogEnd log = own_log();
+    return {
+        .body =
+            nlohmann::json{{"term", log.term}, {"index", log.index}, {"founding", founding_.load()}}.dump()};
+  }
+
+  std::vector<MemberSighting> survey() {
+    std::vector<std::future<MemberSighting>> looks;
+    for (const DirectoryEntry& member : cluster_.members) {
+      looks.push_back(std::async(std::launch::async, [this, &member] { return look_at(member); }));
+    }
+    std::vector<MemberSighting> seen(looks.size());
+    std::ranges::transform(looks, seen.begin(), [](auto& look) { return look.get(); });
+    return seen;
+  }
+
+  MemberSighting look_at(const DirectoryEntry& member) {
+    if (member.name == own_.name)
+      return {member.name, founding_ ? State::kFounding : State::kWaiting, own_log()};
+    // An etcd that has not had a quorum since it started answers only on its peer port.
+    const bool runs =
+        EtcdGateway(member.etcd_peer, certificate_, cluster_.patience).get("/version").has_value();
+    if (runs && founding_) return {member.name, State::kRunning};
+    EtcdGateway client(member.etcd_client, certificate_, cluster_.patience);
+    if (const auto guard = client.get(kWaitingPath)) {
+      return {member.name,
+              guard->at("founding") ? State::kFounding : State::kWaiting,
+              {guard->at("term"), guard->at("index")}};
+    }
+    if (!runs) return {member.name, State::kAbsent};
+    return {member.name, client.has_quorum() ? State::kServing : State::kRunning};
+  }
+
+  bool rejoin() {
+    std::vector<EtcdGateway> others;
+    for (const DirectoryEntry& member : cluster_.members) {
+      if (member.name != own_.name)
+        others.emplace_back(member.etcd_client, certificate_, cluster_.patience * 4);
+    }
+    return rejoin_as_learner(cluster_, own_, std::move(others), [this] {
+      const std::scoped_lock lock(mutex_);
+      log_ = LogEnd{};
+      std::filesystem::remove_all(folders_.voter);
+    });
+  }
+
+  const EtcdCluster& cluster_;
+  const DirectoryEntry& own_;
+  MemberFolders folders_;
+  EtcdCertificate certificate_;
+  std::mutex mutex_;
+  std::optional<LogEnd> log_;
+  std::atomic<bool> founding_ = false;
+  HttpServer server_;
+};
+
+}  // namespace
+
+void run_etcd_member(const EtcdCluster& cluster, const DirectoryEntry& own, bool alone) {
+  if (own.etcd_data.empty())
+    throw Error(Status::invalid, fmt::format("directory {} needs etcd_data", own.name));
+  check_etcd_runs();
+  if (alone) {
+    Guard(cluster, own).check_may_start_alone();
+    become_voter(cluster, own, {"--force-new-cluster=true"});
+  }
+  Guard(cluster, own).wait_until_safe();
+  cluster.log("starting etcd");
+  become_voter(cluster, own);
+}
+
+}  // namespace pagepool

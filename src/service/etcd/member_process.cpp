@@ -1,0 +1,110 @@
+#include "service/etcd/member_process.h"
+
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "pagepool/pagepool.hpp"
+#include "runtime/system.h"
+#include "runtime/units.h"
+
+namespace pagepool {
+namespace {
+
+using Arguments = std::vector<std::string>;
+
+Arguments arguments_for(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more) {
+  const auto heartbeat_ms = std::max<int64_t>(cluster.patience / 10ms, 1);
+  Arguments all{
+      "etcd", "--name=" + own.name, "--advertise-client-urls=" + url_of(own.etcd_client),
+      "--initial-advertise-peer-urls=" + url_of(own.etcd_peer), "--listen-peer-urls=" + url_of(own.etcd_peer),
+      "--initial-cluster-token=" + cluster.token, fmt::format("--heartbeat-interval={}", heartbeat_ms),
+      fmt::format("--election-timeout={}", heartbeat_ms * 10), "--pre-vote=true",
+      // The guard sees a quorum for itself, where this check would wait five seconds.
+      "--strict-reconfig-check=false",
+      // The directory never reads an old revision. Small batches keep commits from waiting.
+      "--auto-compaction-mode=periodic", "--auto-compaction-retention=5s",
+      "--experimental-compaction-batch-limit=250", "--snapshot-count=10000", "--max-wals=2",
+      "--max-snapshots=2",
+      // The certificate is the proof. A machine may dial from an address that it does not listen on.
+      "--experimental-peer-skip-client-san-verification=true",
+      // At "warn", etcd logs a line for each write that comes through the gateway.
+      "--logger=zap", "--log-level=error"};
+  const std::string tls = MemberFolders(own.etcd_data).tls;
+  for (const char* side : {"--", "--peer-"}) {
+    all.insert(all.end(), {fmt::format("{}cert-file={}/cert.pem", side, tls),
+                           fmt::format("{}key-file={}/key.pem", side, tls),
+                           fmt::format("{}trusted-ca-file={}/ca.pem", side, tls),
+                           fmt::format("{}client-cert-auth=true", side)});
+  }
+  all.insert(all.end(), more.begin(), more.end());
+  return all;
+}
+
+std::vector<char*> pointers_to(Arguments& arguments) {
+  std::vector<char*> pointers;
+  for (std::string& argument : arguments) pointers.push_back(argument.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+pid_t start_child(Arguments arguments) {
+  const auto pointers = pointers_to(arguments);
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) throw_errno("cannot start etcd");
+  if (child > 0) return child;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  closefrom(STDERR_FILENO + 1);
+  if (getppid() == parent) execvp(pointers[0], pointers.data());
+  _exit(127);
+}
+
+}  // namespace
+
+std::string url_of(const Address& address) { return "https://" + format_address(address); }
+
+void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more_flags) {
+  std::string everyone;
+  for (const DirectoryEntry& member : cluster.members) {
+    everyone += fmt::format("{}{}={}", everyone.empty() ? "" : ",", member.name, url_of(member.etcd_peer));
+  }
+  Arguments arguments =
+      arguments_for(cluster, own,
+                    {"--data-dir=" + MemberFolders(own.etcd_data).voter.string(),
+                     "--listen-client-urls=" + url_of(own.etcd_client), "--initial-cluster=" + everyone});
+  arguments.insert(arguments.end(), more_flags.begin(), more_flags.end());
+  execvp("etcd", pointers_to(arguments).data());
+  throw_errno("cannot run etcd");
+}
+
+LearnerProcess::LearnerProcess(const EtcdCluster& cluster, const DirectoryEntry& own,
+                               const std::string& initial_cluster) {
+  const auto folder = MemberFolders(own.etcd_data).learner;
+  std::filesystem::remove_all(folder);
+  pid_ = start_child(arguments_for(
+      cluster, own,
+      {"--data-dir=" + folder.string(), "--listen-client-urls=" + url_of({own.etcd_client.host, 0}),
+       "--initial-cluster=" + initial_cluster, "--initial-cluster-state=existing"}));
+}
+
+LearnerProcess::~LearnerProcess() {
+  kill(pid_, SIGKILL);
+  waitpid(pid_, nullptr, 0);
+}
+
+bool LearnerProcess::alive() const {
+  siginfo_t ended{};
+  waitid(P_PID, pid_, &ended, WEXITED | WNOHANG | WNOWAIT);
+  return ended.si_pid == 0;
+}
+
+void check_etcd_runs() {
+  int status = 0;
+  waitpid(start_child({"sh", "-c", "command -v etcd >/dev/null"}), &status, 0);
+  if (status != 0) throw Error(Status::invalid, "etcd is not on PATH: install Debian's etcd-server");
+}
+
+}  // namespace pagepool

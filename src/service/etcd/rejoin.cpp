@@ -1,0 +1,96 @@
+#include "service/etcd/rejoin.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "service/etcd/member_process.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::json;
+
+class Membership {
+ public:
+  Membership(std::vector<EtcdGateway> others, Endpoint::Log log)
+      : others_(std::move(others)), log_(std::move(log)) {}
+
+  /// Empty if no member has a quorum. A list is only as fresh as the read before it.
+  std::optional<json> list() {
+    for (size_t tried = 0; tried < others_.size(); ++tried) {
+      if (others_.front().has_quorum()) return change("list", json::object());
+      std::rotate(others_.begin(), others_.begin() + 1, others_.end());
+    }
+    return std::nullopt;
+  }
+
+  std::optional<json> change(const std::string& verb, const json& request) {
+    auto reply = others_.front().post("/v3/cluster/member/" + verb, request);
+    if (!reply) log_(fmt::format("member {}: {}", verb, others_.front().problem()));
+    return reply;
+  }
+
+ private:
+  std::vector<EtcdGateway> others_;
+  Endpoint::Log log_;
+};
+
+// By name for a directory that has changed machines, and by address for a learner that never started.
+bool is_own(const json& listed, const DirectoryEntry& own) {
+  return listed.value("name", "") == own.name || listed.at("peerURLs").at(0) == url_of(own.etcd_peer);
+}
+
+bool remove_former_selves(Membership& membership, const DirectoryEntry& own) {
+  const auto list = membership.list();
+  return list && std::ranges::all_of(list->at("members"), [&](const json& listed) {
+           return !is_own(listed, own) || membership.change("remove", {{"ID", listed.at("ID")}});
+         });
+}
+
+std::string initial_cluster(const json& members, const DirectoryEntry& own) {
+  std::string text;
+  for (const json& listed : members) {
+    const std::string name =
+        is_own(listed, own) ? own.name : listed.value("name", listed.at("ID").get<std::string>());
+    text +=
+        fmt::format("{}{}={}", text.empty() ? "" : ",", name, listed.at("peerURLs").at(0).get<std::string>());
+  }
+  return text;
+}
+
+/// One try. etcd refuses to promote a learner that has not caught up.
+bool is_promoted(Membership& membership, const json& id) {
+  const auto list = membership.list();
+  if (!list) return false;
+  return std::ranges::any_of(list->at("members"), [&](const json& listed) {
+    // A member has a name once it has applied the log as far as its own start.
+    if (listed.at("ID") != id || !listed.contains("name")) return false;
+    return !listed.value("isLearner", false) || membership.change("promote", {{"ID", id}});
+  });
+}
+
+}  // namespace
+
+bool rejoin_as_learner(const EtcdCluster& cluster, const DirectoryEntry& own, std::vector<EtcdGateway> others,
+                       const std::function<void()>& discard_disk) {
+  Membership membership(std::move(others), cluster.log);
+  const MemberFolders folders(own.etcd_data);
+  // The disk goes only once the removal is committed, because the others then hold all that it did.
+  if (!remove_former_selves(membership, own)) return false;
+  discard_disk();
+  const auto added =
+      membership.change("add", {{"peerURLs", json::array({url_of(own.etcd_peer)})}, {"isLearner", true}});
+  if (!added) return false;
+  {
+    const LearnerProcess learner(cluster, own, initial_cluster(added->at("members"), own));
+    while (!is_promoted(membership, added->at("member").at("ID"))) {
+      if (!learner.alive()) return false;
+      std::this_thread::sleep_for(cluster.patience / 6);
+    }
+  }
+  std::filesystem::rename(folders.learner, folders.voter);
+  return true;
+}
+
+}  // namespace pagepool

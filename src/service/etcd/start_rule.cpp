@@ -1,0 +1,63 @@
+#include "service/etcd/start_rule.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace pagepool {
+namespace {
+
+using enum MemberSighting::State;
+using enum StartStep::Action;
+
+// A founder's identity has never voted, so it is always safe to start. It waits because, once it runs, the
+// others can no longer see that every disk was empty. Founders go in turn because two that start together
+// wait a second for each other.
+StartStep founding_step(std::span<const MemberSighting> members, size_t self) {
+  for (size_t i = 0; i < members.size(); ++i) {
+    const MemberSighting& member = members[i];
+    if (member.state == kAbsent || (member.state == kWaiting && member.log.empty()) ||
+        (member.state == kFounding && i < self)) {
+      return {kWait, "waiting for " + member.name};
+    }
+  }
+  return {kFound, "starting a new cluster"};
+}
+
+}  // namespace
+
+StartStep next_start_step(std::span<const MemberSighting> members, size_t self) {
+  const auto count = [&](auto matches) {
+    return static_cast<size_t>(std::ranges::count_if(members, matches));
+  };
+  const auto in_state = [&](MemberSighting::State state) {
+    return count([=](const MemberSighting& member) { return member.state == state; });
+  };
+  const MemberSighting& own = members[self];
+
+  if (own.state == kFounding) return founding_step(members, self);
+  if (in_state(kServing) > 0) return {kRejoin, "the others have a quorum: rejoining as a learner"};
+  if (const auto absent = std::ranges::find(members, kAbsent, &MemberSighting::state);
+      absent != members.end()) {
+    return {kWait,
+            fmt::format("waiting for {}: with no quorum, any member may hold the only copy of a commit. "
+                        "If its machine is gone, start it on another with an empty disk",
+                        absent->name)};
+  }
+  const size_t running = in_state(kRunning);
+  const size_t with_log = count([](const MemberSighting& member) { return !member.log.empty(); });
+  if (running == 0 && with_log == 0) return {kOfferToFound, "every member's disk is empty"};
+
+  const size_t majority = members.size() / 2 + 1;
+  if (running + with_log < majority) {
+    return {kWait, "most members have lost their disks, so commits may be lost: see 'pagepool etcd --help'"};
+  }
+  const size_t newer = count([&](const MemberSighting& member) {
+    return std::tie(member.log, member.name) > std::tie(own.log, own.name);
+  });
+  if (running + newer >= majority) return {kWait, "waiting for members with newer logs to form a quorum"};
+  return {kResume, "no quorum is up and this log is among the newest: starting from it"};
+}
+
+}  // namespace pagepool

@@ -1,0 +1,42 @@
+// When an etcd member may start. Nobody can tell an old disk from a good one by looking at it, so a member
+// never trusts its own alone. journal/starting-etcd-members.md has the argument.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "service/etcd/log_end.h"
+
+namespace pagepool {
+
+/// What one member is doing, as seen by a member that wants to start.
+struct MemberSighting {
+  enum class State : uint8_t {
+    kAbsent,
+    kWaiting,   ///< Wants to start, or is still a learner.
+    kFounding,  ///< Waiting, and has seen that every member's disk is empty.
+    kRunning,   ///< Votes, but is in no quorum.
+    kServing,   ///< Has just served a linearizable read.
+  };
+
+  std::string name;
+  State state = State::kAbsent;
+  LogEnd log;  ///< If it is waiting.
+};
+
+struct StartStep {
+  enum class Action : uint8_t {
+    kWait,
+    kRejoin,  ///< Give up the old identity and disk, and catch up as a learner.
+    kResume,  ///< Start from the disk.
+    kOfferToFound,
+    kFound,
+  };
+
+  Action action = Action::kWait;
+  std::string reason;
+};
+
+[[nodiscard]] StartStep next_start_step(std::span<const MemberSighting> members, size_t self);
+
+}  // namespace pagepool

@@ -1,0 +1,89 @@
+#include "service/monitoring/directory_pages.h"
+
+#include <nlohmann/json.hpp>
+
+#include "service/dashboard/dashboard.h"
+#include "service/monitoring/metrics.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::json;
+
+double bytes_in(const json& pages) { return pages.get<double>() * kPageSize; }
+
+void add_server(Metrics& metrics, const json& server) {
+  const Metrics::Labels name{{"server", server.at("name")}};
+  metrics.add("server_state", "1 for the state that the server is in.", 1,
+              {name[0], {"state", server.at("state")}});
+  metrics.add("server_reserved_bytes", "Copies assigned to the server.", bytes_in(server.at("copies")), name);
+  metrics.add("server_capacity_bytes", "The server's memory for pages.",
+              bytes_in(server.at("capacity_pages")), name);
+  const json& drain = server.at("drain");
+  if (drain.is_null()) return;
+  metrics.add("drain_left_bytes", "Copies that the drain has yet to move.", bytes_in(drain.at("copies_left")),
+              name);
+  metrics.add("drain_paused", "1 if an operator has paused the drain.", drain.at("paused").get<bool>(), name);
+}
+
+void add_pool(Metrics& metrics, const json& status) {
+  const auto add = [&](const char* field, const char* help) { metrics.add(field, help, status.at(field)); };
+  add("pages", "Pages in all regions.");
+  add("pages_short_of_copies", "Pages without two whole copies.");
+  add("pages_unavailable", "Pages that wait for a server to come back.");
+  add("pages_lost", "Pages of which no copy is left.");
+  add("regions", "Regions.");
+  add("hosts", "Hosts that are not retired.");
+  add("moves_in_flight", "Moves and repairs under way.");
+  add("table_runs", "Entries in the page location table.");
+  metrics.add("evictions_total", "Servers evicted.", status.at("evictions"));
+  const json& p99 = status.at("p99");
+  if (!p99.empty() && p99.back().at("age_s") < 5) {
+    metrics.add("access_p99_seconds", "The p99 that hosts measured in the latest second.",
+                p99.back().at("p99_us").get<double>() / 1e6);
+  }
+  for (const json& server : status.at("servers")) add_server(metrics, server);
+}
+
+Metrics directory_metrics(const Endpoint& endpoint, const Directory& directory) {
+  Metrics metrics;
+  const DirectoryCounters counters = directory.counters();
+  metrics.add("directory_leads", "1 if this directory is the leader.", directory.leads());
+  metrics.add("directory_current", "1 if it leads, or keeps up with the log.",
+              directory.is_current(clock_now()));
+  metrics.add("directory_terms_total", "Times that it has become the leader.", counters.terms);
+  metrics.add("directory_commits_total", "Commits to etcd.", counters.commits);
+  metrics.add("directory_committed_bytes_total", "Bytes committed to etcd.", counters.committed_bytes);
+  metrics.add("directory_snapshots_total", "Snapshots of the table written.", counters.snapshots);
+  metrics.add("directory_messages_total", "Messages received while leading.", counters.messages);
+  metrics.add_endpoint(endpoint);
+  if (directory.leads()) add_pool(metrics, json::parse(directory.status(clock_now())));
+  return metrics;
+}
+
+HttpReply health_of(const Directory& directory) {
+  if (!directory.is_current(clock_now())) return {.status = 503, .body = "out of touch with etcd\n"};
+  return {.body = directory.leads() ? "leader\n" : "standby\n"};
+}
+
+}  // namespace
+
+HttpPages directory_pages(Loop& loop, const Endpoint& endpoint, const Directory& directory,
+                          const std::function<bool()>& etcd_member_up) {
+  HttpPages pages =
+      dashboard_pages([&] { return sample(loop, [&] { return directory.status(clock_now()); }); });
+  pages["/metrics"] = [&, etcd_member_up] {
+    Metrics metrics = sample(loop, [&] { return directory_metrics(endpoint, directory); });
+    metrics.add("etcd_member_up", "1 if the etcd member beside this directory is in a quorum.",
+                etcd_member_up());
+    return metrics.page();
+  };
+  pages["/health/etcd"] = [etcd_member_up] {
+    return etcd_member_up() ? HttpReply{.body = "in a quorum\n"}
+                            : HttpReply{.status = 503, .body = "not in a quorum\n"};
+  };
+  pages["/health"] = [&] { return sample(loop, [&] { return health_of(directory); }); };
+  return pages;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,1 @@
+pagepool_test(etcd pagepool_service)
