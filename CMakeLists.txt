@@ -14,7 +14,7 @@ endforeach()
 
 if(PROJECT_IS_TOP_LEVEL)
   enable_testing()
-  foreach(folder bindings examples sim benchmarks tests)
+  foreach(folder bindings examples sim faults benchmarks tests)
     if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
       add_subdirectory(${folder})
     endif()

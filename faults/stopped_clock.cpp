@@ -1,0 +1,40 @@
+// Preloaded into a process to make its CLOCK_BOOTTIME miss a pause, as a paused virtual machine's may.
+// $MISSED_TIME_FILE holds the nanoseconds missed so far. The test raises it while the process is stopped.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstdint>
+#include <cstdlib>
+#include <ctime>
+
+namespace {
+
+constexpr int64_t kSecond = 1'000'000'000;
+
+const std::atomic<int64_t>& map_missed_time() {
+  const char* path = secure_getenv("MISSED_TIME_FILE");
+  if (path == nullptr) std::abort();
+  void* memory = mmap(nullptr, sizeof(int64_t), PROT_READ, MAP_SHARED, open(path, O_RDONLY | O_CLOEXEC), 0);
+  if (memory == MAP_FAILED) std::abort();
+  return *static_cast<const std::atomic<int64_t>*>(memory);
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  if (clock != CLOCK_BOOTTIME) return static_cast<int>(syscall(SYS_clock_gettime, clock, time));
+  static const std::atomic<int64_t>& missed = map_missed_time();
+  int64_t before = 0;
+  // A pause between the two readings would make the clock jump.
+  do {
+    before = missed.load();
+    syscall(SYS_clock_gettime, clock, time);
+  } while (before != missed.load());
+  const int64_t shown = time->tv_sec * kSecond + time->tv_nsec - before;
+  *time = {shown / kSecond, shown % kSecond};
+  return 0;
+}

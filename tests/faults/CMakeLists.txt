@@ -1,0 +1,1 @@
+pagepool_test(checker pagepool_checker)
