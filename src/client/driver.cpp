@@ -85,6 +85,7 @@ void Context::Impl::lead(Lock& lock, Waiter& waiter, Instant until) {
 
 void Context::Impl::follow(Lock& lock, Waiter& waiter, Instant until) {
   const Instant now = clock_now();
+  if (now >= next_settle_) return settle();  // A deadline must not wait for a leader that has lost its core.
   if (now >= until) return;
   called_at_ = now;  // If the background thread leads, this makes its turn the last.
   followers_.push_back(&waiter);
