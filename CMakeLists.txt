@@ -12,9 +12,11 @@ foreach(folder base protocol server host directory runtime service client bench 
   endif()
 endforeach()
 
+add_subdirectory(bindings)
+
 if(PROJECT_IS_TOP_LEVEL)
   enable_testing()
-  foreach(folder bindings examples sim faults benchmarks tests)
+  foreach(folder examples packaging sim faults benchmarks tests)
     if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
       add_subdirectory(${folder})
     endif()

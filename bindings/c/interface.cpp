@@ -1,0 +1,187 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "layout.h"
+#include "pagepool/pagepool.h"
+#include "pagepool/pagepool.hpp"
+
+struct pagepool_client : pagepool::Client {
+  using Client::Client;
+};
+
+namespace {
+
+using pagepool::Error;
+using pagepool::Request;
+using pagepool::Status;
+
+/// Of fixed size, so that reporting a lack of memory needs none.
+thread_local std::array<char, 1024> last_error;
+
+template <size_t Size>
+void copy_text(std::string_view text, std::span<char, Size> into) {
+  into[text.copy(into.data(), into.size() - 1)] = '\0';
+}
+
+pagepool_status fail(Status status, std::string_view cause) {
+  copy_text(cause, std::span(last_error));
+  return static_cast<pagepool_status>(status);
+}
+
+/// Runs `call` and turns what it throws into a status.
+template <typename Call>
+pagepool_status guarded(const Call& call) noexcept {
+  try {
+    call();
+    return PAGEPOOL_OK;
+  } catch (const Error& error) {
+    return fail(error.status(), error.what());
+  } catch (const std::bad_alloc&) {
+    return fail(Status::no_space, "this process is out of memory");
+  } catch (const std::exception& error) {
+    return fail(Status::invalid, error.what());
+  }
+}
+
+template <typename Pointer>
+Pointer required(Pointer pointer, const char* name) {
+  if (pointer == nullptr) throw Error(Status::invalid, fmt::format("{} is NULL", name));
+  return pointer;
+}
+
+std::span<Request> as_requests(pagepool_request* requests, size_t count) {
+  return {reinterpret_cast<Request*>(count == 0 ? requests : required(requests, "the request")), count};
+}
+
+pagepool::Options from_c(const pagepool_options& given) {
+  pagepool::Options options;
+  if (given.config != nullptr) options.config = given.config;
+  if (given.name != nullptr) options.name = given.name;
+  if (given.timeout_us != 0) options.timeout = std::chrono::microseconds(given.timeout_us);
+  if (given.directory_timeout_ms != 0) {
+    options.directory_timeout = std::chrono::milliseconds(given.directory_timeout_ms);
+  }
+  if (given.max_in_flight != 0) options.max_in_flight = given.max_in_flight;
+  return options;
+}
+
+pagepool_region to_c(const pagepool::Region& region) {
+  pagepool_region converted{.id = region.id, .pages = region.pages};
+  copy_text(region.name, std::span(converted.name));
+  return converted;
+}
+
+/// Without a region it names id 0, which no region has.
+pagepool_request describe(const pagepool_region* region, pagepool_request request) {
+  request.region = region != nullptr ? region->id : 0;
+  request.status = PAGEPOOL_RETRY;
+  return request;
+}
+
+}  // namespace
+
+pagepool_request pagepool_read_request(const pagepool_region* region, uint64_t page, void* into) {
+  return describe(region, {.operation = PAGEPOOL_READ, .page = page, .into = into});
+}
+
+pagepool_request pagepool_write_request(const pagepool_region* region, uint64_t page, const void* from) {
+  return describe(region, {.operation = PAGEPOOL_WRITE, .page = page, .from = from});
+}
+
+pagepool_request pagepool_write_if_request(const pagepool_region* region, uint64_t page, const void* from,
+                                           uint64_t expected) {
+  return describe(region, {.operation = PAGEPOOL_WRITE_IF, .page = page, .from = from, .operand = expected});
+}
+
+pagepool_request pagepool_fetch_add_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                            uint64_t addend) {
+  return describe(region,
+                  {.operation = PAGEPOOL_FETCH_ADD, .page = page, .operand = addend, .offset = offset});
+}
+
+bool pagepool_resolvable(const pagepool_request* request) {
+  return request != nullptr && Request{.in_doubt = request->in_doubt, .ticket = request->ticket}.resolvable();
+}
+
+pagepool_status pagepool_connect(const pagepool_options* options, pagepool_client** client) {
+  return guarded([&] {
+    *required(client, "client") = nullptr;
+    *client = std::make_unique<pagepool_client>(from_c(options != nullptr ? *options : pagepool_options{}))
+                  .release();
+  });
+}
+
+void pagepool_close(pagepool_client* client) { delete client; }
+
+pagepool_status pagepool_renew(pagepool_client* client) {
+  return guarded([&] { required(client, "client")->renew(); });
+}
+
+pagepool_status pagepool_client_id(pagepool_client* client, uint64_t* id) {
+  return guarded([&] { *required(id, "id") = required(client, "client")->id(); });
+}
+
+pagepool_status pagepool_create_region(pagepool_client* client, const char* name, uint64_t pages,
+                                       pagepool_region* region) {
+  return guarded([&] {
+    required(region, "region");
+    *region = to_c(required(client, "client")->create_region(required(name, "name"), pages));
+  });
+}
+
+pagepool_status pagepool_open_region(pagepool_client* client, const char* name, pagepool_region* region) {
+  return guarded([&] {
+    *required(region, "region") = to_c(required(client, "client")->open_region(required(name, "name")));
+  });
+}
+
+pagepool_status pagepool_drop_region(pagepool_client* client, const char* name) {
+  return guarded([&] { required(client, "client")->drop_region(required(name, "name")); });
+}
+
+pagepool_status pagepool_list_regions(pagepool_client* client, pagepool_region* regions, size_t capacity,
+                                      size_t* count) {
+  return guarded([&] {
+    const std::vector<pagepool::Region> all = required(client, "client")->list_regions();
+    *required(count, "count") = all.size();
+    for (size_t i = 0; i < std::min(capacity, all.size()); ++i)
+      required(regions, "regions")[i] = to_c(all[i]);
+  });
+}
+
+pagepool_status pagepool_run(pagepool_client* client, pagepool_request* request) {
+  return pagepool_run_batch(client, request, 1);
+}
+
+pagepool_status pagepool_run_batch(pagepool_client* client, pagepool_request* requests, size_t count) {
+  pagepool_status status = PAGEPOOL_OK;
+  const pagepool_status refusal = guarded([&] {
+    const std::span<Request> batch = as_requests(requests, count);
+    if (required(client, "client")->run(batch)) return;
+    // Not thrown, because a conflict is an everyday result.
+    const Request& failed = *std::ranges::find_if_not(batch, &Request::ok);
+    status = fail(failed.status, fmt::format("page {}: {}", failed.page, to_string(failed.status)));
+  });
+  return refusal != PAGEPOOL_OK ? refusal : status;
+}
+
+pagepool_status pagepool_submit(pagepool_client* client, pagepool_request* requests, size_t count,
+                                pagepool_completion done, size_t* started) {
+  return guarded([&] {
+    *required(started, "started") = 0;
+    required(done, "done");
+    *started = required(client, "client")->submit(as_requests(requests, count), [done](Request& request) {
+      done(reinterpret_cast<pagepool_request*>(&request));
+    });
+  });
+}
+
+pagepool_status pagepool_flush(pagepool_client* client) {
+  return guarded([&] { required(client, "client")->flush(); });
+}
+
+const char* pagepool_status_name(pagepool_status status) { return to_string(Status{status}); }
+
+const char* pagepool_last_error() { return last_error.data(); }

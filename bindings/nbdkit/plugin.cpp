@@ -1,0 +1,127 @@
+// Serves a region over NBD: nbdkit -U SOCKET nbdkit-pagepool-plugin.so config=FILE region=NAME
+#define NBDKIT_API_VERSION 2
+#define THREAD_MODEL NBDKIT_THREAD_MODEL_PARALLEL
+#include <nbdkit-plugin.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "block_device.h"
+
+namespace pagepool {
+namespace {
+
+struct Plugin {
+  /// Disks do not ask to be tried again, so the library must wait out any drain or failover.
+  Options options{.timeout = std::chrono::minutes(1)};
+  std::string region;
+  std::unique_ptr<BlockDevice> device;
+};
+
+Plugin& plugin() {
+  static Plugin instance;
+  return instance;
+}
+
+template <typename Call>
+int guarded(const Call& call) noexcept {
+  try {
+    call();
+    return 0;
+  } catch (const std::exception& error) {
+    const auto* ours = dynamic_cast<const Error*>(&error);
+    nbdkit_error("%s", error.what());
+    nbdkit_set_error(ours != nullptr && ours->status() == Status::no_space ? ENOSPC : EIO);
+    return -1;
+  }
+}
+
+int configure(const char* key, const char* value) {
+  return guarded([&, name = std::string(key)] {
+    if (name == "config") {
+      // nbdkit changes directory when it goes into the background.
+      plugin().options.config = std::filesystem::absolute(value);
+    } else if (name == "region") {
+      plugin().region = value;
+    } else if (name == "timeout") {
+      unsigned seconds = 0;
+      if (nbdkit_parse_unsigned(key, value, &seconds) != 0 || seconds == 0) {
+        throw Error(Status::invalid, "timeout= takes a whole number of seconds, at least 1");
+      }
+      plugin().options.timeout = std::chrono::seconds(seconds);
+    } else {
+      throw Error(Status::invalid, "unknown parameter " + name + "; give config=, region= or timeout=");
+    }
+  });
+}
+
+/// Tries the parameters while errors still reach the terminal. No thread may outlive this, as a fork follows.
+int get_ready() {
+  const char* inherited = std::getenv("PAGEPOOL_CONFIG");  // NOLINT(concurrency-mt-unsafe): no threads yet
+  if (plugin().options.config.empty() && inherited != nullptr && configure("config", inherited) != 0)
+    return -1;
+  return guarded([] {
+    if (plugin().region.empty()) throw Error(Status::invalid, "give the region to serve: region=NAME");
+    Options options = plugin().options;
+    options.context = std::make_shared<Context>();
+    const BlockDevice trial(options, plugin().region);
+  });
+}
+
+int after_fork() {
+  return guarded([] { plugin().device = std::make_unique<BlockDevice>(plugin().options, plugin().region); });
+}
+
+int read_bytes(void* handle, void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
+  return guarded([&] {
+    static_cast<BlockDevice*>(handle)->read(offset, {static_cast<std::byte*>(buffer), count});
+  });
+}
+
+int write_bytes(void* handle, const void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
+  return guarded([&] {
+    static_cast<BlockDevice*>(handle)->write(offset, {static_cast<const std::byte*>(buffer), count});
+  });
+}
+
+int block_size(void* /*handle*/, uint32_t* minimum, uint32_t* preferred, uint32_t* maximum) {
+  *minimum = 1;
+  *preferred = kPageSize;
+  *maximum = UINT32_MAX;
+  return 0;
+}
+
+nbdkit_plugin describe() noexcept {
+  nbdkit_plugin callbacks{};
+  callbacks.name = "pagepool";
+  callbacks.version = PAGEPOOL_VERSION;
+  callbacks.config_help =
+      "region=NAME      The region to serve (required).\n"
+      "config=FILE      The pool's TOML file (default: $PAGEPOOL_CONFIG).\n"
+      "timeout=SECONDS  How long a page may be unavailable before it is an I/O error (default: 60).";
+  callbacks.config = configure;
+  callbacks.get_ready = get_ready;
+  callbacks.after_fork = after_fork;
+  callbacks.cleanup = [] { plugin().device.reset(); };
+  callbacks.open = [](int /*read_only*/) -> void* { return plugin().device.get(); };
+  callbacks.get_size = [](void* handle) {
+    return static_cast<int64_t>(static_cast<BlockDevice*>(handle)->size());
+  };
+  callbacks.block_size = block_size;
+  callbacks.pread = read_bytes;
+  callbacks.pwrite = write_bytes;
+  // Nothing is cached: a write is on two servers when it returns, and every connection sees it.
+  callbacks.flush = [](void* /*handle*/, uint32_t /*flags*/) { return 0; };
+  callbacks.can_multi_conn = [](void* /*handle*/) { return 1; };
+  return callbacks;
+}
+
+nbdkit_plugin registered = describe();
+
+}  // namespace
+}  // namespace pagepool
+
+NBDKIT_REGISTER_PLUGIN(pagepool::registered)

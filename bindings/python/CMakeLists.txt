@@ -1,0 +1,24 @@
+if(NOT Python_EXECUTABLE)
+  set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python that the package is built for")
+endif()
+find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(pybind11 REQUIRED)
+
+# The package can be imported from the build's python/ folder. setup.py installs the component "python".
+set(package ${PROJECT_BINARY_DIR}/python/pagepool)
+pybind11_add_module(pagepool_python NO_EXTRAS native/batch.cpp native/module.cpp)
+target_link_libraries(pagepool_python PRIVATE pagepool::pagepool)
+set_target_properties(pagepool_python PROPERTIES
+  OUTPUT_NAME _native
+  LIBRARY_OUTPUT_DIRECTORY ${package}
+  INSTALL_RPATH $ORIGIN)
+
+file(MAKE_DIRECTORY ${package})
+file(GLOB files CONFIGURE_DEPENDS pagepool/*.py pagepool/*.pyi pagepool/py.typed)
+foreach(file ${files})
+  configure_file(${file} ${package} COPYONLY)
+endforeach()
+
+install(TARGETS pagepool_python DESTINATION pagepool COMPONENT python EXCLUDE_FROM_ALL)
+install(FILES $<TARGET_FILE:pagepool_shared> RENAME $<TARGET_SONAME_FILE_NAME:pagepool_shared>
+        DESTINATION pagepool COMPONENT python EXCLUDE_FROM_ALL)

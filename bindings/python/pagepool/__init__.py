@@ -1,0 +1,14 @@
+"""Reads and writes 4 KiB pages held on a pool of memory servers."""
+
+from ._client import Client, Region
+from ._errors import (
+    Conflict, Corrupt, Denied, Error, Exists, Fenced, InDoubt, Invalid,
+    LeaseExpired, Lost, NoRegion, NoSpace, OutOfRange, Retry, Unavailable,
+)
+from ._native import PAGE_SIZE
+
+__all__ = [
+    "PAGE_SIZE", "Client", "Region", "Conflict", "Corrupt", "Denied", "Error",
+    "Exists", "Fenced", "InDoubt", "Invalid", "LeaseExpired", "Lost",
+    "NoRegion", "NoSpace", "OutOfRange", "Retry", "Unavailable",
+]

@@ -1,0 +1,214 @@
+"""Clients and regions. Every call that waits releases the GIL."""
+
+from __future__ import annotations
+
+import math
+import operator
+import os
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar, Union
+
+from . import _native
+from ._errors import BY_STATUS, Error, Invalid
+from ._native import Batch, Operation
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer, WriteableBuffer
+
+    class Array(Protocol):
+        """A NumPy array, named so that typing needs no NumPy."""
+
+        @property
+        def __array_interface__(self) -> dict[str, Any]: ...
+
+    Source = Union[ReadableBuffer, Array]
+    Target = Union[WriteableBuffer, Array]
+    Numbers = Union[Sequence[int], Array]
+
+Result = TypeVar("Result")
+
+_MILDEST_FIRST = ("ok", "conflict", "retry", "unavailable", "in_doubt")
+_LONGEST_SECONDS = 10**9
+
+
+def _microseconds(seconds: float) -> int:
+    if not seconds > 0:
+        raise Invalid(f"a timeout must be above 0 seconds, not {seconds}")
+    return math.ceil(min(seconds, _LONGEST_SECONDS) * 1e6)
+
+
+def _gravity(status: str) -> int:
+    return (*_MILDEST_FIRST, status).index(status)
+
+
+def _error_of(batch: Batch, again: Callable[[], object]) -> Error:
+    statuses = batch.statuses()
+    status = max(statuses, key=_gravity)
+    page = batch.pages()[statuses.index(status)]
+    error = BY_STATUS[status](f"page {page}: {status}")
+    error.statuses = statuses
+    error.versions = batch.versions()
+    error.in_doubt = any(batch.doubts())
+    error.resolvable = any(batch.resolvable())
+    error._again = again
+    return error
+
+
+def _only_version(batch: Batch) -> int:
+    return batch.versions()[0]
+
+
+class Client:
+    """One host of the pool. Any thread may use it, but no child process.
+
+    `config` is the pool's TOML file, by default $PAGEPOOL_CONFIG. An access
+    ends within `timeout` seconds, inside which the library retries.
+    `directory_timeout` is for connecting, renew() and the calls on regions.
+    """
+
+    def __init__(
+        self, config: str | os.PathLike[str] = "", *, name: str = "",
+        timeout: float = 0.1, directory_timeout: float = 10,
+        max_in_flight: int = 1024,
+    ) -> None:
+        self._open: _native.Client | None = _native.Client(
+            os.fsencode(config), name, _microseconds(timeout),
+            _microseconds(directory_timeout), max(max_in_flight, 0))
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Leaves the pool, as soon as no other thread is in a call."""
+        self._open = None
+
+    @property
+    def id(self) -> int:
+        """The number by which `pagepool hosts` knows this client."""
+        return self._connection().id()
+
+    def create_region(self, name: str, pages: int) -> Region:
+        """Reserves room for `pages` pages of zeros, and opens them."""
+        if not 0 < pages < 2**64:
+            raise Invalid(f"a region cannot have {pages} pages")
+        return Region(self, self._connection().create_region(name, pages))
+
+    def open_region(self, name: str) -> Region:
+        return Region(self, self._connection().open_region(name))
+
+    def drop_region(self, name: str) -> None:
+        """Discards the region for every host."""
+        self._connection().drop_region(name)
+
+    def list_regions(self) -> dict[str, int]:
+        """Each region's name and number of pages."""
+        regions = self._connection().list_regions()
+        return {region.name: region.pages for region in regions}
+
+    def renew(self) -> None:
+        """Takes a new lease after LeaseExpired.
+
+        Other hosts may have given this one up for dead meanwhile.
+        """
+        self._connection().renew()
+
+    def _connection(self) -> _native.Client:
+        connection = self._open
+        if connection is None:
+            raise Invalid("the client is closed")
+        return connection
+
+    def _run(self, batch: Batch, result: Callable[[Batch], Result]) -> Result:
+        if batch.run(self._connection()):
+            return result(batch)
+        raise _error_of(batch, partial(self._run, batch, result))
+
+
+class Region:
+    """A named array of pages, from Client.create_region or open_region.
+
+    A buffer is any C-contiguous one, such as bytes, a bytearray or a NumPy
+    array, with exactly PAGE_SIZE bytes for each page. It is not copied, so
+    leave it alone during the call. A page's version is the number of writes
+    that it has taken. A batch is not atomic and may write a page only once.
+    """
+
+    def __init__(self, client: Client, region: _native.Region) -> None:
+        self._client = client
+        self._region = region
+        self.name = region.name
+        self.pages = region.pages
+
+    def read(
+        self, page: int, into: Target, *, timeout: float | None = None,
+    ) -> int:
+        """Fills `into` with the page and returns its version."""
+        batch = self._batch(Operation.read, (page,), into, timeout)
+        return self._client._run(batch, _only_version)
+
+    def write(
+        self, page: int, data: Source, *, timeout: float | None = None,
+    ) -> int:
+        """Replaces the page and returns its new version."""
+        batch = self._batch(Operation.write, (page,), data, timeout)
+        return self._client._run(batch, _only_version)
+
+    def write_if(
+        self, page: int, data: Source, expected: int, *,
+        timeout: float | None = None,
+    ) -> int:
+        """As write(), or raises Conflict if the version is not `expected`."""
+        batch = self._batch(
+            Operation.write_if, (page,), data, timeout, (expected,))
+        return self._client._run(batch, _only_version)
+
+    def fetch_add(
+        self, page: int, offset: int, addend: int, *,
+        timeout: float | None = None,
+    ) -> int:
+        """Adds, modulo 2**64, to the little-endian word at byte `offset`.
+
+        Returns the word before the addition. `offset` is a multiple of 8.
+        """
+        batch = self._batch(
+            Operation.fetch_add, (page,), None, timeout,
+            (operator.index(addend) % 2**64,), offset)
+        return self._client._run(batch, lambda done: done.previous()[0])
+
+    def read_many(
+        self, pages: Numbers, into: Target, *, timeout: float | None = None,
+    ) -> list[int]:
+        """Fills `into` with the pages, in order, and returns the versions."""
+        batch = self._batch(Operation.read, pages, into, timeout)
+        return self._client._run(batch, Batch.versions)
+
+    def write_many(
+        self, pages: Numbers, data: Source, *, timeout: float | None = None,
+    ) -> list[int]:
+        """Replaces the pages and returns their new versions."""
+        batch = self._batch(Operation.write, pages, data, timeout)
+        return self._client._run(batch, Batch.versions)
+
+    def write_if_many(
+        self, pages: Numbers, data: Source, expected: Numbers, *,
+        timeout: float | None = None,
+    ) -> list[int]:
+        """As write_if() for each page. Conflict.statuses tells which lost."""
+        batch = self._batch(Operation.write_if, pages, data, timeout, expected)
+        return self._client._run(batch, Batch.versions)
+
+    def _batch(
+        self, operation: Operation, pages: Numbers, buffer: Source | None,
+        timeout: float | None, operands: Numbers = (), offset: int = 0,
+    ) -> Batch:
+        timeout_us = 0 if timeout is None else _microseconds(timeout)
+        try:
+            return Batch(operation, self._region, pages, buffer, operands,
+                         offset, timeout_us)
+        except TypeError:
+            raise Invalid("pages, versions and offsets must be whole "
+                          "numbers, 0 or more") from None

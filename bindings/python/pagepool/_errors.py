@@ -1,0 +1,112 @@
+"""One exception class for each status."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, ClassVar, Optional
+
+
+class Error(Exception):
+    """A call that did not end `ok`.
+
+    A batch raises the class of its gravest status: any other comes before
+    `in_doubt`, `unavailable`, `retry` and `conflict`, in that order.
+    """
+
+    status: ClassVar[str]
+    #: For an access, the status of each of its pages.
+    statuses: Sequence[str] = ()
+    #: The version of each page whose status is "ok" or "conflict".
+    versions: Sequence[int] = ()
+    #: Whether any write of the call may have landed unseen, or may yet.
+    in_doubt: bool = False
+    #: Whether retry() may still settle such a write. It cannot once the lease
+    #: has expired or this client has sent another write to the page.
+    resolvable: bool = False
+    _again: Optional[Callable[[], Any]] = None
+
+    def retry(self) -> Any:
+        """Finishes the access, and returns or raises as it would have.
+
+        Only pages that are not "ok" or "conflict" are tried again. A write
+        sends the bytes that it had at first and takes effect at most once,
+        which making the call again would not ensure.
+        """
+        if self._again is None:
+            raise Invalid("only an access can be retried")
+        return self._again()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Lets it cross to another process, where it cannot be retried."""
+        return type(self), self.args, {**vars(self), "_again": None}
+
+
+class Conflict(Error):
+    """A conditional write found another version and changed nothing."""
+    status = "conflict"
+
+
+class Retry(Error):
+    """It had no effect and never will. Try again."""
+    status = "retry"
+
+
+class Unavailable(Error):
+    """As Retry, but the servers needed are away, so it may take long."""
+    status = "unavailable"
+
+
+class InDoubt(Error):
+    """A write was sent and not answered. retry() gives its outcome."""
+    status = "in_doubt"
+
+
+class LeaseExpired(Error):
+    """Refused until Client.renew(). A write in doubt stays unknown."""
+    status = "lease_expired"
+
+
+class Lost(Error):
+    """Both copies of the page are gone."""
+    status = "lost"
+
+
+class Corrupt(Error):
+    """No copy of the page matches its checksum."""
+    status = "corrupt"
+
+
+class NoRegion(Error):
+    """The region does not exist, or was dropped."""
+    status = "no_region"
+
+
+class Exists(Error):
+    """A region has that name already."""
+    status = "exists"
+
+
+class OutOfRange(Error):
+    """The page is past the end of the region."""
+    status = "out_of_range"
+
+
+class NoSpace(Error):
+    """The pool is full. It had no effect."""
+    status = "no_space"
+
+
+class Invalid(Error):
+    """A bad argument or setting, or a client used after close or fork."""
+    status = "invalid"
+
+
+class Denied(Error):
+    """The pool did not accept this client's key."""
+    status = "denied"
+
+
+class Fenced(Error):
+    """The pool has retired this client. Only a new Client can go on."""
+    status = "fenced"
+
+
+BY_STATUS = {kind.status: kind for kind in Error.__subclasses__()}

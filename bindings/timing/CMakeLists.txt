@@ -1,0 +1,2 @@
+add_executable(time_native time_native.cpp)
+target_link_libraries(time_native PRIVATE pagepool::pagepool fmt::fmt)

@@ -1,0 +1,98 @@
+"""Each function writes an input, reads it back and checks it, in rounds."""
+
+import json
+import os
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import pagepool
+from examples.demo.pool import Pool
+from examples.demo.programs import Failure, Workshop, run
+
+#: The seconds to write the input, and to read it.
+Times = tuple[float, ...]
+
+
+@dataclass(frozen=True)
+class Input:
+    name: str
+    pages: int
+    rounds: int
+
+    @property
+    def size(self) -> int:
+        return self.pages * pagepool.PAGE_SIZE
+
+
+def seconds(action: Callable[[], object]) -> float:
+    start = time.perf_counter()
+    action()
+    return time.perf_counter() - start
+
+
+def require_equal(written: bytes, read: bytes) -> None:
+    if written != read:
+        raise Failure("a page came back wrong")
+
+
+def time_native(
+    language: str, form: str, workshop: Workshop, pool: Pool, given: Input,
+) -> list[Times]:
+    lines = run("env", f"PAGEPOOL_CONFIG={pool.config}",
+                workshop.build / "time_native", language, form,
+                given.name, given.pages, given.rounds).splitlines()
+    return [tuple(map(float, line.split())) for line in lines]
+
+
+def time_python(
+    batched: bool, workshop: Workshop, pool: Pool, given: Input,
+) -> list[Times]:
+    def transfer(
+        one: Callable[..., object], many: Callable[..., object], data: bytes,
+    ) -> None:
+        if batched:
+            many(range(given.pages), data)
+            return
+        view, size = memoryview(data), pagepool.PAGE_SIZE
+        for page in range(given.pages):
+            one(page, view[page * size:(page + 1) * size])
+
+    times: list[Times] = []
+    read = bytearray(given.size)
+    with pagepool.Client(pool.config, timeout=10) as client:
+        region = client.open_region(given.name)
+        for _ in range(given.rounds):
+            written = os.urandom(given.size)
+            times.append((
+                seconds(lambda: transfer(
+                    region.write, region.write_many, written)),
+                seconds(lambda: transfer(
+                    region.read, region.read_many, read))))
+            require_equal(written, read)
+    return times
+
+
+def time_nbd(workshop: Workshop, pool: Pool, given: Input) -> list[Times]:
+    """Unlike the others, this includes making and checking the data."""
+    report = workshop.scratch / "fio.json"
+    run("nbdkit", "-U", "-", workshop.build / "nbdkit-pagepool-plugin.so",
+        f"config={pool.config}", f"region={given.name}", "--run",
+        'fio --name=timing --ioengine=nbd --uri="$uri" --rw=write '
+        f"--bs={min(given.size, 2**20)} --iodepth=8 --size={given.size} "
+        f"--loops={given.rounds} --verify=crc32c --verify_state_save=0 "
+        "--output-format=json --output=fio.json", cwd=workshop.scratch)
+    job = json.loads(report.read_text())["jobs"][0]
+    return [tuple(given.size / job[kind]["bw_bytes"]
+                  for kind in ("write", "read"))]
+
+
+def time_commands(workshop: Workshop, pool: Pool, given: Input) -> list[Times]:
+    """This includes starting a process and joining the pool."""
+    source, copy = workshop.scratch / "put", workshop.scratch / "got"
+    source.write_bytes(os.urandom(given.size))
+    copy.unlink(missing_ok=True)
+    times = (seconds(lambda: pool.run("put", given.name, source)),
+             seconds(lambda: pool.run("get", given.name, copy)))
+    require_equal(source.read_bytes(), copy.read_bytes())
+    return [times]

@@ -1,0 +1,131 @@
+/* The host library for C. pagepool.hpp and request.hpp give each call's full contract.
+ *
+ * No call throws or raises a signal. A client belongs to the process that connected it: after fork(), the
+ * child gets PAGEPOOL_INVALID from it, and may connect a client of its own. Any thread may use a client. */
+#ifndef PAGEPOOL_PAGEPOOL_H
+#define PAGEPOOL_PAGEPOOL_H
+
+/* NOLINTBEGIN(modernize-*, readability-identifier-naming, cppcoreguidelines-macro-usage): this is C. */
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+enum { PAGEPOOL_PAGE_SIZE = 4096, PAGEPOOL_NAME_SIZE = 256 };
+
+/* How a call ended. Unless it is PAGEPOOL_OK, pagepool_last_error() says more. */
+typedef uint8_t pagepool_status;
+enum {
+  PAGEPOOL_OK,            /* Done. A write is on two servers. */
+  PAGEPOOL_CONFLICT,      /* A conditional write found another version and changed nothing. */
+  PAGEPOOL_RETRY,         /* It had no effect and never will. Try again. */
+  PAGEPOOL_UNAVAILABLE,   /* As PAGEPOOL_RETRY, but it may take long. */
+  PAGEPOOL_IN_DOUBT,      /* A write was not answered. Run the same request again to get its outcome. */
+  PAGEPOOL_LEASE_EXPIRED, /* Refused until pagepool_renew(). See the request's in_doubt. */
+  PAGEPOOL_LOST,          /* Both copies of the page are gone. */
+  PAGEPOOL_CORRUPT,       /* No copy of the page matches its checksum. */
+  PAGEPOOL_NO_REGION,     /* The region does not exist, or was dropped. */
+  PAGEPOOL_EXISTS,        /* A region has that name already. */
+  PAGEPOOL_OUT_OF_RANGE,  /* The page is past the end of the region. */
+  PAGEPOOL_NO_SPACE,      /* The pool is full, or this process is out of memory. */
+  PAGEPOOL_INVALID,       /* A bad argument or setting, or use of a client after fork(). */
+  PAGEPOOL_DENIED,        /* The pool did not accept this client's key. */
+  PAGEPOOL_FENCED         /* The pool has retired this client for good. */
+};
+
+typedef uint8_t pagepool_operation;
+enum { PAGEPOOL_READ, PAGEPOOL_WRITE, PAGEPOOL_WRITE_IF, PAGEPOOL_FETCH_ADD };
+
+typedef struct pagepool_client pagepool_client;
+
+/* Zero or NULL in any field means its default. */
+typedef struct pagepool_options {
+  const char* config;           /* The pool's TOML file; $PAGEPOOL_CONFIG. */
+  const char* name;             /* Shown by `pagepool hosts`; "hostname:pid". */
+  int64_t timeout_us;           /* For an access that sets none; 100 ms. */
+  int64_t directory_timeout_ms; /* For connecting, renewing and the calls on regions; 10 s. */
+  size_t max_in_flight;         /* Requests submitted and not complete; 1024. */
+} pagepool_options;
+
+typedef struct pagepool_region {
+  uint32_t id;
+  uint64_t pages;
+  char name[PAGEPOOL_NAME_SIZE];
+} pagepool_region;
+
+/* One access to one page, and then its result. Make it with one of the four functions below.
+ * The request and its buffer belong to the library from submission until completion. */
+typedef struct pagepool_request {
+  pagepool_operation operation;
+  uint32_t region;
+  uint64_t page;
+  void* into;
+  const void* from;
+  uint64_t operand; /* The expected version, or the addend. */
+  uint32_t offset;
+  int64_t timeout_us; /* The library retries inside it. Zero means the client's. */
+  void* user;         /* The program's own. */
+
+  pagepool_status status;
+  bool in_doubt;     /* The write may have landed, or may yet. */
+  uint64_t version;  /* How many writes the page has taken. */
+  uint64_t previous; /* For fetch-and-add: the word before the addition. */
+  uint64_t ticket;   /* Names a write in doubt, so that running it again cannot apply it twice. */
+} pagepool_request;
+
+/* These only describe an access. Buffers hold PAGEPOOL_PAGE_SIZE bytes. */
+pagepool_request pagepool_read_request(const pagepool_region* region, uint64_t page, void* into);
+pagepool_request pagepool_write_request(const pagepool_region* region, uint64_t page, const void* from);
+pagepool_request pagepool_write_if_request(const pagepool_region* region, uint64_t page, const void* from,
+                                           uint64_t expected);
+pagepool_request pagepool_fetch_add_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                            uint64_t addend);
+
+/* Whether running this write in doubt again may still give its outcome. Loop on this, not on the status. */
+bool pagepool_resolvable(const pagepool_request* request);
+
+/* Joins the pool. `options` may be NULL. After a failure `*client` is NULL. */
+pagepool_status pagepool_connect(const pagepool_options* options, pagepool_client** client);
+/* Waits for requests in flight, leaves the pool and frees the client, which may be NULL. */
+void pagepool_close(pagepool_client* client);
+/* Takes a new lease after PAGEPOOL_LEASE_EXPIRED. Writes in doubt stay unknown. */
+pagepool_status pagepool_renew(pagepool_client* client);
+/* The number by which `pagepool hosts` and `pagepool fence` know the client. */
+pagepool_status pagepool_client_id(pagepool_client* client, uint64_t* id);
+
+pagepool_status pagepool_create_region(pagepool_client* client, const char* name, uint64_t pages,
+                                       pagepool_region* region);
+pagepool_status pagepool_open_region(pagepool_client* client, const char* name, pagepool_region* region);
+pagepool_status pagepool_drop_region(pagepool_client* client, const char* name);
+/* Sets `*count` to the number of regions, and stores the first `capacity` of them in name order. */
+pagepool_status pagepool_list_regions(pagepool_client* client, pagepool_region* regions, size_t capacity,
+                                      size_t* count);
+
+/* Runs one request and returns its status. If it is in doubt and unchanged, this finds out its outcome. */
+pagepool_status pagepool_run(pagepool_client* client, pagepool_request* request);
+/* Runs requests together, not atomically. Returns the first of their statuses that is not PAGEPOOL_OK. */
+pagepool_status pagepool_run_batch(pagepool_client* client, pagepool_request* requests, size_t count);
+
+/* Runs on one of the library's threads or in a waiting call. It may submit, and must not wait or close. */
+typedef void (*pagepool_completion)(pagepool_request* request);
+/* Starts as many of the first requests as max_in_flight allows, without waiting, and sets `*started` to that
+ * number. `done` runs exactly once for each of them, and never inside this call. */
+pagepool_status pagepool_submit(pagepool_client* client, pagepool_request* requests, size_t count,
+                                pagepool_completion done, size_t* started);
+/* Waits until every request submitted before this call is complete and its completion has returned. */
+pagepool_status pagepool_flush(pagepool_client* client);
+
+/* Such as "in_doubt". */
+const char* pagepool_status_name(pagepool_status status);
+/* The cause of this thread's latest failed call. It is valid until the thread's next call. */
+const char* pagepool_last_error(void);
+
+#ifdef __cplusplus
+}
+#endif
+/* NOLINTEND(modernize-*, readability-identifier-naming, cppcoreguidelines-macro-usage) */
+
+#endif
