@@ -1,0 +1,144 @@
+#include "assembly.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <chrono>
+#include <fstream>
+#include <future>
+#include <list>
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include "graph.h"
+#include "interruption.h"
+#include "local_memory.h"
+#include "pool_memory.h"
+#include "sequences.h"
+#include "table.h"
+#include "work_queue.h"
+#include "worker.h"
+#include "worker_process.h"
+
+namespace pagepool::assembler {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+double seconds_since(Clock::time_point start) {
+  return std::chrono::duration<double>(Clock::now() - start).count();
+}
+
+template <typename Write>
+void write_file(const std::string& path, std::ios::openmode mode, const Write& write) {
+  std::ofstream file(path, mode);
+  if (file) write(file);
+  if (!file.flush()) throw std::system_error(errno, std::generic_category(), "cannot write " + path);
+}
+
+void count_in_threads(const Assembly& assembly, Memory& memory) {
+  std::vector<std::future<void>> workers(assembly.workers);
+  for (auto& worker : workers) worker = std::async(std::launch::async, [&] { work(memory); });
+  for (auto& worker : workers) worker.get();
+}
+
+void count_in_processes(const Assembly& assembly, Memory& memory, const Job& job) {
+  std::list<WorkerProcess> workers;
+  while (workers.size() < assembly.workers) {
+    workers.emplace_back(std::vector<std::string>{"--join", memory.region().name, "--config", assembly.config,
+                                                  "--rest-ms", std::to_string(assembly.rest_ms)});
+    fmt::print(stderr, "worker {} is process {}\n", workers.size(), workers.back().pid());
+  }
+  WorkQueue queue(memory, job);
+  uint64_t tenths_shown = 0;
+  while (std::ranges::any_of(workers, &WorkerProcess::running)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    const uint64_t done = job.chunks() - queue.unfinished().size();
+    if (const uint64_t tenths = 10 * done / job.chunks(); std::exchange(tenths_shown, tenths) != tenths) {
+      fmt::print(stderr, "counting: {} of {} chunks\n", done, job.chunks());
+    }
+  }
+}
+
+void count(const Assembly& assembly, Memory& memory, const Job& job) {
+  const auto start = Clock::now();
+  if (assembly.local) {
+    count_in_threads(assembly, memory);
+  } else {
+    count_in_processes(assembly, memory, job);
+  }
+  const uint64_t leftovers = finish_leftovers(memory);
+  if (leftovers > 0) fmt::print(stderr, "took over {} chunks that workers left unfinished\n", leftovers);
+  fmt::print(stderr, "counted in {:.2f} s\n", seconds_since(start));
+}
+
+std::vector<std::string> find_contigs(const Assembly& assembly, Memory& memory, const Job& job) {
+  Graph graph(job.k);
+  uint64_t distinct = 0;
+  scan_table(memory, job, [&](Kmer kmer, uint32_t count) {
+    ++distinct;
+    if (count >= assembly.min_count) graph.add(kmer, count);
+  });
+  fmt::print(stderr, "{} distinct {}-mers\n", distinct, job.k);
+  return std::move(graph).contigs(assembly.min_length);
+}
+
+std::string summary(const std::vector<std::string>& longest_first) {
+  size_t total = 0;
+  for (const std::string& contig : longest_first) total += contig.size();
+  size_t covered = 0;
+  for (const std::string& contig : longest_first) {
+    covered += contig.size();
+    if (2 * covered >= total) {
+      return fmt::format("{} contigs, {} bases, N50 {}", longest_first.size(), total, contig.size());
+    }
+  }
+  return "no contigs (try a lower --min-count or --min-length)";
+}
+
+void write_fasta(std::ostream& file, const std::vector<std::string>& contigs) {
+  constexpr size_t kLineLength = 80;
+  size_t number = 0;
+  for (const std::string_view contig : contigs) {
+    file << ">contig_" << ++number << " length=" << contig.size() << '\n';
+    for (size_t at = 0; at < contig.size(); at += kLineLength) file << contig.substr(at, kLineLength) << '\n';
+  }
+}
+
+std::unique_ptr<Memory> allocate(const Assembly& assembly, uint64_t pages) {
+  if (assembly.local) return std::make_unique<LocalMemory>(pages);
+  catch_interruptions();
+  return std::make_unique<PoolMemory>(assembly.config, pages);
+}
+
+}  // namespace
+
+void assemble(const Assembly& assembly) {
+  const auto start = Clock::now();
+  std::string bases;
+  for (const std::string& path : assembly.inputs) read_sequences(path, bases);
+  // A path that cannot be written should not come to light only after the work.
+  for (const std::string& path : {assembly.contigs_path, assembly.counts_path}) {
+    if (!path.empty()) write_file(path, std::ios::app, [](std::ostream& /*file*/) {});
+  }
+
+  const Job job = Job::plan(bases, assembly.k, uint64_t{assembly.workers} * assembly.chunks_per_worker);
+  const std::unique_ptr<Memory> memory = allocate(assembly, job.pages());
+  job.start(*memory, std::move(bases));
+  fmt::print(stderr, "{} pages of reads and {} of table in {}\n", job.read_pages, job.table_pages,
+             assembly.local ? "local memory" : "region " + memory->region().name);
+  count(assembly, *memory, job);
+
+  const std::vector<std::string> contigs = find_contigs(assembly, *memory, job);
+  write_file(assembly.contigs_path, std::ios::out, [&](std::ostream& file) { write_fasta(file, contigs); });
+  fmt::print(stderr, "{}\nassembled in {:.2f} s\n", summary(contigs), seconds_since(start));
+
+  if (assembly.counts_path.empty()) return;
+  write_file(assembly.counts_path, std::ios::out, [&](std::ostream& file) {
+    scan_table(*memory, job,
+               [&](Kmer kmer, uint32_t count) { file << spell(kmer, job.k) << ' ' << count << '\n'; });
+  });
+}
+
+}  // namespace pagepool::assembler

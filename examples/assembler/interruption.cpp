@@ -1,0 +1,25 @@
+#include "interruption.h"
+
+#include <atomic>
+#include <csignal>
+#include <stdexcept>
+
+namespace pagepool::assembler {
+namespace {
+
+std::atomic<bool> interrupted{false};
+
+}  // namespace
+
+void catch_interruptions() {
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) { interrupted = true; };
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
+}
+
+void throw_if_interrupted() {
+  if (interrupted) throw std::runtime_error("interrupted");
+}
+
+}  // namespace pagepool::assembler

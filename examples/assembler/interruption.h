@@ -1,0 +1,9 @@
+#pragma once
+
+namespace pagepool::assembler {
+
+/// Notes SIGINT and SIGTERM instead of dying, so that the job unwinds and its region is dropped.
+void catch_interruptions();
+void throw_if_interrupted();
+
+}  // namespace pagepool::assembler

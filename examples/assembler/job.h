@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "memory.h"
+
+namespace pagepool::assembler {
+
+/// The queue's page has one word for the next ticket and one for each chunk.
+inline constexpr uint64_t kMaxChunks = kPageSize / sizeof(uint64_t) - 1;
+
+/// How a job lays out its memory: this description, the work queue, the reads, then the k-mer table.
+/// The reads are cut into chunks, which workers count one at a time.
+struct Job {
+  static constexpr uint64_t kQueuePage = 1;
+  static constexpr uint64_t kFirstReadPage = 2;
+
+  unsigned k = 0;
+  uint64_t read_pages = 0;
+  uint64_t chunk_pages = 0;
+  uint64_t table_pages = 0;
+
+  /// Sizes the table for `bases`, and cuts them into about `chunks` chunks.
+  static Job plan(std::string_view bases, unsigned k, uint64_t chunks);
+  /// The job that start() has put in `memory`.
+  static Job find(Memory& memory);
+
+  /// Writes the reads and this description to `memory`, which has pages() pages of zeros.
+  void start(Memory& memory, std::string bases) const;
+  /// The bases of every k-mer that begins in the chunk.
+  [[nodiscard]] std::string load_chunk(Memory& memory, uint64_t chunk) const;
+
+  [[nodiscard]] uint64_t chunks() const { return (read_pages + chunk_pages - 1) / chunk_pages; }
+  [[nodiscard]] uint64_t first_table_page() const { return kFirstReadPage + read_pages; }
+  [[nodiscard]] uint64_t pages() const { return first_table_page() + table_pages; }
+};
+
+}  // namespace pagepool::assembler

@@ -1,0 +1,60 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "assembly.h"
+#include "pool_memory.h"
+#include "worker.h"
+
+namespace pagepool::assembler {
+namespace {
+
+int run(int argc, char** argv) {
+  Assembly assembly;
+  std::string region;
+  CLI::App app("Assembles reads into contigs, with a k-mer table that several processes build in the pool.");
+  app.option_defaults()->always_capture_default();
+  auto* reads =
+      app.add_option("reads", assembly.inputs, "FASTA or FASTQ files, plain or gzipped")->default_str("");
+  app.add_option("-o,--output", assembly.contigs_path, "Where the contigs go, as FASTA");
+  app.add_option("--counts", assembly.counts_path, "Also write each k-mer and its count to this file");
+  app.add_option("--config", assembly.config, "The pool's TOML file (default: $PAGEPOOL_CONFIG)");
+  auto* local = app.add_flag("--local", assembly.local, "Use local memory and threads instead of the pool");
+  app.add_option("-k", assembly.k, "Length of a k-mer; odd")->check(CLI::Range(3, 31));
+  app.add_option("--min-count", assembly.min_count, "Rarer k-mers are taken for errors")
+      ->check(CLI::Range(1, 1 << 30));
+  app.add_option("--min-length", assembly.min_length, "Shorter contigs are left out")
+      ->check(CLI::Range(1, 1 << 30));
+  app.add_option("--workers", assembly.workers, "How many count at once")->check(CLI::Range(1, 256));
+  app.add_option("--chunks-per-worker", assembly.chunks_per_worker, "More take less memory and more accesses")
+      ->check(CLI::Range(1, 511));
+  app.add_option("--rest-ms", assembly.rest_ms,
+                 "Each process rests this long after a chunk, to spread its load")
+      ->check(CLI::Range(0, 60'000));
+  app.add_option("--join", region, "Be one more worker for the job in this region")
+      ->excludes(reads)
+      ->excludes(local);
+  CLI11_PARSE(app, argc, argv);
+
+  if (!region.empty()) {
+    PoolMemory memory(assembly.config, region);
+    work(memory, std::chrono::milliseconds(assembly.rest_ms));
+    return 0;
+  }
+  if (assembly.inputs.empty()) throw std::runtime_error("name at least one file of reads; see --help");
+  if (assembly.k % 2 == 0) throw std::runtime_error("-k must be odd, so that no k-mer is its own complement");
+  assemble(assembly);
+  return 0;
+}
+
+}  // namespace
+}  // namespace pagepool::assembler
+
+int main(int argc, char** argv) {
+  try {
+    return pagepool::assembler::run(argc, argv);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "assemble: {}\n", error.what());
+    return 1;
+  }
+}

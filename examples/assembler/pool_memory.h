@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+
+#include "memory.h"
+#include "pagepool/pagepool.hpp"
+
+namespace pagepool::assembler {
+
+/// A region of the pool. It waits out drains and failovers, and renews its lease after a pause.
+class PoolMemory : public Memory {
+ public:
+  /// Creates a region of its own, which it drops when it is destroyed.
+  PoolMemory(const std::string& config, uint64_t pages);
+  /// Opens another process's region.
+  PoolMemory(const std::string& config, const std::string& name);
+  ~PoolMemory() override;
+
+  [[nodiscard]] const Region& region() const override { return region_; }
+  void run(std::span<Request> batch) override;
+
+ private:
+  Client client_;
+  Region region_;
+  bool owned_ = false;
+};
+
+}  // namespace pagepool::assembler

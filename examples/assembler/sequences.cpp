@@ -1,0 +1,90 @@
+#include "sequences.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <array>
+
+#include "kmer.h"
+#include "line_reader.h"
+
+namespace pagepool::assembler {
+namespace {
+
+/// What each character of a sequence stands for, or 0 if it has no place there.
+constexpr std::array<char, 256> kMeanings = [] {
+  std::array<char, 256> meanings{};
+  const auto define = [&](std::string_view letters, char meaning) {
+    for (const char letter : letters) meanings[static_cast<unsigned char>(letter)] = meaning;
+  };
+  define("Aa", 'A');
+  define("Cc", 'C');
+  define("Gg", 'G');
+  define("TtUu", 'T');
+  define("NRYSWKMBDHVXnryswkmbdhvx-.*", kGap);
+  return meanings;
+}();
+
+void append_bases(const LineReader& lines, std::string_view line, std::string& bases) {
+  for (const char letter : line) {
+    if (const char meaning = kMeanings[static_cast<unsigned char>(letter)]; meaning != 0) {
+      bases.push_back(meaning);
+    } else if (!absl::ascii_isblank(letter)) {
+      lines.fail(fmt::format("'{}' is not a base", absl::CHexEscape(std::string(1, letter))));
+    }
+  }
+}
+
+void read_fasta(LineReader& lines, std::string& bases) {
+  while (const auto line = lines.next()) {
+    if (line->starts_with('>')) {
+      bases.push_back(kGap);
+    } else if (!line->starts_with(';')) {
+      append_bases(lines, *line, bases);
+    }
+  }
+  bases.push_back(kGap);
+}
+
+std::string_view next_in_record(LineReader& lines) {
+  const auto line = lines.next();
+  if (!line) lines.fail("the file is truncated: it ends inside a FASTQ record");
+  return *line;
+}
+
+/// Reads what follows a record's name.
+void read_fastq_record(LineReader& lines, std::string& bases) {
+  const size_t start = bases.size();
+  for (auto line = next_in_record(lines); !line.starts_with('+'); line = next_in_record(lines)) {
+    append_bases(lines, line, bases);
+  }
+  // A line of qualities may begin with '@', so only their number tells where a wrapped record ends.
+  const size_t length = bases.size() - start;
+  size_t qualities = 0;
+  while (qualities < length) qualities += next_in_record(lines).size();
+  if (qualities != length) lines.fail(fmt::format("the qualities do not match the read's {} bases", length));
+  bases.push_back(kGap);
+}
+
+void read_fastq(LineReader& lines, std::string& bases) {
+  read_fastq_record(lines, bases);
+  while (const auto name = lines.next()) {
+    if (!name->starts_with('@')) lines.fail("a FASTQ record must begin with '@'");
+    read_fastq_record(lines, bases);
+  }
+}
+
+}  // namespace
+
+void read_sequences(const std::string& path, std::string& bases) {
+  LineReader lines(path);
+  auto first = lines.next();
+  while (first && first->starts_with(';')) first = lines.next();
+  if (!first) lines.fail("the file holds no sequences");
+  if (first->starts_with('>')) return read_fasta(lines, bases);
+  if (first->starts_with('@')) return read_fastq(lines, bases);
+  lines.fail("FASTA must begin with '>' and FASTQ with '@'");
+}
+
+}  // namespace pagepool::assembler

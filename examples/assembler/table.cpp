@@ -1,0 +1,99 @@
+#include "table.h"
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+#include "bucket.h"
+
+namespace pagepool::assembler {
+namespace {
+
+constexpr size_t kBatchPages = 128;
+
+/// What one chunk adds to one page of the table.
+struct Update {
+  uint64_t page = 0;
+  std::span<const Kmer> kmers;
+};
+
+/// Sorts the k-mers of `bases` into `kmers` by bucket, and returns the updates, which point there.
+std::vector<Update> group_by_bucket(const Job& job, std::string_view bases, std::vector<Kmer>& kmers) {
+  const auto bucket_of = [&](Kmer kmer) { return ((hash(kmer) >> 32U) * job.table_pages) >> 32U; };
+  std::vector<size_t> bounds(job.table_pages + 1);
+  for_each_kmer(bases, job.k, [&](Kmer kmer) { ++bounds[bucket_of(kmer)]; });
+  std::partial_sum(bounds.begin(), bounds.end(), bounds.begin());
+  kmers.resize(bounds.back());
+  for_each_kmer(bases, job.k, [&](Kmer kmer) { kmers[--bounds[bucket_of(kmer)]] = kmer; });
+
+  std::vector<Update> updates;
+  for (uint64_t bucket = 0; bucket < job.table_pages; ++bucket) {
+    const auto group = std::span(kmers).subspan(bounds[bucket], bounds[bucket + 1] - bounds[bucket]);
+    std::ranges::sort(group);
+    if (!group.empty()) updates.push_back({job.first_table_page() + bucket, group});
+  }
+  return updates;
+}
+
+/// Reads, changes and conditionally writes the pages of `updates`. Adds those not known to be done to
+/// `again`.
+void try_updates(Memory& memory, uint64_t chunk, std::span<const Update> updates, std::span<Bucket> buckets,
+                 std::vector<Update>& again) {
+  std::vector<Request> reads;
+  for (size_t i = 0; i < updates.size(); ++i) {
+    reads.push_back(Request::read(memory.region(), updates[i].page, buckets[i].page()));
+  }
+  memory.run(reads);
+
+  std::vector<Request> writes;
+  std::vector<Update> written;
+  for (size_t i = 0; i < updates.size(); ++i) {
+    if (!reads[i].ok()) {
+      again.push_back(updates[i]);
+    } else if (!buckets[i].chunks.test(chunk)) {
+      // If an earlier attempt is still on its way, it names the same version, so only one of the two lands.
+      buckets[i].add(chunk, updates[i].kmers);
+      writes.push_back(
+          Request::write_if(memory.region(), updates[i].page, buckets[i].page(), reads[i].version));
+      written.push_back(updates[i]);
+    }
+  }
+  memory.run(writes);
+
+  for (size_t i = 0; i < writes.size(); ++i) {
+    if (!writes[i].ok()) again.push_back(written[i]);
+  }
+}
+
+}  // namespace
+
+void count_chunk(Memory& memory, const Job& job, uint64_t chunk) {
+  std::vector<Kmer> kmers;
+  std::vector<Update> updates = group_by_bucket(job, job.load_chunk(memory, chunk), kmers);
+  // Workers that went through the table in step would conflict on every page, so each has its own order.
+  std::ranges::sort(updates, {},
+                    [&](const Update& update) { return hash(update.page * kMaxChunks + chunk); });
+
+  std::vector<Bucket> buckets(kBatchPages);
+  while (!updates.empty()) {
+    std::vector<Update> again;
+    for (size_t first = 0; first < updates.size(); first += kBatchPages) {
+      const auto batch = std::span(updates).subspan(first, std::min(kBatchPages, updates.size() - first));
+      try_updates(memory, chunk, batch, buckets, again);
+    }
+    updates = std::move(again);
+  }
+}
+
+void scan_table(Memory& memory, const Job& job, const std::function<void(Kmer, uint32_t)>& visit) {
+  std::vector<Bucket> buckets;
+  for (uint64_t first = 0; first < job.table_pages; first += buckets.size()) {
+    buckets.resize(std::min<uint64_t>(kBatchPages, job.table_pages - first));
+    memory.load(job.first_table_page() + first, std::span(buckets));
+    for (const Bucket& bucket : buckets) {
+      for (uint64_t i = 0; i < bucket.size; ++i) visit(bucket.kmers.at(i), bucket.counts.at(i));
+    }
+  }
+}
+
+}  // namespace pagepool::assembler

@@ -1,0 +1,27 @@
+#include "worker.h"
+
+#include <thread>
+
+#include "table.h"
+#include "work_queue.h"
+
+namespace pagepool::assembler {
+
+void work(Memory& memory, std::chrono::milliseconds rest) {
+  const Job job = Job::find(memory);
+  WorkQueue queue(memory, job);
+  while (const auto chunk = queue.take()) {
+    count_chunk(memory, job, *chunk);
+    queue.finish(*chunk);
+    std::this_thread::sleep_for(rest);
+  }
+}
+
+uint64_t finish_leftovers(Memory& memory) {
+  const Job job = Job::find(memory);
+  const std::vector<uint64_t> leftovers = WorkQueue(memory, job).unfinished();
+  for (const uint64_t chunk : leftovers) count_chunk(memory, job, chunk);
+  return leftovers.size();
+}
+
+}  // namespace pagepool::assembler

@@ -1,0 +1,64 @@
+"""A pool on this machine, and what an operator or an accident does to it."""
+
+import json
+import os
+import signal
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from .programs import Failure, Workshop, output_of, run, started
+
+
+class Pool:
+    def __init__(
+        self, workshop: Workshop, servers: int, settings: Sequence[str] = (),
+    ) -> None:
+        self._program = workshop.build / "pagepool"
+        self._options = ["--servers", servers, "--memory", "1GiB",
+                         *(f"--set={setting}" for setting in settings)]
+        self.folder = Path(tempfile.mkdtemp(dir=workshop.scratch))
+        self.config = self.folder / "pool.toml"
+
+    def __enter__(self) -> "Pool":
+        try:
+            run(self._program, "up", "--dir", self.folder, *self._options)
+        except SystemExit:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        run(self._program, "down", "--dir", self.folder)
+
+    def command(self, *words: object) -> list[object]:
+        return [self._program, *words, "--config", self.config]
+
+    def run(self, *words: object) -> Any:
+        return json.loads(run(*self.command(*words, "--json")))
+
+    def server(self, name: str) -> Any:
+        servers = self.run("status")["servers"]
+        return next(server for server in servers if server["name"] == name)
+
+    def add_server(self) -> None:
+        run(self._program, "up", "--dir", self.folder, "--add")
+
+    def signal(self, server: str, number: signal.Signals) -> None:
+        os.kill(int((self.folder / f"{server}.pid").read_text()), number)
+
+    @contextmanager
+    def load(self, *options: object) -> Iterator[dict[str, Any]]:
+        """Runs checked load beside the block, then fills in its report."""
+        report: dict[str, Any] = {}
+        command = self.command("bench", *options, "--duration", 0, "--json")
+        with started(*command) as bench:
+            assert bench.stderr
+            any(line.startswith("running") for line in bench.stderr)
+            yield report
+            bench.terminate()
+            report.update(json.loads(output_of(bench)))
+        if report["failed"] or report["wrong"]:
+            raise Failure(f"the background load had errors: {report}")

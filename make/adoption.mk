@@ -1,0 +1,22 @@
+# make demo              assemble lambda phage under load while a server is drained
+# make demo-ecoli        assemble E. coli through a replacement, a crash and a pause; time it with a drain
+# make package           build $(BUILD)/pagepool_*.deb
+# make bench-interfaces  time each interface into $(BUILD)/results/interfaces.json
+
+.PHONY: demo-programs demo demo-ecoli package bench-interfaces
+
+demo-programs: configure
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool assemble
+
+demo: demo-programs
+	/usr/bin/python3 -m examples.demo $(BUILD) lambda
+
+demo-ecoli: demo-programs
+	/usr/bin/python3 -m examples.demo $(BUILD) ecoli
+
+package: configure
+	cmake --build $(BUILD) -j $(JOBS) --target deb
+
+bench-interfaces: configure
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool pagepool_python nbdkit-pagepool-plugin time_native
+	PYTHONPATH=$(BUILD)/python /usr/bin/python3 -m bindings.timing $(BUILD)

@@ -1,0 +1,1 @@
+pagepool_test(assembler assembler)

@@ -1,0 +1,15 @@
+# Python, nbdkit and outside projects cannot load a sanitized library.
+set(scripts assembler)
+if(NOT PAGEPOOL_SANITIZE)
+  list(APPEND scripts nbd package python source)
+endif()
+
+foreach(script ${scripts})
+  add_test(NAME interfaces.${script}
+           COMMAND /usr/bin/python3 -m pytest -q -p no:cacheprovider tests/interfaces/test_${script}.py
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(interfaces.${script} PROPERTIES
+    LABELS interfaces
+    TIMEOUT 900
+    ENVIRONMENT "PAGEPOOL_BUILD_DIR=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/python")
+endforeach()

@@ -1,0 +1,21 @@
+import os
+from pathlib import Path
+
+import pytest
+
+from examples.demo.pool import Pool
+from examples.demo.programs import Workshop
+
+
+@pytest.fixture(scope="module")
+def workshop(tmp_path_factory):
+    build = Path(os.environ["PAGEPOOL_BUILD_DIR"]).resolve()
+    return Workshop(build, tmp_path_factory.mktemp("workshop"))
+
+
+@pytest.fixture(scope="module")
+def pool(workshop):
+    """Shared by a file's tests, which may stop its servers for a moment."""
+    with Pool(workshop, 3, ["silence=30s", "link_timeout=10s",
+                            "host_lease=30s"]) as running:
+        yield running

@@ -1,0 +1,81 @@
+"""The nbdkit plugin, driven by fio."""
+
+import os
+import signal
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from examples.demo.pool import Pool
+from examples.demo.programs import Failure, output_of, run, started
+
+
+def nbdkit(workshop, *arguments):
+    return ["nbdkit", workshop.build / "nbdkit-pagepool-plugin.so", *arguments]
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+@contextmanager
+def disk(workshop, pool, name):
+    """Yields a way to make fio commands. nbdkit forks, as it usually does."""
+    pool.run("region", "create", name, "--size", "16MiB")
+    path, pid = workshop.scratch / name, workshop.scratch / f"{name}.pid"
+    run(*nbdkit(workshop, "-U", path, "-P", pid, "config=pool.toml",
+                f"region={name}"), cwd=pool.folder)
+    wait_until(lambda: pid.exists() and pid.read_text())
+    try:
+        yield lambda *options: [
+            "fio", "--name=check", "--ioengine=nbd", "--verify=crc32c",
+            f"--uri=nbd+unix://?socket={path}", "--verify_state_save=0",
+            "--rw=randwrite", "--iodepth=16", *options]
+    finally:
+        os.kill(int(pid.read_text()), signal.SIGTERM)
+
+
+def test_fio_verifies_through_a_drain_and_a_crash(workshop):
+    with Pool(workshop, 5) as pool, disk(workshop, pool, "faults") as fio:
+        def drain():
+            pool.run("drain", "s0", "--rate", "10MB/s", "--wait")
+
+        def crash():
+            pool.signal("s1", signal.SIGKILL)
+            wait_until(lambda: pool.server("s1")["state"] == "down")
+
+        for fault in (drain, crash):
+            with started(*fio(
+                "--size=16M", "--bsrange=1000-20000", "--bs_unaligned",
+                "--verify_backlog=256", "--time_based", "--runtime=4",
+            )) as job:
+                time.sleep(0.5)
+                fault()
+                assert job.poll() is None, "the fault came after the job"
+                assert "err= 0" in output_of(job)
+
+
+def test_fio_notices_a_changed_page(workshop, pool, tmp_path):
+    with disk(workshop, pool, "changed") as fio:
+        run(*fio("--size=1M", "--bs=1000"))
+        run(*fio("--size=1M", "--bs=1000", "--verify_only"))
+        (tmp_path / "page").write_bytes(os.urandom(4096))
+        pool.run("put", "changed", tmp_path / "page")
+        with pytest.raises(Failure, match="verify"):
+            run(*fio("--size=1M", "--bs=1000", "--verify_only"), cwd=tmp_path)
+
+
+@pytest.mark.parametrize("parameter, cause", [
+    ("region=absent", "absent"),
+    ("regoin=disk", "unknown parameter regoin"),
+    ("timeout=soon", "timeout="),
+    ("timeout=5", "region=NAME"),
+])
+def test_a_bad_parameter_is_named(workshop, pool, parameter, cause):
+    with pytest.raises(Failure, match=f"error: .*{cause}"):
+        run(*nbdkit(workshop, "-U", "-", "--run", "true",
+                    f"config={pool.config}", parameter))

@@ -1,0 +1,179 @@
+"""The Python package."""
+
+import os
+import pickle
+import re
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import numpy
+import pytest
+
+import pagepool
+from examples.demo.pool import Pool
+from pagepool import PAGE_SIZE
+
+from .guide import CHECKOUT
+
+
+@pytest.fixture
+def client(pool):
+    with pagepool.Client(pool.config, timeout=30) as connected:
+        yield connected
+
+
+@pytest.fixture
+def region(client):
+    return client.create_region(f"test-{client.id}", 64)
+
+
+@contextmanager
+def servers_stopped(pool):
+    names = [server["name"] for server in pool.run("status")["servers"]]
+    for name in names:
+        pool.signal(name, signal.SIGSTOP)
+    try:
+        time.sleep(0.2)  # A signal takes a moment to stop every thread.
+        yield
+    finally:
+        for name in names:
+            pool.signal(name, signal.SIGCONT)
+
+
+def settle(error):
+    while True:
+        assert error.resolvable
+        try:
+            return error.retry()
+        except pagepool.InDoubt as again:
+            error = again
+
+
+def test_every_status_has_a_class():
+    header = (CHECKOUT / "include/pagepool/request.hpp").read_text()
+    statuses = set(re.findall(r"case Status::(\w+):", header)) - {"ok"}
+    for status in statuses:
+        kind = getattr(pagepool, status.title().replace("_", ""))
+        assert issubclass(kind, pagepool.Error) and kind.status == status
+    assert len(statuses) == len(pagepool.Error.__subclasses__())
+
+
+def test_arrays_go_to_their_pages_and_come_back(region):
+    written = numpy.random.default_rng(1).random((3, 512))
+    assert region.write_many(numpy.array([9, 2, 63]), written) == [1, 1, 1]
+    read = numpy.ones((4, 512))
+    assert region.read_many([2, 63, 0, 9], read) == [1, 1, 0, 1]
+    assert (read[[3, 0, 1]] == written).all() and not read[2].any()
+    assert region.read_many([], bytearray()) == []
+
+
+def test_a_batch_tells_which_pages_conflicted(region):
+    region.write(1, bytes(PAGE_SIZE))
+    with pytest.raises(pagepool.Conflict, match="page 1") as raised:
+        region.write_if_many([0, 1], b"x" * 2 * PAGE_SIZE, [0, 0])
+    error = pickle.loads(pickle.dumps(raised.value))
+    assert error.statuses == ["ok", "conflict"] and error.versions == [1, 1]
+    assert not error.in_doubt
+
+
+def test_threads_get_distinct_tickets(region):
+    with ThreadPoolExecutor(8) as threads:
+        tickets = threads.map(lambda _: region.fetch_add(5, 8, 1), range(400))
+    assert sorted(tickets) == list(range(400))
+    assert region.fetch_add(5, 8, -400) == 400
+    assert region.fetch_add(5, 8, 0) == 0
+
+
+def test_a_waiting_call_holds_the_buffer_and_not_the_gil(pool, region):
+    page = bytearray(PAGE_SIZE)
+    region.write(0, b"x" * PAGE_SIZE)
+    with ThreadPoolExecutor(1) as thread, servers_stopped(pool):
+        read = thread.submit(region.read, 0, page)
+        time.sleep(1)
+        assert not read.done()
+        with pytest.raises(BufferError):
+            page.clear()
+    assert read.result() == 1 and page == b"x" * PAGE_SIZE
+
+
+def test_retry_applies_the_first_bytes_once(pool, region):
+    region.write_many([0, 1], bytes(2 * PAGE_SIZE))
+    page = bytearray(b"x" * PAGE_SIZE)
+    with servers_stopped(pool):
+        with pytest.raises(pagepool.InDoubt) as write:
+            region.write(0, page, timeout=0.3)
+        with pytest.raises(pagepool.InDoubt) as add:
+            region.fetch_add(1, 0, 7, timeout=0.3)
+    page[:] = b"reused"
+
+    assert settle(write.value) == 2 and write.value.retry() == 2
+    assert settle(add.value) == 0
+    page = bytearray(PAGE_SIZE)
+    assert region.read(0, page) == 2 and page == b"x" * PAGE_SIZE
+    assert region.fetch_add(1, 0, 0) == 7
+
+
+def test_an_expired_lease_needs_renewing(workshop):
+    with Pool(workshop, 3, ["host_lease=1s", "silence=30s"]) as pool, \
+            pagepool.Client(pool.config, timeout=30) as client:
+        region = client.create_region("lease", 1)
+        with servers_stopped(pool):
+            with pytest.raises(pagepool.LeaseExpired):
+                region.read(0, bytearray(PAGE_SIZE))
+            with pytest.raises(pagepool.LeaseExpired) as refused:
+                region.fetch_add(0, 0, 1)
+        assert not refused.value.in_doubt
+        client.renew()
+        assert refused.value.retry() == 0
+
+
+@pytest.mark.parametrize("call, cause", [
+    (lambda r: r.read(0, bytes(PAGE_SIZE)), "not writable"),
+    (lambda r: r.read(0, bytearray(10)), "has 10 bytes and must have 4096"),
+    (lambda r: r.read(0, numpy.zeros(1024)[::2]), "contiguous"),
+    (lambda r: r.read(0, numpy.empty(512, object)), "Python objects"),
+    (lambda r: r.read(0, numpy.empty(256, "O,i8")), "Python objects"),
+    (lambda r: r.write(0, "x" * PAGE_SIZE), "bytes-like"),
+    (lambda r: r.write(-1, bytes(PAGE_SIZE)), "whole numbers"),
+    (lambda r: r.write(numpy.float32(0.5), bytes(PAGE_SIZE)), "whole numbers"),
+    (lambda r: r.write(0, bytes(PAGE_SIZE), timeout=0), "timeout"),
+    (lambda r: r.write_many([0, 0], bytes(2 * PAGE_SIZE)), "page 0 twice"),
+    (lambda r: r.write_if_many([0], bytes(PAGE_SIZE), []), "one expected"),
+    (lambda r: r.fetch_add(0, 3, 1), "invalid"),
+])
+def test_a_bad_argument_is_named_and_changes_nothing(region, call, cause):
+    with pytest.raises(pagepool.Invalid, match=cause):
+        call(region)
+    assert region.read(0, bytearray(PAGE_SIZE)) == 0
+
+
+def test_regions_raise_their_statuses(client, region):
+    assert client.list_regions()[region.name] == 64
+    with pytest.raises(pagepool.OutOfRange):
+        region.read(64, bytearray(PAGE_SIZE))
+    with pytest.raises(pagepool.Exists):
+        client.create_region(region.name, 1)
+    with pytest.raises(pagepool.NoSpace):
+        client.create_region("huge", 2**24)
+    client.drop_region(region.name)
+    with pytest.raises(pagepool.NoRegion, match=region.name):
+        client.open_region(region.name)
+    client.close()
+    with pytest.raises(pagepool.Invalid, match="closed"):
+        region.read(0, bytearray(PAGE_SIZE))
+
+
+def test_a_child_process_needs_its_own_client(pool, client, region):
+    if (child := os.fork()) == 0:
+        try:
+            with pytest.raises(pagepool.Invalid):
+                region.fetch_add(0, 0, 1)
+            client.close()
+            with pagepool.Client(pool.config, timeout=30) as own:
+                own.open_region(region.name).fetch_add(0, 0, 10)
+        finally:
+            os._exit(0)
+    os.waitpid(child, 0)
+    assert region.fetch_add(0, 0, 0) == 10
