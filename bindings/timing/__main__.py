@@ -3,7 +3,6 @@
 Usage: PYTHONPATH=BUILD/python python3 -m bindings.timing BUILD
 """
 
-import json
 import os
 import statistics
 import sys

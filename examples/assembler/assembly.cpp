@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <filesystem>
 #include <fstream>
 #include <future>
+#include <iostream>
 #include <list>
 #include <system_error>
 #include <thread>
@@ -32,9 +34,25 @@ double seconds_since(Clock::time_point start) {
 
 template <typename Write>
 void write_file(const std::string& path, std::ios::openmode mode, const Write& write) {
-  std::ofstream file(path, mode);
-  if (file) write(file);
-  if (!file.flush()) throw std::system_error(errno, std::generic_category(), "cannot write " + path);
+  std::ofstream file;
+  if (path != "-") file.open(path, mode);
+  std::ostream& stream = path == "-" ? std::cout : file;
+  if (stream) write(stream);
+  if (!stream.flush()) throw std::system_error(errno, std::generic_category(), "cannot write " + path);
+}
+
+/// A bad path should not come to light only after the work.
+void check_outputs(const Assembly& assembly) {
+  std::vector<std::string> taken = assembly.inputs;
+  for (const std::string& path : {assembly.contigs_path, assembly.counts_path}) {
+    if (path.empty() || path == "-") continue;
+    write_file(path, std::ios::app, [](std::ostream& /*file*/) {});
+    const auto same = [&](const std::string& other) { return std::filesystem::equivalent(path, other); };
+    if (std::filesystem::is_regular_file(path) && std::ranges::any_of(taken, same)) {
+      throw std::runtime_error(path + " is named twice and would be overwritten");
+    }
+    taken.push_back(path);
+  }
 }
 
 void count_in_threads(const Assembly& assembly, Memory& memory) {
@@ -118,10 +136,7 @@ void assemble(const Assembly& assembly) {
   const auto start = Clock::now();
   std::string bases;
   for (const std::string& path : assembly.inputs) read_sequences(path, bases);
-  // A path that cannot be written should not come to light only after the work.
-  for (const std::string& path : {assembly.contigs_path, assembly.counts_path}) {
-    if (!path.empty()) write_file(path, std::ios::app, [](std::ostream& /*file*/) {});
-  }
+  check_outputs(assembly);
 
   const Job job = Job::plan(bases, assembly.k, uint64_t{assembly.workers} * assembly.chunks_per_worker);
   const std::unique_ptr<Memory> memory = allocate(assembly, job.pages());

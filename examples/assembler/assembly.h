@@ -9,7 +9,7 @@ namespace pagepool::assembler {
 /// What the command line asks for.
 struct Assembly {
   std::vector<std::string> inputs;
-  std::string contigs_path = "/dev/stdout";
+  std::string contigs_path = "-";
   std::string counts_path;
   std::string config;
   bool local = false;

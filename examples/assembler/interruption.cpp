@@ -14,8 +14,10 @@ std::atomic<bool> interrupted{false};
 void catch_interruptions() {
   struct sigaction action {};
   action.sa_handler = [](int /*signal*/) { interrupted = true; };
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
-  for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
+  sigaction(SIGPIPE, &action, nullptr);
+  // The second one ends a job that is waiting for the pool.
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) sigaction(signal, &action, nullptr);
 }
 
 void throw_if_interrupted() {

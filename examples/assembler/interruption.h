@@ -2,7 +2,7 @@
 
 namespace pagepool::assembler {
 
-/// Notes SIGINT and SIGTERM instead of dying, so that the job unwinds and its region is dropped.
+/// Notes the usual signals instead of dying, so that the job unwinds and its region is dropped.
 void catch_interruptions();
 void throw_if_interrupted();
 

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "assembly.h"
+#include "interruption.h"
 #include "pool_memory.h"
 #include "worker.h"
 
@@ -16,7 +17,8 @@ int run(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   auto* reads =
       app.add_option("reads", assembly.inputs, "FASTA or FASTQ files, plain or gzipped")->default_str("");
-  app.add_option("-o,--output", assembly.contigs_path, "Where the contigs go, as FASTA");
+  app.add_option("-o,--output", assembly.contigs_path,
+                 "Where the contigs go, as FASTA; - is standard output");
   app.add_option("--counts", assembly.counts_path, "Also write each k-mer and its count to this file");
   app.add_option("--config", assembly.config, "The pool's TOML file (default: $PAGEPOOL_CONFIG)");
   auto* local = app.add_flag("--local", assembly.local, "Use local memory and threads instead of the pool");
@@ -37,6 +39,7 @@ int run(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   if (!region.empty()) {
+    catch_interruptions();
     PoolMemory memory(assembly.config, region);
     work(memory, std::chrono::milliseconds(assembly.rest_ms));
     return 0;

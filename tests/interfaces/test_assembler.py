@@ -68,3 +68,8 @@ def test_the_result_is_exact_through_faults(workshop, assembler):
 def test_a_bad_argument_is_named(workshop, reads, options, cause):
     with pytest.raises(Failure, match=f"\n.*{cause}"):
         run(workshop.build / "assemble", "--local", reads, *options)
+
+
+def test_the_reads_are_never_overwritten(workshop, reads):
+    with pytest.raises(Failure, match="would be overwritten"):
+        run(workshop.build / "assemble", "--local", reads, "-o", reads)
