@@ -10,5 +10,9 @@ void declare_etcd(const Command& program);
 void declare_status(const Command& program);
 void declare_movement(const Command& program);
 void declare_failures(const Command& program);
+void declare_up_and_down(const Command& program);
+void declare_server(const Command& program);
+void declare_region(const Command& program);
+void declare_put_and_get(const Command& program);
 
 }  // namespace pagepool

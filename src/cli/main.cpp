@@ -21,8 +21,19 @@ int main(int count, char** arguments) {
   using namespace pagepool;
   allow_every_descriptor();
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  // In the order of --help.
+  // clang-format off
   const std::vector<Declaration> declarations{
-      declare_init, declare_etcd, declare_status, declare_movement, declare_failures,
+      declare_up_and_down,
+      declare_status,
+      declare_region,
+      declare_put_and_get,
+      declare_movement,
+      declare_failures,
+      declare_init,
+      declare_server,
+      declare_etcd,
   };
+  // clang-format on
   return run_program(std::span(arguments, count), declarations);
 }

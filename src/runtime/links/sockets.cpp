@@ -19,6 +19,8 @@ const sockaddr* generic(const sockaddr_storage& storage) {
   return reinterpret_cast<const sockaddr*>(&storage);
 }
 
+std::string cannot_listen(const Address& address) { return "cannot listen on " + format_address(address); }
+
 /// An accepted socket inherits these options from its listener.
 Descriptor open_socket(const SocketAddress& address) {
   Descriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -45,16 +47,21 @@ std::optional<SocketAddress> look_up(const Address& address, Lookup lookup) {
   return found;
 }
 
-Descriptor listen_on(const Address& address) {
-  const std::string failure = "cannot listen on " + format_address(address);
+Descriptor bind_to(const Address& address) {
   const std::optional<SocketAddress> found = look_up(address, Lookup::kByName);
-  if (!found) throw Error(Status::invalid, failure + ": no such host");
+  if (!found) throw Error(Status::invalid, cannot_listen(address) + ": no such host");
   Descriptor socket = open_socket(*found);
   const int on = 1;
   if (!socket || setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
-      bind(socket.get(), generic(found->storage), found->size) != 0 || listen(socket.get(), SOMAXCONN) != 0) {
-    throw_errno(failure);
+      bind(socket.get(), generic(found->storage), found->size) != 0) {
+    throw_errno(cannot_listen(address));
   }
+  return socket;
+}
+
+Descriptor listen_on(const Address& address) {
+  Descriptor socket = bind_to(address);
+  if (listen(socket.get(), SOMAXCONN) != 0) throw_errno(cannot_listen(address));
   return socket;
 }
 

@@ -20,7 +20,8 @@ enum class Lookup : uint8_t { kNumeric, kByName };
 /// A lookup by name may wait for DNS. IPv4 wins where a name has both, so that listener and dialler agree.
 [[nodiscard]] std::optional<SocketAddress> look_up(const Address& address, Lookup lookup);
 
-/// Throws Error(invalid) that names the address and the cause.
+/// These two throw Error(invalid) that names the address and the cause.
+[[nodiscard]] Descriptor bind_to(const Address& address);
 [[nodiscard]] Descriptor listen_on(const Address& address);
 /// Starts to connect. The result is empty, with errno set, if that fails at once.
 [[nodiscard]] Descriptor connect_to(const SocketAddress& address);

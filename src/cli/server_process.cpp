@@ -1,0 +1,65 @@
+#include "cli/server_process.h"
+
+#include <fmt/core.h>
+
+#include "cli/daemon.h"
+#include "pagepool/pagepool.hpp"
+#include "runtime/units.h"
+
+namespace pagepool {
+
+void check_server_size(uint64_t memory, uint32_t shards, bool overcommit) {
+  constexpr uint32_t kMostShards = 64;
+  if (shards == 0 || shards > kMostShards) {
+    throw Error(Status::invalid, fmt::format("--shards must be from 1 to {}", kMostShards));
+  }
+  if (memory < shards * kBlockSize) {
+    throw Error(Status::invalid,
+                fmt::format("--memory must be at least {} for each shard", format_size(kBlockSize)));
+  }
+  const auto installed = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  if (memory > installed && !overcommit) {
+    throw Error(Status::invalid,
+                fmt::format("--memory {} is more than this machine's {}, which needs --overcommit",
+                            format_size(memory), format_size(installed)));
+  }
+}
+
+ShardThread::ShardThread(const Config& config, const ShardConfig& shard_config, const Address& listen,
+                         BlockSource& blocks, Endpoint::Log log)
+    : endpoint(loop, config, Role::kServer, std::move(log)), shard(endpoint, blocks, shard_config) {
+  endpoint.listen(listen);
+  endpoint.attach(shard);
+}
+
+ShardThread::~ShardThread() {
+  loop.stop();
+  if (thread.joinable()) thread.join();
+}
+
+ServerProcess::ServerProcess(const Config& config, const NodeProfile& profile, const std::string& listen_host)
+    : blocks_(profile.shards) {
+  ShardConfig shard_config{config.settings, profile, config.directory_addresses(), random_value<uint64_t>()};
+  NodeProfile& own = shard_config.profile;
+  own.capacity_pages /= profile.shards;
+  for (own.shard = 0; own.shard < profile.shards; ++own.shard, ++own.address.port) {
+    shards_.push_back(std::make_unique<ShardThread>(
+        config, shard_config, Address{listen_host, own.address.port}, blocks_.source(own.shard),
+        daemon_log(fmt::format("{}/{}", own.server, own.shard))));
+  }
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    ShardThread& shard = *shards_[index];
+    shard.thread = std::thread([&shard] { shard.loop.run(); });
+    pthread_setname_np(shard.thread.native_handle(), fmt::format("shard{}", index).c_str());
+  }
+}
+
+std::string ServerProcess::refusal() const {
+  for (const auto& each : shards_) {
+    std::string reason = each->loop.ask([&] { return each->shard.refusal(); }).get();
+    if (!reason.empty()) return reason;
+  }
+  return {};
+}
+
+}  // namespace pagepool

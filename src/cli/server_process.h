@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "runtime/block_supplier.h"
+#include "runtime/endpoint.h"
+#include "server/shard.h"
+
+namespace pagepool {
+
+/// Throws Error(invalid), in terms of the command line, unless this machine can run such a server.
+void check_server_size(uint64_t memory, uint32_t shards, bool overcommit);
+
+/// One shard with its own loop, port and thread. Other threads reach it only through `loop.ask()`.
+struct ShardThread {
+  ShardThread(const Config& config, const ShardConfig& shard_config, const Address& listen,
+              BlockSource& blocks, Endpoint::Log log);
+  ~ShardThread();
+  ShardThread(const ShardThread&) = delete;
+  ShardThread& operator=(const ShardThread&) = delete;
+
+  Loop loop;
+  Endpoint endpoint;
+  Shard shard;
+  std::thread thread;
+};
+
+/// A running memory server.
+class ServerProcess {
+ public:
+  /// `profile` is the whole server's: the shards divide its capacity, and take ports from that of its
+  /// address. Throws Error, before any shard has joined the pool, if one of them cannot listen on
+  /// `listen_host`.
+  ServerProcess(const Config& config, const NodeProfile& profile, const std::string& listen_host);
+
+  [[nodiscard]] const std::vector<std::unique_ptr<ShardThread>>& shards() const { return shards_; }
+  /// If not empty, why the pool will not have this server.
+  [[nodiscard]] std::string refusal() const;
+
+ private:
+  BlockSupplier blocks_;
+  std::vector<std::unique_ptr<ShardThread>> shards_;
+};
+
+}  // namespace pagepool

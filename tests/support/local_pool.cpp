@@ -1,0 +1,86 @@
+#include "tests/support/local_pool.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <csignal>
+
+namespace pagepool {
+namespace {
+
+/// In a session of its own, it waits for process $0 to end, and then takes the pool in $2 down with program
+/// $1.
+constexpr const char* kJanitor =
+    R"(while kill -0 "$0"; do sleep 1; done; "$1" down --dir "$2" && rm -rf "$2")";
+
+std::string tail_of(const std::string& text, size_t size) {
+  return text.substr(text.size() - std::min(size, text.size()));
+}
+
+}  // namespace
+
+LocalPool::LocalPool(const Words& options)
+    : janitor_({"setsid", "sh", "-c", kJanitor, std::to_string(getpid()), PAGEPOOL_PROGRAM, dir()}) {
+  Words words{"up", "--dir", dir()};
+  words.insert(words.end(), options.begin(), options.end());
+  json(words);
+}
+
+LocalPool::~LocalPool() {
+  const Finished down = run({"down", "--dir", dir()});
+  EXPECT_EQ(down.code, 0) << down.err;
+  check_logs();
+}
+
+void LocalPool::check_logs() const {
+  const bool failed = testing::Test::HasFailure() || std::uncaught_exceptions() > 0;
+  for (const auto& entry : std::filesystem::directory_iterator(dir())) {
+    if (entry.path().extension() != ".log") continue;
+    const std::string text = file_contents(entry.path());
+    const std::string name = entry.path().filename();
+    const auto has = [&](const char* sign) { return text.find(sign) != std::string::npos; };
+    if (has("Sanitizer") || has("runtime error:") || has("broken invariant") || has("terminate called")) {
+      ADD_FAILURE() << name << " ends with:\n" << tail_of(text, 16'000);
+    } else if (failed) {
+      fmt::print(stderr, "--- {} ends with:\n{}", name, tail_of(text, 1500));
+    }
+  }
+}
+
+Words LocalPool::command(Words arguments) const {
+  arguments.insert(arguments.begin(), {"--config", config()});
+  return pagepool_command(arguments);
+}
+
+nlohmann::json LocalPool::json(Words arguments) const {
+  arguments.emplace_back("--json");
+  const Finished result = run(arguments);
+  if (result.code != 0) {
+    throw std::runtime_error(
+        fmt::format("`{}` gave {}: {}", fmt::join(arguments, " "), result.code, result.err));
+  }
+  return nlohmann::json::parse(result.out);
+}
+
+nlohmann::json LocalPool::status() const {
+  const Finished result = run({"status", "--json"});
+  nlohmann::json reply = nlohmann::json::parse(result.out);
+  if (!reply.contains("servers")) throw std::runtime_error("no status: " + result.err);
+  return reply;
+}
+
+pid_t LocalPool::pid(const std::string& name) const {
+  return std::stoi(file_contents(folder_ / (name + ".pid")));
+}
+
+void LocalPool::signal(const std::string& name, int number) const {
+  EXPECT_EQ(kill(pid(name), number), 0) << name;
+}
+
+std::string LocalPool::add_server(Words options) const {
+  options.insert(options.begin(), {"up", "--dir", dir(), "--add"});
+  return json(options).at("processes").at(0).at("name");
+}
+
+}  // namespace pagepool
