@@ -24,8 +24,9 @@ class Chooser {
     return std::uniform_int_distribution<uint64_t>(0, end - 1)(random_);
   }
 
+  [[nodiscard]] double fraction() { return static_cast<double>(random_() >> 11U) * 0x1p-53; }
+
  private:
-  double fraction() { return static_cast<double>(random_() >> 11U) * 0x1p-53; }
   uint64_t zipf_rank();
   [[nodiscard]] double area_to(double rank) const;
   [[nodiscard]] double rank_at(double area) const;

@@ -12,6 +12,7 @@ constexpr Duration kLongestWait = 20ms;
 constexpr uint64_t kFillWidth = 64;
 /// A generator that is behind must still take in answers.
 constexpr int kMostStartsBetweenPolls = 64;
+constexpr int kMostDraws = 100;
 constexpr uint32_t kMostComplaints = 10;
 
 bool answered(const Request& request) { return request.ok() || request.status == Status::conflict; }
@@ -106,6 +107,21 @@ void Generator::finish_all() {
   while (idle_.size() < accesses_.size()) step(kLongestWait);
 }
 
+Holding Generator::holding_of(uint64_t index) const {
+  const auto* watched = workload_.watched.find(index * workload_.stride);
+  return watched != nullptr ? watched->value : Holding::kNone;
+}
+
+uint64_t Generator::choose_page(Duration elapsed) {
+  uint64_t index = chooser_.page(elapsed);
+  if (options_.focus == 0) return index;
+  const bool focused = chooser_.fraction() < options_.focus;
+  for (int draws = 1; draws < kMostDraws && (holding_of(index) == Holding::kPrimary) != focused; ++draws) {
+    index = chooser_.page(elapsed);
+  }
+  return index;
+}
+
 void Generator::start_next(uint32_t host, Time intended) {
   if (pace_ == Pace::kFill) {
     const uint64_t index = workload_.next_to_fill++;
@@ -113,7 +129,7 @@ void Generator::start_next(uint32_t host, Time intended) {
     return;
   }
   const Operation operation = chooser_.operation();
-  start(host, operation, chooser_.page(intended - start_), intended);
+  start(host, operation, choose_page(intended - start_), intended);
 }
 
 void Generator::start(uint32_t host, Operation operation, uint64_t index, Time intended) {
@@ -225,10 +241,9 @@ Verdict Generator::judge(Access& access) {
 }
 
 void Generator::finish(Access& access, Time now, bool succeeded) {
-  const auto* watched = workload_.watched.find(access.request.page);
   tally_.record({.intended = access.intended - start_,
                  .ended = now - start_,
-                 .holding = watched != nullptr ? watched->value : Holding::kNone,
+                 .holding = holding_of(access.index),
                  .read = access.operation == Operation::read,
                  .succeeded = succeeded});
   --depths_[access.host];

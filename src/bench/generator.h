@@ -46,6 +46,8 @@ class Generator {
   void run_blocking();
   void finish_all();
 
+  [[nodiscard]] Holding holding_of(uint64_t index) const;
+  uint64_t choose_page(Duration elapsed);
   void start_next(uint32_t host, Time intended);
   void start(uint32_t host, Operation operation, uint64_t index, Time intended);
   void begin_call(Access& access);

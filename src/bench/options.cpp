@@ -30,6 +30,8 @@ void check_options(const LoadOptions& options) {
   require_between("--reads", options.reads, 0, 1);
   require_between("--write-ifs", options.write_ifs, 0, 1);
   require_between("--adds", options.adds, 0, 1);
+  require_between("--focus", options.focus, 0, 1);
+  require(options.focus == 0 || !options.watch.empty(), "--focus needs --watch");
   require(options.write_ifs + options.adds <= 1, "--write-ifs and --adds add up to more than 1");
   require(options.hot_period > 0s, "--hot-period must be above zero");
   require(options.slice >= 10ms, "--slice must be at least 10ms");

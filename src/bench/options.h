@@ -43,6 +43,7 @@ struct LoadOptions {
   bool spin = false;
   bool gate = false;
   std::string watch;
+  double focus = 0;
   Duration slice = 100ms;
   std::string history;
 };

@@ -92,6 +92,7 @@ void LoadCommand::declare(const Command& command) {
   declare_mix(command, load);
   declare_checks(command, load);
   command.option("--watch", load.watch, "Also time separately the pages that are on this server at the start")
+      .option("--focus", load.focus, "The share of accesses for pages whose primary is on the watched server")
       .option("--slice", load.slice, "The time that each histogram covers")
       .option("--output", output, "Write the results, with every histogram, to this JSON file");
 }

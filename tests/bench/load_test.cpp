@@ -101,6 +101,12 @@ TEST(Load, WatchedPagesHaveSeriesOfTheirOwn) {
   EXPECT_NEAR(total_of(report, "primary") / all, 0.25, 0.03);
 }
 
+TEST(Load, FocusSetsTheWatchedServersShare) {
+  FlawedStore store(64, true, Flaw::kNone);
+  const nlohmann::json report = run_for(20'000, store, {.duration = 0s, .watch = "s0", .focus = 0.6});
+  EXPECT_NEAR(total_of(report, "primary") / report["completed"].get<double>(), 0.6, 0.03);
+}
+
 TEST(Load, HistoryNamesEachWriteBeforeAReadReturnsIt) {
   FlawedStore store(8, true, Flaw::kRefusesSome);
   LoadOptions options = kBusy;

@@ -1,0 +1,1 @@
+"""What the benchmarks share: cores, processes, the three stores, loads and results."""

@@ -1,0 +1,124 @@
+"""A pool of its own for one benchmark."""
+
+import json
+import os
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from harness import load, machine, processes
+from harness.machine import PAGE_BYTES, SERVERS, Cores
+
+PROGRAM = processes.BUILD / "pagepool"
+REGION = "bench"
+SPARE = f"s{SERVERS}"
+
+
+@dataclass
+class Pool:
+    folder: Path
+    cores: Cores
+    server_options: processes.Command
+
+    def command(self, *words: object) -> processes.Command:
+        return [PROGRAM, *words, "--config", self.folder / "pool.toml"]
+
+    def call(self, *words: object) -> Any:
+        return json.loads(processes.run(self.command(*words, "--json"), self.cores.control))
+
+    def load_command(self) -> processes.Command:
+        return self.command("bench", "--region", REGION)
+
+    def pid(self, name: str) -> int:
+        return int((self.folder / f"{name}.pid").read_text())
+
+    def names(self, prefix: str = "") -> list[str]:
+        return [file.stem for file in self.folder.glob(f"{prefix}*.pid")]
+
+    def pids(self, prefix: str = "") -> list[int]:
+        return [self.pid(name) for name in self.names(prefix)]
+
+    def signal(self, name: str, number: int) -> float:
+        """Returns when it was sent."""
+        os.kill(self.pid(name), number)
+        return time.monotonic()
+
+    def up(self, *options: object) -> None:
+        """Starts processes, and confines each to its cores."""
+        known = self.names()
+        processes.run([PROGRAM, "up", "--dir", self.folder, *options], machine.ALLOWED)
+        for name in set(self.names()) - set(known):
+            servers = self.cores.servers
+            cores = servers[int(name[1:]) % len(servers)] if name.startswith("s") else self.cores.control
+            processes.confine(self.pid(name), cores)
+
+    def add_server(self) -> None:
+        self.up("--add", *self.server_options)
+
+    def status(self) -> Any:
+        return self.call("status")
+
+    def server(self, name: str) -> Any:
+        return next(server for server in self.status()["servers"] if server["name"] == name)
+
+    def pages_sent(self) -> int:
+        """By the servers that are in touch, once their last reports have come in."""
+        time.sleep(0.5)
+        return sum(server["pages_sent"] for server in self.status()["servers"] if server["in_touch"])
+
+    def replace(self, old: str, new: str, options: processes.Command = ()) -> None:
+        self.call("replace", old, new, "--wait", *options)
+
+    def await_repair(self) -> float:
+        """Returns when a server had been evicted and every page had two copies again."""
+
+        def repaired() -> bool:
+            status = self.status()
+            return bool(status["evictions"] > 0 and status["pages_short_of_copies"] == 0)
+
+        return processes.wait_until(repaired, "the repair")
+
+
+@contextmanager
+def empty_pool(cores: Cores, servers: int, server_options: processes.Command,
+               settings: Sequence[str]) -> Iterator[Pool]:
+    """Nothing moves in it unasked."""
+    with processes.scratch_folder() as folder:
+        pool = Pool(folder / "pool", cores, server_options)
+        try:
+            pool.up("--servers", servers, "--directories", 3, *server_options, *(f"--set={s}" for s in settings))
+            pool.call("rebalance", "--off")
+            yield pool
+        except Exception:
+            kept = processes.BUILD / "results" / "logs"
+            kept.mkdir(parents=True, exist_ok=True)
+            for log in pool.folder.glob("*.log"):
+                (kept / log.name).write_bytes(log.read_bytes())
+            print(f"the pool's logs are in {kept}")
+            raise
+        finally:
+            if pool.names():
+                processes.run([PROGRAM, "down", "--dir", pool.folder], cores.control)
+
+
+@contextmanager
+def filled_pool(pages: int, settings: Sequence[str], shards: int = 4) -> Iterator[Pool]:
+    """Four servers with a core for each shard, and room for the loss of one."""
+    options = ["--shards", machine.shards(shards), "--memory", max(pages * PAGE_BYTES, 2**28)]
+    with empty_pool(machine.plan_cores(shards), SERVERS, options, settings) as pool:
+        pool.call("region", "create", REGION, "--size", pages * PAGE_BYTES)
+        load.fill(pool)
+        yield pool
+
+
+def back_and_forth(pool: Pool) -> Iterator[tuple[str, str]]:
+    """Adds the spare, and gives an endless series of replacements, each of which undoes the last."""
+    pool.add_server()
+    old, new = "s0", SPARE
+    while True:
+        yield old, new
+        pool.call("drain", old, "--cancel")
+        old, new = new, old

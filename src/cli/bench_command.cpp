@@ -1,0 +1,70 @@
+#include <fmt/core.h>
+
+#include "bench/pool_backend.h"
+#include "cli/admin_client.h"
+#include "cli/commands.h"
+#include "cli/load_command.h"
+
+namespace pagepool {
+namespace {
+
+using bench::Holding;
+
+struct BenchOptions {
+  std::string region;
+  Size size;
+  Options client;
+  Duration timeout = client.timeout;
+  LoadCommand command;
+};
+
+Region open_or_create(const BenchOptions& options) {
+  Client client(options.client);
+  if (options.size.bytes == 0) return client.open_region(options.region);
+  try {
+    return client.create_region(options.region, (options.size.bytes - 1) / kPageSize + 1);
+  } catch (const Error& error) {
+    if (error.status() != Status::exists) throw;
+    return client.open_region(options.region);
+  }
+}
+
+RangeMap<Holding> pages_on(const Config& config, const Region& region, const std::string& server) {
+  AdminClient admin(config);
+  RangeMap<Holding> held;
+  for (uint64_t page = 0; page < region.pages;) {
+    const nlohmann::json run = admin.call({{"command", "locate"}, {"region", region.name}, {"page", page}});
+    const Range range{page, run["first_page"].get<uint64_t>() + run["pages"].get<uint64_t>()};
+    if (run["primary"] == server) held.assign(range, Holding::kPrimary);
+    if (run["backup"] == server) held.assign(range, Holding::kBackup);
+    page = range.end;
+  }
+  if (held.empty()) throw Error(Status::invalid, fmt::format("no page of '{}' is on a server named '{}'", region.name, server));
+  return held;
+}
+
+Exit run_bench(const Invocation& call, BenchOptions& options) {
+  bench::check_options(options.command.load);
+  options.client.config = call.config_path;
+  options.client.timeout = std::chrono::ceil<std::chrono::microseconds>(options.timeout);
+  const Region region = open_or_create(options);
+  bench::PoolBackend backend(options.client, region, [&](const std::string& server) { return pages_on(call.config(), region, server); });
+  return options.command.run(call, backend);
+}
+
+}  // namespace
+
+void declare_bench(const Command& program) {
+  auto options = std::make_shared<BenchOptions>();
+  const Command command =
+      program.subcommand("bench", "Put load on a region, overwriting it, and check every read")
+          .required("--region", options->region, "The region. Its contents are lost")
+          .option("--size", options->size, "Create the region with this size if it is missing")
+          .option("--name", options->client.name, "The hosts' name in `pagepool hosts`")
+          .option("--timeout", options->timeout, "The deadline of each call")
+          .footer("Example:\n  pagepool bench --region scratch --size 1GiB --fill --hosts 100 --threads 4 --rate 50000");
+  options->command.declare(command);
+  command.run([options](const Invocation& call) { return run_bench(call, *options); });
+}
+
+}  // namespace pagepool
