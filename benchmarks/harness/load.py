@@ -118,8 +118,9 @@ def under_load(store: Store, options: Options, cores: Optional[list[int]] = None
         yield load
 
 
-def fill(store: Store) -> None:
-    with launched(store, {"hosts": len(store.cores.hosts), "fill_only": True, "patience": "60s"}) as load:
+def fill(store: Store, options: Optional[Options] = None) -> None:
+    filling = {"hosts": len(store.cores.hosts), "fill_only": True, "patience": "60s", **(options or {})}
+    with launched(store, filling) as load:
         report = load.finish().report
     if report["failed"] > 0:
         raise processes.Failure(f"could not fill the store: {report['statuses']}")

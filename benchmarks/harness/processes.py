@@ -91,5 +91,5 @@ def cores_used(groups: Sequence[Sequence[int]], seconds: float) -> list[float]:
     return [(cpu_seconds(pids) - used) / (time.monotonic() - start) for pids, used in zip(groups, before)]
 
 
-def resident_bytes(pid: int) -> int:
-    return machine.kilobytes(Path(f"/proc/{pid}/status"), "VmRSS") * 1024
+def resident_bytes(pid: int, peak: bool = False) -> int:
+    return machine.kilobytes(Path(f"/proc/{pid}/status"), "VmHWM" if peak else "VmRSS") * 1024

@@ -19,9 +19,10 @@ RESULTS = processes.BUILD / "results"
 Figures = dict[str, Any]
 
 
-def parser(description: str, parts: Iterable[str], default: Sequence[str]) -> argparse.ArgumentParser:
+def parser(description: str, parts: Iterable[str] = (), default: Sequence[str] = ()) -> argparse.ArgumentParser:
     made = argparse.ArgumentParser(description=description)
-    made.add_argument("--parts", nargs="+", choices=list(parts), default=default, help="default: %(default)s")
+    if default:
+        made.add_argument("--parts", nargs="+", choices=list(parts), default=default, help="default: %(default)s")
     made.add_argument("--pages", type=int, help="pages to fill")
     made.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of the pool")
     return made

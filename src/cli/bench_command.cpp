@@ -30,14 +30,13 @@ Region open_or_create(const BenchOptions& options) {
 }
 
 RangeMap<Holding> pages_on(const Config& config, const Region& region, const std::string& server) {
-  AdminClient admin(config);
+  const nlohmann::json layout = AdminClient(config).call({{"command", "layout"}, {"region", region.name}});
   RangeMap<Holding> held;
-  for (uint64_t page = 0; page < region.pages;) {
-    const nlohmann::json run = admin.call({{"command", "locate"}, {"region", region.name}, {"page", page}});
-    const Range range{page, run["first_page"].get<uint64_t>() + run["pages"].get<uint64_t>()};
-    if (run["primary"] == server) held.assign(range, Holding::kPrimary);
-    if (run["backup"] == server) held.assign(range, Holding::kBackup);
-    page = range.end;
+  for (const nlohmann::json& run : layout.at("runs")) {
+    const uint64_t first = run.at("first_page");
+    const Range range{first, first + run.at("pages").get<uint64_t>()};
+    if (run.at("primary") == server) held.assign(range, Holding::kPrimary);
+    if (run.at("backup") == server) held.assign(range, Holding::kBackup);
   }
   if (held.empty()) throw Error(Status::invalid, fmt::format("no page of '{}' is on a server named '{}'", region.name, server));
   return held;

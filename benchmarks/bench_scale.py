@@ -1,0 +1,131 @@
+"""Runs 64 servers and 400 hosts on a 40 TB region, and then 2,000 hosts on four servers."""
+
+import argparse
+import signal
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+
+from harness import load, machine, outage, processes, program
+from harness.machine import PAGE_BYTES, Cores
+from harness.pool import REGION, Pool, empty_pool, filled_pool
+from harness.program import Figures
+
+SERVERS = max(4, machine.scaled(64))
+REGION_BYTES = 40 * 10**12
+HOSTS = 400
+CROWD = 2000
+WRITTEN_PAGES = 200_000
+RATE = machine.scaled(100_000)
+# A process may have only so many descriptors, and each host has a link to each shard.
+GENERATORS = 4
+
+HEADLINES = ("create_s", "open_all_s", "host_mapping_mb", "directory_rss_mb", "kill_gap_ms", "idle_host_kb")
+
+
+def connected(stack: ExitStack, pool: Pool, hosts: int, options: load.Options) -> list[load.Load]:
+    """Generators that share out the hosts, and wait to open the region."""
+    shared = {"hosts": hosts // GENERATORS, "threads": -(-len(pool.cores.hosts) // GENERATORS), "pin": False,
+              "gate": True, "filled": True, **options}
+    loads = [stack.enter_context(load.launched(pool, {**shared, "seed": seed})) for seed in range(GENERATORS)]
+    for each in loads:
+        each.await_line("connected")
+    return loads
+
+
+def pass_gate(loads: list[load.Load], line: str) -> None:
+    for each in loads:
+        each.pass_gate()
+    for each in loads:
+        each.await_line(line)
+
+
+def timed(action: Callable[[], object]) -> float:
+    start = time.monotonic()
+    action()
+    return time.monotonic() - start
+
+
+def stop_all(loads: list[load.Load]) -> list[load.Result]:
+    for each in loads:
+        each.process.terminate()
+    return [each.finish() for each in loads]
+
+
+def hosts_bytes(loads: list[load.Load]) -> int:
+    return sum(processes.resident_bytes(each.process.pid) for each in loads)
+
+
+def change_servers(pool: Pool) -> tuple[Figures, float]:
+    """Drains one server, adds one and kills one. Also returns the time of the kill."""
+    figures = {"drain_s": timed(lambda: pool.call("drain", "s0", "--wait"))}
+    pool.add_server()
+    figures["rebalance_s"] = timed(lambda: pool.call("rebalance", "--now", "--wait"))
+    time.sleep(1)
+    fault = pool.signal("s1", signal.SIGKILL)
+    figures["repair_s"] = pool.await_repair() - fault
+    time.sleep(1)
+    return figures, fault
+
+
+def many_servers(pages: int, settings: list[str]) -> Figures:
+    usual = machine.plan_cores()
+    cores = Cores([sorted({core for server in usual.servers for core in server})], usual.control, usual.hosts)
+    with empty_pool(cores, SERVERS, ["--shards", 1, "--memory", "2GiB", "--overcommit"], settings) as pool, \
+            ExitStack() as stack:
+        figures = {"servers": SERVERS, "create_s": timed(lambda: pool.call("region", "create", REGION, "--size", REGION_BYTES))}
+        load.fill(pool, {"pages": pages})
+        loads = connected(stack, pool, HOSTS, {"pages": pages, "rate": RATE / GENERATORS})
+        unopened = hosts_bytes(loads)
+        figures["open_all_s"] = timed(lambda: pass_gate(loads, "opened"))
+        pass_gate(loads, "running")
+        time.sleep(load.WARM_UP_S)
+        start = time.monotonic()
+        figures["directory_cores"], figures["server_cores"] = processes.cores_used([pool.pids("d"), pool.pids("s")], 3)
+        figures["host_mapping_mb"] = (hosts_bytes(loads) - unopened) / HOSTS / 1e6
+        program.show("opened", figures)
+        changes, fault = change_servers(pool)
+        peaks = (processes.resident_bytes(pid, peak=True) for pid in pool.pids("d"))
+        figures.update(changes, directory_rss_mb=max(peaks) / 1e6)
+        results = stop_all(loads)
+        return {**figures, "kill_gap_ms": max(outage.longest_wait_ms(result, fault) for result in results),
+                "steady_p99_us": max(result.window("all", start, start + 3).quantile_us(0.99) for result in results),
+                "evictions": pool.status()["evictions"], "region_pages": REGION_BYTES // PAGE_BYTES}
+
+
+def many_hosts(pages: int, settings: list[str]) -> Figures:
+    with filled_pool(pages, settings) as pool, ExitStack() as stack:
+        servers = pool.pids("s")
+        alone = [processes.resident_bytes(pid) for pid in servers]
+
+        def kilobytes_a_host() -> float:
+            return max(processes.resident_bytes(pid) - size for pid, size in zip(servers, alone)) / CROWD / 1000
+
+        loads = connected(stack, pool, CROWD, {})
+        pass_gate(loads, "opened")
+        few = load.steady(pool, {"hosts": 20, "rate": RATE / 5, "pin": False})
+        figures = {"idle_host_kb": kilobytes_a_host(), "mostly_idle_p99_us": few["p99_us"]}
+        pass_gate(loads, "running")
+        time.sleep(5)
+        figures["busy_host_kb"] = kilobytes_a_host()
+        results = stop_all(loads)
+        return {**figures, "all_busy_per_s": sum(result.report["accesses_per_s"] for result in results),
+                "all_busy_max_ms": max(outage.longest_wait_ms(result, result.start) for result in results),
+                "all_busy_evictions": pool.status()["evictions"]}
+
+
+PARTS = {"servers": many_servers, "hosts": many_hosts}
+
+
+def measure(arguments: argparse.Namespace) -> Figures:
+    figures: Figures = {"pages": program.pages(arguments, WRITTEN_PAGES)}
+    for name in arguments.parts:
+        found = PARTS[name](figures["pages"], arguments.set)
+        program.show(name, found)
+        figures.update(found)
+    return figures
+
+
+if __name__ == "__main__":
+    chosen = program.parser(__doc__, PARTS, list(PARTS)).parse_args()
+    program.main("scale", lambda: measure(chosen), HEADLINES)

@@ -1,0 +1,136 @@
+"""The stores that the pool is compared with: the bare TCP floor, and Valkey Cluster."""
+
+import os
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness import load, machine, processes
+from harness.machine import SERVERS, Cores
+
+PROGRAM = processes.BUILD / "peers"
+VALKEY = Path(os.environ.get("VALKEY", processes.BUILD / "valkey")).resolve() / "bin"
+SLOTS_EACH = 16384 // SERVERS
+
+
+@dataclass
+class Peer:
+    cores: Cores
+    kind: str
+    pages: int
+    ports: list[int]
+    started: list[int]
+
+    def load_command(self) -> processes.Command:
+        return [PROGRAM, self.kind, "--store-pages", self.pages, *(f"--port={port}" for port in self.ports)]
+
+    def pids(self) -> list[int]:
+        return self.started
+
+
+@contextmanager
+def filled_floor(pages: int, shards: int) -> Iterator[Peer]:
+    """One process for each shard of the pool. Its backup is the same shard of the next server."""
+    cores = machine.plan_cores(shards)
+    ports = processes.free_ports(SERVERS * machine.shards(shards))
+    floor = Peer(cores, "floor", pages, ports, [])
+    with ExitStack() as stack:
+        for i, port in enumerate(ports):
+            backup = ports[(i + 1) % len(ports)]
+            command = [PROGRAM, "floor-server", "--store-pages", pages, "--port", port, "--port", backup]
+            server = stack.enter_context(processes.running(command, cores.servers[i % SERVERS]))
+            processes.await_line(server, "listening")
+            floor.started.append(server.pid)
+        load.fill(floor)
+        yield floor
+
+
+class Valkey(Peer):
+    """Four primaries and an empty spare. As in the pool, each one's replica is on another server's cores."""
+
+    def __init__(self, pages: int, shards: int) -> None:
+        ports = processes.free_ports(4 * (SERVERS + 1))
+        self.bus_ports = dict(zip(ports[::2], ports[1::2]))
+        nodes = list(self.bus_ports)
+        super().__init__(machine.plan_cores(shards), "valkey", pages, nodes[::2], [])
+        self.replicas = nodes[1::2]
+
+    def ask(self, port: int, *words: object) -> str:
+        return processes.run([VALKEY / "valkey-cli", "-e", "-p", port, *words], self.cores.control).strip()
+
+    def info(self, port: int, *words: object) -> dict[str, str]:
+        return dict(line.split(":", 1) for line in self.ask(port, *words).splitlines() if ":" in line)
+
+    def start(self, stack: ExitStack, port: int, cores: list[int], io_threads: int) -> None:
+        settings = {
+            "bind": "127.0.0.1", "port": port, "dir": stack.enter_context(processes.scratch_folder()),
+            "logfile": "log", "save": "", "io-threads": io_threads, "repl-diskless-sync-delay": 0,
+            "cluster-enabled": "yes", "cluster-port": self.bus_ports[port], "cluster-allow-replica-migration": "no",
+            # With the usual limit, a migration at full speed cuts its own link.
+            "client-output-buffer-limit": "replica 0 0 0",
+        }
+        command = [VALKEY / "valkey-server", *(word for name, value in settings.items() for word in (f"--{name}", value))]
+        self.started.append(stack.enter_context(processes.running(command, cores)).pid)
+        ping = [str(VALKEY / "valkey-cli"), "-p", str(port), "PING"]
+        processes.wait_until(lambda: b"PONG" in subprocess.run(ping, capture_output=True).stdout, "Valkey to start", 20)
+
+    def form_cluster(self) -> None:
+        for i, port in enumerate(self.ports[:SERVERS]):
+            self.ask(port, "CLUSTER", "ADDSLOTSRANGE", i * SLOTS_EACH, (i + 1) * SLOTS_EACH - 1)
+        for port, bus_port in self.bus_ports.items():
+            self.ask(self.ports[0], "CLUSTER", "MEET", "127.0.0.1", port, bus_port)
+        self.await_agreement(lambda nodes: nodes.count("master") == len(self.bus_ports))
+        for primary, replica in zip(self.ports, self.replicas):
+            self.ask(replica, "CLUSTER", "REPLICATE", self.id_of(primary))
+        self.await_agreement(lambda nodes: nodes.count("slave") == len(self.replicas))
+        processes.wait_until(self.healthy, "Valkey's replicas", 60)
+
+    def await_agreement(self, holds: Callable[[str], bool]) -> None:
+        processes.wait_until(lambda: all(holds(self.ask(port, "CLUSTER", "NODES")) for port in self.bus_ports),
+                             "Valkey's nodes to agree", 60)
+
+    def healthy(self) -> bool:
+        return (all(self.info(port, "CLUSTER", "INFO")["cluster_state"] == "ok" for port in self.bus_ports)
+                and all(self.info(port, "INFO", "replication")["master_link_status"] == "up" for port in self.replicas))
+
+    def id_of(self, port: int) -> str:
+        return self.ask(port, "CLUSTER", "MYID")
+
+    def keys_on(self, port: int) -> int:
+        return int(self.ask(port, "DBSIZE"))
+
+    def migrate_atomically(self) -> None:
+        """Moves the first primary's slots to the spare, and returns when the spare's replica has them too."""
+        source, target = self.ports[0], self.ports[SERVERS]
+        keys = self.keys_on(source)
+        self.ask(source, "CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, SLOTS_EACH - 1, "NODE", self.id_of(target))
+
+        def ended() -> bool:
+            lines = self.ask(source, "CLUSTER", "GETSLOTMIGRATIONS").splitlines()
+            state = lines[lines.index("state") + 1]
+            if state in ("failed", "cancelled"):
+                raise processes.Failure(f"Valkey's migration ended badly: {' '.join(lines)}")
+            return state == "success"
+
+        processes.wait_until(ended, "Valkey's migration")
+        processes.wait_until(lambda: self.keys_on(self.replicas[SERVERS]) >= keys, "the target's replica")
+
+    def reshard_back(self, slots: int) -> None:
+        """Moves slots from the spare to the first primary, key by key, with Valkey's own tool."""
+        source, target = self.ports[SERVERS], self.ports[0]
+        self.ask(source, "--cluster", "reshard", f"127.0.0.1:{source}", "--cluster-from", self.id_of(source),
+                 "--cluster-to", self.id_of(target), "--cluster-slots", slots, "--cluster-yes")
+
+
+@contextmanager
+def filled_valkey(pages: int, shards: int, io_threads: int) -> Iterator[Valkey]:
+    valkey = Valkey(pages, shards)
+    with ExitStack() as stack:
+        for i, (primary, replica) in enumerate(zip(valkey.ports, valkey.replicas)):
+            valkey.start(stack, primary, valkey.cores.servers[i], io_threads)
+            valkey.start(stack, replica, valkey.cores.servers[(i + 1) % SERVERS], 1)
+        valkey.form_cluster()
+        load.fill(valkey)
+        yield valkey
