@@ -1,1 +1,1 @@
-pagepool_layer(bench pagepool_runtime nlohmann_json::nlohmann_json Threads::Threads)
+pagepool_layer(bench pagepool_client pagepool_runtime nlohmann_json::nlohmann_json Threads::Threads)
