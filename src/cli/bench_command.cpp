@@ -38,7 +38,9 @@ RangeMap<Holding> pages_on(const Config& config, const Region& region, const std
     if (run.at("primary") == server) held.assign(range, Holding::kPrimary);
     if (run.at("backup") == server) held.assign(range, Holding::kBackup);
   }
-  if (held.empty()) throw Error(Status::invalid, fmt::format("no page of '{}' is on a server named '{}'", region.name, server));
+  if (held.empty())
+    throw Error(Status::invalid,
+                fmt::format("no page of '{}' is on a server named '{}'", region.name, server));
   return held;
 }
 
@@ -47,7 +49,9 @@ Exit run_bench(const Invocation& call, BenchOptions& options) {
   options.client.config = call.config_path;
   options.client.timeout = std::chrono::ceil<std::chrono::microseconds>(options.timeout);
   const Region region = open_or_create(options);
-  bench::PoolBackend backend(options.client, region, [&](const std::string& server) { return pages_on(call.config(), region, server); });
+  bench::PoolBackend backend(options.client, region, [&](const std::string& server) {
+    return pages_on(call.config(), region, server);
+  });
   return options.command.run(call, backend);
 }
 
@@ -61,7 +65,9 @@ void declare_bench(const Command& program) {
           .option("--size", options->size, "Create the region with this size if it is missing")
           .option("--name", options->client.name, "The hosts' name in `pagepool hosts`")
           .option("--timeout", options->timeout, "The deadline of each call")
-          .footer("Example:\n  pagepool bench --region scratch --size 1GiB --fill --hosts 100 --threads 4 --rate 50000");
+          .footer(
+              "Example:\n  pagepool bench --region scratch --size 1GiB --fill --hosts 100 --threads 4 --rate "
+              "50000");
   options->command.declare(command);
   command.run([options](const Invocation& call) { return run_bench(call, *options); });
 }

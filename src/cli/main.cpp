@@ -30,7 +30,7 @@ int main(int count, char** arguments) {
       declare_put_and_get,
       declare_movement,
       declare_failures,
-      declare_init,
+      declare_init, declare_bench,
       declare_server,
       declare_etcd,
   };
