@@ -72,6 +72,8 @@ int get_ready() {
 }
 
 int after_fork() {
+  // From here on that bounds the renewal of a lease, which is part of an access.
+  plugin().options.directory_timeout = std::chrono::ceil<std::chrono::milliseconds>(plugin().options.timeout);
   return guarded([] { plugin().device = std::make_unique<BlockDevice>(plugin().options, plugin().region); });
 }
 

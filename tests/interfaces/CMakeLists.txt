@@ -1,3 +1,5 @@
+pagepool_test(interfaces pagepool_block_device pagepool_test_support)
+
 # Python, nbdkit and outside projects cannot load a sanitized library.
 set(scripts assembler)
 if(NOT PAGEPOOL_SANITIZE)

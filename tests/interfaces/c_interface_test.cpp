@@ -1,0 +1,123 @@
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+
+#include "pagepool/pagepool.h"
+#include "tests/support/local_pool.h"
+
+namespace pagepool {
+namespace {
+
+using testing::HasSubstr;
+using Page = std::array<char, PAGEPOOL_PAGE_SIZE>;
+
+struct CInterface : testing::Test {
+  void SetUp() override {
+    const std::string config = pool.config();
+    const pagepool_options options{.config = config.c_str(), .timeout_us = 30'000'000, .max_in_flight = 16};
+    ASSERT_EQ(pagepool_connect(&options, &client), PAGEPOOL_OK) << pagepool_last_error();
+    ASSERT_EQ(pagepool_create_region(client, "pages", 8, &region), PAGEPOOL_OK) << pagepool_last_error();
+  }
+  ~CInterface() override { pagepool_close(client); }
+
+  LocalPool pool{{"--servers", "2", "--memory", "64MiB"}};
+  pagepool_client* client = nullptr;
+  pagepool_region region{};
+};
+
+TEST_F(CInterface, ABatchGivesEachRequestItsOwnResult) {
+  const Page written{"hello"};
+  std::array batch{pagepool_write_request(&region, 0, written.data()),
+                   pagepool_write_if_request(&region, 1, written.data(), 5),
+                   pagepool_write_request(&region, 8, written.data())};
+  EXPECT_EQ(pagepool_run_batch(client, batch.data(), batch.size()), PAGEPOOL_CONFLICT);
+  EXPECT_STREQ(pagepool_last_error(), "page 1: conflict");
+  EXPECT_EQ(batch[0].status, PAGEPOOL_OK);
+  EXPECT_STREQ(pagepool_status_name(batch[2].status), "out_of_range");
+
+  Page page{};
+  pagepool_request read = pagepool_read_request(&region, 0, page.data());
+  ASSERT_EQ(pagepool_run(client, &read), PAGEPOOL_OK);
+  EXPECT_EQ(page, written);
+  EXPECT_EQ(read.version, 1);
+  EXPECT_FALSE(pagepool_resolvable(&read));
+}
+
+TEST_F(CInterface, SubmitPushesBackAndCompletesEachRequestOnce) {
+  std::atomic<uint64_t> sum = 0;
+  pagepool_request add = pagepool_fetch_add_request(&region, 3, 16, 1);
+  add.user = &sum;
+  std::vector adds(100, add);
+  const auto on_added = [](pagepool_request* done) {
+    *static_cast<std::atomic<uint64_t>*>(done->user) += done->previous + 1;
+  };
+  for (size_t next = 0, started = 0; next < adds.size(); next += started) {
+    ASSERT_EQ(pagepool_submit(client, &adds[next], adds.size() - next, on_added, &started), PAGEPOOL_OK);
+    EXPECT_LE(started, 16);
+    ASSERT_EQ(pagepool_flush(client), PAGEPOOL_OK);
+  }
+  EXPECT_EQ(sum, 5050);
+}
+
+TEST_F(CInterface, MistakesComeBackAsStatuses) {
+  EXPECT_EQ(pagepool_open_region(client, "absent", &region), PAGEPOOL_NO_REGION);
+  EXPECT_THAT(pagepool_last_error(), HasSubstr("absent"));
+  EXPECT_EQ(pagepool_create_region(client, "pages", 1, &region), PAGEPOOL_EXISTS);
+  EXPECT_EQ(pagepool_create_region(client, "unwanted", 1, nullptr), PAGEPOOL_INVALID);
+  EXPECT_EQ(pagepool_drop_region(client, nullptr), PAGEPOOL_INVALID);
+  EXPECT_EQ(pagepool_run(client, nullptr), PAGEPOOL_INVALID);
+  EXPECT_EQ(pagepool_flush(nullptr), PAGEPOOL_INVALID);
+
+  pagepool_request request = pagepool_read_request(&region, 0, nullptr);
+  EXPECT_EQ(pagepool_run(client, &request), PAGEPOOL_INVALID);
+  Page page{};
+  request = pagepool_write_request(&region, 0, page.data());
+  request.operation = 9;
+  EXPECT_EQ(pagepool_run(client, &request), PAGEPOOL_INVALID);
+  request = pagepool_write_request(nullptr, 0, page.data());
+  EXPECT_EQ(pagepool_run(client, &request), PAGEPOOL_NO_REGION);
+
+  const pagepool_options options{.config = "/nonexistent/pool.toml"};
+  pagepool_client* other = client;
+  EXPECT_EQ(pagepool_connect(&options, &other), PAGEPOOL_INVALID);
+  EXPECT_EQ(other, nullptr);
+
+  std::array<pagepool_region, 4> listed{};
+  size_t count = 0;
+  ASSERT_EQ(pagepool_list_regions(client, listed.data(), listed.size(), &count), PAGEPOOL_OK);
+  EXPECT_EQ(count, 1);
+  EXPECT_STREQ(std::data(listed[0].name), "pages");
+}
+
+TEST_F(CInterface, AChildIsRefusedAndLeavesItsParentUnharmed) {
+  pagepool_request add = pagepool_fetch_add_request(&region, 0, 0, 1);
+  const pid_t child = fork();
+  if (child == 0) {
+    const pagepool_status status = pagepool_run(client, &add);
+    pagepool_close(client);
+    _exit(status);
+  }
+  int ending = 0;
+  ASSERT_EQ(waitpid(child, &ending, 0), child);
+  EXPECT_TRUE(WIFEXITED(ending) && WEXITSTATUS(ending) == PAGEPOOL_INVALID);
+  ASSERT_EQ(pagepool_run(client, &add), PAGEPOOL_OK);
+  EXPECT_EQ(add.previous, 0);
+}
+
+TEST_F(CInterface, WritingToDeadServersRaisesNoSignal) {
+  const auto inherited = std::signal(SIGPIPE, SIG_DFL);
+  for (const char* server : {"s0", "s1"}) pool.signal(server, SIGKILL);
+  const Page page{};
+  pagepool_request write = pagepool_write_request(&region, 0, page.data());
+  write.timeout_us = 200'000;
+  std::vector writes(64, write);
+  EXPECT_NE(pagepool_run_batch(client, writes.data(), writes.size()), PAGEPOOL_OK);
+  std::ignore = std::signal(SIGPIPE, inherited);
+}
+
+}  // namespace
+}  // namespace pagepool
