@@ -28,7 +28,13 @@ HEADLINES = ("drain_s", "copies_per_s", "p99_us_before", "p99_us_during", "p999_
 
 
 def run_scenario(pool: Pool, name: str, old: str, new: str, arguments: argparse.Namespace) -> Figures:
-    options = {"hosts": arguments.hosts, "rate": arguments.load, "spin": arguments.spin, "watch": old, **SCENARIOS[name]}
+    options = {
+        "hosts": arguments.hosts,
+        "rate": arguments.load,
+        "spin": arguments.spin,
+        "watch": old,
+        **SCENARIOS[name],
+    }
     cores = pool.cores.hosts
     sent_before = pool.pages_sent()
     with ExitStack() as stack:
@@ -54,18 +60,30 @@ def run_scenario(pool: Pool, name: str, old: str, new: str, arguments: argparse.
         "p99_timeline": measured.timeline("watched"),
     }
     if loop_latency:
-        figures["dependent_slowdown"] = loop_latency["accesses_per_s_before"] / loop_latency["accesses_per_s_during"] - 1
+        figures["dependent_slowdown"] = (
+            loop_latency["accesses_per_s_before"] / loop_latency["accesses_per_s_during"] - 1
+        )
     program.show(name, figures)
     return figures
 
 
 def run_scenarios(pages: int, arguments: argparse.Namespace) -> Figures:
     with filled_pool(pages, arguments.set) as pool:
-        runs = [{"scenario": name, **run_scenario(pool, name, old, new, arguments)}
-                for name, (old, new) in zip(arguments.parts, back_and_forth(pool))]
+        runs = [
+            {"scenario": name, **run_scenario(pool, name, old, new, arguments)}
+            for name, (old, new) in zip(arguments.parts, back_and_forth(pool))
+        ]
         evictions = pool.status()["evictions"]
-    return {**{key: runs[0][key] for key in HEADLINES}, "evictions": evictions, "pages": pages, "hosts": arguments.hosts,
-            "load_per_s": arguments.load, "shards": machine.shards(), "settings": arguments.set, "scenarios": runs}
+    return {
+        **{key: runs[0][key] for key in HEADLINES},
+        "evictions": evictions,
+        "pages": pages,
+        "hosts": arguments.hosts,
+        "load_per_s": arguments.load,
+        "shards": machine.shards(),
+        "settings": arguments.set,
+        "scenarios": runs,
+    }
 
 
 def measure(arguments: argparse.Namespace) -> Figures:
@@ -86,6 +104,8 @@ if __name__ == "__main__":
     parser.add_argument("--hosts", type=int, default=HOSTS)
     parser.add_argument("--load", type=int, default=machine.scaled(RATE), help="accesses a second")
     parser.add_argument("--spin", action="store_true", help="the generator never sleeps")
-    parser.add_argument("--drain", default="", help="options of the drain, as in --drain='--rate 400MB/s --batch 1'")
+    parser.add_argument(
+        "--drain", default="", help="options of the drain, as in --drain='--rate 400MB/s --batch 1'"
+    )
     chosen = parser.parse_args()
     program.main("drain", lambda: measure(chosen), HEADLINES)

@@ -16,8 +16,18 @@ PAUSED_HOSTS = 10
 RATE = machine.scaled(200_000)
 LOAD = {"hosts": HOSTS, "rate": RATE}
 
-HEADLINES = ("kill_gap_ms", "silent_gap_ms", "repair_mb_s", "directory_gap_ms", "paused_hosts_drain_ratio",
-             "overload_kept", "overload_growth_mb", "overload_evictions", "recovery_ms", "idle_cores")
+HEADLINES = (
+    "kill_gap_ms",
+    "silent_gap_ms",
+    "repair_mb_s",
+    "directory_gap_ms",
+    "paused_hosts_drain_ratio",
+    "overload_kept",
+    "overload_growth_mb",
+    "overload_evictions",
+    "recovery_ms",
+    "idle_cores",
+)
 
 
 def fail_server(pool: Pool, number: int, options: load.Options) -> tuple[load.Result, float, float]:
@@ -32,8 +42,11 @@ def fail_server(pool: Pool, number: int, options: load.Options) -> tuple[load.Re
 
 def kill(pool: Pool) -> Figures:
     result, fault, repaired = fail_server(pool, signal.SIGKILL, LOAD)
-    return {"kill_gap_ms": outage.gap_ms(result, fault), "repair_s": repaired - fault,
-            "repair_mb_s": pool.pages_sent() * PAGE_BYTES / 1e6 / (repaired - fault)}
+    return {
+        "kill_gap_ms": outage.gap_ms(result, fault),
+        "repair_s": repaired - fault,
+        "repair_mb_s": pool.pages_sent() * PAGE_BYTES / 1e6 / (repaired - fault),
+    }
 
 
 def silence(pool: Pool) -> Figures:
@@ -62,11 +75,19 @@ def directory(pool: Pool) -> Figures:
 
 def paused_hosts(pool: Pool) -> Figures:
     """The first drain only warms up. The order of the rest gives each case both directions."""
-    few = {"hosts": PAUSED_HOSTS, "rate": RATE * PAUSED_HOSTS / HOSTS, "threads": 1, "pin": False, "sole_writer": False}
+    few = {
+        "hosts": PAUSED_HOSTS,
+        "rate": RATE * PAUSED_HOSTS / HOSTS,
+        "threads": 1,
+        "pin": False,
+        "sole_writer": False,
+    }
     many = {"hosts": HOSTS - PAUSED_HOSTS, "rate": RATE - few["rate"], "sole_writer": False}
     seconds: dict[str, list[float]] = {"warm_up": [], "running": [], "paused": []}
     with load.under_load(pool, many) as traffic, load.under_load(pool, few) as sleepers:
-        for case, (old, new) in zip(("warm_up", "running", "paused", "paused", "running"), back_and_forth(pool)):
+        for case, (old, new) in zip(
+            ("warm_up", "running", "paused", "paused", "running"), back_and_forth(pool)
+        ):
             time.sleep(2)  # Every host comes to hold mappings on the server.
             sleepers.process.send_signal(signal.SIGSTOP if case == "paused" else signal.SIGCONT)
             start = time.monotonic()
@@ -90,12 +111,18 @@ def overload(pool: Pool) -> Figures:
         growth = 0
         for _ in range(80):
             time.sleep(0.1)
-            growth = max(growth, *(processes.resident_bytes(pid) - size for pid, size in zip(servers, before)))
+            growth = max(
+                growth, *(processes.resident_bytes(pid) - size for pid, size in zip(servers, before))
+            )
         report = traffic.stop(may_fail=True).report
-    return {"overload_peak_per_s": peak, "overload_kept": report["accesses_per_s"] / peak,
-            "overload_offered": (report["completed"] + report["failed"]) / report["duration_s"] / peak,
-            "overload_growth_mb": growth / 1e6, "overload_evictions": pool.status()["evictions"],
-            "overload_statuses": report["statuses"]}
+    return {
+        "overload_peak_per_s": peak,
+        "overload_kept": report["accesses_per_s"] / peak,
+        "overload_offered": (report["completed"] + report["failed"]) / report["duration_s"] / peak,
+        "overload_growth_mb": growth / 1e6,
+        "overload_evictions": pool.status()["evictions"],
+        "overload_statuses": report["statuses"],
+    }
 
 
 def recovery(pool: Pool) -> Figures:
@@ -104,9 +131,15 @@ def recovery(pool: Pool) -> Figures:
     result, fault, repaired = fail_server(pool, signal.SIGKILL, {"hosts": HOSTS, "rate": rate})
     level = result.window("all", fault - 2, fault - 0.1).quantile_us(0.99)
     timeline = [(moment - fault, p99) for moment, p99 in result.timeline("all", 0.99, fault)]
-    return {"recovery_ms": 1000 * max((moment + 0.1 for moment, p99 in timeline if not p99 <= 2 * level), default=0),
-            "recovery_load_per_s": rate, "recovery_p99_us_before": level, "recovery_repair_s": repaired - fault,
-            "recovery_observed_ms": 1000 * (result.end - fault), "recovery_p99_timeline": timeline}
+    return {
+        "recovery_ms": 1000
+        * max((moment + 0.1 for moment, p99 in timeline if not p99 <= 2 * level), default=0),
+        "recovery_load_per_s": rate,
+        "recovery_p99_us_before": level,
+        "recovery_repair_s": repaired - fault,
+        "recovery_observed_ms": 1000 * (result.end - fault),
+        "recovery_p99_timeline": timeline,
+    }
 
 
 def idle(pool: Pool) -> Figures:
@@ -115,8 +148,12 @@ def idle(pool: Pool) -> Figures:
         hosts.await_line("connected")
         time.sleep(1)
         with_hosts, of_hosts = processes.cores_used([pool.pids(), [hosts.process.pid]], 4)
-    return {"idle_cores": with_none, "idle_etcd_cores": etcd, "idle_cores_with_hosts": with_hosts,
-            "idle_host_cores": of_hosts}
+    return {
+        "idle_cores": with_none,
+        "idle_etcd_cores": etcd,
+        "idle_cores_with_hosts": with_hosts,
+        "idle_host_cores": of_hosts,
+    }
 
 
 # With the shards of each server. With one, the generator can outrun the pool.

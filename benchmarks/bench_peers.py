@@ -29,25 +29,36 @@ NARROW = ("batched", "sparse-peak", "lone", "lone-write")
 VALKEY_PARTS = ("sparse", "drain", "batched")
 FLOOR_PARTS = ("sparse", *NARROW)
 
-HEADLINES = ("drain_rate_vs_valkey", "drain_p99_vs_valkey", "sparse_p99_vs_valkey", "batched_per_cpu_vs_valkey",
-             "sparse_per_cpu_vs_floor", "lone_read_vs_floor", "hot_page_per_s")
+HEADLINES = (
+    "drain_rate_vs_valkey",
+    "drain_p99_vs_valkey",
+    "sparse_p99_vs_valkey",
+    "batched_per_cpu_vs_valkey",
+    "sparse_per_cpu_vs_floor",
+    "lone_read_vs_floor",
+    "hot_page_per_s",
+)
 
 # For each part, the figures of each store and variant.
 Runs = dict[str, dict[str, Figures]]
 
 
-def drain_figures(store: Store, watch: str, move: Callable[[], object],
-                  copies: Callable[[], int]) -> Figures:
+def drain_figures(store: Store, watch: str, move: Callable[[], object], copies: Callable[[], int]) -> Figures:
     before = copies()
     with load.under_load(store, {**DRAIN_LOAD, "watch": watch}) as traffic:
         measured = drain.measure(store, traffic, move)
-    return {"drain_s": measured.seconds, "copies_per_s": (copies() - before) / measured.seconds,
-            **measured.latency("primary"), "store_cores": measured.store_cores, "host_cores": measured.host_cores,
-            "p99_timeline": measured.timeline("primary")}
+    return {
+        "drain_s": measured.seconds,
+        "copies_per_s": (copies() - before) / measured.seconds,
+        **measured.latency("primary"),
+        "store_cores": measured.store_cores,
+        "host_cores": measured.host_cores,
+        "p99_timeline": measured.timeline("primary"),
+    }
 
 
 def drains(store: Store) -> Iterator[tuple[str, Figures]]:
-    """Valkey's watched pages are those of one primary, so the pool's are those whose primary is drained."""
+    """Each method that the store has of draining a server."""
     if isinstance(store, Pool):
         pool = store
         old, new = next(back_and_forth(pool))
@@ -55,10 +66,12 @@ def drains(store: Store) -> Iterator[tuple[str, Figures]]:
     if isinstance(store, peers.Valkey):
         valkey = store
         first, spare = valkey.ports[0], valkey.ports[-1]
-        yield " atomic", drain_figures(valkey, str(first), valkey.migrate_atomically,
-                                       lambda: 2 * valkey.keys_on(spare))
-        yield " classic", drain_figures(valkey, str(spare), lambda: valkey.reshard_back(CLASSIC_SLOTS),
-                                        lambda: 2 * valkey.keys_on(first))
+        yield " atomic", drain_figures(
+            valkey, str(first), valkey.migrate_atomically, lambda: 2 * valkey.keys_on(spare)
+        )
+        yield " classic", drain_figures(
+            valkey, str(spare), lambda: valkey.reshard_back(CLASSIC_SLOTS), lambda: 2 * valkey.keys_on(first)
+        )
 
 
 def run_parts(runs: Runs, name: str, started: AbstractContextManager[Store], parts: list[str]) -> None:
@@ -66,7 +79,9 @@ def run_parts(runs: Runs, name: str, started: AbstractContextManager[Store], par
         return
     with started as store:
         for part in parts:
-            for variant, figures in drains(store) if part == "drain" else [("", load.steady(store, STEADY_LOADS[part]))]:
+            for variant, figures in (
+                drains(store) if part == "drain" else [("", load.steady(store, STEADY_LOADS[part]))]
+            ):
                 runs.setdefault(part, {})[name + variant] = figures
                 program.show(f"{part}, {name}{variant}", figures)
 
@@ -79,14 +94,17 @@ def ratios(runs: Runs) -> Figures:
         return [figures[key] for name, figures in runs[part].items() if name.startswith(store)]
 
     formulas: dict[str, Callable[[], float]] = {
-        "drain_rate_vs_valkey": lambda: ours("drain", "copies_per_s") / max(theirs("drain", "valkey", "copies_per_s")),
-        "drain_p99_vs_valkey": lambda: min(theirs("drain", "valkey", "p99_us_during")) / ours("drain", "p99_us_during"),
+        "drain_rate_vs_valkey": lambda: ours("drain", "copies_per_s")
+        / max(theirs("drain", "valkey", "copies_per_s")),
+        "drain_p99_vs_valkey": lambda: min(theirs("drain", "valkey", "p99_us_during"))
+        / ours("drain", "p99_us_during"),
         "sparse_p99_vs_valkey": lambda: min(theirs("sparse", "valkey", "p99_us")) / ours("sparse", "p99_us"),
-        "batched_per_cpu_vs_valkey":
-            lambda: ours("batched", "per_cpu_second") / max(theirs("batched", "valkey", "per_cpu_second")),
-        "sparse_per_cpu_vs_floor":
-            lambda: ours("sparse-peak", "per_cpu_second") / max(theirs("sparse-peak", "floor", "per_cpu_second")),
-        "lone_read_vs_floor": lambda: ours("lone", "accesses_per_s") / max(theirs("lone", "floor", "accesses_per_s")),
+        "batched_per_cpu_vs_valkey": lambda: ours("batched", "per_cpu_second")
+        / max(theirs("batched", "valkey", "per_cpu_second")),
+        "sparse_per_cpu_vs_floor": lambda: ours("sparse-peak", "per_cpu_second")
+        / max(theirs("sparse-peak", "floor", "per_cpu_second")),
+        "lone_read_vs_floor": lambda: ours("lone", "accesses_per_s")
+        / max(theirs("lone", "floor", "accesses_per_s")),
         "hot_page_per_s": lambda: ours("hot-page", "accesses_per_s"),
     }
     figures = {}
@@ -115,12 +133,21 @@ def measure(arguments: argparse.Namespace) -> Figures:
         if "pagepool" in arguments.stores:
             run_parts(runs, "pagepool", filled_pool(pages, arguments.set, shards), parts)
         if "floor" in arguments.stores:
-            run_parts(runs, "floor", peers.filled_floor(pages, shards), [part for part in parts if part in FLOOR_PARTS])
+            run_parts(
+                runs,
+                "floor",
+                peers.filled_floor(pages, shards),
+                [part for part in parts if part in FLOOR_PARTS],
+            )
         # More I/O threads than cores would only spin.
         for threads in arguments.io_threads if "valkey" in arguments.stores else ():
             if threads <= machine.shards(shards):
-                run_parts(runs, f"valkey io-threads={threads}", peers.filled_valkey(pages, shards, threads),
-                          [part for part in parts if part in VALKEY_PARTS])
+                run_parts(
+                    runs,
+                    f"valkey io-threads={threads}",
+                    peers.filled_valkey(pages, shards, threads),
+                    [part for part in parts if part in VALKEY_PARTS],
+                )
     if "drain" in runs:
         plot(runs["drain"])
     return {**ratios(runs), "pages": pages, "runs": runs}
@@ -130,6 +157,8 @@ if __name__ == "__main__":
     STORES = ("pagepool", "floor", "valkey")
     parser = program.parser(__doc__, WIDE + NARROW, WIDE + NARROW)
     parser.add_argument("--stores", nargs="+", choices=STORES, default=STORES)
-    parser.add_argument("--io-threads", nargs="+", type=int, default=[1, 2, 4], help="Valkey's settings to try")
+    parser.add_argument(
+        "--io-threads", nargs="+", type=int, default=[1, 2, 4], help="Valkey's settings to try"
+    )
     chosen = parser.parse_args()
     program.main("peers", lambda: measure(chosen), HEADLINES)

@@ -25,8 +25,14 @@ HEADLINES = ("create_s", "open_all_s", "host_mapping_mb", "directory_rss_mb", "k
 
 def connected(stack: ExitStack, pool: Pool, hosts: int, options: load.Options) -> list[load.Load]:
     """Generators that share out the hosts, and wait to open the region."""
-    shared = {"hosts": hosts // GENERATORS, "threads": -(-len(pool.cores.hosts) // GENERATORS), "pin": False,
-              "gate": True, "filled": True, **options}
+    shared: load.Options = {
+        "hosts": hosts // GENERATORS,
+        "threads": -(-len(pool.cores.hosts) // GENERATORS),
+        "pin": False,
+        "gate": True,
+        "filled": True,
+        **options,
+    }
     loads = [stack.enter_context(load.launched(pool, {**shared, "seed": seed})) for seed in range(GENERATORS)]
     for each in loads:
         each.await_line("connected")
@@ -71,9 +77,13 @@ def change_servers(pool: Pool) -> tuple[Figures, float]:
 def many_servers(pages: int, settings: list[str]) -> Figures:
     usual = machine.plan_cores()
     cores = Cores([sorted({core for server in usual.servers for core in server})], usual.control, usual.hosts)
-    with empty_pool(cores, SERVERS, ["--shards", 1, "--memory", "2GiB", "--overcommit"], settings) as pool, \
-            ExitStack() as stack:
-        figures = {"servers": SERVERS, "create_s": timed(lambda: pool.call("region", "create", REGION, "--size", REGION_BYTES))}
+    with empty_pool(
+        cores, SERVERS, ["--shards", 1, "--memory", "2GiB", "--overcommit"], settings
+    ) as pool, ExitStack() as stack:
+        figures = {
+            "servers": SERVERS,
+            "create_s": timed(lambda: pool.call("region", "create", REGION, "--size", REGION_BYTES)),
+        }
         load.fill(pool, {"pages": pages})
         loads = connected(stack, pool, HOSTS, {"pages": pages, "rate": RATE / GENERATORS})
         unopened = hosts_bytes(loads)
@@ -81,16 +91,23 @@ def many_servers(pages: int, settings: list[str]) -> Figures:
         pass_gate(loads, "running")
         time.sleep(load.WARM_UP_S)
         start = time.monotonic()
-        figures["directory_cores"], figures["server_cores"] = processes.cores_used([pool.pids("d"), pool.pids("s")], 3)
+        figures["directory_cores"], figures["server_cores"] = processes.cores_used(
+            [pool.pids("d"), pool.pids("s")], 3
+        )
         figures["host_mapping_mb"] = (hosts_bytes(loads) - unopened) / HOSTS / 1e6
         program.show("opened", figures)
         changes, fault = change_servers(pool)
         peaks = (processes.resident_bytes(pid, peak=True) for pid in pool.pids("d"))
         figures.update(changes, directory_rss_mb=max(peaks) / 1e6)
         results = stop_all(loads)
-        return {**figures, "kill_gap_ms": max(outage.longest_wait_ms(result, fault) for result in results),
-                "steady_p99_us": max(result.window("all", start, start + 3).quantile_us(0.99) for result in results),
-                "evictions": pool.status()["evictions"], "region_pages": REGION_BYTES // PAGE_BYTES}
+        evictions = pool.status()["evictions"]
+    return {
+        **figures,
+        "kill_gap_ms": max(outage.longest_wait_ms(result, fault) for result in results),
+        "steady_p99_us": max(result.window("all", start, start + 3).quantile_us(0.99) for result in results),
+        "evictions": evictions,
+        "region_pages": REGION_BYTES // PAGE_BYTES,
+    }
 
 
 def many_hosts(pages: int, settings: list[str]) -> Figures:
@@ -99,7 +116,9 @@ def many_hosts(pages: int, settings: list[str]) -> Figures:
         alone = [processes.resident_bytes(pid) for pid in servers]
 
         def kilobytes_a_host() -> float:
-            return max(processes.resident_bytes(pid) - size for pid, size in zip(servers, alone)) / CROWD / 1000
+            return (
+                max(processes.resident_bytes(pid) - size for pid, size in zip(servers, alone)) / CROWD / 1000
+            )
 
         loads = connected(stack, pool, CROWD, {})
         pass_gate(loads, "opened")
@@ -109,9 +128,13 @@ def many_hosts(pages: int, settings: list[str]) -> Figures:
         time.sleep(5)
         figures["busy_host_kb"] = kilobytes_a_host()
         results = stop_all(loads)
-        return {**figures, "all_busy_per_s": sum(result.report["accesses_per_s"] for result in results),
-                "all_busy_max_ms": max(outage.longest_wait_ms(result, result.start) for result in results),
-                "all_busy_evictions": pool.status()["evictions"]}
+        evictions = pool.status()["evictions"]
+    return {
+        **figures,
+        "all_busy_per_s": sum(result.report["accesses_per_s"] for result in results),
+        "all_busy_max_ms": max(outage.longest_wait_ms(result, result.start) for result in results),
+        "all_busy_evictions": evictions,
+    }
 
 
 PARTS = {"servers": many_servers, "hosts": many_hosts}

@@ -40,7 +40,10 @@ class Drain:
 
     def timeline(self, series: str) -> list[tuple[float, float]]:
         """Seconds from the drain's start, and p99."""
-        return [(moment - self.start, p99) for moment, p99 in self.result.timeline(series, 0.99, self.start - BEFORE_S)]
+        return [
+            (moment - self.start, p99)
+            for moment, p99 in self.result.timeline(series, 0.99, self.start - BEFORE_S)
+        ]
 
 
 def measure(store: Store, load: Load, drain: Callable[[], object]) -> Drain:
@@ -51,6 +54,8 @@ def measure(store: Store, load: Load, drain: Callable[[], object]) -> Drain:
     start = time.monotonic()
     drain()
     end = time.monotonic()
-    store_cores, host_cores = ((processes.cpu_seconds(pids) - used) / (end - start) for pids, used in zip(groups, before))
+    store_cores, host_cores = (
+        (processes.cpu_seconds(pids) - used) / (end - start) for pids, used in zip(groups, before)
+    )
     time.sleep(AFTER_S)
     return Drain(start, end, load.stop(), store_cores, host_cores)

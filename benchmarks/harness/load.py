@@ -52,7 +52,9 @@ class Result:
         self.end: float = self.start + report["duration_s"]
 
     def slices(self, start: float, end: float) -> list[dict[str, Any]]:
-        first, last = (max(0, round((moment - self.start) / self.report["slice_s"])) for moment in (start, end))
+        first, last = (
+            max(0, round((moment - self.start) / self.report["slice_s"])) for moment in (start, end)
+        )
         return list(self.report["slices"][first:last])
 
     def window(self, series: str, start: float, end: float) -> Window:
@@ -62,10 +64,14 @@ class Result:
             counts.update(dict(piece[series]))
         return Window(counts, end - start)
 
-    def timeline(self, series: str, share: float, start: float, step_s: float = 0.1) -> list[tuple[float, float]]:
+    def timeline(
+        self, series: str, share: float, start: float, step_s: float = 0.1
+    ) -> list[tuple[float, float]]:
         """A quantile for each step from `start` on, with the step's time."""
         moments = [start + i * step_s for i in range(int((self.end - start) / step_s))]
-        return [(moment, self.window(series, moment, moment + step_s).quantile_us(share)) for moment in moments]
+        return [
+            (moment, self.window(series, moment, moment + step_s).quantile_us(share)) for moment in moments
+        ]
 
 
 class Load:
@@ -95,7 +101,7 @@ class Load:
 
 @contextmanager
 def launched(store: Store, options: Options, cores: Optional[list[int]] = None) -> Iterator[Load]:
-    """Starts a generator that runs until it is stopped, by default with a thread on each of the hosts' cores."""
+    """Starts a generator. By default it runs until stopped, with a thread on each of the hosts' cores."""
     cores = cores or store.cores.hosts
     with processes.scratch_folder() as folder:
         output = folder / "load.json"

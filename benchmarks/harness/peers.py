@@ -65,16 +65,28 @@ class Valkey(Peer):
 
     def start(self, stack: ExitStack, port: int, cores: list[int], io_threads: int) -> None:
         settings = {
-            "bind": "127.0.0.1", "port": port, "dir": stack.enter_context(processes.scratch_folder()),
-            "logfile": "log", "save": "", "io-threads": io_threads, "repl-diskless-sync-delay": 0,
-            "cluster-enabled": "yes", "cluster-port": self.bus_ports[port], "cluster-allow-replica-migration": "no",
+            "bind": "127.0.0.1",
+            "port": port,
+            "dir": stack.enter_context(processes.scratch_folder()),
+            "logfile": "log",
+            "save": "",
+            "io-threads": io_threads,
+            "repl-diskless-sync-delay": 0,
+            "cluster-enabled": "yes",
+            "cluster-port": self.bus_ports[port],
+            "cluster-allow-replica-migration": "no",
             # With the usual limit, a migration at full speed cuts its own link.
             "client-output-buffer-limit": "replica 0 0 0",
         }
-        command = [VALKEY / "valkey-server", *(word for name, value in settings.items() for word in (f"--{name}", value))]
+        command = [
+            VALKEY / "valkey-server",
+            *(word for name, value in settings.items() for word in (f"--{name}", value)),
+        ]
         self.started.append(stack.enter_context(processes.running(command, cores)).pid)
         ping = [str(VALKEY / "valkey-cli"), "-p", str(port), "PING"]
-        processes.wait_until(lambda: b"PONG" in subprocess.run(ping, capture_output=True).stdout, "Valkey to start", 20)
+        processes.wait_until(
+            lambda: b"PONG" in subprocess.run(ping, capture_output=True).stdout, "Valkey to start", 20
+        )
 
     def form_cluster(self) -> None:
         for i, port in enumerate(self.ports[:SERVERS]):
@@ -88,12 +100,18 @@ class Valkey(Peer):
         processes.wait_until(self.healthy, "Valkey's replicas", 60)
 
     def await_agreement(self, holds: Callable[[str], bool]) -> None:
-        processes.wait_until(lambda: all(holds(self.ask(port, "CLUSTER", "NODES")) for port in self.bus_ports),
-                             "Valkey's nodes to agree", 60)
+        processes.wait_until(
+            lambda: all(holds(self.ask(port, "CLUSTER", "NODES")) for port in self.bus_ports),
+            "Valkey's nodes to agree",
+            60,
+        )
 
     def healthy(self) -> bool:
-        return (all(self.info(port, "CLUSTER", "INFO")["cluster_state"] == "ok" for port in self.bus_ports)
-                and all(self.info(port, "INFO", "replication")["master_link_status"] == "up" for port in self.replicas))
+        return all(
+            self.info(port, "CLUSTER", "INFO")["cluster_state"] == "ok" for port in self.bus_ports
+        ) and all(
+            self.info(port, "INFO", "replication")["master_link_status"] == "up" for port in self.replicas
+        )
 
     def id_of(self, port: int) -> str:
         return self.ask(port, "CLUSTER", "MYID")
@@ -105,7 +123,9 @@ class Valkey(Peer):
         """Moves the first primary's slots to the spare, and returns when the spare's replica has them too."""
         source, target = self.ports[0], self.ports[SERVERS]
         keys = self.keys_on(source)
-        self.ask(source, "CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, SLOTS_EACH - 1, "NODE", self.id_of(target))
+        self.ask(
+            source, "CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, SLOTS_EACH - 1, "NODE", self.id_of(target)
+        )
 
         def ended() -> bool:
             lines = self.ask(source, "CLUSTER", "GETSLOTMIGRATIONS").splitlines()
@@ -120,8 +140,19 @@ class Valkey(Peer):
     def reshard_back(self, slots: int) -> None:
         """Moves slots from the spare to the first primary, key by key, with Valkey's own tool."""
         source, target = self.ports[SERVERS], self.ports[0]
-        self.ask(source, "--cluster", "reshard", f"127.0.0.1:{source}", "--cluster-from", self.id_of(source),
-                 "--cluster-to", self.id_of(target), "--cluster-slots", slots, "--cluster-yes")
+        self.ask(
+            source,
+            "--cluster",
+            "reshard",
+            f"127.0.0.1:{source}",
+            "--cluster-from",
+            self.id_of(source),
+            "--cluster-to",
+            self.id_of(target),
+            "--cluster-slots",
+            slots,
+            "--cluster-yes",
+        )
 
 
 @contextmanager

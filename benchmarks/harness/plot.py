@@ -15,7 +15,9 @@ def plot_drains(drains: Mapping[str, Figures], file: Path) -> None:
     for panel, (title, drain) in zip(panels, drains.items()):
         panel.axvspan(0, drain["drain_s"], color="0.9", label="drain")
         panel.semilogy(*zip(*drain["p99_timeline"]), label="p99 of each 100 ms")
-        panel.set(title=f"{title}\n{drain['copies_per_s']:,.0f} copies/s", xlabel="seconds from the drain's start")
+        panel.set(
+            title=f"{title}\n{drain['copies_per_s']:,.0f} copies/s", xlabel="seconds from the drain's start"
+        )
         panel.grid(axis="y", alpha=0.4)
     panels[0].set_ylabel("microseconds, on the drained pages")
     panels[0].legend()

@@ -83,13 +83,16 @@ class Pool:
 
 
 @contextmanager
-def empty_pool(cores: Cores, servers: int, server_options: processes.Command,
-               settings: Sequence[str]) -> Iterator[Pool]:
+def empty_pool(
+    cores: Cores, servers: int, server_options: processes.Command, settings: Sequence[str]
+) -> Iterator[Pool]:
     """Nothing moves in it unasked."""
     with processes.scratch_folder() as folder:
         pool = Pool(folder / "pool", cores, server_options)
         try:
-            pool.up("--servers", servers, "--directories", 3, *server_options, *(f"--set={s}" for s in settings))
+            pool.up(
+                "--servers", servers, "--directories", 3, *server_options, *(f"--set={s}" for s in settings)
+            )
             pool.call("rebalance", "--off")
             yield pool
         except Exception:
@@ -108,7 +111,10 @@ def empty_pool(cores: Cores, servers: int, server_options: processes.Command,
 def filled_pool(pages: int, settings: Sequence[str], shards: int = 4) -> Iterator[Pool]:
     """Four servers with a core for each shard, and room for the loss of one."""
     options = ["--shards", machine.shards(shards), "--memory", max(pages * PAGE_BYTES, 2**28)]
-    with empty_pool(machine.plan_cores(shards), SERVERS, options, settings) as pool:
+    cores = machine.plan_cores(shards)
+    if cores.servers[0] != cores.servers[1]:
+        options += ["--cpus-per-server", len(cores.servers[0])]
+    with empty_pool(cores, SERVERS, options, settings) as pool:
         pool.call("region", "create", REGION, "--size", pages * PAGE_BYTES)
         load.fill(pool)
         yield pool

@@ -19,12 +19,18 @@ RESULTS = processes.BUILD / "results"
 Figures = dict[str, Any]
 
 
-def parser(description: str, parts: Iterable[str] = (), default: Sequence[str] = ()) -> argparse.ArgumentParser:
+def parser(
+    description: str, parts: Iterable[str] = (), default: Sequence[str] = ()
+) -> argparse.ArgumentParser:
     made = argparse.ArgumentParser(description=description)
     if default:
-        made.add_argument("--parts", nargs="+", choices=list(parts), default=default, help="default: %(default)s")
+        made.add_argument(
+            "--parts", nargs="+", choices=list(parts), default=default, help="default: %(default)s"
+        )
     made.add_argument("--pages", type=int, help="pages to fill")
-    made.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of the pool")
+    made.add_argument(
+        "--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of the pool"
+    )
     return made
 
 
@@ -47,7 +53,9 @@ def rounded(value: Any) -> Any:
 
 
 def show(title: str, figures: Mapping[str, Any]) -> None:
-    plain = (f"{key} {value}" for key, value in rounded(figures).items() if not isinstance(value, (dict, list)))
+    plain = (
+        f"{key} {value}" for key, value in rounded(figures).items() if not isinstance(value, (dict, list))
+    )
     print(f"{title}: {', '.join(plain)}")
 
 
@@ -65,7 +73,9 @@ def main(name: str, measure: Callable[[], Figures], headlines: Sequence[str]) ->
     file.unlink(missing_ok=True)
     print(machine.describe())
     if machine.SCALE < 1:
-        print(f"sized down: full size takes {machine.FULL_SIZE_CORES} cores, so rates and shards are cut to fit")
+        print(
+            f"sized down: full size takes {machine.FULL_SIZE_CORES} cores, so rates and shards are cut to fit"
+        )
     try:
         figures = measure()
     except (processes.Failure, subprocess.TimeoutExpired) as failure:
