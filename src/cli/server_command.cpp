@@ -2,9 +2,11 @@
 
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/operator/waiting.h"
 #include "cli/server_process.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/units.h"
+#include "service/monitoring/server_pages.h"
 
 namespace pagepool {
 namespace {
@@ -43,18 +45,52 @@ NodeProfile profile_of(const ServerOptions& options) {
           .overcommit = options.overcommit};
 }
 
+HttpPages pages_of(const ServerProcess& server) {
+  std::vector<WatchedShard> watched;
+  for (const auto& part : server.shards()) watched.push_back({part->loop, part->endpoint, part->shard});
+  return server_pages(watched);
+}
+
+bool may_hold_pages(const ServerProcess& server) {
+  return std::ranges::any_of(server.shards(), [](const auto& part) {
+    const ShardStats stats = part->loop.ask([&] { return part->shard.stats(); }).get();
+    return stats.node != kNoNode || stats.remnants > 0;
+  });
+}
+
+/// False, having said why, if the server must go on serving.
+bool drain_self(const Config& config, const std::string& name, const Endpoint::Log& log) {
+  try {
+    log("draining before it stops");
+    AdminClient admin(config);
+    admin.call({{"command", "drain"}, {"server", name}, {"paused", false}});
+    await_drain(admin, name);
+    log("drained");
+    return true;
+  } catch (const std::exception& problem) {
+    log(fmt::format("still serving, because it was not drained: {}. Signal it again to retry",
+                    problem.what()));
+    return false;
+  }
+}
+
 Exit serve(const Invocation& call, const ServerOptions& options) {
   const NodeProfile profile = profile_of(options);
   const Config config = call.config();
   const StopSignals signals;
+  // A port in use must fail the start before any shard has joined.
+  if (options.http) const HttpServer trial(*options.http, {});
   const ServerProcess server(config, profile, options.listen.host);
+  std::optional<HttpServer> http;
+  if (options.http) http.emplace(*options.http, pages_of(server));
   const Endpoint::Log log = daemon_log(profile.server);
   log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
                   format_address(profile.address)));
-  while (!signals.wait(250ms)) {
+  for (;;) {
     if (const std::string reason = server.refusal(); !reason.empty()) throw std::runtime_error(reason);
+    if (signals.wait(250ms) && (!may_hold_pages(server) || drain_self(config, profile.server, log)))
+      return Exit::kOk;
   }
-  return Exit::kOk;
 }
 
 }  // namespace
@@ -71,7 +107,10 @@ void declare_server(const Command& program) {
       .option("--zone", options->zone, "A page's two copies go to different zones where they can")
       .flag("--overcommit", options->overcommit,
             "Let regions reserve more than --memory. Writes then can fail")
-      .footer("Example:\n  pagepool server --config pool.toml --memory 600GiB --listen 10.0.0.7:7000")
+      .footer(
+          "On SIGTERM it drains itself, then exits. If the drain is refused, it says why and keeps "
+          "serving.\n\n"
+          "Example:\n  pagepool server --config pool.toml --memory 600GiB --listen 10.0.0.7:7000")
       .run([options](const Invocation& call) { return serve(call, *options); });
 }
 

@@ -66,15 +66,18 @@ pid_t start_child(Arguments arguments) {
 
 std::string url_of(const Address& address) { return "https://" + format_address(address); }
 
-void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more_flags) {
+Arguments voter_command(const EtcdCluster& cluster, const DirectoryEntry& own) {
   std::string everyone;
   for (const DirectoryEntry& member : cluster.members) {
     everyone += fmt::format("{}{}={}", everyone.empty() ? "" : ",", member.name, url_of(member.etcd_peer));
   }
-  Arguments arguments =
-      arguments_for(cluster, own,
-                    {"--data-dir=" + MemberFolders(own.etcd_data).voter.string(),
-                     "--listen-client-urls=" + url_of(own.etcd_client), "--initial-cluster=" + everyone});
+  return arguments_for(cluster, own,
+                       {"--data-dir=" + MemberFolders(own.etcd_data).voter.string(),
+                        "--listen-client-urls=" + url_of(own.etcd_client), "--initial-cluster=" + everyone});
+}
+
+void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more_flags) {
+  Arguments arguments = voter_command(cluster, own);
   arguments.insert(arguments.end(), more_flags.begin(), more_flags.end());
   execvp("etcd", pointers_to(arguments).data());
   throw_errno("cannot run etcd");

@@ -23,6 +23,8 @@ struct MemberFolders {
   std::filesystem::path learner;
 };
 
+[[nodiscard]] std::vector<std::string> voter_command(const EtcdCluster& cluster, const DirectoryEntry& own);
+
 /// Replaces this process with etcd as a voter, so that signals and exit codes are etcd's own.
 [[noreturn]] void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own,
                                const std::vector<std::string>& more_flags = {});

@@ -1,0 +1,163 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "service/etcd/log_end.h"
+#include "service/etcd/member_process.h"
+#include "tests/etcd/etcd_trio.h"
+
+namespace pagepool {
+namespace {
+
+using testing::HasSubstr;
+
+class MemberGuard : public EtcdTrio {
+ protected:
+  /// Leaves all three down. Only members 0 and 1 have seen "new", and member 1's saved disk has not.
+  void commit_behind_the_back_of_member_2() {
+    put("key", "old");
+    ASSERT_TRUE(all_serve());
+    save_disk(1);
+    kill(2);
+    put("key", "new");
+    kill(0);
+    kill(1);
+  }
+
+  void expect_the_commit_to_survive() {
+    start(1);
+    start(2);
+    ASSERT_TRUE(says(1, "waiting for d0") && says(2, "waiting for d0"));
+    EXPECT_EQ(client().read({{"a", "z"}}).outcome, StoreOutcome::kUnknown);
+    start(0);
+    ASSERT_TRUE(all_serve());
+    EXPECT_EQ(get("key"), "new");
+    kill(0);
+    EXPECT_EQ(get("key"), "new");
+  }
+
+  [[nodiscard]] std::filesystem::path voter(size_t member) const { return MemberFolders(disk(member)).voter; }
+};
+
+TEST_F(MemberGuard, AnOldDiskAndALaggingMemberCannotOutvoteTheLeader) {
+  commit_behind_the_back_of_member_2();
+  restore_disk(1);
+  expect_the_commit_to_survive();
+}
+
+TEST_F(MemberGuard, AnEmptyDiskAndALaggingMemberCannotOutvoteTheLeader) {
+  commit_behind_the_back_of_member_2();
+  remove_all(disk(1));
+  expect_the_commit_to_survive();
+}
+
+// Shows that the two tests above set a real trap.
+TEST_F(MemberGuard, WithoutTheGuardAnOldDiskLosesTheCommit) {
+  commit_behind_the_back_of_member_2();
+  restore_disk(1);
+  const auto unguarded = [this](size_t member) {
+    return Child(voter_command(cluster(), cluster().members.at(member)));
+  };
+  const Child old = unguarded(1);
+  const Child lagging = unguarded(2);
+  EXPECT_EQ(get("key"), "old");
+}
+
+TEST_F(MemberGuard, AnOldDiskDoesNotJoinALaggingMemberThatStillRuns) {
+  put("key", "old");
+  save_disk(1);
+  signal(2, SIGSTOP);
+  // More than a paused member's socket buffers hold.
+  for (int i = 0; i < 12; ++i) put("padding", std::string(1 << 20, 'x'));
+  put("key", "new");
+  kill(0);
+  kill(1);
+  restore_disk(1);
+  signal(2, SIGCONT);
+  start(1);
+  ASSERT_TRUE(says(1, "waiting for d0"));
+  start(0);
+  ASSERT_TRUE(says(1, "rejoining as a learner") && all_serve());
+  EXPECT_EQ(get("key"), "new");
+}
+
+TEST_F(MemberGuard, EachMemberInTurnComesBackFromAWipedDisk) {
+  for (size_t member = 0; member < 3; ++member) {
+    kill(member);
+    remove_all(disk(member));
+    put(name(member), "written while away");
+    start(member);
+    ASSERT_TRUE(all_serve());
+  }
+  EXPECT_EQ(read({{"d0", "d3"}, 3}).found.size(), 3);
+}
+
+TEST_F(MemberGuard, AllThreeComeBackFromBeingKilledAtAnyPointOfARejoin) {
+  for (size_t round = 0; round < 6; ++round) {
+    put("round", std::to_string(round));
+    kill(round % 3);
+    start(round % 3);
+    ASSERT_TRUE(says(round % 3, "rejoining"));
+    std::this_thread::sleep_for(round * round * 4ms);
+    for (size_t member = 0; member < 3; ++member) kill(member);
+    for (size_t member = 0; member < 3; ++member) start(member);
+    ASSERT_TRUE(all_serve());
+    ASSERT_EQ(get("round"), std::to_string(round));
+  }
+}
+
+TEST_F(MemberGuard, AfterTwoDisksAreLostOnlyAnOperatorRestartsTheCluster) {
+  put("key", "kept");
+  put("other", "etcd keeps only the entries that this disk knows to be committed, so this one may go");
+  ASSERT_TRUE(all_serve());
+  for (size_t member = 0; member < 3; ++member) kill(member);
+  remove_all(disk(0));
+  remove_all(disk(1));
+  for (size_t member = 0; member < 3; ++member) start(member);
+  ASSERT_TRUE(says(2, "most members have lost their disks"));
+  kill(2);
+  start(2, {"--alone"});
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get("key"), "kept");
+}
+
+TEST_F(MemberGuard, AloneIsRefusedWhileOthersRun) {
+  kill(0);
+  start(0, {"--alone"});
+  EXPECT_TRUE(says(0, "d1 is running"));
+}
+
+TEST_F(MemberGuard, StartingARunningMemberAgainLeavesItAlone) {
+  const Finished second = Child(start_command(0)).wait();
+  EXPECT_EQ(second.code, 2);
+  EXPECT_THAT(second.err, HasSubstr("in use"));
+  EXPECT_TRUE(all_serve());
+}
+
+TEST_F(MemberGuard, ALogEndsWhereEtcdSaysAndBeforeATornEntry) {
+  put("key", "the last value");
+  ASSERT_TRUE(all_serve());
+  const auto status = gateway(0).post("/v3/maintenance/status", nlohmann::json::object()).value();
+  kill(0);
+  const LogEnd end = read_log_end(voter(0));
+  EXPECT_EQ(std::to_string(end.term), status.at("raftTerm"));
+  EXPECT_EQ(std::to_string(end.index), status.at("raftIndex"));
+
+  const auto segment = voter(0) / "member/wal/0000000000000000-0000000000000000.wal";
+  const auto torn = static_cast<std::streamoff>(file_contents(segment).find("the last value"));
+  std::fstream(segment, std::ios::in | std::ios::out).seekp(torn).put('\0');
+  EXPECT_LT(read_log_end(voter(0)).index, end.index);
+}
+
+TEST_F(MemberGuard, OldRevisionsAreCompactedAway) {
+  put("key", "first");
+  put("key", "second");
+  EXPECT_TRUE(eventually([this] {
+    EtcdGateway member = gateway(0);
+    return !member.post("/v3/kv/range", {{"key", to_base64("key")}, {"revision", 2}}) &&
+           member.problem().find("compacted") != std::string::npos;
+  }));
+}
+
+}  // namespace
+}  // namespace pagepool
