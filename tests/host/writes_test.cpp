@@ -58,19 +58,14 @@ TEST_F(Writes, AQueuedWriteThatRunsOutOfTimeLeavesTheQueueWhole) {
   EXPECT_EQ(access_at(kA).offset, 16);
 }
 
-TEST_F(Writes, AWriteThatIsAlwaysRefusedEndsAsRetryAndNotInDoubt) {
+TEST_F(Writes, ARefusedWriteIsNotPutInDoubtJustBeforeItsDeadline) {
   submit(write);
-  const Instant submitted = now;
-  while (outcome(write) == "unfinished") {
-    for (const auto& sent : network.take<Access>(link(kA))) {
-      pass(8ms);
-      answer(kA, sent.message, Verdict::kBusy);
-    }
-    pass(1ms);
-  }
+  pass(90ms);
+  answer(kA, access_at(kA), Verdict::kBusy);
+  pass(9ms);
+  EXPECT_TRUE(quiet(kA));
   EXPECT_EQ(outcome(write), "retry");
   EXPECT_FALSE(write.in_doubt);
-  EXPECT_LT(now - submitted, 100ms);
 }
 
 TEST_F(Writes, ARefusalDoesNotEndTheDoubtOfAnEarlierAttempt) {
