@@ -1,0 +1,1 @@
+pagepool_test(runtime pagepool_test_support Boost::headers)

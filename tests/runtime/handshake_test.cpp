@@ -1,0 +1,111 @@
+#include "pagepool/pagepool.hpp"
+#include "tests/runtime/raw_peer.h"
+
+namespace pagepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+struct Authentication : LoopFixture {
+  void expect_denied(const Config& wrong, Role role) {
+    Witness client(loop, wrong, role);
+    client.endpoint.send(client.endpoint.dial(address), Numbered{1});
+    ASSERT_TRUE(run_until([&] { return !client.closed.empty() && server.endpoint.open_links() == 0; }));
+    EXPECT_THAT(client.closed, ElementsAre(CloseReason::kDenied));
+    expect_machine_saw_nothing();
+    EXPECT_EQ(server.noted("link_denied"), 1);
+  }
+
+  void expect_machine_saw_nothing() const {
+    EXPECT_THAT(server.accepted, IsEmpty());
+    EXPECT_THAT(server.heard, IsEmpty());
+    EXPECT_THAT(server.closed, IsEmpty());
+  }
+};
+
+TEST_F(Authentication, TheListenerLearnsWhichKeyWasProved) {
+  for (const Role role : kRoles) {
+    Witness client(loop, config.limited_to(role), role);
+    client.endpoint.send(client.endpoint.dial(address), Numbered{raw(role)});
+    ASSERT_TRUE(run_until([&] { return server.heard.size() > raw(role); }));
+  }
+  EXPECT_THAT(server.roles, testing::ElementsAreArray(kRoles));
+}
+
+TEST_F(Authentication, AKeyWithOneWrongBitIsDenied) {
+  Config wrong = config;
+  wrong.credentials.keys[raw(Role::kHost)]->back() ^= 1U;
+  expect_denied(wrong, Role::kHost);
+}
+
+TEST_F(Authentication, AHostsKeyIsNotAServers) {
+  Config wrong = config;
+  wrong.credentials.keys[raw(Role::kServer)] = config.credentials.key(Role::kHost);
+  expect_denied(wrong, Role::kServer);
+}
+
+TEST_F(Authentication, AnotherPoolIsDeniedEvenWithTheSameKeys) {
+  Config wrong = config;
+  wrong.credentials.pool = PoolId{raw(config.credentials.pool) + 1};
+  expect_denied(wrong, Role::kHost);
+}
+
+TEST_F(Authentication, AMissingKeyIsNamed) {
+  const Config hosts = config.limited_to(Role::kHost);
+  EXPECT_THAT([&] { Endpoint(loop, hosts, Role::kOperator); },
+              ThrowsMessage<Error>(HasSubstr("operator key")));
+  EXPECT_THROW(Endpoint(loop, hosts, Role::kHost).listen({kLoopback, 0}), Error);
+}
+
+TEST_F(Authentication, AResponseIsGoodOnlyOnItsOwnLink) {
+  Handshake handshake(config.credentials, Role::kOperator);
+  const std::vector<std::byte> recorded = RawPeer(*this).answer_to(handshake);
+  RawPeer second(*this);
+  second.send(handshake.greeting());
+  second.send(recorded);
+  second.send(second.frame(1, 0));
+  EXPECT_TRUE(second.is_dropped());
+  expect_machine_saw_nothing();
+}
+
+TEST_F(Authentication, NothingIsHeardBeforeTheProof) {
+  RawPeer peer(*this);
+  peer.send(Handshake(config.credentials, Role::kHost).greeting());
+  peer.send(peer.frame(1, 0));
+  EXPECT_TRUE(peer.is_dropped());
+  expect_machine_saw_nothing();
+}
+
+TEST_F(Authentication, AStrangerCannotMakeUsBufferALargeFrame) {
+  RawPeer peer(*this);
+  peer.send(Bytes(peer.frame(1, 4096)).first(sizeof(FrameHeader)));
+  EXPECT_TRUE(peer.is_dropped());
+  EXPECT_EQ(server.noted("handshake_timed_out"), 0);
+}
+
+TEST_F(Authentication, AnUnknownRoleOrProtocolIsDropped) {
+  RawPeer browser(*this);
+  browser.send(std::as_bytes(std::span("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")));
+  RawPeer stranger(*this);
+  stranger.send(Handshake(config.credentials, Role{3}).greeting());
+  EXPECT_TRUE(browser.is_dropped());
+  EXPECT_TRUE(stranger.is_dropped());
+  expect_machine_saw_nothing();
+}
+
+TEST_F(Authentication, ASilentStrangerIsDroppedAndAProvedLinkIsNot) {
+  config.settings.handshake_timeout = 1s;
+  Witness impatient(loop, config, Role::kServer);
+  const Address there{kLoopback, impatient.endpoint.listen({kLoopback, 0})};
+  std::ignore = server.endpoint.dial(there);
+  ASSERT_TRUE(run_until([&] { return !impatient.accepted.empty(); }));
+  EXPECT_TRUE(RawPeer(*this, there).is_dropped());
+  EXPECT_EQ(impatient.endpoint.open_links(), 1);
+  EXPECT_EQ(impatient.noted("handshake_timed_out"), 1);
+}
+
+}  // namespace
+}  // namespace pagepool

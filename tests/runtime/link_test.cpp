@@ -1,0 +1,166 @@
+#include <sys/resource.h>
+
+#include "pagepool/pagepool.hpp"
+#include "runtime/units.h"
+#include "tests/runtime/raw_peer.h"
+
+namespace pagepool {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr size_t kMebibyte = size_t{1} << 20U;
+
+struct Links : LoopFixture {
+  void expect_heard(const std::vector<size_t>& sizes) {
+    ASSERT_TRUE(run_until([&] { return server.heard.size() >= sizes.size(); }));
+    ASSERT_EQ(server.heard.size(), sizes.size());
+    for (size_t i = 0; i < sizes.size(); ++i) {
+      ASSERT_EQ(server.heard[i].number, i);
+      ASSERT_TRUE(server.heard[i].payload == pattern(sizes[i], i)) << i;
+    }
+  }
+
+  Witness client{loop, config, Role::kServer};
+};
+
+TEST_F(Links, FramesOfEverySizeArriveWholeAndInOrder) {
+  std::vector<size_t> sizes{0, 1, 20 * kMebibyte, 0};
+  for (size_t size = 1; size < 300'000; size += size / 16 + 1) sizes.insert(sizes.end(), {size, 4096});
+  const LinkId link = client.endpoint.dial(address);
+  for (size_t i = 0; i < sizes.size(); ++i) client.endpoint.send(link, Numbered{i}, pattern(sizes[i], i));
+  EXPECT_GT(client.endpoint.backlog(link), 20 * kMebibyte);
+  expect_heard(sizes);
+  EXPECT_EQ(client.endpoint.backlog(link), 0);
+}
+
+TEST_F(Links, AStreamMayBeCutAnywhere) {
+  RawPeer peer(*this);
+  peer.prove(Role::kHost);
+  std::vector<size_t> sizes;
+  for (size_t piece = 1; piece < 100; ++piece) {
+    std::vector<std::byte> stream;
+    for (const size_t size : {30, 0, 50}) {
+      std::ranges::copy(peer.frame(sizes.size(), size), std::back_inserter(stream));
+      sizes.push_back(size);
+    }
+    for (size_t at = 0; at < stream.size(); at += piece) {
+      peer.send(Bytes(stream).subspan(at, std::min(piece, stream.size() - at)));
+      step();
+    }
+  }
+  expect_heard(sizes);
+}
+
+TEST_F(Links, AMalformedOrOversizedFrameEndsOnlyItsOwnLink) {
+  RawPeer garbled(*this);
+  RawPeer oversized(*this);
+  RawPeer good(*this);
+  for (RawPeer* peer : {&garbled, &oversized, &good}) peer->prove(Role::kHost);
+  std::vector<std::byte> bytes = garbled.frame(7, 0);
+  bytes.back() ^= std::byte{1};
+  garbled.send(bytes);
+  oversized.send(Bytes(oversized.frame(8, 2 * kMebibyte)).first(100));
+  EXPECT_TRUE(garbled.is_dropped());
+  EXPECT_TRUE(oversized.is_dropped());
+  EXPECT_THAT(server.closed, ElementsAre(CloseReason::kBroken, CloseReason::kBroken));
+  good.send(good.frame(0, 4096));
+  expect_heard({4096});
+}
+
+TEST_F(Links, ARefusedDialIsReportedLaterAndWhatWasSentIsDiscarded) {
+  const Descriptor not_listening = bind_to({kLoopback, 0});
+  const LinkId link = client.endpoint.dial({kLoopback, local_port(not_listening)});
+  client.endpoint.send(link, Numbered{});
+  EXPECT_THAT(client.closed, IsEmpty());
+  ASSERT_TRUE(run_until([&] { return !client.closed.empty(); }));
+  EXPECT_THAT(client.closed, ElementsAre(CloseReason::kBroken));
+  client.endpoint.send(link, Numbered{}, pattern(4096, 0));
+  EXPECT_EQ(client.endpoint.backlog(link), 0);
+}
+
+TEST_F(Links, ANameIsResolved) {
+  client.endpoint.send(client.endpoint.dial({"localhost", address.port}), Numbered{0});
+  expect_heard({0});
+}
+
+TEST_F(Links, APortInUseIsNamed) {
+  EXPECT_THAT([&] { client.endpoint.listen(address); },
+              testing::ThrowsMessage<Error>(AllOf(HasSubstr(format_address(address)), HasSubstr("in use"))));
+}
+
+TEST_F(Links, LastWordsArriveAndNoEventFollowsAClose) {
+  // The new link takes the closed one's slot, and must not get its frames.
+  server.react = [&](LinkId link) {
+    server.endpoint.send(link, Numbered{42});
+    server.endpoint.close(link);
+    EXPECT_NE(server.endpoint.dial(address), link);
+  };
+  const LinkId link = client.endpoint.dial(address);
+  client.endpoint.send(link, Numbered{0}, pattern(200'000, 0));
+  client.endpoint.send(link, Numbered{1});
+  ASSERT_TRUE(run_until([&] {
+    client.endpoint.send(link, Numbered{2});
+    return !client.closed.empty();
+  }));
+  ASSERT_EQ(client.heard.size(), 1);
+  EXPECT_EQ(client.heard[0].number, 42);
+  expect_heard({200'000});
+  EXPECT_THAT(server.closed, IsEmpty());
+}
+
+TEST_F(Links, APeerThatAsksWithoutListeningIsPausedAndThenServed) {
+  const std::vector<std::byte> answer(64 * 1024);
+  server.react = [&](LinkId link) { server.endpoint.send(link, Numbered{}, answer); };
+  RawPeer peer(*this);
+  peer.prove(Role::kHost);
+  constexpr size_t kRequests = 600;
+  for (size_t i = 0; i < kRequests; ++i) {
+    peer.send(peer.frame(i, 0));
+    step(0s);
+  }
+  run_until_quiet();
+  EXPECT_LT(server.heard.size(), kRequests);
+  EXPECT_LT(server.endpoint.backlog(server.accepted[0]), 2 * kMebibyte);
+  ASSERT_TRUE(run_until([&] { return peer.poll() || server.heard.size() == kRequests; }));
+  expect_heard(std::vector<size_t>(kRequests, 0));
+}
+
+TEST_F(Links, APeerThatNeverReadsIsDropped) {
+  RawPeer peer(*this);
+  peer.prove(Role::kHost);
+  const std::vector<std::byte> news(kMebibyte);
+  for (int i = 0; i < 200; ++i) {
+    server.endpoint.send(server.accepted[0], Numbered{}, news);
+    loop.settle();
+  }
+  EXPECT_THAT(server.closed, ElementsAre(CloseReason::kBroken));
+  EXPECT_EQ(server.noted("link_overflowed"), 1);
+}
+
+TEST_F(Links, RunningOutOfDescriptorsNeitherSpinsNorLosesTheListener) {
+  // UBSan needs a descriptor the first time that it checks a type.
+  client.endpoint.close(client.endpoint.dial(address));
+  RawPeer(*this).prove(Role::kHost);
+  run_until_quiet();
+  RawPeer waiting(*this);
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  std::ignore = client.endpoint.dial(address);
+  size_t events = 0;
+  for (const Instant end = clock_now() + 200ms; clock_now() < end;) events += step();
+  setrlimit(RLIMIT_NOFILE, &usual);
+
+  EXPECT_LT(events, 10);
+  EXPECT_GT(server.noted("out_of_descriptors"), 0);
+  EXPECT_THAT(client.closed, ElementsAre(CloseReason::kBroken));
+  waiting.prove(Role::kHost);
+}
+
+}  // namespace
+}  // namespace pagepool
