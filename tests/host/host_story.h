@@ -132,7 +132,7 @@ class HostStory : public testing::Test {
     return std::ranges::count(finished, &request) == 1 ? to_string(request.status) : "unfinished";
   }
 
-  const Settings settings;
+  const Settings settings{};
   const Region region{.id = 3, .pages = 1U << 20U, .name = "table"};
   FakeNetwork network;
   Host host{network, settings, {{directory_address(0), directory_address(1)}, "tested", 0x1234'5678'9abc}};
