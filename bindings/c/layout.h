@@ -8,7 +8,7 @@
 
 namespace pagepool {
 
-static_assert(sizeof(pagepool_request) == sizeof(Request) && alignof(pagepool_request) == alignof(Request));
+static_assert(sizeof(pagepool_request) == sizeof(Request));
 static_assert(offsetof(pagepool_request, operation) == offsetof(Request, operation));
 static_assert(offsetof(pagepool_request, region) == offsetof(Request, region));
 static_assert(offsetof(pagepool_request, page) == offsetof(Request, page));

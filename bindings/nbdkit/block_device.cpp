@@ -68,13 +68,14 @@ void BlockDevice::write_part(uint64_t offset, std::span<const std::byte> from) {
 /// Returns once each request is `ok` or a `conflict`.
 void BlockDevice::run(std::span<Request> batch) {
   while (!batch.empty() && !client_.run(batch)) {
-    const auto expired = std::ranges::partition(
-        batch, [](const Request& request) { return request.status != Status::lease_expired; });
-    for (const Request& request : std::span(batch.begin(), expired.begin())) {
+    const auto expired = std::partition(batch.begin(), batch.end(), [](const Request& request) {
+      return request.status != Status::lease_expired;
+    });
+    for (const Request& request : std::span(batch.begin(), expired)) {
       if (request.ok() || request.status == Status::conflict) continue;
       throw Error(request.status, fmt::format("page {}: {}", request.page, to_string(request.status)));
     }
-    batch = expired;
+    batch = {expired, batch.end()};
     if (!batch.empty()) client_.renew();
     // The outcome of a write that was in doubt is gone, so it is sent as a new one, as a disk driver would.
     // The old attempt cannot land after it, and only an overlapping write, which has no order, can tell.

@@ -30,10 +30,9 @@ ClientHolder connect(std::string config, std::string name, int64_t timeout_us, i
                                   .max_in_flight = max_in_flight}));
 }
 
-// NOLINTNEXTLINE(performance-unnecessary-value-param): pybind11 dictates the signature
 void raise_as_python(std::exception_ptr thrown) {
   try {
-    std::rethrow_exception(thrown);
+    std::rethrow_exception(std::move(thrown));
   } catch (const Error& error) {
     const py::object type =
         py::module_::import("pagepool._errors").attr("BY_STATUS")[to_string(error.status())];
