@@ -5,7 +5,6 @@
 #ifndef PAGEPOOL_PAGEPOOL_H
 #define PAGEPOOL_PAGEPOOL_H
 
-/* NOLINTBEGIN(modernize-*, readability-identifier-naming, cppcoreguidelines-macro-usage): this is C. */
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -126,6 +125,5 @@ const char* pagepool_last_error(void);
 #ifdef __cplusplus
 }
 #endif
-/* NOLINTEND(modernize-*, readability-identifier-naming, cppcoreguidelines-macro-usage) */
 
 #endif
