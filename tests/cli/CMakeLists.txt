@@ -1,0 +1,1 @@
+pagepool_test(cli pagepool_test_support)

@@ -1,0 +1,94 @@
+// Commands that need no running pool.
+#include "runtime/links/sockets.h"
+#include "runtime/units.h"
+#include "tests/cli/outcomes.h"
+
+namespace pagepool {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Usage, HelpNamesEveryCommandThatScriptsUse) {
+  const Finished help = run_pagepool({"--help"});
+  EXPECT_EQ(help.code, 0);
+  for (const std::string name : {"up", "down", "server", "directory", "status", "region", "put", "get",
+                                 "locate", "move", "drain", "bench"}) {
+    EXPECT_THAT(help.out, HasSubstr("\n  " + name + " "));
+    EXPECT_THAT(run_pagepool({name, "--help"}).out, HasSubstr("--json"));
+  }
+}
+
+TEST(Usage, ABadCommandLineIsNamed) {
+  EXPECT_TRUE(fails_with(run_pagepool({}), Exit::kUsage, "subcommands"));
+  EXPECT_TRUE(fails_with(run_pagepool({"region"}), Exit::kUsage, "create"));
+  EXPECT_TRUE(fails_with(run_pagepool({"statsu"}), Exit::kUsage, "'statsu'"));
+  EXPECT_TRUE(
+      fails_with(run_pagepool({"region", "create", "a", "--sise", "1GiB"}), Exit::kUsage, "'--sise'"));
+  EXPECT_TRUE(fails_with(run_pagepool({"region", "create", "a", "--size", "lots"}), Exit::kUsage,
+                         "--size: 'lots' is not a size"));
+  EXPECT_TRUE(fails_with(Child({"env", "-u", "PAGEPOOL_CONFIG", pagepool_command({})[0], "status"}).wait(),
+                         Exit::kUsage, "PAGEPOOL_CONFIG"));
+}
+
+TEST(Usage, AnErrorIsJsonTooWhateverItsBytes) {
+  const Finished result = run_pagepool({"region", "create", "a", "--size", "\"\xff", "--json"});
+  EXPECT_EQ(nlohmann::json::parse(result.out).at("status"), "invalid");
+}
+
+TEST(Usage, UpRefusesBadOptionsBeforeItMakesAnything) {
+  const TemporaryFolder folder;
+  const std::vector<std::pair<Words, std::string>> cases{
+      {{"--set", "host_leese=1s"}, "Did you mean 'host_lease'?"},
+      {{"--set", "host_lease"}, "NAME=VALUE"},
+      {{"--servers", "0"}, "--servers"},
+      {{"--servers", "-1"}, "--servers"},
+      {{"--shards", "0"}, "--shards"},
+      {{"--directories", "2"}, "--directories"},
+      {{"--memory", "2"}, "--memory"},
+      {{"--memory", "1PiB"}, "--overcommit"},
+      {{"--cpus-per-server", "100000"}, "cores"},
+      {{"--add"}, "No such file"}};
+  for (auto [words, cause] : cases) {
+    words.insert(words.begin(), {"up", "--dir", folder / "pool"});
+    EXPECT_TRUE(fails_with(run_pagepool(words), Exit::kUsage, cause)) << cause;
+  }
+  EXPECT_TRUE(is_empty(folder.path()));
+}
+
+struct Initialized : testing::Test {
+  Finished init() const { return run_pagepool({"init", "--dir", folder.path(), "--directory", address}); }
+  void SetUp() override { ASSERT_EQ(init().code, 0); }
+
+  TemporaryFolder folder;
+  Descriptor taken = listen_on({kLoopback, 0});
+  std::string address = format_address({kLoopback, local_port(taken)});
+};
+
+TEST_F(Initialized, EachFileHasOnlyItsKeysAndNoneIsEverOverwritten) {
+  const Credentials all = load_config(folder / "pool.toml").credentials;
+  EXPECT_THAT(load_config(folder / "host.toml").credentials.keys,
+              testing::ElementsAre(all.key(Role::kHost).value(), std::nullopt, std::nullopt));
+  EXPECT_FALSE(load_config(folder / "operator.toml").credentials.key(Role::kServer));
+  EXPECT_TRUE(fails_with(init(), Exit::kFailed, "exists"));
+  EXPECT_EQ(load_config(folder / "pool.toml").credentials.keys, all.keys);
+}
+
+TEST_F(Initialized, UpAndDownLeaveARealPoolsFileAlone) {
+  const std::string before = file_contents(folder / "pool.toml");
+  EXPECT_TRUE(fails_with(run_pagepool({"up", "--dir", folder.path()}), Exit::kFailed, "in the way"));
+  EXPECT_EQ(run_pagepool({"down", "--dir", folder.path()}).code, 0);
+  EXPECT_EQ(file_contents(folder / "pool.toml"), before);
+}
+
+TEST_F(Initialized, AServerSaysWhyItCannotStart) {
+  const auto server = [&](const std::string& file) {
+    return run_pagepool({"server", "--config", folder / file, "--memory", "64MiB", "--listen", address});
+  };
+  EXPECT_TRUE(fails_with(server("pool.toml"), Exit::kUsage, address + ": Address already in use"));
+  EXPECT_TRUE(fails_with(server("host.toml"), Exit::kDenied, "server key"));
+  write_text(folder / "pool.toml", file_contents(folder / "pool.toml") + "silense = \"1s\"\n");
+  EXPECT_TRUE(fails_with(server("pool.toml"), Exit::kUsage, "no setting 'silense'"));
+}
+
+}  // namespace
+}  // namespace pagepool
