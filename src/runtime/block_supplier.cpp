@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <cerrno>
 
 #include "runtime/system.h"
 
@@ -23,10 +22,10 @@ std::byte* pop(std::vector<std::byte*>& blocks) {
   return block;
 }
 
-/// False if the system has no memory. Before Linux 5.14 this does nothing, and the first write faults
-/// instead.
-bool populate(std::byte* block) {
-  return madvise(block, kBlockSize, MADV_POPULATE_WRITE) == 0 || errno != ENOMEM;
+/// Not MADV_POPULATE_WRITE, which holds the whole address space's lock, for milliseconds in a VM. From
+/// Linux 6.4 a fault locks only its own mapping, so a shard's malloc() does not wait for it.
+void populate(volatile std::byte* block) {
+  for (size_t offset = 0; offset < kBlockSize; offset += kPageSize) block[offset] = std::byte{};
 }
 
 }  // namespace
@@ -61,10 +60,11 @@ class BlockSupplier::Source final : public BlockSource {
     while (stock.size() > wanted) supplier_.released_.push_back(pop(stock));
   }
 
-  [[nodiscard]] size_t shortfall() const { return wanted - std::min(wanted, stock.size()); }
+  [[nodiscard]] size_t shortfall() const { return wanted - std::min(wanted, stock.size() + coming); }
 
   std::vector<std::byte*> stock;
   size_t wanted = kIdleStock;
+  size_t coming = 0;
   size_t acquired = 0;
 
  private:
@@ -73,7 +73,7 @@ class BlockSupplier::Source final : public BlockSource {
 
 BlockSupplier::BlockSupplier(size_t shards) : sources_(shards) {
   for (auto& source : sources_) source = std::make_unique<Source>(*this);
-  thread_ = std::thread([this] { run(); });
+  while (threads_.size() < shards) threads_.emplace_back([this] { run(); });
 }
 
 BlockSupplier::~BlockSupplier() {
@@ -81,8 +81,8 @@ BlockSupplier::~BlockSupplier() {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
-  work_.notify_one();
-  thread_.join();
+  work_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
   for (void* arena : arenas_) munmap(arena, kArenaSize);
 }
 
@@ -107,12 +107,13 @@ std::byte* BlockSupplier::take_vacant() {
 bool BlockSupplier::restock(Source& source, std::unique_lock<std::mutex>& lock) {
   std::byte* block = take_vacant();
   if (block == nullptr) return false;
+  ++source.coming;
   lock.unlock();
-  const bool ready = populate(block);
-  if (!ready) madvise(block, kBlockSize, MADV_DONTNEED);
+  populate(block);
   lock.lock();
-  (ready ? source.stock : vacant_).push_back(block);
-  return ready;
+  --source.coming;
+  source.stock.push_back(block);
+  return true;
 }
 
 bool BlockSupplier::do_one_job(std::unique_lock<std::mutex>& lock) {
@@ -135,10 +136,10 @@ void BlockSupplier::run() {
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &priority);
 
   std::unique_lock lock(mutex_);
-  for (Instant next_review{}; !stopping_;) {
-    if (const Instant now = clock_now(); now >= next_review) {
+  while (!stopping_) {
+    if (const Instant now = clock_now(); now >= next_review_) {
       for (const auto& source : sources_) source->review();
-      next_review = now + kReviewInterval;
+      next_review_ = now + kReviewInterval;
     }
     if (!do_one_job(lock)) work_.wait_for(lock, kReviewInterval);
   }

@@ -13,10 +13,10 @@ namespace pagepool {
 
 /// Real memory for the shards of one process, in huge pages where the system has them.
 ///
-/// Clearing a new block takes about as long as a hundred accesses, so one background thread does that ahead
-/// of need, and also gives released blocks back. Addresses are reserved a gibibyte at a time and never
-/// unmapped: a mapping for each block would pass vm.max_map_count at 128 GiB, and unmapping stalls every
-/// other thread.
+/// Clearing a new block takes 50 microseconds, or 4 milliseconds if a hypervisor must supply it first. So
+/// background threads, one for each shard, do that ahead of need, and also give released blocks back.
+/// Addresses are reserved a gibibyte at a time and never unmapped: a mapping for each block could pass
+/// vm.max_map_count at 128 GiB, and unmapping stalls every other thread.
 class BlockSupplier {
  public:
   explicit BlockSupplier(size_t shards);
@@ -41,7 +41,8 @@ class BlockSupplier {
   std::vector<std::byte*> vacant_;  ///< Addresses with no memory behind them.
   std::vector<void*> arenas_;
   bool stopping_ = false;
-  std::thread thread_;
+  Instant next_review_{};
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace pagepool
