@@ -76,7 +76,7 @@ void report(const Invocation& call, const FileOptions& options, uint64_t bytes, 
 
 Exit put(const Invocation& call, const FileOptions& options) {
   const fs::path path = options.file == "-" ? "/dev/stdin" : options.file;
-  const Descriptor file = open_file(path, O_RDONLY);
+  const Descriptor file = options.file == "-" ? Descriptor(dup(STDIN_FILENO)) : open_file(path, O_RDONLY);
   PageBatches batches(call, options);
   if (is_regular_file(path)) batches.require_room(file_size(path), options.file);
   uint64_t done = 0;

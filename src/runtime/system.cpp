@@ -42,7 +42,8 @@ std::vector<uint32_t> usable_cores() {
 }
 
 void throw_errno(std::string_view what) {
-  throw Error(Status::invalid, fmt::format("{}: {}", what, std::generic_category().message(errno)));
+  const Status status = errno == ENOSPC || errno == EDQUOT ? Status::no_space : Status::invalid;
+  throw Error(status, fmt::format("{}: {}", what, std::generic_category().message(errno)));
 }
 
 Descriptor open_file(const std::filesystem::path& path, int flags, mode_t mode) {

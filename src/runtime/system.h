@@ -33,7 +33,8 @@ template <typename T>
 /// The numbers of the cores that this thread may run on.
 [[nodiscard]] std::vector<uint32_t> usable_cores();
 
-/// Throws Error(invalid) that says "`what`: " and errno's text.
+/// Throws Error that says "`what`: " and errno's text. Its status is `no_space` for a full disk, or
+/// `invalid`.
 [[noreturn]] void throw_errno(std::string_view what);
 
 /// Owns a file descriptor.
@@ -57,7 +58,7 @@ class Descriptor {
   int number_ = -1;
 };
 
-// Each of these throws Error(invalid) that names the file.
+// Each of these throws Error that names the file.
 
 /// Opens with O_CLOEXEC. A new file is for its owner alone unless `mode` says otherwise.
 [[nodiscard]] Descriptor open_file(const std::filesystem::path& path, int flags, mode_t mode = 0600);

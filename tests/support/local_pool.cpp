@@ -9,10 +9,10 @@
 namespace pagepool {
 namespace {
 
-/// In a session of its own, it waits for process $0 to end, and then takes the pool in $2 down with program
-/// $1.
+/// If process $0 ends and leaves the folder $2, takes its pool down with program $1. It runs as an orphan,
+/// because CTest kills every descendant of a test that times out.
 constexpr const char* kJanitor =
-    R"(while kill -0 "$0"; do sleep 1; done; "$1" down --dir "$2" && rm -rf "$2")";
+    R"(while kill -0 "$0" && [ -d "$2" ]; do sleep 1; done; "$1" down --dir "$2" && rm -rf "$2")";
 
 std::string tail_of(const std::string& text, size_t size) {
   return text.substr(text.size() - std::min(size, text.size()));
@@ -20,8 +20,8 @@ std::string tail_of(const std::string& text, size_t size) {
 
 }  // namespace
 
-LocalPool::LocalPool(const Words& options)
-    : janitor_({"setsid", "sh", "-c", kJanitor, std::to_string(getpid()), PAGEPOOL_PROGRAM, dir()}) {
+LocalPool::LocalPool(const Words& options) {
+  Child({"setsid", "--fork", "sh", "-c", kJanitor, std::to_string(getpid()), PAGEPOOL_PROGRAM, dir()}).wait();
   Words words{"up", "--dir", dir()};
   words.insert(words.end(), options.begin(), options.end());
   json(words);

@@ -43,7 +43,6 @@ class LocalPool {
   void check_logs() const;
 
   TemporaryFolder folder_;
-  Child janitor_;
 };
 
 }  // namespace pagepool
