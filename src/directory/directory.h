@@ -11,9 +11,10 @@
 
 namespace pagepool {
 
+namespace directory {
 class Leader;
+}
 class Ledger;
-class Outbox;
 class Table;
 
 /// Counts since this process started.
@@ -66,8 +67,7 @@ class Directory final : public Machine {
   Network& network_;
   Settings settings_;
   std::unique_ptr<Ledger> ledger_;
-  std::unique_ptr<Outbox> outbox_;  ///< With leader_, only while leading.
-  std::unique_ptr<Leader> leader_;
+  std::unique_ptr<directory::Leader> leader_;  ///< Only while leading.
   uint64_t messages_ = 0;
   bool stopping_ = false;
 };

@@ -1,0 +1,1 @@
+pagepool_layer(directory pagepool_protocol nlohmann_json::nlohmann_json)

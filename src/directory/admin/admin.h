@@ -1,0 +1,51 @@
+#pragma once
+
+#include "directory/admin/json.h"
+#include "directory/planning/planner.h"
+#include "directory/serving/host_desk.h"
+
+namespace pagepool::directory {
+
+/// Runs the commands in docs/admin.md.
+class Admin {
+ public:
+  Admin(Term& term, Planner& planner, HostDesk& hosts, std::string leader_name)
+      : term_(term), planner_(planner), hosts_(hosts), leader_name_(std::move(leader_name)) {}
+
+  [[nodiscard]] Json call(const std::string& text);
+  [[nodiscard]] Json status() const;
+
+ private:
+  [[nodiscard]] Json run(const Fields& fields);
+  [[nodiscard]] Json locate(const Fields& fields) const;
+  [[nodiscard]] Json layout(const Fields& fields) const;
+  [[nodiscard]] Json move(const Fields& fields);
+  [[nodiscard]] Json drain(const Fields& fields);
+  [[nodiscard]] Json cancel_drain(const Fields& fields);
+  [[nodiscard]] Json rebalance(const Fields& fields);
+  [[nodiscard]] Json hosts(const Fields& fields) const;
+  [[nodiscard]] Json fence(const Fields& fields);
+  [[nodiscard]] Json declare_dead(const Fields& fields);
+
+  [[nodiscard]] const ServerEntry& find_server(const std::string& name) const;
+  [[nodiscard]] const Region& find_region(const std::string& name) const;
+  [[nodiscard]] PageKey find_page(const Fields& fields) const;
+  [[nodiscard]] HostId find_host(const Fields& fields) const;
+  void check_replacement(const ServerEntry& server, const std::string& name) const;
+  void check_room_without(const ServerEntry& server) const;
+
+  [[nodiscard]] Json name_of(NodeId node) const;
+  [[nodiscard]] Json describe(const ServerEntry& server) const;
+  [[nodiscard]] Json describe(const ServerEntry& server, const DrainOrder& order) const;
+  [[nodiscard]] Json describe(Range range, const Placement& run) const;
+  [[nodiscard]] Json describe_rebalancing() const;
+  [[nodiscard]] std::string_view state_of(const ServerEntry& server) const;
+  void add_moves(Json& status) const;
+
+  Term& term_;
+  Planner& planner_;
+  HostDesk& hosts_;
+  std::string leader_name_;
+};
+
+}  // namespace pagepool::directory

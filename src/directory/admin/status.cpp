@@ -1,0 +1,170 @@
+// What Admin tells operators of the pool.
+#include "directory/admin/admin.h"
+
+namespace pagepool::directory {
+namespace {
+
+constexpr size_t kMostMovesListed = 64;
+
+Json text_or_null(std::string_view text) { return text.empty() ? Json() : Json(text); }
+
+void add_troubled(Json& status, const Table& table, const std::string& trouble,
+                  const absl::btree_map<uint32_t, uint64_t>& by_region) {
+  uint64_t pages = 0;
+  Json& names = status[trouble + "_regions"] = Json::array();
+  for (const auto& [region, count] : by_region) {
+    pages += count;
+    names.push_back(table.regions().at(region).region.name);
+  }
+  status["pages_" + trouble] = pages;
+}
+
+/// Zero, but for the moment between an eviction and the changes that follow from it.
+uint64_t pages_on_evicted_nodes(const Table& table) {
+  uint64_t pages = 0;
+  for (const auto& [id, node] : table.nodes()) pages += node.evicted() ? node.usage.copies : 0;
+  return pages;
+}
+
+const char* kind_of_move(const Placement& run) {
+  if (run.condition == Condition::kMerging) return "merge";
+  if (run.backup == kNoNode) return "repair";
+  return run.target != kNoNode ? "primary" : "backup";
+}
+
+}  // namespace
+
+Json Admin::status() const {
+  const Table& table = term_.table;
+  Json status{{"ok", true},
+              {"leader", leader_name_},
+              {"leads", true},
+              {"pages", table.pages()},
+              {"pages_short_of_copies", table.damaged_pages() + pages_on_evicted_nodes(table)},
+              {"regions", table.regions().size()},
+              {"hosts", table.hosts().size()},
+              {"evictions", table.totals().evictions},
+              {"table_runs", table.runs().size()},
+              {"table_index", table.totals().index},
+              {"rebalance", describe_rebalancing()},
+              {"servers", Json::array()},
+              {"p99", Json::array()}};
+  add_troubled(status, table, "unavailable", table.merging_by_region());
+  add_troubled(status, table, "lost", table.lost_by_region());
+  add_moves(status);
+
+  std::vector<const ServerEntry*> servers;
+  for (const auto& [id, server] : table.servers()) servers.push_back(&server);
+  // By length first, so that s10 follows s9.
+  std::ranges::sort(servers, {}, [](const ServerEntry* server) {
+    return std::pair(server->name().size(), server->name());
+  });
+  for (const ServerEntry* server : servers) status["servers"].push_back(describe(*server));
+  for (const WaitSeries::Second& second : hosts_.waits().seconds()) {
+    status["p99"].push_back({{"age_s", (term_.now() - second.start) / 1s},
+                             {"p99_us", second.p99_us()},
+                             {"accesses", second.accesses()}});
+  }
+  return status;
+}
+
+void Admin::add_moves(Json& status) const {
+  const Table& table = term_.table;
+  size_t count = 0;
+  Json& moves = status["moves"] = Json::array();
+  const auto add_within = [&](Range within, const auto& /*value*/) {
+    table.runs().for_each(within, [&](Range range, const Placement& run) {
+      const NodeId to = run.target != kNoNode ? run.target : run.incoming;
+      const bool waits = to == kNoNode || (run.condition == Condition::kMerging && run.sources.empty());
+      if (waits || ++count > kMostMovesListed) return;
+      const auto move = move_of(run);
+      moves.push_back({{"kind", kind_of_move(run)},
+                       {"region", table.regions().at(region_of(range.first)).region.name},
+                       {"first_page", page_of(range.first)},
+                       {"pages", range.size()},
+                       {"from", name_of(move ? move->from : run.primary)},
+                       {"to", name_of(to)}});
+    });
+  };
+  table.moves().for_each(kEverything, add_within);
+  table.damaged().for_each(kEverything, add_within);
+  status["moves_in_flight"] = count;
+}
+
+std::string_view Admin::state_of(const ServerEntry& server) const {
+  if (server.members.empty()) return "down";
+  if (server.is_draining()) return planner_.drainer.is_safe_to_switch_off(server) ? "drained" : "draining";
+  const auto has_joined = [&](const NodeEntry* node) {
+    const Contact& contact = term_.watch.contact(node->id());
+    return contact.proven || !contact.seen;
+  };
+  return server.is_complete() && std::ranges::all_of(server.members, has_joined) ? "up" : "joining";
+}
+
+Json Admin::describe(const ServerEntry& server) const {
+  const NodeProfile& profile = server.record.profile;
+  const Address& address =
+      server.members.empty() ? profile.address : server.members.front()->record.member.address;
+  uint64_t held = 0;
+  uint64_t sent = 0;
+  for (const NodeEntry* node : server.members) {
+    held += term_.watch.contact(node->id()).pages_held;
+    sent += term_.watch.contact(node->id()).pages_sent.value_or(0);
+  }
+  const auto capacity = static_cast<double>(server.capacity);
+  return {{"name", server.name()},
+          {"state", state_of(server)},
+          {"zone", profile.zone},
+          {"address", address.host + ":" + std::to_string(address.port)},
+          {"shards", profile.shards},
+          {"in_touch", term_.watch.is_in_touch(server)},
+          {"copies", server.members.empty() ? copies_left_on(server) : server.usage.copies},
+          {"primaries", server.usage.primaries},
+          {"capacity_pages", server.capacity},
+          {"fullness", capacity > 0 ? static_cast<double>(server.usage.copies) / capacity : 0},
+          {"pages_held", held},
+          {"pages_sent", sent},
+          {"accesses_per_s", std::llround(planner_.loads.rate(server))},
+          {"drain", server.is_draining() ? describe(server, server.record.drain) : Json()}};
+}
+
+Json Admin::describe(const ServerEntry& server, const DrainOrder& order) const {
+  const DrainProgress progress = server.is_draining() ? planner_.drainer.progress(server) : DrainProgress{};
+  const uint64_t left = copies_left_on(server);
+  return {{"copies_total", std::max(order.copies, left)},
+          {"copies_left", left},
+          {"copies_sent", progress.pages_sent},
+          {"rate", order.bytes_per_second},
+          {"batch", order.batch},
+          {"paused", order.paused},
+          {"replacement", text_or_null(order.replacement)},
+          {"safe_to_switch_off", planner_.drainer.is_safe_to_switch_off(server)},
+          {"blocked", text_or_null(progress.blocked)}};
+}
+
+Json Admin::describe(Range range, const Placement& run) const {
+  const char* const trouble = run.condition == Condition::kLost ? "lost" : "unavailable";
+  return {{"primary", name_of(run.primary)},
+          {"backup", name_of(run.backup)},
+          {"incoming", name_of(run.incoming)},
+          {"target", name_of(run.target)},
+          {"epoch", raw(run.epoch)},
+          {"condition", run.condition == Condition::kServed ? "served" : trouble},
+          {"first_page", page_of(range.first)},
+          {"pages", range.size()}};
+}
+
+Json Admin::describe_rebalancing() const {
+  const RebalanceOrder& order = term_.table.rebalance();
+  return {{"enabled", order.enabled},
+          {"paused", order.paused},
+          {"rate", order.bytes_per_second},
+          {"active", planner_.balancer.is_active()},
+          {"copies_moved", planner_.balancer.copies_moved()}};
+}
+
+Json Admin::name_of(NodeId node) const {
+  return node == kNoNode ? Json() : Json(term_.table.node(node).server->name());
+}
+
+}  // namespace pagepool::directory

@@ -1,0 +1,46 @@
+#include "directory/balancing/balancer.h"
+
+namespace pagepool::directory {
+
+void Balancer::set_order(const RebalanceOrder& order) {
+  const bool halts = order.paused || (!order.enabled && term_.table.rebalance().enabled);
+  term_.record(order);
+  ++orders_;
+  if (!halts) return;
+  asked_ = working_ = false;
+  round_.call_off();
+}
+
+void Balancer::run_now() {
+  asked_ = true;
+  hot_spots_.hurry();
+  ++orders_;
+}
+
+void Balancer::run(bool draining) {
+  if (std::exchange(node_changes_, term_.node_changes()) != term_.node_changes())
+    members_changed_ = term_.now();
+  const Duration period = working_ ? term_.watch.tick() : term_.settings.silence;
+  if (!trigger_.fires(term_.now(), period, round_.mover.endings() + orders_)) return;
+  round_.expire_holds();
+  if (!may_run(draining) || !round_.begin()) {
+    hot_spots_.forget();
+    working_ = false;
+    return;
+  }
+  // Each waits for the one before it to have nothing left, so that none undoes another's moves half way.
+  const bool has_plans = hot_spots_.run() || fullness_.run() || tidier_.run();
+  working_ = has_plans || !term_.table.moves().empty();
+  asked_ = asked_ && working_;
+}
+
+bool Balancer::may_run(bool draining) const {
+  const RebalanceOrder& order = term_.table.rebalance();
+  const auto is_repairing = [](const auto& listed) { return listed.second.repairing > 0; };
+  if (draining || order.paused) return false;
+  if (term_.table.damaged_pages() > 0 && std::ranges::any_of(term_.table.nodes(), is_repairing)) return false;
+  // The delay lets an operator claim a new server as a replacement.
+  return asked_ || (order.enabled && term_.now() - members_changed_ >= term_.settings.rebalance_delay);
+}
+
+}  // namespace pagepool::directory

@@ -1,0 +1,124 @@
+#include "directory/balancing/fullness.h"
+
+#include <cmath>
+
+namespace pagepool::directory {
+namespace {
+
+constexpr double kBand = 0.049;
+/// Bounds the time of a search in a large pool that cannot be evened out.
+constexpr size_t kMostPairsTried = 256;
+
+double fullness_of(const ServerEntry* server) {
+  return static_cast<double>(server->usage.planned_copies()) / static_cast<double>(server->capacity);
+}
+
+double primary_share(const ServerEntry& server) {
+  return static_cast<double>(server.usage.planned_primaries() + 1) /
+         static_cast<double>(server.usage.planned_copies() + 2);
+}
+
+}  // namespace
+
+bool Fullness::run() {
+  uint64_t copies = 0;
+  uint64_t capacity = 0;
+  for (const ServerEntry* server : round_.servers()) {
+    copies += server->usage.planned_copies();
+    capacity += server->capacity;
+  }
+  mean_ = static_cast<double>(copies) / static_cast<double>(capacity);
+
+  delayed_ = false;
+  bool started = false;
+  for (;; started = true) {
+    std::optional<Choice> choice = choose(false);
+    if (!choice && !delayed_) choice = choose(true);
+    if (!choice) return started || delayed_;
+    round_.start(choice->replica, *choice->to);
+  }
+}
+
+std::optional<Fullness::Choice> Fullness::choose(bool lenient) {
+  std::vector<const ServerEntry*> takers = round_.servers();
+  std::ranges::stable_sort(takers, {}, fullness_of);
+  std::vector<const ServerEntry*> givers(takers.rbegin(), takers.rend());
+  const bool any_over = excess(*givers.front()) > 0;
+  const bool any_under = excess(*takers.front()) < 0;
+  if (!any_over && !any_under) return std::nullopt;
+  // A move from above the band to below it counts twice, so those come first.
+  if (!lenient) {
+    std::erase_if(givers, [&](const ServerEntry* giver) {
+      return any_over ? excess(*giver) <= 0 : fullness_of(giver) < mean_;
+    });
+    std::erase_if(takers, [&](const ServerEntry* taker) {
+      return any_under ? excess(*taker) >= 0 : fullness_of(taker) > mean_;
+    });
+  }
+  if (takers.empty()) return std::nullopt;
+  std::ranges::rotate(takers, takers.begin() + static_cast<ptrdiff_t>(turn_ % takers.size()));
+
+  size_t tried = 0;
+  for (const ServerEntry* taker : takers) {
+    if (tried >= kMostPairsTried) {
+      if (!delayed_) ++turn_;
+      break;
+    }
+    for (const ServerEntry* giver : givers) {
+      if (!improves(*giver, *taker, 1)) continue;
+      ++tried;
+      if (auto choice = choose_between(*giver, *taker, lenient)) return choice;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& giver, const ServerEntry& taker,
+                                                         bool lenient) {
+  std::optional<Choice> best;
+  std::tuple<bool, Drawbacks, int64_t, uint64_t> best_rank;
+  const bool primary_wanted = wants_primary(giver, taker);
+  const auto may_move = [&](Range range) {
+    return !round_.is_held(range) && improves(giver, taker, range.size());
+  };
+  const auto consider = [&](const Replica& replica) {
+    const auto offer = round_.offer(taker, replica);
+    if (!offer || (offer->drawbacks.new_partner && !lenient)) return;
+    if (!round_.can_start(replica, *offer->node)) {
+      delayed_ = true;
+      return;
+    }
+    const std::tuple rank{replica.is_primary != primary_wanted, offer->drawbacks,
+                          -static_cast<int64_t>(replica.holder->usage.planned_copies()), offer->shared};
+    if (!best || rank < best_rank) {
+      best = {replica, offer->node};
+      best_rank = rank;
+    }
+  };
+  for (const NodeEntry* node : giver.members) {
+    std::ranges::for_each(round_.mover.replicas_on(*node, primary_wanted, may_move), consider);
+    if (lenient) std::ranges::for_each(round_.mover.replicas_on(*node, !primary_wanted, may_move), consider);
+  }
+  return best;
+}
+
+/// A primary brings load with it, and a backup much less.
+bool Fullness::wants_primary(const ServerEntry& giver, const ServerEntry& taker) const {
+  if (round_.loads.rate(taker) > round_.fair_load(taker) && round_.fair_load(taker) > 0) return false;
+  return primary_share(giver) > primary_share(taker);
+}
+
+bool Fullness::improves(const ServerEntry& giver, const ServerEntry& taker, uint64_t pages) const {
+  constexpr double kRounding = 1e-3;
+  const auto moved = static_cast<double>(pages);
+  return &giver != &taker && std::abs(excess(giver, -moved)) + std::abs(excess(taker, moved)) + kRounding <
+                                 std::abs(excess(giver)) + std::abs(excess(taker));
+}
+
+double Fullness::excess(const ServerEntry& server, double change) const {
+  const double due = mean_ * static_cast<double>(server.capacity);
+  const double copies = static_cast<double>(server.usage.planned_copies()) + change;
+  return copies - std::clamp(copies, due * (1 - kBand), due * (1 + kBand));
+}
+
+}  // namespace pagepool::directory

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "directory/balancing/round.h"
+
+namespace pagepool::directory {
+
+/// Brings each server's fullness within 5% of the mean, and no closer. Every move lessens the pages by which
+/// servers miss that band, so it cannot oscillate.
+class Fullness {
+ public:
+  explicit Fullness(Round& round) : round_(round) {}
+
+  /// Starts what it can. True if it has found more to do, now or later.
+  [[nodiscard]] bool run();
+
+ private:
+  struct Choice {
+    Replica replica;
+    const NodeEntry* to = nullptr;
+  };
+
+  /// `lenient` also considers servers within the band, either kind of copy, and new partners.
+  [[nodiscard]] std::optional<Choice> choose(bool lenient);
+  [[nodiscard]] std::optional<Choice> choose_between(const ServerEntry& giver, const ServerEntry& taker,
+                                                     bool lenient);
+  [[nodiscard]] bool wants_primary(const ServerEntry& giver, const ServerEntry& taker) const;
+  [[nodiscard]] bool improves(const ServerEntry& giver, const ServerEntry& taker, uint64_t pages) const;
+  /// The pages by which `server` would be above the band with `change` more, or below it if negative.
+  [[nodiscard]] double excess(const ServerEntry& server, double change = 0) const;
+
+  Round& round_;
+  double mean_ = 0;
+  size_t turn_ = 0;       ///< Which taker is tried first.
+  bool delayed_ = false;  ///< A good move was found, and had to wait.
+};
+
+}  // namespace pagepool::directory

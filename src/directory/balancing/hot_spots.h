@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "directory/balancing/round.h"
+
+namespace pagepool::directory {
+
+/// Moves hot pages and extents off a server that has had much more than its share of the load for a while.
+/// It plans a few moves from one measurement, and then measures afresh.
+class HotSpots {
+ public:
+  explicit HotSpots(Round& round) : round_(round) {}
+
+  /// Starts what it can. True while any of its plan is left.
+  [[nodiscard]] bool run();
+  /// The next run does not wait for an overload to last.
+  void hurry() { hurried_ = true; }
+  void forget();
+
+ private:
+  struct Spot {
+    Range range;
+    NodeId from{};
+    double rate = 0;
+    ServerId to{};
+  };
+  using Estimates = absl::btree_map<ServerId, double>;
+
+  void plan();
+  void relieve(const ServerEntry& server, Estimates& estimates);
+  [[nodiscard]] std::vector<Spot> find_spots(const ServerEntry& server) const;
+  [[nodiscard]] std::optional<Replica> replica_of(const Spot& spot) const;
+  [[nodiscard]] const ServerEntry* find_taker(const Spot& spot, Estimates& estimates) const;
+  /// False if it must wait.
+  [[nodiscard]] bool start(const Spot& spot);
+
+  Round& round_;
+  absl::btree_map<ServerId, Instant> overloaded_since_;
+  std::deque<Spot> plan_;
+  bool hurried_ = false;
+};
+
+/// Whether the page at `key` is a noticeable part of the load on `node`'s server.
+[[nodiscard]] bool is_hot(const Round& round, const NodeEntry& node, PageKey key);
+
+}  // namespace pagepool::directory

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "directory/term/term.h"
+
+namespace pagepool::directory {
+
+/// The accesses a second that nodes report, smoothed over a few seconds.
+class Loads {
+ public:
+  using Rates = absl::btree_map<PageKey, double>;
+
+  struct OfNode {
+    double rate = 0;
+    Rates extents;
+    Rates hot_pages;
+    uint64_t counted = 0;
+    Instant counted_at{};
+  };
+
+  explicit Loads(const Term& term) : term_(term) {}
+
+  void on_report(NodeId node, const Report& report);
+  /// Forgets evicted nodes.
+  void run();
+
+  [[nodiscard]] const OfNode& of(NodeId node) const;
+  [[nodiscard]] double rate(const ServerEntry& server) const;
+
+ private:
+  const Term& term_;
+  std::map<NodeId, OfNode> nodes_;
+  uint64_t node_changes_ = 0;
+};
+
+}  // namespace pagepool::directory

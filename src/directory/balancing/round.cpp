@@ -1,0 +1,90 @@
+#include "directory/balancing/round.h"
+
+namespace pagepool::directory {
+namespace {
+
+/// Accesses a second, on average, below which no shard can be called overloaded.
+constexpr double kQuietShard = 100;
+
+bool share_zone(const Replica& replica) {
+  return replica.holder->server->record.profile.zone == replica.mate->server->record.profile.zone;
+}
+
+}  // namespace
+
+bool Round::begin() {
+  servers_.clear();
+  double load = 0;
+  double shards = 0;
+  double capacity = 0;
+  for (const ServerEntry* server : chooser.ready_servers()) {
+    if (server->is_draining()) continue;
+    servers_.push_back(server);
+    load += loads.rate(*server);
+    shards += static_cast<double>(server->members.size());
+    capacity += static_cast<double>(server->capacity);
+  }
+  if (servers_.empty()) return false;
+  if (load < kQuietShard * shards) load = 0;
+  load_per_shard_ = load / shards;
+  load_per_page_ = load / capacity;
+  return true;
+}
+
+double Round::fair_load(const ServerEntry& server) const {
+  return std::max(load_per_shard_ * static_cast<double>(server.members.size()),
+                  load_per_page_ * static_cast<double>(server.capacity));
+}
+
+std::optional<Offer> Round::offer(const ServerEntry& server, const Replica& replica) const {
+  const auto offer = chooser.offer(server, replica.need());
+  if (!offer || offer->drawbacks.rift || (offer->drawbacks.same_zone && !share_zone(replica)))
+    return std::nullopt;
+  return offer;
+}
+
+bool Round::can_start(const Replica& replica, const NodeEntry& to) {
+  return mover.can_send(replica, 1) && Mover::can_receive(to, term.settings.moves_per_node) &&
+         allowance_.permits(term, term.table.rebalance().bytes_per_second);
+}
+
+void Round::start(const Replica& replica, const NodeEntry& to) {
+  term.outbox.note("rebalancing_move");
+  const uint64_t pages = mover.start(replica, to);
+  allowance_.charge(term, replica.sender(), pages);
+  copies_moved_ += pages;
+}
+
+void Round::call_off() {
+  allowance_.forgive();
+  mover.cancel_if([&](Range range, const Move& move) {
+    const bool by_hand = range.size() == 1 && term.table.pins().contains(range.first);
+    return !by_hand && !term.table.node(move.from).server->is_draining();
+  });
+}
+
+void Round::pin(PageKey key) {
+  if (!term.table.pins().contains(key)) term.record(Pin{key, true});
+  hold(only(key));
+}
+
+bool Round::is_held(Range range) const {
+  const auto* hold = holds_.first_from(range.first);
+  return hold != nullptr && hold->range.overlaps(range);
+}
+
+void Round::expire_holds() {
+  if (!expiry_.fires(term.now(), term.settings.silence)) return;
+  // An earlier leader's pins start their time again.
+  for (const PageKey key : term.table.pins()) {
+    if (!is_held(only(key))) hold(only(key));
+  }
+  for (const auto& [range, until] : holds_.slice(kEverything)) {
+    if (term.now() >= until) holds_.erase(range);
+  }
+  for (const PageKey key : absl::btree_set<PageKey>(term.table.pins())) {
+    if (!is_held(only(key))) term.record(Pin{key, false});
+  }
+}
+
+}  // namespace pagepool::directory

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "directory/balancing/loads.h"
+#include "directory/planning/allowance.h"
+
+namespace pagepool::directory {
+
+/// What the reasons for rebalancing share: the servers that take part, the pages to leave alone, and a gentle
+/// way to start a move.
+class Round {
+ public:
+  Round(Term& leaders_term, Chooser& pool_chooser, Mover& pool_mover, const Loads& pool_loads)
+      : term(leaders_term), chooser(pool_chooser), mover(pool_mover), loads(pool_loads) {}
+
+  Term& term;
+  Chooser& chooser;
+  Mover& mover;
+  const Loads& loads;
+
+  /// Takes stock. False if no server is ready.
+  [[nodiscard]] bool begin();
+  /// Those that are ready and not draining.
+  [[nodiscard]] const std::vector<const ServerEntry*>& servers() const { return servers_; }
+  /// The accesses a second that are a server's due, by its cores or its memory, whichever is more. Zero while
+  /// the pool is too quiet for its load to matter.
+  [[nodiscard]] double fair_load(const ServerEntry& server) const;
+
+  /// A place on `server` that makes nothing worse, unless that it adds a partner.
+  [[nodiscard]] std::optional<Offer> offer(const ServerEntry& server, const Replica& replica) const;
+  [[nodiscard]] bool can_start(const Replica& replica, const NodeEntry& to);
+  void start(const Replica& replica, const NodeEntry& to);
+  /// Cancels the moves that are not for a drain or made by hand.
+  void call_off();
+  [[nodiscard]] uint64_t copies_moved() const { return copies_moved_; }
+
+  /// Each keeps pages where they are, or are going, for Settings::pin_time. A pin outlives the leader.
+  void pin(PageKey key);
+  void hold(Range range) { holds_.assign(range, term.now() + term.settings.pin_time); }
+  [[nodiscard]] bool is_held(Range range) const;
+  void expire_holds();
+
+ private:
+  std::vector<const ServerEntry*> servers_;
+  double load_per_shard_ = 0;
+  double load_per_page_ = 0;
+  Allowance allowance_;
+  uint64_t copies_moved_ = 0;
+  RangeMap<Instant> holds_;
+  Trigger expiry_;
+};
+
+}  // namespace pagepool::directory

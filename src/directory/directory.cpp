@@ -1,0 +1,80 @@
+#include "directory/directory.h"
+
+#include "directory/leader.h"
+#include "directory/ledger/ledger.h"
+
+namespace pagepool {
+
+Directory::Directory(Network& network, Store& store, const Settings& settings, std::string name,
+                     uint64_t seed)
+    : network_(network),
+      settings_(settings),
+      ledger_(std::make_unique<Ledger>(network, store, settings_, std::move(name), seed)) {}
+
+Directory::~Directory() = default;
+
+void Directory::on_accept(LinkId link, Role role, Instant now) {
+  if (!leader_) return network_.close(link);
+  leader_->on_accept(link, role, now);
+}
+
+void Directory::on_frame(LinkId link, const Frame& frame, Instant now) {
+  if (!leader_) return;
+  ++messages_;
+  leader_->on_frame(link, frame, now);
+}
+
+void Directory::on_close(LinkId link, CloseReason /*reason*/, Instant now) {
+  if (leader_) leader_->on_close(link, now);
+}
+
+Instant Directory::on_turn(Instant now) {
+  const Instant leader_due = leader_ ? leader_->on_turn(now) : kNever;
+  const Instant ledger_due = ledger_->on_turn(now);
+  follow_role(now);
+  return std::min(leader_due, ledger_due);
+}
+
+void Directory::on_store(const StoreAnswer& answer, Instant now) {
+  ledger_->on_answer(answer, now);
+  if (leader_ && ledger_->leads()) leader_->on_commit();
+  follow_role(now);
+}
+
+void Directory::follow_role(Instant now) {
+  if (leader_ && !ledger_->leads()) {
+    leader_->close_links();
+    leader_.reset();
+  } else if (!leader_ && ledger_->leads()) {
+    leader_ = std::make_unique<directory::Leader>(network_, *ledger_, settings_, now);
+    if (stopping_) leader_->begin_stop();
+  }
+}
+
+bool Directory::leads() const { return leader_ != nullptr; }
+bool Directory::is_current(Instant now) const { return ledger_->is_current(now); }
+const std::optional<std::string>& Directory::halted() const { return ledger_->halted(); }
+const Table& Directory::table() const { return ledger_->table(); }
+const RangeMap<Placement>& Directory::runs() const { return table().runs(); }
+bool Directory::is_settled() const { return ledger_->is_settled(); }
+
+DirectoryCounters Directory::counters() const {
+  DirectoryCounters counters = ledger_->counters();
+  counters.messages = messages_;
+  return counters;
+}
+
+std::string Directory::status(Instant /*now*/) const {
+  if (leader_) return leader_->status();
+  return directory::to_text({{"ok", true}, {"leader", ledger_->leader_name()}, {"leads", false}});
+}
+
+void Directory::begin_stop() {
+  stopping_ = true;
+  ledger_->stand_aside();
+  if (leader_) leader_->begin_stop();
+}
+
+bool Directory::stopped() const { return stopping_ && !leader_; }
+
+}  // namespace pagepool

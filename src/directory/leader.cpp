@@ -1,0 +1,133 @@
+#include "directory/leader.h"
+
+#include "directory/serving/names.h"
+
+namespace pagepool::directory {
+namespace {
+
+/// Beyond this much that waits for a commit, operators that ask for more are dropped.
+constexpr size_t kMostHeldBytes = 256 << 20;
+
+}  // namespace
+
+Leader::Leader(Network& network, Ledger& ledger, const Settings& settings, Instant now)
+    : ledger_(ledger),
+      term_(network, ledger.table(), ledger.writer(), settings, now),
+      planner_(term_),
+      nodes_(term_, planner_.detector),
+      hosts_(term_),
+      regions_(term_, planner_.chooser),
+      admin_(term_, planner_, hosts_, ledger.leader_name()) {}
+
+void Leader::on_accept(LinkId link, Role role, Instant now) {
+  term_.watch.observe(now);
+  term_.outbox.on_accept(link, role);
+}
+
+void Leader::on_frame(LinkId link, const Frame& frame, Instant now) {
+  term_.watch.observe(now);
+  const Peer* found = term_.outbox.peer(link);
+  if (found == nullptr || doubt_) return;
+  const Peer peer = *found;
+  bool accepted = false;
+  if (peer.role == Role::kOperator) {
+    accepted = from_operator(link, frame);
+  } else if (peer.node != kNoNode) {
+    accepted = from_node(peer.node, frame);
+  } else if (peer.host != HostId{}) {
+    accepted = from_host(link, peer.host, frame);
+  } else {
+    accepted = from_stranger(link, peer.role, frame);
+  }
+  if (accepted) return;
+  term_.outbox.note("bad_message_to_directory");
+  forget(link);
+  term_.outbox.close(link);
+}
+
+void Leader::on_close(LinkId link, Instant now) {
+  term_.watch.observe(now);
+  forget(link);
+  term_.outbox.on_close(link);
+}
+
+void Leader::forget(LinkId link) {
+  const Peer* peer = term_.outbox.peer(link);
+  if (peer == nullptr) return;
+  if (peer->node != kNoNode) term_.watch.on_close(peer->node);
+  if (peer->host != HostId{}) hosts_.on_close(peer->host);
+}
+
+Instant Leader::on_turn(Instant now) {
+  term_.watch.observe(now);
+  if (doubt_) return kNever;
+  Instant due = planner_.detector.run();
+  hosts_.run();
+
+  // What is decided now rides on the commit that is about to start.
+  LedgerWriter& log = ledger_.writer();
+  if (!log.transaction()) {
+    planner_.run();
+    if (!log.is_backed_up() && regions_.make_changes()) due = now;
+    term_.views.flush();
+    if (planner_.has_stopped()) log.resign();
+  }
+  if (regions_.send_layouts()) due = now;
+  if (regions_.has_layouts_waiting()) due = std::min(due, now + term_.watch.tick() / 16);
+  term_.outbox.release();
+  return due;
+}
+
+void Leader::on_commit() {
+  if (doubt_ && ledger_.writer().committed() >= doubt_->first) return ledger_.halt(doubt_->second);
+  term_.outbox.release();
+}
+
+bool Leader::from_stranger(LinkId link, Role role, const Frame& frame) {
+  term_.confirm();
+  if (role == Role::kServer) return dispatch<Join>(frame, [&](const Join& join) { on_join(link, join); });
+  return dispatch<Enrol>(frame, [&](const Enrol& enrol) { hosts_.on_enrol(link, enrol); });
+}
+
+void Leader::on_join(LinkId link, const Join& join) {
+  if (term_.table.extends(join.position)) return nodes_.on_join(link, join);
+  const std::string witness = is_valid_name(join.profile.server) ? join.profile.server : "a server";
+  doubt_ = {term_.confirm(), describe_lost_history(witness, join.position, term_.table.position())};
+}
+
+bool Leader::from_node(NodeId node, const Frame& frame) {
+  const auto on_report = [&](const Report& report) {
+    term_.watch.on_report(node, report);
+    planner_.loads.on_report(node, report);
+    term_.views.answer(node);
+  };
+  const auto on_request = [&](const auto& request) {
+    if (!request.range.empty()) planner_.mover.on_request(node, request);
+  };
+  return dispatch<Report>(frame, on_report) || dispatch<Publish, Abandon, Filled>(frame, on_request);
+}
+
+bool Leader::from_host(LinkId link, HostId host, const Frame& frame) {
+  return dispatch<Presence>(frame, [&](const Presence& presence) { hosts_.on_presence(host, presence); }) ||
+         dispatch<Leave>(frame, [&](const Leave& /*leave*/) { hosts_.retire(host); }) ||
+         call_region(link, host, frame);
+}
+
+bool Leader::from_operator(LinkId link, const Frame& frame) {
+  const auto on_call = [&](const AdminCall& call) {
+    const AdminReply reply{to_text(admin_.call(call.json))};
+    term_.confirm();
+    term_.outbox.send(link, reply);
+  };
+  return term_.outbox.held_bytes() < kMostHeldBytes &&
+         (dispatch<AdminCall>(frame, on_call) || call_region(link, {}, frame));
+}
+
+bool Leader::call_region(LinkId link, HostId host, const Frame& frame) {
+  bool accepted = false;
+  return dispatch<RegionCall>(
+             frame, [&](RegionCall& call) { accepted = regions_.on_call(link, host, std::move(call)); }) &&
+         accepted;
+}
+
+}  // namespace pagepool::directory

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "directory/admin/admin.h"
+#include "directory/ledger/ledger.h"
+#include "directory/serving/node_desk.h"
+#include "directory/serving/region_desk.h"
+
+namespace pagepool::directory {
+
+/// Everything that a directory does only while it leads. It lasts for one term, and hands each message to the
+/// part that deals with it.
+class Leader {
+ public:
+  Leader(Network& network, Ledger& ledger, const Settings& settings, Instant now);
+
+  void on_accept(LinkId link, Role role, Instant now);
+  void on_frame(LinkId link, const Frame& frame, Instant now);
+  void on_close(LinkId link, Instant now);
+  Instant on_turn(Instant now);
+  /// The ledger has had an answer, and still leads.
+  void on_commit();
+
+  void close_links() { term_.outbox.close_all(); }
+  void begin_stop() { planner_.begin_stop(); }
+  [[nodiscard]] std::string status() const { return to_text(admin_.status()); }
+
+ private:
+  /// Each is false if the peer has no business sending the frame.
+  [[nodiscard]] bool from_stranger(LinkId link, Role role, const Frame& frame);
+  [[nodiscard]] bool from_node(NodeId node, const Frame& frame);
+  [[nodiscard]] bool from_host(LinkId link, HostId host, const Frame& frame);
+  [[nodiscard]] bool from_operator(LinkId link, const Frame& frame);
+  [[nodiscard]] bool call_region(LinkId link, HostId host, const Frame& frame);
+  void on_join(LinkId link, const Join& join);
+  void forget(LinkId link);
+
+  Ledger& ledger_;
+  Term term_;
+  Planner planner_;
+  NodeDesk nodes_;
+  HostDesk hosts_;
+  RegionDesk regions_;
+  Admin admin_;
+  /// Why to halt, once the commit with this number shows that we are not merely a deposed leader.
+  std::optional<std::pair<uint64_t, std::string>> doubt_;
+};
+
+}  // namespace pagepool::directory

@@ -1,0 +1,160 @@
+#include "directory/ledger/ledger.h"
+
+#include "base/check.h"
+
+namespace pagepool {
+namespace {
+
+// How often each happens in Settings::takeover.
+constexpr int kIdleCommits = 5;
+constexpr int kPolls = 12;
+constexpr int kRetries = 60;
+
+}  // namespace
+
+std::string describe_lost_history(std::string_view witness, Position seen, Position stored) {
+  return fmt::format(
+      "etcd has lost part of this pool's history, as when it is wiped or restored from an old copy: {} has "
+      "seen "
+      "change {} of term {:x}, which is not among the {} changes that etcd holds",
+      witness, seen.index, seen.term, stored.index);
+}
+
+Ledger::Ledger(Network& network, Store& store, const Settings& settings, std::string name, uint64_t seed)
+    : network_(network),
+      store_(store),
+      settings_(settings),
+      name_(std::move(name)),
+      terms_(seed),
+      keys_(network.pool()),
+      reader_(keys_, table_) {}
+
+LedgerWriter& Ledger::writer() {
+  POOL_CHECK(writer_.has_value(), "only a leader writes");
+  return *writer_;
+}
+
+bool Ledger::is_settled() const { return !writer_ || known_.index == table_.position().index; }
+
+bool Ledger::is_current(Instant now) const {
+  return !halted_ && (leads() || (caught_up_ && now - *caught_up_ <= settings_.takeover));
+}
+
+void Ledger::halt(std::string reason) {
+  network_.note("directory_halted");
+  halted_ = std::move(reason);
+  writer_.reset();
+  heeding_ = false;
+}
+
+void Ledger::on_answer(const StoreAnswer& answer, Instant now) {
+  if (!awaiting_ || raw(answer.id) != requests_) return;
+  awaiting_ = false;
+  if (!heeding_) return;
+  next_request_ = answer.outcome == StoreOutcome::kUnknown ? now + settings_.takeover / kRetries : now;
+  if (writer_) {
+    on_commit(answer, now);
+  } else {
+    on_read(answer, now);
+  }
+}
+
+Instant Ledger::on_turn(Instant now) {
+  if (halted_) return kNever;
+  if (writer_ && writer_->transaction() && now - commit_begun_ >= settings_.takeover) {
+    step_down("etcd does not answer", now);
+  }
+  if (writer_) return write(now);
+  if (awaiting_) return kNever;
+  if (now < next_request_) return next_request_;
+  asked_ = now;
+  store_.read(next_request(), reader_.next_read());
+  return kNever;
+}
+
+Instant Ledger::write(Instant now) {
+  LedgerWriter& log = writer();
+  if (!log.transaction()) {
+    const Instant due = commit_begun_ + settings_.takeover / kIdleCommits;
+    if (!log.has_work() && now < due) return due;
+    log.begin();
+    commit_begun_ = now;
+  }
+  const Instant deadline = commit_begun_ + settings_.takeover;
+  if (awaiting_) return deadline;
+  if (now < next_request_) return std::min(next_request_, deadline);
+  store_.commit(next_request(), log.transaction().value());
+  return deadline;
+}
+
+void Ledger::on_read(const StoreAnswer& answer, Instant now) {
+  const auto progress = reader_.on_answer(answer);
+  if (progress == LedgerReader::Progress::kStuck) return halt(reader_.problem());
+  if (progress == LedgerReader::Progress::kBehind) return;
+  if (!table_.extends(known_))
+    return halt(describe_lost_history("this directory", known_, table_.position()));
+  known_ = table_.position();
+  leader_name_ = reader_.head().leader;
+  caught_up_ = now;
+  consider_takeover(now);
+}
+
+void Ledger::consider_takeover(Instant now) {
+  if (watched_head_ != reader_.stored_head()) {
+    watched_head_ = reader_.stored_head();
+    watched_since_ = now;
+  }
+  const Instant deadline = watched_since_ + settings_.takeover;
+  Head head = reader_.head();
+  const bool vacant =
+      !watched_head_ || head.resigned || head.position.term == own_term_ || asked_ >= deadline;
+  if (!vacant || !ambitious_) {
+    next_request_ = now + settings_.takeover / kPolls;
+    if (ambitious_) next_request_ = std::min(next_request_, deadline);
+    return;
+  }
+  head.leader = name_;
+  own_term_ = terms_() | 1U;
+  writer_.emplace(keys_, table_, std::move(head), watched_head_, settings_.snapshot_log_bytes);
+  writer_->record(BeginTerm{{own_term_, table_.position().index}});
+}
+
+void Ledger::on_commit(const StoreAnswer& answer, Instant now) {
+  LedgerWriter& log = writer();
+  if (answer.outcome == StoreOutcome::kUnknown) return network_.note("commit_outcome_unknown");
+  if (!log.succeeded(answer)) return step_down("another directory has taken over", now);
+  if (answer.outcome != StoreOutcome::kDone) network_.note("commit_recognised");
+
+  ++counters_.commits;
+  for (const KeyValue& put : log.transaction().value().puts) counters_.committed_bytes += put.value.size();
+  if (log.completes_snapshot()) ++counters_.snapshots;
+  log.finish();
+  known_ = log.head().position;
+  if (log.committed() == 1) {
+    ++counters_.terms;
+    leader_name_ = name_;
+    network_.note("directory_took_over");
+    network_.log(fmt::format("leading from change {}", known_.index));
+  }
+  if (log.head().resigned) step_down("it is stopping", now);
+}
+
+void Ledger::step_down(std::string_view reason, Instant now) {
+  if (leads()) {
+    network_.note("directory_stepped_down");
+    network_.log(fmt::format("no longer leading: {}", reason));
+  }
+  if (!is_settled()) reader_.start_over();
+  writer_.reset();
+  heeding_ = false;
+  caught_up_.reset();
+  leader_name_.clear();
+  next_request_ = now;
+}
+
+StoreRequestId Ledger::next_request() {
+  awaiting_ = heeding_ = true;
+  return StoreRequestId{++requests_};
+}
+
+}  // namespace pagepool

@@ -1,0 +1,56 @@
+#include "directory/planning/capacity.h"
+
+#include <fmt/core.h>
+
+#include "directory/planning/chooser.h"
+
+namespace pagepool::directory {
+namespace {
+
+constexpr uint64_t kUnlimited = UINT64_MAX;
+
+/// No server may hold both copies of a page, so room beyond `pages` on one is of no use.
+uint64_t missing_copies(const std::vector<uint64_t>& rooms, uint64_t pages) {
+  uint64_t missing = 2 * pages;
+  for (const uint64_t room : rooms) missing -= std::min({room, pages, missing});
+  return missing;
+}
+
+Shortfall shortfall(uint64_t copies, std::string_view purpose) {
+  constexpr uint64_t kMebibyte = 1U << 20U;
+  const uint64_t bytes = copies * kPageSize;
+  return {bytes, fmt::format("{} MiB more would be needed {}", (bytes + kMebibyte - 1) / kMebibyte, purpose)};
+}
+
+}  // namespace
+
+std::optional<Shortfall> find_shortfall(const Table& table, std::span<const ServerEntry* const> servers,
+                                        uint64_t new_pages) {
+  const uint64_t pages = table.pages() + new_pages;
+  if (pages == 0) return std::nullopt;
+  std::vector<uint64_t> capacities;
+  std::vector<uint64_t> rooms;
+  for (const ServerEntry* server : servers) {
+    uint64_t room = 0;
+    for (const NodeEntry* node : server->members) room += free_pages(*node);
+    const bool overcommit = server->record.profile.overcommit;
+    capacities.push_back(overcommit ? kUnlimited : server->capacity);
+    rooms.push_back(overcommit ? kUnlimited : room);
+  }
+  const uint64_t to_fit = std::max(missing_copies(capacities, pages), missing_copies(rooms, new_pages));
+  if (servers.size() < 2) {
+    return shortfall(to_fit, fmt::format("on further servers: two copies need two, and {} would hold them",
+                                         servers.size()));
+  }
+  if (servers.size() >= 3) {
+    capacities.erase(std::ranges::max_element(capacities));
+    if (const uint64_t to_repair = missing_copies(capacities, pages); to_repair > 0 && to_repair >= to_fit) {
+      return shortfall(to_repair,
+                       "to hold two copies and keep room to repair the loss of the largest server");
+    }
+  }
+  if (to_fit > 0) return shortfall(to_fit, "to hold two copies on different servers");
+  return std::nullopt;
+}
+
+}  // namespace pagepool::directory

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+
+#include "directory/table/table.h"
+
+namespace pagepool::directory {
+
+struct Shortfall {
+  uint64_t missing_bytes = 0;
+  std::string explanation;
+};
+
+/// Why `servers` cannot hold two copies of the table's pages and of `new_pages` more, if they cannot. Three
+/// or more servers must be able to without the largest of them.
+[[nodiscard]] std::optional<Shortfall> find_shortfall(const Table& table,
+                                                      std::span<const ServerEntry* const> servers,
+                                                      uint64_t new_pages);
+
+}  // namespace pagepool::directory

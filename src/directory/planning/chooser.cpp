@@ -1,0 +1,132 @@
+#include "directory/planning/chooser.h"
+
+#include <cmath>
+
+namespace pagepool::directory {
+namespace {
+
+constexpr size_t kFewPartners = 8;
+constexpr size_t kEnoughPartners = 12;
+constexpr size_t kMostPartners = 16;
+/// So that a new server finds partners even when all others have their fill.
+constexpr size_t kMostPartnersOfNewcomer = 20;
+
+bool may_become_partners(const ServerEntry& one, const ServerEntry& other) {
+  const size_t fewer = std::min(one.partners.size(), other.partners.size());
+  const size_t more = std::max(one.partners.size(), other.partners.size());
+  return (fewer < kEnoughPartners && more < kMostPartners) ||
+         (fewer < kFewPartners && more < kMostPartnersOfNewcomer);
+}
+
+double fullness_with(const Usage& usage, uint64_t pages, uint64_t capacity) {
+  return static_cast<double>(usage.planned_copies() + pages) / static_cast<double>(capacity);
+}
+
+double fullness_with(const NodeEntry& node, uint64_t pages) {
+  return fullness_with(node.usage, pages, node.record.capacity_pages);
+}
+
+uint64_t left_of(uint64_t capacity, uint64_t used) { return capacity - std::min(capacity, used); }
+
+}  // namespace
+
+uint64_t free_pages(const NodeEntry& node) {
+  uint64_t used = node.usage.copies;
+  for (const NodeEntry* former : node.server->evicted) {
+    if (former->record.member.heir == node.id()) used += former->remnant;
+  }
+  return left_of(node.record.capacity_pages, used);
+}
+
+const std::vector<const ServerEntry*>& Chooser::ready_servers() {
+  if (!refresh_.fires(term_.now(), term_.watch.tick(), term_.watch.revision())) return ready_;
+  ready_.clear();
+  largest_capacity_ = 1;
+  for (const auto& [id, server] : term_.table.servers()) {
+    const auto is_ready = [&](const NodeEntry* node) { return term_.watch.is_ready(node->id()); };
+    if (!server.is_complete() || !std::ranges::all_of(server.members, is_ready)) continue;
+    ready_.push_back(&server);
+    largest_capacity_ = std::max(largest_capacity_, server.capacity);
+  }
+  return ready_;
+}
+
+const NodeEntry* Chooser::choose(const Need& need) {
+  std::optional<Offer> best;
+  double best_level = 0;
+  for (const ServerEntry* server : ready_servers()) {
+    // Servers within one copy of each other count as level, so that pairs vary and a repair has many senders.
+    const double step = static_cast<double>(need.pages) / static_cast<double>(largest_capacity_);
+    const double level = std::round(fullness_with(server->usage, need.pages, server->capacity) / step);
+    if (best && best->drawbacks == Drawbacks{} && level > best_level) continue;
+    const auto next = offer(*server, need);
+    if (next && (!best || std::tie(next->drawbacks, level, next->shared) <
+                              std::tie(best->drawbacks, best_level, best->shared))) {
+      best = next;
+      best_level = level;
+    }
+  }
+  return best ? best->node : nullptr;
+}
+
+std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need) const {
+  Offer offer;
+  Drawbacks& drawbacks = offer.drawbacks;
+  drawbacks.draining = server.is_draining();
+  // A server that may have been called safe to switch off is never refilled.
+  if (drawbacks.draining && (!need.urgent || server.usage.copies == 0)) return std::nullopt;
+
+  for (const NodeEntry* other : {need.beside, need.replacing}) {
+    if (other == nullptr) continue;
+    const Watch::Rift rift = term_.watch.rift(server.record.id, other->record.server);
+    if (other->server == &server || rift == Watch::Rift::kFresh) return std::nullopt;
+    drawbacks.rift = drawbacks.rift || rift == Watch::Rift::kHealing;
+  }
+  offer.node = choose_shard(server, need, true);
+  drawbacks.crowded = offer.node == nullptr;
+  if (drawbacks.crowded && need.urgent) offer.node = choose_shard(server, need, false);
+  if (offer.node == nullptr) return std::nullopt;
+
+  drawbacks.unwanted = need.preferred != nullptr && need.preferred != &server;
+  if (need.beside != nullptr) {
+    const ServerEntry& mate = *need.beside->server;
+    const auto shared = mate.partners.find(server.record.id);
+    if (shared != mate.partners.end()) offer.shared = shared->second;
+    drawbacks.same_zone = mate.record.profile.zone == server.record.profile.zone;
+    drawbacks.new_partner = offer.shared == 0 && !may_become_partners(mate, server);
+  }
+  return offer;
+}
+
+bool Chooser::accepts(const NodeEntry& node, uint64_t pages) const {
+  return !node.evicted() && !node.server->is_draining() && term_.watch.is_ready(node.id()) &&
+         has_room(node, pages, true);
+}
+
+const NodeEntry* Chooser::choose_shard(const ServerEntry& server, const Need& need,
+                                       bool count_remnants) const {
+  const NodeEntry* emptiest = nullptr;
+  const NodeEntry* counterpart = nullptr;
+  for (const NodeEntry* node : server.members) {
+    if (!has_room(*node, need.pages, count_remnants)) continue;
+    if (emptiest == nullptr || fullness_with(*node, need.pages) < fullness_with(*emptiest, need.pages))
+      emptiest = node;
+    if (need.beside != nullptr && node->record.shard == need.beside->record.shard % server.members.size()) {
+      counterpart = node;
+    }
+  }
+  // Pairing like with like bounds a shard's partners, and is worth a little unevenness.
+  constexpr double kUnevenness = 1.05;
+  const bool is_close = counterpart != nullptr && fullness_with(*counterpart, 0) <=
+                                                      fullness_with(*emptiest, 2 * need.pages) * kUnevenness;
+  return is_close ? counterpart : emptiest;
+}
+
+bool Chooser::has_room(const NodeEntry& node, uint64_t pages, bool count_remnants) const {
+  if (term_.now() < term_.watch.contact(node.id()).avoided_until) return false;
+  if (node.server->record.profile.overcommit) return true;
+  return pages <=
+         (count_remnants ? free_pages(node) : left_of(node.record.capacity_pages, node.usage.copies));
+}
+
+}  // namespace pagepool::directory

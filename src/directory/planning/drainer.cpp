@@ -1,0 +1,141 @@
+#include "directory/planning/drainer.h"
+
+namespace pagepool::directory {
+namespace {
+
+/// How many times Settings::moves_per_node a node may receive at once, and at most send away as backups.
+constexpr size_t kArrivals = 3;
+
+/// Only the node itself can send its primaries, so they set the pace. Backups, which its partners send, keep
+/// in step with them: any faster would disturb more and finish no sooner.
+size_t backup_lanes(const NodeEntry& node) {
+  const uint64_t primaries = node.usage.primaries;
+  const uint64_t backups = node.usage.copies - primaries;
+  return primaries == 0 ? kArrivals
+                        : std::clamp<size_t>((backups + primaries - 1) / primaries, 1, kArrivals - 1);
+}
+
+}  // namespace
+
+uint64_t copies_left_on(const ServerEntry& server) {
+  uint64_t copies = server.usage.copies;
+  for (const NodeEntry* node : server.evicted) copies += node->record.dead ? 0 : node->remnant;
+  return copies;
+}
+
+void Drainer::set_order(const ServerEntry& server, DrainOrder order) {
+  const bool begins = order.active && !server.is_draining();
+  const bool halts = server.is_draining() && (!order.active || order.paused);
+  ServerRecord record = server.record;
+  record.drain = std::move(order);
+  term_.record(record);
+  ++orders_;
+  if (begins) drains_.erase(record.id);
+  if (halts) drains_[record.id].allowance.forgive();
+  mover_.cancel_if([&](Range /*range*/, const Move& move) {
+    const ServerEntry& from = *term_.table.node(move.from).server;
+    const ServerEntry& to = *term_.table.node(move.to).server;
+    return (halts && &from == &server) || (begins && (&to == &server || !from.is_draining()));
+  });
+}
+
+void Drainer::run() {
+  if (!trigger_.fires(term_.now(), term_.watch.tick(), mover_.endings() + term_.watch.revision() + orders_))
+    return;
+  const uint64_t newly_sent = term_.watch.pages_sent() - std::exchange(pages_sent_, term_.watch.pages_sent());
+  busy_ = false;
+  absl::erase_if(drains_, [&](const auto& drain) { return !term_.table.servers().contains(drain.first); });
+  for (const auto& [id, server] : term_.table.servers()) {
+    if (!server.is_draining()) continue;
+    Drain& drain = drains_[id];
+    // Reports of the last moves come a little after their end.
+    if (term_.now() - drain.last_active <= term_.settings.silence) drain.progress.pages_sent += newly_sent;
+    drain.progress.blocked = {};
+    if (!server.record.drain.paused && copies_left_on(server) > 0) advance(server, drain);
+  }
+}
+
+void Drainer::advance(const ServerEntry& server, Drain& drain) {
+  busy_ = busy_ || server.usage.copies > 0;
+  // One at a time from each shard, so that a rate limit is shared out.
+  for (bool started = true; started;) {
+    started = false;
+    for (const NodeEntry* node : server.members) {
+      for (const bool primary : {true, false}) started = start_one(*node, primary, drain) || started;
+    }
+  }
+  if (server.usage.leaving > 0) {
+    drain.last_active = term_.now();
+  } else if (term_.table.damaged_pages() > 0) {
+    drain.progress.blocked = "waiting for pages that are short of copies to be repaired";
+  } else if (drain.allowance.permits(term_, server.record.drain.bytes_per_second)) {
+    drain.progress.blocked = "waiting for a server that is in touch and has room";
+  }
+}
+
+bool Drainer::start_one(const NodeEntry& node, bool primary, Drain& drain) {
+  const DrainOrder& order = node.server->record.drain;
+  const size_t lanes = term_.settings.moves_per_node;
+  const size_t leaving = count_moves(
+      node, [&](const Move& move) { return move.from == node.id() && move.of_primary() == primary; });
+  if (leaving >= lanes * (primary ? 1 : backup_lanes(node))) return false;
+  if (!drain.allowance.permits(term_, order.bytes_per_second)) return false;
+
+  std::vector<Replica> replicas = mover_.replicas_on(node, primary);
+  std::ranges::stable_sort(replicas, {},
+                           [](const Replica& replica) { return moves_sent_by(replica.sender()); });
+  for (Replica replica : replicas) {
+    if (!mover_.can_send(replica, lanes)) continue;
+    const NodeEntry* target = choose_target(replica);
+    if (target == nullptr || !Mover::can_receive(*target, lanes * kArrivals)) continue;
+    if (primary && order.batch > 0)
+      replica.range.end = std::min(replica.range.end, replica.range.first + order.batch);
+    drain.allowance.charge(term_, replica.sender(), mover_.start(replica, *target));
+    return true;
+  }
+  return false;
+}
+
+const NodeEntry* Drainer::choose_target(const Replica& replica) {
+  if (const NodeEntry* neighbours = target_of_neighbour(replica)) return neighbours;
+  Need need = replica.need();
+  const ServerEntry* replacement = term_.table.server_named(replica.holder->server->record.drain.replacement);
+  if (replacement != nullptr && !replacement->members.empty() && !replacement->is_draining()) {
+    // A replacement that is merely slow to answer is worth waiting for.
+    const auto& ready = chooser_.ready_servers();
+    if (std::ranges::find(ready, replacement) == ready.end()) return nullptr;
+    need.preferred = replacement;
+  }
+  return chooser_.choose(need);
+}
+
+/// An extent that moves in pieces stays together, so that the pieces fold.
+const NodeEntry* Drainer::target_of_neighbour(const Replica& replica) const {
+  if (replica.range.first == term_.table.extent_of(replica.range.first).first) return nullptr;
+  const Placement& left = term_.table.runs().find(replica.range.first - 1)->value;
+  if ((replica.is_primary ? left.backup : left.primary) != replica.mate->id()) return nullptr;
+  const NodeId settled = replica.is_primary ? left.primary : left.backup;
+  const NodeId arriving = replica.is_primary ? left.target : left.incoming;
+  const NodeEntry* node = term_.table.member(arriving != kNoNode ? arriving : settled);
+  if (node == nullptr || !chooser_.accepts(*node, replica.range.size())) return nullptr;
+  return chooser_.offer(*node->server, replica.need()) ? node : nullptr;
+}
+
+DrainProgress Drainer::progress(const ServerEntry& server) const {
+  const auto found = drains_.find(server.record.id);
+  return found != drains_.end() ? found->second.progress : DrainProgress{};
+}
+
+bool Drainer::is_safe_to_switch_off(const ServerEntry& server) const {
+  if (!server.is_draining() || copies_left_on(server) > 0) return false;
+  uint64_t emptied_at = 0;
+  for (const NodeEntry* node : server.members) emptied_at = std::max(emptied_at, node->changed_at);
+  // Until a primary hears that its backup has moved, it needs the old one for every access.
+  return std::ranges::all_of(term_.table.nodes(), [&](const auto& listed) {
+    const auto& [id, node] = listed;
+    if (node.evicted() || term_.watch.has_lost_touch(id)) return true;
+    return term_.watch.contact(id).settled >= std::min(emptied_at, node.changed_at);
+  });
+}
+
+}  // namespace pagepool::directory

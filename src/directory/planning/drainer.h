@@ -1,0 +1,51 @@
+#pragma once
+
+#include "directory/planning/allowance.h"
+
+namespace pagepool::directory {
+
+struct DrainProgress {
+  uint64_t pages_sent = 0;
+  std::string_view blocked;  ///< Why nothing moves, if it should.
+};
+
+/// Empties the servers that the table says are draining.
+class Drainer {
+ public:
+  Drainer(Term& term, Chooser& chooser, Mover& mover) : term_(term), chooser_(chooser), mover_(mover) {}
+
+  /// Begins, changes or ends a drain, and cancels the moves that no longer fit.
+  void set_order(const ServerEntry& server, DrainOrder order);
+  void run();
+
+  /// Some drain has copies left and is not paused.
+  [[nodiscard]] bool is_busy() const { return busy_; }
+  [[nodiscard]] DrainProgress progress(const ServerEntry& server) const;
+  [[nodiscard]] bool is_safe_to_switch_off(const ServerEntry& server) const;
+
+ private:
+  struct Drain {
+    DrainProgress progress;
+    Allowance allowance;
+    Instant last_active{};
+  };
+
+  void advance(const ServerEntry& server, Drain& drain);
+  [[nodiscard]] bool start_one(const NodeEntry& node, bool primary, Drain& drain);
+  [[nodiscard]] const NodeEntry* choose_target(const Replica& replica);
+  [[nodiscard]] const NodeEntry* target_of_neighbour(const Replica& replica) const;
+
+  Term& term_;
+  Chooser& chooser_;
+  Mover& mover_;
+  absl::btree_map<ServerId, Drain> drains_;
+  Trigger trigger_;
+  uint64_t orders_ = 0;
+  uint64_t pages_sent_ = 0;
+  bool busy_ = false;
+};
+
+/// The copies that are on `server`, or that a repair may still need from it.
+[[nodiscard]] uint64_t copies_left_on(const ServerEntry& server);
+
+}  // namespace pagepool::directory

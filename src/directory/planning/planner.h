@@ -1,0 +1,38 @@
+#pragma once
+
+#include "directory/balancing/balancer.h"
+#include "directory/planning/detector.h"
+#include "directory/planning/drainer.h"
+
+namespace pagepool::directory {
+
+/// The parts that decide where copies go, in their order of precedence: repair, drain, balance.
+class Planner {
+ public:
+  explicit Planner(Term& term) : term_(term) {}
+
+  /// Called just before a commit, so that a move starts in the same commit in which the last one ends.
+  void run();
+  /// Starts to move one page's primary. False if it cannot just now.
+  [[nodiscard]] bool move_by_hand(PageKey key, const ServerEntry& to);
+  void begin_stop() { stopping_ = true; }
+  [[nodiscard]] bool has_stopped() const { return stopping_ && term_.table.moves().empty(); }
+
+ private:
+  void share_out_rates();
+
+  Term& term_;
+  bool stopping_ = false;
+  Folder folder_{term_};
+
+ public:
+  Chooser chooser{term_};
+  Repairer repairer{term_, chooser};
+  Mover mover{term_, repairer};
+  Detector detector{term_, mover};
+  Drainer drainer{term_, chooser, mover};
+  Loads loads{term_};
+  Balancer balancer{term_, chooser, mover, loads, folder_};
+};
+
+}  // namespace pagepool::directory

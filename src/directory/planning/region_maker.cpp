@@ -1,0 +1,61 @@
+#include "directory/planning/region_maker.h"
+
+#include <bit>
+
+namespace pagepool::directory {
+namespace {
+
+constexpr uint64_t kExtentsPerNode = 16;
+constexpr uint64_t kMostExtentPages = 1U << 18U;
+constexpr int kRunsPerTurn = 512;
+
+int64_t primary_surplus(const NodeEntry& node) {
+  return static_cast<int64_t>(2 * node.usage.planned_primaries()) -
+         static_cast<int64_t>(node.usage.planned_copies());
+}
+
+}  // namespace
+
+RegionMaker::RegionMaker(Term& term, Chooser& chooser, const std::string& name, uint64_t pages, Caller caller)
+    : term_(term), chooser_(chooser), caller_(caller) {
+  uint64_t nodes = 0;
+  for (const ServerEntry* server : chooser_.ready_servers())
+    nodes += server->is_draining() ? 0 : server->members.size();
+  const uint64_t share = pages / (kExtentsPerNode * std::max<uint64_t>(nodes, 1));
+  record_.region = {term_.table.totals().newest_region + 1, pages, name};
+  record_.extent_pages = std::clamp<uint64_t>(std::bit_floor(share), 1, kMostExtentPages);
+  next_ = keys_of(record_.region).first;
+  term_.record(record_);
+}
+
+RegionMaker::Progress RegionMaker::advance() {
+  for (int runs = 0; next_ < keys_of(region()).end; ++runs) {
+    if (runs == kRunsPerTurn) return Progress::kUnderWay;
+    const uint64_t placed = place({next_, term_.table.extent_of(next_).end});
+    if (placed == 0) {
+      term_.drop_region(region().id, {});
+      return Progress::kNoSpace;
+    }
+    next_ += placed;
+  }
+  term_.record(FinishRegion{region().id, caller_});
+  return Progress::kMade;
+}
+
+uint64_t RegionMaker::place(Range range) {
+  // The last free pages of a pool may lie in pieces smaller than an extent.
+  for (uint64_t pages = range.size(); pages > 0; pages /= 2) {
+    const NodeEntry* primary = chooser_.choose({.pages = pages});
+    const NodeEntry* backup =
+        primary != nullptr ? chooser_.choose({.pages = pages, .beside = primary}) : nullptr;
+    if (backup == nullptr) continue;
+    if (primary_surplus(*backup) < primary_surplus(*primary)) std::swap(primary, backup);
+    const PageKey extent = term_.table.extent_of(range.first).first;
+    term_.put_run({range.first, range.first + pages},
+                  transition::create(extent, primary->id(), backup->id(), term_.table.next_epoch()));
+    return pages;
+  }
+  return 0;
+}
+
+}  // namespace pagepool::directory

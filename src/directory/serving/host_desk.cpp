@@ -1,0 +1,102 @@
+#include "directory/serving/host_desk.h"
+
+#include <fmt/core.h>
+
+#include "directory/serving/names.h"
+
+namespace pagepool::directory {
+namespace {
+
+constexpr size_t kMostHosts = 65536;
+constexpr size_t kMostFences = 4096;
+
+}  // namespace
+
+HostDesk::HostDesk(Term& term) : term_(term) {
+  for (const auto& [id, host] : term_.table.hosts()) {
+    attendance_[id].heard = term_.now();
+    by_nonce_[host.nonce] = id;
+  }
+}
+
+void HostDesk::on_enrol(LinkId link, const Enrol& enrol) {
+  Outbox& outbox = term_.outbox;
+  const HostId newest = term_.table.totals().newest_host;
+  if ((!enrol.name.empty() && !is_valid_name(enrol.name)) || enrol.host > newest) return outbox.close(link);
+  if (enrol.host != HostId{} && !attendance_.contains(enrol.host)) {
+    outbox.send(link, Enrolled{enrol.host, true});
+    return outbox.close(link);
+  }
+  if (enrol.host == HostId{} && !by_nonce_.contains(enrol.nonce) && attendance_.size() < kMostHosts) {
+    by_nonce_[enrol.nonce] = HostId{raw(newest) + 1};
+    term_.record(HostRecord{by_nonce_[enrol.nonce], enrol.name, enrol.nonce});
+  }
+  const auto known = by_nonce_.find(enrol.nonce);
+  if (known == by_nonce_.end() || (enrol.host != HostId{} && enrol.host != known->second))
+    return outbox.close(link);
+
+  const HostId host = known->second;
+  Attendance& attendance = attendance_[host];
+  if (attendance.link != kNoLink && outbox.peer(attendance.link)->arrival > outbox.peer(link)->arrival) {
+    return outbox.close(link);
+  }
+  hang_up(attendance);
+  attendance.link = link;
+  attendance.heard = term_.now();
+  outbox.peer(link)->host = host;
+  outbox.send(link, Enrolled{host});
+  term_.views.subscribe(link);
+}
+
+void HostDesk::on_presence(HostId host, const Presence& presence) {
+  Attendance& attendance = attendance_.at(host);
+  attendance.heard = term_.now();
+  attendance.expired = presence.expired;
+  waits_.add(presence.waits, term_.now());
+  term_.outbox.send(attendance.link, Presence{presence.expired});
+}
+
+void HostDesk::on_close(HostId host) { hang_up(attendance_.at(host)); }
+
+void HostDesk::hang_up(Attendance& attendance) {
+  term_.views.unsubscribe(attendance.link);
+  term_.outbox.close(std::exchange(attendance.link, kNoLink));
+}
+
+void HostDesk::retire(HostId host) {
+  by_nonce_.erase(term_.table.hosts().at(host).nonce);
+  term_.retire_host(host);
+  Attendance& attendance = attendance_.at(host);
+  if (attendance.link != kNoLink) term_.outbox.send(attendance.link, Enrolled{host, true});
+  hang_up(attendance);
+  attendance_.erase(host);
+}
+
+void HostDesk::run() {
+  const Duration limit = term_.settings.host_retirement;
+  if (!trigger_.fires(term_.now(), std::min<Duration>(limit / 8, 1s))) return;
+  std::vector<HostId> absent;
+  for (const auto& [host, attendance] : attendance_) {
+    if (term_.now() - attendance.heard > limit && term_.watch.since(attendance.heard) > limit / 64)
+      absent.push_back(host);
+  }
+  for (const HostId host : absent) {
+    term_.outbox.note("host_retired_for_silence");
+    term_.outbox.log(fmt::format("retiring host {}, which is out of touch", raw(host)));
+    retire(host);
+  }
+}
+
+bool HostDesk::fence(HostId host) {
+  if (attendance_.contains(host)) retire(host);
+  if (fences_.size() >= kMostFences) fences_.clear();
+  const Totals& totals = term_.table.totals();
+  // An evicted primary may still hold a write of the host, until its backups have stopped listening to it.
+  const uint64_t index =
+      std::max(fences_.try_emplace(host, totals.index).first->second, totals.last_eviction);
+  return std::ranges::all_of(term_.table.nodes(), [&](const auto& listed) {
+    return listed.second.evicted() || term_.watch.contact(listed.first).settled >= index;
+  });
+}
+
+}  // namespace pagepool::directory

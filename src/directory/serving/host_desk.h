@@ -1,0 +1,43 @@
+#pragma once
+
+#include "directory/serving/wait_series.h"
+#include "directory/term/term.h"
+
+namespace pagepool::directory {
+
+/// Enrols hosts, keeps track of their presence, and retires them.
+class HostDesk {
+ public:
+  struct Attendance {
+    LinkId link{};
+    Instant heard{};
+    bool expired = false;
+  };
+
+  explicit HostDesk(Term& term);
+
+  void on_enrol(LinkId link, const Enrol& enrol);
+  void on_presence(HostId host, const Presence& presence);
+  void on_close(HostId host);
+  void retire(HostId host);
+  /// Retires the hosts that have been out of touch for too long.
+  void run();
+  /// Retires `host` unless it is retired already. True once no write of it can land.
+  [[nodiscard]] bool fence(HostId host);
+
+  [[nodiscard]] const Attendance& attendance(HostId host) const { return attendance_.at(host); }
+  [[nodiscard]] const WaitSeries& waits() const { return waits_; }
+
+ private:
+  void hang_up(Attendance& attendance);
+
+  Term& term_;
+  std::map<HostId, Attendance> attendance_;
+  absl::btree_map<uint64_t, HostId> by_nonce_;
+  /// For each fence under way, an index at or after the host's retirement.
+  absl::btree_map<HostId, uint64_t> fences_;
+  WaitSeries waits_;
+  Trigger trigger_;
+};
+
+}  // namespace pagepool::directory

@@ -1,0 +1,197 @@
+#include "directory/serving/region_desk.h"
+
+#include <fmt/core.h>
+
+#include "directory/planning/capacity.h"
+#include "directory/serving/names.h"
+
+namespace pagepool::directory {
+namespace {
+
+constexpr size_t kMostWaitingCalls = 65536;
+constexpr size_t kMostRegions = 16384;
+constexpr size_t kMostRuns = 2'000'000;
+constexpr size_t kLayoutRunsPerTurn = 50'000;
+constexpr size_t kMostUnsentBytes = 64 << 20;
+
+std::string no_such_region(const std::string& name) {
+  return fmt::format("there is no region named {}", name);
+}
+
+}  // namespace
+
+RegionDesk::RegionDesk(Term& term, Chooser& chooser) : term_(term), chooser_(chooser) {
+  // Nobody was told that these exist, and whoever asked for one will ask again.
+  std::vector<uint32_t> half_made;
+  for (const auto& [id, record] : term_.table.regions()) {
+    if (!record.ready) half_made.push_back(id);
+  }
+  for (const uint32_t id : half_made) {
+    term_.outbox.note("half_made_region_dropped");
+    term_.drop_region(id, {});
+  }
+}
+
+bool RegionDesk::on_call(LinkId link, HostId host, RegionCall request) {
+  if (request.verb > RegionVerb::kLocate || changes_.size() + layouts_.size() >= kMostWaitingCalls)
+    return false;
+  const Caller caller{host, request.tag};
+  Call call{link, caller, std::move(request), term_.now()};
+  const RegionVerb verb = call.request.verb;
+  if (verb == RegionVerb::kLocate) {
+    locate(call);
+  } else if (verb == RegionVerb::kList) {
+    list(call);
+  } else if (!is_valid_name(call.request.name)) {
+    refuse(call, Status::invalid, fmt::format("a region's name {}", kNameRule));
+  } else if (verb != RegionVerb::kOpen) {
+    changes_.push_back(std::move(call));
+  } else if (const Region* region = term_.table.region_named(call.request.name)) {
+    term_.confirm();
+    layouts_.push_back({link, caller.tag, region->id});
+  } else {
+    refuse(call, Status::no_region, no_such_region(call.request.name));
+  }
+  return true;
+}
+
+bool RegionDesk::make_changes() {
+  if (changes_.empty()) return false;
+  const Call& call = changes_.front();
+  if (!maker_ && !begin(call)) return false;
+  if (maker_) {
+    const RegionMaker::Progress progress = maker_->advance();
+    if (progress == RegionMaker::Progress::kUnderWay) return true;
+    if (progress == RegionMaker::Progress::kMade) {
+      layouts_.push_back({call.link, call.caller.tag, maker_->region().id});
+    } else {
+      refuse(call, Status::no_space, "no two servers that are in touch have room for the rest of the region");
+    }
+    maker_.reset();
+  }
+  changes_.pop_front();
+  return !changes_.empty();
+}
+
+bool RegionDesk::begin(const Call& call) {
+  if (term_.outbox.peer(call.link) == nullptr || answer_again(call)) return true;
+  if (call.request.verb == RegionVerb::kCreate) return begin_create(call);
+  if (const Region* region = term_.table.region_named(call.request.name)) {
+    const RegionReply reply{.tag = call.caller.tag, .regions = {*region}};
+    term_.drop_region(region->id, call.caller);
+    term_.views.flush();
+    term_.outbox.send(call.link, reply);
+  } else {
+    refuse(call, Status::no_region, no_such_region(call.request.name));
+  }
+  return true;
+}
+
+bool RegionDesk::answer_again(const Call& call) {
+  const auto host = term_.table.hosts().find(call.caller.host);
+  if (host == term_.table.hosts().end()) return false;
+  const auto finished = std::ranges::find(host->second.calls, call.caller.tag, &FinishedCall::tag);
+  if (finished == host->second.calls.end()) return false;
+  term_.outbox.note("region_call_repeated");
+  if (call.request.verb == RegionVerb::kCreate && term_.table.regions().contains(finished->region.id)) {
+    layouts_.push_back({call.link, call.caller.tag, finished->region.id});
+  } else {
+    term_.outbox.send(call.link, RegionReply{.tag = call.caller.tag, .regions = {finished->region}});
+  }
+  return true;
+}
+
+bool RegionDesk::begin_create(const Call& call) {
+  const Table& table = term_.table;
+  const RegionCall& request = call.request;
+  std::vector<const ServerEntry*> servers = chooser_.ready_servers();
+  // A server that is about to be ready should get its share.
+  const auto listed =
+      std::ranges::count_if(table.servers(), [](const auto& entry) { return !entry.second.members.empty(); });
+  if (std::ssize(servers) < listed && term_.now() - call.arrived < term_.settings.silence) return false;
+  std::erase_if(servers, [](const ServerEntry* server) { return server->is_draining(); });
+
+  if (request.pages == 0 || request.pages > kMaxRegionPages) {
+    refuse(call, Status::invalid, fmt::format("a region has 1 to {} pages", kMaxRegionPages));
+  } else if (table.region_named(request.name) != nullptr) {
+    refuse(call, Status::exists, fmt::format("a region named {} exists already", request.name));
+  } else if (table.regions().size() >= kMostRegions || table.runs().size() >= kMostRuns ||
+             table.totals().newest_region == kMaxRegionId) {
+    refuse(call, Status::no_space, "the directory's table is full");
+  } else if (const auto shortfall = find_shortfall(table, servers, request.pages)) {
+    refuse(call, Status::no_space, fmt::format("the region does not fit: {}", shortfall->explanation));
+  } else {
+    maker_.emplace(term_, chooser_, request.name, request.pages, call.caller);
+  }
+  return true;
+}
+
+void RegionDesk::locate(const Call& call) {
+  const PageKey key = call.request.key;
+  const auto found = term_.table.regions().find(region_of(key));
+  if (found == term_.table.regions().end() || !found->second.ready) {
+    refuse(call, Status::no_region, "the region does not exist");
+  } else if (page_of(key) >= found->second.region.pages) {
+    refuse(call, Status::out_of_range, "the page is past the end of the region");
+  } else {
+    term_.views.flush();
+    std::ignore = send_layout(call.link, call.caller.tag, found->second.region, term_.table.extent_of(key));
+  }
+}
+
+void RegionDesk::list(const Call& call) {
+  RegionReply reply{.tag = call.caller.tag};
+  for (const auto& [id, record] : term_.table.regions()) {
+    if (record.ready) reply.regions.push_back(record.region);
+  }
+  term_.confirm();
+  term_.outbox.send(call.link, reply);
+}
+
+void RegionDesk::refuse(const Call& call, Status status, std::string message) {
+  term_.confirm();
+  term_.outbox.send(call.link, RegionReply{call.caller.tag, status, std::move(message)});
+}
+
+bool RegionDesk::send_layouts() {
+  if (layouts_.empty()) return false;
+  if (unsent_bytes() > kMostUnsentBytes) return false;
+  // Hosts must know of the nodes that a layout names, and nodes of a region before it is used.
+  term_.views.flush();
+  for (size_t runs = 0; !layouts_.empty() && runs < kLayoutRunsPerTurn; layouts_.pop_front()) {
+    const auto [link, tag, id] = layouts_.front();
+    if (term_.outbox.peer(link) == nullptr) continue;
+    const auto found = term_.table.regions().find(id);
+    if (found == term_.table.regions().end()) {
+      term_.outbox.send(link, RegionReply{tag, Status::no_region, "the region was dropped"});
+      continue;
+    }
+    runs += send_layout(link, tag, found->second.region, keys_of(found->second.region));
+    recently_sent_.emplace_back(term_.now(), link);
+  }
+  return !layouts_.empty();
+}
+
+size_t RegionDesk::send_layout(LinkId link, uint64_t tag, const Region& region, Range within) {
+  RegionReply reply{.tag = tag, .regions = {region}};
+  term_.table.runs().for_each(within, [&](Range range, const Placement& run) {
+    reply.layout.push_back({range, location_of(run)});
+  });
+  term_.outbox.send(link, reply);
+  return reply.layout.size();
+}
+
+size_t RegionDesk::unsent_bytes() {
+  // A host that has stopped reading is left to the network to drop, and does not hold up the others.
+  while (!recently_sent_.empty() &&
+         term_.now() - recently_sent_.front().first > term_.settings.link_timeout) {
+    recently_sent_.pop_front();
+  }
+  size_t bytes = term_.outbox.held_bytes();
+  for (const auto& [when, link] : recently_sent_) {
+    if (term_.outbox.peer(link) != nullptr) bytes += term_.outbox.backlog(link);
+  }
+  return bytes;
+}
+
+}  // namespace pagepool::directory

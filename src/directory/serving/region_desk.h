@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "directory/planning/region_maker.h"
+
+namespace pagepool::directory {
+
+/// Answers RegionCalls. Creates and drops take their turn one at a time, and layouts go out at a pace that
+/// bounds memory and leaves time for heartbeats.
+class RegionDesk {
+ public:
+  RegionDesk(Term& term, Chooser& chooser);
+
+  /// False if the call is malformed, or too many are waiting.
+  [[nodiscard]] bool on_call(LinkId link, HostId host, RegionCall call);
+  /// Each does a bounded amount of work, and says whether more can be done at once.
+  [[nodiscard]] bool make_changes();
+  [[nodiscard]] bool send_layouts();
+  [[nodiscard]] bool has_layouts_waiting() const { return !layouts_.empty(); }
+
+ private:
+  struct Call {
+    LinkId link{};
+    Caller caller;
+    RegionCall request;
+    Instant arrived{};
+  };
+
+  struct Layout {
+    LinkId link{};
+    uint64_t tag = 0;
+    uint32_t region = 0;
+  };
+
+  /// False if the call must wait.
+  [[nodiscard]] bool begin(const Call& call);
+  [[nodiscard]] bool begin_create(const Call& call);
+  [[nodiscard]] bool answer_again(const Call& call);
+  void locate(const Call& call);
+  void list(const Call& call);
+  void refuse(const Call& call, Status status, std::string message);
+  [[nodiscard]] size_t send_layout(LinkId link, uint64_t tag, const Region& region, Range within);
+  [[nodiscard]] size_t unsent_bytes();
+
+  Term& term_;
+  Chooser& chooser_;
+  std::deque<Call> changes_;
+  std::optional<RegionMaker> maker_;  ///< For the first of changes_.
+  std::deque<Layout> layouts_;
+  std::deque<std::pair<Instant, LinkId>> recently_sent_;
+};
+
+}  // namespace pagepool::directory

@@ -1,0 +1,114 @@
+// Keeps the table's indexes and counters in step with its runs.
+#include "directory/table/table.h"
+
+namespace pagepool {
+namespace {
+
+void tally(bool in, uint64_t& total, Range range) {
+  total = in ? total + range.size() : total - range.size();
+}
+
+template <typename Key>
+void tally(bool in, absl::btree_map<Key, uint64_t>& totals, Key key, Range range) {
+  uint64_t& total = totals[key];
+  tally(in, total, range);
+  if (total == 0) totals.erase(key);
+}
+
+template <typename Value>
+void mark(bool in, RangeMap<Value>& map, Range range, const Value& value = {}) {
+  if (in) {
+    map.assign(range, value);
+  } else {
+    map.erase(range);
+  }
+}
+
+}  // namespace
+
+std::optional<Move> move_of(const Placement& placement) {
+  if (placement.target != kNoNode) {
+    return Move{placement.since, placement.primary, placement.primary, placement.target};
+  }
+  if (placement.backup != kNoNode && placement.incoming != kNoNode) {
+    return Move{placement.epoch, placement.primary, placement.backup, placement.incoming};
+  }
+  return std::nullopt;
+}
+
+void Table::index(Way way, Range range, const Placement& placement) {
+  const bool in = way == Way::kIn;
+  if (placement.condition == Condition::kLost) {
+    tally(in, lost_, region_of(range.first), range);
+    return;
+  }
+  tally(in, pages_, range);
+  if (placement.condition == Condition::kMerging) tally(in, merging_, region_of(range.first), range);
+  index_nodes(way, range, placement);
+  index_pairs(way, range, placement);
+
+  if (placement.backup == kNoNode) {
+    tally(in, damaged_pages_, range);
+    mark(in, damaged_, range);
+  } else if (const auto move = move_of(placement)) {
+    index_move(way, range, *move);
+  } else {
+    auto& idle = nodes_.at(placement.primary).idle;
+    RangeSet& shared = idle[placement.backup];
+    mark(in, shared, range);
+    if (shared.empty()) idle.erase(placement.backup);
+  }
+}
+
+void Table::index_nodes(Way way, Range range, const Placement& placement) {
+  const bool in = way == Way::kIn;
+  const bool repairing = placement.backup == kNoNode && placement.incoming != kNoNode &&
+                         (placement.condition == Condition::kServed || !placement.sources.empty());
+  for_each_named(placement, [&](NodeId id) {
+    NodeEntry& node = nodes_.at(id);
+    node.changed_at = totals_.index;
+    mark(in, node.runs, range);
+    if (!placement.has_copy_on(id)) {
+      tally(in, node.remnant, range);
+      return;
+    }
+    count(way, id, &Usage::copies, range);
+    if (id == placement.primary) count(way, id, &Usage::primaries, range);
+    if (repairing) tally(in, node.repairing, range);
+  });
+}
+
+void Table::index_pairs(Way way, Range range, const Placement& placement) {
+  const bool in = way == Way::kIn;
+  if (placement.primary == kNoNode) return;
+  NodeEntry& primary = nodes_.at(placement.primary);
+  for (const NodeId id : {placement.backup, placement.incoming, placement.target}) {
+    if (id == kNoNode) continue;
+    NodeEntry& other = nodes_.at(id);
+    tally(in, primary.partners, id, range);
+    tally(in, other.partners, primary.id(), range);
+    // A target will replicate with the backup, and not with the primary that it replaces.
+    ServerEntry& mate = *(id == placement.target ? nodes_.at(placement.backup) : primary).server;
+    tally(in, mate.partners, other.record.server, range);
+    tally(in, other.server->partners, mate.record.id, range);
+  }
+}
+
+void Table::index_move(Way way, Range range, const Move& move) {
+  const bool in = way == Way::kIn;
+  mark(in, moves_, range, move);
+  for (const NodeId id : {move.sender, move.from, move.to}) mark(in, nodes_.at(id).moves, range, move);
+  count(way, move.from, &Usage::leaving, range);
+  if (move.of_primary()) {
+    count(way, move.from, &Usage::leaving_primaries, range);
+    count(way, move.to, &Usage::arriving_primaries, range);
+  }
+}
+
+void Table::count(Way way, NodeId node, uint64_t Usage::*field, Range range) {
+  NodeEntry& counted = nodes_.at(node);
+  tally(way == Way::kIn, counted.usage.*field, range);
+  tally(way == Way::kIn, counted.server->usage.*field, range);
+}
+
+}  // namespace pagepool

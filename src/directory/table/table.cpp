@@ -1,0 +1,153 @@
+#include "directory/table/table.h"
+
+namespace pagepool {
+namespace {
+
+/// More than the creates and drops that one client can have under way.
+constexpr size_t kRememberedCalls = 64;
+
+}  // namespace
+
+void Table::apply(const Change& change) {
+  ++totals_.index;
+  restore(change);
+}
+
+void Table::restore(const Change& change) {
+  std::visit([this](const auto& held) { take(held); }, change);
+}
+
+void Table::describe(const std::function<void(const Change&)>& yield) const {
+  yield(totals_);
+  yield(rebalance_);
+  for (const Position start : terms_) yield(BeginTerm{start});
+  for (const auto& [id, server] : servers_) yield(server.record);
+  for (const auto& [id, node] : nodes_) yield(node.record);
+  for (const auto& [id, host] : hosts_) yield(host);
+  for (const auto& [id, region] : regions_) yield(region);
+  for (const PageKey key : pins_) yield(Pin{key, true});
+  runs_.for_each(kEverything, [&](Range range, const Placement& placement) { yield(Run{range, placement}); });
+}
+
+bool Table::extends(Position position) const {
+  if (position.index == 0) return true;
+  uint64_t last = totals_.index;
+  for (auto start = terms_.rbegin(); start != terms_.rend(); ++start) {
+    if (start->term == position.term) return start->index < position.index && position.index <= last;
+    last = start->index;
+  }
+  return false;
+}
+
+Range Table::extent_of(PageKey key) const {
+  const RegionRecord& record = regions_.at(region_of(key));
+  const PageKey first = key - page_of(key) % record.extent_pages;
+  return Range{first, first + record.extent_pages}.clipped_to(keys_of(record.region));
+}
+
+const NodeEntry* Table::member(NodeId id) const {
+  const auto found = nodes_.find(id);
+  return found != nodes_.end() && !found->second.evicted() ? &found->second : nullptr;
+}
+
+const ServerEntry* Table::server_named(std::string_view name) const {
+  for (const auto& [id, server] : servers_) {
+    if (server.name() == name) return &server;
+  }
+  return nullptr;
+}
+
+const Region* Table::region_named(const std::string& name) const {
+  const auto found = region_ids_.find(name);
+  return found != region_ids_.end() ? &regions_.at(found->second).region : nullptr;
+}
+
+void Table::take(const Run& run) {
+  runs_.for_each(run.range, [&](Range range, const Placement& old) { index(Way::kOut, range, old); });
+  if (!run.placement.exists()) {
+    runs_.erase(run.range);
+    return;
+  }
+  runs_.assign(run.range, run.placement);
+  index(Way::kIn, run.range, run.placement);
+  totals_.horizon = std::max({totals_.horizon, run.placement.epoch, run.placement.since});
+}
+
+void Table::take(const ServerRecord& record) {
+  servers_[record.id].record = record;
+  totals_.newest_server = std::max(totals_.newest_server, record.id);
+}
+
+void Table::take(const NodeRecord& record) {
+  NodeEntry& node = nodes_[record.member.id];
+  ServerEntry& server = servers_.at(record.server);
+  const bool was_member = std::erase(server.members, &node) > 0;
+  if (was_member) server.capacity -= node.record.capacity_pages;
+  node.record = record;
+  node.server = &server;
+  totals_.newest_node = std::max(totals_.newest_node, node.id());
+
+  if (!node.evicted()) {
+    server.capacity += record.capacity_pages;
+    server.members.push_back(&node);
+    std::ranges::sort(server.members, {}, [](const NodeEntry* member) { return member->record.shard; });
+    return;
+  }
+  if (std::ranges::find(server.evicted, &node) == server.evicted.end()) server.evicted.push_back(&node);
+  if (was_member) {
+    totals_.last_eviction = totals_.index;
+    if (server.members.empty()) ++totals_.evictions;
+  }
+}
+
+void Table::take(const HostRecord& record) {
+  hosts_[record.id] = record;
+  totals_.newest_host = std::max(totals_.newest_host, record.id);
+}
+
+void Table::take(const RegionRecord& record) {
+  regions_[record.region.id] = record;
+  if (record.ready) region_ids_[record.region.name] = record.region.id;
+  totals_.newest_region = std::max(totals_.newest_region, record.region.id);
+}
+
+void Table::take(const FinishRegion& finish) {
+  RegionRecord record = regions_.at(finish.id);
+  record.ready = true;
+  take(record);
+  remember(finish.caller, record.region);
+}
+
+void Table::take(const DropRegion& drop) {
+  const RegionRecord record = regions_.at(drop.id);
+  const Range keys = keys_of(record.region);
+  take(Run{keys, {}});
+  pins_.erase(pins_.lower_bound(keys.first), pins_.lower_bound(keys.end));
+  if (record.ready) region_ids_.erase(record.region.name);
+  regions_.erase(drop.id);
+  remember(drop.caller, record.region);
+}
+
+void Table::take(const ForgetNode& forget) {
+  NodeEntry& node = nodes_.at(forget.id);
+  std::erase(node.server->evicted, &node);
+  nodes_.erase(forget.id);
+}
+
+void Table::take(const Pin& pin) {
+  if (pin.held) {
+    pins_.insert(pin.key);
+  } else {
+    pins_.erase(pin.key);
+  }
+}
+
+void Table::remember(Caller caller, const Region& region) {
+  const auto host = hosts_.find(caller.host);
+  if (host == hosts_.end()) return;
+  std::vector<FinishedCall>& calls = host->second.calls;
+  if (calls.size() == kRememberedCalls) calls.erase(calls.begin());
+  calls.push_back({caller.tag, region});
+}
+
+}  // namespace pagepool

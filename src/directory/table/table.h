@@ -1,0 +1,182 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <map>
+
+#include "directory/table/changes.h"
+
+namespace pagepool {
+
+using RangeSet = RangeMap<std::monostate>;
+
+/// An elective operation: the move of a primary, or of a whole backup.
+struct Move {
+  Epoch id{};
+  NodeId sender{};
+  NodeId from{};
+  NodeId to{};
+
+  [[nodiscard]] bool of_primary() const { return from == sender; }
+  bool operator==(const Move&) const = default;
+};
+
+[[nodiscard]] std::optional<Move> move_of(const Placement& placement);
+
+/// Pages, as the runs add up.
+struct Usage {
+  uint64_t copies = 0;  ///< Of every kind, unfinished ones too.
+  uint64_t primaries = 0;
+  uint64_t arriving_primaries = 0;
+  uint64_t leaving_primaries = 0;
+  uint64_t leaving = 0;  ///< Of either kind.
+
+  /// Once the moves in flight have finished.
+  [[nodiscard]] uint64_t planned_copies() const { return copies - leaving; }
+  [[nodiscard]] uint64_t planned_primaries() const {
+    return primaries + arriving_primaries - leaving_primaries;
+  }
+};
+
+struct ServerEntry;
+
+struct NodeEntry {
+  NodeRecord record;
+  ServerEntry* server = nullptr;
+  Usage usage;
+  uint64_t remnant = 0;     ///< Pages whose lineage names it although it has no assigned copy.
+  uint64_t repairing = 0;   ///< Pages that it is filling or being filled with, after an eviction.
+  uint64_t changed_at = 0;  ///< No run that names it, or did, has changed since this index.
+  RangeSet runs;            ///< All that name it.
+  absl::btree_map<NodeId, uint64_t> partners;  ///< Pages of which one is primary and the other has a copy.
+  absl::btree_map<NodeId, RangeSet> idle;      ///< Its primaries that may move, by their whole backup.
+  RangeMap<Move> moves;                        ///< All that it has a part in.
+
+  [[nodiscard]] NodeId id() const { return record.member.id; }
+  [[nodiscard]] bool evicted() const { return record.member.evicted; }
+};
+
+struct ServerEntry {
+  ServerRecord record;
+  std::vector<const NodeEntry*> members;  ///< In the order of their shards.
+  std::vector<const NodeEntry*> evicted;
+  uint64_t capacity = 0;  ///< Of the members.
+  Usage usage;
+  absl::btree_map<ServerId, uint64_t> partners;  ///< Pages with a replica on each.
+
+  [[nodiscard]] const std::string& name() const { return record.profile.server; }
+  [[nodiscard]] bool is_complete() const { return members.size() == record.profile.shards; }
+  [[nodiscard]] bool is_draining() const { return record.drain.active; }
+};
+
+/// The page location table, its members, and indexes that spare everyone a scan of the runs.
+/// It is a function of the changes applied to it, and checks none of them.
+class Table {
+ public:
+  Table() = default;
+  ~Table() = default;
+  Table(const Table&) = delete;
+  Table& operator=(const Table&) = delete;
+  Table(Table&&) = default;
+  Table& operator=(Table&&) = default;
+
+  /// Applies the next change of the log.
+  void apply(const Change& change);
+  /// Applies a change of a snapshot, which leaves the position alone.
+  void restore(const Change& change);
+  /// Yields the changes that restore an empty table to this one.
+  void describe(const std::function<void(const Change&)>& yield) const;
+
+  [[nodiscard]] Position position() const { return {terms_.empty() ? 0 : terms_.back().term, totals_.index}; }
+  /// Whether this table's history passes through `position`.
+  [[nodiscard]] bool extends(Position position) const;
+  [[nodiscard]] const Totals& totals() const { return totals_; }
+  [[nodiscard]] Epoch next_epoch() const { return Epoch{raw(totals_.horizon) + 1}; }
+
+  [[nodiscard]] const RangeMap<Placement>& runs() const { return runs_; }
+  /// The pages that are not lost and have no whole backup.
+  [[nodiscard]] const RangeSet& damaged() const { return damaged_; }
+  [[nodiscard]] const RangeMap<Move>& moves() const { return moves_; }
+  /// Pages that are not lost.
+  [[nodiscard]] uint64_t pages() const { return pages_; }
+  [[nodiscard]] uint64_t damaged_pages() const { return damaged_pages_; }
+  [[nodiscard]] const absl::btree_map<uint32_t, uint64_t>& merging_by_region() const { return merging_; }
+  [[nodiscard]] const absl::btree_map<uint32_t, uint64_t>& lost_by_region() const { return lost_; }
+  /// The extent that holds `key`, whose region must exist.
+  [[nodiscard]] Range extent_of(PageKey key) const;
+
+  [[nodiscard]] const std::map<NodeId, NodeEntry>& nodes() const { return nodes_; }
+  [[nodiscard]] const NodeEntry& node(NodeId id) const { return nodes_.at(id); }
+  /// Null unless `id` is listed and not evicted.
+  [[nodiscard]] const NodeEntry* member(NodeId id) const;
+  [[nodiscard]] const std::map<ServerId, ServerEntry>& servers() const { return servers_; }
+  [[nodiscard]] const ServerEntry* server_named(std::string_view name) const;
+
+  [[nodiscard]] const std::map<uint32_t, RegionRecord>& regions() const { return regions_; }
+  /// Null unless the region is ready.
+  [[nodiscard]] const Region* region_named(const std::string& name) const;
+  [[nodiscard]] const std::map<HostId, HostRecord>& hosts() const { return hosts_; }
+  [[nodiscard]] const RebalanceOrder& rebalance() const { return rebalance_; }
+  [[nodiscard]] const absl::btree_set<PageKey>& pins() const { return pins_; }
+
+ private:
+  /// Whether a run is being added to the indexes or taken from them.
+  enum class Way : bool { kOut, kIn };
+
+  void take(const Run& run);
+  void take(const ServerRecord& record);
+  void take(const NodeRecord& record);
+  void take(const HostRecord& record);
+  void take(const RegionRecord& record);
+  void take(const RebalanceOrder& order) { rebalance_ = order; }
+  void take(const FinishRegion& finish);
+  void take(const DropRegion& drop);
+  void take(const ForgetNode& forget);
+  void take(const ForgetServer& forget) { servers_.erase(forget.id); }
+  void take(const RetireHost& retire) { hosts_.erase(retire.id); }
+  void take(const Pin& pin);
+  void take(const BeginTerm& begin) { terms_.push_back(begin.start); }
+  void take(const Totals& totals) { totals_ = totals; }
+  void remember(Caller caller, const Region& region);
+
+  void index(Way way, Range range, const Placement& placement);
+  void index_nodes(Way way, Range range, const Placement& placement);
+  void index_pairs(Way way, Range range, const Placement& placement);
+  void index_move(Way way, Range range, const Move& move);
+  void count(Way way, NodeId node, uint64_t Usage::*field, Range range);
+
+  Totals totals_;
+  std::vector<Position> terms_;
+  RangeMap<Placement> runs_;
+  std::map<NodeId, NodeEntry> nodes_;
+  std::map<ServerId, ServerEntry> servers_;
+  std::map<uint32_t, RegionRecord> regions_;
+  std::map<HostId, HostRecord> hosts_;
+  RebalanceOrder rebalance_;
+  absl::btree_set<PageKey> pins_;
+
+  std::map<std::string, uint32_t> region_ids_;
+  RangeSet damaged_;
+  RangeMap<Move> moves_;
+  uint64_t pages_ = 0;
+  uint64_t damaged_pages_ = 0;
+  absl::btree_map<uint32_t, uint64_t> merging_;
+  absl::btree_map<uint32_t, uint64_t> lost_;
+};
+
+/// Calls `visit(id)` once for each node that has a copy of the run or is in its lineage.
+template <typename Visit>
+void for_each_named(const Placement& placement, Visit&& visit) {
+  for (const NodeId id : {placement.primary, placement.backup, placement.incoming, placement.target}) {
+    if (id != kNoNode) visit(id);
+  }
+  const auto visit_remnant = [&](NodeId id) {
+    if (id != kNoNode && !placement.has_copy_on(id)) visit(id);
+  };
+  visit_remnant(placement.lineage.elder);
+  visit_remnant(placement.lineage.keeper);
+  for (const NodeId id : placement.lineage.witnesses) visit_remnant(id);
+}
+
+}  // namespace pagepool

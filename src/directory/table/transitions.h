@@ -1,0 +1,52 @@
+// Every change that a run can undergo: the table in docs/protocol.md, as pure functions. `next` is a fresh
+// epoch.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "protocol/directory_messages.h"
+
+namespace pagepool::transition {
+
+enum class Fate : uint8_t {
+  kMember,
+  kAway,       ///< Evicted, and its copies are out of reach.
+  kInherited,  ///< Evicted, and its heir is a member.
+  kDead,
+};
+
+/// Tells the fate of any node that a run names.
+using Fates = std::function<Fate(NodeId)>;
+/// Finds a member for a new copy, on another server than `beside` if that is a node. It may find none.
+using Recruit = std::function<NodeId(NodeId beside)>;
+
+[[nodiscard]] Placement create(PageKey extent, NodeId primary, NodeId backup, Epoch next);
+
+/// Served, with a whole backup and no operation.
+[[nodiscard]] bool is_idle(const Placement& run);
+[[nodiscard]] Placement move_primary(Placement run, NodeId target, uint32_t slice, Epoch next);
+[[nodiscard]] Placement move_backup(Placement run, NodeId incoming, Epoch next);
+/// Ends a move of either kind.
+[[nodiscard]] Placement cancel(Placement run, Epoch next);
+
+[[nodiscard]] bool has_intent(const Placement& run, Epoch since);
+/// `remainder` is the run that holds the start of the request's range. If that has the intent and the answer
+/// is empty, the intent must be cancelled.
+[[nodiscard]] std::optional<Placement> publish(const Run& remainder, const Publish& request, NodeId sender,
+                                               const Fates& fate);
+
+/// Whether `sender` may speak for the fill of `run` that was assigned at `epoch`.
+[[nodiscard]] bool is_filling(const Placement& run, Epoch epoch, NodeId sender, const Fates& fate);
+[[nodiscard]] Placement filled(Placement run, Epoch next);
+[[nodiscard]] Placement fill_failed(Placement run, const Recruit& recruit, Epoch next);
+
+[[nodiscard]] bool can_fold(const Placement& left, const Placement& right);
+[[nodiscard]] Placement fold(Placement left, const Placement& right, Epoch next);
+
+/// Takes evicted nodes out of their roles, fills the vacant ones, and brings a merge's sources up to date.
+/// Empty if there is nothing to change.
+[[nodiscard]] std::optional<Placement> repair(const Placement& run, const Fates& fate, const Recruit& recruit,
+                                              Epoch next);
+
+}  // namespace pagepool::transition

@@ -1,0 +1,85 @@
+#include "directory/term/term.h"
+
+#include <fmt/core.h>
+
+namespace pagepool::directory {
+
+Term::Term(Network& network, const Table& ledger_table, LedgerWriter& log, const Settings& pool_settings,
+           Instant now)
+    : settings(pool_settings),
+      table(ledger_table),
+      outbox(network, log),
+      watch(table, settings, now),
+      views(table, watch, outbox),
+      log_(log) {}
+
+uint64_t Term::confirm() {
+  log_.confirm();
+  return log_.ticket();
+}
+
+void Term::put_run(Range range, Placement placement) {
+  if (range != table.extent_of(range.first)) split_extents_.insert(placement.extent);
+  Run run{range, std::move(placement)};
+  views.on_run(run);
+  log_.record(std::move(run));
+}
+
+void Term::put_node(const NodeRecord& record) {
+  views.on_member(record.member);
+  log_.record(record);
+  ++node_changes_;
+}
+
+void Term::forget_node(NodeId node) {
+  views.on_forgotten(node);
+  log_.record(ForgetNode{node});
+}
+
+void Term::drop_region(uint32_t region, Caller caller) {
+  views.on_dropped(keys_of(table.regions().at(region).region));
+  log_.record(DropRegion{region, caller});
+}
+
+void Term::retire_host(HostId host) {
+  views.on_retired(host);
+  log_.record(RetireHost{host});
+}
+
+void Term::evict(const NodeEntry& node) {
+  NodeRecord record = node.record;
+  record.member.evicted = true;
+  put_node(record);
+  if (const LinkId link = watch.contact(node.id()).link; link != kNoLink) {
+    outbox.send(link, Evicted{});
+    outbox.close(link);
+  }
+  watch.on_eviction(node.id());
+}
+
+void Term::evict(const ServerEntry& server, std::string_view reason) {
+  if (server.members.empty()) return;
+  outbox.note("server_evicted");
+  outbox.log(fmt::format("evicting {}: {}", server.name(), reason));
+  while (!server.members.empty()) evict(*server.members.front());
+}
+
+void Term::declare_dead(const NodeEntry& node) {
+  if (node.record.dead) return;
+  NodeRecord record = node.record;
+  record.dead = true;
+  record.member.heir = kNoNode;
+  put_node(record);
+}
+
+transition::Fates Term::fates() const {
+  return [this](NodeId id) {
+    using transition::Fate;
+    const NodeRecord& record = table.node(id).record;
+    if (!record.member.evicted) return Fate::kMember;
+    if (record.dead) return Fate::kDead;
+    return table.member(record.member.heir) != nullptr ? Fate::kInherited : Fate::kAway;
+  };
+}
+
+}  // namespace pagepool::directory

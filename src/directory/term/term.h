@@ -1,0 +1,67 @@
+#pragma once
+
+#include "directory/table/transitions.h"
+#include "directory/term/views.h"
+
+namespace pagepool::directory {
+
+/// What all parts of a leader share for one term, and their only way to change the table: each change is
+/// applied at once, queued for etcd, and told to those whom it concerns once it is committed.
+class Term {
+ public:
+  Term(Network& network, const Table& ledger_table, LedgerWriter& log, const Settings& pool_settings,
+       Instant now);
+
+  const Settings& settings;
+  const Table& table;
+  Outbox outbox;
+  Watch watch;
+  Views views;
+
+  [[nodiscard]] Instant now() const { return watch.now(); }
+  /// What is sent from now on waits for a later commit, which proves that we still led when it was decided.
+  /// Returns that commit's number.
+  uint64_t confirm();
+
+  void put_run(Range range, Placement placement);
+  void put_node(const NodeRecord& record);
+  void forget_node(NodeId node);
+  void drop_region(uint32_t region, Caller caller);
+  void retire_host(HostId host);
+  /// For a change that no node or host needs to hear of.
+  void record(const Change& change) { log_.record(change); }
+
+  void evict(const NodeEntry& node);
+  void evict(const ServerEntry& server, std::string_view reason);
+  /// `node` must be evicted.
+  void declare_dead(const NodeEntry& node);
+  [[nodiscard]] transition::Fates fates() const;
+
+  /// Counts the changes to nodes.
+  [[nodiscard]] uint64_t node_changes() const { return node_changes_; }
+  /// The extents of which only a part has changed since the last call.
+  [[nodiscard]] absl::btree_set<PageKey> take_split_extents() { return std::exchange(split_extents_, {}); }
+
+ private:
+  LedgerWriter& log_;
+  uint64_t node_changes_ = 1;
+  absl::btree_set<PageKey> split_extents_;
+};
+
+/// Tells whether something has happened since it last said so, or else enough time has passed.
+class Trigger {
+ public:
+  /// `events` is any count that rises when the work is needed.
+  [[nodiscard]] bool fires(Instant now, Duration period, uint64_t events = 0) {
+    if (events == events_ && now < next_) return false;
+    events_ = events;
+    next_ = now + period;
+    return true;
+  }
+
+ private:
+  uint64_t events_ = 0;
+  Instant next_ = Instant::min();
+};
+
+}  // namespace pagepool::directory

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "directory/term/outbox.h"
+#include "directory/term/watch.h"
+
+namespace pagepool::directory {
+
+/// Collects what each node and host has yet to hear of the table, and sends it as one message a commit.
+class Views {
+ public:
+  Views(const Table& table, const Watch& watch, Outbox& outbox)
+      : table_(table), watch_(watch), outbox_(outbox) {}
+
+  /// Called before the table takes the change.
+  void on_run(const Run& run);
+  void on_member(const Member& member) { common_.members.push_back(member); }
+  void on_forgotten(NodeId node) { common_.forgotten.push_back(node); }
+  void on_retired(HostId host) { common_.retired.push_back(host); }
+  void on_dropped(Range keys) { common_.runs.push_back({keys, {}}); }
+  /// The node gets a View at the next flush, even an empty one.
+  void answer(NodeId node) { runs_.try_emplace(node); }
+  /// Pages a second for each move that a node sends. Nodes that are left out have no limit.
+  void set_limits(absl::btree_map<NodeId, uint64_t> limits);
+
+  void flush();
+  /// Everything so far must have been flushed before the node was given its link.
+  void send_complete(NodeId node);
+  /// Sends the members, and from now on their changes.
+  void subscribe(LinkId host_link);
+  void unsubscribe(LinkId host_link) { host_links_.erase(host_link); }
+
+ private:
+  [[nodiscard]] NodeId reader_of(NodeId named) const;
+  void send(NodeId node, View view);
+
+  const Table& table_;
+  const Watch& watch_;
+  Outbox& outbox_;
+  View common_;  ///< The part that every node gets.
+  std::map<NodeId, std::vector<Run>> runs_;
+  absl::btree_map<NodeId, uint64_t> limits_;
+  absl::btree_set<LinkId> host_links_;
+};
+
+}  // namespace pagepool::directory
