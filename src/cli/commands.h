@@ -7,6 +7,7 @@ namespace pagepool {
 
 void declare_init(const Command& program);
 void declare_bench(const Command& program);
+void declare_directory(const Command& program);
 void declare_etcd(const Command& program);
 void declare_status(const Command& program);
 void declare_movement(const Command& program);

@@ -32,7 +32,7 @@ int main(int count, char** arguments) {
       declare_failures,
       declare_init, declare_bench,
       declare_server,
-      declare_etcd,
+      declare_directory, declare_etcd,
   };
   // clang-format on
   return run_program(std::span(arguments, count), declarations);

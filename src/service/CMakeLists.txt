@@ -1,6 +1,6 @@
 find_package(prometheus-cpp REQUIRED)
 
-pagepool_layer(service pagepool_runtime pagepool_server PkgConfig::httplib OpenSSL::SSL
+pagepool_layer(service pagepool_runtime pagepool_server pagepool_directory PkgConfig::httplib OpenSSL::SSL
                nlohmann_json::nlohmann_json prometheus-cpp::core)
 
 # The dashboard's files are compiled in, so that the binary is all there is to install.

@@ -16,7 +16,7 @@ struct EtcdCluster {
   std::string token;  ///< Tells this pool's cluster from others.
   /// For EtcdCertificate. It takes both the operator's key and the servers'.
   std::string secret;
-  /// Both etcd's election timeout and the time that a member has to answer.
+  /// The time that a member has to answer. etcd's election timeout is two thirds of it.
   Duration patience{};
   Endpoint::Log log;  ///< Called from any thread.
 };

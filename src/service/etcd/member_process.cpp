@@ -16,7 +16,8 @@ namespace {
 using Arguments = std::vector<std::string>;
 
 Arguments arguments_for(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more) {
-  const auto heartbeat_ms = std::max<int64_t>(cluster.patience / 10ms, 1);
+  // An election should be over before the call that was lost with the old leader times out.
+  const auto heartbeat_ms = std::max<int64_t>(cluster.patience / 15ms, 1);
   Arguments all{
       "etcd", "--name=" + own.name, "--advertise-client-urls=" + url_of(own.etcd_client),
       "--initial-advertise-peer-urls=" + url_of(own.etcd_peer), "--listen-peer-urls=" + url_of(own.etcd_peer),

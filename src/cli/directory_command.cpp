@@ -1,0 +1,101 @@
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/daemon.h"
+#include "runtime/units.h"
+#include "service/etcd/etcd_store.h"
+#include "service/monitoring/directory_pages.h"
+
+namespace pagepool {
+namespace {
+
+/// A Directory on a thread of its own, joined to the network and to etcd.
+class DirectoryProcess {
+ public:
+  DirectoryProcess(const Config& config, const DirectoryEntry& own, const EtcdCluster& etcd)
+      : endpoint_(loop_, config, Role::kServer, etcd.log),
+        store_(etcd, [this](StoreAnswer answer) { deliver(std::move(answer)); }),
+        directory_(endpoint_, store_, config.settings, own.name, random_value<uint64_t>()) {
+    endpoint_.listen(own.address);
+    endpoint_.attach(directory_);
+    if (own.http.port != 0) {
+      const auto etcd_member_up = [own, patience = etcd.patience,
+                                   certificate = EtcdCertificate(etcd.secret, "localhost")] {
+        return EtcdGateway(own.etcd_client, certificate, patience).has_quorum();
+      };
+      http_.emplace(own.http, directory_pages(loop_, endpoint_, directory_, etcd_member_up));
+    }
+    thread_ = std::thread([this] { loop_.run(); });
+  }
+
+  ~DirectoryProcess() {
+    loop_.stop();
+    thread_.join();
+  }
+
+  DirectoryProcess(const DirectoryProcess&) = delete;
+  DirectoryProcess& operator=(const DirectoryProcess&) = delete;
+
+  void begin_stop() {
+    loop_.post([this] {
+      directory_.begin_stop();
+      endpoint_.touch();
+    });
+  }
+
+  /// Throws if the directory has halted.
+  bool has_stopped() {
+    const auto [halted, stopped] =
+        loop_.ask([this] { return std::pair(directory_.halted(), directory_.stopped()); }).get();
+    if (halted) throw std::runtime_error("the directory has halted: " + *halted);
+    return stopped;
+  }
+
+ private:
+  void deliver(StoreAnswer answer) {
+    loop_.post([this, answer = std::move(answer)] {
+      directory_.on_store(answer, clock_now());
+      endpoint_.touch();
+    });
+  }
+
+  Loop loop_;
+  Endpoint endpoint_;
+  EtcdStore store_;
+  Directory directory_;
+  std::optional<HttpServer> http_;
+  std::thread thread_;
+};
+
+Exit run_directory(const Invocation& call, const std::string& name) {
+  const StopSignals signals;
+  const Config config = call.config();
+  const DirectoryEntry& own = config.directory(name);
+  const Endpoint::Log log = daemon_log(name);
+  DirectoryProcess process(config, own, EtcdCluster(config, log));
+  log(fmt::format("listening on {}", format_address(own.address)));
+  while (!signals.wait(250ms)) process.has_stopped();
+
+  log("stopping once the moves in flight are done; a second signal stops at once");
+  process.begin_stop();
+  while (!process.has_stopped()) {
+    if (signals.wait(5ms)) break;
+  }
+  log("stopped");
+  return Exit::kOk;
+}
+
+}  // namespace
+
+void declare_directory(const Command& program) {
+  auto name = std::make_shared<std::string>();
+  program.subcommand("directory", "Run one directory process: the leader or a warm standby")
+      .required("--name", *name, "The directory's name in the pool's file")
+      .footer(
+          "Run 'pagepool etcd' under the same name beside it. On SIGTERM it finishes its moves in flight.")
+      .run([name](const Invocation& call) { return run_directory(call, *name); });
+}
+
+}  // namespace pagepool
