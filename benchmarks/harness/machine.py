@@ -29,8 +29,8 @@ def plan_cores(per_server: int = 4) -> Cores:
     if len(ALLOWED) < 8:
         return Cores([ALLOWED] * (SERVERS + 1), ALLOWED, ALLOWED)
     width = shards(per_server)
-    servers = [ALLOWED[i * width : (i + 1) * width] for i in range(SERVERS + 1)]
-    rest = ALLOWED[(SERVERS + 1) * width :]
+    servers = [ALLOWED[i * width:(i + 1) * width] for i in range(SERVERS + 1)]
+    rest = ALLOWED[(SERVERS + 1) * width:]
     control = max(1, int(2 * SCALE))
     return Cores(servers, rest[:control], rest[control:])
 

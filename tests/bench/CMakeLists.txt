@@ -1,1 +1,1 @@
-pagepool_test(bench pagepool_bench)
+pagepool_test(bench pagepool_bench pagepool_test_support)
