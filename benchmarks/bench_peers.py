@@ -18,7 +18,8 @@ DRAIN_LOAD = {"distribution": "zipf", "hosts": 400, "rate": machine.scaled(150_0
 STEADY_LOADS: dict[str, load.Options] = {
     "sparse": {"distribution": "zipf", "hosts": 400, "rate": machine.scaled(200_000)},
     "batched": {"distribution": "zipf", "hosts": 10, "depth": 64},
-    "sparse-peak": {"distribution": "zipf", "hosts": 400},
+    # Over loopback a server pays to wake a sleeping host, which would hide half of its own cost.
+    "sparse-peak": {"distribution": "zipf", "hosts": 400, "threads": machine.scaled(10), "spin": True},
     "lone": {"distribution": "zipf", "blocking": True, "reads": 1},
     "lone-write": {"distribution": "zipf", "blocking": True, "reads": 0},
     "hot-page": {"pages": 1, "hosts": 400, "depth": 4},
