@@ -169,14 +169,14 @@ PARTS: dict[str, tuple[Callable[[Pool], Figures], int]] = {
 
 
 def measure(arguments: argparse.Namespace) -> Figures:
-    figures: Figures = {"pages": program.pages(arguments, PAGES), "load_per_s": RATE}
-    for name in arguments.parts:
+    pages = program.pages(arguments, PAGES)
+
+    def on_fresh_pool(name: str) -> Figures:
         part, shards = PARTS[name]
-        with filled_pool(figures["pages"], arguments.set, shards) as pool:
-            found = part(pool)
-        program.show(name, found)
-        figures.update(found)
-    return figures
+        with filled_pool(pages, arguments.set, shards) as pool:
+            return part(pool)
+
+    return {"pages": pages, "load_per_s": RATE, **program.gather(arguments.parts, on_fresh_pool)}
 
 
 if __name__ == "__main__":

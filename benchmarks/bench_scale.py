@@ -141,12 +141,8 @@ PARTS = {"servers": many_servers, "hosts": many_hosts}
 
 
 def measure(arguments: argparse.Namespace) -> Figures:
-    figures: Figures = {"pages": program.pages(arguments, WRITTEN_PAGES)}
-    for name in arguments.parts:
-        found = PARTS[name](figures["pages"], arguments.set)
-        program.show(name, found)
-        figures.update(found)
-    return figures
+    pages = program.pages(arguments, WRITTEN_PAGES)
+    return {"pages": pages, **program.gather(arguments.parts, lambda name: PARTS[name](pages, arguments.set))}
 
 
 if __name__ == "__main__":

@@ -59,6 +59,16 @@ def show(title: str, figures: Mapping[str, Any]) -> None:
     print(f"{title}: {', '.join(plain)}")
 
 
+def gather(parts: Sequence[str], run: Callable[[str], Figures]) -> Figures:
+    """Runs each part and shows its figures at once."""
+    figures: Figures = {}
+    for name in parts:
+        found = run(name)
+        show(name, found)
+        figures.update(found)
+    return figures
+
+
 def main(name: str, measure: Callable[[], Figures], headlines: Sequence[str]) -> None:
     """Writes results/NAME.json and prints the headlines last. Fails if any answer was wrong."""
     if isinstance(sys.stdout, io.TextIOWrapper):
