@@ -123,6 +123,9 @@ class Valkey(Peer):
         """Moves the first primary's slots to the spare, and returns when the spare's replica has them too."""
         source, target = self.ports[0], self.ports[SERVERS]
         keys = self.keys_on(source)
+        # If a source has I/O threads, Valkey 9.1.0 garbles the stream and fails the migration.
+        io_threads = self.ask(source, "CONFIG", "GET", "io-threads").split()
+        self.ask(source, "CONFIG", "SET", "io-threads", 1)
         self.ask(
             source, "CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, SLOTS_EACH - 1, "NODE", self.id_of(target)
         )
@@ -135,6 +138,7 @@ class Valkey(Peer):
             return state == "success"
 
         processes.wait_until(ended, "Valkey's migration")
+        self.ask(source, "CONFIG", "SET", *io_threads)
         processes.wait_until(lambda: self.keys_on(self.replicas[SERVERS]) >= keys, "the target's replica")
 
     def reshard_back(self, slots: int) -> None:
