@@ -12,7 +12,7 @@ from harness.store import Store
 
 PAGES = 1_000_000
 # A whole classic reshard takes most of a minute at a steady pace, so a part of one is timed.
-CLASSIC_SLOTS = 512
+CLASSIC_SLOTS = 256
 
 DRAIN_LOAD = {"distribution": "zipf", "hosts": 400, "rate": machine.scaled(150_000)}
 STEADY_LOADS: dict[str, load.Options] = {
