@@ -53,8 +53,9 @@ TEST_F(Regions, BadInputNamesItsCauseAndChangesNothing) {
   EXPECT_TRUE(fails_with(pool.run({"get", "dta", in}), Exit::kFailed, "dta"));
   EXPECT_TRUE(fails_with(pool.run({"region", "drop", "dta"}), Exit::kFailed, "dta"));
   EXPECT_TRUE(fails_with(pool.run({"region", "create", "data", "--size", "4096"}), Exit::kFailed, "exists"));
-  EXPECT_TRUE(fails_with(pool.run({"region", "create", "huge", "--size", "1GiB"}), Exit::kFailed, "missing"));
-  EXPECT_TRUE(fails_with(pool.run({"locate", "data", "6144"}), Exit::kFailed, "6144"));
+  EXPECT_TRUE(fails_with(pool.run({"region", "create", "huge", "--size", "1GiB"}), Exit::kFailed,
+                         "more would be needed"));
+  EXPECT_TRUE(fails_with(pool.run({"locate", "data", "6144"}), Exit::kUsage, "page 6144 is out of range"));
   EXPECT_TRUE(file_contents(in) == contents);
   expect_unchanged();
 }
