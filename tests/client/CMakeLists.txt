@@ -1,0 +1,1 @@
+pagepool_test(client pagepool_client pagepool_test_support)

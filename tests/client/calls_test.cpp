@@ -1,0 +1,87 @@
+#include <csignal>
+
+#include "runtime/config.h"
+#include "runtime/system.h"
+#include "tests/client/connected.h"
+
+namespace pagepool {
+namespace {
+
+using Calls = Connected;
+
+TEST_F(Calls, EachOperationIsSeenByAnotherClient) {
+  Client other(patient());
+  EXPECT_NE(other.id(), client.id());
+  EXPECT_EQ(other.read(region, 3, buffer).status, Status::no_region);
+  EXPECT_EQ(other.open_region("table").pages, kPages);
+
+  buffer = page_of_words(1);
+  EXPECT_TRUE(other.read(region, 3, buffer).ok());
+  EXPECT_EQ(buffer, Page{});
+  EXPECT_EQ(client.write(region, 3, page_of_words(5)).version, 1);
+  EXPECT_EQ(other.write_if(region, 3, page_of_words(6), 0).status, Status::conflict);
+  EXPECT_EQ(other.write_if(region, 3, page_of_words(7), 1).version, 2);
+  EXPECT_EQ(client.read(region, 3, buffer).version, 2);
+  EXPECT_EQ(buffer, page_of_words(7));
+  EXPECT_EQ(client.fetch_add(region, 3, 16, 10).previous, 7);
+  EXPECT_EQ(other.fetch_add(region, 3, 16, 0).previous, 17);
+
+  client.drop_region("table");
+  EXPECT_EQ(client.read(region, 3, buffer).status, Status::no_region);
+  EXPECT_THAT(other.list_regions(), testing::IsEmpty());
+}
+
+TEST_F(Calls, BadArgumentsAreRefused) {
+  EXPECT_EQ(client.read(region, kPages, buffer).status, Status::out_of_range);
+  EXPECT_EQ(thrown_by([&] { client.create_region("table", 1); }), Status::exists);
+  EXPECT_EQ(thrown_by([&] { client.create_region("huge", uint64_t{1} << 30U); }), Status::no_space);
+  EXPECT_EQ(thrown_by([&] { client.create_region("empty", 0); }), Status::invalid);
+  EXPECT_EQ(thrown_by([&] { client.open_region(std::string(2'000'000, 'x')); }), Status::invalid);
+  EXPECT_EQ(thrown_by([&] { client.open_region("absent"); }), Status::no_region);
+  EXPECT_EQ(thrown_by([&] { Client({.config = pool.config(), .timeout = 0us}); }), Status::invalid);
+  EXPECT_EQ(thrown_by([&] { Client({.config = pool.config(), .max_in_flight = 0}); }), Status::invalid);
+
+  Config config = load_config(pool.config());
+  const PoolId id = config.credentials.pool;
+  config.credentials = generate_credentials();
+  config.credentials.pool = id;
+  const std::string path = pool.config() + ".other";
+  write_text(path, format_config(config));
+  EXPECT_EQ(thrown_by([&] { Client({.config = path}); }), Status::denied);
+}
+
+TEST_F(Calls, ABatchLargerThanItsWindowKeepsEachPagesOrder) {
+  std::vector<Page> pages(kPages);
+  std::vector<Request> batch;
+  for (uint64_t index = 0; index < kPages; ++index) {
+    pages[index] = page_of_words(index);
+    batch.push_back(Request::write(region, index / 4, pages[index]));
+  }
+  ASSERT_TRUE(client.run(batch));
+  for (uint64_t index = 0; index < kPages; ++index) {
+    EXPECT_EQ(batch[index].version, index % 4 + 1);
+    batch[index] = Request::read(region, index / 4, pages[index]);
+  }
+  batch.push_back(Request::read(region, kPages, buffer));
+  EXPECT_FALSE(client.run(batch));
+  for (uint64_t index = 0; index < kPages; ++index) EXPECT_EQ(pages[index], page_of_words(index | 3U));
+}
+
+TEST_F(Calls, AWriteInDoubtLandsOnceHoweverOftenItIsRun) {
+  const std::string primary = pool.json({"locate", "table", "0"}).at("primary");
+  ASSERT_TRUE(client.fetch_add(region, 0, 0, 1).ok());
+  pool.signal(primary, SIGSTOP);
+  Request add = Request::fetch_add(region, 0, 0, 1);
+  add.timeout = 50ms;
+  EXPECT_EQ(client.run(add), Status::in_doubt);
+  client.run(add);
+  pool.signal(primary, SIGCONT);
+  add.timeout = {};
+  while (add.resolvable()) client.run(add);
+  EXPECT_EQ(add.status, Status::ok);
+  EXPECT_EQ(add.previous, 1);
+  EXPECT_EQ(client.fetch_add(region, 0, 0, 0).previous, 2);
+}
+
+}  // namespace
+}  // namespace pagepool

@@ -1,0 +1,1 @@
+pagepool_test(moves pagepool_client pagepool_test_support)
