@@ -8,7 +8,7 @@ from contextlib import contextmanager
 import pytest
 
 from examples.demo.pool import Pool
-from examples.demo.programs import Failure, output_of, run, started
+from examples.demo.programs import Failure, run, started
 
 
 def nbdkit(workshop, *arguments):
@@ -40,23 +40,21 @@ def disk(workshop, pool, name):
 
 
 def test_fio_verifies_through_a_drain_and_a_crash(workshop):
+    resting = ("--offset=8M", "--size=8M", "--bs=9001")
+    busy = ("--size=8M", "--bsrange=1000-20000", "--verify_backlog=256",
+            "--time_based", "--runtime=300")
     with Pool(workshop, 5) as pool, disk(workshop, pool, "faults") as fio:
-        def drain():
-            pool.run("drain", "s0", "--rate", "10MB/s", "--wait")
-
-        def crash():
+        run(*fio(*resting))
+        with started(*fio(*busy)) as job:
+            pool.run("drain", "s0", "--rate", "5MB/s", "--wait")
             pool.signal("s1", signal.SIGKILL)
             wait_until(lambda: pool.server("s1")["state"] == "down")
-
-        for fault in (drain, crash):
-            with started(*fio(
-                "--size=16M", "--bsrange=1000-20000", "--bs_unaligned",
-                "--verify_backlog=256", "--time_based", "--runtime=4",
-            )) as job:
-                time.sleep(0.5)
-                fault()
-                assert job.poll() is None, "the fault came after the job"
-                assert "err= 0" in output_of(job)
+            time.sleep(1)
+            assert job.poll() is None, job.communicate()
+            job.terminate()
+            report, _ = job.communicate()
+        assert "err= 0" in report and "READ:" in report
+        run(*fio(*resting, "--verify_only"))
 
 
 def test_fio_notices_a_changed_page(workshop, pool, tmp_path):

@@ -142,6 +142,7 @@ def test_an_expired_lease_needs_renewing(workshop):
     (lambda r: r.write_many([0, 0], bytes(2 * PAGE_SIZE)), "page 0 twice"),
     (lambda r: r.write_if_many([0], bytes(PAGE_SIZE), []), "one expected"),
     (lambda r: r.fetch_add(0, 3, 1), "invalid"),
+    (lambda r: r.fetch_add(0, 2**32, 1), "invalid"),
 ])
 def test_a_bad_argument_is_named_and_changes_nothing(region, call, cause):
     with pytest.raises(pagepool.Invalid, match=cause):

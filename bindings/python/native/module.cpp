@@ -40,6 +40,31 @@ void raise_as_python(std::exception_ptr thrown) {
   }
 }
 
+/// pybind11's own conversion would take 1.5 in a NumPy array for page 1.
+uint64_t whole_number(py::handle value) {
+  const auto index = py::reinterpret_steal<py::object>(PyNumber_Index(value.ptr()));
+  const uint64_t number = index ? PyLong_AsUnsignedLongLong(index.ptr()) : 0;
+  if (PyErr_Occurred() == nullptr) return number;
+  PyErr_Clear();
+  throw Error(Status::invalid,
+              "pages, versions and offsets are whole numbers from 0, not " + std::string(py::repr(value)));
+}
+
+std::vector<uint64_t> whole_numbers(const py::object& values) {
+  std::vector<uint64_t> numbers;
+  for (const py::handle value : values) numbers.push_back(whole_number(value));
+  return numbers;
+}
+
+Batch make_batch(Operation operation, const Region& region, const py::object& pages, const py::object& buffer,
+                 const py::object& operands, const py::object& offset, int64_t timeout_us) {
+  const Request model{.operation = operation,
+                      .region = region.id,
+                      .offset = static_cast<uint32_t>(std::min<uint64_t>(whole_number(offset), kPageSize)),
+                      .timeout = std::chrono::microseconds(timeout_us)};
+  return {model, whole_numbers(pages), whole_numbers(operands), buffer};
+}
+
 /// A method that lists one thing about each request of a batch.
 template <typename Get>
 auto each(Get get) {
@@ -58,20 +83,8 @@ void declare_batch(py::module_& module) {
       .value("write_if", Operation::write_if)
       .value("fetch_add", Operation::fetch_add);
 
-  const auto make = [](Operation operation, const Region& region, const std::vector<uint64_t>& pages,
-                       const py::object& buffer, const std::vector<uint64_t>& operands, uint32_t offset,
-                       int64_t timeout_us) {
-    const Request model{.operation = operation,
-                        .region = region.id,
-                        .offset = offset,
-                        .timeout = std::chrono::microseconds(timeout_us)};
-    return Batch(model, pages, operands, buffer);
-  };
-  // Without noconvert(), 1.5 in a NumPy array would be taken for page 1.
   py::class_<Batch>(module, "Batch")
-      .def(py::init(make), py::arg("operation"), py::arg("region"), py::arg("pages").noconvert(),
-           py::arg("buffer"), py::arg("operands").noconvert(), py::arg("offset").noconvert(),
-           py::arg("timeout_us"))
+      .def(py::init(&make_batch))
       .def("run", &Batch::run)
       .def("pages", each(&Request::page))
       .def("versions", each(&Request::version))

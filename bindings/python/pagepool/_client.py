@@ -206,9 +206,5 @@ class Region:
         timeout: float | None, operands: Numbers = (), offset: int = 0,
     ) -> Batch:
         timeout_us = 0 if timeout is None else _microseconds(timeout)
-        try:
-            return Batch(operation, self._region, pages, buffer, operands,
-                         offset, timeout_us)
-        except TypeError:
-            raise Invalid("pages, versions and offsets must be whole "
-                          "numbers, 0 or more") from None
+        return Batch(operation, self._region, pages, buffer, operands, offset,
+                     timeout_us)
