@@ -60,8 +60,8 @@ def run(search: Search, output: Path) -> bool:
         (folder / "counterexample.txt").write_text(call("./pan", "-r", "-v"))
     states = re.search(r"(\S+) states, stored", report)
     good = outcome == search.expected
-    print(f"{'ok  ' if good else 'FAIL'} {search.name:58} {outcome:10} {states[1] if states else '?':>9} states",
-          flush=True)
+    count = states[1] if states else "?"
+    print(f"{'ok  ' if good else 'FAIL'} {search.name:58} {outcome:10} {count:>9} states", flush=True)
     return good
 
 

@@ -1,0 +1,44 @@
+"""Each scenario hurts a pool under recorded load. Trial.judge() then checks the record."""
+
+from collections.abc import Callable
+from functools import partial
+
+from faults.harness.trial import Trial
+from faults.scenarios import damage, directories, hosts, operations, servers
+
+Scenario = Callable[[Trial], None]
+
+PLAIN: list[Scenario] = [
+    directories.directories_gone_for_a_minute,
+    directories.publish_held,
+    directories.directories_restarted_in_turn,
+    servers.primary_cut_off_with_a_reader,
+    servers.crashes_in_turn,
+    servers.crash_after_a_move,
+    servers.no_backup_left,
+    servers.pause_then_crash,
+    servers.crash_then_pause,
+    servers.two_crashes_then_restart,
+    servers.two_crashes_then_declare_dead,
+    servers.both_replicas_paused,
+    hosts.host_cut_past_its_lease,
+    hosts.host_paused_past_its_lease,
+    hosts.host_paused_with_its_clock,
+    hosts.host_fenced,
+    hosts.answers_lost_across_a_move,
+    damage.bits_flipped_in_memory,
+    damage.bits_flipped_on_the_wire,
+    damage.full_target,
+    damage.peers_stop_reading,
+    operations.hot_drain_with_short_writes,
+]
+
+SCENARIOS: dict[str, Scenario] = {
+    **{f"{victim}_hurt_in_fill": partial(operations.hurt_in_fill, victim=victim)
+       for victim in ("source", "target", "host", "leader")},
+    **{f"{victim}_hurt_in_move": partial(operations.hurt_in_move, victim=victim)
+       for victim in ("source", "target", "backup", "host", "leader")},
+    **{scenario.__name__: scenario for scenario in PLAIN},
+    "primary_paused": partial(servers.primary_paused, stopping_clocks=False),
+    "primary_paused_with_its_clock": partial(servers.primary_paused, stopping_clocks=True),
+}

@@ -1,0 +1,191 @@
+"""Deposed primaries, and failures of one server after another."""
+
+import time
+from collections.abc import Callable
+
+from faults.harness.pool import REGION, Pool, Shape
+from faults.harness.trial import Trial
+from faults.harness.waiting import require, wait_for
+
+
+def first_pair(pool: Pool) -> tuple[str, str, set[int]]:
+    """Page 0's primary and backup, and all pages that have both copies on those two."""
+    pairs = pool.pages_by_pair()
+    primary, backup = next(iter(pairs))
+    return primary, backup, {*pairs[primary, backup], *pairs.get((backup, primary), [])}
+
+
+def depose_beside_a_reader(trial: Trial, depose: Callable[[str], None]) -> None:
+    """Host h9 reads page 0 at its old primary, while others write it at the new one."""
+    primary = trial.pool.locate(0)["primary"]
+    writer = trial.load("h1", hot=[0])
+    reader = trial.load("h9", "--reads", 1, "--hot-share", 1, "--rate", 500, hot=[0])
+    depose(primary)
+    time.sleep(0.5)
+    trial.network.heal()
+    trial.settle()
+    require(trial.pool.locate(0)["primary"] != primary, "the primary was never replaced")
+    trial.stop([writer, reader])
+
+
+def primary_cut_off_with_a_reader(trial: Trial) -> None:
+    def depose(primary: str) -> None:
+        trial.network.isolate(primary, "h9")
+        trial.pool.await_eviction(primary)
+
+    trial.start()
+    depose_beside_a_reader(trial, depose)
+    trial.finish()
+
+
+def primary_paused(trial: Trial, stopping_clocks: bool) -> None:
+    """It wakes cut off from all who could tell it, first on the reader's old link and then on a new one."""
+    def depose(primary: str) -> None:
+        pool[primary].pause()
+        trial.network.isolate(primary, "h9")
+        pool.await_eviction(primary)
+        time.sleep(extra_seconds)
+        pool[primary].resume()
+
+    pool = trial.start(Shape(stopping_clocks=stopping_clocks))
+    for extra_seconds in (0.2, 2):
+        depose_beside_a_reader(trial, depose)
+    trial.finish()
+
+
+def crashes_in_turn(trial: Trial) -> None:
+    """Each crash comes as soon as the last is repaired, so every rebuilt copy is soon the only one."""
+    pool = trial.start()
+    trial.usual_load()
+    for turn in range(12):
+        server = pool[pool.fullest()]
+        server.kill()
+        if turn % 2 == 0:
+            pool.await_health()
+        server.start()
+        trial.settle()
+    trial.finish()
+
+
+def crash_after_a_move(trial: Trial) -> None:
+    pool = trial.start()
+    trial.usual_load()
+    for role in ("primary", "backup"):
+        before = pool.locate(0)
+        target = next(name for name in pool.servers if name not in (before["primary"], before["backup"]))
+        pool.command("move", REGION, "0", "--to", target)
+        victim = pool[target if role == "primary" else before["backup"]]
+        victim.kill()
+        trial.settle()
+        victim.start()
+        trial.settle()
+    trial.finish()
+
+
+def no_backup_left(trial: Trial) -> None:
+    """With one server left, reads go on and no write is acknowledged."""
+    pool = trial.start(Shape(servers=2))
+    host = trial.load("h1")
+    pool["s0"].kill()
+    pool.await_eviction("s0")
+    since, mark = time.monotonic_ns(), host.mark()
+    time.sleep(1.5)
+    answered = {answer.operation for answer in host.returns(mark) if answer.invoked > since
+                and answer.answered}
+    require(answered == {"read"}, f"with one copy, the calls answered were {answered}")
+    pool["s0"].start()
+    trial.settle()
+    pool["s1"].kill()
+    pool["s1"].start()
+    trial.finish()
+
+
+def require_exactly(trial: Trial, affected: set[int], status: str) -> None:
+    """The affected pages, and no others, give `status`. The pool's own report agrees."""
+    def reported() -> bool:
+        report = trial.pool.status()
+        return bool(report[f"pages_{status}"] == len(affected) and report[f"{status}_regions"] == [REGION])
+
+    wait_for(f"status to show {len(affected)} pages {status}", reported)
+    for page, answer in trial.sweep(timeout_ms=1000, all_ok=False).items():
+        require(answer.status == (status if page in affected else "ok"), f"page {page} gave {answer.status}")
+
+
+def pause_then_crash(trial: Trial) -> None:
+    """The backup takes over and crashes during the fill. Its last writes are only on the unfinished copy."""
+    pool = trial.start(Shape(pages=16384))
+    trial.usual_load("--rate", 500)
+    primary, backup, _ = first_pair(pool)
+    trial.network.limit(backup, megabits=40)
+    pool[primary].pause()
+    pool.await_eviction(primary)
+    time.sleep(0.3)
+    pool[backup].kill()
+    pool[backup].start()
+    wait_for("unavailable pages", lambda: int(pool.status()["pages_unavailable"]))
+    time.sleep(1)
+    trial.network.limit(backup, megabits=10_000)
+    pool[primary].resume()
+    trial.finish()
+
+
+def crash_then_pause(trial: Trial) -> None:
+    pool = trial.start()
+    trial.usual_load()
+    primary, backup, affected = first_pair(pool)
+    pool[backup].pause()
+    pool[primary].kill()
+    pool[primary].start()
+    require_exactly(trial, affected, "unavailable")
+    pool[backup].resume()
+    trial.finish()
+
+
+def both_replicas_paused(trial: Trial) -> None:
+    pool = trial.start()
+    trial.usual_load()
+    for order in (1, -1):
+        pair = first_pair(pool)[:2]
+        for name in pair:
+            pool[name].pause()
+        time.sleep(1.5)
+        for name in pair[::order]:
+            pool[name].resume()
+            time.sleep(0.5)
+        trial.settle()
+    trial.finish()
+
+
+def two_crashes(trial: Trial, give_up: Callable[[str], object]) -> None:
+    pool = trial.start()
+    hosts = trial.usual_load()
+    primary, backup, affected = first_pair(pool)
+    pool[backup].pause()
+    pool[primary].kill()
+    pool[backup].kill()
+    require_exactly(trial, affected, "unavailable")
+    give_up(primary)
+    require_exactly(trial, affected, "unavailable")
+    require(all(answer.status != "lost" for host in hosts for answer in host.returns()),
+            "pages were lost too soon")
+    give_up(backup)
+    trial.allowed.add("lost")
+    require_exactly(trial, affected, "lost")
+
+    marks = [host.mark() for host in hosts]
+    time.sleep(1)
+    for host, mark in zip(hosts, marks):
+        late = list(host.returns(mark))
+        require(not any(answer.answered for answer in late if answer.page in affected),
+                "a lost page answered")
+        require({answer.page for answer in late if answer.status == "lost"} <= affected,
+                "a sound page was lost")
+        require(any(answer.status == "lost" for answer in late), "a running host never heard of the loss")
+
+
+def two_crashes_then_restart(trial: Trial) -> None:
+    two_crashes(trial, lambda name: trial.pool[name].start())
+
+
+def two_crashes_then_declare_dead(trial: Trial) -> None:
+    two_crashes(trial, lambda name: trial.pool.command("declare-dead", name))
