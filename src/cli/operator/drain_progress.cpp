@@ -31,7 +31,7 @@ std::string DrainProgress::update(const nlohmann::json& drain, Instant now) {
 std::string DrainProgress::pace() const {
   const Sample& first = recent_.front();
   const Sample& last = recent_.back();
-  if (last.left >= first.left || last.time == first.time) return "";
+  if (last.left == 0 || last.left >= first.left || last.time == first.time) return "";
   const double seconds = std::chrono::duration<double>(last.time - first.time).count();
   const auto to_go = static_cast<uint64_t>(std::ceil(last.left / (first.left - last.left) * seconds));
   return fmt::format("{}, {}:{:02} to go, ", format_rate((last.sent - first.sent) * kPageSize / seconds),

@@ -133,7 +133,7 @@ std::string describe_drain(const json& drain) {
 }
 
 std::string describe_rebalance(const json& rebalance) {
-  const char* state = rebalance.at("active") ? "at work" : "on, with nothing to move";
+  const char* state = rebalance.at("active") ? "at work" : "on and idle";
   if (rebalance.at("paused")) state = "paused";
   if (!rebalance.at("enabled")) state = rebalance.at("active") ? "off, finishing one run" : "off";
   return fmt::format("Rebalancing is {}{}.", state, limit_of(rebalance));

@@ -43,15 +43,18 @@ class ProgressLine {
 };
 
 const json& drain_of(const json& status, const std::string& name) {
-  for (const json& server : status.at("servers")) {
-    if (server.at("name") != name) continue;
-    const json& drain = server.at("drain");
-    if (!drain.is_null() && (server.at("state") != "down" || drain.at("safe_to_switch_off"))) return drain;
-    if (server.at("state") == "down") break;
+  const json& servers = status.at("servers");
+  const auto server = std::find_if(servers.begin(), servers.end(),
+                                   [&](const json& listed) { return listed.at("name") == name; });
+  if (server == servers.end() || server->at("drain").is_null()) {
     throw std::runtime_error(fmt::format("the drain of {} was cancelled, or the server was restarted", name));
   }
-  throw std::runtime_error(
-      fmt::format("{} went down before it was drained: see 'pagepool status' for the repair", name));
+  // Otherwise repair finishes the drain of a server that went down.
+  if (server->at("state") == "down" && (status.at("pages_unavailable") > 0 || status.at("pages_lost") > 0)) {
+    throw std::runtime_error(
+        fmt::format("{} went down, and some pages cannot be had: see 'pagepool status'", name));
+  }
+  return server->at("drain");
 }
 
 }  // namespace

@@ -67,7 +67,7 @@ function drawServers(servers) {
   const busiest = Math.max(1, ...servers.map((server) => server.accesses_per_s));
   byId("servers").replaceChildren(...servers.map((server) => {
     const state = server.in_touch || server.state === "down" ? server.state : "silent";
-    const held = `${percent(server.fullness)}, ${size(server.copies)} of ${size(server.capacity_pages)}`;
+    const held = `${(100 * server.fullness).toFixed(1)}%, ${size(server.copies)} of ${size(server.capacity_pages)}`;
     return row(server.name, element("span", `badge ${state}`, state), server.zone,
       gauge("fullness", server.fullness, held),
       gauge("load", server.accesses_per_s / busiest, amount(server.accesses_per_s)));

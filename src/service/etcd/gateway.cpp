@@ -15,6 +15,7 @@ std::optional<nlohmann::json> parse(const httplib::Result& result, std::string& 
   auto body = nlohmann::json::parse(result->body, nullptr, false);
   if (result->status == 200 && body.is_structured()) return body;
   problem = body.contains("error") ? body["error"].dump() : fmt::format("HTTP status {}", result->status);
+  if (result->status == 405) problem = "waiting to start";  // Its guard has the port.
   return std::nullopt;
 }
 

@@ -1,0 +1,71 @@
+# Starting etcd members safely
+
+## The problem
+
+Raft assumes that a member remembers its log. With the leader down, a member that comes back with an empty or old
+disk forms a quorum with a third member that lags, and commits vanish. For the directory that would mean an old
+table and old pages. `MemberGuard.WithoutTheGuardAnOldDiskLosesTheCommit` shows it on etcd 3.4.23: a linearizable
+read returns the value from before an acknowledged write.
+
+An empty disk is easy to see. An old one is a valid disk from an earlier time, and anything that we might store
+beside it, such as a counter or a clean-shutdown mark, goes back with it.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Rejoin as a learner only when the disk is empty | Misses old disks |
+| Always rejoin as a learner | Safe, but needs a quorum, so a pool never returns from a power cut |
+| With no quorum, start from the disk once all three are present | The old and the lagging member can still elect each other first. `StartRule.StartingFromAnyDiskOnceAllArePresentWouldLoseCommits` finds such orders |
+| With no quorum, compare logs and start only the newest | Chosen |
+
+## The rule
+
+A starting member first holds its own client port and tells the others there where its log ends.
+
+1. If the others have a quorum, it removes its identity, discards its disk, joins as a learner and is promoted.
+2. Otherwise it waits until every member is running or waiting. The waiting ones with the newest logs start, just
+   enough of them for a majority. The rest then follow rule 1.
+3. If all disks are empty, each says that it has seen so before any starts a new cluster.
+
+Why rule 2 is safe with one bad disk: either the bad disk is left out, or its log is at least as new as a good one
+that is left out, and so holds every commit that the good one does. Either way the quorum holds what a quorum of
+good disks would. `tests/etcd/start_rule_test.cpp` tries every order of arrival over a small set of logs.
+
+The price is that two restarted members wait for the third. If its machine is gone, it is started elsewhere with an
+empty disk, which needs no override. During a rejoin the cluster has two voters and needs both.
+
+## What we had to find out
+
+- An etcd that has had no quorum since it started accepts connections on its client port and never answers. Its
+  peer port does answer, so that is how a guard tells "running" from "absent".
+- A running etcd votes, so the end of a log has to be read from the WAL files. The reader checks their checksums:
+  a torn entry would make a log look newer than etcd will find it.
+- The guard ends in `exec`, so that signals and pid files reach etcd itself. Someone must still promote the learner,
+  so the learner runs as the guard's child in a folder of its own, which is renamed after the promotion.
+- We guessed that `--force-new-cluster` keeps a member's whole log. A test lost its last write: etcd keeps only the
+  entries that this disk knows to be committed. So `--alone` is a last resort, behind the directory's history check.
+
+## Timing
+
+Three members on loopback with TLS, on a shared 32-core machine at load average 15 to 23. The gap runs from the
+signal to etcd's leader until the next commit, with a 300 ms deadline for each call. Ten runs each.
+
+| Heartbeat / election timeout | Gap after SIGKILL | Gap after SIGSTOP |
+|---|---|---|
+| 30 / 300 ms | 4 near 320 ms, 6 near 690 ms | 5 near 310 ms, 5 near 615 ms |
+| 20 / 200 ms (chosen) | 9 near 325 ms, 1 of 686 ms | 304 to 322 ms |
+
+A call that a follower forwards to a dead leader is lost and costs its whole deadline. With an election as long as
+the deadline, the second call was often lost too. Neither setting had a false election in 30 s of back-to-back
+commits. Both times derive from the `takeover` setting.
+
+A put took 1.19 ms at the leader and 1.78 ms at a follower (medians of 2,000), so the client turns to the leader
+once in each term. A rejoin with a nearly empty store took 0.2 to 0.8 s. With compaction every 5 s, the database was
+2.3 MB after 21,000 writes.
+
+## Certificates
+
+etcd holds the table, so whoever reaches it owns the pool. Certificate files would have been a second set of secrets
+to copy and renew. An Ed25519 key can be made from any 32 bytes, so each process derives the same authority from the
+operator and server keys and signs its own certificate. TLS is therefore always on, in local pools too.

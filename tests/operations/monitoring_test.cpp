@@ -1,0 +1,129 @@
+#include <regex>
+
+#include "runtime/config.h"
+#include "runtime/system.h"
+#include "tests/operations/busy_pool.h"
+
+namespace pagepool {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+
+const std::filesystem::path kDeploy = PAGEPOOL_DEPLOY;
+
+void expect_success(const Words& words) {
+  const Finished finished = Child(words).wait();
+  EXPECT_EQ(finished.code, 0) << finished.out << finished.err;
+}
+
+/// The page as headless Chromium has it after its script has run.
+std::string rendered(const std::string& url) {
+  const TemporaryFolder profile;
+  Words words{"chromium",
+              "--headless",
+              "--disable-gpu",
+              "--disable-quic",
+              "--no-first-run",
+              "--no-proxy-server",
+              "--disable-background-networking",
+              "--disable-component-update",
+              "--disable-sync",
+              "--user-data-dir=" + profile.path().string(),
+              "--virtual-time-budget=1500",
+              "--dump-dom",
+              url};
+  if (geteuid() == 0) words.emplace_back("--no-sandbox");
+  return Child(words).wait().out;
+}
+
+TEST(Metrics, PassPromtoolAndIncludeAllThatTheAlertsUse) {
+  const BusyPool pool;
+  pool.json({"drain", "s0", "--rate", "100KB/s"});
+  ASSERT_TRUE(eventually([&] { return !pool.status().at("p99").empty(); }));
+  std::string all;
+  for (const char* process : {"d0", "d1", "d2", "s1"}) {
+    const std::string page = fetch(pool, process, "/metrics").out;
+    write_text(pool.dir() / "scrape", page);
+    expect_success({"sh", "-c", "promtool check metrics < \"$0\"", pool.dir() / "scrape"});
+    all += page;
+  }
+  EXPECT_THAT(all, ContainsRegex("pagepool_shard_reads_total\\{shard=\"0\"\\} [1-9]"));
+  EXPECT_THAT(all, HasSubstr("\npagepool_pages 8192\n"));
+  const std::string alerts = file_contents(kDeploy / "prometheus/alerts.yml");
+  const std::regex name("pagepool_\\w+");
+  for (auto used = std::sregex_iterator(alerts.begin(), alerts.end(), name); used != std::sregex_iterator();
+       ++used) {
+    EXPECT_THAT(all, HasSubstr("# TYPE " + used->str() + " "));
+  }
+}
+
+TEST(Health, TellsALostMemberFromALostQuorum) {
+  const LocalPool pool;
+  const auto comes_to_say = [&](const char* path, const std::string& words, bool healthy) {
+    return eventually([&] {
+      const Finished reply = fetch(pool, "d0", path);
+      return (reply.code == 0) == healthy && reply.out.starts_with(words);
+    });
+  };
+  EXPECT_TRUE(comes_to_say("/health/etcd", "in a quorum", true));
+  pool.signal("etcd0", SIGKILL);
+  EXPECT_TRUE(comes_to_say("/health/etcd", "not in a quorum", false));
+  EXPECT_TRUE(comes_to_say("/health", "", true));
+  pool.signal("etcd1", SIGKILL);
+  EXPECT_TRUE(comes_to_say("/health", "out of touch", false));
+  EXPECT_EQ(fetch(pool, "s0", "/health").out, "serving\n");
+}
+
+TEST(Health, APortInUseStopsAServerBeforeItJoins) {
+  const LocalPool pool;
+  PortReservation ports(1);
+  const std::string taken = url_of(pool, "s0", "").substr(std::string_view("http://").size());
+  EXPECT_THAT(pool.run({"server", "--name", "late", "--memory", "128MiB", "--listen", next_address(ports),
+                        "--shards", "1", "--http", taken}),
+              FailsWith(2, "in use"));
+  EXPECT_EQ(server_in(pool, "late"), nullptr);
+}
+
+TEST(Dashboard, ShowsServersMovesAndLatencyAndKeepsNamesAsText) {
+  const LocalPool pool;
+  const std::string region = "<img src=x onerror=alert(1)>";
+  pool.json({"bench", "--region", region, "--size", "16MiB", "--fill-only"});
+  const Child load(pool.command({"bench", "--region", region, "--rate", "500", "--duration", "0"}));
+  pool.json({"drain", "s0", "--rate", "100KB/s"});
+  ASSERT_TRUE(eventually([&] { return !pool.status().at("p99").empty(); }));
+  const std::string leader = pool.status().at("leader");
+  const std::string page = rendered(url_of(pool, leader, "/"));
+  for (const char* shown : {"Every page has two copies", "<td>s3</td>", "of 256 MiB", "<td>&lt;img src=x",
+                            "Draining s0", "s0 → s", "<path d=\"M"}) {
+    EXPECT_THAT(page, HasSubstr(shown));
+  }
+  EXPECT_THAT(page, Not(ContainsRegex("NaN|undefined|<img|//")));
+  EXPECT_THAT(rendered(url_of(pool, leader == "d0" ? "d1" : "d0", "/")), HasSubstr("standby"));
+  EXPECT_THAT(Child({"curl", "-s", "--noproxy", "*", "-d", "x", url_of(pool, leader, "/")}).wait().out,
+              HasSubstr("read only"));
+}
+
+TEST(Deploy, AlertsFireOnTheirSymptomsAndOnNothingElse) {
+  expect_success({"promtool", "check", "rules", kDeploy / "prometheus/alerts.yml"});
+  expect_success({"promtool", "test", "rules", kDeploy / "prometheus/alerts_test.yml"});
+}
+
+TEST(Deploy, SystemdAcceptsTheUnits) {
+  const TemporaryFolder folder;
+  Words words{"systemd-analyze", "verify", "--man=no"};
+  for (const auto& unit : std::filesystem::directory_iterator(kDeploy / "systemd")) {
+    words.push_back(folder / unit.path().filename().string());
+    write_text(words.back(), std::regex_replace(file_contents(unit), std::regex("=pagepool (?=\\w+ --)"),
+                                                "=" + pagepool_command({})[0] + " "));
+    std::filesystem::permissions(words.back(), std::filesystem::perms::others_read,
+                                 std::filesystem::perm_options::add);
+  }
+  const Finished verified = Child(words).wait();
+  EXPECT_EQ(verified.code, 0);
+  EXPECT_THAT(verified.err, Not(HasSubstr("pagepool")));
+}
+
+}  // namespace
+}  // namespace pagepool
