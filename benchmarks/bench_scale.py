@@ -8,7 +8,7 @@ from contextlib import ExitStack
 
 from harness import load, machine, outage, processes, program
 from harness.machine import PAGE_BYTES, Cores
-from harness.pool import REGION, Pool, empty_pool, filled_pool
+from harness.pool import REGION, Pool, empty_pool, unfilled_pool
 from harness.program import Figures
 
 SERVERS = max(4, machine.scaled(64))
@@ -91,8 +91,9 @@ def many_servers(pages: int, settings: list[str]) -> Figures:
         pass_gate(loads, "running")
         time.sleep(load.WARM_UP_S)
         start = time.monotonic()
-        figures["directory_cores"], figures["server_cores"] = processes.cores_used(
-            [pool.pids("d"), pool.pids("s")], 3
+        groups = [pool.pids("d"), pool.pids("s"), [each.process.pid for each in loads]]
+        figures.update(
+            zip(("directory_cores", "server_cores", "host_cores"), processes.cores_used(groups, 3))
         )
         figures["host_mapping_mb"] = (hosts_bytes(loads) - unopened) / HOSTS / 1e6
         program.show("opened", figures)
@@ -105,28 +106,30 @@ def many_servers(pages: int, settings: list[str]) -> Figures:
         **figures,
         "kill_gap_ms": max(outage.longest_wait_ms(result, fault) for result in results),
         "steady_p99_us": max(result.window("all", start, start + 3).quantile_us(0.99) for result in results),
+        "late_max_us": max(result.report["late"]["max_us"] for result in results),
         "evictions": evictions,
         "region_pages": REGION_BYTES // PAGE_BYTES,
     }
 
 
 def many_hosts(pages: int, settings: list[str]) -> Figures:
-    with filled_pool(pages, settings) as pool, ExitStack() as stack:
+    with unfilled_pool(pages, settings) as pool, ExitStack() as stack:
         servers = pool.pids("s")
-        alone = [processes.resident_bytes(pid) for pid in servers]
 
-        def kilobytes_a_host() -> float:
-            return (
-                max(processes.resident_bytes(pid) - size for pid, size in zip(servers, alone)) / CROWD / 1000
-            )
+        def kilobytes_a_host(action: Callable[[], object]) -> float:
+            before = [processes.resident_bytes(pid) for pid in servers]
+            action()
+            time.sleep(5)
+            growth = max(processes.resident_bytes(pid) - size for pid, size in zip(servers, before))
+            return growth / CROWD / 1000
 
-        loads = connected(stack, pool, CROWD, {})
+        loads: list[load.Load] = []
+        # Before the fill, whose freed buffers the hosts would reuse unseen.
+        figures = {"idle_host_kb": kilobytes_a_host(lambda: loads.extend(connected(stack, pool, CROWD, {})))}
         pass_gate(loads, "opened")
-        few = load.steady(pool, {"hosts": 20, "rate": RATE / 5, "pin": False})
-        figures = {"idle_host_kb": kilobytes_a_host(), "mostly_idle_p99_us": few["p99_us"]}
-        pass_gate(loads, "running")
-        time.sleep(5)
-        figures["busy_host_kb"] = kilobytes_a_host()
+        load.fill(pool)
+        figures["mostly_idle_p99_us"] = load.steady(pool, {"hosts": 20, "rate": RATE / 5})["p99_us"]
+        figures["busy_host_extra_kb"] = kilobytes_a_host(lambda: pass_gate(loads, "running"))
         results = stop_all(loads)
         evictions = pool.status()["evictions"]
     return {

@@ -18,6 +18,7 @@ from harness.store import Store
 Options = Mapping[str, object]
 
 WARM_UP_S = 2
+NOTABLE_LATENESS_US = 1000
 
 # Over every load that this script has run.
 totals: Counter[str] = Counter(wrong=0, failed=0)
@@ -92,6 +93,9 @@ class Load:
             raise processes.Failure(f"the generator ended with code {self.process.returncode} and no results")
         result = Result(json.loads(self.output.read_text()))
         totals.update(wrong=result.report["wrong"], failed=0 if may_fail else result.report["failed"])
+        late_us = result.report["late"]["p99_us"]
+        if late_us > NOTABLE_LATENESS_US:
+            print(f"note: the generator ran {late_us:.0f} us late at p99, so it was short of CPU")
         return result
 
     def stop(self, may_fail: bool = False) -> Result:

@@ -108,7 +108,7 @@ def empty_pool(
 
 
 @contextmanager
-def filled_pool(pages: int, settings: Sequence[str], shards: int = 4) -> Iterator[Pool]:
+def unfilled_pool(pages: int, settings: Sequence[str], shards: int = 4) -> Iterator[Pool]:
     """Four servers with a core for each shard, and room for the loss of one."""
     options = ["--shards", machine.shards(shards), "--memory", max(pages * PAGE_BYTES, 2**28)]
     cores = machine.plan_cores(shards)
@@ -116,6 +116,12 @@ def filled_pool(pages: int, settings: Sequence[str], shards: int = 4) -> Iterato
         options += ["--cpus-per-server", len(cores.servers[0])]
     with empty_pool(cores, SERVERS, options, settings) as pool:
         pool.call("region", "create", REGION, "--size", pages * PAGE_BYTES)
+        yield pool
+
+
+@contextmanager
+def filled_pool(pages: int, settings: Sequence[str], shards: int = 4) -> Iterator[Pool]:
+    with unfilled_pool(pages, settings, shards) as pool:
         load.fill(pool)
         yield pool
 
