@@ -113,10 +113,12 @@ TEST_P(Moves, KeepThePromisesWithAHotPageAndAStoppedHolder) {
   const Instant lapsed = clock_now() + Settings{}.host_lease;
   under_load([&] { drain_primary_of(kHotPage); });
   load_until([&] { return clock_now() > lapsed; });
+  const uint64_t most_reads = report.reads + 1;  // One may have been done, and not yet counted.
   sleeper->resume();
+  load_until([&] { return report.refused_read != Status::ok || report.reads > most_reads; });
+  ASSERT_EQ(report.refused_read, Status::lease_expired) << "P4";
   load_until([&] { return sleeper->has_exited(); });
 
-  EXPECT_EQ(report.refused_read, Status::lease_expired) << "P4";
   EXPECT_EQ(report.refused_write, Status::lease_expired) << "P4";
   EXPECT_TRUE(report.read_after_renewal);
   expect_promises_kept();
