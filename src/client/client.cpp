@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "client/session.h"
+#include "protocol/names.h"
 
 namespace pagepool {
 namespace {
@@ -16,7 +17,7 @@ void check(const Options& options) {
   require(options.directory_timeout.count() > 0, "directory_timeout must be positive");
   require(options.max_in_flight >= 1 && options.max_in_flight <= kMostPlaces,
           fmt::format("max_in_flight must be from 1 to {}", kMostPlaces));
-  require(options.name.size() <= kLongestName, fmt::format("name must be at most {} bytes", kLongestName));
+  require(options.name.empty() || is_valid_name(options.name), fmt::format("a client's name {}", kNameRule));
 }
 
 Request complete(Client& client, Request request) {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "protocol/names.h"
+
 namespace pagepool {
 namespace {
 
@@ -60,7 +62,8 @@ Client::Impl::Impl(const Options& options, const Config& config, std::shared_ptr
   driver_.check_may_wait();
   HostProfile profile = profile_of(options, config);
   const Lock held = driver_.lock();
-  endpoint_.emplace(driver_.loop(), config, Role::kHost);
+  endpoint_.emplace(driver_.loop(), config, Role::kHost,
+                    [this](std::string_view line) { complaint_ = line; });
   host_.emplace(*endpoint_, config.settings, std::move(profile));
   endpoint_->attach(*this);
 }
@@ -93,8 +96,12 @@ std::vector<Region> Client::Impl::await(Lock& lock, CallId id) {
   endpoint_->touch();
   driver_.wait(lock, call.waiter, [&] { return call.result.has_value(); });
   std::erase(calls_, &call);
-  if (call.result->status != Status::ok) throw Error(call.result->status, call.result->message);
-  return std::move(call.result->regions);
+  CallResult& result = *call.result;
+  const std::string complaint = std::exchange(complaint_, {});
+  if (result.status == Status::ok) return std::move(result.regions);
+  const bool unanswered = result.status == Status::unavailable || result.status == Status::denied;
+  if (unanswered && !complaint.empty()) result.message += fmt::format(" ({})", complaint);
+  throw Error(result.status, result.message);
 }
 
 void Client::Impl::join() {
@@ -111,8 +118,8 @@ void Client::Impl::renew() {
 
 std::vector<Region> Client::Impl::call(RegionVerb verb, std::string_view name, uint64_t pages) {
   driver_.check_may_wait();
-  if (name.size() > kLongestName) {
-    throw Error(Status::invalid, fmt::format("a region's name cannot be {} bytes long", name.size()));
+  if (verb != RegionVerb::kList && !is_valid_name(name)) {
+    throw Error(Status::invalid, fmt::format("a region's name {}", kNameRule));
   }
   Lock held = driver_.lock();
   return await(held, host_->call(verb, std::string(name), pages, clock_now()));

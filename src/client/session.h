@@ -10,9 +10,6 @@
 
 namespace pagepool {
 
-/// Keeps a name that the directory would refuse from making a frame too large for it to read.
-inline constexpr size_t kLongestName = 255;
-
 /// A Host on a Context's loop, and the calls that wait for it. The Context's mutex guards all of it.
 class Client::Impl final : private Machine {
  public:
@@ -61,6 +58,7 @@ class Client::Impl final : private Machine {
   // Optional so that they can come and go under the lock.
   std::optional<Endpoint> endpoint_;
   std::optional<Host> host_;
+  std::string complaint_;  ///< The last from the sockets, which may say why nobody answers.
   uint64_t id_ = 0;
   size_t places_;
   size_t taken_ = 0;

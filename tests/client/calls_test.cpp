@@ -40,6 +40,7 @@ TEST_F(Calls, BadArgumentsAreRefused) {
   EXPECT_EQ(thrown_by([&] { client.open_region("absent"); }), Status::no_region);
   EXPECT_EQ(thrown_by([&] { Client({.config = pool.config(), .timeout = 0us}); }), Status::invalid);
   EXPECT_EQ(thrown_by([&] { Client({.config = pool.config(), .max_in_flight = 0}); }), Status::invalid);
+  EXPECT_EQ(thrown_by([&] { Client({.config = pool.config(), .name = "a\tb"}); }), Status::invalid);
 
   Config config = load_config(pool.config());
   const PoolId id = config.credentials.pool;
