@@ -171,7 +171,9 @@ Json Admin::declare_dead(const Fields& fields) {
   fields.allow({"server"});
   const ServerEntry& server = find_server(fields.text("server"));
   const uint64_t process = server.record.process;
-  const auto is_predecessor = [&](const NodeEntry* node) { return node->record.process != process; };
+  const auto is_predecessor = [&](const NodeEntry* node) {
+    return node->record.process != process && !node->record.dead;
+  };
   const auto may_be_alive = [&](const NodeEntry* node) { return !term_.watch.has_lost_touch(node->id()); };
   // A server that came back at another address has not shown that its earlier process is dead.
   const bool in_touch = std::ranges::any_of(server.members, may_be_alive);

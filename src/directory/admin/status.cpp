@@ -19,13 +19,6 @@ void add_troubled(Json& status, const Table& table, const std::string& trouble,
   status["pages_" + trouble] = pages;
 }
 
-/// Zero, but for the moment between an eviction and the changes that follow from it.
-uint64_t pages_on_evicted_nodes(const Table& table) {
-  uint64_t pages = 0;
-  for (const auto& [id, node] : table.nodes()) pages += node.evicted() ? node.usage.copies : 0;
-  return pages;
-}
-
 const char* kind_of_move(const Placement& run) {
   if (run.condition == Condition::kMerging) return "merge";
   if (run.backup == kNoNode) return "repair";
@@ -40,7 +33,7 @@ Json Admin::status() const {
               {"leader", leader_name_},
               {"leads", true},
               {"pages", table.pages()},
-              {"pages_short_of_copies", table.damaged_pages() + pages_on_evicted_nodes(table)},
+              {"pages_short_of_copies", table.damaged_pages() + table.copies_on_evicted_nodes()},
               {"regions", table.regions().size()},
               {"hosts", table.hosts().size()},
               {"evictions", table.totals().evictions},
@@ -72,22 +65,21 @@ void Admin::add_moves(Json& status) const {
   const Table& table = term_.table;
   size_t count = 0;
   Json& moves = status["moves"] = Json::array();
-  const auto add_within = [&](Range within, const auto& /*value*/) {
-    table.runs().for_each(within, [&](Range range, const Placement& run) {
-      const NodeId to = run.target != kNoNode ? run.target : run.incoming;
-      const bool waits = to == kNoNode || (run.condition == Condition::kMerging && run.sources.empty());
-      if (waits || ++count > kMostMovesListed) return;
-      const auto move = move_of(run);
-      moves.push_back({{"kind", kind_of_move(run)},
-                       {"region", table.regions().at(region_of(range.first)).region.name},
-                       {"first_page", page_of(range.first)},
-                       {"pages", range.size()},
-                       {"from", name_of(move ? move->from : run.primary)},
-                       {"to", name_of(to)}});
-    });
+  const auto add = [&](Range range, const Placement& run) {
+    const NodeId to = run.target != kNoNode ? run.target : run.incoming;
+    const bool waits = to == kNoNode || (run.condition == Condition::kMerging && run.sources.empty());
+    if (waits || ++count > kMostMovesListed) return;
+    const auto move = move_of(run);
+    moves.push_back({{"kind", kind_of_move(run)},
+                     {"region", table.regions().at(region_of(range.first)).region.name},
+                     {"first_page", page_of(range.first)},
+                     {"pages", range.size()},
+                     {"from", name_of(move ? move->from : run.primary)},
+                     {"to", name_of(to)}});
   };
-  table.moves().for_each(kEverything, add_within);
-  table.damaged().for_each(kEverything, add_within);
+  table.moves().for_each(kEverything,
+                         [&](Range range, const Move& /*move*/) { table.runs().for_each(range, add); });
+  table.for_each_damaged(add);
   status["moves_in_flight"] = count;
 }
 

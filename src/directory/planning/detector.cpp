@@ -39,8 +39,10 @@ void Detector::count_quorum() {
   size_t in_touch = 0;
   servers_ = 0;
   for (const auto& [id, server] : term_.table.servers()) {
-    servers_ += server.members.empty() ? 0 : 1;
-    in_touch += term_.watch.is_in_touch(server) ? 1 : 0;
+    const bool heard = term_.watch.is_in_touch(server);
+    in_touch += heard ? 1 : 0;
+    // An empty server may well have been switched off.
+    servers_ += heard || (!server.members.empty() && server.usage.copies > 0) ? 1 : 0;
   }
   if (in_touch == 0 || 2 * in_touch < servers_) {
     quorum_since_.reset();

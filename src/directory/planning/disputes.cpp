@@ -97,11 +97,9 @@ const ServerEntry* Detector::choose_loser(const std::vector<Dispute>& disputes) 
 bool Detector::holds_only_copy(const ServerEntry& server) const {
   const auto is_here = [&](NodeId node) { return term_.table.node(node).server == &server; };
   bool holds = false;
-  term_.table.damaged().for_each(kEverything, [&](Range damaged, std::monostate /*in*/) {
-    term_.table.runs().for_each(damaged, [&](Range /*range*/, const Placement& run) {
-      holds = holds || (run.condition == Condition::kServed ? is_here(run.primary)
-                                                            : std::ranges::any_of(run.sources, is_here));
-    });
+  term_.table.for_each_damaged([&](Range /*range*/, const Placement& run) {
+    holds = holds || (run.condition == Condition::kServed ? is_here(run.primary)
+                                                          : std::ranges::any_of(run.sources, is_here));
   });
   return holds;
 }

@@ -29,7 +29,10 @@ void Repairer::run() {
 
 void Repairer::replace_incoming(Range range, const Placement& placement) {
   const auto recruit_for_range = [&](NodeId beside) { return recruit(range.size(), beside); };
-  term_.put_run(range, transition::fill_failed(placement, recruit_for_range, term_.table.next_epoch()));
+  auto replaced =
+      transition::fill_failed(placement, term_.fates(), recruit_for_range, term_.table.next_epoch());
+  if (!replaced) return;
+  term_.put_run(range, std::move(*replaced));
   wanting_.assign(range, {});
 }
 

@@ -39,6 +39,12 @@ bool Table::extends(Position position) const {
   return false;
 }
 
+uint64_t Table::copies_on_evicted_nodes() const {
+  uint64_t copies = 0;
+  for (const auto& [id, node] : nodes_) copies += node.evicted() ? node.usage.copies : 0;
+  return copies;
+}
+
 Range Table::extent_of(PageKey key) const {
   const RegionRecord& record = regions_.at(region_of(key));
   const PageKey first = key - page_of(key) % record.extent_pages;

@@ -103,6 +103,13 @@ class Table {
   [[nodiscard]] uint64_t damaged_pages() const { return damaged_pages_; }
   [[nodiscard]] const absl::btree_map<uint32_t, uint64_t>& merging_by_region() const { return merging_; }
   [[nodiscard]] const absl::btree_map<uint32_t, uint64_t>& lost_by_region() const { return lost_; }
+  /// Calls `visit(range, placement)` for each run that is damaged().
+  template <typename Visit>
+  void for_each_damaged(Visit&& visit) const {
+    damaged_.for_each(kEverything, [&](Range range, std::monostate /*in*/) { runs_.for_each(range, visit); });
+  }
+  /// Zero, but for the moment between an eviction and the changes that follow from it.
+  [[nodiscard]] uint64_t copies_on_evicted_nodes() const;
   /// The extent that holds `key`, whose region must exist.
   [[nodiscard]] Range extent_of(PageKey key) const;
 

@@ -48,7 +48,7 @@ void begin_merge(Placement& run, Epoch next) {
 }
 
 bool is_lost(const Lineage& lineage, const Fates& fate) {
-  const auto is_gone = [&](NodeId node) { return node == kNoNode || fate(node) == Fate::kDead; };
+  const auto is_gone = [&](NodeId node) { return fate(node) == Fate::kDead; };
   return is_gone(lineage.keeper) &&
          (is_gone(lineage.elder) || std::ranges::any_of(lineage.witnesses, is_gone));
 }
@@ -57,7 +57,7 @@ std::vector<NodeId> sources_of(const Placement& run, const Fates& fate) {
   const Lineage& lineage = run.lineage;
   if (fate(lineage.keeper) == Fate::kInherited) return {lineage.keeper};
   // A keeper that read without a lease may still be doing so, and nobody's grant bounds that.
-  if (lineage.elder == kNoNode || (lineage.solo && fate(lineage.keeper) != Fate::kDead)) return {};
+  if (lineage.solo && fate(lineage.keeper) != Fate::kDead) return {};
   std::vector<NodeId> sources{lineage.elder};
   for (const NodeId witness : lineage.witnesses) {
     if (witness != run.primary) sources.push_back(witness);
@@ -141,17 +141,23 @@ Placement filled(Placement run, Epoch next) {
   return run;
 }
 
-Placement fill_failed(Placement run, const Recruit& recruit, Epoch next) {
+std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next) {
   if (run.backup != kNoNode) return cancel(std::move(run), next);
   if (run.condition == Condition::kMerging) {
     run.incoming = recruit(run.primary);
   } else {
-    // The full witness will discard the writes that it confirmed, so the elder is of no more use.
-    run.lineage = {.keeper = run.lineage.keeper, .solo = run.lineage.solo};
+    // A witness that is dropped discards the writes that it confirmed, without which the elder is of no use.
+    if (fate(run.lineage.elder) != Fate::kDead) return std::nullopt;
+    run.lineage.witnesses.clear();
     recruit_witness(run, recruit);
   }
   run.epoch = next;
   return run;
+}
+
+bool may_take_unseen_writes(const Placement& run, const Fates& fate) {
+  return run.condition == Condition::kMerging && run.sources.empty() &&
+         fate(run.lineage.keeper) != Fate::kDead;
 }
 
 bool can_fold(const Placement& left, const Placement& right) {

@@ -39,7 +39,13 @@ using Recruit = std::function<NodeId(NodeId beside)>;
 /// Whether `sender` may speak for the fill of `run` that was assigned at `epoch`.
 [[nodiscard]] bool is_filling(const Placement& run, Epoch epoch, NodeId sender, const Fates& fate);
 [[nodiscard]] Placement filled(Placement run, Epoch next);
-[[nodiscard]] Placement fill_failed(Placement run, const Recruit& recruit, Epoch next);
+/// Empty if the incoming backup must stay, full though it is.
+[[nodiscard]] std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit,
+                                                   Epoch next);
+
+/// Whether evicted nodes that have not heard of it may be finishing writes among themselves, which a merge
+/// would then take up.
+[[nodiscard]] bool may_take_unseen_writes(const Placement& run, const Fates& fate);
 
 [[nodiscard]] bool can_fold(const Placement& left, const Placement& right);
 [[nodiscard]] Placement fold(Placement left, const Placement& right, Epoch next);

@@ -1,0 +1,152 @@
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+class Balancing : public Stage {
+ protected:
+  void SetUp() override { settings.move_slice_pages = 1U << 18U; }
+
+  /// The pages by which servers are above, and below, 5% of the mean fullness.
+  std::pair<double, double> outside_band() {
+    double capacity = 0;
+    for (const auto& [id, entry] : table().servers()) capacity += static_cast<double>(entry.capacity);
+    std::pair<double, double> outside;
+    for (const auto& [id, entry] : table().servers()) {
+      const double due = 2 * static_cast<double>(table().pages() * entry.capacity) / capacity;
+      outside.first += std::max(0.0, static_cast<double>(entry.usage.copies) - 1.05 * due);
+      outside.second += std::max(0.0, 0.95 * due - static_cast<double>(entry.usage.copies));
+    }
+    return outside;
+  }
+
+  void expect_evens_out() {
+    run_for(1s);
+    EXPECT_EQ(copies_moved, 0);
+    const auto [above, below] = outside_band();
+    run_for(15s);
+    EXPECT_EQ(outside_band(), std::pair(0.0, 0.0));
+    RecordProperty("moved_over_least",
+                   std::to_string(static_cast<double>(copies_moved) / std::max(above, below)));
+    EXPECT_LE(copies_moved, 1.2 * std::max(above, below));
+    expect_rest();
+  }
+
+  void expect_rest() {
+    const uint64_t moved = copies_moved;
+    run_for(40s);
+    EXPECT_EQ(copies_moved, moved);
+  }
+
+  /// Makes the first page of each of some extents on s0 hot.
+  void heat_pages(size_t count, uint64_t rate) {
+    for (const auto& [range, run] : all_runs()) {
+      if (name_of(run.primary) == "s0" && hot_pages.size() < count) hot_pages[range.first + 1] = rate;
+    }
+  }
+  double load_of(const std::string& name) { return status_of(name)["accesses_per_s"]; }
+};
+
+TEST_F(Balancing, ANewServerGetsItsShareOfCopiesAndOfPrimaries) {
+  start(4, {.shards = 2});
+  create("r", 1'000'000);
+  add_server("new", {.shards = 2});
+  expect_evens_out();
+  EXPECT_NEAR(static_cast<double>(server("new").usage.primaries) / server("new").usage.copies, 0.5, 0.1);
+}
+
+TEST_F(Balancing, ServersOfUnequalSizesEvenOut) {
+  start(3);
+  add_server("large", {.capacity_pages = 1U << 21U});
+  run_for(100ms);
+  create("r", 1'000'000);
+  add_server("small", {.capacity_pages = 1U << 19U});
+  add_server("larger", {.shards = 3});
+  expect_evens_out();
+}
+
+TEST_F(Balancing, PartnersStayFewInALargePool) {
+  start(32);
+  create("r", 8'000'000);
+  add_server("new");
+  add_server("newer");
+  expect_evens_out();
+  for (const auto& [id, entry] : table().servers()) EXPECT_LE(entry.partners.size(), 20);
+}
+
+TEST_F(Balancing, ABalancedPoolUnderEvenLoadMovesNothing) {
+  start(4);
+  add_server("large", {.capacity_pages = 1U << 21U});
+  run_for(100ms);
+  for (const uint64_t pages : {1'000'000, 3, 70'000}) create(std::to_string(pages), pages);
+  accesses_per_page = 0.1;
+  expect_rest();
+}
+
+TEST_F(Balancing, CanBeTurnedOffPausedAndRunOnce) {
+  start(3);
+  create("r", 100'000);
+  admin({{"command", "rebalance"}, {"enabled", false}});
+  add_server("new");
+  kill_leader();
+  expect_rest();
+  copying = false;
+  EXPECT_EQ(admin({{"command", "rebalance"}, {"now", true}})["rebalance"]["active"], true);
+  run_until([&] { return !table().moves().empty(); }, 100ms);
+  admin({{"command", "rebalance"}, {"paused", true}});
+  EXPECT_TRUE(table().moves().empty());
+  copying = true;
+  admin({{"command", "rebalance"}, {"paused", false}, {"now", true}});
+  run_until([&] { return status()["rebalance"]["active"] == false; });
+  EXPECT_EQ(outside_band(), std::pair(0.0, 0.0));
+}
+
+TEST_F(Balancing, HotPagesLeaveAnOverloadedServerAndReturnWhenTheyCool) {
+  settings.pin_time = 30s;
+  start(4);
+  create("r", 100'000);
+  const size_t runs = table().runs().size();
+  accesses_per_page = 0.1;
+  heat_pages(8, 1000);
+  run_for(8s);
+  EXPECT_EQ(copies_moved, 0);
+  run_for(15s);
+  EXPECT_LT(load_of("s0"), 1.3 * 18'000 / 4);
+  EXPECT_LE(copies_moved, 8);
+  expect_rest();
+  hot_pages.clear();
+  run_until([&] { return table().runs().size() == runs; });
+}
+
+TEST_F(Balancing, APageTooHotForAnyServerStaysAndTheRestMakesWay) {
+  start(4);
+  create("r", 100'000);
+  accesses_per_page = 0.1;
+  heat_pages(1, 5000);
+  run_for(60s);
+  EXPECT_EQ(name_of(table().runs().find(hot_pages.begin()->first)->value.primary), "s0");
+  EXPECT_LT(load_of("s0"), 5500);
+  EXPECT_EQ(outside_band(), std::pair(0.0, 0.0));
+  expect_rest();
+}
+
+TEST_F(Balancing, APageMovedByHandIsLeftAloneForTenMinutes) {
+  start(3);
+  create("r", 4096);
+  const Json before = admin({{"command", "locate"}, {"region", "r"}, {"page", 7}});
+  Json move{{"command", "move"}, {"region", "r"}, {"page", 7}, {"to", before["backup"]}};
+  EXPECT_EQ(admin(move)["code"], "refused");
+  for (const char* name : {"s0", "s1", "s2"}) {
+    if (before["primary"] != name && before["backup"] != name) move["to"] = name;
+  }
+  run_until([&] { return admin(move)["done"] == true; });
+  const auto primary = [&] { return name_of(table().runs().find(page_key(1, 7))->value.primary); };
+  kill_leader();
+  run_for(590s);
+  EXPECT_EQ(primary(), move["to"]);
+  run_until([&] { return primary() == before["primary"]; });
+  EXPECT_TRUE(table().pins().empty());
+}
+
+}  // namespace
+}  // namespace pagepool

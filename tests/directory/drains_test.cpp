@@ -1,0 +1,157 @@
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+class Drains : public Stage {
+ protected:
+  void SetUp() override {
+    settings.move_slice_pages = 32;
+    start(4, {.capacity_pages = 8192, .shards = 2});
+    create("r", 16384);
+    run_for(settings.heartbeat * 2);
+  }
+
+  Json drain(Json fields = Json::object()) {
+    fields.update({{"command", "drain"}, {"server", "s0"}});
+    return admin(fields);
+  }
+  void run_until_drained() {
+    run_until([&] { return status_of("s0")["state"] == "drained"; }, 60s);
+    EXPECT_EQ(server("s0").usage.copies, 0);
+    expect_views_agree();
+  }
+};
+
+TEST_F(Drains, BothKindsOfCopyLeaveEveryShardFromTheStartAndWithoutAPause) {
+  copying = false;
+  const uint64_t copies = drain()["copies"];
+  run_for(100ms);
+  for (const NodeEntry* node : server("s0").members) {
+    EXPECT_EQ(node->usage.leaving_primaries, settings.moves_per_node * 128);
+    EXPECT_GT(node->usage.leaving, node->usage.leaving_primaries);
+  }
+  EXPECT_EQ(status_of("s0")["drain"]["safe_to_switch_off"], false);
+  copying = true;
+  while (server("s0").usage.copies > 0) {
+    ASSERT_TRUE(!table().moves().empty() || !leader().directory.is_settled());
+    step();
+  }
+  run_until_drained();
+  EXPECT_EQ(copies_moved, copies);
+}
+
+TEST_F(Drains, ItIsNotSafeUntilThePrimariesHaveHeard) {
+  drain();
+  run_until([&] { return server("s0").usage.copies == 0; });
+  EXPECT_EQ(Json::parse(leader().directory.status(now))["servers"][0]["state"], "draining");
+  run_until_drained();
+}
+
+TEST_F(Drains, PageByPageTheTableEndsAsSmallAsItBegan) {
+  const size_t runs = table().runs().size();
+  drain({{"batch", 1}});
+  size_t most = 0;
+  run_until(
+      [&] {
+        most = std::max(most, table().runs().size());
+        for (const auto& [range, move] : table().moves().slice(kEverything))
+          EXPECT_TRUE(!move.of_primary() || range.size() == 1);
+        return server("s0").usage.copies == 0;
+      },
+      60s);
+  run_for(1s);
+  EXPECT_EQ(table().runs().size(), runs);
+  EXPECT_LT(most, runs + 400);
+}
+
+TEST_F(Drains, AReplacementTakesEverything) {
+  add_server("new", {.capacity_pages = 8192, .shards = 2});
+  run_for(2s);
+  const uint64_t copies = drain({{"replacement", "new"}})["copies"];
+  run_until_drained();
+  run_for(20s);
+  EXPECT_EQ(server("new").usage.copies, copies);
+  EXPECT_EQ(copies_moved, copies);
+}
+
+TEST_F(Drains, PausesResumesAndOutlivesTheLeader) {
+  drain({{"batch", 64}});
+  run_for(50ms);
+  drain({{"paused", true}});
+  const uint64_t left = server("s0").usage.copies;
+  kill_leader();
+  run_for(10s);
+  EXPECT_EQ(server("s0").usage.copies, left);
+  EXPECT_EQ(drain({{"paused", false}})["drain"]["batch"], 64);
+  kill_leader();
+  run_until_drained();
+}
+
+TEST_F(Drains, KeepsToItsRate) {
+  const uint64_t copies = drain({{"rate", 1024 * kPageSize}})["copies"];
+  uint64_t limit = 0;
+  const Duration took = run_until([&] {
+    limit = std::max(limit, shard("s0").pages_per_second);
+    return server("s0").usage.copies == 0;
+  });
+  EXPECT_NEAR(took / 1.0s, copies / 1024.0, 0.5);
+  EXPECT_EQ(limit, 1024);
+}
+
+TEST_F(Drains, ADryRunAndARefusalChangeNothing) {
+  const uint64_t index = table().position().index;
+  EXPECT_EQ(drain({{"dry_run", true}})["copies"], server("s0").usage.copies);
+  EXPECT_EQ(drain({{"existing", true}, {"paused", true}})["code"], "refused");
+  EXPECT_EQ(drain({{"replacement", "nobody"}})["code"], "not_found");
+  EXPECT_EQ(table().position().index, index);
+  create("more", 256);
+  EXPECT_EQ(drain()["missing_bytes"], 512 * kPageSize);
+  EXPECT_FALSE(server("s0").is_draining());
+}
+
+TEST_F(Drains, ADrainedServerStaysEmptyUntilItRestarts) {
+  drain();
+  run_until_drained();
+  kill("s1");
+  run_for(20s);
+  EXPECT_EQ(server("s0").usage.copies, 0);
+  kill("s0");
+  add_server("s0", {.capacity_pages = 8192, .shards = 2});
+  run_until([&] { return server("s0").usage.copies > 0; });
+}
+
+TEST_F(Drains, ACancelledDrainStopsAtOnce) {
+  copying = false;
+  drain();
+  run_for(100ms);
+  admin({{"command", "cancel_drain"}, {"server", "s0"}});
+  EXPECT_TRUE(table().moves().empty());
+  EXPECT_EQ(status_of("s0")["state"], "up");
+}
+
+TEST_F(Drains, SurvivesTheDeathOfATarget) {
+  drain();
+  run_for(30ms);
+  kill("s2");
+  run_until_drained();
+  EXPECT_EQ(status()["pages_short_of_copies"], 0);
+}
+
+TEST_F(Drains, AnAbandonedMoveIsTriedAgainAndAStalePublishIgnored) {
+  copying = false;
+  drain();
+  run_for(100ms);
+  const auto moves = server("s0").members[0]->moves.slice(kEverything);
+  const auto [range, move] =
+      *std::ranges::find_if(moves, [](const auto& entry) { return entry.value.of_primary(); });
+  deliver(leader().directory, shard("s0").link, Abandon{range, move.id}, now);
+  deliver(leader().directory, shard("s0").link, Publish{range, move.id}, now);
+  EXPECT_EQ(table().runs().find(range.first)->value.primary, move.from);
+  EXPECT_GT(table().runs().find(range.first)->value.epoch, move.id);
+  copying = true;
+  run_until_drained();
+}
+
+}  // namespace
+}  // namespace pagepool

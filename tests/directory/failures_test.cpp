@@ -1,0 +1,218 @@
+#include <gmock/gmock.h>
+
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+using State = FakeShard::State;
+
+class Failures : public Stage {
+ protected:
+  void start_with_region(size_t servers) {
+    start(servers, {.shards = 2});
+    create("r", 8192);
+    run_for(3s);
+  }
+  bool is_down(const std::string& name) { return server(name).members.empty(); }
+  uint64_t pages_shared(const std::string& one, const std::string& other) {
+    return server(one).partners.at(server(other).record.id);
+  }
+};
+
+TEST_F(Failures, AKilledServerIsEvictedAtOnceAndAllItsRepairsAreAssigned) {
+  start_with_region(4);
+  copying = false;
+  const uint64_t copies = server("s0").usage.copies;
+  kill("s0");
+  EXPECT_LE(run_until([&] { return is_down("s0"); }), 2 * kStep);
+  EXPECT_EQ(status()["pages_short_of_copies"], copies);
+  for (const auto& [range, run] : all_runs()) EXPECT_TRUE(run.backup != kNoNode || run.incoming != kNoNode);
+  copying = true;
+  run_until_whole();
+  expect_views_agree();
+  EXPECT_EQ(table().nodes().size(), 6);
+  EXPECT_EQ(status_of("s0")["state"], "down");
+}
+
+TEST_F(Failures, APausedServerIsEvictedAfterTheSilenceAndRejoinsAsHeir) {
+  start_with_region(4);
+  copying = false;
+  const NodeId former = shard("s0").join.node;
+  set_state("s0", State::kPaused);
+  const Duration took = run_until([&] { return is_down("s0"); });
+  EXPECT_GT(took, settings.silence);
+  EXPECT_LT(took, 700ms);
+  run_for(100ms);
+  set_state("s0", State::kRunning);
+  run_for(5s);
+  EXPECT_EQ(table().node(former).record.member.heir, shard("s0").join.node);
+  EXPECT_EQ(status_of("s0")["state"], "up");
+  EXPECT_EQ(evictions(), 1);
+}
+
+TEST_F(Failures, APauseAndThenACrashLoseNothing) {
+  start_with_region(4);
+  copying = false;
+  const uint64_t shared = pages_shared("s0", "s1");
+  set_state("s0", State::kPaused);
+  run_until([&] { return is_down("s0"); });
+  kill("s1");
+  add_server("s1", {.shards = 2});
+  copying = true;
+  run_for(2s);
+  EXPECT_GE(status()["pages_unavailable"], shared);
+  set_state("s0", State::kRunning);
+  run_until_whole();
+  EXPECT_EQ(status()["pages_lost"], 0);
+  expect_views_agree();
+}
+
+TEST_F(Failures, TwoCrashesMakeExactlyTheSharedPagesUnavailableAndThenLost) {
+  start_with_region(5);
+  const uint64_t shared = pages_shared("s0", "s1");
+  kill("s0");
+  kill("s1");
+  run_for(2s);
+  EXPECT_EQ(status()["pages_unavailable"], shared);
+  EXPECT_EQ(status()["unavailable_regions"], Json::array({"r"}));
+  EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s2"}})["code"], "refused");
+  add_server("s0", {.shards = 2});
+  run_for(1s);
+  EXPECT_EQ(status()["pages_lost"], 0);
+  EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s1"}})["ok"], true);
+  EXPECT_EQ(status()["pages_lost"], shared);
+  EXPECT_EQ(status()["lost_regions"], Json::array({"r"}));
+  EXPECT_EQ(status()["pages_short_of_copies"], 0);
+}
+
+TEST_F(Failures, ANewLeaderFinishesTheRepairsOfAnEviction) {
+  start(4, {.overcommit = true});
+  create("r", 1ULL << 31U);
+  copying = false;
+  kill("s0");
+  run_until([&] { return is_down("s0"); });
+  run_until([&, commits = leader().directory.counters().commits] {
+    return leader().directory.counters().commits > commits;
+  });
+  kill_leader();
+  ASSERT_TRUE(is_down("s0"));
+  ASSERT_GT(server("s0").usage.copies, 0);
+  run_for(1s);
+  EXPECT_EQ(server("s0").usage.copies, 0);
+  for (const auto& [range, run] : all_runs()) ASSERT_FALSE(run.lineage.solo);
+}
+
+TEST_F(Failures, AServerThatOnlyLostTheDirectoryStays) {
+  start_with_region(4);
+  for (FakeShard& one : shards) one.reaches_directory = one.join.profile.server != "s0";
+  run_for(30s);
+  EXPECT_EQ(evictions(), 0);
+  EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s0"}})["code"], "refused");
+}
+
+TEST_F(Failures, ADirectoryThatIsCutOffEvictsNobody) {
+  start_with_region(4);
+  for (FakeShard& one : shards) one.reaches_directory = false;
+  run_for(30s);
+  for (FakeShard& one : shards) {
+    one.reaches_directory = true;
+    run_for(100ms);
+  }
+  run_for(5s);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(Failures, AStallOfAllServersEvictsNobody) {
+  start_with_region(4);
+  for (const char* name : {"s0", "s1", "s2", "s3"}) set_state(name, State::kPaused);
+  run_for(3s);
+  for (const char* name : {"s0", "s1", "s2", "s3"}) {
+    set_state(name, State::kRunning);
+    run_for(100ms);
+  }
+  run_for(5s);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(Failures, AOneWayCutEvictsOneOfThePairOnce) {
+  start_with_region(4);
+  for (FakeShard& one : shards) {
+    if (one.join.profile.server == "s0") one.cannot_hear = {"s1"};
+  }
+  run_for(30s);
+  EXPECT_EQ(evictions(), 1);
+  EXPECT_FALSE(server("s0").partners.contains(server("s1").record.id));
+  EXPECT_EQ(status()["pages_short_of_copies"], 0);
+}
+
+TEST_F(Failures, AServerThatHearsNobodyIsTheOneToGo) {
+  start_with_region(4);
+  const NodeId deaf = shard("s2").join.node;
+  shard("s2").cannot_hear = {"s0", "s1", "s3"};
+  run_until([&] { return evictions() > 0; }, 2s);
+  EXPECT_EQ(table().member(deaf), nullptr);
+}
+
+TEST_F(Failures, ADisputeNeverEvictsTheOnlyWholeCopy) {
+  start_with_region(2);
+  copying = false;
+  for (FakeShard& one : shards) one.cannot_hear = {one.join.profile.server == "s0" ? "s1" : "s0"};
+  run_for(60s);
+  EXPECT_EQ(status()["pages_unavailable"], 0);
+  EXPECT_LE(evictions(), 8);
+  for (FakeShard& one : shards) one.cannot_hear.clear();
+  copying = true;
+  run_until_whole();
+}
+
+TEST_F(Failures, EmptyServersThatDieAreEvictedInTheEnd) {
+  start(5);
+  for (const char* name : {"s0", "s1", "s2"}) kill(name);
+  EXPECT_GT(run_until([&] { return is_down("s0"); }), 2s);
+}
+
+TEST_F(Failures, AFullBackupIsReplacedOnceItsWritesAreOfNoUse) {
+  start_with_region(4);
+  for (FakeShard& one : shards) one.full = one.join.profile.server == "s3";
+  const uint64_t copies = server("s3").usage.copies;
+  kill("s0");
+  run_for(100ms);
+  EXPECT_GT(status()["pages_short_of_copies"], 0);
+  admin({{"command", "declare_dead"}, {"server", "s0"}});
+  run_until_whole();
+  EXPECT_EQ(server("s3").usage.copies, copies);
+}
+
+TEST_F(Failures, ANameInUseIsRefusedAtAnotherAddress) {
+  start_with_region(3);
+  add_server("s0", {.host = "elsewhere"});
+  run_for(100ms);
+  EXPECT_THAT(shard("s0").refusal, testing::HasSubstr("in use"));
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(Failures, AJoinThatWasLongUnderWayDisplacesNobody) {
+  start_with_region(3);
+  Join late = shard("s0").join;
+  late.node = kNoNode;
+  const LinkId link = leader().connect(Role::kServer, now);
+  kill("s0");
+  add_server("s0", {.shards = 2});
+  run_for(100ms);
+  deliver(leader().directory, link, late, now);
+  run_for(100ms);
+  EXPECT_EQ(evictions(), 1);
+  EXPECT_FALSE(leader().network.is_open(link));
+}
+
+TEST_F(Failures, ARepeatedJoinGetsTheSameNode) {
+  start(1);
+  const Join join{{"new", "zone", 0, 1, {"new", 1}, 100}, 99};
+  const NodeId first = ask<View>(leader().connect(Role::kServer, now), join).self;
+  EXPECT_EQ(ask<View>(leader().connect(Role::kServer, now), join).self, first);
+  EXPECT_EQ(status_of("new")["state"], "joining");
+}
+
+}  // namespace
+}  // namespace pagepool

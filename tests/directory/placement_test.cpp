@@ -1,0 +1,84 @@
+#include <gmock/gmock.h>
+
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+using testing::HasSubstr;
+using Placing = Stage;
+
+TEST_F(Placing, CopiesAndPrimariesSpreadEvenlyOverAllShards) {
+  start(4, {.shards = 2});
+  ASSERT_EQ(create("r", 300'000).status, Status::ok);
+  for (const auto& [range, run] : all_runs()) EXPECT_NE(name_of(run.primary), name_of(run.backup));
+  for (const auto& [id, node] : table().nodes()) {
+    EXPECT_NEAR(node.usage.copies, 75'000, 7'500);
+    EXPECT_NEAR(node.usage.primaries, 37'500, 5'000);
+    EXPECT_EQ(node.server->partners.size(), 3);
+  }
+  expect_views_agree();
+}
+
+TEST_F(Placing, ReplicasShareAZoneOnlyWhileNoOtherHasRoom) {
+  start(3);
+  for (const char* name : {"b0", "b1", "b2"}) add_server(name, {.zone = "b"});
+  run_for(100ms);
+  create("r", 8192);
+  const auto are_apart = [&] {
+    return std::ranges::all_of(all_runs(), [&](const auto& entry) {
+      return entry.value.backup != kNoNode &&
+             name_of(entry.value.primary)[0] != name_of(entry.value.backup)[0];
+    });
+  };
+  EXPECT_TRUE(are_apart());
+  for (const char* name : {"b0", "b1", "b2"}) kill(name);
+  run_for(3s);
+  EXPECT_EQ(status()["pages_short_of_copies"], 0);
+  add_server("b0", {.zone = "b"});
+  run_until(are_apart);
+  run_for(10s);
+  EXPECT_EQ(status()["rebalance"]["active"], false);
+}
+
+TEST_F(Placing, RoomIsKeptToRepairTheLargestServer) {
+  start(3, {.capacity_pages = 2560});
+  const RegionReply refusal = create("r", 2560 + 256);
+  EXPECT_EQ(refusal.status, Status::no_space);
+  EXPECT_THAT(refusal.message, HasSubstr("2 MiB more"));
+  EXPECT_TRUE(table().regions().empty());
+  EXPECT_EQ(create("r", 2560).status, Status::ok);
+  kill("s0");
+  run_for(100ms);
+  run_until_whole();
+}
+
+TEST_F(Placing, TwoServersFillToTheLastPageAndOneHoldsNothing) {
+  start(1, {.capacity_pages = 1001, .shards = 3});
+  EXPECT_THAT(create("r", 1).message, HasSubstr("two copies need two"));
+  add_server("s1", {.capacity_pages = 3003});
+  run_for(100ms);
+  EXPECT_EQ(create("r", 3003).status, Status::ok);
+  EXPECT_EQ(create("more", 1).status, Status::no_space);
+}
+
+TEST_F(Placing, FortyTerabytesOnSixtyFourServers) {
+  start(64, {.overcommit = true});
+  ASSERT_EQ(create("r", 10'000'000'000).layout.size(), 38147);
+  for (const auto& [id, entry] : table().servers()) {
+    EXPECT_THAT(entry.partners.size(), testing::AllOf(testing::Ge(8), testing::Le(16)));
+    EXPECT_NEAR(static_cast<double>(entry.usage.copies) / 312'500'000, 1, 0.01);
+  }
+  copying = false;
+  run_until([&] { return leader().directory.is_settled(); });
+  kill("s0");
+  run_until([&] { return server("s0").members.empty(); });
+  // The eviction and all of its repairs are one commit.
+  step();
+  step();
+  EXPECT_EQ(server("s0").usage.copies, 0);
+  EXPECT_TRUE(leader().directory.is_settled());
+}
+
+}  // namespace
+}  // namespace pagepool

@@ -1,0 +1,237 @@
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+
+void FakeProcess::step(MemoryStore& store, Instant now) {
+  if (!running) return;
+  if (request_ && etcd != Etcd::kStalls) {
+    const auto request = *std::exchange(request_, std::nullopt);
+    StoreAnswer answer{request.first};
+    if (etcd != Etcd::kRefuses) {
+      answer = std::visit([&](const auto& body) { return store.run(request.first, body); }, request.second);
+    }
+    if (etcd == Etcd::kLosesAnswer) {
+      answer = {request.first};
+      etcd = Etcd::kWorks;
+    }
+    directory.on_store(answer, now);
+  }
+  directory.on_turn(now);
+}
+
+LinkId FakeProcess::connect(Role role, Instant now) {
+  const LinkId link = network.accept();
+  directory.on_accept(link, role, now);
+  return link;
+}
+
+FakeProcess& Stage::add_directory() {
+  return processes.emplace_back(settings, "d" + std::to_string(processes.size()), ++seeds_);
+}
+
+void Stage::add_server(const std::string& name, const ServerOptions& options) {
+  const uint64_t process = ++seeds_;
+  for (uint32_t index = 0; index < options.shards; ++index) {
+    const Address address{options.host.empty() ? name : options.host, static_cast<uint16_t>(7000 + index)};
+    shards.emplace_back().join = {
+        {name, options.zone, index, options.shards, address, options.capacity_pages, options.overcommit},
+        process};
+  }
+}
+
+void Stage::start(size_t servers, const ServerOptions& options) {
+  add_directory();
+  add_directory();
+  for (size_t index = 0; index < servers; ++index) add_server("s" + std::to_string(index), options);
+  run_for(1s);
+}
+
+void Stage::set_state(const std::string& server, FakeShard::State state) {
+  for (FakeShard& one : shards) {
+    if (one.join.profile.server != server || one.state == FakeShard::State::kKilled) continue;
+    one.state = state;
+    one.stopped_at = now;
+    if (state == FakeShard::State::kKilled && one.process != nullptr &&
+        one.process->network.is_open(one.link)) {
+      one.process->network.close(one.link);
+      one.process->directory.on_close(one.link, CloseReason::kBroken, now);
+    }
+  }
+}
+
+FakeShard& Stage::shard(const std::string& server) {
+  return *std::find_if(shards.rbegin(), shards.rend(), [&](const FakeShard& one) {
+    return one.join.profile.server == server && one.join.profile.shard == 0;
+  });
+}
+
+void Stage::step() {
+  now += kStep;
+  for (FakeShard& one : shards) step(one);
+  for (FakeProcess& process : processes) process.step(etcd, now);
+}
+
+void Stage::run_for(Duration span) {
+  for (const Instant end = now + span; now < end;) step();
+}
+
+Duration Stage::run_until(const std::function<bool()>& done, Duration limit) {
+  const Instant began = now;
+  while (!done()) {
+    if (now - began > limit) throw std::runtime_error("the awaited state did not come about");
+    step();
+  }
+  return now - began;
+}
+
+void Stage::run_until_whole() {
+  run_until([&] { return status()["pages_short_of_copies"] == 0; });
+}
+
+void Stage::kill_leader() {
+  leader().running = false;
+  add_directory();
+  run_until([&] { return find_leader() != nullptr; });
+}
+
+FakeProcess* Stage::find_leader() {
+  const auto found = std::ranges::find_if(
+      processes, [](const FakeProcess& one) { return one.running && one.directory.leads(); });
+  return found != processes.end() ? &*found : nullptr;
+}
+
+FakeProcess& Stage::leader() {
+  FakeProcess* found = find_leader();
+  if (found == nullptr) throw std::runtime_error("nobody leads");
+  return *found;
+}
+
+Json Stage::admin(const Json& call) {
+  return Json::parse(ask<AdminReply>(leader().connect(Role::kOperator, now), AdminCall{call.dump()}).json);
+}
+
+Json Stage::status_of(const std::string& server) {
+  const Json servers = status()["servers"];
+  return *std::ranges::find_if(servers, [&](const Json& entry) { return entry["name"] == server; });
+}
+
+RegionReply Stage::create(const std::string& name, uint64_t pages) {
+  return ask<RegionReply>(leader().connect(Role::kOperator, now),
+                          RegionCall{1, RegionVerb::kCreate, name, pages});
+}
+
+void Stage::expect_views_agree() {
+  run_for(100ms);
+  for (const FakeShard& one : shards) {
+    if (one.state != FakeShard::State::kRunning) continue;
+    uint64_t known = 0;
+    one.runs.for_each(kEverything, [&](Range range, const Placement& run) {
+      known += range.size();
+      table().runs().for_each(range, [&](Range /*part*/, const Placement& truth) { EXPECT_EQ(run, truth); });
+    });
+    EXPECT_EQ(known, table().node(one.join.node).usage.copies) << one.join.profile.server;
+  }
+}
+
+void Stage::step(FakeShard& shard) {
+  if (shard.state != FakeShard::State::kRunning || !shard.reaches_directory || !shard.refusal.empty()) return;
+  if (shard.process != nullptr) listen(shard);
+  if (shard.process == nullptr || !shard.process->running || !shard.process->network.is_open(shard.link)) {
+    shard.process = shard.refusal.empty() ? find_leader() : nullptr;
+    if (shard.process == nullptr) return;
+    shard.link = shard.process->connect(Role::kServer, now);
+    deliver(shard.process->directory, shard.link, shard.join, now);
+    shard.next_report = kNever;
+  }
+  if (shard.next_report == kNever) return;
+  report(shard);
+  if (copying && std::exchange(shard.has_work, false)) work(shard);
+}
+
+void Stage::listen(FakeShard& shard) {
+  FakeNetwork& network = shard.process->network;
+  for (const auto& [view, payload] : network.take<View>(shard.link)) {
+    if (view.complete) {
+      shard.runs = {};
+      shard.next_report = now;
+      owners_[view.self] = &shard;
+    }
+    shard.join.node = view.self;
+    shard.join.position = view.position;
+    shard.pages_per_second = view.pages_per_second;
+    shard.has_work = shard.has_work || !view.runs.empty();
+    for (const pagepool::Run& run : view.runs) {
+      shard.runs.erase(run.range);
+      if (run.placement.has_copy_on(view.self)) shard.runs.assign(run.range, run.placement);
+    }
+  }
+  for (const auto& [refused, payload] : network.take<Refused>(shard.link)) shard.refusal = refused.reason;
+  if (!network.take<Evicted>(shard.link).empty()) {
+    shard.join.former = std::exchange(shard.join.node, kNoNode);
+    shard.join.remnants.push_back(shard.join.former);
+  }
+}
+
+bool Stage::suspects(const FakeShard& shard, NodeId other) const {
+  const auto found = owners_.find(other);
+  if (found == owners_.end()) return false;
+  const FakeShard& partner = *found->second;
+  return partner.state == FakeShard::State::kKilled ||
+         shard.cannot_hear.contains(partner.join.profile.server) ||
+         (partner.state == FakeShard::State::kPaused && now - partner.stopped_at > settings.silence);
+}
+
+void Stage::report(FakeShard& shard) {
+  const auto has_just_died = [&](const FakeShard& one) { return one.stopped_at + kStep == now; };
+  if (now < shard.next_report && std::ranges::none_of(shards, has_just_died)) return;
+  shard.next_report = now + settings.heartbeat;
+  Report& report = shard.report;
+  report = {.settled = shard.join.position.index, .accesses = report.accesses};
+  std::set<NodeId> partners;
+  shard.runs.for_each(kEverything, [&](Range range, const Placement& run) {
+    partners.insert({run.primary, run.backup, run.incoming, run.target});
+    report.pages_held += range.size();
+  });
+  std::ranges::copy_if(partners, std::back_inserter(report.suspects),
+                       [&](NodeId other) { return suspects(shard, other); });
+  if (now >= shard.next_sample) sample(shard);
+  deliver(shard.process->directory, shard.link, report, now);
+}
+
+void Stage::sample(FakeShard& shard) {
+  shard.next_sample = now + 1s;
+  Report& report = shard.report;
+  report.sampled = 1s;
+  shard.runs.for_each(kEverything, [&](Range range, const Placement& run) {
+    if (run.primary != shard.join.node) return;
+    auto accesses = static_cast<uint64_t>(accesses_per_page * static_cast<double>(range.size()));
+    for (const auto& [key, rate] : hot_pages) {
+      if (!range.contains(key)) continue;
+      report.hot_pages.push_back({key, rate});
+      accesses += rate;
+    }
+    if (accesses > 0) report.extents.push_back({run.extent, accesses});
+    report.accesses += accesses;
+  });
+}
+
+void Stage::work(FakeShard& shard) {
+  Directory& directory = shard.process->directory;
+  for (const auto& [range, run] : shard.runs.slice(kEverything)) {
+    if (run.primary != shard.join.node || (run.condition == Condition::kMerging && run.sources.empty()))
+      continue;
+    if (run.target != kNoNode) {
+      const Range slice = range.clipped_to({range.first, range.first + run.slice});
+      copies_moved += slice.size();
+      deliver(directory, shard.link, Publish{slice, run.since}, now);
+    } else if (run.incoming != kNoNode && owners_.at(run.incoming)->state == FakeShard::State::kRunning) {
+      copies_moved += range.size();
+      deliver(directory, shard.link, Filled{range, run.epoch, owners_.at(run.incoming)->full}, now);
+      shard.has_work = shard.has_work || owners_.at(run.incoming)->full;
+    } else {
+      shard.has_work = shard.has_work || run.incoming != kNoNode;
+    }
+  }
+}
+
+}  // namespace pagepool

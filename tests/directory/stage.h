@@ -1,0 +1,141 @@
+// Real directories on an in-memory etcd, among servers that only pretend to hold pages.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "directory/directory.h"
+#include "directory/table/table.h"
+#include "tests/support/fake_network.h"
+#include "tests/support/memory_store.h"
+
+namespace pagepool {
+
+using Json = nlohmann::json;
+
+/// One directory process, and its way to etcd.
+class FakeProcess final : public Store {
+ public:
+  enum class Etcd : uint8_t { kWorks, kStalls, kRefuses, kLosesAnswer };
+
+  FakeProcess(const Settings& settings, const std::string& name, uint64_t seed)
+      : directory(network, *this, settings, name, seed) {}
+
+  void commit(StoreRequestId id, StoreTransaction transaction) override {
+    request_ = {id, std::move(transaction)};
+  }
+  void read(StoreRequestId id, StoreRead read) override { request_ = {id, std::move(read)}; }
+  /// Answers the waiting request, and gives the directory a turn.
+  void step(MemoryStore& store, Instant now);
+  [[nodiscard]] LinkId connect(Role role, Instant now);
+
+  FakeNetwork network;
+  Directory directory;
+  bool running = true;
+  Etcd etcd = Etcd::kWorks;
+
+ private:
+  std::optional<std::pair<StoreRequestId, std::variant<StoreTransaction, StoreRead>>> request_;
+};
+
+struct FakeShard {
+  enum class State : uint8_t { kRunning, kPaused, kKilled };
+
+  Join join;
+  State state = State::kRunning;
+  Instant stopped_at{};
+  bool reaches_directory = true;
+  std::set<std::string> cannot_hear;
+  bool full = false;
+
+  FakeProcess* process = nullptr;
+  LinkId link{};
+  RangeMap<Placement> runs;
+  Report report;
+  Instant next_report{};
+  Instant next_sample{};
+  bool has_work = false;
+  uint64_t pages_per_second = 0;
+  std::string refusal;
+};
+
+struct ServerOptions {
+  uint64_t capacity_pages = 1U << 20U;  ///< Of each shard.
+  uint32_t shards = 1;
+  std::string zone = "zone";
+  bool overcommit = false;
+  std::string host;  ///< The server's name unless given.
+};
+
+class Stage : public testing::Test {
+ protected:
+  static constexpr Duration kStep = 5ms;
+
+  FakeProcess& add_directory();
+  void add_server(const std::string& name, const ServerOptions& options = {});
+  /// Starts two directories and servers s0, s1 and so on, and lets them settle.
+  void start(size_t servers, const ServerOptions& options = {});
+  void set_state(const std::string& server, FakeShard::State state);
+  void kill(const std::string& server) { set_state(server, FakeShard::State::kKilled); }
+  /// The first shard of the latest process with that name.
+  FakeShard& shard(const std::string& server);
+
+  void step();
+  void run_for(Duration span);
+  /// Returns how long it took. The test fails if that is over `limit`.
+  Duration run_until(const std::function<bool()>& done, Duration limit = 30s);
+  void run_until_whole();
+  /// Makes the leader exit without a word, and waits for the next.
+  void kill_leader();
+
+  [[nodiscard]] FakeProcess* find_leader();
+  FakeProcess& leader();
+  const Table& table() { return leader().directory.table(); }
+  const ServerEntry& server(const std::string& name) { return *table().server_named(name); }
+  [[nodiscard]] std::vector<RangeMap<Placement>::Entry> all_runs() {
+    return table().runs().slice(kEverything);
+  }
+  const std::string& name_of(NodeId node) { return table().node(node).server->name(); }
+  uint64_t evictions() { return table().totals().evictions; }
+
+  /// Sends `message` and steps until the answer comes.
+  template <typename Answer, typename Message>
+  Answer ask(LinkId link, const Message& message) {
+    FakeProcess& asked = leader();
+    deliver(asked.directory, link, message, now);
+    std::vector<Sent<Answer>> answers;
+    run_until([&] { return !(answers = asked.network.take<Answer>(link)).empty(); });
+    return answers.at(0).message;
+  }
+  Json admin(const Json& call);
+  Json status() { return admin({{"command", "status"}}); }
+  Json status_of(const std::string& server);
+  RegionReply create(const std::string& name, uint64_t pages);
+  /// Fails the test unless every running shard knows exactly the runs that have a copy on it.
+  void expect_views_agree();
+
+  Settings settings;
+  MemoryStore etcd;
+  Instant now{1h};
+  std::deque<FakeProcess> processes;
+  std::deque<FakeShard> shards;
+  bool copying = true;  ///< Whether shards finish their moves and fills.
+  uint64_t copies_moved = 0;
+  double accesses_per_page = 0;
+  std::map<PageKey, uint64_t> hot_pages;  ///< Accesses a second, beyond that.
+
+ private:
+  void step(FakeShard& shard);
+  void listen(FakeShard& shard);
+  void report(FakeShard& shard);
+  void sample(FakeShard& shard);
+  void work(FakeShard& shard);
+  [[nodiscard]] bool suspects(const FakeShard& shard, NodeId other) const;
+
+  std::map<NodeId, const FakeShard*> owners_;
+  uint64_t seeds_ = 0;
+};
+
+}  // namespace pagepool

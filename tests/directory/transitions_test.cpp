@@ -1,0 +1,130 @@
+#include "directory/table/transitions.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace pagepool::transition {
+namespace {
+
+constexpr NodeId kPrimary{1};
+constexpr NodeId kBackup{2};
+constexpr NodeId kThird{3};
+constexpr NodeId kFourth{4};
+
+class Transitions : public testing::Test {
+ protected:
+  /// Returns whether the run changed.
+  bool befall(NodeId node, Fate fate) {
+    fates[node] = fate;
+    const auto repaired = repair(run, fate_of, recruit, next());
+    if (repaired) run = *repaired;
+    return repaired.has_value();
+  }
+  Epoch next() { return Epoch{++epochs}; }
+
+  uint64_t epochs = 0;
+  Placement run = create(0, kPrimary, kBackup, next());
+  std::map<NodeId, Fate> fates;
+  Fates fate_of = [this](NodeId node) { return fates[node]; };
+  uint32_t recruits = 2;
+  bool has_recruits = true;
+  Recruit recruit = [this](NodeId /*beside*/) { return has_recruits ? NodeId{++recruits} : kNoNode; };
+};
+
+TEST_F(Transitions, APublishMustPassEveryTest) {
+  const pagepool::Run intent{{10, 20}, move_primary(run, kThird, 4, Epoch{5})};
+  EXPECT_EQ(intent.placement.epoch, run.epoch);
+  EXPECT_EQ(publish(intent, {{10, 14}, Epoch{5}}, kPrimary, fate_of), create(0, kThird, kBackup, Epoch{5}));
+  EXPECT_FALSE(publish(intent, {{10, 14}, Epoch{4}}, kPrimary, fate_of));
+  EXPECT_FALSE(publish(intent, {{14, 18}, Epoch{5}}, kPrimary, fate_of));
+  EXPECT_FALSE(publish(intent, {{10, 21}, Epoch{5}}, kPrimary, fate_of));
+  EXPECT_FALSE(publish(intent, {{10, 14}, Epoch{5}}, kBackup, fate_of));
+  for (const NodeId evicted : {kPrimary, kBackup, kThird}) {
+    fates = {{evicted, Fate::kAway}};
+    EXPECT_FALSE(publish(intent, {{10, 14}, Epoch{5}}, kPrimary, fate_of));
+  }
+}
+
+TEST_F(Transitions, AFilledMustPassEveryTest) {
+  run = move_backup(run, kThird, Epoch{5});
+  EXPECT_TRUE(is_filling(run, Epoch{5}, kPrimary, fate_of));
+  EXPECT_FALSE(is_filling(run, Epoch{1}, kPrimary, fate_of));
+  EXPECT_FALSE(is_filling(run, Epoch{5}, kBackup, fate_of));
+  fates[kThird] = Fate::kAway;
+  EXPECT_FALSE(is_filling(run, Epoch{5}, kPrimary, fate_of));
+}
+
+TEST_F(Transitions, AnEvictedTargetOnlyCancelsTheMove) {
+  run = move_primary(run, kThird, 4, next());
+  EXPECT_TRUE(befall(kThird, Fate::kAway));
+  EXPECT_TRUE(is_idle(run));
+  EXPECT_GT(run.epoch, Epoch{2});
+  EXPECT_EQ(run.tenure, Epoch{1});
+}
+
+TEST_F(Transitions, TheBackupIsPromotedAndEveryNewBackupIsRemembered) {
+  befall(kPrimary, Fate::kAway);
+  EXPECT_EQ(run.primary, kBackup);
+  EXPECT_EQ(run.tenure, run.epoch);
+  befall(kThird, Fate::kAway);
+  EXPECT_EQ(run.lineage, (Lineage{kPrimary, kBackup, {kThird, kFourth}}));
+  // A new epoch would make the witness discard the writes that it has confirmed.
+  EXPECT_FALSE(befall(kPrimary, Fate::kDead));
+  run = filled(run, next());
+  EXPECT_TRUE(is_idle(run));
+  EXPECT_EQ(run.lineage, Lineage{});
+}
+
+TEST_F(Transitions, AMergeNeedsTheElderAndEveryWitness) {
+  befall(kPrimary, Fate::kAway);
+  befall(kThird, Fate::kAway);
+  const Epoch assigned = run.epoch;
+  befall(kBackup, Fate::kDead);
+  EXPECT_EQ(run.condition, Condition::kMerging);
+  EXPECT_EQ(run.primary, kFourth);
+  EXPECT_EQ(run.since, assigned);
+  EXPECT_FALSE(befall(kPrimary, Fate::kInherited));
+  EXPECT_FALSE(is_filling(run, run.epoch, kFourth, fate_of));
+  befall(kThird, Fate::kInherited);
+  EXPECT_EQ(run.sources, (std::vector{kPrimary, kThird}));
+  EXPECT_EQ(run.since, assigned);
+  befall(kThird, Fate::kDead);
+  EXPECT_EQ(run, (Placement{.epoch = run.epoch, .condition = Condition::kLost}));
+}
+
+TEST_F(Transitions, AKeeperThatWentSoloMustReturnOrBeDead) {
+  has_recruits = false;
+  befall(kPrimary, Fate::kInherited);
+  has_recruits = true;
+  befall(kBackup, Fate::kAway);
+  EXPECT_TRUE(run.sources.empty());
+  befall(kBackup, Fate::kInherited);
+  EXPECT_EQ(run.sources, std::vector{kBackup});
+  befall(kBackup, Fate::kDead);
+  EXPECT_EQ(run.sources, std::vector{kPrimary});
+}
+
+TEST_F(Transitions, EitherOfAPairEvictedTogetherIsEnough) {
+  fates[kBackup] = Fate::kAway;
+  befall(kPrimary, Fate::kInherited);
+  EXPECT_EQ(run.sources, std::vector{kPrimary});
+}
+
+TEST_F(Transitions, AFullWitnessStaysWhileTheElderMayReturn) {
+  befall(kPrimary, Fate::kAway);
+  EXPECT_FALSE(fill_failed(run, fate_of, recruit, next()));
+  befall(kPrimary, Fate::kDead);
+  EXPECT_EQ(fill_failed(run, fate_of, recruit, next()).value_or(run).lineage,
+            (Lineage{kPrimary, kBackup, {kFourth}}));
+}
+
+TEST_F(Transitions, AFoldKeepsTheLaterTenure) {
+  const Placement later = create(0, kPrimary, kBackup, Epoch{7});
+  EXPECT_EQ(fold(run, later, Epoch{9}).tenure, Epoch{7});
+  EXPECT_FALSE(can_fold(run, create(64, kPrimary, kBackup, Epoch{7})));
+  EXPECT_FALSE(can_fold(run, move_primary(later, kThird, 1, Epoch{8})));
+}
+
+}  // namespace
+}  // namespace pagepool::transition
