@@ -12,8 +12,6 @@ from pathlib import Path
 from faults.harness.waiting import PATIENCE, log
 
 PAGE_SIZE = 4096
-# Anything larger is a sanitizer's shadow.
-LARGEST_MAPPING = 1 << 30
 
 
 class Process:
@@ -38,6 +36,7 @@ class Process:
     def start(self) -> None:
         with self.log_path.open("a") as output:
             self.child = subprocess.Popen(self.command, stdout=output, stderr=output, env=self.environment)
+        self.proc = Path(f"/proc/{self.child.pid}")
         self.meant_to_run = True
         log(f"started {self.name}")
 
@@ -74,21 +73,24 @@ class Process:
         log(f"resumed {self.name}")
 
     def resident_bytes(self) -> int:
-        return int(Path(f"/proc/{self.child.pid}/statm").read_text().split()[1]) * PAGE_SIZE
+        return int((self.proc / "statm").read_text().split()[1]) * PAGE_SIZE
 
     def descriptors(self) -> int:
-        return len(os.listdir(f"/proc/{self.child.pid}/fd"))
+        return len(os.listdir(self.proc / "fd"))
 
     def frames_starting_with(self, start: bytes) -> list[int]:
-        """The addresses of the aligned 4 KiB of its memory that begin so."""
-        maps = re.findall(r"(?m)^(\w+)-(\w+) rw-p \w+ 00:00 0 *$",
-                          Path(f"/proc/{self.child.pid}/maps").read_text())
-        with open(f"/proc/{self.child.pid}/mem", "rb") as memory:
-            return [frame for first, end in maps if int(end, 16) - int(first, 16) <= LARGEST_MAPPING
-                    for frame in range(int(first, 16), int(end, 16), PAGE_SIZE)
-                    if os.pread(memory.fileno(), len(start), frame) == start]
+        """The addresses of the frames that begin so. A server keeps frames where it asks for huge pages."""
+        mappings = re.findall(r"(?ms)^(\w+)-(\w+) .*?^VmFlags:(.*?)$", (self.proc / "smaps").read_text())
+        arenas = [(int(first, 16), int(end, 16)) for first, end, flags in mappings if "hg" in flags]
+        frames = []
+        with (self.proc / "mem").open("rb") as memory, (self.proc / "pagemap").open("rb") as pagemap:
+            for first, end in arenas:
+                entries = os.pread(pagemap.fileno(), (end - first) // PAGE_SIZE * 8, first // PAGE_SIZE * 8)
+                # The last of an entry's eight bytes says whether the page is present.
+                frames += [first + index * PAGE_SIZE for index, top in enumerate(entries[7::8]) if top & 0x80]
+            return [frame for frame in frames if os.pread(memory.fileno(), len(start), frame) == start]
 
     def flip_bit(self, address: int) -> None:
-        with open(f"/proc/{self.child.pid}/mem", "r+b") as memory:
+        with (self.proc / "mem").open("r+b") as memory:
             os.pwrite(memory.fileno(), bytes([os.pread(memory.fileno(), 1, address)[0] ^ 4]), address)
         log(f"flipped a bit in {self.name}")

@@ -89,11 +89,11 @@ void Recorder::begin(Slot& slot) {
 }
 
 void Recorder::submit(Slot& slot) {
-  slot.due = monotonic_now() - stalls_.total() + workload_.timeout_ms * 1ms;
+  slot.due = monotonic_now() + workload_.timeout_ms * 1ms;
+  slot.stalled_before = stalls_.recent_total();
   const size_t started = clients_[slot.host]->submit({&slot.request, 1}, [this](Request& request) {
     Slot& done = *static_cast<Slot*>(request.user);
     done.returned = monotonic_now();
-    done.late = done.returned - stalls_.total() - done.due;
     const std::scoped_lock lock(mutex_);
     returned_.push_back(&done);
   });
@@ -109,7 +109,7 @@ void Recorder::collect(bool stopping) {
   for (Slot* slot : returned) {
     const Request& request = slot->request;
     record("return", *slot, to_string(request.status));
-    if (slot->late > kNotablyLate) history_ << fmt::format("# late {} {}\n", slot->id, slot->late.count());
+    note_if_late(*slot);
     if (request.ok() || request.status == Status::conflict) versions_.at(request.page) = request.version;
     if (request.status == Status::lease_expired) expired_[slot->host] = true;
     if (request.resolvable() && !stopping && chance(kResubmitShare)) {
@@ -118,6 +118,12 @@ void Recorder::collect(bool stopping) {
       idle_.push_back(slot);
     }
   }
+}
+
+void Recorder::note_if_late(const Slot& slot) {
+  if (slot.returned - slot.due < kNotablyLate) return;
+  const std::chrono::nanoseconds late = slot.returned - slot.due - (stalls_.total() - slot.stalled_before);
+  if (late >= kNotablyLate) history_ << fmt::format("# late {} {}\n", slot.id, late.count());
 }
 
 void Recorder::renew_expired() {

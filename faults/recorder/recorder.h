@@ -42,9 +42,9 @@ class Recorder {
     uint64_t id = 0;
     uint32_t host = 0;
     std::chrono::nanoseconds invoked{};
-    std::chrono::nanoseconds due{};  ///< Of the latest submission, on a clock that leaves out stalls.
+    std::chrono::nanoseconds due{};  ///< The deadline of the latest submission.
+    std::chrono::nanoseconds stalled_before{};
     std::chrono::nanoseconds returned{};
-    std::chrono::nanoseconds late{};
   };
 
   [[nodiscard]] bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
@@ -53,6 +53,7 @@ class Recorder {
   void begin(Slot& slot);
   void submit(Slot& slot);
   void collect(bool stopping);
+  void note_if_late(const Slot& slot);
   void renew_expired();
   void record(std::string_view kind, const Slot& slot, std::string_view status);
 
