@@ -67,7 +67,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("patterns", nargs="*", default=["*"],
                         help="names of scenarios, with wildcards, or `soak`")
     parser.add_argument("--build", type=Path, default=Path("build"))
-    parser.add_argument("--program", type=Path, help="another pagepool than the build's")
     parser.add_argument("--output", type=Path,
                         help="where logs and failed histories stay; BUILD/fault-runs by default")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
@@ -76,7 +75,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     arguments.build = arguments.build.resolve()
-    arguments.program = (arguments.program or arguments.build / "pagepool").resolve()
     arguments.output = (arguments.output or arguments.build / "fault-runs").resolve()
     for pattern in arguments.patterns:
         if pattern != "soak" and not any(fnmatch(name, pattern) for name in SCENARIOS):
@@ -91,7 +89,7 @@ def main() -> int:
         scenarios["soak"] = partial(soak, minutes=arguments.minutes, seed=arguments.seed)
         print(f"The soak's seed is {arguments.seed}.", flush=True)
     if arguments.inside:
-        site = Site(arguments.build, arguments.program, arguments.output / arguments.inside)
+        site = Site(arguments.build, arguments.output / arguments.inside)
         return run_inside(scenarios[arguments.inside], site)
     names = [name for name in scenarios if any(fnmatch(name, pattern) for pattern in arguments.patterns)]
     with ThreadPoolExecutor(arguments.jobs) as pool:

@@ -1,8 +1,9 @@
-"""Plants bugs in the real server, one at a time, and fails unless a scenario's record shows each."""
+"""Plants bugs in the real server and library, one at a time, and fails unless a scenario shows each."""
 
 import argparse
 import json
 import shlex
+import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parent.parent
+PROGRAMS = {"pagepool", "record-history", "check-history", "libstopped_clock.so"}
 
 
 class Bug(NamedTuple):
@@ -18,6 +20,7 @@ class Bug(NamedTuple):
     file: str
     right: str
     wrong: str
+    symptom: str = "not linearizable: "
 
 
 BUGS = [
@@ -25,41 +28,49 @@ BUGS = [
         "!backup_agrees || !incoming_agrees", "false && (!backup_agrees || !incoming_agrees)"),
     Bug("trusts_its_own_clock", "primary_paused_with_its_clock", "src/server/access/primary.cpp",
         "call.session.clock.is_within(", "true || call.session.clock.is_within("),
-    Bug("serves_a_frozen_slice", "hot_drain_with_short_writes", "src/server/access/primary.cpp",
+    Bug("reads_a_frozen_slice", "verdict_kept_from_the_source", "src/server/access/primary.cpp",
         "parts_.mover.is_frozen(access.key) ||", "(access.operation != Operation::read && "
         "parts_.mover.is_frozen(access.key)) ||"),
     Bug("moves_no_write_records", "answers_lost_across_a_move", "src/server/copying/transfers.cpp",
         "source.records.append_to(chunk_.records, range);", ""),
     Bug("serves_before_the_merge", "pause_then_crash", "src/server/access/primary.cpp",
         "placement.condition != Condition::kServed", "false"),
+    Bug("host_skips_the_checksum", "bits_flipped_in_memory", "src/host/accesses.cpp",
+        "page_checksum(flight.key, payload) != answer.checksum", "false"),
+    Bug("host_overruns_deadlines", "primary_paused", "src/host/accesses.cpp",
+        "deadline = now + timeout", "deadline = now + 300ms + timeout", "past its deadline"),
+    Bug("accepts_a_lapsed_host", "host_cut_past_its_lease", "src/server/links/sessions.cpp",
+        "context_.now < it->second.lease_end", "true", "landed after it was shut out"),
 ]
 
 
-def build_with(bug: Bug, build: Path, folder: Path) -> Path:
-    """Links the changed file ahead of the library that has the true one."""
+def build_with(bug: Bug, build: Path, folder: Path) -> None:
+    """Makes `folder` a build in which the changed file is linked ahead of the library with the true one."""
     source = (ROOT / bug.file).read_text()
     if source.count(bug.right) != 1:
         raise SystemExit(f"{bug.name}: {bug.file} must have {bug.right!r} exactly once")
-    folder.mkdir(parents=True, exist_ok=True)
-    changed, compiled, program = folder / "changed.cpp", folder / "changed.o", folder / "pagepool"
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir(parents=True)
+    changed, compiled = folder / "changed.cpp", folder / "changed.o"
     changed.write_text(source.replace(bug.right, bug.wrong))
-
     entries = json.loads((build / "compile_commands.json").read_text())
     words = shlex.split(next(entry["command"] for entry in entries if entry["file"].endswith(bug.file)))
     subprocess.run([*words[:words.index("-o")], "-w", "-o", compiled, "-c", changed], cwd=build, check=True)
-    link = subprocess.check_output(["ninja", "-t", "commands", "-s", "pagepool"], cwd=build, text=True)
-    output = f" {shlex.quote(str(compiled))} -o {shlex.quote(str(program))} "
-    subprocess.run(link.replace(" -o pagepool ", output), shell=True, cwd=build, check=True)
-    return program
+
+    program = "record-history" if bug.file.startswith("src/host/") else "pagepool"
+    link = subprocess.check_output(["ninja", "-t", "commands", "-s", program], cwd=build, text=True)
+    output = shlex.join([str(compiled), "-o", str(folder / program)])
+    subprocess.run(link.replace(f"-o {program}", output), shell=True, cwd=build, check=True)
+    for name in PROGRAMS - {program}:
+        (folder / name).symlink_to(build / name)
 
 
 def is_caught(bug: Bug, build: Path) -> bool:
     folder = build / "fault-runs/planted" / bug.name
-    program = build_with(bug, build, folder)
-    command = [sys.executable, "-m", "faults", bug.scenario, f"--build={build}", f"--program={program}",
-               f"--output={folder}"]
+    build_with(bug, build, folder)
+    command = [sys.executable, "-m", "faults", bug.scenario, f"--build={folder}"]
     report = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True).stdout.partition("\n")[0]
-    caught = "not linearizable: " in report
+    caught = bug.symptom in report
     print(f"{'caught' if caught else 'MISSED'} {bug.name:26} {report.removeprefix('FAIL ')}", flush=True)
     return caught
 

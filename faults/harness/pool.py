@@ -21,14 +21,18 @@ REGION = "data"
 class Site:
     """Where the programs are, and where a scenario keeps its files."""
     build: Path
-    program: Path
     folder: Path
+
+    @property
+    def program(self) -> Path:
+        return self.build / "pagepool"
 
 
 @dataclass(frozen=True)
 class Shape:
     servers: int = 5
     pages: int = 4096
+    written: bool = True
     settings: dict[str, int | str] = field(default_factory=dict)
     server_options: tuple[str, ...] = ()
     stopping_clocks: bool = False
@@ -114,6 +118,11 @@ class Pool:
 
     def locate(self, page: int) -> Json:
         return self.command("locate", REGION, str(page))
+
+    def spare_server(self, page: int) -> str:
+        """One that has no copy of `page`."""
+        place = self.locate(page)
+        return next(name for name in self.servers if name not in (place["primary"], place["backup"]))
 
     def pages_by_pair(self) -> dict[tuple[str, str], list[int]]:
         """The pages of each primary and backup."""

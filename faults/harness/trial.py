@@ -22,10 +22,10 @@ class Trial:
         self.allowed = {"ok", "conflict", "retry", "unavailable", "in_doubt"}
 
     def start(self, shape: Shape = Shape()) -> Pool:
-        """Starts a pool and writes every page of its region."""
         self.pool = Pool(self.site, shape, self.network)
         self.pool.start()
-        self.sweep(reads=0)
+        if shape.written:
+            self.sweep(reads=0)
         return self.pool
 
     def record(self, machine: str, *options: object, stopping_clock: bool = False) -> Host:

@@ -12,6 +12,7 @@ PLAIN: list[Scenario] = [
     directories.directories_gone_for_a_minute,
     directories.publish_held,
     directories.directories_restarted_in_turn,
+    servers.overlapping_faults,
     servers.primary_cut_off_with_a_reader,
     servers.crashes_in_turn,
     servers.crash_after_a_move,
@@ -30,6 +31,8 @@ PLAIN: list[Scenario] = [
     damage.bits_flipped_on_the_wire,
     damage.full_target,
     damage.peers_stop_reading,
+    operations.region_dropped_in_a_drain,
+    operations.verdict_kept_from_the_source,
     operations.hot_drain_with_short_writes,
 ]
 

@@ -22,9 +22,7 @@ def bits_flipped_in_memory(trial: Trial) -> None:
                 server.flip_bit(frame + 1000)
 
     def move(page: int) -> None:
-        place = pool.locate(page)
-        target = next(name for name in pool.servers if name not in (place["primary"], place["backup"]))
-        pool.command("move", REGION, str(page), "--to", target)
+        pool.command("move", REGION, str(page), "--to", pool.spare_server(page))
 
     def require_corrupt(expected: dict[int, str]) -> None:
         answers = trial.sweep(timeout_ms=2000, all_ok=False)

@@ -3,9 +3,9 @@
 import time
 
 from faults.harness.injuries import INJURIES, injured
-from faults.harness.pool import Json, Shape
+from faults.harness.pool import DIRECTORIES, REGION, Json, Shape
 from faults.harness.trial import Trial
-from faults.harness.waiting import log, require
+from faults.harness.waiting import log, require, wait_for
 
 # Longer than the silence that gets a server evicted or a leader replaced, and shorter than a host's lease.
 INJURY_SECONDS = 1.2
@@ -55,6 +55,47 @@ def hurt_in_fill(trial: Trial, victim: str) -> None:
         trial.network.heal()
         trial.settle()
     trial.finish()
+
+
+def verdict_kept_from_the_source(trial: Trial) -> None:
+    """The source asks to publish page 0 and never hears the answer. Hosts that know only the source go on
+    reading and writing there, while a new host writes at the target."""
+    # Nobody is suspected, so the source stays a member, with a good read lease, for as long as it is deaf.
+    pool = trial.start(Shape(settings={"silence": "10s"}))
+    source, target = pool.locate(0)["primary"], pool.spare_server(0)
+    trial.load("h1", hot=[0])
+    trial.network.cut(["h1"], [*DIRECTORIES, target, pool.locate(0)["backup"]])
+    pool[target].pause()
+    pool.attempt("move", REGION, "0", "--to", target, "--timeout", "300ms")
+    trial.network.drop(DIRECTORIES, [source])
+    pool[target].resume()
+    pool.command("move", REGION, "0", "--to", target)
+    trial.load("h2", hot=[0])
+    time.sleep(2)
+    trial.network.heal()
+    trial.finish()
+
+
+def region_dropped_in_a_drain(trial: Trial) -> None:
+    """Its hosts get `no_region`, and a new region of the same name shows none of its bytes."""
+    pool = trial.start(Shape(settings={"move_slice_pages": 1}))
+    hosts = trial.usual_load()
+    trial.allowed.add("no_region")
+    source = pool.fullest()
+    pool.command("drain", source)
+    pool[pool.await_move("primary")["to"]].kill()
+    pool.command("region", "drop", REGION)
+    pool.command("region", "create", REGION, "--size", "16MiB")
+    for host in hosts:
+        wait_for("no_region", lambda: any(answer.status == "no_region" for answer in host.returns()))
+    time.sleep(1)
+    trial.stop(hosts)
+    pool.await_drain(source)
+    wait_for("the pages to be freed", lambda: all(
+        server["pages_held"] == 0 for server in pool.status()["servers"] if server["state"] != "down"))
+    copy = trial.site.folder / "copy"
+    pool.command("get", REGION, str(copy))
+    require(copy.read_bytes() == bytes(16 << 20), "the new region is not all zeros")
 
 
 def hot_drain_with_short_writes(trial: Trial) -> None:

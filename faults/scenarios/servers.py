@@ -1,9 +1,11 @@
 """Deposed primaries, and failures of one server after another."""
 
+import random
 import time
 from collections.abc import Callable
+from functools import partial
 
-from faults.harness.pool import REGION, Pool, Shape
+from faults.harness.pool import DIRECTORIES, REGION, Pool, Shape
 from faults.harness.trial import Trial
 from faults.harness.waiting import require, wait_for
 
@@ -71,10 +73,8 @@ def crash_after_a_move(trial: Trial) -> None:
     pool = trial.start()
     trial.usual_load()
     for role in ("primary", "backup"):
-        before = pool.locate(0)
-        target = next(name for name in pool.servers if name not in (before["primary"], before["backup"]))
-        pool.command("move", REGION, "0", "--to", target)
-        victim = pool[target if role == "primary" else before["backup"]]
+        pool.command("move", REGION, "0", "--to", pool.spare_server(0))
+        victim = pool[pool.locate(0)[role]]
         victim.kill()
         trial.settle()
         victim.start()
@@ -153,6 +153,40 @@ def both_replicas_paused(trial: Trial) -> None:
             pool[name].resume()
             time.sleep(0.5)
         trial.settle()
+    trial.finish()
+
+
+def overlapping_faults(trial: Trial) -> None:
+    """Pauses and cuts pile up, on a region that is mostly unwritten, faster than repairs can finish. With
+    one crash among them, nothing may be lost."""
+    pool = trial.start(Shape(pages=65536, written=False, settings={"move_slice_pages": 8}))
+    for server in pool.servers:
+        trial.network.limit(server, megabits=100)
+    trial.usual_load("--renew", "--rate", 1000)
+    trial.allowed.add("lease_expired")
+    pool.command("rebalance", "--on")
+    for _ in range(4):
+        drained = pool.fullest()
+        pool.attempt("drain", drained)
+        crash_step = random.randrange(12)
+        for step in range(12):
+            machine, *others = random.sample(pool.servers * 2 + DIRECTORIES, 4)
+            process = pool[machine]
+            if step == crash_step:
+                process.kill()
+                process.start()
+            elif process.paused_at:
+                process.resume()
+            else:
+                random.choice([process.pause, trial.network.heal, partial(trial.network.isolate, machine),
+                               partial(trial.network.drop, [machine], others)])()
+            time.sleep(random.uniform(0, 0.8))
+        trial.network.heal()
+        for process in pool.processes.values():
+            if process.paused_at:
+                process.resume()
+        trial.settle()
+        pool.attempt("drain", drained, "--cancel")
     trial.finish()
 
 
