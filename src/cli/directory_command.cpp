@@ -22,7 +22,7 @@ class DirectoryProcess {
     endpoint_.attach(directory_);
     if (own.http.port != 0) {
       const auto etcd_member_up = [own, patience = etcd.patience,
-                                   certificate = EtcdCertificate(etcd.secret, "localhost")] {
+                                   certificate = EtcdCertificate(etcd.secret)] {
         return EtcdGateway(own.etcd_client, certificate, patience).has_quorum();
       };
       http_.emplace(own.http, directory_pages(loop_, endpoint_, directory_, etcd_member_up));

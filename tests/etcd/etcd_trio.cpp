@@ -30,7 +30,7 @@ void EtcdTrio::TearDown() {
 
 Config EtcdTrio::write_config() {
   Config config{.credentials = generate_credentials()};
-  const auto next = [this] { return Address{"127.0.0.1", ports_.take(1)}; };
+  const auto next = [this] { return Address{"localhost", ports_.take(1)}; };
   for (size_t i = 0; i < 3; ++i) {
     config.directories.push_back({.name = name(i),
                                   .address = next(),
@@ -57,7 +57,7 @@ bool EtcdTrio::says(size_t member, const std::string& words) const {
 }
 
 EtcdGateway EtcdTrio::gateway(size_t member) const {
-  return {cluster_.members.at(member).etcd_client, EtcdCertificate(cluster_.secret, "localhost"), 1s};
+  return {cluster_.members.at(member).etcd_client, EtcdCertificate(cluster_.secret), 1s};
 }
 
 bool EtcdTrio::all_serve() const {

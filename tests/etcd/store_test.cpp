@@ -70,7 +70,7 @@ TEST_F(EtcdTrio, AnotherPoolsKeysReachNeitherPort) {
   for (const Address& port : {member.etcd_client, member.etcd_peer}) {
     const auto curl_with = [&](const std::string& secret) {
       const auto files = folder() / "client";
-      EtcdCertificate(secret, "localhost").write_to(files);
+      EtcdCertificate(secret).write_to(files);
       return Child({"curl", "-sfk", "--http1.1", "--cert", files / "cert.pem", "--key", files / "key.pem",
                     url_of(port) + "/version"})
           .wait()
@@ -79,7 +79,7 @@ TEST_F(EtcdTrio, AnotherPoolsKeysReachNeitherPort) {
     EXPECT_EQ(curl_with(cluster().secret), 0);
     EXPECT_NE(curl_with("another secret"), 0);
     EXPECT_NE(Child({"curl", "-sfk", "--http1.1", url_of(port) + "/version"}).wait().code, 0);
-    EXPECT_FALSE(EtcdGateway(port, EtcdCertificate("another secret", "localhost"), 5s).get("/version"));
+    EXPECT_FALSE(EtcdGateway(port, EtcdCertificate("another secret"), 5s).get("/version"));
   }
 }
 

@@ -23,9 +23,17 @@ std::string names_in(const json& list) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
+bool is_silent(const json& server) {
+  return !server.at("in_touch").get<bool>() && server.at("state") != "down";
+}
+
 TextRow health_lines(const json& status) {
-  if (has_every_copy(status)) return {"OK: every page has two copies."};
   TextRow lines;
+  if (has_every_copy(status)) lines.emplace_back("OK: every page has two copies.");
+  if (const auto silent = std::ranges::count_if(status.at("servers"), is_silent); silent > 0) {
+    lines.push_back(fmt::format(
+        "WARNING: {} of the servers cannot be heard, so their copies are not confirmed.", silent));
+  }
   if (const uint64_t lost = count(status, "pages_lost"); lost > 0) {
     lines.push_back(fmt::format("LOST: {} pages, in {}.", lost, names_in(status.at("lost_regions"))));
   }
@@ -44,13 +52,12 @@ std::string server_table(const json& servers) {
   std::vector<TextRow> rows{
       {"SERVER", "STATE", "ZONE", "FULL", "RESERVED", "WRITTEN", "CAPACITY", "ACCESSES/S"}};
   for (const json& server : servers) {
-    const bool silent = !server.at("in_touch").get<bool>() && server.at("state") != "down";
-    rows.push_back({printable(server.at("name")), printable(server.at("state")) + (silent ? " (silent)" : ""),
-                    printable(server.at("zone")),
-                    fmt::format("{:.1f}%", 100 * server.at("fullness").get<double>()),
-                    format_pages(server.at("copies")), format_pages(server.at("pages_held")),
-                    format_pages(server.at("capacity_pages")),
-                    fmt::format("{:.0f}", server.at("accesses_per_s").get<double>())});
+    rows.push_back(
+        {printable(server.at("name")), printable(server.at("state")) + (is_silent(server) ? " (silent)" : ""),
+         printable(server.at("zone")), fmt::format("{:.1f}%", 100 * server.at("fullness").get<double>()),
+         format_pages(server.at("copies")), format_pages(server.at("pages_held")),
+         format_pages(server.at("capacity_pages")),
+         fmt::format("{:.0f}", server.at("accesses_per_s").get<double>())});
   }
   return format_table(rows);
 }

@@ -62,7 +62,7 @@ const json& drain_of(const json& status, const std::string& name) {
 json poll_until(AdminClient& admin, const json& request, const std::function<bool(const json&)>& finished) {
   constexpr Duration kOutage = 2min;
   json reply = admin.call(request);
-  for (Duration pause = 2ms; !finished(reply); pause = std::min<Duration>(pause * 2, 100ms)) {
+  for (Duration pause = 2ms; !finished(reply); pause = std::min<Duration>(pause * 2, 20ms)) {
     std::this_thread::sleep_for(pause);
     reply = admin.call(request, kOutage);
   }

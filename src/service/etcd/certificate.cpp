@@ -50,9 +50,13 @@ std::shared_ptr<X509> issue(EVP_PKEY* key, const char* subject, const Extensions
   return made;
 }
 
-std::string alternative_name(const std::string& host) {
-  const std::shared_ptr<ASN1_OCTET_STRING> address(a2i_IPADDRESS(host.c_str()), ASN1_OCTET_STRING_free);
-  return (address ? "IP:" : "DNS:") + host;
+std::string alternative_names(const std::vector<std::string>& hosts) {
+  std::string names;
+  for (const std::string& host : hosts) {
+    const std::shared_ptr<ASN1_OCTET_STRING> address(a2i_IPADDRESS(host.c_str()), ASN1_OCTET_STRING_free);
+    names += fmt::format("{}{}:{}", names.empty() ? "" : ",", address ? "IP" : "DNS", host);
+  }
+  return names;
 }
 
 template <typename Write>
@@ -65,13 +69,14 @@ void write_pem(const std::filesystem::path& path, Write write) {
 
 }  // namespace
 
-EtcdCertificate::EtcdCertificate(std::string_view secret, const std::string& host)
+EtcdCertificate::EtcdCertificate(std::string_view secret, const std::vector<std::string>& hosts)
     : key_(derive_key(secret)),
       authority_(issue(key_.get(), kAuthority,
                        {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "keyCertSign"}})),
       own_(issue(
           key_.get(), "pagepool directory",
-          {{NID_ext_key_usage, "serverAuth,clientAuth"}, {NID_subject_alt_name, alternative_name(host)}})) {}
+          {{NID_ext_key_usage, "serverAuth,clientAuth"}, {NID_subject_alt_name, alternative_names(hosts)}})) {
+}
 
 void EtcdCertificate::require_on(SSL_CTX& context) const {
   SSL_CTX_use_certificate(&context, own_.get());

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace pagepool {
 
@@ -13,8 +14,8 @@ namespace pagepool {
 /// secret and signs its own certificate, so there is nothing to hand out or renew.
 class EtcdCertificate {
  public:
-  /// `host` is the name or address at which the holder listens.
-  EtcdCertificate(std::string_view secret, const std::string& host);
+  /// `hosts` are the names or addresses at which the holder listens.
+  explicit EtcdCertificate(std::string_view secret, const std::vector<std::string>& hosts = {"localhost"});
 
   /// Makes `context` present this certificate, and accept only peers whose own comes from the same secret.
   void require_on(SSL_CTX& context) const;

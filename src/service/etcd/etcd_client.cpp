@@ -48,7 +48,7 @@ StoreAnswer answer_from(const json& range, StoreOutcome outcome) {
 }  // namespace
 
 EtcdClient::EtcdClient(const EtcdCluster& cluster) : cluster_(cluster) {
-  const EtcdCertificate certificate(cluster.secret, "localhost");
+  const EtcdCertificate certificate(cluster.secret);
   for (const DirectoryEntry& member : cluster_.members)
     gateways_.emplace_back(member.etcd_client, certificate, cluster_.patience);
 }

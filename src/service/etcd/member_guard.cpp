@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "pagepool/pagepool.hpp"
+#include "runtime/links/sockets.h"
 #include "service/etcd/member_process.h"
 #include "service/etcd/rejoin.h"
 #include "service/etcd/start_rule.h"
@@ -27,8 +28,10 @@ class Guard {
       : cluster_(cluster),
         own_(own),
         folders_(own.etcd_data),
-        certificate_(cluster.secret, own.etcd_client.host),
+        certificate_(cluster.secret, {own.etcd_client.host, own.etcd_peer.host}),
         server_(own.etcd_client, {{kWaitingPath, [this] { return describe(); }}}, &certificate_) {
+    // Found out later, a port in use would already have cost the member its identity.
+    std::ignore = listen_on(own.etcd_peer);
     certificate_.write_to(folders_.tls);
   }
 

@@ -1,12 +1,14 @@
 #include "service/etcd/member_process.h"
 
 #include <fmt/core.h>
+#include <netdb.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
 #include "pagepool/pagepool.hpp"
+#include "runtime/links/sockets.h"
 #include "runtime/system.h"
 #include "runtime/units.h"
 
@@ -15,13 +17,25 @@ namespace {
 
 using Arguments = std::vector<std::string>;
 
+/// etcd listens only on numeric addresses.
+std::string listen_url(const Address& address) {
+  const auto found = look_up(address, Lookup::kByName);
+  std::array<char, NI_MAXHOST> host{};
+  if (!found || getnameinfo(reinterpret_cast<const sockaddr*>(&found->storage), found->size, host.data(),
+                            host.size(), nullptr, 0, NI_NUMERICHOST) != 0) {
+    throw Error(Status::invalid, fmt::format("cannot find the address of {}", address.host));
+  }
+  return url_of({host.data(), address.port});
+}
+
 Arguments arguments_for(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more) {
   // An election should be over before the call that was lost with the old leader times out.
   const auto heartbeat_ms = std::max<int64_t>(cluster.patience / 15ms, 1);
   Arguments all{
       "etcd", "--name=" + own.name, "--advertise-client-urls=" + url_of(own.etcd_client),
-      "--initial-advertise-peer-urls=" + url_of(own.etcd_peer), "--listen-peer-urls=" + url_of(own.etcd_peer),
-      "--initial-cluster-token=" + cluster.token, fmt::format("--heartbeat-interval={}", heartbeat_ms),
+      "--initial-advertise-peer-urls=" + url_of(own.etcd_peer),
+      "--listen-peer-urls=" + listen_url(own.etcd_peer), "--initial-cluster-token=" + cluster.token,
+      fmt::format("--heartbeat-interval={}", heartbeat_ms),
       fmt::format("--election-timeout={}", heartbeat_ms * 10), "--pre-vote=true",
       // The guard sees a quorum for itself, where this check would wait five seconds.
       "--strict-reconfig-check=false",
@@ -72,9 +86,10 @@ Arguments voter_command(const EtcdCluster& cluster, const DirectoryEntry& own) {
   for (const DirectoryEntry& member : cluster.members) {
     everyone += fmt::format("{}{}={}", everyone.empty() ? "" : ",", member.name, url_of(member.etcd_peer));
   }
-  return arguments_for(cluster, own,
-                       {"--data-dir=" + MemberFolders(own.etcd_data).voter.string(),
-                        "--listen-client-urls=" + url_of(own.etcd_client), "--initial-cluster=" + everyone});
+  return arguments_for(
+      cluster, own,
+      {"--data-dir=" + MemberFolders(own.etcd_data).voter.string(),
+       "--listen-client-urls=" + listen_url(own.etcd_client), "--initial-cluster=" + everyone});
 }
 
 void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more_flags) {
@@ -90,7 +105,7 @@ LearnerProcess::LearnerProcess(const EtcdCluster& cluster, const DirectoryEntry&
   std::filesystem::remove_all(folder);
   pid_ = start_child(arguments_for(
       cluster, own,
-      {"--data-dir=" + folder.string(), "--listen-client-urls=" + url_of({own.etcd_client.host, 0}),
+      {"--data-dir=" + folder.string(), "--listen-client-urls=" + listen_url({own.etcd_client.host, 0}),
        "--initial-cluster=" + initial_cluster, "--initial-cluster-state=existing"}));
 }
 
