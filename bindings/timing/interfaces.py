@@ -74,16 +74,17 @@ def time_python(
 
 
 def time_nbd(workshop: Workshop, pool: Pool, given: Input) -> list[Times]:
-    """Unlike the others, this includes making and checking the data."""
+    """One request at a time, timed by fio."""
+    request = min(given.size, 4 << 20)
     report = workshop.scratch / "fio.json"
     run("nbdkit", "-U", "-", workshop.build / "nbdkit-pagepool-plugin.so",
         f"config={pool.config}", f"region={given.name}", "--run",
         'fio --name=timing --ioengine=nbd --uri="$uri" --rw=write '
-        f"--bs={min(given.size, 2**20)} --iodepth=8 --size={given.size} "
+        f"--bs={request} --size={given.size} "
         f"--loops={given.rounds} --verify=crc32c --verify_state_save=0 "
         "--output-format=json --output=fio.json", cwd=workshop.scratch)
     job = json.loads(report.read_text())["jobs"][0]
-    return [tuple(given.size / job[kind]["bw_bytes"]
+    return [tuple(given.size / request * job[kind]["lat_ns"]["mean"] / 1e9
                   for kind in ("write", "read"))]
 
 

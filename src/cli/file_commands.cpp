@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/check.h"
 #include "cli/commands.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/system.h"
@@ -15,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kBatchPages = 1024;
+constexpr size_t kBatchBytes = kBatchPages * kPageSize;
 
 struct FileOptions {
   std::string region;
@@ -23,16 +25,18 @@ struct FileOptions {
   Duration timeout = 30s;
 };
 
-/// Reads or writes a region's pages a batch at a time, through one buffer.
+/// Reads or writes a region's pages a batch at a time, while the caller uses another buffer for the file.
 class PageBatches {
  public:
   PageBatches(const Invocation& call, const FileOptions& options)
       // Within this timeout the library retries, and settles a write in doubt, by itself.
-      : client_({.config = call.config_path, .timeout = ceil<std::chrono::microseconds>(options.timeout)}),
-        region_(client_.open_region(options.region)),
-        buffer_(kBatchPages * kPageSize) {}
+      : client_({.config = call.config_path,
+                 .timeout = ceil<std::chrono::microseconds>(options.timeout),
+                 .max_in_flight = kBatchPages}),
+        region_(client_.open_region(options.region)) {}
 
-  [[nodiscard]] MutableBytes buffer() { return buffer_; }
+  /// The buffer that no batch is using.
+  [[nodiscard]] MutableBytes buffer() { return *idle_; }
 
   void require_room(uint64_t bytes, std::string_view what) const {
     if (bytes <= size()) return;
@@ -42,8 +46,9 @@ class PageBatches {
 
   [[nodiscard]] uint64_t size() const { return region_.pages * kPageSize; }
 
-  /// Moves the pages that hold `bytes` bytes from `offset` on. Returns whether any of them was ever written.
-  bool run(Operation operation, uint64_t offset, size_t bytes) {
+  /// Begins to move the pages that hold `bytes` bytes from `offset` on. It takes buffer(), and gives the last
+  /// batch's in its place.
+  void start(Operation operation, uint64_t offset, size_t bytes) {
     requests_.clear();
     for (size_t i = 0; i < pages_for(bytes); ++i) {
       const Request::Page data = buffer().subspan(i * kPageSize).first<kPageSize>();
@@ -51,9 +56,17 @@ class PageBatches {
       requests_.push_back(operation == Operation::read ? Request::read(region_, page, data)
                                                        : Request::write(region_, page, data));
     }
-    if (!client_.run(requests_)) {
+    std::swap(idle_, busy_);
+    const size_t started = client_.submit(requests_, [](Request& /*request*/) {});
+    POOL_CHECK(started == requests_.size(), "a batch began before the last had finished");
+  }
+
+  /// Waits for the batch, if there is one. Returns whether any of its pages was ever written.
+  bool finish() {
+    client_.flush();
+    if (!std::ranges::all_of(requests_, &Request::ok)) {
       const Request& failed = *std::ranges::find_if_not(requests_, &Request::ok);
-      const char* verb = operation == Operation::read ? "read" : "write";
+      const char* verb = failed.operation == Operation::read ? "read" : "write";
       throw Error(failed.status, fmt::format("cannot {} page {} of {}: {}", verb, failed.page, region_.name,
                                              to_string(failed.status)));
     }
@@ -61,10 +74,14 @@ class PageBatches {
   }
 
  private:
-  Client client_;
-  Region region_;
-  std::vector<std::byte> buffer_;
+  using Buffer = std::array<std::byte, kBatchBytes>;
+
+  // Not cleared, so that a small file touches little of them.
+  std::unique_ptr<Buffer> idle_ = std::make_unique_for_overwrite<Buffer>();
+  std::unique_ptr<Buffer> busy_ = std::make_unique_for_overwrite<Buffer>();
   std::vector<Request> requests_;
+  Client client_;  ///< After those, because its destructor waits for a batch that uses them.
+  Region region_;
 };
 
 void report(const Invocation& call, const FileOptions& options, uint64_t bytes, std::string_view from,
@@ -82,11 +99,13 @@ Exit put(const Invocation& call, const FileOptions& options) {
   uint64_t done = 0;
   while (const size_t count = read_fully(file, batches.buffer(), path)) {
     batches.require_room(done + count, options.file);
-    std::ranges::fill(batches.buffer().subspan(count), std::byte{});
-    batches.run(Operation::write, done, count);
+    std::ranges::fill(batches.buffer().first(pages_for(count) * kPageSize).subspan(count), std::byte{});
+    batches.finish();
+    batches.start(Operation::write, done, count);
     done += count;
-    if (count < batches.buffer().size()) break;
+    if (count < kBatchBytes) break;
   }
+  batches.finish();
   report(call, options, done, options.file, options.region);
   return Exit::kOk;
 }
@@ -95,10 +114,14 @@ enum class Holes : bool { kFill, kLeave };
 
 void copy_out(PageBatches& batches, uint64_t size, const Descriptor& file, const fs::path& path,
               Holes holes) {
+  const auto bytes_from = [size](uint64_t offset) { return std::min<uint64_t>(size - offset, kBatchBytes); };
+  batches.start(Operation::read, 0, bytes_from(0));
   for (uint64_t done = 0; done < size;) {
-    const Bytes bytes = batches.buffer().first(std::min<uint64_t>(size - done, batches.buffer().size()));
-    const bool written = batches.run(Operation::read, done, bytes.size());
-    done += bytes.size();
+    const bool written = batches.finish();
+    const size_t count = bytes_from(done);
+    done += count;
+    batches.start(Operation::read, done, bytes_from(done));
+    const Bytes bytes = batches.buffer().first(count);
     if (written || holes == Holes::kFill || done == size) {
       write_fully(file, bytes, path);
     } else if (lseek(file.get(), static_cast<off_t>(done), SEEK_SET) < 0) {
