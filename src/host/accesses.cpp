@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "host/pacing.h"
 
 namespace pagepool {
 namespace {
@@ -97,16 +98,16 @@ void Accesses::attempt(Slot slot, Instant now) {
   const Location location = mapping != nullptr ? mapping->value : Location{};
   if (location.condition == Condition::kLost) return finish(slot, Status::lost, now);
 
-  const Duration needed =
-      flight.writes() && !flight.doubt
-          ? std::min((flight.deadline - flight.submitted) / kLastAttemptFraction, kAmpleTime)
-          : Duration{};
+  const Duration needed = flight.writes() && !flight.doubt
+                              ? std::min(flight.span() / kLastAttemptFraction, kAmpleTime)
+                              : Duration{};
   if (now + needed >= flight.deadline) return time_out(slot, now);
 
   NodeLink* link = route(flight, location, now);
   if (link == nullptr || (flight.writes() && parts_.network.backlog(link->id) > kMostBacklog)) {
     return pause(slot, now);
   }
+  if (link->window.is_full()) return hold_back(slot, now);
   send(slot, *link, location.epoch, now);
 }
 
@@ -132,6 +133,8 @@ void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {
   flight.tag = ++attempts_ * kMostInFlight + slot;
   flight.link = link.id;
   flight.epoch = epoch;
+  flight.sent = now;
+  link.window.on_sent();
   const Duration patience = std::min<Duration>((flight.deadline - now) / 2, 1s);
   const Access access{.tag = flight.tag,
                       .key = flight.key,
@@ -159,6 +162,15 @@ void Accesses::pause(Slot slot, Instant now) {
   wake_ = std::min(wake_, flight.due);
 }
 
+void Accesses::hold_back(Slot slot, Instant now) {
+  Flight& flight = flights_[slot];
+  flight.state = Flight::State::kPaused;
+  // With less than half its time left, it would only add to the work that the node does for nothing.
+  if (now >= flight.submitted + flight.span() / 2) return time_out(slot, now);
+  flight.due = std::min(next_beat(now, kLongestPause, 0), flight.deadline);
+  wake_ = std::min(wake_, flight.due);
+}
+
 bool Accesses::on_answer(NodeLink& link, const Answer& answer, Bytes payload, Instant now) {
   const Range named = std::exchange(link.named, {});
   const auto slot = static_cast<Slot>(answer.tag % kMostInFlight);
@@ -166,6 +178,7 @@ bool Accesses::on_answer(NodeLink& link, const Answer& answer, Bytes payload, In
   Flight& flight = flights_[slot];
   if (flight.state != Flight::State::kSent || flight.tag != answer.tag) return true;  // Its call has ended.
   if (flight.link != link.id || answer.verdict > Verdict::kFull) return false;
+  link.window.on_answered(now - flight.sent < flight.span() / 4);
   if (answer.verdict <= Verdict::kConflict) return on_outcome(slot, answer, payload, now);
   if (!payload.empty()) return false;
 
@@ -192,6 +205,7 @@ bool Accesses::on_outcome(Slot slot, const Answer& answer, Bytes payload, Instan
   if (has_page && page_checksum(flight.key, payload) != answer.checksum) {
     parts_.network.note("host_read_failed_checksum");
     flight.failure = Status::retry;
+    flight.state = Flight::State::kPaused;
     if (std::exchange(flight.verify, true)) {
       pause(slot, now);
     } else {
@@ -225,6 +239,10 @@ void Accesses::on_not_here(Slot slot, bool named, Instant now) {
 
 void Accesses::time_out(Slot slot, Instant now) {
   const Flight& flight = flights_[slot];
+  if (NodeLink* link = flight.state == Flight::State::kSent ? parts_.nodes.find(flight.link) : nullptr) {
+    // A call with a very short timeout says nothing about the node.
+    link->window.on_given_up(now - flight.sent >= parts_.settings.heartbeat / 4, flight.sent, now);
+  }
   const bool doubt = flight.writes() && (flight.doubt || flight.state == Flight::State::kSent);
   finish(slot, doubt ? Status::in_doubt : flight.failure, now);
 }

@@ -50,6 +50,7 @@ class Accesses {
     enum class State : uint8_t { kFree, kQueued, kPaused, kSent };
 
     [[nodiscard]] bool writes() const { return request->operation != Operation::read; }
+    [[nodiscard]] Duration span() const { return deadline - submitted; }
 
     Request* request = nullptr;
     uint64_t cookie = 0;
@@ -61,6 +62,7 @@ class Accesses {
     uint64_t tag = 0;
     LinkId link{};
     Epoch epoch{};
+    Instant sent{};
 
     uint32_t checksum = 0;
     uint32_t pauses = 0;
@@ -77,6 +79,7 @@ class Accesses {
   [[nodiscard]] NodeLink* route(Flight& flight, const Location& location, Instant now);
   void send(Slot slot, NodeLink& link, Epoch epoch, Instant now);
   void pause(Slot slot, Instant now);
+  void hold_back(Slot slot, Instant now);
   [[nodiscard]] bool on_outcome(Slot slot, const Answer& answer, Bytes payload, Instant now);
   void on_not_here(Slot slot, bool named, Instant now);
   void time_out(Slot slot, Instant now);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "host/access_window.h"
 #include "host/lease.h"
 #include "host/write_order.h"
 #include "protocol/directory_messages.h"
@@ -39,6 +40,7 @@ struct NodeLink {
   Instant due{};  ///< When to dial if down, and when to renew if ready.
   std::optional<Question> question;
   uint64_t welcomed = 0;  ///< The order of its welcome.
+  AccessWindow window;
   RangeMap<bool> grants;
   Range named;  ///< Of the last Mapping, unless an Answer has come since.
 };

@@ -74,14 +74,17 @@ TEST_F(Calls, AWriteInDoubtLandsOnceHoweverOftenItIsRun) {
   pool.signal(primary, SIGSTOP);
   Request add = Request::fetch_add(region, 0, 0, 1);
   add.timeout = 50ms;
-  EXPECT_EQ(client.run(add), Status::in_doubt);
+  uint64_t landed = 1;
+  while (client.run(add) == Status::ok)
+    ASSERT_LT(++landed, 10'000);  // A signal takes a moment to stop every thread.
+  EXPECT_EQ(add.status, Status::in_doubt);
   client.run(add);
   pool.signal(primary, SIGCONT);
   add.timeout = {};
   while (add.resolvable()) client.run(add);
   EXPECT_EQ(add.status, Status::ok);
-  EXPECT_EQ(add.previous, 1);
-  EXPECT_EQ(client.fetch_add(region, 0, 0, 0).previous, 2);
+  EXPECT_EQ(add.previous, landed);
+  EXPECT_EQ(client.fetch_add(region, 0, 0, 0).previous, landed + 1);
 }
 
 }  // namespace

@@ -47,6 +47,24 @@ TEST_F(Reads, AnAnswerAfterTheDeadlineTouchesNothing) {
   EXPECT_EQ(buffer, page_of_bytes(1));
 }
 
+TEST_F(Reads, ANodeThatLetsCallsTimeOutIsSentFewerUntilItAnswersPromptly) {
+  std::vector<Request> reads(16, Request::read(region, 5, buffer));
+  for (const size_t expected : {16, 8, 4}) {
+    for (Request& read : reads) submit(read);
+    pass(100ms);
+    EXPECT_EQ(network.take<Access>(link(kA)).size(), expected);
+    EXPECT_EQ(outcome(reads.back()), "retry");
+  }
+  for (Request& read : reads) submit(read);
+  for (const size_t expected : {2, 4, 8, 2}) {
+    const auto sent = network.take<Access>(link(kA));
+    EXPECT_EQ(sent.size(), expected);
+    for (const auto& one : sent) answer(kA, one.message, Verdict::kDone);
+    pass(5ms);
+  }
+  EXPECT_TRUE(std::ranges::all_of(reads, &Request::ok));
+}
+
 TEST_F(Reads, BadRequestsAreRefusedWithoutAMessage) {
   Request negative = Request::read(region, 0, buffer);
   negative.timeout = -1us;

@@ -134,7 +134,7 @@ TEST_F(Writes, ALaterWriteThatWasNeverSentAbandonsNothing) {
 }
 
 TEST_F(Writes, TheOldestOfTooManyDoubtsBecomesUnknown) {
-  leave_in_doubt(write);
+  submit(write);
   std::deque<Request> many;
   for (uint64_t page = 0; page < WriteOrder::kMostDoubts; ++page) {
     submit(many.emplace_back(Request::fetch_add(region, 100 + page, 0, 1)));
