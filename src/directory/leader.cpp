@@ -1,6 +1,6 @@
 #include "directory/leader.h"
 
-#include "directory/serving/names.h"
+#include "protocol/names.h"
 
 namespace pagepool::directory {
 namespace {

@@ -62,7 +62,7 @@ TEST_F(Drains, PageByPageTheTableEndsAsSmallAsItBegan) {
       60s);
   run_for(1s);
   EXPECT_EQ(table().runs().size(), runs);
-  EXPECT_LT(most, runs + 400);
+  EXPECT_LT(most, runs + server("s0").record.drain.copies / 2);
 }
 
 TEST_F(Drains, AReplacementTakesEverything) {

@@ -7,7 +7,8 @@ namespace {
 
 constexpr double kBand = 0.049;
 /// Bounds the time of a search in a large pool that cannot be evened out.
-constexpr size_t kMostPairsTried = 256;
+constexpr size_t kMostEffort = 8192;
+constexpr size_t kEffortOfPair = 32;
 
 double fullness_of(const ServerEntry* server) {
   return static_cast<double>(server->usage.planned_copies()) / static_cast<double>(server->capacity);
@@ -32,22 +33,27 @@ bool Fullness::run() {
   delayed_ = false;
   bool started = false;
   for (;; started = true) {
-    std::optional<Choice> choice = choose(false);
-    if (!choice && !delayed_) choice = choose(true);
+    std::optional<Choice> choice;
+    for (const Search search : {Search::kBest, Search::kWide, Search::kAnyPartner}) {
+      if (!choice && (search == Search::kBest || !delayed_)) choice = choose(search);
+    }
     if (!choice) return started || delayed_;
     round_.start(choice->replica, *choice->to);
   }
 }
 
-std::optional<Fullness::Choice> Fullness::choose(bool lenient) {
+std::optional<Fullness::Choice> Fullness::choose(Search search) {
   std::vector<const ServerEntry*> takers = round_.servers();
   std::ranges::stable_sort(takers, {}, fullness_of);
   std::vector<const ServerEntry*> givers(takers.rbegin(), takers.rend());
   const bool any_over = excess(*givers.front()) > 0;
   const bool any_under = excess(*takers.front()) < 0;
-  if (!any_over && !any_under) return std::nullopt;
+  if (!any_over && !any_under) {
+    turn_ = 0;
+    return std::nullopt;
+  }
   // A move from above the band to below it counts twice, so those come first.
-  if (!lenient) {
+  if (search == Search::kBest) {
     std::erase_if(givers, [&](const ServerEntry* giver) {
       return any_over ? excess(*giver) <= 0 : fullness_of(giver) < mean_;
     });
@@ -56,25 +62,27 @@ std::optional<Fullness::Choice> Fullness::choose(bool lenient) {
     });
   }
   if (takers.empty()) return std::nullopt;
-  std::ranges::rotate(takers, takers.begin() + static_cast<ptrdiff_t>(turn_ % takers.size()));
+  std::rotate(takers.begin(), takers.begin() + static_cast<ptrdiff_t>(turn_ % takers.size()), takers.end());
 
-  size_t tried = 0;
+  size_t effort = 0;
   for (const ServerEntry* taker : takers) {
-    if (tried >= kMostPairsTried) {
+    if (effort >= kMostEffort) {
       if (!delayed_) ++turn_;
       break;
     }
     for (const ServerEntry* giver : givers) {
       if (!improves(*giver, *taker, 1)) continue;
-      ++tried;
-      if (auto choice = choose_between(*giver, *taker, lenient)) return choice;
+      ++effort;
+      if (search != Search::kAnyPartner && !has_mate_for(*giver, *taker)) continue;
+      effort += kEffortOfPair;
+      if (auto choice = choose_between(*giver, *taker, search)) return choice;
     }
   }
   return std::nullopt;
 }
 
 std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& giver, const ServerEntry& taker,
-                                                         bool lenient) {
+                                                         Search search) {
   std::optional<Choice> best;
   std::tuple<bool, Drawbacks, int64_t, uint64_t> best_rank;
   const bool primary_wanted = wants_primary(giver, taker);
@@ -83,7 +91,7 @@ std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& give
   };
   const auto consider = [&](const Replica& replica) {
     const auto offer = round_.offer(taker, replica);
-    if (!offer || (offer->drawbacks.new_partner && !lenient)) return;
+    if (!offer || (offer->drawbacks.new_partner && search != Search::kAnyPartner)) return;
     if (!round_.can_start(replica, *offer->node)) {
       delayed_ = true;
       return;
@@ -97,9 +105,16 @@ std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& give
   };
   for (const NodeEntry* node : giver.members) {
     std::ranges::for_each(round_.mover.replicas_on(*node, primary_wanted, may_move), consider);
-    if (lenient) std::ranges::for_each(round_.mover.replicas_on(*node, !primary_wanted, may_move), consider);
+    if (search != Search::kBest)
+      std::ranges::for_each(round_.mover.replicas_on(*node, !primary_wanted, may_move), consider);
   }
   return best;
+}
+
+bool Fullness::has_mate_for(const ServerEntry& giver, const ServerEntry& taker) const {
+  return std::ranges::any_of(giver.partners, [&](const auto& partner) {
+    return may_pair(round_.term.table.servers().at(partner.first), taker);
+  });
 }
 
 /// A primary brings load with it, and a backup much less.

@@ -19,10 +19,16 @@ class Fullness {
     const NodeEntry* to = nullptr;
   };
 
-  /// `lenient` also considers servers within the band, either kind of copy, and new partners.
-  [[nodiscard]] std::optional<Choice> choose(bool lenient);
+  enum class Search : uint8_t {
+    kBest,
+    kWide,        ///< Also among servers within the band, and for either kind of copy.
+    kAnyPartner,  ///< Even if a server gets too many partners.
+  };
+
+  [[nodiscard]] std::optional<Choice> choose(Search search);
   [[nodiscard]] std::optional<Choice> choose_between(const ServerEntry& giver, const ServerEntry& taker,
-                                                     bool lenient);
+                                                     Search search);
+  [[nodiscard]] bool has_mate_for(const ServerEntry& giver, const ServerEntry& taker) const;
   [[nodiscard]] bool wants_primary(const ServerEntry& giver, const ServerEntry& taker) const;
   [[nodiscard]] bool improves(const ServerEntry& giver, const ServerEntry& taker, uint64_t pages) const;
   /// The pages by which `server` would be above the band with `change` more, or below it if negative.

@@ -47,7 +47,8 @@ void HotSpots::plan() {
       continue;
     }
     const Instant since = overloaded_since_.try_emplace(id, term.now()).first->second;
-    if (hurried || term.now() - since >= 2 * term.settings.rebalance_delay) relieve(*server, estimates);
+    if (hurried || term.now() - since >= std::max(2 * term.settings.rebalance_delay, Loads::kLag))
+      relieve(*server, estimates);
   }
 }
 

@@ -7,6 +7,9 @@ namespace pagepool::directory {
 /// The accesses a second that nodes report, smoothed over a few seconds.
 class Loads {
  public:
+  /// How long it takes until a change of load shows almost fully.
+  static constexpr Duration kLag = 5s;
+
   using Rates = absl::btree_map<PageKey, double>;
 
   struct OfNode {

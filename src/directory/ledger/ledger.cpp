@@ -7,7 +7,7 @@ namespace {
 
 // How often each happens in Settings::takeover.
 constexpr int kIdleCommits = 5;
-constexpr int kPolls = 12;
+constexpr int kPolls = 6;
 constexpr int kRetries = 60;
 
 }  // namespace

@@ -1,9 +1,13 @@
 #include "directory/planning/chooser.h"
 
+#include <array>
 #include <cmath>
 
 namespace pagepool::directory {
 namespace {
+
+/// Keeps a rounding error from parting two servers that are level.
+constexpr double kHalfLevel = 0.5;
 
 constexpr size_t kFewPartners = 8;
 constexpr size_t kEnoughPartners = 12;
@@ -11,11 +15,12 @@ constexpr size_t kMostPartners = 16;
 /// So that a new server finds partners even when all others have their fill.
 constexpr size_t kMostPartnersOfNewcomer = 20;
 
-bool may_become_partners(const ServerEntry& one, const ServerEntry& other) {
-  const size_t fewer = std::min(one.partners.size(), other.partners.size());
-  const size_t more = std::max(one.partners.size(), other.partners.size());
-  return (fewer < kEnoughPartners && more < kMostPartners) ||
-         (fewer < kFewPartners && more < kMostPartnersOfNewcomer);
+/// Breaks ties in no pattern. Going by the order of the servers would form closed groups, each of which would
+/// bear alone the drain or the loss of one of its members.
+uint32_t scatter(const ServerEntry& server, const NodeEntry* beside) {
+  if (beside == nullptr) return 0;
+  const std::array pair{uint64_t{raw(server.record.id)} * raw(beside->record.server), beside->usage.copies};
+  return crc32c(std::as_bytes(std::span(pair)));
 }
 
 double fullness_with(const Usage& usage, uint64_t pages, uint64_t capacity) {
@@ -29,6 +34,13 @@ double fullness_with(const NodeEntry& node, uint64_t pages) {
 uint64_t left_of(uint64_t capacity, uint64_t used) { return capacity - std::min(capacity, used); }
 
 }  // namespace
+
+bool may_pair(const ServerEntry& one, const ServerEntry& other) {
+  const size_t fewer = std::min(one.partners.size(), other.partners.size());
+  const size_t more = std::max(one.partners.size(), other.partners.size());
+  return (fewer < kEnoughPartners && more < kMostPartners) ||
+         (fewer < kFewPartners && more < kMostPartnersOfNewcomer) || one.partners.contains(other.record.id);
+}
 
 uint64_t free_pages(const NodeEntry& node) {
   uint64_t used = node.usage.copies;
@@ -52,21 +64,31 @@ const std::vector<const ServerEntry*>& Chooser::ready_servers() {
 }
 
 const NodeEntry* Chooser::choose(const Need& need) {
-  std::optional<Offer> best;
-  double best_level = 0;
-  for (const ServerEntry* server : ready_servers()) {
-    // Servers within one copy of each other count as level, so that pairs vary and a repair has many senders.
-    const double step = static_cast<double>(need.pages) / static_cast<double>(largest_capacity_);
-    const double level = std::round(fullness_with(server->usage, need.pages, server->capacity) / step);
-    if (best && best->drawbacks == Drawbacks{} && level > best_level) continue;
+  const std::vector<const ServerEntry*>& servers = ready_servers();
+  // Servers within one copy of each other count as level, so that pairs vary and a repair has many senders.
+  const double levels = static_cast<double>(largest_capacity_) / static_cast<double>(need.pages);
+  const NodeEntry* best = nullptr;
+  std::tuple<Drawbacks, int64_t, uint64_t, uint32_t> best_rank;
+  for (const ServerEntry* server : servers) {
+    const auto level = static_cast<int64_t>(
+        fullness_with(server->usage, need.pages, server->capacity) * levels + kHalfLevel);
+    if (best != nullptr) {
+      // Most servers of a large pool can be ruled out without a look at their shards.
+      const Drawbacks least{.new_partner =
+                                need.beside != nullptr && !may_pair(*need.beside->server, *server)};
+      const auto hope = std::tie(least, level);
+      const auto to_beat = std::tie(std::get<0>(best_rank), std::get<1>(best_rank));
+      if (hope > to_beat || (hope == to_beat && need.beside == nullptr)) continue;
+    }
     const auto next = offer(*server, need);
-    if (next && (!best || std::tie(next->drawbacks, level, next->shared) <
-                              std::tie(best->drawbacks, best_level, best->shared))) {
-      best = next;
-      best_level = level;
+    if (!next) continue;
+    const std::tuple rank{next->drawbacks, level, next->shared, scatter(*server, need.beside)};
+    if (best == nullptr || rank < best_rank) {
+      best = next->node;
+      best_rank = rank;
     }
   }
-  return best ? best->node : nullptr;
+  return best;
 }
 
 std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need) const {
@@ -93,7 +115,7 @@ std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need)
     const auto shared = mate.partners.find(server.record.id);
     if (shared != mate.partners.end()) offer.shared = shared->second;
     drawbacks.same_zone = mate.record.profile.zone == server.record.profile.zone;
-    drawbacks.new_partner = offer.shared == 0 && !may_become_partners(mate, server);
+    drawbacks.new_partner = !may_pair(mate, server);
   }
   return offer;
 }

@@ -56,6 +56,8 @@ class Chooser {
   uint64_t largest_capacity_ = 1;
 };
 
+/// Whether two servers are partners, or could be without either having too many.
+[[nodiscard]] bool may_pair(const ServerEntry& one, const ServerEntry& other);
 /// The pages that `node` has not reserved for its copies or its remnants.
 [[nodiscard]] uint64_t free_pages(const NodeEntry& node);
 

@@ -15,6 +15,12 @@ size_t backup_lanes(const NodeEntry& node) {
                         : std::clamp<size_t>((backups + primaries - 1) / primaries, 1, kArrivals - 1);
 }
 
+/// An intent smaller than a slice spends its time waiting for commits, so several share the place of one.
+size_t intents_per_lane(const DrainOrder& order, const Settings& settings) {
+  constexpr size_t kMost = 16;
+  return order.batch == 0 ? 1 : std::clamp<size_t>(settings.move_slice_pages / order.batch, 1, kMost);
+}
+
 }  // namespace
 
 uint64_t copies_left_on(const ServerEntry& server) {
@@ -75,7 +81,8 @@ void Drainer::advance(const ServerEntry& server, Drain& drain) {
 
 bool Drainer::start_one(const NodeEntry& node, bool primary, Drain& drain) {
   const DrainOrder& order = node.server->record.drain;
-  const size_t lanes = term_.settings.moves_per_node;
+  const size_t wide_lanes = term_.settings.moves_per_node * intents_per_lane(order, term_.settings);
+  const size_t lanes = primary ? wide_lanes : term_.settings.moves_per_node;
   const size_t leaving = count_moves(
       node, [&](const Move& move) { return move.from == node.id() && move.of_primary() == primary; });
   if (leaving >= lanes * (primary ? 1 : backup_lanes(node))) return false;
@@ -87,7 +94,7 @@ bool Drainer::start_one(const NodeEntry& node, bool primary, Drain& drain) {
   for (Replica replica : replicas) {
     if (!mover_.can_send(replica, lanes)) continue;
     const NodeEntry* target = choose_target(replica);
-    if (target == nullptr || !Mover::can_receive(*target, lanes * kArrivals)) continue;
+    if (target == nullptr || !Mover::can_receive(*target, wide_lanes * kArrivals)) continue;
     if (primary && order.batch > 0)
       replica.range.end = std::min(replica.range.end, replica.range.first + order.batch);
     drain.allowance.charge(term_, replica.sender(), mover_.start(replica, *target));

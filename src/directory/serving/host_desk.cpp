@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "directory/serving/names.h"
+#include "protocol/names.h"
 
 namespace pagepool::directory {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "directory/planning/capacity.h"
-#include "directory/serving/names.h"
+#include "protocol/names.h"
 
 namespace pagepool::directory {
 namespace {

@@ -13,7 +13,7 @@ class RegionDesk {
   RegionDesk(Term& term, Chooser& chooser);
 
   /// False if the call is malformed, or too many are waiting.
-  [[nodiscard]] bool on_call(LinkId link, HostId host, RegionCall call);
+  [[nodiscard]] bool on_call(LinkId link, HostId host, RegionCall request);
   /// Each does a bounded amount of work, and says whether more can be done at once.
   [[nodiscard]] bool make_changes();
   [[nodiscard]] bool send_layouts();
