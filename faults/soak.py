@@ -11,8 +11,8 @@ from faults.harness.process import PAGE_SIZE
 from faults.harness.trial import Trial
 from faults.harness.waiting import log, require
 
-# Never killed, so that a leak in them has the whole run to show.
-SURVIVORS = ["s0", "s1", "d0", "d1"]
+# Never killed, so that a leak in them has the whole run to show. Other scenarios kill directories.
+SURVIVORS = ["s0", "s1", *DIRECTORIES]
 # By how much the last third of the run may exceed the most of the first.
 SLACK = {"memory": 16 << 20, "descriptors": 8}
 
@@ -64,7 +64,10 @@ class Soak:
         grown = []
         for (name, measure), values in self.samples.items():
             third = max(1, len(values) // 3)
-            early, late = max(values[:third]), statistics.median(values[-third:])
+            # Leadership and copies pass between processes of one kind, and take descriptors with them.
+            early = max(max(series[:third]) for (other, kind), series in self.samples.items()
+                        if other[0] == name[0] and kind == measure)
+            late = statistics.median(values[-third:])
             log(f"{measure} of {name}: at most {early} early, {late:.0f} late: {values}")
             if late > early + SLACK[measure]:
                 grown.append(f"{measure} of {name} grew from {early} to {late:.0f}")

@@ -81,9 +81,10 @@ class Network:
         run("nft", f"add rule ip faults divert ip saddr {address_of(dialler)} "
             f"ip daddr {address_of(listener)} meta l4proto tcp dnat to {ROUTER}:{port}")
 
-    def limit(self, machine: str, megabits: int) -> None:
-        run(*self.enter(machine), "tc", "-batch", "-",
-            script=f"qdisc replace dev eth0 root tbf rate {megabits}mbit burst 128k limit 2m\n")
+    def limit(self, machines: Iterable[str], megabits: int = 100_000) -> None:
+        for machine in machines:
+            run(*self.enter(machine), "tc", "-batch", "-",
+                script=f"qdisc replace dev eth0 root tbf rate {megabits}mbit burst 128k limit 2m\n")
 
     def shrink_send_buffers(self, machine: str) -> None:
         """Makes most writes to its sockets short."""

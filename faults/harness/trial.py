@@ -69,8 +69,9 @@ class Trial:
             self.pool.require_no_crash()
             marks = [host.mark() for host in hosts]
             time.sleep(0.25)
-            return all({answer.answered for answer in host.returns(mark)} == {True} for host,
-                       mark in zip(hosts, marks))
+            seen = [Counter(call.status for call in host.returns(mark)) for host, mark in zip(hosts, marks)]
+            log(f"hosts see {dict(sum(seen, Counter()))}")
+            return all(statuses and statuses.keys() <= {"ok", "conflict"} for statuses in seen)
 
         wait_for("every host to be served", served, 0)
 

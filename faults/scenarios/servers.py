@@ -116,7 +116,7 @@ def pause_then_crash(trial: Trial) -> None:
     pool = trial.start(Shape(pages=16384))
     trial.usual_load("--rate", 500)
     primary, backup, _ = first_pair(pool)
-    trial.network.limit(backup, megabits=40)
+    trial.network.limit([backup], megabits=40)
     pool[primary].pause()
     pool.await_eviction(primary)
     time.sleep(0.3)
@@ -124,7 +124,7 @@ def pause_then_crash(trial: Trial) -> None:
     pool[backup].start()
     wait_for("unavailable pages", lambda: int(pool.status()["pages_unavailable"]))
     time.sleep(1)
-    trial.network.limit(backup, megabits=10_000)
+    trial.network.limit([backup])
     pool[primary].resume()
     trial.finish()
 
@@ -160,12 +160,11 @@ def overlapping_faults(trial: Trial) -> None:
     """Pauses and cuts pile up, on a region that is mostly unwritten, faster than repairs can finish. With
     one crash among them, nothing may be lost."""
     pool = trial.start(Shape(pages=65536, written=False, settings={"move_slice_pages": 8}))
-    for server in pool.servers:
-        trial.network.limit(server, megabits=100)
     trial.usual_load("--renew", "--rate", 1000)
     trial.allowed.add("lease_expired")
     pool.command("rebalance", "--on")
     for _ in range(4):
+        trial.network.limit(pool.servers, megabits=100)
         drained = pool.fullest()
         pool.attempt("drain", drained)
         crash_step = random.randrange(12)
@@ -178,10 +177,13 @@ def overlapping_faults(trial: Trial) -> None:
             elif process.paused_at:
                 process.resume()
             else:
-                random.choice([process.pause, trial.network.heal, partial(trial.network.isolate, machine),
-                               partial(trial.network.drop, [machine], others)])()
+                choices: list[Callable[[], None]] = [
+                    process.pause, trial.network.heal, partial(trial.network.isolate, machine),
+                    partial(trial.network.drop, [machine], others)]
+                random.choice(choices)()
             time.sleep(random.uniform(0, 0.8))
         trial.network.heal()
+        trial.network.limit(pool.servers)
         for process in pool.processes.values():
             if process.paused_at:
                 process.resume()
