@@ -142,7 +142,7 @@ TEST_F(Ledgers, AStoppingLeaderFinishesItsMovesAndHandsOverAtOnce) {
   run_until([&] { return old.stopped(); });
   EXPECT_TRUE(old.table().moves().empty());
   EXPECT_GT(old.table().server_named("s0")->usage.copies, 0);
-  EXPECT_LT(run_until([&] { return find_leader() != nullptr; }), 100ms);
+  EXPECT_LT(run_until([&] { return find_leader() != nullptr; }), settings.takeover / 4);
   run_until([&] { return status_of("s0")["state"] == "drained"; });
 }
 

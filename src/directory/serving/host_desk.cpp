@@ -77,6 +77,7 @@ void HostDesk::run() {
   if (!trigger_.fires(term_.now(), std::min<Duration>(limit / 8, 1s))) return;
   std::vector<HostId> absent;
   for (const auto& [host, attendance] : attendance_) {
+    // After a stall of our own, a host gets a little time to be heard.
     if (term_.now() - attendance.heard > limit && term_.watch.since(attendance.heard) > limit / 64)
       absent.push_back(host);
   }
