@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "host/accesses.h"
-#include "host/directory_link.h"
+#include "host/directory_session.h"
 #include "host/lease.h"
 #include "host/locator.h"
 #include "host/mapping_cache.h"
@@ -86,7 +86,7 @@ class Host final : public Machine {
   WaitHistogram waits_;
   std::vector<CallResult> results_;
   NodeLinks nodes_;
-  DirectoryLink directory_;
+  DirectorySession directory_;
   RegionCalls calls_;
   Locator locator_;
   Accesses accesses_;

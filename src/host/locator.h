@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "host/directory_link.h"
+#include "host/directory_session.h"
 #include "host/mapping_cache.h"
 
 namespace pagepool {
@@ -10,7 +10,7 @@ namespace pagepool {
 /// Asks the directory where pages are when no node can say, and no more often than is of use.
 class Locator {
  public:
-  Locator(Network& network, const Settings& settings, DirectoryLink& directory, MappingCache& mappings)
+  Locator(Network& network, const Settings& settings, DirectorySession& directory, MappingCache& mappings)
       : network_(network), settings_(settings), directory_(directory), mappings_(mappings) {}
 
   /// Does nothing if the directory is away, or has just been asked about these pages.
@@ -28,7 +28,7 @@ class Locator {
 
   Network& network_;
   const Settings& settings_;
-  DirectoryLink& directory_;
+  DirectorySession& directory_;
   MappingCache& mappings_;
   std::vector<Inquiry> inquiries_;
 };

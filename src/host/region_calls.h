@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "host/directory_link.h"
+#include "host/directory_session.h"
 #include "host/mapping_cache.h"
 #include "host/outcomes.h"
 
@@ -13,7 +13,7 @@ namespace pagepool {
 /// the latest needs its first outcome again.
 class RegionCalls {
  public:
-  RegionCalls(DirectoryLink& directory, MappingCache& mappings, std::vector<CallResult>& results)
+  RegionCalls(DirectorySession& directory, MappingCache& mappings, std::vector<CallResult>& results)
       : directory_(directory), mappings_(mappings), results_(results) {}
 
   void start(CallId id, RegionCall message, Instant deadline);
@@ -33,7 +33,7 @@ class RegionCalls {
   [[nodiscard]] Instant advance(Instant now);
   void finish(Status status, std::string message, std::vector<Region> regions = {});
 
-  DirectoryLink& directory_;
+  DirectorySession& directory_;
   MappingCache& mappings_;
   std::vector<CallResult>& results_;
   std::deque<Call> calls_;  ///< Bounded by the program's threads, each of which waits for its own.

@@ -10,10 +10,10 @@
 namespace pagepool {
 
 /// Finds the directory's leader, enrols with it, and keeps in touch.
-class DirectoryLink {
+class DirectorySession {
  public:
-  DirectoryLink(Network& network, const Settings& settings, const HostProfile& profile, const Lease& lease,
-                WaitHistogram& waits)
+  DirectorySession(Network& network, const Settings& settings, const HostProfile& profile, const Lease& lease,
+                   WaitHistogram& waits)
       : network_(network), settings_(settings), profile_(profile), lease_(lease), waits_(waits) {}
 
   [[nodiscard]] LinkId id() const { return link_; }

@@ -1,4 +1,4 @@
-#include "host/directory_link.h"
+#include "host/directory_session.h"
 
 #include <utility>
 
@@ -6,16 +6,16 @@
 
 namespace pagepool {
 
-void DirectoryLink::send(RegionCall& call) {
+void DirectorySession::send(RegionCall& call) {
   if (call.tag == 0) call.tag = ++last_tag_;
   network_.send(link_, call);
 }
 
-void DirectoryLink::plan_presence(Instant now) {
+void DirectorySession::plan_presence(Instant now) {
   due_ = next_beat(now, std::min(settings_.host_lease, settings_.host_retirement) / 5, profile_.nonce);
 }
 
-bool DirectoryLink::on_enrolled(HostId host, Instant now) {
+bool DirectorySession::on_enrolled(HostId host, Instant now) {
   if (host == HostId{} || (host_ != HostId{} && host != host_)) return false;
   host_ = host;
   enrolled_ = true;
@@ -26,13 +26,13 @@ bool DirectoryLink::on_enrolled(HostId host, Instant now) {
   return true;
 }
 
-void DirectoryLink::close() {
+void DirectorySession::close() {
   if (link_ != kNoLink) network_.close(std::exchange(link_, kNoLink));
   enrolled_ = false;
   answer_due_ = kNever;
 }
 
-bool DirectoryLink::fail(CloseReason reason, Instant now) {
+bool DirectorySession::fail(CloseReason reason, Instant now) {
   close();
   const size_t count = profile_.directories.size();
   next_ = (next_ + 1) % count;
@@ -43,7 +43,7 @@ bool DirectoryLink::fail(CloseReason reason, Instant now) {
   return std::exchange(denied_, false);
 }
 
-Instant DirectoryLink::on_turn(Instant now) {
+Instant DirectorySession::on_turn(Instant now) {
   if (now >= answer_due_) {
     network_.note("host_directory_timed_out");
     fail(CloseReason::kBroken, now);
