@@ -1,0 +1,11 @@
+file(GLOB sources CONFIGURE_DEPENDS world/*.cpp pool/*.cpp checks/*.cpp load/*.cpp faults/*.cpp scale/*.cpp)
+add_library(pagepool_simulator STATIC ${sources} plan.cpp runner.cpp trial.cpp)
+target_include_directories(pagepool_simulator PUBLIC . ${PROJECT_SOURCE_DIR})
+target_link_libraries(pagepool_simulator PUBLIC pagepool_server pagepool_host pagepool_directory
+                                                nlohmann_json::nlohmann_json)
+
+add_executable(pagepool-sim main.cpp)
+target_link_libraries(pagepool-sim PRIVATE pagepool_simulator CLI11::CLI11)
+
+add_executable(pagepool-sim-scale scale_main.cpp)
+target_link_libraries(pagepool-sim-scale PRIVATE pagepool_simulator CLI11::CLI11 Threads::Threads)

@@ -1,0 +1,17 @@
+// What a pool must come to once faults stop. Each function says what is still amiss, or nothing.
+#pragma once
+
+#include <string>
+
+#include "checks/committed_table.h"
+
+namespace pagepool::sim {
+
+/// Every run that is not lost has two whole copies on running members.
+[[nodiscard]] std::string unrepaired(Pool& pool, const CommittedTable& table);
+
+/// Nodes hold only the pages that the table gives them, the two copies agree, and no write record or remnant
+/// is left.
+[[nodiscard]] std::string leftovers(Pool& pool, const CommittedTable& table);
+
+}  // namespace pagepool::sim

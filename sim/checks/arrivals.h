@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/check.h"
+#include "pool/node.h"
+#include "world/describe.h"
+
+namespace pagepool::sim {
+
+/// An Observer of nodes alone.
+class NodeObserver : public Observer {
+ protected:
+  virtual void on_node_sent(Node& /*node*/, Socket& /*socket*/, const Frame& /*frame*/) {}
+  virtual void on_node_given(Node& /*node*/, Socket& /*socket*/, const Frame& /*frame*/) {}
+  virtual void on_node_step(Node& /*node*/) {}
+
+ private:
+  void on_sent(Socket& from, const Frame& frame) final {
+    if (Node* node = as_node(*from.owner)) on_node_sent(*node, from, frame);
+  }
+  void on_delivered(Socket& to, const Frame& frame) final {
+    if (Node* node = as_node(*to.owner)) on_node_given(*node, to, frame);
+  }
+  void on_step(Actor& actor) final {
+    if (Node* node = as_node(actor)) on_node_step(*node);
+  }
+};
+
+/// Remembers each Access that a node was given, since an Answer names only its tag.
+class Arrivals final : public NodeObserver {
+ public:
+  struct Arrival {
+    Access access;
+    Time time;
+    bool answered = false;
+  };
+
+  /// Calls `handle(arrival, answer)` if `frame` is an Answer that carries out an access.
+  template <typename Handle>
+  void if_served(const Socket& socket, const Frame& frame, Handle&& handle) const {
+    if_holds<Answer>(frame, [&](const Answer& answer) {
+      if (answer.verdict <= Verdict::kConflict)
+        handle(arrivals_.at(std::pair{socket.id, answer.tag}), answer);
+    });
+  }
+
+ private:
+  void on_node_given(Node& node, Socket& socket, const Frame& frame) override {
+    if_holds<Access>(frame, [&](const Access& access) {
+      arrivals_[{socket.id, access.tag}] = {access, node.world().now()};
+    });
+  }
+
+  void on_node_sent(Node& node, Socket& socket, const Frame& frame) override {
+    if_holds<Answer>(frame, [&](const Answer& answer) {
+      const auto found = arrivals_.find(std::pair{socket.id, answer.tag});
+      POOL_CHECK(found != arrivals_.end() && !std::exchange(found->second.answered, true),
+                 "{} answers an access that is not waiting", node.name());
+    });
+  }
+
+  absl::flat_hash_map<std::pair<LinkId, uint64_t>, Arrival> arrivals_;
+};
+
+}  // namespace pagepool::sim

@@ -1,0 +1,55 @@
+#include "checks/committed_table.h"
+
+#include "directory/ledger/format.h"
+#include "world/describe.h"
+
+namespace pagepool::sim {
+
+CommittedTable::CommittedTable(Pool& pool) : pool_(pool) {
+  pool.etcd().on_commit([this](const StoreTransaction& transaction) { on_commit(transaction); });
+}
+
+void CommittedTable::follow(PageKey key) { followed_[key].push_back({pool_.world().now(), placement(key)}); }
+
+const Placement& CommittedTable::placement(PageKey key) const {
+  static const Placement kNone;
+  const auto* run = runs().find(key);
+  return run != nullptr ? run->value : kNone;
+}
+
+void CommittedTable::on_commit(const StoreTransaction& transaction) {
+  if (frozen_) return;
+  const std::string next = StoreKeys(kPool).log(table_.position().index);
+  const auto put = std::ranges::find(transaction.puts, next, &KeyValue::key);
+  if (put == transaction.puts.end()) return;
+  const std::optional<LogEntry> entry = decode_entry(put->value);
+  POOL_CHECK(entry.has_value(), "a directory commits a log entry that cannot be read");
+  for (const Change& change : entry->changes) apply(change);
+}
+
+void CommittedTable::apply(const Change& change) {
+  std::optional<Run> changed;
+  if (const auto* run = std::get_if<Run>(&change)) changed = *run;
+  if (const auto* drop = std::get_if<DropRegion>(&change))
+    changed = {keys_of(table_.regions().at(drop->id).region)};
+  if (const auto* node = std::get_if<NodeRecord>(&change)) {
+    pool_.world().trace("== commit: n{} at {}{}{}", raw(node->member.id), node->member.address.host,
+                        node->member.evicted ? " evicted" : "", node->dead ? " dead" : "");
+  }
+  if (changed) {
+    if (pool_.world().tracing()) {
+      pool_.world().trace("== commit: {} {}", describe(changed->range), describe(changed->placement));
+    }
+    auto before = runs().slice(changed->range);
+    for (const Range gap : runs().gaps(changed->range)) before.push_back({gap, {}});
+    for (const auto& [range, placement] : before) {
+      for (const Listener& listener : listeners_) listener(range, placement, changed->placement);
+    }
+    for_each_followed(changed->range, [&](PageKey key) {
+      followed_.at(key).push_back({pool_.world().now(), changed->placement});
+    });
+  }
+  table_.apply(change);
+}
+
+}  // namespace pagepool::sim

@@ -1,0 +1,57 @@
+#include "checks/copies.h"
+
+namespace pagepool::sim {
+
+Copies::Copies(Pool& pool, CommittedTable& table, const Arrivals& arrivals)
+    : pool_(pool), table_(table), arrivals_(arrivals) {
+  table.listen([this](Range range, const Placement& /*before*/, const Placement& after) {
+    if (after.exists() && after.condition != Condition::kLost) return;
+    shown_.erase(shown_.lower_bound(range.first), shown_.lower_bound(range.end));
+  });
+}
+
+// A crashed server's memory stays as it was, so a copy that was lost to a crash still counts.
+size_t Copies::copies_of(PageKey key, uint64_t version) const {
+  const auto holds = [&](const Node* node) { return node->newest_count(key) >= version; };
+  return std::ranges::count_if(pool_.servers(), [&](const Server& server) {
+    return server.state != Server::State::kSwitchedOff && std::ranges::any_of(server.nodes, holds);
+  });
+}
+
+void Copies::on_node_sent(Node& node, Socket& socket, const Frame& frame) {
+  arrivals_.if_served(socket, frame, [&](const Arrivals::Arrival& arrival, const Answer& answer) {
+    on_shown(node, arrival.access.key, answer.version);
+  });
+}
+
+void Copies::on_shown(const Node& node, PageKey key, uint64_t version) {
+  const Placement& placement = table_.placement(key);
+  if (version == 0 || !placement.exists() || placement.condition == Condition::kLost) return;
+  if (version <= shown_[key]) return;
+  shown_[key] = version;
+  POOL_CHECK(copies_of(key, version) >= 2, "P2: {} shows version {} of page {} before two servers have it",
+             node.name(), version, describe_page(key));
+}
+
+void Copies::on_node_given(Node& /*node*/, Socket& /*socket*/, const Frame& frame) {
+  if_holds<Handover>(frame, [&](const Handover& handover) { changed_.push_back(handover.range); });
+  if_holds<View>(frame, [&](const View& view) {
+    if (view.complete) changed_.push_back(kEverything);
+    for (const Run& run : view.runs) changed_.push_back(run.range);
+  });
+}
+
+void Copies::on_node_step(Node& /*node*/) {
+  for (const Range range : changed_) audit(range);
+  changed_.clear();
+}
+
+void Copies::audit(Range range) const {
+  for (auto it = shown_.lower_bound(range.first); it != shown_.end() && it->first < range.end; ++it) {
+    const auto [key, version] = *it;
+    POOL_CHECK(copies_of(key, version) >= 2, "P2: the second copy of version {} of page {} was discarded",
+               version, describe_page(key));
+  }
+}
+
+}  // namespace pagepool::sim

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "checks/arrivals.h"
+#include "checks/committed_table.h"
+
+namespace pagepool::sim {
+
+/// P2, from the servers' stores: a version is on two servers before any host is told of it, and afterwards
+/// only a crash takes it below two.
+class Copies final : public NodeObserver {
+ public:
+  Copies(Pool& pool, CommittedTable& table, const Arrivals& arrivals);
+
+  /// Looks at every page.
+  void audit() const { audit(kEverything); }
+
+ private:
+  void on_node_sent(Node& node, Socket& socket, const Frame& frame) override;
+  void on_node_given(Node& node, Socket& socket, const Frame& frame) override;
+  void on_node_step(Node& node) override;
+  void on_shown(const Node& node, PageKey key, uint64_t version);
+  void audit(Range range) const;
+  [[nodiscard]] size_t copies_of(PageKey key, uint64_t version) const;
+
+  Pool& pool_;
+  const CommittedTable& table_;
+  const Arrivals& arrivals_;
+  std::map<PageKey, uint64_t> shown_;  ///< The highest version of each page that a node has told a host of.
+  std::vector<Range> changed_;  ///< What the node that is running has been told of, and so may discard.
+};
+
+}  // namespace pagepool::sim

@@ -1,0 +1,61 @@
+#include "checks/leases.h"
+
+namespace pagepool::sim {
+
+// Brings the state up to date before it is read or the silence is broken.
+Leases::HostState& Leases::state_of(const Client& client) {
+  HostState& state = hosts_[&client];
+  // Nothing can lapse between a call to renew() and the start of the lease that it asks for.
+  if (!state.began || state.renewals != client.renewals()) {
+    state = {.renewals = client.renewals(), .began = client.host().lease().held()};
+  }
+  const Duration lease = pool_.settings().host_lease;
+  if (state.heard_node != kNever && client.clock() > state.heard_node + lease) state.lapsed = true;
+  if (state.heard_by_node != kEndOfTime && state.given_up == kEndOfTime &&
+      pool_.world().now() > state.heard_by_node + lease) {
+    const auto has_lapsed = [&](const Node& node) {
+      return !node.alive() || node.computer().clock.stopped_until() <= state.heard_by_node;
+    };
+    if (std::ranges::all_of(pool_.nodes(), has_lapsed)) state.given_up = state.heard_by_node + lease;
+  }
+  return state;
+}
+
+void Leases::on_delivered(Socket& to, const Frame& /*frame*/) {
+  const Actor& receiver = *to.owner;
+  const Actor& sender = *to.peer->owner;
+  if (receiver.job() == Job::kHost && sender.job() == Job::kNode) {
+    state_of(static_cast<const Client&>(receiver)).heard_node = receiver.clock();
+  } else if (receiver.job() == Job::kNode && sender.job() == Job::kHost) {
+    state_of(static_cast<const Client&>(sender)).heard_by_node = pool_.world().now();
+    on_node_hears(to);
+  }
+}
+
+void Leases::on_node_hears(const Socket& socket) {
+  const Instant now = socket.owner->clock();
+  const auto [entry, is_hello] = links_.try_emplace(socket.id, LinkState{kNever});
+  if (is_hello) return;  // A new link has no lease until the message after it.
+  LinkState& link = entry->second;
+  if (link.heard != kNever && now > link.heard + pool_.settings().host_lease) {
+    link.lapsed = std::min(link.lapsed, pool_.world().now());
+  }
+  link.heard = now;
+}
+
+void Leases::on_sent(Socket& from, const Frame& frame) {
+  arrivals_.if_served(from, frame, [&](const Arrivals::Arrival& arrival, const Answer& /*answer*/) {
+    POOL_CHECK(arrival.time < links_.at(from.id).lapsed, "P4: {} serves link {} after its lease has lapsed",
+               from.owner->name(), raw(from.id));
+  });
+}
+
+void Leases::check_result(const Client& client, Time submitted) {
+  const HostState& state = state_of(client);
+  POOL_CHECK(!state.lapsed, "P4: {} gives a result after a lease without a word from any node",
+             client.name());
+  POOL_CHECK(submitted <= state.given_up, "P4: {} is served after its lease ran out at every node",
+             client.name());
+}
+
+}  // namespace pagepool::sim

@@ -1,0 +1,73 @@
+#include "checks/ownership.h"
+
+#include <ranges>
+#include <set>
+
+namespace pagepool::sim {
+
+Ownership::Ownership(Pool& pool, CommittedTable& table, const Arrivals& arrivals)
+    : pool_(pool), table_(table), arrivals_(arrivals) {
+  table.listen([this](Range range, const Placement& before, const Placement& after) {
+    check_change(range, before, after);
+  });
+}
+
+void Ownership::on_node_sent(Node& node, Socket& socket, const Frame& frame) {
+  if_holds<Replicate>(frame,
+                      [&](const Replicate& write) { check_owner(node, write.record.key, write.epoch); });
+  arrivals_.if_served(socket, frame, [&](const Arrivals::Arrival& arrival, const Answer& /*answer*/) {
+    const Placement* placement = node.placement(arrival.access.key);
+    POOL_CHECK(placement != nullptr, "P3: {} serves page {}, which it does not have", node.name(),
+               describe_page(arrival.access.key));
+    check_owner(node, arrival.access.key, placement->epoch);
+  });
+}
+
+void Ownership::check_owner(const Node& node, PageKey key, Epoch epoch) const {
+  const CommittedTable::Past& past = table_.followed().at(key);
+  if (epoch < past.front().placement.epoch || !past.front().placement.exists()) return;
+  const bool owns = std::ranges::any_of(past, [&](const CommittedTable::Era& era) {
+    const Placement& placement = era.placement;
+    return placement.epoch == epoch && placement.primary == node.id() &&
+           placement.condition == Condition::kServed;
+  });
+  POOL_CHECK(owns, "P3: {} serves page {} at epoch {}, which no commit gave it", node.name(),
+             describe_page(key), raw(epoch));
+}
+
+void Ownership::check_change(Range range, const Placement& before, const Placement& after) const {
+  if (!after.exists()) return;
+  const bool same_copies = location_of(before) == location_of(after) && before.incoming == after.incoming;
+  POOL_CHECK(same_copies || after.epoch > before.epoch, "P3: {} changes from {} to {} without a higher epoch",
+             describe(range), describe(before), describe(after));
+  const Node* primary = pool_.node(after.primary);
+  for (const NodeId second : {after.backup, after.incoming}) {
+    const Node* other = pool_.node(second);
+    POOL_CHECK(primary == nullptr || other == nullptr || &primary->server() != &other->server(),
+               "P2: both copies of {} are on one server: {}", describe(range), describe(after));
+  }
+  if (after.condition == Condition::kLost && before.condition != Condition::kLost) {
+    table_.for_each_followed(range, [&](PageKey key) { check_loss(key); });
+  }
+}
+
+void Ownership::check_loss(PageKey key) const {
+  std::set<NodeId> named;
+  const CommittedTable::Past& past = table_.followed().at(key);
+  for (auto era = past.rbegin(); era != past.rend(); ++era) {
+    const Placement& placement = era->placement;
+    named.insert({placement.primary, placement.backup, placement.incoming, placement.lineage.elder,
+                  placement.lineage.keeper});
+    named.insert(placement.lineage.witnesses.begin(), placement.lineage.witnesses.end());
+    if (placement.backup != kNoNode) break;
+  }
+  std::set<const Server*> crashed;
+  for (const NodeId id : named) {
+    const Node* node = pool_.node(id);
+    if (node != nullptr && node->server().state == Server::State::kCrashed) crashed.insert(&node->server());
+  }
+  POOL_CHECK(crashed.size() >= 2, "P2: page {} is lost after {} crashes since it had two whole copies",
+             describe_page(key), crashed.size());
+}
+
+}  // namespace pagepool::sim

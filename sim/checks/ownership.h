@@ -1,0 +1,25 @@
+#pragma once
+
+#include "checks/arrivals.h"
+#include "checks/committed_table.h"
+
+namespace pagepool::sim {
+
+/// P3: each epoch of a page has one primary, committed before it acts, and only that node orders writes or
+/// answers. Also checks each change to the table, and that `lost` follows only from two crashes (P2).
+class Ownership final : public NodeObserver {
+ public:
+  Ownership(Pool& pool, CommittedTable& table, const Arrivals& arrivals);
+
+ private:
+  void on_node_sent(Node& node, Socket& socket, const Frame& frame) override;
+  void check_owner(const Node& node, PageKey key, Epoch epoch) const;
+  void check_change(Range range, const Placement& before, const Placement& after) const;
+  void check_loss(PageKey key) const;
+
+  Pool& pool_;
+  const CommittedTable& table_;
+  const Arrivals& arrivals_;
+};
+
+}  // namespace pagepool::sim

@@ -1,0 +1,216 @@
+#include "checks/page_history.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/check.h"
+#include "world/describe.h"
+
+namespace pagepool::sim {
+namespace {
+
+constexpr uint32_t kWords = kPageSize / sizeof(uint64_t);
+constexpr uint32_t kAdditionsInWord = 20;
+constexpr uint32_t kNumberShift = 2 * kAdditionsInWord;
+constexpr uint64_t kAdditionBits = (uint64_t{1} << kNumberShift) - 1;
+
+using Words = std::array<uint64_t, kWords>;
+
+uint64_t addend_of(uint32_t addition) { return uint64_t{1} << (2 * (addition % kAdditionsInWord)); }
+
+}  // namespace
+
+PageHistory::PageHistory(PageKey key)
+    : key_(key), writes_{{.latest = 0, .landed = true, .placed = true}}, makers_{0} {}
+
+bool PageHistory::has_room_for_addition() const {
+  return additions_.size() < size_t{kWords} * kAdditionsInWord;
+}
+
+PageHistory::Call PageHistory::begin(uint64_t host, Request& request, Request::Page buffer) {
+  Call call{.floor = floor_, .fences = static_cast<uint32_t>(fenced_.size())};
+  if (request.operation == Operation::read) return call;
+  call.write = static_cast<uint32_t>(writes_.size());
+  Write write{.host = host, .earliest = floor_ + 1};
+  if (request.operation == Operation::fetch_add) {
+    write.addition = static_cast<uint32_t>(additions_.size());
+    additions_.push_back(call.write);
+    request.offset = write.addition / kAdditionsInWord * sizeof(uint64_t);
+    request.operand = addend_of(write.addition);
+  } else {
+    Words words;
+    words.fill(uint64_t{call.write} << kNumberShift);
+    std::memcpy(buffer.data(), words.data(), kPageSize);
+  }
+  if (request.operation == Operation::write_if) {
+    write.earliest = std::max(write.earliest, request.operand + 1);
+    write.latest = request.operand + 1;
+  }
+  if (std::ranges::count(fenced_, host) > 0) write.latest = 0;
+  writes_.push_back(write);
+  unplaced_.push_back(call.write);
+  return call;
+}
+
+void PageHistory::finish(const Call& call, const Request& request) {
+  const bool writes = request.operation != Operation::read;
+  if (request.status == Status::ok || request.status == Status::conflict) see_version(call, request.version);
+  if (request.status == Status::conflict) {
+    POOL_CHECK(request.operation == Operation::write_if && request.version != request.operand,
+               "P1: page {} gives a conflict at the expected version {}", describe_page(key_),
+               request.version);
+    refuse(call.write);
+  } else if (!request.ok()) {
+    POOL_CHECK(request.status != Status::in_doubt || (writes && request.in_doubt),
+               "page {} gives in_doubt to a call that is not in doubt", describe_page(key_));
+    if (writes && !request.in_doubt) refuse(call.write);
+  } else if (!writes) {
+    see_page(request.version, request.into);
+  } else {
+    land(call.write, request.version, request.version);
+    if (request.operation == Operation::fetch_add) {
+      see_word(
+          {request.version - 1, static_cast<uint32_t>(request.offset / sizeof(uint64_t)), request.previous});
+    }
+  }
+  check_gaps();
+}
+
+void PageHistory::fence(uint64_t host) { fenced_.push_back(host); }
+
+void PageHistory::review() const {
+  for (const WordSight& sight : word_sights_) check_word(sight);
+}
+
+void PageHistory::see_version(const Call& call, uint64_t version) {
+  POOL_CHECK(version >= call.floor, "P1: page {} goes back to version {} after {} was returned",
+             describe_page(key_), version, call.floor);
+  POOL_CHECK(version < writes_.size(), "P7: page {} is at version {} after {} writes", describe_page(key_),
+             version, writes_.size() - 1);
+  floor_ = std::max(floor_, version);
+  makers_.resize(floor_ + 1, kNobody);
+  const std::span fenced = std::span(fenced_).first(call.fences);
+  for (const uint32_t number : unplaced_) {
+    Write& write = writes_[number];
+    if (number != call.write && std::ranges::count(fenced, write.host) > 0) {
+      write.latest = std::min(write.latest, version);
+    }
+  }
+}
+
+std::vector<uint32_t> PageHistory::additions_in(uint32_t index, uint64_t word) const {
+  std::vector<uint32_t> numbers;
+  for (uint64_t bits = word & kAdditionBits; bits != 0; bits &= bits - 1) {
+    const auto bit = static_cast<uint32_t>(std::countr_zero(bits));
+    const size_t addition = size_t{index} * kAdditionsInWord + bit / 2;
+    POOL_CHECK(addition < additions_.size(), "P6: page {} shows bytes that nobody wrote",
+               describe_page(key_));
+    POOL_CHECK(bit % 2 == 0, "P7: page {} took an addition twice", describe_page(key_));
+    numbers.push_back(additions_[addition]);
+  }
+  return numbers;
+}
+
+void PageHistory::see_page(uint64_t version, const std::byte* page) {
+  Words words;
+  std::memcpy(words.data(), page, kPageSize);
+  const uint64_t base = words[0] >> kNumberShift;
+  std::vector<uint32_t> added;
+  for (uint32_t index = 0; index < kWords; ++index) {
+    if (words[index] == base << kNumberShift) continue;
+    POOL_CHECK(words[index] >> kNumberShift == base, "P6: page {} is torn or damaged", describe_page(key_));
+    std::ranges::copy(additions_in(index, words[index]), std::back_inserter(added));
+  }
+  POOL_CHECK(base < writes_.size() && writes_[base].addition == kNobody && added.size() <= version,
+             "P6: page {} shows bytes that nobody wrote", describe_page(key_));
+  const uint64_t written = version - added.size();
+  land(static_cast<uint32_t>(base), written, written);
+  for (const uint32_t number : added) land(number, written + 1, version);
+}
+
+void PageHistory::see_word(const WordSight& sight) {
+  const uint64_t base = sight.word >> kNumberShift;
+  POOL_CHECK(base < writes_.size() && writes_[base].addition == kNobody,
+             "P6: page {} shows a word that nobody wrote", describe_page(key_));
+  land(static_cast<uint32_t>(base), 0, sight.version);
+  for (const uint32_t number : additions_in(sight.index, sight.word)) {
+    land(number, writes_[base].earliest + 1, sight.version);
+  }
+  check_word(sight);
+  word_sights_.push_back(sight);
+}
+
+void PageHistory::check_word(const WordSight& sight) const {
+  const Write& base = writes_[sight.word >> kNumberShift];
+  for (uint64_t version = sight.version; version > base.latest; --version) {
+    if (makers_[version] == kNobody) continue;
+    const uint32_t addition = writes_[makers_[version]].addition;
+    const bool shown = addition != kNobody && (addition / kAdditionsInWord != sight.index ||
+                                               (sight.word & addend_of(addition)) != 0);
+    POOL_CHECK(shown, "P1: an addition to page {} after version {} missed version {}", describe_page(key_),
+               sight.version, version);
+  }
+}
+
+void PageHistory::land(uint32_t number, uint64_t earliest, uint64_t latest) {
+  Write& write = writes_[number];
+  POOL_CHECK(!write.refused, "P1: page {} shows write {}, which was refused", describe_page(key_), number);
+  POOL_CHECK(std::max(earliest, write.earliest) <= std::min(latest, write.latest),
+             "P1, P7: page {} shows write {} within versions {}..{}, but it belongs within {}..{}",
+             describe_page(key_), number, earliest, latest, write.earliest, write.latest);
+  write.earliest = std::max(earliest, write.earliest);
+  write.latest = std::min(latest, write.latest);
+  write.landed = true;
+  if (write.earliest == write.latest && !write.placed) place(number);
+}
+
+void PageHistory::place(uint32_t number) {
+  Write& write = writes_[number];
+  const uint64_t version = write.latest;
+  POOL_CHECK(makers_[version] == kNobody, "P1, P3: writes {} and {} both made version {} of page {}",
+             makers_[version], number, version, describe_page(key_));
+  makers_[version] = number;
+  write.placed = true;
+  std::erase(unplaced_, number);
+  // One host's writes land in the order of submission, the abandoned ones included.
+  for (const uint32_t other : unplaced_) {
+    Write& rival = writes_[other];
+    if (rival.host != write.host) continue;
+    if (other < number) rival.latest = std::min(rival.latest, version - 1);
+    if (other > number) rival.earliest = std::max(rival.earliest, version + 1);
+  }
+}
+
+void PageHistory::refuse(uint32_t number) {
+  POOL_CHECK(!writes_[number].landed, "P1: write {} to page {} was refused, but has been seen", number,
+             describe_page(key_));
+  writes_[number].refused = true;
+  std::erase(unplaced_, number);
+}
+
+// Matches versions that have no known maker with writes that have no known version. If one matching covers
+// the versions and another covers the writes that were seen, a single one covers both (Mendelsohn and
+// Dulmage).
+void PageHistory::check_gaps() const {
+  std::vector<const Write*> any;
+  for (const uint32_t number : unplaced_) any.push_back(&writes_[number]);
+  std::ranges::sort(any, {}, &Write::latest);
+  std::vector<const Write*> seen;
+  std::ranges::copy_if(any, std::back_inserter(seen), &Write::landed);
+  for (uint64_t version = 1; version <= floor_; ++version) {
+    if (makers_[version] != kNobody) continue;
+    const auto fits = [&](const Write* write) {
+      return write->earliest <= version && version <= write->latest;
+    };
+    const auto maker = std::ranges::find_if(any, fits);
+    POOL_CHECK(maker != any.end(), "P1, P7: no write can have made version {} of page {}", version,
+               describe_page(key_));
+    any.erase(maker);
+    if (const auto sighted = std::ranges::find_if(seen, fits); sighted != seen.end()) seen.erase(sighted);
+  }
+  POOL_CHECK(seen.empty(), "P1: page {} shows write {}, but no version is left for it", describe_page(key_),
+             seen.front() - writes_.data());
+}
+
+}  // namespace pagepool::sim

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/ids.h"
+
+namespace pagepool::sim {
+
+/// Judges the calls on one page as they return, from what programs see alone: P1, P6, P7 and fencing.
+///
+/// Contents name their history. A write fills every word with its own number, and each fetch_add has two bits
+/// of one word to itself, so a read shows the last write and exactly which additions followed it. A history
+/// is linearizable if the writes can be given the versions 1, 2, 3... in a way that fits every such sight.
+class PageHistory {
+ public:
+  /// What the history needs to remember of a call until it returns.
+  struct Call {
+    uint64_t floor = 0;   ///< The highest version that had been returned when it began.
+    uint32_t write = 0;   ///< Its number, if it writes.
+    uint32_t fences = 0;  ///< How many fences had taken hold when it began.
+  };
+
+  explicit PageHistory(PageKey key);
+
+  /// Starts a call by `host`. Chooses a write's contents, in `buffer`, or an addition's offset and addend.
+  [[nodiscard]] Call begin(uint64_t host, Request& request, Request::Page buffer);
+  /// Judges a result. A write in doubt may be finished again, with its first Call.
+  void finish(const Call& call, const Request& request);
+  /// From now on, no write by `host` may land.
+  void fence(uint64_t host);
+  /// Judges again what was seen before the versions of some writes were known.
+  void review() const;
+
+  [[nodiscard]] uint64_t version() const { return floor_; }
+  [[nodiscard]] bool has_room_for_addition() const;
+
+ private:
+  static constexpr uint64_t kOpenEnded = UINT64_MAX;
+  static constexpr uint32_t kNobody = UINT32_MAX;
+
+  struct Write {
+    uint64_t host = 0;
+    uint32_t addition = kNobody;  ///< Its index among the additions, if it is one.
+    uint64_t earliest = 0;        ///< The versions that it may have made.
+    uint64_t latest = kOpenEnded;
+    bool landed = false;
+    bool refused = false;
+    bool placed = false;
+  };
+
+  /// What a fetch_add returned.
+  struct WordSight {
+    uint64_t version;
+    uint32_t index;
+    uint64_t word;
+  };
+
+  void see_page(uint64_t version, const std::byte* page);
+  void see_word(const WordSight& sight);
+  void check_word(const WordSight& sight) const;
+  [[nodiscard]] std::vector<uint32_t> additions_in(uint32_t index, uint64_t word) const;
+  void see_version(const Call& call, uint64_t version);
+  void land(uint32_t number, uint64_t earliest, uint64_t latest);
+  void place(uint32_t number);
+  void refuse(uint32_t number);
+  void check_gaps() const;
+
+  PageKey key_;
+  uint64_t floor_ = 0;
+  std::vector<Write> writes_;        ///< Number 0 stands for the zeros that a page starts with.
+  std::vector<uint32_t> additions_;  ///< Their numbers.
+  std::vector<uint32_t> makers_;     ///< By version: the number of the write that made it, if known.
+  std::vector<uint32_t> unplaced_;   ///< Writes that may have landed, at a version that is not known.
+  std::vector<uint64_t> fenced_;
+  std::vector<WordSight> word_sights_;
+};
+
+}  // namespace pagepool::sim

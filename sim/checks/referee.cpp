@@ -1,0 +1,96 @@
+#include "checks/referee.h"
+
+namespace pagepool::sim {
+
+Referee::Referee(Pool& pool, bool watch_nodes) : pool_(pool), table_(pool), leases_(pool, arrivals_) {
+  if (!watch_nodes) return;
+  pool.wire().watch(arrivals_);
+  pool.wire().watch(leases_);
+  pool.wire().watch(ownership_.emplace(pool, table_, arrivals_));
+  pool.wire().watch(copies_.emplace(pool, table_, arrivals_));
+  pool.wire().watch(move_order_.emplace(pool, table_, arrivals_));
+}
+
+void Referee::distrust_table() {
+  table_trusted_ = false;
+  table_.freeze();
+  pool_.wire().unwatch(*ownership_);
+  pool_.wire().unwatch(*move_order_);
+}
+
+PageHistory& Referee::history(PageKey key) {
+  const auto [entry, added] = histories_.try_emplace(key, key);
+  if (added) {
+    table_.follow(key);
+    for (const uint64_t host : fenced_) entry->second.fence(host);
+  }
+  return entry->second;
+}
+
+PageHistory::Call Referee::begin(const Client& client, PageCall& call) {
+  return history(call.key()).begin(client.id(), call.request, call.buffer);
+}
+
+void Referee::finish(const Client& client, const PageHistory::Call& began, const PageCall& call) {
+  const Request& request = call.request;
+  World& world = pool_.world();
+  world.absorb(request.version + (uint64_t{raw(request.status)} << 32U));
+  world.trace("== {} op#{} of page {} (write {}) gives {}{} at version {}", client.name(),
+              raw(request.operation), describe_page(call.key()), began.write, to_string(request.status),
+              request.in_doubt ? ", in doubt," : "", request.version);
+  world.count(std::string("sim_status_") + to_string(request.status));
+  check_deadline(client, call);
+  check_status(call);
+  if (request.ok() || request.status == Status::conflict) leases_.check_result(client, call.submitted);
+  history(call.key()).finish(began, request);
+}
+
+void Referee::check_deadline(const Client& client, const PageCall& call) const {
+  POOL_CHECK(client.clock() <= call.deadline || client.paused_until() > call.submitted,
+             "P5: an access by {} to page {} ends {} us after its deadline", client.name(),
+             describe_page(call.key()), (client.clock() - call.deadline) / 1us);
+}
+
+void Referee::check_status(const PageCall& call) const {
+  const Status status = call.request.status;
+  const PageKey key = call.key();
+  const auto was_lost = [](const CommittedTable::Era& era) {
+    return era.placement.condition == Condition::kLost;
+  };
+  bool possible = status != Status::exists && status != Status::out_of_range && status != Status::invalid &&
+                  status != Status::denied;
+  if (status == Status::corrupt) possible = may_be_corrupt(key);
+  if (status == Status::no_region && table_trusted_) possible = !table_.placement(key).exists();
+  if (status == Status::lost && table_trusted_) {
+    possible = std::ranges::any_of(table_.followed().at(key), was_lost) ||
+               !table_.followed().at(key).front().placement.exists();
+  }
+  POOL_CHECK(possible, "P2, P6: page {} gives {} without cause", describe_page(key), to_string(status));
+}
+
+// One damaged copy is mended from the other, so it takes a second, or the loss of the other since.
+bool Referee::may_be_corrupt(PageKey key) const {
+  const auto damage = damage_.find(key);
+  if (damage == damage_.end()) return false;
+  if (damage->second.size() > 1) return true;
+  const CommittedTable::Past& past = table_.followed().at(key);
+  for (auto era = past.rbegin(); era != past.rend(); ++era) {
+    if (era->placement.backup == kNoNode) return true;
+    if (era->began < damage->second.front()) break;
+  }
+  return false;
+}
+
+void Referee::fence(uint64_t host) {
+  fenced_.push_back(host);
+  for (auto& [key, history] : histories_) history.fence(host);
+}
+
+void Referee::damage(PageKey key) { damage_[key].push_back(pool_.world().now()); }
+
+void Referee::audit() {
+  if (copies_) copies_->audit();
+  for (const auto& [key, history] : histories_) history.review();
+}
+
+}  // namespace pagepool::sim

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "checks/copies.h"
+#include "checks/leases.h"
+#include "checks/move_order.h"
+#include "checks/ownership.h"
+#include "checks/page_history.h"
+
+namespace pagepool::sim {
+
+/// All the checks of one run. A check that fails aborts, naming the promise.
+class Referee {
+ public:
+  /// With `watch_nodes` false, only what programs see is judged.
+  Referee(Pool& pool, bool watch_nodes);
+
+  CommittedTable& table() { return table_; }
+  [[nodiscard]] const CommittedTable& table() const { return table_; }
+  /// Stops the checks that rest on the table, for when etcd has been taken back in time.
+  void distrust_table();
+
+  /// Fills in the contents of a write.
+  [[nodiscard]] PageHistory::Call begin(const Client& client, PageCall& call);
+  void finish(const Client& client, const PageHistory::Call& began, const PageCall& call);
+  /// The directory has said that no write of `host` can land.
+  void fence(uint64_t host);
+  /// A stored copy of the page has been damaged.
+  void damage(PageKey key);
+  /// Runs the checks that are too slow for every step.
+  void audit();
+
+  PageHistory& history(PageKey key);
+
+ private:
+  void check_deadline(const Client& client, const PageCall& call) const;
+  void check_status(const PageCall& call) const;
+  [[nodiscard]] bool may_be_corrupt(PageKey key) const;
+
+  Pool& pool_;
+  CommittedTable table_;
+  bool table_trusted_ = true;
+  Arrivals arrivals_;
+  Leases leases_;
+  std::optional<Ownership> ownership_;
+  std::optional<Copies> copies_;
+  std::optional<MoveOrder> move_order_;
+  std::map<PageKey, PageHistory> histories_;
+  std::map<PageKey, std::vector<Time>> damage_;
+  std::vector<uint64_t> fenced_;
+};
+
+}  // namespace pagepool::sim

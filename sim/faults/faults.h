@@ -1,0 +1,83 @@
+#pragma once
+
+#include <deque>
+
+#include "load/admin_work.h"
+
+namespace pagepool::sim {
+
+enum class Fault : uint8_t {
+  kKill,            ///< The process dies, and comes back empty: at once, later, or never.
+  kPowerLoss,       ///< As kKill, but no peer is told.
+  kPause,           ///< Its clock runs on.
+  kFreeze,          ///< Its clock stops too.
+  kStallThread,     ///< One shard stops, and the others go on.
+  kIsolate,         ///< Cut off from everyone: both ways, or one.
+  kCutPair,         ///< Cut off from one other computer: both ways, or one.
+  kSplit,           ///< Cut off together with some hosts and perhaps a directory.
+  kCutDirectories,  ///< Cut off from the directories alone, so that it acts on an old table.
+  kReset,           ///< Some of its links break.
+  kSlow,
+  kDeafLink,  ///< It stops reading one link.
+  kFlipOnWire,
+  kFlipInStore,
+  kFullTarget,
+  kEtcdDown,
+  kEtcdFalters,
+  kDirectoriesDown,  ///< All three, and etcd.
+  kHandOver,         ///< The leader is stopped in good order.
+  kPauseThenCrash,   ///< One server pauses, and a partner of it crashes.
+  kTwoCrashes,
+};
+inline constexpr uint32_t kFaultKinds = raw(Fault::kTwoCrashes) + 1;
+
+/// Does harm to a pool. Every fault ends by itself, except a death with no restart.
+class Faults {
+ public:
+  Faults(Pool& pool, Referee& referee, AdminWork& admin, std::deque<Program>& programs);
+
+  void strike(Fault fault, Computer& victim);
+  /// Any computer that runs something, and most often a server.
+  [[nodiscard]] Computer& choose_victim();
+  /// When the last fault so far ends.
+  [[nodiscard]] Time ends() const { return ends_; }
+  /// Causes no more, and tells the directory of the servers that are gone for good.
+  void cease();
+  /// Whether the directory has yet to be told of one.
+  [[nodiscard]] bool mourning() const { return unmourned_ > 0; }
+
+ private:
+  [[nodiscard]] Duration draw_length();
+  [[nodiscard]] Time until(Duration length);
+  [[nodiscard]] std::vector<Computer*> computers() const;
+  [[nodiscard]] std::vector<Actor*> actors_on(const Computer& computer) const;
+  [[nodiscard]] Server* server_on(const Computer& computer) const;
+  [[nodiscard]] Computer& partner_of(const Computer& victim);
+
+  void kill(Computer& victim, bool silently);
+  void declare_dead(const std::string& server);
+  void pause(Computer& victim, Duration length, bool clock_stops);
+  void cut(Computer& one, const std::vector<Computer*>& others, Time end, bool may_be_one_way);
+  void split(Computer& victim);
+  void cut_from_directories(Computer& victim, Time end);
+  void harm_links(Fault fault, const Computer& victim);
+  void flip_in_store(const Computer& victim);
+  void fill_target();
+  void stop_directories();
+
+  Pool& pool_;
+  Referee& referee_;
+  AdminWork& admin_;
+  std::deque<Program>& programs_;
+  World& world_;
+  Random& random_;
+  Time ends_{};
+  bool ceased_ = false;
+  uint32_t crashes_ = 0;
+  uint32_t unmourned_ = 0;
+  std::vector<std::string> gone_;
+  Time host_clocks_stopped_until_ = Time::min();
+  Time server_clocks_stopped_until_ = Time::min();
+};
+
+}  // namespace pagepool::sim

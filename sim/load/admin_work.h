@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "load/program.h"
+
+namespace pagepool::sim {
+
+inline constexpr size_t kMostServers = 7;
+
+/// What operators do to a pool while it is in use: drains, moves, joins, rebalancing, regions and fences.
+class AdminWork {
+ public:
+  AdminWork(Pool& pool, Referee& referee, std::deque<Program>& programs);
+
+  void do_something();
+  void create_region();
+  /// Drains a server, onto `replacement` if that is not empty.
+  void drain(const std::string& replacement);
+  /// Switches off those servers that `status` calls safe, where that was the plan. True if no drain is left.
+  bool tend_drains(const Json& status);
+  /// How many running servers are not being drained.
+  [[nodiscard]] size_t staying_servers() const;
+  /// Whether a fence has yet to take hold.
+  [[nodiscard]] bool fencing() const { return fences_ > 0; }
+
+ private:
+  void cancel_drain();
+  void move_page();
+  void rebalance();
+  void drop_region();
+  void fence(uint64_t host);
+
+  Pool& pool_;
+  Referee& referee_;
+  std::deque<Program>& programs_;
+  Random& random_;
+  std::set<std::string> draining_;
+  std::set<std::string> leaving_;  ///< Those of them whose drain will not be cancelled.
+  uint32_t regions_ = 0;
+  uint32_t fences_ = 0;
+};
+
+}  // namespace pagepool::sim

@@ -1,0 +1,181 @@
+#include "load/program.h"
+
+namespace pagepool::sim {
+namespace {
+
+constexpr uint64_t kClusters = 4;
+constexpr uint64_t kClusterPages = 6;
+
+bool is_final(Status status) {
+  return status == Status::ok || status == Status::conflict || status == Status::lost ||
+         status == Status::corrupt || status == Status::no_region;
+}
+
+}  // namespace
+
+std::vector<PageKey> sample_of(const Region& region) {
+  std::vector<PageKey> keys;
+  const uint64_t unused = region.pages - std::min(region.pages, kClusters * kClusterPages);
+  for (uint64_t index = 0; index < region.pages - unused; ++index) {
+    keys.push_back(page_key(region.id, index + unused * (index / kClusterPages) / (kClusters - 1)));
+  }
+  return keys;
+}
+
+Program::Program(Pool& pool, Referee& referee, const Load& load, Computer& computer)
+    : pool_(pool), referee_(referee), load_(load), computer_(computer), random_(pool.world().random()) {
+  start_client();
+}
+
+void Program::start_client() {
+  client_ = &pool_.add_client(computer_);
+  ready_ = renewing_ = left_doubts_ = false;
+  pages_.clear();
+  renew();
+}
+
+void Program::crash(Duration delay) {
+  if (!client_->alive()) return;
+  client_->kill();
+  open_.clear();
+  sweeps_ = 0;
+  pool_.world().after(delay, [this] { start_client(); });
+}
+
+void Program::later(Duration delay, std::function<void()> task) {
+  pool_.world().after(delay, [client = client_, task = std::move(task)] { client->post(task); });
+}
+
+void Program::renew() {
+  if (std::exchange(renewing_, true)) return;
+  const Duration hesitation = ready_ ? random_.spread(1ms, 500ms) : 0ms;
+  later(hesitation, [this] {
+    client_->renew([this](const CallResult& result) {
+      renewing_ = false;
+      if (result.status == Status::fenced) return adopt(result);
+      if (result.status != Status::ok) return renew();
+      if (std::exchange(ready_, true)) return;
+      refresh();
+      for (uint32_t lane = 0; lane < load_.lanes; ++lane) run_lane();
+    });
+  });
+}
+
+void Program::adopt(const CallResult& result) {
+  if (result.status == Status::fenced) {
+    pool_.world().after(0ns, [this, client = client_] {
+      if (client == client_) crash(random_.spread(1ms, 200ms));
+    });
+  }
+  if (result.status != Status::ok) return;
+  for (const Region& region : result.regions) {
+    for (const PageKey key : sample_of(region)) {
+      if (std::ranges::count(pages_, key) == 0) pages_.push_back(key);
+    }
+  }
+}
+
+void Program::create_region(const std::string& name, uint64_t pages) {
+  client_->post([this, name, pages] {
+    client_->call(RegionVerb::kCreate, name, pages, [this](const CallResult& result) { adopt(result); });
+  });
+}
+
+void Program::drop_region(const std::string& name) {
+  client_->post(
+      [this, name] { client_->call(RegionVerb::kDrop, name, 0, [](const CallResult& /*result*/) {}); });
+}
+
+void Program::refresh() {
+  client_->post([this] {
+    client_->call(RegionVerb::kList, "", 0, [this](const CallResult& listed) {
+      if (listed.status == Status::unavailable) return refresh();
+      for (const Region& region : listed.regions) {
+        later(0ns, [this, name = region.name] {
+          client_->call(RegionVerb::kOpen, name, 0, [this](const CallResult& result) { adopt(result); });
+        });
+      }
+    });
+  });
+}
+
+void Program::run_lane() {
+  later(random_.spread(load_.longest_pause / 32, load_.longest_pause), [this] {
+    if (!load_.running) return;
+    if (!pages_.empty() && open_.size() < size_t{2} * load_.lanes) {
+      const PageKey key = random_.percent(load_.hot_percent) ? pages_.front() : random_.pick(pages_);
+      start(key, choose_operation(key), false);
+    }
+    run_lane();
+  });
+}
+
+void Program::poke(Range range) {
+  client_->post([this, range] {
+    std::vector<PageKey> keys;
+    std::ranges::copy_if(pages_, std::back_inserter(keys), [&](PageKey key) { return range.contains(key); });
+    if (keys.empty() || !load_.running || open_.size() >= size_t{8} * load_.lanes) return;
+    const PageKey key = random_.pick(keys);
+    start(key, choose_operation(key), false);
+  });
+}
+
+void Program::sweep() {
+  if (!client_->alive()) return;
+  ++sweeps_;
+  client_->post([this] {
+    --sweeps_;
+    for (const PageKey key : pages_) {
+      start(key, Operation::read, true);
+      if (random_.percent(15)) start(key, Operation::write, true);
+    }
+  });
+}
+
+Operation Program::choose_operation(PageKey key) {
+  if (random_.percent(load_.read_percent)) return Operation::read;
+  const Operation write = random_.one_of({Operation::write, Operation::write_if, Operation::fetch_add});
+  return referee_.history(key).has_room_for_addition() ? write : Operation::write;
+}
+
+void Program::start(PageKey key, Operation operation, bool insists) {
+  const auto open = open_.emplace(open_.end());
+  Request& request = open->call.request;
+  request = {.operation = operation, .region = region_of(key), .page = page_of(key)};
+  if (operation == Operation::read) request.into = open->call.buffer.data();
+  if (operation == Operation::write || operation == Operation::write_if)
+    request.from = open->call.buffer.data();
+  if (operation == Operation::write_if)
+    request.operand = referee_.history(key).version() + random_.below(4) / 3;
+  open->insists = insists;
+  open->began = referee_.begin(*client_, open->call);
+  submit(open);
+}
+
+void Program::submit(Handle open) {
+  open->call.request.timeout = open->insists ? 1s : random_.one_of({2ms, 20ms, 100ms, 100ms, 100ms, 1500ms});
+  client_->submit(open->call, [this, open] { on_result(open); });
+}
+
+void Program::on_result(Handle open) {
+  referee_.finish(*client_, open->began, open->call);
+  const Request& request = open->call.request;
+  const Status status = request.status;
+  if (status == Status::lease_expired) renew();
+  if (status == Status::fenced) adopt({.status = status});
+  if (status == Status::no_region) std::erase(pages_, open->call.key());
+  // A write whose outcome can no longer be had is run again at times, to show that this is harmless.
+  const bool again = request.in_doubt && !is_final(status) && random_.percent(request.resolvable() ? 90 : 20);
+  if (again) return later(random_.spread(100us, 200ms), [this, open] { submit(open); });
+  left_doubts_ = left_doubts_ || request.resolvable();
+  if (!open->insists || is_final(status)) {
+    open_.erase(open);
+    return;
+  }
+  later(20ms, [this, open] {
+    start(open->call.key(), open->call.request.operation, true);
+    open_.erase(open);
+  });
+}
+
+}  // namespace pagepool::sim

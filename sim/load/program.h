@@ -1,0 +1,77 @@
+#pragma once
+
+#include <list>
+
+#include "checks/referee.h"
+
+namespace pagepool::sim {
+
+/// How hard programs work. They read it afresh for each access.
+struct Load {
+  uint32_t lanes = 2;  ///< Accesses that one program has under way.
+  Duration longest_pause = 50ms;
+  uint32_t read_percent = 50;
+  uint32_t hot_percent = 40;  ///< The share of accesses that go to one page.
+  bool running = true;
+};
+
+/// The pages of a region that programs use: all of a small one, and a few clusters of a large one.
+[[nodiscard]] std::vector<PageKey> sample_of(const Region& region);
+
+/// A job on one computer. It reads and writes at random, follows up writes in doubt, renews its lease when it
+/// has expired, and starts a new client when it is fenced or killed.
+class Program {
+ public:
+  Program(Pool& pool, Referee& referee, const Load& load, Computer& computer);
+
+  [[nodiscard]] Client& client() const { return *client_; }
+  [[nodiscard]] bool ready() const { return ready_ && client_->alive(); }
+  [[nodiscard]] bool idle() const { return open_.empty() && sweeps_ == 0; }
+  /// Whether it has walked away from a write in doubt, whose record the servers must then keep.
+  [[nodiscard]] bool has_left_doubts() const { return left_doubts_; }
+  [[nodiscard]] const std::vector<PageKey>& pages() const { return pages_; }
+
+  /// Kills the process. Another starts after `delay`.
+  void crash(Duration delay);
+  void create_region(const std::string& name, uint64_t pages);
+  void drop_region(const std::string& name);
+  /// Opens every region that exists.
+  void refresh();
+  /// Makes one more access, now, to a page of `range` if it uses one.
+  void poke(Range range);
+  /// Reads each of its pages and writes some, trying each until the answer is final.
+  void sweep();
+
+ private:
+  struct Open {
+    PageCall call;
+    PageHistory::Call began;
+    bool insists = false;
+  };
+  using Handle = std::list<Open>::iterator;
+
+  void start_client();
+  void later(Duration delay, std::function<void()> task);
+  void renew();
+  void adopt(const CallResult& result);
+  void run_lane();
+  void start(PageKey key, Operation operation, bool insists);
+  void submit(Handle open);
+  void on_result(Handle open);
+  [[nodiscard]] Operation choose_operation(PageKey key);
+
+  Pool& pool_;
+  Referee& referee_;
+  const Load& load_;
+  Computer& computer_;
+  Random& random_;
+  Client* client_ = nullptr;
+  bool ready_ = false;
+  bool renewing_ = false;
+  bool left_doubts_ = false;
+  uint32_t sweeps_ = 0;
+  std::vector<PageKey> pages_;
+  std::list<Open> open_;
+};
+
+}  // namespace pagepool::sim

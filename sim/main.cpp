@@ -1,0 +1,75 @@
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <thread>
+
+#include "base/check.h"
+#include "runner.h"
+#include "trial.h"
+
+namespace pagepool::sim {
+namespace {
+
+constexpr uint32_t kMostDefaultJobs = 16;
+/// One seed in this many is run twice, to show that it replays.
+constexpr uint64_t kReplayInterval = 25;
+
+Tally run_seed(uint64_t seed) {
+  const TrialResult result = run_trial(seed, false);
+  if (seed % kReplayInterval == 0) {
+    POOL_CHECK(run_trial(seed, false).digest == result.digest, "the seed does not replay exactly");
+  }
+  return result.tally;
+}
+
+/// Prints the branches that the file at `path` lists, one a line, and no seed reached. True if there are
+/// none.
+bool reached_all(const std::string& path, const Tally& tally) {
+  bool reached = true;
+  std::ifstream file(path);
+  for (std::string branch; file >> branch;) {
+    if (tally.contains(branch)) continue;
+    fmt::print("never reached: {}\n", branch);
+    reached = false;
+  }
+  return reached;
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Runs pagepool's state machines through seeded faults, and checks every promise.");
+  Batch batch{.jobs = std::clamp(std::thread::hardware_concurrency(), 1U, kMostDefaultJobs)};
+  bool trace = false;
+  bool counts = false;
+  std::string branches;
+  app.add_option("--first", batch.first, "The first seed")->capture_default_str();
+  app.add_option("--seeds", batch.seeds, "How many seeds")->check(CLI::PositiveNumber)->capture_default_str();
+  app.add_option("--jobs", batch.jobs, "How many at a time")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  app.add_option("--most-failures", batch.most_failures, "Stop after this many")->capture_default_str();
+  app.add_option("--branches", branches, "Fail unless each branch in this file is reached")
+      ->check(CLI::ExistingFile);
+  app.add_flag("--counts", counts, "Print how often each rare branch was reached");
+  app.add_flag("--trace", trace,
+               "Run the first seed alone, and print every message, commit, fault and result");
+  CLI11_PARSE(app, argc, argv);
+
+  if (trace) {
+    fmt::print("passed with digest {:016x}\n", run_trial(batch.first, true).digest);
+    return 0;
+  }
+  const BatchResult result = run_batch(batch, run_seed);
+  if (counts) {
+    for (const auto& [event, times] : result.tally) fmt::print("{:>12} {}\n", times, event);
+  }
+  fmt::print("{} seeds passed, {} failed\n", result.passed, result.failed.size());
+  if (!result.failed.empty()) {
+    fmt::print("To see one: {} --trace --first {}\n", argv[0], result.failed.front());
+    return 1;
+  }
+  return branches.empty() || reached_all(branches, result.tally) ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace pagepool::sim
+
+int main(int argc, char** argv) { return pagepool::sim::run(argc, argv); }

@@ -1,0 +1,57 @@
+#include "plan.h"
+
+namespace pagepool::sim {
+namespace {
+
+Settings draw_settings(Random& random) {
+  Settings settings;
+  settings.host_lease = random.one_of({1000ms, 1000ms, 2000ms, 5000ms});
+  settings.host_retirement = settings.host_lease * random.one_of({2, 4});
+  settings.link_timeout = random.one_of({300ms, 1500ms});
+  settings.read_lease = random.one_of({0ms, 20ms, 100ms, 100ms, 400ms, 1000ms});
+  settings.revoke_deadline = random.one_of({5ms, 50ms});
+  settings.copy_timeout = random.one_of({100ms, 2000ms});
+  settings.move_range_pages =
+      random.one_of({1U, 5U, 32U, settings.move_range_pages, settings.move_range_pages});
+  settings.move_slice_pages = std::min(settings.move_range_pages, random.one_of({1U, 3U, 16U, 256U}));
+  settings.moves_per_node = random.one_of({1U, 2U, 4U});
+  settings.copy_chunk_pages = random.one_of({1U, 2U, 8U});
+  settings.copy_window_pages = settings.copy_chunk_pages * random.one_of({1U, 2U, 32U});
+  settings.rebalance_delay = random.one_of({200ms, 1000ms, 5000ms});
+  settings.pin_time = random.one_of({300ms, 600'000ms});
+  settings.snapshot_log_bytes = random.one_of({1U << 10U, settings.snapshot_log_bytes});
+  return settings;
+}
+
+std::vector<Fault> draw_faults(Random& random) {
+  std::vector<Fault> kinds(random.between(1, 6));
+  for (Fault& kind : kinds) kind = static_cast<Fault>(random.below(kFaultKinds));
+  std::vector<Fault> faults(random.one_of({0U, 1U, 2U, 3U, 4U, 5U, 6U, 8U, 10U, 14U, 20U}));
+  for (Fault& fault : faults) fault = random.pick(kinds);
+  return faults;
+}
+
+}  // namespace
+
+Plan draw_plan(Random& random) {
+  return {.shape = {.settings = draw_settings(random),
+                    .wire = {.latency = random.one_of({20us, 50us, 200us, 1000us}),
+                             .batching_percent = random.one_of({0U, 20U, 80U}),
+                             .socket_buffer = random.one_of<size_t>({8 << 10, 256 << 10})},
+                    .etcd_latency = random.one_of({1ms, 1ms, 8ms}),
+                    .most_shards = random.one_of({1U, 1U, 2U}),
+                    .zones = random.one_of({0U, 0U, 0U, 2U, 3U})},
+          .load = {.lanes = random.between(1, 3),
+                   .longest_pause = random.one_of({30ms, 100ms, 300ms}),
+                   .read_percent = random.one_of({20U, 50U, 80U}),
+                   .hot_percent = random.one_of({0U, 30U, 70U})},
+          .servers = random.one_of({2U, 3U, 3U, 3U, 4U, 4U, 5U}),
+          .hosts = random.between(2, 4),
+          .storm = random.one_of({300ms, 1000ms, 2000ms, 3000ms}),
+          .admin_actions = random.one_of({0U, 3U, 8U, 20U}),
+          .faults = draw_faults(random),
+          .poke_percent = random.one_of({0U, 20U, 80U}),
+          .restores_etcd = random.percent(4)};
+}
+
+}  // namespace pagepool::sim

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "faults/faults.h"
+
+namespace pagepool::sim {
+
+/// Everything about a trial that is chosen before it starts. Each seed uses only some kinds of fault, so that
+/// rare pairs of them are not crowded out by the rest.
+struct Plan {
+  PoolShape shape;
+  Load load;
+  uint32_t servers = 0;
+  uint32_t hosts = 0;
+  Duration storm{};  ///< How long faults and admin work go on being started.
+  uint32_t admin_actions = 0;
+  std::vector<Fault> faults;
+  uint32_t poke_percent = 0;
+  bool restores_etcd = false;  ///< The trial ends with etcd restored from an old snapshot.
+};
+
+[[nodiscard]] Plan draw_plan(Random& random);
+
+}  // namespace pagepool::sim

@@ -1,0 +1,52 @@
+#include "pool/client.h"
+
+#include "base/check.h"
+
+namespace pagepool::sim {
+
+Client::Client(Wire& wire, Computer& computer, const Settings& settings, std::vector<Address> directories)
+    : Actor(wire, computer, Job::kHost, computer.name),
+      host_(*this, settings,
+            {.directories = std::move(directories),
+             .name = computer.name,
+             .nonce = wire.world().random().next()}) {
+  run(host_);
+}
+
+void Client::submit(PageCall& call, AccessDone done) {
+  call.submitted = world().now();
+  call.deadline = clock() + call.request.timeout;
+  accesses_.emplace(++submitted_, std::move(done));
+  host_.submit(call.request, clock(), submitted_);
+}
+
+void Client::renew(CallDone done) {
+  ++renewals_;
+  calls_.emplace(host_.renew(clock()), std::move(done));
+}
+
+void Client::call(RegionVerb verb, const std::string& name, uint64_t pages, CallDone done) {
+  calls_.emplace(host_.call(verb, name, pages, clock()), std::move(done));
+}
+
+void Client::leave() {
+  host_.leave(clock());
+  world().after(0ns, [this] { kill(); });
+}
+
+void Client::on_step() {
+  host_.take_completed(completed_);
+  for (const Completed& completed : completed_) {
+    const auto access = accesses_.extract(completed.cookie);
+    POOL_CHECK(!access.empty(), "{} completes a request twice", name());
+    access.mapped()();
+  }
+  for (const CallResult& result : host_.take_results()) {
+    const auto call = calls_.extract(result.call);
+    POOL_CHECK(!call.empty(), "{} completes a call twice", name());
+    world().trace("{} call gives {} {}", name(), to_string(result.status), result.message);
+    call.mapped()(result);
+  }
+}
+
+}  // namespace pagepool::sim

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <map>
+
+#include "host/host.h"
+#include "world/actor.h"
+
+namespace pagepool::sim {
+
+/// A Request with its buffer.
+struct PageCall {
+  Request request;
+  std::array<std::byte, kPageSize> buffer;
+  Time submitted{};
+  Instant deadline{};
+
+  [[nodiscard]] PageKey key() const { return page_key(request.region, request.page); }
+};
+
+/// One incarnation of a host, with the calls that the library gives a program. Call them on its thread.
+class Client final : public Actor {
+ public:
+  using AccessDone = std::function<void()>;
+  using CallDone = std::function<void(const CallResult&)>;
+
+  Client(Wire& wire, Computer& computer, const Settings& settings, std::vector<Address> directories);
+
+  [[nodiscard]] const Host& host() const { return host_; }
+  [[nodiscard]] uint64_t id() const { return raw(host_.id()); }
+  /// How often the program has called renew().
+  [[nodiscard]] uint64_t renewals() const { return renewals_; }
+
+  /// `call` must stay in place until `done` has run or the client is dead.
+  void submit(PageCall& call, AccessDone done);
+  void renew(CallDone done);
+  void call(RegionVerb verb, const std::string& name, uint64_t pages, CallDone done);
+  void leave();
+
+ private:
+  void on_step() override;
+
+  Host host_;
+  uint64_t submitted_ = 0;
+  uint64_t renewals_ = 0;
+  std::map<uint64_t, AccessDone> accesses_;
+  std::map<CallId, CallDone> calls_;
+  std::vector<Completed> completed_;
+};
+
+}  // namespace pagepool::sim

@@ -1,0 +1,87 @@
+#include "pool/pool.h"
+
+namespace pagepool::sim {
+namespace {
+
+constexpr int kDirectories = 3;
+constexpr uint16_t kFirstShardPort = 7100;
+
+}  // namespace
+
+Pool::Pool(World& world, const PoolShape& shape)
+    : shape_(shape), wire_(world, shape.wire), etcd_(world, shape.etcd_latency, shape.settings.takeover / 2) {
+  for (int index = 0; index < kDirectories; ++index) {
+    Computer& computer = add_computer(fmt::format("d{}", index));
+    addresses_.push_back({computer.name, kDirectoryPort});
+    directories_.push_back(&directory_starts_.emplace_back(wire_, computer, etcd_, settings()));
+  }
+  admin_.emplace(wire_, add_computer("operator"), addresses_);
+}
+
+Computer& Pool::add_computer(const std::string& name) {
+  Random& random = world().random();
+  const uint32_t bound = settings().clock_drift_percent * 10;
+  return wire_.add_computer(name, random.one_of({0U, bound, random.between(0, bound)}));
+}
+
+Server& Pool::add_server() {
+  const uint32_t index = named_servers_++;
+  const std::string name = fmt::format("s{}", index);
+  return start({.server = name,
+                .zone = shape_.zones == 0 ? name : fmt::format("z{}", index % shape_.zones),
+                .shards = world().random().between(1, shape_.most_shards),
+                .capacity_pages = shape_.shard_capacity_pages},
+               add_computer(name));
+}
+
+Server& Pool::restart(const Server& dead) { return start(dead.profile, *dead.computer); }
+
+Server& Pool::start(const NodeProfile& profile, Computer& computer) {
+  world().trace("== {} starts", profile.server);
+  Server& server = servers_.emplace_back(Server{profile, &computer});
+  ShardConfig config{settings(), profile, addresses_, world().random().next()};
+  for (uint32_t shard = 0; shard < profile.shards; ++shard) {
+    config.profile.shard = shard;
+    config.profile.address = {computer.name, static_cast<uint16_t>(kFirstShardPort + shard)};
+    server.nodes.push_back(&nodes_.emplace_back(wire_, computer, server, config));
+  }
+  return server;
+}
+
+void Pool::stop(Server& server, Server::State state) {
+  world().trace("== {} {}", server.name(), state == Server::State::kCrashed ? "crashes" : "is switched off");
+  server.state = state;
+  for (Node* node : server.nodes) node->kill();
+}
+
+std::vector<Server*> Pool::running_servers() {
+  std::vector<Server*> running;
+  for (Server& server : servers_) {
+    if (server.running()) running.push_back(&server);
+  }
+  return running;
+}
+
+Node* Pool::node(NodeId id) {
+  const auto found = std::ranges::find_if(nodes_, [&](const Node& node) { return node.has_been(id); });
+  return found == nodes_.end() ? nullptr : &*found;
+}
+
+Client& Pool::add_client(Computer& computer) {
+  return clients_.emplace_back(wire_, computer, settings(), addresses_);
+}
+
+void Pool::restart_directories() {
+  for (DirectoryProcess*& process : directories_) {
+    if (process->alive() || world().now() < process->computer().off_until) continue;
+    world().trace("== {} starts", process->name());
+    process = &directory_starts_.emplace_back(wire_, process->computer(), etcd_, settings());
+  }
+}
+
+DirectoryProcess* Pool::leader() const {
+  const auto found = std::ranges::find_if(directories_, &DirectoryProcess::leads);
+  return found == directories_.end() ? nullptr : *found;
+}
+
+}  // namespace pagepool::sim

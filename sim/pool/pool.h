@@ -1,0 +1,83 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "pool/client.h"
+#include "pool/directory_process.h"
+#include "pool/node.h"
+#include "pool/operator.h"
+
+namespace pagepool::sim {
+
+struct PoolShape {
+  Settings settings;
+  WireOptions wire;
+  Duration etcd_latency = 1ms;
+  uint32_t most_shards = 1;  ///< Each server has from one to this many.
+  uint32_t zones = 0;        ///< Zero gives each server its own.
+  uint64_t shard_capacity_pages = uint64_t{1} << 20U;
+};
+
+/// One start of a memory server.
+struct Server {
+  enum class State : uint8_t { kRunning, kCrashed, kSwitchedOff };
+
+  NodeProfile profile;
+  Computer* computer = nullptr;
+  std::vector<Node*> nodes;
+  State state = State::kRunning;
+
+  [[nodiscard]] const std::string& name() const { return profile.server; }
+  [[nodiscard]] bool running() const { return state == State::kRunning; }
+};
+
+/// Every process of a simulated pool, dead ones included.
+class Pool {
+ public:
+  /// Starts etcd and three directories.
+  Pool(World& world, const PoolShape& shape);
+
+  World& world() { return wire_.world(); }
+  Wire& wire() { return wire_; }
+  Etcd& etcd() { return etcd_; }
+  Operator& admin() { return *admin_; }
+  [[nodiscard]] const Settings& settings() const { return shape_.settings; }
+
+  Server& add_server();
+  /// Starts a new, empty process in the place of one that is dead.
+  Server& restart(const Server& dead);
+  /// `state` says whether this is a fault, or a step that the directory has called safe.
+  void stop(Server& server, Server::State state);
+  std::deque<Server>& servers() { return servers_; }
+  [[nodiscard]] std::vector<Server*> running_servers();
+  std::deque<Node>& nodes() { return nodes_; }
+  /// The shard that is or was that member, or null if no shard has heard that it is.
+  [[nodiscard]] Node* node(NodeId id);
+
+  Computer& add_computer(const std::string& name);
+  Client& add_client(Computer& computer);
+
+  /// The latest start of each.
+  [[nodiscard]] const std::vector<DirectoryProcess*>& directories() const { return directories_; }
+  /// Starts again each directory that has exited.
+  void restart_directories();
+  [[nodiscard]] DirectoryProcess* leader() const;
+
+ private:
+  Server& start(const NodeProfile& profile, Computer& computer);
+
+  PoolShape shape_;
+  Wire wire_;
+  Etcd etcd_;
+  std::vector<Address> addresses_;
+  std::deque<DirectoryProcess> directory_starts_;
+  std::vector<DirectoryProcess*> directories_;
+  std::deque<Server> servers_;
+  std::deque<Node> nodes_;
+  std::deque<Client> clients_;
+  std::optional<Operator> admin_;
+  uint32_t named_servers_ = 0;
+};
+
+}  // namespace pagepool::sim

@@ -1,0 +1,186 @@
+#include "trial.h"
+
+#include "checks/aftermath.h"
+#include "faults/ambush.h"
+#include "plan.h"
+
+namespace pagepool::sim {
+namespace {
+
+/// How long a pool without faults gets for any one thing.
+constexpr Duration kPatience = 60s;
+constexpr Duration kTendingInterval = 250ms;
+
+class Trial {
+ public:
+  explicit Trial(World& world)
+      : world_(world),
+        random_(world.random()),
+        plan_(draw_plan(random_)),
+        pool_(world, plan_.shape),
+        referee_(pool_, true),
+        admin_(pool_, referee_, programs_),
+        faults_(pool_, referee_, admin_, programs_),
+        ambush_(pool_, faults_, programs_) {}
+
+  void run() {
+    start();
+    const MemoryStore snapshot = pool_.etcd().contents();
+    const Epoch snapshot_epoch = referee_.table().horizon();
+    storm();
+    heal();
+    if (plan_.restores_etcd) return restore_etcd(snapshot, snapshot_epoch);
+    read_everything();
+    tidy_up();
+  }
+
+ private:
+  /// Runs the world until `missing` has nothing to say.
+  void await(const std::function<std::string()>& missing, Duration interval = 50ms) {
+    const bool done = world_.run_until([&] { return missing().empty(); }, kPatience, interval);
+    POOL_CHECK(done, "a minute without faults, and {}", missing());
+  }
+
+  void await_programs(bool (Program::*state)() const, std::string_view what) {
+    await([&] { return std::string(std::ranges::all_of(programs_, state) ? "" : what); }, 10ms);
+  }
+
+  void start() {
+    for (uint32_t index = 0; index < plan_.servers; ++index) pool_.add_server();
+    await([&] {
+      return std::ranges::count(pool_.nodes(), kNoNode, &Node::id) > 0 ? "a shard has not joined" : "";
+    });
+    for (uint32_t index = 0; index < plan_.hosts; ++index) {
+      programs_.emplace_back(pool_, referee_, plan_.load, pool_.add_computer(fmt::format("h{}", index)));
+    }
+    await_programs(&Program::ready, "a host has not joined");
+    admin_.create_region();
+    world_.run_for(150ms);
+    for (Program& program : programs_) {
+      for (const PageKey key : program.pages()) {
+        if (random_.percent(30)) program.poke(only(key));
+      }
+    }
+  }
+
+  void storm() {
+    ambush_.set_poke_percent(plan_.poke_percent);
+    for (uint32_t index = 0; index < plan_.admin_actions; ++index) {
+      world_.after(random_.up_to(plan_.storm), [this] { admin_.do_something(); });
+    }
+    for (const Fault fault : plan_.faults) {
+      if (random_.percent(50)) {
+        world_.after(random_.up_to(plan_.storm / 2), [this, fault] { ambush_.lay(fault); });
+      } else {
+        world_.after(random_.up_to(plan_.storm),
+                     [this, fault] { faults_.strike(fault, faults_.choose_victim()); });
+      }
+    }
+    const Time last_strike = world_.now() + plan_.storm + 1s;
+    while (world_.now() < last_strike) tend();
+    plan_.load.longest_pause = std::max<Duration>(plan_.load.longest_pause, 100ms);
+    faults_.cease();
+    while (world_.now() < faults_.ends()) tend();
+    world_.trace("== the faults are over");
+  }
+
+  void tend() {
+    world_.run_for(kTendingInterval);
+    referee_.audit();
+    if (!std::exchange(status_asked_, true)) {
+      pool_.admin().call({{"command", "status"}}, [this](const Json& status) {
+        status_asked_ = false;
+        admin_.tend_drains(status);
+      });
+    }
+  }
+
+  void heal() {
+    plan_.load.longest_pause = 300ms;
+    ambush_.set_poke_percent(plan_.poke_percent / 4);
+    await(
+        [&]() -> std::string {
+          pool_.restart_directories();
+          while (admin_.staying_servers() < 2) pool_.add_server();
+          if (faults_.mourning()) return "a dead server cannot be declared dead";
+          if (admin_.fencing()) return "a fence has not taken hold";
+          if (std::string harm = unrepaired(pool_, referee_.table()); !harm.empty()) return harm;
+          const Json status = pool_.admin().ask({{"command", "status"}});
+          POOL_CHECK(!plan_.faults.empty() || world_.tally().contains("sim_drained_server_switched_off") ||
+                         status.at("evictions") == 0,
+                     "a server was evicted with no fault");
+          return admin_.tend_drains(status) ? "" : "a drain has not finished: " + status.dump();
+        },
+        kTendingInterval);
+  }
+
+  void read_everything() {
+    world_.trace("== healed");
+    plan_.load.running = false;
+    await_programs(&Program::ready, "a host has not rejoined");
+    for (Program& program : programs_) program.sweep();
+    await_programs(&Program::idle, "a page cannot be read or written");
+    Program& auditor = programs_.emplace_back(pool_, referee_, plan_.load, pool_.add_computer("auditor"));
+    await([&] { return auditor.ready() && auditor.idle() ? "" : "a new host cannot open the regions"; },
+          10ms);
+    auditor.sweep();
+    await_programs(&Program::idle, "a new host cannot read or write a page");
+  }
+
+  void tidy_up() {
+    for (Program& program : programs_) {
+      if (program.has_left_doubts()) program.client().post([&program] { program.client().leave(); });
+    }
+    await([&] { return leftovers(pool_, referee_.table()); }, kTendingInterval);
+    referee_.audit();
+    for (const DirectoryProcess* directory : pool_.directories()) {
+      POOL_CHECK(!directory->directory().halted(), "a directory halts: {}", *directory->directory().halted());
+    }
+  }
+
+  // Programs go on working, and must get no wrong answer while the directories find out.
+  void restore_etcd(const MemoryStore& snapshot, Epoch snapshot_epoch) {
+    world_.run_for(500ms);
+    if (referee_.table().horizon() == snapshot_epoch) return;
+    world_.trace("== etcd is restored from an old snapshot");
+    referee_.distrust_table();
+    pool_.etcd().contents() = snapshot;
+    for (DirectoryProcess* directory : pool_.directories()) {
+      if (random_.percent(70)) directory->kill();
+    }
+    pool_.restart_directories();
+    const auto halted = [](const DirectoryProcess* process) {
+      return process->directory().halted().has_value();
+    };
+    await([&] {
+      return std::ranges::any_of(pool_.directories(), halted) ? "" : "no restored directory halts";
+    });
+    world_.count("sim_restored_directory_halted");
+    for (int round = 0; round < 12; ++round) {
+      world_.run_for(kTendingInterval);
+      pool_.restart_directories();
+    }
+    referee_.audit();
+  }
+
+  World& world_;
+  Random& random_;
+  Plan plan_;
+  Pool pool_;
+  Referee referee_;
+  std::deque<Program> programs_;
+  AdminWork admin_;
+  Faults faults_;
+  Ambush ambush_;
+  bool status_asked_ = false;
+};
+
+}  // namespace
+
+TrialResult run_trial(uint64_t seed, bool tracing) {
+  World world(seed, tracing);
+  Trial(world).run();
+  return {world.digest(), world.tally()};
+}
+
+}  // namespace pagepool::sim

@@ -1,0 +1,232 @@
+#include "world/actor.h"
+
+#include "base/check.h"
+#include "world/describe.h"
+
+namespace pagepool::sim {
+namespace {
+
+constexpr size_t kMaxFrame = size_t{1} << 30U;
+constexpr uint32_t kMostIdleTurns = 100'000;
+
+}  // namespace
+
+Actor::Actor(Wire& wire, Computer& computer, Job job, std::string name)
+    : Network(kPool), wire_(wire), computer_(computer), job_(job), name_(std::move(name)) {}
+
+void Actor::run(Machine& machine) {
+  machine_ = &machine;
+  wake_at(world().now());
+}
+
+void Actor::post(std::function<void()> task) {
+  if (!alive()) return;
+  tasks_.push_back(std::move(task));
+  wake_at(world().now());
+}
+
+void Actor::kill() {
+  if (!alive()) return;
+  machine_ = nullptr;
+  for (const auto& [link, socket] : std::exchange(sockets_, {})) {
+    if (world().random().percent(50)) wire_.lose_suffix(*socket);
+    wire_.close(*socket);
+  }
+  on_killed();
+}
+
+Role Actor::role() const {
+  if (job_ == Job::kHost) return Role::kHost;
+  return job_ == Job::kOperator ? Role::kOperator : Role::kServer;
+}
+
+Socket& Actor::socket_of(LinkId link) const {
+  POOL_CHECK(link != kNoLink && wire_.socket(link).owner == this, "{} uses link {}, which is not its own",
+             name_, raw(link));
+  return wire_.socket(link);
+}
+
+LinkId Actor::dial(const Address& address) {
+  Socket& socket = wire_.dial(*this, address);
+  sockets_.emplace(socket.id, &socket);
+  world().trace("{} dials {}:{} as link {}", name_, address.host, address.port, raw(socket.id));
+  return socket.id;
+}
+
+void Actor::close(LinkId link) {
+  if (link == kNoLink || sockets_.erase(link) == 0) return;
+  world().trace("{} closes link {}", name_, raw(link));
+  outgoing_.push_back({&socket_of(link), {Parcel::Kind::kEnd}});
+}
+
+size_t Actor::backlog(LinkId link) const {
+  if (link == kNoLink || !socket_of(link).open) return 0;
+  size_t queued = socket_of(link).unread;
+  for (const Outgoing& waiting : outgoing_) {
+    if (waiting.socket->id == link) queued += waiting.parcel.bytes.size();
+  }
+  return queued - std::min(queued, wire_.options().socket_buffer);
+}
+
+void Actor::note(std::string_view event) {
+  world().count(event);
+  world().trace("{} notes {}", name_, event);
+}
+
+void Actor::log(std::string_view line) { world().trace("{} logs: {}", name_, line); }
+
+MutableBytes Actor::append(LinkId link, size_t size) {
+  Socket* socket = link == kNoLink ? nullptr : &socket_of(link);
+  POOL_CHECK(socket != nullptr, "{} sends on no link", name_);
+  return outgoing_.emplace_back(Outgoing{socket, {.bytes = std::vector<std::byte>(size)}}).parcel.bytes;
+}
+
+void Actor::adopt(Socket& socket) {
+  socket.owner = this;
+  sockets_.emplace(socket.id, &socket);
+}
+
+void Actor::on_readable(Socket& socket) {
+  if (!std::exchange(socket.listed, true)) readable_.push_back(&socket);
+  Random& random = world().random();
+  if (random.percent(wire_.options().batching_percent)) {
+    wake_at(world().now() + random.up_to(4 * wire_.options().latency));
+  } else {
+    serve();
+  }
+}
+
+void Actor::wake_at(Time when) {
+  wake_ = std::min(wake_, when);
+  if (wake_ == kEndOfTime || (!alarms_.empty() && alarms_.back() <= wake_)) return;
+  alarms_.push_back(wake_);
+  world().at(wake_, [this] { on_alarm(); });
+}
+
+void Actor::on_alarm() {
+  alarms_.pop_back();
+  if (wake_ <= world().now()) {
+    serve();
+  } else {
+    wake_at(wake_);
+  }
+}
+
+void Actor::serve() {
+  wake_ = kEndOfTime;
+  if (!alive()) return;
+  if (paused_until() > world().now()) return wake_at(paused_until());
+  Random& random = world().random();
+  // A thread that wakes may do any of its waiting work first.
+  if (readable_.size() > 1 && random.percent(25)) turn();
+  std::vector<Socket*> deaf;
+  while (!readable_.empty() || !tasks_.empty()) {
+    if (!tasks_.empty() && (readable_.empty() || random.percent(50))) {
+      for (const auto& task : std::exchange(tasks_, {})) {
+        task();
+        finish_step();
+      }
+      continue;
+    }
+    std::swap(random.pick(readable_), readable_.back());
+    Socket* socket = readable_.back();
+    readable_.pop_back();
+    if (socket->deaf_until > world().now()) {
+      deaf.push_back(socket);
+    } else {
+      read(*socket);
+    }
+  }
+  for (Socket* socket : deaf) {
+    readable_.push_back(socket);
+    wake_at(socket->deaf_until);
+  }
+  turn();
+}
+
+void Actor::read(Socket& socket) {
+  socket.listed = false;
+  Socket& sender = *socket.peer;
+  const bool was_blocked = sender.unread > wire_.options().socket_buffer;
+  while (!socket.arrived.empty()) {
+    const Parcel parcel = std::move(socket.arrived.front());
+    socket.arrived.pop_front();
+    sender.unread -= parcel.bytes.size();
+    handle(socket, parcel);
+    finish_step();
+  }
+  if (was_blocked && sender.open) sender.owner->wake_at(world().now() + wire_.options().latency);
+}
+
+void Actor::handle(Socket& socket, const Parcel& parcel) {
+  switch (parcel.kind) {
+    case Parcel::Kind::kDial:
+      return wire_.send(socket, {Parcel::Kind::kChallenge});
+    case Parcel::Kind::kChallenge:
+      return wire_.finish_handshake(socket);
+    case Parcel::Kind::kProof:
+      wire_.finish_handshake(socket);
+      socket.known = true;
+      return machine_->on_accept(socket.id, socket.peer->owner->role(), clock());
+    case Parcel::Kind::kFrame:
+      return deliver(socket, parcel.bytes);
+    case Parcel::Kind::kEnd:
+      return lose(socket);
+  }
+}
+
+void Actor::deliver(Socket& socket, Bytes bytes) {
+  const ParsedFrame parsed = parse_frame(bytes, kPool, kMaxFrame);
+  if (!parsed.frame) {
+    note("sim_garbled_frame");
+    return lose(socket);
+  }
+  FrameHeader header{};
+  std::memcpy(&header, bytes.data(), sizeof header);
+  world().absorb(header.checksum + (raw(socket.id) << 32U));
+  if (world().tracing()) {
+    world().trace("{} <- {} on link {}: {}", name_, socket.peer->owner->name(), raw(socket.id),
+                  describe(*parsed.frame));
+  }
+  idle_turns_ = 0;
+  for (Observer* observer : wire_.observers()) observer->on_delivered(socket, *parsed.frame);
+  machine_->on_frame(socket.id, *parsed.frame, clock());
+}
+
+void Actor::lose(Socket& socket) {
+  sockets_.erase(socket.id);
+  wire_.close(socket);
+  if (!socket.known) return;
+  world().trace("{} loses link {}", name_, raw(socket.id));
+  machine_->on_close(socket.id, CloseReason::kBroken, clock());
+}
+
+void Actor::turn() {
+  const Instant now = clock();
+  const Instant next = machine_->on_turn(now);
+  finish_step();
+  idle_turns_ = next <= now ? idle_turns_ + 1 : 0;
+  POOL_CHECK(idle_turns_ < kMostIdleTurns, "{} spins", name_);
+  const Time due = std::max(computer_.clock.when(std::max(next, now)), world().now());
+  if (due != kEndOfTime) wake_at(due + 5us + world().random().up_to(20us));
+}
+
+void Actor::finish_step() {
+  for (Outgoing& waiting : outgoing_) {
+    Socket& socket = *waiting.socket;
+    if (!socket.open) continue;
+    if (waiting.parcel.kind == Parcel::Kind::kEnd) {
+      wire_.close(socket);
+      continue;
+    }
+    const ParsedFrame parsed = parse_frame(waiting.parcel.bytes, kPool, kMaxFrame);
+    POOL_CHECK(parsed.frame.has_value(), "{} sends {}", name_, parsed.error);
+    for (Observer* observer : wire_.observers()) observer->on_sent(socket, *parsed.frame);
+    wire_.send(socket, std::move(waiting.parcel));
+  }
+  outgoing_.clear();
+  for (Observer* observer : wire_.observers()) observer->on_step(*this);
+  on_step();
+}
+
+}  // namespace pagepool::sim

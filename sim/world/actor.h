@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "world/wire.h"
+
+namespace pagepool::sim {
+
+enum class Job : uint8_t { kNode, kHost, kDirectory, kOperator };
+
+/// One thread that runs one state machine: the simulator's counterpart of the runtime's event loop.
+/// It stays in memory after it is killed, because sockets and queued events point to it.
+class Actor : public Network {
+ public:
+  Actor(Wire& wire, Computer& computer, Job job, std::string name);
+
+  [[nodiscard]] Job job() const { return job_; }
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] Computer& computer() const { return computer_; }
+  [[nodiscard]] World& world() const { return wire_.world(); }
+  [[nodiscard]] Instant clock() const { return computer_.clock.read(world().now()); }
+  [[nodiscard]] bool alive() const { return machine_ != nullptr; }
+  /// When its latest pause ends or ended.
+  [[nodiscard]] Time paused_until() const { return std::max(stalled_until_, computer_.paused_until); }
+  [[nodiscard]] const absl::btree_map<LinkId, Socket*>& sockets() const { return sockets_; }
+
+  /// Runs `task` on this thread, once it is not paused, with a turn after it.
+  void post(std::function<void()> task);
+  /// Stops this thread alone.
+  void stall(Time until) { stalled_until_ = std::max(stalled_until_, until); }
+  void kill();
+
+  void adopt(Socket& socket);
+  void on_readable(Socket& socket);
+
+  LinkId dial(const Address& address) override;
+  void close(LinkId link) override;
+  [[nodiscard]] size_t backlog(LinkId link) const override;
+  void note(std::string_view event) override;
+  void log(std::string_view line) override;
+  MutableBytes append(LinkId link, size_t size) override;
+
+ protected:
+  void run(Machine& machine);
+  /// After each call into the machine.
+  virtual void on_step() {}
+  virtual void on_killed() {}
+
+ private:
+  struct Outgoing {
+    Socket* socket;
+    Parcel parcel;
+  };
+
+  [[nodiscard]] Socket& socket_of(LinkId link) const;
+  [[nodiscard]] Role role() const;
+  void wake_at(Time when);
+  void on_alarm();
+  void serve();
+  void read(Socket& socket);
+  void handle(Socket& socket, const Parcel& parcel);
+  void deliver(Socket& socket, Bytes bytes);
+  void lose(Socket& socket);
+  void turn();
+  void finish_step();
+
+  Wire& wire_;
+  Computer& computer_;
+  Job job_;
+  std::string name_;
+  Machine* machine_ = nullptr;
+  absl::btree_map<LinkId, Socket*> sockets_;
+  std::vector<Socket*> readable_;
+  std::vector<std::function<void()>> tasks_;
+  std::vector<Outgoing> outgoing_;
+  Time stalled_until_{};
+  Time wake_ = kEndOfTime;
+  std::vector<Time> alarms_;  ///< Those in the world's queue, latest first.
+  uint32_t idle_turns_ = 0;
+};
+
+}  // namespace pagepool::sim
