@@ -16,7 +16,7 @@ add_subdirectory(bindings)
 
 if(PROJECT_IS_TOP_LEVEL)
   enable_testing()
-  foreach(folder examples packaging sim faults benchmarks tests)
+  foreach(folder examples packaging sim fuzz faults benchmarks tests)
     if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
       add_subdirectory(${folder})
     endif()

@@ -1,0 +1,10 @@
+# Every build compiles the targets, so that they cannot rot. Only `make fuzz` links them with libFuzzer.
+foreach(target frames shard host directory)
+  if(PAGEPOOL_SANITIZE MATCHES fuzzer-no-link)
+    add_executable(fuzz-${target} ${target}.cpp)
+    target_link_options(fuzz-${target} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(fuzz-${target} OBJECT ${target}.cpp)
+  endif()
+  target_link_libraries(fuzz-${target} PRIVATE pagepool_simulator)
+endforeach()
