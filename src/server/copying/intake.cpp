@@ -52,6 +52,7 @@ bool Intake::is_expected(NodeId from, const Pages& chunk, const Placement& place
 Receipt Intake::store(const Pages& chunk, Bytes payload) {
   PageStore& pages = context_.copies.pages;
   if (chunk.purpose == Purpose::kMend) {
+    if (chunk.pages.empty()) mender_.on_absent(chunk.range.first);
     // A backup's records may be of writes that are not finished, so a mend takes none.
     for (size_t index = 0; const PageHeader& page : chunk.pages)
       mender_.on_page(page, page_at(payload, index++));

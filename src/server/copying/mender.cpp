@@ -12,7 +12,7 @@ Health Mender::examine(PageKey key) {
   if (!page || page->intact()) return Health::kIntact;
   const Placement* placement = context_.table.placement_of(key);
   const NodeId other = placement == nullptr                  ? kNoNode
-                       : placement->primary == context_.self ? placement->backup
+                       : placement->primary == context_.self ? location_of(*placement).backup
                                                              : placement->primary;
   if (other == kNoNode) return Health::kBeyondRepair;
 
@@ -35,6 +35,11 @@ void Mender::on_page(const PageHeader& header, Bytes data) {
   } else {
     attempt->second.failed = true;
   }
+  context_.wake_parked();
+}
+
+void Mender::on_absent(PageKey key) {
+  if (const auto attempt = attempts_.find(key); attempt != attempts_.end()) attempt->second.failed = true;
   context_.wake_parked();
 }
 

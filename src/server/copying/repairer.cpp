@@ -60,8 +60,9 @@ bool Repairer::advance(Job& job) {
   if (job.fill) return job.fill->state() == Transfer::State::kRunning;
   // A whole backup could take over in its turn, and it knows nothing of the leases that this node granted.
   if (pull_sources(job) && !takeover_.is_contested(job.range.first)) {
+    const bool to_witness = !job.elective && job.sources.empty();
     job.fill = transfers_.start(
-        {Purpose::kFill, job.incoming, job.epoch, context_.self, job.range, false, job.elective});
+        {Purpose::kFill, job.incoming, job.epoch, context_.self, job.range, false, job.elective, to_witness});
   }
   return true;
 }

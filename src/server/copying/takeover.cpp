@@ -20,8 +20,14 @@ void Takeover::on_change(Range range) {
       it = unsettled_.erase(it);
       continue;
     }
-    const TransferPlan plan{Purpose::kFill, placement->incoming, placement->epoch,
-                            context_.self,  only(it->first),     true};
+    const TransferPlan plan{Purpose::kFill,
+                            placement->incoming,
+                            placement->epoch,
+                            context_.self,
+                            only(it->first),
+                            true,
+                            false,
+                            true};
     it->second = plan.to != kNoNode ? transfers_.start(plan) : nullptr;
     ++it;
   }

@@ -33,6 +33,9 @@ void Transfers::on_pull(NodeId from, const Pull& pull) {
   if (in_hand || plan.range.empty() || source_of(plan) == nullptr ||
       is_merge == (plan.origin == context_.self))
     return;
+  // At another epoch, that this node lacks the page says nothing of the other copy.
+  const Placement* placement = context_.table.placement_of(pull.range.first);
+  if (!is_merge && (placement == nullptr || placement->epoch != pull.epoch)) return;
   pulled_.push_back(start(plan));
   if (!is_merge) return;
   Remnant& remnant = *context_.remnants.at(plan.origin);
@@ -49,7 +52,9 @@ void Transfers::on_received(NodeId from, const PagesReceived& receipt) {
   context_.turn_by(context_.now);
   if (receipt.receipt == Receipt::kFull) {
     context_.network.note("transfer_receiver_full");
-    transfer.state_ = Transfer::State::kReceiverFull;
+    rewind(transfer);
+    transfer.pacer_.paid_at = context_.now + context_.settings.heartbeat;
+    if (!transfer.plan_.insistent) transfer.state_ = Transfer::State::kReceiverFull;
   } else if (receipt.receipt != Receipt::kStored || receipt.range.first != transfer.confirmed_to_) {
     context_.network.note("transfer_turned_down");
     rewind(transfer);

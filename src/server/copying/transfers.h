@@ -17,6 +17,9 @@ struct TransferPlan {
   Range range;
   bool urgent = false;  ///< Accesses wait for it.
   bool paced = false;   ///< The operator's rate applies.
+  /// A full receiver is tried again. A witness holds the second copy of acknowledged writes, so it cannot be
+  /// given up for another.
+  bool insistent = false;
 };
 
 /// One copy of a range's pages and write records to another node. It runs for as long as its owner keeps it.
