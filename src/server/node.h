@@ -40,7 +40,7 @@ class Node {
 
   void learn_members(const View& view);
   void learn_run(Range range, const Placement& placement);
-  void change_copy(Range range, const Placement& before, const Placement& after, bool handed_over);
+  void change_copy(Range range, const Placement& before, const Placement& after);
   void echo_handovers();
 
   void heartbeat();

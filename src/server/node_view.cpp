@@ -76,8 +76,8 @@ void Node::learn_run(Range range, const Placement& placement) {
   }
   survey_is_stale_ = true;
 
-  const bool handed_over = mover_.on_change(range, placement);
-  for (const auto& [part, old] : before) change_copy(part, old, placement, handed_over);
+  mover_.on_change(range, placement);
+  for (const auto& [part, old] : before) change_copy(part, old, placement);
   replicator_.on_change(range);
   takeover_.on_change(range);
   repairer_.on_change(range, placement);
@@ -85,11 +85,11 @@ void Node::learn_run(Range range, const Placement& placement) {
   if (placement.target == context_.self) partners_.request_grant(placement.backup);
 }
 
-void Node::change_copy(Range range, const Placement& before, const Placement& after, bool handed_over) {
+void Node::change_copy(Range range, const Placement& before, const Placement& after) {
   const NodeId self = context_.self;
   const Epoch assigned = unfinished_since(after, self);
   const bool starts_afresh = assigned != Epoch{} && assigned != unfinished_since(before, self);
-  const bool is_surplus = before.exists() && !after.has_copy_on(self) && !handed_over;
+  const bool is_surplus = before.exists() && !after.has_copy_on(self) && !mover_.is_leaving(range);
   if (starts_afresh || is_surplus) context_.copies.erase(range);
   if (after.primary == self && before.primary != self) takeover_.begin(range, before.replicates_to(self));
 }

@@ -62,26 +62,24 @@ void Mover::on_new_directory() {
   for (const Move& move : moves_) ask_directory(move);
 }
 
-bool Mover::on_change(Range range, const Placement& placement) {
+void Mover::on_change(Range range, const Placement& placement) {
   const bool is_intent = placement.primary == context_.self && placement.target != kNoNode;
   bool is_new = is_intent;
-  bool published = false;
   for (Move& move : moves_) {
     if (!range.overlaps(move.remaining)) continue;
     if (is_intent && placement.since == move.intent.since) {
       is_new = false;
     } else {
-      published = take_verdict(move, range.clipped_to(move.remaining), placement) || published;
+      take_verdict(move, range.clipped_to(move.remaining), placement);
     }
   }
   std::erase_if(moves_, [](const Move& move) { return move.remaining.empty(); });
   if (is_new)
     moves_.push_back(
         {placement, range, range, parts_.holders.revoke(placement.extent, range), {context_.now}});
-  return published;
 }
 
-bool Mover::take_verdict(Move& move, Range decided, const Placement& placement) {
+void Mover::take_verdict(Move& move, Range decided, const Placement& placement) {
   // A complete View does not say whether a missing range was published or dropped. Waiting suits both.
   const bool left = placement.primary != context_.self;
   const bool published = left && move.step == Step::kPublishing && move.frozen.covers(decided);
@@ -103,7 +101,6 @@ bool Mover::take_verdict(Move& move, Range decided, const Placement& placement) 
     parts_.holders.announce(move.intent.extent, {move.whole, location});
   }
   if (!move.frozen.empty() && !move.frozen.overlaps(move.remaining)) rest(move);
-  return published;
 }
 
 void Mover::hand_over(const Move& move, Range range) {

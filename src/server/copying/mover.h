@@ -28,8 +28,12 @@ class Mover {
   }
 
   /// Starts a move for a new intent, and takes any other change as the verdict on the intent that was there.
-  /// Returns whether the pages have gone to the target, in which case freeing them is this object's job.
-  [[nodiscard]] bool on_change(Range range, const Placement& placement);
+  void on_change(Range range, const Placement& placement);
+  /// Whether `range` has gone to a target, so that freeing it is this object's job.
+  [[nodiscard]] bool is_leaving(Range range) const {
+    return std::ranges::any_of(leaving_,
+                               [&](const Leaving& slice) { return slice.handover.range.covers(range); });
+  }
   /// The target serves `handover.range`.
   void on_handover(const Handover& handover);
   /// Repeats the requests that the previous link to the directory may have lost.
@@ -69,7 +73,7 @@ class Mover {
   [[nodiscard]] PageStore::Prefix next_slice(const Move& move) const;
   void abandon(Move& move);
   void ask_directory(const Move& move);
-  [[nodiscard]] bool take_verdict(Move& move, Range decided, const Placement& placement);
+  void take_verdict(Move& move, Range decided, const Placement& placement);
   void hand_over(const Move& move, Range range);
   void free(Range range);
 
