@@ -47,3 +47,9 @@ cost is the same for every store, so it would pull `sparse_per_cpu_vs_floor` tow
 
 The longest gap in successes on a set of pages ends when the first of them comes back, which flatters a failover that
 proceeds shard by shard. The benchmarks report the longer of that gap and the longest wait of any one access.
+
+## Valkey's atomic migration with I/O threads
+
+With `io-threads 4` under load, Valkey 9.1.0 failed the migration in its first second, three times out of three. The
+target logged `Protocol error: invalid CRLF in request`. The first guess, the target's threads, was wrong: with one there
+it still failed. With one on the source it finished, so the benchmark sets that while the migration lasts.
