@@ -42,4 +42,4 @@ it takes a new one.
 
 **Small intents.** With `--batch 1` and two intents in flight, a one-shard server drained its primaries at about 750
 pages a second on real processes, because each page waits for a commit. Intents smaller than a slice now share a
-lane, up to 16 to one.
+lane, up to 16 to one. A drain of 65,536 copies, half of them primaries, then took 5.5 s.
