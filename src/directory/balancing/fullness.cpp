@@ -8,6 +8,7 @@ namespace {
 constexpr double kBand = 0.049;
 /// Bounds the time of a search in a large pool that cannot be evened out.
 constexpr size_t kMostEffort = 8192;
+constexpr size_t kMostEffortWhileBusy = 256;
 constexpr size_t kEffortOfPair = 32;
 
 double fullness_of(const ServerEntry* server) {
@@ -66,16 +67,22 @@ std::optional<Fullness::Choice> Fullness::choose(Search search) {
 
   size_t effort = 0;
   for (const ServerEntry* taker : takers) {
-    if (effort >= kMostEffort) {
-      if (!delayed_) ++turn_;
-      break;
+    if (!round_.has_free_lane(*taker)) {
+      delayed_ = true;
+      continue;
     }
     for (const ServerEntry* giver : givers) {
+      // The end of a move that is under way brings another try.
+      if (delayed_ && effort >= kMostEffortWhileBusy) return std::nullopt;
       if (!improves(*giver, *taker, 1)) continue;
       ++effort;
       if (search != Search::kAnyPartner && !has_mate_for(*giver, *taker)) continue;
       effort += kEffortOfPair;
       if (auto choice = choose_between(*giver, *taker, search)) return choice;
+    }
+    if (effort >= kMostEffort) {
+      ++turn_;
+      break;
     }
   }
   return std::nullopt;

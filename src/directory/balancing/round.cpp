@@ -43,6 +43,12 @@ std::optional<Offer> Round::offer(const ServerEntry& server, const Replica& repl
   return offer;
 }
 
+bool Round::has_free_lane(const ServerEntry& server) const {
+  return std::ranges::any_of(server.members, [&](const NodeEntry* node) {
+    return Mover::can_receive(*node, term.settings.moves_per_node);
+  });
+}
+
 bool Round::can_start(const Replica& replica, const NodeEntry& to) {
   return mover.can_send(replica, 1) && Mover::can_receive(to, term.settings.moves_per_node) &&
          allowance_.permits(term, term.table.rebalance().bytes_per_second);

@@ -27,6 +27,8 @@ class Round {
 
   /// A place on `server` that makes nothing worse, unless that it adds a partner.
   [[nodiscard]] std::optional<Offer> offer(const ServerEntry& server, const Replica& replica) const;
+  /// Some shard of `server` may receive one more move.
+  [[nodiscard]] bool has_free_lane(const ServerEntry& server) const;
   [[nodiscard]] bool can_start(const Replica& replica, const NodeEntry& to);
   void start(const Replica& replica, const NodeEntry& to);
   /// Cancels the moves that are not for a drain or made by hand.
