@@ -70,9 +70,11 @@ void try_updates(Memory& memory, uint64_t chunk, std::span<const Update> updates
 void count_chunk(Memory& memory, const Job& job, uint64_t chunk) {
   std::vector<Kmer> kmers;
   std::vector<Update> updates = group_by_bucket(job, job.load_chunk(memory, chunk), kmers);
-  // Workers that went through the table in step would conflict on every page, so each has its own order.
-  std::ranges::sort(updates, {},
-                    [&](const Update& update) { return hash(update.page * kMaxChunks + chunk); });
+  if (updates.empty()) return;
+  // Workers that went through the table in step would conflict, so each starts somewhere else. They keep
+  // the pages in order, which sends a batch to one server and not to all.
+  std::rotate(updates.begin(), updates.begin() + static_cast<ptrdiff_t>(hash(chunk) % updates.size()),
+              updates.end());
 
   std::vector<Bucket> buckets(kBatchPages);
   while (!updates.empty()) {

@@ -1,0 +1,59 @@
+# The assembler's k-mer table
+
+## The problem
+
+Eight processes count 79 M k-mers (E. coli, 20x), 9.0 M of them distinct, into one shared table, and every count must
+equal jellyfish's. An access costs 20 to 70 µs alone and 2 to 5 µs in a batch, so the design is decided by how many
+accesses it makes. And one outcome can be lost for good: a write that is in doubt when its host's lease expires.
+Adding again may count twice, and not adding may lose the count.
+
+## Exactly once
+
+| Option | Verdict |
+|---|---|
+| `fetch_add` on each k-mer's counter | Not built. 79 M writes, a key must first claim its slot, and an expired lease still hides an outcome |
+| Read, merge, `write_if`; run a write in doubt again | Exact through drains and failovers, but not through an expired lease or a worker's death |
+| The same, with each worker's last batch number in the page | Not built. Exact through an expired lease, but nobody else can finish a dead worker's chunk |
+| The same, with a bit for each chunk in the page | **Chosen.** 64 bytes of each page, and at most 511 chunks |
+
+With the bit, no path needs to know what became of a write: it reads the page again. A late write names the same
+version as its repeat, so one of them conflicts. The work queue may then be sloppy. A ticket that is lost with a lease
+leaves a chunk unfinished, and the first process counts those at the end. Without the test of the bit, two tests in
+`tests/assembler/counting_test.cpp` fail.
+
+## Size
+
+A page holds 335 k-mers, and there are no overflow pages. Sizing by the number of k-mers read would take nine times the
+room, and every page is touched. So the first process counts the distinct k-mers in a 1/64 sample of hashes, and sizes
+for a load of 0.65: 42,046 pages. A full page is then eight standard deviations away, and is an error.
+
+## Order, batches and chunks
+
+Time to count with 8 workers on 4 servers over loopback. The 32 cores were shared with other work (load average 60 to
+130), so trust the counts more than the times, and compare times only within a series. The runs of a series alternated.
+
+| Order of a chunk's pages | Batch | Chunks | Writes | Conflicts | Seconds, first series | Second series |
+|---|---|---|---|---|---|---|
+| Shuffled | 1 | 32 | 1.35 M | 0.01% | 54.6 | |
+| Shuffled | 128 | 128 | 5.44 M | 1.1% | 64.7 | |
+| Shuffled | 128 | 32 | 1.36 M | 1.1% | 16.5, 15.5, 9.1 | 9.7, 16.1, 10.0 |
+| Ascending | 128 | 32 | 1.45 M | 6 to 9% | 5.9, 7.4, 5.6 | 8.1, 5.2, 6.4 |
+| **Ascending from a different start** | 128 | 32 | 1.39 M | 3 to 4% | | 7.9, 4.9, 6.1 |
+| The same | 512 | 32 | 1.47 M | 6 to 10% | | 9.5, 4.6, 5.8 |
+| The same | 128 | 8 | 0.35 M | 0.4 to 6% | | 3.1, 2.0, 1.8 |
+
+Local memory takes 0.9 s.
+
+The wrong guess was that conflicts would dominate, so the first version shuffled each chunk's pages. It has the fewest
+conflicts and is the slowest. The likely cause, not measured: a shuffled batch waits for the slowest of all the
+servers, where an ascending one lies in an extent or two.
+
+Every chunk touches nearly every page, so the accesses are proportional to the number of chunks. One chunk for each
+worker is fastest, but leaves the queue nothing to balance, and a worker needs 8 bytes for each k-mer of its chunk. The
+default is four; `--chunks-per-worker` changes it.
+
+## The walk
+
+The graph is walked in the first process's own memory, after one scan of the table. Walking it in the pool would be a
+chain of 4.8 M dependent steps. With reading the input, this serial part is about 5 s of the job, so the demo reports
+the counting's time as well as the job's.
