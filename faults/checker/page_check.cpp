@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 
 namespace pagepool::checker {
 namespace {
@@ -116,7 +115,8 @@ class PageCheck {
       const Call*& seen = versions_[number - 1].first_seen;
       if (seen == nullptr || later->returned < seen->returned) seen = later;
     }
-    for (const Call& call : calls_ | std::views::filter(is_answered)) {
+    for (const Call& call : calls_) {
+      if (!is_answered(call)) continue;
       const Call* later = made_version(call) ? versions_[call.version].first_seen : first_above[call.version];
       if (later != nullptr && later->returned < call.invoked) {
         fail(made_version(call) ? "a write went before what was already seen" : "a stale read", later, &call);

@@ -35,7 +35,9 @@ class Process:
 
     def start(self) -> None:
         with self.log_path.open("a") as output:
-            self.child = subprocess.Popen(self.command, stdout=output, stderr=output, env=self.environment)
+            # In the caller's session it would get SIGHUP if the caller's shell ended while it was paused.
+            self.child = subprocess.Popen(self.command, stdout=output, stderr=output, env=self.environment,
+                                          start_new_session=True)
         self.proc = Path(f"/proc/{self.child.pid}")
         self.meant_to_run = True
         log(f"started {self.name}")

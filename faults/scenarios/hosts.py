@@ -68,6 +68,16 @@ def host_paused_with_its_clock(trial: Trial) -> None:
     outlast_lease(trial, pause=True, stopping_clock=True)
 
 
+def host_cut_from_most_servers(trial: Trial) -> None:
+    """One server keeps its lease alive, so the lapsed links come back without a word to the program."""
+    pool = trial.start()
+    trial.usual_load()
+    trial.network.cut(["h1"], trial.network.others("h1", pool.servers[0]))
+    time.sleep(PAST_THE_LEASE_SECONDS)
+    trial.network.heal()
+    trial.finish()
+
+
 def host_fenced(trial: Trial) -> None:
     """The cut is shorter than its lease, so only the fence stops its writes."""
     pool = trial.start()

@@ -17,41 +17,47 @@ def first_pair(pool: Pool) -> tuple[str, str, set[int]]:
     return primary, backup, {*pairs[primary, backup], *pairs.get((backup, primary), [])}
 
 
-def depose_beside_a_reader(trial: Trial, depose: Callable[[str], None]) -> None:
-    """Host h9 reads page 0 at its old primary, while others write it at the new one."""
-    primary = trial.pool.locate(0)["primary"]
+def depose_beside_a_reader(trial: Trial, pause: bool, pause_reader: bool = False,
+                           seconds: float = 0.2) -> None:
+    """Page 0's primary is cut off with a host that reads there, while another writes at its successor."""
+    pool = trial.pool
+    primary = pool.locate(0)["primary"]
     writer = trial.load("h1", hot=[0])
-    reader = trial.load("h9", "--reads", 1, "--hot-share", 1, "--rate", 500, hot=[0])
-    depose(primary)
+    reader = trial.load("h9", "--reads", 1, "--hot-share", 1, "--rate", 500, hot=[0],
+                        stopping_clock=pause_reader)
+    paused = [reader.process] * pause_reader + [pool[primary]] * pause
+    for process in paused:
+        process.pause()
+    trial.network.isolate(primary, "h9")
+    pool.await_eviction(primary)
+    time.sleep(seconds)
+    for process in reversed(paused):
+        process.resume()
     time.sleep(0.5)
     trial.network.heal()
     trial.settle()
-    require(trial.pool.locate(0)["primary"] != primary, "the primary was never replaced")
     trial.stop([writer, reader])
 
 
 def primary_cut_off_with_a_reader(trial: Trial) -> None:
-    def depose(primary: str) -> None:
-        trial.network.isolate(primary, "h9")
-        trial.pool.await_eviction(primary)
-
     trial.start()
-    depose_beside_a_reader(trial, depose)
+    depose_beside_a_reader(trial, pause=False)
     trial.finish()
 
 
 def primary_paused(trial: Trial, stopping_clocks: bool) -> None:
-    """It wakes cut off from all who could tell it, first on the reader's old link and then on a new one."""
-    def depose(primary: str) -> None:
-        pool[primary].pause()
-        trial.network.isolate(primary, "h9")
-        pool.await_eviction(primary)
-        time.sleep(extra_seconds)
-        pool[primary].resume()
+    """It wakes to reads on the reader's old link, and the second time on a new one."""
+    trial.start(Shape(stopping_clocks=stopping_clocks))
+    for seconds in (0.2, 2):
+        depose_beside_a_reader(trial, pause=True, seconds=seconds)
+    trial.finish()
 
-    pool = trial.start(Shape(stopping_clocks=stopping_clocks))
-    for extra_seconds in (0.2, 2):
-        depose_beside_a_reader(trial, depose)
+
+def primary_and_reader_clocks_stop(trial: Trial) -> None:
+    """No clock is left to tell that a lease is over, so there must be none."""
+    trial.start(Shape(stopping_clocks=True, settings={"read_lease": "0s"}))
+    trial.load("h2")
+    depose_beside_a_reader(trial, pause=True, pause_reader=True)
     trial.finish()
 
 

@@ -1,0 +1,43 @@
+# Testing real processes
+
+The simulator runs the state machines, but not the runtime, the library's threads, etcd or TCP. These tests do,
+and judge only what a program can see.
+
+## The checker
+
+A general search for a linearization is exponential in the calls that overlap, and a cut leaves thousands of
+writes in doubt. But every answer carries the page's version, which fixes the order of all answered calls. What
+is left is to match each version that no answered write made with a write in doubt, a small bipartite matching.
+A synthetic history of 20 M calls took 14 s and 1.5 GB. It agrees with brute force on 50,000 random histories of
+seven calls. It does not check the order between two abandoned writes of one host.
+
+The recorder shares no code with `pagepool bench`, so a mistake in the retry logic of one does not hide in both.
+
+## The network
+
+| Option | Outcome |
+|---|---|
+| A namespace for each machine, and a router that drops | Chosen. Packets vanish silently, and TCP delivers them late, as on a real network |
+| nftables rewrites bytes, to flip bits | Refused in a user namespace. A relay does it instead |
+| `netem` delay, to keep a fill going | Not in the test machine's kernel. `tbf` limits the rate instead |
+
+## What the planted bugs showed
+
+- A source that serves reads of a frozen slice passed 95,095 calls of draining under hot writes. Hosts learn the
+  new place from the source, so none got ahead of it. `verdict_kept_from_the_source` was written to hold a
+  verdict back, and catches it.
+- With the default read lease, stopping both a primary's clock and its reader's gives a stale read, as the model
+  says. With `read_lease = "0s"` it does not.
+
+## False alarms
+
+- Five scenarios had calls 102 to 132 ms past their deadline, at a load average of 170 on 32 cores. Calls that
+  were answered `ok` were as late, and came in bursts after gaps with no return at all. The thread that watched
+  for stalls had been running while the thread doing I/O was not. The recorder now also subtracts each thread's
+  wait for a processor, from `schedstat`. The limit is unchanged, and a planted overrun is still caught.
+- `overlapping_faults` twice took over 60 s to heal. In the run that was examined, evictions had left one server
+  with 92% of the primaries, so the hosts alone asked for about 89 of the 100 Mbit/s that the scenario allowed it.
+  The repair was 92% done and moving. The slow link is now lifted with the other faults. Meanwhile the hosts'
+  p99 was 46 to 110 ms: repairs do not yield to accesses on a link that is full.
+- A server died of SIGHUP, which Linux sends to a process group that is orphaned while a member is stopped.
+  Each process now has its own session.
