@@ -49,7 +49,7 @@ ServerProcess::ServerProcess(const Config& config, const NodeProfile& profile, c
   }
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardThread& shard = *shards_[index];
-    shard.thread = std::thread([&shard] { shard.loop.run(); });
+    shard.thread = std::thread([&shard, limit = config.settings.busy_poll] { shard.loop.run(limit); });
     pthread_setname_np(shard.thread.native_handle(), fmt::format("shard{}", index).c_str());
   }
 }

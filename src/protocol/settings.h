@@ -33,6 +33,8 @@ struct Settings {
   Duration rebalance_delay = 5s;
   /// How long the rebalancer leaves pages alone that were moved by hand or for their load.
   Duration pin_time = 10min;
+  /// How long a busy shard keeps polling for the next request before it sleeps. Zero always sleeps.
+  Duration busy_poll = 400us;
   /// The most by which the rates of two clocks may differ.
   uint32_t clock_drift_percent = 10;
   /// The most pages that one intent revokes. An intent never spans extents.

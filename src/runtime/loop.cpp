@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/check.h"
+#include "runtime/busy_poller.h"
 #include "runtime/loop_parts.h"
 
 namespace pagepool {
@@ -63,10 +64,14 @@ Instant Loop::settle() {
   return std::min(parts_->schedule.next_turn(), parts_->links.next_chore());
 }
 
-void Loop::run() {
+void Loop::run(Duration busy_poll) {
   Events events;
+  BusyPoller poller(busy_poll);
   for (Instant until = settle(); !parts_->stopping; until = settle()) {
-    wait(until - clock_now(), events);
+    poller.wait(until, [&](Duration timeout) {
+      wait(timeout, events);
+      return events.count != 0;
+    });
     dispatch(events);
   }
   parts_->stopping = false;

@@ -46,8 +46,9 @@ class Loop {
   /// Returns when to settle next if nothing happens before: a time that has passed, a later one or kNever.
   Instant settle();
 
-  /// Settles, waits and dispatches until stop().
-  void run();
+  /// Settles, waits and dispatches until stop(). While events come often, it polls for up to `busy_poll`
+  /// before it sleeps.
+  void run(Duration busy_poll = {});
   /// Any thread. Makes run() settle once more and return.
   void stop();
   /// Any thread. Ends a wait(), now or when the next one starts.

@@ -26,6 +26,7 @@ constexpr auto kEntries = std::to_array<SettingEntry>({
     {"takeover", &Settings::takeover, kMillisecond, kDay},
     {"copy_timeout", &Settings::copy_timeout, kMillisecond, kDay},
     {"handshake_timeout", &Settings::handshake_timeout, kMillisecond, kDay},
+    {"busy_poll", &Settings::busy_poll, 0, 100 * kMillisecond},
     {"rebalance_delay", &Settings::rebalance_delay, 0, kDay},
     {"pin_time", &Settings::pin_time, 0, 365 * kDay},
     {"snapshot_log_bytes", &Settings::snapshot_log_bytes},
