@@ -1,4 +1,6 @@
-#include <regex>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include "runtime/config.h"
 #include "runtime/system.h"
@@ -52,10 +54,9 @@ TEST(Metrics, PassPromtoolAndIncludeAllThatTheAlertsUse) {
   EXPECT_THAT(all, ContainsRegex("pagepool_shard_reads_total\\{shard=\"0\"\\} [1-9]"));
   EXPECT_THAT(all, HasSubstr("\npagepool_pages 8192\n"));
   const std::string alerts = file_contents(kDeploy / "prometheus/alerts.yml");
-  const std::regex name("pagepool_\\w+");
-  for (auto used = std::sregex_iterator(alerts.begin(), alerts.end(), name); used != std::sregex_iterator();
-       ++used) {
-    EXPECT_THAT(all, HasSubstr("# TYPE " + used->str() + " "));
+  for (const absl::string_view word : absl::StrSplit(alerts, absl::ByAnyChar(" ()\n"))) {
+    if (!absl::StartsWith(word, "pagepool_")) continue;
+    EXPECT_THAT(all, HasSubstr("# TYPE " + std::string(word) + " "));
   }
 }
 
@@ -115,8 +116,9 @@ TEST(Deploy, SystemdAcceptsTheUnits) {
   Words words{"systemd-analyze", "verify", "--man=no"};
   for (const auto& unit : std::filesystem::directory_iterator(kDeploy / "systemd")) {
     words.push_back(folder / unit.path().filename().string());
-    write_text(words.back(), std::regex_replace(file_contents(unit), std::regex("=pagepool (?=\\w+ --)"),
-                                                "=" + pagepool_command({})[0] + " "));
+    write_text(words.back(),
+               absl::StrReplaceAll(file_contents(unit),
+                                   {{"ExecStart=pagepool", "ExecStart=" + pagepool_command({})[0]}}));
     std::filesystem::permissions(words.back(), std::filesystem::perms::others_read,
                                  std::filesystem::perm_options::add);
   }

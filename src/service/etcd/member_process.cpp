@@ -30,7 +30,7 @@ std::string listen_url(const Address& address) {
 
 Arguments arguments_for(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more) {
   // An election should be over before the call that was lost with the old leader times out.
-  const auto heartbeat_ms = std::max<int64_t>(cluster.patience / 15ms, 1);
+  const auto heartbeat_ms = std::clamp<int64_t>(cluster.patience / 15ms, 1, 5000);
   Arguments all{
       "etcd", "--name=" + own.name, "--advertise-client-urls=" + url_of(own.etcd_client),
       "--initial-advertise-peer-urls=" + url_of(own.etcd_peer),
