@@ -98,7 +98,8 @@ bool NodeDesk::may_displace(LinkId link, const ServerEntry& server, const Join& 
   const auto is_needed = [&](const NodeEntry* node) {
     return node->record.process == join.process && !node->record.dead;
   };
-  if (std::ranges::none_of(server.evicted, is_needed)) {
+  // While shards are missing, this may be one of them restarted, which another of its shards will prove.
+  if (server.is_complete() && std::ranges::none_of(server.evicted, is_needed)) {
     const Address& address = server.members.front()->record.member.address;
     refuse(link, fmt::format("the name {} is in use by the server at {}:{}", server.name(), address.host,
                              address.port));
