@@ -95,13 +95,20 @@ class Trial {
     }
   }
 
+  /// Whether the servers that stay could hold two copies of everything, however the first copies lie.
+  [[nodiscard]] bool has_room() const {
+    const uint64_t capacity = plan_.shape.shard_capacity_pages;
+    const uint64_t servers_for_one_copy = (referee_.table().table().pages() + capacity - 1) / capacity;
+    return admin_.staying_servers() >= 2 * std::max<uint64_t>(servers_for_one_copy, 1);
+  }
+
   void heal() {
     plan_.load.longest_pause = 300ms;
     ambush_.set_poke_percent(plan_.poke_percent / 4);
     await(
         [&]() -> std::string {
           pool_.restart_directories();
-          while (admin_.staying_servers() < 2) pool_.add_server();
+          while (!has_room()) pool_.add_server();
           if (faults_.mourning()) return "a dead server cannot be declared dead";
           if (admin_.fencing()) return "a fence has not taken hold";
           if (std::string harm = unrepaired(pool_, referee_.table()); !harm.empty()) return harm;
