@@ -13,8 +13,8 @@ constexpr Duration kBetweenDiscards = 20us;
 }  // namespace
 
 FramePool::~FramePool() {
-  for (const auto& block : blocks_) {
-    if (block) source_.release(block->data);
+  for (std::byte* data : memory_) {
+    if (data != nullptr) source_.release(data);
   }
 }
 
@@ -22,7 +22,7 @@ std::optional<FrameId> FramePool::take() {
   while (open_.empty() && !returned_.empty()) free_some();
   if (open_.empty() && !add_block()) return std::nullopt;
   const uint32_t index = *open_.begin();
-  Block& block = *blocks_[index];
+  Block& block = blocks_[index];
   const uint16_t slot = block.free.back();
   block.free.pop_back();
   block.idle.reset(slot);
@@ -40,19 +40,20 @@ bool FramePool::add_block() {
   if (vacant_.empty()) {
     vacant_.push_back(static_cast<uint32_t>(blocks_.size()));
     blocks_.emplace_back();
+    memory_.emplace_back();
   }
-  auto& block = blocks_[vacant_.back()] = std::make_unique<Block>();
-  block->data = data;
-  block->free.resize(kBlockPages);
-  std::iota(block->free.rbegin(), block->free.rend(), 0);
+  memory_[vacant_.back()] = data;
+  Block& block = blocks_[vacant_.back()];
+  block.free.resize(kBlockPages);
+  std::iota(block.free.rbegin(), block.free.rend(), 0);
   open_.insert(vacant_.back());
   vacant_.pop_back();
   return true;
 }
 
-void FramePool::give_back(std::vector<FrameId> frames) {
-  used_ -= frames.size();
-  returned_.push_back(std::move(frames));
+void FramePool::give_back(std::vector<FramedPage> pages) {
+  used_ -= pages.size();
+  returned_.push_back(std::move(pages));
 }
 
 Instant FramePool::tidy(Instant now) {
@@ -70,20 +71,20 @@ Instant FramePool::tidy(Instant now) {
 }
 
 void FramePool::free_some() {
-  for (const FrameId frame : returned_.front()) free_frame(frame);
+  for (const FramedPage& page : returned_.front()) free_frame(page.frame);
   returned_.pop_front();
 }
 
 void FramePool::free_frame(FrameId frame) {
   const uint32_t index = frame / kBlockPages;
-  Block& block = *blocks_[index];
+  Block& block = blocks_[index];
   if (block.free.empty()) open_.insert(index);
   if (block.idle.none()) holed_.insert(index);
   block.free.push_back(frame % kBlockPages);
   block.idle.set(frame % kBlockPages);
   if (block.free.size() < kBlockPages) return;
-  source_.release(block.data);
-  blocks_[index].reset();
+  source_.release(std::exchange(memory_[index], nullptr));
+  block = {};
   open_.erase(index);
   holed_.erase(index);
   vacant_.push_back(index);
@@ -91,12 +92,12 @@ void FramePool::free_frame(FrameId frame) {
 
 void FramePool::discard_one_stretch() {
   const uint32_t index = *holed_.rbegin();
-  Block& block = *blocks_[index];
+  Block& block = blocks_[index];
   size_t first = 0;
   while (first < kBlockPages && !block.idle[first]) ++first;
   size_t end = first;
   while (end < kBlockPages && block.idle[end]) block.idle.reset(end++);
-  if (first < end) source_.discard({block.data + first * kPageSize, (end - first) * kPageSize});
+  if (first < end) source_.discard({memory_[index] + first * kPageSize, (end - first) * kPageSize});
   if (block.idle.none()) holed_.erase(index);
 }
 

@@ -6,7 +6,7 @@
 namespace pagepool {
 
 size_t PageStore::Chunk::rank(uint64_t slot) const {
-  if (frames.size() == kChunkPages) return slot;
+  if (entries.size() == kChunkPages) return slot;
   size_t count = 0;
   for (uint64_t word = 0; word < slot / 64; ++word) count += std::popcount(present[word]);
   if (slot % 64 != 0) count += std::popcount(present[slot / 64] << (64 - slot % 64));
@@ -21,8 +21,8 @@ void PageStore::scan(Range range, Visit visit) const {
     if (part.empty()) return;
     const Chunk& chunk = *it->second;
     size_t place = chunk.rank(part.first - base);
-    for (PageKey key = part.first; key < part.end && place < chunk.frames.size(); ++key) {
-      if (chunk.has(key - base) && !visit(key, chunk.frames[place++])) return;
+    for (PageKey key = part.first; key < part.end && place < chunk.entries.size(); ++key) {
+      if (chunk.has(key - base) && !visit(key, chunk.entries[place++])) return;
     }
   }
 }
@@ -30,13 +30,13 @@ void PageStore::scan(Range range, Visit visit) const {
 std::optional<StoredPage> PageStore::find(PageKey key) const {
   const auto it = chunks_.find(key / kChunkPages);
   if (it == chunks_.end() || !it->second->has(key % kChunkPages)) return std::nullopt;
-  return view(key, it->second->frames[it->second->rank(key % kChunkPages)]);
+  return view(key, it->second->entries[it->second->rank(key % kChunkPages)]);
 }
 
 std::optional<StoredPage> PageStore::first_in(Range range) const {
   std::optional<StoredPage> found;
-  scan(range, [&](PageKey key, FrameId frame) {
-    found = view(key, frame);
+  scan(range, [&](PageKey key, const Entry& entry) {
+    found = view(key, entry);
     return false;
   });
   return found;
@@ -44,7 +44,7 @@ std::optional<StoredPage> PageStore::first_in(Range range) const {
 
 PageStore::Prefix PageStore::prefix(Range range, uint32_t pages) const {
   Prefix found{range, 0};
-  scan(range, [&](PageKey key, FrameId /*frame*/) {
+  scan(range, [&](PageKey key, const Entry& /*entry*/) {
     if (found.pages == pages) {
       found.range.end = key;
       return false;
@@ -59,17 +59,22 @@ bool PageStore::put(PageKey key, PageStamp stamp, Bytes data) {
   auto& chunk = chunks_[key / kChunkPages];
   if (!chunk) chunk = std::make_unique<Chunk>();
   const uint64_t slot = key % kChunkPages;
+  std::vector<Entry>& entries = chunk->entries;
   const size_t place = chunk->rank(slot);
   if (!chunk->has(slot)) {
     const auto frame = frames_.take();
     if (!frame) return false;
-    chunk->frames.insert(chunk->frames.begin() + static_cast<ptrdiff_t>(place), *frame);
+    // Doubling would take the index past one percent of the pages.
+    if (entries.size() == entries.capacity())
+      entries.reserve(std::min(entries.size() / 8 * 9 + 8, kChunkPages));
+    entries.insert(entries.begin() + static_cast<ptrdiff_t>(place), {.frame = *frame});
     chunk->present[slot / 64] |= uint64_t{1} << (slot % 64);
-  } else if (frames_.stamp(chunk->frames[place]).version > stamp.version) {
-    return true;
   }
-  frames_.stamp(chunk->frames[place]) = stamp;
-  std::memcpy(frames_.data(chunk->frames[place]), data.data(), data.size());
+  Entry& entry = entries[place];
+  if (entry.version > stamp.version) return true;
+  entry.version = stamp.version;
+  entry.checksum = stamp.checksum;
+  std::memcpy(frames_.data(entry.frame), data.data(), data.size());
   return true;
 }
 
@@ -80,15 +85,15 @@ void PageStore::erase(Range range) {
     const Range part = range.clipped_to({base, base + kChunkPages});
     if (part.empty()) return;
     Chunk& chunk = *it->second;
-    const auto first = chunk.frames.begin() + static_cast<ptrdiff_t>(chunk.rank(part.first - base));
-    const auto end = chunk.frames.begin() + static_cast<ptrdiff_t>(chunk.rank(part.end - base));
-    if (first == chunk.frames.begin() && end == chunk.frames.end()) {
-      frames_.give_back(std::move(chunk.frames));
+    const auto first = chunk.entries.begin() + static_cast<ptrdiff_t>(chunk.rank(part.first - base));
+    const auto end = chunk.entries.begin() + static_cast<ptrdiff_t>(chunk.rank(part.end - base));
+    if (first == chunk.entries.begin() && end == chunk.entries.end()) {
+      frames_.give_back(std::move(chunk.entries));
       it = chunks_.erase(it);
       continue;
     }
     frames_.give_back({first, end});
-    chunk.frames.erase(first, end);
+    chunk.entries.erase(first, end);
     for (uint64_t slot = part.first - base; slot < part.end - base; ++slot) {
       chunk.present[slot / 64] &= ~(uint64_t{1} << (slot % 64));
     }

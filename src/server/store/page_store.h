@@ -11,6 +11,11 @@
 
 namespace pagepool {
 
+struct PageStamp {
+  Version version;
+  uint32_t checksum = 0;
+};
+
 /// A view of a page in a store, valid until the store changes.
 struct StoredPage {
   PageKey key = 0;
@@ -20,7 +25,7 @@ struct StoredPage {
   [[nodiscard]] bool intact() const { return page_checksum(key, data) == stamp.checksum; }
 };
 
-/// The written pages of one node, in key order. Stamps and index take 28 bytes a page.
+/// The written pages of one node, in key order. Its index takes 24 to 27 bytes a page.
 class PageStore {
  public:
   explicit PageStore(FramePool& frames) : frames_(frames) {}
@@ -45,21 +50,23 @@ class PageStore {
  private:
   static constexpr uint64_t kChunkPages = 512;
 
-  /// Consecutive keys. Only those that are present take a place in `frames`, so sparse regions stay cheap.
+  using Entry = FramedPage;
+
+  /// Consecutive keys. Only those that are present take a place in `entries`, so sparse regions stay cheap.
   struct Chunk {
     std::array<uint64_t, kChunkPages / 64> present{};
-    std::vector<FrameId> frames;
+    std::vector<Entry> entries;
 
     [[nodiscard]] bool has(uint64_t slot) const { return ((present[slot / 64] >> (slot % 64)) & 1U) != 0; }
     /// How many pages come before `slot`.
     [[nodiscard]] size_t rank(uint64_t slot) const;
   };
 
-  /// Calls `visit(key, frame)` for the pages in `range` until it returns false.
+  /// Calls `visit(key, entry)` for the pages in `range` until it returns false.
   template <typename Visit>
   void scan(Range range, Visit visit) const;
-  [[nodiscard]] StoredPage view(PageKey key, FrameId frame) const {
-    return {key, frames_.stamp(frame), Bytes(frames_.data(frame), kPageSize)};
+  [[nodiscard]] StoredPage view(PageKey key, const Entry& entry) const {
+    return {key, {entry.version, entry.checksum}, Bytes(frames_.data(entry.frame), kPageSize)};
   }
 
   FramePool& frames_;
