@@ -60,6 +60,13 @@ A call that a follower forwards to a dead leader is lost and costs its whole dea
 the deadline, the second call was often lost too. Neither setting had a false election in 30 s of back-to-back
 commits. Both times derive from the `takeover` setting.
 
+In a whole pool at load average 50 to 60, two one-minute runs of 30,000 accesses a second with a drain had no
+election either. After SIGKILL of an idle pool's leading directory, the next admin command was committed in 635 to
+672 ms; with its etcd member killed too, in 640 to 865 ms (six runs each).
+
+The short heartbeat has a cost at rest. Alone, each member used 3 to 4% of a core. With three directories polling,
+the leader used 14% and the others 6%.
+
 A put took 1.19 ms at the leader and 1.78 ms at a follower (medians of 2,000), so the client turns to the leader
 once in each term. A rejoin with a nearly empty store took 0.2 to 0.8 s. With compaction every 5 s, the database was
 2.3 MB after 21,000 writes.
