@@ -19,7 +19,9 @@ class Progress:
         self._text = ""
         self._ended = False
         self._changed = threading.Condition()
-        threading.Thread(target=self._follow, args=(messages, shown)).start()
+        self.follower = threading.Thread(
+            target=self._follow, args=(messages, shown))
+        self.follower.start()
 
     def wait_for(self, pattern: str) -> str:
         """Returns the group in `pattern`, once a message matches it."""
@@ -71,10 +73,15 @@ class Assembler:
                      *self._outputs("pool")) as process:
             assert process.stderr
             progress = Progress(process.stderr, shown)
-            progress.wait_for(r"worker 1 is process (\d+)")
-            yield progress
-            if process.wait() != 0:
-                raise Failure(progress.wait_for(r"(assemble: .*)"))
+            try:
+                progress.wait_for(r"worker 1 is process (\d+)")
+                yield progress
+                if process.wait() != 0:
+                    raise Failure(progress.wait_for(r"(assemble: .*)"))
+            finally:
+                # The pipe must not be closed under the thread that reads it.
+                process.terminate()
+                progress.follower.join()
         for kind in ("counts", "contigs"):
             local, pooled = (
                 self._scratch / f"{how}.{kind}" for how in ("local", "pool"))
