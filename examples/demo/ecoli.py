@@ -16,7 +16,7 @@ from .programs import Failure, Workshop, output_of, run, say, started
 WORKERS = 8
 SERVERS = 5
 COVERAGE = 20
-REPEATS = 3
+REPEATS = 5
 PAUSE_S = 7  # Longer than a host's lease.
 
 Disturbance = Callable[[Pool, Progress], None]
@@ -99,6 +99,11 @@ def time_job(
             "counting_s": float(progress.wait_for(r"counted in (\S+)"))}
 
 
+def describe(seconds: list[float]) -> str:
+    return (f"{statistics.median(seconds):.2f} s "
+            f"({min(seconds):.2f} to {max(seconds):.2f})")
+
+
 def demonstrate(workshop: Workshop) -> None:
     reads = simulate_reads(workshop)
     assembler = Assembler(workshop, [reads], WORKERS)
@@ -117,8 +122,9 @@ def demonstrate(workshop: Workshop) -> None:
                 f"{times['counting_s']:.2f} s")
 
     for key, label in (("job_s", "The job"), ("counting_s", "Its counting")):
-        calm, drain = (statistics.median(times[key] for times in runs[name])
+        calm, drain = ([times[key] for times in runs[name]]
                        for name in ("calm", "drain"))
-        say(f"{label} takes {calm:.2f} s without a drain and {drain:.2f} s "
-            f"with one ({drain / calm - 1:+.0%}; medians of {REPEATS}).")
+        ratio = statistics.median(drain) / statistics.median(calm)
+        say(f"{label} takes {describe(calm)} without a drain, and "
+            f"{describe(drain)} with one: {ratio - 1:+.0%}.")
     workshop.save("ecoli.json", runs)
