@@ -6,6 +6,8 @@
 #include "pagepool/pagepool.hpp"
 #include "runtime/units.h"
 
+#include "runtime/own_clock.h"
+
 namespace pagepool {
 
 void check_server_size(uint64_t memory, uint32_t shards, bool overcommit) {
@@ -39,7 +41,8 @@ ShardThread::~ShardThread() {
 
 ServerProcess::ServerProcess(const Config& config, const NodeProfile& profile, const std::string& listen_host)
     : blocks_(profile.shards) {
-  ShardConfig shard_config{config.settings, profile, config.directory_addresses(), random_value<uint64_t>()};
+  ShardConfig shard_config{config.settings, profile, config.directory_addresses(), random_value<uint64_t>(),
+                           own_clock()};
   NodeProfile& own = shard_config.profile;
   own.capacity_pages /= profile.shards;
   for (own.shard = 0; own.shard < profile.shards; ++own.shard, ++own.address.port) {

@@ -33,7 +33,7 @@ Host::Host(Network& network, const Settings& settings, HostProfile profile)
       settings_(settings),
       profile_(std::move(profile)),
       writes_(profile_.nonce),
-      nodes_(network, settings_, profile_.nonce, lease_, writes_),
+      nodes_(network, settings_, profile_, lease_, writes_),
       directory_(network, settings_, profile_, lease_, waits_),
       calls_(directory_, mappings_, results_),
       locator_(network, settings_, directory_, mappings_),

@@ -55,7 +55,7 @@ void NodeLinks::dial(NodeLink& link, Instant now) {
   link.state = State::kDialled;
   by_link_.emplace(link.id, &link);
   ask(link, now);
-  network_.send(link.id, HostHello{host_, link.node, order_});
+  network_.send(link.id, HostHello{host_, link.node, order_, clock_});
 }
 
 void NodeLinks::close(NodeLink& link) {

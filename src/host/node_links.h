@@ -8,6 +8,7 @@
 
 #include "host/access_window.h"
 #include "host/lease.h"
+#include "host/outcomes.h"
 #include "host/write_order.h"
 #include "protocol/directory_messages.h"
 #include "protocol/machine.h"
@@ -48,9 +49,14 @@ struct NodeLink {
 /// Keeps a link to every member node, and the lease alive over them.
 class NodeLinks {
  public:
-  NodeLinks(Network& network, const Settings& settings, uint64_t nonce, Lease& lease,
+  NodeLinks(Network& network, const Settings& settings, const HostProfile& profile, Lease& lease,
             const WriteOrder& writes)
-      : network_(network), settings_(settings), nonce_(nonce), lease_(lease), writes_(writes) {}
+      : network_(network),
+        settings_(settings),
+        nonce_(profile.nonce),
+        clock_(profile.clock),
+        lease_(lease),
+        writes_(writes) {}
 
   /// Null unless it is a member, or its current link. Valid until the next update().
   [[nodiscard]] NodeLink* find(NodeId node) const { return find_in(by_node_, node); }
@@ -95,6 +101,7 @@ class NodeLinks {
   Network& network_;
   const Settings& settings_;
   uint64_t nonce_;
+  ClockId clock_;
   Lease& lease_;
   const WriteOrder& writes_;
   HostId host_{};

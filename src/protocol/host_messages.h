@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "protocol/clock_id.h"
 #include "protocol/frame.h"
 #include "protocol/placement.h"
 
@@ -15,6 +16,7 @@ struct HostHello {
   HostId host{};
   NodeId node{};            ///< Whom the host means to reach. Any other node closes the link.
   uint64_t generation = 0;  ///< Higher for each link that this host dials.
+  ClockId clock{};
 };
 
 enum class Standing : uint8_t {

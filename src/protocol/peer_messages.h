@@ -57,6 +57,7 @@ struct Pong {
   Instant asked{};
   Duration lease{};
   bool full = false;  ///< The sender has no room for a page that it does not hold yet.
+  ClockId clock{};
 };
 
 struct HostConfirmation {
@@ -84,6 +85,7 @@ struct PageHeader {
 struct Pages {
   static constexpr MessageType kType{36};
   uint64_t transfer = 0;
+  Instant sent{};
   Purpose purpose{};
   Epoch epoch{};
   NodeId origin{};  ///< Whose copy this is: the sender's, or that of an evicted node that it is heir to.
@@ -100,6 +102,7 @@ struct PagesReceived {
   Range range;
   uint32_t pages = 0;
   Receipt receipt{};
+  Instant sent{};
 };
 
 /// Asks for a transfer of `origin`'s copy of `range`, to merge or mend. It is repeated until the pages come.

@@ -35,6 +35,8 @@ struct Settings {
   Duration pin_time = 10min;
   /// How long a busy shard keeps polling for the next request before it sleeps. Zero always sleeps.
   Duration busy_poll = 400us;
+  /// How much delay copies may add to a round trip between two nodes before they slow down.
+  Duration copy_delay = 200us;
   /// The most by which the rates of two clocks may differ.
   uint32_t clock_drift_percent = 10;
   /// The most pages that one intent revokes. An intent never spans extents.

@@ -26,6 +26,7 @@ struct NodeContext {
   Remnants& remnants;
   ShardCounters& counters;
   NodeId self;
+  ClockId clock;
   Copies copies;
   LocalTable table;
   Instant now{};

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/clock_id.h"
 #include "protocol/directory_messages.h"
 #include "server/links/directory_link.h"
 #include "server/node_context.h"
@@ -18,6 +19,7 @@ struct ShardConfig {
   NodeProfile profile;
   std::vector<Address> directories;
   uint64_t process = 0;  ///< Drawn at random by each start of a server.
+  ClockId clock = kSteadyClock;
 };
 
 struct ShardStats {

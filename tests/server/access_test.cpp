@@ -65,6 +65,18 @@ TEST_F(Accesses, APrimaryWhoseClockStoodStillAsksItsBackupAgain) {
   EXPECT_TRUE(is_unanswered(host));
 }
 
+TEST(ReadLease, NeedsAClockThatRunsWhileTheGrantorsDoes) {
+  const ClockId one{1};
+  const ClockId two{2};
+  const ClockId three{3};
+  EXPECT_FALSE(can_time_lease(one, two, three));
+  EXPECT_FALSE(can_time_lease(one, one, kSteadyClock));
+  EXPECT_TRUE(can_time_lease(one, kSteadyClock, three));
+  EXPECT_TRUE(can_time_lease(kSteadyClock, two, three));
+  EXPECT_TRUE(can_time_lease(one, two, one));
+  EXPECT_TRUE(can_time_lease(one, two, two));
+}
+
 TEST_F(Accesses, APromotedBackupWaitsForItsGrantAndForASecondCopyOfUnfinishedWrites) {
   start(pair(kSecond, kSelf, 1));
   const LinkId primary = connect_peer(kSecond);

@@ -82,7 +82,8 @@ bool Primary::holds_lease(const Call& call, NodeId grantor) {
   const Partners::Grant grant = parts_.partners.grant_from(grantor);
   if (grant.ping > call.pings_before) return true;
   const Duration term = grant.term - context_.settings.drift_over(grant.term);
-  if (grant.ping != 0 && context_.now < grant.asked + term) {
+  if (grant.ping != 0 && context_.now < grant.asked + term &&
+      can_time_lease(context_.clock, call.session.clock_id, grant.clock)) {
     if (call.session.clock.is_within(call.access.sent, grant.asked, term, context_.settings)) return true;
     context_.network.note("lease_doubted_by_host_clock");
   }

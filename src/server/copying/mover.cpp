@@ -41,7 +41,11 @@ void Mover::rest(Move& move) {
 }
 
 PageStore::Prefix Mover::next_slice(const Move& move) const {
-  return context_.copies.pages.prefix(move.remaining, std::max(move.intent.slice, 1U));
+  // When the copy is slow the slices get smaller, so that the freeze does not get longer.
+  constexpr Duration kLongestCopy = 2ms;
+  const uint64_t pages =
+      std::min<uint64_t>(move.intent.slice, parts_.transfers.pages_within(move.intent.target, kLongestCopy));
+  return context_.copies.pages.prefix(move.remaining, std::max<uint32_t>(pages, 1));
 }
 
 void Mover::abandon(Move& move) {

@@ -12,6 +12,7 @@ std::shared_ptr<Transfer> Transfers::start(const TransferPlan& plan) {
   auto transfer = std::make_shared<Transfer>(plan, context_.now);
   transfer->attempt_ = ++last_attempt_;
   running_.push_back(transfer);
+  absl::erase_if(windows_, [&](const auto& entry) { return context_.table.is_evicted(entry.first); });
   context_.turn_by(context_.now);
   return transfer;
 }
@@ -62,6 +63,8 @@ void Transfers::on_received(NodeId from, const PagesReceived& receipt) {
     transfer.confirmed_to_ = receipt.range.end;
     transfer.unconfirmed_pages_ -= receipt.pages;
     transfer.probing_ = false;
+    windows_[from].on_confirmed(context_.now - std::clamp(receipt.sent, transfer.started_, context_.now),
+                                context_.now, context_.settings);
     transfer.last_progress_ = context_.now;
     context_.counters.pages_sent += receipt.pages;
   }
@@ -115,7 +118,8 @@ bool Transfers::may_send(Transfer& transfer) {
     context_.turn_by(context_.now);
   }
   if (transfer.sent_to_ == transfer.plan_.range.end) return false;
-  return !awaiting || (!transfer.probing_ && transfer.unconfirmed_pages_ < settings.copy_window_pages);
+  return !awaiting ||
+         (!transfer.probing_ && transfer.unconfirmed_pages_ < windows_[transfer.plan_.to].pages(settings));
 }
 
 bool Transfers::send_chunk(Transfer& transfer) {
@@ -139,6 +143,7 @@ bool Transfers::send_chunk(Transfer& transfer) {
   chunk_.records.clear();
   source.records.append_to(chunk_.records, range);
   chunk_.transfer = transfer.attempt_;
+  chunk_.sent = context_.now;
   chunk_.purpose = plan.purpose;
   chunk_.epoch = plan.epoch;
   chunk_.origin = plan.origin;

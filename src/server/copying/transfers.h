@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "server/copying/copy_window.h"
 #include "server/copying/mender.h"
 #include "server/copying/pacer.h"
 
@@ -28,7 +29,11 @@ class Transfer {
   enum class State : uint8_t { kRunning, kDone, kReceiverFull };
 
   Transfer(const TransferPlan& plan, Instant start)
-      : plan_(plan), sent_to_(plan.range.first), confirmed_to_(plan.range.first), pacer_{start} {}
+      : plan_(plan),
+        sent_to_(plan.range.first),
+        confirmed_to_(plan.range.first),
+        started_(start),
+        pacer_{start} {}
 
   /// kDone once the receiver has confirmed everything in the range.
   [[nodiscard]] State state() const { return state_; }
@@ -41,6 +46,7 @@ class Transfer {
   uint64_t attempt_ = 0;  ///< Names it on the wire. It changes whenever what was sent must be sent again.
   PageKey sent_to_;
   PageKey confirmed_to_;
+  Instant started_;
   uint32_t unconfirmed_pages_ = 0;
   bool probing_ = false;  ///< It has been turned down, so it sends one chunk at a time until one is stored.
   Instant last_progress_{};
@@ -60,6 +66,10 @@ class Transfers {
   void on_received(NodeId from, const PagesReceived& receipt);
   void on_link_lost(NodeId node);
   void on_turn();
+  /// How many pages a transfer to `node` is likely to copy in `span`.
+  [[nodiscard]] uint64_t pages_within(NodeId node, Duration span) {
+    return windows_[node].pages_within(span, context_.settings);
+  }
 
  private:
   [[nodiscard]] const Copies* source_of(const TransferPlan& plan) const;
@@ -73,6 +83,7 @@ class Transfers {
   /// In the order of their next chunks. One that nobody else holds has been given up.
   std::vector<std::shared_ptr<Transfer>> running_;
   std::vector<std::shared_ptr<Transfer>> pulled_;
+  absl::btree_map<NodeId, CopyWindow> windows_;
   uint64_t last_attempt_ = 0;
   Pages chunk_;
   std::vector<Bytes> chunk_data_;

@@ -122,7 +122,7 @@ NodeId Partners::node_at(LinkId link) const {
 void Partners::on_pong(NodeId node, const Pong& pong) {
   Partner& partner = *partners_.at(node);
   if (partner.awaited_ping > partner.grant.ping || partner.suspected) context_.wake_parked();
-  partner.grant = {pong.number, pong.asked, pong.lease};
+  partner.grant = {pong.number, pong.asked, pong.lease, pong.clock};
   partner.heard = context_.now;
   partner.missed_heartbeats = partner.breaks = 0;
   partner.suspected = false;

@@ -27,6 +27,7 @@ class Partners {
     uint64_t ping = 0;
     Instant asked{};
     Duration term{};
+    ClockId clock{};
   };
 
   Partners(NodeContext& context, Hooks hooks) : context_(context), hooks_(std::move(hooks)) {}

@@ -23,7 +23,11 @@ void Sessions::open(LinkId link, const HostHello& hello) {
   known.link = link;
   const bool continued = context_.now < known.lease_end;
   const Duration term = context_.settings.host_lease;
-  sessions_[link] = {.link = link, .host = hello.host, .lease_end = context_.now + term, .leased = continued};
+  sessions_[link] = {.link = link,
+                     .host = hello.host,
+                     .lease_end = context_.now + term,
+                     .leased = continued,
+                     .clock_id = hello.clock};
   network.send(link, HostWelcome{continued ? Standing::kContinued : Standing::kNew, term});
 }
 

@@ -18,6 +18,7 @@ struct Session {
   Instant lease_end{};
   bool leased = false;  ///< False while a host that had no lease here has said nothing since its hello.
   uint64_t fence = 0;   ///< The revocation of everything that the host must acknowledge before it is served.
+  ClockId clock_id{};
   HostClock clock;
 };
 
