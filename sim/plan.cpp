@@ -8,7 +8,7 @@ Settings draw_settings(Random& random) {
   settings.host_lease = random.one_of({1000ms, 1000ms, 2000ms, 5000ms});
   settings.host_retirement = settings.host_lease * random.one_of({2, 4});
   settings.link_timeout = random.one_of({300ms, 1500ms});
-  settings.read_lease = random.one_of({0ms, 20ms, 100ms, 100ms, 400ms, 1000ms});
+  settings.read_lease = random.one_of({0ms, 20ms, 100ms, 100ms, 400ms, 1000ms, 2500ms});
   settings.revoke_deadline = random.one_of({5ms, 50ms});
   settings.copy_timeout = random.one_of({100ms, 2000ms});
   settings.move_range_pages =
@@ -46,12 +46,13 @@ Plan draw_plan(Random& random) {
                    .longest_pause = random.one_of({30ms, 100ms, 300ms}),
                    .read_percent = random.one_of({20U, 50U, 80U}),
                    .hot_percent = random.one_of({0U, 30U, 70U})},
-          .servers = random.one_of({2U, 3U, 3U, 3U, 4U, 4U, 5U}),
+          .servers = random.one_of({2U, 3U, 3U, 3U, 4U, 4U, 5U, 6U}),
           .hosts = random.between(2, 4),
           .storm = random.one_of({300ms, 1000ms, 2000ms, 3000ms}),
           .admin_actions = random.one_of({0U, 3U, 8U, 20U}),
           .faults = draw_faults(random),
           .poke_percent = random.one_of({0U, 20U, 80U}),
+          .cascades = random.percent(35),
           .restores_etcd = random.percent(4)};
 }
 

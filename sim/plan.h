@@ -15,6 +15,7 @@ struct Plan {
   uint32_t admin_actions = 0;
   std::vector<Fault> faults;
   uint32_t poke_percent = 0;
+  bool cascades = false;
   bool restores_etcd = false;  ///< The trial ends with etcd restored from an old snapshot.
 };
 

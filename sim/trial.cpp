@@ -2,6 +2,7 @@
 
 #include "checks/aftermath.h"
 #include "faults/ambush.h"
+#include "faults/cascade.h"
 #include "plan.h"
 
 namespace pagepool::sim {
@@ -21,7 +22,8 @@ class Trial {
         referee_(pool_, true),
         admin_(pool_, referee_, programs_),
         faults_(pool_, referee_, admin_, programs_),
-        ambush_(pool_, faults_, programs_) {}
+        ambush_(pool_, faults_, programs_),
+        cascade_(pool_, referee_, faults_, admin_, programs_) {}
 
   void run() {
     start();
@@ -76,7 +78,8 @@ class Trial {
                      [this, fault] { faults_.strike(fault, faults_.choose_victim()); });
       }
     }
-    const Time last_strike = world_.now() + plan_.storm + 1s;
+    if (plan_.cascades) world_.after(random_.up_to(plan_.storm / 2), [this] { cascade_.start(); });
+    const Time last_strike = world_.now() + plan_.storm + (plan_.cascades ? 3s : 1s);
     while (world_.now() < last_strike) tend();
     plan_.load.longest_pause = std::max<Duration>(plan_.load.longest_pause, 100ms);
     faults_.cease();
@@ -113,7 +116,8 @@ class Trial {
           if (admin_.fencing()) return "a fence has not taken hold";
           if (std::string harm = unrepaired(pool_, referee_.table()); !harm.empty()) return harm;
           const Json status = pool_.admin().ask({{"command", "status"}});
-          POOL_CHECK(!plan_.faults.empty() || world_.tally().contains("sim_drained_server_switched_off") ||
+          POOL_CHECK(!plan_.faults.empty() || plan_.cascades ||
+                         world_.tally().contains("sim_drained_server_switched_off") ||
                          status.at("evictions") == 0,
                      "a server was evicted with no fault");
           return admin_.tend_drains(status) ? "" : "a drain has not finished: " + status.dump();
@@ -179,6 +183,7 @@ class Trial {
   AdminWork admin_;
   Faults faults_;
   Ambush ambush_;
+  Cascade cascade_;
   bool status_asked_ = false;
 };
 

@@ -39,6 +39,10 @@ class Faults {
   void strike(Fault fault, Computer& victim);
   /// Any computer that runs something, and most often a server.
   [[nodiscard]] Computer& choose_victim();
+  /// Notes that a fault goes on for `length`, and says when it ends.
+  [[nodiscard]] Time until(Duration length);
+  [[nodiscard]] std::vector<Computer*> computers() const;
+  void cut(Computer& one, const std::vector<Computer*>& others, Time end, bool may_be_one_way);
   /// When the last fault so far ends.
   [[nodiscard]] Time ends() const { return ends_; }
   /// Causes no more, and tells the directory of the servers that are gone for good.
@@ -48,8 +52,6 @@ class Faults {
 
  private:
   [[nodiscard]] Duration draw_length();
-  [[nodiscard]] Time until(Duration length);
-  [[nodiscard]] std::vector<Computer*> computers() const;
   [[nodiscard]] std::vector<Actor*> actors_on(const Computer& computer) const;
   [[nodiscard]] Server* server_on(const Computer& computer) const;
   [[nodiscard]] Computer& partner_of(const Computer& victim);
@@ -57,7 +59,6 @@ class Faults {
   void kill(Computer& victim, bool silently);
   void declare_dead(const std::string& server);
   void pause(Computer& victim, Duration length, bool clock_stops);
-  void cut(Computer& one, const std::vector<Computer*>& others, Time end, bool may_be_one_way);
   void split(Computer& victim);
   void cut_from_directories(Computer& victim, Time end);
   void harm_links(Fault fault, const Computer& victim);

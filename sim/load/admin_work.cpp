@@ -13,18 +13,14 @@ AdminWork::AdminWork(Pool& pool, Referee& referee, std::deque<Program>& programs
 
 void AdminWork::do_something() {
   const uint64_t choice = random_.below(100);
-  if (choice < 50) return move_page();
+  if (choice < 50) return move_some_page();
   if (choice < 68) return drain("");
   if (choice < 74) return cancel_drain();
   if (choice < 80) return rebalance();
   if (choice < 86) return create_region();
   if (choice < 90) return drop_region();
-  if (choice < 94) {
-    if (const uint64_t host = random_.pick(programs_).client().id(); host != 0) {
-      ++fences_;
-      fence(host);
-    }
-  } else if (pool_.running_servers().size() < kMostServers) {
+  if (choice < 94) return fence(random_.pick(programs_));
+  if (pool_.running_servers().size() < kMostServers) {
     const std::string joined = pool_.add_server().name();
     if (random_.percent(50))
       pool_.world().after(random_.spread(1ms, 200ms), [this, joined] { drain(joined); });
@@ -77,11 +73,14 @@ bool AdminWork::tend_drains(const Json& status) {
   return finished;
 }
 
-void AdminWork::move_page() {
-  const Program& program = random_.pick(programs_);
+void AdminWork::move_some_page() {
+  const std::vector<PageKey>& pages = random_.pick(programs_).pages();
+  if (!pages.empty()) move_page(random_.percent(50) ? pages.front() : random_.pick(pages));
+}
+
+void AdminWork::move_page(PageKey key) {
   const std::vector<Server*> servers = pool_.running_servers();
-  if (program.pages().empty() || servers.empty()) return;
-  const PageKey key = random_.percent(50) ? program.pages().front() : random_.pick(program.pages());
+  if (servers.empty()) return;
   const auto& regions = referee_.table().table().regions();
   if (const auto region = regions.find(region_of(key)); region != regions.end()) {
     pool_.admin().call({{"command", "move"},
@@ -107,10 +106,16 @@ void AdminWork::create_region() {
 
 void AdminWork::drop_region() { random_.pick(programs_).drop_region(region_name(random_.between(1, 2))); }
 
-void AdminWork::fence(uint64_t host) {
+void AdminWork::fence(const Program& program) {
+  if (program.client().id() == 0) return;
+  ++fences_;
+  await_fence(program.client().id());
+}
+
+void AdminWork::await_fence(uint64_t host) {
   pool_.admin().call({{"command", "fence"}, {"host", host}}, [this, host](const Json& reply) {
     if (reply.at("ok") == true && reply.at("done") == false) {
-      return pool_.world().after(random_.spread(1ms, 100ms), [this, host] { fence(host); });
+      return pool_.world().after(random_.spread(1ms, 100ms), [this, host] { await_fence(host); });
     }
     --fences_;
     if (reply.at("ok") == false) return;

@@ -16,6 +16,8 @@ class AdminWork {
 
   void do_something();
   void create_region();
+  void move_page(PageKey key);
+  void fence(const Program& program);
   /// Drains a server, onto `replacement` if that is not empty.
   void drain(const std::string& replacement);
   /// Switches off those servers that `status` calls safe, where that was the plan. True if no drain is left.
@@ -27,10 +29,10 @@ class AdminWork {
 
  private:
   void cancel_drain();
-  void move_page();
+  void move_some_page();
   void rebalance();
   void drop_region();
-  void fence(uint64_t host);
+  void await_fence(uint64_t host);
 
   Pool& pool_;
   Referee& referee_;

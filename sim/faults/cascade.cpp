@@ -1,0 +1,77 @@
+#include "faults/cascade.h"
+
+namespace pagepool::sim {
+
+Cascade::Cascade(Pool& pool, Referee& referee, Faults& faults, AdminWork& admin,
+                 std::deque<Program>& programs)
+    : pool_(pool),
+      table_(referee.table()),
+      faults_(faults),
+      admin_(admin),
+      programs_(programs),
+      world_(pool.world()),
+      random_(world_.random()) {}
+
+void Cascade::start() {
+  const Program& castaway = programs_.front();
+  if (castaway.pages().empty()) return;
+  key_ = castaway.pages().front();
+  ends_ = faults_.until(pool_.settings().silence * random_.between(3, 9));
+  keep_using();
+  world_.after(random_.up_to(100ms), [this] { step(random_.between(2, 4)); });
+}
+
+void Cascade::keep_using() {
+  if (world_.now() >= ends_) return;
+  (random_.percent(50) ? programs_.front() : random_.pick(programs_)).poke(only(key_));
+  world_.after(random_.up_to(10ms), [this] { keep_using(); });
+}
+
+void Cascade::step(uint32_t steps_left) {
+  const Placement& placement = table_.placement(key_);
+  const Node* primary = pool_.node(placement.primary);
+  const Node* second = pool_.node(location_of(placement).backup);
+  if (steps_left == 0 || world_.now() >= ends_ || primary == nullptr) return;
+  Computer& victim = (second == nullptr || random_.percent(65) ? primary : second)->computer();
+  const uint64_t choice = random_.below(100);
+  if (choice < 40) {
+    maroon({&victim}, random_.percent(60) ? ends_ : soon());
+  } else if (choice < 60 && second != nullptr) {
+    maroon({&primary->computer(), &second->computer()}, ends_);
+  } else if (choice < 70) {
+    admin_.move_page(key_);
+  } else {
+    faults_.strike(random_.one_of({Fault::kKill, Fault::kKill, Fault::kPause, Fault::kCutDirectories}),
+                   victim);
+  }
+  if (random_.percent(15)) admin_.fence(programs_.front());
+  await_change(placement.epoch, world_.now() + 2 * pool_.settings().silence, steps_left - 1);
+}
+
+void Cascade::await_change(Epoch epoch, Time limit, uint32_t steps_left) {
+  if (table_.placement(key_).epoch == epoch && world_.now() < limit) {
+    world_.after(1ms, [=, this] { await_change(epoch, limit, steps_left); });
+  } else {
+    world_.after(random_.spread(50us, 100ms), [=, this] { step(steps_left); });
+  }
+}
+
+// Those who are marooned together stay in touch. The host hears of no newer placement.
+void Cascade::maroon(std::vector<Computer*> group, Time until) {
+  Computer& host = programs_.front().client().computer();
+  std::vector<Computer*> others = faults_.computers();
+  std::erase_if(others,
+                [&](Computer* other) { return other == &host || std::ranges::count(group, other) > 0; });
+  for (Computer* computer : group) {
+    const Time end = computer == group.front() ? until : random_.one_of({until, soon()});
+    faults_.cut(*computer, others, end, false);
+  }
+  if (!std::exchange(host_marooned_, true)) faults_.cut(host, others, ends_, false);
+}
+
+/// Long enough for an eviction, and no more.
+Time Cascade::soon() {
+  return std::min(ends_, world_.now() + pool_.settings().silence + random_.up_to(400ms));
+}
+
+}  // namespace pagepool::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "faults/faults.h"
+
+namespace pagepool::sim {
+
+/// Follows one page through several failovers. Each time that its placement changes, another of its servers
+/// is cut off, paused or killed. Those cut off keep in touch with one host, which so goes on using what the
+/// table has moved on from, while the other hosts write. Separate faults would almost never line up like
+/// this.
+class Cascade {
+ public:
+  Cascade(Pool& pool, Referee& referee, Faults& faults, AdminWork& admin, std::deque<Program>& programs);
+
+  void start();
+
+ private:
+  void step(uint32_t steps_left);
+  void await_change(Epoch epoch, Time limit, uint32_t steps_left);
+  void maroon(std::vector<Computer*> group, Time until);
+  [[nodiscard]] Time soon();
+  void keep_using();
+
+  Pool& pool_;
+  const CommittedTable& table_;
+  Faults& faults_;
+  AdminWork& admin_;
+  std::deque<Program>& programs_;
+  World& world_;
+  Random& random_;
+  PageKey key_ = 0;
+  Time ends_{};
+  bool host_marooned_ = false;
+};
+
+}  // namespace pagepool::sim
