@@ -57,3 +57,17 @@ default is four; `--chunks-per-worker` changes it.
 The graph is walked in the first process's own memory, after one scan of the table. Walking it in the pool would be a
 chain of 4.8 M dependent steps. With reading the input, this serial part is about 5 s of the job, so the demo reports
 the counting's time as well as the job's.
+
+## What a drain costs the job
+
+`make demo-ecoli`, three times on the same busy machine. Each figure is a median of runs that alternated, on a new pool
+each time. The target is at most 10% slower.
+
+| Load average | Runs of each | Without a drain | With one | |
+|---|---|---|---|---|
+| 60 to 160, shuffled pages | 3 | 12.8 s (10.4 to 17.8) | 14.8 s (11.9 to 23.1) | +16% |
+| 44 to 48 | 3 | 10.1 s (6.6 to 11.9) | 12.7 s (8.6 to 14.0) | +25% |
+| 25 to 59 | 5 | 8.1 s (6.6 to 9.6) | 8.1 s (7.6 to 10.0) | 0% |
+
+The runs without a drain differ among themselves by more than the target, so this neither meets it nor misses it. It
+needs a quiet machine. In the last two series the drain itself took 0.2 to 0.4 s.
