@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/host_messages.h"
+
 namespace pagepool::bench {
 namespace {
 
@@ -25,10 +27,6 @@ bool worth_retrying(Status status) {
 /// Otherwise a write in doubt stays so, and the next try is a new write.
 bool worth_resubmitting(const Request& request) {
   return request.status == Status::in_doubt && request.resolvable();
-}
-
-bool replaces_page(Operation operation) {
-  return operation == Operation::write || operation == Operation::write_if;
 }
 
 }  // namespace
@@ -150,7 +148,7 @@ void Generator::begin_call(Access& access) {
   access.value = kZeros;
   Request& request = access.request;
   request = {.operation = access.operation, .page = access.index * workload_.stride, .user = &access};
-  if (replaces_page(access.operation)) {
+  if (carries_page(access.operation)) {
     access.write = workload_.verifier.begin_write(access.index);
     access.value = access.write.value;
     access.contents.generate(request.page, access.value);
@@ -214,7 +212,7 @@ void Generator::on_result(Access& access, Time now) {
 
 void Generator::end_call(Access& access, Time now) {
   const Request& request = access.request;
-  if (replaces_page(access.operation) && !request.in_doubt) {
+  if (carries_page(access.operation) && !request.in_doubt) {
     workload_.verifier.end_write(access.index, access.write, request.ok());
   }
   const Verdict verdict = answered(request) ? judge(access) : Verdict::kRight;

@@ -13,6 +13,7 @@
 
 #include "bench/generator.h"
 #include "pagepool/pagepool.hpp"
+#include "runtime/system.h"
 
 namespace pagepool::bench {
 namespace {
@@ -55,12 +56,9 @@ void in_parallel(size_t count, Workload& workload, const Task& task) {
 }
 
 void pin_to_allowed_core(size_t thread) {
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof(cores), &cores);
-  const size_t chosen = thread % CPU_COUNT(&cores);
-  for (size_t core = 0, place = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores) && place++ != chosen) CPU_CLR(core, &cores);
-  }
+  const std::vector<uint32_t> usable = usable_cores();
+  cpu_set_t cores{};
+  CPU_SET(usable[thread % usable.size()], &cores);
   sched_setaffinity(0, sizeof(cores), &cores);
 }
 

@@ -2,14 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "pagepool/pagepool.hpp"
+#include "runtime/require.h"
 
 namespace pagepool::bench {
 namespace {
-
-void require(bool condition, const std::string& message) {
-  if (!condition) throw Error(Status::invalid, message);
-}
 
 void require_between(const char* name, double value, double least, double most) {
   require(least <= value && value <= most,

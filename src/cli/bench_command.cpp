@@ -4,6 +4,7 @@
 #include "cli/admin_client.h"
 #include "cli/commands.h"
 #include "cli/load_command.h"
+#include "runtime/units.h"
 
 namespace pagepool {
 namespace {
@@ -22,7 +23,7 @@ Region open_or_create(const BenchOptions& options) {
   Client client(options.client);
   if (options.size.bytes == 0) return client.open_region(options.region);
   try {
-    return client.create_region(options.region, (options.size.bytes - 1) / kPageSize + 1);
+    return client.create_region(options.region, pages_for(options.size.bytes));
   } catch (const Error& error) {
     if (error.status() != Status::exists) throw;
     return client.open_region(options.region);

@@ -2,6 +2,7 @@
 
 #include "client/session.h"
 #include "protocol/names.h"
+#include "runtime/require.h"
 
 namespace pagepool {
 namespace {
@@ -10,9 +11,6 @@ namespace {
 constexpr size_t kMostPlaces = kMostInFlight / 2;
 
 void check(const Options& options) {
-  const auto require = [](bool condition, const std::string& rule) {
-    if (!condition) throw Error(Status::invalid, rule);
-  };
   require(options.timeout.count() > 0, "timeout must be positive");
   require(options.directory_timeout.count() > 0, "directory_timeout must be positive");
   require(options.max_in_flight >= 1 && options.max_in_flight <= kMostPlaces,

@@ -19,15 +19,11 @@ constexpr uint32_t kTrustingPauses = 8;
 /// Writes wait rather than queue behind this much for a node that does not read.
 constexpr size_t kMostBacklog = size_t{4} << 20U;
 
-bool carries_page(Operation operation) {
-  return operation == Operation::write || operation == Operation::write_if;
-}
-
 bool is_well_formed(const Request& request) {
   if (request.timeout.count() < 0) return false;
   if (request.operation == Operation::read) return request.into != nullptr;
   if (carries_page(request.operation)) return request.from != nullptr;
-  return request.operation == Operation::fetch_add && request.offset % 8 == 0 && request.offset < kPageSize;
+  return request.operation == Operation::fetch_add && is_word_offset(request.offset);
 }
 
 }  // namespace

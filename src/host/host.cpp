@@ -20,9 +20,7 @@ bool is_valid(const RegionReply& reply) {
 
 std::string list_of(const std::vector<Address>& addresses) {
   std::string text;
-  for (const Address& address : addresses) {
-    text += fmt::format("{}{}:{}", text.empty() ? "" : ", ", address.host, address.port);
-  }
+  for (const Address& address : addresses) text += (text.empty() ? "" : ", ") + format_address(address);
   return text;
 }
 

@@ -30,8 +30,8 @@ struct Join {
   NodeProfile profile;
   uint64_t process = 0;  ///< Drawn at random by each start of a server, and shared by its shards.
   NodeId node{};         ///< Who the shard is, or none to become a new member.
-  NodeId
-      former{};  ///< Who it was last. With `process` and the shard's number, makes a repeated Join harmless.
+  /// Who it was last. With `process` and the shard's number, makes a repeated Join harmless.
+  NodeId former{};
   std::vector<NodeId> remnants;  ///< Its evicted selves whose copies it still has.
   Position position;             ///< Of the last View that it applied.
 };
@@ -53,8 +53,8 @@ struct View {
   /// Each change to a run whose old or new placement has a copy on this node, or a remnant of it in its
   /// lineage.
   std::vector<Run> runs;
-  uint64_t pages_per_second =
-      0;  ///< Limits each move and backup move that this node sends. Zero is no limit.
+  /// Limits each move and backup move that this node sends. Zero is no limit.
+  uint64_t pages_per_second = 0;
 };
 
 struct Evicted {
@@ -120,8 +120,8 @@ struct Filled {
 struct Enrol {
   static constexpr MessageType kType{70};
   std::string name;
-  uint64_t nonce =
-      0;          ///< Drawn at random by each client. Makes a repeated Enrol harmless, and proves `host`.
+  /// Drawn at random by each client. Makes a repeated Enrol harmless, and proves `host`.
+  uint64_t nonce = 0;
   HostId host{};  ///< None to become a new incarnation.
 };
 

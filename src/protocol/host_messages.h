@@ -50,7 +50,16 @@ struct Renewed {
   Instant sent{};
 };
 
-/// A write or write_if carries the page as its payload.
+/// Whether an Access has the page as its payload.
+[[nodiscard]] constexpr bool carries_page(Operation operation) {
+  return operation == Operation::write || operation == Operation::write_if;
+}
+
+/// Whether fetch_add may name this byte of a page.
+[[nodiscard]] constexpr bool is_word_offset(uint32_t offset) {
+  return offset % sizeof(uint64_t) == 0 && offset < kPageSize;
+}
+
 struct Access {
   static constexpr MessageType kType{14};
   uint64_t tag = 0;  ///< Names this attempt, and comes back in the Answer.

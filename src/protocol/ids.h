@@ -3,12 +3,12 @@
 
 #include <compare>
 #include <cstdint>
-#include <string>
 #include <type_traits>
 
 #include "base/bytes.h"
 #include "base/range_map.h"
 #include "pagepool/request.hpp"
+#include "protocol/address.h"
 
 namespace pagepool {
 
@@ -60,13 +60,6 @@ struct Version {
 struct Position {
   uint64_t term = 0;
   uint64_t index = 0;
-};
-
-struct Address {
-  std::string host;
-  uint16_t port = 0;
-
-  bool operator==(const Address&) const = default;
 };
 
 }  // namespace pagepool

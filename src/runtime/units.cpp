@@ -141,9 +141,4 @@ std::string format_size(uint64_t bytes) {
   return fmt::format("{:.4g} {}", number, kNames.at(unit));
 }
 
-std::string format_address(const Address& address) {
-  if (address.host.find(':') != std::string::npos) return fmt::format("[{}]:{}", address.host, address.port);
-  return fmt::format("{}:{}", address.host, address.port);
-}
-
 }  // namespace pagepool

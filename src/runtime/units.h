@@ -28,6 +28,5 @@ namespace pagepool {
 [[nodiscard]] std::string format_duration(Duration duration);
 /// Rounded for people: "1.5 GiB".
 [[nodiscard]] std::string format_size(uint64_t bytes);
-[[nodiscard]] std::string format_address(const Address& address);
 
 }  // namespace pagepool

@@ -7,6 +7,7 @@
 #include "cli/local/readiness.h"
 #include "cli/server_process.h"
 #include "pagepool/pagepool.hpp"
+#include "runtime/require.h"
 #include "runtime/settings_table.h"
 #include "runtime/units.h"
 
@@ -33,10 +34,6 @@ struct UpOptions {
   [[nodiscard]] bool shapes_pool() const { return servers || directories || !settings.empty(); }
   [[nodiscard]] bool shapes_server() const { return memory || shards || overcommit || first_cpu || cpus; }
 };
-
-void require(bool condition, const std::string& message) {
-  if (!condition) throw Error(Status::invalid, message);
-}
 
 Settings settings_of(const UpOptions& options) {
   Settings settings;

@@ -5,16 +5,13 @@
 #include "cli/operator/text.h"
 #include "cli/operator/waiting.h"
 #include "pagepool/pagepool.hpp"
+#include "runtime/require.h"
 #include "runtime/units.h"
 
 namespace pagepool {
 namespace {
 
 using nlohmann::json;
-
-void refuse_if(bool clash, const char* why) {
-  if (clash) throw Error(Status::invalid, why);
-}
 
 /// What drains and rebalancing both take.
 struct Pace {
@@ -27,8 +24,8 @@ struct Pace {
     const Command::Target rate_target("RATE", "", [this](std::string_view text) {
       if (text.ends_with("/s")) text.remove_suffix(2);
       rate = parse_size(text);
-      refuse_if(*rate > 0 && *rate < kPageSize,
-                "that is less than a page a second: give a unit, as in 400MB/s");
+      require(*rate == 0 || *rate >= kPageSize,
+              "that is less than a page a second: give a unit, as in 400MB/s");
     });
     command.option("--rate", rate_target, "The most to send, such as 400MB/s; 0 lifts the limit")
         .flag("--wait", wait, wait_help)
@@ -37,7 +34,7 @@ struct Pace {
   }
 
   void add_to(json& request) const {
-    refuse_if(pause && (resume || wait), "--pause goes with neither --resume nor --wait");
+    require(!(pause && (resume || wait)), "--pause goes with neither --resume nor --wait");
     if (rate) request["rate"] = *rate;
     if (pause || resume) request["paused"] = pause;
   }
@@ -56,11 +53,11 @@ json drain_request(const DrainOptions& options) {
   const Pace& pace = options.pace;
   json request = {{"command", options.cancel ? "cancel_drain" : "drain"}, {"server", options.server}};
   if (options.cancel) {
-    refuse_if(pace.rate || pace.pause || pace.resume || pace.wait || options.batch || options.dry_run,
-              "--cancel takes no other option");
+    require(!(pace.rate || pace.pause || pace.resume || pace.wait || options.batch || options.dry_run),
+            "--cancel takes no other option");
     return request;
   }
-  refuse_if(options.batch == 0U, "--batch must be at least 1");
+  require(options.batch != 0U, "--batch must be at least 1");
   pace.add_to(request);
   if (pace.pause || pace.resume) request["existing"] = true;
   if (options.replacement) request["replacement"] = *options.replacement;
@@ -111,7 +108,7 @@ struct RebalanceOptions {
 Exit rebalance(const Invocation& call, const RebalanceOptions& options) {
   json request = {{"command", "rebalance"}};
   options.pace.add_to(request);
-  refuse_if(options.on && options.off, "--on and --off exclude each other");
+  require(!(options.on && options.off), "--on and --off exclude each other");
   if (options.on || options.off) request["enabled"] = options.on;
   if (options.now || request.size() == 1) request["now"] = true;
   AdminClient admin(call.config());

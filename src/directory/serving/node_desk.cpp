@@ -101,8 +101,8 @@ bool NodeDesk::may_displace(LinkId link, const ServerEntry& server, const Join& 
   // While shards are missing, this may be one of them restarted, which another of its shards will prove.
   if (server.is_complete() && std::ranges::none_of(server.evicted, is_needed)) {
     const Address& address = server.members.front()->record.member.address;
-    refuse(link, fmt::format("the name {} is in use by the server at {}:{}", server.name(), address.host,
-                             address.port));
+    refuse(link,
+           fmt::format("the name {} is in use by the server at {}", server.name(), format_address(address)));
   }
   return false;
 }

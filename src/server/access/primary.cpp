@@ -8,10 +8,6 @@ namespace {
 /// Parked accesses are refused this much early, so that one pass serves many of them.
 constexpr Duration kDeadlineGrain = 1ms;
 
-bool carries_page(Operation operation) {
-  return operation == Operation::write || operation == Operation::write_if;
-}
-
 /// Adds to one word of `page` and returns what it was.
 uint64_t add_to_word(PageBuffer& page, uint32_t offset, uint64_t addend) {
   uint64_t previous = 0;
@@ -26,8 +22,7 @@ uint64_t add_to_word(PageBuffer& page, uint32_t offset, uint64_t addend) {
 bool Primary::is_well_formed(const Access& access, Bytes page) {
   return access.operation <= Operation::fetch_add &&
          page.size() == (carries_page(access.operation) ? kPageSize : 0) &&
-         (access.operation != Operation::fetch_add ||
-          (access.offset % sizeof(uint64_t) == 0 && access.offset < kPageSize)) &&
+         (access.operation != Operation::fetch_add || is_word_offset(access.offset)) &&
          (access.operation == Operation::read || access.sequence != 0) &&
          HostClock::is_plausible(access.sent);
 }

@@ -17,9 +17,9 @@ class Mender {
   [[nodiscard]] Health examine(PageKey key);
   /// The other copy has come.
   void on_page(const PageHeader& header, Bytes data);
-  /// Examines the next few pages, so that damage nobody reads is found while the other copy is good.
   /// The other node is being filled, and does not have the page yet.
   void on_absent(PageKey key);
+  /// Examines the next few pages, so that damage nobody reads is found while the other copy is good.
   void on_heartbeat();
 
  private:

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace pagepool {
+
+struct Address {
+  std::string host;
+  uint16_t port = 0;
+  bool operator==(const Address&) const = default;
+};
+
+/// As people type it: "10.0.0.1:7100", "name:7100" or "[::1]:7100".
+[[nodiscard]] inline std::string format_address(const Address& address) {
+  const bool is_ipv6 = address.host.find(':') != std::string::npos;
+  return (is_ipv6 ? '[' + address.host + ']' : address.host) + ':' + std::to_string(address.port);
+}
+
+}  // namespace pagepool
