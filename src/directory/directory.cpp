@@ -55,7 +55,6 @@ bool Directory::leads() const { return leader_ != nullptr; }
 bool Directory::is_current(Instant now) const { return ledger_->is_current(now); }
 const std::optional<std::string>& Directory::halted() const { return ledger_->halted(); }
 const Table& Directory::table() const { return ledger_->table(); }
-const RangeMap<Placement>& Directory::runs() const { return table().runs(); }
 bool Directory::is_settled() const { return ledger_->is_settled(); }
 
 DirectoryCounters Directory::counters() const {
@@ -64,7 +63,7 @@ DirectoryCounters Directory::counters() const {
   return counters;
 }
 
-std::string Directory::status(Instant /*now*/) const {
+std::string Directory::status() const {
   if (leader_) return leader_->status();
   return directory::to_text({{"ok", true}, {"leader", ledger_->leader_name()}, {"leads", false}});
 }

@@ -6,7 +6,6 @@
 
 #include "directory/store.h"
 #include "protocol/machine.h"
-#include "protocol/placement.h"
 #include "protocol/settings.h"
 
 namespace pagepool {
@@ -48,12 +47,10 @@ class Directory final : public Machine {
   [[nodiscard]] DirectoryCounters counters() const;
   /// The reply to the `status` command. It does not wait for a commit, so it is only for display.
   /// A standby gives only "leader" and "leads".
-  [[nodiscard]] std::string status(Instant now) const;
+  [[nodiscard]] std::string status() const;
 
   /// A standby's table is committed. A leader's is ahead of what is, unless is_settled().
   [[nodiscard]] const Table& table() const;
-  /// table()'s runs, for a caller that needs no more.
-  [[nodiscard]] const RangeMap<Placement>& runs() const;
   [[nodiscard]] bool is_settled() const;
 
   /// Starts no more moves, and never takes over. Once the moves in flight are done, a leader hands over.

@@ -44,7 +44,7 @@ TEST_F(Drains, BothKindsOfCopyLeaveEveryShardFromTheStartAndWithoutAPause) {
 TEST_F(Drains, ItIsNotSafeUntilThePrimariesHaveHeard) {
   drain();
   run_until([&] { return server("s0").usage.copies == 0; });
-  EXPECT_EQ(Json::parse(leader().directory.status(now))["servers"][0]["state"], "draining");
+  EXPECT_EQ(Json::parse(leader().directory.status())["servers"][0]["state"], "draining");
   run_until_drained();
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "directory/admin/json.h"
-#include "directory/planning/planner.h"
+#include "directory/planner.h"
 #include "directory/serving/host_desk.h"
 
 namespace pagepool::directory {

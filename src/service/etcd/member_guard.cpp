@@ -29,7 +29,8 @@ class Guard {
         own_(own),
         folders_(own.etcd_data),
         certificate_(cluster.secret, {own.etcd_client.host, own.etcd_peer.host}),
-        server_(own.etcd_client, {{kWaitingPath, [this] { return describe(); }}}, &certificate_) {
+        server_(own.etcd_client, {{kWaitingPath, [this] { return describe(); }}},
+                [this](SSL_CTX& context) { certificate_.require_on(context); }) {
     // Found out later, a port in use would already have cost the member its identity.
     std::ignore = listen_on(own.etcd_peer);
     certificate_.write_to(folders_.tls);

@@ -3,16 +3,14 @@
 #include <httplib.h>
 
 #include "runtime/system.h"
-#include "runtime/units.h"
-#include "service/etcd/certificate.h"
 
 namespace pagepool {
 namespace {
 
-std::unique_ptr<httplib::Server> make_server(const EtcdCertificate* certificate) {
-  if (certificate == nullptr) return std::make_unique<httplib::Server>();
-  return std::make_unique<httplib::SSLServer>([certificate](SSL_CTX& context) {
-    certificate->require_on(context);
+std::unique_ptr<httplib::Server> make_server(const TlsSetup& tls) {
+  if (!tls) return std::make_unique<httplib::Server>();
+  return std::make_unique<httplib::SSLServer>([tls](SSL_CTX& context) {
+    tls(context);
     return true;
   });
 }
@@ -30,8 +28,8 @@ HttpReply answer(const HttpPages& pages, const httplib::Request& request) {
 
 }  // namespace
 
-HttpServer::HttpServer(const Address& address, HttpPages pages, const EtcdCertificate* certificate)
-    : server_(make_server(certificate)) {
+HttpServer::HttpServer(const Address& address, HttpPages pages, const TlsSetup& tls)
+    : server_(make_server(tls)) {
   // The library's default is SO_REUSEPORT, under which a second process shares the port without an error.
   server_->set_socket_options([](int socket) {
     const int yes = 1;

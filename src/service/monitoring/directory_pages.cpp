@@ -57,7 +57,7 @@ Metrics directory_metrics(const Endpoint& endpoint, const Directory& directory) 
   metrics.add("directory_snapshots_total", "Snapshots of the table written.", counters.snapshots);
   metrics.add("directory_messages_total", "Messages received while leading.", counters.messages);
   metrics.add_endpoint(endpoint);
-  if (directory.leads()) add_pool(metrics, json::parse(directory.status(clock_now())));
+  if (directory.leads()) add_pool(metrics, json::parse(directory.status()));
   return metrics;
 }
 
@@ -70,8 +70,7 @@ HttpReply health_of(const Directory& directory) {
 
 HttpPages directory_pages(Loop& loop, const Endpoint& endpoint, const Directory& directory,
                           const std::function<bool()>& etcd_member_up) {
-  HttpPages pages =
-      dashboard_pages([&] { return sample(loop, [&] { return directory.status(clock_now()); }); });
+  HttpPages pages = dashboard_pages([&] { return sample(loop, [&] { return directory.status(); }); });
   pages["/metrics"] = [&, etcd_member_up] {
     Metrics metrics = sample(loop, [&] { return directory_metrics(endpoint, directory); });
     metrics.add("etcd_member_up", "1 if the etcd member beside this directory is in a quorum.",

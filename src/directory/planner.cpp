@@ -1,4 +1,4 @@
-#include "directory/planning/planner.h"
+#include "directory/planner.h"
 
 namespace pagepool::directory {
 
