@@ -1,7 +1,7 @@
 # The directory's log holds changes, not decisions
 
-**Problem.** The design asked for a replicated state machine in which evicting a server is "one small commit,
-however many entries it changes". That means logging the decision ("evict s0") and having every standby work out
+**Problem.** The first plan was a replicated state machine in which evicting a server is one small commit,
+however many entries it changes. That means logging the decision ("evict s0") and having every standby work out
 the new placements itself. The placements then depend on the chooser, so a standby of another version would reach
 another table from the same log, in silence, during exactly the rolling upgrade that operators are told is safe.
 The chooser also wants to know who is in touch, which only the leader does.

@@ -28,7 +28,7 @@ session therefore keeps two, one of them at least a lease term old.
 
 ## A fence in place of an acknowledgement
 
-The customer's protocol waits for every holder to acknowledge a revocation. One stopped host would then hold a drain
+The plain protocol waits for every holder to acknowledge a revocation. One stopped host would then hold a drain
 for a whole lease. Since the server checks every access anyway, a holder that misses `revoke_deadline` is fenced:
 the server forgets all its mappings and refuses it until it acknowledges a revocation of everything. This reuses the
 `Revoke` message, and a stopped host costs each source shard one deadline.

@@ -1,7 +1,7 @@
 # Modelling the protocol
 
-The replication rules rested on reasoning, and two reviews had each found holes in them. They were modelled
-while the server was being written, from docs/protocol.md alone.
+The replication rules rested on reasoning, which had already had to be corrected twice. They were modelled from
+docs/protocol.md alone, without the server's code.
 
 ## What it found
 
@@ -15,7 +15,7 @@ rule was added.
 | An eviction is committed before the runs change, so for a moment no lineage names the remnant, and its heir frees it | `KEEPING_NAMED_REMNANT` | 23 |
 | The check against the host's clock fails if both clocks stand still | An assumption in docs/promises.md | 1.3 M |
 
-The cheap check against a stopped clock, which the design left unchecked, holds under that assumption.
+The cheap check against a stopped clock holds under that assumption.
 
 ## How the searches were kept small
 
