@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <vector>
 
 namespace pagepool {
@@ -50,7 +51,7 @@ void BlockDevice::read_part(uint64_t offset, std::span<std::byte> into) {
   std::array<std::byte, kPageSize> page{};
   Request read = Request::read(region_, offset / kPageSize, page);
   run({&read, 1});
-  std::ranges::copy(std::span(page).subspan(offset % kPageSize, into.size()), into.begin());
+  std::memcpy(into.data(), &page[offset % kPageSize], into.size());
 }
 
 void BlockDevice::write_part(uint64_t offset, std::span<const std::byte> from) {
@@ -59,7 +60,7 @@ void BlockDevice::write_part(uint64_t offset, std::span<const std::byte> from) {
   do {
     Request read = Request::read(region_, offset / kPageSize, page);
     run({&read, 1});
-    std::ranges::copy(from, page.begin() + offset % kPageSize);
+    std::memcpy(&page[offset % kPageSize], from.data(), from.size());
     write = Request::write_if(region_, read.page, page, read.version);
     run({&write, 1});
   } while (write.status == Status::conflict);

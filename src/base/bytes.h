@@ -2,12 +2,18 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 namespace pagepool {
 
 using Bytes = std::span<const std::byte>;
 using MutableBytes = std::span<std::byte>;
+
+/// Copies `from` to the start of `to`. With GCC 12, std::ranges::copy would move one byte at a time.
+inline void copy_bytes(MutableBytes to, Bytes from) {
+  if (!from.empty()) std::memcpy(to.data(), from.data(), from.size());
+}
 
 /// CRC32C of `bytes`, continuing from the checksum `seed`.
 [[nodiscard]] uint32_t crc32c(Bytes bytes, uint32_t seed = 0);

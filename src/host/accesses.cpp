@@ -76,6 +76,29 @@ void Accesses::submit(Request& request, uint64_t cookie, Instant now) {
   attempt(slot, now);
 }
 
+// Queued writes to a hot page would each wait a round trip for their turn, and only the last one's bytes
+// matter.
+Slot Accesses::combine(Slot front) {
+  const auto is_plain = [](const Flight& flight) {
+    return flight.request->operation == Operation::write && !flight.rerun;
+  };
+  for (Slot next = parts_.writes.behind(front); next != kNoSlot; next = parts_.writes.behind(front)) {
+    Flight& earlier = flights_[front];
+    Flight& later = flights_[next];
+    // They end together, so neither may lose much of its time to the other's deadline.
+    const bool end_alike = std::chrono::abs(later.deadline - earlier.deadline) <
+                           std::min(earlier.span(), later.span()) / kLastAttemptFraction;
+    if (!is_plain(earlier) || !is_plain(later) || !end_alike || earlier.superseded == kMostSuperseded) break;
+    earlier.state = Flight::State::kSuperseded;
+    later.earlier = front;
+    later.superseded = earlier.superseded + 1;
+    later.due = later.deadline = std::min(earlier.deadline, later.deadline);
+    front = parts_.writes.dequeue(front);
+    parts_.network.note("host_writes_combined");
+  }
+  return front;
+}
+
 void Accesses::attempt(Slot slot, Instant now) {
   Flight& flight = flights_[slot];
   Request& request = *flight.request;
@@ -141,7 +164,7 @@ void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {
                       .mapped = link.grants.find(flight.key) != nullptr,
                       .verify = flight.verify,
                       .sequence = flight.writes() ? parts_.writes.number(slot) : 0,
-                      .operand = request.operand,
+                      .operand = request.operation == Operation::write ? flight.superseded : request.operand,
                       .offset = request.operation == Operation::fetch_add ? request.offset : 0,
                       .checksum = flight.checksum};
   parts_.network.send(link.id, access,
@@ -258,8 +281,26 @@ void Accesses::finish(Slot slot, Status status, Instant now) {
   if (flight.writes()) {
     if (const Slot next = parts_.writes.dequeue(slot); next != kNoSlot) unblocked_.push_back(next);
   }
+  finish_superseded(flight, now);
+  release(slot, now);
+}
+
+void Accesses::finish_superseded(const Flight& last, Instant now) {
+  const Request& outcome = *last.request;
+  for (Slot slot = last.earlier; slot != kNoSlot; slot = flights_[slot].earlier) {
+    Request& request = *flights_[slot].request;
+    request.status = outcome.status;
+    request.in_doubt = outcome.in_doubt;
+    request.ticket = outcome.in_doubt ? WriteOrder::unresolvable_ticket(request) : 0;
+    if (outcome.ok()) request.version = outcome.version - (last.superseded - flights_[slot].superseded);
+    release(slot, now);
+  }
+}
+
+void Accesses::release(Slot slot, Instant now) {
+  Flight& flight = flights_[slot];
   parts_.waits.record(now - flight.submitted);
-  completed_.push_back({&request, flight.cookie});
+  completed_.push_back({flight.request, flight.cookie});
   flight.state = Flight::State::kFree;
   free_.push_back(slot);
 }
@@ -277,7 +318,7 @@ void Accesses::reroute(Instant now) {
 
 void Accesses::refuse_all(Instant now) {
   for (Slot slot = 0; slot < flights_.size(); ++slot) {
-    if (flights_[slot].state != Flight::State::kFree) finish(slot, parts_.lease.refusal(), now);
+    if (flights_[slot].is_live()) finish(slot, parts_.lease.refusal(), now);
   }
   unblocked_.clear();
   parts_.writes.forget_doubts();
@@ -288,7 +329,7 @@ Instant Accesses::on_turn(Instant now) {
     wake_ = kNever;
     for (Slot slot = 0; slot < flights_.size(); ++slot) {
       const Flight& flight = flights_[slot];
-      if (flight.state == Flight::State::kFree) continue;
+      if (!flight.is_live()) continue;
       if (now >= flight.deadline) {
         time_out(slot, now);
       } else if (now >= flight.due) {
@@ -301,7 +342,7 @@ Instant Accesses::on_turn(Instant now) {
   while (!unblocked_.empty()) {
     const Slot slot = unblocked_.back();
     unblocked_.pop_back();
-    if (flights_[slot].state == Flight::State::kQueued) attempt(slot, now);
+    if (flights_[slot].state == Flight::State::kQueued) attempt(combine(slot), now);
   }
   return wake_;
 }

@@ -47,8 +47,10 @@ class Accesses {
 
  private:
   struct Flight {
-    enum class State : uint8_t { kFree, kQueued, kPaused, kSent };
+    enum class State : uint8_t { kFree, kQueued, kPaused, kSent, kSuperseded };
 
+    /// A superseded write is not: it only waits to be given the outcome of the one that stands for it.
+    [[nodiscard]] bool is_live() const { return state != State::kFree && state != State::kSuperseded; }
     [[nodiscard]] bool writes() const { return request->operation != Operation::read; }
     [[nodiscard]] Duration span() const { return deadline - submitted; }
 
@@ -64,6 +66,8 @@ class Accesses {
     Epoch epoch{};
     Instant sent{};
 
+    uint32_t superseded = 0;  ///< How many earlier writes it stands for.
+    Slot earlier = kNoSlot;   ///< The last of those.
     uint32_t checksum = 0;
     uint32_t pauses = 0;
     State state = State::kFree;
@@ -75,6 +79,7 @@ class Accesses {
 
   [[nodiscard]] Status check(const Request& request) const;
   [[nodiscard]] Slot take_slot();
+  [[nodiscard]] Slot combine(Slot front);
   void attempt(Slot slot, Instant now);
   [[nodiscard]] NodeLink* route(Flight& flight, const Location& location, Instant now);
   void send(Slot slot, NodeLink& link, Epoch epoch, Instant now);
@@ -84,6 +89,8 @@ class Accesses {
   void on_not_here(Slot slot, bool named, Instant now);
   void time_out(Slot slot, Instant now);
   void finish(Slot slot, Status status, Instant now);
+  void finish_superseded(const Flight& last, Instant now);
+  void release(Slot slot, Instant now);
 
   Parts parts_;
   Duration default_timeout_;

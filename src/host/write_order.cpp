@@ -27,6 +27,10 @@ bool WriteOrder::is_rerun(const Request& request) {
   return request.in_doubt && ((request.ticket ^ fingerprint_of(request)) & kFingerprintBits) == 0;
 }
 
+uint64_t WriteOrder::unresolvable_ticket(const Request& request) {
+  return fingerprint_of(request) & kFingerprintBits;
+}
+
 uint64_t WriteOrder::ticket_for(const Doubt& doubt) const {
   return Request::kResolvable | (doubt.fingerprint & kFingerprintBits) |
          ((doubt.sequence ^ nonce_) & kSequenceBits);

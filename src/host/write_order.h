@@ -27,6 +27,7 @@ class WriteOrder {
 
   /// Joins the page's queue. True if it is at the front.
   [[nodiscard]] bool enqueue(Slot slot, PageKey key);
+  [[nodiscard]] Slot behind(Slot slot) const { return writes_[slot].behind; }
   /// Gives a rerun at the front the number that it had. False if that is forgotten.
   [[nodiscard]] bool resume(Slot slot, const Request& request);
   /// The number of a write at the front that is about to be sent. A new one abandons the page's doubt.
@@ -38,6 +39,8 @@ class WriteOrder {
 
   /// Makes `request`'s ticket say that its outcome cannot be had.
   static void give_up(Request& request) { request.ticket &= ~Request::kResolvable; }
+  /// The same for a write that has no ticket yet.
+  [[nodiscard]] static uint64_t unresolvable_ticket(const Request& request);
   void forget_doubts();
 
   [[nodiscard]] Confirmation confirmation() const;

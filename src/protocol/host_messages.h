@@ -60,6 +60,8 @@ struct Renewed {
   return offset % sizeof(uint64_t) == 0 && offset < kPageSize;
 }
 
+inline constexpr uint64_t kMostSuperseded = 4096;
+
 struct Access {
   static constexpr MessageType kType{14};
   uint64_t tag = 0;  ///< Names this attempt, and comes back in the Answer.
@@ -71,6 +73,8 @@ struct Access {
   bool mapped = false;    ///< The host holds this node's grant for the page.
   bool verify = false;    ///< An earlier answer failed its checksum, so check the stored page and mend it.
   uint64_t sequence = 0;  ///< Numbers the host's writes from 1. Every attempt at one write has the same.
+  /// As in Request. For a plain write, how many of the host's earlier writes it supersedes: they were never
+  /// sent, take effect just before it, and each count as a version.
   uint64_t operand = 0;
   uint32_t offset = 0;
   uint32_t checksum = 0;

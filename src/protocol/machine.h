@@ -1,7 +1,6 @@
 // The seam between protocol logic and the world. The runtime and the simulator both implement Network.
 #pragma once
 
-#include <cstring>
 #include <string_view>
 
 #include "base/time.h"
@@ -55,8 +54,7 @@ class Network {
 
   template <typename Message>
   void send(LinkId link, const Message& message, Bytes payload = {}) {
-    const MutableBytes room = start(link, message, payload.size());
-    if (!payload.empty()) std::memcpy(room.data(), payload.data(), payload.size());
+    copy_bytes(start(link, message, payload.size()), payload);
   }
 
   /// `size` more bytes at the end of the link's queue, for one whole frame.

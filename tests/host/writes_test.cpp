@@ -48,6 +48,32 @@ TEST_F(Writes, OnePagesWritesGoOneAtATimeInOrder) {
   EXPECT_EQ(later.previous, 41);
 }
 
+TEST_F(Writes, QueuedPlainWritesGoAsOneAndEachGetsAVersion) {
+  Request second = Request::write(region, 5, buffer);
+  Request third = Request::write(region, 5, buffer);
+  for (Request* request : {&write, &second, &third, &later}) submit(*request);
+  answer(kA, access_at(kA), Verdict::kDone, 1);
+  const Access combined = access_at(kA);
+  EXPECT_EQ(combined.operand, 1);
+  answer(kA, combined, Verdict::kDone, 3);
+  EXPECT_EQ(outcome(second), "ok");
+  EXPECT_EQ(second.version, 2);
+  EXPECT_EQ(third.version, 3);
+  EXPECT_EQ(access_at(kA).operation, Operation::fetch_add);
+}
+
+TEST_F(Writes, ASupersededWriteInDoubtIsNeverSentAgain) {
+  Request second = Request::write(region, 5, buffer);
+  Request third = Request::write(region, 5, buffer);
+  for (Request* request : {&write, &second, &third}) submit(*request);
+  answer(kA, access_at(kA), Verdict::kDone, 1);
+  access_at(kA);
+  pass(100ms);
+  EXPECT_EQ(outcome(second), "in_doubt");
+  EXPECT_TRUE(third.resolvable());
+  expect_unknown(second);
+}
+
 TEST_F(Writes, AQueuedWriteThatRunsOutOfTimeLeavesTheQueueWhole) {
   Request last = Request::fetch_add(region, 5, 16, 1);
   later.timeout = 10ms;

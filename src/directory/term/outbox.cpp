@@ -16,7 +16,7 @@ void Outbox::release() {
     if (held.frame.empty()) {
       network_.close(held.link);
     } else {
-      std::ranges::copy(held.frame, network_.append(held.link, held.frame.size()).begin());
+      copy_bytes(network_.append(held.link, held.frame.size()), held.frame);
     }
   }
 }

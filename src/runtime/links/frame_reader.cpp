@@ -42,12 +42,12 @@ FrameReader::Arrival FrameReader::read_rest(int socket, MutableBytes shared) {
 
 void FrameReader::keep(Bytes start, size_t size, ChunkPool& pool) {
   if (start.size() < sizeof(FrameHeader)) {
-    std::ranges::copy(start, stub_.begin());
+    copy_bytes(stub_, start);
     stub_size_ = start.size();
     return;
   }
   frame_ = pool.take(size);
-  std::ranges::copy(start, frame_.extend(start.size()).begin());
+  copy_bytes(frame_.extend(start.size()), start);
   missing_ = size - start.size();
 }
 

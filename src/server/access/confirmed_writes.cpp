@@ -35,8 +35,8 @@ void ConfirmedWrites::start_sweep() {
 
 void ConfirmedWrites::on_turn() {
   if (!sweeping_) return;
-  sweeping_ = context_.copies.records.sweep([&](HostId host, uint64_t sequence) {
-    return contains(host, sequence) || context_.table.roster.is_retired(host);
+  sweeping_ = context_.copies.records.sweep([&](const WriteRecord& record) {
+    return contains(record.host, record.sequence) || context_.table.roster.is_retired(record.host);
   });
   if (sweeping_) context_.turn_by(context_.now);
 }

@@ -23,6 +23,7 @@ bool Primary::is_well_formed(const Access& access, Bytes page) {
   return access.operation <= Operation::fetch_add &&
          page.size() == (carries_page(access.operation) ? kPageSize : 0) &&
          (access.operation != Operation::fetch_add || is_word_offset(access.offset)) &&
+         (access.operation != Operation::write || access.operand <= kMostSuperseded) &&
          (access.operation == Operation::read || access.sequence != 0) &&
          HostClock::is_plausible(access.sent);
 }
@@ -103,8 +104,9 @@ std::optional<Primary::Progress> Primary::answer_if_seen(const Call& call) {
   const Access& access = call.access;
   const HostId host = call.session.host;
   Replicator::Write* unfinished = parts_.replicator.last_from(host, access.key);
-  const auto record =
-      unfinished != nullptr ? unfinished->record : context_.copies.records.find(access.key, host);
+  const auto record = unfinished != nullptr
+                          ? unfinished->record
+                          : context_.copies.records.find_from(access.key, host, access.sequence);
 
   if (parts_.confirmed.contains(host, access.sequence) || (record && access.sequence < record->sequence)) {
     context_.network.note("abandoned_write_refused");
@@ -133,17 +135,18 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
 
   const uint64_t count = before ? before->stamp.version.count : 0;
   const bool conflict = access.operation == Operation::write_if && access.operand != count;
+  const uint64_t after = count + 1 + (access.operation == Operation::write ? access.operand : 0);
   auto write = parts_.replicator.blank();
-  write->record = {access.key, call.session.host, access.sequence, conflict ? count : count + 1, 0, conflict};
-  write->stamp = {{placement.epoch, count + 1}, access.checksum};
+  write->record = {access.key, call.session.host, access.sequence, conflict ? count : after, 0, conflict};
+  write->stamp = {{placement.epoch, after}, access.checksum};
   write->reply_to = {call.session.link, access.tag};
   if (access.operation == Operation::fetch_add) {
     write->data.fill(std::byte{0});
-    if (before) std::ranges::copy(before->data, write->data.begin());
+    if (before) copy_bytes(write->data, before->data);
     write->record.previous = add_to_word(write->data, access.offset, access.operand);
     write->stamp.checksum = page_checksum(access.key, write->data);
   } else if (!conflict) {
-    std::ranges::copy(call.page, write->data.begin());
+    copy_bytes(write->data, call.page);
   }
   parts_.replicator.start(std::move(write), placement);
   ++context_.counters.writes;
@@ -190,7 +193,7 @@ void Primary::park(const Call& call) {
       Parked{call.session.link, call.access, call.pings_before, context_.now + patience});
   if (!call.page.empty()) {
     parked.page = buffers_.take();
-    std::ranges::copy(call.page, parked.page->begin());
+    copy_bytes(*parked.page, call.page);
   }
   first_deadline_ = std::min(first_deadline_, parked.deadline);
   context_.turn_by(first_deadline_);

@@ -1,70 +1,59 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include "protocol/peer_messages.h"
 
 namespace pagepool {
 
-/// The outcome of each host's latest finished write to each page, until the host has no more use for it.
+/// The outcomes of finished writes, until their hosts have no more use for them.
+/// Nearly all are dropped unread, so keeping one is an append, and it is finding one that takes a search.
 class WriteRecords {
  public:
-  [[nodiscard]] std::optional<WriteRecord> find(PageKey key, HostId host) const {
-    const auto it = records_.find({key, host});
-    return it == records_.end() ? std::nullopt : std::optional(whole(*it));
-  }
+  void keep(const WriteRecord& record);
+  /// The host's latest write to the page, if its number is `sequence` or higher.
+  [[nodiscard]] std::optional<WriteRecord> find_from(PageKey key, HostId host, uint64_t sequence) const;
+  void append_to(std::vector<WriteRecord>& out, Range range) const;
+  void erase(Range range);
 
-  /// Keeps `record` unless that host's later write to the page is known.
-  void keep(const WriteRecord& record) {
-    Outcome& outcome = records_[{record.key, record.host}];
-    if (record.sequence > outcome.sequence)
-      outcome = {record.sequence, record.version, record.previous, record.conflict};
-  }
-
-  void append_to(std::vector<WriteRecord>& out, Range range) const {
-    for (auto it = from(range.first); it != records_.end() && it->first.first < range.end; ++it)
-      out.push_back(whole(*it));
-  }
-
-  void erase(Range range) { records_.erase(from(range.first), from(range.end)); }
-
-  /// Looks at the next few records and drops those for which `spent(host, sequence)`. False at the end of a
-  /// pass.
+  /// Looks at the next few records and drops those that are `spent`. False at the end of a pass.
   template <typename Spent>
   [[nodiscard]] bool sweep(Spent spent) {
-    constexpr int kRecordsPerSweep = 64;
-    auto it = records_.lower_bound(swept_to_);
-    for (int count = 0; count < kRecordsPerSweep && it != records_.end(); ++count) {
-      it = spent(it->first.second, it->second.sequence) ? records_.erase(it) : std::next(it);
+    constexpr size_t kRecordsPerSweep = 256;
+    auto it = buckets_.lower_bound(swept_to_);
+    for (size_t count = 0; count < kRecordsPerSweep && it != buckets_.end(); it = drop_from(it, spent)) {
+      count += it->second.size() + 1;
     }
-    swept_to_ = it == records_.end() ? Key{} : it->first;
-    return it != records_.end();
+    swept_to_ = it == buckets_.end() ? 0 : it->first;
+    if (it != buckets_.end()) return true;
+    absl::erase_if(highest_, [&](const auto& entry) {
+      return spent(WriteRecord{.host = entry.first, .sequence = UINT64_MAX});
+    });
+    return false;
   }
 
-  [[nodiscard]] size_t size() const { return records_.size(); }
+  [[nodiscard]] size_t size() const { return size_; }
 
  private:
-  using Key = std::pair<PageKey, HostId>;
-  struct Outcome {
-    uint64_t sequence = 0;
-    uint64_t version = 0;
-    uint64_t previous = 0;
-    bool conflict = false;
-  };
-  using Map = absl::btree_map<Key, Outcome>;
+  static constexpr uint64_t kBucketPages = 1024;
+  using Buckets = absl::btree_map<uint64_t, std::vector<WriteRecord>>;
 
-  [[nodiscard]] Map::const_iterator from(PageKey key) const { return records_.lower_bound({key, HostId{}}); }
-  [[nodiscard]] static WriteRecord whole(const Map::value_type& entry) {
-    const auto& [key, outcome] = entry;
-    return {key.first, key.second, outcome.sequence, outcome.version, outcome.previous, outcome.conflict};
+  /// Returns the next bucket.
+  template <typename Test>
+  Buckets::iterator drop_from(Buckets::iterator bucket, Test test) {
+    size_ -= std::erase_if(bucket->second, test);
+    return bucket->second.empty() ? buckets_.erase(bucket) : std::next(bucket);
   }
 
-  Map records_;
-  Key swept_to_;
+  Buckets buckets_;
+  /// No record of the host has a higher number, which spares a new write the search.
+  absl::flat_hash_map<HostId, uint64_t> highest_;
+  uint64_t swept_to_ = 0;
+  size_t size_ = 0;
 };
 
 }  // namespace pagepool

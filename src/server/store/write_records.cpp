@@ -1,0 +1,40 @@
+#include "server/store/write_records.h"
+
+namespace pagepool {
+
+void WriteRecords::keep(const WriteRecord& record) {
+  buckets_[record.key / kBucketPages].push_back(record);
+  uint64_t& highest = highest_[record.host];
+  highest = std::max(highest, record.sequence);
+  ++size_;
+}
+
+std::optional<WriteRecord> WriteRecords::find_from(PageKey key, HostId host, uint64_t sequence) const {
+  const auto highest = highest_.find(host);
+  if (highest == highest_.end() || highest->second < sequence) return std::nullopt;
+  const auto bucket = buckets_.find(key / kBucketPages);
+  if (bucket == buckets_.end()) return std::nullopt;
+  std::optional<WriteRecord> latest;
+  for (const WriteRecord& record : bucket->second) {
+    const bool is_later = latest ? record.sequence > latest->sequence : record.sequence >= sequence;
+    if (record.key == key && record.host == host && is_later) latest = record;
+  }
+  return latest;
+}
+
+void WriteRecords::append_to(std::vector<WriteRecord>& out, Range range) const {
+  for (auto it = buckets_.lower_bound(range.first / kBucketPages);
+       it != buckets_.end() && it->first * kBucketPages < range.end; ++it) {
+    std::ranges::copy_if(it->second, std::back_inserter(out),
+                         [&](const WriteRecord& record) { return range.contains(record.key); });
+  }
+}
+
+void WriteRecords::erase(Range range) {
+  auto it = buckets_.lower_bound(range.first / kBucketPages);
+  while (it != buckets_.end() && it->first * kBucketPages < range.end) {
+    it = drop_from(it, [&](const WriteRecord& record) { return range.contains(record.key); });
+  }
+}
+
+}  // namespace pagepool
