@@ -41,3 +41,9 @@ The recorder shares no code with `pagepool bench`, so a mistake in the retry log
   p99 was 46 to 110 ms: repairs do not yield to accesses on a link that is full.
 - A server died of SIGHUP, which Linux sends to a process group that is orphaned while a member is stopped.
   Each process now has its own session.
+
+## The first soak
+
+Twenty minutes, 517 faults and 5.2 M calls, all linearizable. Beyond their pages, two servers went from 27.5 MB to
+29 MB, the directories from 17.3 MB to 19.2 MB, and a host from 13.4 MB to 14.8 MB. Descriptors did not grow. The
+soak allows 16 MiB, so it cannot tell a high-water mark of that size from a slow leak.

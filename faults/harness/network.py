@@ -10,7 +10,7 @@ from collections.abc import Iterable
 
 from faults.harness.waiting import log, require, wait_for
 
-ROUTER = "10.77.0.1"
+ROUTER = "10.213.0.1"
 RULES = """
 table ip faults {
   set cut { type ipv4_addr . ipv4_addr; }
@@ -22,7 +22,7 @@ table ip faults {
 
 def address_of(machine: str) -> str:
     """A machine's name is d, s or h, for directory, server or host, and a number."""
-    return f"10.77.{'dsh'.index(machine[0]) + 1}.{int(machine[1:]) + 1}"
+    return f"10.213.{'dsh'.index(machine[0]) + 1}.{int(machine[1:]) + 1}"
 
 
 def run(*command: str, script: str | None = None) -> str:
