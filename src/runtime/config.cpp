@@ -172,7 +172,6 @@ class ConfigReader {
 
   static std::string setting_text(const SettingEntry& entry, const toml::node& node) {
     if (node.is_integer()) return std::to_string(node.as_integer()->get());
-    if (node.is_boolean()) return node.as_boolean()->get() ? "true" : "false";
     if (node.is_string() && entry.is_duration()) return node.as_string()->get();
     const std::string example = entry.text(Settings{});
     throw Error(Status::invalid,

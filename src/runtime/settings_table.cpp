@@ -48,21 +48,14 @@ void parse_into(Duration& value, std::string_view text, const SettingEntry& entr
                           format_duration(Duration(std::min(entry.most, 365 * kDay)))));
 }
 
-template <std::unsigned_integral Number>
-void parse_into(Number& value, std::string_view text, const SettingEntry& entry) {
-  value = parse_count(text, std::min<uint64_t>(entry.most, std::numeric_limits<Number>::max()));
+void parse_into(uint32_t& value, std::string_view text, const SettingEntry& entry) {
+  value = parse_count(text, std::min<uint64_t>(entry.most, UINT32_MAX));
   if (value < entry.least)
     throw Error(Status::invalid, fmt::format("'{}' is less than {}", text, entry.least));
 }
 
-void parse_into(bool& value, std::string_view text, const SettingEntry& /*entry*/) {
-  if (text != "true" && text != "false")
-    throw Error(Status::invalid, fmt::format("'{}' is not true or false", text));
-  value = text == "true";
-}
-
 std::string text_of(Duration value) { return format_duration(value); }
-std::string text_of(std::integral auto value) { return fmt::format("{}", value); }
+std::string text_of(uint32_t value) { return fmt::format("{}", value); }
 
 size_t edit_distance(std::string_view from, std::string_view to) {
   std::vector<size_t> row(to.size() + 1);

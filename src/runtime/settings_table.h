@@ -12,7 +12,7 @@ namespace pagepool {
 
 struct SettingEntry {
   std::string_view name;
-  std::variant<Duration Settings::*, uint32_t Settings::*, uint64_t Settings::*, bool Settings::*> member;
+  std::variant<Duration Settings::*, uint32_t Settings::*> member;
   /// The bounds of a number, or of a duration in nanoseconds.
   uint64_t least = 1;
   uint64_t most = UINT64_MAX;

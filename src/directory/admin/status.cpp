@@ -107,7 +107,7 @@ Json Admin::describe(const ServerEntry& server) const {
   return {{"name", server.name()},
           {"state", state_of(server)},
           {"zone", profile.zone},
-          {"address", address.host + ":" + std::to_string(address.port)},
+          {"address", format_address(address)},
           {"shards", profile.shards},
           {"in_touch", term_.watch.is_in_touch(server)},
           {"copies", server.members.empty() ? copies_left_on(server) : server.usage.copies},
