@@ -17,22 +17,31 @@ class AccessWindow {
 
   void on_sent() { ++awaited_; }
 
-  void on_answered(bool promptly) {
-    --awaited_;
-    if (promptly && limit_ < kUnlimited) ++limit_;
-  }
-
-  /// Attempts that were under way together count as one sign of overload.
-  void on_given_up(bool overdue, Instant sent, Instant now) {
-    if (overdue && sent >= halved_at_) {
-      limit_ = std::max(std::min(limit_, awaited_) / 2, 1U);
-      halved_at_ = now;
+  /// `span` is the time that the call was given. The limit steers the node's queue well short of it: waiting
+  /// for the next timeout would waste a whole queue of work each time.
+  void on_answered(Instant sent, Duration span, Instant now) {
+    if (limit_ != kUnlimited) {
+      if (now - sent > span / 4) halve(sent, now);
+      if (now - sent < span / 16 && ++limit_ > kAmple) limit_ = kUnlimited;
     }
     --awaited_;
   }
 
+  void on_given_up(bool overdue, Instant sent, Instant now) {
+    if (overdue) halve(sent, now);
+    --awaited_;
+  }
+
  private:
+  static constexpr uint32_t kAmple = 1024;
   static constexpr uint32_t kUnlimited = UINT32_MAX;
+
+  /// Attempts that were under way together count as one sign of overload.
+  void halve(Instant sent, Instant now) {
+    if (sent < halved_at_) return;
+    limit_ = std::max(std::min(limit_, awaited_) / 2, 1U);
+    halved_at_ = now;
+  }
 
   uint32_t awaited_ = 0;
   uint32_t limit_ = kUnlimited;

@@ -197,7 +197,7 @@ bool Accesses::on_answer(NodeLink& link, const Answer& answer, Bytes payload, In
   Flight& flight = flights_[slot];
   if (flight.state != Flight::State::kSent || flight.tag != answer.tag) return true;  // Its call has ended.
   if (flight.link != link.id || answer.verdict > Verdict::kFull) return false;
-  link.window.on_answered(now - flight.sent < flight.span() / 4);
+  link.window.on_answered(flight.sent, flight.span(), now);
   if (answer.verdict <= Verdict::kConflict) return on_outcome(slot, answer, payload, now);
   if (!payload.empty()) return false;
 
