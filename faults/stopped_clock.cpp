@@ -1,5 +1,6 @@
 // Preloaded into a process to make its CLOCK_BOOTTIME miss a pause, as a paused virtual machine's may.
 // $MISSED_TIME_FILE holds the nanoseconds missed so far. The test raises it while the process is stopped.
+// With $SHARED_CLOCK, the path of a network namespace, it also claims to have that machine's clock.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -9,6 +10,7 @@
 #include <cstdint>
 #include <cstdlib>
 #include <ctime>
+#include <string_view>
 
 namespace {
 
@@ -37,4 +39,11 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const int64_t shown = time->tv_sec * kSecond + time->tv_nsec - before;
   *time = {shown / kSecond, shown % kSecond};
   return 0;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t readlink(const char* path, char* target, size_t size) noexcept {
+  const char* shared = secure_getenv("SHARED_CLOCK");
+  if (shared != nullptr && std::string_view(path).ends_with("/ns/net")) path = shared;
+  return syscall(SYS_readlinkat, AT_FDCWD, path, target, size);
 }

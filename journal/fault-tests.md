@@ -27,7 +27,9 @@ The recorder shares no code with `pagepool bench`, so a mistake in the retry log
   new place from the source, so none got ahead of it. `verdict_kept_from_the_source` was written to hold a
   verdict back, and catches it.
 - With the default read lease, stopping both a primary's clock and its reader's gives a stale read, as the model
-  says. With `read_lease = "0s"` it does not.
+  says. Leases are now trusted only on clocks that cannot both stop, and the scenario passes with default settings.
+- That change turned leases off between the tests' machines, which only a planted bug that was no longer caught
+  revealed. The readers of a deposed primary now claim the backup's clock, so that they are served under a lease.
 
 ## False alarms
 
@@ -38,7 +40,7 @@ The recorder shares no code with `pagepool bench`, so a mistake in the retry log
 - `overlapping_faults` twice took over 60 s to heal. In the run that was examined, evictions had left one server
   with 92% of the primaries, so the hosts alone asked for about 89 of the 100 Mbit/s that the scenario allowed it.
   The repair was 92% done and moving. The slow link is now lifted with the other faults. Meanwhile the hosts'
-  p99 was 46 to 110 ms: repairs do not yield to accesses on a link that is full.
+  p99 was 46 to 110 ms: repairs did not yet yield to accesses on a link that is full.
 - A server died of SIGHUP, which Linux sends to a process group that is orphaned while a member is stopped.
   Each process now has its own session.
 

@@ -41,7 +41,10 @@ class Network:
         """The start of a command that runs on `machine`, which is made if it is new."""
         if machine not in self.namespaces:
             self._add(machine)
-        return ["nsenter", f"--net=/proc/{self.namespaces[machine]}/ns/net"]
+        return ["nsenter", f"--net={self.path_of(machine)}"]
+
+    def path_of(self, machine: str) -> str:
+        return f"/proc/{self.namespaces[machine]}/ns/net"
 
     def _add(self, machine: str) -> None:
         holder = self.namespaces[machine] = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid

@@ -1,9 +1,11 @@
 """Deposed primaries, and failures of one server after another."""
 
+import os
 import random
 import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 from faults.harness.pool import DIRECTORIES, REGION, Pool, Shape
 from faults.harness.trial import Trial
@@ -23,8 +25,12 @@ def depose_beside_a_reader(trial: Trial, pause: bool, pause_reader: bool = False
     pool = trial.pool
     primary = pool.locate(0)["primary"]
     writer = trial.load("h1", hot=[0])
+    if not pause_reader:
+        # In virtual machines, only a reader that shares the backup's clock is served under a lease.
+        os.environ["SHARED_CLOCK"] = trial.network.path_of(pool.locate(0)["backup"])
     reader = trial.load("h9", "--reads", 1, "--hot-share", 1, "--rate", 500, hot=[0],
-                        stopping_clock=pause_reader)
+                        stopping_clock=True)
+    os.environ.pop("SHARED_CLOCK", None)
     paused = [reader.process] * pause_reader + [pool[primary]] * pause
     for process in paused:
         process.pause()
@@ -46,16 +52,19 @@ def primary_cut_off_with_a_reader(trial: Trial) -> None:
 
 
 def primary_paused(trial: Trial, stopping_clocks: bool) -> None:
-    """It wakes to reads on the reader's old link, and the second time on a new one."""
+    """It wakes to reads on the reader's old link, and the last time on a new one. Each wake tests the
+    lease only if the primary gets a processor before its own clock ends it, so there are several."""
     trial.start(Shape(stopping_clocks=stopping_clocks))
-    for seconds in (0.2, 2):
+    for seconds in (0.2, 0.3, 2):
         depose_beside_a_reader(trial, pause=True, seconds=seconds)
     trial.finish()
 
 
 def primary_and_reader_clocks_stop(trial: Trial) -> None:
-    """No clock is left to tell that a lease is over, so there must be none."""
-    trial.start(Shape(stopping_clocks=True, settings={"read_lease": "0s"}))
+    """No clock is left to tell that a lease is over, so none may be trusted."""
+    # On bare metal the pool rightly trusts clocks not to stop, so only the setting can say otherwise.
+    virtual = "hypervisor" in Path("/proc/cpuinfo").read_text()
+    trial.start(Shape(stopping_clocks=True, settings={} if virtual else {"read_lease": "0s"}))
     trial.load("h2")
     depose_beside_a_reader(trial, pause=True, pause_reader=True)
     trial.finish()
