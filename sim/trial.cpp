@@ -39,7 +39,10 @@ class Trial {
  private:
   /// Runs the world until `missing` has nothing to say.
   void await(const std::function<std::string()>& missing, Duration interval = 50ms) {
-    const bool done = world_.run_until([&] { return missing().empty(); }, kPatience, interval);
+    // A move of one page at a time takes two commits for each.
+    const Duration commits =
+        2 * plan_.shape.etcd_latency * static_cast<int64_t>(referee_.table().table().pages());
+    const bool done = world_.run_until([&] { return missing().empty(); }, kPatience + commits, interval);
     POOL_CHECK(done, "a minute without faults, and {}", missing());
   }
 
@@ -120,7 +123,7 @@ class Trial {
                          world_.tally().contains("sim_drained_server_switched_off") ||
                          status.at("evictions") == 0,
                      "a server was evicted with no fault");
-          return admin_.tend_drains(status) ? "" : "a drain has not finished: " + status.dump();
+          return admin_.tend_drains(status) ? "" : "a drain has not finished: " + status.at("servers").dump();
         },
         kTendingInterval);
   }

@@ -78,6 +78,7 @@ struct Heat {
 struct Report {
   static constexpr MessageType kType{54};
   /// The node has applied the table up to this index, and has no unfinished write of a host retired by then.
+  /// Its leases to the nodes evicted by then have run out.
   uint64_t settled = 0;
   std::vector<NodeId> suspects;  ///< Partners that are silent, or whose link broke and has not come back.
   uint64_t pages_held = 0;

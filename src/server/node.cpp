@@ -143,7 +143,9 @@ void Node::heartbeat() {
 }
 
 void Node::report() {
-  if (!replicator_.any_from_retired_host()) settled_ = applied_;
+  // An evicted primary that still reads under our lease does not show the unfinished writes that we hold.
+  if (!replicator_.any_from_retired_host() && context_.now >= callers_.evicted_leases_end())
+    settled_ = applied_;
   const ShardCounters& counters = context_.counters;
   Report report{settled_, partners_.suspects(), context_.frames.used(), counters.reads + counters.writes,
                 counters.pages_sent};

@@ -95,10 +95,9 @@ bool HostDesk::fence(HostId host) {
   // An evicted primary may still hold a write of the host, until its backups have stopped listening to it.
   const uint64_t index =
       std::max(fences_.try_emplace(host, totals.index).first->second, totals.last_eviction);
-  bool beyond_reach = term_.table.copies_on_evicted_nodes() > 0;
-  term_.table.for_each_damaged([&, fates = term_.fates()](Range /*range*/, const Placement& run) {
-    beyond_reach = beyond_reach || transition::may_take_unseen_writes(run, fates);
-  });
+  // Evicted nodes that have not heard of it may still be serving, and a merge takes up what they hold.
+  const bool beyond_reach =
+      term_.table.copies_on_evicted_nodes() > 0 || !term_.table.merging_by_region().empty();
   return !beyond_reach && std::ranges::all_of(term_.table.nodes(), [&](const auto& listed) {
     return listed.second.evicted() || term_.watch.contact(listed.first).settled >= index;
   });

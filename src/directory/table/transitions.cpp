@@ -155,11 +155,6 @@ std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Rec
   return run;
 }
 
-bool may_take_unseen_writes(const Placement& run, const Fates& fate) {
-  return run.condition == Condition::kMerging && run.sources.empty() &&
-         fate(run.lineage.keeper) != Fate::kDead;
-}
-
 bool can_fold(const Placement& left, const Placement& right) {
   return is_idle(left) && is_idle(right) && left.extent == right.extent && left.primary == right.primary &&
          left.backup == right.backup;

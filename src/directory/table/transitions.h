@@ -43,10 +43,6 @@ using Recruit = std::function<NodeId(NodeId beside)>;
 [[nodiscard]] std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit,
                                                    Epoch next);
 
-/// Whether evicted nodes that have not heard of it may be finishing writes among themselves, which a merge
-/// would then take up.
-[[nodiscard]] bool may_take_unseen_writes(const Placement& run, const Fates& fate);
-
 [[nodiscard]] bool can_fold(const Placement& left, const Placement& right);
 [[nodiscard]] Placement fold(Placement left, const Placement& right, Epoch next);
 
