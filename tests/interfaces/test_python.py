@@ -4,6 +4,8 @@ import os
 import pickle
 import re
 import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -178,3 +180,18 @@ def test_a_child_process_needs_its_own_client(pool, client, region):
             os._exit(0)
     os.waitpid(child, 0)
     assert region.fetch_add(0, 0, 0) == 10
+
+
+def test_a_program_exits_cleanly_while_daemon_threads_read(pool, region):
+    program = """
+import sys, threading, time, pagepool
+region = pagepool.Client(sys.argv[1], timeout=30).open_region(sys.argv[2])
+def prefetch():
+    while True:
+        region.read(0, bytearray(pagepool.PAGE_SIZE))
+for _ in range(8):
+    threading.Thread(target=prefetch, daemon=True).start()
+time.sleep(0.2)
+"""
+    command = [sys.executable, "-c", program, pool.config, region.name]
+    assert subprocess.run(command, timeout=60).returncode == 0

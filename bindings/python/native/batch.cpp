@@ -4,6 +4,8 @@
 #include <string>
 #include <utility>
 
+#include "without_gil.h"
+
 namespace pagepool::python {
 namespace {
 
@@ -56,7 +58,7 @@ Batch::Batch(const Request& model, const std::vector<uint64_t>& pages, const std
 bool Batch::run(Client& client) {
   if (std::exchange(running_, true)) throw Error(Status::invalid, "another thread is running this call");
   {
-    const py::gil_scoped_release released;
+    const WithoutGil released;
     if (std::exchange(started_, true)) {
       run_unfinished(client);
     } else {

@@ -3,17 +3,18 @@
 #include <pybind11/stl.h>
 
 #include "batch.h"
+#include "without_gil.h"
 
 namespace pagepool::python {
 namespace {
 
 namespace py = pybind11;
-using WithoutGil = py::call_guard<py::gil_scoped_release>;
+using Waits = py::call_guard<WithoutGil>;
 
 /// Leaving the pool waits for the network, and happens wherever Python drops the last reference.
 struct CloseWithoutGil {
   void operator()(Client* client) const {
-    const py::gil_scoped_release released;
+    const WithoutGil released;
     delete client;
   }
 };
@@ -21,7 +22,7 @@ using ClientHolder = std::unique_ptr<Client, CloseWithoutGil>;
 
 ClientHolder connect(std::string config, std::string name, int64_t timeout_us, int64_t directory_timeout_us,
                      size_t max_in_flight) {
-  const py::gil_scoped_release released;
+  const WithoutGil released;
   return ClientHolder(new Client({.config = std::move(config),
                                   .name = std::move(name),
                                   .timeout = std::chrono::microseconds(timeout_us),
@@ -101,12 +102,12 @@ void declare_client(py::module_& module) {
 
   py::class_<Client, ClientHolder>(module, "Client")
       .def(py::init(&connect))
-      .def("create_region", &Client::create_region, WithoutGil())
-      .def("open_region", &Client::open_region, WithoutGil())
-      .def("drop_region", &Client::drop_region, WithoutGil())
-      .def("list_regions", &Client::list_regions, WithoutGil())
-      .def("renew", &Client::renew, WithoutGil())
-      .def("id", &Client::id, WithoutGil());
+      .def("create_region", &Client::create_region, Waits())
+      .def("open_region", &Client::open_region, Waits())
+      .def("drop_region", &Client::drop_region, Waits())
+      .def("list_regions", &Client::list_regions, Waits())
+      .def("renew", &Client::renew, Waits())
+      .def("id", &Client::id, Waits());
 }
 
 }  // namespace
