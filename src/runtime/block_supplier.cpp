@@ -52,7 +52,13 @@ class BlockSupplier::Source final : public BlockSource {
     supplier_.work_.notify_one();
   }
 
-  void discard(MutableBytes pages) override { madvise(pages.data(), pages.size(), MADV_DONTNEED); }
+  /// madvise() rounds a length up to the system's pages. Where those are 64 KiB, that would wipe neighbours.
+  void discard(MutableBytes pages) override {
+    const auto unit = static_cast<size_t>(getpagesize());
+    void* first = pages.data();
+    size_t size = pages.size();
+    if (std::align(unit, unit, first, size) != nullptr) madvise(first, size - size % unit, MADV_DONTNEED);
+  }
 
   /// Keeps a quarter of what the shard took since the last review.
   void review() {
