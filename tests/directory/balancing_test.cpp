@@ -101,6 +101,19 @@ TEST_F(Balancing, CanBeTurnedOffPausedAndRunOnce) {
   EXPECT_EQ(outside_band(), std::pair(0.0, 0.0));
 }
 
+TEST_F(Balancing, GoesOnWhileADrainIsBlocked) {
+  start(6);
+  create("r", 100'000);
+  for (const char* name : {"s1", "s2"}) set_state(name, FakeShard::State::kPaused);
+  run_for(5s);
+  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s0"}})["ok"], true);
+  run_for(5s);
+  add_server("new");
+  run_for(20s);
+  ASSERT_GT(server("s0").usage.copies, 0) << "pages that await s1 and s2 cannot leave";
+  EXPECT_GT(server("new").usage.copies, 0.9 * server("s3").usage.copies);
+}
+
 TEST_F(Balancing, HotPagesLeaveAnOverloadedServerAndReturnWhenTheyCool) {
   settings.pin_time = 30s;
   start(4);

@@ -53,7 +53,7 @@ void Drainer::run() {
   absl::erase_if(drains_, [&](const auto& drain) { return !term_.table.servers().contains(drain.first); });
   for (const auto& [id, server] : term_.table.servers()) {
     if (!server.is_draining()) continue;
-    Drain& drain = drains_[id];
+    Drain& drain = drains_.try_emplace(id, Drain{.last_unblocked = term_.now()}).first->second;
     // Reports of the last moves come a little after their end.
     if (term_.now() - drain.last_active <= term_.settings.silence) drain.progress.pages_sent += newly_sent;
     drain.progress.blocked = {};
@@ -62,7 +62,6 @@ void Drainer::run() {
 }
 
 void Drainer::advance(const ServerEntry& server, Drain& drain) {
-  busy_ = busy_ || server.usage.copies > 0;
   // One at a time from each shard, so that a rate limit is shared out.
   for (bool started = true; started;) {
     started = false;
@@ -72,11 +71,15 @@ void Drainer::advance(const ServerEntry& server, Drain& drain) {
   }
   if (server.usage.leaving > 0) {
     drain.last_active = term_.now();
-  } else if (term_.table.damaged_pages() > 0) {
-    drain.progress.blocked = "waiting for pages that are short of copies to be repaired";
   } else if (drain.allowance.permits(term_, server.record.drain.bytes_per_second)) {
-    drain.progress.blocked = "waiting for a server that is in touch and has room";
+    drain.progress.blocked = term_.table.damaged_pages() > 0
+                                 ? "waiting for pages that are short of copies to be repaired"
+                                 : "waiting for a server that is in touch and has room";
   }
+  if (drain.progress.blocked.empty()) drain.last_unblocked = term_.now();
+  // A drain may stay blocked for good, and rebalancing may be what makes room for it.
+  const bool is_stuck = term_.now() - drain.last_unblocked > term_.settings.rebalance_delay;
+  busy_ = busy_ || (server.usage.copies > 0 && !is_stuck);
 }
 
 bool Drainer::start_one(const NodeEntry& node, bool primary, Drain& drain) {

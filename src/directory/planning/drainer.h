@@ -18,7 +18,7 @@ class Drainer {
   void set_order(const ServerEntry& server, DrainOrder order);
   void run();
 
-  /// Some drain has copies left and is not paused.
+  /// Some drain has copies left, is not paused, and has not been blocked for Settings::rebalance_delay.
   [[nodiscard]] bool is_busy() const { return busy_; }
   [[nodiscard]] DrainProgress progress(const ServerEntry& server) const;
   [[nodiscard]] bool is_safe_to_switch_off(const ServerEntry& server) const;
@@ -28,6 +28,7 @@ class Drainer {
     DrainProgress progress;
     Allowance allowance;
     Instant last_active{};
+    Instant last_unblocked{};
   };
 
   void advance(const ServerEntry& server, Drain& drain);
