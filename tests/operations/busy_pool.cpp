@@ -23,6 +23,16 @@ BusyPool::BusyPool(int servers, Words options) : LocalPool(with_servers(servers,
   json({"region", "create", "still", "--size", size});
   json({"put", "still", dir() / "still"});
   json({"bench", "--region", "busy", "--size", size, "--fill-only"});
+  start_load();
+}
+
+void BusyPool::restart_load() {
+  check();
+  json({"bench", "--region", "busy", "--fill-only"});
+  start_load();
+}
+
+void BusyPool::start_load() {
   load_.emplace(command({"bench", "--region", "busy", "--filled", "--sole-writer", "--hosts", "8",
                          "--threads", "1", "--rate", "1000", "--duration", "0", "--name", "load", "--json"}));
   EXPECT_TRUE(eventually([this] { return load_->err().find("running on") != std::string::npos; }))

@@ -21,7 +21,11 @@ class BusyPool : public LocalPool {
   BusyPool(const BusyPool&) = delete;
   BusyPool& operator=(const BusyPool&) = delete;
 
+  /// Checks the load so far, and starts new hosts, which read the pool's file afresh.
+  void restart_load();
+
  private:
+  void start_load();
   void check();
 
   std::optional<Child> load_;

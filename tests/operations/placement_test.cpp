@@ -21,8 +21,7 @@ bool is_even(const LocalPool& pool) {
 }
 
 TEST(Rebalance, EvensOutAServerOfAnotherSizeWithNoCommand) {
-  // Load is measured over a second or two. With a shorter delay, moves for load would join the count.
-  const BusyPool pool(3, {"--set", "rebalance_delay=2s"});
+  const BusyPool pool(3, {"--set", "rebalance_delay=200ms"});
   const std::string added = pool.add_server({"--memory", "256MiB"});
   ASSERT_TRUE(eventually([&] { return is_even(pool); })) << pool.run({"status"}).out;
   const double least = 2.0 * BusyPool::kPages * 2 / 5;

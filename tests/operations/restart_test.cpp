@@ -1,3 +1,4 @@
+#include "runtime/config.h"
 #include "tests/operations/busy_pool.h"
 
 namespace pagepool {
@@ -15,19 +16,46 @@ bool becomes_healthy(const LocalPool& pool, const std::string& process, const st
   return eventually([&] { return fetch(pool, process, path).code == 0; });
 }
 
+void restart_directory_machine(const LocalPool& pool, const std::string& number) {
+  stop_and_start(pool, "d" + number);
+  stop_and_start(pool, "etcd" + number);
+  ASSERT_TRUE(becomes_healthy(pool, "d" + number, "/health/etcd") && becomes_healthy(pool, "d" + number));
+}
+
 TEST(RollingRestart, OfEveryProcessFailsNoAccessAndRisksNoPage) {
   const BusyPool pool;
-  for (const std::string number : {"0", "1", "2"}) {
-    stop_and_start(pool, "d" + number);
-    stop_and_start(pool, "etcd" + number);
-    ASSERT_TRUE(becomes_healthy(pool, "d" + number, "/health/etcd") && becomes_healthy(pool, "d" + number));
-  }
+  for (const char* number : {"0", "1", "2"}) restart_directory_machine(pool, number);
   for (const std::string server : {"s0", "s1", "s2", "s3"}) {
     stop_and_start(pool, server);
     EXPECT_THAT(pool.log(server), HasSubstr("safe to switch off"));
     EXPECT_EQ(pool.run({"status", "--check"}).code, 0);
     EXPECT_EQ(server_in(pool, server).at("state"), "up");
   }
+}
+
+// The steps are those of docs/operations.md.
+TEST(Replacement, OfADirectoryMachineAtANewAddressFailsNoAccess) {
+  const TemporaryFolder new_disk;
+  std::optional<Child> member;
+  std::optional<Child> directory;
+  BusyPool pool;
+  for (const char* process : {"d2", "etcd2"}) pool.signal(process, SIGKILL);
+  PortReservation ports(kDirectoryPorts);
+  Config config = load_config(pool.config());
+  config.directories[2] = numbered_directory(2, {kLoopback, ports.take(kDirectoryPorts)}, new_disk.path());
+  write_text(pool.config(), format_config(config));
+
+  member.emplace(pool.command({"etcd", "--name", "d2"}));
+  ASSERT_TRUE(eventually([&] { return member->err().find("starting etcd") != std::string::npos; }));
+  for (const char* number : {"0", "1"}) restart_directory_machine(pool, number);
+  for (const char* server : {"s0", "s1", "s2", "s3"}) stop_and_start(pool, server);
+  pool.restart_load();
+  directory.emplace(pool.command({"directory", "--name", "d2"}));
+
+  // Only the new directory can lead, and only with the new member's vote.
+  for (const char* process : {"d0", "d1", "etcd0"}) pool.signal(process, SIGKILL);
+  ASSERT_TRUE(eventually([&] { return directory->err().find("leading") != std::string::npos; }));
+  pool.json({"drain", "s0", "--wait"});
 }
 
 TEST(Sigterm, LeavesAServerServingIfItCannotBeDrained) {
