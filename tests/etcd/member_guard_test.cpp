@@ -45,6 +45,14 @@ TEST_F(MemberGuard, AnOldDiskAndALaggingMemberCannotOutvoteTheLeader) {
   expect_the_commit_to_survive();
 }
 
+TEST_F(MemberGuard, KeepsTheShellsSettingsFromEtcd) {
+  kill(2);
+  Words words{"env", "ETCD_NAME=other", "ETCD_CONFIG_FILE=" + (folder() / "missing").string()};
+  std::ranges::copy(start_command(2), std::back_inserter(words));
+  const Child member(words);
+  EXPECT_TRUE(all_serve()) << member.err();
+}
+
 TEST_F(MemberGuard, AnEmptyDiskAndALaggingMemberCannotOutvoteTheLeader) {
   commit_behind_the_back_of_member_2();
   remove_all(disk(1));

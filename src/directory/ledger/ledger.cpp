@@ -6,8 +6,9 @@ namespace pagepool {
 namespace {
 
 // How often each happens in Settings::takeover.
-constexpr int kIdleCommits = 5;
-constexpr int kPolls = 6;
+constexpr int kIdleCommits = 3;
+constexpr int kIdlePolls = 3;
+constexpr int kBusyPolls = 6;  ///< While the table changes, when a late takeover would hold up moves.
 constexpr int kRetries = 60;
 
 }  // namespace
@@ -93,6 +94,7 @@ void Ledger::on_read(const StoreAnswer& answer, Instant now) {
   if (progress == LedgerReader::Progress::kBehind) return;
   if (!table_.extends(known_))
     return halt(describe_lost_history("this directory", known_, table_.position()));
+  if (known_.index != table_.position().index) changed_at_ = now;
   known_ = table_.position();
   leader_name_ = reader_.head().leader;
   caught_up_ = now;
@@ -109,7 +111,8 @@ void Ledger::consider_takeover(Instant now) {
   const bool vacant =
       !watched_head_ || head.resigned || head.position.term == own_term_ || asked_ >= deadline;
   if (!vacant || !ambitious_) {
-    next_request_ = now + settings_.takeover / kPolls;
+    const bool busy = now - changed_at_ < 2 * settings_.takeover;
+    next_request_ = now + settings_.takeover / (busy ? kBusyPolls : kIdlePolls);
     if (ambitious_) next_request_ = std::min(next_request_, deadline);
     return;
   }

@@ -57,7 +57,8 @@ class Ledger {
   Instant commit_begun_{};
   Instant asked_{};
 
-  Position known_;  ///< The latest that this process has seen committed.
+  Position known_;        ///< The latest that this process has seen committed.
+  Instant changed_at_{};  ///< When a read last brought changes.
   uint64_t own_term_ = 0;
   std::string leader_name_;
   std::optional<std::string> watched_head_;

@@ -29,20 +29,23 @@ std::string listen_url(const Address& address) {
 }
 
 Arguments arguments_for(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more) {
-  // An election should be over before the call that was lost with the old leader times out.
-  const auto heartbeat_ms = std::clamp<int64_t>(cluster.patience / 15ms, 1, 5000);
+  // An election should be over before the call that was lost with the old leader times out. Heartbeats are
+  // much of what an idle member does, and five to an election timeout are the fewest that etcd allows.
+  const auto heartbeat_ms = std::clamp<int64_t>(2 * cluster.patience / 15ms, 1, 10'000);
   Arguments all{
       "etcd", "--name=" + own.name, "--advertise-client-urls=" + url_of(own.etcd_client),
       "--initial-advertise-peer-urls=" + url_of(own.etcd_peer),
       "--listen-peer-urls=" + listen_url(own.etcd_peer), "--initial-cluster-token=" + cluster.token,
       fmt::format("--heartbeat-interval={}", heartbeat_ms),
-      fmt::format("--election-timeout={}", heartbeat_ms * 10), "--pre-vote=true",
+      fmt::format("--election-timeout={}", heartbeat_ms * 5), "--pre-vote=true",
       // The guard sees a quorum for itself, where this check would wait five seconds.
       "--strict-reconfig-check=false",
       // The directory never reads an old revision. Small batches keep commits from waiting.
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=5s",
       "--experimental-compaction-batch-limit=250", "--snapshot-count=10000", "--max-wals=2",
       "--max-snapshots=2",
+      // A commit is safe once it is in the log, so an idle member need seldom write its database.
+      "--backend-batch-interval=5s", "--backend-batch-limit=200",
       // The certificate is the proof. A machine may dial from an address that it does not listen on.
       "--experimental-peer-skip-client-san-verification=true",
       // At "warn", etcd logs a line for each write that comes through the gateway.
@@ -65,7 +68,20 @@ std::vector<char*> pointers_to(Arguments& arguments) {
   return pointers;
 }
 
+/// etcd would reach its peers through https_proxy, refuse to start if ETCD_NAME is set, and drop every flag,
+/// those for TLS too, in favour of ETCD_CONFIG_FILE.
+Arguments clean_environment() {
+  Arguments kept;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    if (text.starts_with("PATH=") || text.starts_with("ETCD_UNSUPPORTED_ARCH=")) kept.emplace_back(text);
+  }
+  return kept;
+}
+
 pid_t start_child(Arguments arguments) {
+  Arguments environment = clean_environment();
+  const auto variables = pointers_to(environment);
   const auto pointers = pointers_to(arguments);
   const pid_t parent = getpid();
   const pid_t child = fork();
@@ -73,7 +89,7 @@ pid_t start_child(Arguments arguments) {
   if (child > 0) return child;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   closefrom(STDERR_FILENO + 1);
-  if (getppid() == parent) execvp(pointers[0], pointers.data());
+  if (getppid() == parent) execvpe(pointers[0], pointers.data(), variables.data());
   _exit(127);
 }
 
@@ -95,7 +111,8 @@ Arguments voter_command(const EtcdCluster& cluster, const DirectoryEntry& own) {
 void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more_flags) {
   Arguments arguments = voter_command(cluster, own);
   arguments.insert(arguments.end(), more_flags.begin(), more_flags.end());
-  execvp("etcd", pointers_to(arguments).data());
+  Arguments environment = clean_environment();
+  execvpe("etcd", pointers_to(arguments).data(), pointers_to(environment).data());
   throw_errno("cannot run etcd");
 }
 

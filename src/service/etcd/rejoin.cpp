@@ -1,9 +1,11 @@
 #include "service/etcd/rejoin.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <thread>
 
+#include "runtime/system.h"
 #include "service/etcd/member_process.h"
 
 namespace pagepool {
@@ -90,6 +92,9 @@ bool rejoin_as_learner(const EtcdCluster& cluster, const DirectoryEntry& own, st
     }
   }
   std::filesystem::rename(folders.learner, folders.voter);
+  // Otherwise a power cut could leave this voter with what looks like an empty disk.
+  if (fsync(open_file(own.etcd_data, O_RDONLY | O_DIRECTORY).get()) != 0)
+    throw_errno("cannot write " + own.etcd_data.string());
   return true;
 }
 
