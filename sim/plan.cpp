@@ -40,6 +40,7 @@ Plan draw_plan(Random& random) {
                              .socket_buffer = random.one_of<size_t>({8 << 10, 256 << 10})},
                     .etcd_latency = random.one_of({1ms, 1ms, 8ms}),
                     .most_shards = random.one_of({1U, 1U, 2U}),
+                    .virtual_percent = random.one_of({0U, 50U, 50U, 50U, 100U}),
                     .zones = random.one_of({0U, 0U, 0U, 2U, 3U}),
                     .shard_capacity_pages = random.percent(20) ? 450U : 1U << 20U},
           .load = {.lanes = random.between(1, 3),

@@ -16,7 +16,7 @@ int run(int argc, char** argv) {
   CLI::App app("Runs pagepool's state machines at five times Tarnby's size, in simulated time.");
   ScaleOptions options;
   std::string out;
-  app.add_option("--servers", options.servers)->check(CLI::Range(16, 1000))->capture_default_str();
+  app.add_option("--servers", options.servers)->check(CLI::Range(32, 1000))->capture_default_str();
   app.add_option("--hosts", options.hosts)->check(CLI::Range(5, 10'000))->capture_default_str();
   app.add_option("--days", options.days, "Of rebalancing")->check(CLI::Range(1, 365))->capture_default_str();
   app.add_option("--out", out, "Where to write the results, as JSON")->required();

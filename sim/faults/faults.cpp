@@ -177,26 +177,24 @@ void Faults::pause(Computer& victim, Duration length, bool clock_stops) {
   const Time end = until(length);
   const Job job = actors_on(victim).front()->job();
   victim.paused_until = std::max(victim.paused_until, end);
-  // A read lease assumes that the host's clock and the primary's do not both stop within one host lease.
-  const bool is_host = job == Job::kHost;
-  const Time others = is_host ? server_clocks_stopped_until_ : host_clocks_stopped_until_;
-  const bool assumed_away = job != Job::kDirectory && pool_.settings().read_lease != Duration{} &&
-                            world_.now() < others + pool_.settings().host_lease;
-  if (clock_stops && !assumed_away) {
-    world_.trace("== the clock of {} stops", victim.name);
-    victim.clock.stop(world_.now(), end);
-    Time& ours = is_host ? host_clocks_stopped_until_ : server_clocks_stopped_until_;
-    if (job != Job::kDirectory) ours = std::max(ours, end);
-  }
+  if (clock_stops) freeze(victim, end);
   if (job != Job::kNode || random_.percent(40)) return;
   // A host that hears nothing of the failover is the one that a woken primary could mislead.
   Program& program = random_.pick(programs_);
   cut_from_directories(program.client().computer(), end + 100ms);
   cut(program.client().computer(), {&partner_of(victim)}, until(length + 100ms), false);
+  if (clock_stops && random_.percent(50)) freeze(program.client().computer(), end);
   if (random_.percent(50)) cut_from_directories(victim, end + 100ms);
   for (int access = 0; access < 4; ++access) {
     world_.at(end - 20ms + random_.up_to(40ms), [&program] { program.poke(kEverything); });
   }
+}
+
+void Faults::freeze(Computer& victim, Time end) {
+  if (victim.clock_id == kSteadyClock) return;
+  world_.trace("== the clock of {} stops", victim.name);
+  victim.paused_until = std::max(victim.paused_until, end);
+  victim.clock.stop(world_.now(), end);
 }
 
 void Faults::cut(Computer& one, const std::vector<Computer*>& others, Time end, bool may_be_one_way) {

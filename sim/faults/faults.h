@@ -59,6 +59,7 @@ class Faults {
   void kill(Computer& victim, bool silently);
   void declare_dead(const std::string& server);
   void pause(Computer& victim, Duration length, bool clock_stops);
+  void freeze(Computer& victim, Time end);
   void split(Computer& victim);
   void cut_from_directories(Computer& victim, Time end);
   void harm_links(Fault fault, const Computer& victim);
@@ -77,8 +78,6 @@ class Faults {
   uint32_t crashes_ = 0;
   uint32_t unmourned_ = 0;
   std::vector<std::string> gone_;
-  Time host_clocks_stopped_until_ = Time::min();
-  Time server_clocks_stopped_until_ = Time::min();
 };
 
 }  // namespace pagepool::sim

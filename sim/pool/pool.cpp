@@ -21,7 +21,10 @@ Pool::Pool(World& world, const PoolShape& shape)
 Computer& Pool::add_computer(const std::string& name) {
   Random& random = world().random();
   const uint32_t bound = settings().clock_drift_percent * 10;
-  return wire_.add_computer(name, random.one_of({0U, bound, random.between(0, bound)}));
+  Computer& computer = wire_.add_computer(name, random.one_of({0U, bound, random.between(0, bound)}));
+  if (shape_.virtual_percent > 0 && random.percent(shape_.virtual_percent))
+    computer.clock_id = ClockId{random.next() | 1U};
+  return computer;
 }
 
 Server& Pool::add_server() {
@@ -39,7 +42,7 @@ Server& Pool::restart(const Server& dead) { return start(dead.profile, *dead.com
 Server& Pool::start(const NodeProfile& profile, Computer& computer) {
   world().trace("== {} starts", profile.server);
   Server& server = servers_.emplace_back(Server{profile, &computer});
-  ShardConfig config{settings(), profile, addresses_, world().random().next()};
+  ShardConfig config{settings(), profile, addresses_, world().random().next(), computer.clock_id};
   for (uint32_t shard = 0; shard < profile.shards; ++shard) {
     config.profile.shard = shard;
     config.profile.address = {computer.name, static_cast<uint16_t>(kFirstShardPort + shard)};

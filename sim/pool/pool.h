@@ -14,8 +14,9 @@ struct PoolShape {
   Settings settings;
   WireOptions wire;
   Duration etcd_latency = 1ms;
-  uint32_t most_shards = 1;  ///< Each server has from one to this many.
-  uint32_t zones = 0;        ///< Zero gives each server its own.
+  uint32_t most_shards = 1;      ///< Each server has from one to this many.
+  uint32_t virtual_percent = 0;  ///< The share of computers whose clocks can stop.
+  uint32_t zones = 0;            ///< Zero gives each server its own.
   uint64_t shard_capacity_pages = uint64_t{1} << 20U;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "protocol/clock_id.h"
 #include "world/world.h"
 
 namespace pagepool::sim {
@@ -44,6 +45,7 @@ class Clock {
 struct Computer {
   std::string name;
   Clock clock;
+  ClockId clock_id = kSteadyClock;  ///< A steady clock is never stopped.
   Time paused_until{};
   Time off_until{};  ///< Without power, nothing answers packets, not even with a reset.
   Time slow_until{};
