@@ -54,7 +54,7 @@ signal to etcd's leader until the next commit, with a 300 ms deadline for each c
 | Heartbeat / election timeout | Gap after SIGKILL | Gap after SIGSTOP |
 |---|---|---|
 | 30 / 300 ms | 4 near 320 ms, 6 near 690 ms | 5 near 310 ms, 5 near 615 ms |
-| 20 / 200 ms (chosen) | 9 near 325 ms, 1 of 686 ms | 304 to 322 ms |
+| 20 / 200 ms (the timeout was chosen) | 9 near 325 ms, 1 of 686 ms | 304 to 322 ms |
 
 A call that a follower forwards to a dead leader is lost and costs its whole deadline. With an election as long as
 the deadline, the second call was often lost too. Neither setting had a false election in 30 s of back-to-back
@@ -64,8 +64,23 @@ In a whole pool at load average 50 to 60, two one-minute runs of 30,000 accesses
 election either. After SIGKILL of an idle pool's leading directory, the next admin command was committed in 635 to
 672 ms; with its etcd member killed too, in 640 to 865 ms (six runs each).
 
-The short heartbeat has a cost at rest. Alone, each member used 3 to 4% of a core. With three directories polling,
-the leader used 14% and the others 6%.
+## At rest
+
+Short timeouts cost CPU in an idle pool. These are the cores that the three members used together over 5 s, at load
+average 35 to 45:
+
+| Change | Cores |
+|---|---|
+| None: 20 ms heartbeats, 8 empty commits and 20 polls a second | 0.24 |
+| Only 40 ms heartbeats, with the same election timeout | 0.19 |
+| Only writing the database every 2 s instead of every 100 ms | 0.19 |
+| Both (5 s for the database), and 5 commits and 10 polls a second while the table is still (chosen) | 0.14 |
+| That, and `GOMAXPROCS=1` | 0.10 |
+
+With one thread, a standby that loads a snapshot would hold up the commits that frozen slices wait for, so that was
+left out. Rarer commits or polls would need a longer `takeover`. In an idle pool, the next admin command after
+SIGKILL of the leader now takes 609 to 811 ms, against 619 to 707 ms before; with its member killed too, 630 to 818 ms
+against 634 to 944 ms (six runs each). While the table changes, standbys poll as often as before.
 
 A put took 1.19 ms at the leader and 1.78 ms at a follower (medians of 2,000), so the client turns to the leader
 once in each term. A rejoin with a nearly empty store took 0.2 to 0.8 s. With compaction every 5 s, the database was

@@ -138,10 +138,8 @@ class ConfigReader {
     for (const auto& [name, member] : kAddressFields) {
       if (!table.contains(name)) continue;
       entry.*member = field(table, name, parse_address);
-      // Every machine may serve HTTP, or etcd's clients, on its own loopback.
-      if (member == &DirectoryEntry::address || member == &DirectoryEntry::etcd_peer) {
-        claim(table, name, format_address(entry.*member));
-      }
+      // Every machine may serve HTTP on its own loopback. The other addresses are dialled from elsewhere.
+      if (member != &DirectoryEntry::http) claim(table, name, format_address(entry.*member));
     }
     if (table.contains("etcd_data")) {
       entry.etcd_data = field(table, "etcd_data", [&](const std::string& text) {

@@ -53,6 +53,15 @@ TEST_F(MemberGuard, KeepsTheShellsSettingsFromEtcd) {
   EXPECT_TRUE(all_serve()) << member.err();
 }
 
+TEST_F(MemberGuard, DoesNotTakeItsOwnDiskForAnothers) {
+  kill(0);
+  Config config = load_config(folder() / "pool.toml");
+  config.directories[1].etcd_client = {kLoopback, config.directories[0].etcd_client.port};
+  write_text(folder() / "pool.toml", format_config(config));
+  start(0);
+  EXPECT_TRUE(says(0, "d1's etcd_client leads to another member"));
+}
+
 TEST_F(MemberGuard, AnEmptyDiskAndALaggingMemberCannotOutvoteTheLeader) {
   commit_behind_the_back_of_member_2();
   remove_all(disk(1));

@@ -91,6 +91,10 @@ TEST_F(ConfigFile, ABadShapeIsNamedWithItsLine) {
   EXPECT_THAT(error_after("\"d0\"", "0"), HasSubstr(":5: name: expected text"));
   EXPECT_THAT(error_in(good + "[[directory]]\nname = \"d0\"\naddress = \"b:1\""),
               HasSubstr(":9: d0 is used twice"));
+  const std::string local = "etcd_client = \"127.0.0.1:7102\"\n";
+  EXPECT_THAT(
+      error_after("[settings]\n", local + "[[directory]]\nname = \"d1\"\naddress = \"b:1\"\n" + local),
+      HasSubstr("127.0.0.1:7102 is used twice"));
   EXPECT_THAT(error_in(""), HasSubstr("'pool' is missing"));
 }
 

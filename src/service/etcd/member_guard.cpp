@@ -72,9 +72,11 @@ class Guard {
 
   HttpReply describe() {
     const LogEnd log = own_log();
-    return {
-        .body =
-            nlohmann::json{{"term", log.term}, {"index", log.index}, {"founding", founding_.load()}}.dump()};
+    return {.body = nlohmann::json{{"name", own_.name},
+                                   {"term", log.term},
+                                   {"index", log.index},
+                                   {"founding", founding_.load()}}
+                        .dump()};
   }
 
   std::vector<MemberSighting> survey() {
@@ -96,6 +98,10 @@ class Guard {
     if (runs && founding_) return {member.name, State::kRunning};
     EtcdGateway client(member.etcd_client, certificate_, cluster_.patience);
     if (const auto guard = client.get(kWaitingPath)) {
+      // Under a second name, our own empty disk would pass for the others' and found a new cluster.
+      if (guard->value("name", "") != member.name) {
+        throw Error(Status::invalid, fmt::format("{}'s etcd_client leads to another member", member.name));
+      }
       return {member.name,
               guard->at("founding") ? State::kFounding : State::kWaiting,
               {guard->at("term"), guard->at("index")}};
