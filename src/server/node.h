@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "server/access/backup.h"
 #include "server/access/primary.h"
 #include "server/copying/intake.h"
+#include "server/replication/backup.h"
 
 namespace pagepool {
 

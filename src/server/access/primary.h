@@ -7,11 +7,11 @@
 #include "server/access/confirmed_writes.h"
 #include "server/access/forwarding.h"
 #include "server/access/heat_sampler.h"
-#include "server/access/holders.h"
-#include "server/access/replicator.h"
 #include "server/copying/mender.h"
 #include "server/copying/mover.h"
 #include "server/copying/takeover.h"
+#include "server/links/holders.h"
+#include "server/replication/replicator.h"
 
 namespace pagepool {
 

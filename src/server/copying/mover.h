@@ -3,10 +3,10 @@
 #include <memory>
 #include <vector>
 
-#include "server/access/holders.h"
-#include "server/access/replicator.h"
 #include "server/copying/transfers.h"
 #include "server/links/directory_link.h"
+#include "server/links/holders.h"
+#include "server/replication/replicator.h"
 
 namespace pagepool {
 

@@ -20,14 +20,13 @@ void Takeover::on_change(Range range) {
       it = unsettled_.erase(it);
       continue;
     }
-    const TransferPlan plan{Purpose::kFill,
-                            placement->incoming,
-                            placement->epoch,
-                            context_.self,
-                            only(it->first),
-                            true,
-                            false,
-                            true};
+    const TransferPlan plan{.purpose = Purpose::kFill,
+                            .to = placement->incoming,
+                            .epoch = placement->epoch,
+                            .origin = context_.self,
+                            .range = only(it->first),
+                            .urgent = true,
+                            .insistent = true};
     it->second = plan.to != kNoNode ? transfers_.start(plan) : nullptr;
     ++it;
   }

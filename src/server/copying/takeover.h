@@ -2,8 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
-#include "server/access/backup.h"
 #include "server/copying/transfers.h"
+#include "server/replication/backup.h"
 
 namespace pagepool {
 

@@ -1,4 +1,4 @@
-#include "server/access/backup.h"
+#include "server/replication/backup.h"
 
 namespace pagepool {
 

@@ -1,4 +1,4 @@
-#include "server/access/holders.h"
+#include "server/links/holders.h"
 
 namespace pagepool {
 namespace {

@@ -1,4 +1,4 @@
-#include "server/access/replicator.h"
+#include "server/replication/replicator.h"
 
 #include "base/check.h"
 

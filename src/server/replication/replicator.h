@@ -6,8 +6,8 @@
 #include <boost/intrusive/list.hpp>
 #include <memory>
 
-#include "server/access/recycler.h"
 #include "server/links/partners.h"
+#include "server/replication/recycler.h"
 
 namespace pagepool {
 
