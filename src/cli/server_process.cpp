@@ -40,7 +40,8 @@ ShardThread::~ShardThread() {
 }
 
 ServerProcess::ServerProcess(const Config& config, const NodeProfile& profile, const std::string& listen_host)
-    : blocks_(profile.shards) {
+    : blocks_(profile.shards, profile.capacity_pages / profile.shards / kBlockPages *
+                                  config.settings.resident_percent / 100) {
   ShardConfig shard_config{config.settings, profile, config.directory_addresses(), random_value<uint64_t>(),
                            own_clock()};
   NodeProfile& own = shard_config.profile;

@@ -37,6 +37,7 @@ class BlockSupplier::Source final : public BlockSource {
   std::byte* acquire() override {
     std::unique_lock lock(supplier_.mutex_);
     ++acquired;
+    ++held;
     wanted = std::min(wanted + 1, kMostStock);
     std::byte* block = stock.empty() ? supplier_.take_vacant() : pop(stock);
     lock.unlock();
@@ -47,6 +48,8 @@ class BlockSupplier::Source final : public BlockSource {
   void release(std::byte* block) override {
     {
       const std::lock_guard lock(supplier_.mutex_);
+      --held;
+      if (held + stock.size() < supplier_.resident_blocks_) return stock.push_back(block);
       supplier_.released_.push_back(block);
     }
     supplier_.work_.notify_one();
@@ -54,6 +57,7 @@ class BlockSupplier::Source final : public BlockSource {
 
   /// madvise() rounds a length up to the system's pages. Where those are 64 KiB, that would wipe neighbours.
   void discard(MutableBytes pages) override {
+    if (held <= supplier_.resident_blocks_) return;
     const auto unit = static_cast<size_t>(getpagesize());
     void* first = pages.data();
     size_t size = pages.size();
@@ -63,21 +67,24 @@ class BlockSupplier::Source final : public BlockSource {
   /// Keeps a quarter of what the shard took since the last review.
   void review() {
     wanted = std::min(kIdleStock + std::exchange(acquired, 0) / 4, kMostStock);
-    while (stock.size() > wanted) supplier_.released_.push_back(pop(stock));
+    while (stock.size() > goal()) supplier_.released_.push_back(pop(stock));
   }
 
-  [[nodiscard]] size_t shortfall() const { return wanted - std::min(wanted, stock.size() + coming); }
+  [[nodiscard]] size_t goal() const { return std::max(held + wanted, supplier_.resident_blocks_) - held; }
+  [[nodiscard]] size_t shortfall() const { return goal() - std::min(goal(), stock.size() + coming); }
 
   std::vector<std::byte*> stock;
   size_t wanted = kIdleStock;
   size_t coming = 0;
   size_t acquired = 0;
+  size_t held = 0;
 
  private:
   BlockSupplier& supplier_;
 };
 
-BlockSupplier::BlockSupplier(size_t shards) : sources_(shards) {
+BlockSupplier::BlockSupplier(size_t shards, size_t resident_blocks)
+    : resident_blocks_(resident_blocks), sources_(shards) {
   for (auto& source : sources_) source = std::make_unique<Source>(*this);
   while (threads_.size() < shards) threads_.emplace_back([this] { run(); });
 }
@@ -148,6 +155,10 @@ void BlockSupplier::run() {
       next_review_ = now + kReviewInterval;
     }
     if (!do_one_job(lock)) work_.wait_for(lock, kReviewInterval);
+    // A shard that shares this core waits for one block at most.
+    lock.unlock();
+    sched_yield();
+    lock.lock();
   }
 }
 

@@ -19,7 +19,8 @@ namespace pagepool {
 /// vm.max_map_count at 128 GiB, and unmapping stalls every other thread.
 class BlockSupplier {
  public:
-  explicit BlockSupplier(size_t shards);
+  /// Each shard keeps `resident_blocks` from the start, whether it uses them or not.
+  explicit BlockSupplier(size_t shards, size_t resident_blocks = 0);
   ~BlockSupplier();
   BlockSupplier(const BlockSupplier&) = delete;
   BlockSupplier& operator=(const BlockSupplier&) = delete;
@@ -34,6 +35,7 @@ class BlockSupplier {
   [[nodiscard]] bool restock(Source& source, std::unique_lock<std::mutex>& lock);
   [[nodiscard]] std::byte* take_vacant();
 
+  size_t resident_blocks_;
   std::mutex mutex_;  ///< Guards all below and each Source. It is never held while memory is touched.
   std::condition_variable work_;
   std::vector<std::unique_ptr<Source>> sources_;
