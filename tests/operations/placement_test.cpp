@@ -25,7 +25,9 @@ TEST(Rebalance, EvensOutAServerOfAnotherSizeWithNoCommand) {
   const std::string added = pool.add_server({"--memory", "256MiB"});
   ASSERT_TRUE(eventually([&] { return is_even(pool); })) << pool.run({"status"}).out;
   const double least = 2.0 * BusyPool::kPages * 2 / 5;
-  EXPECT_LE(pool.status().at("rebalance").at("copies_moved"), 1.2 * least);
+  const auto moved = [&] { return pool.status().at("rebalance").at("copies_moved").get<double>(); };
+  // The measured rates lag the moves for a while, and must not cause more of them.
+  EXPECT_FALSE(eventually([&] { return moved() > 1.2 * least; }, 2s)) << moved() / least;
 }
 
 TEST(Rebalance, WhenOffOrPausedMovesNothingUntilTold) {
