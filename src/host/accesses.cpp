@@ -262,16 +262,14 @@ void Accesses::time_out(Slot slot, Instant now) {
     // A call with a very short timeout says nothing about the node.
     link->window.on_given_up(now - flight.sent >= parts_.settings.heartbeat / 4, flight.sent, now);
   }
-  const bool doubt = flight.writes() && (flight.doubt || flight.state == Flight::State::kSent);
-  finish(slot, doubt ? Status::in_doubt : flight.failure, now);
+  finish(slot, flight.may_have_landed() ? Status::in_doubt : flight.failure, now);
 }
 
 void Accesses::finish(Slot slot, Status status, Instant now) {
   Flight& flight = flights_[slot];
   Request& request = *flight.request;
   request.status = status;
-  request.in_doubt = flight.writes() && status != Status::ok && status != Status::conflict &&
-                     (flight.doubt || flight.state == Flight::State::kSent);
+  request.in_doubt = flight.may_have_landed() && status != Status::ok && status != Status::conflict;
   if (request.in_doubt) {
     parts_.writes.keep_in_doubt(slot, request);
     if (parts_.lease.refusal() != Status::ok) WriteOrder::give_up(request);

@@ -52,6 +52,7 @@ class Accesses {
     /// A superseded write is not: it only waits to be given the outcome of the one that stands for it.
     [[nodiscard]] bool is_live() const { return state != State::kFree && state != State::kSuperseded; }
     [[nodiscard]] bool writes() const { return request->operation != Operation::read; }
+    [[nodiscard]] bool may_have_landed() const { return writes() && (doubt || state == State::kSent); }
     [[nodiscard]] Duration span() const { return deadline - submitted; }
 
     Request* request = nullptr;

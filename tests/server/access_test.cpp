@@ -42,6 +42,28 @@ TEST_F(Accesses, AWriteFromBeforeThisTenureIsRefused) {
   EXPECT_EQ(network_.take_one<Mapping>(host).location.epoch, Epoch{5});
 }
 
+TEST_F(Accesses, AHelloThatWasOvertakenDoesNotDisplaceTheLaterLink) {
+  start(pair(kSelf, kSecond, 1));
+  const LinkId later = connect_host(1, 2);
+  EXPECT_FALSE(network_.is_open(connect_host(1, 1)));
+  EXPECT_TRUE(network_.is_open(later));
+}
+
+TEST_F(Accesses, AConfirmationFromAnEarlierEpochFinishesNothing) {
+  Placement filling = pair(kSelf, kNoNode, 1);
+  filling.incoming = kSecond;
+  start(filling);
+  const LinkId host = connect_host(1);
+  write(host, 1, 1, 0xaa);
+  const auto first = network_.take_one<Replicate>(partner(kSecond));
+  filling.epoch = Epoch{2};
+  change(kRun, filling);
+  tell(partner(kSecond), Replicated{first.id, kPage, first.epoch});
+  EXPECT_TRUE(is_unanswered(host));
+  confirm_writes(kSecond);
+  EXPECT_EQ(answer(host).version, 1U);
+}
+
 TEST_F(Accesses, APacketThatComesAfterTheLeaseEndsTheLink) {
   start(pair(kSelf, kSecond, 1));
   const LinkId host = connect_host(1);

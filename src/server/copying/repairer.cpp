@@ -57,12 +57,19 @@ void Repairer::admit() {
 }
 
 bool Repairer::advance(Job& job) {
+  // A full witness is tried again and again, since the directory can replace it only once the elder is dead.
+  if (job.fill && job.fill->take_setback()) report(job);
   if (job.fill) return job.fill->state() == Transfer::State::kRunning;
   // A whole backup could take over in its turn, and it knows nothing of the leases that this node granted.
   if (pull_sources(job) && !takeover_.is_contested(job.range.first)) {
     const bool to_witness = !job.elective && job.sources.empty();
-    job.fill = transfers_.start(
-        {Purpose::kFill, job.incoming, job.epoch, context_.self, job.range, false, job.elective, to_witness});
+    job.fill = transfers_.start({.purpose = Purpose::kFill,
+                                 .to = job.incoming,
+                                 .epoch = job.epoch,
+                                 .origin = context_.self,
+                                 .range = job.range,
+                                 .paced = job.elective,
+                                 .insistent = to_witness});
   }
   return true;
 }

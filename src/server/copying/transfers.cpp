@@ -55,6 +55,7 @@ void Transfers::on_received(NodeId from, const PagesReceived& receipt) {
     context_.network.note("transfer_receiver_full");
     rewind(transfer);
     transfer.pacer_.paid_at = context_.now + context_.settings.heartbeat;
+    transfer.setback_ = transfer.plan_.insistent;
     if (!transfer.plan_.insistent) transfer.state_ = Transfer::State::kReceiverFull;
   } else if (receipt.receipt != Receipt::kStored || receipt.range.first != transfer.confirmed_to_) {
     context_.network.note("transfer_turned_down");

@@ -37,6 +37,8 @@ class Transfer {
 
   /// kDone once the receiver has confirmed everything in the range.
   [[nodiscard]] State state() const { return state_; }
+  /// True once each time that an insistent transfer has found the receiver full.
+  [[nodiscard]] bool take_setback() { return std::exchange(setback_, false); }
 
  private:
   friend class Transfers;
@@ -49,6 +51,7 @@ class Transfer {
   Instant started_;
   uint32_t unconfirmed_pages_ = 0;
   bool probing_ = false;  ///< It has been turned down, so it sends one chunk at a time until one is stored.
+  bool setback_ = false;
   Instant last_progress_{};
   Pacer pacer_;
 };
