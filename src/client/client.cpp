@@ -3,6 +3,7 @@
 #include "client/session.h"
 #include "protocol/names.h"
 #include "runtime/require.h"
+#include "runtime/threads.h"
 
 namespace pagepool {
 namespace {
@@ -37,7 +38,7 @@ Client::~Client() {
     std::ignore = impl_.release();
   } else if (Context::Impl::in_completion()) {
     // Leaving waits for completions, this one included. A garbage collector can bring a program here.
-    start_quiet_thread([impl = std::shared_ptr<Impl>(std::move(impl_))] {}).detach();
+    start_detached_thread([impl = std::shared_ptr<Impl>(std::move(impl_))] {});
   }
 }
 

@@ -1,8 +1,5 @@
-#include <pthread.h>
-
 #include <algorithm>
 #include <atomic>
-#include <csignal>
 
 #include "client/driver.h"
 
@@ -37,24 +34,6 @@ std::shared_ptr<Context> shared_context() {
   std::shared_ptr<Context> context = least_used.lock();
   if (!context) least_used = context = std::make_shared<Context>();
   return context;
-}
-
-std::thread start_quiet_thread(std::function<void()> work) {
-  // A thread inherits its mask, so no signal can reach it before it runs.
-  struct Blocked {
-    Blocked() {
-      sigset_t all;
-      sigfillset(&all);
-      pthread_sigmask(SIG_SETMASK, &all, &before);
-    }
-    ~Blocked() { pthread_sigmask(SIG_SETMASK, &before, nullptr); }
-    sigset_t before{};
-  } const blocked;
-  try {
-    return std::thread(std::move(work));
-  } catch (const std::system_error& error) {
-    throw Error(Status::unavailable, std::string("cannot start a thread: ") + error.what());
-  }
 }
 
 Context::Context() : impl_(std::make_unique<Impl>()) {}

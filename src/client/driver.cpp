@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "host/outcomes.h"
+#include "runtime/threads.h"
 
 namespace pagepool {
 namespace {

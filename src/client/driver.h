@@ -125,7 +125,4 @@ class Context::Impl {
 /// The least used of the few contexts that the process shares.
 [[nodiscard]] std::shared_ptr<Context> shared_context();
 
-/// Runs `work` on a new thread that takes none of the program's signals.
-[[nodiscard]] std::thread start_quiet_thread(std::function<void()> work);
-
 }  // namespace pagepool

@@ -1,6 +1,7 @@
 #include "runtime/links/resolver.h"
 
-#include <thread>
+#include "pagepool/pagepool.hpp"
+#include "runtime/threads.h"
 
 namespace pagepool {
 namespace {
@@ -9,12 +10,11 @@ constexpr Duration kFreshFor = 5s;
 
 /// Not std::async, whose future would make the loop's destructor wait for DNS.
 std::future<std::optional<SocketAddress>> look_up_elsewhere(const Address& address) {
-  std::packaged_task<std::optional<SocketAddress>()> task(
-      [address] { return look_up(address, Lookup::kByName); });
-  auto result = task.get_future();
+  auto found = std::make_shared<std::promise<std::optional<SocketAddress>>>();
+  auto result = found->get_future();
   try {
-    std::thread(std::move(task)).detach();
-  } catch (const std::system_error&) {
+    start_detached_thread([address, found] { found->set_value(look_up(address, Lookup::kByName)); });
+  } catch (const Error&) {
     return {};
   }
   return result;

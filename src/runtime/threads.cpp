@@ -1,0 +1,41 @@
+#include "runtime/threads.h"
+
+#include <pthread.h>
+
+#include <csignal>
+#include <future>
+
+#include "pagepool/pagepool.hpp"
+
+namespace pagepool {
+
+std::thread start_quiet_thread(std::function<void()> work) {
+  // A thread inherits its mask, so no signal can reach it before it runs.
+  struct Blocked {
+    Blocked() {
+      sigset_t all;
+      sigfillset(&all);
+      pthread_sigmask(SIG_SETMASK, &all, &before);
+    }
+    ~Blocked() { pthread_sigmask(SIG_SETMASK, &before, nullptr); }
+    sigset_t before{};
+  } const blocked;
+  try {
+    return std::thread(std::move(work));
+  } catch (const std::system_error& error) {
+    throw Error(Status::unavailable, std::string("cannot start a thread: ") + error.what());
+  }
+}
+
+void start_detached_thread(std::function<void()> work) {
+  // glibc's pthread_detach reads a thread's memory after marking it detached, by when a thread that was
+  // ending may have unmapped it. So this one does not begin until the call has returned.
+  std::promise<void> detached;
+  start_quiet_thread([work = std::move(work), gate = detached.get_future().share()] {
+    gate.wait();
+    work();
+  }).detach();
+  detached.set_value();
+}
+
+}  // namespace pagepool
