@@ -36,6 +36,9 @@ class Network {
   virtual void close(LinkId link) = 0;
   /// Bytes queued on `link` that the system has not yet taken.
   [[nodiscard]] virtual size_t backlog(LinkId link) const = 0;
+  /// Says that nobody waits for what comes on `link`, so it is best read a little at a time, after the
+  /// others.
+  virtual void mark_bulk(LinkId /*link*/) {}
   /// Counts a rare branch. `event` is a string literal in snake_case.
   virtual void note(std::string_view event) = 0;
   /// Tells the operator something.

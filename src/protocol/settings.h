@@ -46,7 +46,7 @@ struct Settings {
   /// The most pages that a move freezes, copies and publishes at a time.
   uint32_t move_slice_pages = 256;
   /// How many moves and fills one node may send at a time.
-  uint32_t moves_per_node = 2;
+  uint32_t moves_per_node = 4;
   /// The most pages in one message of a copy, which is what an access may have to wait behind.
   uint32_t copy_chunk_pages = 8;
   /// The most pages that one copy may have sent and not had confirmed.

@@ -51,6 +51,8 @@ void Endpoint::close(LinkId link) { links_.close(*this, link); }
 
 size_t Endpoint::backlog(LinkId link) const { return links_.backlog(*this, link); }
 
+void Endpoint::mark_bulk(LinkId link) { links_.mark_bulk(*this, link); }
+
 MutableBytes Endpoint::append(LinkId link, size_t size) { return links_.append(*this, link, size); }
 
 void Endpoint::log(std::string_view line) {

@@ -44,6 +44,7 @@ class Endpoint final : public Network {
   [[nodiscard]] LinkId dial(const Address& address) override;
   void close(LinkId link) override;
   [[nodiscard]] size_t backlog(LinkId link) const override;
+  void mark_bulk(LinkId link) override;
   void note(std::string_view event) override { ++notes_[event]; }
   void log(std::string_view line) override;
   [[nodiscard]] MutableBytes append(LinkId link, size_t size) override;

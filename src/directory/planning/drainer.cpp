@@ -17,7 +17,7 @@ size_t backup_lanes(const NodeEntry& node) {
 
 /// An intent smaller than a slice spends its time waiting for commits, so several share the place of one.
 size_t intents_per_lane(const DrainOrder& order, const Settings& settings) {
-  constexpr size_t kMost = 16;
+  constexpr size_t kMost = 8;
   return order.batch == 0 ? 1 : std::clamp<size_t>(settings.move_slice_pages / order.batch, 1, kMost);
 }
 

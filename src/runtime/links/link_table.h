@@ -27,9 +27,12 @@ class LinkTable {
   [[nodiscard]] size_t backlog(const Endpoint& owner, LinkId id) const;
   void close(const Endpoint& owner, LinkId id);
   void close_all(const Endpoint& owner);
+  void mark_bulk(const Endpoint& owner, LinkId id);
 
   // For the loop.
   void on_event(LinkId id, uint32_t events);
+  /// Of the bulk links that on_event() found readable, reads the one that has waited longest.
+  void read_one_bulk_link();
   /// Does what does not wait on a socket, and reports the failures that happened inside calls from machines.
   void run_chores();
   /// One send for each link that was written to, in the order of their first writes.
@@ -45,8 +48,9 @@ class LinkTable {
     Descriptor socket;
     Stage stage{};
     bool accepted = false;
-    bool written = false;   ///< It is in written_.
-    uint32_t interest = 0;  ///< What epoll watches for.
+    bool written = false;    ///< It is in written_.
+    uint64_t bulk_turn = 0;  ///< If it is a bulk link, how many bulk reads there had been after its last.
+    uint32_t interest = 0;   ///< What epoll watches for.
     size_t max_frame_size = Handshake::kMaxFrameSize;
     SendQueue output;
     FrameReader input;
@@ -68,7 +72,7 @@ class LinkTable {
   void fail(Link& link, CloseReason reason);
   void fail_later(Link& link);
 
-  void receive(Link& link);
+  void receive(Link& link, size_t most);
   [[nodiscard]] bool deliver(Link& link, Bytes stream, Instant now);
   void refuse_stream(Link& link, std::string_view error);
   void send(Link& link);
@@ -88,6 +92,8 @@ class LinkTable {
   std::vector<std::unique_ptr<Link>> slots_;
   std::vector<uint32_t> vacant_;
   uint64_t links_made_ = 0;
+  uint64_t bulk_reads_ = 1;
+  LinkId next_bulk_ = kNoLink;
   ChunkPool chunks_;
   Chunk shared_input_;
   std::vector<std::byte> discarded_;

@@ -18,6 +18,7 @@ bool arrived_whole(const Pages& chunk, Bytes payload) {
 }  // namespace
 
 void Intake::on_pages(LinkId link, NodeId from, const Pages& chunk, Bytes payload) {
+  context_.network.mark_bulk(link);
   if (!arrived_whole(chunk, payload)) {
     context_.network.note("transfer_damaged_on_wire");
     return callers_.close(link);

@@ -78,9 +78,19 @@ void Mover::on_change(Range range, const Placement& placement) {
     }
   }
   std::erase_if(moves_, [](const Move& move) { return move.remaining.empty(); });
-  if (is_new)
-    moves_.push_back(
-        {placement, range, range, parts_.holders.revoke(placement.extent, range), {context_.now}});
+  if (is_new) begin(range, placement);
+}
+
+void Mover::begin(Range range, const Placement& intent) {
+  // Telling hundreds of hosts at once would delay their accesses, so it takes a share of the copy's time.
+  constexpr uint32_t kPagesOfLongMove = 2048;
+  const Duration interval = 25ns * context_.copies.pages.prefix(range, kPagesOfLongMove).pages;
+  moves_.push_back({.intent = intent,
+                    .whole = range,
+                    .remaining = range,
+                    .notice_interval = interval,
+                    .revocation = parts_.holders.revoke(intent.extent, range, interval),
+                    .pacer = {context_.now}});
 }
 
 void Mover::take_verdict(Move& move, Range decided, const Placement& placement) {
@@ -102,7 +112,7 @@ void Mover::take_verdict(Move& move, Range decided, const Placement& placement) 
   }
   if (published && decided.end == move.whole.end) {
     const Location location{move.intent.since, move.intent.target, move.intent.backup};
-    parts_.holders.announce(move.intent.extent, {move.whole, location});
+    parts_.holders.announce(move.intent.extent, {move.whole, location}, move.notice_interval);
   }
   if (!move.frozen.empty() && !move.frozen.overlaps(move.remaining)) rest(move);
 }

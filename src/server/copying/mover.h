@@ -54,7 +54,8 @@ class Mover {
   struct Move {
     Placement intent;
     Range whole;
-    Range remaining;  ///< It starts at the intent's cursor.
+    Range remaining;             ///< It starts at the intent's cursor.
+    Duration notice_interval{};  ///< Between telling one holder and the next.
     Holders::RevocationId revocation = 0;
     Pacer pacer;
     Step step = Step::kRevoking;
@@ -68,6 +69,7 @@ class Mover {
     NodeId target{};
   };
 
+  void begin(Range range, const Placement& intent);
   void advance(Move& move);
   void rest(Move& move);
   [[nodiscard]] PageStore::Prefix next_slice(const Move& move) const;

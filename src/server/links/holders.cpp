@@ -15,19 +15,19 @@ std::vector<LinkId> Holders::live_holders(PageKey extent) {
   return {it->second.begin(), it->second.end()};
 }
 
-Holders::RevocationId Holders::revoke(PageKey extent, Range range) {
+Holders::RevocationId Holders::revoke(PageKey extent, Range range, Duration interval) {
   const RevocationId id = ++last_id_;
   std::vector<LinkId> links = live_holders(extent);
   if (links.empty()) return id;
   revocations_[id].awaited.insert(links.begin(), links.end());
-  broadcasts_.push_back({Revoke{id, range}, std::move(links)});
+  broadcasts_.push_back({Revoke{id, range}, std::move(links), interval});
   context_.turn_by(context_.now);
   return id;
 }
 
-void Holders::announce(PageKey extent, const Mapping& mapping) {
+void Holders::announce(PageKey extent, const Mapping& mapping, Duration interval) {
   std::vector<LinkId> links = live_holders(extent);
-  if (!links.empty()) broadcasts_.push_back({mapping, std::move(links)});
+  if (!links.empty()) broadcasts_.push_back({mapping, std::move(links), interval});
   context_.turn_by(context_.now);
 }
 
@@ -58,6 +58,8 @@ void Holders::on_turn() {
 void Holders::send_some() {
   Broadcast& broadcast = broadcasts_.front();
   for (int count = 0; count < kMessagesPerTurn && !broadcast.unsent.empty(); ++count) {
+    if (!context_.reached(next_send_)) return;
+    next_send_ = std::max(next_send_, context_.now - broadcast.interval) + broadcast.interval;
     std::visit([&](const auto& message) { context_.network.send(broadcast.unsent.back(), message); },
                broadcast.message);
     broadcast.unsent.pop_back();

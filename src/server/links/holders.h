@@ -20,12 +20,12 @@ class Holders {
 
   void add(PageKey extent, LinkId link) { by_extent_[extent].insert(link); }
 
-  /// Tells the holders of `extent` to drop their mappings of `range`.
-  [[nodiscard]] RevocationId revoke(PageKey extent, Range range);
+  /// Tells the holders of `extent` to drop their mappings of `range`, one each `interval`.
+  [[nodiscard]] RevocationId revoke(PageKey extent, Range range, Duration interval);
   /// Whether every holder has acknowledged, lost its session, or been fenced.
   [[nodiscard]] bool is_done(RevocationId id) const { return !revocations_.contains(id); }
   /// Tells the holders of `extent` where pages have gone, which spares each a redirection.
-  void announce(PageKey extent, const Mapping& mapping);
+  void announce(PageKey extent, const Mapping& mapping, Duration interval);
 
   void on_revoked(Session& session, const Revoked& revoked);
   void on_turn();
@@ -36,6 +36,7 @@ class Holders {
   struct Broadcast {
     std::variant<Revoke, Mapping> message;
     std::vector<LinkId> unsent;
+    Duration interval{};
   };
   struct Revocation {
     absl::btree_set<LinkId> awaited;
@@ -52,6 +53,7 @@ class Holders {
   absl::btree_map<PageKey, absl::btree_set<LinkId>> by_extent_;
   absl::btree_map<RevocationId, Revocation> revocations_;
   std::deque<Broadcast> broadcasts_;
+  Instant next_send_{};
   RevocationId last_id_ = 0;
   PageKey pruned_to_ = 0;
 };
