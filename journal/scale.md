@@ -1,7 +1,8 @@
 # At Tarnby's size, and on separate machines
 
 docs/sizing.md has the method and the present figures. There were two clusters of 149 virtual machines. The first ran
-builds from before reads on virtual machines were confirmed with the backup, and before copies were paced by delay.
+builds (e71b7c4, then 190ff07 for faults and capped links) from before
+reads on virtual machines were confirmed with the backup, and before copies were paced by delay.
 
 ## What broke
 
