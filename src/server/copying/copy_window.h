@@ -33,7 +33,7 @@ class CopyWindow {
     shortest_ = std::min(shortest_, round_trip);
     usual_ += (round_trip - usual_) / 8;
     // Long routes jitter in proportion.
-    const bool delayed = round_trip > shortest_ + std::max(settings.copy_delay, shortest_ / 2);
+    const bool delayed = round_trip > shortest_ + std::max(settings.copy_delay, shortest_);
     const uint32_t step = (settings.copy_chunk_pages + 1) / 2;
     pages_ = delayed ? pages(settings) - std::min(pages(settings), step) : pages(settings) + step;
   }

@@ -11,7 +11,8 @@ void Mover::on_turn() {
 void Mover::advance(Move& move) {
   if (move.step == Step::kRevoking && parts_.holders.is_done(move.revocation)) rest(move);
 
-  if (move.step == Step::kResting && context_.reached(move.pacer.paid_at)) {
+  if (move.step == Step::kResting && context_.reached(move.pacer.paid_at) &&
+      !is_copying_to(move.intent.target)) {
     move.frozen = next_slice(move).range;
     move.frozen_at = context_.now;
     move.step = Step::kFreezing;
@@ -29,6 +30,13 @@ void Mover::advance(Move& move) {
     const bool refused = move.step == Step::kCopying && move.copy->state() == Transfer::State::kReceiverFull;
     if (refused || context_.reached(move.frozen_at + context_.settings.copy_timeout)) abandon(move);
   }
+}
+
+// A second slice would only sit frozen behind the first.
+bool Mover::is_copying_to(NodeId target) const {
+  return std::ranges::any_of(moves_, [&](const Move& move) {
+    return move.intent.target == target && (move.step == Step::kFreezing || move.step == Step::kCopying);
+  });
 }
 
 void Mover::rest(Move& move) {
@@ -58,6 +66,7 @@ void Mover::abandon(Move& move) {
 }
 
 void Mover::ask_directory(const Move& move) {
+  context_.turn_by(context_.now);  // Another move may be waiting for this one to stop copying.
   if (move.step == Step::kPublishing) parts_.directory.send(Publish{move.frozen, move.intent.since});
   if (move.step == Step::kAbandoned) parts_.directory.send(Abandon{move.remaining, move.intent.since});
 }

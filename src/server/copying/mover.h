@@ -71,6 +71,7 @@ class Mover {
 
   void begin(Range range, const Placement& intent);
   void advance(Move& move);
+  [[nodiscard]] bool is_copying_to(NodeId target) const;
   void rest(Move& move);
   [[nodiscard]] PageStore::Prefix next_slice(const Move& move) const;
   void abandon(Move& move);
