@@ -55,6 +55,7 @@ struct View {
   std::vector<Run> runs;
   /// Limits each move and backup move that this node sends. Zero is no limit.
   uint64_t pages_per_second = 0;
+  uint64_t likely_pages = 0;  ///< How many pages the node is likely to be given, if it has none yet.
 };
 
 struct Evicted {

@@ -15,6 +15,8 @@ constexpr size_t kArenaSize = (kArenaBlocks + 1) * kBlockSize;  // One more, to 
 constexpr size_t kIdleStock = 2;
 constexpr size_t kMostStock = 32;
 constexpr Duration kReviewInterval = 200ms;
+/// How many reviews an expectation outlasts when it is neither repeated nor coming true.
+constexpr int kExpectationReviews = 25;
 
 std::byte* pop(std::vector<std::byte*>& blocks) {
   std::byte* block = blocks.back();
@@ -64,13 +66,23 @@ class BlockSupplier::Source final : public BlockSource {
     if (std::align(unit, unit, first, size) != nullptr) madvise(first, size - size % unit, MADV_DONTNEED);
   }
 
+  void expect(size_t blocks) override {
+    const std::lock_guard lock(supplier_.mutex_);
+    if (blocks > std::exchange(expected, blocks)) supplier_.work_.notify_all();
+    reviews_left = kExpectationReviews;
+  }
+
   /// Keeps a quarter of what the shard took since the last review.
   void review() {
+    if (acquired > 0) reviews_left = kExpectationReviews;
+    if (expected > 0 && (--reviews_left == 0 || held >= expected)) expected = 0;
     wanted = std::min(kIdleStock + std::exchange(acquired, 0) / 4, kMostStock);
     while (stock.size() > goal()) supplier_.released_.push_back(pop(stock));
   }
 
-  [[nodiscard]] size_t goal() const { return std::max(held + wanted, supplier_.resident_blocks_) - held; }
+  [[nodiscard]] size_t goal() const {
+    return std::max({held + wanted, expected, supplier_.resident_blocks_}) - held;
+  }
   [[nodiscard]] size_t shortfall() const { return goal() - std::min(goal(), stock.size() + coming); }
 
   std::vector<std::byte*> stock;
@@ -78,6 +90,8 @@ class BlockSupplier::Source final : public BlockSource {
   size_t coming = 0;
   size_t acquired = 0;
   size_t held = 0;
+  size_t expected = 0;
+  int reviews_left = 0;
 
  private:
   BlockSupplier& supplier_;

@@ -27,6 +27,8 @@ class BlockSource {
   /// Gives back the memory behind whole pages of a block that stays in use. They may be written again at
   /// once.
   virtual void discard(MutableBytes pages) = 0;
+  /// A hint that about this many blocks will soon be acquired in quick succession.
+  virtual void expect(size_t /*blocks*/) {}
 };
 
 }  // namespace pagepool

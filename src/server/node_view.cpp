@@ -41,6 +41,9 @@ void Node::on_view(const View& view) {
     }
   }
 
+  // Clearing memory stalls a core, which hurts nobody while this node serves nothing.
+  if (table.runs.empty() && context_.remnants.empty()) context_.frames.expect(view.likely_pages);
+
   backup_.on_view();
   echo_handovers();
   context_.wake_parked();

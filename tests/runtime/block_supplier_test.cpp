@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <fstream>
 #include <set>
 
 #include "tests/support/program.h"
@@ -31,6 +32,30 @@ TEST(BlockSupplier, BlocksAreAlignedAndDistinctAcrossShardsAndArenas) {
 TEST(BlockSupplier, ABlockIsReadyBeforeItIsNeeded) {
   const BlockSupplier supplier(1);
   EXPECT_TRUE(eventually([&] { return resident_pages(supplier.source(0).acquire()) == kBlockPages; }));
+}
+
+TEST(BlockSupplier, ExpectedBlocksAreMadeReadyAndGoBackIfTheyAreNotNeeded) {
+  const auto resident_blocks = [] {
+    size_t ignored = 0;
+    size_t pages = 0;
+    std::ifstream("/proc/self/statm") >> ignored >> pages;
+    return pages / kBlockPages;
+  };
+  const BlockSupplier supplier(1);
+  const size_t before = resident_blocks();
+  supplier.source(0).expect(40);
+  ASSERT_TRUE(eventually([&] { return resident_blocks() >= before + 36; }));
+  const size_t ready = resident_blocks();
+  supplier.source(0).expect(0);
+  EXPECT_TRUE(eventually([&] { return resident_blocks() + 30 < ready; }));
+}
+
+TEST(BlockSupplier, ResidentBlocksStayWhenReleased) {
+  const BlockSupplier supplier(1, 100);
+  std::byte* block = supplier.source(0).acquire();
+  std::memset(block, 1, kBlockSize);
+  supplier.source(0).discard({block, kBlockSize});
+  EXPECT_EQ(resident_pages(block), kBlockPages);
 }
 
 TEST(BlockSupplier, ReleasedBlocksGoBackToTheSystem) {

@@ -85,6 +85,8 @@ void Views::send(NodeId node, View view) {
   view.horizon = table_.totals().horizon;
   view.newest = table_.totals().newest_node;
   if (const auto limit = limits_.find(node); limit != limits_.end()) view.pages_per_second = limit->second;
+  // A replacement takes over a whole server's pages, and the mean counts it while it is still empty.
+  if (!table_.node(node).server->is_draining()) view.likely_pages = watch_.mean_pages_held() / 3 * 4;
   outbox_.send(link, view);
 }
 

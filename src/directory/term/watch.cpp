@@ -43,7 +43,7 @@ void Watch::on_report(NodeId node, const Report& report) {
   contact.heard = now_;
   contact.proven = true;
   contact.settled = report.settled;
-  contact.pages_held = report.pages_held;
+  pages_held_ += report.pages_held - std::exchange(contact.pages_held, report.pages_held);
   pages_sent_ +=
       report.pages_sent - std::min(contact.pages_sent.value_or(report.pages_sent), report.pages_sent);
   contact.pages_sent = report.pages_sent;
@@ -62,6 +62,7 @@ void Watch::on_close(NodeId node) {
 }
 
 void Watch::on_eviction(NodeId node) {
+  pages_held_ -= contact(node).pages_held;
   on_close(node);
   if (!contacts_.at(node).seen) --unseen_;
   contacts_.erase(node);

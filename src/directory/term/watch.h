@@ -60,6 +60,11 @@ class Watch {
   /// By all transfers, in this term.
   [[nodiscard]] uint64_t pages_sent() const { return pages_sent_; }
 
+  /// By the average member.
+  [[nodiscard]] uint64_t mean_pages_held() const {
+    return pages_held_ / std::max<size_t>(contacts_.size(), 1);
+  }
+
   /// Gives `node` no new copy for a while.
   void avoid(NodeId node, Duration span);
 
@@ -83,6 +88,7 @@ class Watch {
   uint64_t revision_ = 1;
   size_t unseen_ = 0;
   uint64_t pages_sent_ = 0;
+  uint64_t pages_held_ = 0;
   std::map<NodeId, Contact> contacts_;
   absl::btree_map<NodeId, Accusers> accused_;
   absl::btree_map<std::pair<ServerId, ServerId>, RiftRecord> rifts_;

@@ -92,8 +92,8 @@ void Mover::on_change(Range range, const Placement& placement) {
 
 void Mover::begin(Range range, const Placement& intent) {
   // Telling hundreds of hosts at once would delay their accesses, so it takes a share of the copy's time.
-  constexpr uint32_t kPagesOfLongMove = 2048;
-  const Duration interval = 25ns * context_.copies.pages.prefix(range, kPagesOfLongMove).pages;
+  constexpr uint32_t kPagesOfLongMove = 8192;
+  const Duration interval = 6ns * context_.copies.pages.prefix(range, kPagesOfLongMove).pages;
   moves_.push_back({.intent = intent,
                     .whole = range,
                     .remaining = range,

@@ -35,6 +35,8 @@ class FramePool {
   [[nodiscard]] std::optional<FrameId> take();
   /// Takes constant time. tidy() does the work, so that dropping a large region stalls nobody.
   void give_back(std::vector<FramedPage> pages);
+  /// Has the memory for `frames` made ready.
+  void expect(uint64_t frames) { source_.expect(std::min(frames, capacity_) / kBlockPages); }
   /// Returns a little freed memory to the system, and says when there is more to do.
   [[nodiscard]] Instant tidy(Instant now);
 
