@@ -39,8 +39,6 @@ struct Settings {
   Duration copy_delay = 200us;
   /// The share of its memory that a server takes at the start and keeps, even while it holds no pages.
   uint32_t resident_percent = 0;
-  /// The most of its time that a shard spends receiving copies while it has other traffic.
-  uint32_t copy_share_percent = 50;
   /// The most by which the rates of two clocks may differ.
   uint32_t clock_drift_percent = 10;
   /// The most pages that one intent revokes. An intent never spans extents.

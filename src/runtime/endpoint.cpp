@@ -23,7 +23,6 @@ Endpoint::Endpoint(Loop& loop, const Config& config, Role role, Log log)
       credentials_(config.credentials),
       role_(role),
       handshake_timeout_(config.settings.handshake_timeout),
-      copy_share_percent_(config.settings.copy_share_percent),
       log_(std::move(log)) {
   require_key(credentials_, role);
   seat_ = schedule_.add_seat();

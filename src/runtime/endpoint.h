@@ -57,7 +57,6 @@ class Endpoint final : public Network {
   Credentials credentials_;
   Role role_;
   Duration handshake_timeout_;
-  uint32_t copy_share_percent_;
   Log log_;
   Machine* machine_ = nullptr;
   size_t seat_ = 0;

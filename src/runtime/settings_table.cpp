@@ -33,7 +33,6 @@ constexpr auto kEntries = std::to_array<SettingEntry>({
     {"snapshot_log_bytes", &Settings::snapshot_log_bytes},
     {"clock_drift_percent", &Settings::clock_drift_percent, 0, 40},
     {"resident_percent", &Settings::resident_percent, 0, 100},
-    {"copy_share_percent", &Settings::copy_share_percent, 1, 100},
     {"move_range_pages", &Settings::move_range_pages},
     {"move_slice_pages", &Settings::move_slice_pages},
     {"moves_per_node", &Settings::moves_per_node, 1, 1024},

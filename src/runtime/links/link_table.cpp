@@ -9,10 +9,6 @@ namespace {
 constexpr size_t kReadSize = size_t{128} << 10U;
 /// A chunk of eight pages, with its headers and records.
 constexpr size_t kBulkReadSize = size_t{36} << 10U;
-/// After this long with no other traffic, bulk links get all the time.
-constexpr Duration kQuiet = 5ms;
-/// A read that took longer was held up by something else.
-constexpr Duration kLongestChunk = 100us;
 /// A peer that dialled us is not read while this much waits for it, so it cannot ask faster than it listens.
 constexpr size_t kPauseBacklog = size_t{1} << 20U;
 constexpr size_t kMaxBacklog = size_t{128} << 20U;
@@ -178,22 +174,15 @@ void LinkTable::read_one_bulk_link() {
   if (next_bulk_ == kNoLink) return;
   flush();  // The answers that are ready do not wait for it.
   Link* link = find(std::exchange(next_bulk_, kNoLink));
-  const Instant start = clock_now();
-  if (link == nullptr || link->stage == Stage::kFailed || start < bulk_rests_until_) return;
-  const uint32_t share = link->owner->copy_share_percent_;
+  if (link == nullptr || link->stage == Stage::kFailed) return;
   link->bulk_turn = ++bulk_reads_;
   receive(*link, kBulkReadSize);
-  flush();
-  if (start - last_ordinary_read_ > kQuiet) return;
-  const Instant end = clock_now();
-  bulk_rests_until_ = end + std::min(end - start, kLongestChunk) * (100 - share) / share;
 }
 
 void LinkTable::receive(Link& link, size_t most) {
   FrameReader::Arrival arrival = link.input.read(link.socket.get(), shared_input_.filled().first(most));
   if (arrival.ended) return fail(link, CloseReason::kBroken);
   const Instant now = clock_now();
-  if (link.bulk_turn == 0) last_ordinary_read_ = now;
   link.owner->touch();
   if (deliver(link, arrival.finished.filled(), now)) std::ignore = deliver(link, arrival.following, now);
   chunks_.give_back(std::move(arrival.finished));

@@ -31,8 +31,7 @@ class LinkTable {
 
   // For the loop.
   void on_event(LinkId id, uint32_t events);
-  /// Of the bulk links that on_event() found readable, reads the one that has waited longest, unless
-  /// they have had their share of the time.
+  /// Of the bulk links that on_event() found readable, reads the one that has waited longest.
   void read_one_bulk_link();
   /// Does what does not wait on a socket, and reports the failures that happened inside calls from machines.
   void run_chores();
@@ -95,8 +94,6 @@ class LinkTable {
   uint64_t links_made_ = 0;
   uint64_t bulk_reads_ = 1;
   LinkId next_bulk_ = kNoLink;
-  Instant bulk_rests_until_{};
-  Instant last_ordinary_read_{};
   ChunkPool chunks_;
   Chunk shared_input_;
   std::vector<std::byte> discarded_;
