@@ -137,10 +137,6 @@ void LinkTable::flush() {
 }
 
 void LinkTable::send(Link& link) {
-  if (link.bulk_turn != 0 && !link.accepted) {
-    if (!bulk_sender_) bulk_sender_ = std::make_unique<BulkSender>();
-    bulk_sender_->send(link.socket, std::exchange(link.output, {}));
-  }
   if (!link.output.send(link.socket.get(), chunks_)) {
     // The peer's last words may be unread, so the reading side reports the end once it has passed them on.
     shutdown(link.socket.get(), SHUT_RDWR);

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "runtime/endpoint.h"
-#include "runtime/links/bulk_sender.h"
 #include "runtime/links/frame_reader.h"
 #include "runtime/links/handshake.h"
 #include "runtime/links/resolver.h"
@@ -102,7 +101,6 @@ class LinkTable {
   std::vector<LinkId> failed_;
   std::multimap<Instant, Reminder> reminders_;
   Resolver resolver_;
-  std::unique_ptr<BulkSender> bulk_sender_;
   Instant quiet_until_{};
 };
 

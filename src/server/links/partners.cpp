@@ -61,7 +61,7 @@ void Partners::redial(NodeId node, Partner& partner) {
 LinkId Partners::bulk_link(NodeId node) {
   Partner* partner = reach(node);
   if (partner == nullptr || partner->suspected) return kNoLink;
-  if (partner->bulk == kNoLink) context_.network.mark_bulk(partner->bulk = dial(node));
+  if (partner->bulk == kNoLink) partner->bulk = dial(node);
   partner->needed = context_.now;
   return partner->bulk;
 }
