@@ -31,6 +31,7 @@ struct Frame {
   MessageType type{};
   Bytes fields;
   Bytes payload;
+  bool loose = false;  ///< It came as a datagram.
 };
 
 struct ParsedFrame {
