@@ -15,8 +15,6 @@ class AccessWindow {
  public:
   [[nodiscard]] bool is_full() const { return awaited_ >= limit_; }
 
-  [[nodiscard]] bool is_quiet() const { return awaited_ <= 2; }
-
   void on_sent() { ++awaited_; }
 
   /// `span` is the time that the call was given. The limit steers the node's queue well short of it: waiting

@@ -167,11 +167,8 @@ void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {
                       .operand = request.operation == Operation::write ? flight.superseded : request.operand,
                       .offset = request.operation == Operation::fetch_add ? request.offset : 0,
                       .checksum = flight.checksum};
-  const bool loose = parts_.settings.datagram_reads && !flight.writes() && access.mapped &&
-                     link.window.is_quiet() && !std::exchange(flight.tried_loose, true);
-  if (loose) wake_ = std::min(wake_, flight.due = std::min(now + flight.span() / 2, flight.deadline));
   parts_.network.send(link.id, access,
-                      carries_page(request.operation) ? Bytes{request.from, kPageSize} : Bytes{}, loose);
+                      carries_page(request.operation) ? Bytes{request.from, kPageSize} : Bytes{});
   if (flight.writes()) parts_.nodes.on_write_sent(link, now);
 }
 
@@ -329,16 +326,11 @@ Instant Accesses::on_turn(Instant now) {
   if (now >= wake_) {
     wake_ = kNever;
     for (Slot slot = 0; slot < flights_.size(); ++slot) {
-      Flight& flight = flights_[slot];
+      const Flight& flight = flights_[slot];
       if (!flight.is_live()) continue;
       if (now >= flight.deadline) {
         time_out(slot, now);
       } else if (now >= flight.due) {
-        if (NodeLink* link =
-                flight.state == Flight::State::kSent ? parts_.nodes.find(flight.link) : nullptr) {
-          link->window.on_given_up(false, flight.sent, now);
-          flight.state = Flight::State::kPaused;
-        }
         attempt(slot, now);
       }
       if (flight.state != Flight::State::kFree) wake_ = std::min(wake_, flight.due);

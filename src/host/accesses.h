@@ -76,7 +76,6 @@ class Accesses {
     bool rerun = false;
     bool doubt = false;  ///< An attempt before the latest went unanswered.
     bool verify = false;
-    bool tried_loose = false;
   };
 
   [[nodiscard]] Status check(const Request& request) const;

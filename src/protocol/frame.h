@@ -31,7 +31,6 @@ struct Frame {
   MessageType type{};
   Bytes fields;
   Bytes payload;
-  bool loose = false;  ///< It came as a datagram.
 };
 
 struct ParsedFrame {

@@ -47,25 +47,21 @@ class Network {
   /// Queues `message` and returns room for its payload, to be filled before the next call on this object.
   /// What is sent on a closed link is discarded.
   template <typename Message>
-  [[nodiscard]] MutableBytes start(LinkId link, const Message& message, size_t payload_size,
-                                   bool loose = false) {
+  [[nodiscard]] MutableBytes start(LinkId link, const Message& message, size_t payload_size) {
     const size_t fields_size = codec::size_of(message);
-    const size_t size = sizeof(FrameHeader) + fields_size + payload_size;
-    const MutableBytes room = loose ? append_loose(link, size) : append(link, size);
+    const MutableBytes room = append(link, sizeof(FrameHeader) + fields_size + payload_size);
     codec::encode_into(message, room.data() + sizeof(FrameHeader));
     seal_frame(room.data(), pool_, Message::kType, fields_size, payload_size);
     return room.last(payload_size);
   }
 
   template <typename Message>
-  void send(LinkId link, const Message& message, Bytes payload = {}, bool loose = false) {
-    copy_bytes(start(link, message, payload.size(), loose), payload);
+  void send(LinkId link, const Message& message, Bytes payload = {}) {
+    copy_bytes(start(link, message, payload.size()), payload);
   }
 
   /// `size` more bytes at the end of the link's queue, for one whole frame.
   [[nodiscard]] virtual MutableBytes append(LinkId link, size_t size) = 0;
-  /// As append(), for a frame that may be lost or overtaken.
-  [[nodiscard]] virtual MutableBytes append_loose(LinkId link, size_t size) { return append(link, size); }
   [[nodiscard]] PoolId pool() const { return pool_; }
 
  private:

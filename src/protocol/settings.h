@@ -39,8 +39,6 @@ struct Settings {
   Duration copy_delay = 200us;
   /// The share of its memory that a server takes at the start and keeps, even while it holds no pages.
   uint32_t resident_percent = 0;
-  /// Whether a read on a quiet link goes as a datagram first.
-  uint32_t datagram_reads = 0;
   /// The most by which the rates of two clocks may differ.
   uint32_t clock_drift_percent = 10;
   /// The most pages that one intent revokes. An intent never spans extents.

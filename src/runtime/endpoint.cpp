@@ -55,10 +55,6 @@ void Endpoint::mark_bulk(LinkId link) { links_.mark_bulk(*this, link); }
 
 MutableBytes Endpoint::append(LinkId link, size_t size) { return links_.append(*this, link, size); }
 
-MutableBytes Endpoint::append_loose(LinkId link, size_t size) {
-  return links_.append_loose(*this, link, size);
-}
-
 void Endpoint::log(std::string_view line) {
   if (log_) log_(line);
 }

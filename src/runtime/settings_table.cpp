@@ -28,7 +28,6 @@ constexpr auto kEntries = std::to_array<SettingEntry>({
     {"handshake_timeout", &Settings::handshake_timeout, kMillisecond, kDay},
     {"busy_poll", &Settings::busy_poll, 0, 100 * kMillisecond},
     {"copy_delay", &Settings::copy_delay, 0, kDay},
-    {"datagram_reads", &Settings::datagram_reads, 0, 1},
     {"rebalance_delay", &Settings::rebalance_delay, 0, kDay},
     {"pin_time", &Settings::pin_time, 0, 365 * kDay},
     {"snapshot_log_bytes", &Settings::snapshot_log_bytes},

@@ -53,7 +53,7 @@ bool Node::from_host(Session& session, const Frame& frame) {
   const Overloaded handle{
       [&](const Access& access) {
         well_formed = Primary::is_well_formed(access, frame.payload);
-        if (well_formed) primary_.on_access(session, access, frame.payload, frame.loose);
+        if (well_formed) primary_.on_access(session, access, frame.payload);
       },
       [&](Renew& renew) {
         well_formed = HostClock::is_plausible(renew.sent);

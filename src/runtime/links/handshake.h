@@ -35,7 +35,6 @@ class Handshake {
   [[nodiscard]] Step on_frame(const Frame& frame);
   /// Tells a peer of another pool or version why the link ends. It needs to read only the header.
   [[nodiscard]] std::vector<std::byte> denial() const;
-  [[nodiscard]] uint64_t datagram_token() const { return proof("datagram").first; }
   [[nodiscard]] Role role() const { return role_; }
 
  private:

@@ -27,9 +27,7 @@ uint16_t LinkTable::listen(Endpoint& owner, const Address& address) {
   Descriptor socket = listen_on(address);
   Link& listener = add(owner, Stage::kListening);
   if (!adopt(listener, std::move(socket), EPOLLIN)) throw_errno("cannot watch " + format_address(address));
-  const uint16_t port = local_port(listener.socket);
-  datagrams_ = open_datagrams(owner, look_up({address.host, port}, Lookup::kByName).value(), true);
-  return port;
+  return local_port(listener.socket);
 }
 
 void LinkTable::accept_from(Link& listener) {
@@ -72,7 +70,6 @@ void LinkTable::connect(Link& link, const Address& address) {
     fail_later(link);
   } else if (adopt(link, connect_to(*answer.address), EPOLLOUT)) {
     link.stage = Stage::kConnecting;
-    link.peer = *answer.address;
   } else {
     if (is_shortage(errno)) {
       complain(*link.owner, "out_of_descriptors", "cannot dial: " + std::generic_category().message(errno));
@@ -116,8 +113,6 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
 
 void LinkTable::open(Link& link, Instant now) {
   const Role role = link.handshake->role();
-  link.token = link.handshake->datagram_token();
-  by_token_[link.token] = &link;
   link.handshake.reset();
   link.stage = Stage::kOpen;
   link.max_frame_size = link.accepted && role != Role::kServer ? kMaxClientFrameSize : kMaxTrustedFrameSize;

@@ -50,8 +50,7 @@ LinkTable::Link& LinkTable::add(Endpoint& owner, Stage stage) {
 void LinkTable::remove(Link& link) {
   // Closing is not enough: epoll would go on watching a socket that a forked child still has.
   if (link.socket) epoll_ctl(epoll_, EPOLL_CTL_DEL, link.socket.get(), nullptr);
-  if (link.stage != Stage::kListening && link.stage != Stage::kDatagrams) --link.owner->open_links_;
-  by_token_.erase(link.token);
+  if (link.stage != Stage::kListening) --link.owner->open_links_;
   link.output.clear(chunks_);
   link.input.clear(chunks_);
   vacant_.push_back(slot_of(link.id));
@@ -123,7 +122,6 @@ MutableBytes LinkTable::append(const Endpoint& owner, LinkId id, size_t size) {
 }
 
 void LinkTable::flush() {
-  send_datagrams();
   for (const LinkId id : written_) {
     Link* link = find(id);
     if (link == nullptr) continue;
@@ -157,7 +155,6 @@ void LinkTable::on_event(LinkId id, uint32_t events) {
   Link* link = find(id);
   if (link == nullptr || link->stage == Stage::kFailed) return;
   if (link->stage == Stage::kListening) return accept_from(*link);
-  if (link->stage == Stage::kDatagrams) return receive_datagrams(*link);
   if (link->stage == Stage::kConnecting) return greet(*link);
   if (link->stage == Stage::kOpen && (events & EPOLLOUT) != 0) {
     send(*link);

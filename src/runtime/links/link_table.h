@@ -1,8 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <netinet/in.h>
-
 #include <map>
 #include <memory>
 #include <vector>
@@ -27,7 +24,6 @@ class LinkTable {
   uint16_t listen(Endpoint& owner, const Address& address);
   [[nodiscard]] LinkId dial(Endpoint& owner, const Address& address);
   [[nodiscard]] MutableBytes append(const Endpoint& owner, LinkId id, size_t size);
-  [[nodiscard]] MutableBytes append_loose(Endpoint& owner, LinkId id, size_t size);
   [[nodiscard]] size_t backlog(const Endpoint& owner, LinkId id) const;
   void close(const Endpoint& owner, LinkId id);
   void close_all(const Endpoint& owner);
@@ -44,7 +40,7 @@ class LinkTable {
   [[nodiscard]] Instant next_chore() const;
 
  private:
-  enum class Stage : uint8_t { kListening, kResolving, kConnecting, kProving, kOpen, kFailed, kDatagrams };
+  enum class Stage : uint8_t { kListening, kResolving, kConnecting, kProving, kOpen, kFailed };
 
   struct Link {
     LinkId id = kNoLink;
@@ -59,8 +55,6 @@ class LinkTable {
     SendQueue output;
     FrameReader input;
     std::unique_ptr<Handshake> handshake;
-    uint64_t token = 0;  ///< Derived from the key, and sent with each datagram.
-    SocketAddress peer;
   };
 
   /// A link to look at again: to resume listening, to ask the resolver again, or to end its handshake.
@@ -83,10 +77,6 @@ class LinkTable {
   void refuse_stream(Link& link, std::string_view error);
   void send(Link& link);
   void watch_open(Link& link) const;
-
-  LinkId open_datagrams(Endpoint& owner, const SocketAddress& address, bool listens);
-  void send_datagrams();
-  void receive_datagrams(Link& lane);
 
   void accept_from(Link& listener);
   void connect(Link& link, const Address& address);
@@ -111,10 +101,6 @@ class LinkTable {
   std::vector<LinkId> failed_;
   std::multimap<Instant, Reminder> reminders_;
   Resolver resolver_;
-  LinkId datagrams_ = kNoLink;
-  absl::flat_hash_map<uint64_t, Link*> by_token_;
-  std::vector<std::pair<Link*, iovec>> outgoing_;
-  std::vector<std::byte> outgoing_bytes_;
   Instant quiet_until_{};
 };
 

@@ -28,9 +28,9 @@ bool Primary::is_well_formed(const Access& access, Bytes page) {
          HostClock::is_plausible(access.sent);
 }
 
-void Primary::on_access(Session& session, const Access& access, Bytes page, bool loose) {
+void Primary::on_access(Session& session, const Access& access, Bytes page) {
   session.clock.observe(access.sent, context_.now, context_.settings);
-  const Call call{session, access, page, parts_.partners.pings(), loose};
+  const Call call{session, access, page, parts_.partners.pings()};
   if (!page.empty() && page_checksum(access.key, page) != access.checksum) {
     context_.network.note("write_damaged_on_wire");
     refuse(call, Verdict::kCorrupt);
@@ -68,7 +68,7 @@ Primary::Progress Primary::read(const Call& call, const Placement& placement) {
 
   const StoredPage page = context_.copies.pages.find(access.key).value_or(StoredPage{});
   const Answer answer{access.tag, Verdict::kDone, page.stamp.version.count, 0, page.stamp.checksum};
-  context_.network.send(call.session.link, answer, page.data, call.loose);
+  context_.network.send(call.session.link, answer, page.data);
   ++context_.counters.reads;
   return Progress::kAnswered;
 }

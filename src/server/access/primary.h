@@ -35,7 +35,7 @@ class Primary {
 
   /// False if no working host would send this.
   [[nodiscard]] static bool is_well_formed(const Access& access, Bytes page);
-  void on_access(Session& session, const Access& access, Bytes page, bool loose);
+  void on_access(Session& session, const Access& access, Bytes page);
   /// Tries the parked accesses again if they may go now, and refuses those whose time is up.
   void on_turn();
 
@@ -51,7 +51,6 @@ class Primary {
     const Access& access;
     Bytes page;
     uint64_t pings_before;  ///< Any Ping with a higher number was sent after the access had arrived.
-    bool loose = false;
   };
   struct Parked {
     LinkId link{};
