@@ -32,7 +32,8 @@ test-asan:
 	$(MAKE) test BUILD=$(BUILD)-asan CMAKE_FLAGS="$(CMAKE_FLAGS) -DPAGEPOOL_SANITIZE=address,undefined"
 
 test-tsan:
-	$(MAKE) test BUILD=$(BUILD)-tsan CMAKE_FLAGS="$(CMAKE_FLAGS) -DPAGEPOOL_SANITIZE=thread"
+	TSAN_OPTIONS=suppressions=$(CURDIR)/tests/support/tsan-suppressions.txt \
+	  $(MAKE) test BUILD=$(BUILD)-tsan CMAKE_FLAGS="$(CMAKE_FLAGS) -DPAGEPOOL_SANITIZE=thread"
 
 sanitize: test-asan test-tsan
 
