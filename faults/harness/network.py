@@ -33,7 +33,9 @@ class Network:
     def __init__(self) -> None:
         require(os.getpid() == 1 and not run("ip", "address", "show", "up"), "not in namespaces of its own")
         run("ip", "-batch", "-", script=f"link set lo up\naddress add {ROUTER}/32 dev lo\n")
-        run("sysctl", "net.ipv4.ip_forward=1")
+        # A namespace inherits arp_ignore, which can hide the router's address from the machines.
+        run("sysctl", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.arp_ignore=0",
+            "net.ipv4.conf.default.arp_ignore=0")
         run("nft", "-f", "-", script=RULES)
         self.namespaces: dict[str, int] = {}
 
