@@ -44,6 +44,28 @@ TEST_F(Moves, EachStepWaitsForTheOneBefore) {
   EXPECT_EQ(shard_.stats().pages_held, 0U);
 }
 
+TEST_F(Moves, TheEchoOfAnEarlierMoveDoesNotFreeALaterOnesCopy) {
+  acknowledge_revocation();
+  confirm_pages(kThird);
+  change(kRun, pair(kThird, kSecond, 2));
+  const auto earlier = network_.take_one<Handover>(partner(kThird));
+
+  Placement returned = pair(kSelf, kSecond, 3);
+  change(kRun, returned);
+  returned.target = kThird;
+  returned.since = Epoch{4};
+  returned.slice = 256;
+  change(kRun, returned);
+  pass(Settings{}.revoke_deadline);
+  confirm_pages(kThird);
+  change(kRun, pair(kThird, kSecond, 4));
+
+  tell(partner(kThird), earlier);
+  EXPECT_EQ(shard_.stats().pages_held, 1U);
+  tell(partner(kThird), Handover{kRun, Epoch{4}});
+  EXPECT_EQ(shard_.stats().pages_held, 0U);
+}
+
 TEST_F(Moves, ASilentHolderIsFencedUntilItHasDroppedEverything) {
   ASSERT_EQ(network_.take_one<Revoke>(holder_).range, kRun);
   pass(Settings{}.revoke_deadline);

@@ -134,7 +134,7 @@ void Mover::hand_over(const Move& move, Range range) {
 void Mover::on_handover(const Handover& handover) {
   std::erase_if(leaving_, [&](const Leaving& slice) {
     if (slice.handover.range != handover.range || slice.handover.epoch != handover.epoch) return false;
-    free(handover.range);
+    free(handover);
     return true;
   });
 }
@@ -143,15 +143,22 @@ void Mover::on_heartbeat() {
   std::erase_if(leaving_, [&](const Leaving& slice) {
     // An evicted target will never answer. Its remnant and the backup hold the pages now.
     const bool evicted = context_.table.is_evicted(slice.target);
-    if (evicted) free(slice.handover.range);
+    if (evicted) free(slice.handover);
     if (!evicted) parts_.partners.send(slice.target, slice.handover);
     return evicted;
   });
 }
 
-void Mover::free(Range range) {
-  // Whatever has been assigned to this node since is a new copy.
-  for (const Range gap : context_.table.runs.gaps(range)) context_.copies.erase(gap);
+void Mover::free(const Handover& handover) {
+  // Whatever has been assigned to this node since is a new copy, even if that one is leaving in its turn.
+  RangeMap<bool> newer;
+  for (const Leaving& slice : leaving_) {
+    if (slice.handover.epoch > handover.epoch && slice.handover.range.overlaps(handover.range))
+      newer.assign(slice.handover.range, true);
+  }
+  for (const Range gap : context_.table.runs.gaps(handover.range)) {
+    for (const Range old : newer.gaps(gap)) context_.copies.erase(old);
+  }
   context_.turn_by(context_.now);
 }
 

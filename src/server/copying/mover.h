@@ -78,7 +78,7 @@ class Mover {
   void ask_directory(const Move& move);
   void take_verdict(Move& move, Range decided, const Placement& placement);
   void hand_over(const Move& move, Range range);
-  void free(Range range);
+  void free(const Handover& handover);
 
   NodeContext& context_;
   Parts parts_;
