@@ -30,6 +30,7 @@ Seeds are those of the day, and mean something else after any change.
 | 1 of 30,000 | `declare_dead` answered `ok` and did nothing, at a new leader, for a server that had restarted once | It is refused until it can act |
 | 1 of 30,000 | One flipped bit gave `corrupt`, though the backup being filled had the page | A page is mended from `incoming` too. The first fix believed a former backup that no longer had the page, which 1 seed of 40,000 caught |
 | 1 of 30,000 | A restarted server of two shards was told that its name was in use, and exited, if only one shard of its last process had rejoined | It waits for its other shard to displace that process |
+| 1 of 100,000 | A page left a node, came back and left again. The first target's late echo freed the copy that was kept for the second | An echo frees only what no later move keeps |
 | At 320 servers | Refilling four servers cost the leader 41 s, because each finished move set off a search of 256 pairs | Busy takers are skipped. A day now costs 3.4 s |
 
 ## Checks that were wrong
@@ -40,6 +41,9 @@ Seeds are those of the day, and mean something else after any change.
 - P4 counted a host's silence from before its first lease had begun.
 - A flat minute was too short for one drain in 100,000 seeds: `batch = 1` over thousands of pages, at 8 ms a commit, moving
   55 pages a second throughout. The limit now adds two commits for each page.
+- P2 counted a full witness's copies after the directory had begun to replace one whose elder is dead. The keeper's crash
+  then loses the run whatever the witness holds. It failed 2 seeds of 100,000, and seed 12,061 made two planted bugs look caught.
+  Such a run is now excused until it has a whole backup, and `make mutants` runs each catching seed without the bug.
 
 ## How strong it is
 

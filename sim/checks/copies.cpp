@@ -4,10 +4,21 @@ namespace pagepool::sim {
 
 Copies::Copies(Pool& pool, CommittedTable& table, const Arrivals& arrivals)
     : pool_(pool), table_(table), arrivals_(arrivals) {
-  table.listen([this](Range range, const Placement& /*before*/, const Placement& after) {
+  table.listen([this](Range range, const Placement& before, const Placement& after) {
+    if (drops_useless_witness(before, after)) excused_.assign(range, true);
+    if (after.backup != kNoNode) excused_.erase(range);
     if (after.exists() && after.condition != Condition::kLost) return;
     shown_.erase(shown_.lower_bound(range.first), shown_.lower_bound(range.end));
   });
+}
+
+// With the elder dead, the keeper's crash loses the run whatever a witness holds.
+bool Copies::drops_useless_witness(const Placement& before, const Placement& after) const {
+  const auto is_kept = [](const Placement& run) {
+    return run.condition == Condition::kServed && run.backup == kNoNode;
+  };
+  return is_kept(before) && is_kept(after) && after.epoch > before.epoch && before.incoming != kNoNode &&
+         !table_.is_evicted(before.incoming) && table_.table().node(before.lineage.elder).record.dead;
 }
 
 // A crashed server's memory stays as it was, so a copy that was lost to a crash still counts.
@@ -49,6 +60,7 @@ void Copies::on_node_step(Node& /*node*/) {
 void Copies::audit(Range range) const {
   for (auto it = shown_.lower_bound(range.first); it != shown_.end() && it->first < range.end; ++it) {
     const auto [key, version] = *it;
+    if (excused_.find(key) != nullptr) continue;
     POOL_CHECK(copies_of(key, version) >= 2, "P2: the second copy of version {} of page {} was discarded",
                version, describe_page(key));
   }

@@ -8,7 +8,7 @@
 namespace pagepool::sim {
 
 /// P2, from the servers' stores: a version is on two servers before any host is told of it, and afterwards
-/// only a crash takes it below two.
+/// only a crash takes it below two, unless the run could not be rebuilt from the second copy.
 class Copies final : public NodeObserver {
  public:
   Copies(Pool& pool, CommittedTable& table, const Arrivals& arrivals);
@@ -22,12 +22,14 @@ class Copies final : public NodeObserver {
   void on_node_step(Node& node) override;
   void on_shown(const Node& node, PageKey key, uint64_t version);
   void audit(Range range) const;
+  [[nodiscard]] bool drops_useless_witness(const Placement& before, const Placement& after) const;
   [[nodiscard]] size_t copies_of(PageKey key, uint64_t version) const;
 
   Pool& pool_;
   const CommittedTable& table_;
   const Arrivals& arrivals_;
   std::map<PageKey, uint64_t> shown_;  ///< The highest version of each page that a node has told a host of.
+  RangeMap<bool> excused_;      ///< Runs that dropped a useless witness, until they have a whole backup.
   std::vector<Range> changed_;  ///< What the node that is running has been told of, and so may discard.
 };
 
