@@ -30,6 +30,9 @@ The recorder shares no code with `pagepool bench`, so a mistake in the retry log
   says. Leases are now trusted only on clocks that cannot both stop, and the scenario passes with default settings.
 - That change turned leases off between the tests' machines, which only a planted bug that was no longer caught
   revealed. The readers of a deposed primary now claim the backup's clock, so that they are served under a lease.
+- `other_interfaces` caught five of six bugs planted by hand in the combining of writes, in resends and in the block
+  device. It missed combined writes in doubt that were reported as refused, because a batch's writes shared one deadline
+  and ended unsent together. Half of a batch now times out early while answers are dropped, and it catches all six.
 
 ## False alarms
 

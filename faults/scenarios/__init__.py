@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from faults.harness.trial import Trial
-from faults.scenarios import damage, directories, hosts, operations, servers
+from faults.scenarios import damage, directories, hosts, interfaces, operations, servers
 
 Scenario = Callable[[Trial], None]
 
@@ -29,6 +29,7 @@ PLAIN: list[Scenario] = [
     hosts.host_cut_from_most_servers,
     hosts.host_fenced,
     hosts.answers_lost_across_a_move,
+    interfaces.other_interfaces,
     damage.bits_flipped_in_memory,
     damage.bits_flipped_on_the_wire,
     damage.full_target,
