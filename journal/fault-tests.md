@@ -42,8 +42,9 @@ The recorder shares no code with `pagepool bench`, so a mistake in the retry log
   wait for a processor, from `schedstat`. The limit is unchanged, and a planted overrun is still caught.
 - `overlapping_faults` twice took over 60 s to heal. In the run that was examined, evictions had left one server
   with 92% of the primaries, so the hosts alone asked for about 89 of the 100 Mbit/s that the scenario allowed it.
-  The repair was 92% done and moving. The slow link is now lifted with the other faults. Meanwhile the hosts'
-  p99 was 46 to 110 ms: repairs did not yet yield to accesses on a link that is full.
+  The repair was 92% done and moving. Meanwhile the hosts' p99 was 46 to 110 ms: repairs did not yet yield to
+  accesses on a link that is full. For a while the scenario lifted the limit before healing. It keeps it again, having
+  passed 52 runs of 52 that way, three or four at a time on 8 cores.
 - A server died of SIGHUP, which Linux sends to a process group that is orphaned while a member is stopped.
   Each process now has its own session.
 

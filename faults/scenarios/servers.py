@@ -198,7 +198,6 @@ def overlapping_faults(trial: Trial) -> None:
                 random.choice(choices)()
             time.sleep(random.uniform(0, 0.8))
         trial.network.heal()
-        trial.network.limit(pool.servers)
         for process in pool.processes.values():
             if process.paused_at:
                 process.resume()
