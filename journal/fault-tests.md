@@ -45,6 +45,9 @@ The recorder shares no code with `pagepool bench`, so a mistake in the retry log
   The repair was 92% done and moving. Meanwhile the hosts' p99 was 46 to 110 ms: repairs did not yet yield to
   accesses on a link that is full. For a while the scenario lifted the limit before healing. It keeps it again, having
   passed 52 runs of 52 that way, three or four at a time on 8 cores.
+- `peers_stop_reading` is unreliable on slower machines, and is not fixed. Two at once on an 8-core VM waited 60 s for a
+  quarter second without a refusal in 5 runs of 8. The relay used a whole core on its host's 10,000 reads a second, and
+  in two further runs that host was refused before any fault. Every record was linearizable. It needs a faster relay.
 - A server died of SIGHUP, which Linux sends to a process group that is orphaned while a member is stopped.
   Each process now has its own session.
 
