@@ -10,20 +10,20 @@ answer came after its deadline.
 ## Chosen
 
 Each link has a window of attempts that await an answer (`src/host/access_window.h`). It is unlimited until an attempt
-times out, so a healthy pool never meets it. Then it halves once for each round of timeouts, and grows by one for each
-answer that takes less than a quarter of its call's time. A call that finds it full waits, and ends unsent as `retry` once
-half its time is gone.
+times out, so a healthy pool never meets it. A call that finds it full waits, and ends unsent as `retry` once half its
+time is gone.
 
-| | Share of peak kept |
+| The window | Share of peak kept |
 |---|---|
-| No window | 0.04 |
-| Window | 0.40 |
-| Target | 0.90 |
+| None | 0.04 |
+| Halves at timeouts, and grows with each answer within a quarter of its call's time | 0.40, 0.32 |
+| Once limited, also halves at answers slower than a quarter, and grows only with those under a sixteenth | 1.14, 1.21 |
 
-Each is one run on a shared machine. In the second the generator was itself short of CPU (147 ms late at p99), so how
-much of the remaining gap is the pool's is not known.
+The first window doubled in each round trip until the next timeout, and each timeout wasted a whole queue of work. The
+second holds the queue short of the deadline. It passes 1 because queued requests share packets, which the closed loop
+that measures the peak does less.
 
 ## Not tried
 
-- Shrinking on slow answers as well as on timeouts. An access parked by a move is slow without any overload.
-- Letting the node skip accesses whose deadline has passed.
+Letting the node skip accesses whose deadline has passed. It would help where one attempt from each host is already
+more than a shard can answer in time, since the window goes no lower.

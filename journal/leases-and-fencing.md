@@ -21,7 +21,8 @@ whatever the server's clock did. Network delay and pauses both err on the safe s
 When the bound is too loose (a new link, or one idle for about a second), the read waits for a fresh grant. That
 fallback is the confirming design, so both modes are one piece of code.
 
-It fails only if the host's clock and the primary's stand still together. No lease can cover that.
+It fails if the host's clock and the primary's stand still together, so the lease is used only where they cannot
+(`read-leases.md`).
 
 A first version used only the latest pair. That is wrong: a pair taken after the server woke hides the pause. Each
 session therefore keeps two, one of them at least a lease term old.

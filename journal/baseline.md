@@ -1,0 +1,17 @@
+# The baseline
+
+The tag `baseline` is commit eeb7d99, the first complete version. Later versions are measured against it.
+
+`make bench-drain BENCH_FLAGS="--pages 3000000"`: 400 hosts, 400,000 accesses a second, one of four servers replaced.
+The two commits ran alternately on an otherwise idle 32-core AMD EPYC VM. No access was wrong or failed.
+
+| | `baseline` | ec6d826 |
+|---|---|---|
+| `copies_per_s` | 354,000, 341,000, 406,000 | 528,000, 542,000, 520,000 |
+| `p99_us_before` | 8,323, 2,130, 3,473 | 647, 492, 541 |
+| `p99_us_during` | 39,322, 62,915, 6,750 | 2,884, 4,030, 2,261 |
+| `p999_us_during` | 57,147, 84,935, 12,583 | 7,602, 14,942, 4,683 |
+| `max_us_during` | 83,024, 113,867, 67,434 | 29,536, 31,118, 21,160 |
+
+The baseline's tail is mostly the hosts running out of CPU, since each request had to wake a sleeping shard
+(`sparse-traffic.md`). `drain-tail.md` has the rest.

@@ -1,0 +1,29 @@
+# Read leases, or confirming reads with the backup
+
+## Problem
+
+A deposed primary cannot get a write confirmed, but it can answer a read alone. Either it holds a lease from its
+backup, or it asks the backup about each batch of reads. `leases-and-fencing.md` has the lease's design.
+
+## Both, measured
+
+They are one piece of code: a read that no lease covers waits for a grant asked for after it arrived, and
+`read_lease = 0` makes that every read. Four servers over loopback, Zipf 0.99, one run each.
+
+CONFIRMTABLE
+
+## What we got wrong
+
+We first made leases the default everywhere, and listed "the primary's clock and the reader's do not both stop" as an
+assumption. The fault tests then stopped both, as one paused hypervisor would, and got a stale read with default
+settings. A host program and a server in one paused VM is a single fault, so an assumption would not do.
+
+| Option | Verdict |
+|---|---|
+| Always confirm | Safe, and the cost above falls on bare metal too, where `CLOCK_BOOTTIME` cannot stop |
+| Keep the assumption, with a setting | The default would give wrong answers |
+| Use the lease only where a clock is sure to run | Chosen (c5024ba) |
+
+Each process names its clock: steady on bare metal, and otherwise an id of its kernel and namespaces. The lease counts
+if the primary's or the reader's clock is steady, or is the grantor's own. So pools of separate VMs confirm every read.
+The benchmarks run on one machine, where all share a clock, and therefore show the figures for bare metal.
