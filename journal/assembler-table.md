@@ -68,6 +68,7 @@ each time. The target is at most 10% slower.
 | 60 to 160, shuffled pages | 3 | 12.8 s (10.4 to 17.8) | 14.8 s (11.9 to 23.1) | +16% |
 | 44 to 48 | 3 | 10.1 s (6.6 to 11.9) | 12.7 s (8.6 to 14.0) | +25% |
 | 25 to 59 | 5 | 8.1 s (6.6 to 9.6) | 8.1 s (7.6 to 10.0) | 0% |
+| Otherwise idle | 5 | 6.2 s (4.5 to 7.9) | 6.6 s (5.2 to 7.5) | +6% |
 
 The runs without a drain differ among themselves by more than the target, so this neither meets it nor misses it. It
 needs a quiet machine. In the last two series the drain itself took 0.2 to 0.4 s.

@@ -13,5 +13,16 @@ The two commits ran alternately on an otherwise idle 32-core AMD EPYC VM. No acc
 | `p999_us_during` | 57,147, 84,935, 12,583 | 7,602, 14,942, 4,683 |
 | `max_us_during` | 83,024, 113,867, 67,434 | 29,536, 31,118, 21,160 |
 
-The baseline's tail is mostly the hosts running out of CPU, since each request had to wake a sleeping shard
+`make bench-peers`, the pool's own parts, in the same way:
+
+| | `baseline` | 61abfbc |
+|---|---|---|
+| Drain at 150,000 a second, copies a second | 294,000, 342,000, 223,000 | 449,000, 506,000, 383,000 |
+| p99 during it, µs | 5,767, 5,046, 17,564 | 3,867, 3,670, 4,456 |
+| p99 at 200,000 a second, µs | 499, 1,376, 1,507 | 335, 385, 471 |
+| Batched, for each CPU second | 125,000, 129,000, 125,000 | 210,000, 191,000, 195,000 |
+| Sparse peak, for each CPU second | 55,000, 62,000, 41,000 | 62,000, 49,000, 59,000 |
+| Lone reads a second | 10,000, 10,200, 7,200 | 9,800, 10,100, 10,000 |
+
+At 400,000 a second the baseline's tail is mostly the hosts running out of CPU, since each request had to wake a sleeping shard
 (`sparse-traffic.md`). `drain-tail.md` has the rest.

@@ -22,7 +22,14 @@ We first blamed the size of chunks and the window. Chunks of 4 pages and a fifth
 
 ## Revoking ahead, or slice by slice
 
-REVOKETABLE
+1 million pages, 400 hosts, 200,000 accesses a second, one run each. Both stay, as `drain --batch`.
+
+| One revocation covers | Copies a second | p99 before and during, µs | Hosts' cores |
+|---|---|---|---|
+| An extent, about 3,900 pages (default) | 653,000 | 266, 1,376 | 7.8 |
+| A slice, 256 pages | 184,000 | 311, 2,163 | 8.5 |
+
+One page at a time moved about 12,000 copies a second with no hosts to tell.
 
 ## Adaptive pacing, or a fixed rate
 

@@ -10,7 +10,15 @@ backup, or it asks the backup about each batch of reads. `leases-and-fencing.md`
 They are one piece of code: a read that no lease covers waits for a grant asked for after it arrived, and
 `read_lease = 0` makes that every read. Four servers over loopback, Zipf 0.99, one run each.
 
-CONFIRMTABLE
+| | Lease | Confirm |
+|---|---|---|
+| A lone blocking read, p50 | 25 µs | 70 µs |
+| 400 hosts at 200,000 a second, p50 | 84 µs | 106 µs |
+| 10 hosts at depth 64, accesses for each CPU second | 246,000 | 172,000 |
+| 400 hosts at depth 1, accesses for each CPU second | 62,000 | 60,000 |
+
+We expected confirming to halve the rate in the sparse shape. It costs almost nothing there, because a busy shard
+confirms many reads with one message. What it costs is a round trip of latency.
 
 ## What we got wrong
 

@@ -36,4 +36,5 @@ With 10 hosts at depth 64 we began at 192,000 accesses for each CPU second, agai
   buckets, and a host's highest number spares a new write the search.
 - `std::ranges::copy` on spans of bytes compiles to a byte loop in GCC 12, 6% of the time.
 
-Together with moving each page's stamp into the index, those gave about 315,000.
+Together with moving each page's stamp into the index, those gave 246,000 to 315,000 on the same machine. `baseline.md` has
+the alternating runs.
