@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <fstream>
 #include <set>
 
 #include "tests/support/program.h"
@@ -35,19 +34,14 @@ TEST(BlockSupplier, ABlockIsReadyBeforeItIsNeeded) {
 }
 
 TEST(BlockSupplier, ExpectedBlocksAreMadeReadyAndGoBackIfTheyAreNotNeeded) {
-  const auto resident_blocks = [] {
-    size_t ignored = 0;
-    size_t pages = 0;
-    std::ifstream("/proc/self/statm") >> ignored >> pages;
-    return pages / kBlockPages;
-  };
   const BlockSupplier supplier(1);
-  const size_t before = resident_blocks();
+  // An arena is handed out from its start, so the next blocks follow this one.
+  std::vector<std::byte*> next{supplier.source(0).acquire() + kBlockSize};
+  while (next.size() < 50) next.push_back(next.back() + kBlockSize);
   supplier.source(0).expect(40);
-  ASSERT_TRUE(eventually([&] { return resident_blocks() >= before + 36; }));
-  const size_t ready = resident_blocks();
+  ASSERT_TRUE(eventually([&] { return std::ranges::count_if(next, resident_pages) >= 36; }));
   supplier.source(0).expect(0);
-  EXPECT_TRUE(eventually([&] { return resident_blocks() + 30 < ready; }));
+  EXPECT_TRUE(eventually([&] { return std::ranges::count_if(next, resident_pages) <= 3; }));
 }
 
 TEST(BlockSupplier, ResidentBlocksStayWhenReleased) {
