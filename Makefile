@@ -2,7 +2,7 @@
 # make test       build and run every test
 # make lint       check the format and lint of all C++, Python and shell
 # make sanitize   run the tests under ASan with UBSan, and under TSan
-# Each first installs the Debian packages in packages/ that are missing. More targets are in make/.
+# Each first installs the Debian packages in packages/ that are missing. More targets are in tools/make/.
 
 BUILD ?= build
 JOBS ?= $(shell nproc)
@@ -15,7 +15,7 @@ CTEST_FLAGS ?=
 .PHONY: all packages configure test lint format sanitize test-asan test-tsan clean
 
 packages:
-	@scripts/install-packages packages/*.txt
+	@tools/scripts/install-packages packages/*.txt
 
 $(BUILD)/build.ninja: | packages
 	cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
@@ -38,7 +38,7 @@ test-tsan:
 sanitize: test-asan test-tsan
 
 lint: configure
-	scripts/lint $(BUILD) $(JOBS)
+	tools/scripts/lint $(BUILD) $(JOBS)
 
 format: packages
 	git ls-files -z '*.cpp' '*.hpp' '*.h' '*.c' | xargs -0 clang-format -i
@@ -46,4 +46,4 @@ format: packages
 clean:
 	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan
 
-include $(wildcard make/*.mk)
+include $(wildcard tools/make/*.mk)

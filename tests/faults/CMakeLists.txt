@@ -1,7 +1,19 @@
-pagepool_test(checker pagepool_checker)
+add_library(pagepool_checker STATIC checker/history.cpp checker/page_check.cpp)
+target_include_directories(pagepool_checker PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(pagepool_checker PUBLIC fmt::fmt)
 
-foreach(scenario crash_after_a_move primary_paused_with_its_clock pause_then_crash bits_flipped_in_memory)
-  add_test(NAME Faults.${scenario} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
-           COMMAND /usr/bin/python3 -m faults ${scenario} --build ${PROJECT_BINARY_DIR})
-  set_tests_properties(Faults.${scenario} PROPERTIES LABELS faults TIMEOUT 300)
-endforeach()
+add_executable(check-history checker/main.cpp)
+target_link_libraries(check-history PRIVATE pagepool_checker CLI11::CLI11)
+
+add_executable(record-history recorder/main.cpp recorder/recorder.cpp)
+target_include_directories(record-history PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(record-history PRIVATE pagepool_client CLI11::CLI11 fmt::fmt)
+
+# Preloaded, so it comes before any sanitizer's runtime and must not need one.
+add_library(stopped_clock MODULE stopped_clock.cpp)
+target_compile_options(stopped_clock PRIVATE -fno-sanitize=all)
+target_link_options(stopped_clock PRIVATE -fno-sanitize=all)
+
+add_custom_target(fault_tools DEPENDS check-history record-history stopped_clock)
+
+add_subdirectory(unit)

@@ -10,7 +10,7 @@ from .guide import CHECKOUT, check_cmake_project
 def test_fetch_content_builds_the_library(pool, tmp_path):
     # A repository of its own, so that uncommitted changes are tested too.
     origin = tmp_path / "origin"
-    for folder in ("bindings", "cmake", "include", "src"):
+    for folder in ("bindings", "tools/cmake", "include", "src"):
         shutil.copytree(CHECKOUT / folder, origin / folder,
                         ignore=shutil.ignore_patterns("build"))
     shutil.copy(CHECKOUT / "CMakeLists.txt", origin)

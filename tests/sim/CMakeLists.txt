@@ -1,14 +1,13 @@
-pagepool_test(sim pagepool_simulator)
+file(GLOB sources CONFIGURE_DEPENDS world/*.cpp pool/*.cpp checks/*.cpp load/*.cpp faults/*.cpp scale/*.cpp)
+add_library(pagepool_simulator STATIC ${sources} plan.cpp runner.cpp trial.cpp)
+target_include_directories(pagepool_simulator PUBLIC . ${PROJECT_SOURCE_DIR})
+target_link_libraries(pagepool_simulator PUBLIC pagepool_server pagepool_host pagepool_directory
+                                                nlohmann_json::nlohmann_json)
 
-# Sanitizers slow a seed too much for the whole quick set, and fewer seeds do not reach every branch.
-if(PAGEPOOL_SANITIZE)
-  add_test(NAME sim_seeds COMMAND pagepool-sim --seeds 50 --jobs 4)
-else()
-  add_test(NAME sim_seeds COMMAND pagepool-sim --seeds 2000 --jobs 4 --branches ${PROJECT_SOURCE_DIR}/sim/branches.txt)
-endif()
-set_tests_properties(sim_seeds PROPERTIES LABELS sim TIMEOUT 600)
+add_executable(pagepool-sim main.cpp)
+target_link_libraries(pagepool-sim PRIVATE pagepool_simulator CLI11::CLI11)
 
-if(NOT PAGEPOOL_SANITIZE)
-  add_test(NAME sim_scale COMMAND pagepool-sim-scale --servers 32 --hosts 50 --days 1 --out sim-scale.json)
-  set_tests_properties(sim_scale PROPERTIES LABELS sim TIMEOUT 600)
-endif()
+add_executable(pagepool-sim-scale scale_main.cpp)
+target_link_libraries(pagepool-sim-scale PRIVATE pagepool_simulator CLI11::CLI11 Threads::Threads)
+
+add_subdirectory(unit)

@@ -1,6 +1,0 @@
-# The load generator over other stores. Only `make bench-peers` builds it.
-file(GLOB sources CONFIGURE_DEPENDS peers/*.cpp)
-add_executable(peers EXCLUDE_FROM_ALL ${sources} ../src/cli/command.cpp ../src/cli/load_command.cpp)
-target_compile_definitions(peers PRIVATE PAGEPOOL_VERSION="${PROJECT_VERSION}")
-target_include_directories(peers PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(peers PRIVATE pagepool_bench CLI11::CLI11 Boost::headers)

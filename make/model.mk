@@ -1,4 +1,0 @@
-# make model   search the Spin models, each as it stands and with each safety rule removed
-.PHONY: model
-model: packages
-	model/check.py --output $(BUILD)/model

@@ -1,0 +1,98 @@
+"""A process that the scenario started, and what can be done to it."""
+
+import mmap
+import os
+import re
+import signal
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+from tests.faults.harness.waiting import PATIENCE, log
+
+PAGE_SIZE = 4096
+
+
+class Process:
+    def __init__(self, name: str, command: list[str], folder: Path,
+                 clock_library: Path | None = None) -> None:
+        """With `clock_library`, its clock stands still whenever it is paused."""
+        self.name = name
+        self.command = command
+        self.log_path = folder / f"{name}.log"
+        self.environment = dict(os.environ)
+        self.missed_time: mmap.mmap | None = None
+        self.paused_at: int | None = None
+        if clock_library:
+            path = folder / f"{name}.missed"
+            path.write_bytes(bytes(8))
+            with path.open("r+b") as file:
+                self.missed_time = mmap.mmap(file.fileno(), 8)
+            self.environment |= {"LD_PRELOAD": str(clock_library), "MISSED_TIME_FILE": str(path),
+                                 "ASAN_OPTIONS": "verify_asan_link_order=0"}
+        self.start()
+
+    def start(self) -> None:
+        with self.log_path.open("a") as output:
+            # In the caller's session it would get SIGHUP if the caller's shell ended while it was paused.
+            self.child = subprocess.Popen(self.command, stdout=output, stderr=output, env=self.environment,
+                                          start_new_session=True)
+        self.proc = Path(f"/proc/{self.child.pid}")
+        self.meant_to_run = True
+        log(f"started {self.name}")
+
+    @property
+    def crashed(self) -> bool:
+        return self.meant_to_run and self.child.poll() is not None
+
+    def kill(self) -> None:
+        if self.child.poll() is None:
+            self.meant_to_run = False
+            self.paused_at = None
+            self.child.kill()
+            log(f"killed {self.name}")
+            self.child.wait()
+
+    def finish(self, terminate: bool = True) -> int:
+        self.meant_to_run = False
+        if terminate:
+            self.child.terminate()
+        return self.child.wait(PATIENCE)
+
+    def pause(self) -> None:
+        self.child.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        self.paused_at = time.monotonic_ns()
+        log(f"paused {self.name}")
+
+    def resume(self) -> None:
+        if self.missed_time and self.paused_at:
+            (missed,) = struct.unpack("q", self.missed_time)
+            struct.pack_into("q", self.missed_time, 0, missed + time.monotonic_ns() - self.paused_at)
+        self.paused_at = None
+        self.child.send_signal(signal.SIGCONT)
+        log(f"resumed {self.name}")
+
+    def resident_bytes(self) -> int:
+        return int((self.proc / "statm").read_text().split()[1]) * PAGE_SIZE
+
+    def descriptors(self) -> int:
+        return len(os.listdir(self.proc / "fd"))
+
+    def frames_starting_with(self, start: bytes) -> list[int]:
+        """The addresses of the frames that begin so. A server keeps frames where it asks for huge pages."""
+        mappings = re.findall(r"(?ms)^(\w+)-(\w+) .*?^VmFlags:(.*?)$", (self.proc / "smaps").read_text())
+        arenas = [(int(first, 16), int(end, 16)) for first, end, flags in mappings if "hg" in flags]
+        frames = []
+        with (self.proc / "mem").open("rb") as memory, (self.proc / "pagemap").open("rb") as pagemap:
+            for first, end in arenas:
+                entries = os.pread(pagemap.fileno(), (end - first) // PAGE_SIZE * 8, first // PAGE_SIZE * 8)
+                # The last of an entry's eight bytes says whether the page is present.
+                frames += [first + index * PAGE_SIZE for index, top in enumerate(entries[7::8]) if top & 0x80]
+            return [frame for frame in frames if os.pread(memory.fileno(), len(start), frame) == start]
+
+    def flip_bit(self, address: int) -> None:
+        with (self.proc / "mem").open("r+b") as memory:
+            os.pwrite(memory.fileno(), bytes([os.pread(memory.fileno(), 1, address)[0] ^ 4]), address)
+        log(f"flipped a bit in {self.name}")

@@ -1,0 +1,45 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "tests/faults/recorder/recorder.h"
+
+namespace pagepool::recorder {
+namespace {
+
+std::atomic<bool> stop_requested;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+int run(int count, char** arguments) {
+  CLI::App program("Records calls on a region of the pool in $PAGEPOOL_CONFIG, until SIGTERM.");
+  Workload workload;
+  program.add_option("--region", workload.region)->required();
+  program.add_option("--history", workload.history, "The file to write")->required();
+  program.add_option("--writer", workload.writer, "A number that no other recorder has")->required();
+  program.add_option("--hosts", workload.hosts)->check(CLI::PositiveNumber);
+  program.add_option("--rate", workload.rate, "Calls a second")->check(CLI::PositiveNumber);
+  program.add_option("--depth", workload.depth, "The most calls in flight")->check(CLI::PositiveNumber);
+  program.add_option("--timeout-ms", workload.timeout_ms)->check(CLI::PositiveNumber);
+  program.add_option("--reads", workload.reads, "Their share of the calls")->check(CLI::Range(0.0, 1.0));
+  program.add_option("--hot-pages", workload.hot_pages)->delimiter(',');
+  program.add_option("--hot-share", workload.hot_share)->check(CLI::Range(0.0, 1.0));
+  program.add_flag("--once", workload.once, "Read or write each page once, and end");
+  program.add_flag("--renew", workload.renew, "Renew after lease_expired");
+  CLI11_PARSE(program, count, arguments)
+
+  std::signal(SIGTERM, [](int /*signal*/) { stop_requested = true; });
+  Recorder(workload).run(stop_requested);
+  return 0;
+}
+
+}  // namespace
+}  // namespace pagepool::recorder
+
+int main(int count, char** arguments) {
+  try {
+    return pagepool::recorder::run(count, arguments);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,155 @@
+#include "tests/faults/recorder/recorder.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace pagepool::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// How often a write in doubt is submitted again. The rest are abandoned.
+constexpr double kResubmitShare = 0.9;
+/// A return that is later than this after its deadline is noted.
+constexpr auto kNotablyLate = 10ms;
+
+}  // namespace
+
+Recorder::Recorder(Workload workload)
+    : workload_(std::move(workload)),
+      history_(workload_.history),
+      random_(workload_.writer),
+      slots_(workload_.depth),
+      expired_(workload_.hosts) {
+  history_.exceptions(std::ios::failbit | std::ios::badbit);
+  history_ << fmt::format("# pagepool-history 1 writer={} machine=local wall_offset_ns=0", workload_.writer)
+           << std::endl;
+  for (Slot& slot : slots_) idle_.push_back(&slot);
+  for (uint32_t host = 0; host < workload_.hosts; ++host) {
+    clients_.push_back(std::make_unique<Client>(Options{.name = fmt::format("h{}.{}", workload_.writer, host),
+                                                        .timeout = workload_.timeout_ms * 1ms,
+                                                        .max_in_flight = workload_.depth,
+                                                        .context = context_}));
+    region_ = clients_.back()->open_region(workload_.region);
+  }
+  versions_.resize(region_.pages);
+}
+
+void Recorder::run(const std::atomic<bool>& stop) {
+  const std::chrono::nanoseconds interval = std::chrono::nanoseconds(1s) / workload_.rate;
+  const auto stopping = [&] { return stop || (workload_.once && calls_ == region_.pages); };
+  std::chrono::nanoseconds next = monotonic_now();
+  while (!stopping() || idle_.size() < slots_.size()) {
+    const std::chrono::nanoseconds now = monotonic_now();
+    for (next = std::max(next, now - 10ms); next <= now && !idle_.empty() && !stopping(); next += interval) {
+      Slot& slot = *idle_.back();
+      idle_.pop_back();
+      begin(slot);
+    }
+    context_->poll(1ms);
+    collect(stop);
+    if (workload_.renew && !stop) renew_expired();
+    history_.flush();
+  }
+}
+
+uint64_t Recorder::choose_page() {
+  if (workload_.once) return calls_;
+  const std::vector<uint64_t>& hot = workload_.hot_pages;
+  return !hot.empty() && chance(workload_.hot_share) ? hot[random_() % hot.size()]
+                                                     : random_() % region_.pages;
+}
+
+Request Recorder::choose_request(Slot& slot) {
+  const uint64_t page = choose_page();
+  const Request::Page bytes = std::as_writable_bytes(std::span(slot.words));
+  slot.words.fill(kMark);
+  if (chance(workload_.reads)) return Request::read(region_, page, bytes);
+  if (!workload_.once && chance(0.3)) return Request::fetch_add(region_, page, 0, 1);
+  slot.words = contents(page, (uint64_t{workload_.writer} << 40U) | slot.id, 0);
+  if (!workload_.once && chance(0.3)) return Request::write_if(region_, page, bytes, versions_.at(page));
+  return Request::write(region_, page, bytes);
+}
+
+void Recorder::begin(Slot& slot) {
+  slot.id = calls_ + 1;
+  slot.host = random_() % workload_.hosts;
+  slot.request = choose_request(slot);
+  slot.request.user = &slot;
+  ++calls_;
+  slot.returned = {};
+  slot.invoked = monotonic_now();
+  if (slot.request.operation != Operation::read) {
+    // In the file before it is sent, so that it survives a kill.
+    record("call", slot, "-");
+    history_.flush();
+  }
+  submit(slot);
+}
+
+void Recorder::submit(Slot& slot) {
+  slot.due = monotonic_now() + workload_.timeout_ms * 1ms;
+  slot.stalled_before = stalls_.recent_total();
+  const size_t started = clients_[slot.host]->submit({&slot.request, 1}, [this](Request& request) {
+    Slot& done = *static_cast<Slot*>(request.user);
+    done.returned = monotonic_now();
+    const std::scoped_lock lock(mutex_);
+    returned_.push_back(&done);
+  });
+  if (started != 1) throw std::runtime_error("the library refused a request below max_in_flight");
+}
+
+void Recorder::collect(bool stopping) {
+  std::vector<Slot*> returned;
+  {
+    const std::scoped_lock lock(mutex_);
+    returned.swap(returned_);
+  }
+  for (Slot* slot : returned) {
+    const Request& request = slot->request;
+    record("return", *slot, to_string(request.status));
+    note_if_late(*slot);
+    if (request.ok() || request.status == Status::conflict) versions_.at(request.page) = request.version;
+    if (request.status == Status::lease_expired) expired_[slot->host] = true;
+    if (request.resolvable() && !stopping && chance(kResubmitShare)) {
+      submit(*slot);
+    } else {
+      idle_.push_back(slot);
+    }
+  }
+}
+
+void Recorder::note_if_late(const Slot& slot) {
+  if (slot.returned - slot.due < kNotablyLate) return;
+  const std::chrono::nanoseconds late = slot.returned - slot.due - (stalls_.total() - slot.stalled_before);
+  if (late >= kNotablyLate) history_ << fmt::format("# late {} {}\n", slot.id, late.count());
+}
+
+void Recorder::renew_expired() {
+  for (uint32_t host = 0; host < workload_.hosts; ++host) {
+    if (!expired_[host]) continue;
+    history_ << fmt::format("# renew {} {}", host, monotonic_now().count()) << std::endl;
+    try {
+      clients_[host]->renew();
+    } catch (const Error& error) {
+      // The next refusal brings another try.
+      fmt::print(stderr, "renew: {}\n", error.what());
+    }
+    expired_[host] = false;
+  }
+}
+
+void Recorder::record(std::string_view kind, const Slot& slot, std::string_view status) {
+  constexpr std::array kOperations{"read", "write", "write_if", "fetch_add"};
+  const Request& request = slot.request;
+  const bool adds = request.operation == Operation::fetch_add;
+  const bool reads = request.operation == Operation::read;
+  const uint64_t value = adds ? 0 : reads ? value_in(slot.words, request.page) : slot.words[1];
+  history_ << fmt::format("{} {} {} {} {} {} {} {} {} {} {:d} {} {}\n", kind, slot.id, slot.host,
+                          kOperations.at(static_cast<size_t>(request.operation)), request.page, value,
+                          request.operand, adds ? request.previous : slot.words[0], request.version, status,
+                          request.in_doubt, slot.invoked.count(), slot.returned.count());
+}
+
+}  // namespace pagepool::recorder

@@ -1,0 +1,76 @@
+// Puts load on a region through the public library, and records every call and return. It judges nothing.
+#pragma once
+
+#include <atomic>
+#include <fstream>
+#include <mutex>
+#include <random>
+
+#include "pagepool/pagepool.hpp"
+#include "tests/faults/recorder/contents.h"
+#include "tests/faults/recorder/stall_watch.h"
+
+namespace pagepool::recorder {
+
+struct Workload {
+  std::string region;
+  std::string history;
+  uint32_t writer = 1;  ///< Different for each process that writes to the region.
+  uint32_t hosts = 4;
+  uint32_t rate = 2000;
+  uint32_t depth = 512;
+  uint32_t timeout_ms = 100;
+  double reads = 0.5;
+  std::vector<uint64_t> hot_pages;  ///< These get `hot_share` of the calls. The rest go to any page.
+  double hot_share = 0.5;
+  bool once = false;   ///< Read or write each page once, in order, and end.
+  bool renew = false;  ///< After `lease_expired`.
+};
+
+class Recorder {
+ public:
+  explicit Recorder(Workload workload);
+
+  /// Returns when `stop` is set or the workload is over, and every call has returned.
+  void run(const std::atomic<bool>& stop);
+
+ private:
+  /// One call, from its first submission to its last return.
+  struct Slot {
+    Request request;
+    Words words{};
+    uint64_t id = 0;
+    uint32_t host = 0;
+    std::chrono::nanoseconds invoked{};
+    std::chrono::nanoseconds due{};  ///< The deadline of the latest submission.
+    std::chrono::nanoseconds stalled_before{};
+    std::chrono::nanoseconds returned{};
+  };
+
+  [[nodiscard]] bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
+  [[nodiscard]] uint64_t choose_page();
+  [[nodiscard]] Request choose_request(Slot& slot);
+  void begin(Slot& slot);
+  void submit(Slot& slot);
+  void collect(bool stopping);
+  void note_if_late(const Slot& slot);
+  void renew_expired();
+  void record(std::string_view kind, const Slot& slot, std::string_view status);
+
+  Workload workload_;
+  std::ofstream history_;
+  std::mt19937_64 random_;
+  StallWatch stalls_;
+  uint64_t calls_ = 0;
+  std::vector<uint64_t> versions_;  ///< The latest seen of each page, which conditional writes expect.
+  std::vector<Slot> slots_;
+  std::vector<Slot*> idle_;
+  std::mutex mutex_;
+  std::vector<Slot*> returned_;  ///< Guarded by `mutex_`.
+  std::vector<bool> expired_;
+  Region region_;
+  std::shared_ptr<Context> context_ = std::make_shared<Context>();
+  std::vector<std::unique_ptr<Client>> clients_;
+};
+
+}  // namespace pagepool::recorder

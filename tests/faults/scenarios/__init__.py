@@ -1,0 +1,50 @@
+"""Each scenario hurts a pool under recorded load. Trial.judge() then checks the record."""
+
+from collections.abc import Callable
+from functools import partial
+
+from tests.faults.harness.trial import Trial
+from tests.faults.scenarios import damage, directories, hosts, interfaces, operations, servers
+
+Scenario = Callable[[Trial], None]
+
+PLAIN: list[Scenario] = [
+    directories.directories_gone_for_a_minute,
+    directories.publish_held,
+    directories.directories_restarted_in_turn,
+    servers.overlapping_faults,
+    servers.primary_cut_off_with_a_reader,
+    servers.primary_and_reader_clocks_stop,
+    servers.crashes_in_turn,
+    servers.crash_after_a_move,
+    servers.no_backup_left,
+    servers.pause_then_crash,
+    servers.crash_then_pause,
+    servers.two_crashes_then_restart,
+    servers.two_crashes_then_declare_dead,
+    servers.both_replicas_paused,
+    hosts.host_cut_past_its_lease,
+    hosts.host_paused_past_its_lease,
+    hosts.host_paused_with_its_clock,
+    hosts.host_cut_from_most_servers,
+    hosts.host_fenced,
+    hosts.answers_lost_across_a_move,
+    interfaces.other_interfaces,
+    damage.bits_flipped_in_memory,
+    damage.bits_flipped_on_the_wire,
+    damage.full_target,
+    damage.peers_stop_reading,
+    operations.region_dropped_in_a_drain,
+    operations.verdict_kept_from_the_source,
+    operations.hot_drain_with_short_writes,
+]
+
+SCENARIOS: dict[str, Scenario] = {
+    **{f"{victim}_hurt_in_fill": partial(operations.hurt_in_fill, victim=victim)
+       for victim in ("source", "target", "host", "leader")},
+    **{f"{victim}_hurt_in_move": partial(operations.hurt_in_move, victim=victim)
+       for victim in ("source", "target", "backup", "host", "leader")},
+    **{scenario.__name__: scenario for scenario in PLAIN},
+    "primary_paused": partial(servers.primary_paused, stopping_clocks=False),
+    "primary_paused_with_its_clock": partial(servers.primary_paused, stopping_clocks=True),
+}

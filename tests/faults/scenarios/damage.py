@@ -1,0 +1,108 @@
+"""Flipped bits, a full server, and peers that stop reading."""
+
+import struct
+import time
+
+from tests.faults.harness.pool import REGION, Shape
+from tests.faults.harness.proxy import Proxy
+from tests.faults.harness.trial import Trial
+from tests.faults.harness.waiting import require, wait_for
+
+MEBIBYTE = 1 << 20
+
+
+def bits_flipped_in_memory(trial: Trial) -> None:
+    def flip(page: int, *roles: str) -> None:
+        """All at once, before a server's own scan can mend the first."""
+        start = struct.pack("<3Q8s", 0, written[page].value, page, b"recorded")
+        servers = [pool[pool.locate(page)[role]] for role in roles]
+        for server, frames in [(server, server.frames_starting_with(start)) for server in servers]:
+            require(frames, f"page {page} is not in the memory of {server.name}")
+            for frame in frames:
+                server.flip_bit(frame + 1000)
+
+    def move(page: int) -> None:
+        pool.command("move", REGION, str(page), "--to", pool.spare_server(page))
+
+    def require_corrupt(expected: dict[int, str]) -> None:
+        answers = trial.sweep(timeout_ms=2000, all_ok=False)
+        found = {page: answer.status for page, answer in answers.items() if answer.status != "ok"}
+        require(found == expected, f"expected {expected}, but the pages that failed were {found}")
+
+    pool = trial.start(Shape(pages=16384))
+    trial.allowed.add("corrupt")
+    written = trial.sweep()
+    # A read mends page 1's primary copy, and a move page 2's, so each can then do without its backup.
+    flip(1, "primary")
+    trial.sweep()
+    flip(2, "primary")
+    move(2)
+    flip(1, "backup")
+    flip(2, "backup")
+    trial.sweep()
+    # A page with no good copy stays an error wherever it goes, until it is written.
+    flip(3, "primary", "backup")
+    require_corrupt({3: "corrupt"})
+    move(3)
+    require_corrupt({3: "corrupt"})
+    trial.sweep(reads=0)
+    trial.finish()
+
+
+def bits_flipped_on_the_wire(trial: Trial) -> None:
+    """On one host's links, and on all that s0 makes or takes, while it is drained and then refilled."""
+    others = [f"s{number}" for number in range(1, 5)]
+    proxy = Proxy(trial.network, [("h1", server) for server in ["s0", *others]] + [("s0", other)
+                                                                                   for other in others]
+                  + [(other, "s0") for other in others])
+    pool = trial.start()
+    trial.usual_load("--rate", 700)
+    proxy.flip_share = 0.005
+    pool.command("drain", "s0", "--wait", "--batch", "4")
+    pool.attempt("drain", "s0", "--cancel")
+    pool.command("rebalance", "--on")
+    wait_for("300 flips", lambda: proxy.flips >= 300)
+    proxy.flip_share = 0
+    trial.settle()
+    pool["s1"].kill()
+    trial.finish()
+
+
+def full_target(trial: Trial) -> None:
+    """An overcommitted server fills up while it replaces another. What it cannot take stays at the source."""
+    pool = trial.start(Shape(servers=4, pages=16384, server_options=("--overcommit",)))
+    trial.usual_load()
+    small = pool.add_server(memory="8MiB")
+    pool.await_health()
+    pool.command("replace", "s0", small)
+    wait_for("the target to fill", lambda: int(pool.server(small)["pages_held"]) > 1024)
+    time.sleep(3)
+    trial.sweep()
+    require(pool.server(small)["pages_held"] <= 2048, "the target holds more than its memory")
+    pool.attempt("drain", "s0", "--cancel")
+    trial.settle()
+    pool["s1"].kill()
+    trial.finish()
+
+
+def peers_stop_reading(trial: Trial) -> None:
+    """First a host that goes on asking, then a backup. Neither may bloat a server or starve other hosts."""
+    servers = [f"s{number}" for number in range(5)]
+    host_proxy = Proxy(trial.network, [("h4", server) for server in servers])
+    backup_proxy = Proxy(trial.network, [(server, "s0") for server in servers[1:]])
+    pool = trial.start()
+    others = trial.usual_load()
+    trial.load("h4", "--reads", 1, "--rate", 10_000, "--depth", 4096, "--renew")
+    trial.allowed.add("lease_expired")
+    before = {name: pool[name].resident_bytes() for name in servers}
+    for reading in (host_proxy.reading["replies"], backup_proxy.reading["requests"]):
+        reading.clear()
+        time.sleep(3)
+        if reading is host_proxy.reading["replies"]:
+            trial.await_service(others)
+        for name in servers:
+            growth = pool[name].resident_bytes() - before[name]
+            require(growth < 128 * MEBIBYTE, f"{name} grew by {growth // MEBIBYTE} MiB")
+        reading.set()
+        trial.settle()
+    trial.finish()

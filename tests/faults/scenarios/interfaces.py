@@ -1,0 +1,69 @@
+"""The promises, as programs in C and Python and users of the block device see them."""
+
+import sys
+import time
+
+from tests.faults.harness.host import Host
+from tests.faults.harness.injuries import injured
+from tests.faults.harness.network import address_of
+from tests.faults.harness.pool import Shape
+from tests.faults.harness.trial import Trial
+from tests.faults.harness.waiting import require
+from tests.faults.interfaces.through_nbd import GATEWAYS
+
+HOT_PAGES = range(0, 4096, 512)
+LEASE_SECONDS = 2
+
+
+def record_through(trial: Trial, machine: str, interface: str) -> Host:
+    build, name = trial.site.build, f"{machine}-{interface}"
+    history = trial.site.folder / f"{name}.history"
+    process = trial.pool.launch(name, machine, "env", f"PYTHONPATH={build}/python",
+                                f"LD_LIBRARY_PATH={build}", sys.executable, "-m", "tests.faults.interfaces",
+                                interface, history, len(trial.hosts) + 1, *HOT_PAGES)
+    trial.hosts.append(Host(machine, process, history))
+    return trial.hosts[-1]
+
+
+def other_interfaces(trial: Trial) -> None:
+    """Faults strike the primaries of hot pages during drains, answers are lost, and hosts sleep past their
+    lease."""
+    pool = trial.start(Shape(servers=6, settings={"host_lease": f"{LEASE_SECONDS}s", "move_slice_pages": 16}))
+    for region in ("counters", "disk"):
+        pool.command("region", "create", region, "--size", "256KiB")
+    plugin = trial.site.build / "nbdkit-pagepool-plugin.so"
+    gateways = [pool.launch(name, name, "nbdkit", "-f", "-i", address_of(name), plugin, "region=disk")
+                for name in GATEWAYS]
+    trial.load("h1", hot=HOT_PAGES)
+    programs = [record_through(trial, "h2", "c"), record_through(trial, "h3", "python")]
+    record_through(trial, "h4", "nbd")
+    trial.allowed.add("lease_expired")
+    trial.settle()
+
+    for page, injury in zip(HOT_PAGES, ["kill", "pause", "mute", "restart"]):
+        victim = pool.locate(page)["primary"]
+        drained = next(name for name in pool.servers if name != victim and pool.server(name)["primaries"])
+        pool.command("drain", drained, "--rate", "4MB/s")
+        with injured(trial, injury, victim, pool[victim], drained):
+            time.sleep(1.5)
+        pool.await_drain(drained)
+        pool.command("drain", drained, "--cancel")
+        trial.settle()
+
+    for _ in range(4):
+        trial.network.drop(pool.servers, [host.machine for host in programs])
+        time.sleep(0.3)
+        trial.network.heal()
+        trial.await_service(programs)
+
+    marks = [host.mark() for host in programs]
+    sleepers = [gateways[0], *(host.process for host in programs)]
+    for process in sleepers:
+        process.pause()
+    time.sleep(LEASE_SECONDS + 1)
+    for process in sleepers:
+        process.resume()
+    trial.finish()
+    for host, mark in zip(programs, marks):
+        require(any(call.status == "lease_expired" for call in host.returns(mark)),
+                f"{host.process.name} was never refused")

@@ -1,0 +1,7 @@
+pagepool_test(checker pagepool_checker)
+
+foreach(scenario crash_after_a_move primary_paused_with_its_clock pause_then_crash bits_flipped_in_memory)
+  add_test(NAME Faults.${scenario} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+           COMMAND /usr/bin/python3 -m tests.faults ${scenario} --build ${PROJECT_BINARY_DIR})
+  set_tests_properties(Faults.${scenario} PROPERTIES LABELS faults TIMEOUT 300)
+endforeach()

@@ -1,0 +1,14 @@
+pagepool_test(sim pagepool_simulator)
+
+# Sanitizers slow a seed too much for the whole quick set, and fewer seeds do not reach every branch.
+if(PAGEPOOL_SANITIZE)
+  add_test(NAME sim_seeds COMMAND pagepool-sim --seeds 50 --jobs 4)
+else()
+  add_test(NAME sim_seeds COMMAND pagepool-sim --seeds 2000 --jobs 4 --branches ${PROJECT_SOURCE_DIR}/tests/sim/branches.txt)
+endif()
+set_tests_properties(sim_seeds PROPERTIES LABELS sim TIMEOUT 600)
+
+if(NOT PAGEPOOL_SANITIZE)
+  add_test(NAME sim_scale COMMAND pagepool-sim-scale --servers 32 --hosts 50 --days 1 --out sim-scale.json)
+  set_tests_properties(sim_scale PROPERTIES LABELS sim TIMEOUT 600)
+endif()

@@ -1,0 +1,22 @@
+# make bench-drain, bench-failover, bench-soak, bench-peers, bench-scale: see docs/benchmarks.md.
+# BENCH_FLAGS goes to the script, as in: make bench-drain BENCH_FLAGS='--parts uniform hotspot'
+
+BENCH_FLAGS ?=
+VALKEY ?= $(BUILD)/valkey
+BENCH = BUILD=$(BUILD) VALKEY=$(VALKEY) PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3
+
+.PHONY: bench-program bench-drain bench-failover bench-soak bench-peers bench-scale
+
+bench-program: configure
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool
+
+bench-drain bench-failover bench-soak bench-scale: bench-%: bench-program
+	$(BENCH) tools/benchmarks/bench_$*.py $(BENCH_FLAGS)
+
+$(VALKEY)/bin/valkey-server:
+	micromamba create -y -q -p $(abspath $(VALKEY)) -c conda-forge 'valkey-server=9'
+
+bench-peers: bench-program $(VALKEY)/bin/valkey-server
+	tools/scripts/install-packages tools/benchmarks/packages.txt
+	cmake --build $(BUILD) -j $(JOBS) --target peers
+	$(BENCH) tools/benchmarks/bench_peers.py $(BENCH_FLAGS)

@@ -1,0 +1,11 @@
+# make faults   run the fault scenarios on real processes, then check that they catch planted bugs
+# make soak     run random operator actions and faults for MINUTES
+MINUTES ?= 30
+
+.PHONY: faults soak
+faults: all
+	/usr/bin/python3 -m tests.faults --build $(BUILD) --jobs $(TEST_JOBS)
+	/usr/bin/python3 -m tests.faults.planted --build $(BUILD) --jobs $(TEST_JOBS)
+
+soak: all
+	/usr/bin/python3 -m tests.faults soak --build $(BUILD) --minutes $(MINUTES)

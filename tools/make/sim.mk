@@ -1,0 +1,41 @@
+# make sim        the simulator's quick set; or SEEDS=100000 FIRST=1 for more, or TRACE=n to watch one seed
+# make mutants    plant each bug in tests/sim/mutants and require the simulator to catch it
+# make sim-scale  five times Tarnby's size, simulated; writes build/results/sim-scale.json
+# make fuzz       each fuzz target for FUZZ_SECONDS
+
+SEEDS ?= 2000
+FIRST ?= 1
+FUZZ_SECONDS ?= 30
+FUZZ_TARGETS := frames shard host directory
+
+.PHONY: simulator sim mutants sim-scale fuzzers fuzz $(FUZZ_TARGETS:%=fuzz-%)
+
+simulator: configure
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool-sim
+
+sim: simulator
+ifdef TRACE
+	$(BUILD)/pagepool-sim --trace --first $(TRACE)
+else
+	$(BUILD)/pagepool-sim --first $(FIRST) --seeds $(SEEDS) --counts --branches tests/sim/branches.txt
+endif
+
+mutants: packages
+	tests/sim/mutants/run $(BUILD)/mutants $(JOBS)
+
+sim-scale: configure
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool-sim-scale
+	mkdir -p $(BUILD)/results
+	$(BUILD)/pagepool-sim-scale --out $(BUILD)/results/sim-scale.json
+
+fuzzers: packages
+	cmake -S . -B $(BUILD)/fuzzing -G Ninja $(CMAKE_FLAGS) -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
+	  -DPAGEPOOL_SANITIZE=address,undefined,fuzzer-no-link
+	cmake --build $(BUILD)/fuzzing -j $(JOBS) --target $(FUZZ_TARGETS:%=fuzz-%)
+
+fuzz: $(FUZZ_TARGETS:%=fuzz-%)
+
+$(FUZZ_TARGETS:%=fuzz-%): fuzz-%: fuzzers
+	mkdir -p $(BUILD)/fuzzing/corpus/$*
+	$(BUILD)/fuzzing/fuzz-$* -max_total_time=$(FUZZ_SECONDS) -timeout=20 -max_len=1024 -len_control=0 -verbosity=0 \
+	  -print_final_stats=1 -artifact_prefix=$(BUILD)/fuzzing/$*- $(BUILD)/fuzzing/corpus/$*
