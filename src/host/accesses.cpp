@@ -147,6 +147,7 @@ NodeLink* Accesses::route(Flight& flight, const Location& location, Instant now)
 void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {
   Flight& flight = flights_[slot];
   const Request& request = *flight.request;
+  POOL_CHECK(parts_.lease.held(), "sending an access to page {} without a lease", flight.key);
   flight.state = Flight::State::kSent;
   flight.due = flight.deadline;
   flight.tag = ++attempts_ * kMostInFlight + slot;
@@ -297,6 +298,7 @@ void Accesses::finish_superseded(const Flight& last, Instant now) {
 
 void Accesses::release(Slot slot, Instant now) {
   Flight& flight = flights_[slot];
+  POOL_CHECK(flight.state != Flight::State::kFree, "a call on page {} ends twice", flight.key);
   parts_.waits.record(now - flight.submitted);
   completed_.push_back({flight.request, flight.cookie});
   flight.state = Flight::State::kFree;

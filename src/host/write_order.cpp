@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <string_view>
 
+#include "base/check.h"
+
 namespace pagepool {
 namespace {
 
@@ -60,6 +62,7 @@ bool WriteOrder::resume(Slot slot, const Request& request) {
 
 uint64_t WriteOrder::number(Slot slot) {
   Write& write = writes_[slot];
+  POOL_CHECK(write.ahead == kNoSlot, "a write to page {} overtakes an earlier one", write.key);
   if (write.sequence == 0) {
     write.sequence = next_sequence_++;
     forget_doubt(write.key);

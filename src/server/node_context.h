@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "protocol/machine.h"
 #include "protocol/settings.h"
 #include "server/local_table.h"
@@ -33,6 +34,16 @@ struct NodeContext {
   Instant next_turn{};
   /// Something that a parked access may be waiting for has happened.
   bool unpark = false;
+
+  /// Erases this node's copy of `range`, which the table must not be counting on.
+  void discard(Range range) {
+    table.runs.for_each(range, [&](Range part, const Placement& placement) {
+      const bool serves = placement.primary == self && placement.condition == Condition::kServed;
+      POOL_CHECK(!serves && placement.backup != self, "erasing the whole copy of pages from {} at epoch {}",
+                 part.first, raw(placement.epoch));
+    });
+    copies.erase(range);
+  }
 
   /// Asks for a turn no later than `when`. Each turn forgets all such requests, so parts repeat theirs.
   void turn_by(Instant when) { next_turn = std::min(next_turn, when); }

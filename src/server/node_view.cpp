@@ -89,11 +89,13 @@ void Node::learn_run(Range range, const Placement& placement) {
 }
 
 void Node::change_copy(Range range, const Placement& before, const Placement& after) {
+  POOL_CHECK(!after.exists() || after.epoch >= before.epoch, "the epoch of pages from {} fell from {} to {}",
+             range.first, raw(before.epoch), raw(after.epoch));
   const NodeId self = context_.self;
   const Epoch assigned = unfinished_since(after, self);
   const bool starts_afresh = assigned != Epoch{} && assigned != unfinished_since(before, self);
   const bool is_surplus = before.exists() && !after.has_copy_on(self) && !mover_.is_leaving(range);
-  if (starts_afresh || is_surplus) context_.copies.erase(range);
+  if (starts_afresh || is_surplus) context_.discard(range);
   if (after.primary == self && before.primary != self) takeover_.begin(range, before.replicates_to(self));
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "directory/table/invariants.h"
+
 namespace pagepool::directory {
 
 Term::Term(Network& network, const Table& ledger_table, LedgerWriter& log, const Settings& pool_settings,
@@ -19,6 +21,7 @@ uint64_t Term::confirm() {
 }
 
 void Term::put_run(Range range, Placement placement) {
+  check_run_change(table, range, placement);
   if (range != table.extent_of(range.first)) split_extents_.insert(placement.extent);
   Run run{range, std::move(placement)};
   views.on_run(run);
@@ -26,6 +29,7 @@ void Term::put_run(Range range, Placement placement) {
 }
 
 void Term::put_node(const NodeRecord& record) {
+  check_node_change(table, record);
   views.on_member(record.member);
   log_.record(record);
   ++node_changes_;

@@ -66,6 +66,8 @@ void Mover::abandon(Move& move) {
 }
 
 void Mover::ask_directory(const Move& move) {
+  POOL_CHECK(move.step != Step::kPublishing || !parts_.replicator.any_in(move.frozen),
+             "the slice from {} would be published with a write unfinished", move.frozen.first);
   context_.turn_by(context_.now);  // Another move may be waiting for this one to stop copying.
   if (move.step == Step::kPublishing) parts_.directory.send(Publish{move.frozen, move.intent.since});
   if (move.step == Step::kAbandoned) parts_.directory.send(Abandon{move.remaining, move.intent.since});
@@ -109,6 +111,8 @@ void Mover::take_verdict(Move& move, Range decided, const Placement& placement) 
   POOL_CHECK(published || !left || !placement.exists(), "pages from {} left without being copied",
              decided.first);
   if (published) {
+    POOL_CHECK(!parts_.replicator.any_in(decided), "the slice from {} took a write after it was copied",
+               decided.first);
     hand_over(move, decided);
   } else {
     context_.network.note("move_cancelled");
@@ -157,7 +161,7 @@ void Mover::free(const Handover& handover) {
       newer.assign(slice.handover.range, true);
   }
   for (const Range gap : context_.table.runs.gaps(handover.range)) {
-    for (const Range old : newer.gaps(gap)) context_.copies.erase(old);
+    for (const Range old : newer.gaps(gap)) context_.discard(old);
   }
   context_.turn_by(context_.now);
 }

@@ -9,6 +9,17 @@ constexpr std::array<NodeId, 2> kNobody{};
 
 bool has(const std::array<NodeId, 2>& nodes, NodeId node) { return nodes[0] == node || nodes[1] == node; }
 
+/// The store keeps the newer of two versions without a word, which here would lose an acknowledged write.
+bool store(PageStore& pages, const Replicator::Write& write) {
+  const PageKey key = write.record.key;
+  const Version before = pages.find(key).value_or(StoredPage{}).stamp.version;
+  const Version after = write.stamp.version;
+  POOL_CHECK(before.epoch <= after.epoch && before.count < after.count,
+             "the version of page {} would go from {}.{} to {}.{}", key, raw(before.epoch), before.count,
+             raw(after.epoch), after.count);
+  return pages.put(key, write.stamp, write.data);
+}
+
 }  // namespace
 
 std::optional<StoredPage> Replicator::latest(PageKey key) const {
@@ -28,6 +39,8 @@ Replicator::Write* Replicator::last_from(HostId host, PageKey key) {
 }
 
 void Replicator::start(std::unique_ptr<Write> write, const Placement& placement) {
+  POOL_CHECK(placement.primary == context_.self && placement.condition == Condition::kServed,
+             "ordering a write to page {}, which this node does not serve", write->record.key);
   Write& added = *write;
   Queue& queue = by_page_[added.record.key];
   (queue.last != nullptr ? queue.last->next : queue.first) = std::move(write);
@@ -67,7 +80,7 @@ void Replicator::finish_confirmed(PageKey key) {
   for (auto it = by_page_.find(key); it != by_page_.end(); it = by_page_.find(key)) {
     const Write& write = *it->second.first;
     if (write.sent_to == kNobody || write.awaited != kNobody) return;
-    if (!write.record.conflict && !context_.copies.pages.put(key, write.stamp, write.data)) return;
+    if (!write.record.conflict && !store(context_.copies.pages, write)) return;
     context_.copies.records.keep(write.record);
     context_.network.send(write.reply_to.link, answer_from(write.record, write.reply_to.tag));
     pop(key);

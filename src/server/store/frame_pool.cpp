@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/check.h"
+
 namespace pagepool {
 namespace {
 
@@ -78,6 +80,8 @@ void FramePool::free_some() {
 void FramePool::free_frame(FrameId frame) {
   const uint32_t index = frame / kBlockPages;
   Block& block = blocks_[index];
+  // Two pages would come to share it.
+  POOL_CHECK(memory_[index] != nullptr && !block.idle[frame % kBlockPages], "frame {} is freed twice", frame);
   if (block.free.empty()) open_.insert(index);
   if (block.idle.none()) holed_.insert(index);
   block.free.push_back(frame % kBlockPages);

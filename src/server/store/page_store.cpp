@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstring>
 
+#include "base/check.h"
+
 namespace pagepool {
 
 size_t PageStore::Chunk::rank(uint64_t slot) const {
@@ -56,6 +58,7 @@ PageStore::Prefix PageStore::prefix(Range range, uint32_t pages) const {
 }
 
 bool PageStore::put(PageKey key, PageStamp stamp, Bytes data) {
+  POOL_CHECK(data.size() == kPageSize, "page {} has {} bytes", key, data.size());
   auto& chunk = chunks_[key / kChunkPages];
   if (!chunk) chunk = std::make_unique<Chunk>();
   const uint64_t slot = key % kChunkPages;

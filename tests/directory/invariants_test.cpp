@@ -1,0 +1,63 @@
+#include "directory/table/invariants.h"
+
+#include <gtest/gtest.h>
+
+#include "directory/table/transitions.h"
+
+namespace pagepool {
+namespace {
+
+constexpr Range kPages{page_key(1, 0), page_key(1, 8)};
+constexpr NodeId kPrimary{1};
+constexpr NodeId kBackup{2};
+constexpr NodeId kSpare{3};
+
+class TableInvariants : public testing::Test {
+ protected:
+  TableInvariants() {
+    table_.apply(ServerRecord{ServerId{1}});
+    for (const NodeId id : {kPrimary, kBackup, kSpare}) table_.apply(NodeRecord{{id}, ServerId{1}});
+    table_.apply(pagepool::Run{kPages, run_});
+  }
+
+  void check() const { check_run_change(table_, kPages, run_); }
+
+  Table table_;
+  Placement run_ = transition::create(kPages.first, kPrimary, kBackup, Epoch{5});
+};
+
+TEST_F(TableInvariants, AnEpochNeverFalls) {
+  run_.epoch = Epoch{4};
+  EXPECT_DEATH(check(), "from epoch 5 to 4");
+}
+
+TEST_F(TableInvariants, RolesChangeOnlyWithTheEpoch) {
+  run_.incoming = kSpare;
+  EXPECT_DEATH(check(), "from epoch 5 to 5");
+}
+
+TEST_F(TableInvariants, ANewPrimaryTakesNoWriteFromBeforeItsTime) {
+  std::swap(run_.primary, run_.backup);
+  run_.epoch = Epoch{6};
+  EXPECT_DEATH(check(), "would take writes from epoch 5");
+}
+
+TEST_F(TableInvariants, ACopyIsFilledBeforeItCounts) {
+  run_.backup = kSpare;
+  run_.epoch = Epoch{6};
+  EXPECT_DEATH(check(), "was never sent them");
+}
+
+TEST_F(TableInvariants, OneNodeIsNotTwoCopies) {
+  run_.backup = kPrimary;
+  run_.epoch = Epoch{6};
+  EXPECT_DEATH(check(), "two roles");
+}
+
+TEST_F(TableInvariants, AnEvictedNodeStaysEvicted) {
+  table_.apply(NodeRecord{{.id = kSpare, .evicted = true}, ServerId{1}});
+  EXPECT_DEATH(check_node_change(table_, {{kSpare}, ServerId{1}}), "comes back");
+}
+
+}  // namespace
+}  // namespace pagepool
