@@ -4,13 +4,16 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <tuple>
+#include <vector>
 
 #include "base/bytes.h"
 #include "protocol/codec.h"
 
 namespace pagepool {
 
-inline constexpr uint16_t kProtocolVersion = 1;
+/// Of the header and the handshake. All that follows them changes by format levels instead.
+inline constexpr uint16_t kProtocolVersion = 2;
 
 enum class PoolId : uint32_t {};
 /// Each message names its own as kType.
@@ -44,6 +47,36 @@ struct ParsedFrame {
 
 /// Writes the header at `start`, in front of the `fields_size` bytes that are already in place.
 void seal_frame(std::byte* start, PoolId pool, MessageType type, size_t fields_size, size_t payload_size);
+
+/// Writes `message` into `make_room(size)`, and returns the part of that room which is left for the payload.
+template <typename Message, typename MakeRoom>
+[[nodiscard]] MutableBytes write_frame(PoolId pool, const Message& message, size_t payload_size,
+                                       MakeRoom&& make_room) {
+  const auto write = [&](size_t fields_size, auto put_fields) {
+    const MutableBytes room = make_room(sizeof(FrameHeader) + fields_size + payload_size);
+    put_fields(room.subspan(sizeof(FrameHeader)));
+    seal_frame(room.data(), pool, Message::kType, fields_size, payload_size);
+    return room.last(payload_size);
+  };
+  if constexpr (codec::Fixed<Message>) {
+    return write(codec::positional::size_of(message),
+                 [&](MutableBytes to) { codec::positional::encode_into(message, to.data()); });
+  } else {
+    const std::string fields = codec::encode(message);
+    return write(fields.size(), [&](MutableBytes to) { copy_bytes(to, std::as_bytes(std::span(fields))); });
+  }
+}
+
+/// One whole frame with no payload.
+template <typename Message>
+[[nodiscard]] std::vector<std::byte> framed(PoolId pool, const Message& message) {
+  std::vector<std::byte> bytes;
+  std::ignore = write_frame(pool, message, 0, [&](size_t size) {
+    bytes.resize(size);
+    return MutableBytes(bytes);
+  });
+  return bytes;
+}
 
 /// Decodes `frame` as whichever of `Messages` it is and calls `handle(message)`. False if it is none of them.
 template <typename... Messages, typename Handle>

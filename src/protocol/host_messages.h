@@ -64,6 +64,7 @@ inline constexpr uint64_t kMostSuperseded = 4096;
 
 struct Access {
   static constexpr MessageType kType{14};
+  static constexpr bool kFixed = true;
   uint64_t tag = 0;  ///< Names this attempt, and comes back in the Answer.
   PageKey key = 0;
   Epoch epoch{};             ///< Of the host's Location for the page.
@@ -94,6 +95,7 @@ enum class Verdict : uint8_t {
 /// A read that is done carries the page as its payload, unless `version` is 0.
 struct Answer {
   static constexpr MessageType kType{15};
+  static constexpr bool kFixed = true;
   uint64_t tag = 0;
   Verdict verdict{};
   uint64_t version = 0;

@@ -48,11 +48,7 @@ class Network {
   /// What is sent on a closed link is discarded.
   template <typename Message>
   [[nodiscard]] MutableBytes start(LinkId link, const Message& message, size_t payload_size) {
-    const size_t fields_size = codec::size_of(message);
-    const MutableBytes room = append(link, sizeof(FrameHeader) + fields_size + payload_size);
-    codec::encode_into(message, room.data() + sizeof(FrameHeader));
-    seal_frame(room.data(), pool_, Message::kType, fields_size, payload_size);
-    return room.last(payload_size);
+    return write_frame(pool_, message, payload_size, [&](size_t size) { return append(link, size); });
   }
 
   template <typename Message>

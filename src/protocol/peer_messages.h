@@ -27,6 +27,7 @@ struct WriteRecord {
 /// An ordered write, with the whole page as its payload unless it is a conflict.
 struct Replicate {
   static constexpr MessageType kType{31};
+  static constexpr bool kFixed = true;
   uint64_t id = 0;              ///< Rises with each write that the primary orders.
   uint64_t finished_below = 0;  ///< The primary has finished all of its writes with a lower id.
   Epoch epoch{};
@@ -37,6 +38,7 @@ struct Replicate {
 
 struct Replicated {
   static constexpr MessageType kType{32};
+  static constexpr bool kFixed = true;
   uint64_t id = 0;
   PageKey key = 0;
   Epoch epoch{};
@@ -84,6 +86,7 @@ struct PageHeader {
 /// Every page and write record that the sender has in `range`. The payload is the pages, in order.
 struct Pages {
   static constexpr MessageType kType{36};
+  static constexpr bool kFixed = true;
   uint64_t transfer = 0;
   Instant sent{};
   Purpose purpose{};
@@ -98,6 +101,7 @@ enum class Receipt : uint8_t { kStored, kWrongEpoch, kFull };
 
 struct PagesReceived {
   static constexpr MessageType kType{37};
+  static constexpr bool kFixed = true;
   uint64_t transfer = 0;
   Range range;
   uint32_t pages = 0;

@@ -88,7 +88,7 @@ TEST_F(Failures, TwoCrashesMakeExactlyTheSharedPagesUnavailableAndThenLost) {
 
 TEST_F(Failures, ANewLeaderFinishesTheRepairsOfAnEviction) {
   start(4, {.overcommit = true});
-  create("r", 1ULL << 31U);
+  create("r", 1ULL << 32U);  // So many runs that their repairs take several commits.
   copying = false;
   kill("s0");
   run_until([&] { return is_down("s0"); });

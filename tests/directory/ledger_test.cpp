@@ -197,8 +197,8 @@ TEST_F(Ledgers, HaltsOnAnEmptyEtcd) {
 
 TEST_F(Ledgers, HaltsOnANewerFormat) {
   start(0);
-  etcd.keys[head_key][0] = 2;
-  EXPECT_THAT(halt_of_new_directory(), HasSubstr("format version 2"));
+  etcd.keys[head_key][0] = kFormatVersion + 1;
+  EXPECT_THAT(halt_of_new_directory(), HasSubstr("format version 3"));
 }
 
 TEST_F(Ledgers, HaltsOnAFlippedBit) {

@@ -11,7 +11,7 @@ namespace {
 using enum StoreOutcome;
 
 auto summary(const StoreAnswer& answer) {
-  return std::tuple(answer.outcome, codec::encode(answer.found), answer.more);
+  return std::tuple(answer.outcome, codec::positional::encode(answer.found), answer.more);
 }
 
 TEST_F(EtcdTrio, EveryKindOfGuardedWriteCanLose) {

@@ -13,8 +13,8 @@ void decode(const Frame& frame) {
   sim::dispatch_any(frame, [&]<typename Message>(const Message& message) {
     const std::string encoded = codec::encode(message);
     const auto again = codec::decode<Message>(std::as_bytes(std::span(encoded)));
-    POOL_CHECK(encoded.size() <= frame.fields.size() && again && codec::encode(*again) == encoded,
-               "a message of type {} changes in the codec", raw(frame.type));
+    POOL_CHECK(again && codec::encode(*again) == encoded, "a message of type {} changes in the codec",
+               raw(frame.type));
   });
 }
 

@@ -43,11 +43,5 @@ TEST(Frame, OtherPoolsAndOversizedFramesAreRefusedFromTheHeaderAlone) {
   EXPECT_EQ(parse_frame(header, PoolId{1}, 30).error, "an oversized frame");
 }
 
-TEST(Codec, RefusesFieldsThatAreCutShort) {
-  const auto bytes = framed_view();
-  const Bytes fields = Bytes(bytes).subspan(sizeof(FrameHeader));
-  for (size_t size = 0; size < fields.size(); ++size) EXPECT_FALSE(codec::decode<View>(fields.first(size)));
-}
-
 }  // namespace
 }  // namespace pagepool

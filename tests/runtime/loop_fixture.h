@@ -12,6 +12,7 @@ namespace pagepool {
 
 struct Numbered {
   static constexpr MessageType kType{1000};
+  static constexpr bool kFixed = true;
   uint64_t number = 0;
 };
 

@@ -53,7 +53,7 @@ class RawPeer {
 
   [[nodiscard]] std::vector<std::byte> frame(uint64_t number, size_t payload_size) const {
     std::vector<std::byte> bytes(sizeof(FrameHeader) + sizeof number);
-    codec::encode_into(Numbered{number}, bytes.data() + sizeof(FrameHeader));
+    codec::positional::encode_into(Numbered{number}, bytes.data() + sizeof(FrameHeader));
     seal_frame(bytes.data(), fixture_.config.credentials.pool, Numbered::kType, sizeof number, payload_size);
     std::ranges::copy(pattern(payload_size, number), std::back_inserter(bytes));
     return bytes;

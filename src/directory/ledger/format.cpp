@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "directory/ledger/version_1.h"
+
 namespace pagepool {
 namespace {
 
@@ -13,17 +15,30 @@ struct Envelope {
 Bytes bytes_of(std::string_view text) { return std::as_bytes(std::span(text)); }
 
 std::string seal(const std::string& body) {
-  return codec::encode(Envelope{kFormatVersion, crc32c(bytes_of(body))}) + body;
+  return codec::positional::encode(Envelope{kFormatVersion, crc32c(bytes_of(body))}) + body;
 }
 
-std::optional<Bytes> unseal(std::string_view value) {
+struct Unsealed {
+  uint16_t version = 0;  ///< Zero if the value is damaged.
+  Bytes body;
+};
+
+Unsealed unseal(std::string_view value) {
   Bytes body = bytes_of(value);
   Envelope envelope;
-  if (!codec::take(body, envelope) || envelope.version != kFormatVersion ||
-      envelope.checksum != crc32c(body)) {
-    return std::nullopt;
-  }
-  return body;
+  if (!codec::positional::take(body, envelope) || envelope.checksum != crc32c(body)) return {};
+  return {envelope.version, body};
+}
+
+template <typename Body>
+std::optional<Body> decode(std::string_view value, std::optional<std::string> (*from_version_1)(Bytes)) {
+  const auto read = [](Bytes body) {
+    return codec::numbered::decode<Body>(body, codec::numbered::UnknownFields::kRefuse);
+  };
+  const auto [version, body] = unseal(value);
+  if (version == kFormatVersion) return read(body);
+  const auto converted = version == 1 ? from_version_1(body) : std::nullopt;
+  return converted ? read(bytes_of(*converted)) : std::nullopt;
 }
 
 }  // namespace
@@ -38,31 +53,29 @@ std::string StoreKeys::chunk(uint64_t snapshot, uint32_t number) const {
 
 std::string encode_head(const Head& head) { return seal(codec::encode(head)); }
 
+std::string encode_change(const Change& change) { return codec::encode(LogEntry{.changes = {change}}); }
+
 std::string encode_entry(Position after, std::string_view changes) {
-  return seal(codec::encode(after).append(changes));
+  return seal(codec::encode(LogEntry{after}).append(changes));
 }
 
 std::optional<Head> decode_head(std::string_view value) {
-  const auto body = unseal(value);
-  return body ? codec::decode<Head>(*body) : std::nullopt;
+  return decode<Head>(value, version_1::convert_head);
 }
 
 std::optional<LogEntry> decode_entry(std::string_view value) {
-  auto body = unseal(value);
-  LogEntry entry;
-  if (!body || !codec::take(*body, entry.after)) return std::nullopt;
-  while (!body->empty()) {
-    if (!codec::take(*body, entry.changes.emplace_back())) return std::nullopt;
-  }
-  return entry;
+  return decode<LogEntry>(value, version_1::convert_entry);
 }
 
 std::string why_unreadable(const KeyValue& stored) {
-  Bytes value = bytes_of(stored.value);
-  Envelope envelope;
-  if (codec::take(value, envelope) && envelope.version > kFormatVersion) {
+  const uint16_t version = unseal(stored.value).version;
+  if (version > kFormatVersion) {
     return fmt::format("{} in etcd has format version {}, and this program reads only up to {}: upgrade it",
-                       stored.key, envelope.version, kFormatVersion);
+                       stored.key, version, kFormatVersion);
+  }
+  if (version == kFormatVersion) {
+    return fmt::format("{} in etcd holds a change or a field that this program does not know: upgrade it",
+                       stored.key);
   }
   return fmt::format("{} in etcd is damaged", stored.key);
 }

@@ -15,7 +15,8 @@
 
 namespace pagepool {
 
-inline constexpr uint16_t kFormatVersion = 1;
+/// How bodies are encoded: 1 was by position, and 2 is by numbered fields. A new field needs no new version.
+inline constexpr uint16_t kFormatVersion = 2;
 
 struct SnapshotName {
   uint64_t index = 0;
@@ -54,10 +55,12 @@ class StoreKeys {
 };
 
 [[nodiscard]] std::string encode_head(const Head& head);
-/// `changes` are encoded with the codec, one after another.
+[[nodiscard]] std::string encode_change(const Change& change);
+/// `changes` come from encode_change(), one after another.
 [[nodiscard]] std::string encode_entry(Position after, std::string_view changes);
 
-/// Each is empty if the value is damaged or of another version.
+/// Each is empty if the value is damaged, or holds anything that this program does not know: a table built
+/// from a part of it would be wrong, and the next snapshot would drop the rest for good.
 [[nodiscard]] std::optional<Head> decode_head(std::string_view value);
 [[nodiscard]] std::optional<LogEntry> decode_entry(std::string_view value);
 /// Tells an operator why a value did not decode.

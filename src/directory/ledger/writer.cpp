@@ -8,12 +8,6 @@ constexpr size_t kBatchBytes = 256 << 10;
 /// A chunk rides along with a commit that a frozen slice may be waiting for.
 constexpr size_t kChunkBytes = 32 << 10;
 
-void append(std::string& changes, const Change& change) {
-  const size_t size = changes.size();
-  changes.resize(size + codec::size_of(change));
-  codec::encode_into(change, std::as_writable_bytes(std::span(changes)).data() + size);
-}
-
 }  // namespace
 
 LedgerWriter::LedgerWriter(StoreKeys keys, Table& table, Head head, std::optional<std::string> stored_head,
@@ -27,7 +21,7 @@ LedgerWriter::LedgerWriter(StoreKeys keys, Table& table, Head head, std::optiona
 void LedgerWriter::record(const Change& change) {
   if (queue_.empty() || queue_.back().changes.size() >= kBatchBytes)
     queue_.push_back({.after = table_.position()});
-  append(queue_.back().changes, change);
+  queue_.back().changes += encode_change(change);
   table_.apply(change);
   queue_.back().until = table_.position();
 }
@@ -86,7 +80,7 @@ void LedgerWriter::cut_snapshot(StoreTransaction& transaction) {
   snapshot_ = {.index = head_.position.index};
   table_.describe([&](const Change& change) {
     if (chunks_.empty() || chunks_.back().size() >= kChunkBytes) chunks_.emplace_back();
-    append(chunks_.back(), change);
+    chunks_.back() += encode_change(change);
   });
   logged_before_snapshot_ = head_.logged_bytes;
   // Earlier leaders may have left snapshots unfinished.

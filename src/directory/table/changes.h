@@ -1,4 +1,5 @@
-// What the log and the snapshots are made of. Any change to these layouts needs a new kFormatVersion.
+// What the log and the snapshots are made of. Structs and variants grow only at their end, as
+// docs/formats.md explains.
 #pragma once
 
 #include <string>

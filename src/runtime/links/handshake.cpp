@@ -41,15 +41,6 @@ struct Transcript {
   Token listener_nonce{};
 };
 
-template <typename Message>
-std::vector<std::byte> framed(PoolId pool, const Message& message) {
-  const size_t fields_size = codec::size_of(message);
-  std::vector<std::byte> bytes(sizeof(FrameHeader) + fields_size);
-  codec::encode_into(message, bytes.data() + sizeof(FrameHeader));
-  seal_frame(bytes.data(), pool, Message::kType, fields_size, 0);
-  return bytes;
-}
-
 }  // namespace
 
 Handshake::Handshake(const Credentials& credentials, std::optional<Role> dialling_as)

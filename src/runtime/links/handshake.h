@@ -20,7 +20,7 @@ class Handshake {
   struct Token {
     uint64_t first, second, third, fourth;
   };
-  static constexpr size_t kMaxFrameSize = 128;
+  static constexpr size_t kMaxFrameSize = 512;
 
   enum class Outcome : uint8_t { kPending, kProved, kDenied, kGarbled };
   struct Step {

@@ -1,5 +1,6 @@
 // A day is its moves, without the idle time between them: 5% of the pool's bytes, and a thousand single
 // pages.
+#include "directory/ledger/format.h"
 #include "scale/large_pool.h"
 
 namespace pagepool::sim {
@@ -48,7 +49,7 @@ class MonthStudy {
  private:
   [[nodiscard]] Json size() {
     uint64_t bytes = 0;
-    large_.table().describe([&](const Change& change) { bytes += codec::size_of(change); });
+    large_.table().describe([&](const Change& change) { bytes += encode_change(change).size(); });
     return {{"table_runs", large_.table().runs().size()},
             {"table_bytes", bytes},
             {"etcd_bytes", large_.pool.etcd().stored_bytes()}};
