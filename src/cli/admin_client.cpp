@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/overloaded.h"
 #include "pagepool/pagepool.hpp"
 #include "protocol/directory_messages.h"
 #include "runtime/units.h"
@@ -32,10 +33,11 @@ std::string no_leader_among(const std::vector<DirectoryEntry>& directories) {
 
 }  // namespace
 
-AdminClient::AdminClient(const Config& config)
+AdminClient::AdminClient(const Config& config, Bookmark seen)
     : directories_(config.directories),
       link_timeout_(config.settings.link_timeout),
       endpoint_(loop_, config, Role::kOperator) {
+  mailbox_.seen = seen;
   endpoint_.attach(mailbox_);
 }
 
@@ -68,7 +70,7 @@ std::optional<json> AdminClient::try_one_directory(const std::string& request) {
   mailbox_.reply.reset();
   mailbox_.closed.reset();
   if (link_ == kNoLink) link_ = endpoint_.dial(directories_[current_].address);
-  endpoint_.send(link_, AdminCall{request});
+  endpoint_.send(link_, AdminCall{request, mailbox_.seen});
   const Instant deadline = clock_now() + link_timeout_;
   Loop::Events events;
   for (Instant due = loop_.settle(); !mailbox_.reply && !mailbox_.closed && clock_now() < deadline;
@@ -80,12 +82,20 @@ std::optional<json> AdminClient::try_one_directory(const std::string& request) {
     endpoint_.close(std::exchange(link_, kNoLink));
     current_ = (current_ + 1) % directories_.size();
   }
+  if (mailbox_.disowned) throw std::runtime_error(*mailbox_.disowned + " after this process started");
   if (!mailbox_.reply) return std::nullopt;
   return json::parse(*mailbox_.reply);
 }
 
 void AdminClient::Mailbox::on_frame(LinkId /*link*/, const Frame& frame, Instant /*now*/) {
-  std::ignore = dispatch<AdminReply>(frame, [this](AdminReply& message) { reply = std::move(message.json); });
+  const Overloaded handle{
+      [this](AdminReply& message) {
+        reply = std::move(message.json);
+        seen = message.at;
+      },
+      [this](Disowned& message) { disowned = std::move(message.reason); },
+  };
+  std::ignore = dispatch<AdminReply, Disowned>(frame, handle);
 }
 
 void AdminClient::Mailbox::on_close(LinkId /*link*/, CloseReason reason, Instant /*now*/) { closed = reason; }

@@ -13,7 +13,8 @@ class AdminClient {
   static constexpr Duration kPatience = 5s;
 
   /// Throws Error(invalid) if `config` lacks the operator's key.
-  explicit AdminClient(const Config& config);
+  /// It deals only with the pool whose history holds `seen`, or else with the first that answers.
+  explicit AdminClient(const Config& config, Bookmark seen = {});
 
   /// Returns a reply that says "ok", repeating the call while there is no leader or it is busy.
   /// Throws Error: `unavailable` after `patience`, `denied`, or the directory's refusal.
@@ -31,6 +32,8 @@ class AdminClient {
 
     std::optional<std::string> reply;
     std::optional<CloseReason> closed;
+    std::optional<std::string> disowned;
+    Bookmark seen;
   };
 
   std::optional<nlohmann::json> try_one_directory(const std::string& request);

@@ -58,11 +58,21 @@ bool may_hold_pages(const ServerProcess& server) {
   });
 }
 
+/// The latest point in the pool's history that a shard has heard of.
+Bookmark seen_by(const ServerProcess& server) {
+  Bookmark latest;
+  for (const auto& part : server.shards()) {
+    const Bookmark seen = part->loop.ask([&] { return part->shard.stats().seen; }).get();
+    if (seen.position.index > latest.position.index) latest = seen;
+  }
+  return latest;
+}
+
 /// False, having said why, if the server must go on serving.
-bool drain_self(const Config& config, const std::string& name, const Endpoint::Log& log) {
+bool drain_self(const Config& config, Bookmark seen, const std::string& name, const Endpoint::Log& log) {
   try {
     log("draining before it stops");
-    AdminClient admin(config);
+    AdminClient admin(config, seen);  // A pool that was made again may have another server of this name.
     admin.call({{"command", "drain"}, {"server", name}, {"paused", false}});
     await_drain(admin, name);
     log("drained");
@@ -88,7 +98,8 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
                   format_address(profile.address)));
   for (;;) {
     if (const std::string reason = server.refusal(); !reason.empty()) throw std::runtime_error(reason);
-    if (signals.wait(250ms) && (!may_hold_pages(server) || drain_self(config, profile.server, log)))
+    if (signals.wait(250ms) &&
+        (!may_hold_pages(server) || drain_self(config, seen_by(server), profile.server, log)))
       return Exit::kOk;
   }
 }

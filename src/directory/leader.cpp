@@ -8,6 +8,9 @@ namespace {
 /// Beyond this much that waits for a commit, operators that ask for more are dropped.
 constexpr size_t kMostHeldBytes = 256 << 20;
 
+constexpr const char* kMadeAgain = "the pool was discarded and made again, or its etcd was wiped";
+constexpr const char* kRestored = "the pool's etcd was restored from an old copy";
+
 }  // namespace
 
 Leader::Leader(Network& network, Ledger& ledger, const Settings& settings, Instant now)
@@ -86,11 +89,26 @@ void Leader::on_commit() {
 bool Leader::from_stranger(LinkId link, Role role, const Frame& frame) {
   term_.confirm();
   if (role == Role::kServer) return dispatch<Join>(frame, [&](const Join& join) { on_join(link, join); });
-  return dispatch<Enrol>(frame, [&](const Enrol& enrol) { hosts_.on_enrol(link, enrol); });
+  return dispatch<Enrol>(frame, [&](const Enrol& enrol) {
+    if (!disowns(link, enrol.seen)) hosts_.on_enrol(link, enrol);
+  });
+}
+
+bool Leader::disowns(LinkId link, Bookmark seen) {
+  if (term_.table.extends(seen.position)) return false;
+  term_.confirm();  // A deposed leader lacks the latest history too, and must not say this.
+  term_.outbox.note("peer_disowned");
+  term_.outbox.send(link, Disowned{seen.life == term_.table.life() ? kRestored : kMadeAgain});
+  term_.outbox.close(link);
+  return true;
 }
 
 void Leader::on_join(LinkId link, const Join& join) {
   if (term_.table.extends(join.position)) return nodes_.on_join(link, join);
+  // A server left over from another life must not stop a pool that has servers of its own. Until it has one,
+  // etcd may have been wiped by mistake, and an empty pool that looks healthy would hide that.
+  const bool has_begun = term_.table.totals().newest_node != kNoNode;
+  if (has_begun && join.life != term_.table.life() && disowns(link, {join.life, join.position})) return;
   const std::string witness = is_valid_name(join.profile.server) ? join.profile.server : "a server";
   doubt_ = {term_.confirm(), describe_lost_history(witness, join.position, term_.table.position())};
 }
@@ -115,7 +133,8 @@ bool Leader::from_host(LinkId link, HostId host, const Frame& frame) {
 
 bool Leader::from_operator(LinkId link, const Frame& frame) {
   const auto on_call = [&](const AdminCall& call) {
-    const AdminReply reply{to_text(admin_.call(call.json))};
+    if (disowns(link, call.seen)) return;
+    const AdminReply reply{to_text(admin_.call(call.json)), term_.table.bookmark()};
     term_.confirm();
     term_.outbox.send(link, reply);
   };

@@ -32,6 +32,8 @@ class Leader {
   [[nodiscard]] bool from_operator(LinkId link, const Frame& frame);
   [[nodiscard]] bool call_region(LinkId link, HostId host, const Frame& frame);
   void on_join(LinkId link, const Join& join);
+  /// If `seen` is not in this table's history, tells the peer why, closes its link and returns true.
+  [[nodiscard]] bool disowns(LinkId link, Bookmark seen);
   void forget(LinkId link);
 
   Ledger& ledger_;

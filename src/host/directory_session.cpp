@@ -15,15 +15,27 @@ void DirectorySession::plan_presence(Instant now) {
   due_ = next_beat(now, std::min(settings_.host_lease, settings_.host_retirement) / 5, profile_.nonce);
 }
 
-bool DirectorySession::on_enrolled(HostId host, Instant now) {
-  if (host == HostId{} || (host_ != HostId{} && host != host_)) return false;
-  host_ = host;
+bool DirectorySession::on_enrolled(const Enrolled& enrolled, Instant now) {
+  if (enrolled.host == HostId{} || (host_ != HostId{} && enrolled.host != host_)) return false;
+  host_ = enrolled.host;
+  seen_ = enrolled.at;
   enrolled_ = true;
   denied_ = false;
   failures_ = 0;
   answer_due_ = kNever;
   plan_presence(now);
   return true;
+}
+
+void DirectorySession::on_told(Position position) {
+  if (position.index > seen_.position.index) seen_.position = position;
+}
+
+void DirectorySession::on_disowned(const Disowned& disowned) {
+  network_.note("host_disowned");
+  disowned_ = disowned.reason + " after this client joined; only a new client can go on";
+  close();
+  due_ = kNever;
 }
 
 void DirectorySession::close() {
@@ -51,7 +63,7 @@ Instant DirectorySession::on_turn(Instant now) {
   if (now < due_) return std::min(due_, answer_due_);
   if (link_ == kNoLink) {
     link_ = network_.dial(profile_.directories[next_]);
-    network_.send(link_, Enrol{profile_.name, profile_.nonce, host_});
+    network_.send(link_, Enrol{profile_.name, profile_.nonce, host_, seen_});
     due_ = kNever;
   } else {
     network_.send(link_, Presence{lease_.refusal() == Status::lease_expired, waits_.take()});

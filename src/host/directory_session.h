@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include "host/lease.h"
 #include "host/outcomes.h"
 #include "host/wait_histogram.h"
@@ -20,11 +23,18 @@ class DirectorySession {
   /// The link once the leader has answered on it, and otherwise none.
   [[nodiscard]] LinkId enrolled_link() const { return enrolled_ ? link_ : kNoLink; }
   [[nodiscard]] HostId host() const { return host_; }
+  [[nodiscard]] LifeId life() const { return seen_.life; }
+  /// Why the directory will have nothing more to do with this host, if that is so.
+  [[nodiscard]] const std::optional<std::string>& disowned() const { return disowned_; }
 
   /// Sends `call` under a new tag, unless it has one. Needs an enrolled link.
   void send(RegionCall& call);
 
-  [[nodiscard]] bool on_enrolled(HostId host, Instant now);
+  [[nodiscard]] bool on_enrolled(const Enrolled& enrolled, Instant now);
+  /// The directory has named nodes or regions as they were at `position`.
+  void on_told(Position position);
+  /// It dials no directory again.
+  void on_disowned(const Disowned& disowned);
   void on_echo() { answer_due_ = kNever; }
   /// Closes the link and moves on to the next directory. True if that ends a round in which none
   /// answered and one refused the key.
@@ -41,6 +51,8 @@ class DirectorySession {
   const Lease& lease_;
   WaitHistogram& waits_;
   HostId host_{};
+  Bookmark seen_;
+  std::optional<std::string> disowned_;
   LinkId link_{};
   bool enrolled_ = false;
   bool denied_ = false;

@@ -179,6 +179,7 @@ bool Host::receive(NodeLink& link, const Revoke& revoke, Instant /*now*/) {
 
 bool Host::on_directory_frame(const Frame& frame, Instant now) {
   if (!frame.payload.empty()) return false;
+  if (dispatch<Disowned>(frame, [&](const Disowned& word) { directory_.on_disowned(word); })) return true;
   if (directory_.enrolled_link() == kNoLink && frame.type != Enrolled::kType) return false;
   bool accepted = false;
   return dispatch<Enrolled, Members, Presence, RegionReply>(
@@ -187,13 +188,14 @@ bool Host::on_directory_frame(const Frame& frame, Instant now) {
 }
 
 bool Host::receive(const Enrolled& enrolled, Instant now) {
-  if (!enrolled.retired) return directory_.on_enrolled(enrolled.host, now);
+  if (!enrolled.retired) return directory_.on_enrolled(enrolled, now);
   retire(now);
   return true;
 }
 
 bool Host::receive(const Members& members, Instant now) {
   if (std::ranges::find(members.members, kNoNode, &Member::id) != members.members.end()) return false;
+  directory_.on_told(members.position);
   nodes_.update(id(), members, now);
   return true;
 }
@@ -205,6 +207,7 @@ bool Host::receive(const Presence& /*echo*/, Instant /*now*/) {
 
 bool Host::receive(RegionReply& reply, Instant now) {
   if (!is_valid(reply)) return false;
+  directory_.on_told(reply.position);
   if (locator_.on_reply(reply, now)) accesses_.reroute(now);
   return calls_.on_reply(reply);
 }
@@ -221,8 +224,13 @@ void Host::on_close(LinkId link, CloseReason reason, Instant now) {
 
 Instant Host::on_turn(Instant now) {
   check_lease(now);
+  if (const auto& reason = directory_.disowned()) {
+    calls_.fail_all(Status::fenced, *reason);
+    // While a server of its own pool gives it a lease, the program can still save its data.
+    if (lease_.wanted() && nodes_.all_tried()) retire(now);
+  }
   if (lease_.state() == Lease::State::kRetired) {
-    fail_calls(Status::fenced, kRetired);
+    fail_calls(Status::fenced, directory_.disowned().value_or(kRetired));
     return kNever;
   }
   const Instant directory = directory_.on_turn(now);

@@ -11,6 +11,12 @@
 
 namespace pagepool {
 
+/// The last word to a node, host or operator whose Bookmark is not in the directory's history.
+struct Disowned {
+  static constexpr MessageType kType{49};
+  std::string reason;
+};
+
 // Nodes
 
 /// What an operator tells a shard about itself.
@@ -24,7 +30,7 @@ struct NodeProfile {
   bool overcommit = false;  ///< Regions may reserve more than the capacity.
 };
 
-/// The first message on a link. The answer is a complete View, Evicted or Refused.
+/// The first message on a link. The answer is a complete View, Evicted, Refused or Disowned.
 struct Join {
   static constexpr MessageType kType{50};
   NodeProfile profile;
@@ -34,6 +40,7 @@ struct Join {
   NodeId former{};
   std::vector<NodeId> remnants;  ///< Its evicted selves whose copies it still has.
   Position position;             ///< Of the last View that it applied.
+  LifeId life{};                 ///< Likewise.
 };
 
 /// What a node needs of the table: everything if `complete`, and otherwise what changed since the last View.
@@ -56,6 +63,8 @@ struct View {
   /// Limits each move and backup move that this node sends. Zero is no limit.
   uint64_t pages_per_second = 0;
   uint64_t likely_pages = 0;  ///< How many pages the node is likely to be given, if it has none yet.
+  LifeId life{};
+  HostId newest_host{};  ///< The highest host id handed out.
 };
 
 struct Evicted {
@@ -118,13 +127,14 @@ struct Filled {
 
 // Hosts
 
-/// The first message on a link. The answer is Enrolled, and Members follow whenever they change.
+/// The first message on a link. The answer is Disowned, or Enrolled and then Members as they change.
 struct Enrol {
   static constexpr MessageType kType{70};
   std::string name;
   /// Drawn at random by each client. Makes a repeated Enrol harmless, and proves `host`.
   uint64_t nonce = 0;
   HostId host{};  ///< None to become a new incarnation.
+  Bookmark seen;  ///< Where the last id that it was told comes from.
 };
 
 /// Also sent unasked when the host is retired.
@@ -132,6 +142,7 @@ struct Enrolled {
   static constexpr MessageType kType{71};
   HostId host{};
   bool retired = false;
+  Bookmark at;
 };
 
 /// If `complete`, these are all the nodes that are not evicted.
@@ -139,6 +150,7 @@ struct Members {
   static constexpr MessageType kType{72};
   bool complete = false;
   std::vector<Member> members;
+  Position position;
 };
 
 /// The host's keep-alive, which the directory echoes with no waits.
@@ -179,6 +191,7 @@ struct RegionReply {
   std::string message;
   std::vector<Region> regions;
   std::vector<LocatedRun> layout;
+  Position position;  ///< Only with a layout.
 };
 
 // Operators
@@ -187,11 +200,13 @@ struct RegionReply {
 struct AdminCall {
   static constexpr MessageType kType{90};
   std::string json;
+  Bookmark seen;  ///< From the last reply, so that a command which waits stays with one pool.
 };
 
 struct AdminReply {
   static constexpr MessageType kType{91};
   std::string json;
+  Bookmark at;
 };
 
 }  // namespace pagepool

@@ -19,6 +19,10 @@ enum class HostId : uint64_t {};
 /// One counter for the whole pool, so a higher epoch is a later placement of a page.
 enum class Epoch : uint64_t {};
 
+/// One life of a pool, from an empty etcd until the pool is discarded. It is the random term of the first
+/// leader. The ids above start again in each life, so they mean nothing without it.
+enum class LifeId : uint64_t {};
+
 inline constexpr NodeId kNoNode{};
 
 template <typename Enum>
@@ -60,6 +64,12 @@ struct Version {
 struct Position {
   uint64_t term = 0;
   uint64_t index = 0;
+};
+
+/// How far someone has followed a pool's history. It is all zeros until a directory has answered.
+struct Bookmark {
+  LifeId life{};
+  Position position;
 };
 
 }  // namespace pagepool

@@ -11,7 +11,9 @@ namespace pagepool {
 struct LocalTable {
   RangeMap<Placement> runs;  ///< Only those with a copy on this node.
   absl::btree_map<NodeId, Member> members;
+  LifeId life{};
   NodeId newest{};
+  HostId newest_host{};
   Epoch horizon{};
   HostRoster roster;
   uint64_t pages_per_second = 0;

@@ -43,8 +43,7 @@ bool Node::from_stranger(LinkId link, Role role, const Frame& frame) {
   if (role == Role::kServer)
     return dispatch<PeerHello>(frame, [&](const PeerHello& hello) { callers_.on_hello(link, hello); });
   return dispatch<HostHello>(frame, [&](const HostHello& hello) {
-    callers_.hand_over(link);
-    sessions_.open(link, hello);
+    if (callers_.hand_over(link, hello)) sessions_.open(link, hello);
   });
 }
 

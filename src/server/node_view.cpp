@@ -18,7 +18,9 @@ void Node::on_view(const View& view) {
   LocalTable& table = context_.table;
   applied_ = view.position.index;
   table.horizon = view.horizon;
+  table.life = view.life;
   table.newest = view.newest;
+  table.newest_host = view.newest_host;
   table.pages_per_second = view.pages_per_second;
   if (view.complete || !view.members.empty() || !view.forgotten.empty()) learn_members(view);
 

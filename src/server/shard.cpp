@@ -43,8 +43,9 @@ void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
       [&](const View& view) { on_view(view, now); },
       [&](const Evicted& /*evicted*/) { on_evicted(now); },
       [&](const Refused& refused) { refusal_ = refused.reason; },
+      [&](const Disowned& disowned) { on_disowned(disowned, now); },
   };
-  if (!dispatch<View, Evicted, Refused>(frame, handle)) directory_.drop(now);
+  if (!dispatch<View, Evicted, Refused, Disowned>(frame, handle)) directory_.drop(now);
 }
 
 void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
@@ -67,8 +68,13 @@ Instant Shard::on_turn(Instant now) {
 }
 
 void Shard::join() {
-  Join join{config_.profile, config_.process, node_ ? node_->context().self : kNoNode, former_, {},
-            position_};
+  Join join{config_.profile,
+            config_.process,
+            node_ ? node_->context().self : kNoNode,
+            former_,
+            {},
+            position_,
+            life_};
   for (const auto& [node, remnant] : remnants_) join.remnants.push_back(node);
   network_.send(directory_.link(), join);
 }
@@ -84,6 +90,8 @@ void Shard::on_view(const View& view, Instant now) {
   if (evicted) return on_evicted(now);
 
   position_ = view.position;
+  life_ = view.life;
+  disowned_ = false;
   directory_.heard(now);
   if (!node_) {
     network_.log(fmt::format("shard {} is node {}", config_.profile.shard, raw(view.self)));
@@ -105,13 +113,25 @@ void Shard::on_evicted(Instant now) {
   node_.reset();
 }
 
+// It stays up, because its pages may be the only ones left of a pool whose etcd was wiped by mistake.
+void Shard::on_disowned(const Disowned& disowned, Instant now) {
+  directory_.drop(now + config_.settings.takeover);  // Each try costs the new pool a commit.
+  if (std::exchange(disowned_, true)) return;
+  network_.note("node_disowned");
+  network_.log(fmt::format(
+      "shard {} cannot join, because {}. It serves only the old pool's hosts: kill it once they have ended",
+      config_.profile.shard, disowned.reason));
+}
+
 const NodeContext* Shard::node() const { return node_ ? &node_->context() : nullptr; }
 
 ShardStats Shard::stats() const {
   ShardStats stats{.counters = counters_,
                    .joined = directory_.joined(),
                    .pages_held = frames_.used(),
-                   .remnants = remnants_.size()};
+                   .remnants = remnants_.size(),
+                   .disowned = disowned_,
+                   .seen = {life_, position_}};
   if (!node_) return stats;
   stats.node = node_->context().self;
   stats.runs = node_->context().table.runs.size();

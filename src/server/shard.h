@@ -33,6 +33,8 @@ struct ShardStats {
   uint64_t unfinished_writes = 0;
   uint64_t write_records = 0;
   uint64_t remnants = 0;
+  bool disowned = false;  ///< The last directory to answer belongs to another life of the pool.
+  Bookmark seen;
 };
 
 /// One thread's share of a memory server. It joins the pool as a node, and as a new one after each eviction.
@@ -57,6 +59,7 @@ class Shard final : public Machine {
   void join();
   void on_view(const View& view, Instant now);
   void on_evicted(Instant now);
+  void on_disowned(const Disowned& disowned, Instant now);
   [[nodiscard]] Node* node_at(Instant now);
 
   Network& network_;
@@ -68,6 +71,8 @@ class Shard final : public Machine {
   std::unique_ptr<Node> node_;
   NodeId former_{};
   Position position_;
+  LifeId life_{};
+  bool disowned_ = false;
   std::string refusal_;
 };
 

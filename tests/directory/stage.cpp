@@ -158,6 +158,7 @@ void Stage::listen(FakeShard& shard) {
     }
     shard.join.node = view.self;
     shard.join.position = view.position;
+    shard.join.life = view.life;
     shard.pages_per_second = view.pages_per_second;
     shard.has_work = shard.has_work || !view.runs.empty();
     for (const pagepool::Run& run : view.runs) {

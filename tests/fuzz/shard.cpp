@@ -82,7 +82,8 @@ class Stage {
   View view_{.self = kSelf,
              .horizon = Epoch{2},
              .newest = kTarget,
-             .members = {{kSelf, {"self", 1}}, {kPartner, {"partner", 1}}, {kTarget, {"target", 1}}}};
+             .members = {{kSelf, {"self", 1}}, {kPartner, {"partner", 1}}, {kTarget, {"target", 1}}},
+             .newest_host = HostId{3}};
   FakeNetwork network_;
   sim::Blocks blocks_;
   Shard shard_{

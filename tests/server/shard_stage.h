@@ -14,6 +14,7 @@ class ShardStage : public testing::Test {
   static constexpr NodeId kSelf{1};
   static constexpr NodeId kSecond{2};
   static constexpr NodeId kThird{3};
+  static constexpr HostId kNewestHost{1000};
   static constexpr Range kRun{page_key(1, 0), page_key(1, 100)};
   static constexpr PageKey kPage = page_key(1, 7);
 
@@ -35,6 +36,7 @@ class ShardStage : public testing::Test {
         .complete = true, .self = kSelf, .position = {1, 1}, .horizon = placement.epoch, .newest = kThird};
     for (const NodeId node : {kSelf, kSecond, kThird}) view.members.push_back({node, address_of(node)});
     view.runs.push_back({kRun, placement});
+    view.newest_host = kNewestHost;
     tell(directory(), view);
   }
 
@@ -42,6 +44,7 @@ class ShardStage : public testing::Test {
     View view{.self = kSelf, .position = {1, 1}, .horizon = placement.epoch, .newest = kThird};
     if (evicted != kNoNode) view.members.push_back({evicted, address_of(evicted), true});
     view.runs.push_back({range, placement});
+    view.newest_host = kNewestHost;
     tell(directory(), view);
   }
 

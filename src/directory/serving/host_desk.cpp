@@ -30,6 +30,7 @@ void HostDesk::on_enrol(LinkId link, const Enrol& enrol) {
   if (enrol.host == HostId{} && !by_nonce_.contains(enrol.nonce) && attendance_.size() < kMostHosts) {
     by_nonce_[enrol.nonce] = HostId{raw(newest) + 1};
     term_.record(HostRecord{by_nonce_[enrol.nonce], enrol.name, enrol.nonce});
+    term_.views.on_enrolled(by_nonce_[enrol.nonce]);
   }
   const auto known = by_nonce_.find(enrol.nonce);
   if (known == by_nonce_.end() || (enrol.host != HostId{} && enrol.host != known->second))
@@ -44,7 +45,7 @@ void HostDesk::on_enrol(LinkId link, const Enrol& enrol) {
   attendance.link = link;
   attendance.heard = term_.now();
   outbox.peer(link)->host = host;
-  outbox.send(link, Enrolled{host});
+  outbox.send(link, Enrolled{.host = host, .at = term_.table.bookmark()});
   term_.views.subscribe(link);
 }
 

@@ -173,7 +173,7 @@ bool RegionDesk::send_layouts() {
 }
 
 size_t RegionDesk::send_layout(LinkId link, uint64_t tag, const Region& region, Range within) {
-  RegionReply reply{.tag = tag, .regions = {region}};
+  RegionReply reply{.tag = tag, .regions = {region}, .position = term_.table.position()};
   term_.table.runs().for_each(within, [&](Range range, const Placement& run) {
     reply.layout.push_back({range, location_of(run)});
   });

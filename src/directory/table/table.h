@@ -89,6 +89,8 @@ class Table {
   void describe(const std::function<void(const Change&)>& yield) const;
 
   [[nodiscard]] Position position() const { return {terms_.empty() ? 0 : terms_.back().term, totals_.index}; }
+  [[nodiscard]] LifeId life() const { return LifeId{terms_.empty() ? 0 : terms_.front().term}; }
+  [[nodiscard]] Bookmark bookmark() const { return {life(), position()}; }
   /// Whether this table's history passes through `position`.
   [[nodiscard]] bool extends(Position position) const;
   [[nodiscard]] const Totals& totals() const { return totals_; }

@@ -30,11 +30,11 @@ void Views::set_limits(absl::btree_map<NodeId, uint64_t> limits) {
 
 void Views::flush() {
   if (!common_.members.empty()) {
-    const Members members{false, common_.members};
+    const Members members{false, common_.members, table_.position()};
     for (const LinkId link : host_links_) outbox_.send(link, members);
   }
   if (!common_.members.empty() || !common_.forgotten.empty() || !common_.retired.empty() ||
-      !common_.runs.empty()) {
+      !common_.runs.empty() || common_.newest_host != HostId{}) {
     for (const auto& [id, node] : table_.nodes()) answer(id);
   }
   for (auto& [node, runs] : runs_) {
@@ -69,7 +69,7 @@ void Views::send_complete(NodeId node) {
 
 void Views::subscribe(LinkId host_link) {
   flush();
-  Members members{.complete = true};
+  Members members{.complete = true, .position = table_.position()};
   for (const auto& [id, node] : table_.nodes()) {
     if (!node.evicted()) members.members.push_back(node.record.member);
   }
@@ -84,6 +84,8 @@ void Views::send(NodeId node, View view) {
   view.position = table_.position();
   view.horizon = table_.totals().horizon;
   view.newest = table_.totals().newest_node;
+  view.life = table_.life();
+  view.newest_host = table_.totals().newest_host;
   if (const auto limit = limits_.find(node); limit != limits_.end()) view.pages_per_second = limit->second;
   // A replacement takes over a whole server's pages, and the mean counts it while it is still empty.
   if (!table_.node(node).server->is_draining()) view.likely_pages = watch_.mean_pages_held() / 3 * 4;

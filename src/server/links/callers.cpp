@@ -21,6 +21,15 @@ void Callers::on_hello(LinkId link, const PeerHello& hello) {
   callers_.at(link).node = hello.from;
 }
 
+bool Callers::hand_over(LinkId link, const HostHello& hello) {
+  // A new host that is ahead of this node's View dials again.
+  const bool issued = hello.host <= context_.table.newest_host;
+  if (!issued) context_.network.note("unknown_host_refused");
+  if (issued) return callers_.erase(link) != 0;
+  close(link);
+  return false;
+}
+
 void Callers::on_ping(LinkId link, NodeId node, const Ping& ping) {
   const Duration lease = std::clamp(ping.lease, Duration{0}, context_.settings.read_lease);
   Instant& lease_end = lease_ends_[node];

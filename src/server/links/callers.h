@@ -26,9 +26,9 @@ class Callers {
   /// Null unless `link` is one of these.
   [[nodiscard]] const Caller* hear(LinkId link);
   void on_hello(LinkId link, const PeerHello& hello);
+  /// If the hello is from a host of this pool, gives up the link, for a session. Otherwise closes it.
+  [[nodiscard]] bool hand_over(LinkId link, const HostHello& hello);
   void on_ping(LinkId link, NodeId node, const Ping& ping);
-  /// The link has become a host's session.
-  void hand_over(LinkId link) { callers_.erase(link); }
   void close(LinkId link);
   /// Closes the links of evicted nodes, which so get no further lease and replicate nothing here, and idle
   /// links.

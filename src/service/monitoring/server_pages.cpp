@@ -14,6 +14,7 @@ Metrics shard_metrics(const WatchedShard& watched, size_t number) {
   const ShardStats stats = watched.shard.stats();
   add("member", "1 if the shard is a member of the pool.", stats.node != kNoNode);
   add("in_touch", "1 if it is in touch with the directory.", stats.joined);
+  add("disowned", "1 if it is left over from a pool that has since been made again.", stats.disowned);
   add("reads_total", "Reads served.", stats.counters.reads);
   add("writes_total", "Writes served.", stats.counters.writes);
   add("refusals_total", "Accesses refused or redirected.", stats.counters.refusals);

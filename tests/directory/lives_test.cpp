@@ -1,0 +1,92 @@
+// What a directory does with hosts, servers and operators that know another history than its own.
+#include <gmock/gmock.h>
+
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+using testing::HasSubstr;
+
+class Lives : public Stage {
+ protected:
+  void SetUp() override { start(3); }
+
+  /// Ends every process, and starts a pool on what `contents` leaves in etcd.
+  void start_again(const MemoryStore& contents) {
+    for (FakeProcess& process : processes) process.running = false;
+    for (FakeShard& shard : shards) shard.state = FakeShard::State::kKilled;
+    etcd = contents;
+    add_directory();
+    for (const char* name : {"s0", "s1", "s2"}) add_server(name);
+    run_for(3s);
+  }
+
+  Enrolled enrol(const Enrol& request) { return ask<Enrolled>(leader().connect(Role::kHost, now), request); }
+
+  template <typename Message>
+  std::string refusal_of(Role role, const Message& message) {
+    const LinkId link = leader().connect(role, now);
+    const auto disowned = ask<Disowned>(link, message);
+    EXPECT_FALSE(leader().network.is_open(link));
+    return disowned.reason;
+  }
+};
+
+TEST_F(Lives, ALifeOutlastsItsLeaders) {
+  const Enrolled first = enrol({"a", 7});
+  kill_leader();
+  const Enrolled again = enrol({"a", 7, first.host, first.at});
+  EXPECT_NE(again.at.position.term, first.at.position.term);
+  EXPECT_EQ(again.at.life, first.at.life);
+  EXPECT_NE(again.at.life, LifeId{});
+}
+
+TEST_F(Lives, AnOldHostIsToldThatThePoolWasMadeAgain) {
+  const Enrolled old = enrol({"a", 7});
+  start_again({});
+  EXPECT_THAT(refusal_of(Role::kHost, Enrol{"a", 7, old.host, old.at}), HasSubstr("made again"));
+  EXPECT_TRUE(table().hosts().empty());
+}
+
+TEST_F(Lives, AHostThatKnowsMoreThanARestoredEtcdIsToldSo) {
+  const Enrolled host = enrol({"a", 7});
+  const MemoryStore copy = etcd;
+  const Bookmark seen{host.at.life, create("r", 64).position};
+  start_again(copy);
+  EXPECT_THAT(refusal_of(Role::kHost, Enrol{"a", 7, host.host, seen}), HasSubstr("restored"));
+  EXPECT_FALSE(leader().directory.halted());
+}
+
+TEST_F(Lives, AnOldCommandDoesNothingToTheNewPool) {
+  const Bookmark seen =
+      ask<AdminReply>(leader().connect(Role::kOperator, now), AdminCall{R"({"command": "status"})"}).at;
+  start_again({});
+  EXPECT_THAT(refusal_of(Role::kOperator, AdminCall{R"({"command": "drain", "server": "s0"})", seen}),
+              HasSubstr("made again"));
+  EXPECT_FALSE(server("s0").is_draining());
+}
+
+TEST_F(Lives, AnOldServerNeitherJoinsNorHaltsAPoolThatHasBegun) {
+  const Join old = shard("s0").join;
+  start_again({});
+  EXPECT_THAT(refusal_of(Role::kServer, old), HasSubstr("made again"));
+  EXPECT_EQ(create("r", 64).status, Status::ok);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(Lives, ADeposedLeaderDisownsNobody) {
+  FakeProcess& old = leader();
+  const LinkId link = old.connect(Role::kHost, now);
+  const Instant paused_at = now;
+  kill_leader();
+  const Enrolled host = enrol({"a", 7});
+  deliver(old.directory, link, Enrol{"a", 7, host.host, host.at}, paused_at);
+  ASSERT_EQ(old.network.noted("peer_disowned"), 1);
+  old.running = true;
+  run_for(1s);
+  EXPECT_TRUE(old.network.take<Disowned>(link).empty());
+}
+
+}  // namespace
+}  // namespace pagepool

@@ -1,0 +1,32 @@
+// Hosts, peers and directories that are not of this shard's pool.
+#include <gmock/gmock.h>
+
+#include "tests/server/shard_stage.h"
+
+namespace pagepool {
+namespace {
+
+class Strangers : public ShardStage {
+ protected:
+  void SetUp() override { start(pair(kSelf, kSecond, 1)); }
+
+  bool is_welcomed(LinkId link) {
+    return network_.is_open(link) && !network_.take<HostWelcome>(link).empty();
+  }
+};
+
+TEST_F(Strangers, AHostIdThatWasNeverIssuedIsRefused) {
+  EXPECT_TRUE(is_welcomed(connect_host(raw(kNewestHost))));
+  EXPECT_FALSE(network_.is_open(connect_host(raw(kNewestHost) + 1)));
+}
+
+TEST_F(Strangers, ADisownedShardSaysWhyAndGoesOnServingItsOwnHosts) {
+  tell(directory(), Disowned{"the pool was made again"});
+  EXPECT_THAT(network_.lines().back(), testing::HasSubstr("made again"));
+  EXPECT_TRUE(shard_.stats().disowned);
+  EXPECT_EQ(shard_.refusal(), "");
+  EXPECT_TRUE(is_welcomed(connect_host(1)));
+}
+
+}  // namespace
+}  // namespace pagepool
