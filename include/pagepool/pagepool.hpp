@@ -92,6 +92,9 @@ class Client {
   void drop_region(std::string_view name);
   /// All regions, in name order. Throws `unavailable`.
   std::vector<Region> list_regions();
+  /// How many of an open region's pages have ever been written. It asks the servers, and reads no page.
+  /// Throws the status of any page that cannot be had.
+  std::uint64_t count_written(const Region& region);
 
   /// Each runs the Request of the same name and returns it, complete.
   Request read(const Region& region, std::uint64_t page, Request::Page into);

@@ -74,7 +74,8 @@ struct Region {
   std::string name;
 };
 
-enum class Operation : std::uint8_t { read, write, write_if, fetch_add };
+/// Those after `fetch_add` are the library's own, for checkpoints.
+enum class Operation : std::uint8_t { read, write, write_if, fetch_add, scan };
 
 /// One access to one page, and then its result. Make it with one of the four static functions.
 /// The Request and its buffer belong to the library from submission until completion.

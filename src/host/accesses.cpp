@@ -22,6 +22,7 @@ constexpr size_t kMostBacklog = size_t{4} << 20U;
 bool is_well_formed(const Request& request) {
   if (request.timeout.count() < 0) return false;
   if (request.operation == Operation::read) return request.into != nullptr;
+  if (request.operation == Operation::scan) return request.into != nullptr && request.operand != 0;
   if (carries_page(request.operation)) return request.from != nullptr;
   return request.operation == Operation::fetch_add && is_word_offset(request.offset);
 }
@@ -219,7 +220,7 @@ bool Accesses::on_answer(NodeLink& link, const Answer& answer, Bytes payload, In
 bool Accesses::on_outcome(Slot slot, const Answer& answer, Bytes payload, Instant now) {
   Flight& flight = flights_[slot];
   Request& request = *flight.request;
-  const bool has_page = !flight.writes() && answer.version != 0;
+  const bool has_page = request.operation == Operation::scan || (!flight.writes() && answer.version != 0);
   if (payload.size() != (has_page ? kPageSize : 0)) return false;
   if (answer.verdict == Verdict::kConflict && request.operation != Operation::write_if) return false;
   if (has_page && page_checksum(flight.key, payload) != answer.checksum) {

@@ -9,6 +9,7 @@
 #include "host/outcomes.h"
 #include "host/wait_histogram.h"
 #include "host/write_order.h"
+#include "protocol/scan.h"
 
 namespace pagepool {
 
@@ -51,7 +52,7 @@ class Accesses {
 
     /// A superseded write is not: it only waits to be given the outcome of the one that stands for it.
     [[nodiscard]] bool is_live() const { return state != State::kFree && state != State::kSuperseded; }
-    [[nodiscard]] bool writes() const { return request->operation != Operation::read; }
+    [[nodiscard]] bool writes() const { return is_write(request->operation); }
     [[nodiscard]] bool may_have_landed() const { return writes() && (doubt || state == State::kSent); }
     [[nodiscard]] Duration span() const { return deadline - submitted; }
 

@@ -20,12 +20,12 @@ uint64_t add_to_word(PageBuffer& page, uint32_t offset, uint64_t addend) {
 }  // namespace
 
 bool Primary::is_well_formed(const Access& access, Bytes page) {
-  return access.operation <= Operation::fetch_add &&
+  return access.operation <= Operation::scan &&
          page.size() == (carries_page(access.operation) ? kPageSize : 0) &&
          (access.operation != Operation::fetch_add || is_word_offset(access.offset)) &&
          (access.operation != Operation::write || access.operand <= kMostSuperseded) &&
-         (access.operation == Operation::read || access.sequence != 0) &&
-         HostClock::is_plausible(access.sent);
+         (access.operation != Operation::scan || access.operand != 0) &&
+         (!is_write(access.operation) || access.sequence != 0) && HostClock::is_plausible(access.sent);
 }
 
 void Primary::on_access(Session& session, const Access& access, Bytes page) {
@@ -52,11 +52,11 @@ Primary::Progress Primary::attempt(const Call& call) {
   if (parts_.mover.is_frozen(access.key) || parts_.takeover.withholds(access.key)) return Progress::kMustWait;
 
   // A write from before this tenure may have been applied elsewhere, confirmed, and its record dropped.
-  if (access.operation != Operation::read && access.epoch < placement.tenure) return redirect(call, run);
+  if (is_write(access.operation) && access.epoch < placement.tenure) return redirect(call, run);
 
   if (!access.mapped || access.epoch != placement.epoch) offer_mapping(call, *run);
   parts_.heat.count(placement.extent, access.key);
-  return access.operation == Operation::read ? read(call, placement) : write(call, placement);
+  return is_write(access.operation) ? write(call, placement) : read(call, placement);
 }
 
 Primary::Progress Primary::read(const Call& call, const Placement& placement) {
@@ -64,11 +64,28 @@ Primary::Progress Primary::read(const Call& call, const Placement& placement) {
   const bool backup_agrees = holds_lease(call, placement.backup);
   const bool incoming_agrees = holds_lease(call, placement.incoming);
   if (!backup_agrees || !incoming_agrees) return Progress::kMustWait;
+  if (access.operation == Operation::scan) return scan(call);
   if (const auto stopped = access.verify ? stop_if_damaged(call) : std::nullopt) return *stopped;
 
   const StoredPage page = context_.copies.pages.find(access.key).value_or(StoredPage{});
   const Answer answer{access.tag, Verdict::kDone, page.stamp.version.count, 0, page.stamp.checksum};
   context_.network.send(call.session.link, answer, page.data);
+  ++context_.counters.reads;
+  return Progress::kAnswered;
+}
+
+// attempt() has admitted a read of the first page. The scan ends before any page that a read would not get.
+Primary::Progress Primary::scan(const Call& call) {
+  const Access& access = call.access;
+  const uint64_t left_in_run = context_.table.runs.find(access.key)->range.end - access.key;
+  Range range{access.key, access.key + std::min(access.operand, left_in_run)};
+  range = parts_.mover.until_frozen(range);
+  range = parts_.takeover.until_withheld(range);
+
+  const Scan found = context_.copies.pages.describe(range);
+  const Bytes page = std::as_bytes(std::span(&found, 1));
+  context_.network.send(call.session.link,
+                        Answer{access.tag, Verdict::kDone, 0, 0, page_checksum(access.key, page)}, page);
   ++context_.counters.reads;
   return Progress::kAnswered;
 }

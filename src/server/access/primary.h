@@ -62,6 +62,7 @@ class Primary {
 
   [[nodiscard]] Progress attempt(const Call& call);
   [[nodiscard]] Progress read(const Call& call, const Placement& placement);
+  [[nodiscard]] Progress scan(const Call& call);
   [[nodiscard]] bool holds_lease(const Call& call, NodeId grantor);
   [[nodiscard]] Progress write(const Call& call, const Placement& placement);
   [[nodiscard]] std::optional<Progress> answer_if_seen(const Call& call);

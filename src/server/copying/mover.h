@@ -26,6 +26,13 @@ class Mover {
   [[nodiscard]] bool is_frozen(PageKey key) const {
     return std::ranges::any_of(moves_, [&](const Move& move) { return move.frozen.contains(key); });
   }
+  /// The start of `range`, up to its first frozen page.
+  [[nodiscard]] Range until_frozen(Range range) const {
+    for (const Move& move : moves_) {
+      if (move.frozen.overlaps(range)) range.end = move.frozen.first;
+    }
+    return range;
+  }
 
   /// Starts a move for a new intent, and takes any other change as the verdict on the intent that was there.
   void on_change(Range range, const Placement& placement);

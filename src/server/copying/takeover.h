@@ -26,6 +26,14 @@ class Takeover {
   [[nodiscard]] bool withholds(PageKey key) const {
     return is_contested(key) || (!unsettled_.empty() && unsettled_.contains(key));
   }
+  /// The start of `range`, up to its first withheld page.
+  [[nodiscard]] Range until_withheld(Range range) const {
+    if (const auto* contested = contested_.first_from(range.first))
+      range.end = std::min(range.end, contested->range.first);
+    if (const auto unsettled = unsettled_.lower_bound(range.first); unsettled != unsettled_.end())
+      range.end = std::min(range.end, unsettled->first);
+    return range;
+  }
 
  private:
   NodeContext& context_;

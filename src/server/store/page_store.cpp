@@ -24,6 +24,7 @@ void PageStore::scan(Range range, Visit visit) const {
     const Chunk& chunk = *it->second;
     size_t place = chunk.rank(part.first - base);
     for (PageKey key = part.first; key < part.end && place < chunk.entries.size(); ++key) {
+      if (chunk.present[(key - base) / 64] == 0) key |= 63U;
       if (chunk.has(key - base) && !visit(key, chunk.entries[place++])) return;
     }
   }
@@ -52,6 +53,24 @@ PageStore::Prefix PageStore::prefix(Range range, uint32_t pages) const {
       return false;
     }
     ++found.pages;
+    return true;
+  });
+  return found;
+}
+
+Scan PageStore::describe(Range range) const {
+  Scan found{.covered = static_cast<uint32_t>(std::min<uint64_t>(range.size(), UINT32_MAX))};
+  PageKey next = kEverything.end;
+  scan({range.first, range.first + found.covered}, [&](PageKey key, const Entry& entry) {
+    const auto offset = static_cast<uint32_t>(key - range.first);
+    if (found.sums.written == Scan::kMostWritten || (key != next && found.count == found.stretches.size())) {
+      found.covered = offset;
+      return false;
+    }
+    if (key != next) found.stretches[found.count++].offset = offset;
+    ++found.stretches[found.count - 1].pages;
+    found.sums += {1, entry.version.count, entry.checksum};
+    next = key + 1;
     return true;
   });
   return found;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/scan.h"
 #include "server/store/frame_pool.h"
 
 namespace pagepool {
@@ -42,6 +43,8 @@ class PageStore {
   };
   /// The longest start of `range` that holds at most `pages` pages.
   [[nodiscard]] Prefix prefix(Range range, uint32_t pages) const;
+  /// Describes the longest start of `range` that fits one Scan.
+  [[nodiscard]] Scan describe(Range range) const;
 
   /// Stores the page unless a newer version is here. False only if the system has no memory.
   [[nodiscard]] bool put(PageKey key, PageStamp stamp, Bytes data);

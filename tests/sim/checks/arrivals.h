@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/check.h"
+#include "checks/scan_check.h"
 #include "pool/node.h"
 #include "world/describe.h"
 
@@ -33,6 +34,7 @@ class Arrivals final : public NodeObserver {
   struct Arrival {
     Access access;
     Time time;
+    Range pages;  ///< Those that its answer speaks of.
     bool answered = false;
   };
 
@@ -48,7 +50,7 @@ class Arrivals final : public NodeObserver {
  private:
   void on_node_given(Node& node, Socket& socket, const Frame& frame) override {
     if_holds<Access>(frame, [&](const Access& access) {
-      arrivals_[{socket.id, access.tag}] = {access, node.world().now()};
+      arrivals_[{socket.id, access.tag}] = {access, node.world().now(), only(access.key)};
     });
   }
 
@@ -57,6 +59,10 @@ class Arrivals final : public NodeObserver {
       const auto found = arrivals_.find(std::pair{socket.id, answer.tag});
       POOL_CHECK(found != arrivals_.end() && !std::exchange(found->second.answered, true),
                  "{} answers an access that is not waiting", node.name());
+      Arrival& arrival = found->second;
+      if (arrival.access.operation == Operation::scan && answer.verdict == Verdict::kDone) {
+        arrival.pages.end = arrival.pages.first + scan_in(frame.payload).covered;
+      }
     });
   }
 

@@ -31,7 +31,10 @@ size_t Copies::copies_of(PageKey key, uint64_t version) const {
 
 void Copies::on_node_sent(Node& node, Socket& socket, const Frame& frame) {
   arrivals_.if_served(socket, frame, [&](const Arrivals::Arrival& arrival, const Answer& answer) {
-    on_shown(node, arrival.access.key, answer.version);
+    if (arrival.access.operation != Operation::scan)
+      return on_shown(node, arrival.access.key, answer.version);
+    table_.for_each_followed(arrival.pages,
+                             [&](PageKey key) { on_shown(node, key, node.stored_count(key)); });
   });
 }
 

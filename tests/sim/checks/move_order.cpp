@@ -22,7 +22,7 @@ void MoveOrder::on_node_sent(Node& node, Socket& socket, const Frame& frame) {
       frame, [&](const auto& message) { on_message(node, socket, message); });
   arrivals_.if_served(socket, frame, [&](const Arrivals::Arrival& arrival, const Answer& /*answer*/) {
     check_not_fenced(node, socket, arrival.time);
-    on_served(node, only(arrival.access.key));
+    on_served(node, arrival.pages);
   });
 }
 

@@ -16,10 +16,12 @@ void Ownership::on_node_sent(Node& node, Socket& socket, const Frame& frame) {
   if_holds<Replicate>(frame,
                       [&](const Replicate& write) { check_owner(node, write.record.key, write.epoch); });
   arrivals_.if_served(socket, frame, [&](const Arrivals::Arrival& arrival, const Answer& /*answer*/) {
-    const Placement* placement = node.placement(arrival.access.key);
-    POOL_CHECK(placement != nullptr, "P3: {} serves page {}, which it does not have", node.name(),
-               describe_page(arrival.access.key));
-    check_owner(node, arrival.access.key, placement->epoch);
+    table_.for_each_followed(arrival.pages, [&](PageKey key) {
+      const Placement* placement = node.placement(key);
+      POOL_CHECK(placement != nullptr, "P3: {} serves page {}, which it does not have", node.name(),
+                 describe_page(key));
+      check_owner(node, key, placement->epoch);
+    });
   });
 }
 

@@ -33,6 +33,8 @@ class PageHistory {
   void review() const;
 
   [[nodiscard]] uint64_t version() const { return floor_; }
+  /// No version can be higher than the number of writes that have begun.
+  [[nodiscard]] uint64_t most_version() const { return writes_.size() - 1; }
   [[nodiscard]] bool has_room_for_addition() const;
 
  private:

@@ -28,7 +28,10 @@ PageHistory& Referee::history(PageKey key) {
 }
 
 PageHistory::Call Referee::begin(const Client& client, PageCall& call) {
-  return history(call.key()).begin(client.id(), call.request, call.buffer);
+  PageHistory& page = history(call.key());
+  if (call.request.operation != Operation::scan) return page.begin(client.id(), call.request, call.buffer);
+  scans_.begin(call.request);
+  return {};
 }
 
 void Referee::finish(const Client& client, const PageHistory::Call& began, const PageCall& call) {
@@ -42,6 +45,10 @@ void Referee::finish(const Client& client, const PageHistory::Call& began, const
   check_deadline(client, call);
   check_status(call);
   if (request.ok() || request.status == Status::conflict) leases_.check_result(client, call.submitted);
+  if (request.operation == Operation::scan) {
+    if (request.ok()) world.count("sim_scan_answered");
+    return scans_.finish(request);
+  }
   history(call.key()).finish(began, request);
 }
 

@@ -7,6 +7,7 @@
 #include "checks/move_order.h"
 #include "checks/ownership.h"
 #include "checks/page_history.h"
+#include "checks/scan_check.h"
 
 namespace pagepool::sim {
 
@@ -47,6 +48,7 @@ class Referee {
   std::optional<Copies> copies_;
   std::optional<MoveOrder> move_order_;
   std::map<PageKey, PageHistory> histories_;
+  ScanCheck scans_{histories_};
   std::map<PageKey, std::vector<Time>> damage_;
   std::vector<uint64_t> fenced_;
 };

@@ -133,7 +133,7 @@ void Program::sweep() {
 }
 
 Operation Program::choose_operation(PageKey key) {
-  if (random_.percent(load_.read_percent)) return Operation::read;
+  if (random_.percent(load_.read_percent)) return random_.percent(15) ? Operation::scan : Operation::read;
   const Operation write = random_.one_of({Operation::write, Operation::write_if, Operation::fetch_add});
   return referee_.history(key).has_room_for_addition() ? write : Operation::write;
 }
@@ -142,7 +142,8 @@ void Program::start(PageKey key, Operation operation, bool insists) {
   const auto open = open_.emplace(open_.end());
   Request& request = open->call.request;
   request = {.operation = operation, .region = region_of(key), .page = page_of(key)};
-  if (operation == Operation::read) request.into = open->call.buffer.data();
+  if (!is_write(operation)) request.into = open->call.buffer.data();
+  if (operation == Operation::scan) request.operand = random_.one_of<uint64_t>({2, 10, kMaxRegionPages});
   if (operation == Operation::write || operation == Operation::write_if)
     request.from = open->call.buffer.data();
   if (operation == Operation::write_if)

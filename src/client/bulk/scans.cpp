@@ -1,0 +1,108 @@
+#include "client/bulk/scans.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace pagepool {
+namespace {
+
+constexpr uint64_t kScansAtOnce = 64;
+/// The largest extent. One scan never describes more.
+constexpr uint64_t kLongestScan = uint64_t{1} << 18U;
+
+/// Scans the start of each range, none of which is empty.
+std::vector<Scan> scan_each(const Bulk& bulk, std::span<const Range> ranges) {
+  std::vector<Scan> scans(ranges.size());
+  std::vector<Request> requests;
+  for (const Range range : ranges) {
+    requests.push_back({.operation = Operation::scan,
+                        .region = bulk.region.id,
+                        .page = range.first,
+                        .into = reinterpret_cast<std::byte*>(&scans[requests.size()]),
+                        .operand = range.size(),
+                        .timeout = bulk.timeout});
+  }
+  if (!bulk.client.run(requests)) bulk.fail(*std::ranges::find_if_not(requests, &Request::ok));
+  return scans;
+}
+
+uint64_t shares_of_size(Range range, uint64_t size) { return (range.size() + size - 1) / size; }
+
+/// Enough to keep several servers busy, unless one scan would do.
+uint64_t shares_to_scan(Range pages) {
+  return std::min(shares_of_size(pages, Scan::kMostWritten), kScansAtOnce);
+}
+
+}  // namespace
+
+void Bulk::fail(const Request& request) const {
+  throw Error(request.status,
+              fmt::format("cannot {} page {} of {}: {}", is_write(request.operation) ? "write" : "read",
+                          request.page, region.name, to_string(request.status)));
+}
+
+Range share_of(Range range, uint64_t index, uint64_t shares) {
+  const auto start = [&](uint64_t share) {
+    return range.first + range.size() / shares * share + std::min(share, range.size() % shares);
+  };
+  return {start(index), start(index + 1)};
+}
+
+std::vector<PageSums> sum_shares(const Bulk& bulk, Range pages, uint64_t shares) {
+  std::vector<PageSums> sums(shares);
+  for (uint64_t base = 0; base < shares; base += kScansAtOnce) {
+    std::vector<Range> rests;
+    for (uint64_t index = base; index < std::min(base + kScansAtOnce, shares); ++index) {
+      rests.push_back(share_of(pages, index, shares));
+    }
+    while (!std::ranges::all_of(rests, &Range::empty)) {
+      std::vector<Range> asked = rests;
+      std::erase_if(asked, std::mem_fn(&Range::empty));
+      const std::vector<Scan> scans = scan_each(bulk, asked);
+      auto scan = scans.begin();
+      for (size_t index = 0; index < rests.size(); ++index) {
+        if (rests[index].empty()) continue;
+        sums[base + index] += scan->sums;
+        rests[index].first += scan++->covered;
+      }
+    }
+  }
+  return sums;
+}
+
+PageSums sum_pages(const Bulk& bulk, Range pages) {
+  PageSums total;
+  for (const PageSums& sums : sum_shares(bulk, pages, shares_to_scan(pages))) total += sums;
+  return total;
+}
+
+void for_each_written(const Bulk& bulk, Range pages, const std::function<void(Range)>& visit) {
+  // Many shares begin at once, so that an empty stretch costs no round trip of its own.
+  const uint64_t size = std::min(std::bit_ceil(pages.size() / kScansAtOnce + 1), kLongestScan);
+  for (uint64_t next = pages.first; next < pages.end;) {
+    std::vector<Range> rests;
+    for (; rests.size() < kScansAtOnce && next < pages.end; next = rests.back().end) {
+      rests.push_back({next, std::min(next / size * size + size, pages.end)});
+    }
+    std::vector<Scan> scans = scan_each(bulk, rests);
+    for (size_t index = 0; index < rests.size(); ++index) {
+      Range& rest = rests[index];
+      for (Scan& scan = scans[index];; scan = scan_each(bulk, {&rest, 1}).front()) {
+        for (const auto [offset, length] : scan.written()) {
+          visit({rest.first + offset, rest.first + offset + length});
+        }
+        rest.first += scan.covered;
+        if (rest.empty()) break;
+      }
+    }
+  }
+}
+
+uint64_t Client::count_written(const Region& region) {
+  const Bulk bulk{*this, region};
+  return sum_pages(bulk, bulk.all()).written;
+}
+
+}  // namespace pagepool

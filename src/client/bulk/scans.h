@@ -1,0 +1,34 @@
+// Finds a region's written pages without reading them. Ranges are of page numbers.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "pagepool/pagepool.hpp"
+#include "protocol/scan.h"
+
+namespace pagepool {
+
+/// An open region, for work on many of its pages. Whatever takes one throws Error if a page cannot be had.
+struct Bulk {
+  Client& client;
+  Region region;
+  /// For each request. Within it the library waits out moves and failovers, and settles writes in doubt.
+  std::chrono::microseconds timeout = std::chrono::seconds(30);
+
+  [[nodiscard]] Range all() const { return {0, region.pages}; }
+  /// Throws the Error that names a failed request.
+  [[noreturn]] void fail(const Request& request) const;
+};
+
+/// Share number `index`, from 0, when `range` is cut into `shares` that differ by at most one.
+[[nodiscard]] Range share_of(Range range, uint64_t index, uint64_t shares);
+
+/// The sums of each of `shares` shares of `pages`.
+[[nodiscard]] std::vector<PageSums> sum_shares(const Bulk& bulk, Range pages, uint64_t shares);
+[[nodiscard]] PageSums sum_pages(const Bulk& bulk, Range pages);
+
+/// Calls `visit` for each stretch of written pages, in order.
+void for_each_written(const Bulk& bulk, Range pages, const std::function<void(Range)>& visit);
+
+}  // namespace pagepool
