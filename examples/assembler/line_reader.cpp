@@ -4,23 +4,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <stdexcept>
-#include <system_error>
 #include <utility>
 
 namespace pagepool::assembler {
 namespace {
 
-constexpr unsigned kBlockSize = 1U << 16U;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 }  // namespace
-
-LineReader::LineReader(const std::string& path)
-    : path_(path), file_(gzopen(path.c_str(), "rbe"), &gzclose), block_(kBlockSize, '\0') {
-  if (!file_) throw std::system_error(errno, std::generic_category(), "cannot open " + path);
-}
 
 std::optional<std::string_view> LineReader::next() {
   while (read_line()) {
@@ -56,16 +48,11 @@ bool LineReader::read_line() {
 }
 
 bool LineReader::refill() {
-  const int size = gzread(file_.get(), block_.data(), kBlockSize);
-  int code = Z_OK;
-  const char* message = gzerror(file_.get(), &code);
-  if (code == Z_BUF_ERROR) throw std::runtime_error(path_ + ": the gzip file is truncated");
-  if (code != Z_OK) throw std::runtime_error(fmt::format("cannot read {}", message));
-  unread_ = {block_.data(), static_cast<size_t>(size)};
+  unread_ = file_.read();
   if (unread_.find('\0') != std::string_view::npos) {
-    throw std::runtime_error(path_ + ": it is binary or UTF-16; give FASTA or FASTQ as plain text or gzip");
+    file_.fail("it is binary or UTF-16; give FASTA or FASTQ as plain text or gzip");
   }
-  return size > 0;
+  return !unread_.empty();
 }
 
 }  // namespace pagepool::assembler

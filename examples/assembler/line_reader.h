@@ -1,19 +1,18 @@
 #pragma once
 
-#include <zlib.h>
-
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+
+#include "input_file.h"
 
 namespace pagepool::assembler {
 
 /// The lines of a plain or gzipped text file, whichever way they end.
 class LineReader {
  public:
-  explicit LineReader(const std::string& path);
+  explicit LineReader(const std::string& path) : path_(path), file_(path) {}
 
   /// The next line that is not blank, without the space around it. Valid until the next call.
   std::optional<std::string_view> next();
@@ -25,8 +24,7 @@ class LineReader {
   bool refill();
 
   std::string path_;
-  std::unique_ptr<gzFile_s, decltype(&gzclose)> file_;
-  std::string block_;
+  InputFile file_;
   std::string_view unread_;
   std::string line_;
   uint64_t number_ = 0;

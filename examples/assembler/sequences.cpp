@@ -37,13 +37,18 @@ void append_bases(const LineReader& lines, std::string_view line, std::string& b
 }
 
 void read_fasta(LineReader& lines, std::string& bases) {
+  bool has_bases = false;
   while (const auto line = lines.next()) {
     if (line->starts_with('>')) {
       bases.push_back(kGap);
     } else if (!line->starts_with(';')) {
       append_bases(lines, *line, bases);
+      has_bases = true;
     }
   }
+  // A table saved from a spreadsheet has each sequence on its name's line.
+  if (!has_bases)
+    lines.fail("the file holds only names; each sequence must begin on the line after its name");
   bases.push_back(kGap);
 }
 

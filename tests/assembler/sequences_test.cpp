@@ -5,6 +5,8 @@
 #include <zlib.h>
 
 #include <filesystem>
+#include <fstream>
+#include <iterator>
 
 #include "tests/assembler/genome.h"
 
@@ -22,6 +24,17 @@ struct Sequences : testing::Test {
     gzFile file = gzopen(path.c_str(), mode);
     gzwrite(file, text.data(), text.size());
     gzclose(file);
+  }
+
+  [[nodiscard]] std::string gzipped(const std::string& text) const {
+    save(text, "w");
+    std::ifstream file(path);
+    return {std::istreambuf_iterator<char>(file), {}};
+  }
+
+  [[nodiscard]] std::string read(const std::string& contents) const {
+    std::ofstream(path) << contents;
+    return read();
   }
 
   /// The bases, or the error.
@@ -61,9 +74,47 @@ TEST_F(Sequences, ReadsAnEmptyReadAndJoinedGzipFiles) {
   EXPECT_EQ(read(), "NACN");
 }
 
+TEST_F(Sequences, PaddingBetweenGzipMembersHidesNoReads) {
+  const std::string genome = random_genome(300'000, 1);
+  const std::string first = gzipped(">a\n" + genome + "\n");
+  const std::string second = gzipped(">b\nGGT\n");
+  // The last puts the second member's first byte at the end of a block.
+  for (const std::string& padding :
+       {"\n"s, "\r\n"s, std::string(512, '\0'), std::string(3 * 65'536 - 1 - first.size(), '\0')}) {
+    std::string contents;
+    for (const std::string& member : {first, second}) contents.append(member).append(padding);
+    EXPECT_TRUE(read(contents) == genome + "NGGTN") << padding.size();
+  }
+}
+
+TEST_F(Sequences, WhateverElseFollowsAGzipMemberIsNamed) {
+  const std::string first = gzipped(">a\nACGT\n");
+  const std::string second = gzipped(">b\nGGT\n");
+  EXPECT_THAT(read(first + ">b\nGGT\n"), HasSubstr(std::to_string(first.size()) + " bytes are gzip"));
+  EXPECT_THAT(read(first + second.substr(1)), HasSubstr("the rest is not"));
+  for (size_t size = 1; size < second.size(); ++size) {
+    EXPECT_THAT(read(first + second.substr(0, size)), HasSubstr("the gzip file is truncated")) << size;
+  }
+  std::string damaged = first + second;
+  ++damaged[damaged.size() - 5];
+  EXPECT_THAT(read(damaged), HasSubstr("the gzip file is damaged"));
+}
+
+TEST_F(Sequences, ABgzipFileMustHaveItsEmptyLastMember) {
+  const auto block = [&](const std::string& text) {
+    std::string member = gzipped(text).insert(10, "\6\0BC\2\0\0\0"s);
+    member[3] = 4;  // It has an extra field.
+    member[16] = static_cast<char>(member.size() - 1);
+    return member;
+  };
+  EXPECT_EQ(read(block(">a\nAC") + block("GT\n") + block("")), "ACGTN");
+  EXPECT_THAT(read(block(">a\nAC")), HasSubstr("the gzip file is truncated"));
+}
+
 TEST_F(Sequences, NamesWhatIsWrongAndWhere) {
   for (const auto& [text, problem] : std::vector<std::pair<std::string, std::string>>{
            {"", "holds no sequences"},
+           {">a\tACGT\n>b\tGGT\n", "line 2: the file holds only names"},
            {"ACGT\n", "line 1: FASTA must begin with '>'"},
            {">protein\r\n\r\nMKVLE\r\n", "line 3: 'L' is not a base"},
            {"@a\nACGT\n", "line 2: the file is truncated"},
