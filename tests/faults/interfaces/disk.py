@@ -1,0 +1,36 @@
+"""One connection to an nbdkit, through libnbd. A call that fails returns False or None."""
+
+import ctypes
+from ctypes import c_size_t, c_uint64, c_void_p
+
+from tests.faults.harness.network import address_of
+from tests.faults.harness.waiting import wait_for
+
+
+class Disk:
+    def __init__(self, gateway: str) -> None:
+        self.library = ctypes.CDLL("libnbd.so.0")
+        self.library.nbd_create.restype = c_void_p
+        self.handle = wait_for(f"nbdkit on {gateway}", lambda: self._connect(gateway))
+
+    def _connect(self, gateway: str) -> c_void_p | None:
+        handle = c_void_p(self.library.nbd_create())
+        failed = self.library.nbd_connect_tcp(handle, address_of(gateway).encode(), b"10809")
+        return None if failed else handle
+
+    def read(self, offset: int, size: int) -> bytes | None:
+        buffer = ctypes.create_string_buffer(size)
+        failed = self.library.nbd_pread(self.handle, buffer, c_size_t(size), c_uint64(offset), 0)
+        return None if failed else buffer.raw
+
+    def write(self, offset: int, data: bytes) -> bool:
+        return not self.library.nbd_pwrite(self.handle, data, c_size_t(len(data)), c_uint64(offset), 0)
+
+    def zero(self, offset: int, size: int) -> bool:
+        return not self.library.nbd_zero(self.handle, c_uint64(size), c_uint64(offset), 0)
+
+    def flush(self) -> bool:
+        return not self.library.nbd_flush(self.handle, 0)
+
+    def can_trim(self) -> bool:
+        return bool(self.library.nbd_can_trim(self.handle))
