@@ -10,6 +10,8 @@ JOBS ?= $(shell nproc)
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
+# With PERCENT, `make faults` and `make mutants` run only that share of their lists, chosen by SEED.
+SHARE = $(PERCENT:%=--percent %) $(SEED:%=--seed %)
 
 .DEFAULT_GOAL := all
 .PHONY: all packages configure test lint format sanitize test-asan test-tsan clean

@@ -2,7 +2,6 @@
 
 import argparse
 import os
-import random
 import shutil
 import subprocess
 import sys
@@ -19,6 +18,7 @@ from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import log
 from tests.faults.scenarios import SCENARIOS, Scenario
 from tests.faults.soak import soak
+from tests.support import share
 
 # When the scenario ends, the kernel ends every process in these and removes the network.
 UNSHARE = "unshare --map-root-user --net --pid --mount-proc --kill-child".split()
@@ -71,7 +71,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="where logs and failed histories stay; BUILD/fault-runs by default")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
     parser.add_argument("--minutes", type=float, default=30, help="of the soak")
-    parser.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="of the soak's choices")
+    share.declare(parser)
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     arguments.build = arguments.build.resolve()
@@ -92,6 +92,7 @@ def main() -> int:
         site = Site(arguments.build, arguments.output / arguments.inside)
         return run_inside(scenarios[arguments.inside], site)
     names = [name for name in scenarios if any(fnmatch(name, pattern) for pattern in arguments.patterns)]
+    names = share.take(names, arguments)
     with ThreadPoolExecutor(arguments.jobs) as pool:
         results = list(pool.map(lambda name: run_outside(name, arguments), names))
     print(f"{sum(results)} of {len(results)} passed. Logs: {arguments.output}")

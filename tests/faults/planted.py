@@ -1,17 +1,20 @@
 """Plants bugs in the real server and library, one at a time, and fails unless a scenario shows each."""
 
 import argparse
-import json
-import shlex
-import shutil
+import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import NamedTuple
 
-ROOT = Path(__file__).resolve().parents[2]
-PROGRAMS = {"pagepool", "record-history", "check-history", "libstopped_clock.so"}
+from tests.planting.edits import ROOT, Edit, changed_sources
+from tests.planting.rebuild import Rebuilder
+from tests.support import share
+
+# A scenario makes a bug's moment likely, but on real processes it cannot make it certain.
+ATTEMPTS = 3
 
 
 class Bug(NamedTuple):
@@ -21,6 +24,11 @@ class Bug(NamedTuple):
     right: str
     wrong: str
     symptom: str = "not linearizable: "
+    # It is planted only in a build with this value of PAGEPOOL_SANITIZE.
+    sanitizer: str = ""
+
+    def sources(self) -> dict[str, str]:
+        return changed_sources(self.name, [Edit(self.file, self.right, self.wrong)])
 
 
 BUGS = [
@@ -34,7 +42,8 @@ BUGS = [
     Bug("moves_no_write_records", "answers_lost_across_a_move", "src/server/copying/transfers.cpp",
         "source.records.append_to(chunk_.records, range);", ""),
     Bug("serves_before_the_merge", "pause_then_crash", "src/server/access/primary.cpp",
-        "placement.condition != Condition::kServed", "false"),
+        "placement.condition != Condition::kServed",
+        "placement.condition != Condition::kServed && access.operation != Operation::read"),
     Bug("host_skips_the_checksum", "bits_flipped_in_memory", "src/host/accesses.cpp",
         "page_checksum(flight.key, payload) != answer.checksum", "false"),
     Bug("host_overruns_deadlines", "primary_paused", "src/host/accesses.cpp",
@@ -44,44 +53,50 @@ BUGS = [
 ]
 
 
-def build_with(bug: Bug, build: Path, folder: Path) -> None:
-    """Makes `folder` a build in which the changed file is linked ahead of the library with the true one."""
-    source = (ROOT / bug.file).read_text()
-    if source.count(bug.right) != 1:
-        raise SystemExit(f"{bug.name}: {bug.file} must have {bug.right!r} exactly once")
-    shutil.rmtree(folder, ignore_errors=True)
-    folder.mkdir(parents=True)
-    changed, compiled = folder / "changed.cpp", folder / "changed.o"
-    changed.write_text(source.replace(bug.right, bug.wrong))
-    entries = json.loads((build / "compile_commands.json").read_text())
-    words = shlex.split(next(entry["command"] for entry in entries if entry["file"].endswith(bug.file)))
-    subprocess.run([*words[:words.index("-o")], "-w", "-o", compiled, "-c", changed], cwd=build, check=True)
-
-    program = "record-history" if bug.file.startswith("src/host/") else "pagepool"
-    link = subprocess.check_output(["ninja", "-t", "commands", "-s", program], cwd=build, text=True)
-    output = shlex.join([str(compiled), "-o", str(folder / program)])
-    subprocess.run(link.replace(f"-o {program}", output), shell=True, cwd=build, check=True)
-    for name in PROGRAMS - {program}:
-        (folder / name).symlink_to(build / name)
+def build_with(bug: Bug, rebuilder: Rebuilder) -> Path:
+    """Makes a folder like the build's, in which one program has the bug."""
+    program = "record-history" if bug.file.startswith(("src/host/", "src/client/")) else "pagepool"
+    folder = rebuilder.rebuild(program, bug.sources(), rebuilder.build / "planted" / bug.name).parent
+    for entry in rebuilder.build.iterdir():
+        if entry.name != "fault-runs" and not (folder / entry.name).exists():
+            (folder / entry.name).symlink_to(entry)
+    return folder
 
 
-def is_caught(bug: Bug, build: Path) -> bool:
-    folder = build / "fault-runs/planted" / bug.name
-    build_with(bug, build, folder)
+def is_caught(bug: Bug, folder: Path) -> bool:
     command = [sys.executable, "-m", "tests.faults", bug.scenario, f"--build={folder}"]
-    report = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True).stdout.partition("\n")[0]
-    caught = bug.symptom in report
-    print(f"{'caught' if caught else 'MISSED'} {bug.name:26} {report.removeprefix('FAIL ')}", flush=True)
-    return caught
+    for attempt in range(1, ATTEMPTS + 1):
+        output = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True).stdout
+        report = output.partition("\n")[0]
+        caught = bug.symptom in report
+        verdict = "caught" if caught else "MISSED" if attempt == ATTEMPTS else "again "
+        print(f"{verdict} {bug.name:26} {report.removeprefix('FAIL ')}", flush=True)
+        if caught:
+            return True
+    return False
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--build", type=Path, default=Path("build"))
+    parser = argparse.ArgumentParser(prog="python3 -m tests.faults.planted", description=__doc__)
+    parser.add_argument("patterns", nargs="*", default=["*"], help="names of bugs, with wildcards")
+    parser.add_argument("--build", type=lambda path: Path(path).resolve(), default="build")
     parser.add_argument("--jobs", type=int, default=1)
+    share.declare(parser)
     arguments = parser.parse_args()
+    (sanitizer,) = re.findall(r"PAGEPOOL_SANITIZE:\w+=(.*)", (arguments.build / "CMakeCache.txt").read_text())
+    bugs = [bug for bug in BUGS if bug.sanitizer == sanitizer
+            and any(fnmatch(bug.name, pattern) for pattern in arguments.patterns)]
+    if not bugs:
+        parser.error("no bug for this build matches")
+    bugs = share.take(bugs, arguments)
+
+    rebuilder = Rebuilder(arguments.build)
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        return 0 if all(list(pool.map(lambda bug: is_caught(bug, arguments.build.resolve()), BUGS))) else 1
+        # All are built first, so that no scenario competes with a compiler.
+        folders = list(pool.map(lambda bug: build_with(bug, rebuilder), bugs))
+        caught = sum(pool.map(is_caught, bugs, folders))
+    print(f"{caught} of {len(bugs)} planted bugs were caught")
+    return 0 if caught == len(bugs) else 1
 
 
 if __name__ == "__main__":

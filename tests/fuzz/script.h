@@ -91,6 +91,15 @@ class Script {
   std::span<const uint8_t> left_;
 };
 
+/// Runs a fuzzer's input to its end, on a new `Stage` that reads one step of it at a time.
+template <typename Stage>
+int play(const uint8_t* data, size_t size) {
+  Script script(data, size);
+  Stage stage(script);
+  while (!script.ended()) stage.step();
+  return 0;
+}
+
 /// Gives `machine` turns until it has nothing to do at once. A machine that never rests is a failure.
 inline void settle(Machine& machine, Instant& now) {
   constexpr int kMostTurns = 100'000;

@@ -96,8 +96,5 @@ class Stage {
 }  // namespace pagepool::fuzz
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  pagepool::fuzz::Script script(data, size);
-  pagepool::fuzz::Stage stage(script);
-  while (!script.ended()) stage.step();
-  return 0;
+  return pagepool::fuzz::play<pagepool::fuzz::Stage>(data, size);
 }

@@ -4,8 +4,8 @@ MINUTES ?= 30
 
 .PHONY: faults soak
 faults: all
-	/usr/bin/python3 -m tests.faults --build $(BUILD) --jobs $(TEST_JOBS)
-	/usr/bin/python3 -m tests.faults.planted --build $(BUILD) --jobs $(TEST_JOBS)
+	/usr/bin/python3 -m tests.faults --build $(BUILD) --jobs $(TEST_JOBS) $(SHARE)
+	/usr/bin/python3 -m tests.faults.planted --build $(BUILD) --jobs $(TEST_JOBS) $(SHARE)
 
 soak: all
-	/usr/bin/python3 -m tests.faults soak --build $(BUILD) --minutes $(MINUTES)
+	/usr/bin/python3 -m tests.faults soak --build $(BUILD) --minutes $(MINUTES) $(SEED:%=--seed %)

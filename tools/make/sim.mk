@@ -1,11 +1,12 @@
 # make sim        the simulator's quick set; or SEEDS=100000 FIRST=1 for more, or TRACE=n to watch one seed
-# make mutants    plant each bug in tests/sim/mutants and require the simulator to catch it
+# make mutants    plant each bug in tests/sim/mutants and require the simulator to catch it; or MUTANTS=NAME
 # make sim-scale  five times Tarnby's size, simulated; writes build/results/sim-scale.json
-# make fuzz       each fuzz target for FUZZ_SECONDS
+# make fuzz       each fuzz target for FUZZ_SECONDS, or for FUZZ_RUNS inputs
 
 SEEDS ?= 2000
 FIRST ?= 1
 FUZZ_SECONDS ?= 30
+FUZZ_LENGTH = $(if $(FUZZ_RUNS),-runs=$(FUZZ_RUNS),-max_total_time=$(FUZZ_SECONDS))
 FUZZ_TARGETS := frames shard host directory
 
 .PHONY: simulator sim mutants sim-scale fuzzers fuzz $(FUZZ_TARGETS:%=fuzz-%)
@@ -17,11 +18,11 @@ sim: simulator
 ifdef TRACE
 	$(BUILD)/pagepool-sim --trace --first $(TRACE)
 else
-	$(BUILD)/pagepool-sim --first $(FIRST) --seeds $(SEEDS) --counts --branches tests/sim/branches.txt
+	$(BUILD)/pagepool-sim --first $(FIRST) --seeds $(SEEDS) --jobs $(JOBS) --counts --branches tests/sim/branches.txt
 endif
 
-mutants: packages
-	tests/sim/mutants/run $(BUILD)/mutants $(JOBS)
+mutants: simulator
+	/usr/bin/python3 -m tests.planting.mutants --build $(BUILD) --jobs $(JOBS) $(SHARE) $(MUTANTS)
 
 sim-scale: configure
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool-sim-scale
@@ -37,5 +38,5 @@ fuzz: $(FUZZ_TARGETS:%=fuzz-%)
 
 $(FUZZ_TARGETS:%=fuzz-%): fuzz-%: fuzzers
 	mkdir -p $(BUILD)/fuzzing/corpus/$*
-	$(BUILD)/fuzzing/fuzz-$* -max_total_time=$(FUZZ_SECONDS) -timeout=20 -max_len=1024 -len_control=0 -verbosity=0 \
+	$(BUILD)/fuzzing/fuzz-$* $(FUZZ_LENGTH) $(SEED:%=-seed=%) -timeout=20 -max_len=1024 -len_control=0 -verbosity=0 \
 	  -print_final_stats=1 -artifact_prefix=$(BUILD)/fuzzing/$*- $(BUILD)/fuzzing/corpus/$*

@@ -1,0 +1,54 @@
+"""Builds a program with a bug in it, in seconds, and leaves the sources and the build as they are."""
+
+import json
+import shlex
+import shutil
+import subprocess
+from pathlib import Path
+
+from tests.planting.edits import ROOT
+
+
+class Rebuilder:
+    def __init__(self, build: Path) -> None:
+        """`build` must be up to date."""
+        self.build = build
+        self.compilations: dict[str, list[str]] = {}
+        for entry in json.loads((build / "compile_commands.json").read_text()):
+            words = shlex.split(entry["command"])
+            self.compilations[words[words.index("-o") + 1]] = words
+        # The objects that each of the project's files goes into.
+        self.users: dict[Path, set[str]] = {}
+        for record in self._ninja("deps").strip().split("\n\n"):
+            heading, *files = record.splitlines()
+            for file in (file.strip() for file in files if not file.strip().startswith("/usr/")):
+                self.users.setdefault((build / file).resolve(), set()).add(heading.partition(":")[0])
+
+    def _ninja(self, *tool: str) -> str:
+        return subprocess.check_output(["ninja", "-t", *tool], cwd=self.build, text=True)
+
+    def rebuild(self, program: str, sources: dict[str, str], folder: Path) -> Path:
+        """Compiles what `sources` change, and links it ahead of the libraries that have the true code."""
+        shutil.rmtree(folder, ignore_errors=True)
+        for file, text in sources.items():
+            (folder / file).parent.mkdir(parents=True, exist_ok=True)
+            (folder / file).write_text(text)
+        affected = set().union(*(self.users[ROOT / file] for file in sources))
+        affected &= set(self._ninja("inputs", program).splitlines())
+
+        objects = []
+        for index, original in enumerate(sorted(affected)):
+            compiler, *flags, _, _, _, source = self.compilations[original]
+            changed = folder / Path(source).relative_to(ROOT)
+            objects.append(folder / f"{index}.o")
+            subprocess.run([compiler, f"-I{folder}/src", f"-I{folder}/include", *flags, "-w", "-o",
+                            objects[-1], "-c", changed if changed.exists() else source],
+                           cwd=self.build, check=True)
+
+        # CMake wraps the command as `: && COMMAND && :`.
+        link = [word for word in shlex.split(self._ninja("commands", "-s", program).split("&&")[1])
+                if word not in affected]
+        output = link.index("-o")
+        subprocess.run([*link[:output], *objects, "-o", folder / program, *link[output + 2:]], cwd=self.build,
+                       check=True)
+        return folder / program
