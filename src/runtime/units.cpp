@@ -30,14 +30,15 @@ constexpr auto kTimeUnits = std::to_array<Unit>({{"h", 3'600'000'000'000},
   throw Error(Status::invalid, fmt::format("'{}' is not {}", text, wanted));
 }
 
-/// A number, which may have a fraction, and then the unit in lower case.
+/// A number, which may have a fraction, and then the unit as it was typed.
 struct Quantity {
   double number = 0;
   std::string unit;
 
+  /// Empty if it is too large, or so small that it could round to zero, which often means "no limit".
   [[nodiscard]] std::optional<uint64_t> times(double scale) const {
     const double product = number * scale;
-    if (product >= 0x1p62) return std::nullopt;
+    if (product >= 0x1p62 || (product > 0 && product < 1)) return std::nullopt;
     return std::llround(product);
   }
 };
@@ -48,19 +49,36 @@ std::optional<Quantity> split_quantity(std::string_view text) {
   const auto [rest, error] =
       std::from_chars(text.begin(), text.end(), quantity.number, std::chars_format::fixed);
   if (error != std::errc{}) return std::nullopt;
-  quantity.unit = absl::AsciiStrToLower(std::string(rest, text.end()));
+  quantity.unit = std::string(rest, text.end());
   absl::StripAsciiWhitespace(&quantity.unit);
   return quantity;
 }
 
-std::optional<double> size_scale(std::string_view unit) {
-  if (unit.empty() || unit == "b") return 1;
-  const size_t prefix = std::string_view("kmgtp").find(unit.front());
-  const std::string_view rest = unit.substr(1);
-  if (prefix == std::string_view::npos) return std::nullopt;
-  if (rest == "b") return std::pow(1000, prefix + 1);
-  if (rest.empty() || rest == "i" || rest == "ib") return std::pow(1024, prefix + 1);
-  return std::nullopt;
+/// What a unit such as "MiB" or "Gbit" counts, and how many of them.
+struct DataUnit {
+  enum class Kind : uint8_t { kBytes, kBits, kUnclear };
+
+  Kind kind{};
+  double scale = 1;
+};
+
+std::optional<DataUnit> data_unit(std::string_view typed) {
+  using Kind = DataUnit::Kind;
+  if (typed.empty()) return DataUnit{Kind::kBytes};
+  const std::string lower = absl::AsciiStrToLower(std::string(typed));
+  std::string_view rest = lower;
+  const size_t prefix = std::string_view("kmgtp").find(rest.front());
+  double scale = 1;
+  if (prefix != std::string_view::npos) {
+    rest.remove_prefix(1);
+    scale = std::pow(rest.empty() || rest.starts_with('i') ? 1024 : 1000, prefix + 1);
+    if (rest.starts_with('i')) rest.remove_prefix(1);
+  }
+  if (rest == "bit" || rest == "bits") return DataUnit{Kind::kBits, scale};
+  if (!rest.empty() && rest != "b") return std::nullopt;
+  if (typed.ends_with('B')) return DataUnit{Kind::kBytes, scale};
+  // Only from someone who does use capitals is a small b known to mean bits.
+  return DataUnit{rest == "b" && typed != lower ? Kind::kBits : Kind::kUnclear, scale};
 }
 
 std::optional<uint64_t> whole_number(std::string_view text) {
@@ -88,7 +106,7 @@ uint64_t parse_count(std::string_view text, uint64_t most) {
 Duration parse_duration(std::string_view text) {
   if (text == "0") return {};
   if (const auto quantity = split_quantity(text)) {
-    const auto* unit = std::ranges::find(kTimeUnits, quantity->unit, &Unit::name);
+    const auto* unit = std::ranges::find(kTimeUnits, absl::AsciiStrToLower(quantity->unit), &Unit::name);
     if (unit != kTimeUnits.end()) {
       if (const auto count = quantity->times(static_cast<double>(unit->scale))) return Duration(*count);
     }
@@ -97,12 +115,28 @@ Duration parse_duration(std::string_view text) {
 }
 
 uint64_t parse_size(std::string_view text) {
-  if (const auto quantity = split_quantity(text)) {
-    if (const auto scale = size_scale(quantity->unit)) {
-      if (const auto bytes = quantity->times(*scale)) return *bytes;
-    }
+  const auto quantity = split_quantity(text);
+  if (const auto unit = quantity ? data_unit(quantity->unit) : std::nullopt) {
+    if (unit->kind == DataUnit::Kind::kBits)
+      refuse(text, "a size: it counts bits. Bytes take a capital B, as in 400MB");
+    if (const auto bytes = quantity->times(unit->scale)) return *bytes;
   }
   refuse(text, "a size such as 4096, 400MB or 1.5GiB");
+}
+
+uint64_t parse_rate(std::string_view text) {
+  std::string_view amount = text;
+  for (const std::string_view per_second : {"/s", "/S", "ps"}) {
+    if (text.ends_with(per_second)) amount.remove_suffix(per_second.size());
+  }
+  const auto quantity = split_quantity(amount);
+  if (const auto unit = quantity ? data_unit(quantity->unit) : std::nullopt) {
+    if (unit->kind == DataUnit::Kind::kUnclear)
+      refuse(text, "clearly bytes or bits: write it as in 400MB/s or 400Mbit/s");
+    if (const auto bytes = quantity->times(unit->scale / (unit->kind == DataUnit::Kind::kBits ? 8 : 1)))
+      return *bytes;
+  }
+  refuse(text, "a rate such as 400MB/s or 2Gbit/s");
 }
 
 Address parse_address(std::string_view text) {
