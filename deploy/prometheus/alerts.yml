@@ -21,6 +21,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} pages lack a second copy, and the number is not falling."
+      - alert: PagepoolServersUnconfirmed
+        expr: max(pagepool_servers_unconfirmed) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} servers that hold copies cannot be heard, and have not been replaced."
+      - alert: PagepoolCopiesInOneZone
+        expr: max(pagepool_pages_in_one_zone) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} pages have both copies in one zone, and would be lost with it."
+      - alert: PagepoolReserveInUse
+        expr: max(pagepool_reserve_missing_bytes) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Repairing the loss of the largest server would take {{ $value | humanize1024 }}B more."
       - alert: PagepoolNoLeader
         expr: absent(pagepool_directory_leads == 1)
         for: 1m

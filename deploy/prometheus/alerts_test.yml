@@ -12,6 +12,9 @@ tests:
       - {series: pagepool_pages_lost, values: 0+0x30}
       - {series: pagepool_pages_unavailable, values: 0+0x30}
       - {series: pagepool_pages_short_of_copies, values: 0 0 0 900-100x9 0+0x17}
+      - {series: pagepool_servers_unconfirmed, values: 0 0 1 0+0x27}
+      - {series: pagepool_pages_in_one_zone, values: 0 0 0 900-100x9 0+0x17}
+      - {series: pagepool_reserve_missing_bytes, values: 0 0 0 4096+0x9 0+0x17}
       - {series: 'pagepool_drain_left_bytes{server="s0"}', values: 2000-100x20 0+0x9}
       - {series: 'pagepool_drain_paused{server="s0"}', values: 0+0x30}
       - {series: 'pagepool_drain_left_bytes{server="s1"}', values: 500+0x30}
@@ -34,6 +37,9 @@ tests:
       - {series: pagepool_pages_lost, values: 3+0x20}
       - {series: pagepool_pages_unavailable, values: 4+0x20}
       - {series: pagepool_pages_short_of_copies, values: 5+0x20}
+      - {series: pagepool_servers_unconfirmed, values: 2+0x20}
+      - {series: pagepool_pages_in_one_zone, values: 6+0x20}
+      - {series: pagepool_reserve_missing_bytes, values: 4096+0x20}
       - {series: 'pagepool_drain_left_bytes{server="s1"}', values: 500+0x20}
       - {series: 'pagepool_drain_paused{server="s1"}', values: 0+0x20}
       - {series: 'pagepool_server_reserved_bytes{server="s0"}', values: 95+0x20}
@@ -46,6 +52,9 @@ tests:
           - {labels: '{alertname="PagepoolPagesLost"}', value: 1}
           - {labels: '{alertname="PagepoolPagesUnavailable"}', value: 1}
           - {labels: '{alertname="PagepoolRepairStalled"}', value: 1}
+          - {labels: '{alertname="PagepoolServersUnconfirmed"}', value: 1}
+          - {labels: '{alertname="PagepoolCopiesInOneZone"}', value: 1}
+          - {labels: '{alertname="PagepoolReserveInUse"}', value: 1}
           - {labels: '{alertname="PagepoolNoLeader"}', value: 1}
           - {labels: '{alertname="PagepoolDirectoryOutOfTouch"}', value: 1}
           - {labels: '{alertname="PagepoolEtcdMemberDown"}', value: 1}

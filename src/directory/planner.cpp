@@ -18,7 +18,9 @@ bool Planner::move_by_hand(PageKey key, const ServerEntry& to) {
   auto replica = mover.replica_at(key, true);
   if (stopping_ || !replica || !mover.can_send(*replica, term_.settings.moves_per_node + 1)) return false;
   replica->range = only(key);
-  const auto offer = chooser.offer(to, replica->need());
+  Need need = replica->need();
+  need.keep_zones_apart = false;  // The command has checked that, or was told not to.
+  const auto offer = chooser.offer(to, need);
   if (!offer || !chooser.accepts(*offer->node, 1)) return false;
   balancer.pin(key);
   mover.start(*replica, *offer->node);

@@ -54,7 +54,8 @@ Plan draw_plan(Random& random) {
           .faults = draw_faults(random),
           .poke_percent = random.one_of({0U, 20U, 80U}),
           .cascades = random.percent(35),
-          .restores_etcd = random.percent(4)};
+          .restores_etcd = random.percent(4),
+          .restarts = random.one_of({0U, 0U, 0U, 1U, 3U})};
 }
 
 }  // namespace pagepool::sim

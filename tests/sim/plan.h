@@ -17,6 +17,7 @@ struct Plan {
   uint32_t poke_percent = 0;
   bool cascades = false;
   bool restores_etcd = false;  ///< The trial ends with etcd restored from an old snapshot.
+  uint32_t restarts = 0;       ///< The most servers that an operator restarts because the check has passed.
 };
 
 [[nodiscard]] Plan draw_plan(Random& random);

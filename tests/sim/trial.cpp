@@ -3,6 +3,7 @@
 #include "checks/aftermath.h"
 #include "faults/ambush.h"
 #include "faults/cascade.h"
+#include "load/roll_calls.h"
 #include "plan.h"
 
 namespace pagepool::sim {
@@ -87,18 +88,14 @@ class Trial {
     plan_.load.longest_pause = std::max<Duration>(plan_.load.longest_pause, 100ms);
     faults_.cease();
     while (world_.now() < faults_.ends()) tend();
+    roll_calls_.cease();
     world_.trace("== the faults are over");
   }
 
   void tend() {
     world_.run_for(kTendingInterval);
     referee_.audit();
-    if (!std::exchange(status_asked_, true)) {
-      pool_.admin().call({{"command", "status"}}, [this](const Json& status) {
-        status_asked_ = false;
-        admin_.tend_drains(status);
-      });
-    }
+    roll_calls_.ask();
   }
 
   /// Whether the servers that stay could hold two copies of everything, however the first copies lie.
@@ -121,7 +118,7 @@ class Trial {
           const Json status = pool_.admin().ask({{"command", "status"}});
           POOL_CHECK(!plan_.faults.empty() || plan_.cascades ||
                          world_.tally().contains("sim_drained_server_switched_off") ||
-                         status.at("evictions") == 0,
+                         world_.tally().contains("sim_restarted_after_check") || status.at("evictions") == 0,
                      "a server was evicted with no fault");
           return admin_.tend_drains(status) ? "" : "a drain has not finished: " + status.at("servers").dump();
         },
@@ -187,7 +184,7 @@ class Trial {
   Faults faults_;
   Ambush ambush_;
   Cascade cascade_;
-  bool status_asked_ = false;
+  RollCalls roll_calls_{pool_, referee_, admin_, plan_.restarts};
 };
 
 }  // namespace

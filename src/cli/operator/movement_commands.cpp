@@ -22,12 +22,11 @@ struct Pace {
 
   void declare(const Command& command, const std::string& wait_help) {
     const Command::Target rate_target("RATE", "", [this](std::string_view text) {
-      if (text.ends_with("/s")) text.remove_suffix(2);
-      rate = parse_size(text);
+      rate = parse_rate(text);
       require(*rate == 0 || *rate >= kPageSize,
               "that is less than a page a second: give a unit, as in 400MB/s");
     });
-    command.option("--rate", rate_target, "The most to send, such as 400MB/s; 0 lifts the limit")
+    command.option("--rate", rate_target, "The most to send, such as 400MB/s or 2Gbit/s; 0 lifts the limit")
         .flag("--wait", wait, wait_help)
         .flag("--pause", pause, "Start no more moves until --resume")
         .flag("--resume", resume, "Go on after --pause");
@@ -47,13 +46,16 @@ struct DrainOptions {
   Pace pace;
   bool cancel = false;
   bool dry_run = false;
+  bool use_reserve = false;
+  bool allow_same_zone = false;
 };
 
 json drain_request(const DrainOptions& options) {
   const Pace& pace = options.pace;
   json request = {{"command", options.cancel ? "cancel_drain" : "drain"}, {"server", options.server}};
   if (options.cancel) {
-    require(!(pace.rate || pace.pause || pace.resume || pace.wait || options.batch || options.dry_run),
+    require(!(pace.rate || pace.pause || pace.resume || pace.wait || options.batch || options.dry_run ||
+              options.use_reserve || options.allow_same_zone),
             "--cancel takes no other option");
     return request;
   }
@@ -63,12 +65,15 @@ json drain_request(const DrainOptions& options) {
   if (options.replacement) request["replacement"] = *options.replacement;
   if (options.batch) request["batch"] = *options.batch;
   if (options.dry_run) request["dry_run"] = true;
+  if (options.use_reserve) request["use_reserve"] = true;
+  if (options.allow_same_zone) request["allow_same_zone"] = true;
   return request;
 }
 
 Exit drain(const Invocation& call, const DrainOptions& options) {
   const json request = drain_request(options);
-  AdminClient admin(call.config());
+  const Config config = call.config();
+  AdminClient admin(config);
   json reply = admin.call(request);
   reply["server"] = options.server;
   if (options.cancel) {
@@ -81,6 +86,8 @@ Exit drain(const Invocation& call, const DrainOptions& options) {
     reply["drain"] = await_drain(admin, options.server);
     call.report(reply, fmt::format("{} is drained and safe to switch off.", options.server));
   } else {
+    if (reply.at("drain").at("safe_to_switch_off"))
+      reply["drain"] = drain_of(confirmed_status(admin, 2 * config.settings.silence), options.server);
     call.report(reply, fmt::format("Drain of {}: {}.", options.server, describe_drain(reply.at("drain"))));
   }
   return Exit::kOk;
@@ -90,6 +97,10 @@ void declare_drain_options(const Command& command, const std::shared_ptr<DrainOp
   options->pace.declare(command, "Show progress, and return when the server is safe to switch off");
   command.flag("--cancel", options->cancel, "End the drain: the server takes copies again")
       .flag("--dry-run", options->dry_run, "Say what would move and whether it fits")
+      .flag("--use-reserve", options->use_reserve,
+            "Go ahead even if no room is left to repair one more failure")
+      .flag("--allow-same-zone", options->allow_same_zone,
+            "Put a page's two copies in one zone if no other has room")
       .option("--batch", options->batch,
               "Pages to move at a time; 1 runs the five steps for each page singly")
       .footer(
@@ -129,13 +140,17 @@ struct MoveOptions {
   uint64_t page = 0;
   std::string to;
   Duration timeout = 1min;
+  bool allow_same_zone = false;
 };
 
 Exit move(const Invocation& call, const MoveOptions& options) {
   AdminClient admin(call.config());
   const Instant deadline = clock_now() + options.timeout;
-  const json request = {
-      {"command", "move"}, {"region", options.region}, {"page", options.page}, {"to", options.to}};
+  const json request = {{"command", "move"},
+                        {"region", options.region},
+                        {"page", options.page},
+                        {"to", options.to},
+                        {"allow_same_zone", options.allow_same_zone}};
   const json reply = poll_until(admin, request, [&](const json& polled) {
     if (!polled.at("done") && clock_now() > deadline) {
       throw Error(Status::unavailable,
@@ -155,6 +170,7 @@ void declare_movement(const Command& program) {
       .required("NAME", moved->region, "The region")
       .required("PAGE", moved->page, "The page's number")
       .required("--to", moved->to, "A server other than the page's backup")
+      .flag("--allow-same-zone", moved->allow_same_zone, "Move it even into its backup's zone")
       .option("--timeout", moved->timeout, "How long to wait")
       .run([moved](const Invocation& call) { return move(call, *moved); });
 

@@ -4,6 +4,7 @@
 #include "cli/admin_client.h"
 #include "cli/commands.h"
 #include "cli/operator/text.h"
+#include "cli/operator/waiting.h"
 
 namespace pagepool {
 namespace {
@@ -11,9 +12,11 @@ namespace {
 using nlohmann::json;
 
 Exit status(const Invocation& call, bool check) {
-  const json reply = AdminClient(call.config()).status();
+  const Config config = call.config();
+  AdminClient admin(config);
+  const json reply = check ? confirmed_status(admin, 2 * config.settings.silence) : admin.status();
   call.report(reply, describe_status(reply));
-  return check && !has_every_copy(reply) ? Exit::kFailed : Exit::kOk;
+  return check && !reply.at("every_page_has_two_copies") ? Exit::kFailed : Exit::kOk;
 }
 
 struct PageName {
@@ -49,7 +52,7 @@ Exit hosts(const Invocation& call) {
 void declare_status(const Command& program) {
   auto check = std::make_shared<bool>(false);
   program.subcommand("status", "Show whether every page has two copies, the servers, and what is moving")
-      .flag("--check", *check, "Exit with 1 unless every page has two copies")
+      .flag("--check", *check, "Ask every server afresh, and exit with 1 unless every page has two copies")
       .run([check](const Invocation& call) { return status(call, *check); });
 
   auto page = std::make_shared<PageName>();

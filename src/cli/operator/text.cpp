@@ -29,10 +29,12 @@ bool is_silent(const json& server) {
 
 TextRow health_lines(const json& status) {
   TextRow lines;
-  if (has_every_copy(status)) lines.emplace_back("OK: every page has two copies.");
-  if (const auto silent = std::ranges::count_if(status.at("servers"), is_silent); silent > 0) {
-    lines.push_back(fmt::format(
-        "WARNING: {} of the servers cannot be heard, so their copies are not confirmed.", silent));
+  const uint64_t in_one_zone = count(status, "pages_in_one_zone");
+  if (status.at("every_page_has_two_copies") && in_one_zone == 0)
+    lines.emplace_back("OK: every page has two copies.");
+  if (const json& unconfirmed = status.at("unconfirmed_servers"); !unconfirmed.empty()) {
+    lines.push_back(
+        fmt::format("UNCONFIRMED: the copies on {}, which cannot be heard.", names_in(unconfirmed)));
   }
   if (const uint64_t lost = count(status, "pages_lost"); lost > 0) {
     lines.push_back(fmt::format("LOST: {} pages, in {}.", lost, names_in(status.at("lost_regions"))));
@@ -44,6 +46,16 @@ TextRow health_lines(const json& status) {
   if (const uint64_t short_of = count(status, "pages_short_of_copies"); short_of > 0) {
     lines.push_back(
         fmt::format("AT RISK: {} pages ({}) lack a second copy.", short_of, format_pages(short_of)));
+  }
+  if (in_one_zone > 0) {
+    lines.push_back(
+        fmt::format("WARNING: {} pages ({}) have both copies in one zone, and would be lost with it.",
+                    in_one_zone, format_pages(in_one_zone)));
+  }
+  if (const uint64_t missing = count(status, "reserve_missing_bytes"); missing > 0) {
+    lines.push_back(fmt::format(
+        "WARNING: the reserve is in use. Repairing the loss of the largest server would take {} more.",
+        format_size(missing)));
   }
   return lines;
 }
@@ -110,12 +122,6 @@ std::string format_pages(uint64_t pages) { return format_size(pages * kPageSize)
 std::string format_rate(double rate) {
   if (rate >= 999.5e6) return fmt::format("{:.2f} GB/s", rate / 1e9);
   return rate >= 999.5e3 ? fmt::format("{:.3g} MB/s", rate / 1e6) : fmt::format("{:.3g} KB/s", rate / 1e3);
-}
-
-bool has_every_copy(const json& status) {
-  return count(status, "pages_short_of_copies") + count(status, "pages_unavailable") +
-             count(status, "pages_lost") ==
-         0;
 }
 
 std::string describe_status(const json& status) {

@@ -17,7 +17,6 @@ using TextRow = std::vector<std::string>;
 /// Bytes a second, in the decimal units in which rates are typed: "400 MB/s".
 [[nodiscard]] std::string format_rate(double rate);
 
-[[nodiscard]] bool has_every_copy(const nlohmann::json& status);
 [[nodiscard]] std::string describe_status(const nlohmann::json& status);
 [[nodiscard]] std::string describe_drain(const nlohmann::json& drain);
 [[nodiscard]] std::string describe_rebalance(const nlohmann::json& rebalance);

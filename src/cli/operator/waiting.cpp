@@ -42,6 +42,37 @@ class ProgressLine {
   Instant next_line_;
 };
 
+constexpr Duration kOutage = 2min;
+
+json poll_after(json reply, AdminClient& admin, const json& request,
+                const std::function<bool(const json&)>& finished) {
+  for (Duration pause = 2ms; !finished(reply); pause = std::min<Duration>(pause * 2, 20ms)) {
+    std::this_thread::sleep_for(pause);
+    reply = admin.call(request, kOutage);
+  }
+  return reply;
+}
+
+/// Begins a roll call, and polls the status that rests on it. `patience` is for finding a leader.
+json call_roll(AdminClient& admin, Duration patience, const std::function<bool(const json&)>& finished) {
+  const json first = admin.call({{"command", "status"}, {"roll_call", true}}, patience);
+  return poll_after(first, admin, {{"command", "status"}, {"roll_call", first.at("roll_call")}}, finished);
+}
+
+}  // namespace
+
+json poll_until(AdminClient& admin, const json& request, const std::function<bool(const json&)>& finished) {
+  return poll_after(admin.call(request), admin, request, finished);
+}
+
+json confirmed_status(AdminClient& admin, Duration patience) {
+  std::optional<Instant> deadline;
+  return call_roll(admin, AdminClient::kPatience, [&](const json& status) {
+    if (!deadline) deadline = clock_now() + patience;
+    return status.at("unconfirmed_servers").empty() || clock_now() >= *deadline;
+  });
+}
+
 const json& drain_of(const json& status, const std::string& name) {
   const json& servers = status.at("servers");
   const auto server = std::find_if(servers.begin(), servers.end(),
@@ -57,27 +88,20 @@ const json& drain_of(const json& status, const std::string& name) {
   return server->at("drain");
 }
 
-}  // namespace
-
-json poll_until(AdminClient& admin, const json& request, const std::function<bool(const json&)>& finished) {
-  constexpr Duration kOutage = 2min;
-  json reply = admin.call(request);
-  for (Duration pause = 2ms; !finished(reply); pause = std::min<Duration>(pause * 2, 20ms)) {
-    std::this_thread::sleep_for(pause);
-    reply = admin.call(request, kOutage);
-  }
-  return reply;
-}
-
 json await_drain(AdminClient& admin, const std::string& server) {
   DrainProgress progress;
   ProgressLine line;
-  const json last = poll_until(admin, {{"command", "status"}}, [&](const json& status) {
-    const json& drain = drain_of(status, server);
+  const auto show = [&](const json& drain) {
     const bool safe = drain.at("safe_to_switch_off");
     line.show(fmt::format("{} {}", server, progress.update(drain, clock_now())), safe);
     return safe;
+  };
+  poll_until(admin, {{"command", "status"}}, [&](const json& status) {
+    const json& drain = drain_of(status, server);
+    return drain.at("copies_left") == 0 || show(drain);
   });
+  const json last =
+      call_roll(admin, kOutage, [&](const json& status) { return show(drain_of(status, server)); });
   return drain_of(last, server);
 }
 

@@ -11,6 +11,12 @@ namespace pagepool {
 nlohmann::json poll_until(AdminClient& admin, const nlohmann::json& request,
                           const std::function<bool(const nlohmann::json&)>& finished);
 
+/// The status, once every server that holds copies has been heard from since this call, or after `patience`.
+nlohmann::json confirmed_status(AdminClient& admin, Duration patience);
+
+/// The drain of the server called `name`. Throws if it has ended in any way but by finishing.
+const nlohmann::json& drain_of(const nlohmann::json& status, const std::string& name);
+
 /// Shows progress on stderr, and returns the drain's last state once `server` is safe to switch off.
 /// Throws if the drain ends in any other way.
 nlohmann::json await_drain(AdminClient& admin, const std::string& server);

@@ -13,10 +13,12 @@ class Admin {
       : term_(term), planner_(planner), hosts_(hosts), leader_name_(std::move(leader_name)) {}
 
   [[nodiscard]] Json call(const std::string& text);
-  [[nodiscard]] Json status() const;
+  /// Counts a server as confirmed only if it has answered `roll_call`. With zero, its latest report will do.
+  [[nodiscard]] Json status(uint64_t roll_call = 0) const;
 
  private:
   [[nodiscard]] Json run(const Fields& fields);
+  [[nodiscard]] uint64_t begin_roll_call();
   [[nodiscard]] Json locate(const Fields& fields) const;
   [[nodiscard]] Json layout(const Fields& fields) const;
   [[nodiscard]] Json move(const Fields& fields);
@@ -30,16 +32,20 @@ class Admin {
   [[nodiscard]] const ServerEntry& find_server(const std::string& name) const;
   [[nodiscard]] const Region& find_region(const std::string& name) const;
   [[nodiscard]] PageKey find_page(const Fields& fields) const;
-  [[nodiscard]] HostId find_host(const Fields& fields) const;
   void check_replacement(const ServerEntry& server, const std::string& name) const;
-  void check_room_without(const ServerEntry& server) const;
+  void check_room_without(const ServerEntry& server, bool use_reserve) const;
+  void check_zones_without(const ServerEntry& server) const;
 
   [[nodiscard]] Json name_of(NodeId node) const;
-  [[nodiscard]] Json describe(const ServerEntry& server) const;
-  [[nodiscard]] Json describe(const ServerEntry& server, const DrainOrder& order) const;
+  /// The names of those that the table gives copies, and that have not shown that they still have them.
+  [[nodiscard]] Json unconfirmed_servers(uint64_t roll_call) const;
+  /// `confirmed` says that there are none.
+  [[nodiscard]] Json describe(const ServerEntry& server, bool confirmed) const;
+  [[nodiscard]] Json describe(const ServerEntry& server, const DrainOrder& order, bool confirmed) const;
+  [[nodiscard]] Json describe_losses(std::span<const NodeEntry* const> doomed) const;
   [[nodiscard]] Json describe(Range range, const Placement& run) const;
   [[nodiscard]] Json describe_rebalancing() const;
-  [[nodiscard]] std::string_view state_of(const ServerEntry& server) const;
+  [[nodiscard]] std::string_view state_of(const ServerEntry& server, bool confirmed = true) const;
   void add_moves(Json& status) const;
 
   Term& term_;

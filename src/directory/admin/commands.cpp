@@ -1,18 +1,8 @@
 #include <fmt/core.h>
 
-#include <charconv>
-
 #include "directory/admin/admin.h"
-#include "directory/planning/capacity.h"
 
 namespace pagepool::directory {
-namespace {
-
-constexpr size_t kMostPins = 65536;
-
-bool takes_copies(const ServerEntry& server) { return !server.members.empty() && !server.is_draining(); }
-
-}  // namespace
 
 Json Admin::call(const std::string& text) {
   try {
@@ -36,8 +26,17 @@ Json Admin::run(const Fields& fields) {
   if (command == "fence") return fence(fields);
   if (command == "declare_dead") return declare_dead(fields);
   if (command != "status") throw Rejection("invalid", fmt::format("there is no command \"{}\"", command));
-  fields.allow({});
-  return status();
+  fields.allow({"roll_call"});
+  if (fields.has_number("roll_call")) return status(fields.number("roll_call"));
+  return status(fields.flag_or("roll_call", false) ? begin_roll_call() : 0);
+}
+
+// Nodes report the index that they have applied, and none can know of this one before the call. An index also
+// keeps its meaning under the next leader.
+uint64_t Admin::begin_roll_call() {
+  term_.record(term_.table.rebalance());  // Changes nothing but the index.
+  for (const auto& [id, node] : term_.table.nodes()) term_.views.answer(id);
+  return term_.table.totals().index;
 }
 
 Json Admin::locate(const Fields& fields) const {
@@ -59,116 +58,8 @@ Json Admin::layout(const Fields& fields) const {
   return {{"runs", std::move(runs)}};
 }
 
-Json Admin::move(const Fields& fields) {
-  fields.allow({"region", "page", "to"});
-  const PageKey key = find_page(fields);
-  const ServerEntry& to = find_server(fields.text("to"));
-  const Placement& run = term_.table.runs().find(key)->value;
-  const auto is_there = [&](NodeId node) { return node != kNoNode && term_.table.node(node).server == &to; };
-  if (run.condition == Condition::kLost) throw Rejection("refused", "the page is lost");
-  if (is_there(run.backup)) throw Rejection("refused", fmt::format("{} holds the page's backup", to.name()));
-  if (is_there(run.target)) return {{"done", false}};
-  if (is_there(run.primary) && transition::is_idle(run)) return {{"done", true}};
-  if (!takes_copies(to)) throw Rejection("refused", fmt::format("{} is {}", to.name(), state_of(to)));
-  if (term_.table.pins().size() >= kMostPins)
-    throw Rejection("refused", "too many pages were moved by hand lately");
-  if (!to.record.profile.overcommit && to.is_complete() && to.usage.copies >= to.capacity) {
-    throw Rejection("no_space", fmt::format("{} is full", to.name()), kPageSize);
-  }
-  if (!planner_.move_by_hand(key, to))
-    throw Rejection("busy", "the page or the server is busy with other copies");
-  return {{"done", false}};
-}
-
-Json Admin::drain(const Fields& fields) {
-  fields.allow({"server", "replacement", "rate", "batch", "paused", "dry_run", "existing"});
-  const ServerEntry& server = find_server(fields.text("server"));
-  const bool dry_run = fields.flag_or("dry_run", false);
-  if (fields.flag_or("existing", false) && !server.is_draining()) {
-    throw Rejection("refused", fmt::format("{} is not draining", server.name()));
-  }
-  DrainOrder order = server.record.drain;
-  order.paused = fields.flag_or("paused", order.paused);
-  order.bytes_per_second = fields.number_or("rate", order.bytes_per_second);
-  order.batch = static_cast<uint32_t>(std::min<uint64_t>(fields.number_or("batch", order.batch), UINT32_MAX));
-  if (fields.has("replacement") && fields.text("replacement") != order.replacement) {
-    order.replacement = fields.text("replacement");
-    check_replacement(server, order.replacement);
-  }
-  if (!order.active) {
-    if (server.members.empty()) throw Rejection("refused", fmt::format("{} is down", server.name()));
-    check_room_without(server);
-    order.active = true;
-    order.copies = copies_left_on(server);
-  }
-  if (!dry_run && order != server.record.drain) planner_.drainer.set_order(server, order);
-  return {{"drain", describe(server, order)}, {"copies", copies_left_on(server)}};
-}
-
-void Admin::check_replacement(const ServerEntry& server, const std::string& name) const {
-  const ServerEntry& replacement = find_server(name);
-  if (&replacement == &server) throw Rejection("invalid", "a server cannot replace itself");
-  if (!takes_copies(replacement))
-    throw Rejection("refused", fmt::format("{} is {}", name, state_of(replacement)));
-}
-
-void Admin::check_room_without(const ServerEntry& server) const {
-  std::vector<const ServerEntry*> remaining;
-  for (const auto& [id, other] : term_.table.servers()) {
-    if (&other != &server && takes_copies(other)) remaining.push_back(&other);
-  }
-  if (const auto shortfall = find_shortfall(term_.table, remaining, 0);
-      shortfall && server.usage.copies > 0) {
-    throw Rejection(
-        "no_space",
-        fmt::format("the pool does not fit without {}: {}", server.name(), shortfall->explanation),
-        shortfall->missing_bytes);
-  }
-}
-
-Json Admin::cancel_drain(const Fields& fields) {
-  fields.allow({"server"});
-  const ServerEntry& server = find_server(fields.text("server"));
-  if (server.is_draining()) planner_.drainer.set_order(server, {});
-  return Json::object();
-}
-
-Json Admin::rebalance(const Fields& fields) {
-  fields.allow({"enabled", "paused", "rate", "now"});
-  const RebalanceOrder& old = term_.table.rebalance();
-  const bool now = fields.flag_or("now", false);
-  const RebalanceOrder order{fields.flag_or("enabled", old.enabled), fields.flag_or("paused", old.paused),
-                             fields.number_or("rate", old.bytes_per_second)};
-  if (now && order.paused) throw Rejection("refused", "rebalancing is paused");
-  if (order != old) planner_.balancer.set_order(order);
-  if (now) planner_.balancer.run_now();
-  return {{"rebalance", describe_rebalancing()}};
-}
-
-Json Admin::hosts(const Fields& fields) const {
-  fields.allow({});
-  Json hosts = Json::array();
-  for (const auto& [id, host] : term_.table.hosts()) {
-    const HostDesk::Attendance& attendance = hosts_.attendance(id);
-    const Duration silence = term_.now() - attendance.heard;
-    const char* const state = attendance.expired ? "expired" : "live";
-    hosts.push_back(
-        {{"id", raw(id)},
-         {"name", host.name},
-         {"state", attendance.link == kNoLink || silence > term_.settings.host_lease ? "silent" : state},
-         {"silent_ms", silence / 1ms}});
-  }
-  return {{"hosts", std::move(hosts)}};
-}
-
-Json Admin::fence(const Fields& fields) {
-  fields.allow({"host"});
-  const HostId host = find_host(fields);
-  return {{"host", raw(host)}, {"done", hosts_.fence(host)}};
-}
-
 Json Admin::declare_dead(const Fields& fields) {
-  fields.allow({"server"});
+  fields.allow({"server", "dry_run"});
   const ServerEntry& server = find_server(fields.text("server"));
   const uint64_t process = server.record.process;
   const auto is_predecessor = [&](const NodeEntry* node) {
@@ -180,20 +71,51 @@ Json Admin::declare_dead(const Fields& fields) {
   if (in_touch && std::ranges::none_of(server.evicted, is_predecessor)) {
     throw Rejection("refused", fmt::format("{} is in touch with the directory", server.name()));
   }
+  if (!in_touch && planner_.detector.is_heard_by_partners(server)) {
+    throw Rejection("refused", fmt::format("{} is in touch with other servers", server.name()));
+  }
+  std::vector<const NodeEntry*> doomed = server.evicted;
+  if (in_touch) {
+    std::erase_if(doomed, std::not_fn(is_predecessor));
+  } else {
+    doomed.insert(doomed.end(), server.members.begin(), server.members.end());
+  }
+  Json reply = describe_losses(doomed);
+  if (fields.flag_or("dry_run", false)) return reply;
+
   if (!in_touch) {
-    if (planner_.detector.is_heard_by_partners(server)) {
-      throw Rejection("refused", fmt::format("{} is in touch with other servers", server.name()));
-    }
     term_.evict(server, "an operator has declared it dead");
     ServerRecord record = server.record;
     record.declared_dead = true;
     term_.record(record);
   }
-  for (const NodeEntry* node : std::vector(server.evicted)) {
-    if (!in_touch || is_predecessor(node)) term_.declare_dead(*node);
-  }
+  for (const NodeEntry* node : doomed) term_.declare_dead(*node);
   planner_.repairer.run();
-  return Json::object();
+  return reply;
+}
+
+// It asks the repair rule itself what it would make of each run, so that the two cannot disagree.
+Json Admin::describe_losses(std::span<const NodeEntry* const> doomed) const {
+  const Table& table = term_.table;
+  const transition::Fates fates = [&, present = term_.fates()](NodeId id) {
+    return std::ranges::count(doomed, id, &NodeEntry::id) > 0 ? transition::Fate::kDead : present(id);
+  };
+  RangeSet concerned;
+  for (const NodeEntry* node : doomed) {
+    node->runs.for_each(kEverything, [&](Range range, std::monostate in) { concerned.assign(range, in); });
+  }
+  Json reply{{"lost", Json::object()}, {"waiting", Json::object()}};
+  const auto nobody = [](NodeId /*beside*/) { return kNoNode; };
+  const auto count = [&](Range range, const Placement& run) {
+    const Placement after = transition::repair(run, fates, nobody, table.next_epoch()).value_or(run);
+    const bool waits = after.condition == Condition::kMerging && after.sources.empty();
+    if (!waits && after.condition != Condition::kLost) return;
+    Json& pages = reply[waits ? "waiting" : "lost"][table.regions().at(region_of(range.first)).region.name];
+    pages = (pages.is_null() ? 0 : pages.get<uint64_t>()) + range.size();
+  };
+  concerned.for_each(kEverything,
+                     [&](Range range, std::monostate /*in*/) { table.runs().for_each(range, count); });
+  return reply;
 }
 
 const ServerEntry& Admin::find_server(const std::string& name) const {
@@ -216,26 +138,6 @@ PageKey Admin::find_page(const Fields& fields) const {
                     fmt::format("page {} is out of range: {} has {} pages", page, region.name, region.pages));
   }
   return page_key(region.id, page);
-}
-
-HostId Admin::find_host(const Fields& fields) const {
-  const std::string name =
-      fields.has_number("host") ? std::to_string(fields.number("host")) : fields.text("host");
-  std::vector<HostId> named;
-  for (const auto& [id, host] : term_.table.hosts()) {
-    if (host.name == name && !fields.has_number("host")) named.push_back(id);
-  }
-  if (named.size() > 1)
-    throw Rejection("refused", fmt::format("{} hosts are named {}: give an id", named.size(), name));
-  if (named.size() == 1) return named.front();
-
-  uint64_t id = 0;
-  const char* const end = name.data() + name.size();
-  if (std::from_chars(name.data(), end, id).ptr != end || id == 0 ||
-      id > raw(term_.table.totals().newest_host)) {
-    throw Rejection("not_found", fmt::format("there is no host {}", name));
-  }
-  return HostId{id};
 }
 
 }  // namespace pagepool::directory

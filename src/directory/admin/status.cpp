@@ -1,5 +1,7 @@
 // What Admin tells operators of the pool.
 #include "directory/admin/admin.h"
+#include "directory/planning/capacity.h"
+#include "directory/planning/zones.h"
 
 namespace pagepool::directory {
 namespace {
@@ -25,15 +27,27 @@ const char* kind_of_move(const Placement& run) {
   return run.target != kNoNode ? "primary" : "backup";
 }
 
+uint64_t reserve_missing_bytes(const Table& table) {
+  const auto servers = servers_that_take_copies(table, nullptr);
+  // Two servers keep no reserve, since a repair would have nowhere to go.
+  if (servers.size() < 3) return 0;
+  return find_shortfall(table, servers, 0).value_or(Shortfall{}).missing_bytes;
+}
+
 }  // namespace
 
-Json Admin::status() const {
+Json Admin::status(uint64_t roll_call) const {
   const Table& table = term_.table;
+  const Json unconfirmed = unconfirmed_servers(roll_call);
   Json status{{"ok", true},
               {"leader", leader_name_},
               {"leads", true},
               {"pages", table.pages()},
               {"pages_short_of_copies", table.damaged_pages() + table.copies_on_evicted_nodes()},
+              {"pages_in_one_zone", pages_in_one_zone(table)},
+              {"reserve_missing_bytes", reserve_missing_bytes(table)},
+              {"roll_call", roll_call},
+              {"unconfirmed_servers", unconfirmed},
               {"regions", table.regions().size()},
               {"hosts", table.hosts().size()},
               {"evictions", table.totals().evictions},
@@ -44,6 +58,8 @@ Json Admin::status() const {
               {"p99", Json::array()}};
   add_troubled(status, table, "unavailable", table.merging_by_region());
   add_troubled(status, table, "lost", table.lost_by_region());
+  status["every_page_has_two_copies"] =
+      unconfirmed.empty() && status["pages_short_of_copies"] == 0 && status["pages_lost"] == 0;
   add_moves(status);
 
   std::vector<const ServerEntry*> servers;
@@ -52,13 +68,27 @@ Json Admin::status() const {
   std::ranges::sort(servers, {}, [](const ServerEntry* server) {
     return std::pair(server->name().size(), server->name());
   });
-  for (const ServerEntry* server : servers) status["servers"].push_back(describe(*server));
+  for (const ServerEntry* server : servers)
+    status["servers"].push_back(describe(*server, unconfirmed.empty()));
   for (const WaitSeries::Second& second : hosts_.waits().seconds()) {
     status["p99"].push_back({{"age_s", (term_.now() - second.start) / 1s},
                              {"p99_us", second.p99_us()},
                              {"accesses", second.accesses()}});
   }
   return status;
+}
+
+Json Admin::unconfirmed_servers(uint64_t roll_call) const {
+  const auto is_confirmed = [&](const NodeEntry* node) {
+    const NodeId id = node->id();
+    return node->usage.copies == 0 ||
+           (term_.watch.is_ready(id) && term_.watch.contact(id).settled >= roll_call);
+  };
+  Json names = Json::array();
+  for (const auto& [id, server] : term_.table.servers()) {
+    if (!std::ranges::all_of(server.members, is_confirmed)) names.push_back(server.name());
+  }
+  return names;
 }
 
 void Admin::add_moves(Json& status) const {
@@ -83,9 +113,10 @@ void Admin::add_moves(Json& status) const {
   status["moves_in_flight"] = count;
 }
 
-std::string_view Admin::state_of(const ServerEntry& server) const {
+std::string_view Admin::state_of(const ServerEntry& server, bool confirmed) const {
   if (server.members.empty()) return "down";
-  if (server.is_draining()) return planner_.drainer.is_safe_to_switch_off(server) ? "drained" : "draining";
+  if (server.is_draining())
+    return confirmed && planner_.drainer.is_safe_to_switch_off(server) ? "drained" : "draining";
   const auto has_joined = [&](const NodeEntry* node) {
     const Contact& contact = term_.watch.contact(node->id());
     return contact.proven || !contact.seen;
@@ -93,7 +124,7 @@ std::string_view Admin::state_of(const ServerEntry& server) const {
   return server.is_complete() && std::ranges::all_of(server.members, has_joined) ? "up" : "joining";
 }
 
-Json Admin::describe(const ServerEntry& server) const {
+Json Admin::describe(const ServerEntry& server, bool confirmed) const {
   const NodeProfile& profile = server.record.profile;
   const Address& address =
       server.members.empty() ? profile.address : server.members.front()->record.member.address;
@@ -105,7 +136,7 @@ Json Admin::describe(const ServerEntry& server) const {
   }
   const auto capacity = static_cast<double>(server.capacity);
   return {{"name", server.name()},
-          {"state", state_of(server)},
+          {"state", state_of(server, confirmed)},
           {"zone", profile.zone},
           {"address", format_address(address)},
           {"shards", profile.shards},
@@ -117,20 +148,22 @@ Json Admin::describe(const ServerEntry& server) const {
           {"pages_held", held},
           {"pages_sent", sent},
           {"accesses_per_s", std::llround(planner_.loads.rate(server))},
-          {"drain", server.is_draining() ? describe(server, server.record.drain) : Json()}};
+          {"drain", server.is_draining() ? describe(server, server.record.drain, confirmed) : Json()}};
 }
 
-Json Admin::describe(const ServerEntry& server, const DrainOrder& order) const {
-  const DrainProgress progress = server.is_draining() ? planner_.drainer.progress(server) : DrainProgress{};
+Json Admin::describe(const ServerEntry& server, const DrainOrder& order, bool confirmed) const {
+  DrainProgress progress = server.is_draining() ? planner_.drainer.progress(server) : DrainProgress{};
   const uint64_t left = copies_left_on(server);
+  if (left == 0 && !confirmed) progress.blocked = "waiting to hear from every server that holds copies";
   return {{"copies_total", std::max(order.copies, left)},
           {"copies_left", left},
           {"copies_sent", progress.pages_sent},
           {"rate", order.bytes_per_second},
           {"batch", order.batch},
           {"paused", order.paused},
+          {"allow_same_zone", order.allow_same_zone},
           {"replacement", text_or_null(order.replacement)},
-          {"safe_to_switch_off", planner_.drainer.is_safe_to_switch_off(server)},
+          {"safe_to_switch_off", confirmed && planner_.drainer.is_safe_to_switch_off(server)},
           {"blocked", text_or_null(progress.blocked)}};
 }
 

@@ -29,7 +29,9 @@ void Balancer::run(bool draining) {
     return;
   }
   // Each waits for the one before it to have nothing left, so that none undoes another's moves half way.
-  const bool has_plans = hot_spots_.run() || fullness_.run() || tidier_.run();
+  // Zones come first, because they decide what a failure costs, and a busy pool may always have hot spots.
+  const bool has_plans =
+      tidier_.part_zones() || hot_spots_.run() || fullness_.run() || tidier_.gather_extents();
   working_ = has_plans || !term_.table.moves().empty();
   asked_ = asked_ && working_;
 }

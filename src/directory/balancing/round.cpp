@@ -6,10 +6,6 @@ namespace {
 /// Accesses a second, on average, below which no shard can be called overloaded.
 constexpr double kQuietShard = 100;
 
-bool share_zone(const Replica& replica) {
-  return replica.holder->server->record.profile.zone == replica.mate->server->record.profile.zone;
-}
-
 }  // namespace
 
 bool Round::begin() {
@@ -38,8 +34,7 @@ double Round::fair_load(const ServerEntry& server) const {
 
 std::optional<Offer> Round::offer(const ServerEntry& server, const Replica& replica) const {
   const auto offer = chooser.offer(server, replica.need());
-  if (!offer || offer->drawbacks.rift || (offer->drawbacks.same_zone && !share_zone(replica)))
-    return std::nullopt;
+  if (!offer || offer->drawbacks.rift) return std::nullopt;
   return offer;
 }
 

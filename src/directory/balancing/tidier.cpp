@@ -1,37 +1,43 @@
 #include "directory/balancing/tidier.h"
 
 #include "directory/balancing/hot_spots.h"
+#include "directory/planning/zones.h"
 
 namespace pagepool::directory {
-namespace {
 
-const std::string& zone_of(const ServerEntry* server) { return server->record.profile.zone; }
-
-}  // namespace
-
-bool Tidier::run() {
+bool Tidier::look_after(Chore& chore, void (Tidier::*search)()) {
   const Term& term = round_.term;
-  if (!trigger_.fires(term.now(), found_ ? term.watch.tick() : term.settings.rebalance_delay)) return found_;
-  found_ = false;
-  part_zones();
+  // A search that found nothing is worth repeating only now and then, or when the servers have changed.
+  if (chore.trigger.fires(term.now(), term.settings.rebalance_delay, term.node_changes()) || chore.found) {
+    (this->*search)();
+    chore.found = std::exchange(found_, false);
+  }
+  return chore.found;
+}
+
+void Tidier::part_all() {
+  const auto& servers = round_.servers();
+  const auto differ = [](const ServerEntry* one, const ServerEntry* other) {
+    return one->zone() != other->zone();
+  };
+  if (std::ranges::adjacent_find(servers, differ) == servers.end()) return;
+  for (const ServerEntry* server : servers) {
+    if (pages_in_zone_of(round_.term.table, *server) == 0) continue;
+    for (const NodeEntry* node : server->members) {
+      for (const Replica& replica : round_.mover.replicas_on(*node, false)) {
+        if (differ(replica.mate->server, server)) continue;
+        const NodeEntry* to = round_.chooser.choose(replica.need());
+        if (to != nullptr && differ(to->server, server)) attempt(replica, to);
+      }
+    }
+  }
+}
+
+void Tidier::gather_all() {
+  const Term& term = round_.term;
   for (const auto& [key, since] : folder_.split_extents()) {
     if (term.now() - since >= term.settings.pin_time && term.table.runs().find(key) != nullptr) {
       gather(term.table.extent_of(key));
-    }
-  }
-  return found_;
-}
-
-void Tidier::part_zones() {
-  const auto& servers = round_.servers();
-  if (std::ranges::adjacent_find(servers, std::not_equal_to{}, zone_of) == servers.end()) return;
-  for (const ServerEntry* server : servers) {
-    for (const NodeEntry* node : server->members) {
-      for (const Replica& replica : round_.mover.replicas_on(*node, false)) {
-        if (zone_of(replica.mate->server) != zone_of(server)) continue;
-        const NodeEntry* to = round_.chooser.choose(replica.need());
-        if (to != nullptr && zone_of(to->server) != zone_of(server)) attempt(replica, to);
-      }
     }
   }
 }

@@ -11,19 +11,28 @@ class Tidier {
  public:
   Tidier(Round& round, const Folder& folder) : round_(round), folder_(folder) {}
 
-  /// Starts what it can. True if it has found more to do, now or later.
-  [[nodiscard]] bool run();
+  /// Each starts what it can, and is true if it has found more to do, now or later.
+  [[nodiscard]] bool part_zones() { return look_after(zones_, &Tidier::part_all); }
+  [[nodiscard]] bool gather_extents() { return look_after(extents_, &Tidier::gather_all); }
 
  private:
-  void part_zones();
+  struct Chore {
+    Trigger trigger;
+    bool found = false;
+  };
+
+  [[nodiscard]] bool look_after(Chore& chore, void (Tidier::*search)());
+  void part_all();
+  void gather_all();
   void gather(Range extent);
   void send_home(Range range, const Placement& run, const Placement& home);
   void attempt(const Replica& replica, const NodeEntry* to);
 
   Round& round_;
   const Folder& folder_;
-  Trigger trigger_;
-  bool found_ = false;
+  Chore zones_;
+  Chore extents_;
+  bool found_ = false;  ///< By the search that is running.
 };
 
 }  // namespace pagepool::directory

@@ -24,6 +24,14 @@ Shortfall shortfall(uint64_t copies, std::string_view purpose) {
 
 }  // namespace
 
+std::vector<const ServerEntry*> servers_that_take_copies(const Table& table, const ServerEntry* except) {
+  std::vector<const ServerEntry*> servers;
+  for (const auto& [id, server] : table.servers()) {
+    if (&server != except && server.takes_copies()) servers.push_back(&server);
+  }
+  return servers;
+}
+
 std::optional<Shortfall> find_shortfall(const Table& table, std::span<const ServerEntry* const> servers,
                                         uint64_t new_pages) {
   const uint64_t pages = table.pages() + new_pages;
@@ -45,8 +53,10 @@ std::optional<Shortfall> find_shortfall(const Table& table, std::span<const Serv
   if (servers.size() >= 3) {
     capacities.erase(std::ranges::max_element(capacities));
     if (const uint64_t to_repair = missing_copies(capacities, pages); to_repair > 0 && to_repair >= to_fit) {
-      return shortfall(to_repair,
-                       "to hold two copies and keep room to repair the loss of the largest server");
+      Shortfall found =
+          shortfall(to_repair, "to hold two copies and keep room to repair the loss of the largest server");
+      found.only_of_reserve = to_fit == 0;
+      return found;
     }
   }
   if (to_fit > 0) return shortfall(to_fit, "to hold two copies on different servers");

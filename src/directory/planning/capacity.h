@@ -9,7 +9,13 @@ namespace pagepool::directory {
 struct Shortfall {
   uint64_t missing_bytes = 0;
   std::string explanation;
+  /// Both copies of everything fit. What is short is the reserve: the room to repair one more loss.
+  bool only_of_reserve = false;
 };
+
+/// Those that are members and not draining, but for `except`, which may be null.
+[[nodiscard]] std::vector<const ServerEntry*> servers_that_take_copies(const Table& table,
+                                                                       const ServerEntry* except);
 
 /// Why `servers` cannot hold two copies of the table's pages and of `new_pages` more, if they cannot. Three
 /// or more servers must be able to without the largest of them.

@@ -114,7 +114,8 @@ std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need)
     const ServerEntry& mate = *need.beside->server;
     const auto shared = mate.partners.find(server.record.id);
     if (shared != mate.partners.end()) offer.shared = shared->second;
-    drawbacks.same_zone = mate.record.profile.zone == server.record.profile.zone;
+    drawbacks.same_zone = mate.zone() == server.zone();
+    if (drawbacks.same_zone && need.keep_zones_apart) return std::nullopt;
     drawbacks.new_partner = !may_pair(mate, server);
   }
   return offer;

@@ -11,6 +11,7 @@ struct Need {
   const NodeEntry* replacing = nullptr;    ///< The replica that is moving.
   const ServerEntry* preferred = nullptr;  ///< Wins unless it is unsafe or full.
   bool urgent = false;                     ///< A poor place is better than none.
+  bool keep_zones_apart = false;           ///< No place is better than one in the zone of `beside`.
 };
 
 /// What is wrong with a place for a copy, the worst first. The lowest is best.

@@ -62,6 +62,7 @@ void Drainer::run() {
 }
 
 void Drainer::advance(const ServerEntry& server, Drain& drain) {
+  drain.lacks_zone = false;
   // One at a time from each shard, so that a rate limit is shared out.
   for (bool started = true; started;) {
     started = false;
@@ -71,6 +72,8 @@ void Drainer::advance(const ServerEntry& server, Drain& drain) {
   }
   if (server.usage.leaving > 0) {
     drain.last_active = term_.now();
+  } else if (drain.lacks_zone) {
+    drain.progress.blocked = "waiting for room in a second zone, or for --allow-same-zone";
   } else if (drain.allowance.permits(term_, server.record.drain.bytes_per_second)) {
     drain.progress.blocked = term_.table.damaged_pages() > 0
                                  ? "waiting for pages that are short of copies to be repaired"
@@ -96,7 +99,7 @@ bool Drainer::start_one(const NodeEntry& node, bool primary, Drain& drain) {
                            [](const Replica& replica) { return moves_sent_by(replica.sender()); });
   for (Replica replica : replicas) {
     if (!mover_.can_send(replica, lanes)) continue;
-    const NodeEntry* target = choose_target(replica);
+    const NodeEntry* target = choose_target(replica, drain);
     if (target == nullptr || !Mover::can_receive(*target, wide_lanes * kArrivals)) continue;
     if (primary && order.batch > 0)
       replica.range.end = std::min(replica.range.end, replica.range.first + order.batch);
@@ -106,7 +109,7 @@ bool Drainer::start_one(const NodeEntry& node, bool primary, Drain& drain) {
   return false;
 }
 
-const NodeEntry* Drainer::choose_target(const Replica& replica) {
+const NodeEntry* Drainer::choose_target(const Replica& replica, Drain& drain) {
   if (const NodeEntry* neighbours = target_of_neighbour(replica)) return neighbours;
   Need need = replica.need();
   const ServerEntry* replacement = term_.table.server_named(replica.holder->server->record.drain.replacement);
@@ -116,7 +119,12 @@ const NodeEntry* Drainer::choose_target(const Replica& replica) {
     if (std::ranges::find(ready, replacement) == ready.end()) return nullptr;
     need.preferred = replacement;
   }
-  return chooser_.choose(need);
+  if (const NodeEntry* apart = chooser_.choose(need)) return apart;
+  need.keep_zones_apart = false;
+  const NodeEntry* beside = chooser_.choose(need);
+  if (replica.holder->server->record.drain.allow_same_zone) return beside;
+  drain.lacks_zone = drain.lacks_zone || beside != nullptr;
+  return nullptr;
 }
 
 /// An extent that moves in pieces stays together, so that the pieces fold.

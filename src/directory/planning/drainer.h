@@ -29,11 +29,12 @@ class Drainer {
     Allowance allowance;
     Instant last_active{};
     Instant last_unblocked{};
+    bool lacks_zone = false;  ///< The only places for some copy are in the zone of its page's other copy.
   };
 
   void advance(const ServerEntry& server, Drain& drain);
   [[nodiscard]] bool start_one(const NodeEntry& node, bool primary, Drain& drain);
-  [[nodiscard]] const NodeEntry* choose_target(const Replica& replica);
+  [[nodiscard]] const NodeEntry* choose_target(const Replica& replica, Drain& drain);
   [[nodiscard]] const NodeEntry* target_of_neighbour(const Replica& replica) const;
 
   Term& term_;

@@ -12,7 +12,12 @@ struct Replica {
   bool is_primary = false;
 
   [[nodiscard]] const NodeEntry& sender() const { return is_primary ? *holder : *mate; }
-  [[nodiscard]] Need need() const { return {.pages = range.size(), .beside = mate, .replacing = holder}; }
+  [[nodiscard]] Need need() const {
+    return {.pages = range.size(),
+            .beside = mate,
+            .replacing = holder,
+            .keep_zones_apart = holder->server->zone() != mate->server->zone()};
+  }
 };
 
 /// Starts and ends moves, and gives the verdict on what their senders ask for.

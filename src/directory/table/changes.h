@@ -19,7 +19,8 @@ struct DrainOrder {
   uint64_t bytes_per_second = 0;
   uint32_t batch = 0;  ///< Pages to an intent, or zero for Settings::move_range_pages.
   std::string replacement;
-  uint64_t copies = 0;  ///< On the server when the drain began.
+  uint64_t copies = 0;           ///< On the server when the drain began.
+  bool allow_same_zone = false;  ///< A copy may join the other in its zone, if no other zone has room.
 
   bool operator==(const DrainOrder&) const = default;
 };

@@ -91,6 +91,9 @@ void Table::index_pairs(Way way, Range range, const Placement& placement) {
     ServerEntry& mate = *(id == placement.target ? nodes_.at(placement.backup) : primary).server;
     tally(in, mate.partners, other.record.server, range);
     tally(in, other.server->partners, mate.record.id, range);
+    if (id != placement.backup) continue;
+    tally(in, mate.whole_pairs, other.record.server, range);
+    tally(in, other.server->whole_pairs, mate.record.id, range);
   }
 }
 

@@ -63,11 +63,14 @@ struct ServerEntry {
   std::vector<const NodeEntry*> evicted;
   uint64_t capacity = 0;  ///< Of the members.
   Usage usage;
-  absl::btree_map<ServerId, uint64_t> partners;  ///< Pages with a replica on each.
+  absl::btree_map<ServerId, uint64_t> partners;     ///< Pages with a replica on each.
+  absl::btree_map<ServerId, uint64_t> whole_pairs;  ///< The same, without copies that are still being made.
 
   [[nodiscard]] const std::string& name() const { return record.profile.server; }
+  [[nodiscard]] const std::string& zone() const { return record.profile.zone; }
   [[nodiscard]] bool is_complete() const { return members.size() == record.profile.shards; }
   [[nodiscard]] bool is_draining() const { return record.drain.active; }
+  [[nodiscard]] bool takes_copies() const { return !members.empty() && !is_draining(); }
 };
 
 /// The page location table, its members, and indexes that spare everyone a scan of the runs.

@@ -47,6 +47,9 @@ function healthOf(status) {
     return ["bad", `${status.pages_unavailable} pages are unavailable: ${status.unavailable_regions.join(", ")}`];
   }
   if (status.pages_short_of_copies) return ["warn", `${status.pages_short_of_copies} pages lack a second copy`];
+  if (status.unconfirmed_servers.length) return ["warn", `Cannot hear ${status.unconfirmed_servers.join(", ")}`];
+  if (status.pages_in_one_zone) return ["warn", `${status.pages_in_one_zone} pages have both copies in one zone`];
+  if (status.reserve_missing_bytes) return ["warn", "The reserve for repairs is in use"];
   return ["good", "Every page has two copies"];
 }
 

@@ -32,6 +32,10 @@ void add_pool(Metrics& metrics, const json& status) {
   add("pages_short_of_copies", "Pages without two whole copies.");
   add("pages_unavailable", "Pages that wait for a server to come back.");
   add("pages_lost", "Pages of which no copy is left.");
+  add("pages_in_one_zone", "Pages whose two copies are in the same zone.");
+  add("reserve_missing_bytes", "Room that is lacking to repair the loss of the largest server.");
+  metrics.add("servers_unconfirmed", "Servers that hold copies and cannot be heard.",
+              status.at("unconfirmed_servers").size());
   add("regions", "Regions.");
   add("hosts", "Hosts that are not retired.");
   add("moves_in_flight", "Moves and repairs under way.");

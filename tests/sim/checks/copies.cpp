@@ -22,10 +22,11 @@ bool Copies::drops_useless_witness(const Placement& before, const Placement& aft
 }
 
 // A crashed server's memory stays as it was, so a copy that was lost to a crash still counts.
-size_t Copies::copies_of(PageKey key, uint64_t version) const {
+size_t Copies::copies_of(PageKey key, uint64_t version, Time running_at) const {
   const auto holds = [&](const Node* node) { return node->newest_count(key) >= version; };
   return std::ranges::count_if(pool_.servers(), [&](const Server& server) {
-    return server.state != Server::State::kSwitchedOff && std::ranges::any_of(server.nodes, holds);
+    return server.state != Server::State::kSwitchedOff && server.stopped_at >= running_at &&
+           std::ranges::any_of(server.nodes, holds);
   });
 }
 
@@ -58,6 +59,14 @@ void Copies::on_node_given(Node& /*node*/, Socket& /*socket*/, const Frame& fram
 void Copies::on_node_step(Node& /*node*/) {
   for (const Range range : changed_) audit(range);
   changed_.clear();
+}
+
+void Copies::audit_since(Time asked) const {
+  for (const auto& [key, version] : shown_) {
+    POOL_CHECK(excused_.find(key) != nullptr || copies_of(key, version, asked) >= 2,
+               "P2: the check passes, and one restart would lose version {} of page {}", version,
+               describe_page(key));
+  }
 }
 
 void Copies::audit(Range range) const {

@@ -15,6 +15,9 @@ class Copies final : public NodeObserver {
 
   /// Looks at every page.
   void audit() const { audit(kEverything); }
+  /// Counts only the servers that still ran when an operator asked, and was told that all pages have two
+  /// copies.
+  void audit_since(Time asked) const;
 
  private:
   void on_node_sent(Node& node, Socket& socket, const Frame& frame) override;
@@ -23,7 +26,7 @@ class Copies final : public NodeObserver {
   void on_shown(const Node& node, PageKey key, uint64_t version);
   void audit(Range range) const;
   [[nodiscard]] bool drops_useless_witness(const Placement& before, const Placement& after) const;
-  [[nodiscard]] size_t copies_of(PageKey key, uint64_t version) const;
+  [[nodiscard]] size_t copies_of(PageKey key, uint64_t version, Time running_at = {}) const;
 
   Pool& pool_;
   const CommittedTable& table_;

@@ -93,6 +93,19 @@ void Referee::fence(uint64_t host) {
   for (auto& [key, history] : histories_) history.fence(host);
 }
 
+void Referee::called_safe(const Server& server) const {
+  table_.runs().for_each(kEverything, [&](Range range, const Placement& run) {
+    const Node* primary = pool_.node(run.primary);
+    if (primary == nullptr || !primary->alive() || primary->id() != run.primary) return;
+    const Placement* believed = primary->placement(range.first);
+    const Node* backup =
+        believed != nullptr && believed->primary == run.primary ? pool_.node(believed->backup) : nullptr;
+    POOL_CHECK(backup == nullptr || &backup->server() != &server,
+               "{} is called safe to switch off, while {} needs it for every access to {}", server.name(),
+               primary->name(), describe(range));
+  });
+}
+
 void Referee::damage(PageKey key) { damage_[key].push_back(pool_.world().now()); }
 
 void Referee::audit() {

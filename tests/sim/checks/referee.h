@@ -27,6 +27,12 @@ class Referee {
   void finish(const Client& client, const PageHistory::Call& began, const PageCall& call);
   /// The directory has said that no write of `host` can land.
   void fence(uint64_t host);
+  /// The directory has said that every page has two copies, in answer to a roll call that began at `asked`.
+  void check_passed(Time asked) const {
+    if (copies_) copies_->audit_since(asked);
+  }
+  /// The directory has said that `server` is safe to switch off.
+  void called_safe(const Server& server) const;
   /// A stored copy of the page has been damaged.
   void damage(PageKey key);
   /// Runs the checks that are too slow for every step.

@@ -6,6 +6,15 @@ namespace {
 /// The first region is never dropped, so that there is always data to lose.
 std::string region_name(uint64_t index) { return fmt::format("r{}", index % 3); }
 
+/// Adds to `command` the option that `text` names, unless it has it. False if there is none to add.
+bool follow_advice(const Json& text, Json& command) {
+  for (const auto& [option, field] :
+       {std::pair("--allow-same-zone", "allow_same_zone"), std::pair("--use-reserve", "use_reserve")}) {
+    if (text.dump().find(option) != std::string::npos && command.emplace(field, true).second) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 AdminWork::AdminWork(Pool& pool, Referee& referee, std::deque<Program>& programs)
@@ -29,7 +38,7 @@ void AdminWork::do_something() {
 
 size_t AdminWork::staying_servers() const {
   return std::ranges::count_if(pool_.running_servers(),
-                               [&](const Server* server) { return !draining_.contains(server->name()); });
+                               [&](const Server* server) { return !is_draining(*server); });
 }
 
 void AdminWork::drain(const std::string& replacement) {
@@ -42,8 +51,18 @@ void AdminWork::drain(const std::string& replacement) {
   if (!replacement.empty()) command["replacement"] = replacement;
   if (random_.percent(25)) command["batch"] = 1;
   if (random_.percent(30)) command["rate"] = random_.one_of<uint64_t>({200, 2000}) * kPageSize;
-  pool_.admin().call(command, [this, name](const Json& reply) {
-    if (reply.at("ok") == false && !leaving_.contains(name)) draining_.erase(name);
+  order_drain(command);
+}
+
+void AdminWork::order_drain(Json command) {
+  pool_.admin().call(command, [this, command](const Json& reply) mutable {
+    if (reply.at("ok") == true) return;
+    const std::string name = command.at("server");
+    if (draining_.contains(name) && random_.percent(70) && follow_advice(reply.at("error"), command)) {
+      pool_.world().count("sim_refused_drain_insisted_on");
+      return order_drain(command);
+    }
+    if (!leaving_.contains(name)) draining_.erase(name);
   });
 }
 
@@ -62,11 +81,14 @@ bool AdminWork::tend_drains(const Json& status) {
     if (drain.is_null()) continue;
     if (drain.at("safe_to_switch_off") == false) {
       finished = false;
+      Json command{{"command", "drain"}, {"server", server.at("name")}, {"existing", true}};
+      if (follow_advice(drain.at("blocked"), command)) pool_.admin().call(command);
       continue;
     }
     for (Server* running : pool_.running_servers()) {
       if (running->name() != server.at("name") || !leaving_.contains(running->name())) continue;
       pool_.world().count("sim_drained_server_switched_off");
+      referee_.called_safe(*running);
       pool_.stop(*running, Server::State::kSwitchedOff);
     }
   }
@@ -86,7 +108,8 @@ void AdminWork::move_page(PageKey key) {
     pool_.admin().call({{"command", "move"},
                         {"region", region->second.region.name},
                         {"page", page_of(key)},
-                        {"to", random_.pick(servers)->name()}});
+                        {"to", random_.pick(servers)->name()},
+                        {"allow_same_zone", true}});
   }
 }
 

@@ -20,14 +20,17 @@ class AdminWork {
   void fence(const Program& program);
   /// Drains a server, onto `replacement` if that is not empty.
   void drain(const std::string& replacement);
-  /// Switches off those servers that `status` calls safe, where that was the plan. True if no drain is left.
+  /// Switches off those servers that `status` calls safe, where that was the plan, and follows the advice of
+  /// a drain that is blocked. True if no drain is left.
   bool tend_drains(const Json& status);
+  [[nodiscard]] bool is_draining(const Server& server) const { return draining_.contains(server.name()); }
   /// How many running servers are not being drained.
   [[nodiscard]] size_t staying_servers() const;
   /// Whether a fence has yet to take hold.
   [[nodiscard]] bool fencing() const { return fences_ > 0; }
 
  private:
+  void order_drain(Json command);
   void cancel_drain();
   void move_some_page();
   void rebalance();

@@ -54,6 +54,7 @@ Server& Pool::start(const NodeProfile& profile, Computer& computer) {
 void Pool::stop(Server& server, Server::State state) {
   world().trace("== {} {}", server.name(), state == Server::State::kCrashed ? "crashes" : "is switched off");
   server.state = state;
+  server.stopped_at = world().now();
   for (Node* node : server.nodes) node->kill();
 }
 

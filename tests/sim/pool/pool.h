@@ -28,6 +28,7 @@ struct Server {
   Computer* computer = nullptr;
   std::vector<Node*> nodes;
   State state = State::kRunning;
+  Time stopped_at = kEndOfTime;
 
   [[nodiscard]] const std::string& name() const { return profile.server; }
   [[nodiscard]] bool running() const { return state == State::kRunning; }

@@ -1,0 +1,23 @@
+#include "cli/consent.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <iostream>
+
+namespace pagepool {
+
+// A question that goes to a file would wait for an answer from someone who cannot see it.
+bool Consent::must_ask() const { return !given && isatty(STDIN_FILENO) == 1 && isatty(STDERR_FILENO) == 1; }
+
+void Consent::ask(std::string_view loss, std::string_view question) {
+  fmt::print(stderr, "{}\n{} [y/N] ", loss, question);
+  std::string answer;
+  std::getline(std::cin, answer);
+  absl::StripAsciiWhitespace(&answer);
+  absl::AsciiStrToLower(&answer);
+  if (answer != "y" && answer != "yes") throw std::runtime_error("not confirmed, so nothing was changed");
+}
+
+}  // namespace pagepool

@@ -1,0 +1,68 @@
+#include "directory/planning/zones.h"
+
+#include "directory/planning/capacity.h"
+
+namespace pagepool::directory {
+namespace {
+
+/// More than any pool needs, and small enough to add up over every server.
+constexpr uint64_t kUnlimited = uint64_t{1} << 48U;
+
+/// Copies that are still arriving take no room here, because they are counted where they come from.
+uint64_t room_on(const ServerEntry& server) {
+  if (server.record.profile.overcommit) return kUnlimited;
+  uint64_t room = server.capacity;
+  for (const auto& [mate, pages] : server.whole_pairs) room -= std::min(room, pages);
+  return room;
+}
+
+}  // namespace
+
+uint64_t pages_in_zone_of(const Table& table, const ServerEntry& server) {
+  uint64_t total = 0;
+  for (const auto& [mate, pages] : server.whole_pairs) {
+    if (table.servers().at(mate).zone() == server.zone()) total += pages;
+  }
+  return total;
+}
+
+uint64_t pages_in_one_zone(const Table& table) {
+  uint64_t copies = 0;
+  for (const auto& [id, server] : table.servers()) copies += pages_in_zone_of(table, server);
+  return copies / 2;
+}
+
+Crowding crowding_after_drains(const Table& table, const ServerEntry* leaving) {
+  struct Zone {
+    uint64_t room = 0;
+    uint64_t deserted = 0;  ///< Pages whose copy here stays while the other leaves.
+  };
+  std::map<std::string, Zone> zones;
+  uint64_t room = 0;
+  for (const ServerEntry* server : servers_that_take_copies(table, leaving)) {
+    zones[server->zone()].room += room_on(*server);
+    room += room_on(*server);
+  }
+
+  const auto leaves = [&](const ServerEntry& server) { return &server == leaving || server.is_draining(); };
+  uint64_t leaving_in_pairs = 0;
+  for (const auto& [id, server] : table.servers()) {
+    if (!leaves(server)) continue;
+    for (const auto& [mate_id, pages] : server.whole_pairs) {
+      const ServerEntry& mate = table.servers().at(mate_id);
+      if (mate.zone() == server.zone()) continue;
+      (leaves(mate) ? leaving_in_pairs : zones[mate.zone()].deserted) += pages;
+    }
+  }
+
+  Crowding worst;
+  for (const auto& [name, zone] : zones) {
+    // A page whose copies both leave needs a place outside this zone for at least one of them.
+    const uint64_t needed = zone.deserted + leaving_in_pairs / 2;
+    const uint64_t missing = needed - std::min(needed, room - zone.room);
+    if (missing > worst.pages) worst = {name, missing};
+  }
+  return worst;
+}
+
+}  // namespace pagepool::directory
