@@ -1,9 +1,11 @@
 #include <fmt/core.h>
 
+#include "bench/contents.h"
 #include "bench/pool_backend.h"
 #include "cli/admin_client.h"
 #include "cli/commands.h"
 #include "cli/load_command.h"
+#include "client/bulk/scans.h"
 #include "runtime/units.h"
 
 namespace pagepool {
@@ -19,8 +21,7 @@ struct BenchOptions {
   LoadCommand command;
 };
 
-Region open_or_create(const BenchOptions& options) {
-  Client client(options.client);
+Region open_or_create(Client& client, const BenchOptions& options) {
   if (options.size.bytes == 0) return client.open_region(options.region);
   try {
     return client.create_region(options.region, pages_for(options.size.bytes));
@@ -28,6 +29,39 @@ Region open_or_create(const BenchOptions& options) {
     if (error.status() != Status::exists) throw;
     return client.open_region(options.region);
   }
+}
+
+/// Other data never passes for the load's bytes, so a sample is enough to refuse a region that no load has
+/// written. Zeros prove nothing: the load adds to unwritten pages, and so do programs.
+bool is_unwritten_or_ours(const Bulk& bulk) {
+  const std::vector<uint64_t> pages = sample_written(bulk, bulk.all());
+  std::vector<bench::Contents> contents(pages.size());
+  std::vector<Request> reads;
+  for (size_t i = 0; i < pages.size(); ++i) {
+    const auto into = std::as_writable_bytes(std::span<bench::Contents, 1>(&contents[i], 1));
+    reads.emplace_back(Request::read(bulk.region, pages[i], into)).timeout = bulk.timeout;
+  }
+  if (!bulk.client.run(reads)) bulk.fail(*std::ranges::find_if_not(reads, &Request::ok));
+  bool any_ours = false;
+  for (size_t i = 0; i < pages.size(); ++i) {
+    const bench::ValueId value = contents[i].identify(pages[i]);
+    if (value == bench::kGarbage) return false;
+    any_ours = any_ours || value != bench::kZeros;
+  }
+  return any_ours || pages.empty();
+}
+
+Region claim_region(const BenchOptions& options) {
+  Client client(options.client);
+  Region region = open_or_create(client, options);
+  const bench::LoadOptions& load = options.command.load;
+  const bool writes = load.fill || load.fill_only || (load.reads < 1 && !load.dependent);
+  if (writes && !is_unwritten_or_ours({client, region})) {
+    throw std::runtime_error(fmt::format(
+        "region {} holds data that bench did not write, and would overwrite. Name a new region, with --size",
+        region.name));
+  }
+  return region;
 }
 
 RangeMap<Holding> pages_on(const Config& config, const Region& region, const std::string& server) {
@@ -49,7 +83,7 @@ Exit run_bench(const Invocation& call, BenchOptions& options) {
   bench::check_options(options.command.load);
   options.client.config = call.config_path;
   options.client.timeout = std::chrono::ceil<std::chrono::microseconds>(options.timeout);
-  const Region region = open_or_create(options);
+  const Region region = claim_region(options);
   bench::PoolBackend backend(options.client, region, [&](const std::string& server) {
     return pages_on(call.config(), region, server);
   });
@@ -61,8 +95,9 @@ Exit run_bench(const Invocation& call, BenchOptions& options) {
 void declare_bench(const Command& program) {
   auto options = std::make_shared<BenchOptions>();
   const Command command =
-      program.subcommand("bench", "Put load on a region, overwriting it, and check every read")
-          .required("--region", options->region, "The region. Its contents are lost")
+      program.subcommand("bench", "Put load on a scratch region, and check every read")
+          .required("--region", options->region,
+                    "The region: one that is unwritten, or that only bench has written")
           .option("--size", options->size, "Create the region with this size if it is missing")
           .option("--name", options->client.name, "The hosts' name in `pagepool hosts`")
           .option("--timeout", options->timeout, "The deadline of each call")

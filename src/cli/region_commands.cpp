@@ -3,7 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "pagepool/pagepool.hpp"
+#include "cli/consent.h"
+#include "client/bulk/scans.h"
 #include "runtime/units.h"
 
 namespace pagepool {
@@ -12,6 +13,7 @@ namespace {
 struct RegionOptions {
   std::string name;
   Size size;
+  Consent consent;
 };
 
 nlohmann::json describe(const Region& region) {
@@ -39,8 +41,34 @@ Exit list(const Invocation& call) {
   return Exit::kOk;
 }
 
+/// Empty if nothing was ever written.
+std::optional<std::string> describe_contents(Client& client, const Region& region) {
+  try {
+    const Bulk bulk{client, region, 2s};
+    const uint64_t written = sum_pages(bulk, bulk.all()).written;
+    if (written == 0) return std::nullopt;
+    return fmt::format("{} written pages ({})", written, format_size(written * kPageSize));
+  } catch (const Error& error) {
+    // A region is often dropped because some of its pages cannot be had.
+    return fmt::format("up to {} ({})", format_size(region.pages * kPageSize), error.what());
+  }
+}
+
+void ask_before_dropping(Client& client, const std::string& name) {
+  const Region region = client.open_region(name);
+  const auto contents = describe_contents(client, region);
+  if (!contents) return;
+  Consent::ask(
+      fmt::format("Dropping {} destroys {}, and fails every program that has it open.", name, *contents),
+      "Drop it?");
+  if (client.open_region(name).id != region.id)
+    throw std::runtime_error(fmt::format("{} was made again meanwhile, so nothing was dropped", name));
+}
+
 Exit drop(const Invocation& call, const RegionOptions& options) {
-  Client({call.config_path}).drop_region(options.name);
+  Client client({call.config_path});
+  if (options.consent.must_ask()) ask_before_dropping(client, options.name);
+  client.drop_region(options.name);
   call.report({{"dropped", options.name}}, fmt::format("Dropped {}.", options.name));
   return Exit::kOk;
 }
@@ -57,6 +85,7 @@ void declare_region(const Command& program) {
   region.subcommand("list", "List the regions").run(list);
   region.subcommand("drop", "Discard a region and its pages, for every host")
       .required("NAME", options->name, "The region's name")
+      .flag("--yes", options->consent.given, Consent::kHelp)
       .run([options](const Invocation& call) { return drop(call, *options); });
 }
 

@@ -35,6 +35,29 @@ uint64_t shares_to_scan(Range pages) {
   return std::min(shares_of_size(pages, Scan::kMostWritten), kScansAtOnce);
 }
 
+/// Goes through the shares side by side. A share ends early when `visit(share, first_page, scan)` is false.
+template <typename Visit>
+void scan_shares(const Bulk& bulk, Range pages, uint64_t shares, const Visit& visit) {
+  for (uint64_t base = 0; base < shares; base += kScansAtOnce) {
+    std::vector<Range> rests;
+    for (uint64_t index = base; index < std::min(base + kScansAtOnce, shares); ++index) {
+      rests.push_back(share_of(pages, index, shares));
+    }
+    while (!std::ranges::all_of(rests, &Range::empty)) {
+      std::vector<Range> asked = rests;
+      std::erase_if(asked, std::mem_fn(&Range::empty));
+      const std::vector<Scan> scans = scan_each(bulk, asked);
+      auto scan = scans.begin();
+      for (size_t index = 0; index < rests.size(); ++index) {
+        Range& rest = rests[index];
+        if (rest.empty()) continue;
+        rest.first = visit(base + index, rest.first, *scan) ? rest.first + scan->covered : rest.end;
+        ++scan;
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void Bulk::fail(const Request& request) const {
@@ -52,23 +75,10 @@ Range share_of(Range range, uint64_t index, uint64_t shares) {
 
 std::vector<PageSums> sum_shares(const Bulk& bulk, Range pages, uint64_t shares) {
   std::vector<PageSums> sums(shares);
-  for (uint64_t base = 0; base < shares; base += kScansAtOnce) {
-    std::vector<Range> rests;
-    for (uint64_t index = base; index < std::min(base + kScansAtOnce, shares); ++index) {
-      rests.push_back(share_of(pages, index, shares));
-    }
-    while (!std::ranges::all_of(rests, &Range::empty)) {
-      std::vector<Range> asked = rests;
-      std::erase_if(asked, std::mem_fn(&Range::empty));
-      const std::vector<Scan> scans = scan_each(bulk, asked);
-      auto scan = scans.begin();
-      for (size_t index = 0; index < rests.size(); ++index) {
-        if (rests[index].empty()) continue;
-        sums[base + index] += scan->sums;
-        rests[index].first += scan++->covered;
-      }
-    }
-  }
+  scan_shares(bulk, pages, shares, [&](uint64_t share, uint64_t /*first*/, const Scan& scan) {
+    sums[share] += scan.sums;
+    return true;
+  });
   return sums;
 }
 
@@ -76,6 +86,18 @@ PageSums sum_pages(const Bulk& bulk, Range pages) {
   PageSums total;
   for (const PageSums& sums : sum_shares(bulk, pages, shares_to_scan(pages))) total += sums;
   return total;
+}
+
+std::vector<uint64_t> sample_written(const Bulk& bulk, Range pages) {
+  std::vector<uint64_t> sample;
+  scan_shares(bulk, pages, kScansAtOnce, [&](uint64_t /*share*/, uint64_t first, const Scan& scan) {
+    if (scan.written().empty()) return true;
+    const auto [offset, length] = scan.written().back();
+    sample.push_back(first + scan.written().front().offset);
+    if (scan.sums.written > 1) sample.push_back(first + offset + length - 1);
+    return false;
+  });
+  return sample;
 }
 
 void for_each_written(const Bulk& bulk, Range pages, const std::function<void(Range)>& visit) {

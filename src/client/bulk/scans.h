@@ -28,6 +28,10 @@ struct Bulk {
 [[nodiscard]] std::vector<PageSums> sum_shares(const Bulk& bulk, Range pages, uint64_t shares);
 [[nodiscard]] PageSums sum_pages(const Bulk& bulk, Range pages);
 
+/// Up to two written pages from each of up to 64 shares of `pages`, the first of each share among them. Empty
+/// only if none is written. Its time does not grow with the number that are.
+[[nodiscard]] std::vector<uint64_t> sample_written(const Bulk& bulk, Range pages);
+
 /// Calls `visit` for each stretch of written pages, in order.
 void for_each_written(const Bulk& bulk, Range pages, const std::function<void(Range)>& visit);
 
