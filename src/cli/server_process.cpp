@@ -30,7 +30,7 @@ void check_server_size(uint64_t memory, uint32_t shards, bool overcommit) {
 ShardThread::ShardThread(const Config& config, const ShardConfig& shard_config, const Address& listen,
                          BlockSource& blocks, Endpoint::Log log)
     : endpoint(loop, config, Role::kServer, std::move(log)), shard(endpoint, blocks, shard_config) {
-  endpoint.listen(listen);
+  endpoint.listen(listen, shard_config.profile.shards);
   endpoint.attach(shard);
 }
 

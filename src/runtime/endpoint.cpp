@@ -33,9 +33,9 @@ Endpoint::~Endpoint() {
   schedule_.remove_seat(seat_);
 }
 
-uint16_t Endpoint::listen(const Address& address) {
+uint16_t Endpoint::listen(const Address& address, size_t ports) {
   for (const Role role : kRoles) require_key(credentials_, role);
-  return links_.listen(*this, address);
+  return links_.listen(*this, address, ports);
 }
 
 void Endpoint::attach(Machine& machine) {

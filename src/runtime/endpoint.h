@@ -30,8 +30,9 @@ class Endpoint final : public Network {
   ~Endpoint() override;
 
   /// Accepts links of all three roles, and returns the port, which the system picks if it is 0.
-  /// Throws Error if a key is missing or the address cannot be had.
-  uint16_t listen(const Address& address);
+  /// Throws Error if a key is missing or the address cannot be had. `ports` is how many such listeners share
+  /// the process's descriptors.
+  uint16_t listen(const Address& address, size_t ports = 1);
   /// Events flow to `machine` from the next settle() on. Call this before the loop runs again.
   void attach(Machine& machine);
   /// Asks for a turn at the next settle(), after the machine was called from outside the loop.

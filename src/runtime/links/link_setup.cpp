@@ -1,6 +1,8 @@
 // The part of LinkTable that takes a link from a listener or an address to the end of its handshake.
 #include <fmt/core.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "runtime/links/link_table.h"
@@ -21,9 +23,18 @@ bool is_shortage(int error) {
   return error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM;
 }
 
+/// All of a process's ports together leave three quarters of its descriptors to peers that have a key.
+size_t most_strangers(size_t ports) {
+  constexpr size_t kMostStrangers = 1024;
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return std::clamp<size_t>(descriptors.rlim_cur / 4 / ports, kAcceptsPerEvent, kMostStrangers);
+}
+
 }  // namespace
 
-uint16_t LinkTable::listen(Endpoint& owner, const Address& address) {
+uint16_t LinkTable::listen(Endpoint& owner, const Address& address, size_t ports) {
+  most_strangers_ = most_strangers(ports);
   Descriptor socket = listen_on(address);
   Link& listener = add(owner, Stage::kListening);
   if (!adopt(listener, std::move(socket), EPOLLIN)) throw_errno("cannot watch " + format_address(address));
@@ -43,15 +54,22 @@ void LinkTable::accept_from(Link& listener) {
       reminders_.emplace(clock_now() + kAcceptPause, Reminder{listener.id});
       return;
     }
+    if (strangers_.size() >= most_strangers_) drop_stranger(strangers_.first_to_drop(), "stranger_displaced");
     Link& link = add(owner, Stage::kProving);
     link.accepted = true;
     link.handshake = std::make_unique<Handshake>(owner.credentials_, std::nullopt);
     if (adopt(link, std::move(socket), EPOLLIN)) {
-      reminders_.emplace(clock_now() + owner.handshake_timeout_, Reminder{link.id});
+      strangers_.add(link.id, peer_host(link.socket), clock_now() + owner.handshake_timeout_);
     } else {
       remove(link);
     }
   }
+}
+
+void LinkTable::drop_stranger(LinkId id, std::string_view event) {
+  Link& link = *find(id);
+  complain(*link.owner, event, fmt::format("dropped {}, which had proved no key", peer_host(link.socket)));
+  remove(link);
 }
 
 LinkId LinkTable::dial(Endpoint& owner, const Address& address) {
@@ -114,6 +132,7 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
 void LinkTable::open(Link& link, Instant now) {
   const Role role = link.handshake->role();
   link.handshake.reset();
+  strangers_.remove(link.id);
   link.stage = Stage::kOpen;
   link.max_frame_size = link.accepted && role != Role::kServer ? kMaxClientFrameSize : kMaxTrustedFrameSize;
   if (link.accepted) {
@@ -135,15 +154,13 @@ void LinkTable::on_reminder(const Reminder& reminder) {
     watch(*link, EPOLLIN);
   } else if (link->stage == Stage::kResolving) {
     connect(*link, reminder.address);
-  } else if (link->stage == Stage::kProving) {
-    link->owner->note("handshake_timed_out");
-    remove(*link);
   }
 }
 
 void LinkTable::run_chores() {
-  if (!reminders_.empty()) {
+  if (!reminders_.empty() || strangers_.size() > 0) {
     const Instant now = clock_now();
+    while (strangers_.next_deadline() <= now) drop_stranger(strangers_.oldest(), "handshake_timed_out");
     while (!reminders_.empty() && reminders_.begin()->first <= now) {
       on_reminder(reminders_.extract(reminders_.begin()).mapped());
     }
@@ -155,7 +172,7 @@ void LinkTable::run_chores() {
 
 Instant LinkTable::next_chore() const {
   if (!failed_.empty()) return Instant{};
-  return reminders_.empty() ? kNever : reminders_.begin()->first;
+  return std::min(strangers_.next_deadline(), reminders_.empty() ? kNever : reminders_.begin()->first);
 }
 
 }  // namespace pagepool

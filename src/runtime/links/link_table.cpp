@@ -51,6 +51,7 @@ void LinkTable::remove(Link& link) {
   // Closing is not enough: epoll would go on watching a socket that a forked child still has.
   if (link.socket) epoll_ctl(epoll_, EPOLL_CTL_DEL, link.socket.get(), nullptr);
   if (link.stage != Stage::kListening) --link.owner->open_links_;
+  strangers_.remove(link.id);
   link.output.clear(chunks_);
   link.input.clear(chunks_);
   vacant_.push_back(slot_of(link.id));

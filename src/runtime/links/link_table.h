@@ -9,6 +9,7 @@
 #include "runtime/links/handshake.h"
 #include "runtime/links/resolver.h"
 #include "runtime/links/send_queue.h"
+#include "runtime/links/strangers.h"
 
 namespace pagepool {
 
@@ -21,7 +22,7 @@ class LinkTable {
   explicit LinkTable(int epoll);
 
   // For endpoints, which can reach only their own links.
-  uint16_t listen(Endpoint& owner, const Address& address);
+  uint16_t listen(Endpoint& owner, const Address& address, size_t ports);
   [[nodiscard]] LinkId dial(Endpoint& owner, const Address& address);
   [[nodiscard]] MutableBytes append(const Endpoint& owner, LinkId id, size_t size);
   [[nodiscard]] size_t backlog(const Endpoint& owner, LinkId id) const;
@@ -57,7 +58,7 @@ class LinkTable {
     std::unique_ptr<Handshake> handshake;
   };
 
-  /// A link to look at again: to resume listening, to ask the resolver again, or to end its handshake.
+  /// A link to look at again: to resume listening, or to ask the resolver again.
   struct Reminder {
     LinkId id;
     Address address;
@@ -79,6 +80,7 @@ class LinkTable {
   void watch_open(Link& link) const;
 
   void accept_from(Link& listener);
+  void drop_stranger(LinkId id, std::string_view event);
   void connect(Link& link, const Address& address);
   void send_handshake(Link& link, Bytes bytes);
   void greet(Link& link);
@@ -100,6 +102,8 @@ class LinkTable {
   std::vector<LinkId> written_;
   std::vector<LinkId> failed_;
   std::multimap<Instant, Reminder> reminders_;
+  Strangers strangers_;
+  size_t most_strangers_ = 0;
   Resolver resolver_;
   Instant quiet_until_{};
 };
