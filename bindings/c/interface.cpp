@@ -159,6 +159,10 @@ pagepool_status pagepool_run_batch(pagepool_client* client, pagepool_request* re
   pagepool_status status = PAGEPOOL_OK;
   const pagepool_status refusal = guarded([&] {
     const std::span<Request> batch = as_requests(requests, count);
+    // Or a loop on pagepool_resolvable() would never end after a failure to connect again.
+    for (Request& request : client == nullptr ? batch : std::span<Request>()) {
+      if (request.in_doubt) request.ticket &= ~Request::kResolvable;
+    }
     if (required(client, "client")->run(batch)) return;
     // Not thrown, because a conflict is an everyday result.
     const Request& failed = *std::ranges::find_if_not(batch, &Request::ok);

@@ -72,7 +72,7 @@ typedef struct pagepool_request {
   bool in_doubt;     /* The write may have landed, or may yet. */
   uint64_t version;  /* How many writes the page has taken. */
   uint64_t previous; /* For fetch-and-add: the word before the addition. */
-  uint64_t ticket;   /* Names a write in doubt, so that running it again cannot apply it twice. */
+  uint64_t ticket;   /* The library's own. It keeps a rerun from applying a write twice. */
 } pagepool_request;
 
 /* These only describe an access. Buffers hold PAGEPOOL_PAGE_SIZE bytes. */
@@ -83,14 +83,14 @@ pagepool_request pagepool_write_if_request(const pagepool_region* region, uint64
 pagepool_request pagepool_fetch_add_request(const pagepool_region* region, uint64_t page, uint32_t offset,
                                             uint64_t addend);
 
-/* Whether running this write in doubt again may still give its outcome. Loop on this, not on the status. */
+/* Whether running this write in doubt again at once may give its outcome. Loop on this, not on the status. */
 bool pagepool_resolvable(const pagepool_request* request);
 
 /* Joins the pool. `options` may be NULL. After a failure `*client` is NULL. */
 pagepool_status pagepool_connect(const pagepool_options* options, pagepool_client** client);
 /* Waits for requests in flight, leaves the pool and frees the client, which may be NULL. */
 void pagepool_close(pagepool_client* client);
-/* Takes a new lease after PAGEPOOL_LEASE_EXPIRED. Writes in doubt stay unknown. */
+/* Takes a new lease after PAGEPOOL_LEASE_EXPIRED. Writes in doubt can then be run again. */
 pagepool_status pagepool_renew(pagepool_client* client);
 /* The number by which `pagepool hosts` and `pagepool fence` know the client. */
 pagepool_status pagepool_client_id(pagepool_client* client, uint64_t* id);
@@ -105,13 +105,15 @@ pagepool_status pagepool_list_regions(pagepool_client* client, pagepool_region* 
 
 /* Runs one request and returns its status. If it is in doubt and unchanged, this finds out its outcome. */
 pagepool_status pagepool_run(pagepool_client* client, pagepool_request* request);
-/* Runs requests together, not atomically. Returns the first of their statuses that is not PAGEPOOL_OK. */
+/* Runs requests together, not atomically. Returns the first of their statuses that is not PAGEPOOL_OK.
+ * Running a batch that failed again applies each of its unchanged writes once. */
 pagepool_status pagepool_run_batch(pagepool_client* client, pagepool_request* requests, size_t count);
 
 /* Runs on one of the library's threads or in a waiting call. It may submit, and must not wait or close. */
 typedef void (*pagepool_completion)(pagepool_request* request);
 /* Starts as many of the first requests as max_in_flight allows, without waiting, and sets `*started` to that
- * number. `done` runs exactly once for each of them, and never inside this call. */
+ * number. `done` runs exactly once for each of them, and never inside this call. A request that is
+ * PAGEPOOL_OK runs anew, so after a failure submit only those that failed. */
 pagepool_status pagepool_submit(pagepool_client* client, pagepool_request* requests, size_t count,
                                 pagepool_completion done, size_t* started);
 /* Waits until every request submitted before this call is complete and its completion has returned. */

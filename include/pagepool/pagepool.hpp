@@ -103,19 +103,31 @@ class Client {
   Request fetch_add(const Region& region, std::uint64_t page, std::uint32_t offset, std::uint64_t addend);
 
   /// Runs one request and returns its status. If it is in doubt and unchanged, this finds out its outcome.
+  /// It is a batch of one, so the rule below for a write that landed applies too.
   Status run(Request& request);
   /// Runs any number of requests together, and returns whether all are `ok`. Each has its own status, and
   /// its timeout counts from when it gets one of the `max_in_flight` places. A batch is not atomic.
+  ///
+  /// A batch that failed can be run again, whole or in parts, and applies each write once. A write that
+  /// landed keeps its result and is not sent again, until a run that includes it succeeds. A write whose
+  /// fields or bytes have changed is a new one, and so is each write of a whole batch that is already `ok`.
+  /// Reads and conflicts always run again. When a write fails, the batch's later writes to its page give
+  /// `retry`, so that they keep their order.
   bool run(std::span<Request> batch);
+  /// As run(), but leaves alone every request that is `finished`, changed or not, reads and conflicts too.
+  /// So it also completes what submit() began, and calling it once more after it has succeeded does nothing.
+  bool run_unfinished(std::span<Request> batch);
 
   /// Starts as many of the first requests as `max_in_flight` allows and returns that number, without waiting.
   /// `done`, which may be empty, runs exactly once for each of them, and never inside this call.
+  /// A request that is `ok` runs anew, so after a failure submit only those that failed.
   [[nodiscard]] std::size_t submit(std::span<Request> requests, const Completion& done);
   /// Waits until every request submitted before this call is complete and its Completion has returned.
   void flush();
 
   /// Takes a new lease after `lease_expired`. Other hosts may have given this one up for dead meanwhile, so
-  /// check that its work is still its own. Writes in doubt stay unknown. Throws `fenced` or `unavailable`.
+  /// check that its work is still its own. Running a write in doubt again then gives its outcome, and lands
+  /// it if it had not landed. Throws `fenced` or `unavailable`.
   void renew();
 
   /// This incarnation's number, as `pagepool hosts` and `pagepool fence` know it.

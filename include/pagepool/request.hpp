@@ -114,9 +114,11 @@ struct [[nodiscard]] Request {
   }
 
   [[nodiscard]] bool ok() const { return status == Status::ok; }
-  /// Whether running this write in doubt again may still give its outcome. It cannot after the lease has
-  /// expired or this client has sent a later write to the page. Running it then changes nothing and gives
-  /// `in_doubt` at once, so loop on this and not on the status.
+  /// Whether it has an outcome: `ok` or `conflict`.
+  [[nodiscard]] bool finished() const { return ok() || status == Status::conflict; }
+  /// Whether running this write in doubt again, at once, may give its outcome. Loop on this and not on the
+  /// status: once this client has sent a later write to the page, each run gives `in_doubt` and does nothing.
+  /// With any other status it is false: remove the cause, such as an expired lease, and then run it again.
   [[nodiscard]] bool resolvable() const { return in_doubt && (ticket & kResolvable) != 0; }
 
   static constexpr std::uint64_t kResolvable = std::uint64_t{1} << 63U;  ///< A bit of `ticket`.
@@ -138,7 +140,8 @@ struct [[nodiscard]] Request {
   /// With `ok` and `conflict`: how many writes the page has taken, this one included. 0 if never written.
   std::uint64_t version = 0;
   std::uint64_t previous = 0;  ///< For fetch_add: the word before the addition.
-  std::uint64_t ticket = 0;    ///< Names a write in doubt, so that running it again cannot apply it twice.
+  /// Marks a write that is in doubt, or that landed in a batch that failed, so that no rerun repeats it.
+  std::uint64_t ticket = 0;
 };
 
 }  // namespace pagepool

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "client/reruns.h"
 #include "client/session.h"
 #include "protocol/names.h"
 #include "runtime/require.h"
@@ -69,13 +70,18 @@ Request Client::fetch_add(const Region& region, uint64_t page, uint32_t offset, 
 }
 
 Status Client::run(Request& request) {
-  impl_->run({&request, 1});
+  run(std::span(&request, 1));
   return request.status;
 }
 
 bool Client::run(std::span<Request> batch) {
-  impl_->run(batch);
-  return std::ranges::all_of(batch, &Request::ok);
+  reopen(batch);
+  return run_unfinished(batch);
+}
+
+bool Client::run_unfinished(std::span<Request> batch) {
+  impl_->run_unfinished(batch);
+  return conclude(batch);
 }
 
 size_t Client::submit(std::span<Request> requests, const Completion& done) {

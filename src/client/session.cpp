@@ -36,6 +36,7 @@ struct Client::Impl::Batch final : Owner {
   Waiter waiter;
   size_t unfinished = 0;
   size_t low_water = 0;
+  FailedPages failed;
 };
 
 /// The requests of one submit(). Each keeps its place until its completion is about to run.
@@ -128,25 +129,32 @@ std::vector<Region> Client::Impl::call(RegionVerb verb, std::string_view name, u
   return await(held, host_->call(verb, std::string(name), pages, clock_now()));
 }
 
-void Client::Impl::start(std::span<Request> requests, Owner& owner, Instant now) {
-  taken_ += requests.size();
-  for (Request& request : requests) host_->submit(request, now, std::bit_cast<uint64_t>(&owner));
-  endpoint_->touch();
+void Client::Impl::start(Request& request, Owner& owner, FailedPages* batch, Instant now) {
+  ++taken_;
+  host_->submit(request, now, std::bit_cast<uint64_t>(&owner), batch);
 }
 
-void Client::Impl::run(std::span<Request> batch) {
+void Client::Impl::run_unfinished(std::span<Request> batch) {
   if (guard().forked() || Context::Impl::in_completion()) {
-    for (Request& request : batch) request.status = Status::invalid;
+    for (Request& request : batch) {
+      if (request.finished()) continue;
+      request.status = Status::invalid;
+      WriteOrder::give_up(request);
+    }
     return;
   }
   Batch running(*this);
+  FailedPages* failed = batch.size() > 1 ? &running.failed : nullptr;
   Lock held = driver_.lock();
   while (!batch.empty()) {
     // A thread may always have one request in flight, so it never waits for a place that others keep taking.
-    const size_t count = std::clamp<size_t>(free_places(), running.unfinished == 0 ? 1 : 0, batch.size());
-    start(batch.first(count), running, clock_now());
-    batch = batch.subspan(count);
-    running.unfinished += count;
+    for (const Instant now = clock_now(); !batch.empty() && (free_places() > 0 || running.unfinished == 0);
+         batch = batch.subspan(1)) {
+      if (batch.front().finished()) continue;
+      start(batch.front(), running, failed, now);
+      ++running.unfinished;
+    }
+    endpoint_->touch();
     running.low_water = batch.empty() ? 0 : running.unfinished / 2;
     driver_.wait(held, running.waiter, [&] { return running.unfinished <= running.low_water; });
   }
@@ -165,7 +173,8 @@ size_t Client::Impl::submit(std::span<Request> requests, Completion done) {
   job.number = ++jobs_started_;
   job.to_run = job.unfinished = count;
   const Instant now = clock_now();
-  start(requests.first(count), job, now);
+  for (Request& request : requests.first(count)) start(request, job, nullptr, now);
+  endpoint_->touch();
   driver_.on_submitted(count, now);
   return count;
 }

@@ -22,7 +22,7 @@ class Client::Impl final : private Machine {
   void join();
   void renew();
   std::vector<Region> call(RegionVerb verb, std::string_view name, uint64_t pages = 0);
-  void run(std::span<Request> batch);
+  void run_unfinished(std::span<Request> batch);
   size_t submit(std::span<Request> requests, Completion done);
   void flush();
 
@@ -43,7 +43,7 @@ class Client::Impl final : private Machine {
     std::optional<CallResult> result;
   };
 
-  void start(std::span<Request> requests, Owner& owner, Instant now);
+  void start(Request& request, Owner& owner, FailedPages* batch, Instant now);
   [[nodiscard]] size_t free_places() const { return places_ - std::min(places_, taken_); }
   std::vector<Region> await(Context::Impl::Lock& lock, CallId id);
   void flush(Context::Impl::Lock& lock);

@@ -27,6 +27,12 @@ bool is_well_formed(const Request& request) {
   return request.operation == Operation::fetch_add && is_word_offset(request.offset);
 }
 
+/// Whether a write that has ended may yet succeed if it is run again.
+bool can_be_finished(const Request& write) {
+  if (write.status == Status::in_doubt) return write.resolvable();
+  return !write.finished() && write.status != Status::corrupt;
+}
+
 }  // namespace
 
 Status Accesses::check(const Request& request) const {
@@ -49,10 +55,13 @@ Slot Accesses::take_slot() {
   return slot;
 }
 
-void Accesses::submit(Request& request, uint64_t cookie, Instant now) {
+void Accesses::submit(Request& request, uint64_t cookie, FailedPages* batch, Instant now) {
   request.version = request.previous = 0;
   request.status = check(request);
-  if (request.status != Status::ok) return completed_.push_back({&request, cookie});
+  if (request.status != Status::ok) {
+    WriteOrder::give_up(request);
+    return completed_.push_back({&request, cookie});
+  }
 
   const Duration timeout = request.timeout.count() == 0
                                ? default_timeout_
@@ -62,6 +71,7 @@ void Accesses::submit(Request& request, uint64_t cookie, Instant now) {
   Flight& flight = flights_[slot];
   flight = {.request = &request,
             .cookie = cookie,
+            .batch = batch,
             .key = page_key(request.region, request.page),
             .submitted = now,
             .deadline = deadline,
@@ -78,10 +88,11 @@ void Accesses::submit(Request& request, uint64_t cookie, Instant now) {
 }
 
 // Queued writes to a hot page would each wait a round trip for their turn, and only the last one's bytes
-// matter.
+// matter. A batch's go one by one: a superseded write in doubt cannot be resolved, so its batch would never
+// end.
 Slot Accesses::combine(Slot front) {
   const auto is_plain = [](const Flight& flight) {
-    return flight.request->operation == Operation::write && !flight.rerun;
+    return flight.request->operation == Operation::write && !flight.rerun && flight.batch == nullptr;
   };
   for (Slot next = parts_.writes.behind(front); next != kNoSlot; next = parts_.writes.behind(front)) {
     Flight& earlier = flights_[front];
@@ -121,7 +132,7 @@ void Accesses::attempt(Slot slot, Instant now) {
   const Duration needed = flight.writes() && !flight.doubt
                               ? std::min(flight.span() / kLastAttemptFraction, kAmpleTime)
                               : Duration{};
-  if (now + needed >= flight.deadline) return time_out(slot, now);
+  if (now + needed >= flight.deadline || flight.follows_failure()) return time_out(slot, now);
 
   NodeLink* link = route(flight, location, now);
   if (link == nullptr || (flight.writes() && parts_.network.backlog(link->id) > kMostBacklog)) {
@@ -271,14 +282,16 @@ void Accesses::finish(Slot slot, Status status, Instant now) {
   Flight& flight = flights_[slot];
   Request& request = *flight.request;
   request.status = status;
-  request.in_doubt = flight.may_have_landed() && status != Status::ok && status != Status::conflict;
+  request.in_doubt = flight.may_have_landed() && !request.finished();
   if (request.in_doubt) {
     parts_.writes.keep_in_doubt(slot, request);
-    if (parts_.lease.refusal() != Status::ok) WriteOrder::give_up(request);
+    // After any other status, running it again at once would only give the same.
+    if (status != Status::in_doubt) WriteOrder::give_up(request);
   } else {
     request.ticket = 0;
   }
   if (flight.writes()) {
+    if (flight.batch != nullptr && can_be_finished(request)) flight.batch->insert(flight.key);
     if (const Slot next = parts_.writes.dequeue(slot); next != kNoSlot) unblocked_.push_back(next);
   }
   finish_superseded(flight, now);
@@ -322,7 +335,6 @@ void Accesses::refuse_all(Instant now) {
     if (flights_[slot].is_live()) finish(slot, parts_.lease.refusal(), now);
   }
   unblocked_.clear();
-  parts_.writes.forget_doubts();
 }
 
 Instant Accesses::on_turn(Instant now) {

@@ -31,12 +31,12 @@ class Accesses {
 
   Accesses(const Parts& parts, Duration default_timeout) : parts_(parts), default_timeout_(default_timeout) {}
 
-  void submit(Request& request, uint64_t cookie, Instant now);
+  void submit(Request& request, uint64_t cookie, FailedPages* batch, Instant now);
   /// False if no honest node could have sent it.
   [[nodiscard]] bool on_answer(NodeLink& link, const Answer& answer, Bytes payload, Instant now);
   /// Links or mappings have changed: tries again whatever is paused or has lost its link.
   void reroute(Instant now);
-  /// Ends every request with the lease's refusal. Writes in doubt stay unknown.
+  /// Ends every request with the lease's refusal. Writes in doubt can be resolved under the next lease.
   void refuse_all(Instant now);
   [[nodiscard]] Instant on_turn(Instant now);
 
@@ -55,9 +55,13 @@ class Accesses {
     [[nodiscard]] bool writes() const { return is_write(request->operation); }
     [[nodiscard]] bool may_have_landed() const { return writes() && (doubt || state == State::kSent); }
     [[nodiscard]] Duration span() const { return deadline - submitted; }
+    [[nodiscard]] bool follows_failure() const {
+      return batch != nullptr && state == State::kQueued && writes() && batch->contains(key);
+    }
 
     Request* request = nullptr;
     uint64_t cookie = 0;
+    FailedPages* batch = nullptr;
     PageKey key = 0;
     Instant submitted{};
     Instant deadline{};

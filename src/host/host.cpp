@@ -40,9 +40,9 @@ Host::Host(Network& network, const Settings& settings, HostProfile profile)
   POOL_CHECK(!profile_.directories.empty(), "a host needs a directory's address");
 }
 
-void Host::submit(Request& request, Instant now, uint64_t cookie) {
+void Host::submit(Request& request, Instant now, uint64_t cookie, FailedPages* batch) {
   check_lease(now);
-  accesses_.submit(request, cookie, now);
+  accesses_.submit(request, cookie, batch, now);
 }
 
 CallId Host::renew(Instant now) {

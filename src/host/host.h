@@ -26,7 +26,8 @@ class Host final : public Machine {
 
   /// Starts an access. `request` and its buffer must stay in place until take_completed() returns them.
   /// The driver bounds the number in flight, at kMostInFlight or fewer.
-  void submit(Request& request, Instant now, uint64_t cookie = 0);
+  /// The requests of a batch share a `batch`, which must stay in place too.
+  void submit(Request& request, Instant now, uint64_t cookie = 0, FailedPages* batch = nullptr);
 
   /// Ends once the host has joined and has its lease, and takes a new lease if the last has lapsed.
   CallId renew(Instant now);

@@ -1,6 +1,8 @@
 // What a Host is told at the start, and what it hands back to its driver.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <string>
 #include <vector>
 
@@ -24,6 +26,10 @@ struct Completed {
   Request* request = nullptr;
   uint64_t cookie = 0;  ///< As given to submit().
 };
+
+/// The pages on which a write of one batch has failed. The batch's later writes to them are not sent: they
+/// would abandon its doubt, or be undone when it is run again. Never iterated.
+using FailedPages = absl::flat_hash_set<PageKey>;
 
 /// Names a call to renew() or a call on regions.
 enum class CallId : uint64_t {};

@@ -13,8 +13,10 @@ namespace {
 constexpr uint64_t kSequenceBits = UINT32_MAX;
 constexpr uint64_t kFingerprintBits = ~(Request::kResolvable | kSequenceBits);
 
+}  // namespace
+
 // Not the page's CRC: all pages that end in their own CRC have the same one.
-uint64_t fingerprint_of(const Request& request) {
+uint64_t WriteOrder::fingerprint_of(const Request& request) {
   const std::hash<std::string_view> hash;
   const bool has_page = request.operation != Operation::fetch_add;
   const std::array<uint64_t, 5> parts{
@@ -22,8 +24,6 @@ uint64_t fingerprint_of(const Request& request) {
       has_page ? hash({reinterpret_cast<const char*>(request.from), kPageSize}) : 0};
   return hash({reinterpret_cast<const char*>(parts.data()), sizeof parts});
 }
-
-}  // namespace
 
 bool WriteOrder::is_rerun(const Request& request) {
   return request.in_doubt && ((request.ticket ^ fingerprint_of(request)) & kFingerprintBits) == 0;
@@ -50,7 +50,7 @@ bool WriteOrder::resume(Slot slot, const Request& request) {
   Write& write = writes_[slot];
   if (write.sequence != 0) return true;
   const auto doubt = doubts_.find(write.key);
-  if (doubt == doubts_.end() || ticket_for(doubt->second) != request.ticket ||
+  if (doubt == doubts_.end() || ticket_for(doubt->second) != (request.ticket | Request::kResolvable) ||
       doubt->second.fingerprint != fingerprint_of(request)) {
     return false;
   }
@@ -95,11 +95,6 @@ Slot WriteOrder::dequeue(Slot slot) {
 
 void WriteOrder::forget_doubt(PageKey key) {
   if (const auto doubt = doubts_.extract(key)) doubts_by_sequence_.erase(doubt.mapped().sequence);
-}
-
-void WriteOrder::forget_doubts() {
-  doubts_.clear();
-  doubts_by_sequence_.clear();
 }
 
 Confirmation WriteOrder::confirmation() const {

@@ -22,6 +22,8 @@ class WriteOrder {
 
   explicit WriteOrder(uint64_t nonce) : nonce_(nonce) {}
 
+  /// A hash of all that a write does, its bytes included.
+  [[nodiscard]] static uint64_t fingerprint_of(const Request& request);
   /// Whether `request` ended in doubt and is unchanged since, so that it must not become a second write.
   [[nodiscard]] static bool is_rerun(const Request& request);
 
@@ -37,11 +39,10 @@ class WriteOrder {
   /// Returns the write that this brings to the front, if any.
   [[nodiscard]] Slot dequeue(Slot slot);
 
-  /// Makes `request`'s ticket say that its outcome cannot be had.
+  /// Makes `request` no longer `resolvable`. If its doubt is remembered, a later rerun still resumes it.
   static void give_up(Request& request) { request.ticket &= ~Request::kResolvable; }
   /// The same for a write that has no ticket yet.
   [[nodiscard]] static uint64_t unresolvable_ticket(const Request& request);
-  void forget_doubts();
 
   [[nodiscard]] Confirmation confirmation() const;
 

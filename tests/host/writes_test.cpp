@@ -102,7 +102,10 @@ TEST_F(Writes, ARefusalDoesNotEndTheDoubtOfAnEarlierAttempt) {
   EXPECT_EQ(second.sequence, first.sequence);
   answer(kB, second, Verdict::kFull);
   EXPECT_EQ(outcome(write), "no_space");
-  EXPECT_TRUE(write.resolvable());
+  EXPECT_TRUE(write.in_doubt);
+  EXPECT_FALSE(write.resolvable()) << "a loop on it would spin until there is room";
+  submit(write);
+  EXPECT_EQ(access_at(kB).sequence, first.sequence);
 }
 
 TEST_F(Writes, ADamagedWriteIsSentAgain) {
@@ -171,17 +174,66 @@ TEST_F(Writes, TheOldestOfTooManyDoubtsBecomesUnknown) {
   expect_unknown(write);
 }
 
-TEST_F(Writes, ALapsedLeaseLeavesAWriteUnknownForGood) {
+TEST_F(Writes, AWriteInDoubtAtALapseIsSentAgainOnlyByTheProgramAndUnderItsOldNumber) {
   submit(write);
+  const Access first = access_at(kA);
   now += settings.host_lease;
-  answer(kA, access_at(kA), Verdict::kDone, 1);
+  answer(kA, first, Verdict::kDone, 1);
   EXPECT_EQ(outcome(write), "lease_expired");
   EXPECT_TRUE(write.in_doubt);
   EXPECT_FALSE(write.resolvable());
+  submit(write);
+  EXPECT_EQ(outcome(write), "lease_expired");
 
   renew();
   welcome(kA, Standing::kContinued);
-  expect_unknown(write);
+  pass(1s);
+  EXPECT_TRUE(quiet(kA));
+  EXPECT_THAT(confirmation.open, ElementsAre(first.sequence));
+  submit(write);
+  EXPECT_EQ(access_at(kA).sequence, first.sequence);
+}
+
+TEST_F(Writes, AWriteInDoubtOnALostPageIsNotResolvable) {
+  leave_in_doubt(write);
+  tell(link(kA), Mapping{keys_of(region), {.epoch = Epoch{11}, .condition = Condition::kLost}});
+  submit(write);
+  EXPECT_EQ(outcome(write), "lost");
+  EXPECT_TRUE(write.in_doubt);
+  EXPECT_FALSE(write.resolvable());
+}
+
+TEST_F(Writes, AWriteInDoubtOnACorruptPageIsNotResolvable) {
+  leave_in_doubt(later);
+  submit(later);
+  answer(kA, access_at(kA), Verdict::kCorrupt);
+  EXPECT_EQ(outcome(later), "corrupt");
+  EXPECT_TRUE(later.in_doubt);
+  EXPECT_FALSE(later.resolvable());
+}
+
+TEST_F(Writes, AWriteInDoubtOfARetiredHostIsNotResolvable) {
+  leave_in_doubt(write);
+  host.leave(now);
+  submit(write);
+  EXPECT_EQ(outcome(write), "fenced");
+  EXPECT_TRUE(write.in_doubt);
+  EXPECT_FALSE(write.resolvable());
+}
+
+TEST_F(Writes, ABatchSendsNothingMoreToAPageOnWhichOneOfItsWritesFailed) {
+  FailedPages batch;
+  Request second = Request::write(region, 5, buffer);
+  Request third = second;
+  later.timeout = 5s;
+  for (Request* request : {&write, &second, &third, &later}) host.submit(*request, now, 0, &batch);
+  answer(kA, access_at(kA), Verdict::kDone, 1);
+  EXPECT_EQ(access_at(kA).operand, 0) << "it stands for no other write";
+  pass(100ms);
+  EXPECT_TRUE(second.resolvable());
+  EXPECT_EQ(outcome(third), "retry");
+  EXPECT_EQ(outcome(later), "retry");
+  EXPECT_TRUE(quiet(kA));
 }
 
 TEST_F(Writes, ManyWritesBringARenewalThatConfirmsOnlyFinishedOnes) {

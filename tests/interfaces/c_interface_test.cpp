@@ -47,6 +47,37 @@ TEST_F(CInterface, ABatchGivesEachRequestItsOwnResult) {
   EXPECT_FALSE(pagepool_resolvable(&read));
 }
 
+TEST_F(CInterface, ABatchThatIsRunAgainAddsOnceUntilItHasSucceeded) {
+  std::array batch{pagepool_fetch_add_request(&region, 0, 0, 1),
+                   pagepool_fetch_add_request(&region, 8, 0, 1)};
+  EXPECT_EQ(pagepool_run_batch(client, batch.data(), batch.size()), PAGEPOOL_OUT_OF_RANGE);
+  batch[1].page = 1;
+  for (const uint64_t before : {0, 1}) {
+    EXPECT_EQ(pagepool_run_batch(client, batch.data(), batch.size()), PAGEPOOL_OK);
+    for (const pagepool_request& add : batch) EXPECT_EQ(add.previous, before);
+  }
+}
+
+TEST_F(CInterface, AWriteInDoubtIsNotResolvableWithoutItsClient) {
+  pagepool_request add = pagepool_fetch_add_request(&region, 0, 0, 1);
+  add.timeout_us = 200'000;
+  for (const char* server : {"s0", "s1"}) pool.signal(server, SIGSTOP);
+  while (pagepool_run(client, &add) == PAGEPOOL_OK) {  // A signal takes a moment to stop every thread.
+  }
+  for (const char* server : {"s0", "s1"}) pool.signal(server, SIGCONT);
+  ASSERT_TRUE(pagepool_resolvable(&add));
+
+  const pid_t child = fork();
+  if (child == 0) _exit(pagepool_run(client, &add) == PAGEPOOL_INVALID && !pagepool_resolvable(&add) ? 0 : 1);
+  int ending = -1;
+  ASSERT_EQ(waitpid(child, &ending, 0), child);
+  EXPECT_EQ(ending, 0);
+
+  EXPECT_EQ(pagepool_run(nullptr, &add), PAGEPOOL_INVALID);
+  EXPECT_FALSE(pagepool_resolvable(&add));
+  EXPECT_TRUE(add.in_doubt);
+}
+
 TEST_F(CInterface, SubmitPushesBackAndCompletesEachRequestOnce) {
   std::atomic<uint64_t> sum = 0;
   pagepool_request add = pagepool_fetch_add_request(&region, 3, 16, 1);

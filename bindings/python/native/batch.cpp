@@ -11,8 +11,6 @@ namespace {
 
 namespace py = pybind11;
 
-bool finished(const Request& request) { return request.ok() || request.status == Status::conflict; }
-
 /// Filling such a buffer would forge pointers. In a struct format, names of fields stand between colons.
 bool holds_objects(std::string_view format) {
   bool in_name = false;
@@ -23,7 +21,7 @@ bool holds_objects(std::string_view format) {
   return false;
 }
 
-/// If only the first of two writes to a page failed, trying it again would undo the second.
+/// Only the last of two writes to a page would show, so in an array of pages a repeat is likely a mistake.
 void refuse_repeats(std::vector<uint64_t> pages) {
   std::ranges::sort(pages);
   if (const auto repeat = std::ranges::adjacent_find(pages); repeat != pages.end()) {
@@ -59,11 +57,7 @@ bool Batch::run(Client& client) {
   if (std::exchange(running_, true)) throw Error(Status::invalid, "another thread is running this call");
   {
     const WithoutGil released;
-    if (std::exchange(started_, true)) {
-      run_unfinished(client);
-    } else {
-      client.run(requests_);
-    }
+    client.run_unfinished(requests_);
   }
   running_ = false;
   if (std::ranges::all_of(requests_, &Request::ok)) return true;
@@ -94,22 +88,13 @@ std::span<std::byte> Batch::borrow(const py::object& buffer, bool writable, size
   return {static_cast<std::byte*>(view_->buf), size};
 }
 
-void Batch::run_unfinished(Client& client) {
-  std::vector<Request> again;
-  for (Request& request : requests_) {
-    request.user = &request;
-    if (!finished(request)) again.push_back(request);
-  }
-  client.run(again);
-  for (const Request& request : again) *static_cast<Request*>(request.user) = request;
-}
-
 /// The program may reuse its buffer once it has the exception, and a retry must send the same bytes.
 void Batch::keep_unfinished_writes() {
-  kept_.resize(kPageSize * (requests_.size() - std::ranges::count_if(requests_, finished)));
+  kept_.resize(kPageSize * (requests_.size() - std::ranges::count_if(requests_, &Request::finished)));
   std::byte* next = kept_.data();
   for (Request& request : requests_) {
-    if (!finished(request)) next = std::copy_n(std::exchange(request.from, next), kPageSize, next);
+    const std::byte* from = std::exchange(request.from, request.finished() ? nullptr : next);
+    if (!request.finished()) next = std::copy_n(from, kPageSize, next);
   }
   view_.reset();
 }

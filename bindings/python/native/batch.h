@@ -28,13 +28,11 @@ class Batch {
   };
 
   std::span<std::byte> borrow(const pybind11::object& buffer, bool writable, size_t pages);
-  void run_unfinished(Client& client);
   void keep_unfinished_writes();
 
   std::vector<Request> requests_;
   std::unique_ptr<Py_buffer, Release> view_;
   std::vector<std::byte> kept_;
-  bool started_ = false;
   bool running_ = false;
 };
 

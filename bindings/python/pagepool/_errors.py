@@ -18,8 +18,8 @@ class Error(Exception):
     versions: Sequence[int] = ()
     #: Whether any write of the call may have landed unseen, or may yet.
     in_doubt: bool = False
-    #: Whether retry() may still settle such a write. It cannot once the lease
-    #: has expired or this client has sent another write to the page.
+    #: Whether retry() may settle such a write if called at once. It cannot
+    #: once this client has sent another write to the page.
     resolvable: bool = False
     _again: Optional[Callable[[], Any]] = None
 
@@ -60,7 +60,7 @@ class InDoubt(Error):
 
 
 class LeaseExpired(Error):
-    """Refused until Client.renew(). A write in doubt stays unknown."""
+    """Refused until Client.renew(). Then retry() finishes the call."""
     status = "lease_expired"
 
 

@@ -168,7 +168,7 @@ void Program::on_result(Handle open) {
   // A write whose outcome can no longer be had is run again at times, to show that this is harmless.
   const bool again = request.in_doubt && !is_final(status) && random_.percent(request.resolvable() ? 90 : 20);
   if (again) return later(random_.spread(100us, 200ms), [this, open] { submit(open); });
-  left_doubts_ = left_doubts_ || request.resolvable();
+  left_doubts_ = left_doubts_ || request.resolvable() || (request.in_doubt && status != Status::in_doubt);
   if (!open->insists || is_final(status)) {
     open_.erase(open);
     return;

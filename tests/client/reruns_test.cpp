@@ -1,0 +1,192 @@
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "tests/client/connected.h"
+
+namespace pagepool {
+namespace {
+
+using testing::ElementsAre;
+
+class Reruns : public Connected {
+ protected:
+  [[nodiscard]] Request add(uint64_t page) const { return Request::fetch_add(region, page, 0, 1); }
+  /// Fails until its page is changed.
+  [[nodiscard]] Request stray() const { return add(kPages); }
+
+  /// How many writes each of the first pages has taken.
+  std::vector<uint64_t> versions(uint64_t pages) {
+    std::vector<uint64_t> found;
+    Page page;
+    while (found.size() < pages) found.push_back(client.read(region, found.size(), page).version);
+    return found;
+  }
+};
+
+TEST_F(Reruns, AWriteThatLandedWaitsForTheRestOfItsBatch) {
+  std::array batch{add(0), Request::write(region, 1, buffer), Request::write_if(region, 2, buffer, 0),
+                   stray()};
+  for (int round = 0; round < 3; ++round) EXPECT_FALSE(client.run(batch));
+  batch[3].page = 3;
+  EXPECT_TRUE(client.run(batch));
+  EXPECT_THAT(versions(4), ElementsAre(1, 1, 1, 1));
+  EXPECT_EQ(batch[2].version, 1);
+
+  EXPECT_TRUE(client.run(std::span(batch).first(2)));
+  EXPECT_THAT(versions(4), ElementsAre(2, 2, 1, 1));
+}
+
+TEST_F(Reruns, AChangedRequestIsANewWriteEvenIfOnlyItsBytesChanged) {
+  const Page same = page_of_words(9);
+  std::array batch{add(0), Request::write(region, 1, buffer), Request::write(region, 2, same), stray()};
+  EXPECT_FALSE(client.run(batch));
+  batch[0].operand = 2;
+  buffer.back() = std::byte{1};
+  const Page copy = same;
+  batch[2].from = copy.data();
+  batch[2].timeout = 20s;
+  for (int round = 0; round < 2; ++round) EXPECT_FALSE(client.run(batch));
+  EXPECT_THAT(versions(3), ElementsAre(2, 2, 1));
+}
+
+TEST_F(Reruns, ReadsAndConflictsAreNeverLeftStale) {
+  const Page page = page_of_words(5);
+  std::array batch{add(0), Request::read(region, 1, buffer), Request::write_if(region, 2, page, 1)};
+  EXPECT_FALSE(client.run(batch));
+  EXPECT_EQ(batch[2].status, Status::conflict);
+  for (const uint64_t number : {1, 2}) ASSERT_TRUE(client.write(region, number, page).ok());
+  EXPECT_TRUE(client.run(batch));
+  EXPECT_EQ(buffer, page);
+  EXPECT_THAT(versions(3), ElementsAre(1, 1, 2));
+}
+
+TEST_F(Reruns, ABatchCanBeFinishedInPartsOrFromACopy) {
+  std::vector original{add(0), add(1), add(2), add(3), stray()};
+  EXPECT_FALSE(client.run(original));
+  std::vector batch(original.rbegin(), original.rend());
+  batch[0].page = 4;
+  EXPECT_TRUE(client.run(std::span(batch).first(2)));
+  EXPECT_TRUE(client.run(std::span(batch).subspan(2, 2)));
+  EXPECT_EQ(client.run(batch[4]), Status::ok);
+  EXPECT_THAT(versions(5), ElementsAre(1, 1, 1, 1, 1));
+}
+
+TEST_F(Reruns, ABatchWhoseFailuresWereRunApartIsNewWorkNextTime) {
+  std::array batch{add(0), stray()};
+  EXPECT_FALSE(client.run(batch));
+  batch[1].page = 1;
+  EXPECT_EQ(client.run(batch[1]), Status::ok);
+  EXPECT_TRUE(client.run(batch));
+  EXPECT_THAT(versions(2), ElementsAre(2, 2));
+}
+
+TEST_F(Reruns, RunUnfinishedCompletesWhatWasSubmitted) {
+  std::array batch{add(0), Request::read(region, 1, buffer), stray()};
+  ASSERT_EQ(client.submit(batch, {}), batch.size());
+  client.flush();
+  EXPECT_FALSE(client.run_unfinished(batch));
+  batch[2].page = 1;
+  for (int round = 0; round < 2; ++round) EXPECT_TRUE(client.run_unfinished(batch));
+  EXPECT_EQ(batch[1].version, 0);
+  EXPECT_THAT(versions(2), ElementsAre(1, 1));
+}
+
+TEST_F(Reruns, ARefusalInACompletionForgetsNothingThatLanded) {
+  std::array batch{add(0), stray()};
+  EXPECT_FALSE(client.run(batch));
+  batch[1].page = 1;
+  Request read = Request::read(region, 0, buffer);
+  ASSERT_EQ(client.submit({&read, 1}, [&](Request&) { EXPECT_FALSE(client.run(batch)); }), 1);
+  client.flush();
+  EXPECT_TRUE(client.run(batch));
+  EXPECT_THAT(versions(2), ElementsAre(1, 1));
+}
+
+/// Its servers can be stopped for a while and not be evicted.
+class Doubts : public testing::Test {
+ protected:
+  static constexpr uint64_t kPages = 64;
+
+  void signal_servers(int number) const {
+    for (const char* server : {"s0", "s1"}) pool.signal(server, number);
+  }
+
+  /// Returns an addition that can be resolved.
+  Request leave_in_doubt() {
+    Request add = Request::fetch_add(region, 0, 0, 1);
+    EXPECT_EQ(client.run(add), Status::ok);
+    signal_servers(SIGSTOP);
+    add.timeout = 200ms;
+    while (client.run(add) == Status::ok) {  // A signal takes a moment to stop every thread.
+    }
+    signal_servers(SIGCONT);
+    add.timeout = {};
+    EXPECT_TRUE(add.resolvable());
+    return add;
+  }
+
+  LocalPool pool{{"--servers", "2", "--memory", "64MiB", "--set", "silence=30s"}};
+  Client client{{.config = pool.config(), .timeout = 30s, .max_in_flight = 16}};
+  Region region = client.create_region("table", kPages);
+};
+
+// Each page comes several times, both among the requests that are in flight together and further apart.
+TEST_F(Doubts, ALoopOverABatchAppliesEachWriteOnceAndInOrder) {
+  constexpr uint64_t kWrites = 1000;
+  const auto page_of_write = [](uint64_t index) { return index / 4 % 10; };
+  std::vector<Page> pages(kWrites);
+  std::vector<Request> batch;
+  for (uint64_t index = 0; index < kWrites; ++index) {
+    pages[index] = page_of_words(index);
+    batch.push_back(page_of_write(index) % 2 == 0
+                        ? Request::fetch_add(region, page_of_write(index), 0, 1)
+                        : Request::write(region, page_of_write(index), pages[index]));
+    batch.back().timeout = 100ms;
+  }
+  const auto pause = std::async(std::launch::async, [&] {
+    for (Page page; client.read(region, 1, page).version == 0;) {
+    }
+    pool.signal("s0", SIGSTOP);
+    std::this_thread::sleep_for(300ms);
+    pool.signal("s0", SIGCONT);
+  });
+  for (int runs = 1; !client.run(batch); ++runs) ASSERT_LT(runs, 1000);
+  pause.wait();
+
+  std::array<uint64_t, 10> taken{};
+  for (const Request& write : batch) ASSERT_EQ(write.version, ++taken.at(write.page));
+  for (uint64_t page = 0; page < taken.size(); ++page) {
+    EXPECT_EQ(client.read(region, page, pages[0]).version, taken.at(page));
+  }
+}
+
+TEST_F(Doubts, TheLoopOnResolvableEndsOnceAnotherHostDropsTheRegion) {
+  Request add = leave_in_doubt();
+  pool.json({"region", "drop", "table"});
+  for (int runs = 0; add.resolvable(); ++runs) {
+    ASSERT_LT(runs, 3);
+    client.run(add);
+  }
+  EXPECT_EQ(add.status, Status::no_region);
+  EXPECT_TRUE(add.in_doubt);
+}
+
+TEST_F(Doubts, ItEndsWhereACallIsInvalidAndTheOutcomeCanStillBeHad) {
+  const Request doubt = leave_in_doubt();
+  Request bad = doubt;
+  bad.timeout = -1s;
+  EXPECT_EQ(client.run(bad), Status::invalid);
+  EXPECT_FALSE(bad.resolvable());
+
+  Request add = doubt;
+  Request other = Request::fetch_add(region, 1, 0, 1);
+  ASSERT_EQ(client.submit({&other, 1}, [&](Request&) { EXPECT_EQ(client.run(add), Status::invalid); }), 1);
+  client.flush();
+  EXPECT_FALSE(add.resolvable());
+  EXPECT_EQ(client.run(add), Status::ok);
+  EXPECT_EQ(client.fetch_add(region, 0, 0, 0).previous, add.previous + 1);
+}
+
+}  // namespace
+}  // namespace pagepool
