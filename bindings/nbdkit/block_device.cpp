@@ -10,6 +10,9 @@
 namespace pagepool {
 namespace {
 
+/// With this many pages in doubt, a write flushes first. It bounds them for a client that never flushes.
+constexpr size_t kMostDoubtful = 4096;
+
 /// Cuts `bytes` at the boundaries of pages. Calls `part(offset, bytes)` for each piece that is less than a
 /// page, and returns a request for each of the others.
 template <typename Byte, typename MakeRequest, typename Part>
@@ -40,11 +43,33 @@ void BlockDevice::read(uint64_t offset, std::span<std::byte> into) {
 
 void BlockDevice::write(uint64_t offset, std::span<const std::byte> from) {
   if (from.empty()) return;
-  // The conditional write is what makes parts safe. This keeps our own threads from conflicting.
+  if (std::unique_lock hold(mutex_); doubtful_.size() >= kMostDoubtful) {
+    hold.unlock();
+    flush();
+  }
+  // The conditional write is what makes parts safe. This keeps our own threads from conflicting, and from
+  // abandoning each other's writes in doubt.
   const RangeLock::Guard guard(writing_, offset / kPageSize, (offset + from.size() - 1) / kPageSize);
   std::vector<Request> whole =
       split(region_, offset, from, &Request::write, [this](uint64_t at, auto part) { write_part(at, part); });
-  run(whole);
+  run_writes(whole);
+}
+
+// A client's write to a page shuts out its earlier ones. One that must conflict does so and changes nothing.
+void BlockDevice::flush() {
+  static constexpr std::array<std::byte, kPageSize> kUnused{};
+  std::unique_lock hold(mutex_);
+  const std::vector<uint64_t> pages(doubtful_.begin(), doubtful_.end());
+  hold.unlock();
+  if (pages.empty()) return;
+
+  const RangeLock::Guard guard(writing_, pages.front(), pages.back());
+  std::vector<Request> barriers;
+  barriers.reserve(pages.size());
+  for (const uint64_t page : pages) barriers.push_back(Request::write_if(region_, page, kUnused, UINT64_MAX));
+  run(barriers);
+  hold.lock();
+  for (const uint64_t page : pages) doubtful_.erase(page);
 }
 
 void BlockDevice::read_part(uint64_t offset, std::span<std::byte> into) {
@@ -62,25 +87,30 @@ void BlockDevice::write_part(uint64_t offset, std::span<const std::byte> from) {
     run({&read, 1});
     std::memcpy(&page[offset % kPageSize], from.data(), from.size());
     write = Request::write_if(region_, read.page, page, read.version);
-    run({&write, 1});
+    run_writes({&write, 1});
   } while (write.status == Status::conflict);
+}
+
+void BlockDevice::run_writes(std::span<Request> batch) {
+  try {
+    run(batch);
+  } catch (...) {
+    const std::scoped_lock hold(mutex_);
+    for (const Request& write : batch) {
+      if (write.in_doubt) doubtful_.insert(write.page);
+    }
+    throw;
+  }
 }
 
 /// Returns once each request is `ok` or a `conflict`.
 void BlockDevice::run(std::span<Request> batch) {
-  while (!batch.empty() && !client_.run(batch)) {
-    const auto expired = std::partition(batch.begin(), batch.end(), [](const Request& request) {
-      return request.status != Status::lease_expired;
-    });
-    for (const Request& request : std::span(batch.begin(), expired)) {
-      if (request.ok() || request.status == Status::conflict) continue;
+  while (!client_.run_unfinished(batch) && !std::ranges::all_of(batch, &Request::finished)) {
+    for (const Request& request : batch) {
+      if (request.finished() || request.status == Status::lease_expired) continue;
       throw Error(request.status, fmt::format("page {}: {}", request.page, to_string(request.status)));
     }
-    batch = {expired, batch.end()};
-    if (!batch.empty()) client_.renew();
-    // The outcome of a write that was in doubt is gone, so it is sent as a new one, as a disk driver would.
-    // The old attempt cannot land after it, and only an overlapping write, which has no order, can tell.
-    for (Request& request : batch) request.in_doubt = false;
+    client_.renew();
   }
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <mutex>
+#include <set>
 #include <span>
 #include <string_view>
 
@@ -20,15 +22,20 @@ class BlockDevice {
   void read(uint64_t offset, std::span<std::byte> into);
   /// Changes only these bytes, whoever else writes to the rest of their pages.
   void write(uint64_t offset, std::span<const std::byte> from);
+  /// A write that threw may still be on its way. Once this returns, each such write has landed or never will.
+  void flush();
 
  private:
   void read_part(uint64_t offset, std::span<std::byte> into);
   void write_part(uint64_t offset, std::span<const std::byte> from);
+  void run_writes(std::span<Request> batch);
   void run(std::span<Request> batch);
 
   Client client_;
   Region region_;
   RangeLock writing_;
+  std::mutex mutex_;             ///< Guards `doubtful_`.
+  std::set<uint64_t> doubtful_;  ///< Pages whose write threw while in doubt. Changed only under `writing_`.
 };
 
 }  // namespace pagepool

@@ -89,6 +89,10 @@ int write_bytes(void* handle, const void* buffer, uint32_t count, uint64_t offse
   });
 }
 
+int flush(void* handle, uint32_t /*flags*/) {
+  return guarded([&] { static_cast<BlockDevice*>(handle)->flush(); });
+}
+
 int block_size(void* /*handle*/, uint32_t* minimum, uint32_t* preferred, uint32_t* maximum) {
   *minimum = 1;
   *preferred = kPageSize;
@@ -114,9 +118,10 @@ nbdkit_plugin describe() noexcept {
   };
   callbacks.block_size = block_size;
   callbacks.pread = read_bytes;
-  callbacks.pwrite = write_bytes;
+  callbacks.pwrite = write_bytes;  // nbdkit turns requests to write zeros into these. Trim is not offered.
+  callbacks.flush = flush;
   // Nothing is cached: a write is on two servers when it returns, and every connection sees it.
-  callbacks.flush = [](void* /*handle*/, uint32_t /*flags*/) { return 0; };
+  callbacks.can_fua = [](void* /*handle*/) { return NBDKIT_FUA_NATIVE; };
   callbacks.can_multi_conn = [](void* /*handle*/) { return 1; };
   return callbacks;
 }
