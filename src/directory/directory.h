@@ -40,7 +40,7 @@ class Directory final : public Machine {
   void on_store(const StoreAnswer& answer, Instant now);
 
   [[nodiscard]] bool leads() const;
-  /// Whether it leads, or has caught up with the log within the last `takeover`.
+  /// Whether it has committed, or caught up with the log, within the last `takeover`.
   [[nodiscard]] bool is_current(Instant now) const;
   /// Why it has stopped for good, if it has. The process should print that and exit.
   [[nodiscard]] const std::optional<std::string>& halted() const;

@@ -71,6 +71,12 @@ TEST_F(Safety, ANewLeaderVouchesForNoServerThatItHasNotHeard) {
     ASSERT_THAT(now["unconfirmed_servers"].dump(), HasSubstr("b0"));
 }
 
+TEST_F(Safety, ALeaderThatWakesFromAPauseIsNotHealthyOnItsOldWord) {
+  start(0);
+  EXPECT_TRUE(leader().directory.is_current(now));
+  EXPECT_FALSE(leader().directory.is_current(now + 2 * settings.takeover));
+}
+
 TEST_F(Safety, AServerIsNotSafeToSwitchOffWhileAHolderCannotBeHeard) {
   start_with({"a0", "b0", "c0", "d0"}, 1024);
   drain("a0");

@@ -69,6 +69,41 @@ TEST(Capacity, KeepsRoomToRepairTheLossOfAServer) {
   pool.json({"drain", "s0", "--wait"});
 }
 
+TEST(Capacity, ADrainThatIsToldToUseTheReserveSaysSoUntilThereIsRoom) {
+  const BusyPool pool;
+  pool.json({"region", "create", "large", "--size", "120MiB"});
+  EXPECT_THAT(pool.run({"drain", "s0"}), FailsWith(1, "--use-reserve"));
+  pool.json({"drain", "s0", "--use-reserve", "--wait"});
+  const Finished status = pool.run({"status", "--check"});
+  EXPECT_EQ(status.code, 0);
+  EXPECT_THAT(status.out, HasSubstr("the reserve is in use"));
+  pool.add_server();
+  EXPECT_THAT(pool.run({"status"}).out, testing::Not(HasSubstr("reserve is")));
+}
+
+TEST(Zones, TheLastServerOfASecondZoneLeavesOnlyOnRequestAndThePoolSaysSo) {
+  const LocalPool pool({"--servers", "1", "--set", "rebalance_delay=100ms"});
+  PortReservation ports(1);
+  const Child neighbour(
+      pool.command({"server", "--name", "neighbour", "--zone", server_in(pool, "s0").at("zone"), "--memory",
+                    "128MiB", "--shards", "1", "--listen", next_address(ports)}));
+  const std::string apart = pool.add_server();
+  ASSERT_TRUE(eventually([&] { return server_in(pool, "neighbour") != nullptr; }));
+  pool.json({"bench", "--region", "data", "--size", "4MiB", "--fill-only"});
+  EXPECT_THAT(pool.run({"drain", apart}), FailsWith(1, "--allow-same-zone"));
+  pool.signal(apart, SIGTERM);
+  EXPECT_TRUE(logs(pool, apart, "--allow-same-zone"));
+
+  pool.json({"drain", apart, "--allow-same-zone", "--wait"});
+  const std::string text = pool.run({"status"}).out;
+  EXPECT_TRUE(text.starts_with("WARNING: 1024 pages (4 MiB) have both copies in one zone")) << text;
+  EXPECT_THAT(fetch(pool, pool.status().at("leader"), "/metrics").out,
+              HasSubstr("\npagepool_pages_in_one_zone 1024\n"));
+  pool.json({"drain", apart, "--cancel"});
+  EXPECT_TRUE(eventually([&] { return pool.run({"status"}).out.starts_with("OK"); }));
+  pool.json({"bench", "--region", "data", "--filled", "--duration", "300ms"});
+}
+
 TEST(Zones, KeepAPagesCopiesApartThroughADrain) {
   const LocalPool pool({"--servers", "1"});
   PortReservation ports(5);

@@ -38,7 +38,7 @@ LedgerWriter& Ledger::writer() {
 bool Ledger::is_settled() const { return !writer_ || known_.index == table_.position().index; }
 
 bool Ledger::is_current(Instant now) const {
-  return !halted_ && (leads() || (caught_up_ && now - *caught_up_ <= settings_.takeover));
+  return !halted_ && caught_up_ && now - *caught_up_ <= settings_.takeover;
 }
 
 void Ledger::halt(std::string reason) {
@@ -133,6 +133,7 @@ void Ledger::on_commit(const StoreAnswer& answer, Instant now) {
   if (log.completes_snapshot()) ++counters_.snapshots;
   log.finish();
   known_ = log.head().position;
+  caught_up_ = commit_begun_;
   if (log.committed() == 1) {
     ++counters_.terms;
     leader_name_ = name_;
