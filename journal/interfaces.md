@@ -27,4 +27,4 @@ are still unaligned.
 
 **A write in doubt in Python.** Calling again could apply it twice, and the program may reuse its buffer once it has the
 exception. So the exception keeps the request and a copy of the unfinished pages, made only on failure, and has
-`retry()`. A batch may not write a page twice, because retrying the first write would undo the second.
+`retry()`. A batch may not write a page twice, since only the second write would show.

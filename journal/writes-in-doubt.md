@@ -21,6 +21,35 @@ None of this is on the fast path, so the choices rest on counterexamples and not
 | May an attempt start just before the deadline? | Yes: a node that parks accesses then turns a plain `retry` into `in_doubt` | Not in the last eighth of the timeout (20 ms at most), unless the write is in doubt already |
 | How many doubts are kept? | All: each one travels in every `Renew` | 4,096, or 32 KiB a message. Then the oldest becomes unknown |
 
+## Running a batch again
+
+A C program looped on a batch of 1,000 additions while one server was paused for 300 ms. Each run repeated the
+additions that had landed, and the sum was 2,488. With receipts the same binary gives 1,000. These choices rest on
+counterexamples too, which are in `tests/client/reruns_test.cpp`.
+
+| Question | Rejected, and why | Chosen |
+|---|---|---|
+| Who remembers what landed? | The client, by the batch's address: programs copy, partition and shorten their batches | Each request, in its `ticket`, so the layout that compiled programs use is unchanged |
+| Which `ok` writes are skipped? | Any in a batch with a failure: a program that replaces one request of a batch that succeeded would lose the rest | Those given a receipt when their batch failed, and unchanged by 40 bits of their hash |
+| A batch that is all `ok`, with receipts? | Always skip: a program that ran the failures singly loses its next round. Never skip: one that reruns in halves adds twice | The receipt holds the batch's size. A smaller batch is a part, and is skipped |
+| Reads? | Skip them too: a program that polls a batch with one lost page would see the others frozen | They run again. `run_unfinished`, which Python's `retry()` needs, keeps them |
+| Two writes to one page? | Send the second after the first has failed: it abandons the first's doubt, so the loop never ends, or the rerun undoes it | The second gives `retry` |
+
+The price is that a batch's plain writes to one page are no longer sent as one, since those that were superseded could
+not be resolved. A batch of 1,000 writes to a single page took 0.3 ms, and takes 45 to 90 ms. Writes from `submit` or
+from several threads are still combined.
+
+## Doubts and a lapsed lease
+
+A host used to forget its doubts when its lease lapsed. The block device then sent such a write as a new one, which
+undid whatever another host had written meanwhile. Failing it instead would turn every long pause into an I/O error.
+Reading the page cannot settle it: a write that landed and was overwritten with the old bytes looks like one that never
+landed. But nodes keep a record until its host confirms it or is retired, whatever its lease does, so the host now keeps
+its doubts and the forgetting is gone. The scenario `nbd_paused_past_its_lease` is that case.
+
+A flush does not resolve the writes that failed, which would need their bytes and could land them long after their error.
+It sends each page a conditional write that must conflict. That changes nothing, and shuts out the host's earlier writes.
+
 ## Vouching
 
 The protocol first let a link be vouched for by any renewal sent after the link was *dialled*. A host can dial, get a

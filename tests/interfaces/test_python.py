@@ -117,6 +117,16 @@ def test_retry_applies_the_first_bytes_once(pool, region):
     assert region.fetch_add(1, 0, 0) == 7
 
 
+def test_retry_on_a_closed_client_ends_and_keeps_the_doubt(pool, client, region):
+    region.write(1, bytes(PAGE_SIZE))
+    with servers_stopped(pool), pytest.raises(pagepool.InDoubt) as add:
+        region.fetch_add(1, 0, 7, timeout=0.3)
+    client.close()
+    with pytest.raises(pagepool.Invalid, match="closed") as refused:
+        add.value.retry()
+    assert refused.value.in_doubt and not refused.value.resolvable
+
+
 def test_an_expired_lease_needs_renewing(workshop):
     with Pool(workshop, 3, ["host_lease=1s", "silence=30s"]) as pool, \
             pagepool.Client(pool.config, timeout=30) as client:

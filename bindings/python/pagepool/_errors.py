@@ -32,7 +32,11 @@ class Error(Exception):
         """
         if self._again is None:
             raise Invalid("only an access can be retried")
-        return self._again()
+        try:
+            return self._again()
+        except Invalid as refusal:  # Such as from a client that is closed.
+            refusal.in_doubt |= self.in_doubt
+            raise
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Lets it cross to another process, where it cannot be retried."""
