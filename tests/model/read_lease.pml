@@ -1,8 +1,9 @@
 /* A primary reads under its backup's lease while clocks drift and stand still.
  *
- * Time passes in ticks. Either the primary's clock or the host's may miss any number of ticks, as in a paused
- * virtual machine, and the backup's may gain DRIFT ticks. Messages take any time. A read is stale if the
- * promoted backup was serving before the program made the call.
+ * Time passes in ticks. The primary's clock and the host's may miss any number of ticks, as in a paused
+ * virtual machine or a restored process, and the backup's may gain DRIFT ticks. A clock that has missed one is
+ * from then on known to be one that can. Messages take any time. A read is stale if the promoted backup was
+ * serving before the program made the call.
  */
 
 #define NEVER 255
@@ -15,7 +16,7 @@
 
 byte ticks, gained;
 byte primary_clock, backup_clock, host_clock;
-bit primary_stopped, host_stopped;
+bit primary_stopped, host_stopped, stopped_when_asked;
 
 byte pair_host = NEVER, pair_node;          /* The latest stamp of the host, and when it arrived. */
 byte stamp = NEVER;                         /* A Renew in flight. */
@@ -33,12 +34,14 @@ bit knows_of_eviction, successor_serves;
 
 mtype read = idle;
 byte read_sent;
-bit read_is_late;
+bit read_is_late, read_clock_stopped;
 
-#ifdef WITHOUT_ONE_RUNNING_CLOCK
-#define MAY_STOP(other) true
+#if defined(WITHOUT_ONE_RUNNING_CLOCK)
+#define ONE_CLOCK_RUNS true
+#elif defined(WITHOUT_RECHECKING_CLOCK)
+#define ONE_CLOCK_RUNS !(stopped_when_asked && read_clock_stopped)
 #else
-#define MAY_STOP(other) !other
+#define ONE_CLOCK_RUNS !(primary_stopped && read_clock_stopped)
 #endif
 
 #ifdef WITHOUT_OWN_CLOCK
@@ -62,9 +65,12 @@ end:
   :: atomic { ticks < TICKS ->
        ticks++; backup_clock++;
        if
-       :: primary_clock++; host_clock++
-       :: MAY_STOP(host_stopped) -> primary_stopped = true; host_clock++
-       :: MAY_STOP(primary_stopped) -> host_stopped = true; primary_clock++
+       :: primary_clock++
+       :: primary_stopped = true
+       fi;
+       if
+       :: host_clock++
+       :: host_stopped = true
        fi }
   :: d_step { gained < DRIFT -> gained++; backup_clock++ }
   od
@@ -74,7 +80,8 @@ active proctype host() {
 end:
   do
   :: d_step { stamp == NEVER -> stamp = host_clock }
-  :: d_step { read == idle -> read = sent; read_sent = host_clock; read_is_late = successor_serves }
+  :: d_step { read == idle ->
+       read = sent; read_sent = host_clock; read_clock_stopped = host_stopped; read_is_late = successor_serves }
   od
 }
 
@@ -83,6 +90,9 @@ end:
   do
   :: d_step { stamp != NEVER -> pair_host = stamp; pair_node = primary_clock; stamp = NEVER }
   :: d_step { ping == idle ->
+#ifdef WITHOUT_RECHECKING_CLOCK
+       stopped_when_asked = primary_stopped;
+#endif
        ping = sent; ping_asked = primary_clock; ping_pair_host = pair_host; ping_pair_node = pair_node;
        ping_after_read = read == arrived }
   :: d_step { ping == arrived ->
@@ -96,7 +106,8 @@ end:
        grant_pair_host = ping_pair_host; grant_pair_node = ping_pair_node;
        ping = idle; ping_asked = 0; ping_pair_host = 0; ping_pair_node = 0; ping_after_read = false }
   :: d_step { read == sent -> read = arrived }
-  :: d_step { read == arrived && grant_asked != NEVER && (grant_after_read || (OWN_CLOCK_AGREES && HOST_CLOCK_AGREES)) ->
+  :: d_step { read == arrived && grant_asked != NEVER &&
+       (grant_after_read || (ONE_CLOCK_RUNS && OWN_CLOCK_AGREES && HOST_CLOCK_AGREES)) ->
        assert(!read_is_late) }
   od
 }
