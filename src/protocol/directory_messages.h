@@ -63,6 +63,9 @@ struct View {
   /// Limits each move and backup move that this node sends. Zero is no limit.
   uint64_t pages_per_second = 0;
   uint64_t likely_pages = 0;  ///< How many pages the node is likely to be given, if it has none yet.
+  /// A region that is about to be dropped, or zero. The node refuses its accesses until a View says
+  /// otherwise.
+  uint32_t closed_region = 0;
   LifeId life{};
   HostId newest_host{};  ///< The highest host id handed out.
 };
@@ -84,7 +87,8 @@ struct Heat {
   uint64_t accesses = 0;
 };
 
-/// Sent at each heartbeat, and at once when `suspects` grows or a host's retirement takes hold.
+/// Sent at each heartbeat, and at once when `suspects` grows or a retirement or a region's closing takes
+/// hold.
 struct Report {
   static constexpr MessageType kType{54};
   /// The node has applied the table up to this index, and has no unfinished write of a host retired by then.

@@ -16,6 +16,7 @@ struct LocalTable {
   HostId newest_host{};
   Epoch horizon{};
   HostRoster roster;
+  uint32_t closed_region = 0;  ///< As in View.
   uint64_t pages_per_second = 0;
 
   [[nodiscard]] const Placement* placement_of(PageKey key) const {

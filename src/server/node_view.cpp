@@ -20,6 +20,7 @@ void Node::on_view(const View& view) {
   table.horizon = view.horizon;
   table.life = view.life;
   table.newest = view.newest;
+  const bool closing_changed = std::exchange(table.closed_region, view.closed_region) != view.closed_region;
   table.newest_host = view.newest_host;
   table.pages_per_second = view.pages_per_second;
   if (view.complete || !view.members.empty() || !view.forgotten.empty()) learn_members(view);
@@ -53,7 +54,7 @@ void Node::on_view(const View& view) {
     mover_.on_new_directory();
     repairer_.on_new_directory();
   }
-  if (view.complete || !view.retired.empty()) report();
+  if (view.complete || !view.retired.empty() || closing_changed) report();
 }
 
 void Node::learn_members(const View& view) {

@@ -92,16 +92,9 @@ void HostDesk::run() {
 bool HostDesk::fence(HostId host) {
   if (attendance_.contains(host)) retire(host);
   if (fences_.size() >= kMostFences) fences_.clear();
-  const Totals& totals = term_.table.totals();
-  // An evicted primary may still hold a write of the host, until its backups have stopped listening to it.
-  const uint64_t index =
-      std::max(fences_.try_emplace(host, totals.index).first->second, totals.last_eviction);
+  const uint64_t index = fences_.try_emplace(host, term_.table.totals().index).first->second;
   // Evicted nodes that have not heard of it may still be serving, and a merge takes up what they hold.
-  const bool beyond_reach =
-      term_.table.copies_on_evicted_nodes() > 0 || !term_.table.merging_by_region().empty();
-  return !beyond_reach && std::ranges::all_of(term_.table.nodes(), [&](const auto& listed) {
-    return listed.second.evicted() || term_.watch.contact(listed.first).settled >= index;
-  });
+  return term_.table.merging_by_region().empty() && term_.has_settled(index);
 }
 
 }  // namespace pagepool::directory

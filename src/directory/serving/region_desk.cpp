@@ -58,7 +58,9 @@ bool RegionDesk::on_call(LinkId link, HostId host, RegionCall request) {
 bool RegionDesk::make_changes() {
   if (changes_.empty()) return false;
   const Call& call = changes_.front();
-  if (!maker_ && !begin(call)) return false;
+  if (!maker_ && !closer_ && !begin(call)) return false;
+  if (closer_ && !finish_drop(call, *closer_)) return false;
+  closer_.reset();
   if (maker_) {
     const RegionMaker::Progress progress = maker_->advance();
     if (progress == RegionMaker::Progress::kUnderWay) return true;
@@ -77,13 +79,29 @@ bool RegionDesk::begin(const Call& call) {
   if (term_.outbox.peer(call.link) == nullptr || answer_again(call)) return true;
   if (call.request.verb == RegionVerb::kCreate) return begin_create(call);
   if (const Region* region = term_.table.region_named(call.request.name)) {
-    const RegionReply reply{.tag = call.caller.tag, .regions = {*region}};
-    term_.drop_region(region->id, call.caller);
-    term_.views.flush();
-    term_.outbox.send(call.link, reply);
+    closer_.emplace(term_, *region, call.arrived);
   } else {
     refuse(call, Status::no_region, no_such_region(call.request.name));
   }
+  return true;
+}
+
+bool RegionDesk::finish_drop(const Call& call, RegionCloser& closer) {
+  const Region& region = closer.region();
+  if (closer.is_closed()) {
+    term_.drop_region(region.id, call.caller);
+    term_.views.flush();
+    term_.outbox.send(call.link, RegionReply{.tag = call.caller.tag, .regions = {region}});
+  } else if (closer.is_overdue() || term_.outbox.peer(call.link) == nullptr) {
+    term_.outbox.note("drop_given_up");
+    refuse(call, Status::unavailable,
+           fmt::format("{} is not dropped, because servers that are out of touch could go on serving it; try "
+                       "again when they are back or declared dead",
+                       region.name));
+  } else {
+    return false;
+  }
+  closer.end();
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "directory/planning/region_maker.h"
+#include "directory/serving/region_closer.h"
 
 namespace pagepool::directory {
 
@@ -36,6 +37,7 @@ class RegionDesk {
   /// False if the call must wait.
   [[nodiscard]] bool begin(const Call& call);
   [[nodiscard]] bool begin_create(const Call& call);
+  [[nodiscard]] bool finish_drop(const Call& call, RegionCloser& closer);
   [[nodiscard]] bool answer_again(const Call& call);
   void locate(const Call& call);
   void list(const Call& call);
@@ -46,7 +48,8 @@ class RegionDesk {
   Term& term_;
   Chooser& chooser_;
   std::deque<Call> changes_;
-  std::optional<RegionMaker> maker_;  ///< For the first of changes_.
+  std::optional<RegionMaker> maker_;    ///< For the first of changes_.
+  std::optional<RegionCloser> closer_;  ///< Likewise.
   std::deque<Layout> layouts_;
   std::deque<std::pair<Instant, LinkId>> recently_sent_;
 };

@@ -76,6 +76,14 @@ void Term::declare_dead(const NodeEntry& node) {
   put_node(record);
 }
 
+bool Term::has_settled(uint64_t index) const {
+  // An evicted primary goes on until its backups have stopped listening to it.
+  const uint64_t needed = std::max(index, table.totals().last_eviction);
+  return table.copies_on_evicted_nodes() == 0 && std::ranges::all_of(table.nodes(), [&](const auto& listed) {
+           return listed.second.evicted() || watch.contact(listed.first).settled >= needed;
+         });
+}
+
 transition::Fates Term::fates() const {
   return [this](NodeId id) {
     using transition::Fate;

@@ -38,6 +38,10 @@ class Term {
   void declare_dead(const NodeEntry& node);
   [[nodiscard]] transition::Fates fates() const;
 
+  /// Whether every member has acted on the table up to `index` and on the last eviction. From then on an
+  /// evicted node can serve only pages that no member has whole.
+  [[nodiscard]] bool has_settled(uint64_t index) const;
+
   /// Counts the changes to nodes.
   [[nodiscard]] uint64_t node_changes() const { return node_changes_; }
   /// The extents of which only a part has changed since the last call.

@@ -28,6 +28,11 @@ void Views::set_limits(absl::btree_map<NodeId, uint64_t> limits) {
   for (const auto& [node, limit] : limits_) answer(node);
 }
 
+void Views::set_closed_region(uint32_t region) {
+  closed_region_ = region;
+  for (const auto& [id, node] : table_.nodes()) answer(id);
+}
+
 void Views::flush() {
   if (!common_.members.empty()) {
     const Members members{false, common_.members, table_.position()};
@@ -81,6 +86,7 @@ void Views::send(NodeId node, View view) {
   const LinkId link = watch_.contact(node).link;
   if (link == kNoLink) return;
   view.self = node;
+  view.closed_region = closed_region_;
   view.position = table_.position();
   view.horizon = table_.totals().horizon;
   view.newest = table_.totals().newest_node;

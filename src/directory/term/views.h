@@ -23,6 +23,8 @@ class Views {
   void answer(NodeId node) { runs_.try_emplace(node); }
   /// Pages a second for each move that a node sends. Nodes that are left out have no limit.
   void set_limits(absl::btree_map<NodeId, uint64_t> limits);
+  /// Tells every node to refuse accesses to `region`, or to none if it is zero.
+  void set_closed_region(uint32_t region);
 
   void flush();
   /// Everything so far must have been flushed before the node was given its link.
@@ -41,6 +43,7 @@ class Views {
   View common_;  ///< The part that every node gets.
   std::map<NodeId, std::vector<Run>> runs_;
   absl::btree_map<NodeId, uint64_t> limits_;
+  uint32_t closed_region_ = 0;
   absl::btree_set<LinkId> host_links_;
 };
 

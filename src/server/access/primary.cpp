@@ -49,6 +49,7 @@ Primary::Progress Primary::attempt(const Call& call) {
   if (run == nullptr || run->value.primary != context_.self) return redirect(call, run);
   const Placement& placement = run->value;
   if (placement.condition != Condition::kServed) return refuse(call, Verdict::kUnavailable);
+  if (region_of(access.key) == context_.table.closed_region) return refuse(call, Verdict::kUnavailable);
   if (parts_.mover.is_frozen(access.key) || parts_.takeover.withholds(access.key)) return Progress::kMustWait;
 
   // A write from before this tenure may have been applied elsewhere, confirmed, and its record dropped.

@@ -86,7 +86,7 @@ class Network:
         run("nft", f"add rule ip faults divert ip saddr {address_of(dialler)} "
             f"ip daddr {address_of(listener)} meta l4proto tcp dnat to {ROUTER}:{port}")
 
-    def limit(self, machines: Iterable[str], megabits: int = 100_000) -> None:
+    def limit(self, machines: Iterable[str], megabits: float = 100_000) -> None:
         for machine in machines:
             run(*self.enter(machine), "tc", "-batch", "-",
                 script=f"qdisc replace dev eth0 root tbf rate {megabits}mbit burst 128k limit 2m\n")

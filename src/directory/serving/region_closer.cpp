@@ -1,0 +1,44 @@
+#include "directory/serving/region_closer.h"
+
+namespace pagepool::directory {
+namespace {
+
+/// In multiples of Settings::silence: twice what the slowest eviction takes.
+constexpr int kPatience = 8;
+
+}  // namespace
+
+RegionCloser::RegionCloser(Term& term, Region region, Instant asked)
+    : term_(term),
+      region_(std::move(region)),
+      deadline_(std::max(asked + kPatience * term.settings.silence, term.now() + term.settings.silence) +
+                2 * term.settings.read_lease) {
+  term_.views.set_closed_region(region_.id);
+  // This changes nothing but the index, by which the nodes' reports show that they have heard.
+  term_.record(term_.table.regions().at(region_.id));
+  index_ = term_.table.totals().index;
+}
+
+bool RegionCloser::is_closed() {
+  const Table& table = term_.table;
+  if (std::exchange(node_changes_, term_.node_changes()) != term_.node_changes())
+    nodes_changed_ = term_.now();
+  if (!term_.has_settled(index_)) return false;
+  if (!table.merging_by_region().contains(region_.id) && !table.lost_by_region().contains(region_.id))
+    return true;
+  // A node that has just died or rejoined may have granted a read lease to one that is still cut off.
+  const Duration lease = term_.settings.read_lease;
+  if (term_.now() < nodes_changed_ + lease + term_.settings.drift_over(lease)) return false;
+  return !awaits_evicted_nodes();
+}
+
+// Until a merge has its sources, its evicted replicas may be serving without knowing that they are evicted.
+bool RegionCloser::awaits_evicted_nodes() const {
+  bool awaits = false;
+  term_.table.runs().for_each(keys_of(region_), [&](Range /*range*/, const Placement& run) {
+    awaits = awaits || (run.condition == Condition::kMerging && run.sources.empty());
+  });
+  return awaits;
+}
+
+}  // namespace pagepool::directory
