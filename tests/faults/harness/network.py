@@ -14,7 +14,12 @@ ROUTER = "10.213.0.1"
 RULES = """
 table ip faults {
   set cut { type ipv4_addr . ipv4_addr; }
-  chain route { type filter hook forward priority 0; ip saddr . ip daddr @cut drop; }
+  set choked { type ipv4_addr; }
+  chain route {
+    type filter hook forward priority 0;
+    ip saddr . ip daddr @cut drop;
+    ip saddr @choked meta length > 1000 drop;
+  }
   chain divert { type nat hook prerouting priority -100; }
 }
 """
@@ -77,8 +82,13 @@ class Network:
         run("nft", f"add element ip faults cut {{ {elements} }}")
         log("dropping " + " ".join(f"{sender}>{receiver}" for sender, receiver in pairs))
 
+    def hold_pages(self, senders: list[str]) -> None:
+        """Loses their large packets, so a connection works until a page is sent on it, and then waits."""
+        run("nft", f"add element ip faults choked {{ {', '.join(map(address_of, senders))} }}")
+        log(f"holding the pages that {' '.join(senders)} send")
+
     def heal(self) -> None:
-        run("nft", "flush set ip faults cut")
+        run("nft", "flush set ip faults cut; flush set ip faults choked")
         log("network healed")
 
     def divert(self, dialler: str, listener: str, port: int) -> None:

@@ -4,7 +4,8 @@ from collections.abc import Callable
 from functools import partial
 
 from tests.faults.harness.trial import Trial
-from tests.faults.scenarios import damage, directories, hosts, interfaces, leases, operations, servers
+from tests.faults.scenarios import (block_device, damage, directories, hosts, interfaces, leases, operations,
+                                    servers)
 
 Scenario = Callable[[Trial], None]
 
@@ -30,6 +31,8 @@ PLAIN: list[Scenario] = [
     hosts.host_fenced,
     hosts.answers_lost_across_a_move,
     interfaces.other_interfaces,
+    block_device.nbd_paused_past_its_lease,
+    block_device.nbd_flush_after_an_error,
     leases.region_dropped_out_of_reach,
     damage.bits_flipped_in_memory,
     damage.bits_flipped_on_the_wire,

@@ -1,0 +1,103 @@
+"""The block device's writes that go unanswered: each lands at most once, and never after a flush."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.faults.harness.network import address_of
+from tests.faults.harness.pool import Shape
+from tests.faults.harness.trial import Trial
+from tests.faults.harness.waiting import require, wait_for
+from tests.faults.interfaces.disk import Disk
+
+PAGE = 4096
+OLD = b"O"
+
+
+def serve_disk(trial: Trial, gateway: str, timeout: int = 60) -> Disk:
+    trial.pool.launch(gateway, gateway, "nbdkit", "-f", "-i", address_of(gateway),
+                      trial.site.build / "nbdkit-pagepool-plugin.so", "region=disk", f"timeout={timeout}")
+    return Disk(gateway)
+
+
+class Change:
+    """Fills some bytes with one value, through an nbdkit of its own, so that no other change holds it up."""
+
+    def __init__(self, name: str, gateway: str, disk: Disk, offset: int, data: bytes) -> None:
+        self.name, self.gateway, self.disk, self.offset, self.data = name, gateway, disk, offset, data
+
+    def make(self) -> bool:
+        if not any(self.data):
+            return self.disk.zero(self.offset, len(self.data))
+        return self.disk.write(self.offset, self.data)
+
+    def undo(self, disk: Disk) -> None:
+        require(disk.write(self.offset, OLD * len(self.data)), f"an I/O error in undoing {self.name}")
+
+    def read(self, disk: Disk) -> bytes:
+        return wait_for(f"a read of {self.name}", lambda: disk.read(self.offset, len(self.data)))
+
+
+def start(trial: Trial, lease: int, timeout: int) -> tuple[list[Change], Disk]:
+    """Returns changes whose pages will wait in their gateways' kernels, and another way to the disk."""
+    trial.start(Shape(servers=3, settings={"host_lease": f"{lease}s", "link_timeout": "30s"}))
+    trial.pool.command("region", "create", "disk", "--size", "32KiB")
+    kinds = [("a write of two pages", "h1", 0, b"A" * 2 * PAGE),
+             ("a write of part of a page", "h2", 2 * PAGE + 100, b"A" * 500),
+             ("the zeroing of a page", "h3", 3 * PAGE, bytes(PAGE)),
+             ("the zeroing of part of a page", "h4", 4 * PAGE + 100, bytes(500))]
+    changes = [Change(name, gateway, serve_disk(trial, gateway, timeout), offset, data)
+               for name, gateway, offset, data in kinds]
+    elsewhere = serve_disk(trial, "h5")
+    require(not elsewhere.can_trim(), "trim is offered, and no change here covers it")
+    for change in changes:
+        change.undo(elsewhere)
+    trial.network.hold_pages([change.gateway for change in changes])
+    return changes, elsewhere
+
+
+def nbd_paused_past_its_lease(trial: Trial) -> None:
+    """Changes land unanswered and are undone from elsewhere. The old bytes come back exactly, so that only
+    the servers' records tell this from changes that never landed."""
+    lease = 4
+    changes, elsewhere = start(trial, lease, timeout=60)
+    with ThreadPoolExecutor(len(changes)) as threads:
+        results = threads.map(Change.make, changes)
+        time.sleep(0.5)
+        for change in changes:
+            trial.pool[change.gateway].pause()
+        try:
+            trial.network.heal()
+            for change in changes:
+                wait_for(f"{change.name} to land", lambda: change.read(elsewhere) == change.data)
+            time.sleep(lease + 1)
+            for change in changes:
+                change.undo(elsewhere)
+        finally:
+            for change in changes:
+                trial.pool[change.gateway].resume()
+    require(all(results), "a change that had landed gave an I/O error")
+    twice = [change.name for change in changes if change.read(elsewhere) != OLD * len(change.data)]
+    require(not twice, f"these landed twice: {twice}")
+    trial.finish()
+
+
+def nbd_flush_after_an_error(trial: Trial) -> None:
+    """Changes time out while their pages wait to be sent, and the pages arrive once the network heals."""
+    changes, elsewhere = start(trial, lease=30, timeout=1)
+
+    def flush(change: Change) -> bytes | None:
+        """What the disk holds, if a flush succeeds."""
+        return change.read(elsewhere) if change.disk.flush() else None
+
+    with ThreadPoolExecutor(len(changes)) as threads:
+        require(not any(threads.map(Change.make, changes)), "a change got through")
+        early = list(threads.map(flush, changes))
+    trial.network.heal()
+    flushed = [seen or wait_for("a flush", lambda: flush(change)) for change, seen in zip(changes, early)]
+    # A read through the same gateway follows, on the same connections, whatever was waiting there.
+    for change in changes:
+        change.read(change.disk)
+    time.sleep(0.5)
+    late = [change.name for change, seen in zip(changes, flushed) if change.read(elsewhere) != seen]
+    require(not late, f"these landed after a flush had succeeded: {late}")
+    trial.finish()
