@@ -4,12 +4,14 @@ from collections.abc import Callable
 from functools import partial
 
 from tests.faults.harness.trial import Trial
-from tests.faults.scenarios import (block_device, damage, directories, hosts, interfaces, leases, operations,
+from tests.faults.scenarios import (checks, block_device, damage, directories, hosts, interfaces, leases, operations,
                                     servers)
 
 Scenario = Callable[[Trial], None]
 
 PLAIN: list[Scenario] = [
+    checks.server_dies_with_the_directories,
+    checks.check_with_servers_paused,
     directories.directories_gone_for_a_minute,
     directories.publish_held,
     directories.directories_restarted_in_turn,
