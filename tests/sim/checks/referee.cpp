@@ -44,7 +44,7 @@ void Referee::finish(const Client& client, const PageHistory::Call& began, const
   world.count(std::string("sim_status_") + to_string(request.status));
   check_deadline(client, call);
   check_status(call);
-  if (request.ok() || request.status == Status::conflict) leases_.check_result(client, call.submitted);
+  if (request.ok() || request.status == Status::conflict) check_served(client, call);
   if (request.operation == Operation::scan) {
     if (request.ok()) world.count("sim_scan_answered");
     return scans_.finish(request);
@@ -56,6 +56,14 @@ void Referee::check_deadline(const Client& client, const PageCall& call) const {
   POOL_CHECK(client.clock() <= call.deadline || client.paused_until() > call.submitted,
              "P5: an access by {} to page {} ends {} us after its deadline", client.name(),
              describe_page(call.key()), (client.clock() - call.deadline) / 1us);
+}
+
+void Referee::check_served(const Client& client, const PageCall& call) {
+  leases_.check_result(client, call.submitted);
+  const auto drop = dropped_.find(call.request.region);
+  POOL_CHECK(drop == dropped_.end() || call.submitted <= drop->second,
+             "{} is served page {} after the drop of its region has returned", client.name(),
+             describe_page(call.key()));
 }
 
 void Referee::check_status(const PageCall& call) const {

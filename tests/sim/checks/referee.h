@@ -33,6 +33,8 @@ class Referee {
   }
   /// The directory has said that `server` is safe to switch off.
   void called_safe(const Server& server) const;
+  /// A program has been told that `region` is dropped.
+  void dropped(const Region& region) { dropped_.try_emplace(region.id, pool_.world().now()); }
   /// A stored copy of the page has been damaged.
   void damage(PageKey key);
   /// Runs the checks that are too slow for every step.
@@ -42,6 +44,7 @@ class Referee {
 
  private:
   void check_deadline(const Client& client, const PageCall& call) const;
+  void check_served(const Client& client, const PageCall& call);
   void check_status(const PageCall& call) const;
   [[nodiscard]] bool may_be_corrupt(PageKey key) const;
 
@@ -57,6 +60,7 @@ class Referee {
   ScanCheck scans_{histories_};
   std::map<PageKey, std::vector<Time>> damage_;
   std::vector<uint64_t> fenced_;
+  std::map<uint32_t, Time> dropped_;
 };
 
 }  // namespace pagepool::sim

@@ -60,6 +60,11 @@ void Faults::strike(Fault fault, Computer& victim) {
     case Fault::kHandOver:
       if (DirectoryProcess* leader = pool_.leader()) leader->begin_stop();
       return;
+    case Fault::kPauseBehindSlowLink:
+      return pause_behind_slow_link();
+    case Fault::kDropOutOfReach:
+      admin_.create_region();
+      return world_.at(until(120ms), [this] { drop_out_of_reach(); });
     case Fault::kPauseThenCrash:
     case Fault::kTwoCrashes: {
       Computer& second = partner_of(victim);
@@ -214,9 +219,12 @@ void Faults::cut(Computer& one, const std::vector<Computer*>& others, Time end, 
 void Faults::split(Computer& victim) {
   std::vector<Computer*> inside{&victim, &random_.pick(programs_).client().computer()};
   if (random_.percent(40)) inside.push_back(&choose_victim());
+  partition(inside, until(draw_length()));
+}
+
+void Faults::partition(const std::vector<Computer*>& inside, Time end) {
   std::vector<Computer*> outside = computers();
   std::erase_if(outside, [&](Computer* computer) { return std::ranges::count(inside, computer) > 0; });
-  const Time end = until(draw_length());
   for (Computer* computer : inside) cut(*computer, outside, end, false);
   for (DirectoryProcess* directory : pool_.directories()) {
     if (std::ranges::count(inside, &directory->computer()) > 0 && random_.percent(70))

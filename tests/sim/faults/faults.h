@@ -24,9 +24,11 @@ enum class Fault : uint8_t {
   kFullTarget,
   kEtcdDown,
   kEtcdFalters,
-  kDirectoriesDown,  ///< All three, and etcd.
-  kHandOver,         ///< The leader is stopped in good order.
-  kPauseThenCrash,   ///< One server pauses, and a partner of it crashes.
+  kDirectoriesDown,      ///< All three, and etcd.
+  kHandOver,             ///< The leader is stopped in good order.
+  kPauseBehindSlowLink,  ///< A host is paused, while its kernel goes on sending its writes over a slow link.
+  kDropOutOfReach,  ///< A region is dropped while a host uses it at servers that the directory cannot reach.
+  kPauseThenCrash,  ///< One server pauses, and a partner of it crashes.
   kTwoCrashes,
 };
 inline constexpr uint32_t kFaultKinds = raw(Fault::kTwoCrashes) + 1;
@@ -61,11 +63,15 @@ class Faults {
   void pause(Computer& victim, Duration length, bool clock_stops);
   void freeze(Computer& victim, Time end);
   void split(Computer& victim);
+  /// Cuts `inside` off from every other computer.
+  void partition(const std::vector<Computer*>& inside, Time end);
   void cut_from_directories(Computer& victim, Time end);
   void harm_links(Fault fault, const Computer& victim);
   void flip_in_store(const Computer& victim);
   void fill_target();
   void stop_directories();
+  void pause_behind_slow_link();
+  void drop_out_of_reach();
 
   Pool& pool_;
   Referee& referee_;

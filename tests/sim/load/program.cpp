@@ -82,8 +82,11 @@ void Program::create_region(const std::string& name, uint64_t pages) {
 }
 
 void Program::drop_region(const std::string& name) {
-  client_->post(
-      [this, name] { client_->call(RegionVerb::kDrop, name, 0, [](const CallResult& /*result*/) {}); });
+  client_->post([this, name] {
+    client_->call(RegionVerb::kDrop, name, 0, [this](const CallResult& result) {
+      if (result.status == Status::ok) referee_.dropped(result.regions.at(0));
+    });
+  });
 }
 
 void Program::refresh() {

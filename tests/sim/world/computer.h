@@ -50,6 +50,10 @@ struct Computer {
   Time off_until{};  ///< Without power, nothing answers packets, not even with a reset.
   Time slow_until{};
   Duration slowness{};  ///< Until then, what it sends or receives may take this much longer.
+  Time throttled_until{};
+  Duration byte_time{};  ///< Until then, each byte that it sends waits its turn in the kernel, and takes this
+                         ///< long.
+  Time kernel_empties{};
 };
 
 }  // namespace pagepool::sim

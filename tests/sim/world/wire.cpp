@@ -37,7 +37,7 @@ void Wire::send(Socket& from, Parcel parcel) {
     world_.trace("== a bit flips in a frame on link {}", raw(from.peer->id));
     flip_bit(parcel.bytes, world_.random());
   }
-  parcel.due = world_.now() + delay(from);
+  parcel.due = departure(*from.computer, parcel.bytes.size()) + delay(from);
   from.in_flight.push_back(std::move(parcel));
   travel(from);
 }
@@ -80,6 +80,13 @@ void Wire::reset(Socket& socket) {
 void Wire::lose_suffix(Socket& from) {
   if (from.ended) return;
   from.in_flight.resize(world_.random().below(from.in_flight.size() + 1));
+}
+
+Time Wire::departure(Computer& from, size_t bytes) const {
+  if (world_.now() >= from.throttled_until) return world_.now();
+  const Time sent =
+      std::max(world_.now(), from.kernel_empties) + from.byte_time * static_cast<int64_t>(bytes);
+  return from.kernel_empties = std::min(sent, from.throttled_until);
 }
 
 Duration Wire::delay(const Socket& from) {

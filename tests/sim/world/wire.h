@@ -102,6 +102,8 @@ class Wire {
   void arrive(Socket& from);
   void take(Socket& to, std::list<Parcel>& source);
   void end(Socket& from);
+  /// When the kernel has sent `bytes` more. It goes on whether or not the process that gave them runs.
+  [[nodiscard]] Time departure(Computer& from, size_t bytes) const;
   [[nodiscard]] Duration delay(const Socket& from);
   [[nodiscard]] Time blocked_until(const Socket& from) const;
 

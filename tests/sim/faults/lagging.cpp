@@ -1,0 +1,51 @@
+// Faults that leave bytes or servers behind when a lease or a region ends.
+#include "faults/faults.h"
+
+namespace pagepool::sim {
+
+void Faults::pause_behind_slow_link() {
+  constexpr int kAccesses = 24;
+  const Duration lease = pool_.settings().host_lease;
+  Program& program = random_.pick(programs_);
+  Computer& computer = program.client().computer();
+  // Pages follow each other closely enough that a link need never be silent for a whole lease.
+  computer.byte_time = random_.spread(lease / 16, lease / 2) / static_cast<int64_t>(kPageSize);
+  computer.throttled_until = std::max(computer.throttled_until, until(2 * lease));
+  for (int access = 0; access < kAccesses; ++access) program.poke(kEverything);
+  const Duration length = lease / 2 + random_.up_to(lease);
+  world_.at(until(random_.spread(1ms, lease / 2)), [this, &computer, length] {
+    if (!ceased_ && !actors_on(computer).empty()) pause(computer, length, random_.percent(50));
+  });
+}
+
+void Faults::drop_out_of_reach() {
+  constexpr int kAccesses = 40;
+  const auto& regions = referee_.table().table().regions();
+  // The first region is never dropped.
+  if (ceased_ || regions.empty() || !regions.rbegin()->second.ready ||
+      regions.rbegin()->second.region.name == "r0")
+    return;
+  const Region region = regions.rbegin()->second.region;
+  const auto run = referee_.table().runs().slice(keys_of(region)).front();
+  const Node* primary = pool_.node(run.value.primary);
+  const Node* backup = pool_.node(run.value.backup);
+  if (primary == nullptr || backup == nullptr) return;
+
+  // There are always two programs, and they are on different computers.
+  const size_t chosen = random_.below(programs_.size());
+  Program& user = programs_.at(chosen);
+  Program& dropper = programs_.at((chosen + 1) % programs_.size());
+  std::vector<Computer*> inside{&user.client().computer(), &primary->computer()};
+  if (random_.percent(70)) inside.push_back(&backup->computer());
+  const Duration length = 4 * pool_.settings().silence;
+  partition(inside, until(length));
+  if (random_.percent(40)) {
+    world_.after(random_.up_to(length / 2), [this, backup] { strike(Fault::kKill, backup->computer()); });
+  }
+  world_.after(random_.spread(1ms, length / 2), [&dropper, region] { dropper.drop_region(region.name); });
+  for (int access = 0; access < kAccesses; ++access) {
+    world_.after(random_.up_to(length), [&user, range = run.range] { user.poke(range); });
+  }
+}
+
+}  // namespace pagepool::sim
