@@ -4,8 +4,8 @@ from collections.abc import Callable
 from functools import partial
 
 from tests.faults.harness.trial import Trial
-from tests.faults.scenarios import (checks, block_device, damage, directories, hosts, interfaces, leases, operations,
-                                    servers)
+from tests.faults.scenarios import (block_device, checks, damage, directories, hosts, interfaces, leases,
+                                    operations, servers)
 
 Scenario = Callable[[Trial], None]
 
