@@ -196,7 +196,7 @@ bool Host::receive(const Enrolled& enrolled, Instant now) {
 bool Host::receive(const Members& members, Instant now) {
   if (std::ranges::find(members.members, kNoNode, &Member::id) != members.members.end()) return false;
   directory_.on_told(members.position);
-  nodes_.update(id(), members, now);
+  nodes_.update(directory_.life(), id(), members, now);
   return true;
 }
 

@@ -18,7 +18,8 @@ using State = NodeLink::State;
 
 }  // namespace
 
-void NodeLinks::update(HostId host, const Members& members, Instant now) {
+void NodeLinks::update(LifeId life, HostId host, const Members& members, Instant now) {
+  life_ = life;
   host_ = host;
   absl::btree_set<NodeId> gone;
   if (members.complete) {
@@ -37,8 +38,9 @@ void NodeLinks::update(HostId host, const Members& members, Instant now) {
 }
 
 void NodeLinks::add(const Member& member, Instant now) {
-  const auto [entry, added] =
-      links_.try_emplace(member.id, NodeLink{.node = member.id, .address = member.address, .due = now});
+  const auto [entry, added] = links_.try_emplace(
+      member.id,
+      NodeLink{.node = member.id, .address = member.address, .process = member.process, .due = now});
   if (!added) return;
   by_node_.emplace(member.id, &entry->second);
   wake_ = now;
@@ -55,7 +57,7 @@ void NodeLinks::dial(NodeLink& link, Instant now) {
   link.state = State::kDialled;
   by_link_.emplace(link.id, &link);
   ask(link, now);
-  network_.send(link.id, HostHello{host_, link.node, order_, clock_});
+  network_.send(link.id, HostHello{host_, link.node, order_, clock_, life_, link.process});
 }
 
 void NodeLinks::close(NodeLink& link) {
@@ -63,7 +65,10 @@ void NodeLinks::close(NodeLink& link) {
   if (link.state == State::kUnvouched) --unvouched_;
   network_.close(link.id);
   by_link_.erase(link.id);
-  link = {.node = link.node, .address = std::move(link.address), .failures = link.failures};
+  link = {.node = link.node,
+          .address = std::move(link.address),
+          .process = link.process,
+          .failures = link.failures};
   changed_ = true;
 }
 

@@ -32,6 +32,7 @@ struct NodeLink {
 
   NodeId node{};
   Address address;
+  uint64_t process = 0;
   LinkId id{};
   State state = State::kDown;
   uint32_t failures = 0;  ///< Since a Renew was last answered.
@@ -62,7 +63,7 @@ class NodeLinks {
   [[nodiscard]] NodeLink* find(NodeId node) const { return find_in(by_node_, node); }
   [[nodiscard]] NodeLink* find(LinkId link) const { return find_in(by_link_, link); }
 
-  void update(HostId host, const Members& members, Instant now);
+  void update(LifeId life, HostId host, const Members& members, Instant now);
   [[nodiscard]] bool on_welcome(NodeLink& link, const HostWelcome& welcome, Instant now);
   [[nodiscard]] bool on_renewed(NodeLink& link, const Renewed& renewed, Instant now);
   void on_write_sent(NodeLink& link, Instant now);
@@ -104,6 +105,7 @@ class NodeLinks {
   ClockId clock_;
   Lease& lease_;
   const WriteOrder& writes_;
+  LifeId life_{};
   HostId host_{};
   std::map<NodeId, NodeLink> links_;
   absl::flat_hash_map<NodeId, NodeLink*> by_node_;  ///< Never iterated.

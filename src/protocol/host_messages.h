@@ -17,6 +17,8 @@ struct HostHello {
   NodeId node{};            ///< Whom the host means to reach. Any other node closes the link.
   uint64_t generation = 0;  ///< Higher for each link that this host dials.
   ClockId clock{};
+  LifeId life{};         ///< The life that handed out both ids.
+  uint64_t process = 0;  ///< From the Member that `node` names.
 };
 
 enum class Standing : uint8_t {

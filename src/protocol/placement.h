@@ -83,6 +83,8 @@ struct Member {
   Address address;
   bool evicted = false;
   NodeId heir{};  ///< Once evicted, the node that the same shard rejoined as, which keeps this one's copies.
+  /// Join::process. A restored etcd hands out `id` again, but not this. The table has it in the NodeRecord.
+  uint64_t process = 0;
 };
 
 /// Tells which hosts are retired, in space proportional to the number that are not.

@@ -153,7 +153,9 @@ TEST_F(Balancing, APageMovedByHandIsLeftAloneForTenMinutes) {
     if (before["primary"] != name && before["backup"] != name) move["to"] = name;
   }
   run_until([&] { return admin(move)["done"] == true; });
-  const auto primary = [&] { return name_of(table().runs().find(page_key(1, 7))->value.primary); };
+  const auto primary = [&] {
+    return name_of(table().runs().find(page_key(table().totals().newest_region, 7))->value.primary);
+  };
   kill_leader();
   run_for(590s);
   EXPECT_EQ(primary(), move["to"]);

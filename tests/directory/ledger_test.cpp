@@ -174,7 +174,9 @@ TEST_F(Ledgers, ANewLeaderDropsAHalfMadeRegion) {
   kill_leader();
   EXPECT_EQ(leader().network.noted("half_made_region_dropped"), 1);
   EXPECT_TRUE(table().runs().empty());
-  EXPECT_EQ(create("r", 64).regions.at(0).id, 2);
+  const uint32_t dropped = table().totals().newest_region;
+  EXPECT_NE(dropped, 0);
+  EXPECT_GT(create("r", 64).regions.at(0).id, dropped);
   expect_views_agree();
 }
 
@@ -224,6 +226,7 @@ TEST_F(Ledgers, OpensWhatVersionOneStored) {
   ASSERT_GT(decode_head(etcd.keys[head_key]).value_or(Head{}).snapshot.chunks, 0);
   add_directory();
   run_until([&] { return find_leader() != nullptr; });
+  EXPECT_NE(table().life(), LifeId{});
   EXPECT_EQ(table().region_named("kmers")->pages, 8);
   EXPECT_EQ(table().region_named("later")->pages, 4);
   EXPECT_EQ(table().region_named("dropped"), nullptr);

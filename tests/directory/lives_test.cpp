@@ -75,6 +75,16 @@ TEST_F(Lives, AnOldServerNeitherJoinsNorHaltsAPoolThatHasBegun) {
   EXPECT_EQ(evictions(), 0);
 }
 
+TEST_F(Lives, ARegionsIdIsNotUsedAgainByAnotherHistory) {
+  std::set<uint32_t> ids{create("first", 8).regions.at(0).id};
+  const MemoryStore copy = etcd;
+  ids.insert(create("r", 8).regions.at(0).id);
+  for (const MemoryStore& contents : {copy, MemoryStore{}}) {
+    start_again(contents);
+    EXPECT_TRUE(ids.insert(create("r", 8).regions.at(0).id).second);
+  }
+}
+
 TEST_F(Lives, ADeposedLeaderDisownsNobody) {
   FakeProcess& old = leader();
   const LinkId link = old.connect(Role::kHost, now);

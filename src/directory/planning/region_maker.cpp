@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kExtentsPerNode = 16;
 constexpr uint64_t kMostExtentPages = 1U << 18U;
 constexpr int kRunsPerTurn = 512;
+constexpr uint32_t kLaterSkipDivisor = 4096;
 
 int64_t primary_surplus(const NodeEntry& node) {
   return static_cast<int64_t>(2 * node.usage.planned_primaries()) -
@@ -16,13 +17,21 @@ int64_t primary_surplus(const NodeEntry& node) {
 
 }  // namespace
 
-RegionMaker::RegionMaker(Term& term, Chooser& chooser, const std::string& name, uint64_t pages, Caller caller)
+uint32_t next_region_id(const Table& table, bool first_of_term) {
+  const uint32_t next = table.totals().newest_region + 1;
+  if (!first_of_term) return next;
+  // Only the very first skip can be long, or a pool with many leaders would run out of ids.
+  const uint32_t longest = (kMaxRegionId - next) / (next == 1 ? 2 : kLaterSkipDivisor);
+  return next + static_cast<uint32_t>((table.position().term >> 1U) % (longest + 1));
+}
+
+RegionMaker::RegionMaker(Term& term, Chooser& chooser, Region region, Caller caller)
     : term_(term), chooser_(chooser), caller_(caller) {
   uint64_t nodes = 0;
   for (const ServerEntry* server : chooser_.ready_servers())
     nodes += server->is_draining() ? 0 : server->members.size();
-  const uint64_t share = pages / (kExtentsPerNode * std::max<uint64_t>(nodes, 1));
-  record_.region = {term_.table.totals().newest_region + 1, pages, name};
+  const uint64_t share = region.pages / (kExtentsPerNode * std::max<uint64_t>(nodes, 1));
+  record_.region = std::move(region);
   record_.extent_pages = std::clamp<uint64_t>(std::bit_floor(share), 1, kMostExtentPages);
   next_ = keys_of(record_.region).first;
   term_.record(record_);

@@ -139,7 +139,8 @@ bool RegionDesk::begin_create(const Call& call) {
   } else if (const auto shortfall = find_shortfall(table, servers, request.pages)) {
     refuse(call, Status::no_space, fmt::format("the region does not fit: {}", shortfall->explanation));
   } else {
-    maker_.emplace(term_, chooser_, request.name, request.pages, call.caller);
+    const uint32_t id = next_region_id(table, !std::exchange(has_created_, true));
+    maker_.emplace(term_, chooser_, Region{id, request.pages, request.name}, call.caller);
   }
   return true;
 }

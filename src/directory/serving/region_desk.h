@@ -49,6 +49,7 @@ class RegionDesk {
   Chooser& chooser_;
   std::deque<Call> changes_;
   std::optional<RegionMaker> maker_;    ///< For the first of changes_.
+  bool has_created_ = false;            ///< In this term.
   std::optional<RegionCloser> closer_;  ///< Likewise.
   std::deque<Layout> layouts_;
   std::deque<std::pair<Instant, LinkId>> recently_sent_;

@@ -30,7 +30,7 @@ void Term::put_run(Range range, Placement placement) {
 
 void Term::put_node(const NodeRecord& record) {
   check_node_change(table, record);
-  views.on_member(record.member);
+  views.on_member(record);
   log_.record(record);
   ++node_changes_;
 }

@@ -3,6 +3,17 @@
 #include <absl/container/inlined_vector.h>
 
 namespace pagepool::directory {
+namespace {
+
+Member member_of(const NodeRecord& record) {
+  Member member = record.member;
+  member.process = record.process;
+  return member;
+}
+
+}  // namespace
+
+void Views::on_member(const NodeRecord& record) { common_.members.push_back(member_of(record)); }
 
 NodeId Views::reader_of(NodeId named) const {
   const Member& member = table_.node(named).record.member;
@@ -58,7 +69,7 @@ void Views::send_complete(NodeId node) {
   View view{.complete = true};
   RangeSet concerns;
   for (const auto& [id, listed] : table_.nodes()) {
-    view.members.push_back(listed.record.member);
+    view.members.push_back(member_of(listed.record));
     if (reader_of(id) != node) continue;
     listed.runs.for_each(kEverything, [&](Range range, std::monostate in) { concerns.assign(range, in); });
   }
@@ -76,7 +87,7 @@ void Views::subscribe(LinkId host_link) {
   flush();
   Members members{.complete = true, .position = table_.position()};
   for (const auto& [id, node] : table_.nodes()) {
-    if (!node.evicted()) members.members.push_back(node.record.member);
+    if (!node.evicted()) members.members.push_back(member_of(node.record));
   }
   outbox_.send(host_link, members);
   host_links_.insert(host_link);

@@ -13,7 +13,7 @@ class Views {
 
   /// Called before the table takes the change.
   void on_run(const Run& run);
-  void on_member(const Member& member) { common_.members.push_back(member); }
+  void on_member(const NodeRecord& record);
   void on_forgotten(NodeId node) { common_.forgotten.push_back(node); }
   /// Nodes refuse a host that they have not heard of, so they are told before it gets their addresses.
   void on_enrolled(HostId host) { common_.newest_host = host; }

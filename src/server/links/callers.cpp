@@ -1,6 +1,18 @@
 #include "server/links/callers.h"
 
 namespace pagepool {
+namespace {
+
+/// Whether the ids in a hello come from this node's history. If not, they only look like the ones it knows.
+bool shares_history(const NodeContext& context, LifeId life, uint64_t process) {
+  const LocalTable& table = context.table;
+  const auto self = table.members.find(context.self);
+  const bool shares = life == table.life && self != table.members.end() && process == self->second.process;
+  if (!shares) context.network.note("foreign_hello_refused");
+  return shares;
+}
+
+}  // namespace
 
 Callers::~Callers() {
   for (const auto& [link, caller] : callers_) context_.network.close(link);
@@ -25,7 +37,7 @@ bool Callers::hand_over(LinkId link, const HostHello& hello) {
   // A new host that is ahead of this node's View dials again.
   const bool issued = hello.host <= context_.table.newest_host;
   if (!issued) context_.network.note("unknown_host_refused");
-  if (issued) return callers_.erase(link) != 0;
+  if (shares_history(context_, hello.life, hello.process) && issued) return callers_.erase(link) != 0;
   close(link);
   return false;
 }

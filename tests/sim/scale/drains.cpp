@@ -47,7 +47,8 @@ class DrainStudy {
     large_.table().runs().for_each(kEverything, [&](Range range, const Placement& placement) {
       for (uint32_t index = 0; index < kDrains; ++index) {
         if (!placement.has_copy_on(large_.pool.nodes()[index].id())) continue;
-        extents_.at(region_of(range.first) - 1).push_back(range.first);
+        const auto region = std::ranges::find(large_.regions, region_of(range.first), &Region::id);
+        extents_.at(static_cast<size_t>(region - large_.regions.begin())).push_back(range.first);
         return;
       }
     });
