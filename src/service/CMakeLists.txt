@@ -1,7 +1,7 @@
 find_package(prometheus-cpp REQUIRED)
 
 pagepool_layer(service pagepool_runtime pagepool_server pagepool_directory PkgConfig::httplib OpenSSL::SSL
-               nlohmann_json::nlohmann_json prometheus-cpp::core)
+               Boost::headers nlohmann_json::nlohmann_json prometheus-cpp::core)
 
 # The dashboard's files are compiled in, so that the binary is all there is to install.
 foreach(kind html css js)

@@ -1,63 +1,196 @@
 #include "service/http/http_server.h"
 
-#include <httplib.h>
+#include <fcntl.h>
 
-#include "runtime/system.h"
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <optional>
+#include <thread>
+
+#include "runtime/links/sockets.h"
+#include "runtime/links/strangers.h"
 
 namespace pagepool {
 namespace {
 
-std::unique_ptr<httplib::Server> make_server(const TlsSetup& tls) {
-  if (!tls) return std::make_unique<httplib::Server>();
-  return std::make_unique<httplib::SSLServer>([tls](SSL_CTX& context) {
-    tls(context);
-    return true;
-  });
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::ip::tcp;
+using beast::error_code;
+
+/// For the whole of a request, TLS included, and again for the whole of its reply.
+constexpr Duration kClientTime = 5s;
+constexpr Duration kAcceptPause = 50ms;
+
+using SharedReply = std::shared_ptr<const HttpReply>;
+
+SharedReply refusal(int status, std::string text) {
+  return std::make_shared<HttpReply>(HttpReply{.status = status, .body = std::move(text) + "\n"});
 }
 
-HttpReply answer(const HttpPages& pages, const httplib::Request& request) {
-  if (request.method != "GET" && request.method != "HEAD") return {.status = 405, .body = "read only\n"};
-  const auto page = pages.find(request.path);
-  if (page == pages.end()) return {.status = 404, .body = "no such page\n"};
-  try {
-    return page->second();
-  } catch (const std::exception& problem) {
-    return {.status = 503, .body = std::string(problem.what()) + "\n"};
+/// One request and its reply. Each pending operation keeps it alive.
+struct Connection {
+  Connection(LinkId id, tcp::socket socket) : id(id), plain(std::move(socket)) {
+    request.header_limit(HttpServer::kMostRequestBytes);
+    request.body_limit(HttpServer::kMostRequestBytes);
   }
-}
+
+  template <typename Use>
+  void with_stream(Use use) {
+    secure ? use(*secure) : use(plain);
+  }
+
+  LinkId id;
+  beast::tcp_stream plain;
+  std::optional<asio::ssl::stream<beast::tcp_stream&>> secure;
+  beast::flat_buffer input{2 * HttpServer::kMostRequestBytes};
+  http::request_parser<http::string_body> request;
+  std::string awaited_page;  ///< Until the making of that page begins.
+  http::response<http::span_body<const char>> response;
+};
+
+using SharedConnection = std::shared_ptr<Connection>;
 
 }  // namespace
 
-HttpServer::HttpServer(const Address& address, HttpPages pages, const TlsSetup& tls)
-    : server_(make_server(tls)) {
-  // The library's default is SO_REUSEPORT, under which a second process shares the port without an error.
-  server_->set_socket_options([](int socket) {
-    const int yes = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
-  });
-  server_->set_tcp_nodelay(true);
-  // An open connection holds one of the few threads.
-  server_->new_task_queue = [] { return new httplib::ThreadPool(2); };
-  server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_read_timeout(1s).set_write_timeout(1s);
-  server_->set_pre_routing_handler(
-      [pages = std::move(pages)](const auto& request, httplib::Response& response) {
-        const HttpReply reply = answer(pages, request);
-        response.status = reply.status;
-        response.set_content(reply.body, reply.type);
-        response.set_header("Cache-Control", "no-store");
-        response.set_header("X-Content-Type-Options", "nosniff");
-        return httplib::Server::HandlerResponse::Handled;
-      });
-  if (!server_->bind_to_port(address.host, address.port))
-    throw_errno("cannot listen on " + format_address(address));
-  listener_ = std::thread([this] { server_->listen_after_bind(); });
-  // Until then, stop() would do nothing.
-  while (!server_->is_running()) std::this_thread::yield();
-}
+/// All but the pages' own functions run on `thread_`.
+class HttpServer::Service {
+ public:
+  Service(const Address& address, HttpPages pages, const TlsSetup& tls) : pages_(std::move(pages)) {
+    if (tls) tls(*tls_.emplace(asio::ssl::context::tls_server).native_handle());
+    // Asio needs the family only to open a socket.
+    listener_.assign(tcp::v6(), fcntl(listen_on(address).get(), F_DUPFD_CLOEXEC, 0));
+    accept();
+    thread_ = std::thread([this] { events_.run(); });
+  }
 
-HttpServer::~HttpServer() {
-  server_->stop();
-  listener_.join();
-}
+  ~Service() {
+    events_.stop();
+    thread_.join();
+  }
+
+ private:
+  void accept() {
+    listener_.async_accept([this](error_code error, tcp::socket socket) {
+      if (error) {
+        // Out of descriptors, the listener stays readable.
+        pause_.expires_after(kAcceptPause);
+        return pause_.async_wait([this](error_code /*cancelled*/) { accept(); });
+      }
+      const tcp::endpoint peer = socket.remote_endpoint(error);
+      if (!error) admit(std::move(socket), peer.address().to_string());
+      accept();
+    });
+  }
+
+  void admit(tcp::socket socket, const std::string& source) {
+    if (strangers_.size() == kMostConnections) close(*connections_.at(strangers_.first_to_drop()));
+    const auto client = std::make_shared<Connection>(LinkId{++accepted_}, std::move(socket));
+    connections_[client->id] = client;
+    strangers_.add(client->id, source, kNever);
+    client->plain.expires_after(kClientTime);
+    if (!tls_) return read(client);
+    client->secure.emplace(client->plain, *tls_)
+        .async_handshake(asio::ssl::stream_base::server,
+                         [this, client](error_code error) { error ? close(*client) : read(client); });
+  }
+
+  void close(Connection& client) {
+    client.plain.close();
+    strangers_.remove(client.id);
+    connections_.erase(LinkId{client.id});
+  }
+
+  void read(const SharedConnection& client) {
+    client->with_stream([&](auto& stream) {
+      http::async_read(stream, client->input, client->request,
+                       [this, client](error_code error, size_t /*bytes*/) { route(client, error); });
+    });
+  }
+
+  void route(const SharedConnection& client, error_code error) {
+    const http::verb method = client->request.get().method();
+    if (error == http::error::header_limit) return reply(client, refusal(431, "the request is too long"));
+    if (method != http::verb::get && method != http::verb::head && client->request.is_header_done()) {
+      return reply(client, refusal(405, "read only"));
+    }
+    // If the client has gone or is out of time, this fails and closes.
+    if (error) return reply(client, refusal(400, error.message()));
+    const auto target = client->request.get().target();
+    const std::string path(target.substr(0, target.find('?')));
+    if (!pages_.contains(path)) return reply(client, refusal(404, "no such page"));
+    client->awaited_page = path;
+    make_page(path);
+  }
+
+  /// Whoever asks while the page is being made waits for the next one, which is then no older than the
+  /// request.
+  void make_page(const std::string& path) {
+    if (being_made_.contains(path)) return;
+    std::vector<LinkId> batch;
+    for (const auto& [id, client] : connections_) {
+      if (client->awaited_page != path) continue;
+      client->awaited_page.clear();
+      batch.push_back(id);
+    }
+    if (batch.empty()) return;
+    being_made_.insert(path);
+    asio::post(makers_, [this, path, batch] {
+      asio::post(events_, [this, path, batch, page = run_page(path)] {
+        for (const LinkId id : batch) {
+          if (connections_.contains(id)) reply(connections_.at(id), page);
+        }
+        being_made_.erase(path);
+        make_page(path);
+      });
+    });
+  }
+
+  [[nodiscard]] SharedReply run_page(const std::string& path) const {
+    try {
+      return std::make_shared<HttpReply>(pages_.at(path)());
+    } catch (const std::exception& problem) {
+      return refusal(503, problem.what());
+    }
+  }
+
+  void reply(const SharedConnection& client, const SharedReply& page) {
+    auto& response = client->response;
+    response.result(page->status);
+    response.keep_alive(false);
+    response.set(http::field::content_type, page->type);
+    response.set(http::field::cache_control, "no-store");
+    response.set("X-Content-Type-Options", "nosniff");
+    response.content_length(page->body.size());
+    if (client->request.get().method() != http::verb::head) {
+      response.body() = {page->body.data(), page->body.size()};
+    }
+    client->plain.expires_after(kClientTime);
+    client->with_stream([&](auto& stream) {
+      http::async_write(stream, response,
+                        [this, client, page](error_code /*error*/, size_t /*bytes*/) { close(*client); });
+    });
+  }
+
+  const HttpPages pages_;
+  std::optional<asio::ssl::context> tls_;
+  asio::io_context events_;
+  tcp::acceptor listener_{events_};
+  asio::steady_timer pause_{events_};
+  uint64_t accepted_ = 0;
+  std::map<LinkId, SharedConnection> connections_;
+  Strangers strangers_;
+  std::set<std::string> being_made_;
+  asio::thread_pool makers_{std::max<size_t>(pages_.size(), 1)};
+  std::thread thread_;
+};
+
+HttpServer::HttpServer(const Address& address, HttpPages pages, const TlsSetup& tls)
+    : service_(std::make_unique<Service>(address, std::move(pages), tls)) {}
+
+HttpServer::~HttpServer() = default;
 
 }  // namespace pagepool
