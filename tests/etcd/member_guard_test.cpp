@@ -36,6 +36,11 @@ class MemberGuard : public EtcdTrio {
     EXPECT_EQ(get("key"), "new");
   }
 
+  void overwrite(size_t member, const std::string& file, std::streamoff offset, size_t size) const {
+    std::fstream stream(voter(member) / file, std::ios::in | std::ios::out);
+    ASSERT_TRUE(stream.seekp(offset) << std::string(size, 'x'));
+  }
+
   [[nodiscard]] std::filesystem::path voter(size_t member) const { return MemberFolders(disk(member)).voter; }
 };
 
@@ -78,6 +83,48 @@ TEST_F(MemberGuard, WithoutTheGuardAnOldDiskLosesTheCommit) {
   const Child old = unguarded(1);
   const Child lagging = unguarded(2);
   EXPECT_EQ(get("key"), "old");
+}
+
+TEST_F(MemberGuard, ADamagedDatabaseBesideTheNewestLogDoesNotStopAColdStart) {
+  commit_behind_the_back_of_member_2();
+  overwrite(1, "member/snap/db", 0, 8192);
+  expect_the_commit_to_survive();
+  EXPECT_TRUE(says(1, "etcd cannot start from"));
+}
+
+TEST_F(MemberGuard, ADamagedEndOfTheNewestLogDoesNotStopAColdStart) {
+  commit_behind_the_back_of_member_2();
+  const std::string segment = "member/wal/0000000000000000-0000000000000000.wal";
+  const size_t end = file_contents(voter(1) / segment).find_last_not_of('\0');
+  overwrite(1, segment, static_cast<std::streamoff>(end), 64);
+  expect_the_commit_to_survive();
+}
+
+TEST_F(MemberGuard, ADamagedDiskIsNotOutvotedByTwoThatLackItsCommits) {
+  save_disk(0);
+  kill(2);
+  for (const char* value : {"first", "second", "third"}) put("key", value);
+  kill(0);
+  kill(1);
+  restore_disk(0);
+  overwrite(1, "member/snap/db", 0, 8192);
+  for (size_t member = 0; member < 3; ++member) start(member);
+  for (size_t member = 0; member < 3; ++member) EXPECT_TRUE(says(member, "only the damaged disk of d1"));
+}
+
+TEST_F(MemberGuard, AGoodDiskIsNotBlamedForAnEtcdThatCannotRun) {
+  commit_behind_the_back_of_member_2();
+  restore_disk(1);
+  write_text(folder() / "etcd", "#!/bin/sh\nexit 1\n");
+  permissions(folder() / "etcd", std::filesystem::perms::owner_all);
+  Words words{"sh", "-c", R"(PATH="$0:$PATH" exec "$@")", folder()};
+  std::ranges::copy(start_command(0), std::back_inserter(words));
+  {
+    const Child member(words);
+    ASSERT_TRUE(eventually([&] { return member.err().find("waiting for d1") != std::string::npos; }));
+    EXPECT_THAT(member.err(), testing::Not(HasSubstr("cannot start from")));
+  }
+  expect_the_commit_to_survive();
 }
 
 TEST_F(MemberGuard, AnOldDiskDoesNotJoinALaggingMemberThatStillRuns) {
@@ -156,14 +203,14 @@ TEST_F(MemberGuard, ALogEndsWhereEtcdSaysAndBeforeATornEntry) {
   ASSERT_TRUE(all_serve());
   const auto status = gateway(0).post("/v3/maintenance/status", nlohmann::json::object()).value();
   kill(0);
-  const LogEnd end = read_log_end(voter(0));
+  const LogEnd end = read_stored_log(voter(0)).end;
   EXPECT_EQ(std::to_string(end.term), status.at("raftTerm"));
   EXPECT_EQ(std::to_string(end.index), status.at("raftIndex"));
 
   const auto segment = voter(0) / "member/wal/0000000000000000-0000000000000000.wal";
   const auto torn = static_cast<std::streamoff>(file_contents(segment).find("the last value"));
   std::fstream(segment, std::ios::in | std::ios::out).seekp(torn).put('\0');
-  EXPECT_LT(read_log_end(voter(0)).index, end.index);
+  EXPECT_LT(read_stored_log(voter(0)).end.index, end.index);
 }
 
 TEST_F(MemberGuard, OldRevisionsAreCompactedAway) {

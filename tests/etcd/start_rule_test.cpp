@@ -22,9 +22,12 @@ struct Restart {
   std::array<LogEnd, 3> disks;
   LogEnd committed;
   std::optional<size_t> running;
+  std::optional<size_t> damaged;  ///< etcd exits if it is started from this disk.
+  uint64_t surely_committed = 0;  ///< The most that a disk can know to be committed.
 };
 
-/// Every choice of true logs, of one disk that went back, and of one other member that kept running.
+/// Every choice of true logs, of one disk that went back or is damaged too, and of one other member that kept
+/// running.
 std::vector<Restart> every_restart() {
   std::vector<Restart> all;
   for (size_t choice = 0; choice < 64; ++choice) {
@@ -38,11 +41,18 @@ std::vector<Restart> every_restart() {
         for (const std::optional<size_t> running :
              {std::optional<size_t>(), {(bad + 1) % 3}, {(bad + 2) % 3}}) {
           all.push_back({disks, sorted[1], running});
+          all.push_back({disks, sorted[1], running, bad, std::min(sorted[1].index, sorted[2].index)});
         }
       }
     }
   }
   return all;
+}
+
+MemberSighting after_checking(const Restart& restart, size_t member, const std::string& name) {
+  const LogEnd log = restart.disks.at(member);
+  if (member != restart.damaged) return {name, kWaiting, log};
+  return {name, kDamaged, {}, std::min(log.index, restart.surely_committed)};
 }
 
 /// Lets members arrive in `order` and act as soon as they may. True if a quorum forms, and every quorum of
@@ -52,7 +62,7 @@ bool comes_back_whole(const Restart& restart, const std::array<size_t, 3>& order
   if (restart.running) seen.at(*restart.running).state = kRunning;
   for (const size_t arriving : order) {
     if (seen.at(arriving).state == kAbsent)
-      seen.at(arriving) = {seen.at(arriving).name, kWaiting, restart.disks.at(arriving)};
+      seen.at(arriving) = after_checking(restart, arriving, seen.at(arriving).name);
     for (const size_t self : order) {
       if (seen.at(self).state == kWaiting && rule(seen, self).action == kResume)
         seen.at(self) = {seen.at(self).name, kRunning};
@@ -94,9 +104,24 @@ TEST(StartRule, AQuorumOfOthersMeansRejoiningWhateverTheDiskHolds) {
   EXPECT_EQ(next_start_step(seen, 0).action, kRejoin);
 }
 
+TEST(StartRule, NobodyStartsUntilEveryDiskIsChecked) {
+  const Trio seen{{{"d0", kWaiting, {2, 8}}, {"d1", kWaiting, {2, 8}}, {"d2", kChecking, {1, 5}}}};
+  EXPECT_EQ(next_start_step(seen, 0).action, kWait);
+  EXPECT_EQ(next_start_step(seen, 2).action, kCheckDisk);
+}
+
+TEST(StartRule, ADamagedMemberNeverStartsFromItsDisk) {
+  const Trio seen{{{"d0", kRunning}, {"d1", kWaiting, {1, 5}}, {"d2", kDamaged, {}, 9}}};
+  EXPECT_EQ(next_start_step(seen, 2).action, kWait);
+  EXPECT_EQ(next_start_step(seen, 1).action, kResume);
+}
+
 TEST(StartRule, TwoEmptyDisksNeverMakeANewClusterBesideAnOldOne) {
-  for (const MemberSighting& old :
-       {MemberSighting{"d2", kRunning}, {"d2", kWaiting, {1, 5}}, {"d2", kAbsent}}) {
+  for (const MemberSighting& old : {MemberSighting{"d2", kRunning},
+                                    {"d2", kWaiting, {1, 5}},
+                                    {"d2", kAbsent},
+                                    {"d2", kChecking},
+                                    {"d2", kDamaged}}) {
     const Trio seen{{{"d0", kWaiting}, {"d1", kWaiting}, old}};
     EXPECT_EQ(next_start_step(seen, 0).action, kWait);
   }

@@ -14,7 +14,7 @@
 namespace pagepool {
 namespace {
 
-enum RecordType : uint64_t { kEntry = 2, kChecksum = 4, kSnapshot = 5 };
+enum RecordType : uint64_t { kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
 
 /// As much of a protobuf message as the log's need: numbers in fields 1 to 3, and one field of bytes.
 struct Fields {
@@ -61,7 +61,7 @@ std::optional<std::string> next_record(std::istream& file) {
   return record;
 }
 
-void scan(const std::filesystem::path& path, LogEnd& end) {
+void scan(const std::filesystem::path& path, StoredLog& log) {
   std::ifstream file(path, std::ios::binary);
   if (!file) throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
   uint32_t checksum = 0;
@@ -72,14 +72,15 @@ void scan(const std::filesystem::path& path, LogEnd& end) {
     checksum = type == kChecksum ? stored : crc32c(std::as_bytes(std::span(record.bytes)), checksum);
     if (checksum != stored) return;  // A torn write, which etcd will cut off too.
     const Fields data = parse(record.bytes);
-    if (type == kEntry) end = {.term = data.number[2], .index = data.number[3]};
-    if (type == kSnapshot) end = std::max(end, {.term = data.number[2], .index = data.number[1]});
+    if (type == kState) log.committed = data.number[3];
+    if (type == kEntry) log.end = {.term = data.number[2], .index = data.number[3]};
+    if (type == kSnapshot) log.end = std::max(log.end, {.term = data.number[2], .index = data.number[1]});
   }
 }
 
 }  // namespace
 
-LogEnd read_log_end(const std::filesystem::path& data_dir) {
+StoredLog read_stored_log(const std::filesystem::path& data_dir) {
   const auto folder = data_dir / "member" / "wal";
   if (!std::filesystem::exists(folder)) return {};
   std::set<std::filesystem::path> segments;
@@ -88,9 +89,9 @@ LogEnd read_log_end(const std::filesystem::path& data_dir) {
   }
   // The newest segment may have no entry yet.
   while (segments.size() > 2) segments.erase(segments.begin());
-  LogEnd end;
-  for (const auto& segment : segments) scan(segment, end);
-  return end;
+  StoredLog log;
+  for (const auto& segment : segments) scan(segment, log);
+  return log;
 }
 
 }  // namespace pagepool

@@ -15,7 +15,12 @@ struct LogEnd {
   auto operator<=>(const LogEnd&) const = default;
 };
 
+struct StoredLog {
+  LogEnd end;
+  uint64_t committed = 0;  ///< The index up to which this disk knows entries to be committed.
+};
+
 /// Reads the write-ahead log of a stopped etcd member. etcd has no way to tell this without voting.
-[[nodiscard]] LogEnd read_log_end(const std::filesystem::path& data_dir);
+[[nodiscard]] StoredLog read_stored_log(const std::filesystem::path& data_dir);
 
 }  // namespace pagepool

@@ -8,6 +8,7 @@
 
 #include "pagepool/pagepool.hpp"
 #include "runtime/links/sockets.h"
+#include "service/etcd/disk_check.h"
 #include "service/etcd/member_process.h"
 #include "service/etcd/rejoin.h"
 #include "service/etcd/start_rule.h"
@@ -42,7 +43,8 @@ class Guard {
       const auto self = std::ranges::find(cluster_.members, own_.name, &DirectoryEntry::name);
       const StartStep step = next_start_step(survey(), self - cluster_.members.begin());
       if (std::exchange(said, step.reason) != step.reason) cluster_.log(step.reason);
-      if (step.action == Action::kOfferToFound) founding_ = true;
+      if (step.action == Action::kCheckDisk) check_disk();
+      if (step.action == Action::kOfferToFound) state_ = State::kFounding;
       if (step.action == Action::kFound) std::filesystem::remove_all(folders_.voter);
       if (step.action == Action::kFound || step.action == Action::kResume) return;
       if (step.action == Action::kRejoin && rejoin()) return;
@@ -50,13 +52,14 @@ class Guard {
   }
 
   void check_may_start_alone() {
-    if (own_log().empty()) throw Error(Status::invalid, "there is no etcd log in " + folders_.voter.string());
+    if (own_log().end.empty())
+      throw Error(Status::invalid, "there is no etcd log in " + folders_.voter.string());
     for (const MemberSighting& member : survey()) {
       if (member.state == State::kRunning || member.state == State::kServing) {
         throw Error(Status::invalid,
                     fmt::format("{} is running: stop it first, or leave out --alone", member.name));
       }
-      if (member.log > own_log()) {
+      if (member.log > own_log().end) {
         throw Error(Status::invalid, fmt::format("{} has a newer log: use --alone there", member.name));
       }
     }
@@ -64,19 +67,45 @@ class Guard {
 
  private:
   /// Not read until the port has shown that etcd is not running here.
-  LogEnd own_log() {
+  StoredLog own_log() {
     const std::scoped_lock lock(mutex_);
-    if (!log_) log_ = read_log_end(folders_.voter);
+    if (!log_) log_ = read_stored_log(folders_.voter);
     return *log_;
   }
 
+  void check_disk() {
+    const bool damaged = !own_log().end.empty() && is_disk_damaged(cluster_, own_);
+    if (damaged) cluster_.log("etcd cannot start from " + folders_.voter.string());
+    state_ = damaged ? State::kDamaged : State::kWaiting;
+  }
+
+  MemberSighting own_sighting() {
+    const State state = state_;
+    if (state == State::kDamaged) return {own_.name, state, {}, own_log().committed};
+    return {own_.name, state, own_log().end};
+  }
+
   HttpReply describe() {
-    const LogEnd log = own_log();
-    return {.body = nlohmann::json{{"name", own_.name},
-                                   {"term", log.term},
-                                   {"index", log.index},
-                                   {"founding", founding_.load()}}
+    const MemberSighting own = own_sighting();
+    return {.body = nlohmann::json{{"name", own.name},
+                                   {"term", own.log.term},
+                                   {"index", own.log.index},
+                                   {"committed", own.committed},
+                                   {"checking", own.state == State::kChecking},
+                                   {"damaged", own.state == State::kDamaged},
+                                   {"founding", own.state == State::kFounding}}
                         .dump()};
+  }
+
+  static MemberSighting sighting_in(const nlohmann::json& described) {
+    State state = State::kWaiting;
+    if (described.value("checking", false)) state = State::kChecking;
+    if (described.value("damaged", false)) state = State::kDamaged;
+    if (described.value("founding", false)) state = State::kFounding;
+    return {described.at("name"),
+            state,
+            {described.at("term"), described.at("index")},
+            described.value("committed", uint64_t{0})};
   }
 
   std::vector<MemberSighting> survey() {
@@ -90,21 +119,18 @@ class Guard {
   }
 
   MemberSighting look_at(const DirectoryEntry& member) {
-    if (member.name == own_.name)
-      return {member.name, founding_ ? State::kFounding : State::kWaiting, own_log()};
+    if (member.name == own_.name) return own_sighting();
     // An etcd that has not had a quorum since it started answers only on its peer port.
     const bool runs =
         EtcdGateway(member.etcd_peer, certificate_, cluster_.patience).get("/version").has_value();
-    if (runs && founding_) return {member.name, State::kRunning};
+    if (runs && state_ == State::kFounding) return {member.name, State::kRunning};
     EtcdGateway client(member.etcd_client, certificate_, cluster_.patience);
     if (const auto guard = client.get(kWaitingPath)) {
       // Under a second name, our own empty disk would pass for the others' and found a new cluster.
       if (guard->value("name", "") != member.name) {
         throw Error(Status::invalid, fmt::format("{}'s etcd_client leads to another member", member.name));
       }
-      return {member.name,
-              guard->at("founding") ? State::kFounding : State::kWaiting,
-              {guard->at("term"), guard->at("index")}};
+      return sighting_in(*guard);
     }
     if (!runs) return {member.name, State::kAbsent};
     return {member.name, client.has_quorum() ? State::kServing : State::kRunning};
@@ -118,7 +144,8 @@ class Guard {
     }
     return rejoin_as_learner(cluster_, own_, std::move(others), [this] {
       const std::scoped_lock lock(mutex_);
-      log_ = LogEnd{};
+      log_ = StoredLog{};
+      state_ = State::kWaiting;
       std::filesystem::remove_all(folders_.voter);
     });
   }
@@ -128,8 +155,8 @@ class Guard {
   MemberFolders folders_;
   EtcdCertificate certificate_;
   std::mutex mutex_;
-  std::optional<LogEnd> log_;
-  std::atomic<bool> founding_ = false;
+  std::optional<StoredLog> log_;
+  std::atomic<State> state_ = State::kChecking;
   HttpServer server_;
 };
 

@@ -116,25 +116,28 @@ void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const A
   throw_errno("cannot run etcd");
 }
 
-LearnerProcess::LearnerProcess(const EtcdCluster& cluster, const DirectoryEntry& own,
-                               const std::string& initial_cluster) {
-  const auto folder = MemberFolders(own.etcd_data).learner;
-  std::filesystem::remove_all(folder);
-  pid_ = start_child(arguments_for(
+Arguments hidden_command(const EtcdCluster& cluster, const DirectoryEntry& own,
+                         const std::filesystem::path& folder, const std::string& initial_cluster,
+                         bool joins) {
+  return arguments_for(
       cluster, own,
       {"--data-dir=" + folder.string(), "--listen-client-urls=" + listen_url({own.etcd_client.host, 0}),
-       "--initial-cluster=" + initial_cluster, "--initial-cluster-state=existing"}));
+       "--initial-cluster=" + initial_cluster,
+       fmt::format("--initial-cluster-state={}", joins ? "existing" : "new")});
 }
 
-LearnerProcess::~LearnerProcess() {
+EtcdChild::EtcdChild(Arguments command) : pid_(start_child(std::move(command))) {}
+
+EtcdChild::~EtcdChild() {
   kill(pid_, SIGKILL);
   waitpid(pid_, nullptr, 0);
 }
 
-bool LearnerProcess::alive() const {
+EtcdChild::Fate EtcdChild::fate() const {
   siginfo_t ended{};
   waitid(P_PID, pid_, &ended, WEXITED | WNOHANG | WNOWAIT);
-  return ended.si_pid == 0;
+  if (ended.si_pid == 0) return Fate::kAlive;
+  return ended.si_code == CLD_EXITED ? Fate::kExited : Fate::kKilled;
 }
 
 void check_etcd_runs() {

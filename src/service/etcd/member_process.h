@@ -15,30 +15,36 @@ namespace pagepool {
 /// The folders under a member's etcd_data.
 struct MemberFolders {
   explicit MemberFolders(const std::filesystem::path& root)
-      : tls(root / "tls"), voter(root / "voter"), learner(root / "learner") {}
+      : tls(root / "tls"), voter(root / "voter"), learner(root / "learner"), trial(root / "trial") {}
 
   std::filesystem::path tls;
   std::filesystem::path voter;
   /// Renamed to `voter` on promotion, so a learner's log never counts as a voter's.
   std::filesystem::path learner;
+  std::filesystem::path trial;  ///< For disk_check.h, while it runs.
 };
 
 [[nodiscard]] std::vector<std::string> voter_command(const EtcdCluster& cluster, const DirectoryEntry& own);
+/// etcd in `folder`, leaving the member's client port free. With an empty folder, it joins `initial_cluster`
+/// if `joins`, and otherwise founds it.
+[[nodiscard]] std::vector<std::string> hidden_command(const EtcdCluster& cluster, const DirectoryEntry& own,
+                                                      const std::filesystem::path& folder,
+                                                      const std::string& initial_cluster, bool joins);
 
 /// Replaces this process with etcd as a voter, so that signals and exit codes are etcd's own.
 [[noreturn]] void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own,
                                const std::vector<std::string>& more_flags = {});
 
-/// etcd as a learner with an empty disk, which leaves the member's client port free.
-/// It ends with this object, or with the thread that made it.
-class LearnerProcess {
+/// etcd beside the guard. It ends with this object, or with the thread that made it.
+class EtcdChild {
  public:
-  LearnerProcess(const EtcdCluster& cluster, const DirectoryEntry& own, const std::string& initial_cluster);
-  ~LearnerProcess();
-  LearnerProcess(const LearnerProcess&) = delete;
-  LearnerProcess& operator=(const LearnerProcess&) = delete;
+  explicit EtcdChild(std::vector<std::string> command);
+  ~EtcdChild();
+  EtcdChild(const EtcdChild&) = delete;
+  EtcdChild& operator=(const EtcdChild&) = delete;
 
-  [[nodiscard]] bool alive() const;
+  enum class Fate : uint8_t { kAlive, kExited, kKilled };
+  [[nodiscard]] Fate fate() const;
 
  private:
   pid_t pid_ = 0;

@@ -85,9 +85,11 @@ bool rejoin_as_learner(const EtcdCluster& cluster, const DirectoryEntry& own, st
       membership.change("add", {{"peerURLs", json::array({url_of(own.etcd_peer)})}, {"isLearner", true}});
   if (!added) return false;
   {
-    const LearnerProcess learner(cluster, own, initial_cluster(added->at("members"), own));
+    std::filesystem::remove_all(folders.learner);
+    const EtcdChild learner(
+        hidden_command(cluster, own, folders.learner, initial_cluster(added->at("members"), own), true));
     while (!is_promoted(membership, added->at("member").at("ID"))) {
-      if (!learner.alive()) return false;
+      if (learner.fate() != EtcdChild::Fate::kAlive) return false;
       std::this_thread::sleep_for(cluster.patience / 6);
     }
   }

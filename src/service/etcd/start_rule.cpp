@@ -17,8 +17,8 @@ using enum StartStep::Action;
 StartStep founding_step(std::span<const MemberSighting> members, size_t self) {
   for (size_t i = 0; i < members.size(); ++i) {
     const MemberSighting& member = members[i];
-    if (member.state == kAbsent || (member.state == kWaiting && member.log.empty()) ||
-        (member.state == kFounding && i < self)) {
+    if (member.state == kAbsent || member.state == kChecking ||
+        (member.state == kWaiting && member.log.empty()) || (member.state == kFounding && i < self)) {
       return {kWait, "waiting for " + member.name};
     }
   }
@@ -38,6 +38,7 @@ StartStep next_start_step(std::span<const MemberSighting> members, size_t self) 
 
   if (own.state == kFounding) return founding_step(members, self);
   if (in_state(kServing) > 0) return {kRejoin, "the others have a quorum: rejoining as a learner"};
+  if (own.state == kChecking) return {kCheckDisk, "no quorum is up: checking this disk"};
   if (const auto absent = std::ranges::find(members, kAbsent, &MemberSighting::state);
       absent != members.end()) {
     return {kWait,
@@ -45,14 +46,25 @@ StartStep next_start_step(std::span<const MemberSighting> members, size_t self) 
                         "If its machine is gone, start it on another with an empty disk",
                         absent->name)};
   }
+  if (in_state(kChecking) > 0) return {kWait, "waiting for the others to check their disks"};
   const size_t running = in_state(kRunning);
   const size_t with_log = count([](const MemberSighting& member) { return !member.log.empty(); });
-  if (running == 0 && with_log == 0) return {kOfferToFound, "every member's disk is empty"};
+  if (running + with_log + in_state(kDamaged) == 0) return {kOfferToFound, "every member's disk is empty"};
 
   const size_t majority = members.size() / 2 + 1;
   if (running + with_log < majority) {
     return {kWait, "most members have lost their disks, so commits may be lost: see 'pagepool etcd --help'"};
   }
+  // A commit is on most disks. If only a damaged one has it, a second disk is bad too.
+  const MemberSighting& surest = *std::ranges::max_element(members, {}, &MemberSighting::committed);
+  const auto has_commit = [&](const MemberSighting& member) { return member.log.index >= surest.committed; };
+  if (running == 0 && count(has_commit) == 0) {
+    return {kWait,
+            fmt::format("only the damaged disk of {} has the latest commits, so another disk is old or "
+                        "empty: see 'pagepool etcd --help'",
+                        surest.name)};
+  }
+  if (own.state == kDamaged) return {kWait, "this disk is damaged: waiting for the others to form a quorum"};
   const size_t newer = count([&](const MemberSighting& member) {
     return std::tie(member.log, member.name) > std::tie(own.log, own.name);
   });

@@ -13,6 +13,8 @@ namespace pagepool {
 struct MemberSighting {
   enum class State : uint8_t {
     kAbsent,
+    kChecking,  ///< Wants to start, and does not yet know whether etcd can start from its disk.
+    kDamaged,   ///< Wants to start, but etcd cannot start from its disk.
     kWaiting,   ///< Wants to start, or is still a learner.
     kFounding,  ///< Waiting, and has seen that every member's disk is empty.
     kRunning,   ///< Votes, but is in no quorum.
@@ -21,12 +23,14 @@ struct MemberSighting {
 
   std::string name;
   State state = State::kAbsent;
-  LogEnd log;  ///< If it is waiting.
+  LogEnd log;              ///< If it is checking or waiting.
+  uint64_t committed = 0;  ///< If it is damaged, the last index that its disk knows to be committed.
 };
 
 struct StartStep {
   enum class Action : uint8_t {
     kWait,
+    kCheckDisk,
     kRejoin,  ///< Give up the old identity and disk, and catch up as a learner.
     kResume,  ///< Start from the disk.
     kOfferToFound,

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "service/etcd/cluster.h"
+
+namespace pagepool {
+
+/// Whether the disk of a stopped member is shown to be damaged: it cannot be read, or etcd exits on a copy of
+/// it and yet runs on an empty folder. The others start without a damaged member, so in doubt the answer is
+/// no. The disk is left as it was, and the copy cannot vote. The member's peer port must be free.
+[[nodiscard]] bool is_disk_damaged(const EtcdCluster& cluster, const DirectoryEntry& own);
+
+}  // namespace pagepool
