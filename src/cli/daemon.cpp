@@ -11,6 +11,21 @@ Endpoint::Log daemon_log(const std::string& name) {
   return [logger](std::string_view line) { logger->info("{}", line); };
 }
 
+void ignore_stray_signals() {
+  const auto ignore = [](int number) {
+    struct sigaction action {};
+    sigaction(number, nullptr, &action);
+    // A preloaded profiler has a handler of its own.
+    if (action.sa_handler == SIG_DFL) std::ignore = std::signal(number, SIG_IGN);
+  };
+  // SIGQUIT and SIGABRT ask for a core dump, and keep that meaning.
+  for (const int number : {SIGHUP, SIGUSR1, SIGUSR2, SIGALRM, SIGVTALRM, SIGPROF, SIGIO, SIGPWR, SIGSTKFLT,
+                           SIGXCPU, SIGXFSZ, SIGTTOU}) {
+    ignore(number);
+  }
+  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) ignore(number);
+}
+
 StopSignals::StopSignals() {
   sigemptyset(&signals_);
   sigaddset(&signals_, SIGTERM);

@@ -11,6 +11,10 @@ namespace pagepool {
 /// Writes each line to stderr with the time and `name`. Any thread may call it.
 [[nodiscard]] Endpoint::Log daemon_log(const std::string& name);
 
+/// Ignores the signals that would end the process although nobody meant them to, such as the SIGHUP of a
+/// closed terminal or of a log rotation. A program that it execs ignores them too.
+void ignore_stray_signals();
+
 /// Holds back SIGTERM and SIGINT for wait(). Make it before any thread, since threads inherit the mask.
 class StopSignals {
  public:

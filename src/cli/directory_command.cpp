@@ -31,6 +31,7 @@ class DirectoryProcess {
   }
 
   ~DirectoryProcess() {
+    http_.reset();  // While the loop can still answer a page that is being made.
     loop_.stop();
     thread_.join();
   }
@@ -70,6 +71,7 @@ class DirectoryProcess {
 };
 
 Exit run_directory(const Invocation& call, const std::string& name) {
+  ignore_stray_signals();
   const StopSignals signals;
   const Config config = call.config();
   const DirectoryEntry& own = config.directory(name);

@@ -18,8 +18,10 @@ void declare_etcd(const Command& program) {
           "Always start members with this command: one with an empty or old disk can vote commits away.\n"
           "While the others have a quorum, the member discards its disk and rejoins as a learner.\n"
           "Otherwise it waits until every member has been started, and the newest logs go first.\n"
+          "A member whose disk is damaged lets the others start, and then rejoins.\n"
           "Use --alone once, by hand. If that disk lacks a commit that a server knows, the directory halts.")
       .run([options](const Invocation& call) -> Exit {
+        ignore_stray_signals();
         const Config config = call.config();
         run_etcd_member(EtcdCluster(config, daemon_log("etcd " + options->name)),
                         config.directory(options->name), options->alone);

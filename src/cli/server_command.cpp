@@ -5,8 +5,10 @@
 #include "cli/operator/waiting.h"
 #include "cli/server_process.h"
 #include "pagepool/pagepool.hpp"
+#include "runtime/links/sockets.h"
 #include "runtime/units.h"
 #include "service/monitoring/server_pages.h"
+#include "service/server_size.h"
 
 namespace pagepool {
 namespace {
@@ -18,7 +20,7 @@ struct ServerOptions {
   std::string advertise;
   std::optional<Address> http;
   Size memory;
-  uint32_t shards = std::clamp<uint32_t>(usable_cores().size() / 2, 1, 4);
+  std::optional<uint32_t> shards;
   bool overcommit = false;
 };
 
@@ -32,14 +34,15 @@ Address advertised_address(const ServerOptions& options) {
   return parse_address(format_address(address));
 }
 
-NodeProfile profile_of(const ServerOptions& options) {
-  check_server_size(options.memory.bytes, options.shards, options.overcommit);
-  if (options.listen.port + options.shards - 1 > UINT16_MAX) {
+NodeProfile profile_of(const ServerOptions& options, const Resources& resources) {
+  const uint32_t shards = options.shards.value_or(default_shards(resources));
+  check_server_size({options.memory.bytes, shards}, resources);
+  if (options.listen.port + shards - 1 > UINT16_MAX) {
     throw Error(Status::invalid, "--listen: each shard takes a port, and the last would be past 65535");
   }
   return {.server = parse_name(options.name),
           .zone = parse_name(options.zone),
-          .shards = options.shards,
+          .shards = shards,
           .address = advertised_address(options),
           .capacity_pages = options.memory.bytes / kPageSize,
           .overcommit = options.overcommit};
@@ -85,15 +88,21 @@ bool drain_self(const Config& config, Bookmark seen, const std::string& name, co
 }
 
 Exit serve(const Invocation& call, const ServerOptions& options) {
-  const NodeProfile profile = profile_of(options);
-  const Config config = call.config();
+  ignore_stray_signals();
+  const Resources resources = read_resources();
+  const NodeProfile profile = profile_of(options, resources);
+  const Endpoint::Log log = daemon_log(profile.server);
+  Config config = call.config();
+  if (!may_poll(profile.shards, resources)) {
+    log(fmt::format("shards will not poll, because the CPU quota is {:g} cores", resources.cpu_quota));
+    config.settings.busy_poll = {};
+  }
   const StopSignals signals;
   // A port in use must fail the start before any shard has joined.
-  if (options.http) const HttpServer trial(*options.http, {});
+  if (options.http) std::ignore = listen_on(*options.http);
   const ServerProcess server(config, profile, options.listen.host);
   std::optional<HttpServer> http;
   if (options.http) http.emplace(*options.http, pages_of(server));
-  const Endpoint::Log log = daemon_log(profile.server);
   log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
                   format_address(profile.address)));
   for (;;) {
@@ -114,7 +123,8 @@ void declare_server(const Command& program) {
       .option("--listen", options->listen, "Where it listens. Shard i takes this port plus i")
       .option("--advertise", options->advertise, "The host that others dial, if not that of --listen")
       .option("--http", options->http, "Where it serves metrics and its health check")
-      .option("--shards", options->shards, "Threads, each with its share of the memory")
+      .option("--shards", options->shards,
+              "Threads, each with its share of the memory [half the cores or CPU quota, from 1 to 4]")
       .option("--zone", options->zone, "A page's two copies go to different zones where they can")
       .flag("--overcommit", options->overcommit,
             "Let regions reserve more than --memory. Writes then can fail")

@@ -3,29 +3,9 @@
 #include <fmt/core.h>
 
 #include "cli/daemon.h"
-#include "pagepool/pagepool.hpp"
-#include "runtime/units.h"
-
 #include "runtime/own_clock.h"
 
 namespace pagepool {
-
-void check_server_size(uint64_t memory, uint32_t shards, bool overcommit) {
-  constexpr uint32_t kMostShards = 64;
-  if (shards == 0 || shards > kMostShards) {
-    throw Error(Status::invalid, fmt::format("--shards must be from 1 to {}", kMostShards));
-  }
-  if (memory < shards * kBlockSize) {
-    throw Error(Status::invalid,
-                fmt::format("--memory must be at least {} for each shard", format_size(kBlockSize)));
-  }
-  const auto installed = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  if (memory > installed && !overcommit) {
-    throw Error(Status::invalid,
-                fmt::format("--memory {} is more than this machine's {}, which needs --overcommit",
-                            format_size(memory), format_size(installed)));
-  }
-}
 
 ShardThread::ShardThread(const Config& config, const ShardConfig& shard_config, const Address& listen,
                          BlockSource& blocks, Endpoint::Log log)

@@ -10,9 +10,6 @@
 
 namespace pagepool {
 
-/// Throws Error(invalid), in terms of the command line, unless this machine can run such a server.
-void check_server_size(uint64_t memory, uint32_t shards, bool overcommit);
-
 /// One shard with its own loop, port and thread. Other threads reach it only through `loop.ask()`.
 struct ShardThread {
   ShardThread(const Config& config, const ShardConfig& shard_config, const Address& listen,

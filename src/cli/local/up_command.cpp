@@ -1,15 +1,17 @@
 // `up` and `down`: a whole pool on this machine.
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "cli/commands.h"
 #include "cli/local/ports.h"
 #include "cli/local/process.h"
 #include "cli/local/readiness.h"
-#include "cli/server_process.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/require.h"
 #include "runtime/settings_table.h"
 #include "runtime/units.h"
+#include "service/server_size.h"
 
 namespace pagepool {
 namespace {
@@ -57,8 +59,27 @@ LocalServer shaped_by(const UpOptions& options, const LocalServer& usual) {
                            .first_cpu = options.first_cpu.value_or(usual.first_cpu),
                            .cpus = options.cpus.value_or(usual.cpus)};
   require(server.cpus > 0 || !options.first_cpu, "--first-cpu needs --cpus-per-server");
-  check_server_size(server.memory, server.shards, server.overcommit);
+  check_server_size({server.memory, server.shards}, read_resources());
   return server;
+}
+
+uint64_t memory_needed_by(const LocalProcess& server) {
+  const auto option = [&](const char* name) {
+    return parse_count(std::ranges::find(server.arguments, name)[1]);
+  };
+  return memory_needed({option("--memory"), static_cast<uint32_t>(option("--shards"))});
+}
+
+/// Each server checks only itself, and these share a machine. A pool that overcommits is meant to stay
+/// sparse.
+void check_total_memory(std::span<const LocalProcess> processes, const LocalServer& newest) {
+  uint64_t needed = 0;
+  for (const LocalProcess& process : processes)
+    needed += process.command == "server" ? memory_needed_by(process) : 0;
+  const Resources resources = read_resources();
+  require(newest.overcommit || needed <= resources.memory,
+          fmt::format("the servers need {} together, and {} allows {}: lower --memory or --servers",
+                      format_size(needed), resources.memory_source, format_size(resources.memory)));
 }
 
 /// The places count among the cores that this command may use.
@@ -142,12 +163,17 @@ void start_pool(const Invocation& call, const UpOptions& options) {
   require(servers >= 1 && servers <= kMostServers,
           fmt::format("--servers must be from 1 to {}", kMostServers));
   require(directories == 1 || directories == 3 || directories == 5, "--directories must be 1, 3 or 5");
-  const uint32_t shards = usable_cores().size() >= size_t{4} * servers ? 2 : 1;
-  LocalPlan plan{.next_server = shaped_by(options, {.memory = uint64_t{1} << 30U, .shards = shards})};
+  const Resources resources = read_resources();
+  const uint32_t shards = options.shards.value_or(cores_of(resources) >= 4.0 * servers ? 2 : 1);
+  // With room for one more, to replace a server.
+  const uint64_t fitting = memory_that_fits(resources.memory / (servers + 1), std::max(shards, 1U));
+  const uint64_t memory = std::clamp(fitting, uint64_t{16} << 20U, uint64_t{1} << 30U);
+  LocalPlan plan{.next_server = shaped_by(options, {.memory = memory, .shards = shards})};
   Config config{.credentials = generate_credentials(), .settings = settings_of(options)};
   PortReservation ports(directories * kDirectoryPorts + servers * (plan.next_server.shards + 1));
   for (uint32_t i = 0; i < directories; ++i) plan_directory(plan, config, ports);
   for (uint32_t i = 0; i < servers; ++i) plan_server(plan, plan.next_server, ports);
+  check_total_memory(plan.processes, plan.next_server);
 
   std::filesystem::create_directories(options.dir);
   const PoolFolder folder(options.dir);
@@ -175,6 +201,11 @@ void add_server(const Invocation& call, const UpOptions& options) {
   LocalPlan plan = before;
   plan_server(plan, server, ports);
   const auto added = std::span(plan.processes).last(1);
+  std::vector<LocalProcess> running{added[0]};
+  std::ranges::copy_if(before.processes, std::back_inserter(running), [&](const LocalProcess& process) {
+    return running_process(folder.pid_file(process)).has_value();
+  });
+  check_total_memory(running, server);
   folder.save(plan);
   try {
     start_and_wait(folder, added, options.timeout, signals);
@@ -202,6 +233,11 @@ void restart(const Invocation& call, const UpOptions& options) {
       throw Error(Status::exists, fmt::format("{} is still running: signal the pid in {} first", name,
                                               folder.pid_file(*process).string()));
     }
+    // A dying process gives up its lock first, and its ports only after its files, which can be slow to
+    // close.
+    const Instant deadline = clock_now() + 10s;
+    while (is_listening(parse_address(process->address)) && clock_now() < deadline)
+      std::this_thread::sleep_for(10ms);
   }
   start_and_wait(folder, processes, options.timeout, StopSignals());
   report(call, folder, processes);
@@ -234,7 +270,7 @@ void declare_up_and_down(const Command& program) {
   program.subcommand("up", "Start a whole pool on this machine, and return when it is ready")
       .required("--dir", options->dir, "The folder for pool.toml, etcd's data, NAME.pid and NAME.log")
       .option("--servers", options->servers, "How many memory servers: s0, s1 and so on [4]")
-      .option("--memory", options->memory, "For each server [1GiB]")
+      .option("--memory", options->memory, "For each server [1GiB, or less if that would not fit]")
       .option("--shards", options->shards, "Threads for each server [2, or 1 if cores are few]")
       .flag("--overcommit", options->overcommit, "Let regions reserve more than the servers' memory")
       .option("--directories", options->directories,

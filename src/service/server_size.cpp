@@ -1,0 +1,68 @@
+#include "service/server_size.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "runtime/require.h"
+#include "runtime/units.h"
+#include "server/block_source.h"
+#include "server/store/frame_limit.h"
+
+namespace pagepool {
+namespace {
+
+constexpr uint64_t kMiB = uint64_t{1} << 20U;
+constexpr uint32_t kMostShards = 64;
+
+// journal/daemon-limits.md has the measurements.
+/// The index and the kernel's page tables.
+constexpr uint64_t kPageOverhead = 40;
+/// Blocks made ready ahead of need, the buffers of links, and write records.
+constexpr uint64_t kShardOverhead = 128 * kMiB;
+constexpr uint64_t kProcessOverhead = 32 * kMiB;
+
+}  // namespace
+
+uint64_t memory_needed(ServerSize size) {
+  const uint64_t frames = frame_limit(size.memory / kPageSize / size.shards, false);
+  return size.shards * (frames * (kPageSize + kPageOverhead) + kShardOverhead) + kProcessOverhead;
+}
+
+uint64_t memory_that_fits(uint64_t available, uint32_t shards) {
+  uint64_t most = 0;
+  for (uint64_t step = std::bit_floor(available / 2); step >= kMiB; step /= 2) {
+    while (memory_needed({most + step, shards}) <= available) most += step;
+  }
+  return most;
+}
+
+void check_server_size(ServerSize size, const Resources& resources) {
+  require(size.shards > 0 && size.shards <= kMostShards,
+          fmt::format("--shards must be from 1 to {}", kMostShards));
+  require(size.memory >= size.shards * kBlockSize,
+          fmt::format("--memory must be at least {} for each shard", format_size(kBlockSize)));
+  const uint64_t most = memory_that_fits(resources.memory, size.shards);
+  require(size.memory <= most,
+          fmt::format("--memory {} does not fit: {} allows {}. With the overhead of --shards {}, the most is "
+                      "--memory {}MiB. To let regions reserve more than that, add --overcommit",
+                      format_size(size.memory), resources.memory_source, format_size(resources.memory),
+                      size.shards, most / kMiB));
+}
+
+double cores_of(const Resources& resources) {
+  return std::min(static_cast<double>(resources.cores), resources.cpu_quota);
+}
+
+uint32_t default_shards(const Resources& resources) {
+  return std::clamp<uint32_t>(static_cast<uint32_t>(cores_of(resources) / 2), 1, 4);
+}
+
+bool may_poll(uint32_t shards, const Resources& resources) {
+  // Each polling shard takes a whole core. One more is for the other threads.
+  const size_t busy_cores = std::min<size_t>(shards + 1, resources.cores);
+  return resources.cpu_quota >= static_cast<double>(busy_cores);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,139 @@
+// What a daemon withstands from outside: signals, strangers, and a start that fails.
+#include <absl/strings/str_split.h>
+
+#include <list>
+#include <thread>
+
+#include "runtime/units.h"
+#include "service/server_size.h"
+#include "tests/operations/busy_pool.h"
+#include "tests/support/plain_socket.h"
+
+namespace pagepool {
+namespace {
+
+using testing::HasSubstr;
+
+uint16_t http_port(const LocalPool& pool, const std::string& process) {
+  return parse_address(url_of(pool, process, "").substr(std::string_view("http://").size())).port;
+}
+
+/// As systemd.service(5) has it, for an exit code other than 0.
+bool systemd_restarts(const std::string& daemon, int code) {
+  const std::string unit = file_contents(PAGEPOOL_DEPLOY "/systemd/pagepool-" + daemon + "@.service");
+  bool restarts = false;
+  for (const absl::string_view line : absl::StrSplit(unit, '\n')) {
+    const Words words = absl::StrSplit(line, absl::ByAnyChar("= "));
+    if (words[0] == "Restart") restarts = words[1] == "always" || words[1] == "on-failure";
+    if (words[0] == "RestartPreventExitStatus" && std::ranges::count(words, std::to_string(code)) > 0)
+      return false;
+  }
+  return restarts;
+}
+
+TEST(StraySignals, EndNoProcess) {
+  const BusyPool pool;
+  const Words processes{"s0", "s1", "s2", "s3", "d0", "d1", "d2", "etcd0", "etcd1", "etcd2"};
+  for (const int signal :
+       {SIGHUP, SIGPIPE, SIGUSR1, SIGUSR2, SIGALRM, SIGIO, SIGPWR, SIGXFSZ, SIGRTMIN + 3}) {
+    for (const std::string& process : processes) pool.signal(process, signal);
+  }
+  pool.json({"drain", "s0", "--wait"});
+  EXPECT_EQ(pool.status().at("evictions"), 0);
+  for (const char* directory : {"d0", "d1", "d2"}) {
+    EXPECT_TRUE(eventually([&] { return fetch(pool, directory, "/health/etcd").code == 0; })) << directory;
+  }
+}
+
+TEST(FailedBind, IsRetriedBySystemd) {
+  const LocalPool pool({"--servers", "2", "--memory", "64MiB", "--directories", "1"});
+  const std::string taken = format_address({kLoopback, http_port(pool, "s0")});
+  for (const Words& words : {Words{"server", "--memory", "64MiB", "--listen", taken},
+                             Words{"directory", "--name", "d0"}, Words{"etcd", "--name", "d0"}}) {
+    const Finished second = pool.run(words);
+    EXPECT_THAT(second.err, HasSubstr("in use"));
+    EXPECT_TRUE(systemd_restarts(words[0], second.code)) << words[0];
+  }
+  EXPECT_FALSE(systemd_restarts("directory", 1)) << "it has halted";
+}
+
+TEST(FailedBind, IsAvoidedByALocalRestartThatFindsThePortStillHeld) {
+  const LocalPool pool({"--servers", "2", "--memory", "64MiB", "--directories", "1"});
+  pool.signal("etcd0", SIGKILL);
+  const Address address = load_config(pool.config()).directories[0].etcd_client;
+  ASSERT_TRUE(exits(pool, "etcd0") && eventually([&] { return !is_listening(address); }));
+  Descriptor lingering = listen_on(address);
+  Child restart(pool.command({"up", "--dir", pool.dir(), "--restart", "etcd0"}));
+  std::this_thread::sleep_for(300ms);
+  lingering = Descriptor();
+  EXPECT_EQ(restart.wait().code, 0) << restart.err();
+  EXPECT_TRUE(eventually([&] { return fetch(pool, "d0", "/health/etcd").code == 0; }));
+}
+
+TEST(SlowHttpClients, BlockNeitherHealthNorTheExit) {
+  const LocalPool pool;
+  for (const char* process : {"s0", "d0"}) {
+    std::list<PlainSocket> slow;
+    for (int i = 0; i < 8; ++i) slow.emplace_back(http_port(pool, process)).send("GET /");
+    const std::jthread trickle([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(50ms)) {
+        for (const PlainSocket& client : slow) client.send("a");
+      }
+    });
+    EXPECT_TRUE(eventually([&] { return fetch(pool, process, "/health").code == 0; }));
+    pool.signal(process, SIGTERM);
+    EXPECT_TRUE(exits(pool, process));
+  }
+}
+
+TEST(Strangers, TakeAQuarterOfAServersDescriptorsAndStallNoMove) {
+  constexpr int kDescriptors = 256;
+  std::optional<Child> server;
+  const BusyPool pool(3, {"--set", "handshake_timeout=1h"});
+  PortReservation ports(2);
+  const uint16_t port = ports.take(2);
+  Words words{"prlimit", "--nofile=" + std::to_string(kDescriptors)};
+  std::ranges::copy(pool.command({"server", "--name", "small", "--memory", "128MiB", "--shards", "2",
+                                  "--listen", format_address({kLoopback, port})}),
+                    std::back_inserter(words));
+  pool.json({"rebalance", "--off"});
+  server.emplace(words);
+  ASSERT_TRUE(eventually([&] {
+    const nlohmann::json small = server_in(pool, "small");
+    return small != nullptr && small.at("state") == "up";
+  }));
+  std::list<PlainSocket> strangers;
+  for (int i = 0; i < 2 * kDescriptors; ++i) strangers.emplace_back(port + i % 2);
+  ASSERT_TRUE(eventually([&] {
+    return std::ssize(strangers) - std::ranges::count_if(strangers, &PlainSocket::has_heard) <=
+           kDescriptors / 4;
+  }));
+  pool.json({"replace", "s0", "small", "--wait"});
+}
+
+TEST(Memory, AFullServerStaysWithinWhatItsCheckAllowedFor) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer's shadow memory counts as the process's";
+#endif
+  const LocalPool pool({"--servers", "2", "--memory", "256MiB", "--shards", "2", "--directories", "1"});
+  pool.json({"bench", "--region", "full", "--size", "256MiB", "--fill-only"});
+  pool.json({"replace", "s0", pool.add_server(), "--wait"});
+  for (const char* name : {"s0", "s1", "s2"}) {
+    const std::string status = file_contents("/proc/" + std::to_string(pool.pid(name)) + "/status");
+    const uint64_t peak = std::stoull(status.substr(status.find("VmHWM:") + 6)) * 1024;
+    EXPECT_GT(peak, uint64_t{256} << 20U);
+    EXPECT_LT(peak, memory_needed({uint64_t{256} << 20U, 2}));
+  }
+}
+
+TEST(Memory, ThatCannotFitIsRefusedAtTheStart) {
+  const std::string all = std::to_string(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  EXPECT_THAT(run_pagepool({"server", "--memory", all}), FailsWith(2, "does not fit"));
+  EXPECT_THAT(run_pagepool({"server", "--memory", all, "--overcommit"}), FailsWith(2, "does not fit"));
+  const TemporaryFolder folder;
+  const std::string half = std::to_string(read_resources().memory / 2);
+  EXPECT_THAT(run_pagepool({"up", "--dir", folder / "pool", "--memory", half}), FailsWith(2, "together"));
+}
+
+}  // namespace
+}  // namespace pagepool
