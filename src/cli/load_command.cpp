@@ -110,7 +110,7 @@ Exit LoadCommand::run(const Invocation& call, bench::Backend& backend) const {
   }
   report.erase("slices");
   call.report(report, summarize(report));
-  return report["wrong"] == 0 ? Exit::kOk : Exit::kFailed;
+  return report["wrong"] == 0 && report["failed"] == 0 ? Exit::kOk : Exit::kFailed;
 }
 
 }  // namespace pagepool

@@ -51,6 +51,17 @@ TEST(BenchCommand, FailsIfAPageHoldsAnotherPagesBytes) {
   EXPECT_THAT(finished.err, HasSubstr("page 0 is garbled"));
 }
 
+TEST(BenchCommand, FailsIfAccessesFail) {
+  const LocalPool pool(kSmallPool);
+  // No answer can come so soon.
+  const Finished finished = pool.run({"bench", "--region=r", "--size=8KiB", "--timeout=1us", "--patience=0",
+                                      "--rate=100", "--duration=500ms", "--json"});
+  const auto report = nlohmann::json::parse(finished.out);
+  EXPECT_GT(report["failed"], 0);
+  EXPECT_EQ(report["wrong"], 0);
+  EXPECT_EQ(finished.code, 1);
+}
+
 TEST(BenchCommand, NamesWhatItCannotFind) {
   const LocalPool pool(kSmallPool);
   EXPECT_THAT(pool.run({"bench", "--region=missing"}).err, HasSubstr("missing"));

@@ -23,4 +23,5 @@ if __name__ == "__main__":
     parser = program.parser(__doc__)
     parser.add_argument("--seconds", type=float, default=600)
     chosen = parser.parse_args()
-    program.main("soak", lambda: measure(chosen), ("duration_s", "accesses_per_s", "evictions"))
+    program.main("soak", lambda: measure(chosen), ("duration_s", "accesses_per_s", "evictions"),
+                 faults=["evictions"])

@@ -69,8 +69,12 @@ def gather(parts: Sequence[str], run: Callable[[str], Figures]) -> Figures:
     return figures
 
 
-def main(name: str, measure: Callable[[], Figures], headlines: Sequence[str]) -> None:
-    """Writes results/NAME.json and prints the headlines last. Fails if any answer was wrong."""
+def main(name: str, measure: Callable[[], Figures], headlines: Sequence[str],
+         faults: Sequence[str] = ()) -> None:
+    """Writes results/NAME.json and prints the headlines last.
+
+    Fails if any answer was wrong, if any access failed, or unless each figure in `faults` is zero.
+    """
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True)
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
@@ -96,4 +100,5 @@ def main(name: str, measure: Callable[[], Figures], headlines: Sequence[str]) ->
     for key in ("wrong", "failed", *headlines):
         if key in figures:
             print(key, figures[key])
-    sys.exit(1 if figures["wrong"] else 0)
+    if found := [key for key in ("wrong", "failed", *faults) if figures[key]]:
+        sys.exit(f"{name}: {' and '.join(found)} must be 0")
