@@ -13,15 +13,18 @@ from tests.planting.edits import ROOT, changed_sources, edits_in
 from tests.planting.rebuild import Rebuilder
 from tests.support import share
 
+FOLDER = ROOT / "tests/sim/mutants"
 SIMULATOR = "pagepool-sim"
+# For those in FOLDER/scale, which break no promise but make the directory's table or store grow.
+LARGE_SIMULATOR = "pagepool-sim-scale"
 # The rarest bug shows in one seed of tens of thousands, and any change to a message draws them all anew.
 MOST_SEEDS = 1_000_000
 
 
 def mutants() -> dict[str, dict[str, str]]:
     """The changed sources of each."""
-    return {patch.stem: changed_sources(patch.stem, edits_in(patch.read_text()))
-            for patch in sorted((ROOT / "tests/sim/mutants").glob("*.patch"))}
+    patches = {str(patch.relative_to(FOLDER).with_suffix("")): patch for patch in FOLDER.rglob("*.patch")}
+    return {name: changed_sources(name, edits_in(patches[name].read_text())) for name in sorted(patches)}
 
 
 def first_failure(simulator: Path, first: int, seeds: int, jobs: int) -> re.Match[str] | None:
@@ -34,7 +37,17 @@ def first_failure(simulator: Path, first: int, seeds: int, jobs: int) -> re.Matc
     return failure
 
 
+def is_caught_growing(name: str, mutated: Path) -> bool:
+    command = [str(mutated), "--servers=32", "--hosts=50", "--days=3", f"--out={mutated}.json"]
+    errors = subprocess.run(command, capture_output=True, text=True).stderr
+    failure = re.search(r"scale_main.cpp.*`: (.*)", errors)
+    print(f"caught {name}: {failure[1]}" if failure else f"MISSED {name}", flush=True)
+    return failure is not None
+
+
 def is_caught(name: str, mutated: Path, arguments: argparse.Namespace) -> bool:
+    if mutated.name == LARGE_SIMULATOR:
+        return is_caught_growing(name, mutated)
     failure = first_failure(mutated, 1, arguments.seeds, arguments.jobs)
     if not failure:
         print(f"MISSED {name} in {arguments.seeds} seeds", flush=True)
@@ -65,7 +78,8 @@ def main() -> int:
     rebuilder = Rebuilder(arguments.build)
 
     def build(name: str) -> Path:
-        return rebuilder.rebuild(SIMULATOR, sources[name], arguments.build / "mutated" / name)
+        program = LARGE_SIMULATOR if name.startswith("scale/") else SIMULATOR
+        return rebuilder.rebuild(program, sources[name], arguments.build / "mutated" / name)
 
     with ThreadPoolExecutor(arguments.jobs) as pool:
         simulators = list(pool.map(build, names))

@@ -2,6 +2,7 @@
 #include <fstream>
 #include <future>
 
+#include "base/check.h"
 #include "scale/large_pool.h"
 
 namespace pagepool::sim {
@@ -10,6 +11,17 @@ namespace {
 double growth(const Json& month, const char* key) {
   const Json& sizes = month.at("simulated");
   return sizes.at("after").at(key).get<double>() / sizes.at("before").at(key).get<double>();
+}
+
+/// Moves split runs and fill the log. Neither may add up over a pool's life.
+void check_growth(const Json& results) {
+  const double table = results.at("table_growth");
+  POOL_CHECK(table <= 1.02, "the table has grown to {:.2f} times its size", table);
+  // Two snapshots while one replaces the other, and the log since the one before them.
+  const Json& sizes = results.at("month").at("simulated");
+  const double store =
+      sizes.at("peak").at("etcd_bytes").get<double>() / sizes.at("before").at("table_bytes").get<double>();
+  POOL_CHECK(store <= 3, "etcd has held {:.2f} times the table's size", store);
 }
 
 int run(int argc, char** argv) {
@@ -32,8 +44,9 @@ int run(int argc, char** argv) {
                {"month", month.get()}};
   results["table_growth"] = growth(results["month"], "table_bytes");
   results["etcd_growth"] = growth(results["month"], "etcd_bytes");
-  file << results.dump(2) << '\n';
+  file << results.dump(2) << std::endl;
   fmt::print("{}\n", results.dump(2));
+  check_growth(results);
   return 0;
 }
 

@@ -21,7 +21,8 @@ else
 	$(BUILD)/pagepool-sim --first $(FIRST) --seeds $(SEEDS) --jobs $(JOBS) --counts --branches tests/sim/branches.txt
 endif
 
-mutants: simulator
+mutants: configure
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool-sim pagepool-sim-scale
 	/usr/bin/python3 -m tests.planting.mutants --build $(BUILD) --jobs $(JOBS) $(SHARE) $(MUTANTS)
 
 sim-scale: configure

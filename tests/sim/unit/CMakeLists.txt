@@ -9,6 +9,6 @@ endif()
 set_tests_properties(sim_seeds PROPERTIES LABELS sim TIMEOUT 600)
 
 if(NOT PAGEPOOL_SANITIZE)
-  add_test(NAME sim_scale COMMAND pagepool-sim-scale --servers 32 --hosts 50 --days 1 --out sim-scale.json)
+  add_test(NAME sim_scale COMMAND pagepool-sim-scale --servers 32 --hosts 50 --days 3 --out sim-scale.json)
   set_tests_properties(sim_scale PROPERTIES LABELS sim TIMEOUT 600)
 endif()
