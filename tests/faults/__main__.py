@@ -22,6 +22,8 @@ from tests.support import share
 
 # When the scenario ends, the kernel ends every process in these and removes the network.
 UNSHARE = "unshare --map-root-user --net --pid --mount-proc --kill-child".split()
+# Ten times what the longest scenario takes. Only one that is stuck meets it.
+MOST_SECONDS = 700
 
 
 def run_inside(scenario: Scenario, site: Site) -> int:
@@ -35,7 +37,7 @@ def run_inside(scenario: Scenario, site: Site) -> int:
             verdicts.append(step())
         except Exception as error:
             log(traceback.format_exc())
-            if passed:
+            if passed and hasattr(trial, "pool"):
                 log(f"status: {trial.pool.last_status}")
             verdicts.append(str(error))
             passed = False
@@ -51,7 +53,12 @@ def run_outside(name: str, arguments: argparse.Namespace) -> bool:
     command = [*UNSHARE, sys.executable, "-m", "tests.faults", *sys.argv[1:], f"--seed={arguments.seed}",
                f"--inside={name}"]
     with (folder / "scenario.log").open("w") as output:
-        passed = subprocess.run(command, stdout=output, stderr=output).returncode == 0
+        limit = MOST_SECONDS + (arguments.minutes * 120 if name == "soak" else 0)
+        try:
+            passed = subprocess.run(command, stdout=output, stderr=output, timeout=limit).returncode == 0
+        except subprocess.TimeoutExpired:
+            print(f"\nstill running after {limit:.0f} s", file=output)
+            passed = False
     verdict = (folder / "scenario.log").read_text().splitlines()[-1]
     print(f"{'ok  ' if passed else 'FAIL'} {name:32} {time.monotonic() - started:4.0f} s  {verdict}",
           flush=True)

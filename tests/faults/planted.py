@@ -50,6 +50,11 @@ BUGS = [
         "deadline = now + timeout", "deadline = now + 300ms + timeout", "past its deadline"),
     Bug("accepts_a_lapsed_host", "host_cut_past_its_lease", "src/server/links/sessions.cpp",
         "context_.now < it->second.lease_end", "true", "landed after it was shut out"),
+    Bug("queues_without_limit", "host_asks_without_reading", "src/runtime/links/link_table.cpp",
+        "link.output.size() > kPauseBacklog", "false", "grew by"),
+    Bug("shards_race", "crash_after_a_move", "src/server/access/primary.cpp",
+        "++context_.counters.writes;", "static uint64_t shared; context_.counters.writes = ++shared;",
+        "ThreadSanitizer: data race", sanitizer="thread"),
 ]
 
 

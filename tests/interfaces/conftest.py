@@ -5,12 +5,15 @@ import pytest
 
 from examples.demo.pool import Pool
 from examples.demo.programs import Workshop
+from tests.support.reports import reports_in
 
 
 @pytest.fixture(scope="module")
 def workshop(tmp_path_factory):
     build = Path(os.environ["PAGEPOOL_BUILD_DIR"]).resolve()
-    return Workshop(build, tmp_path_factory.mktemp("workshop"))
+    scratch = tmp_path_factory.mktemp("workshop")
+    yield Workshop(build, scratch)
+    assert not reports_in(scratch.glob("*/*.log"))
 
 
 @pytest.fixture(scope="module")

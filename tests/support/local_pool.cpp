@@ -39,8 +39,7 @@ void LocalPool::check_logs() const {
     if (entry.path().extension() != ".log") continue;
     const std::string text = file_contents(entry.path());
     const std::string name = entry.path().filename();
-    const auto has = [&](const char* sign) { return text.find(sign) != std::string::npos; };
-    if (has("Sanitizer") || has("runtime error:") || has("broken invariant") || has("terminate called")) {
+    if (has_report(text)) {
       ADD_FAILURE() << name << " ends with:\n" << tail_of(text, 16'000);
     } else if (failed) {
       fmt::print(stderr, "--- {} ends with:\n{}", name, tail_of(text, 1500));

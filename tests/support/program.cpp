@@ -1,9 +1,12 @@
 #include "tests/support/program.h"
 
 #include <fcntl.h>
+#include <gtest/gtest.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <sstream>
@@ -24,6 +27,11 @@ TemporaryFolder::~TemporaryFolder() {
   remove_all(path_, ignored);
 }
 
+bool has_report(std::string_view text) {
+  constexpr std::array kSigns{"Sanitizer", "runtime error:", "broken invariant", "terminate called"};
+  return std::ranges::any_of(kSigns, [&](const char* sign) { return text.find(sign) != std::string::npos; });
+}
+
 Child::Child(Words words) {
   std::vector<char*> pointers;
   for (std::string& word : words) pointers.push_back(word.data());
@@ -42,7 +50,8 @@ Child::Child(Words words) {
 
 Child::~Child() {
   signal(SIGKILL);
-  wait();
+  const std::string errors = wait().err;
+  EXPECT_FALSE(has_report(errors)) << errors;
 }
 
 void Child::signal(int number) const {

@@ -37,7 +37,12 @@ struct Finished {
   std::string err;
 };
 
-/// A program that runs beside the test, and is killed if it outlives this object.
+/// Whether a process that printed `text` has tripped a sanitizer or broken an invariant. Its exit code does
+/// not tell: TSan reports and carries on, and ASan exits with 1, as a refused command does.
+[[nodiscard]] bool has_report(std::string_view text);
+
+/// A program that runs beside the test, and is killed if it outlives this object. The test fails if it has
+/// printed a report.
 class Child {
  public:
   explicit Child(Words words);

@@ -31,14 +31,20 @@ class Host:
         """The present end of the history, for `returns`."""
         return self.history.stat().st_size if self.history.exists() else 0
 
-    def lines(self, since: int = 0) -> Iterator[str]:
-        if self.history.exists():
+    def lines(self, since: int = 0, until: int | None = None) -> Iterator[str]:
+        """To the present end at most, because on a busy machine a host can write faster than this reads."""
+        left = (self.mark() if until is None else until) - since
+        if left > 0:
             with self.history.open() as file:
                 file.seek(since)
-                yield from (line for line in file if line.endswith("\n"))
+                for line in file:
+                    if (left := left - len(line)) < 0:
+                        return
+                    if line.endswith("\n"):
+                        yield line
 
-    def returns(self, since: int = 0) -> Iterator[Return]:
-        for line in self.lines(since):
+    def returns(self, since: int = 0, until: int | None = None) -> Iterator[Return]:
+        for line in self.lines(since, until):
             if line.startswith("return "):
                 _, _, _, operation, page, value, _, _, version, status, _, invoked, returned = line.split()
                 yield Return(operation, int(page), int(value), int(version), status, int(invoked),

@@ -9,6 +9,7 @@ from tests.faults.harness.host import Host, Return
 from tests.faults.harness.network import Network
 from tests.faults.harness.pool import REGION, Pool, Shape, Site
 from tests.faults.harness.waiting import log, require, wait_for
+from tests.support.reports import reports_in
 
 # What the scheduler may add to a call's deadline, beyond the stalls that the recorder sees.
 MOST_LATE_MS = 100
@@ -69,7 +70,8 @@ class Trial:
             self.pool.require_no_crash()
             marks = [host.mark() for host in hosts]
             time.sleep(0.25)
-            seen = [Counter(call.status for call in host.returns(mark)) for host, mark in zip(hosts, marks)]
+            spans = [host.returns(mark, host.mark()) for host, mark in zip(hosts, marks)]
+            seen = [Counter(call.status for call in span) for span in spans]
             log(f"hosts see {dict(sum(seen, Counter()))}")
             return all(statuses and statuses.keys() <= {"ok", "conflict"} for statuses in seen)
 
@@ -91,9 +93,11 @@ class Trial:
         self.sweep()
 
     def judge(self) -> str:
-        self.pool.require_no_crash()
         for process in self.pool.processes.values():
             process.kill()
+        reports = reports_in(self.site.folder.glob("*.log"))
+        require(not reports, "; ".join(reports))
+        self.pool.require_no_crash()
         histories = [host.history for host in self.hosts if host.mark() > 0]
         verdict = subprocess.run([self.site.build / "check-history", *histories], stdout=subprocess.PIPE,
                                  text=True)

@@ -40,6 +40,7 @@ PLAIN: list[Scenario] = [
     damage.bits_flipped_on_the_wire,
     damage.full_target,
     damage.peers_stop_reading,
+    damage.host_asks_without_reading,
     operations.region_dropped_in_a_drain,
     operations.verdict_kept_from_the_source,
     operations.hot_drain_with_short_writes,

@@ -4,9 +4,9 @@ import struct
 import time
 
 from tests.faults.harness.pool import REGION, Shape
-from tests.faults.harness.proxy import Proxy
+from tests.faults.harness.proxy import relay
 from tests.faults.harness.trial import Trial
-from tests.faults.harness.waiting import require, wait_for
+from tests.faults.harness.waiting import log, require, wait_for
 
 MEBIBYTE = 1 << 20
 
@@ -52,8 +52,7 @@ def bits_flipped_in_memory(trial: Trial) -> None:
 def bits_flipped_on_the_wire(trial: Trial) -> None:
     """On one host's links, and on all that s0 makes or takes, while it is drained and then refilled."""
     others = [f"s{number}" for number in range(1, 5)]
-    proxy = Proxy(trial.network, [("h1", server) for server in ["s0", *others]] + [("s0", other)
-                                                                                   for other in others]
+    proxy = relay(trial, [("h1", server) for server in ["s0", *others]] + [("s0", other) for other in others]
                   + [(other, "s0") for other in others])
     pool = trial.start()
     trial.usual_load("--rate", 700)
@@ -61,7 +60,7 @@ def bits_flipped_on_the_wire(trial: Trial) -> None:
     pool.command("drain", "s0", "--wait", "--batch", "4")
     pool.attempt("drain", "s0", "--cancel")
     pool.command("rebalance", "--on")
-    wait_for("300 flips", lambda: proxy.flips >= 300)
+    wait_for("300 flips", lambda: int(proxy.flips) >= 300)
     proxy.flip_share = 0
     trial.settle()
     pool["s1"].kill()
@@ -88,21 +87,39 @@ def full_target(trial: Trial) -> None:
 def peers_stop_reading(trial: Trial) -> None:
     """First a host that goes on asking, then a backup. Neither may bloat a server or starve other hosts."""
     servers = [f"s{number}" for number in range(5)]
-    host_proxy = Proxy(trial.network, [("h4", server) for server in servers])
-    backup_proxy = Proxy(trial.network, [(server, "s0") for server in servers[1:]])
+    host_proxy = relay(trial, [("h4", server) for server in servers])
+    backup_proxy = relay(trial, [(server, "s0") for server in servers[1:]])
     pool = trial.start()
     others = trial.usual_load()
     trial.load("h4", "--reads", 1, "--rate", 10_000, "--depth", 4096, "--renew")
     trial.allowed.add("lease_expired")
     before = {name: pool[name].resident_bytes() for name in servers}
-    for reading in (host_proxy.reading["replies"], backup_proxy.reading["requests"]):
-        reading.clear()
+    for host_stops in (True, False):
+        host_proxy.holds_replies, backup_proxy.holds_requests = host_stops, not host_stops
         time.sleep(3)
-        if reading is host_proxy.reading["replies"]:
+        if host_stops:
             trial.await_service(others)
         for name in servers:
             growth = pool[name].resident_bytes() - before[name]
             require(growth < 128 * MEBIBYTE, f"{name} grew by {growth // MEBIBYTE} MiB")
-        reading.set()
+        host_proxy.holds_replies = backup_proxy.holds_requests = False
         trial.settle()
+    trial.finish()
+
+
+def host_asks_without_reading(trial: Trial) -> None:
+    """It asks for 40 MB a second. With the usual timeouts it would give up before the kernel's buffers were
+    full, and a server that queued answers without limit would pass."""
+    servers = ["s0", "s1", "s2"]
+    proxy = relay(trial, [("h1", server) for server in servers])
+    pool = trial.start(Shape(servers=len(servers), settings={"link_timeout": "30s", "host_lease": "30s"}))
+    trial.load("h1", "--hosts", 1, "--reads", 1, "--rate", 10_000, "--depth", 40_000, "--timeout-ms", 30_000)
+    before = {name: pool[name].resident_bytes() for name in servers}
+    proxy.holds_replies = True
+    time.sleep(4)
+    for name in servers:
+        growth = (pool[name].resident_bytes() - before[name]) // MEBIBYTE
+        log(f"{name} grew by {growth} MiB")
+        require(growth < 16, f"{name} grew by {growth} MiB")
+    proxy.holds_replies = False
     trial.finish()

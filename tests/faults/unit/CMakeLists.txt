@@ -5,3 +5,10 @@ foreach(scenario crash_after_a_move primary_paused_with_its_clock pause_then_cra
            COMMAND /usr/bin/python3 -m tests.faults ${scenario} --build ${PROJECT_BINARY_DIR})
   set_tests_properties(Faults.${scenario} PROPERTIES LABELS faults TIMEOUT 300)
 endforeach()
+
+# A daemon's race must fail its scenario, though the daemon carries on.
+if(PAGEPOOL_SANITIZE STREQUAL thread)
+  add_test(NAME Faults.planted_race WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+           COMMAND /usr/bin/python3 -m tests.faults.planted --build ${PROJECT_BINARY_DIR})
+  set_tests_properties(Faults.planted_race PROPERTIES LABELS faults TIMEOUT 600)
+endif()
