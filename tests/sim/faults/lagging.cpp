@@ -35,13 +35,13 @@ void Faults::drop_out_of_reach() {
   const size_t chosen = random_.below(programs_.size());
   Program& user = programs_.at(chosen);
   Program& dropper = programs_.at((chosen + 1) % programs_.size());
-  std::vector<Computer*> inside{&user.client().computer(), &primary->computer()};
-  if (random_.percent(70)) inside.push_back(&backup->computer());
   const Duration length = 4 * pool_.settings().silence;
-  partition(inside, until(length));
-  if (random_.percent(40)) {
-    world_.after(random_.up_to(length / 2), [this, backup] { strike(Fault::kKill, backup->computer()); });
-  }
+  const std::vector<Computer*> inside{&user.client().computer(), &primary->computer()};
+  // The backup is cut off with them for some of the time, so it may come back while its last grant still
+  // runs.
+  const Duration together = random_.one_of({0, 1, 1, 2}) * length / 2;
+  partition({inside.front(), inside.back(), &backup->computer()}, until(together));
+  world_.after(together, [this, inside, end = until(length)] { partition(inside, end); });
   world_.after(random_.spread(1ms, length / 2), [&dropper, region] { dropper.drop_region(region.name); });
   for (int access = 0; access < kAccesses; ++access) {
     world_.after(random_.up_to(length), [&user, range = run.range] { user.poke(range); });
