@@ -18,7 +18,8 @@ sim: simulator
 ifdef TRACE
 	$(BUILD)/pagepool-sim --trace --first $(TRACE)
 else
-	$(BUILD)/pagepool-sim --first $(FIRST) --seeds $(SEEDS) --jobs $(JOBS) --counts --branches tests/sim/branches.txt
+	$(BUILD)/pagepool-sim --first $(FIRST) --seeds $(SEEDS) --jobs $(JOBS) --counts \
+	  $(if $(filter 1,$(FIRST)),--branches tests/sim/branches.txt)
 endif
 
 mutants: configure
