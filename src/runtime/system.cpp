@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sched.h>
 #include <sys/random.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <cerrno>
@@ -71,6 +72,40 @@ void write_fully(const Descriptor& file, Bytes bytes, const std::filesystem::pat
   }
 }
 
+void seek_file(const Descriptor& file, uint64_t offset, const std::filesystem::path& path) {
+  if (::lseek(file.get(), static_cast<off_t>(offset), SEEK_SET) < 0) throw_errno("cannot seek in " + path.string());
+}
+
+void resize_file(const Descriptor& file, uint64_t size, const std::filesystem::path& path) {
+  if (::ftruncate(file.get(), static_cast<off_t>(size)) != 0) throw_errno("cannot write " + path.string());
+}
+
+uint64_t size_of_file(const Descriptor& file, const std::filesystem::path& path) {
+  struct stat facts {};
+  if (::fstat(file.get(), &facts) != 0) throw_errno("cannot read " + path.string());
+  return facts.st_size;
+}
+
+void sync_file(const Descriptor& file, const std::filesystem::path& path) {
+  if (::fsync(file.get()) != 0) throw_errno("cannot write " + path.string());
+}
+
+void sync_folder(const std::filesystem::path& path) {
+  sync_file(open_file(path.empty() ? "." : path, O_RDONLY | O_DIRECTORY), path);
+}
+
+void make_folder(const std::filesystem::path& path) {
+  std::filesystem::path made;
+  for (const std::filesystem::path& name : path) {
+    made /= name;
+    if (::access(made.c_str(), F_OK) == 0) continue;
+    if (::mkdir(made.c_str(), 0777) != 0 && errno != EEXIST) throw_errno("cannot make " + made.string());
+    sync_folder(made.parent_path());
+  }
+  // Whoever else made it may not have synced it.
+  if (::access((path / "..").c_str(), R_OK | W_OK) == 0) sync_folder(path / "..");
+}
+
 std::string read_text(const std::filesystem::path& path) {
   const Descriptor file = open_file(path, O_RDONLY);
   std::string text;
@@ -90,13 +125,13 @@ DraftFile::DraftFile(std::filesystem::path path, mode_t mode)
 }
 
 void DraftFile::publish() const {
-  if (::fsync(file_.get()) != 0 || ::rename(draft_.c_str(), path_.c_str()) != 0) {
-    throw_errno("cannot write " + path_.string());
-  }
+  sync_file(file_, path_);
+  if (::rename(draft_.c_str(), path_.c_str()) != 0) throw_errno("cannot write " + path_.string());
+  sync_folder(path_.parent_path());
 }
 
-void write_text(const std::filesystem::path& path, std::string_view text) {
-  const DraftFile draft(path, 0600);
+void write_text(const std::filesystem::path& path, std::string_view text, mode_t mode) {
+  const DraftFile draft(path, mode);
   write_fully(draft.file(), std::as_bytes(std::span(text)), path);
   draft.publish();
 }

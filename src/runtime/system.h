@@ -65,6 +65,14 @@ class Descriptor {
 /// Reads until `room` is full or the file ends, and returns the number of bytes read.
 [[nodiscard]] size_t read_fully(const Descriptor& file, MutableBytes room, const std::filesystem::path& path);
 void write_fully(const Descriptor& file, Bytes bytes, const std::filesystem::path& path);
+void seek_file(const Descriptor& file, uint64_t offset, const std::filesystem::path& path);
+void resize_file(const Descriptor& file, uint64_t size, const std::filesystem::path& path);
+[[nodiscard]] uint64_t size_of_file(const Descriptor& file, const std::filesystem::path& path);
+void sync_file(const Descriptor& file, const std::filesystem::path& path);
+/// Puts the names in a folder on disk. Syncing a file does not do that for its name.
+void sync_folder(const std::filesystem::path& path);
+/// Makes the folder and any missing above it, so that they outlast a loss of power.
+void make_folder(const std::filesystem::path& path);
 /// The whole of a file of at most 1 MiB.
 [[nodiscard]] std::string read_text(const std::filesystem::path& path);
 
@@ -78,7 +86,8 @@ class DraftFile {
   DraftFile& operator=(const DraftFile&) = delete;
 
   [[nodiscard]] const Descriptor& file() const { return file_; }
-  /// Puts the draft on disk, and then in place.
+  [[nodiscard]] const std::filesystem::path& draft_path() const { return draft_; }
+  /// Puts the draft on disk, then in place, and then its new name on disk.
   void publish() const;
 
  private:
@@ -87,7 +96,7 @@ class DraftFile {
   Descriptor file_;
 };
 
-/// Writes a file for its owner alone. Readers see the old text or all of the new.
-void write_text(const std::filesystem::path& path, std::string_view text);
+/// Writes a file for its owner alone, by default. Readers see the old text or all of the new.
+void write_text(const std::filesystem::path& path, std::string_view text, mode_t mode = 0600);
 
 }  // namespace pagepool
