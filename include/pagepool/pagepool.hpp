@@ -17,6 +17,7 @@
 #include <string_view>
 #include <vector>
 
+#include "pagepool/checkpoint.hpp"
 #include "pagepool/request.hpp"
 
 namespace pagepool {
@@ -90,11 +91,26 @@ class Client {
   Region open_region(std::string_view name);
   /// Discards the region for every host. Throws `no_region` or `unavailable`.
   void drop_region(std::string_view name);
-  /// All regions, in name order. Throws `unavailable`.
+  /// All regions that can be opened, in name order. Throws `unavailable`.
   std::vector<Region> list_regions();
   /// How many of an open region's pages have ever been written. It asks the servers, and reads no page.
   /// Throws the status of any page that cannot be had.
   std::uint64_t count_written(const Region& region);
+
+  /// Saves a region's written pages and their versions in `folder`, in place of the region's last checkpoint
+  /// there. A failure leaves that one whole, and the same call then goes on from where this one stopped.
+  /// Throws `conflict` if any host writes the region between the start of the first part and the end of the
+  /// last, `exists` if the folder is another region's, `no_space` if the disk is full, `invalid` for any
+  /// other fault of the disk, or the status of a page that cannot be had.
+  CheckpointResult checkpoint(std::string_view name, const std::string& folder,
+                              const CheckpointOptions& options = {});
+  /// Makes a region from the checkpoint in `folder`. Nobody can open it until every part is in and checked.
+  /// After a failure, make the same call again or drop the region. Throws as create_region() and
+  /// verify_checkpoint() do, or the status of a page that cannot be written.
+  CheckpointResult restore(const std::string& folder, std::string_view name,
+                           const CheckpointOptions& options = {});
+  /// The regions that restore() has made and not finished. They hold their names and their room.
+  std::vector<Region> list_unfinished_restores();
 
   /// Each runs the Request of the same name and returns it, complete.
   Request read(const Region& region, std::uint64_t page, Request::Page into);

@@ -75,7 +75,7 @@ struct Region {
 };
 
 /// Those after `fetch_add` are the library's own, for checkpoints.
-enum class Operation : std::uint8_t { read, write, write_if, fetch_add, scan };
+enum class Operation : std::uint8_t { read, write, write_if, fetch_add, scan, restore };
 
 /// One access to one page, and then its result. Make it with one of the four static functions.
 /// The Request and its buffer belong to the library from submission until completion.

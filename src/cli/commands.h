@@ -16,5 +16,6 @@ void declare_up_and_down(const Command& program);
 void declare_server(const Command& program);
 void declare_region(const Command& program);
 void declare_put_and_get(const Command& program);
+void declare_checkpoints(const Command& program);
 
 }  // namespace pagepool

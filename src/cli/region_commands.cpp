@@ -30,14 +30,20 @@ Exit create(const Invocation& call, const RegionOptions& options) {
 }
 
 Exit list(const Invocation& call) {
-  nlohmann::json regions = nlohmann::json::array();
   std::string text = fmt::format("{:<24} {:>10} {:>12}", "NAME", "SIZE", "PAGES");
-  for (const Region& region : Client({call.config_path}).list_regions()) {
-    regions.push_back(describe(region));
-    text += fmt::format("\n{:<24} {:>10} {:>12}", region.name, format_size(region.pages * kPageSize),
-                        region.pages);
-  }
-  call.report({{"regions", regions}}, text);
+  const auto add = [&](const std::vector<Region>& listed, std::string_view remark) {
+    nlohmann::json regions = nlohmann::json::array();
+    for (const Region& region : listed) {
+      regions.push_back(describe(region));
+      text += fmt::format("\n{:<24} {:>10} {:>12}{}", region.name, format_size(region.pages * kPageSize),
+                          region.pages, remark);
+    }
+    return regions;
+  };
+  Client client({call.config_path});
+  const nlohmann::json result{{"regions", add(client.list_regions(), "")},
+                              {"restoring", add(client.list_unfinished_restores(), "  being restored")}};
+  call.report(result, text);
   return Exit::kOk;
 }
 
@@ -55,6 +61,8 @@ std::optional<std::string> describe_contents(Client& client, const Region& regio
 }
 
 void ask_before_dropping(Client& client, const std::string& name) {
+  // Its pages are still in the checkpoint, and nobody has it open.
+  if (std::ranges::count(client.list_unfinished_restores(), name, &Region::name) > 0) return;
   const Region region = client.open_region(name);
   const auto contents = describe_contents(client, region);
   if (!contents) return;

@@ -44,14 +44,18 @@ Client::~Client() {
 }
 
 Region Client::create_region(std::string_view name, uint64_t pages) {
-  return impl_->call(RegionVerb::kCreate, name, pages).front();
+  return impl_->call({.verb = RegionVerb::kCreate, .name = std::string(name), .pages = pages}).front();
 }
 
-Region Client::open_region(std::string_view name) { return impl_->call(RegionVerb::kOpen, name).front(); }
+Region Client::open_region(std::string_view name) {
+  return impl_->call({.verb = RegionVerb::kOpen, .name = std::string(name)}).front();
+}
 
-void Client::drop_region(std::string_view name) { impl_->call(RegionVerb::kDrop, name); }
+void Client::drop_region(std::string_view name) {
+  impl_->call({.verb = RegionVerb::kDrop, .name = std::string(name)});
+}
 
-std::vector<Region> Client::list_regions() { return impl_->call(RegionVerb::kList, {}); }
+std::vector<Region> Client::list_regions() { return impl_->call({.verb = RegionVerb::kList}); }
 
 Request Client::read(const Region& region, uint64_t page, Request::Page into) {
   return complete(*this, Request::read(region, page, into));

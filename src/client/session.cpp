@@ -120,13 +120,13 @@ void Client::Impl::renew() {
   await(held, host_->renew(clock_now()));
 }
 
-std::vector<Region> Client::Impl::call(RegionVerb verb, std::string_view name, uint64_t pages) {
+std::vector<Region> Client::Impl::call(RegionCall message) {
   driver_.check_may_wait();
-  if (verb != RegionVerb::kList && !is_valid_name(name)) {
+  if (!is_listing(message.verb) && !is_valid_name(message.name)) {
     throw Error(Status::invalid, fmt::format("a region's name {}", kNameRule));
   }
   Lock held = driver_.lock();
-  return await(held, host_->call(verb, std::string(name), pages, clock_now()));
+  return await(held, host_->call(std::move(message), clock_now()));
 }
 
 void Client::Impl::start(Request& request, Owner& owner, FailedPages* batch, Instant now) {

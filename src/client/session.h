@@ -21,7 +21,7 @@ class Client::Impl final : private Machine {
 
   void join();
   void renew();
-  std::vector<Region> call(RegionVerb verb, std::string_view name, uint64_t pages = 0);
+  std::vector<Region> call(RegionCall message);
   void run_unfinished(std::span<Request> batch);
   size_t submit(std::span<Request> requests, Completion done);
   void flush();

@@ -23,6 +23,7 @@ bool is_well_formed(const Request& request) {
   if (request.timeout.count() < 0) return false;
   if (request.operation == Operation::read) return request.into != nullptr;
   if (request.operation == Operation::scan) return request.into != nullptr && request.operand != 0;
+  if (request.operation == Operation::restore && !is_restorable(request.operand)) return false;
   if (carries_page(request.operation)) return request.from != nullptr;
   return request.operation == Operation::fetch_add && is_word_offset(request.offset);
 }
@@ -233,7 +234,9 @@ bool Accesses::on_outcome(Slot slot, const Answer& answer, Bytes payload, Instan
   Request& request = *flight.request;
   const bool has_page = request.operation == Operation::scan || (!flight.writes() && answer.version != 0);
   if (payload.size() != (has_page ? kPageSize : 0)) return false;
-  if (answer.verdict == Verdict::kConflict && request.operation != Operation::write_if) return false;
+  const bool is_conditional =
+      request.operation == Operation::write_if || request.operation == Operation::restore;
+  if (answer.verdict == Verdict::kConflict && !is_conditional) return false;
   if (has_page && page_checksum(flight.key, payload) != answer.checksum) {
     parts_.network.note("host_read_failed_checksum");
     flight.failure = Status::retry;

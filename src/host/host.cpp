@@ -53,9 +53,9 @@ CallId Host::renew(Instant now) {
   return id;
 }
 
-CallId Host::call(RegionVerb verb, std::string name, uint64_t pages, Instant now) {
+CallId Host::call(RegionCall message, Instant now) {
   const CallId id{++calls_made_};
-  calls_.start(id, {.verb = verb, .name = std::move(name), .pages = pages}, now + profile_.directory_timeout);
+  calls_.start(id, std::move(message), now + profile_.directory_timeout);
   return id;
 }
 

@@ -32,7 +32,10 @@ class Host final : public Machine {
   /// Ends once the host has joined and has its lease, and takes a new lease if the last has lapsed.
   CallId renew(Instant now);
   /// Creates, opens, drops or lists. `pages` is for a create only. Calls run one at a time, in order.
-  CallId call(RegionVerb verb, std::string name, uint64_t pages, Instant now);
+  CallId call(RegionVerb verb, std::string name, uint64_t pages, Instant now) {
+    return call({.verb = verb, .name = std::move(name), .pages = pages}, now);
+  }
+  CallId call(RegionCall message, Instant now);
   /// Retires this host and closes its links. Whatever is unfinished ends as `fenced`.
   void leave(Instant now);
 

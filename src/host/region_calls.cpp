@@ -14,7 +14,9 @@ void RegionCalls::finish(Status status, std::string message, std::vector<Region>
 bool RegionCalls::on_reply(RegionReply& reply) {
   if (calls_.empty() || calls_.front().message.tag != reply.tag) return true;
   const RegionCall& call = calls_.front().message;
-  if (reply.status == Status::ok && (call.verb == RegionVerb::kCreate || call.verb == RegionVerb::kOpen)) {
+  const bool opens =
+      call.verb == RegionVerb::kCreate || call.verb == RegionVerb::kOpen || call.verb == RegionVerb::kRestore;
+  if (reply.status == Status::ok && opens) {
     if (reply.regions.size() != 1) return false;
     mappings_.open(reply.regions.front());
     for (const LocatedRun& run : reply.layout) mappings_.learn(run.range, run.location);
@@ -32,7 +34,7 @@ void RegionCalls::fail_all(Status status, const std::string& message) {
 Instant RegionCalls::advance(Instant now) {
   while (!calls_.empty() && now >= calls_.front().deadline) {
     const RegionCall& call = calls_.front().message;
-    const bool changes = call.verb == RegionVerb::kCreate || call.verb == RegionVerb::kDrop;
+    const bool changes = call.verb != RegionVerb::kOpen && !is_listing(call.verb);
     finish(Status::unavailable, changes && call.tag != 0
                                     ? "the directory did not answer in time, and may yet carry out the call"
                                     : "the directory did not answer in time");

@@ -63,11 +63,11 @@ struct View {
   /// Limits each move and backup move that this node sends. Zero is no limit.
   uint64_t pages_per_second = 0;
   uint64_t likely_pages = 0;  ///< How many pages the node is likely to be given, if it has none yet.
+  LifeId life{};
+  HostId newest_host{};  ///< The highest host id handed out.
   /// A region that is about to be dropped, or zero. The node refuses its accesses until a View says
   /// otherwise.
   uint32_t closed_region = 0;
-  LifeId life{};
-  HostId newest_host{};  ///< The highest host id handed out.
 };
 
 struct Evicted {
@@ -171,7 +171,20 @@ struct Leave {
   static constexpr MessageType kType{74};
 };
 
-enum class RegionVerb : uint8_t { kCreate, kOpen, kDrop, kList, kLocate };
+enum class RegionVerb : uint8_t {
+  kCreate,
+  kOpen,
+  kDrop,
+  kList,
+  kLocate,
+  kRestore,        ///< Creates a region that nobody can open yet, or joins the one from the same checkpoint.
+  kFinishRestore,  ///< Lets hosts open it. `key` is one of its pages, in case the name has been used again.
+  kListRestores,   ///< The regions that kList leaves out.
+};
+
+[[nodiscard]] constexpr bool is_listing(RegionVerb verb) {
+  return verb == RegionVerb::kList || verb == RegionVerb::kListRestores;
+}
 
 /// A host sends it again, unchanged, on a new link, and gets the first outcome of a create or drop.
 struct RegionCall {
@@ -179,8 +192,9 @@ struct RegionCall {
   uint64_t tag = 0;  ///< Rises with each call of one host.
   RegionVerb verb{};
   std::string name;
-  uint64_t pages = 0;  ///< To create.
-  PageKey key = 0;     ///< To locate: the layout of its whole extent comes back.
+  uint64_t pages = 0;       ///< To create.
+  PageKey key = 0;          ///< To locate: the layout of its whole extent comes back.
+  uint64_t checkpoint = 0;  ///< To restore: its id, which is never zero.
 };
 
 struct LocatedRun {

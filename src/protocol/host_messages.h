@@ -54,8 +54,11 @@ struct Renewed {
 
 /// Whether an Access has the page as its payload.
 [[nodiscard]] constexpr bool carries_page(Operation operation) {
-  return operation == Operation::write || operation == Operation::write_if;
+  return operation == Operation::write || operation == Operation::write_if || operation == Operation::restore;
 }
+
+/// Whether a restore may give a page this version. It leaves room for every write that can follow.
+[[nodiscard]] constexpr bool is_restorable(uint64_t version) { return version != 0 && version <= INT64_MAX; }
 
 /// Whether fetch_add may name this byte of a page.
 [[nodiscard]] constexpr bool is_word_offset(uint32_t offset) {

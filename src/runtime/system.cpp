@@ -73,7 +73,8 @@ void write_fully(const Descriptor& file, Bytes bytes, const std::filesystem::pat
 }
 
 void seek_file(const Descriptor& file, uint64_t offset, const std::filesystem::path& path) {
-  if (::lseek(file.get(), static_cast<off_t>(offset), SEEK_SET) < 0) throw_errno("cannot seek in " + path.string());
+  if (::lseek(file.get(), static_cast<off_t>(offset), SEEK_SET) < 0)
+    throw_errno("cannot seek in " + path.string());
 }
 
 void resize_file(const Descriptor& file, uint64_t size, const std::filesystem::path& path) {

@@ -62,7 +62,7 @@ def test_fio_notices_a_changed_page(workshop, pool, tmp_path):
         run(*fio("--size=1M", "--bs=1000"))
         run(*fio("--size=1M", "--bs=1000", "--verify_only"))
         (tmp_path / "page").write_bytes(os.urandom(4096))
-        pool.run("put", "changed", tmp_path / "page")
+        pool.run("put", "changed", tmp_path / "page", "--tail", "keep")
         with pytest.raises(Failure, match="verify"):
             run(*fio("--size=1M", "--bs=1000", "--verify_only"), cwd=tmp_path)
 

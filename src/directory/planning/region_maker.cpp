@@ -25,13 +25,15 @@ uint32_t next_region_id(const Table& table, bool first_of_term) {
   return next + static_cast<uint32_t>((table.position().term >> 1U) % (longest + 1));
 }
 
-RegionMaker::RegionMaker(Term& term, Chooser& chooser, Region region, Caller caller)
+RegionMaker::RegionMaker(Term& term, Chooser& chooser, Region region, uint64_t checkpoint, Caller caller)
     : term_(term), chooser_(chooser), caller_(caller) {
   uint64_t nodes = 0;
   for (const ServerEntry* server : chooser_.ready_servers())
     nodes += server->is_draining() ? 0 : server->members.size();
   const uint64_t share = region.pages / (kExtentsPerNode * std::max<uint64_t>(nodes, 1));
   record_.region = std::move(region);
+  record_.checkpoint = checkpoint;
+  record_.restoring = checkpoint != 0;
   record_.extent_pages = std::clamp<uint64_t>(std::bit_floor(share), 1, kMostExtentPages);
   next_ = keys_of(record_.region).first;
   term_.record(record_);

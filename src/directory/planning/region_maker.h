@@ -15,7 +15,8 @@ class RegionMaker {
  public:
   enum class Progress : uint8_t { kUnderWay, kMade, kNoSpace };
 
-  RegionMaker(Term& term, Chooser& chooser, Region region, Caller caller);
+  /// With a `checkpoint`, the region is one that is being restored.
+  RegionMaker(Term& term, Chooser& chooser, Region region, uint64_t checkpoint, Caller caller);
 
   [[nodiscard]] Progress advance();
   [[nodiscard]] const Region& region() const { return record_.region; }

@@ -18,6 +18,11 @@ std::string no_such_region(const std::string& name) {
   return fmt::format("there is no region named {}", name);
 }
 
+std::string being_restored(const std::string& name) {
+  return fmt::format("region {} is being restored from a checkpoint: finish that restore, or drop the region",
+                     name);
+}
+
 }  // namespace
 
 RegionDesk::RegionDesk(Term& term, Chooser& chooser) : term_(term), chooser_(chooser) {
@@ -33,26 +38,48 @@ RegionDesk::RegionDesk(Term& term, Chooser& chooser) : term_(term), chooser_(cho
 }
 
 bool RegionDesk::on_call(LinkId link, HostId host, RegionCall request) {
-  if (request.verb > RegionVerb::kLocate || changes_.size() + layouts_.size() >= kMostWaitingCalls)
+  if (request.verb > RegionVerb::kListRestores || changes_.size() + layouts_.size() >= kMostWaitingCalls)
     return false;
   const Caller caller{host, request.tag};
   Call call{link, caller, std::move(request), term_.now()};
   const RegionVerb verb = call.request.verb;
   if (verb == RegionVerb::kLocate) {
     locate(call);
-  } else if (verb == RegionVerb::kList) {
+  } else if (is_listing(verb)) {
     list(call);
   } else if (!is_valid_name(call.request.name)) {
     refuse(call, Status::invalid, fmt::format("a region's name {}", kNameRule));
   } else if (verb != RegionVerb::kOpen) {
     changes_.push_back(std::move(call));
-  } else if (const Region* region = term_.table.region_named(call.request.name)) {
-    term_.confirm();
-    layouts_.push_back({link, caller.tag, region->id});
   } else {
-    refuse(call, Status::no_region, no_such_region(call.request.name));
+    open(call);
   }
   return true;
+}
+
+const RegionRecord* RegionDesk::record_named(const std::string& name) const {
+  const Region* region = term_.table.region_named(name);
+  return region != nullptr ? &term_.table.regions().at(region->id) : nullptr;
+}
+
+void RegionDesk::open(const Call& call) {
+  const std::string& name = call.request.name;
+  const RegionRecord* record = record_named(name);
+  if (record == nullptr) return refuse(call, Status::no_region, no_such_region(name));
+  if (record->restoring) return refuse(call, Status::unavailable, being_restored(name));
+  term_.confirm();
+  layouts_.push_back({call.link, call.caller.tag, record->region.id});
+}
+
+void RegionDesk::finish_restore(const Call& call) {
+  const RegionRecord* record = record_named(call.request.name);
+  if (record == nullptr || record->region.id != region_of(call.request.key)) {
+    return refuse(call, Status::no_region,
+                  fmt::format("{} was dropped during its restore", call.request.name));
+  }
+  if (RegionRecord finished = *record; std::exchange(finished.restoring, false)) term_.record(finished);
+  term_.confirm();
+  term_.outbox.send(call.link, RegionReply{.tag = call.caller.tag});
 }
 
 bool RegionDesk::make_changes() {
@@ -77,8 +104,11 @@ bool RegionDesk::make_changes() {
 
 bool RegionDesk::begin(const Call& call) {
   if (term_.outbox.peer(call.link) == nullptr || answer_again(call)) return true;
-  if (call.request.verb == RegionVerb::kCreate) return begin_create(call);
-  if (const Region* region = term_.table.region_named(call.request.name)) {
+  const RegionVerb verb = call.request.verb;
+  if (verb == RegionVerb::kCreate || verb == RegionVerb::kRestore) return begin_create(call);
+  if (verb == RegionVerb::kFinishRestore) {
+    finish_restore(call);
+  } else if (const Region* region = term_.table.region_named(call.request.name)) {
     closer_.emplace(term_, *region, call.arrived);
   } else {
     refuse(call, Status::no_region, no_such_region(call.request.name));
@@ -111,7 +141,7 @@ bool RegionDesk::answer_again(const Call& call) {
   const auto finished = std::ranges::find(host->second.calls, call.caller.tag, &FinishedCall::tag);
   if (finished == host->second.calls.end()) return false;
   term_.outbox.note("region_call_repeated");
-  if (call.request.verb == RegionVerb::kCreate && term_.table.regions().contains(finished->region.id)) {
+  if (call.request.verb != RegionVerb::kDrop && term_.table.regions().contains(finished->region.id)) {
     layouts_.push_back({call.link, call.caller.tag, finished->region.id});
   } else {
     term_.outbox.send(call.link, RegionReply{.tag = call.caller.tag, .regions = {finished->region}});
@@ -129,10 +159,16 @@ bool RegionDesk::begin_create(const Call& call) {
   if (std::ssize(servers) < listed && term_.now() - call.arrived < term_.settings.silence) return false;
   std::erase_if(servers, [](const ServerEntry* server) { return server->is_draining(); });
 
+  const RegionRecord* named = record_named(request.name);
   if (request.pages == 0 || request.pages > kMaxRegionPages) {
     refuse(call, Status::invalid, fmt::format("a region has 1 to {} pages", kMaxRegionPages));
-  } else if (table.region_named(request.name) != nullptr) {
-    refuse(call, Status::exists, fmt::format("a region named {} exists already", request.name));
+  } else if (named != nullptr && named->checkpoint != 0 && named->checkpoint == request.checkpoint) {
+    term_.confirm();
+    layouts_.push_back({call.link, call.caller.tag, named->region.id});
+  } else if (named != nullptr) {
+    refuse(call, Status::exists,
+           named->restoring ? being_restored(request.name)
+                            : fmt::format("a region named {} exists already", request.name));
   } else if (table.regions().size() >= kMostRegions || table.runs().size() >= kMostRuns ||
              table.totals().newest_region == kMaxRegionId) {
     refuse(call, Status::no_space, "the directory's table is full");
@@ -140,7 +176,7 @@ bool RegionDesk::begin_create(const Call& call) {
     refuse(call, Status::no_space, fmt::format("the region does not fit: {}", shortfall->explanation));
   } else {
     const uint32_t id = next_region_id(table, !std::exchange(has_created_, true));
-    maker_.emplace(term_, chooser_, Region{id, request.pages, request.name}, call.caller);
+    maker_.emplace(term_, chooser_, Region{id, request.pages, request.name}, request.checkpoint, call.caller);
   }
   return true;
 }
@@ -161,7 +197,8 @@ void RegionDesk::locate(const Call& call) {
 void RegionDesk::list(const Call& call) {
   RegionReply reply{.tag = call.caller.tag};
   for (const auto& [id, record] : term_.table.regions()) {
-    if (record.ready) reply.regions.push_back(record.region);
+    if (record.ready && record.restoring == (call.request.verb == RegionVerb::kListRestores))
+      reply.regions.push_back(record.region);
   }
   term_.confirm();
   term_.outbox.send(call.link, reply);

@@ -38,6 +38,9 @@ class RegionDesk {
   [[nodiscard]] bool begin(const Call& call);
   [[nodiscard]] bool begin_create(const Call& call);
   [[nodiscard]] bool finish_drop(const Call& call, RegionCloser& closer);
+  void open(const Call& call);
+  void finish_restore(const Call& call);
+  [[nodiscard]] const RegionRecord* record_named(const std::string& name) const;
   [[nodiscard]] bool answer_again(const Call& call);
   void locate(const Call& call);
   void list(const Call& call);

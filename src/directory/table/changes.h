@@ -64,7 +64,9 @@ struct HostRecord {
 struct RegionRecord {
   Region region;
   uint64_t extent_pages = 0;
-  bool ready = false;  ///< All of its runs are placed.
+  bool ready = false;       ///< All of its runs are placed.
+  uint64_t checkpoint = 0;  ///< The id of the one that it is made from, if any.
+  bool restoring = false;   ///< Pages of that may be missing, so nobody can open it.
 };
 
 struct RebalanceOrder {

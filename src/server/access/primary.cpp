@@ -17,14 +17,28 @@ uint64_t add_to_word(PageBuffer& page, uint32_t offset, uint64_t addend) {
   return previous;
 }
 
+struct Effect {
+  bool conflict;
+  uint64_t version;  ///< Unless it is a conflict.
+};
+
+/// What a write does to a page that is at `version`.
+Effect effect_of(const Access& access, uint64_t version) {
+  if (access.operation == Operation::write) return {false, version + 1 + access.operand};
+  // Only onto an unwritten page, so that one that comes late or twice replaces nothing.
+  if (access.operation == Operation::restore) return {version != 0, access.operand};
+  return {access.operation == Operation::write_if && access.operand != version, version + 1};
+}
+
 }  // namespace
 
 bool Primary::is_well_formed(const Access& access, Bytes page) {
-  return access.operation <= Operation::scan &&
+  return access.operation <= Operation::restore &&
          page.size() == (carries_page(access.operation) ? kPageSize : 0) &&
          (access.operation != Operation::fetch_add || is_word_offset(access.offset)) &&
          (access.operation != Operation::write || access.operand <= kMostSuperseded) &&
          (access.operation != Operation::scan || access.operand != 0) &&
+         (access.operation != Operation::restore || is_restorable(access.operand)) &&
          (!is_write(access.operation) || access.sequence != 0) && HostClock::is_plausible(access.sent);
 }
 
@@ -152,8 +166,7 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
   }
 
   const uint64_t count = before ? before->stamp.version.count : 0;
-  const bool conflict = access.operation == Operation::write_if && access.operand != count;
-  const uint64_t after = count + 1 + (access.operation == Operation::write ? access.operand : 0);
+  const auto [conflict, after] = effect_of(access, count);
   auto write = parts_.replicator.blank();
   write->record = {access.key, call.session.host, access.sequence, conflict ? count : after, 0, conflict};
   write->stamp = {{placement.epoch, after}, access.checksum};

@@ -1,0 +1,75 @@
+// Moves many pages between a region and memory, while the caller is busy with a file.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "client/bulk/scans.h"
+
+namespace pagepool {
+
+/// Up to 255 pages behind one that lists them. A checkpoint's files hold these as they are, so the layout is
+/// part of their format.
+struct Block {
+  static constexpr size_t kPages = 255;
+
+  struct Entry {
+    uint64_t page;
+    uint64_t version;
+  };
+
+  uint32_t checksum;
+  uint32_t count;
+  uint64_t checkpoint;
+  std::array<Entry, kPages> entries;
+  std::array<std::array<std::byte, kPageSize>, kPages> pages;
+
+  [[nodiscard]] std::span<const Entry> listed() const { return std::span(entries).first(count); }
+  [[nodiscard]] MutableBytes contents() { return std::as_writable_bytes(std::span(pages)); }
+};
+static_assert(sizeof(Block) == size_t{1} << 20U && offsetof(Block, pages) == kPageSize);
+
+/// Applies one operation to the pages of a stream of blocks, a few blocks at a time.
+class Conveyor {
+ public:
+  /// Is given each block once all its pages are done, in order and on the caller's thread.
+  using Done = std::function<void(Block&)>;
+
+  Conveyor(const Bulk& bulk, Operation operation, Done done)
+      : bulk_(bulk), operation_(operation), done_(std::move(done)) {}
+  /// Waits for the requests that still use its blocks.
+  ~Conveyor() { bulk_.client.flush(); }
+  Conveyor(const Conveyor&) = delete;
+  Conveyor& operator=(const Conveyor&) = delete;
+
+  /// The block to fill. Its count is zero at first.
+  [[nodiscard]] Block& next();
+  /// Lists one more page in next(), and sends that if it is full.
+  void add(uint64_t page);
+  /// Starts next(), unless it is empty.
+  void send();
+  /// Sends, and waits for every block.
+  void finish();
+
+ private:
+  struct Lane {
+    std::unique_ptr<Block> block;
+    std::vector<Request> requests;
+    std::atomic<size_t> unfinished = 0;
+  };
+
+  void collect_oldest();
+
+  const Bulk& bulk_;
+  Operation operation_;
+  Done done_;
+  /// One is being filled. The others' requests fit a client's usual `max_in_flight`.
+  std::array<Lane, 4> lanes_;
+  uint64_t sent_ = 0;
+  uint64_t collected_ = 0;
+};
+
+/// Reads the written pages among `pages`, with their versions, in order. Every block but the last is full.
+void read_written(const Bulk& bulk, Range pages, const Conveyor::Done& take);
+
+}  // namespace pagepool

@@ -1,0 +1,72 @@
+#include "client/checkpoint/manifest.h"
+
+#include <fmt/core.h>
+
+#include <sstream>
+
+#include "runtime/require.h"
+#include "runtime/system.h"
+
+namespace pagepool::checkpoints {
+namespace {
+
+std::string to_text(const Manifest& manifest) {
+  std::string text = fmt::format("pagepool-checkpoint {}\nid {:016x}\nregion {}\npages {}\nsums {} {} {}\n",
+                                 kFormat, manifest.id, manifest.region, manifest.pages, manifest.sums.written,
+                                 manifest.sums.versions, manifest.sums.checksums);
+  for (const Part& part : manifest.parts) {
+    text += fmt::format("part {} {} {} {:08x}\n", part.written, part.versions, part.end, part.checksum);
+  }
+  return text + fmt::format("checksum {:08x}\n", crc32c(std::as_bytes(std::span(text))));
+}
+
+}  // namespace
+
+Path parts_folder(const Path& folder, uint64_t id) { return folder / fmt::format("pagepool-{:016x}", id); }
+
+Path part_path(const Path& folder, uint64_t id, size_t part) {
+  return parts_folder(folder, id) / fmt::format("{}.pages", part);
+}
+
+Manifest read_manifest(const Path& path) {
+  const std::string text = read_text(path);
+  std::istringstream in(text);
+  in.imbue(std::locale::classic());
+  std::string label;
+  uint64_t format = 0;
+  in >> label >> format;
+  require(format <= kFormat,
+          fmt::format("{} is in format {}, and this pagepool reads up to {}: use a newer one", path.string(),
+                      format, kFormat));
+  Manifest manifest;
+  in >> label >> std::hex >> manifest.id >> std::dec >> label;
+  std::getline(in.ignore(), manifest.region);
+  in >> label >> manifest.pages;
+  in >> label >> manifest.sums.written >> manifest.sums.versions >> manifest.sums.checksums;
+  while (in >> label && label == "part") {
+    Part& part = manifest.parts.emplace_back();
+    in >> part.written >> part.versions >> part.end >> std::hex >> part.checksum >> std::dec;
+  }
+  // This checks every label, number and space at once, and the checksum.
+  if (to_text(manifest) != text || manifest.id == 0 || manifest.parts.empty()) {
+    refuse_file(path, "is damaged or cut short");
+  }
+  return manifest;
+}
+
+void write_manifest(const Path& path, const Manifest& manifest) { write_text(path, to_text(manifest), 0666); }
+
+void refuse_file(const Path& path, std::string_view fault) {
+  throw Error(Status::corrupt, fmt::format("{} {}", path.string(), fault));
+}
+
+void check_arguments(const Path& folder, const CheckpointOptions& options) {
+  require(!folder.empty(), "a checkpoint's folder needs a name");
+  require(options.parts >= 1 && options.parts <= kMostParts,
+          fmt::format("there can be 1 to {} parts, not {}", kMostParts, options.parts));
+  require(options.part >= 1 && options.part <= options.parts,
+          fmt::format("parts count from 1 to {}, so there is no part {}", options.parts, options.part));
+  require(options.timeout.count() > 0, "timeout must be positive");
+}
+
+}  // namespace pagepool::checkpoints

@@ -1,0 +1,147 @@
+// Restoring and verifying, which read a checkpoint in the same way and never change its folder.
+#include <fmt/core.h>
+
+#include "client/checkpoint/part_file.h"
+#include "client/session.h"
+
+namespace pagepool {
+namespace {
+
+using namespace checkpoints;
+
+/// One call's share of the blocks of a checkpoint, however many parts saved it.
+class ShareReader {
+ public:
+  /// Checks all that can be checked without reading the pages, of every part.
+  ShareReader(Path folder, const CheckpointOptions& options) : folder_(std::move(folder)), options_(options) {
+    check_arguments(folder_, options);
+    manifest_ = read_manifest(manifest_path(folder_));
+    uint64_t blocks = 0;
+    for (const Part& part : manifest_.parts) blocks += blocks_in(part);
+    const Range share = share_of({0, blocks}, options.part - 1, options.parts);
+    uint64_t before = 0;
+    for (const Part& part : manifest_.parts) {
+      const PartReader checked(folder_, manifest_, blocks_.size() + 1);
+      const Range own = share.clipped_to({before, before + blocks_in(part)});
+      blocks_.push_back(own.empty() ? Range{} : Range{own.first - before, own.end - before});
+      total_ +=
+          std::min(blocks_.back().end * Block::kPages, part.written) - blocks_.back().first * Block::kPages;
+      before += blocks_in(part);
+    }
+  }
+
+  [[nodiscard]] const Manifest& manifest() const { return manifest_; }
+  [[nodiscard]] CheckpointResult result(bool complete, uint64_t copied) const {
+    return {complete, manifest_.pages, manifest_.sums.written, copied};
+  }
+
+  void for_each_block(const std::function<void(const PartReader&, uint64_t index)>& visit) const {
+    for (uint32_t part = 0; part < blocks_.size(); ++part) {
+      if (blocks_[part].empty()) continue;
+      const PartReader file(folder_, manifest_, part + 1);
+      for (uint64_t index = blocks_[part].first; index < blocks_[part].end; ++index) visit(file, index);
+    }
+  }
+
+  void report_done(const Block& block) {
+    done_ += block.count;
+    if (options_.progress) options_.progress(done_, total_);
+  }
+
+ private:
+  Path folder_;
+  const CheckpointOptions& options_;
+  Manifest manifest_;
+  std::vector<Range> blocks_;  ///< Of each part.
+  uint64_t total_ = 0;
+  uint64_t done_ = 0;
+};
+
+/// Returns how many pages it sent. The region itself is the record of how far an earlier try got.
+uint64_t copy_in(ShareReader& share, const Bulk& bulk) {
+  uint64_t copied = 0;
+  Conveyor conveyor(bulk, Operation::restore, [&](Block& block) { share.report_done(block); });
+  share.for_each_block([&](const PartReader& file, uint64_t index) {
+    Block& block = conveyor.next();
+    if (copied == 0) {
+      file.peek(index, block);
+      const Range pages{block.listed().front().page, block.listed().back().page + 1};
+      if (!pages.empty() && bulk.all().covers(pages) && sum_pages(bulk, pages).written == block.count) {
+        share.report_done(block);
+        block.count = 0;
+        return;
+      }
+    }
+    file.read(index, block);
+    copied += block.count;
+    conveyor.send();
+  });
+  conveyor.finish();
+  return copied;
+}
+
+// Pages' checksums depend on the region's id, so they cannot be compared.
+bool holds_exactly(const Bulk& bulk, const Manifest& manifest) {
+  const PageSums sums = sum_pages(bulk, bulk.all());
+  return sums.written == manifest.sums.written && sums.versions == manifest.sums.versions;
+}
+
+}  // namespace
+
+CheckpointResult verify_checkpoint(const std::string& folder, const CheckpointOptions& options) {
+  ShareReader share(folder, options);
+  const auto block = std::make_unique_for_overwrite<Block>();
+  uint64_t checked = 0;
+  share.for_each_block([&](const PartReader& file, uint64_t index) {
+    file.read(index, *block);
+    checked += block->count;
+    share.report_done(*block);
+  });
+  return share.result(options.parts == 1, checked);
+}
+
+std::vector<Region> Client::list_unfinished_restores() {
+  return impl_->call({.verb = RegionVerb::kListRestores});
+}
+
+CheckpointResult Client::restore(const std::string& folder, std::string_view name,
+                                 const CheckpointOptions& options) {
+  ShareReader share(folder, options);
+  const Manifest& manifest = share.manifest();
+  RegionCall call{.verb = RegionVerb::kRestore,
+                  .name = std::string(name),
+                  .pages = manifest.pages,
+                  .checkpoint = manifest.id};
+  const Bulk bulk{*this, impl_->call(call).front(), options.timeout};
+  const auto is_unfinished = [&] {
+    return std::ranges::count(list_unfinished_restores(), bulk.region.id, &Region::id) > 0;
+  };
+  // Other parts may have left this one nothing to do, or a kill may have come just before the answer.
+  if (!is_unfinished()) {
+    if (holds_exactly(bulk, manifest)) return share.result(true, 0);
+    throw Error(Status::exists, fmt::format("a region named {} exists already, and has been written since it "
+                                            "was restored",
+                                            name));
+  }
+
+  uint64_t copied = 0;
+  try {
+    copied = copy_in(share, bulk);
+  } catch (const Error& error) {
+    // With several parts, what the others have done is worth keeping for a sound copy of the file.
+    if (error.status() == Status::corrupt && options.parts == 1 && is_unfinished()) drop_region(name);
+    throw;
+  }
+  // Each part looks after its own pages are in, so the last to look sees them all.
+  if (!holds_exactly(bulk, manifest)) {
+    if (!is_unfinished()) return share.result(true, copied);
+    if (options.parts > 1) return share.result(false, copied);
+    refuse_file(manifest_path(folder), "does not describe the pages that were restored");
+  }
+  call.verb = RegionVerb::kFinishRestore;
+  call.key = page_key(bulk.region.id, 0);
+  impl_->call(call);
+  return share.result(true, copied);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,133 @@
+#include <fstream>
+
+#include "tests/checkpoint/saved.h"
+
+namespace pagepool {
+namespace {
+
+struct Restores : Saved {
+  Restores() {
+    save(1, 2);
+    save(2, 2);
+  }
+
+  /// With `text` in its place, the file is named by both readers, and no region is left.
+  void expect_refused(const fs::path& file, const std::string& text, const std::string& fault = "") {
+    const std::string sound = file_contents(file);
+    write_text(file, text);
+    EXPECT_TRUE(throws(Status::corrupt, file.string() + fault, [&] { verify_checkpoint(folder); }));
+    EXPECT_TRUE(throws(Status::corrupt, file.string() + fault, [&] { client.restore(folder, "copy"); }));
+    EXPECT_EQ(client.list_regions().size() + client.list_unfinished_restores().size(), 1U);
+    write_text(file, sound);
+  }
+
+  static std::string flipped(std::string text, size_t byte, unsigned bit = 0) {
+    text.at(byte) = static_cast<char>(text.at(byte) ^ (1U << bit));
+    return text;
+  }
+};
+
+TEST_F(Restores, ACutOrLengthenedFileIsRefused) {
+  for (const fs::path& file : files()) {
+    const std::string text = file_contents(file);
+    for (const size_t size : {size_t{0}, text.size() / 2, text.size() - 1})
+      expect_refused(file, text.substr(0, size));
+    expect_refused(file, text + '\0');
+  }
+}
+
+TEST_F(Restores, AFlippedBitInAnyFieldOfABlockIsRefused) {
+  const fs::path file = files().at(1);
+  const std::string text = file_contents(file);
+  for (const size_t block : {0, 1 << 20}) {
+    // The checksum, the count, the id, a page's number, its version, the last entry, and a page's bytes.
+    for (const size_t byte : {0, 4, 7, 8, 16, 23, 24, 4095, 4096, 500'000}) {
+      expect_refused(file, flipped(text, block + byte));
+    }
+  }
+  expect_refused(file, flipped(text, text.size() - 1));
+}
+
+TEST_F(Restores, EveryFlippedBitOfTheManifestIsRefused) {
+  const fs::path file = files().back();
+  const std::string text = file_contents(file);
+  for (size_t bit = 0; bit < 8 * text.size(); ++bit) {
+    std::ofstream(file) << flipped(text, bit / 8, bit % 8);
+    ASSERT_NE(thrown_by([&] { verify_checkpoint(folder); }), Status::ok) << "bit " << bit;
+  }
+}
+
+TEST_F(Restores, AMissingMisplacedOrForeignPartIsRefused) {
+  const std::string foreign = file_contents(files().at(1));
+  save(1, 2);
+  save(2, 2);
+  const fs::path second = files().at(1);
+  expect_refused(second, foreign, " belongs to another checkpoint");
+  expect_refused(second, file_contents(files().at(0)));
+  fs::remove(second);
+  EXPECT_TRUE(throws(Status::corrupt, second.string() + " is missing", [&] {
+    client.restore(folder, "copy", {1, 2});
+  }));
+  EXPECT_TRUE(client.list_unfinished_restores().empty());
+}
+
+TEST_F(Restores, BlocksThatChangePlacesAreRefused) {
+  save();
+  std::string text = file_contents(files().front());
+  constexpr ptrdiff_t kBlock = 1 << 20;
+  std::swap_ranges(text.begin() + kBlock, text.begin() + 2 * kBlock, text.begin() + 2 * kBlock);
+  expect_refused(files().front(), text);
+}
+
+TEST_F(Restores, ANewerFormatIsNeitherReadNorReplaced) {
+  const fs::path file = files().back();
+  write_text(file, "pagepool-checkpoint 2\nof which nothing is known\n");
+  EXPECT_TRUE(
+      throws(Status::invalid, file.string() + " is in format 2", [&] { client.restore(folder, "copy"); }));
+  EXPECT_TRUE(throws(Status::invalid, "is in format 2", [&] { save(); }));
+}
+
+TEST_F(Restores, DamageInOnePartKeepsTheRegionClosedUntilASoundFileIsThere) {
+  const fs::path file = files().at(1);
+  const std::string sound = file_contents(file);
+  write_text(file, flipped(sound, sound.size() - 1));
+  EXPECT_EQ(thrown_by([&] { client.restore(folder, "copy", {2, 2}); }), Status::corrupt);
+  EXPECT_FALSE(client.restore(folder, "copy", {1, 2}).complete);
+  EXPECT_FALSE(can_open("copy"));
+  write_text(file, sound);
+  EXPECT_TRUE(client.restore(folder, "copy", {2, 2}).complete);
+  EXPECT_EQ(contents_of("copy"), original);
+}
+
+TEST_F(Restores, NoOtherRegionIsTouchedOrTakenForTheCheckpoint) {
+  EXPECT_EQ(thrown_by([&] { client.restore(folder, "table"); }), Status::exists);
+  client.restore(folder, "copy");
+  EXPECT_TRUE(client.restore(folder, "copy").complete);
+  ASSERT_TRUE(client.write(client.open_region("copy"), 2, Page{}).ok());
+  EXPECT_TRUE(throws(Status::exists, "written since", [&] { client.restore(folder, "copy"); }));
+}
+
+TEST_F(Restores, AnUnfinishedOneHoldsItsNameUntilItIsDropped) {
+  client.restore(folder, "copy", {1, 2});
+  change(0);
+  save();
+  EXPECT_TRUE(throws(Status::exists, "being restored", [&] { client.restore(folder, "copy", {2, 2}); }));
+  EXPECT_TRUE(throws(Status::exists, "being restored", [&] { client.create_region("copy", 1); }));
+  EXPECT_THAT(pool.run({"region", "list"}).out, testing::HasSubstr("being restored"));
+  EXPECT_TRUE(fails_with(pool.run({"get", "copy", scratch / "raw"}), Exit::kUnavailable, "being restored"));
+  pool.json({"region", "drop", "copy"});
+  EXPECT_EQ(restored(), contents_of("table"));
+}
+
+TEST_F(Restores, TheGoldenCheckpointOfFormat1StillLoads) {
+  // The same region as the fixture makes, in two parts. Never make it again: a new format gets a new file.
+  const Finished unpacked =
+      Child({"tar", "-xzf", fs::path(GOLDEN_FOLDER) / "format-1.tar.gz", "-C", scratch.path()}).wait();
+  ASSERT_EQ(unpacked.code, 0) << unpacked.err;
+  folder = scratch / "format-1";
+  EXPECT_EQ(run_pagepool({"checkpoint", "--verify", folder}).code, 0);
+  EXPECT_EQ(restored(), original);
+}
+
+}  // namespace
+}  // namespace pagepool
