@@ -73,6 +73,28 @@ pagepool_region to_c(const pagepool::Region& region) {
   return converted;
 }
 
+pagepool::CheckpointOptions from_c(const pagepool_checkpoint_options& given) {
+  pagepool::CheckpointOptions options;
+  if (given.part != 0 || given.parts != 0) options = {given.part, given.parts};
+  if (given.timeout_us != 0) options.timeout = std::chrono::microseconds(given.timeout_us);
+  options.progress = [given](uint64_t done, uint64_t total) {
+    if (given.progress != nullptr && !given.progress(given.user, done, total))
+      throw Error(Status::retry, "the program stopped the call");
+  };
+  return options;
+}
+
+template <typename Call>
+pagepool_status on_checkpoint(const pagepool_checkpoint_options* options, pagepool_checkpoint_result* result,
+                              const Call& call) {
+  return guarded([&] {
+    if (result != nullptr) *result = {};
+    const pagepool::CheckpointResult done =
+        call(from_c(options != nullptr ? *options : pagepool_checkpoint_options{}));
+    if (result != nullptr) *result = {done.complete, done.pages, done.written, done.copied};
+  });
+}
+
 /// Without a region it names id 0, which no region has.
 pagepool_request describe(const pagepool_region* region, pagepool_request request) {
   request.region = region != nullptr ? region->id : 0;
@@ -148,6 +170,29 @@ pagepool_status pagepool_list_regions(pagepool_client* client, pagepool_region* 
     *required(count, "count") = all.size();
     for (size_t i = 0; i < std::min(capacity, all.size()); ++i)
       required(regions, "regions")[i] = to_c(all[i]);
+  });
+}
+
+pagepool_status pagepool_checkpoint(pagepool_client* client, const char* name, const char* folder,
+                                    const pagepool_checkpoint_options* options,
+                                    pagepool_checkpoint_result* result) {
+  return on_checkpoint(options, result, [&](const auto& chosen) {
+    return required(client, "client")->checkpoint(required(name, "name"), required(folder, "folder"), chosen);
+  });
+}
+
+pagepool_status pagepool_restore(pagepool_client* client, const char* folder, const char* name,
+                                 const pagepool_checkpoint_options* options,
+                                 pagepool_checkpoint_result* result) {
+  return on_checkpoint(options, result, [&](const auto& chosen) {
+    return required(client, "client")->restore(required(folder, "folder"), required(name, "name"), chosen);
+  });
+}
+
+pagepool_status pagepool_verify_checkpoint(const char* folder, const pagepool_checkpoint_options* options,
+                                           pagepool_checkpoint_result* result) {
+  return on_checkpoint(options, result, [&](const auto& chosen) {
+    return pagepool::verify_checkpoint(required(folder, "folder"), chosen);
   });
 }
 

@@ -103,6 +103,36 @@ pagepool_status pagepool_drop_region(pagepool_client* client, const char* name);
 pagepool_status pagepool_list_regions(pagepool_client* client, pagepool_region* regions, size_t capacity,
                                       size_t* count);
 
+/* Zero or NULL in any field means its default. */
+typedef struct pagepool_checkpoint_options {
+  uint32_t part; /* This call does share number `part`, from 1, of `parts`. Set both or neither. */
+  uint32_t parts;
+  int64_t timeout_us; /* How long to keep trying one page; 30 s. */
+  /* Runs after each MiB, with the pages done and to do. False ends the call with PAGEPOOL_RETRY. */
+  bool (*progress)(void* user, uint64_t done, uint64_t total);
+  void* user;
+} pagepool_checkpoint_options;
+
+typedef struct pagepool_checkpoint_result {
+  bool complete;    /* False while other shares are unfinished. */
+  uint64_t pages;   /* The size of the region. */
+  uint64_t written; /* How many of those the checkpoint holds. */
+  uint64_t copied;  /* How many this call saved, restored or checked. */
+} pagepool_checkpoint_result;
+
+/* In these three, `options` and `result` may be NULL. After a failure, the same call goes on from there. */
+/* Saves a region. Gives PAGEPOOL_CONFLICT if it is written meanwhile. A failure leaves the last one whole. */
+pagepool_status pagepool_checkpoint(pagepool_client* client, const char* name, const char* folder,
+                                    const pagepool_checkpoint_options* options,
+                                    pagepool_checkpoint_result* result);
+/* Makes a region, which nobody can open until all of it is in. A bad file gives PAGEPOOL_CORRUPT. */
+pagepool_status pagepool_restore(pagepool_client* client, const char* folder, const char* name,
+                                 const pagepool_checkpoint_options* options,
+                                 pagepool_checkpoint_result* result);
+/* Checks every byte of a checkpoint. It needs no pool. */
+pagepool_status pagepool_verify_checkpoint(const char* folder, const pagepool_checkpoint_options* options,
+                                           pagepool_checkpoint_result* result);
+
 /* Runs one request and returns its status. If it is in doubt and unchanged, this finds out its outcome. */
 pagepool_status pagepool_run(pagepool_client* client, pagepool_request* request);
 /* Runs requests together, not atomically. Returns the first of their statuses that is not PAGEPOOL_OK.

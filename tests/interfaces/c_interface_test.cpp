@@ -47,6 +47,43 @@ TEST_F(CInterface, ABatchGivesEachRequestItsOwnResult) {
   EXPECT_FALSE(pagepool_resolvable(&read));
 }
 
+TEST_F(CInterface, ACheckpointIsStoppedFinishedCheckedAndRestored) {
+  const TemporaryFolder files;
+  const char* folder = files.path().c_str();
+  Page page{"hello"};
+  std::array writes{pagepool_write_request(&region, 3, page.data()),
+                    pagepool_write_request(&region, 3, page.data())};
+  ASSERT_EQ(pagepool_run_batch(client, writes.data(), writes.size()), PAGEPOOL_OK);
+
+  uint64_t seen = 0;
+  const auto stop = [](void* user, uint64_t done, uint64_t /*total*/) {
+    *static_cast<uint64_t*>(user) = done;
+    return false;
+  };
+  pagepool_checkpoint_options options{.progress = stop, .user = &seen};
+  EXPECT_EQ(pagepool_checkpoint(client, "pages", folder, &options, nullptr), PAGEPOOL_RETRY);
+  EXPECT_EQ(seen, 1);
+  EXPECT_EQ(pagepool_verify_checkpoint(folder, nullptr, nullptr), PAGEPOOL_INVALID);
+  EXPECT_EQ(pagepool_checkpoint(client, "pages", nullptr, nullptr, nullptr), PAGEPOOL_INVALID);
+  options = {.parts = 2};
+  EXPECT_EQ(pagepool_checkpoint(client, "pages", folder, &options, nullptr), PAGEPOOL_INVALID);
+
+  pagepool_checkpoint_result result{};
+  for (options.part = 1; options.part <= 2; ++options.part) {
+    ASSERT_EQ(pagepool_checkpoint(client, "pages", folder, &options, &result), PAGEPOOL_OK);
+    EXPECT_EQ(result.complete, options.part == 2);
+  }
+  EXPECT_EQ(pagepool_verify_checkpoint(folder, nullptr, &result), PAGEPOOL_OK);
+  EXPECT_THAT(result, testing::FieldsAre(true, 8, 1, 1));
+  ASSERT_EQ(pagepool_restore(client, folder, "copy", nullptr, nullptr), PAGEPOOL_OK);
+  ASSERT_EQ(pagepool_open_region(client, "copy", &region), PAGEPOOL_OK);
+  page = {};
+  pagepool_request read = pagepool_read_request(&region, 3, page.data());
+  ASSERT_EQ(pagepool_run(client, &read), PAGEPOOL_OK);
+  EXPECT_STREQ(page.data(), "hello");
+  EXPECT_EQ(read.version, 2);
+}
+
 TEST_F(CInterface, ABatchThatIsRunAgainAddsOnceUntilItHasSucceeded) {
   std::array batch{pagepool_fetch_add_request(&region, 0, 0, 1),
                    pagepool_fetch_add_request(&region, 8, 0, 1)};

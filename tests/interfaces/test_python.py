@@ -205,3 +205,39 @@ time.sleep(0.2)
 """
     command = [sys.executable, "-c", program, pool.config, region.name]
     assert subprocess.run(command, timeout=60).returncode == 0
+
+
+def test_a_checkpoint_comes_back_or_names_its_fault(client, region, tmp_path):
+    data = os.urandom(2 * PAGE_SIZE)
+    for _ in range(3):
+        region.write_many([1, 60], data)
+    with pytest.raises(pagepool.Conflict, match="was written while"):
+        client.checkpoint(region.name, tmp_path, progress=lambda *_: (
+            region.write(1, data[:PAGE_SIZE])))
+    assert not client.checkpoint(region.name, tmp_path, parts=2).complete
+    assert client.checkpoint(region.name, tmp_path, part=2, parts=2).complete
+    assert pagepool.verify_checkpoint(tmp_path) == (True, 64, 2, 2)
+
+    client.drop_region(region.name)
+    seen = []
+    client.restore(tmp_path, region.name, progress=lambda *at: seen.append(at))
+    back = bytearray(len(data))
+    assert client.open_region(region.name).read_many([1, 60], back) == [4, 3]
+    assert back == data and seen[-1] == (2, 2)
+
+    next(tmp_path.glob("*/2.pages")).unlink()
+    with pytest.raises(pagepool.Corrupt, match="2.pages is missing"):
+        client.restore(tmp_path, "other")
+    with pytest.raises(pagepool.Invalid, match="whole numbers"):
+        client.checkpoint(region.name, tmp_path, part=-1)
+
+
+def test_an_exception_in_progress_stops_a_checkpoint(client, region, tmp_path):
+    def interrupt(done, total):
+        raise KeyboardInterrupt
+
+    region.write(0, bytes(PAGE_SIZE))
+    with pytest.raises(KeyboardInterrupt):
+        client.checkpoint(region.name, tmp_path, progress=interrupt)
+    assert not (tmp_path / "pagepool-manifest").exists()
+    assert client.checkpoint(region.name, str(tmp_path)).complete

@@ -95,6 +95,36 @@ void declare_batch(py::module_& module) {
       .def("statuses", each([](const Request& request) { return to_string(request.status); }));
 }
 
+/// For one call on this thread. It borrows `progress`, so that it can be copied without the GIL.
+CheckpointOptions make_checkpoint_options(py::handle part, py::handle parts, int64_t timeout_us,
+                                          py::handle progress) {
+  const auto narrowed = [](py::handle number) {
+    return static_cast<uint32_t>(std::min<uint64_t>(whole_number(number), UINT32_MAX));
+  };
+  // Taking the GIL can take 5 ms if another thread is computing, which is too long for each MiB.
+  auto report = [progress, thread = PyThreadState_Get(), due = std::chrono::steady_clock::time_point{}](
+                    uint64_t done, uint64_t total) mutable {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < due && done < total) return;
+    due = now + std::chrono::milliseconds(100);
+    const WithGil held(thread);
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    if (!progress.is_none()) progress(done, total);
+  };
+  return {narrowed(part), narrowed(parts), std::chrono::microseconds(timeout_us), report};
+}
+
+void declare_checkpoints(py::module_& module) {
+  py::class_<CheckpointOptions>(module, "CheckpointOptions")
+      .def(py::init(&make_checkpoint_options), py::keep_alive<1, 5>());
+  py::class_<CheckpointResult>(module, "CheckpointResult")
+      .def_readonly("complete", &CheckpointResult::complete)
+      .def_readonly("pages", &CheckpointResult::pages)
+      .def_readonly("written", &CheckpointResult::written)
+      .def_readonly("copied", &CheckpointResult::copied);
+  module.def("verify_checkpoint", &verify_checkpoint, Waits());
+}
+
 void declare_client(py::module_& module) {
   py::class_<Region>(module, "Region")
       .def_readonly("name", &Region::name)
@@ -106,6 +136,8 @@ void declare_client(py::module_& module) {
       .def("open_region", &Client::open_region, Waits())
       .def("drop_region", &Client::drop_region, Waits())
       .def("list_regions", &Client::list_regions, Waits())
+      .def("checkpoint", &Client::checkpoint, Waits())
+      .def("restore", &Client::restore, Waits())
       .def("renew", &Client::renew, Waits())
       .def("id", &Client::id, Waits());
 }
@@ -116,6 +148,7 @@ void declare_client(py::module_& module) {
 PYBIND11_MODULE(_native, module) {
   pybind11::register_local_exception_translator(pagepool::python::raise_as_python);
   module.attr("PAGE_SIZE") = pagepool::kPageSize;
+  pagepool::python::declare_checkpoints(module);
   pagepool::python::declare_client(module);
   pagepool::python::declare_batch(module);
 }

@@ -1,6 +1,6 @@
 """Reads and writes 4 KiB pages held on a pool of memory servers."""
 
-from ._client import Client, Region
+from ._client import CheckpointResult, Client, Region, verify_checkpoint
 from ._errors import (
     Conflict, Corrupt, Denied, Error, Exists, Fenced, InDoubt, Invalid,
     LeaseExpired, Lost, NoRegion, NoSpace, OutOfRange, Retry, Unavailable,
@@ -11,4 +11,5 @@ __all__ = [
     "PAGE_SIZE", "Client", "Region", "Conflict", "Corrupt", "Denied", "Error",
     "Exists", "Fenced", "InDoubt", "Invalid", "LeaseExpired", "Lost",
     "NoRegion", "NoSpace", "OutOfRange", "Retry", "Unavailable",
+    "CheckpointResult", "verify_checkpoint",
 ]

@@ -7,11 +7,11 @@ import operator
 import os
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import TYPE_CHECKING, Any, Protocol, TypeVar, Union
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeVar, Union
 
 from . import _native
 from ._errors import BY_STATUS, Error, Invalid
-from ._native import Batch, Operation
+from ._native import Batch, CheckpointOptions, Operation
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -25,6 +25,8 @@ if TYPE_CHECKING:
     Source = Union[ReadableBuffer, Array]
     Target = Union[WriteableBuffer, Array]
     Numbers = Union[Sequence[int], Array]
+    Folder = Union[str, os.PathLike[str]]
+    Progress = Callable[[int, int], object]
 
 Result = TypeVar("Result")
 
@@ -57,6 +59,31 @@ def _error_of(batch: Batch, again: Callable[[], object]) -> Error:
 
 def _only_version(batch: Batch) -> int:
     return batch.versions()[0]
+
+
+class CheckpointResult(NamedTuple):
+    #: False while other parts are unfinished. The last to finish gets True.
+    complete: bool
+    #: The size of the region.
+    pages: int
+    #: How many of those the checkpoint holds. The rest were never written.
+    written: int
+    #: How many this call saved, restored or checked.
+    copied: int
+
+
+def _result_of(done: _native.CheckpointResult) -> CheckpointResult:
+    return CheckpointResult(
+        done.complete, done.pages, done.written, done.copied)
+
+
+def verify_checkpoint(
+    folder: Folder, *, part: int = 1, parts: int = 1,
+    progress: Progress | None = None,
+) -> CheckpointResult:
+    """Checks every byte, with no pool. Raises Corrupt, naming a bad file."""
+    options = CheckpointOptions(part, parts, 1, progress)
+    return _result_of(_native.verify_checkpoint(os.fsencode(folder), options))
 
 
 class Client:
@@ -108,6 +135,36 @@ class Client:
         """Each region's name and number of pages."""
         regions = self._connection().list_regions()
         return {region.name: region.pages for region in regions}
+
+    def checkpoint(
+        self, name: str, folder: Folder, *, part: int = 1, parts: int = 1,
+        timeout: float = 30, progress: Progress | None = None,
+    ) -> CheckpointResult:
+        """Saves a region, or share `part`, from 1, of `parts`.
+
+        Raises Conflict if any host writes the region meanwhile. A failure
+        leaves the folder's last checkpoint whole, and the same call then goes
+        on from where this one stopped. `timeout` is for each page.
+        `progress(done, total)` is called with pages, ten times a second.
+        """
+        options = CheckpointOptions(
+            part, parts, _microseconds(timeout), progress)
+        return _result_of(
+            self._connection().checkpoint(name, os.fsencode(folder), options))
+
+    def restore(
+        self, folder: Folder, name: str, *, part: int = 1, parts: int = 1,
+        timeout: float = 30, progress: Progress | None = None,
+    ) -> CheckpointResult:
+        """Makes a region, which nobody can open until every part is in.
+
+        Raises Corrupt, naming a bad file. After an interruption, make the
+        same call again or drop the region. The options are as in checkpoint().
+        """
+        options = CheckpointOptions(
+            part, parts, _microseconds(timeout), progress)
+        return _result_of(
+            self._connection().restore(os.fsencode(folder), name, options))
 
     def renew(self) -> None:
         """Takes a new lease after LeaseExpired.

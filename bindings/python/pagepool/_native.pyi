@@ -15,6 +15,24 @@ class Region:
     pages: int
 
 
+class CheckpointOptions:
+    def __init__(
+        self, part: int, parts: int, timeout_us: int, progress: object,
+    ) -> None: ...
+
+
+class CheckpointResult:
+    complete: bool
+    pages: int
+    written: int
+    copied: int
+
+
+def verify_checkpoint(
+    folder: bytes, options: CheckpointOptions,
+) -> CheckpointResult: ...
+
+
 class Client:
     def __init__(
         self, config: bytes, name: str, timeout_us: int,
@@ -24,6 +42,15 @@ class Client:
     def open_region(self, name: str) -> Region: ...
     def drop_region(self, name: str) -> None: ...
     def list_regions(self) -> list[Region]: ...
+
+    def checkpoint(
+        self, name: str, folder: bytes, options: CheckpointOptions,
+    ) -> CheckpointResult: ...
+
+    def restore(
+        self, folder: bytes, name: str, options: CheckpointOptions,
+    ) -> CheckpointResult: ...
+
     def renew(self) -> None: ...
     def id(self) -> int: ...
 

@@ -62,6 +62,7 @@ void refuse_file(const Path& path, std::string_view fault) {
 
 void check_arguments(const Path& folder, const CheckpointOptions& options) {
   require(!folder.empty(), "a checkpoint's folder needs a name");
+  require(folder.native().find('\0') == std::string::npos, "a folder's name cannot hold a zero byte");
   require(options.parts >= 1 && options.parts <= kMostParts,
           fmt::format("there can be 1 to {} parts, not {}", kMostParts, options.parts));
   require(options.part >= 1 && options.part <= options.parts,
