@@ -13,7 +13,7 @@ SOAK = """
 import runpy
 from harness import program
 main = program.main
-program.main = lambda name, measure, *rest: main(name, lambda: {figures}, *rest)
+program.main = lambda name, measure, *rest, **named: main(name, lambda: {figures}, *rest, **named)
 runpy.run_module("bench_soak", run_name="__main__")
 """
 
