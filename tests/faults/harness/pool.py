@@ -31,6 +31,7 @@ class Site:
 @dataclass(frozen=True)
 class Shape:
     servers: int = 5
+    shards: int = 2
     pages: int = 4096
     written: bool = True
     settings: dict[str, int | str] = field(default_factory=dict)
@@ -79,7 +80,8 @@ class Pool:
     def add_server(self, memory: str = "512MiB") -> str:
         name = f"s{len(self.servers)}"
         self.servers.append(name)
-        self.launch(name, name, self.site.program, "server", "--name", name, "--zone", name, "--shards", 2,
+        self.launch(name, name, self.site.program, "server", "--name", name, "--zone", name,
+                    "--shards", self.shape.shards,
                     "--listen", f"{address_of(name)}:7000", "--memory", memory, *self.shape.server_options,
                     stopping_clock=self.shape.stopping_clocks)
         return name

@@ -5,7 +5,7 @@ from functools import partial
 
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import (block_device, checks, damage, directories, hosts, interfaces, leases,
-                                    operations, servers)
+                                    lives, operations, servers)
 
 Scenario = Callable[[Trial], None]
 
@@ -31,6 +31,9 @@ PLAIN: list[Scenario] = [
     hosts.host_paused_with_its_clock,
     hosts.host_cut_from_most_servers,
     hosts.host_fenced,
+    lives.pool_made_again,
+    lives.pool_made_again_under_nbdkit,
+    lives.old_server_beside_a_new_pool,
     hosts.answers_lost_across_a_move,
     interfaces.other_interfaces,
     block_device.nbd_paused_past_its_lease,
