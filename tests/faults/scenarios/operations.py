@@ -69,7 +69,8 @@ def verdict_kept_from_the_source(trial: Trial) -> None:
     trial.network.drop(DIRECTORIES, [source])
     pool[target].resume()
     pool.command("move", REGION, "0", "--to", target)
-    trial.load("h2", hot=[0])
+    # Only page 0: the source refuses a host that joined after it went deaf, so its other pages are away.
+    trial.load("h2", "--hot-share", 1, hot=[0])
     time.sleep(2)
     trial.network.heal()
     trial.finish()
