@@ -46,7 +46,8 @@ void report(const Invocation& call, const FileOptions& options, uint64_t bytes, 
 
 /// Calls `visit` for each page past the first `bytes` that holds anything but zeros.
 void for_each_in_tail(const Bulk& bulk, uint64_t bytes, const std::function<void(uint64_t page)>& visit) {
-  read_written(bulk, {pages_for(bytes), bulk.region.pages}, [&](Block& block) {
+  read_written(bulk, {pages_for(bytes), bulk.region.pages}, [&](const BlockPointer& filled) {
+    Block& block = *filled;
     for (size_t i = 0; i < block.count; ++i) {
       if (std::memcmp(block.pages[i].data(), kZeros.data(), kPageSize) != 0) visit(block.entries[i].page);
     }
@@ -75,10 +76,10 @@ Exit put(const Invocation& call, const FileOptions& options) {
     if (!options.tail) refuse_tail(bulk, *foreseen, "Nothing was copied");
   }
 
-  Conveyor conveyor(bulk, Operation::write, [](Block& /*block*/) {});
+  Conveyor conveyor(bulk, Operation::write, [](BlockPointer& /*block*/) {});
   uint64_t done = 0;
   for (bool more = true; more; conveyor.send()) {
-    Block& block = conveyor.next();
+    Block& block = *conveyor.next();
     const size_t count = read_fully(file, block.contents(), path);
     require_room(bulk.region, done + count, options.file);
     std::ranges::fill(block.contents().first(pages_for(count) * kPageSize).subspan(count), std::byte{});
@@ -90,7 +91,7 @@ Exit put(const Invocation& call, const FileOptions& options) {
   }
   if (options.tail == "zero") {
     for_each_in_tail(bulk, done, [&](uint64_t page) {
-      conveyor.next().pages[conveyor.next().count] = {};
+      conveyor.next()->pages[conveyor.next()->count] = {};
       conveyor.add(page);
     });
   }
@@ -118,7 +119,8 @@ void copy_out(const Bulk& bulk, const FileOptions& options, uint64_t size, const
 
   const Range pages{0, pages_for(size)};
   const PageSums before = sum_pages(bulk, pages);
-  read_written(bulk, pages, [&](Block& block) {
+  read_written(bulk, pages, [&](const BlockPointer& filled) {
+    Block& block = *filled;
     for (size_t first = 0, end = 1; first < block.count; first = end++) {
       while (end < block.count && block.entries[end].page == block.entries[end - 1].page + 1) ++end;
       skip_to(block.entries[first].page * kPageSize);

@@ -67,7 +67,8 @@ struct Interruptions : Saved {
   }
 
   // Each has another name on some processors.
-  const Words kSteps{"flock", "/^mkdir", "ftruncate", "write", "fsync", "/^rename", "/^(unlinkat|rmdir)$"};
+  const Words kSteps{"flock", "/^mkdir", "ftruncate", "fallocate",          "/^clone",
+                     "write", "fsync",   "/^rename",  "/^(unlinkat|rmdir)$"};
   std::string trace = scratch / "trace";
 };
 
@@ -85,7 +86,7 @@ TEST_F(Interruptions, NoFailedSyncOrRenameIsOverlooked) {
 
 TEST_F(Interruptions, AKillAtEachStepOfARestoreLeavesAllOrNothing) {
   save();
-  for (const char* name : {"lseek", "/^send"}) {
+  for (const char* name : {"/^clone", "/^send"}) {
     strike_each(name, "signal=KILL", {"restore", folder, "copy"}, [&](const Finished& result) {
       if (result.code == 0 || can_open("copy")) {
         EXPECT_EQ(contents_of("copy"), original);

@@ -140,6 +140,14 @@ TEST_F(LongCheckpoints, AnInterruptedOneGoesOnFromItsLastNote) {
   EXPECT_EQ(restored(), original);
 }
 
+TEST_F(LongCheckpoints, ANoteOfAFileThatHasGoneIsNeverBelievedAgain) {
+  interrupt_saving();
+  fs::remove(files().front());
+  EXPECT_THROW(client.checkpoint("table", folder, after(1, [] { throw Interruption{}; })), Interruption);
+  EXPECT_EQ(save().copied, 6000U);
+  EXPECT_EQ(restored(), original);
+}
+
 TEST_F(LongCheckpoints, AnInterruptedOneBeginsAnewAfterAWrite) {
   interrupt_saving();
   change(0);

@@ -53,6 +53,13 @@ def uncache(folder: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def drop(pool: Pool, names: Sequence[str], pages: int) -> None:
+    """Servers give the memory back afterwards, which would slow whatever is timed next."""
+    for name in names:
+        pool.call("region", "drop", name)
+    time.sleep(2 * pages / LARGE_PAGES)
+
+
 def remove(folder: Path) -> None:
     shutil.rmtree(folder)
     os.sync()
@@ -99,10 +106,12 @@ def time_call(pool: Pool, interface: str, words: Sequence[object], parts: int) -
     return float(together(pool, [[*start, *words]])[1][0])
 
 
-def time_round_trip(pool: Pool, folder: Path, name: str, interface: str, parts: int) -> tuple[float, float]:
+def time_round_trip(
+    pool: Pool, folder: Path, name: str, written: int, interface: str, parts: int
+) -> tuple[float, float]:
     """Saves the region, drops it, and restores it."""
     saving = time_call(pool, interface, ["checkpoint", name, folder], parts)
-    pool.call("region", "drop", name)
+    drop(pool, [name], written)
     uncache(folder)
     restoring = time_call(pool, interface, ["restore", folder, name], parts)
     remove(folder)
@@ -119,12 +128,11 @@ def compare(arguments: argparse.Namespace, pages: int, parts: int, interfaces: S
             times["dd"].append(time_dd(pool, folder, pages, parts))
             names = [f"{REGION}{part}" for part in range(parts)]
             times["batches"].append(time_batches(pool, names, pages // parts))
-            for name in names:
-                pool.call("region", "drop", name)
+            drop(pool, names, pages)
             time_batches(pool, [REGION], pages)
             for interface in interfaces:
-                times[interface].append(time_round_trip(pool, folder, REGION, interface, parts))
-            pool.call("region", "drop", REGION)
+                times[interface].append(time_round_trip(pool, folder, REGION, pages, interface, parts))
+            drop(pool, [REGION], pages)
 
     figures: Figures = {}
     for index, verb in enumerate(("checkpoint", "restore")):
@@ -145,7 +153,7 @@ def vast(arguments: argparse.Namespace) -> Figures:
     with empty_pool(machine.plan_cores(), machine.SERVERS, options, arguments.set) as pool:
         pool.call("region", "create", "vast", "--size", VAST_PAGES * PAGE_BYTES)
         together(pool, [[*PYTHON, SCATTER]])
-        saving, restoring = time_round_trip(pool, pool.folder.parent / "files", "vast", "command", 1)
+        saving, restoring = time_round_trip(pool, pool.folder.parent / "files", "vast", 10000, "command", 1)
         return {"checkpoint_s": saving, "restore_s": restoring}
 
 

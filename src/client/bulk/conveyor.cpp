@@ -2,23 +2,20 @@
 
 namespace pagepool {
 
-Block& Conveyor::next() {
-  std::unique_ptr<Block>& block = lanes_[sent_ % lanes_.size()].block;
-  if (!block) {
-    block = std::make_unique_for_overwrite<Block>();  // So that a small job touches little of it.
-    block->count = 0;
-  }
-  return *block;
+BlockPointer make_block() {
+  auto block = std::make_unique_for_overwrite<Block>();
+  block->count = 0;
+  return block;
 }
 
 void Conveyor::add(uint64_t page) {
-  Block& block = next();
+  Block& block = *next();
   block.entries[block.count++].page = page;
   if (block.count == Block::kPages) send();
 }
 
 void Conveyor::send() {
-  Block& block = next();
+  Block& block = *next();
   if (block.count == 0) return;
   Lane& lane = lanes_[sent_++ % lanes_.size()];
   lane.requests.clear();
@@ -51,8 +48,8 @@ void Conveyor::collect_oldest() {
     if (!request.ok() && !restored_before) bulk_.fail(request);
     block.entries[i].version = request.version;
   }
-  done_(block);
-  block.count = 0;
+  done_(lane.block);
+  lane.block->count = 0;
 }
 
 void Conveyor::finish() {

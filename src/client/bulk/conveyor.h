@@ -10,7 +10,7 @@ namespace pagepool {
 
 /// Up to 255 pages behind one that lists them. A checkpoint's files hold these as they are, so the layout is
 /// part of their format.
-struct Block {
+struct alignas(kPageSize) Block {
   static constexpr size_t kPages = 255;
 
   struct Entry {
@@ -29,11 +29,17 @@ struct Block {
 };
 static_assert(sizeof(Block) == size_t{1} << 20U && offsetof(Block, pages) == kPageSize);
 
+using BlockPointer = std::unique_ptr<Block>;
+
+/// An empty block. The rest of it is not cleared, so that a small job touches little of it.
+[[nodiscard]] BlockPointer make_block();
+
 /// Applies one operation to the pages of a stream of blocks, a few blocks at a time.
 class Conveyor {
  public:
-  /// Is given each block once all its pages are done, in order and on the caller's thread.
-  using Done = std::function<void(Block&)>;
+  /// Is given each block once all its pages are done, in order and on the caller's thread. It may exchange
+  /// the block for another.
+  using Done = std::function<void(BlockPointer&)>;
 
   Conveyor(const Bulk& bulk, Operation operation, Done done)
       : bulk_(bulk), operation_(operation), done_(std::move(done)) {}
@@ -42,8 +48,8 @@ class Conveyor {
   Conveyor(const Conveyor&) = delete;
   Conveyor& operator=(const Conveyor&) = delete;
 
-  /// The block to fill. Its count is zero at first.
-  [[nodiscard]] Block& next();
+  /// The block to fill, or to exchange for a full one. Its count is zero at first.
+  [[nodiscard]] BlockPointer& next() { return lanes_[sent_ % lanes_.size()].block; }
   /// Lists one more page in next(), and sends that if it is full.
   void add(uint64_t page);
   /// Starts next(), unless it is empty.
@@ -53,7 +59,7 @@ class Conveyor {
 
  private:
   struct Lane {
-    std::unique_ptr<Block> block;
+    BlockPointer block = make_block();
     std::vector<Request> requests;
     std::atomic<size_t> unfinished = 0;
   };

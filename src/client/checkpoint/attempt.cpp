@@ -16,8 +16,6 @@ constexpr const char* kProgress = "progress";
 constexpr const char* kSaved = "saved";
 constexpr const char* kWarned = "warned";
 
-bool is_absent(const Path& path) { return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT; }
-
 std::optional<Manifest> read_if_sound(const Path& path) {
   if (is_absent(path)) return std::nullopt;
   try {
@@ -67,8 +65,12 @@ Attempt::Attempt(Path folder, Manifest wanted, uint32_t part) : folder_(std::mov
   }
   file_.emplace(folder_, plan_.id, part_);
   const auto saved = read_note(part_, kSaved);
-  file_->resume(saved ? *saved : read_note(part_, kProgress).value_or(Part{}));
-  if (saved && file_->part().written != saved->written) ::unlink(note_path(part_, kSaved).c_str());
+  const Part noted = saved ? *saved : read_note(part_, kProgress).value_or(Part{});
+  file_->resume(noted);
+  if (file_->part().written == noted.written) return;
+  // Somebody has cut or removed the file. Once it is long again, nothing would show that the notes are false.
+  for (const char* kind : {kSaved, kProgress}) ::unlink(note_path(part_, kind).c_str());
+  sync_folder(parts_folder(folder_, plan_.id));
 }
 
 Descriptor Attempt::lock() const {
@@ -117,10 +119,9 @@ std::optional<Part> Attempt::read_note(size_t part, const char* kind) const {
   return note && note->id == plan_.id ? std::optional(note->parts.front()) : std::nullopt;
 }
 
-void Attempt::note_progress() const {
+void Attempt::note_progress() {
   file_->sync();
-  const Descriptor held = lock();
-  write_note(kProgress);
+  write_note(kProgress);  // Only this part reads it, so it takes no lock.
 }
 
 bool Attempt::finish(const std::function<PageSums()>& sum_region) {

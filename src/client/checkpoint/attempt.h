@@ -19,7 +19,7 @@ class Attempt {
 
   /// It goes on from the last note_progress() or finish() of this part, by any process.
   [[nodiscard]] PartWriter& file() { return *file_; }
-  void note_progress() const;
+  void note_progress();
   /// Marks this part as saved. If it is the last, completes the checkpoint and returns true, or throws
   /// `conflict` if `sum_region()` shows a write.
   [[nodiscard]] bool finish(const std::function<PageSums()>& sum_region);

@@ -28,6 +28,8 @@ Path part_path(const Path& folder, uint64_t id, size_t part) {
   return parts_folder(folder, id) / fmt::format("{}.pages", part);
 }
 
+bool is_absent(const Path& path) { return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT; }
+
 Manifest read_manifest(const Path& path) {
   const std::string text = read_text(path);
   std::istringstream in(text);

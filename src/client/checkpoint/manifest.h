@@ -37,6 +37,9 @@ struct Manifest {
 /// `part` counts from 1.
 [[nodiscard]] Path part_path(const Path& folder, uint64_t id, size_t part);
 
+/// False if it merely cannot be reached.
+[[nodiscard]] bool is_absent(const Path& path);
+
 /// Throws `corrupt`, or `invalid` if the file cannot be read or is of a newer format.
 [[nodiscard]] Manifest read_manifest(const Path& path);
 /// Replaces the file in one step, and syncs it and its folder.

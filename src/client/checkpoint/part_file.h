@@ -1,18 +1,14 @@
-// A file of blocks. Each block's checksum continues from the one before, so a block is sound only in its own
+// One part's pages. Each block's checksum continues from the one before, so a block is sound only in its own
 // place, and a reader can still begin at any.
 #pragma once
 
-#include "client/bulk/conveyor.h"
+#include "client/checkpoint/block_file.h"
 #include "client/checkpoint/manifest.h"
-#include "runtime/system.h"
 
 namespace pagepool::checkpoints {
 
-[[nodiscard]] constexpr uint64_t blocks_in(const Part& part) {
-  return (part.written + Block::kPages - 1) / Block::kPages;
-}
-[[nodiscard]] constexpr uint64_t bytes_in(const Part& part) {
-  return (part.written + blocks_in(part)) * kPageSize;
+[[nodiscard]] constexpr uint64_t blocks_for(uint64_t pages) {
+  return (pages + Block::kPages - 1) / Block::kPages;
 }
 
 class PartWriter {
@@ -22,14 +18,16 @@ class PartWriter {
 
   /// Drops whatever follows the pages of `saved`. If the file lacks some of those, it drops everything.
   void resume(const Part& saved);
-  void append(Block& block);
+  /// Makes the file as long as `pages` pages need.
+  void reserve(uint64_t pages);
+  /// Takes the block, and leaves another in its place.
+  void append(BlockPointer& block);
   /// Puts part() on disk.
-  void sync() const { sync_file(file_, path_); }
+  void sync();
   [[nodiscard]] const Part& part() const { return part_; }
 
  private:
-  Path path_;
-  Descriptor file_;
+  BlockFile file_;
   uint64_t id_;
   Part part_;
 };
@@ -40,19 +38,20 @@ class PartReader {
   /// Checks the file's size, and that it belongs to the checkpoint.
   PartReader(const Path& folder, const Manifest& manifest, uint32_t number);
 
-  /// Reads and checks block number `index`.
-  void read(uint64_t index, Block& block) const;
-  /// Reads only its list of pages, which cannot be checked on its own.
-  void peek(uint64_t index, Block& block) const;
+  /// Reads and checks each of `blocks` in turn. `take` may exchange the block that it is given for another.
+  void read(Range blocks, const Conveyor::Done& take);
+  /// Reads only a block's list of pages, which cannot be checked on its own. It is valid until the next call.
+  [[nodiscard]] const Block& peek(uint64_t index);
 
  private:
-  void read_at(uint64_t offset, MutableBytes into) const;
+  [[nodiscard]] uint64_t pages_in(uint64_t index) const;
+  [[noreturn]] void refuse_block(uint64_t index) const;
 
-  Path path_;
-  Descriptor file_;
+  BlockFile file_;
   uint64_t id_;
   uint32_t number_;
   Part part_;
+  BlockPointer peeked_ = make_block();
 };
 
 }  // namespace pagepool::checkpoints

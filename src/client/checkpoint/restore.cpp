@@ -17,16 +17,16 @@ class ShareReader {
     check_arguments(folder_, options);
     manifest_ = read_manifest(manifest_path(folder_));
     uint64_t blocks = 0;
-    for (const Part& part : manifest_.parts) blocks += blocks_in(part);
+    for (const Part& part : manifest_.parts) blocks += blocks_for(part.written);
     const Range share = share_of({0, blocks}, options.part - 1, options.parts);
     uint64_t before = 0;
     for (const Part& part : manifest_.parts) {
       const PartReader checked(folder_, manifest_, blocks_.size() + 1);
-      const Range own = share.clipped_to({before, before + blocks_in(part)});
+      const Range own = share.clipped_to({before, before + blocks_for(part.written)});
       blocks_.push_back(own.empty() ? Range{} : Range{own.first - before, own.end - before});
       total_ +=
           std::min(blocks_.back().end * Block::kPages, part.written) - blocks_.back().first * Block::kPages;
-      before += blocks_in(part);
+      before += blocks_for(part.written);
     }
   }
 
@@ -35,11 +35,11 @@ class ShareReader {
     return {complete, manifest_.pages, manifest_.sums.written, copied};
   }
 
-  void for_each_block(const std::function<void(const PartReader&, uint64_t index)>& visit) const {
+  void for_each_file(const std::function<void(PartReader&, Range blocks)>& visit) const {
     for (uint32_t part = 0; part < blocks_.size(); ++part) {
       if (blocks_[part].empty()) continue;
-      const PartReader file(folder_, manifest_, part + 1);
-      for (uint64_t index = blocks_[part].first; index < blocks_[part].end; ++index) visit(file, index);
+      PartReader file(folder_, manifest_, part + 1);
+      visit(file, blocks_[part]);
     }
   }
 
@@ -57,24 +57,27 @@ class ShareReader {
   uint64_t done_ = 0;
 };
 
-/// Returns how many pages it sent. The region itself is the record of how far an earlier try got.
+// The region itself is the record of how far an earlier try got.
+bool is_restored(const Bulk& bulk, const Block& block) {
+  const Range pages{block.listed().front().page, block.listed().back().page + 1};
+  return !pages.empty() && bulk.all().covers(pages) && sum_pages(bulk, pages).written == block.count;
+}
+
+/// Returns how many pages it sent.
 uint64_t copy_in(ShareReader& share, const Bulk& bulk) {
   uint64_t copied = 0;
-  Conveyor conveyor(bulk, Operation::restore, [&](Block& block) { share.report_done(block); });
-  share.for_each_block([&](const PartReader& file, uint64_t index) {
-    Block& block = conveyor.next();
-    if (copied == 0) {
-      file.peek(index, block);
-      const Range pages{block.listed().front().page, block.listed().back().page + 1};
-      if (!pages.empty() && bulk.all().covers(pages) && sum_pages(bulk, pages).written == block.count) {
-        share.report_done(block);
-        block.count = 0;
-        return;
-      }
+  Conveyor conveyor(bulk, Operation::restore, [&](const BlockPointer& block) { share.report_done(*block); });
+  share.for_each_file([&](PartReader& file, Range blocks) {
+    for (; copied == 0 && !blocks.empty(); ++blocks.first) {
+      const Block& block = file.peek(blocks.first);
+      if (!is_restored(bulk, block)) break;
+      share.report_done(block);
     }
-    file.read(index, block);
-    copied += block.count;
-    conveyor.send();
+    file.read(blocks, [&](BlockPointer& block) {
+      copied += block->count;
+      conveyor.next().swap(block);
+      conveyor.send();
+    });
   });
   conveyor.finish();
   return copied;
@@ -90,12 +93,12 @@ bool holds_exactly(const Bulk& bulk, const Manifest& manifest) {
 
 CheckpointResult verify_checkpoint(const std::string& folder, const CheckpointOptions& options) {
   ShareReader share(folder, options);
-  const auto block = std::make_unique_for_overwrite<Block>();
   uint64_t checked = 0;
-  share.for_each_block([&](const PartReader& file, uint64_t index) {
-    file.read(index, *block);
-    checked += block->count;
-    share.report_done(*block);
+  share.for_each_file([&](PartReader& file, Range blocks) {
+    file.read(blocks, [&](const BlockPointer& block) {
+      checked += block->count;
+      share.report_done(*block);
+    });
   });
   return share.result(options.parts == 1, checked);
 }

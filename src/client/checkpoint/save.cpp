@@ -7,7 +7,7 @@ using namespace checkpoints;
 
 /// The region is summed in this many slices for each part, and parts get whole slices.
 constexpr uint64_t kSlicesPerPart = 64;
-/// Each note of progress waits for the disk, so they come at doubling intervals between these two.
+/// Each note of progress waits for the disk, so they come at growing intervals between these two.
 constexpr uint64_t kFewestPagesPerNote = 4096;
 constexpr uint64_t kMostPagesPerNote = uint64_t{1} << 18U;
 
@@ -48,11 +48,12 @@ CheckpointResult Client::checkpoint(std::string_view name, const std::string& fo
 
   Attempt attempt(folder, std::move(wanted), options.part);
   const Part& part = attempt.file().part();
+  attempt.file().reserve(share.written);
   uint64_t noted = 0;
-  read_written(bulk, share.pages.clipped_to({part.end, UINT64_MAX}), [&](Block& block) {
+  read_written(bulk, share.pages.clipped_to({part.end, UINT64_MAX}), [&](BlockPointer& block) {
+    result.copied += block->count;
     attempt.file().append(block);
-    result.copied += block.count;
-    if (result.copied - noted >= std::clamp(noted, kFewestPagesPerNote, kMostPagesPerNote)) {
+    if (result.copied - noted >= std::clamp(3 * noted, kFewestPagesPerNote, kMostPagesPerNote)) {
       attempt.note_progress();
       noted = result.copied;
     }
