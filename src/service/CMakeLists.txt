@@ -10,3 +10,8 @@ foreach(kind html css js)
 endforeach()
 configure_file(dashboard/dashboard_files.h.in dashboard_files.h @ONLY)
 target_include_directories(pagepool_service PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+
+# GCC warns that TSan cannot see Asio's fences. Asio passes work between threads under a mutex, which it does see.
+if(PAGEPOOL_SANITIZE MATCHES thread AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  set_source_files_properties(http/http_server.cpp PROPERTIES COMPILE_OPTIONS -Wno-tsan)
+endif()
