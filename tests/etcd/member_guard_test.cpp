@@ -1,7 +1,9 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
 
+#include "service/etcd/disk_check.h"
 #include "service/etcd/log_end.h"
 #include "service/etcd/member_process.h"
 #include "tests/etcd/etcd_trio.h"
@@ -92,12 +94,46 @@ TEST_F(MemberGuard, ADamagedDatabaseBesideTheNewestLogDoesNotStopAColdStart) {
   EXPECT_TRUE(says(1, "etcd cannot start from"));
 }
 
+TEST_F(MemberGuard, ADatabaseThatBreaksOnlyWhenTheLogIsAppliedIsDamaged) {
+  // A clean stop writes the database.
+  signal(0, SIGTERM);
+  ASSERT_TRUE(eventually([&] {
+    return file_contents(voter(0) / "member/snap/db").find("clusterVersion") != std::string::npos;
+  }));
+  kill(0);
+  EXPECT_FALSE(is_disk_damaged(cluster(), cluster().members[0]));
+  // In bbolt, a bucket's only key follows its 16-byte entry, whose second word says where the key is.
+  const std::string database = file_contents(voter(0) / "member/snap/db");
+  for (size_t at = 0; (at = database.find("clusterVersion", at + 1)) != std::string::npos;) {
+    overwrite(0, "member/snap/db", static_cast<std::streamoff>(at - 12), 4);
+  }
+  EXPECT_TRUE(is_disk_damaged(cluster(), cluster().members[0]));
+}
+
 TEST_F(MemberGuard, ADamagedEndOfTheNewestLogDoesNotStopAColdStart) {
   commit_behind_the_back_of_member_2();
   const std::string segment = "member/wal/0000000000000000-0000000000000000.wal";
   const size_t end = file_contents(voter(1) / segment).find_last_not_of('\0');
   overwrite(1, segment, static_cast<std::streamoff>(end), 64);
   expect_the_commit_to_survive();
+}
+
+TEST_F(MemberGuard, ADiskIsDamagedIfEtcdHangsOnIt) {
+  kill(0);
+  const std::string path = std::getenv("PATH");  // NOLINT(concurrency-mt-unsafe)
+  // An etcd that does `misdeed` on any folder that has a log.
+  const auto is_damaged_if = [&](const std::string& misdeed) {
+    write_text(folder() / "etcd",
+               fmt::format("#!/bin/sh\nPATH='{}'\nif [ -d '{}' ]; then {}; fi\nexec etcd \"$@\"\n", path,
+                           (MemberFolders(MemberFolders(disk(0)).trial).voter).string(), misdeed));
+    permissions(folder() / "etcd", std::filesystem::perms::owner_all);
+    setenv("PATH", (folder().string() + ":" + path).c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+    const bool damaged = is_disk_damaged(cluster(), cluster().members[0], 3s);
+    setenv("PATH", path.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+    return damaged;
+  };
+  EXPECT_FALSE(is_damaged_if("true"));
+  EXPECT_TRUE(is_damaged_if("exec sleep 100"));
 }
 
 TEST_F(MemberGuard, ADamagedDiskIsNotOutvotedByTwoThatLackItsCommits) {

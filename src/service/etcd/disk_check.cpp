@@ -12,9 +12,8 @@ namespace pagepool {
 namespace {
 
 namespace fs = std::filesystem;
-using Fate = EtcdChild::Fate;
 
-constexpr Duration kLongestStart = 1min;
+constexpr uint64_t kSlowestReadPerSecond = uint64_t{10} << 20U;
 
 /// Runs the member in a scratch folder. Its certificate comes from a random secret, so it and the real
 /// members refuse each other.
@@ -34,21 +33,26 @@ class Trial {
   }
 
   /// With no `disk`, on an empty folder.
-  Fate run(const std::optional<fs::path>& disk) {
+  bool runs_on(const std::optional<fs::path>& disk, Duration patience) {
     const MemberFolders folders(stand_in_.etcd_data);
     remove_all(stand_in_.etcd_data);
     certificate_.write_to(folders.tls);
     if (disk) copy(*disk, folders.voter, fs::copy_options::recursive);
-    const EtcdChild etcd(hidden_command(cluster_, stand_in_, folders.voter,
-                                        stand_in_.name + "=" + url_of(stand_in_.etcd_peer), false));
+    auto command = hidden_command(cluster_, stand_in_, folders.voter,
+                                  stand_in_.name + "=" + url_of(stand_in_.etcd_peer), false);
+    command.emplace_back("--backend-batch-interval=10ms");  // Some damage shows only when it is written over.
+    const EtcdChild etcd(command);
     // etcd answers its peers only once it has read its log and snapshot, and every key in its database.
     EtcdGateway peer_port(stand_in_.etcd_peer, certificate_, cluster_.patience);
-    for (const Instant deadline = clock_now() + kLongestStart; !peer_port.get("/version");) {
-      if (etcd.fate() != Fate::kAlive) return etcd.fate();
-      if (clock_now() > deadline) return Fate::kKilled;
+    const Instant start = clock_now();
+    while (!peer_port.get("/version")) {
+      if (!etcd.alive() || clock_now() > start + patience) return false;
       std::this_thread::sleep_for(10ms);
     }
-    return Fate::kAlive;
+    // It then applies the log, and without a quorum does not say when it is done. That too takes longer for a
+    // larger store or on a busier machine.
+    std::this_thread::sleep_for(cluster_.patience + (clock_now() - start));
+    return etcd.alive();
   }
 
  private:
@@ -59,13 +63,14 @@ class Trial {
 
 }  // namespace
 
-bool is_disk_damaged(const EtcdCluster& cluster, const DirectoryEntry& own) {
+bool is_disk_damaged(const EtcdCluster& cluster, const DirectoryEntry& own, Duration patience) {
   const fs::path disk = MemberFolders(own.etcd_data).voter;
+  const fs::path database = disk / "member/snap/db";
   Trial trial(cluster, own);
   try {
+    if (exists(database)) patience += std::chrono::seconds(file_size(database) / kSlowestReadPerSecond);
     // The later runs rule out a cause that is not the disk's, whether it lasts or passes.
-    return trial.run(disk) == Fate::kExited && trial.run({}) == Fate::kAlive &&
-           trial.run(disk) == Fate::kExited;
+    return !trial.runs_on(disk, patience) && trial.runs_on({}, patience) && !trial.runs_on(disk, patience);
   } catch (const std::system_error& problem) {
     cluster.log(fmt::format("cannot check the disk: {}", problem.what()));
     return problem.code() == std::errc::io_error;

@@ -133,11 +133,10 @@ EtcdChild::~EtcdChild() {
   waitpid(pid_, nullptr, 0);
 }
 
-EtcdChild::Fate EtcdChild::fate() const {
+bool EtcdChild::alive() const {
   siginfo_t ended{};
   waitid(P_PID, pid_, &ended, WEXITED | WNOHANG | WNOWAIT);
-  if (ended.si_pid == 0) return Fate::kAlive;
-  return ended.si_code == CLD_EXITED ? Fate::kExited : Fate::kKilled;
+  return ended.si_pid == 0;
 }
 
 void check_etcd_runs() {

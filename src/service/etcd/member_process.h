@@ -43,8 +43,7 @@ class EtcdChild {
   EtcdChild(const EtcdChild&) = delete;
   EtcdChild& operator=(const EtcdChild&) = delete;
 
-  enum class Fate : uint8_t { kAlive, kExited, kKilled };
-  [[nodiscard]] Fate fate() const;
+  [[nodiscard]] bool alive() const;
 
  private:
   pid_t pid_ = 0;

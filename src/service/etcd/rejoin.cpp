@@ -89,7 +89,7 @@ bool rejoin_as_learner(const EtcdCluster& cluster, const DirectoryEntry& own, st
     const EtcdChild learner(
         hidden_command(cluster, own, folders.learner, initial_cluster(added->at("members"), own), true));
     while (!is_promoted(membership, added->at("member").at("ID"))) {
-      if (learner.fate() != EtcdChild::Fate::kAlive) return false;
+      if (!learner.alive()) return false;
       std::this_thread::sleep_for(cluster.patience / 6);
     }
   }
