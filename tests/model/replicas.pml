@@ -13,6 +13,9 @@
 #define HAS(set, n) (((set) & BIT(n)) != 0)
 #define COVERS(a, b) (((a) & (b)) == (b))
 #define EVERYONE 127
+#ifndef RELIEFS
+#define RELIEFS 0               /* How often a member may be replaced because it is full. */
+#endif
 
 typedef Placement {
   unsigned epoch : 4; unsigned tenure : 4; unsigned since : 4;
@@ -50,7 +53,7 @@ byte evicted, dead;
 byte used = 2;                  /* Nodes above this are alike, so only the next is ever picked. */
 byte request_from;              /* The Publish or Filled in flight. */
 bit request_is_publish;
-byte writes, moves, backup_moves, evictions;
+byte writes, moves, backup_moves, evictions, reliefs;
 byte shown;                     /* The latest content that any host has been shown. */
 
 #define NOW table[top]

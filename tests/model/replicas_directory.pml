@@ -64,6 +64,13 @@ inline name_witness() {
   NOW.solo = NOW.solo || NOW.incoming == NONE
 }
 
+/* The witness is full. Any other member takes its place, even an earlier witness. */
+inline relieve_witness() {
+  reliefs++; append();
+  pick(NOW.incoming);
+  NOW.witnesses = NOW.witnesses | BIT(NOW.incoming)
+}
+
 inline lose_half_of_pair() {
   cancel();
   if
@@ -82,6 +89,13 @@ inline replace_in_merge() {
   :: else
   fi;
   NOW.incoming = NONE;
+  pick(NOW.incoming)
+}
+
+/* The primary of a merge is full. */
+inline relieve_merge() {
+  reliefs++; append();
+  NOW.incoming = NONE; pick(NOW.primary); NOW.since = top; NOW.tenure = top;
   pick(NOW.incoming)
 }
 
@@ -126,6 +140,7 @@ inline evict(role) {
   evicted = evicted | BIT(role); evictions++
 }
 #define EVICTABLE(role) (ROOM && evictions < EVICTIONS && role != NONE && !HAS(evicted, role))
+#define TRY_EVICT_RELIEVED(k) d_step { HAS(NOW.witnesses & ~COPIES(NOW), k) && EVICTABLE(k) -> evict(k) }
 
 proctype directory() {
 end:
@@ -141,6 +156,11 @@ end:
   :: d_step { EVICTABLE(NOW.backup) -> evict(NOW.backup) }
   :: d_step { EVICTABLE(NOW.incoming) -> evict(NOW.incoming) }
   :: d_step { EVICTABLE(NOW.target) -> evict(NOW.target) }
+  :: TRY_EVICT_RELIEVED(3) :: TRY_EVICT_RELIEVED(4) :: TRY_EVICT_RELIEVED(5)
+  :: atomic { ROOM && INTACT && !NOW.merging && NOW.backup == NONE && NOW.incoming != NONE && ANY_FREE &&
+              reliefs < RELIEFS -> relieve_witness() }
+  :: atomic { ROOM && INTACT && NOW.merging && NOW.primary != NONE && (NOW.incoming != NONE || ANY_FREE) &&
+              reliefs < RELIEFS -> relieve_merge() }
   :: atomic { ROOM && !INTACT -> follow_eviction() }
   :: atomic { ROOM && INTACT && !NOW.merging && NOW.backup == NONE && NOW.incoming == NONE && ANY_FREE ->
        append(); name_witness() }

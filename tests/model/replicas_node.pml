@@ -56,7 +56,11 @@
 
 /* When it copies. */
 
+#ifdef WITHOUT_PULLING_INCOMING
 #define FROM_KEEPER HAS(ME.pulled, MINE.keeper)
+#else
+#define FROM_KEEPER COVERS(ME.pulled, BIT(MINE.keeper) | (BIT(MINE.incoming) & MINE.witnesses))
+#endif
 #ifdef WITHOUT_SOLO
 #define KEEPER_CANNOT_READ true
 #else
@@ -69,10 +73,16 @@
 #endif
 #define MERGED (FROM_KEEPER || (COVERS(ME.pulled | BIT(n), OTHER_SOURCES) && KEEPER_CANNOT_READ))
 
+#ifdef WITHOUT_RELIEVED_EPOCH
+#define KNOWS_OF_MERGE(k) true
+#else
+#define KNOWS_OF_MERGE(k) (THEIRS(k).epoch == MINE.epoch)
+#endif
+#define IS_RELIEVED(k) (HAS(MINE.witnesses, k) && !HAS(MINE.evicted, k))
 #ifdef WITHOUT_HEIR
 #define HANDS_OVER(k) true
 #else
-#define HANDS_OVER(k) node[k].remnant
+#define HANDS_OVER(k) (node[k].remnant || (IS_RELIEVED(k) && KNOWS_OF_MERGE(k)))
 #endif
 #define CAN_PULL(k) (k <= NODES && LEADS && MINE.merging && !MERGED && k != n && HAS(LINEAGE(MINE), k) \
                      && !HAS(ME.pulled | dead, k) && HANDS_OVER(k))
@@ -155,13 +165,24 @@ inline drop_write() {
 #define ASSIGNMENT (NEXT.incoming == n -> NEXT.epoch : \
                     (NEXT.target == n || (NEXT.merging && NEXT.primary == n) -> NEXT.since : 0))
 #define CAN_HEAR(i) (i <= top && i > ME.view && RUNS(n) && !HAS(table[i].evicted, n) \
-                     && HAS(COPIES(table[i]) | COPIES(MINE), n))
+                     && HAS(COPIES(table[i]) | table[i].witnesses | COPIES(MINE) | MINE.witnesses, n))
+#define STILL_WITNESS (HAS(NEXT.witnesses & MINE.witnesses, n) && NEXT.elder == MINE.elder)
+#ifdef WITHOUT_KEEPING_WHEN_RELIEVED
+#define KEEPS_WITHOUT_ROLE false
+#else
+#define KEEPS_WITHOUT_ROLE STILL_WITNESS
+#endif
+#ifdef WITHOUT_KEEPING_WHEN_REASSIGNED
+#define KEEPS_IN_NEW_ROLE false
+#else
+#define KEEPS_IN_NEW_ROLE STILL_WITNESS
+#endif
 
 inline hear(entry) {
   if
-  :: !HAS(COPIES(table[entry]), n) -> discard()
+  :: !HAS(COPIES(table[entry]), n) && !KEEPS_WITHOUT_ROLE -> discard()
 #ifndef WITHOUT_DISCARD
-  :: ASSIGNMENT != 0 && ASSIGNMENT != ME.assigned -> discard()
+  :: ASSIGNMENT != 0 && ASSIGNMENT != ME.assigned && !KEEPS_IN_NEW_ROLE -> discard()
 #endif
   :: else
   fi;
@@ -218,6 +239,9 @@ inline pull(k) {
 #endif
   :: else -> store(n, node[k].version, node[k].content, node[k].records)
   fi;
+#ifndef WITHOUT_RELIEVED_WAIT
+  node[k].expired = node[k].expired | (IS_RELIEVED(k) -> THEIRS(k).evicted : 0);
+#endif
   ME.pulled = ME.pulled | BIT(k)
 }
 
@@ -232,7 +256,8 @@ inline receive_pages() {
 }
 
 /* What a finished merge is about to serve. Checking it now spares the bounds one change and one node. */
-#define SOUND (COVERS(ME.content, shown) && ME.records == ME.content)
+#define NOTHING_EXTRA(k) (THEIRS(k).epoch != MINE.epoch || COVERS(ME.records, node[k].records))
+#define SOUND (COVERS(ME.content, shown) && ME.records == ME.content && NOTHING_EXTRA(MINE.incoming))
 #define COUNT(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1))
 #define TRY_HEAR(i) d_step { CAN_HEAR(i) -> hear(i) }
 #define TRY_PULL(k) d_step { CAN_PULL(k) -> pull(k) }
