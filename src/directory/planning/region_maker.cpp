@@ -15,6 +15,16 @@ int64_t primary_surplus(const NodeEntry& node) {
          static_cast<int64_t>(node.usage.planned_copies());
 }
 
+/// The first region is cut finely enough to spread over every node. Each later one gets the part of that
+/// number of extents which is its due: by its share of the pool's pages, or as one of the pool's regions if
+/// that is more, since a small region may be a busy one. So the table grows with the logarithm of the number
+/// of regions, beyond one run for each region and each GiB.
+uint64_t extent_pages_for(const Table& table, uint64_t pages, uint64_t nodes) {
+  const uint64_t to_share_out = std::min(table.pages() + pages, pages * (table.regions().size() + 1));
+  const uint64_t share = to_share_out / (kExtentsPerNode * std::max<uint64_t>(nodes, 1));
+  return std::clamp<uint64_t>(std::bit_floor(share), 1, kMostExtentPages);
+}
+
 }  // namespace
 
 uint32_t next_region_id(const Table& table, bool first_of_term) {
@@ -30,11 +40,10 @@ RegionMaker::RegionMaker(Term& term, Chooser& chooser, Region region, uint64_t c
   uint64_t nodes = 0;
   for (const ServerEntry* server : chooser_.ready_servers())
     nodes += server->is_draining() ? 0 : server->members.size();
-  const uint64_t share = region.pages / (kExtentsPerNode * std::max<uint64_t>(nodes, 1));
+  record_.extent_pages = extent_pages_for(term_.table, region.pages, nodes);
   record_.region = std::move(region);
   record_.checkpoint = checkpoint;
   record_.restoring = checkpoint != 0;
-  record_.extent_pages = std::clamp<uint64_t>(std::bit_floor(share), 1, kMostExtentPages);
   next_ = keys_of(record_.region).first;
   term_.record(record_);
 }

@@ -1,0 +1,43 @@
+// The table grows with the size of regions more than with their number, and the leader takes it in parts.
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+class ManyRegions : public Stage {
+ protected:
+  /// Only the leader runs meanwhile, which is much quicker than a step of every shard for each region.
+  void create_many(size_t regions, uint64_t pages) {
+    const LinkId link = leader().connect(Role::kOperator, now);
+    for (size_t index = 0; index < regions; ++index) {
+      deliver(leader().directory, link,
+              RegionCall{index + 1, RegionVerb::kCreate, "r" + std::to_string(index), pages}, now);
+      std::vector<Sent<RegionReply>> replies;
+      while ((replies = leader().network.take<RegionReply>(link)).empty()) leader().step(etcd, now);
+      ASSERT_EQ(replies.front().message.status, Status::ok) << replies.front().message.message;
+      if (index % 16 == 0) step();
+    }
+  }
+};
+
+TEST_F(ManyRegions, TheStatedNumberFitsOnFiveHundredAndTwelveShards) {
+  start(8, {.shards = 64});
+  create_many(16'384, 8192);
+  EXPECT_LT(table().runs().size(), 150'000);
+  EXPECT_EQ(create("more", 1).message, "the directory's table is full");
+  for (const auto& [id, node] : table().nodes()) EXPECT_NEAR(node.usage.copies, 524'288, 52'000);
+}
+
+TEST_F(ManyRegions, ALargeRegionAfterManySmallOnesAndASmallOneAfterALargeOneAreBothCutFinely) {
+  start(4, {.shards = 4});
+  const auto extent_pages_of = [&](const RegionReply& reply) {
+    return table().extent_of(keys_of(reply.regions.at(0)).first).size();
+  };
+  EXPECT_EQ(extent_pages_of(create("first", 1U << 20U)), 4096);
+  EXPECT_EQ(extent_pages_of(create("small", 1024)), 8);
+  create_many(1000, 4);
+  EXPECT_EQ(extent_pages_of(create("large", 1U << 20U)), 8192);
+}
+
+}  // namespace
+}  // namespace pagepool
