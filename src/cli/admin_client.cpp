@@ -58,10 +58,15 @@ json AdminClient::call(const json& request, Duration patience) {
     }
     if (denials > directories_.size() / 2) {
       throw Error(Status::denied,
-                  "the directory did not accept the operator key, or belongs to another pool or version");
+                  "the directory does not accept this command: " + endpoint_.handshakes().denial);
     }
     if (clock_now() >= deadline) throw Error(Status::unavailable, problem);
   }
+}
+
+std::optional<uint32_t> AdminClient::agree_on_level() {
+  std::ignore = try_one_directory(json{{"command", "status"}}.dump());
+  return endpoint_.handshakes().agreed_level;
 }
 
 // With one call on a link at a time, and the link closed when that goes unanswered, no reply can be a late

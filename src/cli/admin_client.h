@@ -22,6 +22,8 @@ class AdminClient {
   [[nodiscard]] nlohmann::json status(Duration patience = kPatience) {
     return call({{"command", "status"}}, patience);
   }
+  /// The format level that the first directory and this program agree on, whether or not it leads.
+  [[nodiscard]] std::optional<uint32_t> agree_on_level();
 
  private:
   struct Mailbox final : Machine {

@@ -177,8 +177,8 @@ void Command::run(Action action) const { program_->actions[app_] = std::move(act
 int run_program(std::span<char*> arguments, std::span<const Declaration> declarations) {
   Command::Program program;
   program.app.require_subcommand(0, 1);
-  program.app.set_version_flag("--version",
-                               fmt::format("pagepool " PAGEPOOL_VERSION ", protocol {}", kProtocolVersion));
+  program.app.set_version_flag("--version", fmt::format("pagepool " PAGEPOOL_VERSION ", protocol {}, {}",
+                                                        kProtocolVersion, format_levels(kLevels)));
   program.app.footer(
       "To try it:\n"
       "  pagepool up --dir /tmp/pool && export PAGEPOOL_CONFIG=/tmp/pool/pool.toml\n"

@@ -12,6 +12,7 @@ void declare_etcd(const Command& program);
 void declare_status(const Command& program);
 void declare_movement(const Command& program);
 void declare_failures(const Command& program);
+void declare_upgrade(const Command& program);
 void declare_up_and_down(const Command& program);
 void declare_server(const Command& program);
 void declare_region(const Command& program);

@@ -17,7 +17,8 @@ class DirectoryProcess {
   DirectoryProcess(const Config& config, const DirectoryEntry& own, const EtcdCluster& etcd)
       : endpoint_(loop_, config, Role::kServer, etcd.log),
         store_(etcd, [this](StoreAnswer answer) { deliver(std::move(answer)); }),
-        directory_(endpoint_, store_, config.settings, own.name, random_value<uint64_t>()) {
+        directory_(endpoint_, store_, config.settings, own.name, random_value<uint64_t>(),
+                   endpoint_.handshakes()) {
     endpoint_.listen(own.address);
     endpoint_.attach(directory_);
     if (own.http.port != 0) {

@@ -6,16 +6,19 @@
 namespace pagepool {
 
 Directory::Directory(Network& network, Store& store, const Settings& settings, std::string name,
-                     uint64_t seed)
+                     uint64_t seed, const Handshakes& handshakes, Levels levels)
     : network_(network),
+      handshakes_(handshakes),
       settings_(settings),
-      ledger_(std::make_unique<Ledger>(network, store, settings_, std::move(name), seed)) {}
+      ledger_(
+          std::make_unique<Ledger>(network, store, settings_, std::move(name), seed, handshakes, levels)) {}
 
 Directory::~Directory() = default;
 
 void Directory::on_accept(LinkId link, Role role, Instant now) {
   if (!leader_) return network_.close(link);
   leader_->on_accept(link, role, now);
+  leader_->set_levels(link, handshakes_.caller);
 }
 
 void Directory::on_frame(LinkId link, const Frame& frame, Instant now) {

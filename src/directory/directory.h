@@ -5,6 +5,7 @@
 #include <string>
 
 #include "directory/store.h"
+#include "protocol/levels.h"
 #include "protocol/machine.h"
 #include "protocol/settings.h"
 
@@ -15,6 +16,9 @@ class Leader;
 }
 class Ledger;
 class Table;
+
+/// For a network on which every process is this program.
+inline const Handshakes kOneProgram;
 
 /// Counts since this process started.
 struct DirectoryCounters {
@@ -30,7 +34,9 @@ struct DirectoryCounters {
 class Directory final : public Machine {
  public:
   /// `name` is shown to operators. `seed` must be random, and differ at each start: terms are drawn from it.
-  Directory(Network& network, Store& store, const Settings& settings, std::string name, uint64_t seed);
+  /// `handshakes` are those of `network`, and `levels` this program's.
+  Directory(Network& network, Store& store, const Settings& settings, std::string name, uint64_t seed,
+            const Handshakes& handshakes = kOneProgram, Levels levels = kLevels);
   ~Directory() override;
 
   void on_accept(LinkId link, Role role, Instant now) override;
@@ -62,6 +68,7 @@ class Directory final : public Machine {
   void follow_role(Instant now);
 
   Network& network_;
+  const Handshakes& handshakes_;
   Settings settings_;
   std::unique_ptr<Ledger> ledger_;
   std::unique_ptr<directory::Leader> leader_;  ///< Only while leading.

@@ -20,6 +20,7 @@ class Leader {
   /// The ledger has had an answer, and still leads.
   void on_commit();
 
+  void set_levels(LinkId link, Levels levels) { term_.outbox.peer(link)->levels = levels; }
   void close_links() { term_.outbox.close_all(); }
   void begin_stop() { planner_.begin_stop(); }
   [[nodiscard]] std::string status() const { return to_text(admin_.status()); }

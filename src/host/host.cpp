@@ -180,6 +180,9 @@ bool Host::receive(NodeLink& link, const Revoke& revoke, Instant /*now*/) {
 bool Host::on_directory_frame(const Frame& frame, Instant now) {
   if (!frame.payload.empty()) return false;
   if (dispatch<Disowned>(frame, [&](const Disowned& word) { directory_.on_disowned(word); })) return true;
+  // The link is then dropped, as for any other answer that does not enrol the host.
+  std::ignore =
+      dispatch<Refused>(frame, [&](const Refused& word) { fail_calls(Status::denied, word.reason); });
   if (directory_.enrolled_link() == kNoLink && frame.type != Enrolled::kType) return false;
   bool accepted = false;
   return dispatch<Enrolled, Members, Presence, RegionReply>(

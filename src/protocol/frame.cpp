@@ -15,10 +15,9 @@ ParsedFrame parse_frame(Bytes stream, PoolId pool, size_t max_size) {
   FrameHeader header{};
   if (stream.size() < sizeof header) return {.size = sizeof header};
   std::memcpy(&header, stream.data(), sizeof header);
-  if (header.version == 1) {
-    return {.error = "protocol 1, of pagepool 0.1.0, which cannot share a pool with a later release"};
-  }
-  if (header.version != kProtocolVersion) return {.error = "not this version of the pagepool protocol"};
+  if (header.version == 1 && header.pool == pool) return {.error = kFrameOfFirstRelease};
+  if (header.version != kProtocolVersion && header.version != 1)
+    return {.error = "not this version of the pagepool protocol"};
   if (header.pool != pool) return {.error = "a frame of another pool"};
   const size_t size = sizeof header + header.fields_size + header.payload_size;
   if (size > max_size) return {.error = "an oversized frame"};

@@ -36,6 +36,9 @@ struct Frame {
   Bytes payload;
 };
 
+inline constexpr std::string_view kFrameOfFirstRelease =
+    "the protocol of pagepool 0.1.0, which cannot share a pool with a later release (see the changelog)";
+
 struct ParsedFrame {
   size_t size = 0;  ///< Bytes that the frame takes, as far as known. `frame` is set once that many have come.
   std::optional<Frame> frame;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "protocol/levels.h"
 #include "protocol/machine.h"
 
 namespace pagepool {
@@ -16,6 +17,7 @@ inline constexpr std::array kRoles{Role::kHost, Role::kOperator, Role::kServer};
 struct Credentials {
   PoolId pool{};
   std::array<std::optional<Key>, kRoles.size()> keys;
+  Levels levels = kLevels;
 
   [[nodiscard]] const std::optional<Key>& key(Role role) const { return keys.at(raw(role)); }
 };

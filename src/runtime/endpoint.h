@@ -40,6 +40,7 @@ class Endpoint final : public Network {
 
   /// How often each event has been noted, by the machine or by the runtime.
   [[nodiscard]] const std::map<std::string_view, uint64_t>& notes() const { return notes_; }
+  [[nodiscard]] const Handshakes& handshakes() const { return handshakes_; }
   [[nodiscard]] size_t open_links() const { return open_links_; }
 
   [[nodiscard]] LinkId dial(const Address& address) override;
@@ -63,6 +64,7 @@ class Endpoint final : public Network {
   size_t seat_ = 0;
   size_t open_links_ = 0;
   std::map<std::string_view, uint64_t> notes_;
+  Handshakes handshakes_;
 };
 
 }  // namespace pagepool

@@ -1,2 +1,2 @@
 pagepool_test(directory pagepool_directory)
-target_compile_definitions(directory_test PRIVATE PAGEPOOL_STORED_VERSION_1="${CMAKE_CURRENT_SOURCE_DIR}/stored_version_1.txt")
+target_compile_definitions(directory_test PRIVATE PAGEPOOL_STORED_FILES="${CMAKE_CURRENT_SOURCE_DIR}")

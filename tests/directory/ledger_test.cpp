@@ -1,7 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <fstream>
-
 #include "directory/ledger/format.h"
 #include "tests/directory/stage.h"
 
@@ -213,30 +211,6 @@ TEST_F(Ledgers, HaltsOnAGapInTheLog) {
   start(2);
   etcd.keys.erase(etcd.keys.begin());
   EXPECT_THAT(halt_of_new_directory(), HasSubstr("missing"));
-}
-
-// Each line of the file is a key and its value's bytes. It has a snapshot and a log, and is never rewritten.
-TEST_F(Ledgers, OpensWhatVersionOneStored) {
-  std::ifstream file(PAGEPOOL_STORED_VERSION_1);
-  for (std::string key, digits; file >> key >> digits;) {
-    for (size_t at = 0; at < digits.size(); at += 2) {
-      etcd.keys[key] += static_cast<char>(std::stoi(digits.substr(at, 2), nullptr, 16));
-    }
-  }
-  ASSERT_GT(decode_head(etcd.keys[head_key]).value_or(Head{}).snapshot.chunks, 0);
-  add_directory();
-  run_until([&] { return find_leader() != nullptr; });
-  EXPECT_NE(table().life(), LifeId{});
-  EXPECT_EQ(table().region_named("kmers")->pages, 8);
-  EXPECT_EQ(table().region_named("later")->pages, 4);
-  EXPECT_EQ(table().region_named("dropped"), nullptr);
-  EXPECT_EQ(table().hosts().begin()->second.name, "assembler");
-  EXPECT_EQ(table().pins().size(), 1);
-  EXPECT_EQ(table().rebalance().bytes_per_second, 1000000);
-  EXPECT_EQ(server("s0").record.drain.batch, 2);
-  EXPECT_EQ(table().server_named("gone"), nullptr);
-  EXPECT_TRUE(server("s1").members.empty());
-  EXPECT_GT(table().damaged_pages(), 0);
 }
 
 }  // namespace

@@ -24,6 +24,15 @@ TEST_F(DirectoryCalls, ACreateIsRepeatedUnchangedAtTheNextLeader) {
   EXPECT_GT(network.take_one<RegionCall>(directory()).tag, first.tag);
 }
 
+TEST_F(DirectoryCalls, ARefusalReachesTheProgramWithItsReason) {
+  host.renew(now);
+  turn();
+  tell(directory(), Refused{"upgrade the program"});
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_EQ(results[0].status, Status::denied);
+  EXPECT_EQ(results[0].message, "upgrade the program");
+}
+
 TEST_F(DirectoryCalls, ADropForgetsTheLayout) {
   join();
   host.call(RegionVerb::kDrop, region.name, 0, now);

@@ -10,13 +10,15 @@ using testing::IsEmpty;
 using testing::ThrowsMessage;
 
 struct Authentication : LoopFixture {
-  void expect_denied(const Config& wrong, Role role) {
+  /// Returns the cause that the dialler learns.
+  std::string expect_denied(const Config& wrong, Role role) {
     Witness client(loop, wrong, role);
     client.endpoint.send(client.endpoint.dial(address), Numbered{1});
-    ASSERT_TRUE(run_until([&] { return !client.closed.empty() && server.endpoint.open_links() == 0; }));
+    EXPECT_TRUE(run_until([&] { return !client.closed.empty() && server.endpoint.open_links() == 0; }));
     EXPECT_THAT(client.closed, ElementsAre(CloseReason::kDenied));
     expect_machine_saw_nothing();
     EXPECT_EQ(server.noted("link_denied"), 1);
+    return client.endpoint.handshakes().denial;
   }
 
   void expect_machine_saw_nothing() const {
@@ -38,7 +40,7 @@ TEST_F(Authentication, TheListenerLearnsWhichKeyWasProved) {
 TEST_F(Authentication, AKeyWithOneWrongBitIsDenied) {
   Config wrong = config;
   wrong.credentials.keys[raw(Role::kHost)]->back() ^= 1U;
-  expect_denied(wrong, Role::kHost);
+  EXPECT_EQ(expect_denied(wrong, Role::kHost), "our host keys differ");
 }
 
 TEST_F(Authentication, AHostsKeyIsNotAServers) {
@@ -50,7 +52,35 @@ TEST_F(Authentication, AHostsKeyIsNotAServers) {
 TEST_F(Authentication, AnotherPoolIsDeniedEvenWithTheSameKeys) {
   Config wrong = config;
   wrong.credentials.pool = PoolId{raw(config.credentials.pool) + 1};
-  expect_denied(wrong, Role::kHost);
+  EXPECT_EQ(expect_denied(wrong, Role::kHost), "it sent a frame of another pool");
+}
+
+TEST_F(Authentication, TheEndsAgreeOnTheHighestLevelThatBothHave) {
+  config.credentials.levels = {2, 5};
+  Witness listener(loop, config, Role::kServer);
+  const Address there{kLoopback, listener.endpoint.listen({kLoopback, 0})};
+  for (const auto& [levels, agreed] : {std::pair(Levels{2, 3}, 3), {{5, 9}, 5}}) {
+    config.credentials.levels = levels;
+    Witness client(loop, config, Role::kHost);
+    const size_t heard = listener.heard.size();
+    client.endpoint.send(client.endpoint.dial(there), Numbered{1});
+    ASSERT_TRUE(run_until([&] { return listener.heard.size() > heard; }));
+    EXPECT_EQ(client.endpoint.handshakes().agreed_level, agreed);
+  }
+}
+
+TEST_F(Authentication, WithNoLevelInCommonTheOlderEndIsNamed) {
+  Config other = config;
+  other.credentials.levels = {kLevels.newest + 1, kLevels.newest + 2};
+  EXPECT_THAT(expect_denied(other, Role::kHost), HasSubstr("so it is too old"));
+  EXPECT_EQ(server.endpoint.handshakes().outdated_caller, Instant::min());
+}
+
+TEST_F(Authentication, ACallerThatIsTooOldIsToldSoAndRemembered) {
+  Config other = config;
+  other.credentials.levels = {1, 1};
+  EXPECT_THAT(expect_denied(other, Role::kServer), HasSubstr("format level 1, so this program is too old"));
+  EXPECT_GT(server.endpoint.handshakes().outdated_caller, Instant::min());
 }
 
 TEST_F(Authentication, AMissingKeyIsNamed) {

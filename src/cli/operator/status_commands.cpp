@@ -11,11 +11,18 @@ namespace {
 
 using nlohmann::json;
 
+std::string describe_format(const json& format) {
+  const std::string text = fmt::format("Format level {}.", printable(format.at("level")));
+  if (format.at("level") == format.at("newest")) return text;
+  return fmt::format("{} 'pagepool upgrade' raises it to {}, once every process has that level.", text,
+                     printable(format.at("newest")));
+}
+
 Exit status(const Invocation& call, bool check) {
   const Config config = call.config();
   AdminClient admin(config);
   const json reply = check ? confirmed_status(admin, 2 * config.settings.silence) : admin.status();
-  call.report(reply, describe_status(reply));
+  call.report(reply, describe_status(reply) + '\n' + describe_format(reply.at("format")));
   return check && !reply.at("every_page_has_two_copies") ? Exit::kFailed : Exit::kOk;
 }
 

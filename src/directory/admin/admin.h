@@ -27,6 +27,7 @@ class Admin {
   [[nodiscard]] Json rebalance(const Fields& fields);
   [[nodiscard]] Json hosts(const Fields& fields) const;
   [[nodiscard]] Json fence(const Fields& fields);
+  [[nodiscard]] Json upgrade(const Fields& fields);
   [[nodiscard]] Json declare_dead(const Fields& fields);
 
   [[nodiscard]] const ServerEntry& find_server(const std::string& name) const;
@@ -44,6 +45,7 @@ class Admin {
   [[nodiscard]] Json describe(const ServerEntry& server, const DrainOrder& order, bool confirmed) const;
   [[nodiscard]] Json describe_losses(std::span<const NodeEntry* const> doomed) const;
   [[nodiscard]] Json describe(Range range, const Placement& run) const;
+  [[nodiscard]] Json describe_format() const;
   [[nodiscard]] Json describe_rebalancing() const;
   [[nodiscard]] std::string_view state_of(const ServerEntry& server, bool confirmed = true) const;
   void add_moves(Json& status) const;

@@ -6,7 +6,9 @@ namespace pagepool::directory {
 
 Json Admin::call(const std::string& text) {
   try {
-    Json reply = run(Fields(text));
+    const Fields fields(text);
+    Json reply = run(fields);
+    if (fields.text("command") == "status") reply["format"] = describe_format();
     reply["ok"] = true;
     return reply;
   } catch (const Rejection& rejection) {
@@ -25,6 +27,7 @@ Json Admin::run(const Fields& fields) {
   if (command == "hosts") return hosts(fields);
   if (command == "fence") return fence(fields);
   if (command == "declare_dead") return declare_dead(fields);
+  if (command == "upgrade") return upgrade(fields);
   if (command != "status") throw Rejection("invalid", fmt::format("there is no command \"{}\"", command));
   fields.allow({"roll_call"});
   if (fields.has_number("roll_call")) return status(fields.number("roll_call"));

@@ -32,6 +32,7 @@ struct Head {
   bool resigned = false;
   SnapshotName snapshot;
   uint64_t logged_bytes = 0;  ///< Since the snapshot's index.
+  uint32_t level = 1;         ///< The pool's format level. Release 0.1.0 recorded none.
 };
 
 /// One commit of the log, or one chunk of a snapshot.

@@ -11,6 +11,9 @@ constexpr int kIdlePolls = 3;
 constexpr int kBusyPolls = 6;  ///< While the table changes, when a late takeover would hold up moves.
 constexpr int kRetries = 60;
 
+/// In this many times Settings::takeover, a server that has no leader dials every directory.
+constexpr int kTakeoversToBeDialled = 5;
+
 }  // namespace
 
 std::string describe_lost_history(std::string_view witness, Position seen, Position stored) {
@@ -21,10 +24,13 @@ std::string describe_lost_history(std::string_view witness, Position seen, Posit
       witness, seen.index, seen.term, stored.index);
 }
 
-Ledger::Ledger(Network& network, Store& store, const Settings& settings, std::string name, uint64_t seed)
+Ledger::Ledger(Network& network, Store& store, const Settings& settings, std::string name, uint64_t seed,
+               const Handshakes& handshakes, Levels levels)
     : network_(network),
       store_(store),
       settings_(settings),
+      handshakes_(handshakes),
+      levels_(levels),
       name_(std::move(name)),
       terms_(seed),
       keys_(network.pool()),
@@ -90,6 +96,7 @@ Instant Ledger::write(Instant now) {
 
 void Ledger::on_read(const StoreAnswer& answer, Instant now) {
   const auto progress = reader_.on_answer(answer);
+  if (reader_.head().level > levels_.newest) return halt(why_not_at(reader_.head().level, levels_));
   if (progress == LedgerReader::Progress::kStuck) return halt(reader_.problem());
   if (progress == LedgerReader::Progress::kBehind) return;
   if (!table_.extends(known_))
@@ -110,16 +117,32 @@ void Ledger::consider_takeover(Instant now) {
   Head head = reader_.head();
   const bool vacant =
       !watched_head_ || head.resigned || head.position.term == own_term_ || asked_ >= deadline;
-  if (!vacant || !ambitious_) {
+  const bool willing = ambitious_ && !waits_for_outdated_programs(now);
+  if (!vacant || !willing) {
     const bool busy = now - changed_at_ < 2 * settings_.takeover;
     next_request_ = now + settings_.takeover / (busy ? kBusyPolls : kIdlePolls);
-    if (ambitious_) next_request_ = std::min(next_request_, deadline);
+    if (willing) next_request_ = std::min(next_request_, deadline);
     return;
   }
   head.leader = name_;
   own_term_ = terms_() | 1U;
-  writer_.emplace(keys_, table_, std::move(head), watched_head_, settings_.snapshot_log_bytes);
+  writer_.emplace(keys_, table_, std::move(head), watched_head_, settings_.snapshot_log_bytes, levels_);
   writer_->record(BeginTerm{{own_term_, table_.position().index}});
+  writer_->raise_level(watched_head_ ? levels_.oldest : levels_.newest);
+}
+
+// To lead a pool whose level this program no longer has, it must raise that level. Servers of the old level
+// could then never be reached again, and their pages with them.
+bool Ledger::waits_for_outdated_programs(Instant now) {
+  if (!watched_head_ || reader_.head().level >= levels_.oldest) return false;
+  const Instant dialled = handshakes_.outdated_caller;
+  if (dialled > watched_since_ && !std::exchange(told_of_outdated_, true)) {
+    network_.log(fmt::format(
+        "not leading while programs of format level {} still run, which are too old for this one. Go back to "
+        "their release to save their pages, or stop them all",
+        reader_.head().level));
+  }
+  return now < std::max(watched_since_, dialled) + kTakeoversToBeDialled * settings_.takeover;
 }
 
 void Ledger::on_commit(const StoreAnswer& answer, Instant now) {

@@ -11,7 +11,8 @@ namespace pagepool {
 /// The table and its log in etcd. Decides when this process reads the log, and when it writes it.
 class Ledger {
  public:
-  Ledger(Network& network, Store& store, const Settings& settings, std::string name, uint64_t seed);
+  Ledger(Network& network, Store& store, const Settings& settings, std::string name, uint64_t seed,
+         const Handshakes& handshakes, Levels levels);
 
   void on_answer(const StoreAnswer& answer, Instant now);
   /// Sends the next request, if it is time.
@@ -36,6 +37,7 @@ class Ledger {
   void on_read(const StoreAnswer& answer, Instant now);
   void on_commit(const StoreAnswer& answer, Instant now);
   void consider_takeover(Instant now);
+  [[nodiscard]] bool waits_for_outdated_programs(Instant now);
   void step_down(std::string_view reason, Instant now);
   [[nodiscard]] Instant write(Instant now);
   [[nodiscard]] StoreRequestId next_request();
@@ -43,6 +45,8 @@ class Ledger {
   Network& network_;
   Store& store_;
   const Settings& settings_;
+  const Handshakes& handshakes_;
+  Levels levels_;
   std::string name_;
   std::mt19937_64 terms_;
   StoreKeys keys_;
@@ -65,6 +69,7 @@ class Ledger {
   Instant watched_since_{};
   std::optional<Instant> caught_up_;
   bool ambitious_ = true;
+  bool told_of_outdated_ = false;
   std::optional<std::string> halted_;
   DirectoryCounters counters_;
 };

@@ -11,12 +11,13 @@ constexpr size_t kChunkBytes = 32 << 10;
 }  // namespace
 
 LedgerWriter::LedgerWriter(StoreKeys keys, Table& table, Head head, std::optional<std::string> stored_head,
-                           uint64_t snapshot_log_bytes)
+                           uint64_t snapshot_log_bytes, Levels supported)
     : keys_(std::move(keys)),
       table_(table),
       head_(std::move(head)),
       stored_head_(std::move(stored_head)),
-      snapshot_log_bytes_(snapshot_log_bytes) {}
+      snapshot_log_bytes_(snapshot_log_bytes),
+      supported_(supported) {}
 
 void LedgerWriter::record(const Change& change) {
   if (queue_.empty() || queue_.back().changes.size() >= kBatchBytes)
@@ -24,6 +25,12 @@ void LedgerWriter::record(const Change& change) {
   queue_.back().changes += encode_change(change);
   table_.apply(change);
   queue_.back().until = table_.position();
+}
+
+void LedgerWriter::raise_level(uint32_t level) {
+  if (level <= level_) return;
+  confirm();
+  queue_.back().level = level_ = level;
 }
 
 void LedgerWriter::confirm() {
@@ -73,6 +80,7 @@ void LedgerWriter::add_batch(StoreTransaction& transaction) {
     head_.logged_bytes += put.key.size() + put.value.size();
     head_.position = batch.until;
   }
+  head_.level = std::max(head_.level, batch.level);
   queue_.pop_front();
 }
 

@@ -13,10 +13,15 @@ class LedgerWriter {
  public:
   /// `head` is the last one of the previous term, and `stored_head` its bytes.
   LedgerWriter(StoreKeys keys, Table& table, Head head, std::optional<std::string> stored_head,
-               uint64_t snapshot_log_bytes);
+               uint64_t snapshot_log_bytes, Levels supported);
 
   /// Applies `change` to the table and queues it.
   void record(const Change& change);
+  /// The pool's format level rises with the commit that completes what has been recorded so far.
+  void raise_level(uint32_t level);
+  [[nodiscard]] uint32_t level() const { return level_; }
+  /// The levels that this program can write.
+  [[nodiscard]] Levels supported() const { return supported_; }
   /// Makes sure that a commit starts after this call, even if nothing changes.
   void confirm();
   /// The next commit that leaves nothing queued tells the standbys to take over.
@@ -44,6 +49,7 @@ class LedgerWriter {
     Position after;
     Position until;
     std::string changes;
+    uint32_t level = 0;  ///< If it raises the format level.
   };
 
   void add_batch(StoreTransaction& transaction);
@@ -55,6 +61,8 @@ class LedgerWriter {
   Head head_;
   std::optional<std::string> stored_head_;
   uint64_t snapshot_log_bytes_;
+  Levels supported_;
+  uint32_t level_ = head_.level;
   std::deque<Batch> queue_;
   std::optional<StoreTransaction> transaction_;
   uint64_t committed_ = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "directory/serving/format_gate.h"
 #include "protocol/names.h"
 
 namespace pagepool::directory {
@@ -20,6 +21,7 @@ HostDesk::HostDesk(Term& term) : term_(term) {
 }
 
 void HostDesk::on_enrol(LinkId link, const Enrol& enrol) {
+  if (!FormatGate(term_).admits(link)) return;
   Outbox& outbox = term_.outbox;
   const HostId newest = term_.table.totals().newest_host;
   if ((!enrol.name.empty() && !is_valid_name(enrol.name)) || enrol.host > newest) return outbox.close(link);
@@ -29,7 +31,10 @@ void HostDesk::on_enrol(LinkId link, const Enrol& enrol) {
   }
   if (enrol.host == HostId{} && !by_nonce_.contains(enrol.nonce) && attendance_.size() < kMostHosts) {
     by_nonce_[enrol.nonce] = HostId{raw(newest) + 1};
-    term_.record(HostRecord{by_nonce_[enrol.nonce], enrol.name, enrol.nonce});
+    term_.record(HostRecord{.id = by_nonce_[enrol.nonce],
+                            .name = enrol.name,
+                            .nonce = enrol.nonce,
+                            .levels = outbox.peer(link)->levels});
     term_.views.on_enrolled(by_nonce_[enrol.nonce]);
   }
   const auto known = by_nonce_.find(enrol.nonce);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "directory/serving/format_gate.h"
 #include "protocol/names.h"
 
 namespace pagepool::directory {
@@ -37,6 +38,7 @@ bool has_address_of(const NodeEntry& node, const Join& join) {
 }  // namespace
 
 void NodeDesk::on_join(LinkId link, const Join& join) {
+  if (!FormatGate(term_).admits(link)) return;
   if (auto fault = find_fault(join.profile)) return refuse(link, std::move(*fault));
   if (join.node != kNoNode) return resume(link, join);
   if (term_.table.nodes().size() >= kMostNodes) return refuse(link, "the pool has too many shards");
@@ -125,7 +127,8 @@ void NodeDesk::admit(LinkId link, const ServerEntry& server, const Join& join) {
                   .process = join.process,
                   .shard = join.profile.shard,
                   .capacity_pages = join.profile.capacity_pages,
-                  .former = join.former});
+                  .former = join.former,
+                  .levels = term_.outbox.peer(link)->levels});
   for (const NodeEntry* former : std::vector(server.evicted)) {
     if (!is_of_shard(*former, join) || former->record.dead) continue;
     NodeRecord record = former->record;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/directory_messages.h"
+#include "protocol/levels.h"
 
 namespace pagepool {
 
@@ -41,6 +42,7 @@ struct NodeRecord {
   uint64_t capacity_pages = 0;
   NodeId former{};  ///< From the Join that admitted it.
   bool dead = false;
+  Levels levels;
 };
 
 /// Which call of which host asked for a change. Operators have no id.
@@ -59,6 +61,7 @@ struct HostRecord {
   std::string name;
   uint64_t nonce = 0;
   std::vector<FinishedCall> calls;  ///< Its latest creates and drops that succeeded.
+  Levels levels;
 };
 
 struct RegionRecord {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "directory/ledger/writer.h"
+#include "protocol/levels.h"
 #include "protocol/machine.h"
 
 namespace pagepool::directory {
@@ -14,6 +15,7 @@ struct Peer {
   uint64_t arrival = 0;  ///< Rises with each link accepted.
   NodeId node{};
   HostId host{};
+  Levels levels;
 };
 
 /// The leader's links. Everything that is sent or closed here waits until the changes that were recorded

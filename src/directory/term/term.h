@@ -32,6 +32,10 @@ class Term {
   /// For a change that no node or host needs to hear of.
   void record(const Change& change) { log_.record(change); }
 
+  [[nodiscard]] uint32_t format_level() const { return log_.level(); }
+  [[nodiscard]] Levels own_levels() const { return log_.supported(); }
+  void raise_format_level(uint32_t level) { log_.raise_level(level); }
+
   void evict(const NodeEntry& node);
   void evict(const ServerEntry& server, std::string_view reason);
   /// `node` must be evicted.

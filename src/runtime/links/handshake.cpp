@@ -15,12 +15,14 @@ struct Greeting {
   static constexpr MessageType kType{1};
   Role role{};
   Token nonce{};
+  Levels levels;
 };
 
 struct Challenge {
   static constexpr MessageType kType{2};
   Token nonce{};
   Token proof{};
+  Levels levels;
 };
 
 struct Response {
@@ -30,6 +32,8 @@ struct Response {
 
 struct Denial {
   static constexpr MessageType kType{4};
+  bool no_common_level = false;
+  Levels levels;
 };
 
 struct Transcript {
@@ -39,19 +43,23 @@ struct Transcript {
   Role role{};
   Token dialler_nonce{};
   Token listener_nonce{};
+  Levels dialler_levels;
+  Levels listener_levels;
 };
 
 }  // namespace
 
 Handshake::Handshake(const Credentials& credentials, std::optional<Role> dialling_as)
     : credentials_(credentials),
+      dials_(dialling_as.has_value()),
       awaiting_(dialling_as ? Awaiting::kChallenge : Awaiting::kGreeting),
       role_(dialling_as.value_or(Role{})) {
-  (dialling_as ? dialler_nonce_ : listener_nonce_) = random_value<Token>();
+  (dials_ ? dialler_nonce_ : listener_nonce_) = random_value<Token>();
+  (dials_ ? dialler_levels_ : listener_levels_) = credentials.levels;
 }
 
 std::vector<std::byte> Handshake::greeting() const {
-  return framed(credentials_.pool, Greeting{role_, dialler_nonce_});
+  return framed(credentials_.pool, Greeting{role_, dialler_nonce_, dialler_levels_});
 }
 
 std::vector<std::byte> Handshake::denial() const { return framed(credentials_.pool, Denial{}); }
@@ -62,11 +70,18 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
     if (raw(greeting.role) >= kRoles.size()) return;
     role_ = greeting.role;
     dialler_nonce_ = greeting.nonce;
+    dialler_levels_ = greeting.levels;
+    if (!agree(dialler_levels_, listener_levels_)) {
+      step = {Outcome::kNoCommonLevel, framed(credentials_.pool, Denial{true, listener_levels_})};
+      return;
+    }
     awaiting_ = Awaiting::kResponse;
-    step = {Outcome::kPending, framed(credentials_.pool, Challenge{listener_nonce_, proof("listener")})};
+    step = {Outcome::kPending,
+            framed(credentials_.pool, Challenge{listener_nonce_, proof("listener"), listener_levels_})};
   };
   const auto on_challenge = [&](const Challenge& challenge) {
     listener_nonce_ = challenge.nonce;
+    listener_levels_ = challenge.levels;
     step = is_proof(challenge.proof, "listener")
                ? Step{Outcome::kProved, framed(credentials_.pool, Response{proof("dialler")})}
                : Step{Outcome::kDenied, denial()};
@@ -74,7 +89,11 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
   const auto on_response = [&](const Response& response) {
     step = is_proof(response.proof, "dialler") ? Step{Outcome::kProved} : Step{Outcome::kDenied, denial()};
   };
-  if (frame.type == Denial::kType) return {Outcome::kDenied};
+  const auto on_denial = [&](const Denial& denial) {
+    step = {dials_ && denial.no_common_level ? Outcome::kNoCommonLevel : Outcome::kDenied};
+    listener_levels_ = denial.levels;
+  };
+  if (dispatch<Denial>(frame, on_denial)) return step;
   switch (awaiting_) {
     case Awaiting::kGreeting:
       std::ignore = dispatch<Greeting>(frame, on_greeting);
@@ -91,8 +110,9 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
 
 Token Handshake::proof(const char* side) const {
   const Key& key = credentials_.key(role_).value();
-  const std::string text = codec::encode(
-      Transcript{side, credentials_.pool, kProtocolVersion, role_, dialler_nonce_, listener_nonce_});
+  const std::string text =
+      codec::encode(Transcript{side, credentials_.pool, kProtocolVersion, role_, dialler_nonce_,
+                               listener_nonce_, dialler_levels_, listener_levels_});
   Token token{};
   const auto* done = HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
                           reinterpret_cast<const uint8_t*>(text.data()), text.size(),

@@ -9,11 +9,12 @@ namespace pagepool {
 
 /// One end of the exchange in which both ends of a link prove one role's key, without sending it:
 ///
-///     dialler:   Greeting   role, nonce
-///     listener:  Challenge  nonce, HMAC(key, "listener", pool, version, role, both nonces)
+///     dialler:   Greeting   role, nonce, format levels
+///     listener:  Challenge  nonce, format levels, HMAC(key, "listener", pool, version, and all of those)
 ///     dialler:   Response   HMAC(key, "dialler", the same)
 ///
 /// Both nonces are fresh, so no proof can be replayed, and the labels differ, so none can be reflected.
+/// A listener that shares no level with the dialler answers with a Denial, which gives its own.
 class Handshake {
  public:
   /// 256 bits, in a form that the codec can carry.
@@ -22,7 +23,7 @@ class Handshake {
   };
   static constexpr size_t kMaxFrameSize = 512;
 
-  enum class Outcome : uint8_t { kPending, kProved, kDenied, kGarbled };
+  enum class Outcome : uint8_t { kPending, kProved, kDenied, kNoCommonLevel, kGarbled };
   struct Step {
     Outcome outcome{};
     std::vector<std::byte> reply;  ///< To send, whatever the outcome.
@@ -36,6 +37,8 @@ class Handshake {
   /// Tells a peer of another pool or version why the link ends. It needs to read only the header.
   [[nodiscard]] std::vector<std::byte> denial() const;
   [[nodiscard]] Role role() const { return role_; }
+  /// The other end's, once it has spoken.
+  [[nodiscard]] Levels peer_levels() const { return dials_ ? listener_levels_ : dialler_levels_; }
 
  private:
   enum class Awaiting : uint8_t { kGreeting, kChallenge, kResponse };
@@ -44,10 +47,13 @@ class Handshake {
   [[nodiscard]] bool is_proof(const Token& token, const char* side) const;
 
   const Credentials& credentials_;
+  bool dials_;
   Awaiting awaiting_;
   Role role_;
   Token dialler_nonce_{};
   Token listener_nonce_{};
+  Levels dialler_levels_;
+  Levels listener_levels_;
 };
 
 }  // namespace pagepool

@@ -122,6 +122,15 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
       return open(link, now);
     case Handshake::Outcome::kDenied:
       return deny(link, fmt::format("our {} keys differ", name_of(link.handshake->role())));
+    case Handshake::Outcome::kNoCommonLevel: {
+      const Levels ours = link.owner->credentials_.levels;
+      const Levels theirs = link.handshake->peer_levels();
+      const bool older = theirs.newest < ours.oldest;
+      if (older && link.accepted) link.owner->handshakes_.outdated_caller = now;
+      return deny(link,
+                  fmt::format("it has {} and this program has {}, so {} is too old", format_levels(theirs),
+                              format_levels(ours), older ? "it" : "this program"));
+    }
     case Handshake::Outcome::kGarbled:
       complain(*link.owner, "link_garbled",
                fmt::format("dropped {}: it did not prove a key first", peer_host(link.socket)));
@@ -131,6 +140,12 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
 
 void LinkTable::open(Link& link, Instant now) {
   const Role role = link.handshake->role();
+  if (link.accepted) {
+    link.owner->handshakes_.caller = link.handshake->peer_levels();
+  } else {
+    link.owner->handshakes_.agreed_level =
+        agree(link.owner->credentials_.levels, link.handshake->peer_levels());
+  }
   link.handshake.reset();
   strangers_.remove(link.id);
   link.stage = Stage::kOpen;
@@ -143,6 +158,9 @@ void LinkTable::open(Link& link, Instant now) {
 }
 
 void LinkTable::deny(Link& link, std::string_view cause) {
+  if (!link.accepted) link.owner->handshakes_.denial = cause;
+  if (link.accepted && cause.ends_with(kFrameOfFirstRelease))
+    link.owner->handshakes_.outdated_caller = clock_now();
   complain(*link.owner, "link_denied", fmt::format("refused {}: {}", peer_host(link.socket), cause));
   fail(link, CloseReason::kDenied);
 }

@@ -1,0 +1,51 @@
+#include "directory/serving/format_gate.h"
+
+#include <fmt/format.h>
+
+namespace pagepool::directory {
+namespace {
+
+constexpr size_t kMostNamed = 8;
+
+}  // namespace
+
+bool FormatGate::admits(LinkId link) {
+  const Levels levels = term_.outbox.peer(link)->levels;
+  const uint32_t level = term_.format_level();
+  if (levels.include(level)) return true;
+  term_.outbox.note("format_level_refused");
+  term_.outbox.send(link, Refused{why_not_at(level, levels)});
+  term_.outbox.close(link);
+  return false;
+}
+
+std::optional<std::string> FormatGate::raise(uint64_t level) {
+  if (level <= term_.format_level()) return std::nullopt;
+  if (level > term_.own_levels().newest) {
+    return fmt::format("the leading directory has only {}", format_levels(term_.own_levels()));
+  }
+  if (const auto names = lacking(level); !names.empty()) {
+    return fmt::format("too old for format level {}: {}", level, fmt::join(names, ", "));
+  }
+  term_.raise_format_level(level);
+  term_.outbox.log(fmt::format("the pool is now at format level {}", level));
+  return std::nullopt;
+}
+
+std::vector<std::string> FormatGate::lacking(uint32_t level) const {
+  std::vector<std::string> names;
+  const auto add = [&](std::string name) {
+    if (names.size() < kMostNamed && std::ranges::find(names, name) == names.end())
+      names.push_back(std::move(name));
+  };
+  // An evicted node counts while it may return: a repair may need its copies, and a refused server exits.
+  for (const auto& [id, node] : term_.table.nodes()) {
+    if (!node.record.dead && !node.record.levels.include(level)) add("server " + node.server->name());
+  }
+  for (const auto& [id, host] : term_.table.hosts()) {
+    if (!host.levels.include(level)) add(fmt::format("host {} ({})", raw(id), host.name));
+  }
+  return names;
+}
+
+}  // namespace pagepool::directory

@@ -1,0 +1,56 @@
+// A format level numbers a set of messages and stored changes. docs/formats.md says when a change needs one.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+
+namespace pagepool {
+
+/// The levels at which a program can work. The defaults are part of the format, and stay as they are.
+struct Levels {
+  uint32_t oldest = 2;
+  uint32_t newest = 2;
+
+  [[nodiscard]] bool include(uint32_t level) const { return oldest <= level && level <= newest; }
+  bool operator==(const Levels&) const = default;
+};
+
+/// This program's.
+///   1  release 0.1.0: fields by position
+///   2  numbered fields
+inline constexpr Levels kLevels{.oldest = 2, .newest = 2};
+
+/// What the latest handshakes have shown of other programs. The runtime keeps it up to date.
+struct Handshakes {
+  Levels caller = kLevels;                   ///< Of the last link accepted: the one that on_accept announces.
+  Instant outdated_caller = Instant::min();  ///< When a program that is too old for this one last dialled.
+  std::optional<uint32_t> agreed_level;      ///< On the last dialled link that opened.
+  std::string denial;                        ///< The cause of the last kDenied on a dialled link.
+};
+
+/// The highest level that both have.
+[[nodiscard]] inline std::optional<uint32_t> agree(Levels one, Levels other) {
+  const uint32_t level = std::min(one.newest, other.newest);
+  return one.include(level) && other.include(level) ? std::optional(level) : std::nullopt;
+}
+
+[[nodiscard]] inline std::string format_levels(Levels levels) {
+  if (levels.oldest == levels.newest) return fmt::format("format level {}", levels.newest);
+  return fmt::format("format levels {} to {}", levels.oldest, levels.newest);
+}
+
+/// Tells a program with `levels`, which lack `level`, why it cannot be part of a pool at that level.
+[[nodiscard]] inline std::string why_not_at(uint32_t level, Levels levels) {
+  return fmt::format(
+      "the pool is at format level {}, and this program has only {}: {}", level, format_levels(levels),
+      levels.newest < level ? "upgrade the program"
+                            : "upgrade the pool to a release in between, and run 'pagepool upgrade'");
+}
+
+}  // namespace pagepool

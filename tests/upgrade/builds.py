@@ -1,0 +1,38 @@
+"""Programs of earlier commits, built from the repository's history and kept in the build folder."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+from tests.faults.harness.waiting import require
+
+ROOT = Path(__file__).resolve().parents[2]
+RELEASE_0_1_0 = "d966c0d"
+PROGRAMS = ["pagepool", "record-history"]
+
+
+def base_commit() -> str:
+    """The commit from which a running pool must upgrade to the working tree."""
+    return Path(__file__).with_name("base.txt").read_text().strip()
+
+
+def build_of(commit: str, build: Path, jobs: int = 1) -> Path:
+    """The folder that has the PROGRAMS of `commit`. It appears only once it is whole."""
+    folder = build / "earlier" / commit
+    if folder.exists():
+        return folder
+    archive = subprocess.run(["git", "-C", ROOT, "archive", commit], stdout=subprocess.PIPE)
+    require(archive.returncode == 0, f"this needs commit {commit}: run it in a clone with the whole history")
+    print(f"Building {commit}.", flush=True)
+    work = folder.with_suffix(".work")
+    shutil.rmtree(work, ignore_errors=True)
+    (work / "programs").mkdir(parents=True)
+    subprocess.run(["tar", "-x", "-C", work], input=archive.stdout, check=True)
+    subprocess.run(["cmake", "-S", work, "-B", work / "build", "-G", "Ninja", "--log-level=WARNING"],
+                   check=True)
+    subprocess.run(["ninja", "--quiet", "-C", work / "build", f"-j{jobs}", *PROGRAMS], check=True)
+    for program in PROGRAMS:
+        shutil.move(work / "build" / program, work / "programs")
+    (work / "programs").rename(folder)
+    shutil.rmtree(work)
+    return folder
