@@ -1,5 +1,7 @@
 // Hosts and an operator send a leading directory any messages that decode, while three nodes behave.
 #include "directory/directory.h"
+#include "base/overloaded.h"
+#include "directory/table/table.h"
 
 #include <nlohmann/json.hpp>
 
@@ -42,8 +44,13 @@ class Stage final : private Store {
       pass(1us);
     }
     if (choice < 220 && network_.is_open(link)) {
-      script_.send_any(directory_, link, now_,
-                       [this](AdminCall& call, Bytes /*page*/) { call.json = command(); });
+      const Overloaded make_plausible{
+          [this](AdminCall& call, Bytes /*page*/) { call = {command()}; },
+          [this](RegionCall& call, Bytes /*page*/) {
+            call.key = page_key(directory_.table().totals().newest_region, page_of(call.key));
+          },
+      };
+      script_.send_any(directory_, link, now_, make_plausible);
     } else if (choice < 230 && network_.is_open(link)) {
       network_.close(link);
       directory_.on_close(link, CloseReason::kBroken, now_);
