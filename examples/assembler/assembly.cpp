@@ -61,11 +61,13 @@ void count_in_threads(const Assembly& assembly, Memory& memory) {
   for (auto& worker : workers) worker.get();
 }
 
-void count_in_processes(const Assembly& assembly, Memory& memory, const Job& job) {
+/// Returns when each worker has counted `most_chunks`, or found no more.
+void count_in_processes(const Assembly& assembly, Memory& memory, const Job& job, uint64_t most_chunks) {
   std::list<WorkerProcess> workers;
   while (workers.size() < assembly.workers) {
     workers.emplace_back(std::vector<std::string>{"--join", memory.region().name, "--config", assembly.config,
-                                                  "--rest-ms", std::to_string(assembly.rest_ms)});
+                                                  "--rest-ms", std::to_string(assembly.rest_ms),
+                                                  "--most-chunks", std::to_string(most_chunks)});
     fmt::print(stderr, "worker {} is process {}\n", workers.size(), workers.back().pid());
   }
   WorkQueue queue(memory, job);
@@ -79,12 +81,30 @@ void count_in_processes(const Assembly& assembly, Memory& memory, const Job& job
   }
 }
 
+/// Nobody writes between two rounds of workers, so that is where the job is saved.
+void count_with_checkpoints(const Assembly& assembly, PoolMemory& memory, const Job& job) {
+  WorkQueue queue(memory, job);
+  for (uint64_t left = queue.unfinished().size();;) {
+    if (memory.save(assembly.checkpoint_folder)) {
+      fmt::print(stderr, "saved with {} chunks left\n", left);
+    } else {
+      fmt::print(stderr, "not saved, because another worker is writing\n");
+    }
+    if (left == 0) return;
+    count_in_processes(assembly, memory, job, assembly.checkpoint_every);
+    const uint64_t before = std::exchange(left, queue.unfinished().size());
+    if (left == before) return;
+  }
+}
+
 void count(const Assembly& assembly, Memory& memory, const Job& job) {
   const auto start = Clock::now();
   if (assembly.local) {
     count_in_threads(assembly, memory);
+  } else if (assembly.checkpoint_folder.empty()) {
+    count_in_processes(assembly, memory, job, kMaxChunks);
   } else {
-    count_in_processes(assembly, memory, job);
+    count_with_checkpoints(assembly, dynamic_cast<PoolMemory&>(memory), job);
   }
   const uint64_t leftovers = finish_leftovers(memory);
   if (leftovers > 0) fmt::print(stderr, "took over {} chunks that workers left unfinished\n", leftovers);
@@ -124,10 +144,30 @@ void write_fasta(std::ostream& file, const std::vector<std::string>& contigs) {
   }
 }
 
+/// A folder takes the checkpoints of one region, so a job that uses one is named after it.
+std::string region_name(const Assembly& assembly) {
+  if (assembly.checkpoint_folder.empty()) return "";
+  const std::filesystem::path folder = std::filesystem::absolute(assembly.checkpoint_folder);
+  const std::filesystem::path inside = weakly_canonical(folder / "job");  // The same however it is spelt.
+  return fmt::format("assemble-{:x}", std::hash<std::string>()(inside));
+}
+
 std::unique_ptr<Memory> allocate(const Assembly& assembly, uint64_t pages) {
   if (assembly.local) return std::make_unique<LocalMemory>(pages);
   catch_interruptions();
-  return std::make_unique<PoolMemory>(assembly.config, pages);
+  return std::make_unique<PoolMemory>(assembly.config, region_name(assembly), pages);
+}
+
+/// The memory of a new job, or of a saved one. Everything that a job needs is in its memory.
+std::unique_ptr<Memory> begin(const Assembly& assembly, std::string bases) {
+  if (!assembly.restore_folder.empty()) {
+    catch_interruptions();
+    return std::make_unique<PoolMemory>(assembly.config, region_name(assembly), assembly.restore_folder);
+  }
+  const Job job = Job::plan(bases, assembly.k, uint64_t{assembly.workers} * assembly.chunks_per_worker);
+  std::unique_ptr<Memory> memory = allocate(assembly, job.pages());
+  job.start(*memory, std::move(bases));
+  return memory;
 }
 
 }  // namespace
@@ -138,9 +178,8 @@ void assemble(const Assembly& assembly) {
   for (const std::string& path : assembly.inputs) read_sequences(path, bases);
   check_outputs(assembly);
 
-  const Job job = Job::plan(bases, assembly.k, uint64_t{assembly.workers} * assembly.chunks_per_worker);
-  const std::unique_ptr<Memory> memory = allocate(assembly, job.pages());
-  job.start(*memory, std::move(bases));
+  const std::unique_ptr<Memory> memory = begin(assembly, std::move(bases));
+  const Job job = Job::find(*memory);
   fmt::print(stderr, "{} pages of reads and {} of table in {}\n", job.read_pages, job.table_pages,
              assembly.local ? "local memory" : "region " + memory->region().name);
   count(assembly, *memory, job);

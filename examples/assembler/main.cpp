@@ -4,6 +4,7 @@
 
 #include "assembly.h"
 #include "interruption.h"
+#include "job.h"
 #include "pool_memory.h"
 #include "worker.h"
 
@@ -13,6 +14,7 @@ namespace {
 int run(int argc, char** argv) {
   Assembly assembly;
   std::string region;
+  uint64_t most_chunks = kMaxChunks;
   CLI::App app("Assembles reads into contigs, with a k-mer table that several processes build in the pool.");
   app.option_defaults()->always_capture_default();
   auto* reads =
@@ -22,7 +24,7 @@ int run(int argc, char** argv) {
   app.add_option("--counts", assembly.counts_path, "Also write each k-mer and its count to this file");
   app.add_option("--config", assembly.config, "The pool's TOML file (default: $PAGEPOOL_CONFIG)");
   auto* local = app.add_flag("--local", assembly.local, "Use local memory and threads instead of the pool");
-  app.add_option("-k", assembly.k, "Length of a k-mer; odd")->check(CLI::Range(3, 31));
+  auto* k = app.add_option("-k", assembly.k, "Length of a k-mer; odd")->check(CLI::Range(3, 31));
   app.add_option("--min-count", assembly.min_count, "Rarer k-mers are taken for errors")
       ->check(CLI::Range(1, 1 << 30));
   app.add_option("--min-length", assembly.min_length, "Shorter contigs are left out")
@@ -33,6 +35,16 @@ int run(int argc, char** argv) {
   app.add_option("--rest-ms", assembly.rest_ms,
                  "Each process rests this long after a chunk, to spread its load")
       ->check(CLI::Range(0, 60'000));
+  app.add_option("--checkpoint", assembly.checkpoint_folder, "Save the job in this folder as it goes")
+      ->excludes(local);
+  app.add_option("--checkpoint-every", assembly.checkpoint_every,
+                 "Chunks that each worker counts between two")
+      ->check(CLI::Range(1, 511));
+  app.add_option("--restore", assembly.restore_folder, "Go on with the job that was saved in this folder")
+      ->excludes(reads)
+      ->excludes(local)
+      ->excludes(k);
+  app.add_option("--most-chunks", most_chunks, "With --join, stop after this many");
   app.add_option("--join", region, "Be one more worker for the job in this region")
       ->excludes(reads)
       ->excludes(local);
@@ -41,10 +53,11 @@ int run(int argc, char** argv) {
   if (!region.empty()) {
     catch_interruptions();
     PoolMemory memory(assembly.config, region);
-    work(memory, std::chrono::milliseconds(assembly.rest_ms));
+    work(memory, std::chrono::milliseconds(assembly.rest_ms), most_chunks);
     return 0;
   }
-  if (assembly.inputs.empty()) throw std::runtime_error("name at least one file of reads; see --help");
+  if (assembly.inputs.empty() && assembly.restore_folder.empty())
+    throw std::runtime_error("name at least one file of reads; see --help");
   if (assembly.k % 2 == 0) throw std::runtime_error("-k must be odd, so that no k-mer is its own complement");
   assemble(assembly);
   return 0;

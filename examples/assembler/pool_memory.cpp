@@ -10,12 +10,22 @@ namespace {
 /// The library retries inside a call's timeout, so a long one is all that a drain or a failover needs.
 Options patient(const std::string& config) { return {.config = config, .timeout = std::chrono::minutes(1)}; }
 
+std::string or_new(const std::string& name, const Client& client) {
+  return name.empty() ? fmt::format("assemble-{}", client.id()) : name;
+}
+
+Region restore(Client& client, const std::string& folder, const std::string& name) {
+  client.restore(folder, name);
+  return client.open_region(name);
+}
+
 }  // namespace
 
-PoolMemory::PoolMemory(const std::string& config, uint64_t pages)
-    : client_(patient(config)),
-      region_(client_.create_region(fmt::format("assemble-{}", client_.id()), pages)),
-      owned_(true) {}
+PoolMemory::PoolMemory(const std::string& config, const std::string& name, uint64_t pages)
+    : client_(patient(config)), region_(client_.create_region(or_new(name, client_), pages)), owned_(true) {}
+
+PoolMemory::PoolMemory(const std::string& config, const std::string& name, const std::string& folder)
+    : client_(patient(config)), region_(restore(client_, folder, or_new(name, client_))), owned_(true) {}
 
 PoolMemory::PoolMemory(const std::string& config, const std::string& name)
     : client_(patient(config)), region_(client_.open_region(name)) {}
@@ -25,6 +35,16 @@ PoolMemory::~PoolMemory() {
     if (owned_) client_.drop_region(region_.name);
   } catch (const Error& error) {
     fmt::print(stderr, "assemble: region {} is left behind: {}\n", region_.name, error.what());
+  }
+}
+
+bool PoolMemory::save(const std::string& folder) {
+  try {
+    const auto stop_if_interrupted = [](uint64_t /*done*/, uint64_t /*total*/) { throw_if_interrupted(); };
+    return client_.checkpoint(region_.name, folder, {.progress = stop_if_interrupted}).complete;
+  } catch (const Error& error) {
+    if (error.status() != Status::conflict) throw;
+    return false;
   }
 }
 

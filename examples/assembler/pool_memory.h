@@ -10,14 +10,18 @@ namespace pagepool::assembler {
 /// A region of the pool. It waits out drains and failovers, and renews its lease after a pause.
 class PoolMemory : public Memory {
  public:
-  /// Creates a region of its own, which it drops when it is destroyed.
-  PoolMemory(const std::string& config, uint64_t pages);
+  /// Creates a region of its own, which it drops when it is destroyed. An empty `name` means a new one.
+  PoolMemory(const std::string& config, const std::string& name, uint64_t pages);
+  /// The same, from the checkpoint in `folder`.
+  PoolMemory(const std::string& config, const std::string& name, const std::string& folder);
   /// Opens another process's region.
   PoolMemory(const std::string& config, const std::string& name);
   ~PoolMemory() override;
 
   [[nodiscard]] const Region& region() const override { return region_; }
   void run(std::span<Request> batch) override;
+  /// False if somebody wrote the region meanwhile. The folder then keeps its last checkpoint.
+  [[nodiscard]] bool save(const std::string& folder);
 
  private:
   Client client_;

@@ -7,10 +7,12 @@
 
 namespace pagepool::assembler {
 
-void work(Memory& memory, std::chrono::milliseconds rest) {
+void work(Memory& memory, std::chrono::milliseconds rest, uint64_t most_chunks) {
   const Job job = Job::find(memory);
   WorkQueue queue(memory, job);
-  while (const auto chunk = queue.take()) {
+  for (; most_chunks > 0; --most_chunks) {
+    const auto chunk = queue.take();
+    if (!chunk) return;
     count_chunk(memory, job, *chunk);
     queue.finish(*chunk);
     std::this_thread::sleep_for(rest);

@@ -58,19 +58,21 @@ class Assembler:
         self, workshop: Workshop, reads: Sequence[Path], workers: int,
     ) -> None:
         self._scratch = workshop.scratch
-        self._command = [
-            workshop.build / "assemble", *reads, "--workers", workers]
+        self._reads = reads
+        self._command = [workshop.build / "assemble", "--workers", workers]
         say("Assembling in local memory, to have the right answer")
-        run(*self._command, "--local", *self._outputs("local"))
+        run(*self._command, *reads, "--local", *self._outputs("local"))
         self.counts = self._scratch / "local.counts"
 
     @contextmanager
     def on(
         self, pool: Pool, *options: object, shown: bool = True,
+        restore: Path | None = None,
     ) -> Iterator[Progress]:
         """Runs beside the block, which begins when the workers do."""
-        with started(*self._command, "--config", pool.config, *options,
-                     *self._outputs("pool")) as process:
+        source = ["--restore", str(restore)] if restore else self._reads
+        with started(*self._command, *source, "--config", pool.config,
+                     *options, *self._outputs("pool")) as process:
             assert process.stderr
             progress = Progress(process.stderr, shown)
             try:

@@ -46,6 +46,9 @@ class Pool:
     def add_server(self) -> None:
         run(self._program, "up", "--dir", self.folder, "--add")
 
+    def restart(self, name: str) -> None:
+        run(self._program, "up", "--dir", self.folder, "--restart", name)
+
     def signal(self, server: str, number: signal.Signals) -> None:
         os.kill(int((self.folder / f"{server}.pid").read_text()), number)
 

@@ -59,6 +59,28 @@ def test_the_result_is_exact_through_faults(workshop, assembler):
         assert pool.run("status")["regions"] == 0
 
 
+def test_a_job_restarts_after_two_servers_are_lost_together(
+    workshop, assembler, tmp_path,
+):
+    saved = tmp_path / "saved"
+    with Pool(workshop, 4) as pool:
+        with pytest.raises(Failure, match="lost"):
+            with assembler.on(pool, *SLOWLY, "--checkpoint", saved) as job:
+                region = job.wait_for(r"in region (\S+)")
+                job.wait_for(r"saved with (1\d) chunks left")
+                queue = pool.run("locate", region, 1)
+                holders = (queue["primary"], queue["backup"])
+                for server in holders:
+                    pool.signal(server, signal.SIGSTOP)
+                for server in holders:
+                    pool.signal(server, signal.SIGKILL)
+                for server in holders:
+                    pool.restart(server)
+
+        with assembler.on(pool, "--checkpoint", saved, restore=saved) as job:
+            assert 0 < int(job.wait_for(r"saved with (\d+) chunks left")) < 20
+
+
 @pytest.mark.parametrize("options, cause", [
     (("-k", 20), "must be odd"),
     (("--workers", 0), "--workers"),
