@@ -21,11 +21,28 @@ uint64_t addend_of(uint32_t addition) { return uint64_t{1} << (2 * (addition % k
 
 }  // namespace
 
-PageHistory::PageHistory(PageKey key)
-    : key_(key), writes_{{.latest = 0, .landed = true, .placed = true}}, makers_{0} {}
+PageHistory::PageHistory(PageKey key, uint64_t first_version)
+    : key_(key),
+      skipped_(first_version - 1),
+      writes_{{.latest = 0, .landed = true, .placed = true}},
+      makers_{0} {}
 
 bool PageHistory::has_room_for_addition() const {
   return additions_.size() < size_t{kWords} * kAdditionsInWord;
+}
+
+// A restore is then a conditional write that expects version 0.
+Request PageHistory::counted_from_one(Request request) const {
+  POOL_CHECK(request.version == 0 || request.version > skipped_,
+             "P1: page {} is at version {}, but was restored at {}", describe_page(key_), request.version,
+             skipped_ + 1);
+  if (request.version != 0) request.version -= skipped_;
+  if (request.operation == Operation::write_if && request.operand != 0) request.operand -= skipped_;
+  if (request.operation == Operation::restore) {
+    request.operation = Operation::write_if;
+    request.operand = 0;
+  }
+  return request;
 }
 
 PageHistory::Call PageHistory::begin(uint64_t host, Request& request, Request::Page buffer) {
@@ -43,9 +60,9 @@ PageHistory::Call PageHistory::begin(uint64_t host, Request& request, Request::P
     words.fill(uint64_t{call.write} << kNumberShift);
     std::memcpy(buffer.data(), words.data(), kPageSize);
   }
-  if (request.operation == Operation::write_if) {
-    write.earliest = std::max(write.earliest, request.operand + 1);
-    write.latest = request.operand + 1;
+  if (const Request counted = counted_from_one(request); counted.operation == Operation::write_if) {
+    write.earliest = std::max(write.earliest, counted.operand + 1);
+    write.latest = counted.operand + 1;
   }
   if (std::ranges::count(fenced_, host) > 0) write.latest = 0;
   writes_.push_back(write);
@@ -53,7 +70,8 @@ PageHistory::Call PageHistory::begin(uint64_t host, Request& request, Request::P
   return call;
 }
 
-void PageHistory::finish(const Call& call, const Request& request) {
+void PageHistory::finish(const Call& call, Request request) {
+  request = counted_from_one(request);
   const bool writes = request.operation != Operation::read;
   if (request.status == Status::ok || request.status == Status::conflict) see_version(call, request.version);
   if (request.status == Status::conflict) {

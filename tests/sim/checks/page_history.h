@@ -21,20 +21,21 @@ class PageHistory {
     uint32_t fences = 0;  ///< How many fences had taken hold when it began.
   };
 
-  explicit PageHistory(PageKey key);
+  /// A page that is restored goes from version 0 straight to `first_version`, and counts on from there.
+  explicit PageHistory(PageKey key, uint64_t first_version = 1);
 
   /// Starts a call by `host`. Chooses a write's contents, in `buffer`, or an addition's offset and addend.
   [[nodiscard]] Call begin(uint64_t host, Request& request, Request::Page buffer);
   /// Judges a result. A write in doubt may be finished again, with its first Call.
-  void finish(const Call& call, const Request& request);
+  void finish(const Call& call, Request request);
   /// From now on, no write by `host` may land.
   void fence(uint64_t host);
   /// Judges again what was seen before the versions of some writes were known.
   void review() const;
 
-  [[nodiscard]] uint64_t version() const { return floor_; }
+  [[nodiscard]] uint64_t version() const { return shown_as(floor_); }
   /// No version can be higher than the number of writes that have begun.
-  [[nodiscard]] uint64_t most_version() const { return writes_.size() - 1; }
+  [[nodiscard]] uint64_t most_version() const { return shown_as(writes_.size() - 1); }
   [[nodiscard]] bool has_room_for_addition() const;
 
  private:
@@ -58,6 +59,8 @@ class PageHistory {
     uint64_t word;
   };
 
+  [[nodiscard]] uint64_t shown_as(uint64_t count) const { return count == 0 ? 0 : count + skipped_; }
+  [[nodiscard]] Request counted_from_one(Request request) const;
   void see_page(uint64_t version, const std::byte* page);
   void see_word(const WordSight& sight);
   void check_word(const WordSight& sight) const;
@@ -69,6 +72,7 @@ class PageHistory {
   void check_gaps() const;
 
   PageKey key_;
+  uint64_t skipped_;  ///< The versions kept here are lower by this than those that programs see.
   uint64_t floor_ = 0;
   std::vector<Write> writes_;        ///< Number 0 stands for the zeros that a page starts with.
   std::vector<uint32_t> additions_;  ///< Their numbers.

@@ -19,7 +19,7 @@ void Referee::distrust_table() {
 }
 
 PageHistory& Referee::history(PageKey key) {
-  const auto [entry, added] = histories_.try_emplace(key, key);
+  const auto [entry, added] = histories_.try_emplace(key, key, first_version(key));
   if (added) {
     table_.follow(key);
     for (const uint64_t host : fenced_) entry->second.fence(host);
@@ -29,6 +29,9 @@ PageHistory& Referee::history(PageKey key) {
 
 PageHistory::Call Referee::begin(const Client& client, PageCall& call) {
   PageHistory& page = history(call.key());
+  POOL_CHECK(
+      call.request.operation == Operation::restore || first_version(call.key()) == 1 || page.version() > 0,
+      "P6: {} has opened a region before its page {} was restored", client.name(), describe_page(call.key()));
   if (call.request.operation != Operation::scan) return page.begin(client.id(), call.request, call.buffer);
   scans_.begin(call.request);
   return {};

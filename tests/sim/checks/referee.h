@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "checks/copies.h"
 #include "checks/leases.h"
@@ -35,6 +36,12 @@ class Referee {
   void called_safe(const Server& server) const;
   /// A program has been told that `region` is dropped.
   void dropped(const Region& region) { dropped_.try_emplace(region.id, pool_.world().now()); }
+  /// The region is being restored. None of its pages has been used yet.
+  void restoring(uint32_t region) { restored_.insert(region); }
+  /// The version that the page has in its checkpoint, or 1.
+  [[nodiscard]] uint64_t first_version(PageKey key) const {
+    return restored_.contains(region_of(key)) ? 1000 + page_of(key) : 1;
+  }
   /// A stored copy of the page has been damaged.
   void damage(PageKey key);
   /// Runs the checks that are too slow for every step.
@@ -60,6 +67,7 @@ class Referee {
   ScanCheck scans_{histories_};
   std::map<PageKey, std::vector<Time>> damage_;
   std::vector<uint64_t> fenced_;
+  std::set<uint32_t> restored_;
   std::map<uint32_t, Time> dropped_;
 };
 

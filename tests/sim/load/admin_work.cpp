@@ -22,7 +22,8 @@ AdminWork::AdminWork(Pool& pool, Referee& referee, std::deque<Program>& programs
 
 void AdminWork::do_something() {
   const uint64_t choice = random_.below(100);
-  if (choice < 50) return move_some_page();
+  if (choice < 46) return move_some_page();
+  if (choice < 50) return restore_region();
   if (choice < 68) return drain("");
   if (choice < 74) return cancel_drain();
   if (choice < 80) return rebalance();
@@ -123,6 +124,18 @@ void AdminWork::create_region() {
   for (Program& program : programs_) {
     pool_.world().after(random_.spread(10ms, 100ms), [&program] {
       if (program.ready()) program.refresh();
+    });
+  }
+}
+
+// Some programs run the same restore, early and late, while the others try to open its region.
+void AdminWork::restore_region() {
+  const std::string name = region_name(random_.between(1, 2));
+  const uint64_t pages = random_.one_of<uint64_t>({7, 400});
+  for (Program& program : programs_) {
+    pool_.world().after(random_.spread(1ms, 500ms), [&program, name, pages, restores = random_.percent(60)] {
+      if (!program.ready()) return;
+      restores ? program.restore_region(name, pages) : program.open_region(name);
     });
   }
 }

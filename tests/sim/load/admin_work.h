@@ -31,6 +31,7 @@ class AdminWork {
 
  private:
   void order_drain(Json command);
+  void restore_region();
   void cancel_drain();
   void move_some_page();
   void rebalance();

@@ -38,6 +38,7 @@ void Program::crash(Duration delay) {
   if (!client_->alive()) return;
   client_->kill();
   open_.clear();
+  restores_.clear();
   sweeps_ = 0;
   pool_.world().after(delay, [this] { start_client(); });
 }
@@ -81,6 +82,42 @@ void Program::create_region(const std::string& name, uint64_t pages) {
   });
 }
 
+void Program::restore_region(const std::string& name, uint64_t pages) {
+  client_->post([this, name, pages] {
+    // Its size stands for the checkpoint's id.
+    client_->call({.verb = RegionVerb::kRestore, .name = name, .pages = pages, .checkpoint = pages},
+                  [this](const CallResult& result) {
+                    if (result.status != Status::ok || !load_.running) return;
+                    const Region& region = result.regions.front();
+                    const std::vector<PageKey> keys = sample_of(region);
+                    if (!restores_.try_emplace(region.id, Restore{region.name, keys.size()}).second) return;
+                    referee_.restoring(region.id);
+                    later(0ns, [this, keys] {
+                      for (const PageKey key : keys) start(key, Operation::restore, true);
+                    });
+                  });
+  });
+}
+
+void Program::on_restored(PageKey key) {
+  Restore& restore = restores_.at(region_of(key));
+  if (--restore.pages_left > 0) return;
+  later(0ns, [this, key, name = restore.name] {
+    client_->call({.verb = RegionVerb::kFinishRestore, .name = name, .key = key},
+                  [this, name](const CallResult& result) {
+                    if (result.status == Status::ok) pool_.world().count("sim_restore_finished");
+                    open_region(name);
+                  });
+  });
+  restores_.erase(region_of(key));
+}
+
+void Program::open_region(const std::string& name) {
+  later(0ns, [this, name] {
+    client_->call(RegionVerb::kOpen, name, 0, [this](const CallResult& result) { adopt(result); });
+  });
+}
+
 void Program::drop_region(const std::string& name) {
   client_->post([this, name] {
     client_->call(RegionVerb::kDrop, name, 0, [this](const CallResult& result) {
@@ -93,11 +130,7 @@ void Program::refresh() {
   client_->post([this] {
     client_->call(RegionVerb::kList, "", 0, [this](const CallResult& listed) {
       if (listed.status == Status::unavailable) return refresh();
-      for (const Region& region : listed.regions) {
-        later(0ns, [this, name = region.name] {
-          client_->call(RegionVerb::kOpen, name, 0, [this](const CallResult& result) { adopt(result); });
-        });
-      }
+      for (const Region& region : listed.regions) open_region(region.name);
     });
   });
 }
@@ -147,8 +180,8 @@ void Program::start(PageKey key, Operation operation, bool insists) {
   request = {.operation = operation, .region = region_of(key), .page = page_of(key)};
   if (!is_write(operation)) request.into = open->call.buffer.data();
   if (operation == Operation::scan) request.operand = random_.one_of<uint64_t>({2, 10, kMaxRegionPages});
-  if (operation == Operation::write || operation == Operation::write_if)
-    request.from = open->call.buffer.data();
+  if (carries_page(operation)) request.from = open->call.buffer.data();
+  if (operation == Operation::restore) request.operand = referee_.first_version(key);
   if (operation == Operation::write_if)
     request.operand = referee_.history(key).version() + random_.below(4) / 3;
   open->insists = insists;
@@ -165,6 +198,7 @@ void Program::on_result(Handle open) {
   referee_.finish(*client_, open->began, open->call);
   const Request& request = open->call.request;
   const Status status = request.status;
+  if (request.operation == Operation::restore && request.finished()) on_restored(open->call.key());
   if (status == Status::lease_expired) renew();
   if (status == Status::fenced) adopt({.status = status});
   if (status == Status::no_region) std::erase(pages_, open->call.key());

@@ -34,6 +34,9 @@ class Program {
   /// Kills the process. Another starts after `delay`.
   void crash(Duration delay);
   void create_region(const std::string& name, uint64_t pages);
+  /// Restores its sample of pages, as any number of programs may at once, and then lets the region be opened.
+  void restore_region(const std::string& name, uint64_t pages);
+  void open_region(const std::string& name);
   void drop_region(const std::string& name);
   /// Opens every region that exists.
   void refresh();
@@ -48,12 +51,17 @@ class Program {
     PageHistory::Call began;
     bool insists = false;
   };
+  struct Restore {
+    std::string name;
+    size_t pages_left = 0;
+  };
   using Handle = std::list<Open>::iterator;
 
   void start_client();
   void later(Duration delay, std::function<void()> task);
   void renew();
   void adopt(const CallResult& result);
+  void on_restored(PageKey key);
   void run_lane();
   void start(PageKey key, Operation operation, bool insists);
   void submit(Handle open);
@@ -72,6 +80,7 @@ class Program {
   uint32_t sweeps_ = 0;
   std::vector<PageKey> pages_;
   std::list<Open> open_;
+  std::map<uint32_t, Restore> restores_;  ///< By region.
 };
 
 }  // namespace pagepool::sim

@@ -26,8 +26,8 @@ void Client::renew(CallDone done) {
   calls_.emplace(host_.renew(clock()), std::move(done));
 }
 
-void Client::call(RegionVerb verb, const std::string& name, uint64_t pages, CallDone done) {
-  calls_.emplace(host_.call(verb, name, pages, clock()), std::move(done));
+void Client::call(RegionCall message, CallDone done) {
+  calls_.emplace(host_.call(std::move(message), clock()), std::move(done));
 }
 
 void Client::leave() {

@@ -35,7 +35,10 @@ class Client final : public Actor {
   /// `call` must stay in place until `done` has run or the client is dead.
   void submit(PageCall& call, AccessDone done);
   void renew(CallDone done);
-  void call(RegionVerb verb, const std::string& name, uint64_t pages, CallDone done);
+  void call(RegionVerb verb, const std::string& name, uint64_t pages, CallDone done) {
+    call({.verb = verb, .name = name, .pages = pages}, std::move(done));
+  }
+  void call(RegionCall message, CallDone done);
   void leave();
 
  private:
