@@ -12,7 +12,7 @@ namespace {
 using nlohmann::json;
 
 std::string describe_format(const json& format) {
-  const std::string text = fmt::format("Format level {}.", printable(format.at("level")));
+  std::string text = fmt::format("Format level {}.", printable(format.at("level")));
   if (format.at("level") == format.at("newest")) return text;
   return fmt::format("{} 'pagepool upgrade' raises it to {}, once every process has that level.", text,
                      printable(format.at("newest")));
