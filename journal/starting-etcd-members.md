@@ -43,6 +43,10 @@ empty disk, which needs no override. During a rejoin the cluster has two voters 
   a torn entry would make a log look newer than etcd will find it.
 - The guard ends in `exec`, so that signals and pid files reach etcd itself. Someone must still promote the learner,
   so the learner runs as the guard's child in a folder of its own, which is renamed after the promotion.
+- etcd writes down that an entry is committed only along with a later entry. A learner that was stopped right after
+  its promotion came back as a learner, and so did its peers' view of it. The guards counted on its vote, and a cold
+  start hung for good, in 2 of 45 runs of `AllThreeComeBackFromBeingKilledAtAnyPointOfARejoin`. The guard now adds an
+  entry, and renames the folder only once the learner's own log says that the promotion is committed.
 - We guessed that `--force-new-cluster` keeps a member's whole log. A test lost its last write: etcd keeps only the
   entries that this disk knows to be committed. So `--alone` is a last resort, behind the directory's history check.
 

@@ -206,6 +206,18 @@ TEST_F(MemberGuard, AllThreeComeBackFromBeingKilledAtAnyPointOfARejoin) {
   }
 }
 
+TEST_F(MemberGuard, AllThreeComeBackFromBeingKilledRightAfterAPromotion) {
+  put("key", "kept");
+  kill(2);
+  put("key", "written while away");
+  start(2);
+  ASSERT_TRUE(says(2, "starting etcd"));
+  for (size_t member = 0; member < 3; ++member) kill(member);
+  for (size_t member = 0; member < 3; ++member) start(member);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get("key"), "written while away");
+}
+
 TEST_F(MemberGuard, AfterTwoDisksAreLostOnlyAnOperatorRestartsTheCluster) {
   put("key", "kept");
   put("other", "etcd keeps only the entries that this disk knows to be committed, so this one may go");

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "runtime/system.h"
+#include "service/etcd/log_end.h"
 #include "service/etcd/member_process.h"
 
 namespace pagepool {
@@ -31,6 +32,14 @@ class Membership {
     auto reply = others_.front().post("/v3/cluster/member/" + verb, request);
     if (!reply) log_(fmt::format("member {}: {}", verb, others_.front().problem()));
     return reply;
+  }
+
+  /// Adds an entry that changes nothing to the log. Returns an index that was committed before it.
+  std::optional<uint64_t> extend_log() {
+    EtcdGateway& member = others_.front();
+    const auto status = member.post("/v3/maintenance/status", json::object());
+    if (!status || !member.post("/v3/kv/deleterange", {{"key", to_base64("quorum")}})) return std::nullopt;
+    return std::stoull(status->value("raftIndex", "0"));
   }
 
  private:
@@ -72,6 +81,15 @@ bool is_promoted(Membership& membership, const json& id) {
   });
 }
 
+/// One try. etcd writes down that an entry is committed only along with a later one. Until then a member that
+/// starts from `folder` takes itself for a learner, and the guards would wait for ever for its vote.
+bool knows_of_promotion(Membership& membership, const std::filesystem::path& folder,
+                        std::optional<uint64_t>& promoted_by) {
+  const auto committed = membership.extend_log();
+  if (!promoted_by) promoted_by = committed;
+  return promoted_by && read_stored_log(folder).committed >= *promoted_by;
+}
+
 }  // namespace
 
 bool rejoin_as_learner(const EtcdCluster& cluster, const DirectoryEntry& own, std::vector<EtcdGateway> others,
@@ -88,7 +106,9 @@ bool rejoin_as_learner(const EtcdCluster& cluster, const DirectoryEntry& own, st
     std::filesystem::remove_all(folders.learner);
     const EtcdChild learner(
         hidden_command(cluster, own, folders.learner, initial_cluster(added->at("members"), own), true));
-    while (!is_promoted(membership, added->at("member").at("ID"))) {
+    std::optional<uint64_t> promoted_by;
+    while (!is_promoted(membership, added->at("member").at("ID")) ||
+           !knows_of_promotion(membership, folders.learner, promoted_by)) {
       if (!learner.alive()) return false;
       std::this_thread::sleep_for(cluster.patience / 6);
     }
