@@ -23,6 +23,11 @@ The first window doubled in each round trip until the next timeout, and each tim
 second holds the queue short of the deadline. It passes 1 because queued requests share packets, which the closed loop
 that measures the peak does less.
 
+That second window had a trap. Between a sixteenth and a quarter it neither grew nor shrank, so on a slow path, or in a
+process that is short of CPU, it stayed wherever an outage had left it. With a 10 ms round trip and a 100 ms timeout that
+is one access at a time, for ever. Such answers now add one for each round trip. In a simulated queue with 400 hosts the
+longest wait stays under half the timeout (`tests/host/access_window_test.cpp`). The table's figures are from before that.
+
 ## Not tried
 
 Letting the node skip accesses whose deadline has passed. It would help where one attempt from each host is already

@@ -21,8 +21,14 @@ class AccessWindow {
   /// for the next timeout would waste a whole queue of work each time.
   void on_answered(Instant sent, Duration span, Instant now) {
     if (limit_ != kUnlimited) {
-      if (now - sent > span / 4) halve(sent, now);
-      if (now - sent < span / 16 && ++limit_ > kAmple) limit_ = kUnlimited;
+      if (now - sent > span / 4) {
+        halve(sent, now);
+      } else if (now - sent < span / 16 || sent >= std::max(grown_at_, halved_at_)) {
+        // An answer in between adds one for each round trip. The delay may be the path's and no queue's, and
+        // the limit would then stay for ever where an outage left it.
+        grown_at_ = now;
+        if (++limit_ > kAmple) limit_ = kUnlimited;
+      }
     }
     --awaited_;
   }
@@ -46,6 +52,7 @@ class AccessWindow {
   uint32_t awaited_ = 0;
   uint32_t limit_ = kUnlimited;
   Instant halved_at_ = Instant::min();
+  Instant grown_at_ = Instant::min();
 };
 
 }  // namespace pagepool
