@@ -40,5 +40,7 @@ fuzz: $(FUZZ_TARGETS:%=fuzz-%)
 
 $(FUZZ_TARGETS:%=fuzz-%): fuzz-%: fuzzers
 	mkdir -p $(BUILD)/fuzzing/corpus/$*
-	$(BUILD)/fuzzing/fuzz-$* $(FUZZ_LENGTH) $(SEED:%=-seed=%) -timeout=20 -max_len=1024 -len_control=0 -verbosity=0 \
-	  -print_final_stats=1 -artifact_prefix=$(BUILD)/fuzzing/$*- $(BUILD)/fuzzing/corpus/$*
+	$(BUILD)/fuzzing/fuzz-$* $(FUZZ_LENGTH) $(SEED:%=-seed=%) -timeout=20 -max_len=1024 -len_control=0 -print_funcs=0 \
+	  -artifact_prefix=$(BUILD)/fuzzing/$*- $(BUILD)/fuzzing/corpus/$* 2> $(BUILD)/fuzzing/$*.log \
+	  || { tail -n 100 $(BUILD)/fuzzing/$*.log; false; }
+	@grep -E 'DONE|^Done' $(BUILD)/fuzzing/$*.log
