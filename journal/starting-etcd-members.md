@@ -35,6 +35,33 @@ good disks would. `tests/etcd/start_rule_test.cpp` tries every order of arrival 
 The price is that two restarted members wait for the third. If its machine is gone, it is started elsewhere with an
 empty disk, which needs no override. During a rejoin the cluster has two voters and needs both.
 
+## A damaged disk
+
+At first only logs were compared. A member with the newest log and a broken database was chosen, crashed and was chosen
+again, while the third waited for it. Of 14 ways of damaging one disk, 8 kept the cluster down.
+
+A damaged disk may count as empty, because the other two then hold every commit. The danger is in being wrong: if a good
+disk is left out while another is old, commits are lost. So it takes evidence.
+
+| Option | Outcome |
+|---|---|
+| Give up on a disk after a few starts that added nothing to its log | A member that was killed three times looks the same |
+| Check bbolt's pages ourselves | A second reader of etcd's formats, which would miss whatever else etcd rejects |
+| Try etcd on the disk itself | A disk from a cluster of one would elect itself, and its log would then look newest |
+| Try etcd on a copy, with a certificate that no real member accepts | Chosen, and the only one built |
+
+With no quorum, each member makes that trial before any starts. A disk is damaged only if etcd fails on its copy, runs on
+an empty folder, and fails on the copy again. A damaged member still tells the last commit in its log. If no other log
+reaches that far, a second disk is bad, and all wait for an operator.
+
+We guessed that etcd exits on a bad disk before it answers its peers. With 4 to 512 random bytes in one page of the
+database, 3 of 42 cold starts stayed down: etcd hung twice, and once died later, while it applied its log. So a hang of
+15 s now counts, and the trial goes on for a while after the first answer. All 42 then came back with their commits, as
+did the 14 above: in 1.0 to 2.2 s, or 32 s after a hang. With good disks, the first commit after a cold start took 1.9 s
+against 1.1 s before (one run each, on a shared machine).
+
+bbolt has no checksums on its data pages, so damage that etcd does not notice passes the trial too.
+
 ## What we had to find out
 
 - An etcd that has had no quorum since it started accepts connections on its client port and never answers. Its
