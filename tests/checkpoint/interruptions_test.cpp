@@ -138,6 +138,9 @@ TEST_F(Interruptions, AFullDiskLeavesTheLastOneAndTheRestFollowsOnceThereIsRoom)
 }
 
 TEST_F(Interruptions, GetLeavesNoPartialFileOnASignal) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "TSan holds a signal back from its handler, here until the whole file is in place";
+#endif
   fs::create_directories(folder);
   for (const char* how : {"signal=TERM", "signal=INT", "signal=HUP"}) {
     write_text(folder + "/raw", "old");
