@@ -45,11 +45,33 @@ The recorder shares no code with `pagepool bench`, so a mistake in the retry log
   The repair was 92% done and moving. Meanwhile the hosts' p99 was 46 to 110 ms: repairs did not yet yield to
   accesses on a link that is full. For a while the scenario lifted the limit before healing. It keeps it again, having
   passed 52 runs of 52 that way, three or four at a time on 8 cores.
-- `peers_stop_reading` is unreliable on slower machines, and is not fixed. Two at once on an 8-core VM waited 60 s for a
-  quarter second without a refusal in 5 runs of 8. The relay used a whole core on its host's 10,000 reads a second, and
-  in two further runs that host was refused before any fault. Every record was linearizable. It needs a faster relay.
 - A server died of SIGHUP, which Linux sends to a process group that is orphaned while a member is stopped.
   Each process now has its own session.
+
+## Why `peers_stop_reading` was unreliable
+
+On slower machines it waited 60 s for a quarter second without a refusal: in 5 runs of 8 on an 8-core VM, and in 6 of 6 with
+two at once on two busy cores. Every record was linearizable. We guessed that it only needed a faster relay. There were three
+causes.
+
+1. The relay was threads of the scenario's interpreter, and used a whole core on one host's 10,000 reads a second. That host was
+   refused before any fault. The relay is now C++.
+2. The scenario read a history until its end. With the faster relay a starved interpreter never got there, and two runs wrote
+   1.3 GB each in ten minutes. A read now stops at the size that the file had, and a scenario has a time limit.
+3. After the fault the host still had about a third of its calls refused, for good. With its window taken out, the same core
+   served nearly all of them. The window could not grow while answers took over 6 ms: see [host-overload.md](host-overload.md).
+
+It still needs about a core to itself. On one core that it shared with several compilers it fails with all three mended.
+
+Its check of the servers' memory proved nothing: they grew by 0.1 MiB against a limit of 128, because the host gave up before
+the kernel's buffers were full. In `host_asks_without_reading` they grow by 1 MiB, and by 29 MiB with their limit taken out.
+
+## Planting bugs
+
+`patch` puts an added line at its old line number once the context has gone, so a mutant could apply and test nothing. Bugs are
+now placed by text that must fit exactly once. Each costs one compilation and a link, where it had cost a copy of the tree and
+a turn in one shared build. The rarest, `fence-before-lease-ends`, first showed at seed 64,198. Any change to a message draws the
+seeds anew, so a limit of 100,000 would miss it about one time in five. The limit is a million.
 
 ## The first soak
 
