@@ -8,6 +8,7 @@ from harness import processes
 from harness.load import Load, Result
 from harness.store import Store
 
+# The tail before the drain is measured twice, for this long each time, so that its noise is known.
 BEFORE_S = 3
 AFTER_S = 1
 
@@ -25,12 +26,18 @@ class Drain:
         return self.end - self.start
 
     def latency(self, series: str) -> dict[str, float]:
+        earlier = self.result.window(series, self.start - 2 * BEFORE_S, self.start - BEFORE_S)
         before = self.result.window(series, self.start - BEFORE_S, self.start)
         during = self.result.window(series, self.start, self.end)
         return {
             "p99_us_before": before.quantile_us(0.99),
             "p99_us_during": during.quantile_us(0.99),
+            "p99_ratio": during.quantile_us(0.99) / before.quantile_us(0.99),
+            "control_p99_ratio": before.quantile_us(0.99) / earlier.quantile_us(0.99),
+            "p999_us_before": before.quantile_us(0.999),
             "p999_us_during": during.quantile_us(0.999),
+            "p999_ratio": during.quantile_us(0.999) / before.quantile_us(0.999),
+            "max_us_before": max(earlier.quantile_us(1), before.quantile_us(1)),
             "max_us_during": during.quantile_us(1),
             "p50_us_before": before.quantile_us(0.5),
             "p50_us_during": during.quantile_us(0.5),
@@ -48,7 +55,7 @@ class Drain:
 
 def measure(store: Store, load: Load, drain: Callable[[], object]) -> Drain:
     """Calls `drain`, which returns when the server is empty, and then stops the load."""
-    time.sleep(BEFORE_S)
+    time.sleep(2 * BEFORE_S)
     groups = [store.pids(), [load.process.pid]]
     before = [processes.cpu_seconds(pids) for pids in groups]
     start = time.monotonic()

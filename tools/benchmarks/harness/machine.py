@@ -18,6 +18,10 @@ class Cores:
     control: list[int]
     hosts: list[int]
 
+    def of_server(self, number: int) -> list[int]:
+        """Further servers share the cores of the first."""
+        return self.servers[number % len(self.servers)]
+
 
 # Read once, since this script later confines itself to the control cores.
 ALLOWED = sorted(os.sched_getaffinity(0))

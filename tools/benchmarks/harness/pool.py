@@ -51,8 +51,7 @@ class Pool:
         known = self.names()
         processes.run([PROGRAM, "up", "--dir", self.folder, *options], machine.ALLOWED)
         for name in set(self.names()) - set(known):
-            servers = self.cores.servers
-            cores = servers[int(name[1:]) % len(servers)] if name.startswith("s") else self.cores.control
+            cores = self.cores.of_server(int(name[1:])) if name.startswith("s") else self.cores.control
             processes.confine(self.pid(name), cores)
 
     def add_server(self) -> None:
@@ -83,6 +82,20 @@ class Pool:
 
 
 @contextmanager
+def keeping_logs(folder: Path) -> Iterator[None]:
+    """Saves a pool's logs if the benchmark fails."""
+    try:
+        yield
+    except Exception:
+        kept = processes.BUILD / "results" / "logs"
+        kept.mkdir(parents=True, exist_ok=True)
+        for log in folder.glob("*.log"):
+            (kept / log.name).write_bytes(log.read_bytes())
+        print(f"the pool's logs are in {kept}")
+        raise
+
+
+@contextmanager
 def empty_pool(
     cores: Cores, servers: int, server_options: processes.Command, settings: Sequence[str]
 ) -> Iterator[Pool]:
@@ -90,18 +103,11 @@ def empty_pool(
     with processes.scratch_folder() as folder:
         pool = Pool(folder / "pool", cores, server_options)
         try:
-            pool.up(
-                "--servers", servers, "--directories", 3, *server_options, *(f"--set={s}" for s in settings)
-            )
-            pool.call("rebalance", "--off")
-            yield pool
-        except Exception:
-            kept = processes.BUILD / "results" / "logs"
-            kept.mkdir(parents=True, exist_ok=True)
-            for log in pool.folder.glob("*.log"):
-                (kept / log.name).write_bytes(log.read_bytes())
-            print(f"the pool's logs are in {kept}")
-            raise
+            with keeping_logs(pool.folder):
+                chosen = (f"--set={setting}" for setting in settings)
+                pool.up("--servers", servers, "--directories", 3, *server_options, *chosen)
+                pool.call("rebalance", "--off")
+                yield pool
         finally:
             if pool.names():
                 processes.run([PROGRAM, "down", "--dir", pool.folder], cores.control)

@@ -1,0 +1,104 @@
+"""A pool whose servers each have a network namespace of their own, behind a link of limited speed."""
+
+import os
+import subprocess
+import sys
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
+
+from harness import processes
+from harness.machine import Cores
+from harness.pool import PROGRAM, Pool, keeping_logs
+
+# The hosts and the directories are on the switch itself, so only servers have a limit.
+SWITCH = "10.214.0.1"
+DIRECTORY_PORTS = (7100, 7110, 7120)
+
+
+@dataclass(frozen=True)
+class Link:
+    """A server's port, the same in each direction, in the units of tc."""
+
+    rate: str
+    burst: str
+    queue: str
+
+
+def enter_namespaces() -> None:
+    """Runs this script again where it may make networks. All that it starts there ends with it."""
+    if os.getpid() != 1:
+        unshare = "unshare --map-root-user --net --pid --mount-proc --kill-child".split()
+        os.execvp(unshare[0], [*unshare, sys.executable, *sys.argv])
+    ip(["link set lo up", "link add switch type bridge", f"address add {SWITCH}/16 dev switch",
+        "link set switch up"])
+
+
+def ip(lines: Sequence[str], inside: Sequence[str] = ()) -> None:
+    subprocess.run([*inside, "ip", "-batch", "-"], input="\n".join(lines), text=True, check=True)
+
+
+@dataclass
+class Rack(Pool):
+    link: Link
+    stack: ExitStack = field(default_factory=ExitStack)
+
+    def start(self, name: str, command: processes.Command, cores: list[int]) -> None:
+        log = self.stack.enter_context((self.folder / f"{name}.log").open("w"))
+        process = subprocess.Popen(processes.confined(command, cores), stdout=log, stderr=log)
+        self.stack.callback(process.wait)
+        self.stack.callback(process.kill)
+        (self.folder / f"{name}.pid").write_text(str(process.pid))
+
+    def start_directories(self, settings: Sequence[str]) -> None:
+        addresses = [f"--directory={SWITCH}:{port}" for port in DIRECTORY_PORTS]
+        processes.run([PROGRAM, "init", "--dir", self.folder, "--etcd-data", self.folder, *addresses],
+                      self.cores.control)
+        with (self.folder / "pool.toml").open("a") as file:
+            for name, _, value in (setting.partition("=") for setting in settings):
+                print(name, "=", value if value.isdigit() else f'"{value}"', file=file)
+        for number in range(len(DIRECTORY_PORTS)):
+            self.start(f"etcd{number}", self.command("etcd", "--name", f"d{number}"), self.cores.control)
+            self.start(f"d{number}", self.command("directory", "--name", f"d{number}"), self.cores.control)
+
+    def plug_in(self, name: str, address: str) -> list[str]:
+        """Makes a server's namespace, and returns the start of a command that runs in it."""
+        holder = self.stack.enter_context(
+            processes.running(["unshare", "--net", "sh", "-c", "echo ready; exec cat"], self.cores.control))
+        processes.await_line(holder, "ready")
+        inside = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
+        ip([f"link add {name} type veth peer name eth0 netns {holder.pid}",
+            f"link set {name} master switch up"])
+        self.stack.callback(ip, [f"link delete {name}"])
+        ip(["link set lo up", "link set eth0 up", f"address add {address}/16 dev eth0"], inside)
+        limit = ["root", "tbf", "rate", self.link.rate, "burst", self.link.burst, "limit", self.link.queue]
+        subprocess.run(["tc", "qdisc", "add", "dev", name, *limit], check=True)
+        subprocess.run([*inside, "tc", "qdisc", "add", "dev", "eth0", *limit], check=True)
+        return inside
+
+    def add_server(self) -> None:
+        number = len(self.names("s"))
+        name, address = f"s{number}", f"10.214.1.{number + 1}"
+        server = self.command("server", "--name", name, "--zone", name, "--listen", f"{address}:7000",
+                              *self.server_options)
+        self.start(name, [*self.plug_in(name, address), *server], self.cores.of_server(number))
+
+        def has_joined() -> bool:
+            return any(each["name"] == name and each["state"] == "up" for each in self.status()["servers"])
+
+        processes.wait_until(has_joined, f"{name} to join", 30)
+
+
+@contextmanager
+def empty_rack(
+    cores: Cores, servers: int, server_options: processes.Command, settings: Sequence[str], link: Link
+) -> Iterator[Pool]:
+    """Nothing moves in it unasked. The script must have called enter_namespaces()."""
+    with processes.scratch_folder() as folder:
+        rack = Rack(folder, cores, server_options, link)
+        with rack.stack, keeping_logs(folder):
+            rack.start_directories(settings)
+            for _ in range(servers):
+                rack.add_server()
+            rack.call("rebalance", "--off")
+            yield rack
