@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kRetryPause = 1ms;
 constexpr Duration kLongestWait = 20ms;
+/// With --duty, all hosts start a burst together this often, as a job's do after a barrier.
+constexpr Duration kBarrierPeriod = 500ms;
 constexpr uint64_t kFillWidth = 64;
 /// A generator that is behind must still take in answers.
 constexpr int kMostStartsBetweenPolls = 64;
@@ -69,13 +71,15 @@ Tally Generator::run(Time start, Time end) {
 }
 
 void Generator::run_open() {
-  const double rate = options_.rate * static_cast<double>(hosts_.size()) / options_.hosts;
+  const double rate = options_.rate / options_.duty * static_cast<double>(hosts_.size()) / options_.hosts;
+  const Duration burst = from_seconds(seconds_of(kBarrierPeriod) * options_.duty);
   Time next = start_ + chooser_.gap(rate);
   for (Time now = Clock::now(); !over(now); now = Clock::now()) {
     for (int started = 0; next <= now && started < kMostStartsBetweenPolls; ++started) {
       tally_.record_lateness(next - start_, now - next);
       start_next(chooser_.below(hosts_.size()), next);
       next += chooser_.gap(rate);
+      if ((next - start_) % kBarrierPeriod >= burst) next += kBarrierPeriod - burst;
       now = Clock::now();
     }
     step(next - now);

@@ -18,6 +18,7 @@ void check_options(const LoadOptions& options) {
   require_between("--hosts", options.hosts, 1, 10'000);
   require_between("--threads", options.threads, 1, 1024);
   if (options.rate != 0) require_between("--rate", options.rate, 0.01, 1e9);
+  require_between("--duty", options.duty, 0.01, 1);
   require_between("--depth", options.depth, 1, kMaxDepth);
   require_between("--pages", static_cast<double>(options.pages), 0, 1U << 28U);
   require_between("--zipf", options.zipf_exponent, 0, 10);

@@ -17,6 +17,7 @@ struct LoadOptions {
   uint32_t hosts = 1;
   uint32_t threads = 1;
   double rate = 0;
+  double duty = 1;
   uint32_t depth = 1;
   bool blocking = false;
   bool dependent = false;

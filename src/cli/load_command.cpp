@@ -30,6 +30,8 @@ void declare_pace(const Command& command, LoadOptions& load) {
   command.option("--hosts", load.hosts, "Hosts, each with its own connections")
       .option("--threads", load.threads, "Threads that share out the hosts")
       .option("--rate", load.rate, "Open loop: accesses a second in all, at random times")
+      .option("--duty", load.duty,
+              "With --rate, the share of each half second into which its accesses are packed")
       .option("--depth", load.depth, "Closed loop, the default: accesses in flight for each host")
       .flag("--blocking", load.blocking, "Each thread makes one blocking call at a time")
       .flag("--dependent", load.dependent, "Blocking reads, each of a page chosen by the bytes of the last")

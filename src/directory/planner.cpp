@@ -16,7 +16,7 @@ void Planner::run() {
 
 bool Planner::move_by_hand(PageKey key, const ServerEntry& to) {
   auto replica = mover.replica_at(key, true);
-  if (stopping_ || !replica || !mover.can_send(*replica, term_.settings.moves_per_node + 1)) return false;
+  if (stopping_ || !replica || !mover.can_send(*replica, Mover::kMostMoves + 1)) return false;
   replica->range = only(key);
   Need need = replica->need();
   need.keep_zones_apart = false;  // The command has checked that, or was told not to.
@@ -30,25 +30,25 @@ bool Planner::move_by_hand(PageKey key, const ServerEntry& to) {
 void Planner::share_out_rates() {
   const Table& table = term_.table;
   // A move belongs to the drain of the server that it leaves, or else to the rebalancer, which has no id.
-  absl::btree_map<ServerId, std::vector<NodeId>> senders;
-  const auto rate_of = [&](ServerId job) {
-    return job == ServerId{} ? table.rebalance().bytes_per_second
-                             : table.servers().at(job).record.drain.bytes_per_second;
-  };
+  absl::btree_map<ServerId, absl::btree_set<NodeId>> senders;
   table.moves().for_each(kEverything, [&](Range /*range*/, const Move& move) {
     const ServerEntry& from = *table.node(move.from).server;
-    const ServerId job = from.is_draining() ? from.record.id : ServerId{};
-    if (rate_of(job) > 0) senders[job].push_back(move.sender);
+    senders[from.is_draining() ? from.record.id : ServerId{}].insert(move.sender);
   });
-  absl::btree_map<NodeId, uint64_t> limits;
+  absl::btree_map<NodeId, CopyOrders> orders;
   for (const auto& [job, nodes] : senders) {
-    const uint64_t share = std::max<uint64_t>(rate_of(job) / kPageSize / nodes.size(), 1);
+    const bool drains = job != ServerId{};
+    const uint64_t rate =
+        drains ? table.servers().at(job).record.drain.bytes_per_second : table.rebalance().bytes_per_second;
+    const uint64_t share = std::max<uint64_t>(rate / kPageSize / nodes.size(), 1);
     for (const NodeId node : nodes) {
-      uint64_t& limit = limits.try_emplace(node, share).first->second;
-      limit = std::min(limit, share);
+      CopyOrders& own = orders[node];
+      own.drains = own.drains || drains;
+      if (rate > 0 && (own.pages_per_second == 0 || share < own.pages_per_second))
+        own.pages_per_second = share;
     }
   }
-  term_.views.set_limits(std::move(limits));
+  term_.views.set_orders(std::move(orders));
 }
 
 }  // namespace pagepool::directory

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "protocol/bottleneck.h"
 #include "protocol/frame.h"
 #include "protocol/placement.h"
 
@@ -60,14 +61,15 @@ struct View {
   /// Each change to a run whose old or new placement has a copy on this node, or a remnant of it in its
   /// lineage.
   std::vector<Run> runs;
-  /// Limits each move and backup move that this node sends. Zero is no limit.
+  /// Limits the moves and backup moves that this node sends, all together. Zero is no limit.
   uint64_t pages_per_second = 0;
-  uint64_t likely_pages = 0;  ///< How many pages the node is likely to be given, if it has none yet.
+  uint64_t likely_pages = 0;  ///< How many pages the node would hold if one server were to leave.
   LifeId life{};
   HostId newest_host{};  ///< The highest host id handed out.
   /// A region that is about to be dropped, or zero. The node refuses its accesses until a View says
   /// otherwise.
   uint32_t closed_region = 0;
+  bool drains = false;  ///< Some move that this node sends belongs to a drain, and not to the rebalancer.
 };
 
 struct Evicted {
@@ -101,6 +103,8 @@ struct Report {
   Duration sampled{};  ///< The time that the two lists cover: about a second, or zero if there is no sample.
   std::vector<Heat> extents;
   std::vector<Heat> hot_pages;
+  Bottleneck sending{};  ///< What its copies were waiting for, at the moment of this Report.
+  Bottleneck receiving{};
 };
 
 // The three requests below are answered only by the change that they cause, and are sent again on a new link.

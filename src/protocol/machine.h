@@ -36,8 +36,7 @@ class Network {
   virtual void close(LinkId link) = 0;
   /// Bytes queued on `link` that the system has not yet taken.
   [[nodiscard]] virtual size_t backlog(LinkId link) const = 0;
-  /// Says that nobody waits for what comes on `link`, so it is best read a little at a time, after the
-  /// others.
+  /// Says that nobody waits for what comes on `link`, so it is best read after the others.
   virtual void mark_bulk(LinkId /*link*/) {}
   /// Counts a rare branch. `event` is a string literal in snake_case.
   virtual void note(std::string_view event) = 0;
@@ -48,7 +47,10 @@ class Network {
   /// What is sent on a closed link is discarded.
   template <typename Message>
   [[nodiscard]] MutableBytes start(LinkId link, const Message& message, size_t payload_size) {
-    return write_frame(pool_, message, payload_size, [&](size_t size) { return append(link, size); });
+    return write_frame(pool_, message, payload_size, [&](size_t size) {
+      bytes_sent_ += size;
+      return append(link, size);
+    });
   }
 
   template <typename Message>
@@ -59,9 +61,11 @@ class Network {
   /// `size` more bytes at the end of the link's queue, for one whole frame.
   [[nodiscard]] virtual MutableBytes append(LinkId link, size_t size) = 0;
   [[nodiscard]] PoolId pool() const { return pool_; }
+  [[nodiscard]] uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
   PoolId pool_;
+  uint64_t bytes_sent_ = 0;
 };
 
 /// Protocol logic with no socket, thread or clock inside. One thread at a time calls it.

@@ -76,6 +76,27 @@ struct Confirmations {
 /// Why pages are copied. It decides which placement the receiver must see to accept them.
 enum class Purpose : uint8_t { kMove, kFill, kMerge, kMend };
 
+/// Which copies go first. The first are those that accesses wait for.
+enum class Priority : uint8_t { kAwaited, kRepair, kDrain, kRebalance };
+inline constexpr size_t kPriorities = 4;
+
+/// A transfer wants credit for this many more pages, and sends nothing without it.
+struct Ask {
+  static constexpr MessageType kType{40};
+  static constexpr bool kFixed = true;
+  uint64_t transfer = 0;
+  Priority priority{};
+  uint32_t pages = 0;
+};
+
+/// The transfer may send one chunk of up to this many pages, and should do so at once.
+struct Credit {
+  static constexpr MessageType kType{41};
+  static constexpr bool kFixed = true;
+  uint64_t transfer = 0;
+  uint32_t pages = 0;
+};
+
 struct PageHeader {
   PageKey key = 0;
   Version version;
@@ -88,7 +109,6 @@ struct Pages {
   static constexpr MessageType kType{36};
   static constexpr bool kFixed = true;
   uint64_t transfer = 0;
-  Instant sent{};
   Purpose purpose{};
   Epoch epoch{};
   NodeId origin{};  ///< Whose copy this is: the sender's, or that of an evicted node that it is heir to.
@@ -106,7 +126,6 @@ struct PagesReceived {
   Range range;
   uint32_t pages = 0;
   Receipt receipt{};
-  Instant sent{};
 };
 
 /// Asks for a transfer of `origin`'s copy of `range`, to merge or mend. It is repeated until the pages come.

@@ -25,7 +25,7 @@ struct Settings {
   Duration silence = 550ms;
   /// How long the directory's leader may commit nothing before a standby takes over.
   Duration takeover = 600ms;
-  /// How long a move may keep a slice frozen, before it has asked to publish, until it gives up.
+  /// How long a move may keep pages frozen while its target confirms none, until it gives up.
   Duration copy_timeout = 2s;
   /// How long an accepted connection has to prove its key.
   Duration handshake_timeout = 10s;
@@ -35,22 +35,14 @@ struct Settings {
   Duration pin_time = 10min;
   /// How long a busy shard keeps polling for the next request before it sleeps. Zero always sleeps.
   Duration busy_poll = 400us;
-  /// How much delay copies may add to a round trip between two nodes before they slow down.
-  Duration copy_delay = 200us;
   /// The share of its memory that a server takes at the start and keeps, even while it holds no pages.
   uint32_t resident_percent = 0;
   /// The most by which the rates of two clocks may differ.
   uint32_t clock_drift_percent = 10;
   /// The most pages that one intent revokes. An intent never spans extents.
   uint32_t move_range_pages = 1U << 18U;
-  /// The most pages that a move freezes, copies and publishes at a time.
+  /// The most pages that a move publishes at a time. A node has up to twice as many frozen.
   uint32_t move_slice_pages = 256;
-  /// How many moves and fills one node may send at a time.
-  uint32_t moves_per_node = 4;
-  /// The most pages in one message of a copy, which is what an access may have to wait behind.
-  uint32_t copy_chunk_pages = 8;
-  /// The most pages that one copy may have sent and not had confirmed.
-  uint32_t copy_window_pages = 256;
   /// The least that the directory logs between two snapshots.
   uint32_t snapshot_log_bytes = 128U << 10U;
 

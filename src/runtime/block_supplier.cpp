@@ -15,8 +15,6 @@ constexpr size_t kArenaSize = (kArenaBlocks + 1) * kBlockSize;  // One more, to 
 constexpr size_t kIdleStock = 2;
 constexpr size_t kMostStock = 32;
 constexpr Duration kReviewInterval = 200ms;
-/// How many reviews an expectation outlasts when it is neither repeated nor coming true.
-constexpr int kExpectationReviews = 25;
 
 std::byte* pop(std::vector<std::byte*>& blocks) {
   std::byte* block = blocks.back();
@@ -51,7 +49,7 @@ class BlockSupplier::Source final : public BlockSource {
     {
       const std::lock_guard lock(supplier_.mutex_);
       --held;
-      if (held + stock.size() < supplier_.resident_blocks_) return stock.push_back(block);
+      if (held + stock.size() < floor()) return stock.push_back(block);
       supplier_.released_.push_back(block);
     }
     supplier_.work_.notify_one();
@@ -69,20 +67,21 @@ class BlockSupplier::Source final : public BlockSource {
   void expect(size_t blocks) override {
     const std::lock_guard lock(supplier_.mutex_);
     if (blocks > std::exchange(expected, blocks)) supplier_.work_.notify_all();
-    reviews_left = kExpectationReviews;
+  }
+
+  bool has_resident_block() override {
+    const std::lock_guard lock(supplier_.mutex_);
+    return !stock.empty();
   }
 
   /// Keeps a quarter of what the shard took since the last review.
   void review() {
-    if (acquired > 0) reviews_left = kExpectationReviews;
-    if (expected > 0 && (--reviews_left == 0 || held >= expected)) expected = 0;
     wanted = std::min(kIdleStock + std::exchange(acquired, 0) / 4, kMostStock);
     while (stock.size() > goal()) supplier_.released_.push_back(pop(stock));
   }
 
-  [[nodiscard]] size_t goal() const {
-    return std::max({held + wanted, expected, supplier_.resident_blocks_}) - held;
-  }
+  [[nodiscard]] size_t floor() const { return std::max(expected, supplier_.resident_blocks_); }
+  [[nodiscard]] size_t goal() const { return std::max(held + wanted, floor()) - held; }
   [[nodiscard]] size_t shortfall() const { return goal() - std::min(goal(), stock.size() + coming); }
 
   std::vector<std::byte*> stock;
@@ -91,7 +90,6 @@ class BlockSupplier::Source final : public BlockSource {
   size_t acquired = 0;
   size_t held = 0;
   size_t expected = 0;
-  int reviews_left = 0;
 
  private:
   BlockSupplier& supplier_;

@@ -55,7 +55,7 @@ void Loop::dispatch(const Events& events) {
       parts_->links.on_event(id, event.events);
     }
   }
-  parts_->links.read_one_bulk_link();
+  parts_->links.read_bulk_links();
 }
 
 Instant Loop::settle() {

@@ -27,7 +27,6 @@ constexpr auto kEntries = std::to_array<SettingEntry>({
     {"copy_timeout", &Settings::copy_timeout, kMillisecond, kDay},
     {"handshake_timeout", &Settings::handshake_timeout, kMillisecond, kDay},
     {"busy_poll", &Settings::busy_poll, 0, 100 * kMillisecond},
-    {"copy_delay", &Settings::copy_delay, 0, kDay},
     {"rebalance_delay", &Settings::rebalance_delay, 0, kDay},
     {"pin_time", &Settings::pin_time, 0, 365 * kDay},
     {"snapshot_log_bytes", &Settings::snapshot_log_bytes},
@@ -35,9 +34,6 @@ constexpr auto kEntries = std::to_array<SettingEntry>({
     {"resident_percent", &Settings::resident_percent, 0, 100},
     {"move_range_pages", &Settings::move_range_pages},
     {"move_slice_pages", &Settings::move_slice_pages},
-    {"moves_per_node", &Settings::moves_per_node, 1, 1024},
-    {"copy_chunk_pages", &Settings::copy_chunk_pages, 1, 4096},
-    {"copy_window_pages", &Settings::copy_window_pages, 1, 16384},
 });
 
 void parse_into(Duration& value, std::string_view text, const SettingEntry& entry) {

@@ -27,8 +27,10 @@ class BlockSource {
   /// Gives back the memory behind whole pages of a block that stays in use. They may be written again at
   /// once.
   virtual void discard(MutableBytes pages) = 0;
-  /// A hint that about this many blocks will soon be acquired in quick succession.
+  /// Asks that this many blocks, those in use included, be kept resident until the next call.
   virtual void expect(size_t /*blocks*/) {}
+  /// Whether the next block can be touched without a page fault.
+  [[nodiscard]] virtual bool has_resident_block() { return true; }
 };
 
 }  // namespace pagepool

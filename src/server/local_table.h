@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/range_map.h"
-#include "protocol/placement.h"
+#include "protocol/peer_messages.h"
 
 namespace pagepool {
 
@@ -18,6 +18,7 @@ struct LocalTable {
   HostRoster roster;
   uint32_t closed_region = 0;  ///< As in View.
   uint64_t pages_per_second = 0;
+  Priority elective_priority = Priority::kRebalance;  ///< Of the moves and backup moves that it sends.
 
   [[nodiscard]] const Placement* placement_of(PageKey key) const {
     const auto* run = runs.find(key);

@@ -69,7 +69,14 @@ bool Node::from_host(Session& session, const Frame& frame) {
 bool Node::from_caller(LinkId link, NodeId from, const Frame& frame) {
   const Overloaded handle{
       [&](const Replicate& write) { backup_.on_replicate(link, from, write, frame.payload); },
-      [&](const Pages& chunk) { intake_.on_pages(link, from, chunk, frame.payload); },
+      [&](const Ask& ask) {
+        partners_.meet(from);
+        creditor_.on_ask(link, ask);
+      },
+      [&](const Pages& chunk) {
+        creditor_.on_chunk(link, chunk.transfer);
+        intake_.on_pages(link, from, chunk, frame.payload);
+      },
       [&](const Ping& ping) {
         backup_.on_finished(from, ping.finished_below);
         callers_.on_ping(link, from, ping);
@@ -83,7 +90,7 @@ bool Node::from_caller(LinkId link, NodeId from, const Frame& frame) {
         echo_handovers();
       },
   };
-  return dispatch<Replicate, Pages, Ping, Confirmations, Pull, Handover>(frame, handle);
+  return dispatch<Replicate, Ask, Pages, Ping, Confirmations, Pull, Handover>(frame, handle);
 }
 
 bool Node::from_partner(NodeId from, const Frame& frame) {
@@ -92,11 +99,12 @@ bool Node::from_partner(NodeId from, const Frame& frame) {
         replicator_.on_replicated(from, confirmation);
         if (mover_.is_frozen(confirmation.key)) context_.turn_by(context_.now);
       },
+      [&](const Credit& credit) { transfers_.on_credit(from, credit); },
       [&](const PagesReceived& receipt) { transfers_.on_received(from, receipt); },
       [&](const Pong& pong) { partners_.on_pong(from, pong); },
       [&](const Handover& handover) { mover_.on_handover(handover); },
   };
-  return dispatch<Replicated, PagesReceived, Pong, Handover>(frame, handle);
+  return dispatch<Replicated, Credit, PagesReceived, Pong, Handover>(frame, handle);
 }
 
 Instant Node::on_turn() {
@@ -106,6 +114,10 @@ Instant Node::on_turn() {
   if (partners_.take_news()) report();
   context_.turn_by(next_heartbeat_);
 
+  // First, so that the probe does not wait behind this turn's chunks.
+  if ((transfers_.is_active() || creditor_.is_active()) && context_.budget.claim_probe(context_.now))
+    partners_.probe();
+  creditor_.on_turn();
   takeover_.on_turn();
   // Before the mover, so that a slice that has just thawed is served before the next one freezes.
   primary_.on_turn();
@@ -148,6 +160,9 @@ void Node::report() {
   const ShardCounters& counters = context_.counters;
   Report report{settled_, partners_.suspects(), context_.frames.used(), counters.reads + counters.writes,
                 counters.pages_sent};
+  report.sending =
+      transfers_.bottleneck() != Bottleneck::kNone ? transfers_.bottleneck() : mover_.bottleneck();
+  report.receiving = creditor_.bottleneck();
   heat_.fill(report, context_.now);
   directory_.send(report);
 }

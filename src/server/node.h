@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "server/access/primary.h"
+#include "server/copying/creditor.h"
 #include "server/copying/intake.h"
 #include "server/replication/backup.h"
 
@@ -57,7 +58,8 @@ class Node {
   Replicator replicator_{context_, partners_};
   Backup backup_{context_, callers_};
   Mender mender_{context_, partners_};
-  Transfers transfers_{context_, partners_, mender_};
+  Transfers transfers_{context_, partners_, replicator_, mender_};
+  Creditor creditor_{context_, callers_};
   Takeover takeover_{context_, callers_, backup_, transfers_};
   Repairer repairer_{context_, directory_, partners_, transfers_, takeover_};
   Intake intake_{context_, callers_, mender_, repairer_};

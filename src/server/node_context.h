@@ -6,6 +6,7 @@
 #include "protocol/machine.h"
 #include "protocol/settings.h"
 #include "server/local_table.h"
+#include "server/scheduling/copy_budget.h"
 #include "server/store/copies.h"
 
 namespace pagepool {
@@ -17,6 +18,8 @@ struct ShardCounters {
   uint64_t refusals = 0;
   uint64_t pages_sent = 0;
   uint64_t pages_received = 0;
+  uint64_t foreground_bytes_in = 0;  ///< Of all messages but those that carry copies.
+  uint64_t copy_bytes_out = 0;
 };
 
 /// What all parts of one node share.
@@ -26,6 +29,7 @@ struct NodeContext {
   FramePool& frames;
   Remnants& remnants;
   ShardCounters& counters;
+  CopyBudget& budget;
   NodeId self;
   ClockId clock;
   Copies copies;

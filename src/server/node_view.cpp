@@ -23,6 +23,7 @@ void Node::on_view(const View& view) {
   const bool closing_changed = std::exchange(table.closed_region, view.closed_region) != view.closed_region;
   table.newest_host = view.newest_host;
   table.pages_per_second = view.pages_per_second;
+  table.elective_priority = view.drains ? Priority::kDrain : Priority::kRebalance;
   if (view.complete || !view.members.empty() || !view.forgotten.empty()) learn_members(view);
 
   if (view.complete) table.roster = view.roster;
@@ -44,8 +45,7 @@ void Node::on_view(const View& view) {
     }
   }
 
-  // Clearing memory stalls a core, which hurts nobody while this node serves nothing.
-  if (table.runs.empty() && context_.remnants.empty()) context_.frames.expect(view.likely_pages);
+  context_.frames.expect(view.likely_pages);
 
   backup_.on_view();
   echo_handovers();

@@ -35,6 +35,8 @@ void Shard::on_accept(LinkId link, Role role, Instant now) {
 }
 
 void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
+  if (frame.type != Pages::kType)
+    counters_.foreground_bytes_in += sizeof(FrameHeader) + frame.fields.size() + frame.payload.size();
   if (link != directory_.link()) {
     if (Node* node = node_at(now)) node->on_frame(link, frame);
     return;
@@ -63,6 +65,11 @@ void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
 Instant Shard::on_turn(Instant now) {
   if (!refusal_.empty()) return kNever;
   if (directory_.redial_if_due(now)) join();
+  meter_.set({.foreground_in = counters_.foreground_bytes_in,
+              .foreground_out = network_.bytes_sent() - counters_.copy_bytes_out,
+              .copies_in = counters_.pages_received,
+              .copies_out = counters_.pages_sent,
+              .accesses = counters_.reads + counters_.writes});
   Node* node = node_at(now);
   return std::min(directory_.due(), node != nullptr ? node->on_turn() : kNever);
 }
@@ -95,8 +102,8 @@ void Shard::on_view(const View& view, Instant now) {
   directory_.heard(now);
   if (!node_) {
     network_.log(fmt::format("shard {} is node {}", config_.profile.shard, raw(view.self)));
-    NodeContext context{network_,  config_.settings, frames_,       remnants_,
-                        counters_, view.self,        config_.clock, {PageStore(frames_)}};
+    NodeContext context{network_,        config_.settings, frames_,       remnants_,           counters_,
+                        *config_.budget, view.self,        config_.clock, {PageStore(frames_)}};
     node_ = std::make_unique<Node>(std::move(context), directory_);
   }
   node_at(now)->on_view(view);

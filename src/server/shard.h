@@ -20,6 +20,8 @@ struct ShardConfig {
   std::vector<Address> directories;
   uint64_t process = 0;  ///< Drawn at random by each start of a server.
   ClockId clock = kSteadyClock;
+  /// One for all shards of a server.
+  std::shared_ptr<CopyBudget> budget = std::make_shared<CopyBudget>();
 };
 
 struct ShardStats {
@@ -67,6 +69,7 @@ class Shard final : public Machine {
   FramePool frames_;
   Remnants remnants_;
   ShardCounters counters_;
+  Meter& meter_ = config_.budget->add_meter();
   DirectoryLink directory_;
   std::unique_ptr<Node> node_;
   NodeId former_{};

@@ -28,7 +28,7 @@ TEST_F(Drains, BothKindsOfCopyLeaveEveryShardFromTheStartAndWithoutAPause) {
   const uint64_t copies = drain()["copies"];
   run_for(100ms);
   for (const NodeEntry* node : server("s0").members) {
-    EXPECT_EQ(node->usage.leaving_primaries, settings.moves_per_node * 128);
+    EXPECT_EQ(node->usage.leaving_primaries, 4 * 128);
     EXPECT_GT(node->usage.leaving, node->usage.leaving_primaries);
   }
   EXPECT_EQ(status_of("s0")["drain"]["safe_to_switch_off"], false);

@@ -216,6 +216,18 @@ void Stage::sample(FakeShard& shard) {
   });
 }
 
+// As a real shard does, it pays for pages before it sends them.
+bool Stage::can_afford(FakeShard& shard, uint64_t pages) {
+  if (shard.pages_per_second == 0) return true;
+  shard.paid_to = std::min(shard.paid_to, now);
+  if (now < shard.paid_to + Duration{1s} * pages / shard.pages_per_second) {
+    shard.has_work = true;
+    return false;
+  }
+  shard.paid_to = kNever;
+  return true;
+}
+
 void Stage::work(FakeShard& shard) {
   Directory& directory = shard.process->directory;
   for (const auto& [range, run] : shard.runs.slice(kEverything)) {
@@ -223,9 +235,11 @@ void Stage::work(FakeShard& shard) {
       continue;
     if (run.target != kNoNode) {
       const Range slice = range.clipped_to({range.first, range.first + run.slice});
+      if (!can_afford(shard, slice.size())) return;
       copies_moved += slice.size();
       deliver(directory, shard.link, Publish{slice, run.since}, now);
     } else if (run.incoming != kNoNode && owners_.at(run.incoming)->state == FakeShard::State::kRunning) {
+      if (run.backup != kNoNode && !can_afford(shard, range.size())) return;
       copies_moved += range.size();
       deliver(directory, shard.link, Filled{range, run.epoch, owners_.at(run.incoming)->full}, now);
       shard.has_work = shard.has_work || owners_.at(run.incoming)->full;

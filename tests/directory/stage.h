@@ -58,6 +58,7 @@ struct FakeShard {
   Instant next_sample{};
   bool has_work = false;
   uint64_t pages_per_second = 0;
+  Instant paid_to = kNever;
   std::string refusal;
 };
 
@@ -131,6 +132,7 @@ class Stage : public testing::Test {
   void listen(FakeShard& shard);
   void report(FakeShard& shard);
   void sample(FakeShard& shard);
+  [[nodiscard]] bool can_afford(FakeShard& shard, uint64_t pages);
   void work(FakeShard& shard);
   [[nodiscard]] bool suspects(const FakeShard& shard, NodeId other) const;
 

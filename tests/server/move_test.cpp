@@ -82,13 +82,14 @@ TEST_F(Moves, NoTimeoutThawsASliceOnceItHasAskedToPublish) {
   pass(Settings{}.copy_timeout * 2);
   write(holder_, 1, 2, 0xbb);
   pass(500ms);
-  EXPECT_EQ(answer(holder_).verdict, Verdict::kBusy);
+  EXPECT_EQ(answer(holder_).verdict, Verdict::kUnavailable);
   EXPECT_EQ(shard_.stats().unfinished_writes, 0U);
   EXPECT_TRUE(network_.take<Abandon>(directory()).empty());
 }
 
 TEST_F(Moves, AFullTargetLeavesThePagesAtTheSource) {
   acknowledge_revocation();
+  give_credit(kThird);
   const auto chunk = network_.take_one<Pages>(bulk(kThird));
   tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 1, Receipt::kFull});
   EXPECT_EQ(network_.take_one<Abandon>(directory()).range, kRun);

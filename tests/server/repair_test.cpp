@@ -9,6 +9,7 @@ TEST_F(Repairs, AFullWitnessIsReportedAndTriedAgain) {
   Placement short_of_a_copy = pair(kSelf, kNoNode, 1);
   short_of_a_copy.incoming = kThird;
   start(short_of_a_copy);
+  give_credit(kThird);
   const auto chunk = network_.take_one<Pages>(bulk(kThird));
   tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 0, Receipt::kFull});
   EXPECT_TRUE(network_.take_one<Filled>(directory()).failed);

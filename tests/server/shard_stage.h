@@ -109,7 +109,18 @@ class ShardStage : public testing::Test {
     for (const auto& [ping, none] : network_.take<Ping>(partner(backup)))
       tell(partner(backup), Pong{ping.number, ping.asked, ping.lease});
   }
+  /// Gives all the credit that the shard asks for, until it asks for no more.
+  void give_credit(NodeId receiver) {
+    for (bool asked = true; std::exchange(asked, false);) {
+      pass(10ms);
+      for (const auto& [ask, none] : network_.take<Ask>(bulk(receiver))) {
+        tell(bulk(receiver), Credit{ask.transfer, ask.pages});
+        asked = true;
+      }
+    }
+  }
   void confirm_pages(NodeId receiver) {
+    give_credit(receiver);
     for (const auto& [chunk, pages] : network_.take<Pages>(bulk(receiver))) {
       tell(bulk(receiver), PagesReceived{chunk.transfer, chunk.range,
                                          static_cast<uint32_t>(chunk.pages.size()), Receipt::kStored});

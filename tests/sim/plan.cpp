@@ -14,9 +14,6 @@ Settings draw_settings(Random& random) {
   settings.move_range_pages =
       random.one_of({1U, 5U, 32U, settings.move_range_pages, settings.move_range_pages});
   settings.move_slice_pages = std::min(settings.move_range_pages, random.one_of({1U, 3U, 16U, 256U}));
-  settings.moves_per_node = random.one_of({1U, 2U, 4U});
-  settings.copy_chunk_pages = random.one_of({1U, 2U, 8U});
-  settings.copy_window_pages = settings.copy_chunk_pages * random.one_of({1U, 2U, 32U});
   settings.rebalance_delay = random.one_of({200ms, 1000ms, 5000ms});
   settings.pin_time = random.one_of({300ms, 600'000ms});
   settings.snapshot_log_bytes = random.one_of({1U << 10U, settings.snapshot_log_bytes});

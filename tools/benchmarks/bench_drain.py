@@ -101,6 +101,7 @@ def run_once(pool: Pool, traffic: str, kind: str, arguments: argparse.Namespace)
         "copies": copies,
         "copies_per_s": copies / measured.seconds,
         **watched,
+        "late_p99_us_before": late["p99_us_before"],
         "late_p99_us": late["p99_us_during"],
         "valid": not any(late[key] > MOST_LATENESS * watched[key] for key in ("p99_us_before", "p99_us_during")),
         "pool_cores": measured.store_cores,

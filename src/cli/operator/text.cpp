@@ -17,6 +17,13 @@ std::string limit_of(const json& work) {
   return count(work, "rate") == 0 ? "" : ", limited to " + format_rate(work.at("rate"));
 }
 
+std::string pace_of(const json& drain) {
+  if (drain.value("seconds_left", json()).is_null()) return "";
+  const uint64_t seconds = count(drain, "seconds_left");
+  return fmt::format("{}, {}:{:02} to go, ", format_rate(drain.at("bytes_per_s")), seconds / 60,
+                     seconds % 60);
+}
+
 std::string names_in(const json& list) {
   TextRow names(list.size());
   std::ranges::transform(list, names.begin(), printable);
@@ -136,10 +143,12 @@ std::string describe_status(const json& status) {
 
 std::string describe_drain(const json& drain) {
   if (drain.at("safe_to_switch_off")) return "done, safe to switch off";
-  std::string text = fmt::format("{} of {} left", format_pages(drain.at("copies_left")),
+  std::string text = fmt::format("{}{} of {} left", pace_of(drain), format_pages(drain.at("copies_left")),
                                  format_pages(drain.at("copies_total")));
   if (!drain.at("replacement").is_null()) text += ", to " + printable(drain.at("replacement"));
   text += limit_of(drain);
+  if (const json limit = drain.value("limit", json()); !limit.is_null())
+    text += fmt::format(", bound by {} at {}", printable(limit), printable(drain.at("limit_server")));
   if (drain.at("paused")) text += ", paused";
   if (!drain.at("blocked").is_null()) text += ", blocked: " + printable(drain.at("blocked"));
   return text;

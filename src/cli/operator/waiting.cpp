@@ -3,9 +3,10 @@
 #include <fmt/core.h>
 #include <sys/ioctl.h>
 
+#include <cmath>
 #include <thread>
 
-#include "cli/operator/drain_progress.h"
+#include "cli/operator/text.h"
 
 namespace pagepool {
 namespace {
@@ -73,6 +74,14 @@ json confirmed_status(AdminClient& admin, Duration patience) {
   });
 }
 
+std::string bar_of(const json& drain) {
+  constexpr size_t kWidth = 16;
+  const double done =
+      1 - drain.at("copies_left").get<double>() / std::max(drain.at("copies_total").get<double>(), 1.0);
+  return fmt::format("[{:.<{}}] {:3.0f}%", std::string(static_cast<size_t>(done * kWidth), '#'), kWidth,
+                     std::floor(100 * done));
+}
+
 const json& drain_of(const json& status, const std::string& name) {
   const json& servers = status.at("servers");
   const auto server = std::find_if(servers.begin(), servers.end(),
@@ -89,11 +98,10 @@ const json& drain_of(const json& status, const std::string& name) {
 }
 
 json await_drain(AdminClient& admin, const std::string& server) {
-  DrainProgress progress;
   ProgressLine line;
   const auto show = [&](const json& drain) {
     const bool safe = drain.at("safe_to_switch_off");
-    line.show(fmt::format("{} {}", server, progress.update(drain, clock_now())), safe);
+    line.show(fmt::format("{} {}  {}", server, bar_of(drain), describe_drain(drain)), safe);
     return safe;
   };
   poll_until(admin, {{"command", "status"}}, [&](const json& status) {

@@ -155,9 +155,16 @@ Json Admin::describe(const ServerEntry& server, const DrainOrder& order, bool co
   DrainProgress progress = server.is_draining() ? planner_.drainer.progress(server) : DrainProgress{};
   const uint64_t left = copies_left_on(server);
   if (left == 0 && !confirmed) progress.blocked = "waiting to hear from every server that holds copies";
+  const auto seconds_left = progress.forecast.seconds_left();
+  const auto limit = progress.forecast.limit();
+  const auto limiting = limit ? term_.table.servers().find(limit->server) : term_.table.servers().end();
   return {{"copies_total", std::max(order.copies, left)},
           {"copies_left", left},
           {"copies_sent", progress.pages_sent},
+          {"bytes_per_s", std::llround(progress.forecast.pages_per_second() * kPageSize)},
+          {"seconds_left", seconds_left ? Json(std::llround(std::ceil(*seconds_left))) : Json()},
+          {"limit", limit ? Json(to_string(limit->bottleneck)) : Json()},
+          {"limit_server", limiting != term_.table.servers().end() ? Json(limiting->second.name()) : Json()},
           {"rate", order.bytes_per_second},
           {"batch", order.batch},
           {"paused", order.paused},

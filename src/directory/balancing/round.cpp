@@ -5,6 +5,8 @@ namespace {
 
 /// Accesses a second, on average, below which no shard can be called overloaded.
 constexpr double kQuietShard = 100;
+/// Moves that a shard receives at a time: one to copy, and one to take its place.
+constexpr size_t kArrivals = 2;
 
 }  // namespace
 
@@ -39,25 +41,20 @@ std::optional<Offer> Round::offer(const ServerEntry& server, const Replica& repl
 }
 
 bool Round::has_free_lane(const ServerEntry& server) const {
-  return std::ranges::any_of(server.members, [&](const NodeEntry* node) {
-    return Mover::can_receive(*node, term.settings.moves_per_node);
-  });
+  return std::ranges::any_of(server.members,
+                             [&](const NodeEntry* node) { return Mover::can_receive(*node, kArrivals); });
 }
 
-bool Round::can_start(const Replica& replica, const NodeEntry& to) {
-  return mover.can_send(replica, 1) && Mover::can_receive(to, term.settings.moves_per_node) &&
-         allowance_.permits(term, term.table.rebalance().bytes_per_second);
+bool Round::can_start(const Replica& replica, const NodeEntry& to) const {
+  return mover.can_send(replica, 1) && Mover::can_receive(to, kArrivals);
 }
 
 void Round::start(const Replica& replica, const NodeEntry& to) {
   term.outbox.note("rebalancing_move");
-  const uint64_t pages = mover.start(replica, to);
-  allowance_.charge(term, replica.sender(), pages);
-  copies_moved_ += pages;
+  copies_moved_ += mover.start(replica, to);
 }
 
 void Round::call_off() {
-  allowance_.forgive();
   mover.cancel_if([&](Range range, const Move& move) {
     const bool by_hand = range.size() == 1 && term.table.pins().contains(range.first);
     return !by_hand && !term.table.node(move.from).server->is_draining();

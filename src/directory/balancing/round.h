@@ -1,7 +1,7 @@
 #pragma once
 
 #include "directory/balancing/loads.h"
-#include "directory/planning/allowance.h"
+#include "directory/planning/mover.h"
 
 namespace pagepool::directory {
 
@@ -29,7 +29,7 @@ class Round {
   [[nodiscard]] std::optional<Offer> offer(const ServerEntry& server, const Replica& replica) const;
   /// Some shard of `server` may receive one more move.
   [[nodiscard]] bool has_free_lane(const ServerEntry& server) const;
-  [[nodiscard]] bool can_start(const Replica& replica, const NodeEntry& to);
+  [[nodiscard]] bool can_start(const Replica& replica, const NodeEntry& to) const;
   void start(const Replica& replica, const NodeEntry& to);
   /// Cancels the moves that are not for a drain or made by hand.
   void call_off();
@@ -45,7 +45,6 @@ class Round {
   std::vector<const ServerEntry*> servers_;
   double load_per_shard_ = 0;
   double load_per_page_ = 0;
-  Allowance allowance_;
   uint64_t copies_moved_ = 0;
   RangeMap<Instant> holds_;
   Trigger expiry_;

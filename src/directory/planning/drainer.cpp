@@ -3,22 +3,26 @@
 namespace pagepool::directory {
 namespace {
 
-/// How many times Settings::moves_per_node a node may receive at once, and at most send away as backups.
-constexpr size_t kArrivals = 3;
+/// A shard's next move starts when its present ones have fewer pages than this left, so that the commit and
+/// the revocation that come first cost no time. More in motion would only redirect more accesses.
+constexpr uint64_t kPagesAhead = 1024;
+constexpr size_t kMostAhead = 4;
+/// With `--batch`, moves may be so short that they spend all their time waiting for commits.
+constexpr size_t kMostBatchesAhead = 32;
 
-/// Only the node itself can send its primaries, so they set the pace. Backups, which its partners send, keep
-/// in step with them: any faster would disturb more and finish no sooner.
-size_t backup_lanes(const NodeEntry& node) {
+/// Only the node itself can send its primaries. Its backups, which its partners send, keep in step with them.
+size_t backups_at_once(const NodeEntry& node) {
   const uint64_t primaries = node.usage.primaries;
-  const uint64_t backups = node.usage.copies - primaries;
-  return primaries == 0 ? kArrivals
-                        : std::clamp<size_t>((backups + primaries - 1) / primaries, 1, kArrivals - 1);
+  return primaries == 0 ? 3 : node.usage.copies - primaries > primaries ? 2 : 1;
 }
 
-/// An intent smaller than a slice spends its time waiting for commits, so several share the place of one.
-size_t intents_per_lane(const DrainOrder& order, const Settings& settings) {
-  constexpr size_t kMost = 8;
-  return order.batch == 0 ? 1 : std::clamp<size_t>(settings.move_slice_pages / order.batch, 1, kMost);
+bool wants_another_move(const NodeEntry& node, bool primary) {
+  const size_t moves = count_moves(
+      node, [&](const Move& move) { return move.from == node.id() && move.of_primary() == primary; });
+  const uint64_t pages =
+      primary ? node.usage.leaving_primaries : node.usage.leaving - node.usage.leaving_primaries;
+  const size_t most = primary && node.server->record.drain.batch > 0 ? kMostBatchesAhead : kMostAhead;
+  return (pages < kPagesAhead && moves < most) || (!primary && moves < backups_at_once(node));
 }
 
 }  // namespace
@@ -37,7 +41,6 @@ void Drainer::set_order(const ServerEntry& server, DrainOrder order) {
   term_.record(record);
   ++orders_;
   if (begins) drains_.erase(record.id);
-  if (halts) drains_[record.id].allowance.forgive();
   mover_.cancel_if([&](Range /*range*/, const Move& move) {
     const ServerEntry& from = *term_.table.node(move.from).server;
     const ServerEntry& to = *term_.table.node(move.to).server;
@@ -46,8 +49,8 @@ void Drainer::set_order(const ServerEntry& server, DrainOrder order) {
 }
 
 void Drainer::run() {
-  if (!trigger_.fires(term_.now(), term_.watch.tick(), mover_.endings() + term_.watch.revision() + orders_))
-    return;
+  const uint64_t news = mover_.endings() + mover_.slices_published() + term_.watch.revision() + orders_;
+  if (!trigger_.fires(term_.now(), term_.watch.tick(), news)) return;
   const uint64_t newly_sent = term_.watch.pages_sent() - std::exchange(pages_sent_, term_.watch.pages_sent());
   busy_ = false;
   absl::erase_if(drains_, [&](const auto& drain) { return !term_.table.servers().contains(drain.first); });
@@ -57,13 +60,18 @@ void Drainer::run() {
     // Reports of the last moves come a little after their end.
     if (term_.now() - drain.last_active <= term_.settings.silence) drain.progress.pages_sent += newly_sent;
     drain.progress.blocked = {};
-    if (!server.record.drain.paused && copies_left_on(server) > 0) advance(server, drain);
+    const uint64_t left = copies_left_on(server);
+    if (server.record.drain.paused || left == 0) {
+      drain.progress.forecast = {};
+    } else {
+      advance(server, drain);
+      drain.progress.forecast.observe(term_, server, left, drain.progress.pages_sent);
+    }
   }
 }
 
 void Drainer::advance(const ServerEntry& server, Drain& drain) {
   drain.lacks_zone = false;
-  // One at a time from each shard, so that a rate limit is shared out.
   for (bool started = true; started;) {
     started = false;
     for (const NodeEntry* node : server.members) {
@@ -74,7 +82,7 @@ void Drainer::advance(const ServerEntry& server, Drain& drain) {
     drain.last_active = term_.now();
   } else if (drain.lacks_zone) {
     drain.progress.blocked = "waiting for room in a second zone, or for --allow-same-zone";
-  } else if (drain.allowance.permits(term_, server.record.drain.bytes_per_second)) {
+  } else {
     drain.progress.blocked = term_.table.damaged_pages() > 0
                                  ? "waiting for pages that are short of copies to be repaired"
                                  : "waiting for a server that is in touch and has room";
@@ -87,23 +95,17 @@ void Drainer::advance(const ServerEntry& server, Drain& drain) {
 
 bool Drainer::start_one(const NodeEntry& node, bool primary, Drain& drain) {
   const DrainOrder& order = node.server->record.drain;
-  const size_t wide_lanes = term_.settings.moves_per_node * intents_per_lane(order, term_.settings);
-  const size_t lanes = primary ? wide_lanes : term_.settings.moves_per_node;
-  const size_t leaving = count_moves(
-      node, [&](const Move& move) { return move.from == node.id() && move.of_primary() == primary; });
-  if (leaving >= lanes * (primary ? 1 : backup_lanes(node))) return false;
-  if (!drain.allowance.permits(term_, order.bytes_per_second)) return false;
-
+  if (!wants_another_move(node, primary)) return false;
   std::vector<Replica> replicas = mover_.replicas_on(node, primary);
   std::ranges::stable_sort(replicas, {},
                            [](const Replica& replica) { return moves_sent_by(replica.sender()); });
   for (Replica replica : replicas) {
-    if (!mover_.can_send(replica, lanes)) continue;
+    if (!mover_.can_send(replica)) continue;
     const NodeEntry* target = choose_target(replica, drain);
-    if (target == nullptr || !Mover::can_receive(*target, wide_lanes * kArrivals)) continue;
+    if (target == nullptr || !Mover::can_receive(*target)) continue;
     if (primary && order.batch > 0)
       replica.range.end = std::min(replica.range.end, replica.range.first + order.batch);
-    drain.allowance.charge(term_, replica.sender(), mover_.start(replica, *target));
+    mover_.start(replica, *target);
     return true;
   }
   return false;

@@ -1,12 +1,14 @@
 #pragma once
 
-#include "directory/planning/allowance.h"
+#include "directory/planning/drain_forecast.h"
+#include "directory/planning/mover.h"
 
 namespace pagepool::directory {
 
 struct DrainProgress {
   uint64_t pages_sent = 0;
   std::string_view blocked;  ///< Why nothing moves, if it should.
+  DrainForecast forecast;
 };
 
 /// Empties the servers that the table says are draining.
@@ -26,7 +28,6 @@ class Drainer {
  private:
   struct Drain {
     DrainProgress progress;
-    Allowance allowance;
     Instant last_active{};
     Instant last_unblocked{};
     bool lacks_zone = false;  ///< The only places for some copy are in the zone of its page's other copy.

@@ -83,6 +83,7 @@ void Mover::on_request(NodeId sender, const Publish& publish) {
   const Run remainder{found->range, found->value};
   if (auto published = transition::publish(remainder, publish, sender, term_.fates())) {
     term_.put_run(publish.range, std::move(*published));
+    ++slices_published_;
     if (publish.range == remainder.range) ++endings_;
   } else {
     term_.outbox.note("publish_refused");

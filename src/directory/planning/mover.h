@@ -31,15 +31,20 @@ class Mover {
   [[nodiscard]] std::vector<Replica> replicas_on(const NodeEntry& node, bool primary,
                                                  const std::function<bool(Range)>& may_move = {}) const;
 
+  /// The most moves that a node sends, or receives, at a time. It only bounds the node's lists: how fast they
+  /// go is for the servers' copy budgets.
+  static constexpr size_t kMostMoves = 48;
+
   /// Both holders are ready, and the sender has no repair and fewer than `most` moves to send.
-  [[nodiscard]] bool can_send(const Replica& replica, size_t most) const;
+  [[nodiscard]] bool can_send(const Replica& replica, size_t most = kMostMoves) const;
   /// `node` has no repair, and fewer than `most` moves arriving.
-  [[nodiscard]] static bool can_receive(const NodeEntry& node, size_t most);
+  [[nodiscard]] static bool can_receive(const NodeEntry& node, size_t most = kMostMoves);
   /// A primary's range is cut to the longest intent. Returns the pages that will move.
   uint64_t start(const Replica& replica, const NodeEntry& to);
   void cancel_if(const std::function<bool(Range, const Move&)>& is_unwanted);
   /// Counts the moves and repairs that have ended, however they did.
   [[nodiscard]] uint64_t endings() const { return endings_; }
+  [[nodiscard]] uint64_t slices_published() const { return slices_published_; }
 
   void on_request(NodeId sender, const Publish& publish);
   void on_request(NodeId sender, const Abandon& abandon);
@@ -51,6 +56,7 @@ class Mover {
   Term& term_;
   Repairer& repairer_;
   uint64_t endings_ = 0;
+  uint64_t slices_published_ = 0;
 };
 
 /// How many of the moves in which `node` has a part pass the test.

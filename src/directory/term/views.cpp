@@ -32,11 +32,12 @@ void Views::on_run(const Run& run) {
   for (const NodeId reader : readers) runs_[reader].push_back(run);
 }
 
-void Views::set_limits(absl::btree_map<NodeId, uint64_t> limits) {
-  if (limits == limits_) return;
-  std::swap(limits, limits_);
-  for (const auto& [node, limit] : limits) answer(node);
-  for (const auto& [node, limit] : limits_) answer(node);
+void Views::set_orders(absl::btree_map<NodeId, CopyOrders> orders) {
+  for (const auto& [node, order] : orders) {
+    const auto known = orders_.find(node);
+    if (known == orders_.end() || known->second != order) answer(node);
+  }
+  orders_ = std::move(orders);
 }
 
 void Views::set_closed_region(uint32_t region) {
@@ -93,6 +94,29 @@ void Views::subscribe(LinkId host_link) {
   host_links_.insert(host_link);
 }
 
+// Clearing new memory stalls a core, so a node makes ready what a drain or a repair would bring it before
+// either begins. A server counts until it is empty, which keeps the figure steady during its drain.
+uint64_t Views::likely_pages(const NodeEntry& node) {
+  constexpr double kUnevenness = 1.06;
+  const auto has_left = [](const ServerEntry& server) {
+    return server.is_draining() && server.usage.copies == 0;
+  };
+  if (survey_.fires(watch_.now(), watch_.tick(), watch_.revision())) {
+    uint64_t capacity = 0;
+    uint64_t largest = 0;
+    for (const auto& [id, server] : table_.servers()) {
+      if (has_left(server)) continue;
+      capacity += server.capacity;
+      largest = std::max(largest, server.capacity);
+    }
+    // No server takes both copies of a page.
+    const uint64_t left = std::max({capacity - largest, 2 * largest, uint64_t{1}});
+    likely_fullness_ = kUnevenness * static_cast<double>(watch_.pages_held()) / static_cast<double>(left);
+  }
+  if (has_left(*node.server)) return 0;
+  return static_cast<uint64_t>(likely_fullness_ * static_cast<double>(node.record.capacity_pages));
+}
+
 void Views::send(NodeId node, View view) {
   const LinkId link = watch_.contact(node).link;
   if (link == kNoLink) return;
@@ -103,9 +127,11 @@ void Views::send(NodeId node, View view) {
   view.newest = table_.totals().newest_node;
   view.life = table_.life();
   view.newest_host = table_.totals().newest_host;
-  if (const auto limit = limits_.find(node); limit != limits_.end()) view.pages_per_second = limit->second;
-  // A replacement takes over a whole server's pages, and the mean counts it while it is still empty.
-  if (!table_.node(node).server->is_draining()) view.likely_pages = watch_.mean_pages_held() / 3 * 4;
+  if (const auto order = orders_.find(node); order != orders_.end()) {
+    view.pages_per_second = order->second.pages_per_second;
+    view.drains = order->second.drains;
+  }
+  view.likely_pages = likely_pages(table_.node(node));
   outbox_.send(link, view);
 }
 

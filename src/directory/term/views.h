@@ -1,9 +1,17 @@
 #pragma once
 
 #include "directory/term/outbox.h"
+#include "directory/term/trigger.h"
 #include "directory/term/watch.h"
 
 namespace pagepool::directory {
+
+/// How a node is to send its moves and backup moves.
+struct CopyOrders {
+  uint64_t pages_per_second = 0;  ///< Zero is no limit.
+  bool drains = false;
+  bool operator==(const CopyOrders&) const = default;
+};
 
 /// Collects what each node and host has yet to hear of the table, and sends it as one message a commit.
 class Views {
@@ -21,8 +29,8 @@ class Views {
   void on_dropped(Range keys) { common_.runs.push_back({keys, {}}); }
   /// The node gets a View at the next flush, even an empty one.
   void answer(NodeId node) { runs_.try_emplace(node); }
-  /// Pages a second for each move that a node sends. Nodes that are left out have no limit.
-  void set_limits(absl::btree_map<NodeId, uint64_t> limits);
+  /// For each node that sends a move.
+  void set_orders(absl::btree_map<NodeId, CopyOrders> orders);
   /// Tells every node to refuse accesses to `region`, or to none if it is zero.
   void set_closed_region(uint32_t region);
 
@@ -35,6 +43,7 @@ class Views {
 
  private:
   [[nodiscard]] NodeId reader_of(NodeId named) const;
+  [[nodiscard]] uint64_t likely_pages(const NodeEntry& node);
   void send(NodeId node, View view);
 
   const Table& table_;
@@ -42,9 +51,11 @@ class Views {
   Outbox& outbox_;
   View common_;  ///< The part that every node gets.
   std::map<NodeId, std::vector<Run>> runs_;
-  absl::btree_map<NodeId, uint64_t> limits_;
+  absl::btree_map<NodeId, CopyOrders> orders_;
   uint32_t closed_region_ = 0;
   absl::btree_set<LinkId> host_links_;
+  double likely_fullness_ = 0;
+  Trigger survey_;
 };
 
 }  // namespace pagepool::directory

@@ -47,6 +47,8 @@ void Watch::on_report(NodeId node, const Report& report) {
   pages_sent_ +=
       report.pages_sent - std::min(contact.pages_sent.value_or(report.pages_sent), report.pages_sent);
   contact.pages_sent = report.pages_sent;
+  contact.sending = report.sending;
+  contact.receiving = report.receiving;
 
   std::vector<NodeId> suspects = report.suspects;
   std::erase_if(suspects, [&](NodeId suspect) { return suspect == node || !contacts_.contains(suspect); });

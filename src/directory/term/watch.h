@@ -15,6 +15,8 @@ struct Contact {
   uint64_t settled = 0;
   uint64_t pages_held = 0;
   std::optional<uint64_t> pages_sent;
+  Bottleneck sending{};
+  Bottleneck receiving{};
   std::vector<NodeId> suspects;
   Instant avoided_until{};
 };
@@ -60,10 +62,8 @@ class Watch {
   /// By all transfers, in this term.
   [[nodiscard]] uint64_t pages_sent() const { return pages_sent_; }
 
-  /// By the average member.
-  [[nodiscard]] uint64_t mean_pages_held() const {
-    return pages_held_ / std::max<size_t>(contacts_.size(), 1);
-  }
+  /// By all members.
+  [[nodiscard]] uint64_t pages_held() const { return pages_held_; }
 
   /// Gives `node` no new copy for a while.
   void avoid(NodeId node, Duration span);

@@ -7,8 +7,6 @@ namespace {
 
 /// The most that one link is read at a time, so that a bulk copy cannot hold up the others.
 constexpr size_t kReadSize = size_t{128} << 10U;
-/// A chunk of eight pages, with its headers and records.
-constexpr size_t kBulkReadSize = size_t{36} << 10U;
 /// A peer that dialled us is not read while this much waits for it, so it cannot ask faster than it listens.
 constexpr size_t kPauseBacklog = size_t{1} << 20U;
 constexpr size_t kMaxBacklog = size_t{128} << 20U;
@@ -162,26 +160,26 @@ void LinkTable::on_event(LinkId id, uint32_t events) {
     link->owner->touch();
   }
   if ((events & ~EPOLLOUT) == 0) return;
-  if (link->bulk_turn == 0) return receive(*link, kReadSize);
-  const Link* rival = find(next_bulk_);
-  if (rival == nullptr || link->bulk_turn < rival->bulk_turn) next_bulk_ = id;
+  if (!link->bulk) return receive(*link);
+  readable_bulk_.push_back(id);
 }
 
 void LinkTable::mark_bulk(const Endpoint& owner, LinkId id) {
-  if (Link* link = find(owner, id)) link->bulk_turn = bulk_reads_;
+  if (Link* link = find(owner, id)) link->bulk = true;
 }
 
-void LinkTable::read_one_bulk_link() {
-  if (next_bulk_ == kNoLink) return;
-  flush();  // The answers that are ready do not wait for it.
-  Link* link = find(std::exchange(next_bulk_, kNoLink));
-  if (link == nullptr || link->stage == Stage::kFailed) return;
-  link->bulk_turn = ++bulk_reads_;
-  receive(*link, kBulkReadSize);
+void LinkTable::read_bulk_links() {
+  if (readable_bulk_.empty()) return;
+  flush();
+  for (const LinkId id : readable_bulk_) {
+    Link* link = find(id);
+    if (link != nullptr && link->stage != Stage::kFailed) receive(*link);
+  }
+  readable_bulk_.clear();
 }
 
-void LinkTable::receive(Link& link, size_t most) {
-  FrameReader::Arrival arrival = link.input.read(link.socket.get(), shared_input_.filled().first(most));
+void LinkTable::receive(Link& link) {
+  FrameReader::Arrival arrival = link.input.read(link.socket.get(), shared_input_.filled().first(kReadSize));
   if (arrival.ended) return fail(link, CloseReason::kBroken);
   const Instant now = clock_now();
   link.owner->touch();

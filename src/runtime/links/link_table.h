@@ -32,8 +32,8 @@ class LinkTable {
 
   // For the loop.
   void on_event(LinkId id, uint32_t events);
-  /// Of the bulk links that on_event() found readable, reads the one that has waited longest.
-  void read_one_bulk_link();
+  /// Sends the answers that are ready, and then reads the bulk links that on_event() found readable.
+  void read_bulk_links();
   /// Does what does not wait on a socket, and reports the failures that happened inside calls from machines.
   void run_chores();
   /// One send for each link that was written to, in the order of their first writes.
@@ -49,9 +49,9 @@ class LinkTable {
     Descriptor socket;
     Stage stage{};
     bool accepted = false;
-    bool written = false;    ///< It is in written_.
-    uint64_t bulk_turn = 0;  ///< If it is a bulk link, how many bulk reads there had been after its last.
-    uint32_t interest = 0;   ///< What epoll watches for.
+    bool written = false;  ///< It is in written_.
+    bool bulk = false;
+    uint32_t interest = 0;  ///< What epoll watches for.
     size_t max_frame_size = Handshake::kMaxFrameSize;
     SendQueue output;
     FrameReader input;
@@ -73,7 +73,7 @@ class LinkTable {
   void fail(Link& link, CloseReason reason);
   void fail_later(Link& link);
 
-  void receive(Link& link, size_t most);
+  void receive(Link& link);
   [[nodiscard]] bool deliver(Link& link, Bytes stream, Instant now);
   void refuse_stream(Link& link, std::string_view error);
   void send(Link& link);
@@ -94,8 +94,7 @@ class LinkTable {
   std::vector<std::unique_ptr<Link>> slots_;
   std::vector<uint32_t> vacant_;
   uint64_t links_made_ = 0;
-  uint64_t bulk_reads_ = 1;
-  LinkId next_bulk_ = kNoLink;
+  std::vector<LinkId> readable_bulk_;
   ChunkPool chunks_;
   Chunk shared_input_;
   std::vector<std::byte> discarded_;

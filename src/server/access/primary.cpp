@@ -252,7 +252,7 @@ bool Primary::keeps_waiting(const Parked& parked, bool try_again) {
   if (context_.now + kDeadlineGrain < parked.deadline)
     return !try_again || attempt(call) == Progress::kMustWait;
   context_.network.note("parked_access_timed_out");
-  refuse(call, Verdict::kBusy);
+  refuse(call, parts_.mover.is_stranded(parked.access.key) ? Verdict::kUnavailable : Verdict::kBusy);
   return false;
 }
 

@@ -30,8 +30,8 @@ void Intake::on_pages(LinkId link, NodeId from, const Pages& chunk, Bytes payloa
   }
   if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMerge)
     repairer_.on_merged(chunk.origin, chunk.range);
-  context_.network.send(link, PagesReceived{chunk.transfer, chunk.range,
-                                            static_cast<uint32_t>(chunk.pages.size()), receipt, chunk.sent});
+  context_.network.send(
+      link, PagesReceived{chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt});
 }
 
 bool Intake::is_expected(NodeId from, const Pages& chunk, const Placement& placement) const {

@@ -3,78 +3,116 @@
 #include "base/check.h"
 
 namespace pagepool {
+namespace {
+
+/// A page waits for its slice to be cut and then for the verdict, so a slice is cut this often in a usual
+/// wait.
+constexpr int kSlicesPerVerdict = 4;
+/// In multiples of Settings::move_slice_pages, the most pages that a node has frozen.
+constexpr uint32_t kFrozenSlices = 2;
+
+}  // namespace
 
 void Mover::on_turn() {
   for (Move& move : moves_) advance(move);
+  limit_frozen_pages();
 }
 
 void Mover::advance(Move& move) {
-  if (move.step == Step::kRevoking && parts_.holders.is_done(move.revocation)) rest(move);
-
-  if (move.step == Step::kResting && context_.reached(move.pacer.paid_at) &&
-      !is_copying_to(move.intent.target)) {
-    move.frozen = next_slice(move).range;
-    move.frozen_at = context_.now;
-    move.step = Step::kFreezing;
-  }
-  if (move.step == Step::kFreezing && !parts_.replicator.any_in(move.frozen)) {
-    move.copy = parts_.transfers.start(
-        {Purpose::kMove, move.intent.target, move.intent.since, context_.self, move.frozen, true});
+  if (move.step == Step::kRevoking && parts_.holders.is_done(move.revocation)) {
+    move.copy = parts_.transfers.start({.purpose = Purpose::kMove,
+                                        .priority = context_.table.elective_priority,
+                                        .to = move.intent.target,
+                                        .epoch = move.intent.since,
+                                        .origin = context_.self,
+                                        .range = move.remaining});
     move.step = Step::kCopying;
+    move.last_progress = context_.now;
+    limits_are_stale_ = true;
   }
-  if (move.step == Step::kCopying && move.copy->state() == Transfer::State::kDone) {
-    move.step = Step::kPublishing;
-    ask_directory(move);
+  if (move.step != Step::kCopying) return;
+  publish_confirmed(move);
+
+  const PageKey confirmed_to = move.copy->confirmed_to();
+  const bool unconfirmed = move.copy->taken_to() > confirmed_to;
+  if (std::exchange(move.confirmed_to, confirmed_to) != confirmed_to || !unconfirmed)
+    move.last_progress = context_.now;
+  if (move.copy->state() == Transfer::State::kReceiverFull ||
+      (unconfirmed && context_.reached(move.last_progress + context_.settings.copy_timeout))) {
+    abandon(move);
   }
-  if (move.step == Step::kFreezing || move.step == Step::kCopying) {
-    const bool refused = move.step == Step::kCopying && move.copy->state() == Transfer::State::kReceiverFull;
-    if (refused || context_.reached(move.frozen_at + context_.settings.copy_timeout)) abandon(move);
+}
+
+void Mover::publish_confirmed(Move& move) {
+  const PageKey confirmed_to = std::min(move.copy->confirmed_to(), move.remaining.end);
+  while (move.asked_to() < confirmed_to) {
+    const auto [slice, pages] =
+        context_.copies.pages.prefix({move.asked_to(), confirmed_to}, move.intent.slice);
+    const bool can_grow = pages < move.intent.slice && slice.end < move.remaining.end;
+    if (can_grow && !move.slices.empty() &&
+        !context_.reached(move.slices.back().asked + usual_wait_ / kSlicesPerVerdict))
+      return;
+    move.slices.push_back({slice, context_.now});
+    publish(move, slice);
   }
 }
 
-// A second slice would only sit frozen behind the first.
-bool Mover::is_copying_to(NodeId target) const {
-  return std::ranges::any_of(moves_, [&](const Move& move) {
-    return move.intent.target == target && (move.step == Step::kFreezing || move.step == Step::kCopying);
-  });
+void Mover::publish(const Move& move, Range slice) {
+  POOL_CHECK(!parts_.replicator.any_in(slice), "the slice from {} would be published with a write unfinished",
+             slice.first);
+  parts_.directory.send(Publish{slice, move.intent.since});
 }
 
-void Mover::rest(Move& move) {
-  move.step = Step::kResting;
-  move.frozen = {};
-  move.copy = nullptr;
-  // The slice is paid for before it is frozen, so a rate limit never lengthens a freeze.
-  if (const uint64_t rate = context_.table.pages_per_second; rate != 0)
-    move.pacer.charge(next_slice(move).pages, rate, context_.now);
-}
-
-PageStore::Prefix Mover::next_slice(const Move& move) const {
-  // When the copy is slow the slices get smaller, so that the freeze does not get longer.
-  constexpr Duration kLongestCopy = 2ms;
-  const uint64_t pages =
-      std::min<uint64_t>(move.intent.slice, parts_.transfers.pages_within(move.intent.target, kLongestCopy));
-  return context_.copies.pages.prefix(move.remaining, std::max<uint32_t>(pages, 1));
-}
-
+// The slices that it has asked to publish stay frozen. The directory hears of those first, and cancels the
+// rest.
 void Mover::abandon(Move& move) {
   context_.network.note("move_abandoned");
   move.step = Step::kAbandoned;
-  move.frozen = {};
   move.copy = nullptr;
+  limits_are_stale_ = true;
   context_.wake_parked();
-  ask_directory(move);
+  parts_.directory.send(Abandon{move.remaining, move.intent.since});
 }
 
-void Mover::ask_directory(const Move& move) {
-  POOL_CHECK(move.step != Step::kPublishing || !parts_.replicator.any_in(move.frozen),
-             "the slice from {} would be published with a write unfinished", move.frozen.first);
-  context_.turn_by(context_.now);  // Another move may be waiting for this one to stop copying.
-  if (move.step == Step::kPublishing) parts_.directory.send(Publish{move.frozen, move.intent.since});
-  if (move.step == Step::kAbandoned) parts_.directory.send(Abandon{move.remaining, move.intent.since});
+Instant Mover::verdict_overdue_at() const {
+  Instant oldest = kNever;
+  for (const Move& move : moves_) {
+    if (!move.slices.empty()) oldest = std::min(oldest, move.slices.front().asked);
+  }
+  return oldest == kNever ? kNever : oldest + 2 * usual_wait_;
+}
+
+// If the directory is slow or gone, every page that freezes is one more that nobody can use until it is back.
+void Mover::limit_frozen_pages() {
+  const bool holds = !parts_.directory.joined() || context_.reached(verdict_overdue_at());
+  const bool revokes = std::ranges::find(moves_, Step::kRevoking, &Move::step) != moves_.end();
+  const bool awaits = verdict_overdue_at() != kNever;
+  bottleneck_ = awaits ? Bottleneck::kDirectory : revokes ? Bottleneck::kHosts : Bottleneck::kNone;
+  if (std::exchange(holding_, holds) == holds && !std::exchange(limits_are_stale_, false)) return;
+
+  // The oldest move gets all that it can use, since accesses to a half-moved range cost a redirection each.
+  uint32_t room = kFrozenSlices * context_.settings.move_slice_pages;
+  for (Move& move : moves_) {
+    if (!move.copy) continue;
+    const auto [allowed, pages] = context_.copies.pages.prefix(move.remaining, std::max(room, 1U));
+    move.copy->allow_to(holds ? move.copy->taken_to() : std::max(allowed.end, move.copy->taken_to()));
+    room -= std::min(room, pages);
+  }
+}
+
+bool Mover::is_stranded(PageKey key) const {
+  return std::ranges::any_of(moves_, [&](const Move& move) {
+    if (!Range{move.remaining.first, move.asked_to()}.contains(key)) return false;
+    return !parts_.directory.joined() ||
+           context_.now - move.slices.front().asked >= context_.settings.heartbeat / 2;
+  });
 }
 
 void Mover::on_new_directory() {
-  for (const Move& move : moves_) ask_directory(move);
+  for (const Move& move : moves_) {
+    for (const Slice& slice : move.slices) publish(move, slice.range);
+    if (move.step == Step::kAbandoned) parts_.directory.send(Abandon{move.remaining, move.intent.since});
+  }
 }
 
 void Mover::on_change(Range range, const Placement& placement) {
@@ -100,14 +138,13 @@ void Mover::begin(Range range, const Placement& intent) {
                     .whole = range,
                     .remaining = range,
                     .notice_interval = interval,
-                    .revocation = parts_.holders.revoke(intent.extent, range, interval),
-                    .pacer = {context_.now}});
+                    .revocation = parts_.holders.revoke(intent.extent, range, interval)});
 }
 
 void Mover::take_verdict(Move& move, Range decided, const Placement& placement) {
   // A complete View does not say whether a missing range was published or dropped. Waiting suits both.
   const bool left = placement.primary != context_.self;
-  const bool published = left && move.step == Step::kPublishing && move.frozen.covers(decided);
+  const bool published = left && Range{move.remaining.first, move.asked_to()}.covers(decided);
   POOL_CHECK(published || !left || !placement.exists(), "pages from {} left without being copied",
              decided.first);
   if (published) {
@@ -127,7 +164,13 @@ void Mover::take_verdict(Move& move, Range decided, const Placement& placement) 
     const Location location{move.intent.since, move.intent.target, move.intent.backup};
     parts_.holders.announce(move.intent.extent, {move.whole, location}, move.notice_interval);
   }
-  if (!move.frozen.empty() && !move.frozen.overlaps(move.remaining)) rest(move);
+  for (; !move.slices.empty() && !move.slices.front().range.overlaps(move.remaining);
+       move.slices.pop_front()) {
+    // An outage says nothing of how long the next verdict will take.
+    const Duration waited = std::min(context_.now - move.slices.front().asked, 4 * usual_wait_);
+    usual_wait_ += (waited - usual_wait_) / 16;
+  }
+  limits_are_stale_ = true;
 }
 
 void Mover::hand_over(const Move& move, Range range) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -11,6 +12,10 @@
 namespace pagepool {
 
 /// Drives the moves of which this node is the source: revoke, copy, publish, remap, free.
+///
+/// After the revocation, a move's pages go through the other steps in order, a few at a time. A page is
+/// frozen from when the credit for its copy comes until the directory's verdict. Whatever has been copied
+/// since the last request to publish makes the next slice, so copying goes on while verdicts are awaited.
 class Mover {
  public:
   struct Parts {
@@ -24,15 +29,20 @@ class Mover {
   Mover(NodeContext& context, Parts parts) : context_(context), parts_(parts) {}
 
   [[nodiscard]] bool is_frozen(PageKey key) const {
-    return std::ranges::any_of(moves_, [&](const Move& move) { return move.frozen.contains(key); });
+    return std::ranges::any_of(moves_, [&](const Move& move) { return move.frozen().contains(key); });
   }
   /// The start of `range`, up to its first frozen page.
   [[nodiscard]] Range until_frozen(Range range) const {
     for (const Move& move : moves_) {
-      if (move.frozen.overlaps(range)) range.end = move.frozen.first;
+      if (move.frozen().overlaps(range)) range.end = move.frozen().first;
     }
     return range;
   }
+
+  /// Whether the page is frozen for a verdict that will not come until a directory is back.
+  [[nodiscard]] bool is_stranded(PageKey key) const;
+  /// What holds moves back, if it is not their copies.
+  [[nodiscard]] Bottleneck bottleneck() const { return bottleneck_; }
 
   /// Starts a move for a new intent, and takes any other change as the verdict on the intent that was there.
   void on_change(Range range, const Placement& placement);
@@ -49,26 +59,31 @@ class Mover {
   void on_turn();
 
  private:
-  enum class Step : uint8_t {
-    kRevoking,
-    kResting,   ///< Between slices.
-    kFreezing,  ///< The slice's unfinished writes are finishing.
-    kCopying,
-    kPublishing,  ///< Only the directory's verdict ends this step.
-    kAbandoned,
-  };
+  enum class Step : uint8_t { kRevoking, kCopying, kAbandoned };
 
+  /// Pages that the directory has been asked to publish. Only its verdict thaws them.
+  struct Slice {
+    Range range;
+    Instant asked{};
+  };
   struct Move {
     Placement intent;
     Range whole;
     Range remaining;             ///< It starts at the intent's cursor.
     Duration notice_interval{};  ///< Between telling one holder and the next.
     Holders::RevocationId revocation = 0;
-    Pacer pacer;
     Step step = Step::kRevoking;
-    Range frozen;
-    Instant frozen_at{};
     std::shared_ptr<Transfer> copy;
+    std::deque<Slice> slices;
+    PageKey confirmed_to = 0;  ///< As last seen.
+    Instant last_progress{};
+
+    [[nodiscard]] PageKey asked_to() const {
+      return slices.empty() ? remaining.first : slices.back().range.end;
+    }
+    [[nodiscard]] Range frozen() const {
+      return remaining.clipped_to({remaining.first, copy ? copy->taken_to() : asked_to()});
+    }
   };
   /// A published slice that is kept until the target serves it.
   struct Leaving {
@@ -78,11 +93,11 @@ class Mover {
 
   void begin(Range range, const Placement& intent);
   void advance(Move& move);
-  [[nodiscard]] bool is_copying_to(NodeId target) const;
-  void rest(Move& move);
-  [[nodiscard]] PageStore::Prefix next_slice(const Move& move) const;
+  void publish_confirmed(Move& move);
+  void publish(const Move& move, Range slice);
   void abandon(Move& move);
-  void ask_directory(const Move& move);
+  void limit_frozen_pages();
+  [[nodiscard]] Instant verdict_overdue_at() const;
   void take_verdict(Move& move, Range decided, const Placement& placement);
   void hand_over(const Move& move, Range range);
   void free(const Handover& handover);
@@ -91,6 +106,10 @@ class Mover {
   Parts parts_;
   std::vector<Move> moves_;
   std::vector<Leaving> leaving_;
+  Duration usual_wait_ = 4ms;  ///< For a verdict, smoothed.
+  bool limits_are_stale_ = false;
+  bool holding_ = false;  ///< No more pages freeze until a verdict comes.
+  Bottleneck bottleneck_{};
 };
 
 }  // namespace pagepool

@@ -1,6 +1,13 @@
 #include "server/copying/repairer.h"
 
 namespace pagepool {
+namespace {
+
+/// Enough to keep the link busy while one receiver is slow. More would leave each run with one copy for
+/// longer.
+constexpr int kRepairsAtOnce = 4;
+
+}  // namespace
 
 void Repairer::on_change(Range range, const Placement& placement) {
   const auto outdated = [&](const Job& job) { return job.range.overlaps(range); };
@@ -10,6 +17,7 @@ void Repairer::on_change(Range range, const Placement& placement) {
 
   if (placement.primary != context_.self || placement.incoming == kNoNode) return;
   Job job{range, placement.epoch, placement.incoming, placement.backup != kNoNode};
+  job.priority = job.elective ? context_.table.elective_priority : Priority::kRepair;
   if (placement.condition == Condition::kMerging) {
     if (placement.sources.empty()) return;
     const Lineage& lineage = placement.lineage;
@@ -50,7 +58,7 @@ void Repairer::admit() {
   while (!waiting_.empty()) {
     // The directory limits the backups that move, and they must not keep a repair waiting.
     const auto repairs = std::ranges::count(active_, false, &Job::elective);
-    if (repairs >= context_.settings.moves_per_node) return;
+    if (repairs >= kRepairsAtOnce) return;
     active_.push_back(std::move(waiting_.front()));
     waiting_.pop_front();
   }
@@ -64,11 +72,11 @@ bool Repairer::advance(Job& job) {
   if (pull_sources(job) && !takeover_.is_contested(job.range.first)) {
     const bool to_witness = !job.elective && job.sources.empty();
     job.fill = transfers_.start({.purpose = Purpose::kFill,
+                                 .priority = job.priority,
                                  .to = job.incoming,
                                  .epoch = job.epoch,
                                  .origin = context_.self,
                                  .range = job.range,
-                                 .paced = job.elective,
                                  .insistent = to_witness});
   }
   return true;

@@ -39,6 +39,7 @@ class Repairer {
     Epoch epoch{};
     NodeId incoming{};
     bool elective = false;  ///< A backup that moves, as opposed to one that is missing.
+    Priority priority{};
     std::vector<Source> sources;
     std::shared_ptr<Transfer> fill;
   };

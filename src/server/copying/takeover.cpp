@@ -21,11 +21,11 @@ void Takeover::on_change(Range range) {
       continue;
     }
     const TransferPlan plan{.purpose = Purpose::kFill,
+                            .priority = Priority::kAwaited,
                             .to = placement->incoming,
                             .epoch = placement->epoch,
                             .origin = context_.self,
                             .range = only(it->first),
-                            .urgent = true,
                             .insistent = true};
     it->second = plan.to != kNoNode ? transfers_.start(plan) : nullptr;
     ++it;

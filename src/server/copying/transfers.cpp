@@ -5,14 +5,19 @@ namespace {
 
 /// A receiver that turns a chunk down has usually just not heard of the epoch yet.
 constexpr Duration kPauseBeforeResend = 2ms;
+constexpr uint32_t kMostPagesAsked = 32;
+/// The operator's rate is kept over every span of this length.
+constexpr Duration kCeilingGrain = 250us;
+
+/// Nobody's data depends on it, so the operator's rate applies.
+bool is_elective(Priority priority) { return priority >= Priority::kDrain; }
 
 }  // namespace
 
 std::shared_ptr<Transfer> Transfers::start(const TransferPlan& plan) {
-  auto transfer = std::make_shared<Transfer>(plan, context_.now);
+  auto transfer = std::make_shared<Transfer>(plan);
   transfer->attempt_ = ++last_attempt_;
   running_.push_back(transfer);
-  absl::erase_if(windows_, [&](const auto& entry) { return context_.table.is_evicted(entry.first); });
   context_.turn_by(context_.now);
   return transfer;
 }
@@ -25,7 +30,9 @@ const Copies* Transfers::source_of(const TransferPlan& plan) const {
 
 void Transfers::on_pull(NodeId from, const Pull& pull) {
   const bool is_merge = pull.purpose == Purpose::kMerge;
-  const TransferPlan plan{pull.purpose, from, pull.epoch, pull.origin, pull.range, !is_merge};
+  TransferPlan plan{pull.purpose, is_merge ? Priority::kRepair : Priority::kAwaited,
+                    from,         pull.epoch,
+                    pull.origin,  pull.range};
   const bool in_hand = std::ranges::any_of(pulled_, [&](const auto& transfer) {
     const TransferPlan& other = transfer->plan_;
     return other.to == from && other.epoch == plan.epoch && other.origin == plan.origin &&
@@ -37,90 +44,91 @@ void Transfers::on_pull(NodeId from, const Pull& pull) {
   // At another epoch, that this node lacks the page says nothing of the other copy.
   const Placement* placement = context_.table.placement_of(pull.range.first);
   if (!is_merge && (placement == nullptr || placement->epoch != pull.epoch)) return;
+  if (is_merge) {
+    Remnant& remnant = *context_.remnants.at(plan.origin);
+    // Whoever reads under one of the remnant's leases must have stopped before the merged pages are written
+    // to.
+    plan.not_before = remnant.usable_at;
+    if (pull.elder != kNoNode) remnant.keep_only_as_witness(pull.range, pull.elder);
+  }
   pulled_.push_back(start(plan));
-  if (!is_merge) return;
-  Remnant& remnant = *context_.remnants.at(plan.origin);
-  // Whoever reads under one of the remnant's leases must have stopped before the merged pages are written to.
-  pulled_.back()->pacer_.paid_at = remnant.usable_at;
-  if (pull.elder != kNoNode) remnant.keep_only_as_witness(pull.range, pull.elder);
+}
+
+Transfer* Transfers::find(NodeId receiver, uint64_t attempt) {
+  const auto it =
+      std::ranges::find(running_, attempt, [](const auto& transfer) { return transfer->attempt_; });
+  if (it == running_.end() || (*it)->plan_.to != receiver) return nullptr;
+  (*it)->last_progress_ = context_.now;
+  context_.turn_by(context_.now);
+  return it->get();
+}
+
+void Transfers::on_credit(NodeId from, const Credit& credit) {
+  Transfer* transfer = find(from, credit.transfer);
+  if (transfer == nullptr || credit.pages == 0 || credit.pages > transfer->asked_pages_) return;
+  transfer->asked_pages_ -= credit.pages;
+  transfer->credits_.push_back(credit.pages);
 }
 
 void Transfers::on_received(NodeId from, const PagesReceived& receipt) {
-  const auto it =
-      std::ranges::find(running_, receipt.transfer, [](const auto& transfer) { return transfer->attempt_; });
-  if (it == running_.end() || (*it)->plan_.to != from) return;
-  Transfer& transfer = **it;
-  context_.turn_by(context_.now);
+  Transfer* transfer = find(from, receipt.transfer);
+  if (transfer == nullptr) return;
   if (receipt.receipt == Receipt::kFull) {
     context_.network.note("transfer_receiver_full");
-    rewind(transfer);
-    transfer.pacer_.paid_at = context_.now + context_.settings.heartbeat;
-    transfer.setback_ = transfer.plan_.insistent;
-    if (!transfer.plan_.insistent) transfer.state_ = Transfer::State::kReceiverFull;
-  } else if (receipt.receipt != Receipt::kStored || receipt.range.first != transfer.confirmed_to_) {
+    rewind(*transfer);
+    transfer->resume_at_ = context_.now + context_.settings.heartbeat;
+    transfer->setback_ = transfer->plan_.insistent;
+    if (!transfer->plan_.insistent) transfer->state_ = Transfer::State::kReceiverFull;
+  } else if (receipt.receipt != Receipt::kStored || receipt.range.first != transfer->confirmed_to_) {
     context_.network.note("transfer_turned_down");
-    rewind(transfer);
+    rewind(*transfer);
   } else {
-    transfer.confirmed_to_ = receipt.range.end;
-    transfer.unconfirmed_pages_ -= receipt.pages;
-    transfer.probing_ = false;
-    windows_[from].on_confirmed(context_.now - std::clamp(receipt.sent, transfer.started_, context_.now),
-                                context_.now, context_.settings);
-    transfer.last_progress_ = context_.now;
+    transfer->confirmed_to_ = receipt.range.end;
+    transfer->turned_down_ = false;
+    if (receipt.range.end == transfer->plan_.range.end) transfer->state_ = Transfer::State::kDone;
     context_.counters.pages_sent += receipt.pages;
   }
 }
 
 void Transfers::on_link_lost(NodeId node) {
   for (const auto& transfer : running_) {
-    if (transfer->plan_.to == node && transfer->sent_to_ != transfer->confirmed_to_) rewind(*transfer);
+    const bool under_way = transfer->asked_to_ != transfer->confirmed_to_ || transfer->asked_pages_ > 0;
+    if (transfer->plan_.to == node && under_way) rewind(*transfer);
   }
   context_.turn_by(context_.now);
 }
 
 void Transfers::rewind(Transfer& transfer) {
   transfer.attempt_ = ++last_attempt_;
-  transfer.sent_to_ = transfer.confirmed_to_;
-  transfer.unconfirmed_pages_ = 0;
-  transfer.probing_ = true;
-  transfer.pacer_.paid_at = std::max(transfer.pacer_.paid_at, context_.now + kPauseBeforeResend);
+  transfer.asked_to_ = transfer.sent_to_ = transfer.confirmed_to_;
+  transfer.asked_pages_ = 0;
+  transfer.credits_.clear();
+  transfer.turned_down_ = true;
+  transfer.resume_at_ = std::max(transfer.resume_at_, context_.now + kPauseBeforeResend);
 }
 
 void Transfers::on_turn() {
   std::erase_if(pulled_, [&](const auto& transfer) {
-    return transfer->state_ != Transfer::State::kRunning || transfer->probing_ ||
+    return transfer->state_ != Transfer::State::kRunning || transfer->turned_down_ ||
            source_of(transfer->plan_) == nullptr || context_.table.is_evicted(transfer->plan_.to);
   });
   std::erase_if(running_, [](const auto& transfer) {
     return transfer.use_count() == 1 || transfer->state_ != Transfer::State::kRunning;
   });
-
-  for (const bool urgent : {true, false}) {
-    for (auto it = running_.begin(); it != running_.end(); ++it) {
-      if ((*it)->plan_.urgent != urgent || !may_send(**it) || !send_chunk(**it)) continue;
-      // An urgent transfer keeps its place: finishing one frozen slice at a time makes the shortest waits.
-      if (!urgent) std::rotate(it, it + 1, running_.end());
-      return context_.turn_by(context_.now);
-    }
-  }
+  for (const auto& transfer : running_) advance(*transfer);
+  ask_for_credit();
 }
 
-bool Transfers::may_send(Transfer& transfer) {
-  const Settings& settings = context_.settings;
-  const bool awaiting = transfer.sent_to_ != transfer.confirmed_to_;
-  if (awaiting && context_.reached(transfer.last_progress_ + settings.link_timeout)) {
+void Transfers::advance(Transfer& transfer) {
+  while (!transfer.credits_.empty() && send_chunk(transfer)) transfer.credits_.pop_front();
+  // Pages that were written after it had asked need credit too.
+  if (transfer.asked_pages_ == 0 && transfer.credits_.empty()) transfer.asked_to_ = transfer.sent_to_;
+
+  const bool awaiting = transfer.sent_to_ != transfer.confirmed_to_ || transfer.asked_pages_ > 0;
+  if (awaiting && context_.reached(transfer.last_progress_ + context_.settings.link_timeout)) {
     context_.network.note("transfer_stalled");
     partners_.drop_bulk_link(transfer.plan_.to);
-    return false;
   }
-  if (!context_.reached(transfer.pacer_.paid_at)) return false;
-  if (transfer.confirmed_to_ == transfer.plan_.range.end) {
-    transfer.state_ = Transfer::State::kDone;
-    context_.turn_by(context_.now);
-  }
-  if (transfer.sent_to_ == transfer.plan_.range.end) return false;
-  return !awaiting ||
-         (!transfer.probing_ && transfer.unconfirmed_pages_ < windows_[transfer.plan_.to].pages(settings));
 }
 
 bool Transfers::send_chunk(Transfer& transfer) {
@@ -129,7 +137,11 @@ bool Transfers::send_chunk(Transfer& transfer) {
   if (link == kNoLink) return false;
   const Copies& source = *source_of(plan);
   const Range range =
-      source.pages.prefix({transfer.sent_to_, plan.range.end}, context_.settings.copy_chunk_pages).range;
+      source.pages.prefix({transfer.sent_to_, transfer.asked_to_}, transfer.credits_[0]).range;
+  if (range.empty()) return true;
+  transfer.taken_to_ = std::max(transfer.taken_to_, range.end);
+  // A move's pages are frozen from here on. Writes reach a fill's receiver anyway, but never a move's.
+  if (plan.purpose == Purpose::kMove && replicator_.any_in(range)) return false;
 
   chunk_.pages.clear();
   chunk_data_.clear();
@@ -144,19 +156,80 @@ bool Transfers::send_chunk(Transfer& transfer) {
   chunk_.records.clear();
   source.records.append_to(chunk_.records, range);
   chunk_.transfer = transfer.attempt_;
-  chunk_.sent = context_.now;
   chunk_.purpose = plan.purpose;
   chunk_.epoch = plan.epoch;
   chunk_.origin = plan.origin;
   chunk_.range = range;
-  auto out = context_.network.start(link, chunk_, chunk_data_.size() * kPageSize).begin();
+  const MutableBytes payload = context_.network.start(link, chunk_, chunk_data_.size() * kPageSize);
+  auto out = payload.begin();
   for (const Bytes data : chunk_data_) out = std::copy(data.begin(), data.end(), out);
 
-  if (transfer.sent_to_ == transfer.confirmed_to_) transfer.last_progress_ = context_.now;
+  context_.counters.copy_bytes_out += payload.size();
+  transfer.last_progress_ = context_.now;
   transfer.sent_to_ = range.end;
-  transfer.unconfirmed_pages_ += chunk_data_.size();
-  if (plan.paced) transfer.pacer_.charge(chunk_data_.size(), context_.table.pages_per_second, context_.now);
   return true;
+}
+
+void Transfers::ask_for_credit() {
+  bottleneck_ = Bottleneck::kNone;
+  if (std::ranges::none_of(running_, [](const auto& each) { return is_elective(each->plan_.priority); }))
+    ceiling_paid_to_ = kNever;
+  for (;;) {
+    auto next = running_.end();
+    for (auto it = running_.begin(); it != running_.end(); ++it) {
+      const bool outranks = next == running_.end() || (*it)->plan_.priority < (*next)->plan_.priority;
+      if (outranks && wants_credit(**it)) next = it;
+    }
+    if (next == running_.end() || !ask(**next)) return;
+    std::rotate(next, next + 1, running_.end());
+  }
+}
+
+bool Transfers::wants_credit(Transfer& transfer) {
+  if (transfer.asked_to_ >= transfer.allowed_to_ || !transfer.credits_.empty() ||
+      !context_.reached(transfer.resume_at_) || partners_.bulk_link(transfer.plan_.to) == kNoLink)
+    return false;
+  const bool has_asked_enough =
+      transfer.turned_down_
+          ? transfer.asked_to_ != transfer.confirmed_to_
+          : transfer.asked_pages_ > 0 &&
+                transfer.asked_pages_ >= context_.budget.pages_ahead(transfer.plan_.priority);
+  if (has_asked_enough) bottleneck_ = Bottleneck::kReceiver;
+  return !has_asked_enough;
+}
+
+bool Transfers::ask(Transfer& transfer) {
+  const TransferPlan& plan = transfer.plan_;
+  const PageStore& store = source_of(plan)->pages;
+  const Range rest{transfer.asked_to_, transfer.allowed_to_};
+  const uint32_t written = store.prefix(rest, kMostPagesAsked).pages;
+  // A chunk with no pages takes a slot like any other, but costs the operator's rate nothing.
+  const bool capped = is_elective(plan.priority) && written > 0 && context_.table.pages_per_second != 0;
+  const uint32_t wanted = capped ? under_ceiling(written) : std::max(written, 1U);
+  const uint32_t pages =
+      wanted > 0 ? context_.budget.take(Direction::kOut, plan.priority, wanted, booking_, context_.now) : 0;
+  if (pages == 0) {
+    bottleneck_ = wanted == 0 ? Bottleneck::kCeiling : booking_.cause;
+    if (wanted > 0) context_.turn_by(booking_.at);
+    return false;
+  }
+  if (capped) ceiling_paid_to_ += Duration{1s} * pages / context_.table.pages_per_second;
+  if (transfer.asked_pages_ == 0 && transfer.sent_to_ == transfer.confirmed_to_)
+    transfer.last_progress_ = context_.now;
+  transfer.asked_pages_ += pages;
+  transfer.asked_to_ = store.prefix(rest, pages).range.end;
+  context_.network.send(partners_.bulk_link(plan.to), Ask{transfer.attempt_, plan.priority, pages});
+  context_.turn_by(transfer.last_progress_ + context_.settings.link_timeout);
+  return true;
+}
+
+// Pages are paid for before they go, so that many short moves on many nodes keep to the rate as well.
+uint32_t Transfers::under_ceiling(uint32_t pages) {
+  const uint64_t rate = context_.table.pages_per_second;
+  pages = static_cast<uint32_t>(std::clamp<uint64_t>(rate / (1s / kCeilingGrain), 1, pages));
+  const Duration cost = Duration{1s} * pages / rate;
+  ceiling_paid_to_ = std::clamp(ceiling_paid_to_, context_.now - cost - kCeilingGrain, context_.now);
+  return context_.reached(ceiling_paid_to_ + cost) ? pages : 0;
 }
 
 }  // namespace pagepool

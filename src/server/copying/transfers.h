@@ -1,44 +1,54 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <deque>
 #include <memory>
 
-#include "server/copying/copy_window.h"
 #include "server/copying/mender.h"
-#include "server/copying/pacer.h"
+#include "server/replication/replicator.h"
 
 namespace pagepool {
 
 struct TransferPlan {
   Purpose purpose{};
+  Priority priority{};
   NodeId to{};
   Epoch epoch{};
   NodeId origin{};  ///< This node, or one of its remnants.
   Range range;
-  bool urgent = false;  ///< Accesses wait for it.
-  bool paced = false;   ///< The operator's rate applies.
   /// A full receiver is tried again. A witness holds the second copy of acknowledged writes, so it cannot be
   /// given up for another.
   bool insistent = false;
+  /// Nothing is sent, and the transfer does not end, before this.
+  Instant not_before{};
 };
 
 /// One copy of a range's pages and write records to another node. It runs for as long as its owner keeps it.
+///
+/// It goes through the range in chunks of a few pages. Each is asked for, credited, sent and confirmed, and
+/// several are under way at once.
 class Transfer {
  public:
   enum class State : uint8_t { kRunning, kDone, kReceiverFull };
 
-  Transfer(const TransferPlan& plan, Instant start)
+  explicit Transfer(const TransferPlan& plan)
       : plan_(plan),
+        allowed_to_(plan.range.end),
+        asked_to_(plan.range.first),
+        taken_to_(plan.range.first),
         sent_to_(plan.range.first),
         confirmed_to_(plan.range.first),
-        started_(start),
-        pacer_{start} {}
+        resume_at_(plan.not_before) {}
 
   /// kDone once the receiver has confirmed everything in the range.
   [[nodiscard]] State state() const { return state_; }
   /// True once each time that an insistent transfer has found the receiver full.
   [[nodiscard]] bool take_setback() { return std::exchange(setback_, false); }
+
+  /// It asks for no credit for the pages from `end` on, until this is called again.
+  void allow_to(PageKey end) { allowed_to_ = end; }
+  /// The end of the pages for which it has had credit. It never falls. A move's pages are frozen up to here.
+  [[nodiscard]] PageKey taken_to() const { return taken_to_; }
+  [[nodiscard]] PageKey confirmed_to() const { return confirmed_to_; }
 
  private:
   friend class Transfers;
@@ -46,47 +56,59 @@ class Transfer {
   TransferPlan plan_;
   State state_ = State::kRunning;
   uint64_t attempt_ = 0;  ///< Names it on the wire. It changes whenever what was sent must be sent again.
+  PageKey allowed_to_;
+  PageKey asked_to_;
+  PageKey taken_to_;
   PageKey sent_to_;
   PageKey confirmed_to_;
-  Instant started_;
-  uint32_t unconfirmed_pages_ = 0;
-  bool probing_ = false;  ///< It has been turned down, so it sends one chunk at a time until one is stored.
+  uint32_t asked_pages_ = 0;      ///< For which no credit has come yet.
+  std::deque<uint32_t> credits_;  ///< Each is good for one chunk.
+  bool turned_down_ = false;      ///< Until a chunk is stored, it sends one at a time.
   bool setback_ = false;
+  Instant resume_at_;
   Instant last_progress_{};
-  Pacer pacer_;
 };
 
 /// The sending half of the one routine that serves moves, fills, merges and mends.
-/// It sends one short chunk in a turn, so an access never waits behind more than that.
+/// It asks for credit as the server's budget allows, and sends a chunk as soon as its credit comes.
 class Transfers {
  public:
-  Transfers(NodeContext& context, Partners& partners, Mender& mender)
-      : context_(context), partners_(partners), mender_(mender) {}
+  Transfers(NodeContext& context, Partners& partners, const Replicator& replicator, Mender& mender)
+      : context_(context), partners_(partners), replicator_(replicator), mender_(mender) {}
 
   [[nodiscard]] std::shared_ptr<Transfer> start(const TransferPlan& plan);
   /// Starts a transfer that another node wants. It ends at the first mishap, since that node asks again.
   void on_pull(NodeId from, const Pull& pull);
+  void on_credit(NodeId from, const Credit& credit);
   void on_received(NodeId from, const PagesReceived& receipt);
   void on_link_lost(NodeId node);
   void on_turn();
-  /// How many pages a transfer to `node` is likely to copy in `span`.
-  [[nodiscard]] uint64_t pages_within(NodeId node, Duration span) {
-    return windows_[node].pages_within(span, context_.settings);
-  }
+
+  [[nodiscard]] bool is_active() const { return !running_.empty(); }
+  /// What keeps the transfers from going faster, if any has more to ask for.
+  [[nodiscard]] Bottleneck bottleneck() const { return bottleneck_; }
 
  private:
   [[nodiscard]] const Copies* source_of(const TransferPlan& plan) const;
-  [[nodiscard]] bool may_send(Transfer& transfer);
+  [[nodiscard]] Transfer* find(NodeId receiver, uint64_t attempt);
+  void advance(Transfer& transfer);
   [[nodiscard]] bool send_chunk(Transfer& transfer);
+  void ask_for_credit();
+  [[nodiscard]] bool wants_credit(Transfer& transfer);
+  [[nodiscard]] bool ask(Transfer& transfer);
+  [[nodiscard]] uint32_t under_ceiling(uint32_t pages);
   void rewind(Transfer& transfer);
 
   NodeContext& context_;
   Partners& partners_;
+  const Replicator& replicator_;
   Mender& mender_;
-  /// In the order of their next chunks. One that nobody else holds has been given up.
+  /// In the order in which they ask. One that nobody else holds has been given up.
   std::vector<std::shared_ptr<Transfer>> running_;
   std::vector<std::shared_ptr<Transfer>> pulled_;
-  absl::btree_map<NodeId, CopyWindow> windows_;
+  CopyBudget::Booking booking_;
+  Instant ceiling_paid_to_ = kNever;  ///< The time up to which the operator's rate has been used.
+  Bottleneck bottleneck_{};
   uint64_t last_attempt_ = 0;
   Pages chunk_;
   std::vector<Bytes> chunk_data_;

@@ -25,6 +25,7 @@ class Callers {
   void accept(LinkId link, Role role) { callers_[link] = {role, kNoNode, context_.now}; }
   /// Null unless `link` is one of these.
   [[nodiscard]] const Caller* hear(LinkId link);
+  [[nodiscard]] bool has(LinkId link) const { return callers_.contains(link); }
   void on_hello(LinkId link, const PeerHello& hello);
   /// If the hello is from a host of this pool, gives up the link, for a session. Otherwise closes it.
   [[nodiscard]] bool hand_over(LinkId link, const HostHello& hello);

@@ -114,6 +114,18 @@ void Partners::ping(NodeId node, Partner& partner) {
   send(node, Ping{pings_, context_.now, context_.settings.read_lease, hooks_.finished_below(node)});
 }
 
+void Partners::probe() {
+  if (partners_.empty()) return;
+  auto next = partners_.upper_bound(last_probed_);
+  if (next == partners_.end()) next = partners_.begin();
+  auto& [node, partner] = *next;
+  last_probed_ = node;
+  // A backlog of probes would only add to the queue that they measure.
+  if (partner->suspected || partner->probe > partner->grant.ping) return;
+  ping(node, *partner);
+  partner->probe = pings_;
+}
+
 NodeId Partners::node_at(LinkId link) const {
   const auto it = links_.find(link);
   return it != links_.end() ? it->second : kNoNode;
@@ -122,6 +134,10 @@ NodeId Partners::node_at(LinkId link) const {
 void Partners::on_pong(NodeId node, const Pong& pong) {
   Partner& partner = *partners_.at(node);
   if (partner.awaited_ping > partner.grant.ping || partner.suspected) context_.wake_parked();
+  const Duration round_trip = context_.now - std::clamp(pong.asked, partner.dialled, context_.now);
+  partner.shortest = std::min(partner.shortest, round_trip);
+  if (pong.number == partner.probe && partner.grant.ping != 0)
+    context_.budget.on_probe(round_trip, partner.shortest);
   partner.grant = {pong.number, pong.asked, pong.lease, pong.clock};
   partner.heard = context_.now;
   partner.missed_heartbeats = partner.breaks = 0;
@@ -155,6 +171,8 @@ void Partners::on_heartbeat(const absl::btree_set<NodeId>& named) {
   drop_if(
       [&](NodeId /*node*/, const Partner& partner) { return now - partner.needed > settings.link_timeout; });
   for (auto& [node, partner] : partners_) {
+    // It creeps up, so that a route which has become longer is not taken for a queue for ever.
+    if (partner->shortest < settings.silence) partner->shortest += partner->shortest / 128;
     // Counting heartbeats as well as time keeps a node that was itself paused from blaming everybody.
     const bool unanswered = ++partner->missed_heartbeats > 2;
     if (unanswered && now - partner->heard > settings.silence) suspect(*partner);

@@ -54,6 +54,10 @@ class Partners {
   [[nodiscard]] Grant grant_from(NodeId node);
   /// Asks for a grant in this turn, and wakes parked accesses when it comes.
   void request_grant(NodeId node);
+  /// Times a round trip to the next partner in turn, for the copy budget.
+  void probe();
+  /// Links to the node, if there is no link yet.
+  void meet(NodeId node) { std::ignore = reach(node); }
   /// The number of the latest Ping to anybody.
   [[nodiscard]] uint64_t pings() const { return pings_; }
 
@@ -85,6 +89,8 @@ class Partners {
     bool grant_wanted = false;
     uint64_t awaited_ping = 0;  ///< Parked reads wait for the answer to this one.
     Grant grant;
+    Duration shortest = Duration::max();  ///< Of its round trips.
+    uint64_t probe = 0;                   ///< The number of the last Ping that was one.
   };
 
   [[nodiscard]] Partner* reach(NodeId node);
@@ -101,6 +107,7 @@ class Partners {
   absl::btree_map<NodeId, std::unique_ptr<Partner>> partners_;
   absl::btree_map<LinkId, NodeId> links_;
   uint64_t pings_ = 0;
+  NodeId last_probed_{};
   bool grants_wanted_ = false;
   bool news_ = false;
 };

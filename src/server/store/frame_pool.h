@@ -37,6 +37,11 @@ class FramePool {
   void give_back(std::vector<FramedPage> pages);
   /// Has the memory for `frames` made ready.
   void expect(uint64_t frames) { source_.expect(std::min(frames, capacity_) / kBlockPages); }
+  /// Whether a few chunks of a copy can be stored without a page fault.
+  [[nodiscard]] bool has_resident_room() const {
+    return (blocks_.size() - vacant_.size()) * kBlockPages >= used_ + kBlockPages / 4 ||
+           source_.has_resident_block();
+  }
   /// Returns a little freed memory to the system, and says when there is more to do.
   [[nodiscard]] Instant tidy(Instant now);
 

@@ -82,6 +82,8 @@ function drainCard({ name, drain }) {
   const facts = drain.safe_to_switch_off ? ["safe to switch off"] : [
     `${size(drain.copies_left)} left`,
     drain.rate && `at most ${scaled(drain.rate, 1000, ["B/s", "KB/s", "MB/s", "GB/s"])}`,
+    drain.seconds_left && `${Math.floor(drain.seconds_left / 60)} min ${drain.seconds_left % 60} s to go`,
+    drain.limit && `bound by ${drain.limit} at ${drain.limit_server}`,
     drain.paused && "paused",
     drain.blocked && `blocked: ${drain.blocked}`,
   ];

@@ -24,6 +24,12 @@ void add_server(Metrics& metrics, const json& server) {
   metrics.add("drain_left_bytes", "Copies that the drain has yet to move.", bytes_in(drain.at("copies_left")),
               name);
   metrics.add("drain_paused", "1 if an operator has paused the drain.", drain.at("paused").get<bool>(), name);
+  if (const json& seconds = drain.at("seconds_left"); !seconds.is_null())
+    metrics.add("drain_left_seconds", "When the drain will end, at its recent speed.", seconds, name);
+  if (const json& limit = drain.at("limit"); !limit.is_null()) {
+    metrics.add("drain_limit", "1 for what keeps the drain from going faster.", 1,
+                {name[0], {"limit", limit}});
+  }
 }
 
 void add_pool(Metrics& metrics, const json& status) {

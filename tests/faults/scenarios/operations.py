@@ -45,7 +45,7 @@ def hurt_in_move(trial: Trial, victim: str) -> None:
 
 def hurt_in_fill(trial: Trial, victim: str) -> None:
     """The fill replaces a server that is cut off but alive, so even its source's crash must lose nothing."""
-    pool = trial.start(Shape(pages=16384, settings={"copy_window_pages": 16}))
+    pool = trial.start(Shape(pages=16384))
     trial.network.limit(pool.servers, megabits=150)
     trial.usual_load("--rate", 1000)
     for injury in INJURIES:

@@ -1,0 +1,58 @@
+#include "directory/planning/drain_forecast.h"
+
+namespace pagepool::directory {
+namespace {
+
+constexpr Duration kWindow = 10s;
+/// Of a vote's weight, from one heartbeat to the next.
+constexpr double kVoteDecay = 0.85;
+constexpr double kLeastVote = 0.2;
+
+DrainForecast::Limit limit_of(const Term& term, const Move& move) {
+  const auto server_of = [&](NodeId node) { return term.table.node(node).server->record.id; };
+  const Bottleneck sending = term.watch.contact(move.sender).sending;
+  if (sending != Bottleneck::kReceiver) return {sending, server_of(move.sender)};
+  const Bottleneck receiving = term.watch.contact(move.to).receiving;
+  return {receiving != Bottleneck::kNone ? receiving : sending, server_of(move.to)};
+}
+
+}  // namespace
+
+void DrainForecast::observe(const Term& term, const ServerEntry& server, uint64_t left, uint64_t sent) {
+  if (!recent_.empty() && term.now() - recent_.back().time < term.settings.heartbeat) return;
+  recent_.push_back({term.now(), left, sent});
+  while (term.now() - recent_.front().time > kWindow) recent_.pop_front();
+
+  for (auto& [limit, weight] : votes_) weight *= kVoteDecay;
+  absl::erase_if(votes_, [](const auto& vote) { return vote.second < kLeastVote; });
+  for (const NodeEntry* node : server.members) {
+    node->moves.for_each(kEverything, [&](Range /*range*/, const Move& move) {
+      if (move.from != node->id() || term.table.member(move.sender) == nullptr ||
+          term.table.member(move.to) == nullptr)
+        return;
+      if (const Limit limit = limit_of(term, move); limit.bottleneck != Bottleneck::kNone) ++votes_[limit];
+    });
+  }
+}
+
+double DrainForecast::seconds() const {
+  return recent_.empty() ? 0
+                         : std::chrono::duration<double>(recent_.back().time - recent_.front().time).count();
+}
+
+double DrainForecast::pages_per_second() const {
+  return seconds() > 0 ? static_cast<double>(recent_.back().sent - recent_.front().sent) / seconds() : 0;
+}
+
+std::optional<double> DrainForecast::seconds_left() const {
+  if (recent_.empty() || recent_.back().left >= recent_.front().left) return std::nullopt;
+  const uint64_t left = recent_.back().left;
+  return static_cast<double>(left) / static_cast<double>(recent_.front().left - left) * seconds();
+}
+
+std::optional<DrainForecast::Limit> DrainForecast::limit() const {
+  const auto most = std::ranges::max_element(votes_, {}, [](const auto& vote) { return vote.second; });
+  return most != votes_.end() ? std::optional(most->first) : std::nullopt;
+}
+
+}  // namespace pagepool::directory

@@ -1,0 +1,96 @@
+#include "server/copying/creditor.h"
+
+namespace pagepool {
+namespace {
+
+constexpr size_t kMostApplicants = 1U << 16U;
+constexpr Duration kBetweenLooksForMemory = 200us;
+/// After this the system may simply have none, which the sender can learn only by sending.
+constexpr Duration kLongestWaitForMemory = 20ms;
+
+}  // namespace
+
+Creditor::~Creditor() {
+  for (const Outstanding& credit : outstanding_) context_.budget.settle(credit.pages);
+}
+
+void Creditor::on_ask(LinkId link, const Ask& ask) {
+  if (raw(ask.priority) >= kPriorities || ask.pages == 0) return callers_.close(link);
+  std::deque<Applicant>& line = lines_.at(raw(ask.priority));
+  const auto known = std::ranges::find_if(
+      line, [&](const Applicant& other) { return other.link == link && other.transfer == ask.transfer; });
+  if (known != line.end()) {
+    known->wanted += ask.pages;
+    known->chunk = std::max(known->chunk, ask.pages);
+  } else if (line.size() < kMostApplicants) {
+    line.push_back({link, ask.transfer, ask.pages, ask.pages});
+  } else {
+    callers_.close(link);
+  }
+  context_.turn_by(booking_.at);
+}
+
+void Creditor::on_chunk(LinkId link, uint64_t transfer) {
+  const auto used = std::ranges::find_if(outstanding_, [&](const Outstanding& credit) {
+    return credit.link == link && credit.transfer == transfer;
+  });
+  if (used == outstanding_.end()) return;
+  context_.budget.settle(used->pages);
+  outstanding_.erase(used);
+}
+
+void Creditor::on_turn() {
+  // Otherwise a sender that has paused, or has given its transfer up, would keep its part of the window.
+  while (!outstanding_.empty() && context_.reached(outstanding_.front().expires)) {
+    context_.network.note("credit_expired");
+    context_.budget.settle(outstanding_.front().pages);
+    outstanding_.pop_front();
+  }
+  bottleneck_ = Bottleneck::kNone;
+  for (size_t rank = 0; rank < kPriorities; ++rank) {
+    while (!lines_.at(rank).empty()) {
+      if (!give_one(lines_.at(rank), static_cast<Priority>(rank))) return;
+    }
+  }
+}
+
+bool Creditor::give_one(std::deque<Applicant>& line, Priority priority) {
+  Applicant applicant = line.front();
+  if (!callers_.has(applicant.link)) {
+    line.pop_front();
+    return true;
+  }
+  if (priority != Priority::kAwaited && !has_memory()) {
+    bottleneck_ = Bottleneck::kMemory;
+    return false;
+  }
+  const auto wanted = static_cast<uint32_t>(std::min<uint64_t>(applicant.wanted, applicant.chunk));
+  const uint32_t pages = context_.budget.take(Direction::kIn, priority, wanted, booking_, context_.now);
+  if (pages == 0) {
+    bottleneck_ = booking_.cause;
+    context_.turn_by(booking_.at);
+    return false;
+  }
+  context_.network.send(applicant.link, Credit{applicant.transfer, pages});
+  outstanding_.push_back(
+      {applicant.link, applicant.transfer, pages, context_.now + context_.budget.credit_lifetime()});
+  context_.turn_by(outstanding_.front().expires);
+  line.pop_front();
+  applicant.wanted -= pages;
+  if (applicant.wanted > 0) line.push_back(applicant);
+  return true;
+}
+
+// Touching new memory can stall this thread for milliseconds, so copies wait while another thread does it.
+bool Creditor::has_memory() {
+  if (context_.frames.has_resident_room() || context_.frames.full()) {
+    memory_awaited_until_ = kNever;
+    return true;
+  }
+  memory_awaited_until_ = std::min(memory_awaited_until_, context_.now + kLongestWaitForMemory);
+  if (context_.now >= memory_awaited_until_) return true;
+  context_.turn_by(context_.now + kBetweenLooksForMemory);
+  return false;
+}
+
+}  // namespace pagepool

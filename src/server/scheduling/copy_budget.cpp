@@ -1,0 +1,189 @@
+#include "server/scheduling/copy_budget.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace pagepool {
+namespace {
+
+/// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both.
+constexpr Duration kChunkTime = 200us;
+constexpr uint32_t kMostChunkPages = 8;
+/// A delay below this is taken for noise.
+constexpr Duration kLeastQueue = 100us;
+constexpr Duration kShortestRound = 3ms;
+constexpr size_t kProbesPerRound = 8;
+/// Pages a second, so that a copy ends whatever else happens.
+constexpr double kLeastPace = 256;
+/// How long after its last access a server still counts as serving.
+constexpr Duration kQuiet = 1s;
+
+/// The share of a full link, or of a busy shard's time, that each priority is owed.
+constexpr std::array<double, kPriorities> kFloors{1.0 / 3, 1.0 / 3, 1.0 / 8, 0};
+
+double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
+
+Duration time_for(double pages, double pace) { return Duration{std::llround(pages / pace * 1e9)}; }
+
+uint32_t chunk_at(double pace) {
+  return static_cast<uint32_t>(std::clamp<double>(pace * seconds(kChunkTime), 1, kMostChunkPages));
+}
+
+}  // namespace
+
+// It is held for well under a microsecond, and sleeping on it would keep accesses waiting for fifty.
+std::unique_lock<std::mutex> CopyBudget::lock() const {
+  constexpr int kSpins = 200;
+  for (int spin = 0; spin < kSpins; ++spin) {
+    if (std::unique_lock held(mutex_, std::try_to_lock); held) return held;
+  }
+  return std::unique_lock(mutex_);
+}
+
+Meter& CopyBudget::add_meter() {
+  const auto held = lock();
+  return meters_.emplace_back();
+}
+
+double CopyBudget::floor_of(Priority priority) const {
+  const double foreground = std::max({in_.foreground, out_.foreground, accesses_});
+  const double share = kFloors.at(raw(priority));
+  // On a server that has always been saturated, the foreground is the only measure of the capacity.
+  return std::max({kLeastPace, share * steering_.capacity(), share / (1 - share) * foreground});
+}
+
+double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
+  return std::max(steering_.allowed() - lane.foreground, floor_of(priority));
+}
+
+/// The delay that counts as a queue. Long routes jitter in proportion, and on a slow link a few pages take
+/// long.
+Duration CopyBudget::tolerance() const {
+  const double capacity = std::max({steering_.allowed(), in_.foreground, out_.foreground});
+  return std::max({kLeastQueue, gauge_.calm_round_trip() / 2, time_for(4, capacity)});
+}
+
+// It leaves room for a queue that is just long enough to be noticed. A floor holds however long the queue is.
+uint32_t CopyBudget::window_of(const Lane& lane, Priority priority) const {
+  const double pace = pace_of(lane, priority);
+  const double pages = std::max(pace * seconds(gauge_.calm_round_trip() + 2 * tolerance()),
+                                floor_of(priority) * seconds(2 * gauge_.round_trip()));
+  return static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) + 2 * chunk_at(pace);
+}
+
+uint32_t CopyBudget::pages_ahead(Priority priority) const {
+  const auto held = lock();
+  return window_of(out_, priority);
+}
+
+Duration CopyBudget::credit_lifetime() const {
+  const auto held = lock();
+  return std::max<Duration>(20ms, 8 * gauge_.round_trip());
+}
+
+uint32_t CopyBudget::take(Direction direction, Priority priority, uint32_t wanted, Booking& booking,
+                          Instant now) {
+  if (now < booking.at) return 0;
+  const auto held = lock();
+  end_round_if_due(now);
+  Lane& lane = lane_of(direction);
+  if (booking.pages == 0) book(lane, priority, wanted, booking, now);
+  if (now < booking.at) return 0;
+
+  const uint32_t pages = std::min(wanted, std::exchange(booking.pages, 0));
+  if (direction == Direction::kOut) return pages;
+  if (outstanding_ + pages > window_of(lane, priority)) {
+    ++slots_lost_;
+    booking = {.at = now + time_for(pages, pace_of(lane, priority)), .cause = Bottleneck::kLink};
+    return 0;
+  }
+  ++slots_used_;
+  outstanding_ += pages;
+  return pages;
+}
+
+void CopyBudget::book(Lane& lane, Priority priority, uint32_t wanted, Booking& booking, Instant now) {
+  // A higher priority that could use more books its next slot before its last has ended.
+  for (size_t higher = 0; higher < raw(priority); ++higher) {
+    if (now >= lane.booked_until.at(higher)) continue;
+    booking = {.at = lane.booked_until.at(higher), .cause = Bottleneck::kPriority};
+    return;
+  }
+  const double pace = pace_of(lane, priority);
+  const uint32_t pages = std::min(wanted, chunk_at(pace));
+  const Duration length = time_for(pages, pace);
+  // A shard that comes late, because it slept or had a long turn, may make up for that and no more.
+  const Instant start = std::max(lane.free_at, now - std::max(kChunkTime / 2, gauge_.delay()));
+  lane.free_at = lane.booked_until.at(raw(priority)) = start + length;
+  lane.booked += length;
+  const bool yields = steering_.is_backing_off() || pace == floor_of(priority);
+  booking = {start, pages, yields ? Bottleneck::kAccesses : Bottleneck::kLink};
+}
+
+void CopyBudget::settle(uint32_t pages) {
+  const auto held = lock();
+  outstanding_ -= pages;
+}
+
+bool CopyBudget::claim_probe(Instant now) {
+  const auto held = lock();
+  if (now < next_probe_) return false;
+  next_probe_ = now + round_length() / kProbesPerRound;
+  return true;
+}
+
+void CopyBudget::on_probe(Duration round_trip, Duration shortest) {
+  const auto held = lock();
+  gauge_.on_probe(round_trip, shortest);
+}
+
+/// Long enough to see the effect of the last change, and to count a good number of pages.
+Duration CopyBudget::round_length() const {
+  return std::max({kShortestRound, 4 * gauge_.calm_round_trip(), time_for(32, steering_.allowed())});
+}
+
+void CopyBudget::end_round_if_due(Instant now) {
+  const Duration length = now - round_start_;
+  const Duration wanted = round_length();
+  const bool probed = gauge_.probes() >= kProbesPerRound / 2;
+  if (length < wanted || (!probed && length < 4 * wanted)) return;
+
+  const Traffic<double> rates = read_meters(now);
+  const double weight = std::min(1.0, seconds(length) / seconds(2 * wanted));
+  in_.foreground += (rates.foreground_in - in_.foreground) * weight;
+  out_.foreground += (rates.foreground_out - out_.foreground) * weight;
+  accesses_ += (rates.accesses - accesses_) * weight;
+  if (rates.accesses > 0) last_access_ = now;
+  if (probed) gauge_.end_round(now);
+
+  // With too few probes, copies have paused or the server has, and the round says nothing of a queue.
+  const Steering::Round round{
+      .end = now,
+      .throughput = std::max(rates.foreground_in + rates.copies_in, rates.foreground_out + rates.copies_out),
+      .foreground = std::max(in_.foreground, out_.foreground),
+      .paced = std::max(in_.booked, out_.booked) > length * 4 / 5 && slots_lost_ < slots_used_ / 4 + 1,
+      .stalled = probed && slots_lost_ > slots_used_ / 2 + 1,
+      .queued = probed && gauge_.delay() > gauge_.usual_delay() + tolerance(),
+      .serving = now < last_access_ + kQuiet};
+  steering_.on_round(round);
+  round_start_ = now;
+  in_.booked = out_.booked = {};
+  slots_used_ = slots_lost_ = 0;
+}
+
+/// In pages a second, since the start of the round.
+Traffic<double> CopyBudget::read_meters(Instant now) {
+  const Traffic<uint64_t> before = std::exchange(totals_, {});
+  for (const Meter& meter : meters_) meter.add_to(totals_);
+  const auto rate = [&](uint64_t Traffic<uint64_t>::*field) {
+    return static_cast<double>(totals_.*field - before.*field) / seconds(now - round_start_);
+  };
+  using Totals = Traffic<uint64_t>;
+  return {.foreground_in = rate(&Totals::foreground_in) / kPageSize,
+          .foreground_out = rate(&Totals::foreground_out) / kPageSize,
+          .copies_in = rate(&Totals::copies_in),
+          .copies_out = rate(&Totals::copies_out),
+          .accesses = rate(&Totals::accesses)};
+}
+
+}  // namespace pagepool

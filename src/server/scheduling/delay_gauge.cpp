@@ -1,0 +1,33 @@
+#include "server/scheduling/delay_gauge.h"
+
+#include <algorithm>
+
+namespace pagepool {
+namespace {
+
+constexpr size_t kMostProbes = 256;
+/// A delay that has lasted for one to two of these becomes the usual one.
+constexpr Duration kMemory = 250ms;
+
+}  // namespace
+
+void DelayGauge::on_probe(Duration round_trip, Duration shortest) {
+  if (delays_.size() < kMostProbes) delays_.push_back(round_trip - shortest);
+  shortest_ = shortest_ == Duration{} ? shortest : shortest_ + (shortest - shortest_) / 16;
+}
+
+void DelayGauge::end_round(Instant now) {
+  if (delays_.empty()) return;
+  const auto quartile = delays_.begin() + static_cast<ptrdiff_t>(delays_.size() / 4);
+  std::nth_element(delays_.begin(), quartile, delays_.end());
+  delay_ = *quartile;
+  delays_.clear();
+  if (now >= turnover_) {
+    earlier_least_ = now < turnover_ + kMemory ? least_ : delay_;
+    least_ = delay_;
+    turnover_ = now + kMemory;
+  }
+  least_ = std::min(least_, delay_);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "base/time.h"
+
+namespace pagepool {
+
+/// Tells from probes whether there is a queue at this server, on its link or in front of its shards.
+///
+/// A probe is a round trip to a partner on the link that replicated writes take, and its delay is what it
+/// takes beyond that partner's shortest. A queue here delays the probes to every partner, while a queue
+/// there, or noise, delays only some. So a round is judged by the delay that three probes in four reach.
+class DelayGauge {
+ public:
+  void on_probe(Duration round_trip, Duration shortest);
+  [[nodiscard]] size_t probes() const { return delays_.size(); }
+  /// Takes the probes since the last call as one round.
+  void end_round(Instant now);
+
+  [[nodiscard]] Duration delay() const { return delay_; }
+  /// The least delay of recent rounds. Cutting copies has not removed it, so they are not its cause.
+  [[nodiscard]] Duration usual_delay() const { return std::min(least_, earlier_least_); }
+  /// A round trip to a typical partner when there is no queue.
+  [[nodiscard]] Duration calm_round_trip() const { return shortest_ + usual_delay(); }
+  [[nodiscard]] Duration round_trip() const { return shortest_ + delay_; }
+
+ private:
+  std::vector<Duration> delays_;
+  Duration shortest_{};
+  Duration delay_{};
+  Duration least_{};
+  Duration earlier_least_{};
+  Instant turnover_{};
+};
+
+}  // namespace pagepool

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace pagepool {
+
+/// Decides how much traffic a server's port may carry while it copies, accesses and copies together.
+///
+/// It searches for the port's capacity by raising the pace until a queue forms, and then keeps to a share of
+/// that capacity at which none does. A search disturbs accesses for a few milliseconds, so searches that
+/// agree become rare. Rates are in pages a second, for one direction.
+class Steering {
+ public:
+  /// What a few milliseconds of copying were like.
+  struct Round {
+    Instant end{};
+    double throughput = 0;  ///< Of the busier direction.
+    double foreground = 0;  ///< The part of it that was not copies.
+    bool paced = false;     ///< Copies would have gone faster if they had been allowed.
+    bool stalled = false;   ///< They could not keep to the pace, because their credit came back too slowly.
+    bool queued = false;    ///< Round trips to most other servers took longer than they do without copies.
+    bool serving = false;   ///< There are accesses to protect.
+  };
+
+  void on_round(const Round& round);
+
+  [[nodiscard]] double allowed() const { return allowed_; }
+  /// The most that recent searches found, since noise can only make one find less. Zero before the first.
+  [[nodiscard]] double capacity() const { return std::max(found_, found_earlier_); }
+  /// Whether a queue holds the pace below the usual share of the capacity.
+  [[nodiscard]] bool is_backing_off() const { return backing_off_; }
+
+ private:
+  static constexpr double kFirstPace = 4096;
+
+  void end_search(Instant now);
+
+  Round last_;
+  double allowed_ = kFirstPace;
+  bool backing_off_ = false;
+
+  bool searching_ = true;
+  double reached_ = 0;  ///< The highest throughput that this search has kept up for two rounds.
+  Instant pushed_{};    ///< When this server's own pace was last what held copies back.
+  Duration rest_{};
+  Instant next_search_{};
+  double found_ = 0;
+  double found_earlier_ = 0;
+  Instant turnover_{};
+};
+
+}  // namespace pagepool
