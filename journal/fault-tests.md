@@ -61,7 +61,9 @@ causes.
 3. After the fault the host still had about a third of its calls refused, for good. With its window taken out, the same core
    served nearly all of them. The window could not grow while answers took over 6 ms: see [host-overload.md](host-overload.md).
 
-It still needs about a core to itself. On one core that it shared with several compilers it fails with all three mended.
+On one core that it shared with several compilers, the host had 38% of its calls refused at first, 19% with the first two mended,
+and 8% with all three (one run each, side by side). So it still fails there. On two such cores it passed 3 runs of 3 in 11 s,
+but so did the original, in 12 to 22 s.
 
 Its check of the servers' memory proved nothing: they grew by 0.1 MiB against a limit of 128, because the host gave up before
 the kernel's buffers were full. In `host_asks_without_reading` they grow by 1 MiB, and by 29 MiB with their limit taken out.

@@ -181,4 +181,4 @@ def measure(arguments: argparse.Namespace) -> Figures:
 
 if __name__ == "__main__":
     chosen = program.parser(__doc__, PARTS, list(PARTS)).parse_args()
-    program.main("failover", lambda: measure(chosen), HEADLINES)
+    program.main("failover", lambda: measure(chosen), HEADLINES, faults=["overload_evictions"])

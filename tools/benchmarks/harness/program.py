@@ -100,5 +100,5 @@ def main(name: str, measure: Callable[[], Figures], headlines: Sequence[str],
     for key in ("wrong", "failed", *headlines):
         if key in figures:
             print(key, figures[key])
-    if found := [key for key in ("wrong", "failed", *faults) if figures[key]]:
+    if found := [key for key in ("wrong", "failed", *faults) if figures.get(key)]:
         sys.exit(f"{name}: {' and '.join(found)} must be 0")
