@@ -95,11 +95,15 @@ TEST_F(MemberGuard, ADamagedDatabaseBesideTheNewestLogDoesNotStopAColdStart) {
 }
 
 TEST_F(MemberGuard, ADatabaseThatBreaksOnlyWhenTheLogIsAppliedIsDamaged) {
-  // A clean stop writes the database.
+  // etcd applies the entry that sets the cluster's version at every start, once its log shows it as
+  // committed.
+  ASSERT_TRUE(
+      eventually([&] { return gateway(0).get("/version").value().at("etcdcluster") != "not_decided"; }));
+  for (const char* value : {"first", "second"}) put("key", value);
+  ASSERT_TRUE(all_serve());
+  // A clean stop writes the database, and closes the peer port after that.
   signal(0, SIGTERM);
-  ASSERT_TRUE(eventually([&] {
-    return file_contents(voter(0) / "member/snap/db").find("clusterVersion") != std::string::npos;
-  }));
+  ASSERT_TRUE(eventually([&] { return !is_listening({kLoopback, cluster().members[0].etcd_peer.port}); }));
   kill(0);
   EXPECT_FALSE(is_disk_damaged(cluster(), cluster().members[0]));
   // In bbolt, a bucket's only key follows its 16-byte entry, whose second word says where the key is.
