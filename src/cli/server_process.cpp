@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "cli/daemon.h"
-#include "runtime/own_clock.h"
 
 namespace pagepool {
 
@@ -22,8 +21,7 @@ ShardThread::~ShardThread() {
 ServerProcess::ServerProcess(const Config& config, const NodeProfile& profile, const std::string& listen_host)
     : blocks_(profile.shards, profile.capacity_pages / profile.shards / kBlockPages *
                                   config.settings.resident_percent / 100) {
-  ShardConfig shard_config{config.settings, profile, config.directory_addresses(), random_value<uint64_t>(),
-                           own_clock()};
+  ShardConfig shard_config{config.settings, profile, config.directory_addresses(), random_value<uint64_t>()};
   NodeProfile& own = shard_config.profile;
   own.capacity_pages /= profile.shards;
   for (own.shard = 0; own.shard < profile.shards; ++own.shard, ++own.address.port) {

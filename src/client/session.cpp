@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "runtime/own_clock.h"
-
 #include "protocol/names.h"
 
 namespace pagepool {
@@ -17,8 +15,7 @@ HostProfile profile_of(const Options& options, const Config& config) {
       .name = options.name.empty() ? fmt::format("{}:{}", host_name(), getpid()) : options.name,
       .nonce = random_value<uint64_t>(),
       .timeout = std::min<std::chrono::microseconds>(options.timeout, kLongestTimeout),
-      .directory_timeout = std::min<std::chrono::milliseconds>(options.directory_timeout, kLongestTimeout),
-      .clock = own_clock()};
+      .directory_timeout = std::min<std::chrono::milliseconds>(options.directory_timeout, kLongestTimeout)};
 }
 
 }  // namespace

@@ -180,7 +180,9 @@ void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {
                       .sequence = flight.writes() ? parts_.writes.number(slot) : 0,
                       .operand = request.operation == Operation::write ? flight.superseded : request.operand,
                       .offset = request.operation == Operation::fetch_add ? request.offset : 0,
-                      .checksum = flight.checksum};
+                      .checksum = flight.checksum,
+                      .lease_end = link.lease_end,
+                      .clock = parts_.network.clock_id(now)};
   parts_.network.send(link.id, access,
                       carries_page(request.operation) ? Bytes{request.from, kPageSize} : Bytes{});
   if (flight.writes()) parts_.nodes.on_write_sent(link, now);

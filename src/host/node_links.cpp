@@ -57,7 +57,7 @@ void NodeLinks::dial(NodeLink& link, Instant now) {
   link.state = State::kDialled;
   by_link_.emplace(link.id, &link);
   ask(link, now);
-  network_.send(link.id, HostHello{host_, link.node, order_, clock_, life_, link.process});
+  network_.send(link.id, HostHello{host_, link.node, order_, life_, link.process});
 }
 
 void NodeLinks::close(NodeLink& link) {
@@ -97,7 +97,10 @@ void NodeLinks::renew(NodeLink& link, Instant now) {
   if (link.renew_again) return;
   link.writes = 0;
   ask(link, now);
-  network_.send(link.id, Renew{now, writes_.confirmation()});
+  // The node's clock has come at least this far. If ours stood still, we only ask for less.
+  const Duration passed = now - link.stamp_read;
+  link.lease_end = link.stamp + passed - settings_.drift_over(passed) + link.term;
+  network_.send(link.id, Renew{now, writes_.confirmation(), link.lease_end});
 }
 
 void NodeLinks::plan_renewal(NodeLink& link, Instant now) {
@@ -107,10 +110,8 @@ void NodeLinks::plan_renewal(NodeLink& link, Instant now) {
 }
 
 void NodeLinks::make_ready(NodeLink& link, Instant now) {
-  if (link.state == State::kUnvouched) {
-    --unvouched_;
-    renew(link, now);  // Starts the lease at this node while the vouching is fresh.
-  }
+  if (link.state == State::kUnvouched) --unvouched_;
+  renew(link, now);  // Accesses name the lease that it asks for, and any vouching is still fresh.
   link.state = State::kReady;
   changed_ = true;
   plan_renewal(link, now);
@@ -118,17 +119,18 @@ void NodeLinks::make_ready(NodeLink& link, Instant now) {
 
 bool NodeLinks::on_welcome(NodeLink& link, const HostWelcome& welcome, Instant now) {
   if (link.state != State::kDialled || welcome.standing > Standing::kNew || welcome.lease <= Duration{} ||
-      welcome.lease > kLongestTimeout) {
+      welcome.lease > kLongestTimeout || !is_plausible(welcome.stamp)) {
     return false;
   }
   link.term = welcome.lease;
+  link.stamp = welcome.stamp;
+  link.stamp_read = now;
+  link.question.reset();
   if (welcome.standing == Standing::kContinued) {
     network_.note("host_link_continued");
     make_ready(link, now);
-    count_renewal(link, now);
     return true;
   }
-  link.question.reset();
   link.state = State::kUnvouched;
   link.welcomed = ++order_;
   ++unvouched_;
@@ -141,17 +143,22 @@ bool NodeLinks::on_welcome(NodeLink& link, const HostWelcome& welcome, Instant n
 }
 
 bool NodeLinks::on_renewed(NodeLink& link, const Renewed& renewed, Instant now) {
-  if (!link.ready() || !link.question || link.question->sent != renewed.sent) return false;
+  if (!link.ready() || !link.question || link.question->sent != renewed.sent || !is_plausible(renewed.stamp))
+    return false;
   link.failures = 0;
-  count_renewal(link, now);
-  if (link.renew_again) renew(link, now);
+  link.stamp = renewed.stamp;
+  link.stamp_read = now;
+  const Duration left = std::min(link.lease_end - renewed.stamp, link.term);
+  count_renewal(link, left, now);
+  // A stamp that waited out a pause of ours gives a short lease, which may not last until the next renewal.
+  if (link.renew_again || left < link.term - link.term / kRenewalsInTerm) renew(link, now);
   return true;
 }
 
-void NodeLinks::count_renewal(NodeLink& link, Instant now) {
+void NodeLinks::count_renewal(NodeLink& link, Duration left, Instant now) {
   const NodeLink::Question question = std::exchange(link.question, {}).value_or(NodeLink::Question{});
   changed_ = changed_ || !lease_.held();
-  lease_.extend(question.sent + link.term - settings_.drift_over(link.term), now);
+  lease_.extend(question.sent + left - settings_.drift_over(left), now);
   if (unvouched_ == 0) return;
   // Only a renewal asked for after the welcome counts. An earlier one may be from before a pause that
   // stopped this host's clock, and that pause may be why the node has no lease.

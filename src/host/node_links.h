@@ -39,7 +39,10 @@ struct NodeLink {
   uint32_t writes = 0;    ///< Since the last Renew.
   bool renew_again = false;
   Duration term{};
-  Instant due{};  ///< When to dial if down, and when to renew if ready.
+  Instant stamp{};       ///< The latest reading of its clock that the node has sent.
+  Instant stamp_read{};  ///< When we read that, on our clock.
+  Instant lease_end{};   ///< What the last Renew asked for, on the node's clock.
+  Instant due{};         ///< When to dial if down, and when to renew if ready.
   std::optional<Question> question;
   uint64_t welcomed = 0;  ///< The order of its welcome.
   AccessWindow window;
@@ -52,12 +55,7 @@ class NodeLinks {
  public:
   NodeLinks(Network& network, const Settings& settings, const HostProfile& profile, Lease& lease,
             const WriteOrder& writes)
-      : network_(network),
-        settings_(settings),
-        nonce_(profile.nonce),
-        clock_(profile.clock),
-        lease_(lease),
-        writes_(writes) {}
+      : network_(network), settings_(settings), nonce_(profile.nonce), lease_(lease), writes_(writes) {}
 
   /// Null unless it is a member, or its current link. Valid until the next update().
   [[nodiscard]] NodeLink* find(NodeId node) const { return find_in(by_node_, node); }
@@ -95,14 +93,13 @@ class NodeLinks {
   void renew(NodeLink& link, Instant now);
   void make_ready(NodeLink& link, Instant now);
   void plan_renewal(NodeLink& link, Instant now);
-  void count_renewal(NodeLink& link, Instant now);
+  void count_renewal(NodeLink& link, Duration left, Instant now);
   void seek_vouchers(Instant now);
   [[nodiscard]] Instant tend(NodeLink& link, Instant now);
 
   Network& network_;
   const Settings& settings_;
   uint64_t nonce_;
-  ClockId clock_;
   Lease& lease_;
   const WriteOrder& writes_;
   LifeId life_{};

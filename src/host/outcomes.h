@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/time.h"
-#include "protocol/clock_id.h"
 #include "protocol/ids.h"
 
 namespace pagepool {
@@ -18,7 +17,6 @@ struct HostProfile {
   uint64_t nonce = 0;                ///< Drawn at random. It also staggers this host's timers.
   Duration timeout = 100ms;          ///< For an access that sets none.
   Duration directory_timeout = 10s;  ///< For renew() and the calls on regions.
-  ClockId clock = kSteadyClock;
 };
 
 /// A request that has its result and belongs to the program again.

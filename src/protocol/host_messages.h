@@ -10,20 +10,25 @@
 
 namespace pagepool {
 
+/// A peer's clock readings are refused past this, far beyond any machine's uptime, so that sums of them
+/// cannot overflow.
+[[nodiscard]] constexpr bool is_plausible(Instant reading) {
+  return reading < Instant{Duration::max() / 4} && reading > Instant{Duration::min() / 4};
+}
+
 /// The first message on a link. It ends the host's links of lower generation at that node.
 struct HostHello {
   static constexpr MessageType kType{10};
   HostId host{};
   NodeId node{};            ///< Whom the host means to reach. Any other node closes the link.
   uint64_t generation = 0;  ///< Higher for each link that this host dials.
-  ClockId clock{};
-  LifeId life{};         ///< The life that handed out both ids.
-  uint64_t process = 0;  ///< From the Member that `node` names.
+  LifeId life{};            ///< The life that handed out both ids.
+  uint64_t process = 0;     ///< From the Member that `node` names.
 };
 
 enum class Standing : uint8_t {
-  kContinued,  ///< The host's lease here had not lapsed, and is renewed.
-  kNew,        ///< It has none. Its next message starts one, so it sends none until it is vouched for.
+  kContinued,  ///< The host's lease here has not lapsed.
+  kNew,        ///< It has none. A Renew starts one, so the host sends nothing until it is vouched for.
   kRetired,
 };
 
@@ -31,6 +36,7 @@ struct HostWelcome {
   static constexpr MessageType kType{11};
   Standing standing{};
   Duration lease{};
+  Instant stamp{};  ///< The node's clock. The host counts the leases that it asks for from the latest stamp.
 };
 
 /// The host will never again send a write numbered below `floor`, except those in `open`.
@@ -39,17 +45,19 @@ struct Confirmation {
   std::vector<uint64_t> open;
 };
 
-/// Any message renews the lease at the node, but only this one is answered for it. A node closes a lapsed
-/// link.
+/// The only message that extends a lease. A node closes a link whose lease has lapsed.
 struct Renew {
   static constexpr MessageType kType{12};
   Instant sent{};
   Confirmation confirmation;
+  /// On the node's clock, and at most one term after the sending, so that time on the way adds nothing.
+  Instant lease_end{};
 };
 
 struct Renewed {
   static constexpr MessageType kType{13};
   Instant sent{};
+  Instant stamp{};  ///< As in HostWelcome.
 };
 
 /// Whether an Access has the page as its payload.
@@ -84,6 +92,8 @@ struct Access {
   uint64_t operand = 0;
   uint32_t offset = 0;
   uint32_t checksum = 0;
+  Instant lease_end{};  ///< As in the last Renew before it. From then on the node refuses the access.
+  ClockId clock{};      ///< Which clock `sent` was read from.
 };
 
 /// Any verdict but the first two says only that this attempt had no effect.

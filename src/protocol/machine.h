@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "protocol/clock_id.h"
 #include "protocol/frame.h"
 #include "protocol/ids.h"
 
@@ -38,6 +39,8 @@ class Network {
   [[nodiscard]] virtual size_t backlog(LinkId link) const = 0;
   /// Says that nobody waits for what comes on `link`, so it is best read after the others.
   virtual void mark_bulk(LinkId /*link*/) {}
+  /// Which clock gave `now`. It changes if the process is restored from a checkpoint, so ask at each use.
+  [[nodiscard]] virtual ClockId clock_id(Instant now) = 0;
   /// Counts a rare branch. `event` is a string literal in snake_case.
   virtual void note(std::string_view event) = 0;
   /// Tells the operator something.

@@ -7,6 +7,7 @@
 #include "protocol/machine.h"
 #include "runtime/config.h"
 #include "runtime/loop.h"
+#include "runtime/own_clock.h"
 
 namespace pagepool {
 
@@ -47,6 +48,7 @@ class Endpoint final : public Network {
   void close(LinkId link) override;
   [[nodiscard]] size_t backlog(LinkId link) const override;
   void mark_bulk(LinkId link) override;
+  [[nodiscard]] ClockId clock_id(Instant now) override { return clock_.id(now); }
   void note(std::string_view event) override { ++notes_[event]; }
   void log(std::string_view line) override;
   [[nodiscard]] MutableBytes append(LinkId link, size_t size) override;
@@ -60,6 +62,7 @@ class Endpoint final : public Network {
   Role role_;
   Duration handshake_timeout_;
   Log log_;
+  OwnClock clock_;
   Machine* machine_ = nullptr;
   size_t seat_ = 0;
   size_t open_links_ = 0;

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <utility>
 
 #include "runtime/system.h"
 
@@ -14,6 +15,8 @@ namespace {
 
 /// The kernel gives its first time namespace this fixed inode.
 constexpr std::string_view kFirstTimeNamespace = "time:[4026531834]";
+/// No checkpoint and restore is quicker.
+constexpr Duration kLeastRestore = 1ms;
 
 bool may_be_virtual() {
 #ifdef __x86_64__
@@ -31,19 +34,47 @@ std::string own_namespace(const std::string& kind) {
   return std::filesystem::read_symlink("/proc/self/ns/" + kind, ignored);
 }
 
+std::string text_of(const char* path) {
+  std::string text;
+  std::getline(std::ifstream(path), text, '\0');
+  return text;
+}
+
+/// Empty if it cannot be told. The kernel reuses a namespace's inode, but each restore has other offsets.
+std::string read_origin() {
+  const std::string boot = text_of("/proc/sys/kernel/random/boot_id");
+  return boot.empty() ? "" : boot + own_namespace("time") + text_of("/proc/self/timens_offsets");
+}
+
+Duration wall_time_of_boot() {
+  const Duration uptime = clock_now().time_since_epoch();
+  return std::chrono::system_clock::now().time_since_epoch() - uptime;
+}
+
+ClockId stoppable(uint64_t name) { return ClockId{name | 1U}; }
+
+ClockId identify(const std::string& origin) {
+  if (origin.empty()) return stoppable(random_value<uint64_t>());
+  if (!may_be_virtual() && own_namespace("time") == kFirstTimeNamespace) return kSteadyClock;
+  // Clones of one snapshot have one boot id, so the host's name counts too.
+  return stoppable(std::hash<std::string>{}(origin + host_name() + own_namespace("net")));
+}
+
 }  // namespace
 
-ClockId own_clock() {
-  // A container can be checkpointed alone, and is restored into a time namespace that hides the gap.
-  const std::string time = own_namespace("time");
-  if (!may_be_virtual() && time == kFirstTimeNamespace) return kSteadyClock;
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  // Clones of one snapshot have one boot id, so the host's name counts too.
-  const uint64_t id = boot.empty()
-                          ? random_value<uint64_t>()
-                          : std::hash<std::string>{}(boot + host_name() + time + own_namespace("net"));
-  return ClockId{id | 1U};
+// In this order, so that a restore between any two steps is seen by the next call to id().
+OwnClock::OwnClock() : boot_(wall_time_of_boot()), origin_(read_origin()), id_(identify(origin_)) {}
+
+ClockId OwnClock::id(Instant now) {
+  if (std::exchange(checked_, now) == now) return id_;
+  // Reading /proc is too slow for every access. No namespace shifts the wall clock, so a restore parts it
+  // from ours. Setting the wall clock does too, which is why this only says when to look.
+  const Duration boot = wall_time_of_boot();
+  if (std::chrono::abs(boot - boot_) < kLeastRestore) return id_;
+  boot_ = boot;
+  // For good: leases that are still running were timed partly by the old clock.
+  if (read_origin() != origin_) id_ = stoppable(random_value<uint64_t>());
+  return id_;
 }
 
 }  // namespace pagepool

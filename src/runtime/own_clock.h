@@ -1,10 +1,30 @@
 #pragma once
 
+#include <string>
+
+#include "base/time.h"
 #include "protocol/clock_id.h"
 
 namespace pagepool {
 
-/// Which CLOCK_BOOTTIME this process reads. In any doubt it is one that can stop and that nobody shares.
-[[nodiscard]] ClockId own_clock();
+/// Tells which CLOCK_BOOTTIME this process reads. In any doubt it is one that can stop and that nobody
+/// shares.
+///
+/// The answer can change. CRIU restores a process into a new time namespace, in which the clock goes on from
+/// where the checkpoint left it. One thread at a time may use the object.
+class OwnClock {
+ public:
+  OwnClock();
+
+  /// `now` is a reading that the caller has already taken. If the clock missed a restore before that reading,
+  /// the answer shows it.
+  [[nodiscard]] ClockId id(Instant now);
+
+ private:
+  Duration boot_;       ///< When the clock read zero, by the wall clock.
+  std::string origin_;  ///< The boot and the time namespace in which `id_` was worked out.
+  ClockId id_;
+  Instant checked_ = Instant::min();
+};
 
 }  // namespace pagepool

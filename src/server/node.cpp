@@ -20,7 +20,7 @@ Node::Node(NodeContext context, DirectoryLink& directory)
 
 void Node::on_frame(LinkId link, const Frame& frame) {
   bool understood = true;
-  if (Session* session = sessions_.renew(link)) {
+  if (Session* session = sessions_.find(link)) {
     understood = from_host(*session, frame);
   } else if (const NodeId partner = partners_.node_at(link); partner != kNoNode) {
     understood = from_partner(partner, frame);
@@ -55,11 +55,10 @@ bool Node::from_host(Session& session, const Frame& frame) {
         if (well_formed) primary_.on_access(session, access, frame.payload);
       },
       [&](Renew& renew) {
-        well_formed = HostClock::is_plausible(renew.sent);
+        well_formed = is_plausible(renew.sent);
         if (!well_formed) return;
-        session.clock.observe(renew.sent, context_.now, context_.settings);
+        sessions_.renew(session, renew);
         confirmed_.learn_from_host(session.host, std::move(renew.confirmation));
-        context_.network.send(session.link, Renewed{renew.sent});
       },
       [&](const Revoked& revoked) { holders_.on_revoked(session, revoked); },
   };

@@ -31,7 +31,6 @@ struct NodeContext {
   ShardCounters& counters;
   CopyBudget& budget;
   NodeId self;
-  ClockId clock;
   Copies copies;
   LocalTable table;
   Instant now{};

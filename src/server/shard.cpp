@@ -102,8 +102,8 @@ void Shard::on_view(const View& view, Instant now) {
   directory_.heard(now);
   if (!node_) {
     network_.log(fmt::format("shard {} is node {}", config_.profile.shard, raw(view.self)));
-    NodeContext context{network_,        config_.settings, frames_,       remnants_,           counters_,
-                        *config_.budget, view.self,        config_.clock, {PageStore(frames_)}};
+    NodeContext context{network_,  config_.settings, frames_,   remnants_,
+                        counters_, *config_.budget,  view.self, {PageStore(frames_)}};
     node_ = std::make_unique<Node>(std::move(context), directory_);
   }
   node_at(now)->on_view(view);

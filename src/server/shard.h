@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "protocol/clock_id.h"
 #include "protocol/directory_messages.h"
 #include "server/links/directory_link.h"
 #include "server/node_context.h"
@@ -19,7 +18,6 @@ struct ShardConfig {
   NodeProfile profile;
   std::vector<Address> directories;
   uint64_t process = 0;  ///< Drawn at random by each start of a server.
-  ClockId clock = kSteadyClock;
   /// One for all shards of a server.
   std::shared_ptr<CopyBudget> budget = std::make_shared<CopyBudget>();
 };

@@ -53,7 +53,7 @@ BUGS = [
     Bug("check_trusts_recent_word", "check_with_servers_paused", "src/directory/admin/status.cpp",
         ".settled >= roll_call", ".settled + roll_call >= roll_call", "the check passed"),
     Bug("accepts_a_lapsed_host", "host_cut_past_its_lease", "src/server/links/sessions.cpp",
-        "context_.now < it->second.lease_end", "true", "landed after it was shut out"),
+        "context_.now < lease_end", "true", "landed after it was shut out"),
     Bug("queues_without_limit", "host_asks_without_reading", "src/runtime/links/link_table.cpp",
         "link.output.size() > kPauseBacklog", "false", "grew by"),
     Bug("shards_race", "crash_after_a_move", "src/server/access/primary.cpp",

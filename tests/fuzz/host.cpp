@@ -25,6 +25,7 @@ class Stage {
     for (const Address& node : {peers_[1], peers_[2]}) {
       const LinkId link = network_.link_to(node);
       deliver(host_, link, HostWelcome{Standing::kContinued, Settings{}.host_lease}, now_);
+      deliver(host_, link, Renewed{now_}, now_);
     }
   }
 

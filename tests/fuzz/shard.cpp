@@ -1,6 +1,7 @@
 // Hosts send a serving shard any messages that decode, while its directory and its partner behave.
 #include "server/shard.h"
 
+#include "base/overloaded.h"
 #include "tests/fuzz/script.h"
 #include "tests/sim/pool/blocks.h"
 
@@ -29,7 +30,11 @@ class Stage {
     if (link == kNoLink || !network_.is_open(link)) connect(link, choice);
     if (choice < 200) {
       script_.send_any(shard_, link, now_,
-                       [](Access& access, Bytes page) { access.checksum = page_checksum(access.key, page); });
+                       Overloaded{[](Access& access, Bytes page) {
+                                    access.checksum = page_checksum(access.key, page);
+                                    access.lease_end = kNever;
+                                  },
+                                  [](Renew& renew, Bytes /*page*/) { renew.lease_end = kNever; }});
     } else if (choice < 212) {
       network_.close(link);
       shard_.on_close(link, CloseReason::kBroken, now_);

@@ -16,6 +16,7 @@ inline constexpr NodeId kA{1};
 inline constexpr NodeId kB{2};
 inline constexpr NodeId kC{3};
 inline constexpr HostId kSelf{7};
+inline constexpr Duration kNodesAhead = 77h;  ///< Of the host's clock.
 inline constexpr Location kOnA{Epoch{10}, kA, kB};
 inline constexpr Location kOnB{Epoch{11}, kB, kC};
 
@@ -64,7 +65,7 @@ class HostStory : public testing::Test {
     if (link(node) == kNoLink) return;
     for (const auto& renew : network.take<Renew>(link(node))) {
       confirmation = renew.message.confirmation;
-      tell(link(node), Renewed{renew.message.sent});
+      tell(link(node), Renewed{renew.message.sent, now + kNodesAhead});
     }
   }
 
@@ -81,7 +82,7 @@ class HostStory : public testing::Test {
   }
 
   void welcome(NodeId node, Standing standing) {
-    tell(link(node), HostWelcome{standing, settings.host_lease});
+    tell(link(node), HostWelcome{standing, settings.host_lease, now + kNodesAhead});
   }
 
   void enrol(const std::vector<Member>& members) {

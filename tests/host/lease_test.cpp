@@ -18,8 +18,33 @@ TEST_F(Leases, TheTermCountsFromTheSendingLessTheDrift) {
   welcome(kA, Standing::kNew);
   const Instant sent = now;
   now += 1s;
-  answer_renewals(kA);
+  tell(link(kA), Renewed{sent, sent + kNodesAhead});
   EXPECT_EQ(host.lease().end(), sent + 4500ms);
+}
+
+TEST_F(Leases, ALeaseIsAskedForOnTheNodesClockAndEachAccessNamesIt) {
+  join();
+  const Instant stamp = now + kNodesAhead;
+  now += 1s;
+  submit(read);
+  EXPECT_EQ(access_at(kA).lease_end, stamp + settings.host_lease);
+  EXPECT_EQ(network.take_one<Renew>(link(kA)).lease_end, stamp + 900ms + settings.host_lease);
+}
+
+TEST_F(Leases, AShortLeaseCountsAsShortAndIsRenewedAtOnce) {
+  enrol({member(kA)});
+  welcome(kA, Standing::kNew);
+  const Renew first = network.take_one<Renew>(link(kA));
+  tell(link(kA), Renewed{first.sent, first.lease_end - 1s});
+  EXPECT_EQ(host.lease().end(), first.sent + 900ms);
+  EXPECT_EQ(network.take_one<Renew>(link(kA)).lease_end, first.lease_end + 4s);
+}
+
+TEST_F(Leases, AnAccessNamesTheClockThatTheHostHasNow) {
+  join();
+  network.set_clock_id(ClockId{9});
+  submit(read);
+  EXPECT_EQ(access_at(kA).clock, ClockId{9});
 }
 
 TEST_F(Leases, AnIdleHostKeepsItsLeaseWithoutTheDirectory) {

@@ -90,7 +90,9 @@ class ShardStage : public testing::Test {
             .epoch = Epoch{epoch},
             .sent = now_ + host_clock_ahead_,
             .patience_us = 500'000,
-            .operation = operation};
+            .operation = operation,
+            .lease_end = now_ + Settings{}.host_lease,
+            .clock = host_clock_};
   }
   void read(LinkId host, uint64_t epoch) { tell(host, access(Operation::read, epoch)); }
   void write(LinkId host, uint64_t epoch, uint64_t sequence, int byte) {
@@ -136,6 +138,7 @@ class ShardStage : public testing::Test {
       network_, blocks_, {Settings{.takeover = 1h}, {.capacity_pages = 1000}, {{"directory", 1}}, 1}};
   Instant now_{1h};
   Duration host_clock_ahead_{};
+  ClockId host_clock_ = kSteadyClock;
 };
 
 }  // namespace pagepool

@@ -72,6 +72,8 @@ class FakeNetwork final : public Network {
   }
   void close(LinkId id) override { links_.at(id).open = false; }
   [[nodiscard]] size_t backlog(LinkId id) const override { return links_.at(id).backlog; }
+  ClockId clock_id(Instant /*now*/) override { return clock_id_; }
+  void set_clock_id(ClockId id) { clock_id_ = id; }
   void note(std::string_view event) override { notes_.insert(event); }
   void log(std::string_view line) override { lines_.emplace_back(line); }
   [[nodiscard]] MutableBytes append(LinkId id, size_t size) override {
@@ -82,6 +84,7 @@ class FakeNetwork final : public Network {
   }
 
  private:
+  ClockId clock_id_ = kSteadyClock;
   std::map<LinkId, Link> links_;
   std::multiset<std::string_view> notes_;
   std::vector<std::string> lines_;

@@ -39,6 +39,7 @@ class Outbox final : public Network {
   [[nodiscard]] LinkId dial(const Address& address) override;
   void close(LinkId link) override;
   [[nodiscard]] size_t backlog(LinkId link) const override { return network_.backlog(link); }
+  [[nodiscard]] ClockId clock_id(Instant now) override { return network_.clock_id(now); }
   void note(std::string_view event) override { network_.note(event); }
   void log(std::string_view line) override { network_.log(line); }
   [[nodiscard]] MutableBytes append(LinkId link, size_t size) override;

@@ -39,7 +39,7 @@ bool Primary::is_well_formed(const Access& access, Bytes page) {
          (access.operation != Operation::write || access.operand <= kMostSuperseded) &&
          (access.operation != Operation::scan || access.operand != 0) &&
          (access.operation != Operation::restore || is_restorable(access.operand)) &&
-         (!is_write(access.operation) || access.sequence != 0) && HostClock::is_plausible(access.sent);
+         (!is_write(access.operation) || access.sequence != 0) && is_plausible(access.sent);
 }
 
 void Primary::on_access(Session& session, const Access& access, Bytes page) {
@@ -56,6 +56,10 @@ void Primary::on_access(Session& session, const Access& access, Bytes page) {
 Primary::Progress Primary::attempt(const Call& call) {
   const Access& access = call.access;
   if (call.session.fence != 0) return refuse(call, Verdict::kBusy);
+  if (!parts_.sessions.is_running(access.lease_end)) {
+    context_.network.note("access_outlived_its_lease");
+    return refuse(call, Verdict::kBusy);
+  }
 
   const auto* run = context_.table.runs.find(access.key);
   if (context_.table.is_behind(run != nullptr ? &run->value : nullptr, access.epoch))
@@ -111,7 +115,7 @@ bool Primary::holds_lease(const Call& call, NodeId grantor) {
   if (grant.ping > call.pings_before) return true;
   const Duration term = grant.term - context_.settings.drift_over(grant.term);
   if (grant.ping != 0 && context_.now < grant.asked + term &&
-      can_time_lease(context_.clock, call.session.clock_id, grant.clock)) {
+      can_time_lease(context_.network.clock_id(context_.now), call.access.clock, grant.clock)) {
     if (call.session.clock.is_within(call.access.sent, grant.asked, term, context_.settings)) return true;
     context_.network.note("lease_doubted_by_host_clock");
   }

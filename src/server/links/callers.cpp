@@ -47,7 +47,8 @@ void Callers::on_ping(LinkId link, NodeId node, const Ping& ping) {
   Instant& lease_end = lease_ends_[node];
   lease_end = std::max(lease_end, context_.now + lease);
   all_leases_end_ = std::max(all_leases_end_, lease_end);
-  context_.network.send(link, Pong{ping.number, ping.asked, lease, context_.frames.full(), context_.clock});
+  const ClockId clock = context_.network.clock_id(context_.now);
+  context_.network.send(link, Pong{ping.number, ping.asked, lease, context_.frames.full(), clock});
 }
 
 void Callers::close(LinkId link) {

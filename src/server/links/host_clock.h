@@ -27,11 +27,6 @@ class HostClock {
     return sent < reading.there + before_asking - settings.drift_over(before_asking) + term;
   }
 
-  /// Far beyond any machine's uptime. Stamps are refused past it, so that sums of them cannot overflow.
-  [[nodiscard]] static bool is_plausible(Instant sent) {
-    return sent < Instant{Duration::max() / 4} && sent > Instant{Duration::min() / 4};
-  }
-
  private:
   struct Reading {
     Instant there{};

@@ -23,29 +23,30 @@ void Sessions::open(LinkId link, const HostHello& hello) {
   known.link = link;
   const bool continued = context_.now < known.lease_end;
   const Duration term = context_.settings.host_lease;
-  sessions_[link] = {.link = link,
-                     .host = hello.host,
-                     .lease_end = context_.now + term,
-                     .leased = continued,
-                     .clock_id = hello.clock};
-  network.send(link, HostWelcome{continued ? Standing::kContinued : Standing::kNew, term});
+  // A hello may have been long on its way, so it extends nothing. A host with no lease has a term to ask for
+  // one.
+  const Instant lease_end = continued ? known.lease_end : context_.now + term;
+  sessions_[link] = {.link = link, .host = hello.host, .lease_end = lease_end, .leased = continued};
+  network.send(link, HostWelcome{continued ? Standing::kContinued : Standing::kNew, term, context_.now});
 }
+
+bool Sessions::is_running(Instant lease_end) const { return context_.now < lease_end; }
 
 Session* Sessions::find(LinkId link) {
   const auto it = sessions_.find(link);
   if (it == sessions_.end()) return nullptr;
-  if (context_.now < it->second.lease_end) return &it->second;
+  if (is_running(it->second.lease_end)) return &it->second;
   context_.network.note("host_lease_lapsed");
   end(link);
   return nullptr;
 }
 
-Session* Sessions::renew(LinkId link) {
-  Session* session = find(link);
-  if (session == nullptr) return nullptr;
-  session->lease_end = context_.now + context_.settings.host_lease;
-  session->leased = true;
-  return session;
+void Sessions::renew(Session& session, const Renew& request) {
+  const Instant longest = context_.now + context_.settings.host_lease;
+  session.lease_end = std::max(session.lease_end, std::min(request.lease_end, longest));
+  session.leased = true;
+  session.clock.observe(request.sent, context_.now, context_.settings);
+  context_.network.send(session.link, Renewed{request.sent, context_.now});
 }
 
 void Sessions::end(LinkId link) {

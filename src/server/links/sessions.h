@@ -16,9 +16,8 @@ struct Session {
   LinkId link{};
   HostId host{};
   Instant lease_end{};
-  bool leased = false;  ///< False while a host that had no lease here has said nothing since its hello.
+  bool leased = false;  ///< False while a host that had no lease here has yet to ask for one.
   uint64_t fence = 0;   ///< The revocation of everything that the host must acknowledge before it is served.
-  ClockId clock_id{};
   HostClock clock;
 };
 
@@ -32,11 +31,12 @@ class Sessions {
 
   /// Answers the hello, or closes the link.
   void open(LinkId link, const HostHello& hello);
-  /// The link's session with its lease renewed. Null if it has none, or if the lease had lapsed, which ends
-  /// it.
-  [[nodiscard]] Session* renew(LinkId link);
-  /// The link's session if its lease holds. The pointer is good until a session opens.
+  /// Extends the lease, and answers.
+  void renew(Session& session, const Renew& request);
+  /// The link's session if its lease holds. One that has lapsed is ended. The pointer is good until a session
+  /// opens.
   [[nodiscard]] Session* find(LinkId link);
+  [[nodiscard]] bool is_running(Instant lease_end) const;
   void end(LinkId link);
   /// Ends the sessions that have lapsed, and forgets the hosts that are retired.
   void prune();

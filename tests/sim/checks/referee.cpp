@@ -6,6 +6,7 @@ Referee::Referee(Pool& pool, bool watch_nodes) : pool_(pool), table_(pool), leas
   if (!watch_nodes) return;
   pool.wire().watch(arrivals_);
   pool.wire().watch(leases_);
+  pool.wire().watch(late_messages_);
   pool.wire().watch(ownership_.emplace(pool, table_, arrivals_));
   pool.wire().watch(copies_.emplace(pool, table_, arrivals_));
   pool.wire().watch(move_order_.emplace(pool, table_, arrivals_));

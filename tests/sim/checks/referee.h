@@ -4,6 +4,7 @@
 #include <set>
 
 #include "checks/copies.h"
+#include "checks/late_messages.h"
 #include "checks/leases.h"
 #include "checks/move_order.h"
 #include "checks/ownership.h"
@@ -60,6 +61,7 @@ class Referee {
   bool table_trusted_ = true;
   Arrivals arrivals_;
   Leases leases_;
+  LateMessages late_messages_{pool_.settings().host_lease, arrivals_};
   std::optional<Ownership> ownership_;
   std::optional<Copies> copies_;
   std::optional<MoveOrder> move_order_;

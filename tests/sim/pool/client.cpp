@@ -9,8 +9,7 @@ Client::Client(Wire& wire, Computer& computer, const Settings& settings, std::ve
       host_(*this, settings,
             {.directories = std::move(directories),
              .name = computer.name,
-             .nonce = wire.world().random().next(),
-             .clock = computer.clock_id}) {
+             .nonce = wire.world().random().next()}) {
   run(host_);
 }
 

@@ -42,7 +42,7 @@ Server& Pool::restart(const Server& dead) { return start(dead.profile, *dead.com
 Server& Pool::start(const NodeProfile& profile, Computer& computer) {
   world().trace("== {} starts", profile.server);
   Server& server = servers_.emplace_back(Server{profile, &computer});
-  ShardConfig config{settings(), profile, addresses_, world().random().next(), computer.clock_id};
+  ShardConfig config{settings(), profile, addresses_, world().random().next()};
   for (uint32_t shard = 0; shard < profile.shards; ++shard) {
     config.profile.shard = shard;
     config.profile.address = {computer.name, static_cast<uint16_t>(kFirstShardPort + shard)};

@@ -40,6 +40,7 @@ class Actor : public Network {
   LinkId dial(const Address& address) override;
   void close(LinkId link) override;
   [[nodiscard]] size_t backlog(LinkId link) const override;
+  ClockId clock_id(Instant /*now*/) override { return computer_.clock_id; }
   void note(std::string_view event) override;
   void log(std::string_view line) override;
   MutableBytes append(LinkId link, size_t size) override;
