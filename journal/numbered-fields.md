@@ -45,6 +45,10 @@ with numbers, which today's structs then read, because those only ever grow at t
 moment when a new release is least trusted. The leader also cannot see the standbys, which only read etcd, so the
 command asks each directory through a handshake.
 
+The level is in the log's head, which a starting directory reads before any change, so one that is too old can name the
+level. To try a real raise, `make upgrade` was run once on a copy of the program that had levels 2 to 3, and the pool
+reached level 3. On a copy with `Ping` renumbered, the same test failed at an old server's drain.
+
 **Opening the old store was itself a trap.** A new directory that is started beside 0.1.0's servers would take over and
 write version 2. The old directories would halt on that, the old servers could never join the new one, and no `get`
 could reach their pages. An option to allow the takeover would make every honest upgrade of a store fail once. So the
