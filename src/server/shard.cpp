@@ -4,22 +4,14 @@
 
 #include "base/overloaded.h"
 #include "server/node.h"
+#include "server/store/frame_limit.h"
 
 namespace pagepool {
-namespace {
-
-/// The directory reserves room for every page, but counts a copy as gone a moment before it is freed here.
-uint64_t frame_limit(const NodeProfile& profile) {
-  constexpr uint64_t kLeastSlack = 4096;
-  return profile.capacity_pages + (profile.overcommit ? 0 : profile.capacity_pages / 64 + kLeastSlack);
-}
-
-}  // namespace
 
 Shard::Shard(Network& network, BlockSource& blocks, ShardConfig config)
     : network_(network),
       config_(std::move(config)),
-      frames_(blocks, frame_limit(config_.profile)),
+      frames_(blocks, frame_limit(config_.profile.capacity_pages, config_.profile.overcommit)),
       directory_(network, config_.settings, config_.directories) {}
 
 Shard::~Shard() = default;
