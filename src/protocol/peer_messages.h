@@ -12,6 +12,8 @@ struct PeerHello {
   static constexpr MessageType kType{30};
   NodeId from{};
   NodeId to{};
+  LifeId life{};         ///< The life that handed out both ids.
+  uint64_t process = 0;  ///< From the Member that `to` names.
 };
 
 /// The outcome of a host's latest write to a page, which a resend gets again.

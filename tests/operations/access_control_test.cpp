@@ -68,27 +68,52 @@ TEST(AHostsKey, CanNeitherDrainNorJoinAsAServer) {
   EXPECT_EQ(server_in(pool, "pretender"), nullptr);
 }
 
-/// Sends `messages` on a link that has proved `role`, and tells whether any answer came before it closed.
+/// Sends `messages` on a link that has proved `role`, and gives `hear` each answer until it returns true or
+/// the link closes.
 template <typename... Messages>
-bool is_answered(const LocalPool& pool, Role role, const Address& address, const Messages&... messages) {
+void converse(const LocalPool& pool, Role role, const Address& address,
+              const std::function<bool(const Frame&)>& hear, const Messages&... messages) {
   struct Listener final : Machine {
     void on_accept(LinkId /*link*/, Role /*role*/, Instant /*now*/) override {}
-    void on_frame(LinkId /*link*/, const Frame& /*frame*/, Instant /*now*/) override { end(true); }
-    void on_close(LinkId /*link*/, CloseReason /*reason*/, Instant /*now*/) override { end(false); }
-    Instant on_turn(Instant /*now*/) override { return kNever; }
-    void end(bool with_answer) {
-      answered = answered || with_answer;
-      loop.stop();
+    void on_frame(LinkId /*link*/, const Frame& frame, Instant /*now*/) override {
+      if (hear(frame)) loop.stop();
     }
+    void on_close(LinkId /*link*/, CloseReason /*reason*/, Instant /*now*/) override { loop.stop(); }
+    Instant on_turn(Instant /*now*/) override { return kNever; }
     Loop loop;
-    bool answered = false;
+    std::function<bool(const Frame&)> hear;
   } listener;
+  listener.hear = hear;
   Endpoint endpoint(listener.loop, load_config(pool.config()), role);
   endpoint.attach(listener);
   const LinkId link = endpoint.dial(address);
   (endpoint.send(link, messages), ...);
   listener.loop.run();
-  return listener.answered;
+}
+
+template <typename... Messages>
+bool is_answered(const LocalPool& pool, Role role, const Address& address, const Messages&... messages) {
+  bool answered = false;
+  converse(
+      pool, role, address, [&](const Frame& /*frame*/) { return answered = true; }, messages...);
+  return answered;
+}
+
+/// What one node would say to the one at `server`. Any host is told enough to say it too.
+PeerHello hello_for(const LocalPool& pool, const Address& directory, const Address& server) {
+  PeerHello hello;
+  const auto on_members = [&](const Members& all) {
+    for (const Member& member : all.members) {
+      (member.address == server ? hello.to : hello.from) = member.id;
+      if (member.address == server) hello.process = member.process;
+    }
+  };
+  const auto hear = [&](const Frame& frame) {
+    return !dispatch<Enrolled>(frame, [&](const Enrolled& enrolled) { hello.life = enrolled.at.life; }) &&
+           dispatch<Members>(frame, on_members);
+  };
+  converse(pool, Role::kHost, directory, hear, Enrol{"curious", 1});
+  return hello;
 }
 
 TEST(AHostsLink, CarriesNoMessageOfAnOperatorAServerOrAReplica) {
@@ -99,12 +124,9 @@ TEST(AHostsLink, CarriesNoMessageOfAnOperatorAServerOrAReplica) {
   EXPECT_FALSE(is_answered(pool, Role::kHost, directory, call));
 
   const Address server = parse_address(server_in(pool, "s0").at("address").get<std::string>());
-  const auto answers_as_a_partner = [&](Role role) {
-    return is_answered(pool, role, server, PeerHello{NodeId{1}, NodeId{2}}, Ping{1}) ||
-           is_answered(pool, role, server, PeerHello{NodeId{2}, NodeId{1}}, Ping{1});
-  };
-  EXPECT_FALSE(answers_as_a_partner(Role::kHost));
-  EXPECT_TRUE(answers_as_a_partner(Role::kServer));
+  const PeerHello hello = hello_for(pool, directory, server);
+  EXPECT_FALSE(is_answered(pool, Role::kHost, server, hello, Ping{1}));
+  EXPECT_TRUE(is_answered(pool, Role::kServer, server, hello, Ping{1}));
 
   const Join join{.profile = {.server = "third", .zone = "z", .address = server, .capacity_pages = 1024},
                   .process = 1};

@@ -20,6 +20,22 @@ TEST_F(Strangers, AHostIdThatWasNeverIssuedIsRefused) {
   EXPECT_FALSE(network_.is_open(connect_host(raw(kNewestHost) + 1)));
 }
 
+TEST_F(Strangers, TheRightIdsFromAnotherHistoryAreRefused) {
+  const auto is_refused = [&](Role role, const auto& hello) {
+    const LinkId link = connect(role);
+    tell(link, hello);
+    return !network_.is_open(link);
+  };
+  EXPECT_TRUE(is_refused(Role::kHost,
+                         HostHello{.host = HostId{1}, .node = kSelf, .generation = 1, .life = LifeId{9}}));
+  EXPECT_TRUE(
+      is_refused(Role::kHost, HostHello{.host = HostId{1}, .node = kSelf, .generation = 1, .process = 9}));
+  EXPECT_FALSE(is_refused(Role::kHost, HostHello{HostId{1}, kSelf, 1}));
+  EXPECT_TRUE(is_refused(Role::kServer, PeerHello{kSecond, kSelf, LifeId{9}}));
+  EXPECT_TRUE(is_refused(Role::kServer, PeerHello{kSecond, kSelf, LifeId{}, 9}));
+  EXPECT_FALSE(is_refused(Role::kServer, PeerHello{kSecond, kSelf}));
+}
+
 TEST_F(Strangers, ADisownedShardSaysWhyAndGoesOnServingItsOwnHosts) {
   tell(directory(), Disowned{"the pool was made again"});
   EXPECT_THAT(network_.lines().back(), testing::HasSubstr("made again"));

@@ -26,6 +26,7 @@ const Callers::Caller* Callers::hear(LinkId link) {
 }
 
 void Callers::on_hello(LinkId link, const PeerHello& hello) {
+  if (!shares_history(context_, hello.life, hello.process)) return close(link);
   if (hello.to != context_.self || context_.table.is_evicted(hello.from)) {
     context_.network.note("stale_peer_refused");
     return close(link);

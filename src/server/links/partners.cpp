@@ -39,8 +39,9 @@ Partners::Partner* Partners::reach(NodeId node) {
 }
 
 LinkId Partners::dial(NodeId node) {
-  const LinkId link = context_.network.dial(context_.table.members.at(node).address);
-  context_.network.send(link, PeerHello{context_.self, node});
+  const Member& member = context_.table.members.at(node);
+  const LinkId link = context_.network.dial(member.address);
+  context_.network.send(link, PeerHello{context_.self, node, context_.table.life, member.process});
   links_[link] = node;
   return link;
 }
