@@ -26,6 +26,10 @@ A node cannot make that test. A position that it does not know may be from anoth
 has yet to hear from, and refusing the second would stop accesses during a directory outage. Instead a hello names
 the random number that the node's process drew at its start. Ids repeat after a restore, and that number does not.
 
+Links between servers need the check as much as hosts' links do. With it only on the latter, 30 of about 1,475
+simulated re-made pools never served some new host. In the trace that was read, an old server told a new one which
+writes "host 1" had given up, and the new pool's host 1 then had all its writes refused.
+
 **Kept handles.** A `Request` carries only its region's id, so no check on a link can see that a new client was given
 an old `Region`.
 

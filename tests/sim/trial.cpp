@@ -5,6 +5,7 @@
 #include "faults/cascade.h"
 #include "load/roll_calls.h"
 #include "plan.h"
+#include "remade/trial.h"
 
 namespace pagepool::sim {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 /// How long a pool without faults gets for any one thing.
 constexpr Duration kPatience = 60s;
 constexpr Duration kTendingInterval = 250ms;
+/// One seed in this many goes on to a second pool, which is made again.
+constexpr uint64_t kRemakingInterval = 4;
 
 class Trial {
  public:
@@ -192,7 +195,14 @@ class Trial {
 TrialResult run_trial(uint64_t seed, bool tracing) {
   World world(seed, tracing);
   Trial(world).run();
-  return {world.digest(), world.tally()};
+  TrialResult result{world.digest(), world.tally()};
+  if (seed % kRemakingInterval != 0) return result;
+
+  World remade(~seed, tracing);
+  run_remade_trial(remade);
+  result.digest ^= remade.digest();
+  for (const auto& [event, times] : remade.tally()) result.tally[event] += times;
+  return result;
 }
 
 }  // namespace pagepool::sim
