@@ -35,3 +35,20 @@ settings. A host program and a server in one paused VM is a single fault, so an 
 Each process names its clock: steady on bare metal, and otherwise an id of its kernel and namespaces. The lease counts
 if the primary's or the reader's clock is steady, or is the grantor's own. So pools of separate VMs confirm every read.
 The benchmarks run on one machine, where all share a clock, and therefore show the figures for bare metal.
+
+## A clock that changes
+
+Each process named its clock once, at its start. But CRIU puts a restored process in a new time namespace whose clock
+goes on from the checkpoint (`criu/timens.c`), so a primary and a reader that had started on bare metal could both miss
+a failover. `primary_and_reader_restored` gave a stale read. It imitates the restore; CRIU itself was not run.
+
+| Option | Verdict |
+|---|---|
+| Always confirm | The cost above, for everyone |
+| Add the wall clock's jumps to ours | Setting the wall clock would end grants early at the grantor, which is unsafe |
+| Read `/proc/self/ns/time` for every access | Exact, but 2.4 µs each time, measured in a loop |
+| Read it only when the wall clock has moved against ours | Chosen: 43 ns for the comparison, once for each new `now` |
+
+A time namespace shifts only the monotonic and boot clocks (`time_namespaces(7)`), so a restore always parts the two.
+A suspended machine needs nothing: the kernel adds the sleep to `CLOCK_BOOTTIME` (`timekeeping_resume`), though only as
+exactly as the hardware clock that ran meanwhile. A migrated virtual machine was never trusted.

@@ -89,7 +89,8 @@ class Client {
   /// Fetches the region's layout, which this client needs before any access. Throws `no_region` or
   /// `unavailable`.
   Region open_region(std::string_view name);
-  /// Discards the region for every host. Throws `no_region` or `unavailable`.
+  /// Discards the region for every host, and returns once no server can serve it. Throws `no_region`, or
+  /// `unavailable`, as it does while servers that could still serve the region are out of touch.
   void drop_region(std::string_view name);
   /// All regions that can be opened, in name order. Throws `unavailable`.
   std::vector<Region> list_regions();
