@@ -41,6 +41,15 @@ TEST_F(DirectoryCalls, ADropForgetsTheLayout) {
   EXPECT_EQ(host.mappings().check(region.id, 0), Status::no_region);
 }
 
+TEST_F(DirectoryCalls, TheLateEndOfARestoreLeavesANewRegionOfThatNameOpen) {
+  join();
+  host.call({.verb = RegionVerb::kFinishRestore, .name = region.name, .key = page_key(region.id - 1, 0)},
+            now);
+  turn();
+  reply({.status = Status::no_region});
+  EXPECT_EQ(host.mappings().check(region.id, 0), Status::ok);
+}
+
 TEST_F(DirectoryCalls, AnOpenWithoutARegionClosesTheLinkAndEndsAtItsDeadline) {
   join();
   host.call(RegionVerb::kOpen, "other", 0, now);
