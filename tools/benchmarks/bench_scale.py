@@ -1,10 +1,12 @@
-"""Runs 64 servers and 400 hosts on a 40 TB region, and then 2,000 hosts on four servers."""
+"""Runs 64 servers and 400 hosts on a 40 TB region, 2,000 hosts on four servers, and thousands of regions."""
 
 import argparse
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 
 from harness import load, machine, outage, processes, program
 from harness.machine import PAGE_BYTES, Cores
@@ -19,8 +21,10 @@ WRITTEN_PAGES = 200_000
 RATE = machine.scaled(100_000)
 # A process may have only so many descriptors, and each host has a link to each shard.
 GENERATORS = 4
+REGION_PAGES = 1024
 
-HEADLINES = ("create_s", "open_all_s", "host_mapping_mb", "directory_rss_mb", "kill_gap_ms", "idle_host_kb")
+HEADLINES = ("create_s", "open_all_s", "host_mapping_mb", "directory_rss_mb", "kill_gap_ms", "idle_host_kb",
+             "regions_repair_s", "most_regions_repair_s")
 
 
 def connected(stack: ExitStack, pool: Pool, hosts: int, options: load.Options) -> list[load.Load]:
@@ -74,11 +78,15 @@ def change_servers(pool: Pool) -> tuple[Figures, float]:
     return figures, fault
 
 
-def many_servers(pages: int, settings: list[str]) -> Figures:
+def shared_cores() -> Cores:
+    """For more shards than there are cores."""
     usual = machine.plan_cores()
-    cores = Cores([sorted({core for server in usual.servers for core in server})], usual.control, usual.hosts)
+    return Cores([sorted({core for server in usual.servers for core in server})], usual.control, usual.hosts)
+
+
+def many_servers(pages: int, settings: list[str]) -> Figures:
     with empty_pool(
-        cores, SERVERS, ["--shards", 1, "--memory", "2GiB", "--overcommit"], settings
+        shared_cores(), SERVERS, ["--shards", 1, "--memory", "2GiB", "--overcommit"], settings
     ) as pool, ExitStack() as stack:
         figures = {
             "servers": SERVERS,
@@ -140,7 +148,43 @@ def many_hosts(pages: int, settings: list[str]) -> Figures:
     }
 
 
-PARTS = {"servers": many_servers, "hosts": many_hosts}
+def many_regions(prefix: str, regions: int, shards: int, pages: int, settings: list[str]) -> Figures:
+    """Kills one of eight servers. The region that is written and under load is the last to be made."""
+    options = ["--shards", shards, "--memory", "8GiB", "--overcommit"]
+    with empty_pool(shared_cores(), 8, options, settings) as pool, ThreadPoolExecutor(8) as callers:
+
+        def create(name: str, size: int = REGION_PAGES) -> None:
+            pool.call("region", "create", name, "--size", size * PAGE_BYTES)
+
+        create_s = timed(lambda: list(callers.map(create, (f"r{number}" for number in range(regions - 1)))))
+        create(REGION, pages)
+        load.fill(pool)
+        before = pool.status()
+        with load.under_load(pool, {"hosts": 4, "threads": 2, "rate": RATE / 10}) as running:
+            fault = pool.signal("s1", signal.SIGKILL)
+            repair_s = pool.await_repair() - fault
+            time.sleep(1)
+            result = running.stop()
+        after = pool.status()
+    figures = {
+        "count": before["regions"],
+        "shards": 8 * shards,
+        "table_runs": before["table_runs"],
+        "create_s": create_s,
+        "repair_s": repair_s,
+        "gap_ms": outage.longest_wait_ms(result, fault),
+        "evictions": after["evictions"],
+        "leader_changed": after["leader"] != before["leader"],
+    }
+    return {f"{prefix}_{key}": value for key, value in figures.items()}
+
+
+PARTS: dict[str, Callable[[int, list[str]], Figures]] = {
+    "servers": many_servers,
+    "hosts": many_hosts,
+    "regions": partial(many_regions, "regions", 5000, 8),
+    "most_regions": partial(many_regions, "most_regions", 16_384, 64),
+}
 
 
 def measure(arguments: argparse.Namespace) -> Figures:
