@@ -66,11 +66,14 @@ Instant Leader::on_turn(Instant now) {
   if (doubt_) return kNever;
   Instant due = planner_.detector.run();
   hosts_.run();
+  term_.views.send_complete();
+  if (term_.views.is_behind()) due = now;
 
   // What is decided now rides on the commit that is about to start.
   LedgerWriter& log = ledger_.writer();
   if (!log.transaction()) {
     planner_.run();
+    if (planner_.repairer.is_behind()) due = now;
     if (!log.is_backed_up() && regions_.make_changes()) due = now;
     term_.views.flush();
     if (planner_.has_stopped()) log.resign();

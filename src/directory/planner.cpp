@@ -3,13 +3,14 @@
 namespace pagepool::directory {
 
 void Planner::run() {
-  repairer.run();
-  if (!term_.watch.has_gathered()) return;
+  repairer.run(mover.endings());
+  if (!repairer.has_followed_evictions()) return;
   folder_.run();
   loads.run();
   if (!stopping_) {
+    room_maker.run();
     drainer.run();
-    balancer.run(drainer.is_busy());
+    balancer.run(room_maker.is_busy() || drainer.is_busy());
   }
   share_out_rates();
 }
@@ -31,9 +32,11 @@ void Planner::share_out_rates() {
   const Table& table = term_.table;
   // A move belongs to the drain of the server that it leaves, or else to the rebalancer, which has no id.
   absl::btree_map<ServerId, absl::btree_set<NodeId>> senders;
+  absl::btree_set<NodeId> making_room;
   table.moves().for_each(kEverything, [&](Range /*range*/, const Move& move) {
     const ServerEntry& from = *table.node(move.from).server;
     senders[from.is_draining() ? from.record.id : ServerId{}].insert(move.sender);
+    if (table.node(move.to).server->usage.unpaired > 0) making_room.insert(move.sender);
   });
   absl::btree_map<NodeId, CopyOrders> orders;
   for (const auto& [job, nodes] : senders) {
@@ -48,6 +51,8 @@ void Planner::share_out_rates() {
         own.pages_per_second = share;
     }
   }
+  // A repair waits for these, so they give way to nothing that an operator has asked for.
+  for (const NodeId node : making_room) orders[node] = {.drains = true};
   term_.views.set_orders(std::move(orders));
 }
 

@@ -3,6 +3,7 @@
 #include "directory/balancing/balancer.h"
 #include "directory/planning/detector.h"
 #include "directory/planning/drainer.h"
+#include "directory/planning/room_maker.h"
 
 namespace pagepool::directory {
 
@@ -29,6 +30,7 @@ class Planner {
   Chooser chooser{term_};
   Repairer repairer{term_, chooser};
   Mover mover{term_, repairer};
+  RoomMaker room_maker{term_, chooser, mover};
   Detector detector{term_, mover};
   Drainer drainer{term_, chooser, mover};
   Loads loads{term_};

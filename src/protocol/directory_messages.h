@@ -131,6 +131,7 @@ struct Filled {
   Range range;
   Epoch epoch{};
   bool failed = false;
+  bool sender_is_full = false;  ///< With `failed`: it is the primary that has no room for a merge's pages.
 };
 
 // Hosts

@@ -19,16 +19,18 @@ enum class Condition : uint8_t {
 };
 
 /// Who may hold acknowledged writes, from the eviction that left one whole copy until there are two again.
-/// A run can be rebuilt from `keeper` alone, or from `elder` together with every witness.
+/// A run can be rebuilt from `keeper` alone, or from `elder` together with every witness. So a witness keeps
+/// what it has for as long as it is listed here, even once another has taken its place.
 struct Lineage {
   NodeId elder{};                 ///< The evicted half of the last whole pair.
   NodeId keeper{};                ///< The other half, which went on as primary.
   std::vector<NodeId> witnesses;  ///< Each unfinished backup that the keeper has had since.
   bool solo = false;              ///< The keeper had no backup for a time, and so read without a lease.
 
-  [[nodiscard]] bool names(NodeId node) const {
-    return node == elder || node == keeper || std::ranges::find(witnesses, node) != witnesses.end();
+  [[nodiscard]] bool is_witness(NodeId node) const {
+    return std::ranges::find(witnesses, node) != witnesses.end();
   }
+  [[nodiscard]] bool names(NodeId node) const { return node == elder || node == keeper || is_witness(node); }
   bool operator==(const Lineage&) const = default;
 };
 
@@ -47,7 +49,7 @@ struct Placement {
   Epoch since{};
   uint32_t slice = 0;  ///< With `target`, the most pages to freeze at a time.
   Lineage lineage;
-  std::vector<NodeId> sources;  ///< When merging, the evicted nodes to pull from. Empty while they are away.
+  std::vector<NodeId> sources;  ///< When merging, the nodes to pull from. Empty while one is away.
 
   [[nodiscard]] bool exists() const { return epoch != Epoch{}; }
   [[nodiscard]] bool replicates_to(NodeId node) const { return node == backup || node == incoming; }

@@ -9,7 +9,7 @@ namespace pagepool {
 
 /// The part of the directory's table that one node has heard of.
 struct LocalTable {
-  RangeMap<Placement> runs;  ///< Only those with a copy on this node.
+  RangeMap<Placement> runs;  ///< Only those with a copy on this node, or that list it as a witness.
   absl::btree_map<NodeId, Member> members;
   LifeId life{};
   NodeId newest{};
@@ -44,9 +44,11 @@ struct LocalTable {
     return it != members.end() ? it->second.evicted : node <= newest;
   }
 
-  [[nodiscard]] NodeId heir_of(NodeId node) const {
+  /// The member that has `node`'s copies, if there is one.
+  [[nodiscard]] NodeId holder_of(NodeId node) const {
     const auto it = members.find(node);
-    return it != members.end() ? it->second.heir : kNoNode;
+    if (it == members.end()) return kNoNode;
+    return it->second.evicted ? it->second.heir : node;
   }
 };
 

@@ -58,7 +58,7 @@ class Node {
   Replicator replicator_{context_, partners_};
   Backup backup_{context_, callers_};
   Mender mender_{context_, partners_};
-  Transfers transfers_{context_, partners_, replicator_, mender_};
+  Transfers transfers_{context_, callers_, partners_, replicator_, mender_};
   Creditor creditor_{context_, callers_};
   Takeover takeover_{context_, callers_, backup_, transfers_};
   Repairer repairer_{context_, directory_, partners_, transfers_, takeover_};

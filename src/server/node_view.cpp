@@ -5,9 +5,19 @@
 namespace pagepool {
 namespace {
 
+/// It was full and another node has taken its place, but it has the second copy of some writes.
+bool is_relieved(const Placement& placement, NodeId node) {
+  return placement.lineage.is_witness(node) && !placement.has_copy_on(node);
+}
+
+bool stays_witness(const Placement& before, const Placement& after, NodeId node) {
+  return before.lineage.is_witness(node) && after.lineage.is_witness(node) &&
+         before.lineage.elder == after.lineage.elder;
+}
+
 /// The epoch that assigned `node` a copy that is not yet whole, or zero if it has no such copy.
 Epoch unfinished_since(const Placement& placement, NodeId node) {
-  if (placement.incoming == node) return placement.epoch;
+  if (placement.incoming == node || is_relieved(placement, node)) return placement.epoch;
   const bool merges = placement.primary == node && placement.condition == Condition::kMerging;
   return merges || placement.target == node ? placement.since : Epoch{};
 }
@@ -74,7 +84,7 @@ void Node::learn_run(Range range, const Placement& placement) {
   auto before = runs.slice(range);
   for (const Range gap : runs.gaps(range)) before.push_back({gap, {}});
 
-  if (placement.has_copy_on(context_.self)) {
+  if (placement.has_copy_on(context_.self) || is_relieved(placement, context_.self)) {
     runs.assign(range, placement);
   } else {
     runs.erase(range);
@@ -98,7 +108,7 @@ void Node::change_copy(Range range, const Placement& before, const Placement& af
   const Epoch assigned = unfinished_since(after, self);
   const bool starts_afresh = assigned != Epoch{} && assigned != unfinished_since(before, self);
   const bool is_surplus = before.exists() && !after.has_copy_on(self) && !mover_.is_leaving(range);
-  if (starts_afresh || is_surplus) context_.discard(range);
+  if ((starts_afresh || is_surplus) && !stays_witness(before, after, self)) context_.discard(range);
   if (after.primary == self && before.primary != self) takeover_.begin(range, before.replicates_to(self));
 }
 
@@ -116,10 +126,11 @@ void Node::survey_table() {
   named_.clear();
   primary_extents_.clear();
   context_.table.runs.for_each(kEverything, [&](Range /*range*/, const Placement& placement) {
+    if (is_relieved(placement, context_.self)) return;
     named_.insert({placement.primary, placement.backup, placement.incoming, placement.target});
     if (placement.primary != context_.self) return;
     primary_extents_.insert(placement.extent);
-    for (const NodeId source : placement.sources) named_.insert(context_.table.heir_of(source));
+    for (const NodeId source : placement.sources) named_.insert(context_.table.holder_of(source));
   });
   named_.erase(kNoNode);
   named_.erase(context_.self);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "directory/planning/drainer.h"
 #include "tests/directory/stage.h"
 
 namespace pagepool {
@@ -172,16 +173,31 @@ TEST_F(Failures, EmptyServersThatDieAreEvictedInTheEnd) {
   EXPECT_GT(run_until([&] { return is_down("s0"); }), 2s);
 }
 
-TEST_F(Failures, AFullBackupIsReplacedOnceItsWritesAreOfNoUse) {
-  start_with_region(4);
-  for (FakeShard& one : shards) one.full = one.join.profile.server == "s3";
-  const uint64_t copies = server("s3").usage.copies;
+TEST_F(Failures, AFullBackupIsRelievedAndCountsAsNeededUntilTheRepairEnds) {
+  start_with_region(3);
+  for (FakeShard& one : shards) one.full = true;
+  const uint64_t lost = server("s0").usage.copies;
   kill("s0");
-  run_for(100ms);
-  EXPECT_GT(status()["pages_short_of_copies"], 0);
-  admin({{"command", "declare_dead"}, {"server", "s0"}});
+  run_for(10s);
+  EXPECT_EQ(status()["pages_short_of_copies"], lost);
+  for (const auto& [range, run] : all_runs()) EXPECT_FALSE(has_vacancy(run));
+
+  add_server("spare", {.shards = 2});
+  run_until([&] { return table().server_named("spare") != nullptr && server("spare").usage.copies > 0; });
+  copying = false;
+  const auto runs = all_runs();
+  const auto relieved = std::ranges::find_if(runs, [&](const auto& run) {
+    return run.value.incoming != kNoNode && name_of(run.value.incoming) == "spare";
+  });
+  ASSERT_NE(relieved, runs.end());
+  const NodeEntry& first = table().node(relieved->value.lineage.witnesses.front());
+  EXPECT_NE(first.server->name(), "spare");
+  EXPECT_GT(directory::copies_left_on(*first.server), first.server->usage.copies);
+
+  copying = true;
   run_until_whole();
-  EXPECT_EQ(server("s3").usage.copies, copies);
+  EXPECT_EQ(server("spare").usage.copies, lost);
+  expect_views_agree();
 }
 
 TEST_F(Failures, ANameInUseIsRefusedAtAnotherAddress) {

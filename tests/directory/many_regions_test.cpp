@@ -39,5 +39,37 @@ TEST_F(ManyRegions, ALargeRegionAfterManySmallOnesAndASmallOneAfterALargeOneAreB
   EXPECT_EQ(extent_pages_of(create("large", 1U << 20U)), 8192);
 }
 
+TEST_F(ManyRegions, NoTurnOfTheLeaderRepairsMoreThanACommitHolds) {
+  start(4, {.overcommit = true});
+  create("r", 1ULL << 32U);
+  copying = false;
+  kill("s0");
+  uint64_t most = 0;
+  size_t turns = 0;
+  for (; server("s0").usage.copies > 0; ++turns) {
+    const uint64_t before = table().totals().index;
+    step();
+    most = std::max(most, table().totals().index - before);
+  }
+  EXPECT_LT(most, 2100);
+  EXPECT_LE(turns, 8);  // Of 8,192 runs. Each part follows the last at once.
+}
+
+TEST_F(ManyRegions, ANewLeaderSendsTheTableToItsShardsAFewAtATime) {
+  start(8, {.overcommit = true});
+  create("r", 1ULL << 33U);  // Each shard has 8,192 runs.
+  run_for(1s);
+  kill_leader();
+  size_t welcomed = 0;
+  while (welcomed < shards.size()) {
+    step();
+    const auto now_welcomed = static_cast<size_t>(std::ranges::count_if(
+        shards, [&](const FakeShard& one) { return one.process == &leader() && one.next_report != kNever; }));
+    ASSERT_LE(now_welcomed - std::exchange(welcomed, now_welcomed), 4);
+  }
+  expect_views_agree();
+  EXPECT_EQ(evictions(), 0);
+}
+
 }  // namespace
 }  // namespace pagepool

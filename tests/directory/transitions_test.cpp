@@ -69,7 +69,6 @@ TEST_F(Transitions, TheBackupIsPromotedAndEveryNewBackupIsRemembered) {
   EXPECT_EQ(run.tenure, run.epoch);
   befall(kThird, Fate::kAway);
   EXPECT_EQ(run.lineage, (Lineage{kPrimary, kBackup, {kThird, kFourth}}));
-  // A new epoch would make the witness discard the writes that it has confirmed.
   EXPECT_FALSE(befall(kPrimary, Fate::kDead));
   run = filled(run, next());
   EXPECT_TRUE(is_idle(run));
@@ -111,12 +110,34 @@ TEST_F(Transitions, EitherOfAPairEvictedTogetherIsEnough) {
   EXPECT_EQ(run.sources, std::vector{kPrimary});
 }
 
-TEST_F(Transitions, AFullWitnessStaysWhileTheElderMayReturn) {
+TEST_F(Transitions, AFullWitnessGivesWayButStaysInTheLineageWhileTheElderMayReturn) {
   befall(kPrimary, Fate::kAway);
+  has_recruits = false;
   EXPECT_FALSE(fill_failed(run, fate_of, recruit, next()));
+  has_recruits = true;
+  run = fill_failed(run, fate_of, recruit, next()).value_or(run);
+  EXPECT_EQ(run.incoming, kFourth);
+  EXPECT_EQ(run.lineage, (Lineage{kPrimary, kBackup, {kThird, kFourth}}));
   befall(kPrimary, Fate::kDead);
   EXPECT_EQ(fill_failed(run, fate_of, recruit, next()).value_or(run).lineage,
-            (Lineage{kPrimary, kBackup, {kFourth}}));
+            (Lineage{kPrimary, kBackup, {NodeId{5}}}));
+}
+
+TEST_F(Transitions, AMergePullsFromWitnessesThatAreMembers) {
+  befall(kPrimary, Fate::kInherited);
+  run = fill_failed(run, fate_of, recruit, next()).value_or(run);
+  befall(kBackup, Fate::kAway);
+  EXPECT_EQ(run.sources, (std::vector{kPrimary, kThird}));
+
+  run = merge_failed(run, fate_of, recruit, next()).value_or(run);
+  EXPECT_EQ(run.primary, NodeId{6});
+  EXPECT_EQ(run.since, run.epoch);
+  EXPECT_EQ(run.sources, (std::vector{kPrimary, kThird, kFourth}));
+
+  befall(kBackup, Fate::kInherited);
+  EXPECT_EQ(run.sources, std::vector{kBackup});
+  recruits = raw(kThird) - 1;
+  EXPECT_EQ(fill_failed(run, fate_of, recruit, next()).value_or(run).sources, (std::vector{kBackup, kThird}));
 }
 
 TEST_F(Transitions, AFoldKeepsTheLaterTenure) {

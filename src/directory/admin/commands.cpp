@@ -93,7 +93,7 @@ Json Admin::declare_dead(const Fields& fields) {
     term_.record(record);
   }
   for (const NodeEntry* node : doomed) term_.declare_dead(*node);
-  planner_.repairer.run();
+  planner_.repairer.run(planner_.mover.endings());
   return reply;
 }
 

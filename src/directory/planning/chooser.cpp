@@ -42,8 +42,12 @@ bool may_pair(const ServerEntry& one, const ServerEntry& other) {
          (fewer < kFewPartners && more < kMostPartnersOfNewcomer) || one.partners.contains(other.record.id);
 }
 
+uint64_t unreserved_pages(const NodeEntry& node) {
+  return left_of(node.record.capacity_pages, node.usage.copies);
+}
+
 uint64_t free_pages(const NodeEntry& node) {
-  uint64_t used = node.usage.copies;
+  uint64_t used = node.usage.copies + node.remnant;
   for (const NodeEntry* former : node.server->evicted) {
     if (former->record.member.heir == node.id()) used += former->remnant;
   }
@@ -123,15 +127,14 @@ std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need)
 
 bool Chooser::accepts(const NodeEntry& node, uint64_t pages) const {
   return !node.evicted() && !node.server->is_draining() && term_.watch.is_ready(node.id()) &&
-         has_room(node, pages, true);
+         has_room(node, {.pages = pages}, true);
 }
 
-const NodeEntry* Chooser::choose_shard(const ServerEntry& server, const Need& need,
-                                       bool count_remnants) const {
+const NodeEntry* Chooser::choose_shard(const ServerEntry& server, const Need& need, bool at_once) const {
   const NodeEntry* emptiest = nullptr;
   const NodeEntry* counterpart = nullptr;
   for (const NodeEntry* node : server.members) {
-    if (!has_room(*node, need.pages, count_remnants)) continue;
+    if (!has_room(*node, need, at_once)) continue;
     if (emptiest == nullptr || fullness_with(*node, need.pages) < fullness_with(*emptiest, need.pages))
       emptiest = node;
     if (need.beside != nullptr && node->record.shard == need.beside->record.shard % server.members.size()) {
@@ -145,11 +148,12 @@ const NodeEntry* Chooser::choose_shard(const ServerEntry& server, const Need& ne
   return is_close ? counterpart : emptiest;
 }
 
-bool Chooser::has_room(const NodeEntry& node, uint64_t pages, bool count_remnants) const {
-  if (term_.now() < term_.watch.contact(node.id()).avoided_until) return false;
-  if (node.server->record.profile.overcommit) return true;
-  return pages <=
-         (count_remnants ? free_pages(node) : left_of(node.record.capacity_pages, node.usage.copies));
+bool Chooser::has_room(const NodeEntry& node, const Need& need, bool at_once) const {
+  const Contact& contact = term_.watch.contact(node.id());
+  if (term_.now() < contact.avoided_until) return false;
+  if (node.server->record.profile.overcommit)
+    return !at_once || !need.repairs || contact.pages_held < node.record.capacity_pages;
+  return need.pages <= (at_once ? free_pages(node) : unreserved_pages(node));
 }
 
 }  // namespace pagepool::directory

@@ -11,13 +11,14 @@ struct Need {
   const NodeEntry* replacing = nullptr;    ///< The replica that is moving.
   const ServerEntry* preferred = nullptr;  ///< Wins unless it is unsafe or full.
   bool urgent = false;                     ///< A poor place is better than none.
-  bool keep_zones_apart = false;           ///< No place is better than one in the zone of `beside`.
+  bool repairs = false;           ///< An overcommitted node has room for it only while it has memory left.
+  bool keep_zones_apart = false;  ///< No place is better than one in the zone of `beside`.
 };
 
 /// What is wrong with a place for a copy, the worst first. The lowest is best.
 struct Drawbacks {
   bool draining = false;
-  bool crowded = false;  ///< It has room only once its remnants are freed.
+  bool crowded = false;  ///< It has room only once it has freed something, such as its remnants.
   bool rift = false;
   bool same_zone = false;
   bool unwanted = false;
@@ -48,8 +49,8 @@ class Chooser {
 
  private:
   [[nodiscard]] const NodeEntry* choose_shard(const ServerEntry& server, const Need& need,
-                                              bool count_remnants) const;
-  [[nodiscard]] bool has_room(const NodeEntry& node, uint64_t pages, bool count_remnants) const;
+                                              bool at_once) const;
+  [[nodiscard]] bool has_room(const NodeEntry& node, const Need& need, bool at_once) const;
 
   const Term& term_;
   Trigger refresh_;
@@ -59,6 +60,8 @@ class Chooser {
 
 /// Whether two servers are partners, or could be without either having too many.
 [[nodiscard]] bool may_pair(const ServerEntry& one, const ServerEntry& other);
+/// The pages that `node` has not reserved for its copies.
+[[nodiscard]] uint64_t unreserved_pages(const NodeEntry& node);
 /// The pages that `node` has not reserved for its copies or its remnants.
 [[nodiscard]] uint64_t free_pages(const NodeEntry& node);
 

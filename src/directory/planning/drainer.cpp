@@ -29,6 +29,7 @@ bool wants_another_move(const NodeEntry& node, bool primary) {
 
 uint64_t copies_left_on(const ServerEntry& server) {
   uint64_t copies = server.usage.copies;
+  for (const NodeEntry* node : server.members) copies += node->remnant;
   for (const NodeEntry* node : server.evicted) copies += node->record.dead ? 0 : node->remnant;
   return copies;
 }

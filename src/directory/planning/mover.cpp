@@ -3,9 +3,8 @@
 namespace pagepool::directory {
 namespace {
 
-// How long a node gets no new copy, in multiples of Settings::silence.
+/// How long a node gets no new copy, in multiples of Settings::silence.
 constexpr int kRestAfterAbandon = 1;
-constexpr int kRestWhenFull = 8;
 
 }  // namespace
 
@@ -115,8 +114,7 @@ void Mover::on_request(NodeId sender, const Filled& filled) {
     ++endings_;
     if (filled.failed) {
       term_.outbox.note("fill_failed");
-      term_.watch.avoid(placement.incoming, term_.settings.silence * kRestWhenFull);
-      repairer_.replace_incoming(range, placement);
+      repairer_.relieve(range, placement, filled.sender_is_full);
     } else {
       term_.put_run(range, transition::filled(placement, term_.table.next_epoch()));
     }

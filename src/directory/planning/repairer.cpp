@@ -3,69 +3,97 @@
 namespace pagepool::directory {
 namespace {
 
-/// Into how many pieces an extent may be cut when no node has room for all of it.
-constexpr uint64_t kMostPieces = 16;
-
-bool has_vacancy(const Placement& run) {
-  return run.condition != Condition::kLost && run.backup == kNoNode && run.incoming == kNoNode;
-}
+/// Some tens of milliseconds in the largest pool, and about what one commit holds.
+constexpr size_t kRunsPerTurn = 2048;
+/// How long a full node gets no new copy, in multiples of Settings::silence.
+constexpr int kRestWhenFull = 8;
 
 }  // namespace
 
-void Repairer::run() {
+void Repairer::run(uint64_t endings) {
   // Too early there would seem to be no backups, and a run that has gone solo is harder to recover.
-  if (!term_.watch.has_gathered()) return;
-  if (node_changes_ != term_.node_changes()) {
-    node_changes_ = term_.node_changes();
-    for (const auto& [id, node] : term_.table.nodes()) {
-      if (node.evicted()) repair_all(RangeSet(node.runs));
-    }
-  }
-  if (retry_.fires(term_.now(), term_.settings.silence, term_.watch.revision())) {
-    repair_all(std::exchange(wanting_, {}));
-  }
+  if (!term_.watch.has_gathered() || term_.views.is_behind()) return;
+  runs_left_ = kRunsPerTurn;
+  follow_evictions();
+  fill_vacancies(endings);
   if (forget_.fires(term_.now(), term_.settings.heartbeat)) forget_unnamed();
 }
 
-void Repairer::replace_incoming(Range range, const Placement& placement) {
-  const auto recruit_for_range = [&](NodeId beside) { return recruit(range.size(), beside); };
-  auto replaced =
-      transition::fill_failed(placement, term_.fates(), recruit_for_range, term_.table.next_epoch());
-  if (!replaced) return;
-  term_.put_run(range, std::move(*replaced));
-  wanting_.assign(range, {});
-}
-
-void Repairer::repair_all(const RangeSet& ranges) {
-  ranges.for_each(kEverything, [&](Range within, std::monostate /*in*/) {
-    for (const auto& [range, placement] : term_.table.runs().slice(within)) repair(range, placement);
-  });
-}
-
-void Repairer::repair(Range range, const Placement& placement) {
-  const auto recruit_for_range = [&](NodeId beside) { return recruit(range.size(), beside); };
-  auto repaired = transition::repair(placement, term_.fates(), recruit_for_range, term_.table.next_epoch());
-  if (const Placement& after = repaired ? *repaired : placement; has_vacancy(after)) {
-    const uint64_t piece = term_.table.extent_of(range.first).size() / kMostPieces + 1;
-    if (range.size() > piece && recruit(piece, after.primary) != kNoNode) {
-      const PageKey middle = range.first + range.size() / 2;
-      repair({range.first, middle}, placement);
-      repair({middle, range.end}, placement);
-      return;
+void Repairer::follow_evictions() {
+  const auto& nodes = term_.table.nodes();
+  // A pass is finished before the next begins, so that members which come and go cannot hold it back.
+  if (evicted_.empty() && std::exchange(node_changes_, term_.node_changes()) != term_.node_changes()) {
+    for (const auto& [id, node] : nodes) {
+      if (node.evicted()) evicted_.push_back(id);
     }
-    wanting_.assign(range, {});
   }
-  if (!repaired) return;
+  while (!evicted_.empty() && runs_left_ > 0) {
+    const auto node = nodes.find(evicted_.back());
+    if (const auto* next = node != nodes.end() ? node->second.runs.first_from(cursor_) : nullptr) {
+      cursor_ = repair_first({std::max(cursor_, next->range.first), next->range.end});
+    } else {
+      evicted_.pop_back();
+      cursor_ = 0;
+    }
+  }
+}
+
+void Repairer::fill_vacancies(uint64_t endings) {
+  if (retrying_.empty() && !wanting_.empty() &&
+      retry_.fires(term_.now(), term_.settings.silence, term_.watch.revision() + endings))
+    retrying_ = std::exchange(wanting_, {});
+  while (!retrying_.empty() && runs_left_ > 0) {
+    const Range range = retrying_.first_from(0)->range;
+    retrying_.erase({range.first, repair_first(range)});
+  }
+}
+
+void Repairer::relieve(Range range, const Placement& placement, bool primary_is_full) {
+  term_.watch.avoid(primary_is_full ? placement.primary : placement.incoming,
+                    term_.settings.silence * kRestWhenFull);
+  // Another node that is full would be no relief.
+  const auto recruit_with_room = [&](NodeId beside) { return recruit(range.size(), beside, false); };
+  const auto change = primary_is_full ? transition::merge_failed : transition::fill_failed;
+  auto relieved = change(placement, term_.fates(), recruit_with_room, term_.table.next_epoch());
+  if (!relieved) return;
+  if (placement.backup == kNoNode) term_.outbox.note(primary_is_full ? "merge_relieved" : "fill_relieved");
+  if (has_vacancy(*relieved)) wanting_.assign(range, {});
+  term_.put_run(range, std::move(*relieved));
+}
+
+PageKey Repairer::repair_first(Range range) {
+  --runs_left_;
+  const auto* run = term_.table.runs().first_from(range.first);
+  if (run == nullptr || !run->range.overlaps(range)) return range.end;
+  range = range.clipped_to(run->range);
+  const Placement& placement = run->value;
+
+  const auto recruit_for_range = [&](NodeId beside) { return recruit(range.size(), beside, true); };
+  std::optional<Placement> repaired;
+  while (true) {
+    repaired = transition::repair(placement, term_.fates(), recruit_for_range, term_.table.next_epoch());
+    const Placement& after = repaired ? *repaired : placement;
+    if (!has_vacancy(after)) break;
+    // The last free pages of a pool may lie in pieces of any size, and all of them may be needed.
+    const NodeEntry* nook = term_.table.member(recruit(1, after.primary, true));
+    if (nook == nullptr || unreserved_pages(*nook) >= range.size()) {
+      wanting_.assign(range, {});
+      break;
+    }
+    range.end = range.first + unreserved_pages(*nook);
+  }
+  if (!repaired) return range.end;
   if (repaired->condition != placement.condition) {
     term_.outbox.note(repaired->condition == Condition::kLost ? "run_lost" : "merge_begun");
   }
   if (repaired->lineage.solo && !placement.lineage.solo) term_.outbox.note("run_went_solo");
   term_.put_run(range, std::move(*repaired));
+  return range.end;
 }
 
-NodeId Repairer::recruit(uint64_t pages, NodeId beside) {
-  const NodeEntry* chosen =
-      chooser_.choose({.pages = pages, .beside = term_.table.member(beside), .urgent = true});
+NodeId Repairer::recruit(uint64_t pages, NodeId beside, bool urgent) {
+  const NodeEntry* chosen = chooser_.choose(
+      {.pages = pages, .beside = term_.table.member(beside), .urgent = urgent, .repairs = true});
   return chosen != nullptr ? chosen->id() : kNoNode;
 }
 

@@ -10,20 +10,34 @@ class Repairer {
  public:
   Repairer(Term& term, Chooser& chooser) : term_(term), chooser_(chooser), wanting_(term.table.damaged()) {}
 
-  void run();
-  /// The run's incoming backup turned out to be full.
-  void replace_incoming(Range range, const Placement& placement);
+  /// Does a bounded part of what there is to do, so that the leader goes on committing and answering.
+  /// `endings` is any count that changes when a node may have been left with more room.
+  void run(uint64_t endings);
+  /// Whether run() has left work for the next turn.
+  [[nodiscard]] bool is_behind() const { return !evicted_.empty() || !retrying_.empty(); }
+  /// Until it has, runs that look sound may have a copy on an evicted node, so nothing else is planned.
+  [[nodiscard]] bool has_followed_evictions() const {
+    return evicted_.empty() && node_changes_ == term_.node_changes();
+  }
+  /// The run's incoming backup, or the primary of its merge, turned out to be full.
+  void relieve(Range range, const Placement& placement, bool primary_is_full);
 
  private:
-  void repair_all(const RangeSet& ranges);
-  void repair(Range range, const Placement& placement);
-  [[nodiscard]] NodeId recruit(uint64_t pages, NodeId beside);
+  void follow_evictions();
+  void fill_vacancies(uint64_t endings);
+  /// Repairs the front of the first run in `range`, and returns the key after it.
+  [[nodiscard]] PageKey repair_first(Range range);
+  [[nodiscard]] NodeId recruit(uint64_t pages, NodeId beside, bool urgent);
   void forget_unnamed();
 
   Term& term_;
   Chooser& chooser_;
-  RangeSet wanting_;  ///< Runs that may have a vacancy.
+  size_t runs_left_ = 0;         ///< In this turn.
+  std::vector<NodeId> evicted_;  ///< The nodes whose runs have yet to be looked at, from the back.
+  PageKey cursor_ = 0;           ///< In the runs of the last of them.
   uint64_t node_changes_ = 0;
+  RangeSet wanting_;   ///< Runs that may have a vacancy.
+  RangeSet retrying_;  ///< Those of them whose turn has come.
   Trigger retry_;
   Trigger forget_;
   absl::btree_map<ServerId, Instant> gone_since_;

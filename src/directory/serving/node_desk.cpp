@@ -144,11 +144,10 @@ void NodeDesk::welcome(LinkId link, NodeId node, bool proven) {
   const LinkId earlier = term_.watch.contact(node).link;
   if (earlier != kNoLink && outbox.peer(earlier)->arrival > outbox.peer(link)->arrival)
     return outbox.close(link);
-  term_.views.flush();
   outbox.close(earlier);
   outbox.peer(link)->node = node;
   term_.watch.on_join(node, link, proven);
-  term_.views.send_complete(node);
+  term_.views.on_join(node);
 }
 
 void NodeDesk::refuse(LinkId link, std::string reason) {

@@ -74,6 +74,7 @@ void Table::index_nodes(Way way, Range range, const Placement& placement) {
     }
     count(way, id, &Usage::copies, range);
     if (id == placement.primary) count(way, id, &Usage::primaries, range);
+    if (has_vacancy(placement)) count(way, id, &Usage::unpaired, range);
     if (repairing) tally(in, node.repairing, range);
   });
 }

@@ -24,13 +24,19 @@ struct Move {
 
 [[nodiscard]] std::optional<Move> move_of(const Placement& placement);
 
+/// The run lacks a copy, and no node is to make it.
+[[nodiscard]] inline bool has_vacancy(const Placement& run) {
+  return run.condition != Condition::kLost && run.backup == kNoNode && run.incoming == kNoNode;
+}
+
 /// Pages, as the runs add up.
 struct Usage {
   uint64_t copies = 0;  ///< Of every kind, unfinished ones too.
   uint64_t primaries = 0;
   uint64_t arriving_primaries = 0;
   uint64_t leaving_primaries = 0;
-  uint64_t leaving = 0;  ///< Of either kind.
+  uint64_t leaving = 0;   ///< Of either kind.
+  uint64_t unpaired = 0;  ///< Primaries with no backup, whole or unfinished.
 
   /// Once the moves in flight have finished.
   [[nodiscard]] uint64_t planned_copies() const { return copies - leaving; }
@@ -113,7 +119,7 @@ class Table {
   void for_each_damaged(Visit&& visit) const {
     damaged_.for_each(kEverything, [&](Range range, std::monostate /*in*/) { runs_.for_each(range, visit); });
   }
-  /// Zero, but for the moment between an eviction and the changes that follow from it.
+  /// Zero, but for the few commits between an eviction and the changes that follow from it.
   [[nodiscard]] uint64_t copies_on_evicted_nodes() const;
   /// The extent that holds `key`, whose region must exist.
   [[nodiscard]] Range extent_of(PageKey key) const;

@@ -30,8 +30,8 @@ void lose_whole_copy(Placement& run, const Fates& fate, Epoch next) {
 }
 
 /// The keeper goes on alone. Whoever confirms its writes from now on is needed to rebuild the run without it.
-void recruit_witness(Placement& run, const Recruit& recruit) {
-  run.incoming = recruit(run.primary);
+void appoint_witness(Placement& run, NodeId witness) {
+  run.incoming = witness;
   if (run.incoming == kNoNode) {
     run.lineage.solo = true;
   } else if (!run.lineage.names(run.incoming)) {
@@ -55,15 +55,19 @@ bool is_lost(const Lineage& lineage, const Fates& fate) {
 
 std::vector<NodeId> sources_of(const Placement& run, const Fates& fate) {
   const Lineage& lineage = run.lineage;
-  if (fate(lineage.keeper) == Fate::kInherited) return {lineage.keeper};
+  if (fate(lineage.keeper) == Fate::kInherited) {
+    // A witness keeps its copy in any role, so the primary must have whatever its new backup has.
+    if (lineage.is_witness(run.incoming)) return {lineage.keeper, run.incoming};
+    return {lineage.keeper};
+  }
   // A keeper that read without a lease may still be doing so, and nobody's grant bounds that.
   if (lineage.solo && fate(lineage.keeper) != Fate::kDead) return {};
   std::vector<NodeId> sources{lineage.elder};
   for (const NodeId witness : lineage.witnesses) {
     if (witness != run.primary) sources.push_back(witness);
   }
-  const bool in_reach =
-      std::ranges::all_of(sources, [&](NodeId node) { return fate(node) == Fate::kInherited; });
+  const bool in_reach = std::ranges::all_of(
+      sources, [&](NodeId node) { return fate(node) == Fate::kInherited || fate(node) == Fate::kMember; });
   return in_reach ? sources : std::vector<NodeId>{};
 }
 
@@ -143,15 +147,28 @@ Placement filled(Placement run, Epoch next) {
 
 std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next) {
   if (run.backup != kNoNode) return cancel(std::move(run), next);
+  const NodeId relief = recruit(run.primary);
   if (run.condition == Condition::kMerging) {
-    run.incoming = recruit(run.primary);
+    run.incoming = relief;
+    run.sources = sources_of(run, fate);
   } else {
-    // A witness that is dropped discards the writes that it confirmed, without which the elder is of no use.
-    if (fate(run.lineage.elder) != Fate::kDead) return std::nullopt;
-    run.lineage.witnesses.clear();
-    recruit_witness(run, recruit);
+    // Without the elder nothing can be rebuilt from the witnesses, so they may free what they hold.
+    const bool witnesses_matter = fate(run.lineage.elder) != Fate::kDead;
+    if (witnesses_matter && relief == kNoNode) return std::nullopt;
+    if (!witnesses_matter) run.lineage.witnesses.clear();
+    appoint_witness(run, relief);
   }
   run.epoch = next;
+  return run;
+}
+
+std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next) {
+  if (run.condition != Condition::kMerging) return std::nullopt;
+  run.primary = recruit(kNoNode);
+  if (run.primary == kNoNode) return std::nullopt;
+  run.incoming = kNoNode;
+  run.epoch = run.since = run.tenure = next;
+  staff_merge(run, fate, recruit, next);
   return run;
 }
 
@@ -178,7 +195,8 @@ std::optional<Placement> repair(const Placement& run, const Fates& fate, const R
   if (after.condition == Condition::kServed && is_evicted(after.primary, fate)) begin_merge(after, next);
 
   if (after.condition == Condition::kServed) {
-    if (after.incoming == kNoNode || is_evicted(after.incoming, fate)) recruit_witness(after, recruit);
+    if (after.incoming == kNoNode || is_evicted(after.incoming, fate))
+      appoint_witness(after, recruit(after.primary));
   } else if (is_lost(after.lineage, fate)) {
     after = {.extent = run.extent, .condition = Condition::kLost};
   } else {

@@ -42,6 +42,9 @@ using Recruit = std::function<NodeId(NodeId beside)>;
 /// Empty if the incoming backup must stay, full though it is.
 [[nodiscard]] std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit,
                                                    Epoch next);
+/// The primary of a merge is full. Empty if it must stay.
+[[nodiscard]] std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit,
+                                                    Epoch next);
 
 [[nodiscard]] bool can_fold(const Placement& left, const Placement& right);
 [[nodiscard]] Placement fold(Placement left, const Placement& right, Epoch next);

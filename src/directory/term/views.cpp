@@ -5,6 +5,9 @@
 namespace pagepool::directory {
 namespace {
 
+/// Runs and members. A View is never split, so a turn may go over this by one View.
+constexpr size_t kEntriesPerTurn = 16384;
+
 Member member_of(const NodeRecord& record) {
   Member member = record.member;
   member.process = record.process;
@@ -55,7 +58,7 @@ void Views::flush() {
     for (const auto& [id, node] : table_.nodes()) answer(id);
   }
   for (auto& [node, runs] : runs_) {
-    if (table_.member(node) == nullptr) continue;
+    if (table_.member(node) == nullptr || joined_.contains(node)) continue;
     View view = common_;
     // Dropped regions come last: nothing follows a drop.
     runs.insert(runs.end(), view.runs.begin(), view.runs.end());
@@ -66,7 +69,19 @@ void Views::flush() {
   common_ = {};
 }
 
-void Views::send_complete(NodeId node) {
+void Views::send_complete() {
+  if (joined_.empty()) return;
+  flush();  // Or they would be told again, in the next View, what this one already holds.
+  for (size_t entries = 0; !joined_.empty() && entries < kEntriesPerTurn;) {
+    const NodeId node = joined_.extract(joined_.begin()).value();
+    if (table_.member(node) == nullptr) continue;
+    View view = complete_view(node);
+    entries += view.runs.size() + view.members.size();
+    send(node, std::move(view));
+  }
+}
+
+View Views::complete_view(NodeId node) const {
   View view{.complete = true};
   RangeSet concerns;
   for (const auto& [id, listed] : table_.nodes()) {
@@ -81,7 +96,7 @@ void Views::send_complete(NodeId node) {
   });
   view.roster.horizon = HostId{raw(table_.totals().newest_host) + 1};
   for (const auto& [id, host] : table_.hosts()) view.roster.live.insert(view.roster.live.end(), id);
-  send(node, std::move(view));
+  return view;
 }
 
 void Views::subscribe(LinkId host_link) {

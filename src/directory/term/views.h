@@ -35,8 +35,11 @@ class Views {
   void set_closed_region(uint32_t region);
 
   void flush();
-  /// Everything so far must have been flushed before the node was given its link.
-  void send_complete(NodeId node);
+  /// The node has a new link, on which its first View must be a complete one.
+  void on_join(NodeId node) { joined_.insert(node); }
+  /// Sends some of those. A new leader owes one to every node, and together they hold the table twice over.
+  void send_complete();
+  [[nodiscard]] bool is_behind() const { return !joined_.empty(); }
   /// Sends the members, and from now on their changes.
   void subscribe(LinkId host_link);
   void unsubscribe(LinkId host_link) { host_links_.erase(host_link); }
@@ -44,6 +47,7 @@ class Views {
  private:
   [[nodiscard]] NodeId reader_of(NodeId named) const;
   [[nodiscard]] uint64_t likely_pages(const NodeEntry& node);
+  [[nodiscard]] View complete_view(NodeId node) const;
   void send(NodeId node, View view);
 
   const Table& table_;
@@ -53,6 +57,7 @@ class Views {
   std::map<NodeId, std::vector<Run>> runs_;
   absl::btree_map<NodeId, CopyOrders> orders_;
   uint32_t closed_region_ = 0;
+  absl::btree_set<NodeId> joined_;
   absl::btree_set<LinkId> host_links_;
   double likely_fullness_ = 0;
   Trigger survey_;

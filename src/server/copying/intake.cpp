@@ -30,6 +30,7 @@ void Intake::on_pages(LinkId link, NodeId from, const Pages& chunk, Bytes payloa
   }
   if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMerge)
     repairer_.on_merged(chunk.origin, chunk.range);
+  if (receipt == Receipt::kFull && chunk.purpose == Purpose::kMerge) repairer_.on_no_room(chunk.range);
   context_.network.send(
       link, PagesReceived{chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt});
 }

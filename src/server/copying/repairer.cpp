@@ -10,8 +10,9 @@ constexpr int kRepairsAtOnce = 4;
 }  // namespace
 
 void Repairer::on_change(Range range, const Placement& placement) {
-  const auto outdated = [&](const Job& job) { return job.range.overlaps(range); };
-  std::erase_if(waiting_, outdated);
+  for (auto it = waiting_.upper_bound(range.first); it != waiting_.end() && it->second.range.overlaps(range);)
+    it = waiting_.erase(it);
+  const auto outdated = [&](const auto& item) { return item.range.overlaps(range); };
   std::erase_if(active_, outdated);
   std::erase_if(reported_, outdated);
 
@@ -26,7 +27,12 @@ void Repairer::on_change(Range range, const Placement& placement) {
       job.sources.push_back({origin, is_whole ? kNoNode : lineage.elder, range.first, context_.now});
     }
   }
-  waiting_.insert(job.elective ? waiting_.end() : waiting_.begin(), std::move(job));
+  // The directory limits the backups that move, and their priority keeps them out of a repair's way.
+  if (job.elective) {
+    active_.push_back(std::move(job));
+  } else {
+    waiting_.emplace(range.end, std::move(job));
+  }
 }
 
 void Repairer::on_merged(NodeId origin, Range range) {
@@ -40,33 +46,44 @@ void Repairer::on_merged(NodeId origin, Range range) {
   }
 }
 
+void Repairer::on_no_room(Range range) {
+  for (Job& job : active_) {
+    if (!job.range.covers(range)) continue;
+    ++job.setbacks;
+    directory_.send(Filled{job.range, job.epoch, true, true});
+  }
+}
+
 void Repairer::on_turn() {
   admit();
   for (auto it = active_.begin(); it != active_.end();) {
-    if (advance(*it)) {
+    if (!advance(*it)) {
+      report({it->range, it->epoch, it->fill->state() != Transfer::State::kDone});
+    } else if (it->setbacks > 1 && !waiting_.empty()) {
+      // The end of another repair may be what frees the memory that this one lacks.
+      it->fill.reset();
+      it->setbacks = 0;
+      waiting_.emplace(it->range.end, *it);
+    } else {
       ++it;
       continue;
     }
-    report(*it);
-    reported_.push_back(std::move(*it));
     it = active_.erase(it);
     context_.turn_by(context_.now);
   }
 }
 
 void Repairer::admit() {
-  while (!waiting_.empty()) {
-    // The directory limits the backups that move, and they must not keep a repair waiting.
-    const auto repairs = std::ranges::count(active_, false, &Job::elective);
-    if (repairs >= kRepairsAtOnce) return;
-    active_.push_back(std::move(waiting_.front()));
-    waiting_.pop_front();
+  while (!waiting_.empty() && std::ranges::count(active_, false, &Job::elective) < kRepairsAtOnce) {
+    auto next = waiting_.upper_bound(admitted_to_);
+    if (next == waiting_.end()) next = waiting_.begin();
+    admitted_to_ = next->first;
+    active_.push_back(std::move(waiting_.extract(next).mapped()));
   }
 }
 
 bool Repairer::advance(Job& job) {
-  // A full witness is tried again and again, since the directory can replace it only once the elder is dead.
-  if (job.fill && job.fill->take_setback()) report(job);
+  if (job.fill && job.fill->take_setback()) on_setback(job);
   if (job.fill) return job.fill->state() == Transfer::State::kRunning;
   // A whole backup could take over in its turn, and it knows nothing of the leases that this node granted.
   if (pull_sources(job) && !takeover_.is_contested(job.range.first)) {
@@ -91,18 +108,30 @@ bool Repairer::pull_sources(Job& job) {
     context_.network.note("merge_source_pulled");
     const Pull pull{
         Purpose::kMerge, job.epoch, source.origin, {source.merged_to, job.range.end}, source.elder};
-    partners_.send(context_.table.heir_of(source.origin), pull);
+    partners_.send(context_.table.holder_of(source.origin), pull);
     source.ask_at = context_.now + context_.settings.heartbeat;
   }
   return merged;
 }
 
-void Repairer::report(const Job& job) {
-  directory_.send(Filled{job.range, job.epoch, job.fill->state() != Transfer::State::kDone});
+void Repairer::on_setback(Job& job) {
+  ++job.setbacks;
+  // What did fit has two whole copies. Saying so lets remnants go, which may be what fills the witness.
+  if (const PageKey copied_to = job.fill->confirmed_to(); copied_to > job.range.first) {
+    context_.network.note("fill_ended_in_part");
+    report({{job.range.first, copied_to}, job.epoch});
+    job.range.first = copied_to;
+  }
+  directory_.send(Filled{job.range, job.epoch, true});
+}
+
+void Repairer::report(const Filled& filled) {
+  directory_.send(filled);
+  reported_.push_back(filled);
 }
 
 void Repairer::on_new_directory() {
-  for (const Job& job : reported_) report(job);
+  for (const Filled& filled : reported_) directory_.send(filled);
 }
 
 }  // namespace pagepool

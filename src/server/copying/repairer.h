@@ -23,6 +23,8 @@ class Repairer {
   void on_change(Range range, const Placement& placement);
   /// All that `origin` had of `range` is now here.
   void on_merged(NodeId origin, Range range);
+  /// This node is too full to merge `range`.
+  void on_no_room(Range range);
   /// Repeats the reports that the previous link to the directory may have lost.
   void on_new_directory();
   void on_turn();
@@ -42,21 +44,24 @@ class Repairer {
     Priority priority{};
     std::vector<Source> sources;
     std::shared_ptr<Transfer> fill;
+    uint32_t setbacks = 0;  ///< The times that it has found a node full since it was admitted.
   };
 
   void admit();
   [[nodiscard]] bool advance(Job& job);
   [[nodiscard]] bool pull_sources(Job& job);
-  void report(const Job& job);
+  void on_setback(Job& job);
+  void report(const Filled& filled);
 
   NodeContext& context_;
   DirectoryLink& directory_;
   Partners& partners_;
   Transfers& transfers_;
   const Takeover& takeover_;
-  std::deque<Job> waiting_;  ///< Repairs come before backups that merely move.
+  absl::btree_map<PageKey, Job> waiting_;  ///< Repairs, by the ends of their ranges.
+  PageKey admitted_to_ = 0;                ///< They take their turns in the order of their keys.
   std::vector<Job> active_;
-  std::vector<Job> reported_;
+  std::vector<Filled> reported_;
 };
 
 }  // namespace pagepool

@@ -38,16 +38,17 @@ void Transfers::on_pull(NodeId from, const Pull& pull) {
     return other.to == from && other.epoch == plan.epoch && other.origin == plan.origin &&
            other.range.end == plan.range.end;
   });
-  if (in_hand || plan.range.empty() || source_of(plan) == nullptr ||
-      is_merge == (plan.origin == context_.self))
-    return;
-  // At another epoch, that this node lacks the page says nothing of the other copy.
-  const Placement* placement = context_.table.placement_of(pull.range.first);
-  if (!is_merge && (placement == nullptr || placement->epoch != pull.epoch)) return;
-  if (is_merge) {
+  if (in_hand || plan.range.empty() || source_of(plan) == nullptr) return;
+  // Whoever reads under a lease from a merge's source must have stopped before the merged pages change.
+  if (plan.origin == context_.self) {
+    // At another epoch this node may still take the old primary's writes, and what it lacks says nothing.
+    if (!context_.table.all_of(pull.range, [&](const Placement& known) { return known.epoch == pull.epoch; }))
+      return;
+    if (is_merge) context_.network.note("member_pulled_for_merge");
+    if (is_merge) plan.not_before = callers_.evicted_leases_end();
+  } else {
+    if (!is_merge) return;
     Remnant& remnant = *context_.remnants.at(plan.origin);
-    // Whoever reads under one of the remnant's leases must have stopped before the merged pages are written
-    // to.
     plan.not_before = remnant.usable_at;
     if (pull.elder != kNoNode) remnant.keep_only_as_witness(pull.range, pull.elder);
   }
@@ -148,7 +149,7 @@ bool Transfers::send_chunk(Transfer& transfer) {
   for (auto page = source.pages.first_in(range); page;
        page = source.pages.first_in({page->key + 1, range.end})) {
     const bool damaged = !page->intact();
-    const bool mendable = plan.origin == context_.self && plan.purpose != Purpose::kMend;
+    const bool mendable = plan.purpose == Purpose::kMove || plan.purpose == Purpose::kFill;
     if (damaged && mendable && mender_.examine(page->key) == Health::kMending) return false;
     chunk_.pages.push_back({page->key, page->stamp.version, page->stamp.checksum, damaged});
     chunk_data_.push_back(page->data);

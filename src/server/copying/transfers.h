@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "server/copying/mender.h"
+#include "server/links/callers.h"
 #include "server/replication/replicator.h"
 
 namespace pagepool {
@@ -15,8 +16,7 @@ struct TransferPlan {
   Epoch epoch{};
   NodeId origin{};  ///< This node, or one of its remnants.
   Range range;
-  /// A full receiver is tried again. A witness holds the second copy of acknowledged writes, so it cannot be
-  /// given up for another.
+  /// A full receiver is tried again, because the directory may have no other to offer.
   bool insistent = false;
   /// Nothing is sent, and the transfer does not end, before this.
   Instant not_before{};
@@ -73,8 +73,9 @@ class Transfer {
 /// It asks for credit as the server's budget allows, and sends a chunk as soon as its credit comes.
 class Transfers {
  public:
-  Transfers(NodeContext& context, Partners& partners, const Replicator& replicator, Mender& mender)
-      : context_(context), partners_(partners), replicator_(replicator), mender_(mender) {}
+  Transfers(NodeContext& context, const Callers& callers, Partners& partners, const Replicator& replicator,
+            Mender& mender)
+      : context_(context), callers_(callers), partners_(partners), replicator_(replicator), mender_(mender) {}
 
   [[nodiscard]] std::shared_ptr<Transfer> start(const TransferPlan& plan);
   /// Starts a transfer that another node wants. It ends at the first mishap, since that node asks again.
@@ -100,6 +101,7 @@ class Transfers {
   void rewind(Transfer& transfer);
 
   NodeContext& context_;
+  const Callers& callers_;
   Partners& partners_;
   const Replicator& replicator_;
   Mender& mender_;

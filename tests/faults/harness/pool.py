@@ -32,6 +32,7 @@ class Site:
 class Shape:
     servers: int = 5
     shards: int = 2
+    memory: tuple[str, ...] = ()  # Of the first servers, where it is not the usual.
     pages: int = 4096
     written: bool = True
     settings: dict[str, int | str] = field(default_factory=dict)
@@ -56,7 +57,9 @@ class Pool:
         for name in DIRECTORIES:
             self.launch(f"etcd-{name}", name, self.site.program, "etcd", "--name", name)
             self.launch(name, name, self.site.program, "directory", "--name", name)
-        for _ in range(self.shape.servers):
+        for memory in self.shape.memory:
+            self.add_server(memory)
+        while len(self.servers) < self.shape.servers:
             self.add_server()
         self.await_health()
         self.command("rebalance", "--off")

@@ -5,7 +5,7 @@ from functools import partial
 
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import (block_device, checks, damage, directories, hosts, interfaces, leases,
-                                    lives, operations, servers)
+                                    lives, operations, room, servers)
 
 Scenario = Callable[[Trial], None]
 
@@ -26,6 +26,9 @@ PLAIN: list[Scenario] = [
     servers.two_crashes_then_restart,
     servers.two_crashes_then_declare_dead,
     servers.both_replicas_paused,
+    room.room_only_beside_the_survivor,
+    room.full_backups_relieved,
+    room.crash_after_full_backups_are_relieved,
     hosts.host_cut_past_its_lease,
     hosts.host_paused_past_its_lease,
     hosts.host_paused_with_its_clock,

@@ -18,7 +18,29 @@ void Cascade::start() {
   key_ = castaway.pages().front();
   ends_ = faults_.until(pool_.settings().silence * random_.between(3, 9));
   keep_using();
-  world_.after(random_.up_to(100ms), [this] { step(random_.between(2, 4)); });
+  const bool is_tight = random_.percent(40);
+  if (is_tight) add_spare();
+  world_.after(random_.up_to(100ms),
+               [this, is_tight] { is_tight ? evict_into_full_pool() : step(random_.between(2, 4)); });
+}
+
+// A new backup takes some writes and fills up, and another has to be found. The evicted server is soon back,
+// so the next fault can lead to a merge.
+void Cascade::evict_into_full_pool() {
+  const Placement& placement = table_.placement(key_);
+  const Node* victim = pool_.node(random_.one_of({placement.primary, placement.backup}));
+  if (victim == nullptr || world_.now() >= ends_) return;
+  for (Node& node : pool_.nodes()) {
+    if (node.alive() && !placement.has_copy_on(node.id()) && random_.percent(90))
+      node.run_short_of_memory(random_.between(0, 6), random_.percent(75) ? ends_ : soon());
+  }
+  world_.at(faults_.until(random_.up_to(4 * pool_.settings().silence)), [this] { add_spare(); });
+  maroon({&victim->computer()}, soon());
+  await_change(placement.epoch, world_.now() + 2 * pool_.settings().silence, random_.between(1, 3));
+}
+
+void Cascade::add_spare() {
+  if (pool_.running_servers().size() <= kMostServers) pool_.add_server();
 }
 
 void Cascade::keep_using() {

@@ -19,6 +19,8 @@ class Cascade {
   void await_change(Epoch epoch, Time limit, uint32_t steps_left);
   void maroon(std::vector<Computer*> group, Time until);
   [[nodiscard]] Time soon();
+  void evict_into_full_pool();
+  void add_spare();
   void keep_using();
 
   Pool& pool_;

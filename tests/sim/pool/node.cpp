@@ -24,6 +24,27 @@ void Node::on_step() {
   POOL_CHECK(shard_.refusal().empty(), "{} is refused: {}", name(), shard_.refusal());
 }
 
+void Node::run_short_of_memory(uint32_t pages, Time end) {
+  if (shard_.node() == nullptr) return;
+  FramePool& frames = shard_.node()->frames;
+  std::vector<FramedPage> taken;
+  const auto take = [&] {
+    const auto frame = frames.take();
+    if (frame) taken.push_back({.frame = *frame});
+    return frame.has_value();
+  };
+  for (uint32_t page = 0; page < pages; ++page) take();
+  std::vector<FramedPage> spared = std::exchange(taken, {});
+  blocks_.set_exhausted(true);
+  while (take()) {
+  }
+  frames.give_back(std::move(spared));
+  world().at(end, [this, &frames, taken] {
+    blocks_.set_exhausted(false);
+    frames.give_back(taken);
+  });
+}
+
 const Placement* Node::placement(PageKey key) const {
   return shard_.node() != nullptr ? shard_.node()->table.placement_of(key) : nullptr;
 }

@@ -16,6 +16,8 @@ class Node final : public Actor {
   [[nodiscard]] const Server& server() const { return server_; }
   [[nodiscard]] const Shard& shard() const { return shard_; }
   Blocks& blocks() { return blocks_; }
+  /// Leaves it memory for `pages` more, and for whatever it frees, until `end`.
+  void run_short_of_memory(uint32_t pages, Time end);
 
   /// The member that it is now, if any.
   [[nodiscard]] NodeId id() const { return shard_.node() != nullptr ? shard_.node()->self : kNoNode; }
