@@ -88,6 +88,7 @@ Json Admin::unconfirmed_servers(uint64_t roll_call) const {
   for (const auto& [id, server] : term_.table.servers()) {
     if (!std::ranges::all_of(server.members, is_confirmed)) names.push_back(server.name());
   }
+  std::sort(names.begin(), names.end());  // The table has them in the order in which they first joined.
   return names;
 }
 
