@@ -20,6 +20,21 @@ double primary_share(const ServerEntry& server) {
          static_cast<double>(server.usage.planned_copies() + 2);
 }
 
+/// Whether `range` is a run on its way to the rest of its extent, or back there and not yet joined to it. If
+/// it were moved out, it would be sent back again, for ever.
+bool is_homeward(const Round& round, Range range) {
+  const Table& table = round.term.table;
+  const Range extent = table.extent_of(range.first);
+  if (range == extent) return false;
+  const Placement& run = table.runs().find(range.first)->value;
+  const Placement home = round.home_of(extent);
+  const auto joins = [&](PageKey key) {
+    return extent.contains(key) && transition::can_fold(run, table.runs().find(key)->value);
+  };
+  return run.primary != home.primary || run.backup != home.backup || joins(range.first - 1) ||
+         joins(range.end);
+}
+
 }  // namespace
 
 bool Fullness::run() {
@@ -94,7 +109,7 @@ std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& give
   std::tuple<bool, Drawbacks, int64_t, uint64_t> best_rank;
   const bool primary_wanted = wants_primary(giver, taker);
   const auto may_move = [&](Range range) {
-    return !round_.is_held(range) && improves(giver, taker, range.size());
+    return !round_.is_held(range) && improves(giver, taker, range.size()) && !is_homeward(round_, range);
   };
   const auto consider = [&](const Replica& replica) {
     const auto offer = round_.offer(taker, replica);

@@ -40,6 +40,15 @@ std::optional<Offer> Round::offer(const ServerEntry& server, const Replica& repl
   return offer;
 }
 
+Placement Round::home_of(Range extent) const {
+  const auto runs = term.table.runs().slice(extent);
+  // By the pages of each pair, since a hot page leaves its extent in two pieces.
+  absl::btree_map<std::pair<NodeId, NodeId>, uint64_t> pages;
+  for (const auto& [range, run] : runs) pages[{run.primary, run.backup}] += range.size();
+  const auto pages_of_pair = [&](const auto& run) { return pages.at({run.value.primary, run.value.backup}); };
+  return std::ranges::max_element(runs, {}, pages_of_pair)->value;
+}
+
 bool Round::has_free_lane(const ServerEntry& server) const {
   return std::ranges::any_of(server.members,
                              [&](const NodeEntry* node) { return Mover::can_receive(*node, kArrivals); });

@@ -27,6 +27,9 @@ class Round {
 
   /// A place on `server` that makes nothing worse, unless that it adds a partner.
   [[nodiscard]] std::optional<Offer> offer(const ServerEntry& server, const Replica& replica) const;
+  /// The placement of a run on the pair of nodes that has most of `extent`. The rest is sent there in the
+  /// end.
+  [[nodiscard]] Placement home_of(Range extent) const;
   /// Some shard of `server` may receive one more move.
   [[nodiscard]] bool has_free_lane(const ServerEntry& server) const;
   [[nodiscard]] bool can_start(const Replica& replica, const NodeEntry& to) const;

@@ -43,15 +43,9 @@ void Tidier::gather_all() {
 }
 
 void Tidier::gather(Range extent) {
-  const auto runs = round_.term.table.runs().slice(extent);
-  // By the pages of each pair, since a hot page leaves its extent in two pieces.
-  absl::btree_map<std::pair<NodeId, NodeId>, uint64_t> pages;
-  for (const auto& [range, run] : runs) pages[{run.primary, run.backup}] += range.size();
-  const Placement& home = std::ranges::max_element(runs, {}, [&](const auto& entry) {
-                            return pages.at({entry.value.primary, entry.value.backup});
-                          })->value;
+  const Placement home = round_.home_of(extent);
   if (!transition::is_idle(home)) return;
-  for (const auto& [range, run] : runs) {
+  for (const auto& [range, run] : round_.term.table.runs().slice(extent)) {
     if (!transition::is_idle(run) || transition::can_fold(run, home) || round_.is_held(range)) continue;
     if (range.size() > 1 || !is_hot(round_, round_.term.table.node(run.primary), range.first))
       send_home(range, run, home);
