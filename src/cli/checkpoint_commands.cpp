@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "client/bulk/conveyor.h"
 #include "runtime/require.h"
 #include "runtime/system.h"
 #include "runtime/units.h"
@@ -49,6 +50,10 @@ class ProgressLine {
   bool shown_ = false;
 };
 
+Client connect(const Invocation& call) {
+  return Client({.config = call.config_path, .max_in_flight = Conveyor::kMostLanes * Block::kPages});
+}
+
 using Work = std::function<CheckpointResult(const CheckpointOptions&)>;
 
 CheckpointResult run_part(const Arguments& arguments, const Work& work) {
@@ -85,7 +90,7 @@ Exit verify(const Invocation& call, const Arguments& arguments) {
 Exit checkpoint(const Invocation& call, const Arguments& arguments) {
   require(!arguments.folder.empty(), "give the region's NAME and a DIR. See `pagepool checkpoint --help`.");
   const CheckpointResult result = run_part(arguments, [&](const auto& options) {
-    return Client({call.config_path}).checkpoint(arguments.region, arguments.folder, options);
+    return connect(call).checkpoint(arguments.region, arguments.folder, options);
   });
   return report(call, arguments, result, fmt::format("Saved {} to {}", arguments.region, arguments.folder),
                 "saved. The checkpoint is not complete until every part is, so keep the writers paused");
@@ -93,7 +98,7 @@ Exit checkpoint(const Invocation& call, const Arguments& arguments) {
 
 Exit restore(const Invocation& call, const Arguments& arguments) {
   const CheckpointResult result = run_part(arguments, [&](const auto& options) {
-    return Client({call.config_path}).restore(arguments.folder, arguments.region, options);
+    return connect(call).restore(arguments.folder, arguments.region, options);
   });
   return report(call, arguments, result,
                 fmt::format("Restored {} from {}", arguments.region, arguments.folder),

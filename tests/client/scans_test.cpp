@@ -29,6 +29,22 @@ TEST_F(Scans, FindExactlyTheWrittenPagesInOrder) {
   EXPECT_EQ(sum_pages(bulk, {1, 6}).written, 2U);
 }
 
+TEST_F(Scans, PagesTooScatteredForOneLookAheadAreAllFound) {
+  const LocalPool vast({"--servers", "2", "--memory", "64MiB", "--directories", "1", "--overcommit"});
+  Client other({.config = vast.config(), .timeout = 30s});
+  const Bulk bulk{other, other.create_region("vast", 100'000'000)};
+  std::vector<uint64_t> written;
+  for (uint64_t page = 300'000; page < 312'000; page += 2) written.push_back(page);
+  written.insert(written.end(), {600'000, 99'999'999});
+  std::vector<Request> writes;
+  for (const uint64_t page : written) writes.push_back(Request::write(bulk.region, page, buffer));
+  ASSERT_TRUE(other.run(writes));
+
+  std::vector<uint64_t> found;
+  for_each_written(bulk, bulk.all(), [&](Range stretch) { found.push_back(stretch.first); });
+  EXPECT_EQ(found, written);
+}
+
 TEST_F(Scans, ADroppedRegionIsNotTakenForAnEmptyOne) {
   client.drop_region(region.name);
   EXPECT_EQ(thrown_by([&] { return client.count_written(region); }), Status::no_region);

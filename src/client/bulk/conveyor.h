@@ -1,6 +1,7 @@
 // Moves many pages between a region and memory, while the caller is busy with a file.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 
@@ -41,8 +42,14 @@ class Conveyor {
   /// the block for another.
   using Done = std::function<void(BlockPointer&)>;
 
+  /// More blocks at once reach more servers at once, since neighbouring pages share one.
+  static constexpr size_t kMostLanes = 32;
+
   Conveyor(const Bulk& bulk, Operation operation, Done done)
-      : bulk_(bulk), operation_(operation), done_(std::move(done)) {}
+      : bulk_(bulk),
+        operation_(operation),
+        done_(std::move(done)),
+        lanes_(std::clamp<size_t>(bulk.in_flight / Block::kPages, 2, kMostLanes)) {}
   /// Waits for the requests that still use its blocks.
   ~Conveyor() { bulk_.client.flush(); }
   Conveyor(const Conveyor&) = delete;
@@ -69,8 +76,7 @@ class Conveyor {
   const Bulk& bulk_;
   Operation operation_;
   Done done_;
-  /// One is being filled. The others' requests fit a client's usual `max_in_flight`.
-  std::array<Lane, 4> lanes_;
+  std::vector<Lane> lanes_;
   uint64_t sent_ = 0;
   uint64_t collected_ = 0;
 };

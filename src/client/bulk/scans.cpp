@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
 
 namespace pagepool {
 namespace {
@@ -11,6 +10,8 @@ namespace {
 constexpr uint64_t kScansAtOnce = 64;
 /// The largest extent. One scan never describes more.
 constexpr uint64_t kLongestScan = uint64_t{1} << 18U;
+/// Bounds the memory for pages that are scattered. A share with more is cut short.
+constexpr uint64_t kMostStretchesInShare = 2048;
 
 /// Scans the start of each range, none of which is empty.
 std::vector<Scan> scan_each(const Bulk& bulk, std::span<const Range> ranges) {
@@ -100,24 +101,29 @@ std::vector<uint64_t> sample_written(const Bulk& bulk, Range pages) {
   return sample;
 }
 
+// It looks far ahead, because a scan that waits among the caller's reads leaves the servers idle afterwards.
 void for_each_written(const Bulk& bulk, Range pages, const std::function<void(Range)>& visit) {
-  // Many shares begin at once, so that an empty stretch costs no round trip of its own.
-  const uint64_t size = std::min(std::bit_ceil(pages.size() / kScansAtOnce + 1), kLongestScan);
-  for (uint64_t next = pages.first; next < pages.end;) {
-    std::vector<Range> rests;
-    for (; rests.size() < kScansAtOnce && next < pages.end; next = rests.back().end) {
-      rests.push_back({next, std::min(next / size * size + size, pages.end)});
-    }
-    std::vector<Scan> scans = scan_each(bulk, rests);
-    for (size_t index = 0; index < rests.size(); ++index) {
-      Range& rest = rests[index];
-      for (Scan& scan = scans[index];; scan = scan_each(bulk, {&rest, 1}).front()) {
-        for (const auto [offset, length] : scan.written()) {
-          visit({rest.first + offset, rest.first + offset + length});
-        }
-        rest.first += scan.covered;
-        if (rest.empty()) break;
+  struct Found {
+    std::vector<Range> stretches;
+    uint64_t end = 0;
+  };
+  for (uint64_t size = kLongestScan; !pages.empty(); size = std::min(2 * size, kLongestScan)) {
+    const Range window = pages.clipped_to({pages.first, pages.first + size * kScansAtOnce});
+    std::vector<Found> shares(shares_to_scan(window));
+    scan_shares(bulk, window, shares.size(), [&](uint64_t share, uint64_t first, const Scan& scan) {
+      Found& found = shares[share];
+      for (const auto [offset, length] : scan.written()) {
+        found.stretches.push_back({first + offset, first + offset + length});
       }
+      found.end = first + scan.covered;
+      return found.stretches.size() < kMostStretchesInShare;
+    });
+    for (size_t index = 0; index < shares.size(); ++index) {
+      std::ranges::for_each(shares[index].stretches, visit);
+      pages.first = shares[index].end;
+      if (pages.first == share_of(window, index, shares.size()).end) continue;
+      size = std::max(size / 16, kMostStretchesInShare);
+      break;
     }
   }
 }

@@ -15,6 +15,7 @@ struct Bulk {
   Region region;
   /// For each request. Within it the library waits out moves and failovers, and settles writes in doubt.
   std::chrono::microseconds timeout = std::chrono::seconds(30);
+  size_t in_flight = Options{}.max_in_flight;  ///< What the client allows.
 
   [[nodiscard]] Range all() const { return {0, region.pages}; }
   /// Throws the Error that names a failed request.

@@ -1,4 +1,5 @@
 #include "client/checkpoint/attempt.h"
+#include "client/session.h"
 
 namespace pagepool {
 namespace {
@@ -35,7 +36,7 @@ Share choose_share(Range all, std::span<const PageSums> slices, Range even) {
 CheckpointResult Client::checkpoint(std::string_view name, const std::string& folder,
                                     const CheckpointOptions& options) {
   check_arguments(folder, options);
-  const Bulk bulk{*this, open_region(name), options.timeout};
+  const Bulk bulk{*this, open_region(name), options.timeout, impl_->places()};
   const std::vector<PageSums> slices = sum_shares(bulk, bulk.all(), kSlicesPerPart * options.parts);
   Manifest wanted{.id = random_value<uint64_t>() | 1U,
                   .region = bulk.region.name,
