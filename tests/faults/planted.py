@@ -54,6 +54,8 @@ BUGS = [
         ".settled >= roll_call", ".settled + roll_call >= roll_call", "the check passed"),
     Bug("accepts_a_lapsed_host", "host_cut_past_its_lease", "src/server/links/sessions.cpp",
         "context_.now < lease_end", "true", "landed after it was shut out"),
+    Bug("misses_a_restore", "primary_and_reader_restored", "src/runtime/own_clock.cpp",
+        "read_origin() != origin_", "false"),
     Bug("queues_without_limit", "host_asks_without_reading", "src/runtime/links/link_table.cpp",
         "link.output.size() > kPauseBacklog", "false", "grew by"),
     Bug("shards_race", "crash_after_a_move", "src/server/access/primary.cpp",

@@ -49,7 +49,8 @@ def try_to_drop(trial: Trial, host: Host) -> bool:
 
 def region_dropped_out_of_reach(trial: Trial) -> None:
     """First no server can hear of the drop, and then two cannot that have been evicted together."""
-    pool = trial.start()
+    # The second cut must be shorter than a lease, or the host rightly loses its own with the evicted pair.
+    pool = trial.start(Shape(settings={"host_lease": "60s"}))
     host = trial.load("h1", hot=[0])
     trial.allowed.add("no_region")
     trial.network.cut(["h1", *pool.servers], DIRECTORIES)
