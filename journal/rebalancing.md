@@ -43,3 +43,10 @@ it takes a new one.
 **Small intents.** With `--batch 1` and two intents in flight, a one-shard server drained its primaries at about 750
 pages a second on real processes, because each page waits for a commit. Intents smaller than a slice now share a
 lane, up to 16 to one. A drain of 65,536 copies, half of them primaries, then took 5.5 s.
+
+## Fullness against gathering
+
+One simulator seed in about 40,000 never came to rest. Sending a stray run back to its extent can take two moves. After the
+first, its server was one page outside the band, so the run was moved out again, and so on for ever. We first guessed that the
+run had arrived and was only waiting to be folded, but leaving such runs alone did not end the loop. Evening fullness now also
+leaves alone any run that is not on the pair of nodes with most of its extent.
