@@ -37,6 +37,7 @@ TEST_F(Scans, PagesTooScatteredForOneLookAheadAreAllFound) {
   for (uint64_t page = 300'000; page < 312'000; page += 2) written.push_back(page);
   written.insert(written.end(), {600'000, 99'999'999});
   std::vector<Request> writes;
+  writes.reserve(written.size());
   for (const uint64_t page : written) writes.push_back(Request::write(bulk.region, page, buffer));
   ASSERT_TRUE(other.run(writes));
 
