@@ -48,6 +48,7 @@ def test_the_library_exports_only_the_public_api(prefix):
     [library] = prefix.glob("lib/*/libpagepool.so")
     symbols = run("nm", "-DC", "--defined-only", "-j", library).splitlines()
     public = re.compile(r"PAGEPOOL_0|pagepool_\w+@|[\w ]+ pagepool::Error@"
+                        r"|pagepool::verify_checkpoint\("
                         r"|pagepool::(Client|Context)::~?\w+\(")
     assert symbols and [s for s in symbols if not public.match(s)] == []
 
