@@ -1,12 +1,12 @@
 # make sim        the simulator's quick set; or SEEDS=100000 FIRST=1 for more, or TRACE=n to watch one seed
 # make mutants    plant each bug in tests/sim/mutants and require the simulator to catch it; or MUTANTS=NAME
 # make sim-scale  five times Tarnby's size, simulated; writes build/results/sim-scale.json
-# make fuzz       each fuzz target for FUZZ_SECONDS, or for FUZZ_RUNS inputs
+# make fuzz       each fuzz target for FUZZ_SECONDS, or until it has had FUZZ_RUNS inputs
 
 SEEDS ?= 2000
 FIRST ?= 1
 FUZZ_SECONDS ?= 30
-FUZZ_LENGTH = $(if $(FUZZ_RUNS),-runs=$(FUZZ_RUNS),-max_total_time=$(FUZZ_SECONDS))
+FUZZ_LENGTH = -max_total_time=$(FUZZ_SECONDS) $(FUZZ_RUNS:%=-runs=%)
 FUZZ_TARGETS := frames shard host directory
 
 .PHONY: simulator sim mutants sim-scale fuzzers fuzz $(FUZZ_TARGETS:%=fuzz-%)
