@@ -48,5 +48,6 @@ lane, up to 16 to one. A drain of 65,536 copies, half of them primaries, then to
 
 One simulator seed in about 40,000 never came to rest. Sending a stray run back to its extent can take two moves. After the
 first, its server was one page outside the band, so the run was moved out again, and so on for ever. We first guessed that the
-run had arrived and was only waiting to be folded, but leaving such runs alone did not end the loop. Evening fullness now also
-leaves alone any run that is not on the pair of nodes with most of its extent.
+run had arrived and was only waiting to be folded, but leaving such runs alone did not end the loop. Leaving strays alone too
+ended that seed's loop, but another seed moved the extent's largest run to and fro, with a stray behind it. Evening fullness now
+leaves the whole extent alone until it is gathered. Pages that are hot or held do not count, since they are meant to stay away.

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "directory/balancing/hot_spots.h"
+
 namespace pagepool::directory {
 namespace {
 
@@ -20,19 +22,25 @@ double primary_share(const ServerEntry& server) {
          static_cast<double>(server.usage.planned_copies() + 2);
 }
 
-/// Whether `range` is a run on its way to the rest of its extent, or back there and not yet joined to it. If
-/// it were moved out, it would be sent back again, for ever.
-bool is_homeward(const Round& round, Range range) {
+/// Whether `range` is in an extent whose runs are being brought together. Moving one of them would have the
+/// others sent after it, or itself sent back, and then it would be moved again, for ever.
+bool is_being_gathered(const Round& round, Range range) {
   const Table& table = round.term.table;
   const Range extent = table.extent_of(range.first);
   if (range == extent) return false;
-  const Placement& run = table.runs().find(range.first)->value;
   const Placement home = round.home_of(extent);
-  const auto joins = [&](PageKey key) {
-    return extent.contains(key) && transition::can_fold(run, table.runs().find(key)->value);
+  const auto runs = table.runs().slice(extent);
+  const auto is_due_home = [&](const auto& entry) {
+    const auto& [part, run] = entry;
+    if (run.primary == home.primary && run.backup == home.backup) return false;
+    const bool is_hot_page =
+        part.size() == 1 && run.primary != kNoNode && is_hot(round, table.node(run.primary), part.first);
+    return part == range || (!round.is_held(part) && !is_hot_page);
   };
-  return run.primary != home.primary || run.backup != home.backup || joins(range.first - 1) ||
-         joins(range.end);
+  const auto fold = [](const auto& left, const auto& right) {
+    return transition::can_fold(left.value, right.value);
+  };
+  return std::ranges::any_of(runs, is_due_home) || std::ranges::adjacent_find(runs, fold) != runs.end();
 }
 
 }  // namespace
@@ -109,7 +117,8 @@ std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& give
   std::tuple<bool, Drawbacks, int64_t, uint64_t> best_rank;
   const bool primary_wanted = wants_primary(giver, taker);
   const auto may_move = [&](Range range) {
-    return !round_.is_held(range) && improves(giver, taker, range.size()) && !is_homeward(round_, range);
+    return !round_.is_held(range) && improves(giver, taker, range.size()) &&
+           !is_being_gathered(round_, range);
   };
   const auto consider = [&](const Replica& replica) {
     const auto offer = round_.offer(taker, replica);
