@@ -52,6 +52,12 @@ void EtcdTrio::start(size_t member, const Words& options) {
   members_.at(member).emplace(words);
 }
 
+void EtcdTrio::kill(size_t member) {
+  members_.at(member).reset();
+  await_release(cluster_.members.at(member).etcd_client.port);
+  await_release(cluster_.members.at(member).etcd_peer.port);
+}
+
 bool EtcdTrio::says(size_t member, const std::string& words) const {
   return eventually([&] { return members_.at(member)->err().find(words) != std::string::npos; });
 }

@@ -24,7 +24,8 @@ class EtcdTrio : public testing::Test {
   [[nodiscard]] Words start_command(size_t member) const;
 
   void start(size_t member, const Words& options = {});
-  void kill(size_t member) { members_.at(member).reset(); }
+  /// Returns once the member can be started again.
+  void kill(size_t member);
   void signal(size_t member, int number) const { members_.at(member)->signal(number); }
   [[nodiscard]] bool says(size_t member, const std::string& words) const;
   [[nodiscard]] EtcdGateway gateway(size_t member) const;

@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "runtime/links/sockets.h"
 #include "service/etcd/disk_check.h"
 #include "service/etcd/log_end.h"
 #include "service/etcd/member_process.h"
@@ -207,6 +208,20 @@ TEST_F(MemberGuard, AllThreeComeBackFromBeingKilledAtAnyPointOfARejoin) {
     for (size_t member = 0; member < 3; ++member) start(member);
     ASSERT_TRUE(all_serve());
     ASSERT_EQ(get("round"), std::to_string(round));
+  }
+}
+
+TEST_F(MemberGuard, AMemberThatIsKilledWithAChildHasBothPortsFreeForItsNextStart) {
+  const Address peer{kLoopback, cluster().members[0].etcd_peer.port};
+  for (size_t member = 0; member < 3; ++member) kill(member);
+  for (int round = 0; round < 10; ++round) {
+    start(0);
+    ASSERT_TRUE(says(0, "checking this disk"));
+    // The etcd that does so is the guard's child, and dies only after it. A slow test may miss its short
+    // life.
+    std::ignore = eventually([&] { return is_listening(peer); }, 2s);
+    kill(0);
+    ASSERT_NO_THROW(std::ignore = listen_on(peer));
   }
 }
 

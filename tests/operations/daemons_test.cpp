@@ -59,15 +59,29 @@ TEST(FailedBind, IsRetriedBySystemd) {
 
 TEST(FailedBind, IsAvoidedByALocalRestartThatFindsThePortStillHeld) {
   const LocalPool pool({"--servers", "2", "--memory", "64MiB", "--directories", "1"});
-  pool.signal("etcd0", SIGKILL);
-  const Address address = load_config(pool.config()).directories[0].etcd_client;
-  ASSERT_TRUE(exits(pool, "etcd0") && eventually([&] { return !is_listening(address); }));
-  Descriptor lingering = listen_on(address);
-  Child restart(pool.command({"up", "--dir", pool.dir(), "--restart", "etcd0"}));
-  std::this_thread::sleep_for(300ms);
-  lingering = Descriptor();
-  EXPECT_EQ(restart.wait().code, 0) << restart.err();
-  EXPECT_TRUE(eventually([&] { return fetch(pool, "d0", "/health/etcd").code == 0; }));
+  const DirectoryEntry directory = load_config(pool.config()).directories[0];
+  const std::vector<std::pair<std::string, Address>> cases{{"etcd0", directory.etcd_client},
+                                                           {"etcd0", directory.etcd_peer},
+                                                           {"d0", directory.http},
+                                                           {"s0", {kLoopback, http_port(pool, "s0")}}};
+  for (const auto& [process, address] : cases) {
+    pool.signal(process, SIGKILL);
+    ASSERT_TRUE(exits(pool, process) && eventually([at = address] { return !is_listening(at); }));
+    Descriptor lingering = listen_on(address);
+    Child restart(pool.command({"up", "--dir", pool.dir(), "--restart", process}));
+    std::this_thread::sleep_for(300ms);
+    lingering = Descriptor();
+    ASSERT_EQ(restart.wait().code, 0) << restart.err();
+    ASSERT_TRUE(eventually([&] { return fetch(pool, "d0", "/health/etcd").code == 0; }));
+  }
+}
+
+TEST(FailedBind, IsAvoidedBecauseATestKeepsThePortsOfAProcessThatIsDown) {
+  const LocalPool pool({"--servers", "2", "--memory", "64MiB", "--directories", "1"});
+  const std::string added = pool.add_server();
+  pool.signal(added, SIGKILL);
+  ASSERT_TRUE(exits(pool, added));
+  EXPECT_FALSE(lock_block_of(http_port(pool, added)));
 }
 
 TEST(SlowHttpClients, BlockNeitherHealthNorTheExit) {

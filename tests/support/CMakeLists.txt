@@ -1,4 +1,4 @@
-add_library(pagepool_test_support STATIC local_pool.cpp program.cpp)
+add_library(pagepool_test_support STATIC local_pool.cpp program.cpp ${PROJECT_SOURCE_DIR}/src/cli/local/ports.cpp)
 target_include_directories(pagepool_test_support PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_definitions(pagepool_test_support PRIVATE PAGEPOOL_PROGRAM="$<TARGET_FILE:pagepool>")
 target_link_libraries(pagepool_test_support PUBLIC pagepool_runtime GTest::gtest nlohmann_json::nlohmann_json)

@@ -6,6 +6,9 @@
 
 #include <csignal>
 
+#include "cli/local/ports.h"
+#include "runtime/units.h"
+
 namespace pagepool {
 namespace {
 
@@ -22,9 +25,16 @@ std::string tail_of(const std::string& text, size_t size) {
 
 LocalPool::LocalPool(const Words& options) {
   Child({"setsid", "--fork", "sh", "-c", kJanitor, std::to_string(getpid()), PAGEPOOL_PROGRAM, dir()}).wait();
-  Words words{"up", "--dir", dir()};
-  words.insert(words.end(), options.begin(), options.end());
-  json(words);
+  start(options);
+}
+
+nlohmann::json LocalPool::start(Words options) const {
+  options.insert(options.begin(), {"up", "--dir", dir()});
+  nlohmann::json processes = json(options).at("processes");
+  // Once `up` has returned, only a listener keeps other pools off a block of ports, and tests kill those.
+  for (const auto& process : processes)
+    port_locks_.push_back(lock_block_of(parse_address(process.at("address").get<std::string>()).port));
+  return processes;
 }
 
 LocalPool::~LocalPool() {
@@ -78,8 +88,8 @@ void LocalPool::signal(const std::string& name, int number) const {
 }
 
 std::string LocalPool::add_server(Words options) const {
-  options.insert(options.begin(), {"up", "--dir", dir(), "--add"});
-  return json(options).at("processes").at(0).at("name");
+  options.emplace_back("--add");
+  return start(std::move(options)).at(0).at("name");
 }
 
 }  // namespace pagepool

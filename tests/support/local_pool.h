@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/system.h"
 #include "tests/support/program.h"
 
 namespace pagepool {
@@ -40,9 +41,12 @@ class LocalPool {
   std::string add_server(Words options = {}) const;
 
  private:
+  /// Runs `up` with `options`, and returns the processes that it has started.
+  nlohmann::json start(Words options) const;
   void check_logs() const;
 
   TemporaryFolder folder_;
+  mutable std::vector<Descriptor> port_locks_;
 };
 
 }  // namespace pagepool

@@ -5,6 +5,8 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <thread>
+
 #include "pagepool/pagepool.hpp"
 #include "runtime/config.h"
 #include "runtime/links/sockets.h"
@@ -17,13 +19,13 @@ constexpr uint32_t kFirstBlock = 12'000 / kBlockPorts;
 constexpr uint32_t kEndBlock = 32'768 / kBlockPorts;
 constexpr int kAttempts = 500;
 
-/// An abstract socket's name is a lock that has the same scope as the ports, and dies with its holder.
-Descriptor lock_block(uint32_t block) {
-  Descriptor lock(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  sockaddr_un name{.sun_family = AF_UNIX};
-  fmt::format_to(&name.sun_path[1], "pagepool-ports-{}", block * kBlockPorts);
-  if (bind(lock.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) return {};
-  return lock;
+bool is_free(uint32_t port) {
+  try {
+    std::ignore = bind_to({kLoopback, static_cast<uint16_t>(port)});
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 }  // namespace
@@ -42,17 +44,27 @@ PortReservation::PortReservation(uint32_t count) {
 }
 
 bool PortReservation::claim(uint32_t block) {
-  Descriptor lock = lock_block(block);
+  Descriptor lock = lock_block_of(block * kBlockPorts);
   if (!lock) return false;
-  try {
-    for (uint32_t port = block * kBlockPorts; port < (block + 1) * kBlockPorts; ++port) {
-      std::ignore = bind_to({kLoopback, static_cast<uint16_t>(port)});
-    }
-  } catch (const Error&) {
-    return false;
+  for (uint32_t port = block * kBlockPorts; port < (block + 1) * kBlockPorts; ++port) {
+    if (!is_free(port)) return false;
   }
   claims_.push_back(std::move(lock));
   return true;
+}
+
+// An abstract socket's name is a lock that has the same scope as the ports, and dies with its holder.
+Descriptor lock_block_of(uint16_t port) {
+  Descriptor lock(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_un name{.sun_family = AF_UNIX};
+  fmt::format_to(&name.sun_path[1], "pagepool-ports-{}", port - port % kBlockPorts);
+  if (bind(lock.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) return {};
+  return lock;
+}
+
+void await_release(uint16_t port) {
+  const Instant deadline = clock_now() + 10s;
+  while (!is_free(port) && clock_now() < deadline) std::this_thread::sleep_for(1ms);
 }
 
 bool is_listening(const Address& address) {

@@ -27,6 +27,13 @@ class PortReservation {
   uint16_t next_ = 0;
 };
 
+/// Keeps every PortReservation away from the block that `port` is in. Empty if someone else has that lock.
+[[nodiscard]] Descriptor lock_block_of(uint16_t port);
+
+/// Waits a while for a process that has just died to let go of a loopback port. Its ports close only after
+/// its files, which can be slow, and a child that dies with it keeps its own for longer still.
+void await_release(uint16_t port);
+
 /// Whether something takes connections at `address`, which is a loopback one.
 [[nodiscard]] bool is_listening(const Address& address);
 

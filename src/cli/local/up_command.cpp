@@ -1,8 +1,6 @@
 // `up` and `down`: a whole pool on this machine.
 #include <fmt/core.h>
 
-#include <thread>
-
 #include "cli/commands.h"
 #include "cli/local/ports.h"
 #include "cli/local/process.h"
@@ -217,6 +215,13 @@ void add_server(const Invocation& call, const UpOptions& options) {
   report(call, folder, added);
 }
 
+/// A process's ports are consecutive. The last is for HTTP, or for an etcd member's peers.
+void await_ports_of(const LocalProcess& process) {
+  const uint16_t first = parse_address(process.address).port;
+  const int last = process.http.empty() ? first + 1 : parse_address(process.http).port;
+  for (int port = first; port <= last; ++port) await_release(port);
+}
+
 void restart(const Invocation& call, const UpOptions& options) {
   require(!options.shapes_pool() && !options.shapes_server() && !options.add,
           "--restart starts a process as it was, so it takes only --dir and --timeout");
@@ -233,11 +238,7 @@ void restart(const Invocation& call, const UpOptions& options) {
       throw Error(Status::exists, fmt::format("{} is still running: signal the pid in {} first", name,
                                               folder.pid_file(*process).string()));
     }
-    // A dying process gives up its lock first, and its ports only after its files, which can be slow to
-    // close.
-    const Instant deadline = clock_now() + 10s;
-    while (is_listening(parse_address(process->address)) && clock_now() < deadline)
-      std::this_thread::sleep_for(10ms);
+    await_ports_of(*process);
   }
   start_and_wait(folder, processes, options.timeout, StopSignals());
   report(call, folder, processes);
