@@ -72,12 +72,18 @@ Bookmark seen_by(const ServerProcess& server) {
 }
 
 /// False, having said why, if the server must go on serving.
-bool drain_self(const Config& config, Bookmark seen, const std::string& name, const Endpoint::Log& log) {
+bool drain_self(const Config& config, const ServerProcess& server, const std::string& name,
+                const Endpoint::Log& log) {
   try {
     log("draining before it stops");
-    AdminClient admin(config, seen);  // A pool that was made again may have another server of this name.
-    admin.call({{"command", "drain"}, {"server", name}, {"paused", false}});
+    // Another process may have the name by now, in this pool or in one that was made again.
+    AdminClient admin(config, seen_by(server));
+    nlohmann::json request{
+        {"command", "drain"}, {"server", name}, {"process", server.id()}, {"paused", false}};
+    admin.call(request);
     await_drain(admin, name);
+    request["dry_run"] = true;
+    admin.call(request);  // Refused if the drain that ended was a successor's.
     log("drained");
     return true;
   } catch (const std::exception& problem) {
@@ -107,8 +113,7 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
                   format_address(profile.address)));
   for (;;) {
     if (const std::string reason = server.refusal(); !reason.empty()) throw std::runtime_error(reason);
-    if (signals.wait(250ms) &&
-        (!may_hold_pages(server) || drain_self(config, seen_by(server), profile.server, log)))
+    if (signals.wait(250ms) && (!may_hold_pages(server) || drain_self(config, server, profile.server, log)))
       return Exit::kOk;
   }
 }

@@ -21,7 +21,7 @@ ShardThread::~ShardThread() {
 ServerProcess::ServerProcess(const Config& config, const NodeProfile& profile, const std::string& listen_host)
     : blocks_(profile.shards, profile.capacity_pages / profile.shards / kBlockPages *
                                   config.settings.resident_percent / 100) {
-  ShardConfig shard_config{config.settings, profile, config.directory_addresses(), random_value<uint64_t>()};
+  ShardConfig shard_config{config.settings, profile, config.directory_addresses(), id_};
   NodeProfile& own = shard_config.profile;
   own.capacity_pages /= profile.shards;
   for (own.shard = 0; own.shard < profile.shards; ++own.shard, ++own.address.port) {

@@ -33,10 +33,13 @@ class ServerProcess {
   ServerProcess(const Config& config, const NodeProfile& profile, const std::string& listen_host);
 
   [[nodiscard]] const std::vector<std::unique_ptr<ShardThread>>& shards() const { return shards_; }
+  /// The random number by which the directory tells this process from others of its name.
+  [[nodiscard]] uint64_t id() const { return id_; }
   /// If not empty, why the pool will not have this server.
   [[nodiscard]] std::string refusal() const;
 
  private:
+  uint64_t id_ = random_value<uint64_t>();
   BlockSupplier blocks_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
 };

@@ -84,6 +84,26 @@ TEST(FailedBind, IsAvoidedBecauseATestKeepsThePortsOfAProcessThatIsDown) {
   EXPECT_FALSE(lock_block_of(http_port(pool, added)));
 }
 
+TEST(Sigterm, DoesNotDrainTheProcessThatHasTakenOverTheName) {
+  std::optional<Child> successor;
+  const LocalPool pool({"--servers", "4", "--memory", "64MiB", "--directories", "1"});
+  pool.signal("s0", SIGSTOP);
+  ASSERT_TRUE(eventually([&] { return server_in(pool, "s0").at("state") == "down"; }));
+  PortReservation ports(1);
+  const std::string address = next_address(ports);
+  successor.emplace(
+      pool.command({"server", "--name", "s0", "--memory", "64MiB", "--shards", "1", "--listen", address}));
+  ASSERT_TRUE(eventually([&] {
+    const nlohmann::json named = server_in(pool, "s0");
+    return named.at("address") == address && named.at("state") == "up";
+  }));
+  // It wakes up to the signal, before it can learn what has happened.
+  pool.signal("s0", SIGTERM);
+  pool.signal("s0", SIGCONT);
+  ASSERT_TRUE(exits(pool, "s0"));
+  EXPECT_EQ(server_in(pool, "s0").at("state"), "up");
+}
+
 TEST(SlowHttpClients, BlockNeitherHealthNorTheExit) {
   const LocalPool pool;
   for (const char* process : {"s0", "d0"}) {

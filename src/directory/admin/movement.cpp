@@ -46,8 +46,10 @@ Json Admin::move(const Fields& fields) {
 
 Json Admin::drain(const Fields& fields) {
   fields.allow({"server", "replacement", "rate", "batch", "paused", "dry_run", "existing", "use_reserve",
-                "allow_same_zone"});
+                "allow_same_zone", "process"});
   const ServerEntry& server = find_server(fields.text("server"));
+  if (fields.number_or("process", server.record.process) != server.record.process)
+    throw Rejection("refused", fmt::format("another process has taken over the name {}", server.name()));
   const bool dry_run = fields.flag_or("dry_run", false);
   if (fields.flag_or("existing", false) && !server.is_draining()) {
     throw Rejection("refused", fmt::format("{} is not draining", server.name()));
