@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
-#include <regex>
+#include <fstream>
 
 #include "tests/checkpoint/saved.h"
 
@@ -100,13 +100,12 @@ TEST_F(Interruptions, AKillAtEachStepOfARestoreLeavesAllOrNothing) {
 TEST_F(Interruptions, EverythingIsSyncedBeforeTheManifestNamesItAndThatBeforeTheLastOneGoes) {
   const auto expect_order = [&](const Words& command, const Words& steps) {
     ASSERT_EQ(traced({"-y", "-e", "/^(fsync|rename|unlinkat|rmdir|mkdir)"}, command).code, 0);
-    const std::string log = file_contents(trace);
-    auto from = log.begin();
-    for (const std::string& step : steps) {
-      std::smatch match;
-      ASSERT_TRUE(std::regex_search(from, log.end(), match, std::regex(step))) << step << " in\n" << log;
-      from = match[0].second;
+    std::ifstream log(trace);
+    auto step = steps.begin();
+    for (std::string line; step != steps.end() && std::getline(log, line);) {
+      if (testing::Value(line, testing::ContainsRegex(*step))) ++step;
     }
+    EXPECT_TRUE(step == steps.end()) << "no " << *step << " in its place in\n" << file_contents(trace);
   };
   const Words command{"checkpoint", "table", folder};
   expect_order(command, {"mkdir.*/saved\"", "fsync.*/my job>", "mkdir.*/pagepool-", "fsync.*/saved>"});
