@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "host/write_order.h"
+#include "host/doubts.h"
+#include "protocol/host_messages.h"
 #include "protocol/scan.h"
 
 namespace pagepool {
@@ -26,7 +27,7 @@ void reopen(std::span<Request> batch) {
     // A smaller one is a part of the batch that failed, in which nothing happened to fail.
     const uint64_t failed_size = request.ticket & kSizeBits;
     const bool stands = failed_size > (all_ok ? batch.size() : 0) && has_landed(request) &&
-                        ((request.ticket ^ WriteOrder::fingerprint_of(request)) & ~kSizeBits) == 0;
+                        ((request.ticket ^ Doubts::fingerprint_of(request)) & ~kSizeBits) == 0;
     if (!stands) request.status = Status::retry;
   }
 }
@@ -37,7 +38,7 @@ bool conclude(std::span<Request> batch) {
     if (all_ok) {
       request.ticket = 0;
     } else if (has_landed(request) && request.ticket == 0) {
-      request.ticket = (WriteOrder::fingerprint_of(request) & ~kSizeBits) | std::min(batch.size(), kSizeBits);
+      request.ticket = (Doubts::fingerprint_of(request) & ~kSizeBits) | std::min(batch.size(), kSizeBits);
     }
   }
   return all_ok;

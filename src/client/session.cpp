@@ -136,7 +136,7 @@ void Client::Impl::run_unfinished(std::span<Request> batch) {
     for (Request& request : batch) {
       if (request.finished()) continue;
       request.status = Status::invalid;
-      WriteOrder::give_up(request);
+      Doubts::give_up(request);
     }
     return;
   }

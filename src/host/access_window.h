@@ -14,6 +14,7 @@ namespace pagepool {
 class AccessWindow {
  public:
   [[nodiscard]] bool is_full() const { return awaited_ >= limit_; }
+  [[nodiscard]] uint32_t awaited() const { return awaited_; }
 
   void on_sent() { ++awaited_; }
 

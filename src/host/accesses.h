@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <vector>
 
+#include "host/due_slots.h"
 #include "host/lease.h"
 #include "host/locator.h"
 #include "host/mapping_cache.h"
@@ -34,7 +37,7 @@ class Accesses {
   void submit(Request& request, uint64_t cookie, FailedPages* batch, Instant now);
   /// False if no honest node could have sent it.
   [[nodiscard]] bool on_answer(NodeLink& link, const Answer& answer, Bytes payload, Instant now);
-  /// Links or mappings have changed: tries again whatever is paused or has lost its link.
+  /// Links or mappings have changed: the next turns try again whatever waits or has lost its link.
   void reroute(Instant now);
   /// Ends every request with the lease's refusal. Writes in doubt can be resolved under the next lease.
   void refuse_all(Instant now);
@@ -47,8 +50,11 @@ class Accesses {
   [[nodiscard]] size_t in_flight() const { return flights_.size() - free_.size(); }
 
  private:
+  /// An access with less than this fraction of its time left is near its end.
+  static constexpr int kLastAttemptFraction = 8;
+
   struct Flight {
-    enum class State : uint8_t { kFree, kQueued, kPaused, kSent, kSuperseded };
+    enum class State : uint8_t { kFree, kQueued, kPaused, kWaiting, kSent, kSuperseded };
 
     /// A superseded write is not: it only waits to be given the outcome of the one that stands for it.
     [[nodiscard]] bool is_live() const { return state != State::kFree && state != State::kSuperseded; }
@@ -72,6 +78,7 @@ class Accesses {
     Epoch epoch{};
     Instant sent{};
 
+    NodeId waits_for{};       ///< While it is kWaiting, for room on that link.
     uint32_t superseded = 0;  ///< How many earlier writes it stands for.
     Slot earlier = kNoSlot;   ///< The last of those.
     uint32_t checksum = 0;
@@ -83,20 +90,37 @@ class Accesses {
     bool verify = false;
   };
 
+  [[nodiscard]] uint64_t next_tag(Slot slot) { return ++attempts_ * kMostInFlight + slot; }
+  [[nodiscard]] static Slot slot_of(uint64_t tag) { return static_cast<Slot>(tag % kMostInFlight); }
+
   [[nodiscard]] Status check(const Request& request) const;
   [[nodiscard]] Slot take_slot();
-  [[nodiscard]] Slot combine(Slot front);
+  [[nodiscard]] bool on_outcome(Slot slot, const Answer& answer, Bytes payload, Instant now);
+  void finish(Slot slot, Status status, Instant now);
+  void release(Slot slot, Instant now);
+
+  // accesses_routing.cpp
   void attempt(Slot slot, Instant now);
   [[nodiscard]] NodeLink* route(Flight& flight, const Location& location, Instant now);
   void send(Slot slot, NodeLink& link, Epoch epoch, Instant now);
+  void on_not_here(Slot slot, bool named, Instant now);
+
+  // accesses_retries.cpp
   void pause(Slot slot, Instant now);
   void hold_back(Slot slot, Instant now);
-  [[nodiscard]] bool on_outcome(Slot slot, const Answer& answer, Bytes payload, Instant now);
-  void on_not_here(Slot slot, bool named, Instant now);
+  [[nodiscard]] bool has_room(const NodeLink& link, const Flight& flight) const;
+  void wait_for_room(Slot slot, NodeId node);
+  void stop_waiting(Slot slot);
+  /// False if it left some that have room for the next turn.
+  [[nodiscard]] bool admit_waiting(Instant now);
   void time_out(Slot slot, Instant now);
-  void finish(Slot slot, Status status, Instant now);
+  void sweep(Slot first, Instant now);
+
+  // accesses_combining.cpp
+  [[nodiscard]] Slot combine(Slot front);
+  [[nodiscard]] std::vector<Request*> sharing_doubt(const Flight& last) const;
   void finish_superseded(const Flight& last, Instant now);
-  void release(Slot slot, Instant now);
+  void finish_unsendable_rerun(Slot slot, Instant now);
 
   Parts parts_;
   Duration default_timeout_;
@@ -105,7 +129,8 @@ class Accesses {
   std::vector<Slot> unblocked_;  ///< Writes that have come to the front of their page's queue.
   std::vector<Completed> completed_;
   uint64_t attempts_ = 0;
-  Instant wake_ = kNever;  ///< No flight is due earlier. It may be stale, which costs one needless sweep.
+  DueSlots due_;
+  absl::btree_set<std::pair<NodeId, uint64_t>> waiting_;  ///< The node and the tag of each that is kWaiting.
 };
 
 }  // namespace pagepool

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <vector>
 
-#include "protocol/host_messages.h"
+#include "host/doubts.h"
+#include "host/write_numbers.h"
 
 namespace pagepool {
 
@@ -13,36 +13,40 @@ namespace pagepool {
 using Slot = uint32_t;
 inline constexpr Slot kNoSlot = UINT32_MAX;
 
-/// Makes writes take effect in order and at most once: queues each page's writes, numbers them, and remembers
-/// those in doubt so that running one again sends the same number.
+/// Makes writes take effect in order and at most once: queues each page's writes, numbers them, and gives one
+/// that is run again the number that it had.
 class WriteOrder {
  public:
-  /// Beyond this, the outcome of the oldest write in doubt can no longer be had.
-  static constexpr size_t kMostDoubts = 4096;
+  static constexpr size_t kMostDoubts = Doubts::kMost;
 
-  explicit WriteOrder(uint64_t nonce) : nonce_(nonce) {}
-
-  /// A hash of all that a write does, its bytes included.
-  [[nodiscard]] static uint64_t fingerprint_of(const Request& request);
-  /// Whether `request` ended in doubt and is unchanged since, so that it must not become a second write.
-  [[nodiscard]] static bool is_rerun(const Request& request);
+  explicit WriteOrder(uint64_t nonce) : doubts_(nonce) {}
 
   /// Joins the page's queue. True if it is at the front.
   [[nodiscard]] bool enqueue(Slot slot, PageKey key);
   [[nodiscard]] Slot behind(Slot slot) const { return writes_[slot].behind; }
-  /// Gives a rerun at the front the number that it had. False if that is forgotten.
-  [[nodiscard]] bool resume(Slot slot, const Request& request);
-  /// The number of a write at the front that is about to be sent. A new one abandons the page's doubt.
-  [[nodiscard]] uint64_t number(Slot slot);
-  /// Sets the ticket of a write that ends in doubt, and remembers it. Comes before dequeue().
-  void keep_in_doubt(Slot slot, Request& request);
   /// Returns the write that this brings to the front, if any.
   [[nodiscard]] Slot dequeue(Slot slot);
 
-  /// Makes `request` no longer `resolvable`. If its doubt is remembered, a later rerun still resumes it.
-  static void give_up(Request& request) { request.ticket &= ~Request::kResolvable; }
-  /// The same for a write that has no ticket yet.
-  [[nodiscard]] static uint64_t unresolvable_ticket(const Request& request);
+  /// Whether a write must wait for its number, because nodes keep too many records of this host.
+  [[nodiscard]] bool must_wait(Slot slot) const {
+    return writes_[slot].sequence == 0 && numbers_.is_exhausted();
+  }
+  /// The number of a write at the front that is about to be sent. A new one abandons the page's doubt.
+  [[nodiscard]] uint64_t number(Slot slot);
+
+  /// Gives a rerun at the front the number that it had. False if that is forgotten, or has its outcome.
+  [[nodiscard]] bool resume(Slot slot, const Request& request);
+  /// Null unless the write has been resumed.
+  [[nodiscard]] const Doubt* resumed(Slot slot) const { return writes_[slot].resumed.get(); }
+  /// The write under a slot's number has made `version`. Returns the version of `request`, which is lower if
+  /// it is a rerun of a write that was superseded.
+  [[nodiscard]] uint64_t on_outcome(Slot slot, const Request& request, uint64_t version);
+  [[nodiscard]] std::optional<uint64_t> claim_version(const Request& rerun) {
+    return doubts_.claim_version(rerun);
+  }
+  /// Remembers a write that ends in doubt, and sets the tickets of `requests`: those that it superseded, in
+  /// order, and then its own. Comes before dequeue().
+  void keep_in_doubt(Slot slot, std::span<Request* const> requests);
 
   [[nodiscard]] Confirmation confirmation() const;
 
@@ -50,24 +54,15 @@ class WriteOrder {
   struct Write {
     PageKey key = 0;
     uint64_t sequence = 0;  ///< Zero until it is sent or resumed, and once it has left the queue.
-    bool resumed = false;
+    std::unique_ptr<Doubt> resumed;
     Slot ahead = kNoSlot;
     Slot behind = kNoSlot;
   };
-  struct Doubt {
-    uint64_t sequence = 0;
-    uint64_t fingerprint = 0;
-  };
 
-  [[nodiscard]] uint64_t ticket_for(const Doubt& doubt) const;
-  void forget_doubt(PageKey key);
-
-  uint64_t nonce_;
-  uint64_t next_sequence_ = 1;
+  WriteNumbers numbers_;
+  Doubts doubts_;
   std::vector<Write> writes_;                        ///< By slot.
   absl::flat_hash_map<PageKey, Slot> last_in_line_;  ///< Never iterated.
-  absl::btree_map<PageKey, Doubt> doubts_;
-  absl::btree_map<uint64_t, PageKey> doubts_by_sequence_;
 };
 
 }  // namespace pagepool

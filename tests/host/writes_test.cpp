@@ -191,7 +191,9 @@ TEST_F(Writes, AWriteInDoubtAtALapseIsSentAgainOnlyByTheProgramAndUnderItsOldNum
   EXPECT_TRUE(quiet(kA));
   EXPECT_THAT(confirmation.open, ElementsAre(first.sequence));
   submit(write);
-  EXPECT_EQ(access_at(kA).sequence, first.sequence);
+  const Access second = access_at(kA);
+  EXPECT_EQ(second.sequence, first.sequence);
+  EXPECT_GT(second.lease_end, first.lease_end);
 }
 
 TEST_F(Writes, AWriteInDoubtOnALostPageIsNotResolvable) {
@@ -226,7 +228,7 @@ TEST_F(Writes, ABatchSendsNothingMoreToAPageOnWhichOneOfItsWritesFailed) {
   Request second = Request::write(region, 5, buffer);
   Request third = second;
   later.timeout = 5s;
-  for (Request* request : {&write, &second, &third, &later}) host.submit(*request, now, 0, &batch);
+  for (Request* request : {&write, &second, &later, &third}) host.submit(*request, now, 0, &batch);
   answer(kA, access_at(kA), Verdict::kDone, 1);
   EXPECT_EQ(access_at(kA).operand, 0) << "it stands for no other write";
   pass(100ms);

@@ -1,0 +1,106 @@
+// Where an access goes, and its sending.
+#include "base/check.h"
+#include "host/accesses.h"
+
+namespace pagepool {
+namespace {
+
+/// No write is put in doubt with less than kLastAttemptFraction of its time left, or this if it is less.
+constexpr Duration kAmpleTime = 20ms;
+/// After this many pauses, a node that keeps naming the same location is no longer taken at its word.
+constexpr uint32_t kTrustingPauses = 8;
+
+}  // namespace
+
+void Accesses::attempt(Slot slot, Instant now) {
+  Flight& flight = flights_[slot];
+  const Request& request = *flight.request;
+  stop_waiting(slot);
+  if (const Status refusal = parts_.lease.refusal(); refusal != Status::ok) return finish(slot, refusal, now);
+  if (flight.rerun && !parts_.writes.resume(slot, request)) return finish_unsendable_rerun(slot, now);
+
+  const MappingCache::Entry* mapping = parts_.mappings.find(flight.key);
+  if (mapping == nullptr) {
+    const Status status = parts_.mappings.check(request.region, request.page);
+    if (status != Status::ok) return finish(slot, status, now);
+  }
+  const Location location = mapping != nullptr ? mapping->value : Location{};
+  if (location.condition == Condition::kLost) return finish(slot, Status::lost, now);
+
+  const Duration needed = flight.writes() && !flight.doubt
+                              ? std::min(flight.span() / kLastAttemptFraction, kAmpleTime)
+                              : Duration{};
+  if (now + needed >= flight.deadline || flight.follows_failure()) return time_out(slot, now);
+
+  NodeLink* link = route(flight, location, now);
+  if (link == nullptr || (flight.writes() && parts_.writes.must_wait(slot))) return pause(slot, now);
+  if (!has_room(*link, flight)) return wait_for_room(slot, link->node);
+  if (link->window.is_full()) return hold_back(slot, now);
+  send(slot, *link, location.epoch, now);
+}
+
+NodeLink* Accesses::route(Flight& flight, const Location& location, Instant now) {
+  NodeLink* primary = parts_.nodes.find(location.primary);
+  if (primary != nullptr && primary->ready() && parts_.lease.held()) return primary;
+  flight.failure = Status::unavailable;
+  if (!parts_.lease.held() || (primary != nullptr && primary->opening())) return nullptr;
+  NodeLink* backup = parts_.nodes.find(location.backup);
+  if (backup != nullptr && backup->ready()) {
+    parts_.network.note("host_probed_backup");
+    return backup;
+  }
+  parts_.locator.ask(flight.key, now);
+  return nullptr;
+}
+
+void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {
+  Flight& flight = flights_[slot];
+  const Request& request = *flight.request;
+  POOL_CHECK(parts_.lease.held(), "sending an access to page {} without a lease", flight.key);
+  flight.state = Flight::State::kSent;
+  flight.due = flight.deadline;
+  flight.tag = next_tag(slot);
+  flight.link = link.id;
+  flight.epoch = epoch;
+  flight.sent = now;
+  link.window.on_sent();
+  const Duration patience = std::min<Duration>((flight.deadline - now) / 2, 1s);
+  Access access{.tag = flight.tag,
+                .key = flight.key,
+                .epoch = epoch,
+                .sent = now,
+                .patience_us = static_cast<uint32_t>(patience / 1us),
+                .operation = request.operation,
+                .mapped = link.grants.find(flight.key) != nullptr,
+                .verify = flight.verify,
+                .sequence = flight.writes() ? parts_.writes.number(slot) : 0,
+                .operand = request.operation == Operation::write ? flight.superseded : request.operand,
+                .offset = request.operation == Operation::fetch_add ? request.offset : 0,
+                .checksum = flight.checksum,
+                .lease_end = link.lease_end,
+                .clock = parts_.network.clock_id(now)};
+  Bytes page = carries_page(request.operation) ? Bytes{request.from, kPageSize} : Bytes{};
+  // Every attempt under one number must be the same write, whichever of its requests is run again.
+  const Doubt* doubt = flight.rerun ? parts_.writes.resumed(slot) : nullptr;
+  if (doubt != nullptr && doubt->superseded() > 0) {
+    page = doubt->page;
+    access.operand = doubt->superseded();
+    access.checksum = page_checksum(flight.key, page);
+  }
+  parts_.network.send(link.id, access, page);
+  if (flight.writes()) parts_.nodes.on_write_sent(link, now);
+}
+
+void Accesses::on_not_here(Slot slot, bool named, Instant now) {
+  Flight& flight = flights_[slot];
+  const MappingCache::Entry* mapping = parts_.mappings.find(flight.key);
+  if (mapping == nullptr || mapping->value.epoch != flight.epoch) {
+    flight.pauses = 0;
+    flight.failure = Status::retry;
+    return attempt(slot, now);
+  }
+  if (!named || flight.pauses >= kTrustingPauses) parts_.locator.ask(flight.key, now);
+  pause(slot, now);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,108 @@
+#include "host/doubts.h"
+
+#include <array>
+#include <string_view>
+
+#include "base/check.h"
+
+namespace pagepool {
+namespace {
+
+// A ticket is Request::kResolvable, 31 bits of the fingerprint, and 32 bits of the write's name.
+// The fingerprint travels with it so that a rerun is still recognised once the doubt is forgotten.
+constexpr uint64_t kNameBits = UINT32_MAX;
+constexpr uint64_t kFingerprintBits = ~(Request::kResolvable | kNameBits);
+
+}  // namespace
+
+// Not the page's CRC: all pages that end in their own CRC have the same one.
+uint64_t Doubts::fingerprint_of(const Request& request) {
+  const std::hash<std::string_view> hash;
+  const bool has_page = request.operation != Operation::fetch_add;
+  const std::array<uint64_t, 5> parts{
+      page_key(request.region, request.page), raw(request.operation), request.operand, request.offset,
+      has_page ? hash({reinterpret_cast<const char*>(request.from), kPageSize}) : 0};
+  return hash({reinterpret_cast<const char*>(parts.data()), sizeof parts});
+}
+
+bool Doubts::is_rerun(const Request& request) {
+  return request.in_doubt && ((request.ticket ^ fingerprint_of(request)) & kFingerprintBits) == 0;
+}
+
+uint64_t Doubts::unresolvable_ticket(const Request& request) {
+  return fingerprint_of(request) & kFingerprintBits;
+}
+
+void Doubts::add(PageKey key, uint64_t sequence, std::span<Request* const> writes) {
+  auto doubt = std::make_unique<Doubt>(Doubt{.key = key, .sequence = sequence, .name = next_name_});
+  for (Request* write : writes) {
+    const uint64_t fingerprint = doubt->fingerprints.emplace_back(fingerprint_of(*write));
+    write->ticket =
+        Request::kResolvable | (fingerprint & kFingerprintBits) | ((next_name_++ ^ nonce_) & kNameBits);
+  }
+  if (writes.size() > 1) doubt->page.assign(writes.back()->from, writes.back()->from + kPageSize);
+  keep(std::move(doubt));
+}
+
+void Doubts::keep(std::unique_ptr<Doubt> doubt) {
+  if (doubt->version != 0) {
+    doubt->page = std::vector<std::byte>();
+  } else {
+    const bool is_alone = open_.emplace(doubt->key, doubt->name).second;
+    POOL_CHECK(is_alone, "page {} has two writes in doubt", doubt->key);
+  }
+  if (by_name_.size() == kMost) remove(by_name_.begin());
+  const uint64_t name = doubt->name;
+  by_name_.emplace(name, std::move(doubt));
+}
+
+/// The latest name that ends in the ticket's bits.
+uint64_t Doubts::name_in(const Request& request) const {
+  return next_name_ - ((next_name_ - (request.ticket ^ nonce_)) & kNameBits);
+}
+
+Doubts::ByName::iterator Doubts::find(const Request& rerun) {
+  const uint64_t name = name_in(rerun);
+  auto entry = by_name_.upper_bound(name);
+  if (entry == by_name_.begin()) return by_name_.end();
+  const Doubt& doubt = *(--entry)->second;
+  const uint64_t place = name - doubt.name;
+  const bool matches =
+      place < doubt.fingerprints.size() && doubt.fingerprints[place] == fingerprint_of(rerun);
+  return matches ? entry : by_name_.end();
+}
+
+std::unique_ptr<Doubt> Doubts::remove(ByName::iterator entry) {
+  std::unique_ptr<Doubt> doubt = std::move(entry->second);
+  by_name_.erase(entry);
+  if (doubt->version == 0) open_.erase(doubt->key);
+  return doubt;
+}
+
+std::unique_ptr<Doubt> Doubts::take(const Request& rerun) {
+  const auto entry = find(rerun);
+  return entry == by_name_.end() || entry->second->version != 0 ? nullptr : remove(entry);
+}
+
+std::optional<uint64_t> Doubts::claim_version(const Request& rerun) {
+  const auto entry = find(rerun);
+  if (entry == by_name_.end() || entry->second->version == 0) return std::nullopt;
+  Doubt& doubt = *entry->second;
+  const uint64_t place = name_in(rerun) - doubt.name;
+  const uint64_t version = doubt.version - (doubt.superseded() - place);
+  doubt.fingerprints[place] = 0;
+  if (++doubt.told == doubt.fingerprints.size()) remove(entry);
+  return version;
+}
+
+void Doubts::abandon(PageKey key) {
+  if (const auto open = open_.find(key); open != open_.end()) remove(by_name_.find(open->second));
+}
+
+void Doubts::list_open(std::vector<uint64_t>& sequences) const {
+  for (const auto& [name, doubt] : by_name_) {
+    if (doubt->version == 0) sequences.push_back(doubt->sequence);
+  }
+}
+
+}  // namespace pagepool
