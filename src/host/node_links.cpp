@@ -100,7 +100,7 @@ void NodeLinks::renew(NodeLink& link, Instant now) {
   // The node's clock has come at least this far. If ours stood still, we only ask for less.
   const Duration passed = now - link.stamp_read;
   link.lease_end = link.stamp + passed - settings_.drift_over(passed) + link.term;
-  network_.send(link.id, Renew{now, writes_.confirmation(), link.lease_end});
+  network_.send(link.id, Renew{now, catch_up(link.confirmed, writes_.confirmation()), link.lease_end});
 }
 
 void NodeLinks::plan_renewal(NodeLink& link, Instant now) {

@@ -44,7 +44,8 @@ struct NodeLink {
   Instant lease_end{};   ///< What the last Renew asked for, on the node's clock.
   Instant due{};         ///< When to dial if down, and when to renew if ready.
   std::optional<Question> question;
-  uint64_t welcomed = 0;  ///< The order of its welcome.
+  uint64_t welcomed = 0;   ///< The order of its welcome.
+  Confirmation confirmed;  ///< All that its Renews have said.
   AccessWindow window;
   RangeMap<bool> grants;
   Range named;  ///< Of the last Mapping, unless an Answer has come since.

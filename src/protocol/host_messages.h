@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "protocol/clock_id.h"
+#include "protocol/confirmation.h"
 #include "protocol/frame.h"
 #include "protocol/placement.h"
 
@@ -39,17 +40,11 @@ struct HostWelcome {
   Instant stamp{};  ///< The node's clock. The host counts the leases that it asks for from the latest stamp.
 };
 
-/// The host will never again send a write numbered below `floor`, except those in `open`.
-struct Confirmation {
-  uint64_t floor = 0;
-  std::vector<uint64_t> open;
-};
-
 /// The only message that extends a lease. A node closes a link whose lease has lapsed.
 struct Renew {
   static constexpr MessageType kType{12};
   Instant sent{};
-  Confirmation confirmation;
+  Confirmation confirmation;  ///< What is new since the last Renew on this link.
   /// On the node's clock, and at most one term after the sending, so that time on the way adds nothing.
   Instant lease_end{};
 };

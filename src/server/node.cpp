@@ -146,9 +146,7 @@ void Node::heartbeat() {
   sessions_.prune();
   holders_.keep_only(primary_extents_);
   backup_.keep_only(named_);
-  if (const Confirmations news = confirmed_.take_news(); !news.hosts.empty()) {
-    for (const NodeId node : named_) partners_.send(node, news);
-  }
+  confirmed_.pass_on(partners_, named_);
   confirmed_.start_sweep();
 }
 

@@ -64,7 +64,7 @@ class HostStory : public testing::Test {
   void answer_renewals(NodeId node) {
     if (link(node) == kNoLink) return;
     for (const auto& renew : network.take<Renew>(link(node))) {
-      confirmation = renew.message.confirmation;
+      absorb(confirmation, renew.message.confirmation);
       tell(link(node), Renewed{renew.message.sent, now + kNodesAhead});
     }
   }
@@ -142,7 +142,7 @@ class HostStory : public testing::Test {
   Page buffer = page_of_bytes(1);
   std::vector<Request*> finished;
   std::vector<CallResult> results;
-  Confirmation confirmation;  ///< In the last renewal that was answered.
+  Confirmation confirmation;  ///< All that the renewals which were answered have said.
 };
 
 class Joined : public HostStory {

@@ -249,6 +249,17 @@ TEST_F(Writes, ManyWritesBringARenewalThatConfirmsOnlyFinishedOnes) {
   EXPECT_EQ(network.take_one<Renew>(link(kA)).confirmation.floor, sequence);
 }
 
+TEST_F(Writes, ADoubtIsListedOnceOnEachLink) {
+  const Access doubt = leave_in_doubt(write);
+  pass(1s);
+  pass(1s, false);
+  EXPECT_EQ(network.take_one<Renew>(link(kC)).confirmation, Confirmation{});
+
+  cut(link(kC));
+  welcome(kC, Standing::kContinued);
+  EXPECT_THAT(network.take_one<Renew>(link(kC)).confirmation.open, ElementsAre(doubt.sequence));
+}
+
 TEST_F(Writes, NothingMoreIsQueuedForANodeThatDoesNotRead) {
   network.link(link(kA)).backlog = size_t{5} << 20U;
   submit(write);

@@ -34,6 +34,32 @@ TEST_F(Accesses, AResentWriteGetsItsFirstOutcomeAndLeavesALaterOneAlone) {
   EXPECT_EQ(shard_.node()->copies.pages.find(kPage).value().data[0], std::byte{0xbb});
 }
 
+TEST_F(Accesses, WhatAHostConfirmsIsPassedOnOnceOnEachLink) {
+  start(pair(kSelf, kSecond, 1));
+  const LinkId host = connect_host(1);
+  const auto passed_on = [&](const Confirmation& confirmation) {
+    tell(host, Renew{now_, confirmation, now_ + Settings{}.host_lease});
+    std::vector<Confirmation> heard;
+    for (int beat = 0; beat < 8; ++beat) {
+      pass(Settings{}.heartbeat);
+      const LinkId link = network_.link_to(address_of(kSecond));
+      for (const auto& [ping, none] : network_.take<Ping>(link)) tell(link, Pong{ping.number, ping.asked});
+      for (const auto& [news, none] : network_.take<Confirmations>(link))
+        heard.push_back(news.hosts.at(0).confirmation);
+    }
+    return heard;
+  };
+  using Heard = std::vector<Confirmation>;
+  EXPECT_EQ(passed_on({10, {3, 4}}), (Heard{{10, {3, 4}}}));
+  EXPECT_EQ(passed_on({10, {3, 4}}), Heard{});
+  EXPECT_EQ(passed_on({20, {}, 10}), (Heard{{20, {}, 10}}));
+
+  const LinkId broken = partner(kSecond);
+  network_.close(broken);
+  shard_.on_close(broken, CloseReason::kBroken, now_);
+  EXPECT_EQ(passed_on({}), (Heard{{20, {3, 4}}}));
+}
+
 TEST_F(Accesses, AWriteFromBeforeThisTenureIsRefused) {
   start(pair(kSelf, kSecond, 5));
   const LinkId host = connect_host(1);

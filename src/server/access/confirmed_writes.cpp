@@ -4,32 +4,42 @@ namespace pagepool {
 
 bool ConfirmedWrites::contains(HostId host, uint64_t sequence) const {
   const auto it = by_host_.find(host);
-  return it != by_host_.end() && sequence < it->second.floor &&
-         !std::ranges::binary_search(it->second.open, sequence);
+  return it != by_host_.end() && confirms(it->second, sequence);
 }
 
 void ConfirmedWrites::learn(HostId host, Confirmation confirmation) {
-  Confirmation& known = by_host_[host];
-  // They come by several routes, so out of order. A later one has a higher floor or fewer exceptions.
-  if (confirmation.floor < known.floor) return;
-  if (confirmation.floor == known.floor && confirmation.open.size() >= known.open.size()) return;
-  known = std::move(confirmation);
-  std::ranges::sort(known.open);
+  absorb(by_host_[host], std::move(confirmation));
 }
 
 void ConfirmedWrites::learn_from_host(HostId host, Confirmation confirmation) {
+  if (confirmation.floor > 1) news_.insert(host);
   learn(host, std::move(confirmation));
-  if (by_host_[host].floor > 1) news_.insert(host);
 }
 
-Confirmations ConfirmedWrites::take_news() {
+void ConfirmedWrites::pass_on(Partners& partners, const absl::btree_set<NodeId>& nodes) {
   Confirmations news;
-  for (const HostId host : std::exchange(news_, {})) news.hosts.push_back({host, by_host_[host]});
-  return news;
+  for (const HostId host : std::exchange(news_, {})) {
+    Confirmation fresh = catch_up(passed_on_[host], by_host_[host]);
+    if (fresh.floor != 0) news.hosts.push_back({host, std::move(fresh)});
+  }
+  const absl::btree_set<LinkId> told_before = std::exchange(told_, {});
+  for (const NodeId node : nodes) {
+    const LinkId link = partners.link_to(node);
+    if (link == kNoLink) continue;
+    told_.insert(link);
+    Confirmations everything;
+    if (!told_before.contains(link)) {
+      for (const auto& [host, confirmation] : passed_on_) everything.hosts.push_back({host, confirmation});
+    }
+    const Confirmations& message = everything.hosts.empty() ? news : everything;
+    if (!message.hosts.empty()) context_.network.send(link, message);
+  }
 }
 
 void ConfirmedWrites::start_sweep() {
-  absl::erase_if(by_host_, [&](const auto& entry) { return context_.table.roster.is_retired(entry.first); });
+  const auto is_retired = [&](const auto& entry) { return context_.table.roster.is_retired(entry.first); };
+  absl::erase_if(by_host_, is_retired);
+  absl::erase_if(passed_on_, is_retired);
   sweeping_ = true;
 }
 

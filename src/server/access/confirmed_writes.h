@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "protocol/peer_messages.h"
+#include "server/links/partners.h"
 #include "server/node_context.h"
 
 namespace pagepool {
@@ -18,8 +20,8 @@ class ConfirmedWrites {
   void learn(HostId host, Confirmation confirmation);
   /// As learn(), and remembers to pass it on to the backups.
   void learn_from_host(HostId host, Confirmation confirmation);
-  /// What hosts have confirmed here since the last call.
-  [[nodiscard]] Confirmations take_news();
+  /// Tells `nodes` what is new, and everything on a link that is new. A host may be unable to reach them.
+  void pass_on(Partners& partners, const absl::btree_set<NodeId>& nodes);
 
   /// Starts a pass over the write records, which on_turn() carries on.
   void start_sweep();
@@ -29,6 +31,8 @@ class ConfirmedWrites {
   NodeContext& context_;
   absl::flat_hash_map<HostId, Confirmation> by_host_;
   absl::btree_set<HostId> news_;
+  absl::btree_map<HostId, Confirmation> passed_on_;
+  absl::btree_set<LinkId> told_;  ///< The links that have carried all of `passed_on_`.
   bool sweeping_ = false;
 };
 

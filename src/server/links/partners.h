@@ -38,9 +38,12 @@ class Partners {
   /// Lost if the node is evicted or its link is down.
   template <typename Message>
   void send(NodeId node, const Message& message, Bytes payload = {}) {
+    if (const LinkId link = link_to(node); link != kNoLink) context_.network.send(link, message, payload);
+  }
+  /// The link that send() uses, or none. What is sent on one link arrives in order, up to where it broke.
+  [[nodiscard]] LinkId link_to(NodeId node) {
     const Partner* partner = reach(node);
-    if (partner != nullptr && partner->link != kNoLink)
-      context_.network.send(partner->link, message, payload);
+    return partner != nullptr ? partner->link : kNoLink;
   }
   /// The link for transfers, which is apart so that they never queue ahead of a write. None if the node is
   /// down.
