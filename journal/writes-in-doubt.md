@@ -19,7 +19,7 @@ None of this is on the fast path, so the choices rest on counterexamples and not
 | What does a rerun get once its record may be gone? | `invalid` or `retry`: both read as "no effect" | `in_doubt`, at once. A loop on that status would never end, so `Request::resolvable()` says whether to go on |
 | Does a refusal end the doubt? | Yes: but the first attempt may still be in a socket buffer, or on the backup | Only `kDone` and `kConflict` do |
 | May an attempt start just before the deadline? | Yes: a node that parks accesses then turns a plain `retry` into `in_doubt` | Not in the last eighth of the timeout (20 ms at most), unless the write is in doubt already |
-| How many doubts are kept? | All: each one travels in every `Renew` | 4,096, or 32 KiB a message. Then the oldest becomes unknown |
+| How many doubts are kept? | All: each costs memory on the host and on two nodes | 4,096. Then the oldest becomes unknown |
 
 ## Running a batch again
 
@@ -35,9 +35,36 @@ counterexamples too, which are in `tests/client/reruns_test.cpp`.
 | Reads? | Skip them too: a program that polls a batch with one lost page would see the others frozen | They run again. `run_unfinished`, which Python's `retry()` needs, keeps them |
 | Two writes to one page? | Send the second after the first has failed: it abandons the first's doubt, so the loop never ends, or the rerun undoes it | The second gives `retry` |
 
-The price is that a batch's plain writes to one page are no longer sent as one, since those that were superseded could
-not be resolved. A batch of 1,000 writes to a single page took 0.3 ms, and takes 45 to 90 ms. Writes from `submit` or
-from several threads are still combined.
+At first a batch's plain writes to one page were no longer sent as one, since those that were superseded could not be
+resolved. A batch of 1,000 writes to a single page then took 30 to 90 ms, which is near the default timeout. They are
+combined again and share one doubt, and the batch takes 0.6 to 1.1 ms on a busy machine. The stories are in
+`tests/host/combining_test.cpp`.
+
+| Question | Rejected, and why | Chosen |
+|---|---|---|
+| What does the rerun of a superseded write send? | Nothing, until the last write is run too: a loop on the first half of a batch never ends. Its own bytes: attempts under one number would differ, and the host could not tell which had landed | The bytes that were sent, which the doubt keeps: 16 MiB for 4,096 doubts |
+| How do the others learn the outcome? | From the node, one by one: 1,000 round trips, and any later write to the page loses it | From the host, which keeps the version until each has been told |
+| Writes from `submit` or other threads? | Share the doubt too: one thread's rerun could land a write that another gave up when the lease lapsed | They are combined, and only the last can be resolved |
+
+## What a doubt costs
+
+Eight clients each left 5,000 writes in doubt on four servers of one shard, and then sat idle. Each `Renew` listed 4,096
+of them, and each node passed the lists on again. Figures are loopback traffic in kB/s.
+
+| | Idle, before the doubts | Idle, after | One write a second from each, before | After |
+|---|---|---|---|---|
+| Whole lists | 176 | 2,271 | 243 | 2,348 |
+| Only what is new | 175 | 170 | 244 | 246 |
+
+Sending a list only when the confirmation changes would have cured the idle case alone, since any write moves the floor.
+Letting doubts expire would have made a long outage lose outcomes.
+
+## A batch of 524,288 writes
+
+Every write that found its link full was paused, and tried again in a sweep over all requests, every few milliseconds.
+Each `Renew` also looked at every slot to find the floor. The batch ended `lease_expired` after 4.6 s. Writes now wait in
+line for room, a turn looks at 4,096 slots at most, and the numbers under way are kept in order. The batch takes 2.0 s,
+or 4.2 s if a server is paused for three of them. A heap of timers was not tried: every access would pay for an entry.
 
 ## Doubts and a lapsed lease
 
