@@ -47,7 +47,18 @@ class Arrivals final : public NodeObserver {
     });
   }
 
+  /// When a primary first sent `host`'s latest write of a page to a backup, which fixed that write's outcome.
+  [[nodiscard]] Time ordered_at(HostId host, PageKey key) const {
+    const auto found = ordered_.find(std::pair{host, key});
+    return found != ordered_.end() ? found->second.time : kEndOfTime;
+  }
+
  private:
+  struct Ordered {
+    uint64_t sequence = 0;
+    Time time;
+  };
+
   void on_node_given(Node& node, Socket& socket, const Frame& frame) override {
     if_holds<Access>(frame, [&](const Access& access) {
       arrivals_[{socket.id, access.tag}] = {access, node.world().now(), only(access.key)};
@@ -55,6 +66,10 @@ class Arrivals final : public NodeObserver {
   }
 
   void on_node_sent(Node& node, Socket& socket, const Frame& frame) override {
+    if_holds<Replicate>(frame, [&](const Replicate& write) {
+      Ordered& latest = ordered_[{write.record.host, write.record.key}];
+      if (write.record.sequence > latest.sequence) latest = {write.record.sequence, node.world().now()};
+    });
     if_holds<Answer>(frame, [&](const Answer& answer) {
       const auto found = arrivals_.find(std::pair{socket.id, answer.tag});
       POOL_CHECK(found != arrivals_.end() && !std::exchange(found->second.answered, true),
@@ -67,6 +82,7 @@ class Arrivals final : public NodeObserver {
   }
 
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, Arrival> arrivals_;
+  absl::flat_hash_map<std::pair<HostId, PageKey>, Ordered> ordered_;
 };
 
 }  // namespace pagepool::sim

@@ -65,7 +65,11 @@ void Referee::check_deadline(const Client& client, const PageCall& call) const {
 void Referee::check_served(const Client& client, const PageCall& call) {
   leases_.check_result(client, call.submitted);
   const auto drop = dropped_.find(call.request.region);
-  POOL_CHECK(drop == dropped_.end() || call.submitted <= drop->second,
+  if (drop == dropped_.end()) return;
+  // A write in doubt that is run again may be told the outcome that it already had before the drop.
+  const Time ordered =
+      is_write(call.request.operation) ? arrivals_.ordered_at(HostId{client.id()}, call.key()) : kEndOfTime;
+  POOL_CHECK(std::min(call.submitted, ordered) <= drop->second,
              "{} is served page {} after the drop of its region has returned", client.name(),
              describe_page(call.key()));
 }
