@@ -112,6 +112,19 @@ TEST_F(Repairs, ARelievedWitnessKeepsItsWritesForAMergeAndOutwaitsItsGrant) {
   EXPECT_EQ(shard_.stats().pages_held, 0);
 }
 
+TEST_F(Repairs, AWitnessThatIsAppointedAgainKeepsItsWritesButOnlyWithinOneLineage) {
+  start(kept_by(kSecond, kSelf, {kSelf}, 1));
+  replicate({kPage});
+  change(kRun, kept_by(kSecond, kThird, {kSelf, kThird}, 2));
+  change(kRun, kept_by(kSecond, kSelf, {kSelf, kThird}, 3));
+  EXPECT_EQ(shard_.stats().pages_held, 1);
+
+  Placement later = kept_by(kSecond, kThird, {kSelf, kThird}, 9);
+  later.lineage.elder = NodeId{10};
+  change(kRun, later);
+  EXPECT_EQ(shard_.stats().pages_held, 0);
+}
+
 TEST(Remnant, AsAWitnessKeepsOnlyWhatItHeldUnderThatLineage) {
   HeapBlocks blocks;
   FramePool frames(blocks, 10);
