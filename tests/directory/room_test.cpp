@@ -1,4 +1,4 @@
-// Whatever the pool has accepted, it repairs after the loss of any one server.
+// Whatever the pool has accepted, it repairs after the loss of any one server, and drains from it.
 #include <random>
 
 #include "directory/planning/capacity.h"
@@ -31,6 +31,7 @@ class Room : public Stage {
     run_until_whole();
     for (const auto& [range, run] : all_runs()) EXPECT_NE(name_of(run.primary), name_of(run.backup));
     for (const auto& [id, node] : table().nodes()) EXPECT_LE(node.usage.copies, node.record.capacity_pages);
+    run_for(2 * settings.silence);  // Until the pieces have been folded.
     expect_views_agree();
   }
 };
@@ -94,6 +95,24 @@ class AnyPool : public Room, public testing::WithParamInterface<uint64_t> {
 TEST_P(AnyPool, RepairsAllThatItAccepted) {
   start_at_random();
   lose(draw_victim());
+}
+
+TEST_P(AnyPool, EndsADrainThatItAcceptedAndKeepsZonesApartUnlessAllowed) {
+  start_at_random();
+  const std::string name = draw_victim();
+  const uint64_t in_one_zone = status()["pages_in_one_zone"];
+  Json drain{{"command", "drain"}, {"server", name}, {"use_reserve", true}};
+  if (admin(drain)["ok"] == true) {
+    run_until([&] {
+      return server(name).usage.copies == 0 ||
+             (table().moves().empty() && !status_of(name)["drain"]["blocked"].is_null());
+    });
+    EXPECT_LE(status()["pages_in_one_zone"], in_one_zone);
+  }
+  drain["allow_same_zone"] = true;
+  ASSERT_EQ(admin(drain)["ok"], true);
+  run_until([&] { return server(name).usage.copies == 0; });
+  EXPECT_EQ(status()["pages_short_of_copies"], 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AnyPool, testing::Range<uint64_t>(0, 100));

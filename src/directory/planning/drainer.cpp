@@ -103,6 +103,13 @@ bool Drainer::start_one(const NodeEntry& node, bool primary, Drain& drain) {
   for (Replica replica : replicas) {
     if (!mover_.can_send(replica)) continue;
     const NodeEntry* target = choose_target(replica, drain);
+    if (target == nullptr) {
+      // The last free pages of a pool may lie in pieces smaller than the run.
+      const Range whole = std::exchange(replica.range, only(replica.range.first));
+      target = choose_target(replica, drain);
+      if (target != nullptr)
+        replica.range.end = whole.first + std::clamp<uint64_t>(free_pages(*target), 1, whole.size());
+    }
     if (target == nullptr || !Mover::can_receive(*target)) continue;
     if (primary && order.batch > 0)
       replica.range.end = std::min(replica.range.end, replica.range.first + order.batch);

@@ -19,23 +19,36 @@ void RoomMaker::run() {
   if (!trigger_.fires(term_.now(), term_.watch.tick(), mover_.endings())) return;
   busy_ = false;
   for (const auto& [id, server] : term_.table.servers()) {
-    if (server.usage.unpaired == 0 || server.members.empty()) continue;
-    const Need vacancy{.pages = 1, .beside = server.members.front(), .urgent = true};
-    const uint64_t arriving = pages_arriving_at(server);
-    if (arriving < server.usage.unpaired && chooser_.choose(vacancy) == nullptr)
-      bring_to(server, server.usage.unpaired - arriving);
-    busy_ = busy_ || pages_arriving_at(server) > 0;
+    make_room(server, server.usage.unpaired, {.urgent = true});
+    const DrainOrder& drain = server.record.drain;
+    if (!drain.active || drain.paused || server.usage.leaving > 0) continue;
+    for (const auto& [mate, pages] : absl::btree_map<ServerId, uint64_t>(server.whole_pairs))
+      make_room(term_.table.servers().at(mate), pages, {.keep_zones_apart = !drain.allow_same_zone});
   }
 }
 
-void RoomMaker::bring_to(const ServerEntry& keeper, uint64_t pages) {
-  if (!chooser_.offer(keeper, {.pages = 1, .urgent = true})) return;
+void RoomMaker::make_room(const ServerEntry& keeper, uint64_t pages, Need terms) {
+  if (pages == 0 || keeper.members.empty()) return;
+  terms.pages = 1;
+  const uint64_t arriving = pages_arriving_at(keeper);
+  const bool has_place =
+      chooser_.choose({.pages = 1, .beside = keeper.members.front(), .urgent = terms.urgent}) != nullptr;
+  if (arriving < pages && !has_place && chooser_.offer(keeper, terms))
+    bring_to(keeper, pages - arriving, terms);
+  busy_ = busy_ || pages_arriving_at(keeper) > 0;
+}
+
+void RoomMaker::bring_to(const ServerEntry& keeper, uint64_t pages, const Need& terms) {
   for (Replica replica : candidates_for(keeper)) {
     if (pages == 0) return;
+    if (!terms.urgent && replica.holder->server->is_draining()) continue;
     // It does not wait for the sender's repairs, as other moves do, because unpaired pages take no writes.
     if (moves_sent_by(replica.sender()) >= Mover::kMostMoves) continue;
-    const auto offer = chooser_.offer(
-        keeper, {.pages = 1, .beside = replica.mate, .replacing = replica.holder, .urgent = true});
+    Need need = replica.need();
+    need.pages = 1;
+    need.urgent = terms.urgent;
+    need.keep_zones_apart = need.keep_zones_apart && terms.keep_zones_apart;
+    const auto offer = chooser_.offer(keeper, need);
     if (!offer) continue;
     const uint64_t room = keeper.record.profile.overcommit ? pages : unreserved_pages(*offer->node);
     replica.range.end = replica.range.first + std::min({replica.range.size(), pages, room});

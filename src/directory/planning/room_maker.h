@@ -4,8 +4,9 @@
 
 namespace pagepool::directory {
 
-/// Makes room for a repair whose only free room is on the server that has the surviving copy. It moves the
-/// backups of other pages to that server, and the Repairer takes the places that they leave.
+/// Makes room for a repair or a drain whose only free room is on the server that has the pages' other copy.
+/// It moves the backups of other pages to that server, and the Repairer or Drainer takes the places that they
+/// leave.
 ///
 /// One such move is always enough for a page. If the pages fit twice over, a server that has room while all
 /// others are full cannot hold every page. A page that it lacks has a backup elsewhere, which can come to it.
@@ -14,12 +15,14 @@ class RoomMaker {
   RoomMaker(Term& term, Chooser& chooser, Mover& mover) : term_(term), chooser_(chooser), mover_(mover) {}
 
   void run();
-  /// Whether a repair waits for moves that are under way.
+  /// Whether a repair or a drain waits for moves that are under way.
   [[nodiscard]] bool is_busy() const { return busy_; }
 
  private:
+  /// `pages` that are on `keeper` need a place elsewhere. `terms` say how poor a place any copy may be given.
+  void make_room(const ServerEntry& keeper, uint64_t pages, Need terms);
   /// Starts moves of up to `pages` to `keeper`.
-  void bring_to(const ServerEntry& keeper, uint64_t pages);
+  void bring_to(const ServerEntry& keeper, uint64_t pages, const Need& terms);
   /// The backups that could go to `keeper`, the best first.
   [[nodiscard]] std::vector<Replica> candidates_for(const ServerEntry& keeper);
 
