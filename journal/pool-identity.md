@@ -30,12 +30,22 @@ Links between servers need the check as much as hosts' links do. With it only on
 simulated re-made pools never served some new host. In the trace that was read, an old server told a new one which
 writes "host 1" had given up, and the new pool's host 1 then had all its writes refused.
 
+**A second wrong guess: that naming the dialled process is enough.** A restored etcd still lists an old server that is
+cut off from it, with the right number, and gives a new client an id that the server knows. The server then ended the
+first client's link and answered the second one's write 1 from the first one's record. The simulator missed it because
+it watched only new processes, and enrolled no host after the copy was taken. With both changed, 9 of 75 re-made pools
+failed. So a `View` now gives each host's nonce, and a hello proves the caller's id too, for hosts and for nodes.
+Binding an id to the first nonce that a node sees would have needed no `View`, but whichever client came first would
+have won. A node keeps no nonce of a retired host, so an old server can still tell a new client that it is retired.
+That stops the client, and gives no wrong answer.
+
 **Kept handles.** A `Request` carries only its region's id, so no check on a link can see that a new client was given
 an old `Region`.
 
 | Option | Verdict |
 |---|---|
 | A life in `Region` and `Request` | Exact, but a program that fills in `Request::region` itself, as the load generator does, would break or go unchecked. It changes the C structs too |
+| A tag in the padding of those structs | Keeps their layout, but a compiled program builds its `Request` inline and leaves the padding undefined |
 | Ids that the library maps for each process | Exact within one process only, and a look-up for every access |
 | Ids that start at a random place | Chosen. No cost and no change to the interface, but not exact |
 

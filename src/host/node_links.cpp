@@ -57,7 +57,7 @@ void NodeLinks::dial(NodeLink& link, Instant now) {
   link.state = State::kDialled;
   by_link_.emplace(link.id, &link);
   ask(link, now);
-  network_.send(link.id, HostHello{host_, link.node, order_, life_, link.process});
+  network_.send(link.id, HostHello{host_, link.node, order_, life_, link.process, nonce_});
 }
 
 void NodeLinks::close(NodeLink& link) {

@@ -44,6 +44,12 @@ struct Join {
   LifeId life{};                 ///< Likewise.
 };
 
+/// A host that is not retired, and the nonce of the client that was given its id.
+struct LiveHost {
+  HostId id{};
+  uint64_t nonce = 0;
+};
+
 /// What a node needs of the table: everything if `complete`, and otherwise what changed since the last View.
 /// The leader answers each Report with one, even if nothing changed. It is applied in the order of its
 /// fields.
@@ -56,7 +62,7 @@ struct View {
   NodeId newest{};  ///< The highest node id handed out. One up to here that is not a member is evicted.
   std::vector<Member> members;
   std::vector<NodeId> forgotten;  ///< Evicted nodes that no lineage names any more.
-  HostRoster roster;              ///< Only if `complete`.
+  std::vector<LiveHost> enrolled;
   std::vector<HostId> retired;
   /// Each change to a run whose old or new placement has a copy on this node, or a remnant of it in its
   /// lineage.
@@ -65,7 +71,7 @@ struct View {
   uint64_t pages_per_second = 0;
   uint64_t likely_pages = 0;  ///< How many pages the node would hold if one server were to leave.
   LifeId life{};
-  HostId newest_host{};  ///< The highest host id handed out.
+  HostId newest_host{};  ///< The highest host id handed out. One up to here that is not live is retired.
   /// A region that is about to be dropped, or zero. The node refuses its accesses until a View says
   /// otherwise.
   uint32_t closed_region = 0;

@@ -25,6 +25,7 @@ struct HostHello {
   uint64_t generation = 0;  ///< Higher for each link that this host dials.
   LifeId life{};            ///< The life that handed out both ids.
   uint64_t process = 0;     ///< From the Member that `node` names.
+  uint64_t nonce = 0;       ///< As in Enrol. It proves `host`.
 };
 
 enum class Standing : uint8_t {

@@ -12,8 +12,9 @@ struct PeerHello {
   static constexpr MessageType kType{30};
   NodeId from{};
   NodeId to{};
-  LifeId life{};         ///< The life that handed out both ids.
-  uint64_t process = 0;  ///< From the Member that `to` names.
+  LifeId life{};             ///< The life that handed out both ids.
+  uint64_t process = 0;      ///< From the Member that `to` names.
+  uint64_t own_process = 0;  ///< From the Member that `from` names.
 };
 
 /// The outcome of a host's latest write to a page, which a resend gets again.

@@ -1,8 +1,6 @@
 // What the directory's table says of pages, nodes and hosts. docs/protocol.md gives the transitions.
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <algorithm>
 #include <string>
 #include <vector>
@@ -87,18 +85,6 @@ struct Member {
   NodeId heir{};  ///< Once evicted, the node that the same shard rejoined as, which keeps this one's copies.
   /// Join::process. A restored etcd hands out `id` again, but not this. The table has it in the NodeRecord.
   uint64_t process = 0;
-};
-
-/// Tells which hosts are retired, in space proportional to the number that are not.
-struct HostRoster {
-  HostId horizon{1};             ///< No host from here on is retired.
-  absl::btree_set<HostId> live;  ///< The hosts below the horizon that are not.
-
-  [[nodiscard]] bool is_retired(HostId host) const { return host < horizon && !live.contains(host); }
-  void retire(HostId host) {
-    for (; horizon <= host; horizon = HostId{raw(horizon) + 1}) live.insert(horizon);
-    live.erase(host);
-  }
 };
 
 }  // namespace pagepool

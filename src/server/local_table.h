@@ -1,11 +1,25 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "base/range_map.h"
 #include "protocol/peer_messages.h"
 
 namespace pagepool {
+
+/// Tells which hosts are retired, in space proportional to the number that are not.
+struct HostRoster {
+  HostId newest{};
+  absl::btree_map<HostId, uint64_t> live;  ///< With their nonces.
+
+  [[nodiscard]] bool is_retired(HostId host) const { return host <= newest && !live.contains(host); }
+  /// Whether the client that drew `nonce` is the one that has this id.
+  [[nodiscard]] bool is_live(HostId host, uint64_t nonce) const {
+    const auto it = live.find(host);
+    return it != live.end() && it->second == nonce;
+  }
+};
 
 /// The part of the directory's table that one node has heard of.
 struct LocalTable {
@@ -13,7 +27,6 @@ struct LocalTable {
   absl::btree_map<NodeId, Member> members;
   LifeId life{};
   NodeId newest{};
-  HostId newest_host{};
   Epoch horizon{};
   HostRoster roster;
   uint32_t closed_region = 0;  ///< As in View.

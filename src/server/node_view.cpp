@@ -31,13 +31,14 @@ void Node::on_view(const View& view) {
   table.life = view.life;
   table.newest = view.newest;
   const bool closing_changed = std::exchange(table.closed_region, view.closed_region) != view.closed_region;
-  table.newest_host = view.newest_host;
   table.pages_per_second = view.pages_per_second;
   table.elective_priority = view.drains ? Priority::kDrain : Priority::kRebalance;
   if (view.complete || !view.members.empty() || !view.forgotten.empty()) learn_members(view);
 
-  if (view.complete) table.roster = view.roster;
-  for (const HostId host : view.retired) table.roster.retire(host);
+  if (view.complete) table.roster.live.clear();
+  table.roster.newest = view.newest_host;
+  for (const LiveHost& host : view.enrolled) table.roster.live[host.id] = host.nonce;
+  for (const HostId host : view.retired) table.roster.live.erase(host);
   if (view.complete || !view.retired.empty()) sessions_.prune();
 
   if (view.complete) {

@@ -88,6 +88,7 @@ class Stage {
              .horizon = Epoch{2},
              .newest = kTarget,
              .members = {{kSelf, {"self", 1}}, {kPartner, {"partner", 1}}, {kTarget, {"target", 1}}},
+             .enrolled = {{HostId{1}}, {HostId{2}}, {HostId{3}}},
              .newest_host = HostId{3}};
   FakeNetwork network_;
   sim::Blocks blocks_;

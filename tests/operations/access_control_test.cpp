@@ -105,7 +105,7 @@ PeerHello hello_for(const LocalPool& pool, const Address& directory, const Addre
   const auto on_members = [&](const Members& all) {
     for (const Member& member : all.members) {
       (member.address == server ? hello.to : hello.from) = member.id;
-      if (member.address == server) hello.process = member.process;
+      (member.address == server ? hello.process : hello.own_process) = member.process;
     }
   };
   const auto hear = [&](const Frame& frame) {

@@ -37,6 +37,7 @@ class ShardStage : public testing::Test {
     for (const NodeId node : {kSelf, kSecond, kThird}) view.members.push_back({node, address_of(node)});
     view.runs.push_back({kRun, placement});
     view.newest_host = kNewestHost;
+    for (uint64_t host = 1; host <= raw(kNewestHost); ++host) view.enrolled.push_back({HostId{host}});
     tell(directory(), view);
   }
 

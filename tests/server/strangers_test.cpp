@@ -20,6 +20,21 @@ TEST_F(Strangers, AHostIdThatWasNeverIssuedIsRefused) {
   EXPECT_FALSE(network_.is_open(connect_host(raw(kNewestHost) + 1)));
 }
 
+TEST_F(Strangers, ASecondClientWithTheSameIdIsNotAnsweredFromTheFirstOnesRecord) {
+  const LinkId first = connect_host(1);
+  write(first, 1, 1, 'a');
+  confirm_writes(kSecond);
+  ASSERT_EQ(answer(first).verdict, Verdict::kDone);
+
+  // An etcd that was restored from an old copy still lists this process, and hands out id 1 again.
+  const LinkId second = connect(Role::kHost);
+  tell(second, HostHello{.host = HostId{1}, .node = kSelf, .generation = 2, .nonce = 9});
+  write(second, 1, 1, 'b');
+  EXPECT_TRUE(is_unanswered(second));
+  EXPECT_FALSE(network_.is_open(second));
+  EXPECT_TRUE(network_.is_open(first));
+}
+
 TEST_F(Strangers, TheRightIdsFromAnotherHistoryAreRefused) {
   const auto is_refused = [&](Role role, const auto& hello) {
     const LinkId link = connect(role);
@@ -33,6 +48,8 @@ TEST_F(Strangers, TheRightIdsFromAnotherHistoryAreRefused) {
   EXPECT_FALSE(is_refused(Role::kHost, HostHello{HostId{1}, kSelf, 1}));
   EXPECT_TRUE(is_refused(Role::kServer, PeerHello{kSecond, kSelf, LifeId{9}}));
   EXPECT_TRUE(is_refused(Role::kServer, PeerHello{kSecond, kSelf, LifeId{}, 9}));
+  EXPECT_TRUE(is_refused(Role::kServer, PeerHello{.from = kSecond, .to = kSelf, .own_process = 9}));
+  EXPECT_TRUE(is_refused(Role::kServer, PeerHello{NodeId{raw(kThird) + 1}, kSelf}));
   EXPECT_FALSE(is_refused(Role::kServer, PeerHello{kSecond, kSelf}));
 }
 

@@ -35,7 +35,7 @@ void HostDesk::on_enrol(LinkId link, const Enrol& enrol) {
                             .name = enrol.name,
                             .nonce = enrol.nonce,
                             .levels = outbox.peer(link)->levels});
-    term_.views.on_enrolled(by_nonce_[enrol.nonce]);
+    term_.views.on_enrolled({by_nonce_[enrol.nonce], enrol.nonce});
   }
   const auto known = by_nonce_.find(enrol.nonce);
   if (known == by_nonce_.end() || (enrol.host != HostId{} && enrol.host != known->second))

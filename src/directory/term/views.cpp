@@ -54,7 +54,7 @@ void Views::flush() {
     for (const LinkId link : host_links_) outbox_.send(link, members);
   }
   if (!common_.members.empty() || !common_.forgotten.empty() || !common_.retired.empty() ||
-      !common_.runs.empty() || common_.newest_host != HostId{}) {
+      !common_.runs.empty() || !common_.enrolled.empty()) {
     for (const auto& [id, node] : table_.nodes()) answer(id);
   }
   for (auto& [node, runs] : runs_) {
@@ -94,8 +94,7 @@ View Views::complete_view(NodeId node) const {
       view.runs.push_back({range, run});
     });
   });
-  view.roster.horizon = HostId{raw(table_.totals().newest_host) + 1};
-  for (const auto& [id, host] : table_.hosts()) view.roster.live.insert(view.roster.live.end(), id);
+  for (const auto& [id, host] : table_.hosts()) view.enrolled.push_back({id, host.nonce});
   return view;
 }
 

@@ -3,11 +3,15 @@
 namespace pagepool {
 namespace {
 
-/// Whether the ids in a hello come from this node's history. If not, they only look like the ones it knows.
+bool is_of_process(const LocalTable& table, NodeId node, uint64_t process) {
+  const auto member = table.members.find(node);
+  return member != table.members.end() && member->second.process == process;
+}
+
+/// Whether a hello is meant for this process, and not for one that had its id in another history. The caller
+/// must still prove its own id: an etcd that was restored from an old copy lists this process too.
 bool shares_history(const NodeContext& context, LifeId life, uint64_t process) {
-  const LocalTable& table = context.table;
-  const auto self = table.members.find(context.self);
-  const bool shares = life == table.life && self != table.members.end() && process == self->second.process;
+  const bool shares = life == context.table.life && is_of_process(context.table, context.self, process);
   if (!shares) context.network.note("foreign_hello_refused");
   return shares;
 }
@@ -31,12 +35,18 @@ void Callers::on_hello(LinkId link, const PeerHello& hello) {
     context_.network.note("stale_peer_refused");
     return close(link);
   }
+  // A new node that is ahead of this one's View dials again.
+  if (!is_of_process(context_.table, hello.from, hello.own_process)) {
+    context_.network.note("unknown_peer_refused");
+    return close(link);
+  }
   callers_.at(link).node = hello.from;
 }
 
 bool Callers::hand_over(LinkId link, const HostHello& hello) {
-  // A new host that is ahead of this node's View dials again.
-  const bool issued = hello.host <= context_.table.newest_host;
+  // A new host that is ahead of this node's View dials again. A retired one goes on, to be told so.
+  const HostRoster& roster = context_.table.roster;
+  const bool issued = roster.is_live(hello.host, hello.nonce) || roster.is_retired(hello.host);
   if (!issued) context_.network.note("unknown_host_refused");
   if (shares_history(context_, hello.life, hello.process) && issued) return callers_.erase(link) != 0;
   close(link);

@@ -41,7 +41,9 @@ Partners::Partner* Partners::reach(NodeId node) {
 LinkId Partners::dial(NodeId node) {
   const Member& member = context_.table.members.at(node);
   const LinkId link = context_.network.dial(member.address);
-  context_.network.send(link, PeerHello{context_.self, node, context_.table.life, member.process});
+  const uint64_t own_process = context_.table.members.at(context_.self).process;
+  context_.network.send(link,
+                        PeerHello{context_.self, node, context_.table.life, member.process, own_process});
   links_[link] = node;
   return link;
 }

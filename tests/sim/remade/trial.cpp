@@ -80,6 +80,7 @@ class RemadeTrial final : private Observer {
     await("a host has not joined", [&] { return old_.back().client().id() != 0; });
     if (kept_ == Kept::kMembers) contents = pool_.etcd().contents();
     add_servers(random_.between(0, 1));
+    if (random_.percent(50)) add_tenants(old_);  // A restored etcd hands out their ids again.
     settle_in(old_);
     world_.run_for(2 * pool_.settings().heartbeat);
     for (Tenant& tenant : old_) old_actors_.insert(&tenant.client());
@@ -133,14 +134,15 @@ class RemadeTrial final : private Observer {
     for (Server* server : survivors_) pool_.stop(*server, Server::State::kCrashed);
   }
 
-  /// The pages show a mix only when ids happen to collide. Taking an old process in is already the fault.
+  /// The pages show a mix only when ids happen to collide. To take a stranger in is already the fault.
   void on_sent(Socket& from, const Frame& frame) override {
     const Actor& sender = *from.owner;
-    const bool is_new = !old_actors_.contains(&sender);
     const bool accepts =
         frame.type == HostWelcome::kType || frame.type == Pong::kType || frame.type == Enrolled::kType;
-    POOL_CHECK(!is_new || !accepts || !old_actors_.contains(from.peer->owner),
-               "{} takes in {} of the old pool", sender.name(), from.peer->owner->name());
+    if (!accepts) return;
+    const Actor& receiver = *from.peer->owner;
+    POOL_CHECK(old_actors_.contains(&sender) == old_actors_.contains(&receiver),
+               "{} takes in {} of another history", sender.name(), receiver.name());
   }
 
   World& world_;
