@@ -41,6 +41,7 @@ TEST_F(FormatLevels, RiseOnlyWhenAskedAndNeverFall) {
   EXPECT_EQ(status()["format"],
             (Json{{"level", kLevel}, {"newest", kLevel + 1}, {"too_old", Json::array()}}));
   EXPECT_THAT(raise(kLevel + 2)["error"], HasSubstr("the leading directory has only"));
+  EXPECT_EQ(Json::parse(leader().directory.status())["format"], status()["format"]) << "as HTTP serves it";
   EXPECT_EQ(raise()["format"]["level"], kLevel + 1);
   EXPECT_EQ(raise(kLevel)["format"]["level"], kLevel + 1);
 }

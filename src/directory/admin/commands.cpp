@@ -6,9 +6,7 @@ namespace pagepool::directory {
 
 Json Admin::call(const std::string& text) {
   try {
-    const Fields fields(text);
-    Json reply = run(fields);
-    if (fields.text("command") == "status") reply["format"] = describe_format();
+    Json reply = run(Fields(text));
     reply["ok"] = true;
     return reply;
   } catch (const Rejection& rejection) {

@@ -53,6 +53,7 @@ Json Admin::status(uint64_t roll_call) const {
               {"evictions", table.totals().evictions},
               {"table_runs", table.runs().size()},
               {"table_index", table.totals().index},
+              {"format", describe_format()},
               {"rebalance", describe_rebalancing()},
               {"servers", Json::array()},
               {"p99", Json::array()}};
