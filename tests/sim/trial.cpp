@@ -119,9 +119,8 @@ class Trial {
           if (admin_.fencing()) return "a fence has not taken hold";
           if (std::string harm = unrepaired(pool_, referee_.table()); !harm.empty()) return harm;
           const Json status = pool_.admin().ask({{"command", "status"}});
-          POOL_CHECK(!plan_.faults.empty() || plan_.cascades ||
-                         world_.tally().contains("sim_drained_server_switched_off") ||
-                         world_.tally().contains("sim_restarted_after_check") || status.at("evictions") == 0,
+          const auto stopped = std::ranges::count_if(pool_.servers(), std::not_fn(&Server::running));
+          POOL_CHECK(!plan_.faults.empty() || plan_.cascades || status.at("evictions") <= stopped,
                      "a server was evicted with no fault");
           return admin_.tend_drains(status) ? "" : "a drain has not finished: " + status.at("servers").dump();
         },

@@ -6,14 +6,15 @@ namespace pagepool::sim {
 
 void RollCalls::ask() {
   if (std::exchange(under_way_, true)) return;
-  pool_.admin().call({{"command", "status"}, {"roll_call", true}},
+  pool_.admin().call({{"command", "status"}, {"roll_call", !only_watches_}},
                      [this, asked = pool_.world().now()](const Json& status) { on_status(status, asked); });
 }
 
 void RollCalls::on_status(const Json& status, Time asked) {
   if (ceased_) return;
   World& world = pool_.world();
-  if (!status.at("unconfirmed_servers").empty() && world.now() - asked < 2 * pool_.settings().silence) {
+  if (!only_watches_ && !status.at("unconfirmed_servers").empty() &&
+      world.now() - asked < 2 * pool_.settings().silence) {
     return world.after(40ms, [this, asked, roll_call = status.at("roll_call")] {
       pool_.admin().call({{"command", "status"}, {"roll_call", roll_call}},
                          [this, asked](const Json& next) { on_status(next, asked); });
@@ -21,6 +22,7 @@ void RollCalls::on_status(const Json& status, Time asked) {
   }
   under_way_ = false;
   admin_.tend_drains(status);
+  if (only_watches_) return;
   if (status.at("every_page_has_two_copies") == false) return world.count("sim_check_failed");
   world.trace("== the check that was asked at {:.6f} passes", seconds(asked));
   referee_.check_passed(asked);

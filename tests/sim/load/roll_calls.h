@@ -10,7 +10,11 @@ namespace pagepool::sim {
 class RollCalls {
  public:
   RollCalls(Pool& pool, Referee& referee, AdminWork& admin, uint32_t restarts)
-      : pool_(pool), referee_(referee), admin_(admin), restarts_left_(restarts) {}
+      : pool_(pool),
+        referee_(referee),
+        admin_(admin),
+        restarts_left_(restarts),
+        only_watches_(restarts == 0 && pool.world().random().percent(50)) {}
 
   /// Begins one, unless the last is still under way.
   void ask();
@@ -25,6 +29,9 @@ class RollCalls {
   Referee& referee_;
   AdminWork& admin_;
   uint32_t restarts_left_;
+  /// A roll call commits an entry and sends every node a view, which could wake a pool that is stuck. So some
+  /// operators only read the status.
+  bool only_watches_;
   bool under_way_ = false;
   bool ceased_ = false;
 };
