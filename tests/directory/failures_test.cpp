@@ -173,6 +173,16 @@ TEST_F(Failures, EmptyServersThatDieAreEvictedInTheEnd) {
   EXPECT_GT(run_until([&] { return is_down("s0"); }), 2s);
 }
 
+TEST_F(Failures, ARepairLeavesNoCopyOnAFullServerWhileOthersHaveRoom) {
+  start_with_region(4);
+  for (FakeShard& one : shards) one.full = one.join.profile.server == "s3";
+  const uint64_t copies = server("s3").usage.copies;
+  kill("s0");
+  run_until([&] { return is_down("s0"); });
+  run_until_whole();
+  EXPECT_EQ(server("s3").usage.copies, copies);
+}
+
 TEST_F(Failures, AFullBackupIsRelievedAndCountsAsNeededUntilTheRepairEnds) {
   start_with_region(3);
   for (FakeShard& one : shards) one.full = true;

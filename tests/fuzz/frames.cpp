@@ -15,6 +15,11 @@ void decode(const Frame& frame) {
     const auto again = codec::decode<Message>(std::as_bytes(std::span(encoded)));
     POOL_CHECK(again && codec::encode(*again) == encoded, "a message of type {} changes in the codec",
                raw(frame.type));
+    // Only by the fields that an older sender leaves out may page traffic be longer than it came.
+    if constexpr (codec::Fixed<Message>) {
+      POOL_CHECK(encoded.size() <= frame.fields.size() + codec::encode(Message{}).size(),
+                 "a message of type {} grows in the codec", raw(frame.type));
+    }
   });
 }
 
