@@ -6,12 +6,12 @@ namespace {
 constexpr uint64_t kClusters = 4;
 constexpr uint64_t kClusterPages = 6;
 
-bool is_final(Status status) {
+}  // namespace
+
+bool Program::is_final(Status status) {
   return status == Status::ok || status == Status::conflict || status == Status::lost ||
          status == Status::corrupt || status == Status::no_region;
 }
-
-}  // namespace
 
 std::vector<PageKey> sample_of(const Region& region) {
   std::vector<PageKey> keys;
@@ -140,7 +140,7 @@ void Program::run_lane() {
     if (!load_.running) return;
     if (!pages_.empty() && open_.size() < size_t{2} * load_.lanes) {
       const PageKey key = random_.percent(load_.hot_percent) ? pages_.front() : random_.pick(pages_);
-      start(key, choose_operation(key), false);
+      work_on(key);
     }
     run_lane();
   });
@@ -151,8 +151,7 @@ void Program::poke(Range range) {
     std::vector<PageKey> keys;
     std::ranges::copy_if(pages_, std::back_inserter(keys), [&](PageKey key) { return range.contains(key); });
     if (keys.empty() || !load_.running || open_.size() >= size_t{8} * load_.lanes) return;
-    const PageKey key = random_.pick(keys);
-    start(key, choose_operation(key), false);
+    work_on(random_.pick(keys));
   });
 }
 
@@ -174,7 +173,13 @@ Operation Program::choose_operation(PageKey key) {
   return referee_.history(key).has_room_for_addition() ? write : Operation::write;
 }
 
-void Program::start(PageKey key, Operation operation, bool insists) {
+void Program::work_on(PageKey key) {
+  const Operation operation = choose_operation(key);
+  if (operation == Operation::write && random_.percent(30)) return start_batch(key);
+  start(key, operation, false);
+}
+
+Program::Handle Program::prepare(PageKey key, Operation operation) {
   const auto open = open_.emplace(open_.end());
   Request& request = open->call.request;
   request = {.operation = operation, .region = region_of(key), .page = page_of(key)};
@@ -184,17 +189,26 @@ void Program::start(PageKey key, Operation operation, bool insists) {
   if (operation == Operation::restore) request.operand = referee_.first_version(key);
   if (operation == Operation::write_if)
     request.operand = referee_.history(key).version() + random_.below(4) / 3;
+  return open;
+}
+
+void Program::start(PageKey key, Operation operation, bool insists) {
+  const auto open = prepare(key, operation);
   open->insists = insists;
   open->began = referee_.begin(*client_, open->call);
   submit(open);
 }
 
+std::chrono::milliseconds Program::draw_timeout() {
+  return random_.one_of({2ms, 20ms, 100ms, 100ms, 100ms, 1500ms});
+}
+
 void Program::submit(Handle open) {
-  open->call.request.timeout = open->insists ? 1s : random_.one_of({2ms, 20ms, 100ms, 100ms, 100ms, 1500ms});
+  open->call.request.timeout = open->insists ? 1s : draw_timeout();
   client_->submit(open->call, [this, open] { on_result(open); });
 }
 
-void Program::on_result(Handle open) {
+void Program::judge(Handle open) {
   referee_.finish(*client_, open->began, open->call);
   const Request& request = open->call.request;
   const Status status = request.status;
@@ -202,17 +216,26 @@ void Program::on_result(Handle open) {
   if (status == Status::lease_expired) renew();
   if (status == Status::fenced) adopt({.status = status});
   if (status == Status::no_region) std::erase(pages_, open->call.key());
+}
+
+void Program::forget(Handle open) {
+  const Request& request = open->call.request;
+  left_doubts_ =
+      left_doubts_ || request.resolvable() || (request.in_doubt && request.status != Status::in_doubt);
+  open_.erase(open);
+}
+
+void Program::on_result(Handle open) {
+  judge(open);
+  const Request& request = open->call.request;
+  const Status status = request.status;
   // A write whose outcome can no longer be had is run again at times, to show that this is harmless.
   const bool again = request.in_doubt && !is_final(status) && random_.percent(request.resolvable() ? 90 : 20);
   if (again) return later(random_.spread(100us, 200ms), [this, open] { submit(open); });
-  left_doubts_ = left_doubts_ || request.resolvable() || (request.in_doubt && status != Status::in_doubt);
-  if (!open->insists || is_final(status)) {
-    open_.erase(open);
-    return;
-  }
+  if (!open->insists || is_final(status)) return forget(open);
   later(20ms, [this, open] {
     start(open->call.key(), open->call.request.operation, true);
-    open_.erase(open);
+    forget(open);
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <memory>
 
 #include "checks/referee.h"
 
@@ -56,16 +57,31 @@ class Program {
     size_t pages_left = 0;
   };
   using Handle = std::list<Open>::iterator;
+  struct Batch {
+    std::vector<Handle> unfinished;
+    FailedPages failed;
+    size_t running = 0;
+    uint32_t runs = 0;
+  };
 
+  [[nodiscard]] static bool is_final(Status status);
   void start_client();
   void later(Duration delay, std::function<void()> task);
   void renew();
   void adopt(const CallResult& result);
   void on_restored(PageKey key);
   void run_lane();
+  void work_on(PageKey key);
+  [[nodiscard]] Handle prepare(PageKey key, Operation operation);
   void start(PageKey key, Operation operation, bool insists);
   void submit(Handle open);
+  void judge(Handle open);
+  void forget(Handle open);
   void on_result(Handle open);
+  void start_batch(PageKey key);
+  void run_batch(const std::shared_ptr<Batch>& batch);
+  void end_run(const std::shared_ptr<Batch>& batch);
+  [[nodiscard]] std::chrono::milliseconds draw_timeout();
   [[nodiscard]] Operation choose_operation(PageKey key);
 
   Pool& pool_;

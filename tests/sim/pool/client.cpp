@@ -13,11 +13,11 @@ Client::Client(Wire& wire, Computer& computer, const Settings& settings, std::ve
   run(host_);
 }
 
-void Client::submit(PageCall& call, AccessDone done) {
+void Client::submit(PageCall& call, AccessDone done, FailedPages* batch) {
   call.submitted = world().now();
   call.deadline = clock() + call.request.timeout;
   accesses_.emplace(++submitted_, std::move(done));
-  host_.submit(call.request, clock(), submitted_);
+  host_.submit(call.request, clock(), submitted_, batch);
 }
 
 void Client::renew(CallDone done) {

@@ -33,7 +33,7 @@ class Client final : public Actor {
   [[nodiscard]] uint64_t renewals() const { return renewals_; }
 
   /// `call` must stay in place until `done` has run or the client is dead.
-  void submit(PageCall& call, AccessDone done);
+  void submit(PageCall& call, AccessDone done, FailedPages* batch = nullptr);
   void renew(CallDone done);
   void call(RegionVerb verb, const std::string& name, uint64_t pages, CallDone done) {
     call({.verb = verb, .name = name, .pages = pages}, std::move(done));
