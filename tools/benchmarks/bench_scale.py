@@ -193,5 +193,5 @@ def measure(arguments: argparse.Namespace) -> Figures:
 
 
 if __name__ == "__main__":
-    chosen = program.parser(__doc__, PARTS, list(PARTS)).parse_args()
+    chosen = program.parser(__doc__, PARTS, ["servers", "hosts", "regions"]).parse_args()
     program.main("scale", lambda: measure(chosen), HEADLINES)
