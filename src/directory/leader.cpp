@@ -120,6 +120,7 @@ bool Leader::from_node(NodeId node, const Frame& frame) {
   const auto on_report = [&](const Report& report) {
     term_.watch.on_report(node, report);
     planner_.loads.on_report(node, report);
+    hosts_.on_report(report);
     term_.views.answer(node);
   };
   const auto on_request = [&](const auto& request) {

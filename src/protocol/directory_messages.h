@@ -111,6 +111,8 @@ struct Report {
   std::vector<Heat> hot_pages;
   Bottleneck sending{};  ///< What its copies were waiting for, at the moment of this Report.
   Bottleneck receiving{};
+  /// The hosts that have a lease here, in a few Reports of each `host_retirement`. Otherwise empty.
+  std::vector<HostId> leased_hosts;
 };
 
 // The three requests below are answered only by the change that they cause, and are sent again on a new link.

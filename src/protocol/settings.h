@@ -10,7 +10,7 @@ namespace pagepool {
 struct Settings {
   /// How long a silent host keeps its lease. It renews five times in that span.
   Duration host_lease = 5s;
-  /// How long a host may be out of touch with a working directory before it is retired.
+  /// How long a host may be out of touch with a working directory, and with its nodes, before it is retired.
   Duration host_retirement = 10min;
   /// How long a connection may take to open, or leave a renewal unanswered, before it is redialled.
   Duration link_timeout = 1500ms;

@@ -7,6 +7,7 @@ namespace pagepool {
 namespace {
 
 constexpr uint64_t kHeartbeatsPerSweep = 4;
+constexpr int kHostListsPerRetirement = 8;
 
 }  // namespace
 
@@ -160,6 +161,10 @@ void Node::report() {
   report.sending =
       transfers_.bottleneck() != Bottleneck::kNone ? transfers_.bottleneck() : mover_.bottleneck();
   report.receiving = creditor_.bottleneck();
+  if (context_.now >= next_host_list_) {
+    next_host_list_ = context_.now + context_.settings.host_retirement / kHostListsPerRetirement;
+    report.leased_hosts = sessions_.leased_hosts();
+  }
   heat_.fill(report, context_.now);
   directory_.send(report);
 }

@@ -78,6 +78,7 @@ class Node {
   uint64_t settled_ = 0;
   uint64_t heartbeats_ = 0;
   Instant next_heartbeat_{};
+  Instant next_host_list_{};
 };
 
 }  // namespace pagepool

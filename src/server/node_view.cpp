@@ -64,6 +64,7 @@ void Node::on_view(const View& view) {
   if (view.complete) {
     mover_.on_new_directory();
     repairer_.on_new_directory();
+    next_host_list_ = context_.now;  // Those sent while it had no directory were lost.
   }
   if (view.complete || !view.retired.empty() || closing_changed) report();
 }

@@ -68,6 +68,17 @@ TEST_F(Hosts, OnlyASilentHostIsRetired) {
   EXPECT_TRUE(enrolled.retired);
 }
 
+TEST_F(Hosts, ASilentHostIsKeptWhileOneNodeGivesItALease) {
+  enrol({"working", 7});
+  for (int second = 0; second < 30; ++second) {
+    deliver(leader().directory, shard("s1").link, Report{.leased_hosts = {HostId{1}, HostId{99}}}, now);
+    run_for(1s);
+  }
+  EXPECT_EQ(table().hosts().size(), 1);
+  run_for(12s);
+  EXPECT_TRUE(table().hosts().empty());
+}
+
 TEST_F(Hosts, AFenceWaitsForEveryServerOrItsEviction) {
   create("r", 100);
   enrol({"a", 7});

@@ -42,6 +42,18 @@ TEST_F(NodeLeases, WritesThatTrickleInDoNotExtendALease) {
   EXPECT_FALSE(network_.is_open(host_));
 }
 
+TEST_F(NodeLeases, ANewDirectoryIsToldOfTheHostsWhoseLeaseRuns) {
+  const auto listed = [this] {
+    std::ignore = network_.take<Report>(directory());
+    start(pair(kSelf, kSecond, 1));
+    return network_.take<Report>(directory()).at(0).message.leased_hosts;
+  };
+  connect_host(2);  // It never asks for a lease.
+  EXPECT_EQ(listed(), std::vector{HostId{1}});
+  pass(kTerm);
+  EXPECT_TRUE(listed().empty());
+}
+
 TEST_F(NodeLeases, ARenewalCountsFromItsSendingHoweverLateItComes) {
   now_ += 4s;
   renew_until(welcomed_ + 1s + kTerm);

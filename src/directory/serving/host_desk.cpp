@@ -62,6 +62,13 @@ void HostDesk::on_presence(HostId host, const Presence& presence) {
   term_.outbox.send(attendance.link, Presence{presence.expired});
 }
 
+void HostDesk::on_report(const Report& report) {
+  for (const HostId host : report.leased_hosts) {
+    if (const auto found = attendance_.find(host); found != attendance_.end())
+      found->second.leased = term_.now();
+  }
+}
+
 void HostDesk::on_close(HostId host) { hang_up(attendance_.at(host)); }
 
 void HostDesk::hang_up(Attendance& attendance) {
@@ -83,9 +90,9 @@ void HostDesk::run() {
   if (!trigger_.fires(term_.now(), std::min<Duration>(limit / 8, 1s))) return;
   std::vector<HostId> absent;
   for (const auto& [host, attendance] : attendance_) {
+    const Instant heard = std::max(attendance.heard, attendance.leased);
     // After a stall of our own, a host gets a little time to be heard.
-    if (term_.now() - attendance.heard > limit && term_.watch.since(attendance.heard) > limit / 64)
-      absent.push_back(host);
+    if (term_.now() - heard > limit && term_.watch.since(heard) > limit / 64) absent.push_back(host);
   }
   for (const HostId host : absent) {
     term_.outbox.note("host_retired_for_silence");

@@ -11,6 +11,7 @@ class HostDesk {
   struct Attendance {
     LinkId link{};
     Instant heard{};
+    Instant leased{};  ///< When a node last said that the host has a lease there.
     bool expired = false;
   };
 
@@ -18,9 +19,10 @@ class HostDesk {
 
   void on_enrol(LinkId link, const Enrol& enrol);
   void on_presence(HostId host, const Presence& presence);
+  void on_report(const Report& report);
   void on_close(HostId host);
   void retire(HostId host);
-  /// Retires the hosts that have been out of touch for too long.
+  /// Retires the hosts that neither this leader nor any node has heard for too long.
   void run();
   /// Retires `host` unless it is retired already. True once no write of it can land.
   [[nodiscard]] bool fence(HostId host);

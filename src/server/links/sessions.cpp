@@ -59,6 +59,16 @@ void Sessions::end(LinkId link) {
   context_.network.close(link);
 }
 
+std::vector<HostId> Sessions::leased_hosts() const {
+  std::vector<HostId> leased;
+  for (const auto& [host, known] : hosts_) {
+    const auto it = sessions_.find(known.link);
+    if (it != sessions_.end() && it->second.leased && is_running(it->second.lease_end))
+      leased.push_back(host);
+  }
+  return leased;
+}
+
 void Sessions::prune() {
   for (auto it = hosts_.begin(); it != hosts_.end();) {
     const bool retired = context_.table.roster.is_retired(it->first);

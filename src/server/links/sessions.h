@@ -41,6 +41,7 @@ class Sessions {
   /// Ends the sessions that have lapsed, and forgets the hosts that are retired.
   void prune();
 
+  [[nodiscard]] std::vector<HostId> leased_hosts() const;
   [[nodiscard]] size_t size() const { return sessions_.size(); }
 
  private:

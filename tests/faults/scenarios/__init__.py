@@ -33,6 +33,7 @@ PLAIN: list[Scenario] = [
     hosts.host_paused_past_its_lease,
     hosts.host_paused_with_its_clock,
     hosts.host_cut_from_most_servers,
+    hosts.host_cut_from_the_directories,
     hosts.host_fenced,
     lives.pool_made_again,
     lives.pool_made_again_under_nbdkit,

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 
 from tests.faults.harness.host import Host, Return
+from tests.faults.harness.pool import DIRECTORIES, Shape
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require, wait_for
 
@@ -74,6 +75,31 @@ def host_cut_from_most_servers(trial: Trial) -> None:
     trial.usual_load()
     trial.network.cut(["h1"], trial.network.others("h1", pool.servers[0]))
     time.sleep(PAST_THE_LEASE_SECONDS)
+    trial.network.heal()
+    trial.finish()
+
+
+def host_cut_from_the_directories(trial: Trial) -> None:
+    """A host that servers still hear is not retired. One that nobody hears is, and a fence still works."""
+    retirement = 2
+    pool = trial.start(Shape(settings={"host_lease": f"{retirement}s", "host_retirement": f"{retirement}s"}))
+    worker, absent = (trial.load(machine, "--hosts", 1) for machine in ("h1", "h2"))
+    worker_name = f"h{len(trial.hosts) - 1}.0"
+    trial.network.cut(["h1"], list(DIRECTORIES))
+    absent.process.pause()
+
+    def listed() -> list[str]:
+        return [host["name"] for host in pool.command("hosts")["hosts"]]
+
+    wait_for("the absent host's retirement", lambda: len(listed()) < 2)
+    time.sleep(2 * retirement)
+    require(listed() == [worker_name], "a working host was retired")
+    trial.await_service([worker])
+    pool.command("fence", worker_name)
+    trial.allowed |= {"fenced", "lease_expired"}
+    absent.process.resume()
+    wait_for("the fence", lambda: any(answer.status == "fenced" for answer in worker.returns()))
+    trial.stop([worker, absent])
     trial.network.heal()
     trial.finish()
 
