@@ -20,6 +20,12 @@ Settings draw_settings(Random& random) {
   return settings;
 }
 
+PortOptions draw_port(Random& random) {
+  if (random.percent(70)) return {};
+  return {.bits_per_second = random.one_of<uint64_t>({50, 200, 1000, 25'000}) * 1'000'000,
+          .queue_bytes = random.one_of<size_t>({32 << 10, 256 << 10, 4 << 20})};
+}
+
 std::vector<Fault> draw_faults(Random& random) {
   std::vector<Fault> kinds(random.between(1, 6));
   for (Fault& kind : kinds) kind = static_cast<Fault>(random.below(kFaultKinds));
@@ -34,7 +40,8 @@ Plan draw_plan(Random& random) {
   return {.shape = {.settings = draw_settings(random),
                     .wire = {.latency = random.one_of({20us, 50us, 200us, 1000us}),
                              .batching_percent = random.one_of({0U, 20U, 80U}),
-                             .socket_buffer = random.one_of<size_t>({8 << 10, 256 << 10})},
+                             .socket_buffer = random.one_of<size_t>({8 << 10, 256 << 10}),
+                             .port = draw_port(random)},
                     .etcd_latency = random.one_of({1ms, 1ms, 8ms}),
                     .most_shards = random.one_of({1U, 1U, 2U}),
                     .virtual_percent = random.one_of({0U, 50U, 50U, 50U, 100U}),

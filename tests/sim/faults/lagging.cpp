@@ -9,8 +9,8 @@ void Faults::pause_behind_slow_link() {
   Program& program = random_.pick(programs_);
   Computer& computer = program.client().computer();
   // Pages follow each other closely enough that a link need never be silent for a whole lease.
-  computer.byte_time = random_.spread(lease / 16, lease / 2) / static_cast<int64_t>(kPageSize);
-  computer.throttled_until = std::max(computer.throttled_until, until(2 * lease));
+  const Duration page_time = random_.spread(lease / 16, lease / 2);
+  computer.out.throttle(page_time / static_cast<int64_t>(kPageSize), until(2 * lease));
   for (int access = 0; access < kAccesses; ++access) program.poke(kEverything);
   const Duration length = lease / 2 + random_.up_to(lease);
   world_.at(until(random_.spread(1ms, lease / 2)), [this, &computer, length] {

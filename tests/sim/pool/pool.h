@@ -47,6 +47,7 @@ class Pool {
   [[nodiscard]] const Settings& settings() const { return shape_.settings; }
 
   Server& add_server();
+  Server& start(const NodeProfile& profile, Computer& computer);
   /// Starts a new, empty process in the place of one that is dead.
   Server& restart(const Server& dead);
   /// `state` says whether this is a fault, or a step that the directory has called safe.
@@ -67,8 +68,6 @@ class Pool {
   [[nodiscard]] DirectoryProcess* leader() const;
 
  private:
-  Server& start(const NodeProfile& profile, Computer& computer);
-
   PoolShape shape_;
   Wire wire_;
   Etcd etcd_;

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "protocol/clock_id.h"
-#include "world/world.h"
+#include "world/port.h"
 
 namespace pagepool::sim {
 
@@ -50,10 +50,8 @@ struct Computer {
   Time off_until{};  ///< Without power, nothing answers packets, not even with a reset.
   Time slow_until{};
   Duration slowness{};  ///< Until then, what it sends or receives may take this much longer.
-  Time throttled_until{};
-  Duration byte_time{};  ///< Until then, each byte that it sends waits its turn in the kernel, and takes this
-                         ///< long.
-  Time kernel_empties{};
+  Port in;
+  Port out;
 };
 
 }  // namespace pagepool::sim

@@ -9,7 +9,9 @@ void flip_bit(MutableBytes bytes, Random& random) { random.pick(bytes) ^= std::b
 
 Computer& Wire::add_computer(const std::string& name, uint32_t gain_permille) {
   const Clock clock(world_.random().spread(1s, 1000h), gain_permille);
-  return computers_.try_emplace(name, Computer{name, clock}).first->second;
+  const Port port(options_.port);
+  return computers_.try_emplace(name, Computer{.name = name, .clock = clock, .in = port, .out = port})
+      .first->second;
 }
 
 void Wire::listen(Actor& actor, uint16_t port) { listeners_[{&actor.computer(), port}] = &actor; }
@@ -37,9 +39,31 @@ void Wire::send(Socket& from, Parcel parcel) {
     world_.trace("== a bit flips in a frame on link {}", raw(from.peer->id));
     flip_bit(parcel.bytes, world_.random());
   }
-  parcel.due = departure(*from.computer, parcel.bytes.size()) + delay(from);
+  const size_t bytes = parcel.bytes.size();
+  parcel.number = ++parcels_;
+  parcel.due = bytes > 0 ? kEndOfTime : world_.now() + delay(from);
   from.in_flight.push_back(std::move(parcel));
+  if (bytes > 0) leave_port(from, parcels_, bytes);
   travel(from);
+}
+
+void Wire::leave_port(Socket& from, uint64_t number, size_t bytes) {
+  if (const auto left = from.computer->out.cross(world_.now(), bytes))
+    return world_.at(*left + delay(from), [=, this, &from] { enter_port(from, number, bytes); });
+  world_.count("sim_port_overflowed");
+  world_.after(retransmission(), [=, this, &from] { leave_port(from, number, bytes); });
+}
+
+// The parcels behind a dropped one cross all the same, and then wait for it, as they do in TCP.
+void Wire::enter_port(Socket& from, uint64_t number, size_t bytes) {
+  const auto parcel = std::ranges::find(from.in_flight, number, &Parcel::number);
+  if (parcel == from.in_flight.end()) return;
+  if (const auto entered = from.peer->computer->in.cross(world_.now(), bytes)) {
+    parcel->due = *entered;
+    return travel(from);
+  }
+  world_.count("sim_port_overflowed");
+  world_.after(retransmission(), [=, this, &from] { leave_port(from, number, bytes); });
 }
 
 void Wire::finish_handshake(Socket& socket) {
@@ -82,13 +106,6 @@ void Wire::lose_suffix(Socket& from) {
   from.in_flight.resize(world_.random().below(from.in_flight.size() + 1));
 }
 
-Time Wire::departure(Computer& from, size_t bytes) const {
-  if (world_.now() >= from.throttled_until) return world_.now();
-  const Time sent =
-      std::max(world_.now(), from.kernel_empties) + from.byte_time * static_cast<int64_t>(bytes);
-  return from.kernel_empties = std::min(sent, from.throttled_until);
-}
-
 Duration Wire::delay(const Socket& from) {
   Duration total = options_.latency + world_.random().up_to(options_.latency);
   for (const Computer* computer : {from.computer, from.peer->computer}) {
@@ -105,7 +122,7 @@ Time Wire::blocked_until(const Socket& from) const {
 }
 
 void Wire::travel(Socket& from) {
-  if (from.travelling || from.in_flight.empty()) return;
+  if (from.travelling || from.in_flight.empty() || from.in_flight.front().due == kEndOfTime) return;
   from.travelling = true;
   world_.at(from.in_flight.front().due, [this, &from] { arrive(from); });
 }
@@ -114,7 +131,7 @@ void Wire::arrive(Socket& from) {
   from.travelling = false;
   const Time blocked = blocked_until(from);
   if (from.in_flight.empty() || blocked == kEndOfTime) return;
-  if (blocked > world_.now()) from.in_flight.front().due = blocked + world_.random().spread(100us, 200ms);
+  if (blocked > world_.now()) from.in_flight.front().due = blocked + retransmission();
   Socket& to = *from.peer;
   while (!from.in_flight.empty() && from.in_flight.front().due <= world_.now()) take(to, from.in_flight);
   travel(from);

@@ -23,7 +23,8 @@ struct Parcel {
 
   Kind kind = Kind::kFrame;
   std::vector<std::byte> bytes;
-  Time due{};
+  Time due{};  ///< The end of time, until it has a place in the queue of the receiver's port.
+  uint64_t number = 0;
 };
 
 /// One end of a connection.
@@ -66,6 +67,7 @@ struct WireOptions {
   Duration latency = 50us;         ///< One way takes from this to twice this.
   uint32_t batching_percent = 20;  ///< How often a machine is slow to wake, so that events come in groups.
   size_t socket_buffer = size_t{256} << 10U;
+  PortOptions port;  ///< Of each computer, in each direction.
 };
 
 /// The network: streams that deliver in order or not at all, as TCP does.
@@ -102,8 +104,11 @@ class Wire {
   void arrive(Socket& from);
   void take(Socket& to, std::list<Parcel>& source);
   void end(Socket& from);
-  /// When the kernel has sent `bytes` more. It goes on whether or not the process that gave them runs.
-  [[nodiscard]] Time departure(Computer& from, size_t bytes) const;
+  /// These two go on whether or not the process that sent the parcel runs.
+  void leave_port(Socket& from, uint64_t number, size_t bytes);
+  void enter_port(Socket& from, uint64_t number, size_t bytes);
+  /// How long it takes until a lost packet is sent again.
+  [[nodiscard]] Duration retransmission() { return world_.random().spread(100us, 200ms); }
   [[nodiscard]] Duration delay(const Socket& from);
   [[nodiscard]] Time blocked_until(const Socket& from) const;
 
@@ -115,6 +120,7 @@ class Wire {
   absl::flat_hash_map<std::pair<const Computer*, uint16_t>, Actor*> listeners_;
   absl::flat_hash_map<std::pair<const Computer*, const Computer*>, Time> cuts_;
   Time last_cut_ends_{};
+  uint64_t parcels_ = 0;
 };
 
 }  // namespace pagepool::sim

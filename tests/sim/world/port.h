@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "world/world.h"
+
+namespace pagepool::sim {
+
+struct PortOptions {
+  uint64_t bits_per_second = 0;  ///< Zero is no limit.
+  size_t queue_bytes = 0;
+
+  [[nodiscard]] Duration time_for(size_t bytes) const;
+};
+
+/// One direction of a computer's link. Frames cross it one at a time, and wait for their turn in a queue.
+class Port {
+ public:
+  /// What its queue has been like.
+  struct Record {
+    Duration longest_wait{};
+    uint64_t drops = 0;
+  };
+
+  Port() = default;
+  explicit Port(PortOptions options) : options_(options) {}
+
+  /// When a frame that comes now will have crossed. Empty if the queue is full, and the frame is dropped.
+  [[nodiscard]] std::optional<Time> cross(Time now, size_t bytes);
+  /// Until then each byte takes `byte_time`, and the kernel keeps whatever has to wait.
+  void throttle(Duration byte_time, Time until);
+  /// Since the last call.
+  Record take_record() { return std::exchange(record_, {}); }
+
+ private:
+  PortOptions options_;
+  Time empties_{};
+  Time throttled_until_{};
+  Duration byte_time_{};
+  Record record_;
+};
+
+}  // namespace pagepool::sim
