@@ -144,6 +144,9 @@ void Mover::begin(Range range, const Placement& intent) {
 void Mover::take_verdict(Move& move, Range decided, const Placement& placement) {
   // A complete View does not say whether a missing range was published or dropped. Waiting suits both.
   const bool left = placement.primary != context_.self;
+  // Slices are published in order, but a complete View tells of those that it leaves out before those that it
+  // lists.
+  if (left) decided.first = move.remaining.first;
   const bool published = left && Range{move.remaining.first, move.asked_to()}.covers(decided);
   POOL_CHECK(published || !left || !placement.exists(), "pages from {} left without being copied",
              decided.first);
