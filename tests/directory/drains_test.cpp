@@ -99,6 +99,37 @@ TEST_F(Drains, KeepsToItsRate) {
   EXPECT_EQ(limit, 1024);
 }
 
+TEST_F(Drains, StatusSaysWhenItWillEndUnlessItIsPaused) {
+  drain({{"rate", 1024 * kPageSize}});
+  run_for(4500ms);
+  const double forecast = status_of("s0")["drain"]["seconds_left"];
+  EXPECT_NEAR(forecast, static_cast<double>(server("s0").usage.copies) / 1024, 2);
+  drain({{"existing", true}, {"paused", true}});
+  run_for(settings.heartbeat);
+  EXPECT_TRUE(status_of("s0")["drain"]["seconds_left"].is_null());
+}
+
+TEST_F(Drains, StatusNamesTheLimitAndFollowsItToTheReceiver) {
+  copying = false;
+  add_server("spare", {.capacity_pages = 8192, .shards = 2});
+  run_for(settings.heartbeat);
+  drain({{"replacement", "spare"}});
+  const auto limit_after = [&](Bottleneck sending) {
+    for (FakeShard& each : shards) {
+      each.sending = sending;
+      each.receiving = Bottleneck::kMemory;
+    }
+    run_for(4s);
+    return status_of("s0")["drain"];
+  };
+  EXPECT_EQ(limit_after(Bottleneck::kAccesses)["limit"], "accesses");
+  const Json waiting = limit_after(Bottleneck::kReceiver);
+  EXPECT_EQ(waiting["limit"], "memory");
+  EXPECT_EQ(waiting["limit_server"], "spare");
+  EXPECT_TRUE(waiting["seconds_left"].is_null());
+  EXPECT_TRUE(limit_after(Bottleneck::kNone)["limit"].is_null());
+}
+
 TEST_F(Drains, ADryRunAndARefusalChangeNothing) {
   const uint64_t index = table().position().index;
   EXPECT_EQ(drain({{"dry_run", true}})["copies"], server("s0").usage.copies);

@@ -188,6 +188,8 @@ void Stage::report(FakeShard& shard) {
   shard.next_report = now + settings.heartbeat;
   Report& report = shard.report;
   report = {.settled = shard.join.position.index, .accesses = report.accesses};
+  report.sending = shard.sending;
+  report.receiving = shard.receiving;
   std::set<NodeId> partners;
   shard.runs.for_each(kEverything, [&](Range range, const Placement& run) {
     partners.insert({run.primary, run.backup, run.incoming, run.target});

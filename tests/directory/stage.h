@@ -49,6 +49,8 @@ struct FakeShard {
   bool reaches_directory = true;
   std::set<std::string> cannot_hear;
   bool full = false;
+  Bottleneck sending{};
+  Bottleneck receiving{};
 
   FakeProcess* process = nullptr;
   LinkId link{};

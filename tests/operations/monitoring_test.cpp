@@ -60,6 +60,18 @@ TEST(Metrics, PassPromtoolAndIncludeAllThatTheAlertsUse) {
   }
 }
 
+TEST(Metrics, SayWhatLimitsADrainAndWhenItWillEnd) {
+  const BusyPool pool;
+  pool.json({"drain", "s0", "--rate", "1MB/s"});
+  const std::string leader = pool.status().at("leader");
+  std::string page;
+  EXPECT_TRUE(eventually([&] {
+    page = fetch(pool, leader, "/metrics").out;
+    return testing::Value(page, ContainsRegex("pagepool_drain_left_seconds\\{server=\"s0\"\\} [1-9]")) &&
+           testing::Value(page, HasSubstr("pagepool_drain_limit{server=\"s0\",limit=\"rate\"} 1"));
+  })) << page;
+}
+
 TEST(Health, TellsALostMemberFromALostQuorum) {
   const LocalPool pool;
   const auto comes_to_say = [&](const char* path, const std::string& words, bool healthy) {
