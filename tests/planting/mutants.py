@@ -17,6 +17,11 @@ FOLDER = ROOT / "tests/sim/mutants"
 SIMULATOR = "pagepool-sim"
 # For those in FOLDER/scale, which break no promise but make the directory's table or store grow.
 LARGE_SIMULATOR = "pagepool-sim-scale"
+# For those in FOLDER/links, which give no wrong answer but schedule copies badly.
+LINKS_SIMULATOR = "pagepool-sim-links"
+PROGRAMS = {"scale": LARGE_SIMULATOR, "links": LINKS_SIMULATOR}
+# Those of the quick test, which the true code is known to pass.
+LINKS_SEEDS = 12
 # The rarest bug shows in one seed of tens of thousands, and any change to a message draws them all anew.
 MOST_SEEDS = 1_000_000
 
@@ -48,11 +53,12 @@ def is_caught_growing(name: str, mutated: Path) -> bool:
 def is_caught(name: str, mutated: Path, arguments: argparse.Namespace) -> bool:
     if mutated.name == LARGE_SIMULATOR:
         return is_caught_growing(name, mutated)
-    failure = first_failure(mutated, 1, arguments.seeds, arguments.jobs)
+    seeds = LINKS_SEEDS if mutated.name == LINKS_SIMULATOR else arguments.seeds
+    failure = first_failure(mutated, 1, seeds, arguments.jobs)
     if not failure:
-        print(f"MISSED {name} in {arguments.seeds} seeds", flush=True)
+        print(f"MISSED {name} in {seeds} seeds", flush=True)
         return False
-    if first_failure(arguments.build / SIMULATOR, int(failure[1]), 1, 1):
+    if first_failure(arguments.build / mutated.name, int(failure[1]), 1, 1):
         print(f"MISSED {name}: seed {failure[1]} fails with no bug planted", flush=True)
         return False
     check = re.sub(r"^\S*?(\w+)\.\w+:\d+: .*`:", r"\1:", failure[2])
@@ -78,7 +84,7 @@ def main() -> int:
     rebuilder = Rebuilder(arguments.build)
 
     def build(name: str) -> Path:
-        program = LARGE_SIMULATOR if name.startswith("scale/") else SIMULATOR
+        program = PROGRAMS.get(Path(name).parent.name, SIMULATOR)
         return rebuilder.rebuild(program, sources[name], arguments.build / "mutated" / name)
 
     with ThreadPoolExecutor(arguments.jobs) as pool:

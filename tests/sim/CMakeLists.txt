@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS world/*.cpp pool/*.cpp checks/*.cpp load/*.cpp faults/*.cpp scale/*.cpp
-     remade/*.cpp)
+     links/*.cpp remade/*.cpp)
 add_library(pagepool_simulator STATIC ${sources} plan.cpp runner.cpp trial.cpp)
 target_include_directories(pagepool_simulator PUBLIC . ${PROJECT_SOURCE_DIR})
 target_link_libraries(pagepool_simulator PUBLIC pagepool_server pagepool_host pagepool_directory
@@ -10,5 +10,8 @@ target_link_libraries(pagepool-sim PRIVATE pagepool_simulator CLI11::CLI11)
 
 add_executable(pagepool-sim-scale scale_main.cpp)
 target_link_libraries(pagepool-sim-scale PRIVATE pagepool_simulator CLI11::CLI11 Threads::Threads)
+
+add_executable(pagepool-sim-links links_main.cpp)
+target_link_libraries(pagepool-sim-links PRIVATE pagepool_simulator CLI11::CLI11)
 
 add_subdirectory(unit)

@@ -1,15 +1,17 @@
 # make sim        the simulator's quick set; or SEEDS=100000 FIRST=1 for more, or TRACE=n to watch one seed
 # make mutants    plant each bug in tests/sim/mutants and require the simulator to catch it; or MUTANTS=NAME
 # make sim-scale  five times Tarnby's size, simulated; writes build/results/sim-scale.json
+# make sim-links  copies behind simulated links, at Tarnby's size and on STORIES drawn networks; prints a table
 # make fuzz       each fuzz target for FUZZ_SECONDS, or until it has had FUZZ_RUNS inputs
 
 SEEDS ?= 2000
 FIRST ?= 1
+STORIES ?= 12
 FUZZ_SECONDS ?= 30
 FUZZ_LENGTH = -max_total_time=$(FUZZ_SECONDS) $(FUZZ_RUNS:%=-runs=%)
 FUZZ_TARGETS := frames shard host directory
 
-.PHONY: simulator sim mutants sim-scale fuzzers fuzz $(FUZZ_TARGETS:%=fuzz-%)
+.PHONY: simulator sim mutants sim-scale sim-links fuzzers fuzz $(FUZZ_TARGETS:%=fuzz-%)
 
 simulator: configure
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool-sim
@@ -23,13 +25,18 @@ else
 endif
 
 mutants: configure
-	cmake --build $(BUILD) -j $(JOBS) --target pagepool-sim pagepool-sim-scale
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool-sim pagepool-sim-scale pagepool-sim-links
 	/usr/bin/python3 -m tests.planting.mutants --build $(BUILD) --jobs $(JOBS) $(SHARE) $(MUTANTS)
 
 sim-scale: configure
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool-sim-scale
 	mkdir -p $(BUILD)/results
 	$(BUILD)/pagepool-sim-scale --out $(BUILD)/results/sim-scale.json
+
+sim-links: configure
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool-sim-links
+	$(BUILD)/pagepool-sim-links --tarnby 1 --seeds 6
+	$(BUILD)/pagepool-sim-links --first $(FIRST) --seeds $(STORIES) --jobs $(JOBS)
 
 fuzzers: packages
 	cmake -S . -B $(BUILD)/fuzzing -G Ninja $(CMAKE_FLAGS) -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \

@@ -10,5 +10,7 @@ set_tests_properties(sim_seeds PROPERTIES LABELS sim TIMEOUT 600)
 
 if(NOT PAGEPOOL_SANITIZE)
   add_test(NAME sim_scale COMMAND pagepool-sim-scale --servers 32 --hosts 50 --days 3 --out sim-scale.json)
-  set_tests_properties(sim_scale PROPERTIES LABELS sim TIMEOUT 600)
+  add_test(NAME sim_links COMMAND pagepool-sim-links --seeds 12 --jobs 2)
+  add_test(NAME sim_links_tarnby COMMAND pagepool-sim-links --tarnby 10 --first 2 --seeds 2)
+  set_tests_properties(sim_scale sim_links sim_links_tarnby PROPERTIES LABELS sim TIMEOUT 600)
 endif()

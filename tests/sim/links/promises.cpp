@@ -1,0 +1,50 @@
+#include "links/promises.h"
+
+#include "protocol/ids.h"
+#include "protocol/settings.h"
+
+namespace pagepool::sim {
+
+std::string broken_promises(const Story& story, const Findings& found) {
+  std::string broken;
+  const auto require = [&](bool kept, std::string_view what, double figure) {
+    if (!kept) broken += fmt::format("{}{} ({:.2f})", broken.empty() ? "" : "; ", what, figure);
+  };
+  const bool repairs = story.repairs();
+
+  // Credit bounds what comes in, and the number of senders is no part of the bound. What goes out is only
+  // paced, so a search for the capacity may overshoot for a few milliseconds.
+  const Duration before = std::max(found.queues_before.in, found.queues_before.out);
+  const Duration queue = 2 * before + 4 * story.round_trip + story.port.time_for(64 * kPageSize) + 500us;
+  // A sender that wakes from a pause uses all of its old credit at once.
+  require(found.queues.in <= queue || story.pauses_a_sender, "a receiver's queue outgrows its bound",
+          seconds(found.queues.in) / seconds(queue));
+  require(found.queues.out <= queue + 5ms, "a sender's queue outgrows its bound",
+          seconds(found.queues.out) / seconds(queue + 5ms));
+  require(found.frozen <= 2 * Settings{}.move_slice_pages, "too many pages are frozen",
+          static_cast<double>(found.frozen));
+
+  // Only a replacement's link is sure to be the narrowest place.
+  if (story.demand == Demand::kIdle)
+    require(found.rate >= (story.chore == Chore::kReplace ? 0.9 : 0.6), "an idle link is not filled",
+            found.rate);
+  if (story.demand == Demand::kSaturated)
+    require(found.rate >= (repairs ? 0.2 : 0.05), "copies do not get their floor", found.rate);
+  if ((story.demand == Demand::kThird || story.demand == Demand::kBursts)) {
+    const double ratio =
+        seconds(found.p99.usual - story.port.time_for(8 * kPageSize)) / seconds(found.p99_before.overall);
+    require(ratio <= 1.5, "p99 of accesses grows", ratio);
+  }
+  if (story.demand == Demand::kThird && story.chore == Chore::kReplace && story.ceiling == 0)
+    require(found.rate >= 0.4, "copies leave the link unused", found.rate);
+  if (story.ceiling > 0) {
+    const double used = found.total_rate / story.ceiling;
+    require(used >= 0.75 && used <= 1.02, "the ceiling is not what sets the rate", used);
+    require(found.peak_rate <= 1.5 * story.ceiling, "the rate is not smooth",
+            found.peak_rate / story.ceiling);
+  }
+  require(found.drain_in_repair <= 0.1, "a drain does not give way to a repair", found.drain_in_repair);
+  return broken;
+}
+
+}  // namespace pagepool::sim
