@@ -6,12 +6,12 @@
 namespace pagepool {
 namespace {
 
-/// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both.
 constexpr Duration kChunkTime = 200us;
 constexpr uint32_t kMostChunkPages = 8;
 /// A delay below this is taken for noise.
 constexpr Duration kLeastQueue = 100us;
 constexpr Duration kShortestRound = 3ms;
+constexpr int kSteadyRounds = 5;
 constexpr size_t kProbesPerRound = 8;
 /// Pages a second, so that a copy ends whatever else happens.
 constexpr double kLeastPace = 256;
@@ -24,10 +24,6 @@ constexpr std::array<double, kPriorities> kFloors{1.0 / 3, 1.0 / 3, 1.0 / 8, 0};
 double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
 
 Duration time_for(double pages, double pace) { return Duration{std::llround(pages / pace * 1e9)}; }
-
-uint32_t chunk_at(double pace) {
-  return static_cast<uint32_t>(std::clamp<double>(pace * seconds(kChunkTime), 1, kMostChunkPages));
-}
 
 }  // namespace
 
@@ -56,6 +52,14 @@ double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
   return std::max(steering_.allowed() - lane.foreground, floor_of(priority));
 }
 
+/// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both. But
+/// each costs several packets, so on a long route it may take as long as a round trip does.
+uint32_t CopyBudget::chunk_pages(double pace) const {
+  const double pages =
+      std::max(pace, steering_.allowed()) * seconds(std::max(kChunkTime, gauge_.calm_round_trip()));
+  return static_cast<uint32_t>(std::clamp<double>(pages, 1, kMostChunkPages));
+}
+
 /// The delay that counts as a queue. Long routes jitter in proportion, and on a slow link a few pages take
 /// long.
 Duration CopyBudget::tolerance() const {
@@ -68,7 +72,7 @@ uint32_t CopyBudget::window_of(const Lane& lane, Priority priority) const {
   const double pace = pace_of(lane, priority);
   const double pages = std::max(pace * seconds(gauge_.calm_round_trip() + 2 * tolerance()),
                                 floor_of(priority) * seconds(2 * gauge_.round_trip()));
-  return static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) + 2 * chunk_at(pace);
+  return static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) + 2 * chunk_pages(pace);
 }
 
 uint32_t CopyBudget::pages_ahead(Priority priority) const {
@@ -85,6 +89,7 @@ uint32_t CopyBudget::take(Direction direction, Priority priority, uint32_t wante
                           Instant now) {
   if (now < booking.at) return 0;
   const auto held = lock();
+  measure_foreground(now);
   end_round_if_due(now);
   Lane& lane = lane_of(direction);
   if (booking.pages == 0) book(lane, priority, wanted, booking, now);
@@ -110,7 +115,7 @@ void CopyBudget::book(Lane& lane, Priority priority, uint32_t wanted, Booking& b
     return;
   }
   const double pace = pace_of(lane, priority);
-  const uint32_t pages = std::min(wanted, chunk_at(pace));
+  const uint32_t pages = std::min(wanted, chunk_pages(pace));
   const Duration length = time_for(pages, pace);
   // A shard that comes late, because it slept or had a long turn, may make up for that and no more.
   const Instant start = std::max(lane.free_at, now - std::max(kChunkTime / 2, gauge_.delay()));
@@ -138,22 +143,30 @@ void CopyBudget::on_probe(Duration round_trip, Duration shortest) {
 }
 
 /// Long enough to see the effect of the last change, and to count a good number of pages.
-Duration CopyBudget::round_length() const {
+Duration CopyBudget::shortest_round() const {
   return std::max({kShortestRound, 4 * gauge_.calm_round_trip(), time_for(32, steering_.allowed())});
 }
 
-void CopyBudget::end_round_if_due(Instant now) {
-  const Duration length = now - round_start_;
-  const Duration wanted = round_length();
-  const bool probed = gauge_.probes() >= kProbesPerRound / 2;
-  if (length < wanted || (!probed && length < 4 * wanted)) return;
+/// Probes cost partners time too, so there are fewer while nothing changes.
+Duration CopyBudget::round_length() const { return shortest_round() * (steering_.is_steady() ? kSteadyRounds : 1); }
 
-  const Traffic<double> rates = read_meters(now);
-  const double weight = std::min(1.0, seconds(length) / seconds(2 * wanted));
+void CopyBudget::measure_foreground(Instant now) {
+  const Duration length = now - foreground_reading_.time;
+  if (length < shortest_round()) return;
+  const Traffic<double> rates = rates_since(foreground_reading_, now);
+  const double weight = std::min(1.0, seconds(length) / seconds(2 * shortest_round()));
   in_.foreground += (rates.foreground_in - in_.foreground) * weight;
   out_.foreground += (rates.foreground_out - out_.foreground) * weight;
   accesses_ += (rates.accesses - accesses_) * weight;
   if (rates.accesses > 0) last_access_ = now;
+}
+
+void CopyBudget::end_round_if_due(Instant now) {
+  const Duration length = now - round_reading_.time;
+  const Duration wanted = round_length();
+  const bool probed = gauge_.probes() >= kProbesPerRound / 2;
+  if (length < wanted || (!probed && length < 4 * wanted)) return;
+  const Traffic<double> rates = rates_since(round_reading_, now);
   if (probed) gauge_.end_round(now);
 
   // With too few probes, copies have paused or the server has, and the round says nothing of a queue.
@@ -166,17 +179,16 @@ void CopyBudget::end_round_if_due(Instant now) {
       .queued = probed && gauge_.delay() > gauge_.usual_delay() + tolerance(),
       .serving = now < last_access_ + kQuiet};
   steering_.on_round(round);
-  round_start_ = now;
   in_.booked = out_.booked = {};
   slots_used_ = slots_lost_ = 0;
 }
 
-/// In pages a second, since the start of the round.
-Traffic<double> CopyBudget::read_meters(Instant now) {
-  const Traffic<uint64_t> before = std::exchange(totals_, {});
-  for (const Meter& meter : meters_) meter.add_to(totals_);
+/// In pages a second. It then makes `reading` the present one.
+Traffic<double> CopyBudget::rates_since(Reading& reading, Instant now) const {
+  const Reading before = std::exchange(reading, {now});
+  for (const Meter& meter : meters_) meter.add_to(reading.totals);
   const auto rate = [&](uint64_t Traffic<uint64_t>::*field) {
-    return static_cast<double>(totals_.*field - before.*field) / seconds(now - round_start_);
+    return static_cast<double>(reading.totals.*field - before.totals.*field) / seconds(now - before.time);
   };
   using Totals = Traffic<uint64_t>;
   return {.foreground_in = rate(&Totals::foreground_in) / kPageSize,

@@ -55,17 +55,24 @@ class CopyBudget {
     double foreground = 0;  ///< Pages a second, smoothed.
     Duration booked{};      ///< In this round.
   };
+  struct Reading {
+    Instant time{};
+    Traffic<uint64_t> totals;
+  };
 
   [[nodiscard]] std::unique_lock<std::mutex> lock() const;
   [[nodiscard]] Lane& lane_of(Direction direction) { return direction == Direction::kIn ? in_ : out_; }
   [[nodiscard]] double floor_of(Priority priority) const;
   [[nodiscard]] double pace_of(const Lane& lane, Priority priority) const;
   [[nodiscard]] uint32_t window_of(const Lane& lane, Priority priority) const;
+  [[nodiscard]] uint32_t chunk_pages(double pace) const;
   [[nodiscard]] Duration tolerance() const;
+  [[nodiscard]] Duration shortest_round() const;
   [[nodiscard]] Duration round_length() const;
   void book(Lane& lane, Priority priority, uint32_t wanted, Booking& booking, Instant now);
+  void measure_foreground(Instant now);
   void end_round_if_due(Instant now);
-  [[nodiscard]] Traffic<double> read_meters(Instant now);
+  [[nodiscard]] Traffic<double> rates_since(Reading& reading, Instant now) const;
 
   mutable std::mutex mutex_;
   std::deque<Meter> meters_;
@@ -78,8 +85,8 @@ class CopyBudget {
   DelayGauge gauge_;
   Steering steering_;
 
-  Instant round_start_{};
-  Traffic<uint64_t> totals_;  ///< At the start of this round.
+  Reading foreground_reading_;
+  Reading round_reading_;  ///< At the start of this round.
   uint32_t slots_used_ = 0;
   uint32_t slots_lost_ = 0;  ///< To a full window.
 };

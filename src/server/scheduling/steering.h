@@ -29,6 +29,7 @@ class Steering {
   [[nodiscard]] double allowed() const { return allowed_; }
   /// The most that recent searches found, since noise can only make one find less. Zero before the first.
   [[nodiscard]] double capacity() const { return std::max(found_, found_earlier_); }
+  [[nodiscard]] bool is_steady() const { return !searching_ && !backing_off_ && !last_.queued; }
   /// Whether a queue holds the pace below the usual share of the capacity.
   [[nodiscard]] bool is_backing_off() const { return backing_off_; }
 
