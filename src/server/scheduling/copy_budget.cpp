@@ -7,7 +7,8 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kChunkTime = 200us;
-constexpr uint32_t kMostChunkPages = 8;
+/// With its headers, such a chunk is one 64 KiB unit of the kernel's segmentation offload.
+constexpr uint32_t kMostChunkPages = 15;
 /// A delay below this is taken for noise.
 constexpr Duration kLeastQueue = 100us;
 constexpr Duration kShortestRound = 3ms;
@@ -118,7 +119,7 @@ void CopyBudget::book(Lane& lane, Priority priority, uint32_t wanted, Booking& b
   const uint32_t pages = std::min(wanted, chunk_pages(pace));
   const Duration length = time_for(pages, pace);
   // A shard that comes late, because it slept or had a long turn, may make up for that and no more.
-  const Instant start = std::max(lane.free_at, now - std::max(kChunkTime / 2, gauge_.delay()));
+  const Instant start = std::max(lane.free_at, now - std::max(kChunkTime / 2, gauge_.lasting_delay()));
   lane.free_at = lane.booked_until.at(raw(priority)) = start + length;
   lane.booked += length;
   const bool yields = steering_.is_backing_off() || pace == floor_of(priority);
@@ -158,7 +159,7 @@ void CopyBudget::measure_foreground(Instant now) {
   in_.foreground += (rates.foreground_in - in_.foreground) * weight;
   out_.foreground += (rates.foreground_out - out_.foreground) * weight;
   accesses_ += (rates.accesses - accesses_) * weight;
-  if (rates.accesses > 0) last_access_ = now;
+  if (rates.accesses > 0) last_access_ = now - length;
 }
 
 void CopyBudget::end_round_if_due(Instant now) {

@@ -1,6 +1,7 @@
 #include "server/scheduling/delay_gauge.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pagepool {
 namespace {
@@ -20,7 +21,7 @@ void DelayGauge::end_round(Instant now) {
   if (delays_.empty()) return;
   const auto quartile = delays_.begin() + static_cast<ptrdiff_t>(delays_.size() / 4);
   std::nth_element(delays_.begin(), quartile, delays_.end());
-  delay_ = *quartile;
+  earlier_delay_ = std::exchange(delay_, *quartile);
   delays_.clear();
   if (now >= turnover_) {
     earlier_least_ = now < turnover_ + kMemory ? least_ : delay_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/time.h"
@@ -19,16 +20,19 @@ class DelayGauge {
   void end_round(Instant now);
 
   [[nodiscard]] Duration delay() const { return delay_; }
+  /// What two rounds in a row have had. A partner that wakes from a pause answers many old probes at once.
+  [[nodiscard]] Duration lasting_delay() const { return std::min(delay_, earlier_delay_); }
   /// The least delay of recent rounds. Cutting copies has not removed it, so they are not its cause.
   [[nodiscard]] Duration usual_delay() const { return std::min(least_, earlier_least_); }
   /// A round trip to a typical partner when there is no queue.
   [[nodiscard]] Duration calm_round_trip() const { return shortest_ + usual_delay(); }
-  [[nodiscard]] Duration round_trip() const { return shortest_ + delay_; }
+  [[nodiscard]] Duration round_trip() const { return shortest_ + lasting_delay(); }
 
  private:
   std::vector<Duration> delays_;
   Duration shortest_{};
   Duration delay_{};
+  Duration earlier_delay_{};
   Duration least_{};
   Duration earlier_least_{};
   Instant turnover_{};

@@ -10,8 +10,8 @@ namespace {
 constexpr double kServingShare = 0.75;
 /// With nobody to protect, the credit window is the limit and the link stays full.
 constexpr double kIdleShare = 1.25;
-constexpr double kFirstGrowth = 1.5;
-constexpr double kGrowth = 1.15;
+constexpr double kIdleGrowth = 1.5;
+constexpr double kServingGrowth = 1.15;
 constexpr double kCut = 0.7;
 /// Two searches agree if their results are within this share of each other.
 constexpr double kAgreement = 0.1;
@@ -40,7 +40,7 @@ void Steering::on_round(const Round& round) {
     backing_off_ = true;
     last_.queued = false;  // The next round still has the rest of this queue.
   } else if (!round.queued && (round.paced || backing_off_)) {
-    allowed_ = std::max(allowed_, round.foreground * kCut) * (capacity() == 0 ? kFirstGrowth : kGrowth);
+    allowed_ = std::max(allowed_, backing_off_ ? 0 : round.foreground) * (round.serving ? kServingGrowth : kIdleGrowth);
   }
   if (allowed_ >= usual) backing_off_ = false;
   if (!searching_) allowed_ = std::min(allowed_, usual);
@@ -51,7 +51,7 @@ void Steering::on_round(const Round& round) {
 void Steering::end_search(Instant now) {
   if (reached_ > capacity() * (1 + kAgreement)) {
     rest_ = kShortestRest;
-  } else if (reached_ > capacity() * (1 - kAgreement) && now - pushed_ < kShortestRest / 4) {
+  } else if (reached_ > capacity() * (1 - kAgreement) && now - pushed_ < kPushing) {
     rest_ = std::min(rest_ * kRestGrowth, kLongestRest);
   }
   if (now >= turnover_) {

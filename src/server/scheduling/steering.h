@@ -29,12 +29,16 @@ class Steering {
   [[nodiscard]] double allowed() const { return allowed_; }
   /// The most that recent searches found, since noise can only make one find less. Zero before the first.
   [[nodiscard]] double capacity() const { return std::max(found_, found_earlier_); }
-  [[nodiscard]] bool is_steady() const { return !searching_ && !backing_off_ && !last_.queued; }
+  /// The pace is not changing, and there is no sign that it should.
+  [[nodiscard]] bool is_steady() const {
+    return !backing_off_ && !last_.queued && !(searching_ && last_.end - pushed_ < kPushing);
+  }
   /// Whether a queue holds the pace below the usual share of the capacity.
   [[nodiscard]] bool is_backing_off() const { return backing_off_; }
 
  private:
   static constexpr double kFirstPace = 4096;
+  static constexpr Duration kPushing = 50ms;
 
   void end_search(Instant now);
 
