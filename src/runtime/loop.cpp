@@ -47,6 +47,7 @@ void Loop::wait(Duration timeout, Events& events) const {
 }
 
 void Loop::dispatch(const Events& events) {
+  const Instant began = clock_now();
   for (const epoll_event& event : std::span(events.ready).first(events.count)) {
     const LinkId id{event.data.u64};
     if (id == kNoLink) {
@@ -55,7 +56,7 @@ void Loop::dispatch(const Events& events) {
       parts_->links.on_event(id, event.events);
     }
   }
-  parts_->links.read_bulk_links();
+  parts_->links.read_bulk_links(began);
 }
 
 Instant Loop::settle() {

@@ -7,6 +7,9 @@ namespace {
 
 /// The most that one link is read at a time, so that a bulk copy cannot hold up the others.
 constexpr size_t kReadSize = size_t{128} << 10U;
+/// A chunk of eight pages, with its headers and records, and about how long it takes to store.
+constexpr size_t kChunkSize = size_t{36} << 10U;
+constexpr Duration kChunkTime = 30us;
 /// A peer that dialled us is not read while this much waits for it, so it cannot ask faster than it listens.
 constexpr size_t kPauseBacklog = size_t{1} << 20U;
 constexpr size_t kMaxBacklog = size_t{128} << 20U;
@@ -160,7 +163,7 @@ void LinkTable::on_event(LinkId id, uint32_t events) {
     link->owner->touch();
   }
   if ((events & ~EPOLLOUT) == 0) return;
-  if (!link->bulk) return receive(*link);
+  if (!link->bulk) return receive(*link, kReadSize);
   readable_bulk_.push_back(id);
 }
 
@@ -168,18 +171,23 @@ void LinkTable::mark_bulk(const Endpoint& owner, LinkId id) {
   if (Link* link = find(owner, id)) link->bulk = true;
 }
 
-void LinkTable::read_bulk_links() {
+void LinkTable::read_bulk_links(Instant began) {
   if (readable_bulk_.empty()) return;
   flush();
+  size_t allowed = kChunkSize * std::max<size_t>((clock_now() - began) / (2 * kChunkTime), 1);
+  // The first link cannot keep the others waiting for long, since it brings only what it has had credit for.
   for (const LinkId id : readable_bulk_) {
     Link* link = find(id);
-    if (link != nullptr && link->stage != Stage::kFailed) receive(*link);
+    if (link == nullptr || link->stage == Stage::kFailed || allowed == 0) continue;
+    const size_t most = std::min(allowed, kReadSize);
+    allowed -= most;
+    receive(*link, most);
   }
   readable_bulk_.clear();
 }
 
-void LinkTable::receive(Link& link) {
-  FrameReader::Arrival arrival = link.input.read(link.socket.get(), shared_input_.filled().first(kReadSize));
+void LinkTable::receive(Link& link, size_t most) {
+  FrameReader::Arrival arrival = link.input.read(link.socket.get(), shared_input_.filled().first(most));
   if (arrival.ended) return fail(link, CloseReason::kBroken);
   const Instant now = clock_now();
   link.owner->touch();

@@ -32,8 +32,9 @@ class LinkTable {
 
   // For the loop.
   void on_event(LinkId id, uint32_t events);
-  /// Sends the answers that are ready, and then reads the bulk links that on_event() found readable.
-  void read_bulk_links();
+  /// Sends the answers that are ready, and then reads from the bulk links that on_event() found readable: one
+  /// chunk, or for half as long as the other links have taken since `began`.
+  void read_bulk_links(Instant began);
   /// Does what does not wait on a socket, and reports the failures that happened inside calls from machines.
   void run_chores();
   /// One send for each link that was written to, in the order of their first writes.
@@ -73,7 +74,7 @@ class LinkTable {
   void fail(Link& link, CloseReason reason);
   void fail_later(Link& link);
 
-  void receive(Link& link);
+  void receive(Link& link, size_t most);
   [[nodiscard]] bool deliver(Link& link, Bytes stream, Instant now);
   void refuse_stream(Link& link, std::string_view error);
   void send(Link& link);

@@ -5,6 +5,8 @@ namespace {
 
 /// A receiver that turns a chunk down has usually just not heard of the epoch yet.
 constexpr Duration kPauseBeforeResend = 2ms;
+/// So many take a shard about twice as long as a chunk does.
+constexpr uint64_t kAccessesPerChunk = 8;
 constexpr uint32_t kMostPagesAsked = 32;
 /// The operator's rate is kept over every span of this length.
 constexpr Duration kCeilingGrain = 250us;
@@ -116,12 +118,18 @@ void Transfers::on_turn() {
   std::erase_if(running_, [](const auto& transfer) {
     return transfer.use_count() == 1 || transfer->state_ != Transfer::State::kRunning;
   });
+  // An access waits behind one chunk at most, unless the shard is so busy that copies would get less than a
+  // third.
+  const uint64_t accesses = context_.counters.reads + context_.counters.writes;
+  chunks_left_ = 1 + (accesses - std::exchange(accesses_seen_, accesses)) / kAccessesPerChunk;
   for (const auto& transfer : running_) advance(*transfer);
   ask_for_credit();
 }
 
 void Transfers::advance(Transfer& transfer) {
-  while (!transfer.credits_.empty() && send_chunk(transfer)) transfer.credits_.pop_front();
+  for (; !transfer.credits_.empty() && chunks_left_ > 0 && send_chunk(transfer); --chunks_left_)
+    transfer.credits_.pop_front();
+  if (!transfer.credits_.empty() && chunks_left_ == 0) context_.turn_by(context_.now);
   // Pages that were written after it had asked need credit too.
   if (transfer.asked_pages_ == 0 && transfer.credits_.empty()) transfer.asked_to_ = transfer.sent_to_;
 

@@ -111,6 +111,8 @@ class Transfers {
   CopyBudget::Booking booking_;
   Instant ceiling_paid_to_ = kNever;  ///< The time up to which the operator's rate has been used.
   Bottleneck bottleneck_{};
+  uint64_t accesses_seen_ = 0;
+  uint64_t chunks_left_ = 0;  ///< In this turn.
   uint64_t last_attempt_ = 0;
   Pages chunk_;
   std::vector<Bytes> chunk_data_;

@@ -7,8 +7,7 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kChunkTime = 200us;
-/// With its headers, such a chunk is one 64 KiB unit of the kernel's segmentation offload.
-constexpr uint32_t kMostChunkPages = 15;
+constexpr uint32_t kMostChunkPages = 8;
 /// A delay below this is taken for noise.
 constexpr Duration kLeastQueue = 100us;
 constexpr Duration kShortestRound = 3ms;
@@ -53,8 +52,8 @@ double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
   return std::max(steering_.allowed() - lane.foreground, floor_of(priority));
 }
 
-/// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both. But
-/// each costs several packets, so on a long route it may take as long as a round trip does.
+/// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both.
+/// But each costs several packets, so on a long route it may take as long as a round trip does.
 uint32_t CopyBudget::chunk_pages(double pace) const {
   const double pages =
       std::max(pace, steering_.allowed()) * seconds(std::max(kChunkTime, gauge_.calm_round_trip()));
@@ -149,7 +148,9 @@ Duration CopyBudget::shortest_round() const {
 }
 
 /// Probes cost partners time too, so there are fewer while nothing changes.
-Duration CopyBudget::round_length() const { return shortest_round() * (steering_.is_steady() ? kSteadyRounds : 1); }
+Duration CopyBudget::round_length() const {
+  return shortest_round() * (steering_.is_steady() ? kSteadyRounds : 1);
+}
 
 void CopyBudget::measure_foreground(Instant now) {
   const Duration length = now - foreground_reading_.time;

@@ -40,7 +40,8 @@ void Steering::on_round(const Round& round) {
     backing_off_ = true;
     last_.queued = false;  // The next round still has the rest of this queue.
   } else if (!round.queued && (round.paced || backing_off_)) {
-    allowed_ = std::max(allowed_, backing_off_ ? 0 : round.foreground) * (round.serving ? kServingGrowth : kIdleGrowth);
+    allowed_ = std::max(allowed_, backing_off_ ? 0 : round.foreground) *
+               (round.serving ? kServingGrowth : kIdleGrowth);
   }
   if (allowed_ >= usual) backing_off_ = false;
   if (!searching_) allowed_ = std::min(allowed_, usual);
