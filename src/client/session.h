@@ -19,6 +19,7 @@ class Client::Impl final : private Machine {
   [[nodiscard]] const ForkGuard& guard() const { return driver_.guard(); }
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] size_t places() const { return places_; }
+  [[nodiscard]] Context* context() const { return context_.get(); }
 
   void join();
   void renew();

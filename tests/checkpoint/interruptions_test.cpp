@@ -84,6 +84,17 @@ TEST_F(Interruptions, NoFailedSyncOrRenameIsOverlooked) {
   strike_checkpoint({"fsync", "/^rename"}, "error=EIO", "1/1");
 }
 
+TEST_F(Interruptions, AFailedWriteOnAnotherThreadIsNotOverlooked) {
+  save();
+  change(0);
+  const Words command{"checkpoint", "table", folder};
+  const Finished result = traced({"-f", "-e", "pwrite64", "-e", "inject=pwrite64:error=EIO"}, command);
+  EXPECT_TRUE(fails_with(result, Exit::kUsage, "1.pages: Input/output error"));
+  EXPECT_EQ(restored(), original);
+  EXPECT_EQ(pool.json(command).at("complete"), true);
+  EXPECT_EQ(restored(), contents_of("table"));
+}
+
 TEST_F(Interruptions, AKillAtEachStepOfARestoreLeavesAllOrNothing) {
   save();
   for (const char* name : {"/^clone", "/^send"}) {

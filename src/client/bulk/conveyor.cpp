@@ -1,11 +1,34 @@
 #include "client/bulk/conveyor.h"
 
+#include <sys/mman.h>
+
+#include <utility>
+
 namespace pagepool {
+namespace {
+
+using BlockPair = std::array<Block, 2>;
+
+/// Asks for one huge page. Direct I/O then pins a block and hands it to the disk as one piece, not as 256.
+std::shared_ptr<BlockPair> map_pair() {
+  constexpr size_t kMapped = 2 * sizeof(BlockPair);  // Room to align it.
+  void* const mapping = ::mmap(nullptr, kMapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) throw std::bad_alloc();
+  void* start = mapping;
+  size_t room = kMapped;
+  std::align(sizeof(BlockPair), sizeof(BlockPair), start, room);
+  ::madvise(start, sizeof(BlockPair), MADV_HUGEPAGE);
+  return {new (start) BlockPair, [mapping](BlockPair* /*pair*/) { ::munmap(mapping, kMapped); }};
+}
+
+}  // namespace
 
 BlockPointer make_block() {
-  auto block = std::make_unique_for_overwrite<Block>();
-  block->count = 0;
-  return block;
+  thread_local std::weak_ptr<BlockPair> half_used;
+  if (const auto pair = std::exchange(half_used, {}).lock()) return {pair, &pair->back()};
+  const auto pair = map_pair();
+  half_used = pair;
+  return {pair, &pair->front()};
 }
 
 void Conveyor::add(uint64_t page) {
@@ -40,6 +63,8 @@ void Conveyor::send() {
 
 void Conveyor::collect_oldest() {
   Lane& lane = lanes_[collected_++ % lanes_.size()];
+  // Receives on this thread. The background one holds the client's lock as it does so, which starves send().
+  while (bulk_.context != nullptr && lane.unfinished > 0) bulk_.context->poll(std::chrono::milliseconds(1));
   while (const size_t left = lane.unfinished) lane.unfinished.wait(left);
   Block& block = *lane.block;
   for (size_t i = 0; i < block.count; ++i) {

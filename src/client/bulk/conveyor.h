@@ -30,9 +30,10 @@ struct alignas(kPageSize) Block {
 };
 static_assert(sizeof(Block) == size_t{1} << 20U && offsetof(Block, pages) == kPageSize);
 
-using BlockPointer = std::unique_ptr<Block>;
+/// A block has one user at a time. What is shared is the huge page that it lies in.
+using BlockPointer = std::shared_ptr<Block>;
 
-/// An empty block. The rest of it is not cleared, so that a small job touches little of it.
+/// A block of zeros, which takes no memory until it is used.
 [[nodiscard]] BlockPointer make_block();
 
 /// Applies one operation to the pages of a stream of blocks, a few blocks at a time.
@@ -49,7 +50,8 @@ class Conveyor {
       : bulk_(bulk),
         operation_(operation),
         done_(std::move(done)),
-        lanes_(std::clamp<size_t>(bulk.in_flight / Block::kPages, 2, kMostLanes)) {}
+        lanes_(std::clamp<size_t>(bulk.in_flight / Block::kPages, 2,
+                                  operation == Operation::read ? kMostReadLanes : kMostLanes)) {}
   /// Waits for the requests that still use its blocks.
   ~Conveyor() { bulk_.client.flush(); }
   Conveyor(const Conveyor&) = delete;
@@ -65,6 +67,9 @@ class Conveyor {
   void finish();
 
  private:
+  /// The receiving thread limits reads, and it is faster while the blocks fit in the processor's cache.
+  static constexpr size_t kMostReadLanes = 8;
+
   struct Lane {
     BlockPointer block = make_block();
     std::vector<Request> requests;

@@ -16,6 +16,7 @@ struct Bulk {
   /// For each request. Within it the library waits out moves and failovers, and settles writes in doubt.
   std::chrono::microseconds timeout = std::chrono::seconds(30);
   size_t in_flight = Options{}.max_in_flight;  ///< What the client allows.
+  Context* context = nullptr;                  ///< The client's, if it is known.
 
   [[nodiscard]] Range all() const { return {0, region.pages}; }
   /// Throws the Error that names a failed request.

@@ -49,15 +49,24 @@ void PartWriter::append(BlockPointer& block) {
   const size_t bytes = bytes_for(block->count);
   std::ranges::fill(std::span(block->entries).subspan(block->count), Block::Entry{});
   block->checkpoint = id_;
-  part_.checksum = block->checksum = checksum_of(*block, part_.checksum);
   part_.written += block->count;
   for (const Block::Entry& entry : block->listed()) part_.versions += entry.version;
   part_.end = block->listed().back().page + 1;
-  file_.start(index, std::exchange(block, file_.is_full() ? file_.collect() : make_block()), bytes);
+
+  // The file's threads work out the checksums, because this one is busy receiving pages.
+  const auto checksum = std::make_shared<std::promise<uint32_t>>();
+  auto seal = [checksum, previous = checksum_, first = part_.checksum](Block& full) {
+    full.checksum = checksum_of(full, previous.valid() ? previous.get() : first);
+    checksum->set_value(full.checksum);
+  };
+  checksum_ = checksum->get_future();
+  file_.start(index, std::exchange(block, file_.is_full() ? file_.collect() : make_block()), bytes,
+              std::move(seal));
 }
 
 void PartWriter::sync() {
   while (!file_.is_idle()) std::ignore = file_.collect();
+  if (checksum_.valid()) part_.checksum = checksum_.get();
   sync_file(file_.descriptor(), file_.path());
 }
 

@@ -24,12 +24,14 @@ class PartWriter {
   void append(BlockPointer& block);
   /// Puts part() on disk.
   void sync();
+  /// Its checksum is that of the last sync().
   [[nodiscard]] const Part& part() const { return part_; }
 
  private:
   BlockFile file_;
   uint64_t id_;
   Part part_;
+  std::shared_future<uint32_t> checksum_;  ///< Of the last block, if one has been appended.
 };
 
 /// Throws `corrupt`, with the file's name, at anything that is not as the manifest says.

@@ -115,7 +115,7 @@ CheckpointResult Client::restore(const std::string& folder, std::string_view nam
                   .name = std::string(name),
                   .pages = manifest.pages,
                   .checkpoint = manifest.id};
-  const Bulk bulk{*this, impl_->call(call).front(), options.timeout, impl_->places()};
+  const Bulk bulk{*this, impl_->call(call).front(), options.timeout, impl_->places(), impl_->context()};
   const auto is_unfinished = [&] {
     return std::ranges::count(list_unfinished_restores(), bulk.region.id, &Region::id) > 0;
   };

@@ -36,7 +36,7 @@ Share choose_share(Range all, std::span<const PageSums> slices, Range even) {
 CheckpointResult Client::checkpoint(std::string_view name, const std::string& folder,
                                     const CheckpointOptions& options) {
   check_arguments(folder, options);
-  const Bulk bulk{*this, open_region(name), options.timeout, impl_->places()};
+  const Bulk bulk{*this, open_region(name), options.timeout, impl_->places(), impl_->context()};
   const std::vector<PageSums> slices = sum_shares(bulk, bulk.all(), kSlicesPerPart * options.parts);
   Manifest wanted{.id = random_value<uint64_t>() | 1U,
                   .region = bulk.region.name,
