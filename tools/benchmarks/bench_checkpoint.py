@@ -144,6 +144,9 @@ def compare(arguments: argparse.Namespace, pages: int, parts: int, interfaces: S
                 figures[f"{verb}_{name}_mb_s"] = pages * PAGE_BYTES / taken / 1e6
         if pages != SMALL_PAGES:
             figures[f"{verb}_share"] = max(seconds["dd"], seconds["batches"]) / seconds["command"]
+            turns = zip(times["dd"], times["batches"], times["command"])
+            figures[f"{verb}_worst_share"] = min(
+                max(dd[index], batches[index]) / command[index] for dd, batches, command in turns)
     return figures
 
 
