@@ -53,6 +53,13 @@ class Arrivals final : public NodeObserver {
     return found != ordered_.end() ? found->second.time : kEndOfTime;
   }
 
+  /// When a node was last given an access that it answered with the plain write by `host` that made
+  /// `version`.
+  [[nodiscard]] Time last_asked_for(const Actor& host, PageKey key, uint64_t version) const {
+    const auto found = asked_.find(std::tuple{&host, key, version});
+    return found != asked_.end() ? found->second : kEndOfTime;
+  }
+
  private:
   struct Ordered {
     uint64_t sequence = 0;
@@ -78,11 +85,19 @@ class Arrivals final : public NodeObserver {
       if (arrival.access.operation == Operation::scan && answer.verdict == Verdict::kDone) {
         arrival.pages.end = arrival.pages.first + scan_in(frame.payload).covered;
       }
+      if (arrival.access.operation == Operation::write && answer.verdict == Verdict::kDone) {
+        // It also stands for the writes that it superseded, which its operand counts.
+        for (uint64_t back = 0; back <= arrival.access.operand; ++back) {
+          Time& asked = asked_[{socket.peer->owner, arrival.access.key, answer.version - back}];
+          asked = std::max(asked, arrival.time);
+        }
+      }
     });
   }
 
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, Arrival> arrivals_;
   absl::flat_hash_map<std::pair<HostId, PageKey>, Ordered> ordered_;
+  absl::flat_hash_map<std::tuple<const Actor*, PageKey, uint64_t>, Time> asked_;
 };
 
 }  // namespace pagepool::sim

@@ -29,6 +29,7 @@ PageHistory& Referee::history(PageKey key) {
 }
 
 PageHistory::Call Referee::begin(const Client& client, PageCall& call) {
+  call.began = pool_.world().now();
   PageHistory& page = history(call.key());
   POOL_CHECK(
       call.request.operation == Operation::restore || first_version(call.key()) == 1 || page.version() > 0,
@@ -63,13 +64,21 @@ void Referee::check_deadline(const Client& client, const PageCall& call) const {
 }
 
 void Referee::check_served(const Client& client, const PageCall& call) {
-  leases_.check_result(client, call.submitted);
+  // Writes that went as one share one answer, which the host passes on to each that is run again. Such a
+  // write was served when a node was last asked for it, however much later the program hears of that.
+  Time asked = call.submitted;
+  if (call.request.operation == Operation::write) {
+    const Time last = arrivals_.last_asked_for(client, call.key(), call.request.version);
+    if (last >= call.began) asked = std::min(asked, last);
+  }
+  leases_.check_result(client, asked);
   const auto drop = dropped_.find(call.request.region);
   if (drop == dropped_.end()) return;
   // A write in doubt that is run again may be told the outcome that it already had before the drop.
-  const Time ordered =
-      is_write(call.request.operation) ? arrivals_.ordered_at(HostId{client.id()}, call.key()) : kEndOfTime;
-  POOL_CHECK(std::min(call.submitted, ordered) <= drop->second,
+  const Time ordered = arrivals_.ordered_at(HostId{client.id()}, call.key());
+  const bool had_outcome =
+      is_write(call.request.operation) && call.began <= ordered && ordered <= drop->second;
+  POOL_CHECK(asked <= drop->second || had_outcome,
              "{} is served page {} after the drop of its region has returned", client.name(),
              describe_page(call.key()));
 }

@@ -13,6 +13,7 @@ namespace pagepool::sim {
 struct PageCall {
   Request request;
   std::array<std::byte, kPageSize> buffer;
+  Time began{};  ///< Its first run. A write in doubt may have several.
   Time submitted{};
   Instant deadline{};
 
