@@ -51,3 +51,9 @@ first, its server was one page outside the band, so the run was moved out again,
 run had arrived and was only waiting to be folded, but leaving such runs alone did not end the loop. Leaving strays alone too
 ended that seed's loop, but another seed moved the extent's largest run to and fro, with a stray behind it. Evening fullness now
 leaves the whole extent alone until it is gathered. Pages that are hot or held do not count, since they are meant to stay away.
+
+That rule made another loop when `move_range_pages` was under half an extent. One move took only the extent's first pages, the
+rule kept the others from following, and gathering sent the first ones back. With 1,000 pages to a move, a new server was still
+156,736 copies short after 15 s, and 31 of 300 small random pools never came to rest. Evening fullness now sends the rest of a
+run after its first part before it chooses again, and all 300 come to rest. Starting every part at once would be simpler, but
+would revoke more pages at a time than the setting allows.

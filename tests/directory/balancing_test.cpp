@@ -1,3 +1,5 @@
+#include <random>
+
 #include "tests/directory/stage.h"
 
 namespace pagepool {
@@ -162,6 +164,47 @@ TEST_F(Balancing, APageMovedByHandIsLeftAloneForTenMinutes) {
   run_until([&] { return primary() == before["primary"]; });
   EXPECT_TRUE(table().pins().empty());
 }
+
+TEST_F(Balancing, AnExtentThatTakesSeveralMovesIsMovedWhole) {
+  settings.move_range_pages = 1000;
+  settings.pin_time = 5s;
+  start(4);
+  create("r", 1'000'000);
+  const size_t runs = table().runs().size();
+  add_server("new");
+  expect_evens_out();
+  EXPECT_EQ(table().runs().size(), runs);
+}
+
+/// Pools so small that a few pages put a server outside the band, and extents that are in pieces.
+class AnySmallPool : public Balancing, public testing::WithParamInterface<uint64_t> {
+ protected:
+  uint64_t draw(uint64_t least, uint64_t most) { return least + random_() % (most - least + 1); }
+
+ private:
+  std::mt19937_64 random_{GetParam()};
+};
+
+TEST_P(AnySmallPool, ComesToRest) {
+  settings.pin_time = 300ms;
+  settings.rebalance_delay = 200ms;
+  settings.move_range_pages = 1U << draw(0, 5);
+  const uint64_t servers = draw(3, 4);
+  const uint64_t pages = draw(20, 400);
+  start(servers);
+  create("r", pages);
+  for (uint64_t left = draw(1, 12); left > 0; --left) {
+    const std::string to = "s" + std::to_string(draw(0, servers - 1));
+    admin({{"command", "move"}, {"region", "r"}, {"page", draw(0, pages - 1)}, {"to", to}});
+  }
+  add_server("new");
+  run_for(20s);
+  const uint64_t moved = copies_moved;
+  run_for(3s);
+  EXPECT_EQ(copies_moved, moved);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AnySmallPool, testing::Range<uint64_t>(0, 300));
 
 }  // namespace
 }  // namespace pagepool

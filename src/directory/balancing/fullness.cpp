@@ -46,6 +46,9 @@ bool is_being_gathered(const Round& round, Range range) {
 }  // namespace
 
 bool Fullness::run() {
+  if (move_rest()) return true;
+  rest_ = {};
+
   uint64_t copies = 0;
   uint64_t capacity = 0;
   for (const ServerEntry* server : round_.servers()) {
@@ -62,8 +65,29 @@ bool Fullness::run() {
       if (!choice && (search == Search::kBest || !delayed_)) choice = choose(search);
     }
     if (!choice) return started || delayed_;
-    round_.start(choice->replica, *choice->to);
+    start(choice->replica, *choice->to);
+    // The servers' planned copies do not show the rest, so another choice would count on its room.
+    if (!rest_.range.empty()) return true;
   }
+}
+
+void Fullness::start(const Replica& replica, const NodeEntry& to) {
+  rest_ = {round_.start(replica, to), replica.holder->id(), to.id()};
+}
+
+// If only a part moved, it would be sent back to its extent, and be chosen again, for ever.
+bool Fullness::move_rest() {
+  if (rest_.range.empty() || round_.is_held(rest_.range)) return false;
+  const auto replica = round_.mover.replica_at(rest_.range.first, true);
+  if (!replica || replica->range != rest_.range || replica->holder->id() != rest_.from) return false;
+  for (const ServerEntry* server : round_.servers()) {
+    const auto to = std::ranges::find(server->members, rest_.to, &NodeEntry::id);
+    if (to == server->members.end()) continue;
+    if (!round_.chooser.accepts(**to, rest_.range.size()) || !round_.offer(*server, *replica)) return false;
+    if (round_.can_start(*replica, **to)) start(*replica, **to);
+    return true;
+  }
+  return false;
 }
 
 std::optional<Fullness::Choice> Fullness::choose(Search search) {

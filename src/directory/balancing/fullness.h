@@ -19,12 +19,22 @@ class Fullness {
     const NodeEntry* to = nullptr;
   };
 
+  /// What is left of a run whose primary takes several moves.
+  struct Rest {
+    Range range;
+    NodeId from{};
+    NodeId to{};
+  };
+
   enum class Search : uint8_t {
     kBest,
     kWide,        ///< Also among servers within the band, and for either kind of copy.
     kAnyPartner,  ///< Even if a server gets too many partners.
   };
 
+  void start(const Replica& replica, const NodeEntry& to);
+  /// Sends the rest after the part that has gone. False if there is none, or it can no longer follow.
+  [[nodiscard]] bool move_rest();
   [[nodiscard]] std::optional<Choice> choose(Search search);
   [[nodiscard]] std::optional<Choice> choose_between(const ServerEntry& giver, const ServerEntry& taker,
                                                      Search search);
@@ -35,6 +45,7 @@ class Fullness {
   [[nodiscard]] double excess(const ServerEntry& server, double change = 0) const;
 
   Round& round_;
+  Rest rest_;
   double mean_ = 0;
   size_t turn_ = 0;       ///< Which taker is tried first.
   bool delayed_ = false;  ///< A good move was found, and had to wait.

@@ -58,9 +58,11 @@ bool Round::can_start(const Replica& replica, const NodeEntry& to) const {
   return mover.can_send(replica, 1) && Mover::can_receive(to, kArrivals);
 }
 
-void Round::start(const Replica& replica, const NodeEntry& to) {
+Range Round::start(const Replica& replica, const NodeEntry& to) {
   term.outbox.note("rebalancing_move");
-  copies_moved_ += mover.start(replica, to);
+  const uint64_t pages = mover.start(replica, to);
+  copies_moved_ += pages;
+  return {replica.range.first + pages, replica.range.end};
 }
 
 void Round::call_off() {

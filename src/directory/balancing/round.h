@@ -33,7 +33,8 @@ class Round {
   /// Some shard of `server` may receive one more move.
   [[nodiscard]] bool has_free_lane(const ServerEntry& server) const;
   [[nodiscard]] bool can_start(const Replica& replica, const NodeEntry& to) const;
-  void start(const Replica& replica, const NodeEntry& to);
+  /// Returns the pages that it left for later moves, since one takes at most Settings::move_range_pages.
+  Range start(const Replica& replica, const NodeEntry& to);
   /// Cancels the moves that are not for a drain or made by hand.
   void call_off();
   [[nodiscard]] uint64_t copies_moved() const { return copies_moved_; }
