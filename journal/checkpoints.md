@@ -44,10 +44,56 @@ MB/s for 2 GiB, as medians of 2 or 3 runs on an idle 32-core AMD EPYC virtual ma
 **Wrong guess.** The copy into the cache was taken for the limit, and b7ee80f says so. By itself direct I/O gained
 nothing, and lost with 8 parts. What helped was to stop scanning in the middle of the reads, which emptied the pipeline
 at every extent. Direct I/O stayed because it leaves the job's own files in the cache, and `--verify` then reads the disk
-and not memory. Cached I/O with the later changes was not measured.
+and not memory.
 
-**Left.** Saving is short of 80% of `dd`: 71% alone, and 55% in 8 parts. The cause is not known. That `dd` writes zeros
-is not it, since fio wrote random bytes as fast.
+### Why saving was slow
+
+At e8eb0b2 saving got 71% of `dd` alone and 55% in 8 parts. Timers around each phase of the calling thread gave these ms
+for 2 GiB, in the best of three runs at a load of 18. The machine was shared for all that follows, and at most 12 cores
+were used.
+
+| | All | Scan, plan and `fallocate` | In `submit` | Waiting for pages | Checksums | Starting threads | Waiting for the disk | Notes | Last sync, scan and rename |
+|---|---|---|---|---|---|---|---|---|---|
+| Alone | 1,056 | 3 | 501 | 0 | 97 | 61 | 341 | 11 | 4 |
+| One of 8 parts | 935 | 34 | 45 | 36 | 11 | 7 | 637 | 128 | 13 |
+
+1. **Alone, the client's lock.** The background thread holds it while it receives, so the caller waited in `submit` and
+   never for a page. The 32 blocks that were meant to be in flight had been answered already, and each wait for the disk
+   left the servers idle. The caller now receives, through `poll`. Checksums moved to the file's threads, which last for
+   the whole file, and 16 writes may queue where 4 could.
+2. **In 8 parts, the disk.** A block in small pages is up to 256 pieces of memory, and this disk takes 254 in a request.
+   Blocks now lie in huge pages, two in each. That they help was measured, and this reason for it was not.
+
+Each row below took turns with its neighbours. The trials were switches in a scratch build, and were not committed.
+
+| Trial | ms in each run | Against |
+|---|---|---|
+| Huge pages, alone | 933, 1,073, 1,035 | 1,072, 1,150, 1,147 |
+| Huge pages, 8 parts | 791, 883, 1,135 | 1,001, 1,008, 1,712 |
+| 16 writes at once and nothing else | 1,073, 1,082, 1,036 | 1,072, 1,150, 1,147 |
+| No writes at all, which showed that the disk was not the limit alone | 1,010, 968, 879 | 1,072, 1,150, 1,147 |
+| The new design with `poll`, against without | 1,037, 1,138, 973 | 1,198, 1,289, 1,272 |
+| The new design with 8 blocks in flight, against 16 | 1,037, 1,138, 973 | 1,225, 1,248, 1,025 |
+| The same, against 4 | 1,037, 1,138, 973 | 1,220, 1,401, 1,132 |
+| Through the kernel's cache, against direct I/O | 6,160, 8,511, 7,717 | 1,406, 1,708, 1,354 |
+| The new design with no notes of progress, 8 parts | 567, 764, 701, 554, 779 | 678, 865, 523, 723, 941 |
+
+Notes stayed, since they may cost a few percent and without them a save cannot be resumed. **Wrong guess:** that each part
+scans the whole region was a suspect, and took 1 to 2 ms alone and under 35 ms in 8 parts.
+
+The result is 9c9a961. These are MB/s in five turns. `dd` wrote directly, and synced.
+
+| | Load | `dd` | Before | After |
+|---|---|---|---|---|
+| Alone | 8 | 1,929, 1,220, 1,988, 1,503, 2,758 | 1,307, 1,288, 1,303, 1,238, 1,598 | 1,841, 1,757, 1,466, 1,711, 2,609 |
+| 8 parts | 27 | 1,768, 2,015, 2,460, 1,434, 1,796 | 1,368, 1,433, 1,710, 1,571, 1,700 | 2,379, 2,210, 2,715, 2,631, 2,113 |
+
+Batches read a median of 1,996 alone, so the median save is 91% of `dd`, and the worst turn 74%. Restoring went from
+1,002, 1,269 and 973 to 1,342, 1,226 and 1,081.
+
+**Left.** Nothing here was measured on an idle machine. Every part still scans the whole region, and no progress shows
+meanwhile. Extrapolated from 2 GiB, that takes a lone part 20 to 40 s for 40 TB of written pages, and the servers' work
+grows with the number of parts.
 
 ## Power loss
 
@@ -55,4 +101,5 @@ A separate machine saved 80 MiB over and over, in one part or three, to ext4, an
 the folder had to give the last checkpoint that was reported, or the one under way. That held for 44 losses with cached
 I/O and 35 with direct I/O, and the 34 saves that were cut short all finished when run again. With `fsync` made to do
 nothing, all of 3 losses failed the check. ext4 saves every name at any sync, so a missing sync of a folder would not
-show there: a test reads the order of the calls from strace instead.
+show there: a test reads the order of the calls from strace instead. These losses
+came before 9c9a961, which changed the threads that write but not what is synced before each rename.
