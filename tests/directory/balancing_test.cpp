@@ -133,7 +133,11 @@ TEST_F(Balancing, HotPagesLeaveAnOverloadedServerAndReturnWhenTheyCool) {
   run_until([&] { return table().runs().size() == runs; });
 }
 
-TEST_F(Balancing, APageTooHotForAnyServerStaysAndTheRestMakesWay) {
+class AnyMoveSize : public Balancing, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Pages, AnyMoveSize, testing::Values(Settings{}.move_range_pages, 50));
+
+TEST_P(AnyMoveSize, APageTooHotForAnyServerStaysAndTheRestMakesWay) {
+  settings.move_range_pages = GetParam();
   start(4);
   create("r", 100'000);
   accesses_per_page = 0.1;

@@ -23,7 +23,8 @@ bool is_hot(const Round& round, const NodeEntry& node, PageKey key) {
 bool HotSpots::run() {
   if (plan_.empty()) plan();
   const bool had_plan = !plan_.empty();
-  std::erase_if(plan_, [&](const Spot& spot) { return start(spot); });
+  for (Spot& spot : plan_) spot.range = start(spot);
+  std::erase_if(plan_, [](const Spot& spot) { return spot.range.empty(); });
   if (had_plan) overloaded_since_.clear();
   return had_plan;
 }
@@ -122,19 +123,19 @@ const ServerEntry* HotSpots::find_taker(const Spot& spot, Estimates& estimates) 
   return best;
 }
 
-bool HotSpots::start(const Spot& spot) {
+Range HotSpots::start(const Spot& spot) {
   const auto& servers = round_.servers();
   const auto taker =
       std::ranges::find(servers, spot.to, [](const ServerEntry* server) { return server->record.id; });
   const auto replica = replica_of(spot);
-  if (taker == servers.end() || !replica || !round_.term.watch.is_ready(spot.from)) return true;
+  if (taker == servers.end() || !replica || !round_.term.watch.is_ready(spot.from)) return {};
   const auto offer = round_.offer(**taker, *replica);
-  if (!offer || !round_.term.watch.is_ready(replica->mate->id())) return true;
-  if (!round_.can_start(*replica, *offer->node)) return false;
+  if (!offer || !round_.term.watch.is_ready(replica->mate->id())) return {};
+  if (!round_.can_start(*replica, *offer->node)) return spot.range;
   round_.term.outbox.note(spot.range.size() == 1 ? "hot_page_moved" : "hot_extent_moved");
-  round_.start(*replica, *offer->node);
-  round_.hold(spot.range);
-  return true;
+  const Range rest = round_.start(*replica, *offer->node);
+  round_.hold({spot.range.first, rest.first});
+  return rest;
 }
 
 }  // namespace pagepool::directory

@@ -32,8 +32,8 @@ class HotSpots {
   [[nodiscard]] std::vector<Spot> find_spots(const ServerEntry& server) const;
   [[nodiscard]] std::optional<Replica> replica_of(const Spot& spot) const;
   [[nodiscard]] const ServerEntry* find_taker(const Spot& spot, Estimates& estimates) const;
-  /// False if it must wait.
-  [[nodiscard]] bool start(const Spot& spot);
+  /// Returns the pages that must wait for a later turn.
+  [[nodiscard]] Range start(const Spot& spot);
 
   Round& round_;
   absl::btree_map<ServerId, Instant> overloaded_since_;
