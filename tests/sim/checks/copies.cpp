@@ -44,13 +44,27 @@ void Copies::on_shown(const Node& node, PageKey key, uint64_t version) {
   if (version == 0 || !placement.exists() || placement.condition == Condition::kLost) return;
   if (version <= shown_[key]) return;
   shown_[key] = version;
-  POOL_CHECK(copies_of(key, version) >= 2, "P2: {} shows version {} of page {} before two servers have it",
-             node.name(), version, describe_page(key));
+  // A useless witness may be dropped while its confirmation is still on its way to the primary.
+  const bool was_witnessed = excused_.find(key) != nullptr && version <= witnessed_[key];
+  POOL_CHECK(copies_of(key, version) >= (was_witnessed ? 1U : 2U),
+             "P2: {} shows version {} of page {} before two servers have it", node.name(), version,
+             describe_page(key));
 }
 
-void Copies::on_node_given(Node& /*node*/, Socket& /*socket*/, const Frame& frame) {
+void Copies::note_witnessed(const Node& node) {
+  excused_.for_each(kEverything, [&](Range range, bool /*excused*/) {
+    table_.for_each_followed(range, [&](PageKey key) {
+      const Node* primary = pool_.node(table_.placement(key).primary);
+      if (primary == nullptr || &primary->server() == &node.server()) return;
+      witnessed_[key] = std::max(witnessed_[key], node.newest_count(key));
+    });
+  });
+}
+
+void Copies::on_node_given(Node& node, Socket& /*socket*/, const Frame& frame) {
   if_holds<Handover>(frame, [&](const Handover& handover) { changed_.push_back(handover.range); });
   if_holds<View>(frame, [&](const View& view) {
+    note_witnessed(node);
     if (view.complete) changed_.push_back(kEverything);
     for (const Run& run : view.runs) changed_.push_back(run.range);
   });

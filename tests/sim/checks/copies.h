@@ -23,6 +23,8 @@ class Copies final : public NodeObserver {
   void on_node_sent(Node& node, Socket& socket, const Frame& frame) override;
   void on_node_given(Node& node, Socket& socket, const Frame& frame) override;
   void on_node_step(Node& node) override;
+  /// Called before `node` reads a View, which may make it discard what it holds.
+  void note_witnessed(const Node& node);
   void on_shown(const Node& node, PageKey key, uint64_t version);
   void audit(Range range) const;
   [[nodiscard]] bool drops_useless_witness(const Placement& before, const Placement& after) const;
@@ -32,7 +34,9 @@ class Copies final : public NodeObserver {
   const CommittedTable& table_;
   const Arrivals& arrivals_;
   std::map<PageKey, uint64_t> shown_;  ///< The highest version of each page that a node has told a host of.
-  RangeMap<bool> excused_;      ///< Runs that dropped a useless witness, until they have a whole backup.
+  RangeMap<bool> excused_;  ///< Runs that dropped a useless witness, until they have a whole backup.
+  std::map<PageKey, uint64_t>
+      witnessed_;               ///< Of excused pages: the newest version that a second server held.
   std::vector<Range> changed_;  ///< What the node that is running has been told of, and so may discard.
 };
 
