@@ -169,7 +169,7 @@ void CopyBudget::end_round_if_due(Instant now) {
   const bool probed = gauge_.probes() >= kProbesPerRound / 2;
   if (length < wanted || (!probed && length < 4 * wanted)) return;
   const Traffic<double> rates = rates_since(round_reading_, now);
-  if (probed) gauge_.end_round(now);
+  if (probed) gauge_.end_round(now, steering_.is_backing_off());
 
   // With too few probes, copies have paused or the server has, and the round says nothing of a queue.
   const Steering::Round round{

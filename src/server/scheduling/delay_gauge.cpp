@@ -17,15 +17,17 @@ void DelayGauge::on_probe(Duration round_trip, Duration shortest) {
   shortest_ = shortest_ == Duration{} ? shortest : shortest_ + (shortest - shortest_) / 16;
 }
 
-void DelayGauge::end_round(Instant now) {
+void DelayGauge::end_round(Instant now, bool yielding) {
   if (delays_.empty()) return;
   const auto quartile = delays_.begin() + static_cast<ptrdiff_t>(delays_.size() / 4);
   std::nth_element(delays_.begin(), quartile, delays_.end());
   earlier_delay_ = std::exchange(delay_, *quartile);
   delays_.clear();
-  if (now >= turnover_) {
-    earlier_least_ = now < turnover_ + kMemory ? least_ : delay_;
-    least_ = delay_;
+  if (now >= turnover_ + kMemory) {
+    least_ = earlier_least_ = delay_;  // Copies have just begun.
+    turnover_ = now + kMemory;
+  } else if (now >= turnover_) {
+    if (yielding) earlier_least_ = std::exchange(least_, delay_);
     turnover_ = now + kMemory;
   }
   least_ = std::min(least_, delay_);

@@ -16,13 +16,14 @@ class DelayGauge {
  public:
   void on_probe(Duration round_trip, Duration shortest);
   [[nodiscard]] size_t probes() const { return delays_.size(); }
-  /// Takes the probes since the last call as one round.
-  void end_round(Instant now);
+  /// Takes the probes since the last call as one round. `yielding` if copies are being cut.
+  void end_round(Instant now, bool yielding);
 
   [[nodiscard]] Duration delay() const { return delay_; }
   /// What two rounds in a row have had. A partner that wakes from a pause answers many old probes at once.
   [[nodiscard]] Duration lasting_delay() const { return std::min(delay_, earlier_delay_); }
-  /// The least delay of recent rounds. Cutting copies has not removed it, so they are not its cause.
+  /// The delay that copies do not cause. It rises only when cutting them has not removed a delay, or a queue
+  /// that grew slowly enough would become usual.
   [[nodiscard]] Duration usual_delay() const { return std::min(least_, earlier_least_); }
   /// A round trip to a typical partner when there is no queue.
   [[nodiscard]] Duration calm_round_trip() const { return shortest_ + usual_delay(); }
