@@ -89,10 +89,6 @@ uint32_t CopyBudget::take(Direction direction, Priority priority, uint32_t wante
                           Instant now) {
   if (now < booking.at) return 0;
   const auto held = lock();
-  if (direction == Direction::kIn) {
-    outstanding_ += std::min(wanted, kMostChunkPages);
-    return std::min(wanted, kMostChunkPages);
-  }
   measure_foreground(now);
   end_round_if_due(now);
   Lane& lane = lane_of(direction);
