@@ -7,7 +7,7 @@ namespace pagepool {
 namespace {
 
 /// Accesses arrive at random, so they queue behind each other well before a link is full.
-constexpr double kServingShare = 100;
+constexpr double kServingShare = 0.75;
 /// With nobody to protect, the credit window is the limit and the link stays full.
 constexpr double kIdleShare = 1.25;
 constexpr double kIdleGrowth = 1.5;
