@@ -49,7 +49,6 @@ void Mover::publish_confirmed(Move& move) {
     const auto [slice, pages] =
         context_.copies.pages.prefix({move.asked_to(), confirmed_to}, move.intent.slice);
     const bool can_grow = pages < move.intent.slice && slice.end < move.remaining.end;
-    if (can_grow) return;
     if (can_grow && !move.slices.empty() &&
         !context_.reached(move.slices.back().asked + usual_wait_ / kSlicesPerVerdict))
       return;
