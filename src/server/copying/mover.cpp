@@ -5,9 +5,6 @@
 namespace pagepool {
 namespace {
 
-/// A page waits for its slice to be cut and then for the verdict, so a slice is cut this often in a usual
-/// wait.
-constexpr int kSlicesPerVerdict = 4;
 /// In multiples of Settings::move_slice_pages, the most pages that a node has frozen.
 constexpr uint32_t kFrozenSlices = 2;
 
@@ -48,10 +45,9 @@ void Mover::publish_confirmed(Move& move) {
   while (move.asked_to() < confirmed_to) {
     const auto [slice, pages] =
         context_.copies.pages.prefix({move.asked_to(), confirmed_to}, move.intent.slice);
+    // Cutting slices more often than verdicts come would shorten freezes, but cost accesses more in messages.
     const bool can_grow = pages < move.intent.slice && slice.end < move.remaining.end;
-    if (can_grow && !move.slices.empty() &&
-        !context_.reached(move.slices.back().asked + usual_wait_ / kSlicesPerVerdict))
-      return;
+    if (can_grow && !move.slices.empty() && !context_.reached(move.slices.back().asked + usual_wait_)) return;
     move.slices.push_back({slice, context_.now});
     publish(move, slice);
   }

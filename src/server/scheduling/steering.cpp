@@ -7,7 +7,7 @@ namespace pagepool {
 namespace {
 
 /// Accesses arrive at random, so they queue behind each other well before a link is full.
-constexpr double kServingShare = 0.75;
+constexpr double kServingShare = 0.7;
 /// With nobody to protect, the credit window is the limit and the link stays full.
 constexpr double kIdleShare = 1.25;
 constexpr double kIdleGrowth = 1.5;
@@ -17,7 +17,7 @@ constexpr double kCut = 0.7;
 constexpr double kAgreement = 0.1;
 constexpr Duration kShortestRest = 200ms;
 constexpr Duration kLongestRest = 10s;
-constexpr int kRestGrowth = 6;
+constexpr int kRestGrowth = 25;
 /// A search's result is forgotten after one or two of these, so that a link which has become slower is
 /// noticed.
 constexpr Duration kMemory = 15s;
