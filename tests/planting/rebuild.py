@@ -1,9 +1,11 @@
 """Builds a program with a bug in it, in seconds, and leaves the sources and the build as they are."""
 
 import json
+import os
 import shlex
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.planting.edits import ROOT
@@ -13,6 +15,8 @@ class Rebuilder:
     def __init__(self, build: Path) -> None:
         """`build` must be up to date."""
         self.build = build
+        # Shared by all bugs, since one in a header takes a hundred compilations and most take one.
+        self.compilers = ThreadPoolExecutor(len(os.sched_getaffinity(0)))
         self.compilations: dict[str, list[str]] = {}
         for entry in json.loads((build / "compile_commands.json").read_text()):
             words = shlex.split(entry["command"])
@@ -36,14 +40,15 @@ class Rebuilder:
         affected = set().union(*(self.users[ROOT / file] for file in sources))
         affected &= set(self._ninja("inputs", program).splitlines())
 
-        objects = []
-        for index, original in enumerate(sorted(affected)):
+        def compile_one(index: int, original: str) -> Path:
             compiler, *flags, _, _, _, source = self.compilations[original]
             changed = folder / Path(source).relative_to(ROOT)
-            objects.append(folder / f"{index}.o")
             subprocess.run([compiler, f"-I{folder}/src", f"-I{folder}/include", *flags, "-w", "-o",
-                            objects[-1], "-c", changed if changed.exists() else source],
+                            folder / f"{index}.o", "-c", changed if changed.exists() else source],
                            cwd=self.build, check=True)
+            return folder / f"{index}.o"
+
+        objects = list(self.compilers.map(compile_one, range(len(affected)), sorted(affected)))
 
         # CMake wraps the command as `: && COMMAND && :`.
         link = [word for word in shlex.split(self._ninja("commands", "-s", program).split("&&")[1])

@@ -16,7 +16,7 @@ HOSTS = 400
 # Pages and accesses a second. The rack is Tarnby at a fifth of its rates.
 RACK = (1_000_000, 188_000)
 LOOPBACK = (3_000_000, 150_000)
-# A run measures the generator and not the pool if the generator's own lateness is more than this share of p99.
+# A run measures the generator, and not the pool, if its lateness is more than this share of p99.
 MOST_LATENESS = 0.5
 
 TRAFFIC: dict[str, load.Options] = {
@@ -103,7 +103,8 @@ def run_once(pool: Pool, traffic: str, kind: str, arguments: argparse.Namespace)
         **watched,
         "late_p99_us_before": late["p99_us_before"],
         "late_p99_us": late["p99_us_during"],
-        "valid": not any(late[key] > MOST_LATENESS * watched[key] for key in ("p99_us_before", "p99_us_during")),
+        "valid": not any(late[key] > MOST_LATENESS * watched[key]
+                         for key in ("p99_us_before", "p99_us_during")),
         "pool_cores": measured.store_cores,
         "evictions": pool.status()["evictions"],
         "statuses": measured.result.report["statuses"],
