@@ -46,6 +46,8 @@ struct Settings {
   /// The least that the directory logs between two snapshots.
   uint32_t snapshot_log_bytes = 128U << 10U;
 
+  /// How long the pool waits where the signs of a failure are unclear, and the unit of its slower timers.
+  [[nodiscard]] Duration grace() const { return silence; }
   /// The most that another clock can gain or lose on ours in `span`.
   [[nodiscard]] Duration drift_over(Duration span) const { return span / 100 * clock_drift_percent; }
 };

@@ -31,7 +31,7 @@ class Room : public Stage {
     run_until_whole();
     for (const auto& [range, run] : all_runs()) EXPECT_NE(name_of(run.primary), name_of(run.backup));
     for (const auto& [id, node] : table().nodes()) EXPECT_LE(node.usage.copies, node.record.capacity_pages);
-    run_for(2 * settings.silence);  // Until the pieces have been folded.
+    run_for(2 * settings.grace());  // Until the pieces have been folded.
     expect_views_agree();
   }
 };

@@ -87,7 +87,7 @@ Exit drain(const Invocation& call, const DrainOptions& options) {
     call.report(reply, fmt::format("{} is drained and safe to switch off.", options.server));
   } else {
     if (reply.at("drain").at("safe_to_switch_off"))
-      reply["drain"] = drain_of(confirmed_status(admin, 2 * config.settings.silence), options.server);
+      reply["drain"] = drain_of(confirmed_status(admin, 2 * config.settings.grace()), options.server);
     call.report(reply, fmt::format("Drain of {}: {}.", options.server, describe_drain(reply.at("drain"))));
   }
   return Exit::kOk;

@@ -21,7 +21,7 @@ std::string describe_format(const json& format) {
 Exit status(const Invocation& call, bool check) {
   const Config config = call.config();
   AdminClient admin(config);
-  const json reply = check ? confirmed_status(admin, 2 * config.settings.silence) : admin.status();
+  const json reply = check ? confirmed_status(admin, 2 * config.settings.grace()) : admin.status();
   call.report(reply, describe_status(reply) + '\n' + describe_format(reply.at("format")));
   return check && !reply.at("every_page_has_two_copies") ? Exit::kFailed : Exit::kOk;
 }

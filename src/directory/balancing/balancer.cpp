@@ -20,7 +20,7 @@ void Balancer::run_now() {
 void Balancer::run(bool draining) {
   if (std::exchange(node_changes_, term_.node_changes()) != term_.node_changes())
     members_changed_ = term_.now();
-  const Duration period = working_ ? term_.watch.tick() : term_.settings.silence;
+  const Duration period = working_ ? term_.watch.tick() : term_.settings.grace();
   if (!trigger_.fires(term_.now(), period, round_.mover.endings() + orders_)) return;
   round_.expire_holds();
   if (!may_run(draining) || !round_.begin()) {

@@ -83,7 +83,7 @@ bool Round::is_held(Range range) const {
 }
 
 void Round::expire_holds() {
-  if (!expiry_.fires(term.now(), term.settings.silence)) return;
+  if (!expiry_.fires(term.now(), term.settings.grace())) return;
   // An earlier leader's pins start their time again.
   for (const PageKey key : term.table.pins()) {
     if (!is_held(only(key))) hold(only(key));

@@ -3,7 +3,7 @@
 namespace pagepool::directory {
 namespace {
 
-// In multiples of Settings::silence.
+// In multiples of Settings::grace().
 constexpr int kDoubtfulAccusation = 2;
 constexpr int kLongSilence = 4;
 
@@ -25,7 +25,7 @@ Instant Detector::run() {
 
 bool Detector::is_long_gone(const ServerEntry& server) const {
   return std::ranges::all_of(server.members, [&](const NodeEntry* node) {
-    return term_.watch.since(term_.watch.contact(node->id()).heard) > term_.settings.silence * kLongSilence;
+    return term_.watch.since(term_.watch.contact(node->id()).heard) > term_.settings.grace() * kLongSilence;
   });
 }
 
@@ -68,13 +68,13 @@ void Detector::evict_convicted() {
 bool Detector::is_convicted(const NodeEntry& node, const Accusers& accusers) const {
   const Watch& watch = term_.watch;
   // After a stall of the whole pool, the first node to wake suspects everyone, and is the only one to vote.
-  const bool trusting = has_had_quorum_for(term_.settings.silence);
+  const bool trusting = has_had_quorum_for(term_.settings.grace());
   size_t votes = 0;
   size_t voters = 0;
   for (const auto& [accuser, since] : accusers) {
     if (!watch.is_in_touch(accuser)) continue;
     ++voters;
-    if (trusting || watch.since(since) >= term_.settings.silence * kDoubtfulAccusation) ++votes;
+    if (trusting || watch.since(since) >= term_.settings.grace() * kDoubtfulAccusation) ++votes;
   }
   for (const auto& [partner, pages] : node.partners) {
     if (watch.is_in_touch(partner) && !accusers.contains(partner)) ++voters;
@@ -85,10 +85,10 @@ bool Detector::is_convicted(const NodeEntry& node, const Accusers& accusers) con
 void Detector::evict_unwitnessed() {
   const Watch& watch = term_.watch;
   // Without a quorum, it is more likely the directory that is cut off.
-  if (!has_had_quorum_for(term_.settings.silence * kLongSilence)) return;
+  if (!has_had_quorum_for(term_.settings.grace() * kLongSilence)) return;
   for (const auto& [id, server] : term_.table.servers()) {
     const auto is_gone = [&](const NodeEntry* node) {
-      return watch.since(watch.contact(node->id()).heard) > term_.settings.silence * kLongSilence &&
+      return watch.since(watch.contact(node->id()).heard) > term_.settings.grace() * kLongSilence &&
              !has_witness(*node);
     };
     if (std::ranges::all_of(server.members, is_gone)) {

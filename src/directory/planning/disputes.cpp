@@ -4,13 +4,13 @@
 namespace pagepool::directory {
 namespace {
 
-/// How long disputes must last, in multiples of Settings::silence, when one eviction would leave many.
+/// How long disputes must last, in multiples of Settings::grace(), when one eviction would leave many.
 constexpr int kWidespreadDispute = 8;
 
 }  // namespace
 
 void Detector::settle_disputes() {
-  if (!has_had_quorum_for(term_.settings.silence)) return;
+  if (!has_had_quorum_for(term_.settings.grace())) return;
   const std::vector<Dispute> disputes = find_disputes();
   if (disputes.empty()) return;
   const ServerEntry* loser = call_off_moves(disputes) ? nullptr : choose_loser(disputes);
@@ -24,7 +24,7 @@ void Detector::settle_disputes() {
     // So many cuts are more likely a slow network, which a repair would only slow further.
     const bool widespread = left.size() >= std::max<size_t>(2, servers_ / 4);
     const Duration age = std::ranges::max(disputes, {}, &Dispute::age).age;
-    if (widespread && age < term_.settings.silence * kWidespreadDispute) return;
+    if (widespread && age < term_.settings.grace() * kWidespreadDispute) return;
   }
   for (const Dispute& dispute : disputes) {
     term_.watch.adjourn(dispute.accused->id(), dispute.accuser->id());
@@ -39,16 +39,16 @@ void Detector::settle_disputes() {
 
 std::vector<Detector::Dispute> Detector::find_disputes() const {
   const Watch& watch = term_.watch;
-  const Duration silence = term_.settings.silence;
+  const Duration grace = term_.settings.grace();
   std::vector<Dispute> disputes;
   for (const auto& [accused, accusers] : watch.accused()) {
     for (const auto& [accuser, since] : accusers) {
       const Duration age = watch.since(since);
       const auto has_outlasted = [&](NodeId node) {
-        return watch.is_in_touch(node) && age - watch.since(watch.contact(node).heard) >= silence;
+        return watch.is_in_touch(node) && age - watch.since(watch.contact(node).heard) >= grace;
       };
       // One that has lost the directory too gets here only if enough of its other partners hear it.
-      const bool stands = has_outlasted(accused) || (watch.has_lost_touch(accused) && age >= 2 * silence);
+      const bool stands = has_outlasted(accused) || (watch.has_lost_touch(accused) && age >= 2 * grace);
       if (stands && has_outlasted(accuser)) {
         disputes.push_back({&term_.table.node(accused), &term_.table.node(accuser), age});
       }

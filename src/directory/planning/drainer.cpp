@@ -59,7 +59,7 @@ void Drainer::run() {
     if (!server.is_draining()) continue;
     Drain& drain = drains_.try_emplace(id, Drain{.last_unblocked = term_.now()}).first->second;
     // Reports of the last moves come a little after their end.
-    if (term_.now() - drain.last_active <= term_.settings.silence) drain.progress.pages_sent += newly_sent;
+    if (term_.now() - drain.last_active <= term_.settings.grace()) drain.progress.pages_sent += newly_sent;
     drain.progress.blocked = {};
     const uint64_t left = copies_left_on(server);
     if (server.record.drain.paused || left == 0) {

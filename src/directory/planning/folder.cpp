@@ -10,7 +10,7 @@ Folder::Folder(Term& term) : term_(term) {
 
 void Folder::run() {
   // Not at every move: a fold sends hosts that write to any of the pages back for a new epoch.
-  if (!trigger_.fires(term_.now(), term_.settings.silence)) return;
+  if (!trigger_.fires(term_.now(), term_.settings.grace())) return;
   changed_.merge(term_.take_split_extents());
   const auto& runs = term_.table.runs();
   absl::erase_if(changed_, [&](PageKey key) {

@@ -3,7 +3,7 @@
 namespace pagepool::directory {
 namespace {
 
-/// How long a node gets no new copy, in multiples of Settings::silence.
+/// How long a node gets no new copy, in multiples of Settings::grace().
 constexpr int kRestAfterAbandon = 1;
 
 }  // namespace
@@ -97,7 +97,7 @@ void Mover::on_request(NodeId sender, const Abandon& abandon) {
         !range.overlaps(abandon.range)) {
       continue;
     }
-    term_.watch.avoid(move.to, term_.settings.silence * kRestAfterAbandon);
+    term_.watch.avoid(move.to, term_.settings.grace() * kRestAfterAbandon);
     cancel(range, term_.table.runs().find(range.first)->value);
   }
 }

@@ -5,7 +5,7 @@ namespace {
 
 /// Some tens of milliseconds in the largest pool, and about what one commit holds.
 constexpr size_t kRunsPerTurn = 2048;
-/// How long a full node gets no new copy, in multiples of Settings::silence.
+/// How long a full node gets no new copy, in multiples of Settings::grace().
 constexpr int kRestWhenFull = 8;
 
 }  // namespace
@@ -40,7 +40,7 @@ void Repairer::follow_evictions() {
 
 void Repairer::fill_vacancies(uint64_t endings) {
   if (retrying_.empty() && !wanting_.empty() &&
-      retry_.fires(term_.now(), term_.settings.silence, term_.watch.revision() + endings))
+      retry_.fires(term_.now(), term_.settings.grace(), term_.watch.revision() + endings))
     retrying_ = std::exchange(wanting_, {});
   while (!retrying_.empty() && runs_left_ > 0) {
     const Range range = retrying_.first_from(0)->range;
@@ -50,7 +50,7 @@ void Repairer::fill_vacancies(uint64_t endings) {
 
 void Repairer::relieve(Range range, const Placement& placement, bool primary_is_full) {
   term_.watch.avoid(primary_is_full ? placement.primary : placement.incoming,
-                    term_.settings.silence * kRestWhenFull);
+                    term_.settings.grace() * kRestWhenFull);
   // Another node that is full would be no relief.
   const auto recruit_with_room = [&](NodeId beside) { return recruit(range.size(), beside, false); };
   const auto change = primary_is_full ? transition::merge_failed : transition::fill_failed;

@@ -3,7 +3,7 @@
 namespace pagepool::directory {
 namespace {
 
-/// In multiples of Settings::silence: twice what the slowest eviction takes.
+/// In multiples of Settings::grace(): twice what the slowest eviction takes.
 constexpr int kPatience = 8;
 
 }  // namespace
@@ -11,7 +11,7 @@ constexpr int kPatience = 8;
 RegionCloser::RegionCloser(Term& term, Region region, Instant asked)
     : term_(term),
       region_(std::move(region)),
-      deadline_(std::max(asked + kPatience * term.settings.silence, term.now() + term.settings.silence) +
+      deadline_(std::max(asked + kPatience * term.settings.grace(), term.now() + term.settings.grace()) +
                 2 * term.settings.read_lease) {
   term_.views.set_closed_region(region_.id);
   // This changes nothing but the index, by which the nodes' reports show that they have heard.

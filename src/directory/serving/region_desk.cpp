@@ -156,7 +156,7 @@ bool RegionDesk::begin_create(const Call& call) {
   // A server that is about to be ready should get its share.
   const auto listed =
       std::ranges::count_if(table.servers(), [](const auto& entry) { return !entry.second.members.empty(); });
-  if (std::ssize(servers) < listed && term_.now() - call.arrived < term_.settings.silence) return false;
+  if (std::ssize(servers) < listed && term_.now() - call.arrived < term_.settings.grace()) return false;
   std::erase_if(servers, [](const ServerEntry* server) { return server->is_draining(); });
 
   const RegionRecord* named = record_named(request.name);

@@ -3,7 +3,7 @@
 namespace pagepool::directory {
 namespace {
 
-// In multiples of Settings::silence. A rift that keeps coming back stays fresh twice as long each time.
+// In multiples of Settings::grace(). A rift that keeps coming back stays fresh twice as long each time.
 constexpr int kShortestRift = 4;
 constexpr int kLongestRift = 32;
 /// How many times as long as it was fresh a rift takes to heal.
@@ -20,7 +20,7 @@ Watch::Watch(const Table& table, const Settings& settings, Instant now)
 }
 
 void Watch::observe(Instant now) {
-  if (now - now_ > tick() + settings_.silence / 3) fresh_start_ = now;
+  if (now - now_ > tick() + settings_.grace() / 3) fresh_start_ = now;
   now_ = now;
 }
 
@@ -87,7 +87,7 @@ void Watch::set_suspects(NodeId node, Contact& contact, std::vector<NodeId> susp
 bool Watch::is_in_touch(NodeId node) const {
   const auto found = contacts_.find(node);
   return found != contacts_.end() && found->second.link != kNoLink &&
-         since(found->second.heard) <= settings_.silence;
+         since(found->second.heard) <= settings_.grace();
 }
 
 bool Watch::is_in_touch(const ServerEntry& server) const {
@@ -96,7 +96,7 @@ bool Watch::is_in_touch(const ServerEntry& server) const {
 
 bool Watch::has_lost_touch(NodeId node) const {
   const Contact& found = contact(node);
-  return (found.seen && found.link == kNoLink) || since(found.heard) > settings_.silence;
+  return (found.seen && found.link == kNoLink) || since(found.heard) > settings_.grace();
 }
 
 bool Watch::is_ready(NodeId node) const {
@@ -117,8 +117,8 @@ void Watch::record_rift(ServerId one, ServerId other) {
                  [&](const auto& old) { return rift(old.first.first, old.first.second) == Rift::kNone; });
   RiftRecord& record = rifts_[std::minmax(one, other)];
   if (record.found == now_) return;
-  record = {now_, std::clamp(record.fresh_for * 2, settings_.silence * kShortestRift,
-                             settings_.silence * kLongestRift)};
+  record = {now_, std::clamp(record.fresh_for * 2, settings_.grace() * kShortestRift,
+                             settings_.grace() * kLongestRift)};
 }
 
 Watch::Rift Watch::rift(ServerId one, ServerId other) const {

@@ -34,11 +34,11 @@ class Watch {
   void observe(Instant now);
   [[nodiscard]] Instant now() const { return now_; }
   /// The longest that the leader sleeps.
-  [[nodiscard]] Duration tick() const { return std::min(settings_.heartbeat / 2, settings_.silence / 8); }
+  [[nodiscard]] Duration tick() const { return std::min(settings_.heartbeat / 2, settings_.grace() / 8); }
   /// How long ago `then` was, as far as this leader has been there to see.
   [[nodiscard]] Duration since(Instant then) const { return now_ - std::max(then, fresh_start_); }
   /// Every member has joined this leader, or has had the time to.
-  [[nodiscard]] bool has_gathered() const { return unseen_ == 0 || now_ - began_ > settings_.silence; }
+  [[nodiscard]] bool has_gathered() const { return unseen_ == 0 || now_ - began_ > settings_.grace(); }
   /// Changes with everything here but the time.
   [[nodiscard]] uint64_t revision() const { return revision_; }
 

@@ -223,7 +223,7 @@ void Primary::park(const Call& call) {
     return;
   }
   const Duration patience =
-      std::min<Duration>(std::chrono::microseconds(call.access.patience_us), context_.settings.silence);
+      std::min<Duration>(std::chrono::microseconds(call.access.patience_us), context_.settings.grace());
   Parked& parked = parked_.emplace_back(
       Parked{call.session.link, call.access, call.pings_before, context_.now + patience});
   if (!call.page.empty()) {

@@ -45,7 +45,7 @@ void Mender::on_absent(PageKey key) {
 
 void Mender::on_heartbeat() {
   absl::erase_if(attempts_, [&](const auto& entry) {
-    return context_.now - entry.second.started > context_.settings.silence;
+    return context_.now - entry.second.started > context_.settings.grace();
   });
   for (int count = 0; count < kPagesPerScrub; ++count) {
     const auto page = context_.copies.pages.first_in({scrubbed_to_, kEverything.end});

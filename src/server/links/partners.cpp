@@ -175,10 +175,10 @@ void Partners::on_heartbeat(const absl::btree_set<NodeId>& named) {
       [&](NodeId /*node*/, const Partner& partner) { return now - partner.needed > settings.link_timeout; });
   for (auto& [node, partner] : partners_) {
     // It creeps up, so that a route which has become longer is not taken for a queue for ever.
-    if (partner->shortest < settings.silence) partner->shortest += partner->shortest / 128;
+    if (partner->shortest < settings.grace()) partner->shortest += partner->shortest / 128;
     // Counting heartbeats as well as time keeps a node that was itself paused from blaming everybody.
     const bool unanswered = ++partner->missed_heartbeats > 2;
-    if (unanswered && now - partner->heard > settings.silence) suspect(*partner);
+    if (unanswered && now - partner->heard > settings.grace()) suspect(*partner);
     const bool stuck = unanswered && now - std::max(partner->heard, partner->dialled) > settings.link_timeout;
     if (partner->link == kNoLink || stuck) {
       redial(node, *partner);

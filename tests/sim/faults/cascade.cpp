@@ -16,7 +16,7 @@ void Cascade::start() {
   const Program& castaway = programs_.front();
   if (castaway.pages().empty()) return;
   key_ = castaway.pages().front();
-  ends_ = faults_.until(pool_.settings().silence * random_.between(3, 9));
+  ends_ = faults_.until(pool_.settings().grace() * random_.between(3, 9));
   keep_using();
   const bool is_tight = random_.percent(40);
   if (is_tight) add_spare();
@@ -34,9 +34,9 @@ void Cascade::evict_into_full_pool() {
     if (node.alive() && !placement.has_copy_on(node.id()) && random_.percent(90))
       node.run_short_of_memory(random_.between(0, 6), random_.percent(75) ? ends_ : soon());
   }
-  world_.at(faults_.until(random_.up_to(4 * pool_.settings().silence)), [this] { add_spare(); });
+  world_.at(faults_.until(random_.up_to(4 * pool_.settings().grace())), [this] { add_spare(); });
   maroon({&victim->computer()}, soon());
-  await_change(placement.epoch, world_.now() + 2 * pool_.settings().silence, random_.between(1, 3));
+  await_change(placement.epoch, world_.now() + 2 * pool_.settings().grace(), random_.between(1, 3));
 }
 
 void Cascade::add_spare() {
@@ -67,7 +67,7 @@ void Cascade::step(uint32_t steps_left) {
                    victim);
   }
   if (random_.percent(15)) admin_.fence(programs_.front());
-  await_change(placement.epoch, world_.now() + 2 * pool_.settings().silence, steps_left - 1);
+  await_change(placement.epoch, world_.now() + 2 * pool_.settings().grace(), steps_left - 1);
 }
 
 void Cascade::await_change(Epoch epoch, Time limit, uint32_t steps_left) {
@@ -93,7 +93,7 @@ void Cascade::maroon(std::vector<Computer*> group, Time until) {
 
 /// Long enough for an eviction, and no more.
 Time Cascade::soon() {
-  return std::min(ends_, world_.now() + pool_.settings().silence + random_.up_to(400ms));
+  return std::min(ends_, world_.now() + pool_.settings().grace() + random_.up_to(400ms));
 }
 
 }  // namespace pagepool::sim

@@ -68,7 +68,7 @@ void Faults::strike(Fault fault, Computer& victim) {
     case Fault::kPauseThenCrash:
     case Fault::kTwoCrashes: {
       Computer& second = partner_of(victim);
-      const Duration length = draw_length() + pool_.settings().silence;
+      const Duration length = draw_length() + pool_.settings().grace();
       fault == Fault::kTwoCrashes ? kill(victim, false) : pause(victim, length, false);
       const Duration gap = random_.percent(50) ? random_.spread(100us, length) : random_.up_to(length);
       return world_.at(until(gap), [this, &second] { strike(Fault::kKill, second); });
@@ -80,8 +80,8 @@ void Faults::strike(Fault fault, Computer& victim) {
 Duration Faults::draw_length() {
   const Settings& settings = pool_.settings();
   const uint64_t choice = random_.below(100);
-  if (choice < 35) return random_.spread(500us, settings.silence);
-  if (choice < 85) return settings.silence + random_.up_to(2 * settings.silence);
+  if (choice < 35) return random_.spread(500us, settings.grace());
+  if (choice < 85) return settings.grace() + random_.up_to(2 * settings.grace());
   return settings.host_lease * 2 / 3 + random_.up_to(settings.host_lease);
 }
 

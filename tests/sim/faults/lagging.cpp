@@ -35,7 +35,7 @@ void Faults::drop_out_of_reach() {
   const size_t chosen = random_.below(programs_.size());
   Program& user = programs_.at(chosen);
   Program& dropper = programs_.at((chosen + 1) % programs_.size());
-  const Duration length = 4 * pool_.settings().silence;
+  const Duration length = 4 * pool_.settings().grace();
   const std::vector<Computer*> inside{&user.client().computer(), &primary->computer()};
   // The backup is cut off with them for some of the time, so it may come back while its last grant still
   // runs.

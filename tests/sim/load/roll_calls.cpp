@@ -14,7 +14,7 @@ void RollCalls::on_status(const Json& status, Time asked) {
   if (ceased_) return;
   World& world = pool_.world();
   if (!only_watches_ && !status.at("unconfirmed_servers").empty() &&
-      world.now() - asked < 2 * pool_.settings().silence) {
+      world.now() - asked < 2 * pool_.settings().grace()) {
     return world.after(40ms, [this, asked, roll_call = status.at("roll_call")] {
       pool_.admin().call({{"command", "status"}, {"roll_call", roll_call}},
                          [this, asked](const Json& next) { on_status(next, asked); });
