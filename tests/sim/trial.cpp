@@ -141,6 +141,8 @@ class Trial {
   }
 
   void tidy_up() {
+    for (Program& program : programs_) program.overwrite_given_up();
+    await_programs(&Program::idle, "a page cannot be written");
     for (Program& program : programs_) {
       if (program.has_left_doubts()) program.client().post([&program] { program.client().leave(); });
     }

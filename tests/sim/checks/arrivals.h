@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "checks/scan_check.h"
+#include "pool/client.h"
 #include "pool/node.h"
 #include "world/describe.h"
 
@@ -47,10 +48,11 @@ class Arrivals final : public NodeObserver {
     });
   }
 
-  /// When a primary first sent `host`'s latest write of a page to a backup, which fixed that write's outcome.
-  [[nodiscard]] Time ordered_at(HostId host, PageKey key) const {
-    const auto found = ordered_.find(std::pair{host, key});
-    return found != ordered_.end() ? found->second.time : kEndOfTime;
+  /// When a primary first sent a backup the write that `host` was told has `version` or conflicts with it.
+  /// That fixed the write's outcome.
+  [[nodiscard]] Time ordered_at(const Actor& host, PageKey key, uint64_t version, bool conflict) const {
+    const auto found = outcomes_.find(std::tuple{&host, key, version, conflict});
+    return found != outcomes_.end() ? found->second : kEndOfTime;
   }
 
   /// When a node was last given an access that it answered with the plain write by `host` that made
@@ -62,7 +64,7 @@ class Arrivals final : public NodeObserver {
 
  private:
   struct Ordered {
-    uint64_t sequence = 0;
+    std::vector<NodeId> primaries;  ///< A new primary that has no record of the write orders it anew.
     Time time;
   };
 
@@ -74,8 +76,10 @@ class Arrivals final : public NodeObserver {
 
   void on_node_sent(Node& node, Socket& socket, const Frame& frame) override {
     if_holds<Replicate>(frame, [&](const Replicate& write) {
-      Ordered& latest = ordered_[{write.record.host, write.record.key}];
-      if (write.record.sequence > latest.sequence) latest = {write.record.sequence, node.world().now()};
+      Ordered& ordered = ordered_[{write.record.host, write.record.sequence}];
+      if (std::ranges::count(ordered.primaries, node.id()) > 0) return;
+      ordered.primaries.push_back(node.id());
+      ordered.time = node.world().now();
     });
     if_holds<Answer>(frame, [&](const Answer& answer) {
       const auto found = arrivals_.find(std::pair{socket.id, answer.tag});
@@ -85,18 +89,29 @@ class Arrivals final : public NodeObserver {
       if (arrival.access.operation == Operation::scan && answer.verdict == Verdict::kDone) {
         arrival.pages.end = arrival.pages.first + scan_in(frame.payload).covered;
       }
-      if (arrival.access.operation == Operation::write && answer.verdict == Verdict::kDone) {
-        // It also stands for the writes that it superseded, which its operand counts.
-        for (uint64_t back = 0; back <= arrival.access.operand; ++back) {
-          Time& asked = asked_[{socket.peer->owner, arrival.access.key, answer.version - back}];
-          asked = std::max(asked, arrival.time);
-        }
-      }
+      if (is_write(arrival.access.operation) && answer.verdict <= Verdict::kConflict)
+        note_outcome(static_cast<const Client&>(*socket.peer->owner), arrival, answer);
     });
   }
 
+  void note_outcome(const Client& host, const Arrival& arrival, const Answer& answer) {
+    const Access& access = arrival.access;
+    const auto ordered = ordered_.find(std::pair{HostId{host.id()}, access.sequence});
+    const bool is_plain = access.operation == Operation::write;
+    // A plain write also stands for the writes that it superseded, which its operand counts.
+    for (uint64_t back = 0; back <= (is_plain ? access.operand : 0); ++back) {
+      Time& fixed =
+          outcomes_[{&host, access.key, answer.version - back, answer.verdict == Verdict::kConflict}];
+      fixed = std::max(fixed, ordered != ordered_.end() ? ordered->second.time : kEndOfTime);
+      if (!is_plain) continue;
+      Time& asked = asked_[{&host, access.key, answer.version - back}];
+      asked = std::max(asked, arrival.time);
+    }
+  }
+
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, Arrival> arrivals_;
-  absl::flat_hash_map<std::pair<HostId, PageKey>, Ordered> ordered_;
+  absl::flat_hash_map<std::pair<HostId, uint64_t>, Ordered> ordered_;  ///< By sequence number.
+  absl::flat_hash_map<std::tuple<const Actor*, PageKey, uint64_t, bool>, Time> outcomes_;
   absl::flat_hash_map<std::tuple<const Actor*, PageKey, uint64_t>, Time> asked_;
 };
 

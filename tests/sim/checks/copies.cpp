@@ -5,10 +5,12 @@ namespace pagepool::sim {
 Copies::Copies(Pool& pool, CommittedTable& table, const Arrivals& arrivals)
     : pool_(pool), table_(table), arrivals_(arrivals) {
   table.listen([this](Range range, const Placement& before, const Placement& after) {
-    if (drops_useless_witness(before, after)) excused_.assign(range, true);
-    if (after.backup != kNoNode) excused_.erase(range);
-    if (after.exists() && after.condition != Condition::kLost) return;
-    shown_.erase(shown_.lower_bound(range.first), shown_.lower_bound(range.end));
+    if (drops_useless_witness(before, after)) note_dropped(range, before, after);
+    const bool is_gone = !after.exists() || after.condition == Condition::kLost;
+    if (!is_gone && after.backup == kNoNode) return;
+    dropped_.erase(range);
+    witnessed_.erase(witnessed_.lower_bound(range.first), witnessed_.lower_bound(range.end));
+    if (is_gone) shown_.erase(shown_.lower_bound(range.first), shown_.lower_bound(range.end));
   });
 }
 
@@ -19,6 +21,21 @@ bool Copies::drops_useless_witness(const Placement& before, const Placement& aft
   };
   return is_kept(before) && is_kept(after) && after.epoch > before.epoch && before.incoming != kNoNode &&
          !table_.is_evicted(before.incoming) && table_.table().node(before.lineage.elder).record.dead;
+}
+
+void Copies::note_dropped(Range range, const Placement& before, const Placement& after) {
+  auto parts = dropped_.slice(range);
+  for (const Range gap : dropped_.gaps(range)) parts.push_back({gap, {}});
+  for (auto& [part, witnesses] : parts) {
+    std::ranges::copy_if(before.lineage.witnesses, std::back_inserter(witnesses),
+                         [&](NodeId witness) { return !after.lineage.is_witness(witness); });
+    dropped_.assign(part, witnesses);
+  }
+}
+
+size_t Copies::copies_due(PageKey key, uint64_t version) const {
+  const auto found = witnessed_.find(key);
+  return found != witnessed_.end() && version <= found->second ? 1 : 2;
 }
 
 // A crashed server's memory stays as it was, so a copy that was lost to a crash still counts.
@@ -44,20 +61,16 @@ void Copies::on_shown(const Node& node, PageKey key, uint64_t version) {
   if (version == 0 || !placement.exists() || placement.condition == Condition::kLost) return;
   if (version <= shown_[key]) return;
   shown_[key] = version;
-  // A useless witness may be dropped while its confirmation is still on its way to the primary.
-  const bool was_witnessed = excused_.find(key) != nullptr && version <= witnessed_[key];
-  POOL_CHECK(copies_of(key, version) >= (was_witnessed ? 1U : 2U),
+  POOL_CHECK(copies_of(key, version) >= copies_due(key, version),
              "P2: {} shows version {} of page {} before two servers have it", node.name(), version,
              describe_page(key));
 }
 
 void Copies::note_witnessed(const Node& node) {
-  excused_.for_each(kEverything, [&](Range range, bool /*excused*/) {
-    table_.for_each_followed(range, [&](PageKey key) {
-      const Node* primary = pool_.node(table_.placement(key).primary);
-      if (primary == nullptr || &primary->server() == &node.server()) return;
-      witnessed_[key] = std::max(witnessed_[key], node.newest_count(key));
-    });
+  dropped_.for_each(kEverything, [&](Range range, const std::vector<NodeId>& witnesses) {
+    if (std::ranges::none_of(witnesses, [&](NodeId witness) { return node.has_been(witness); })) return;
+    table_.for_each_followed(
+        range, [&](PageKey key) { witnessed_[key] = std::max(witnessed_[key], node.newest_count(key)); });
   });
 }
 
@@ -75,9 +88,20 @@ void Copies::on_node_step(Node& /*node*/) {
   changed_.clear();
 }
 
+bool Copies::had_backup_since(PageKey key, Time since) const {
+  const CommittedTable::Past& past = table_.followed().at(key);
+  for (auto era = past.rbegin(); era != past.rend(); ++era) {
+    if (era->placement.backup != kNoNode) return true;
+    if (era->began < since) break;
+  }
+  return false;
+}
+
 void Copies::audit_since(Time asked) const {
   for (const auto& [key, version] : shown_) {
-    POOL_CHECK(excused_.find(key) != nullptr || copies_of(key, version, asked) >= 2,
+    // The run may have lost its backup, and then a witness, while the answer was on its way.
+    const size_t due = had_backup_since(key, asked) ? copies_due(key, version) : 2;
+    POOL_CHECK(copies_of(key, version, asked) >= due,
                "P2: the check passes, and one restart would lose version {} of page {}", version,
                describe_page(key));
   }
@@ -86,9 +110,8 @@ void Copies::audit_since(Time asked) const {
 void Copies::audit(Range range) const {
   for (auto it = shown_.lower_bound(range.first); it != shown_.end() && it->first < range.end; ++it) {
     const auto [key, version] = *it;
-    if (excused_.find(key) != nullptr) continue;
-    POOL_CHECK(copies_of(key, version) >= 2, "P2: the second copy of version {} of page {} was discarded",
-               version, describe_page(key));
+    POOL_CHECK(copies_of(key, version) >= copies_due(key, version),
+               "P2: the second copy of version {} of page {} was discarded", version, describe_page(key));
   }
 }
 

@@ -28,15 +28,19 @@ class Copies final : public NodeObserver {
   void on_shown(const Node& node, PageKey key, uint64_t version);
   void audit(Range range) const;
   [[nodiscard]] bool drops_useless_witness(const Placement& before, const Placement& after) const;
+  void note_dropped(Range range, const Placement& before, const Placement& after);
+  [[nodiscard]] bool had_backup_since(PageKey key, Time since) const;
+  /// Two, or one if a useless witness held the second, even while its confirmation was still on its way.
+  [[nodiscard]] size_t copies_due(PageKey key, uint64_t version) const;
   [[nodiscard]] size_t copies_of(PageKey key, uint64_t version, Time running_at = {}) const;
 
   Pool& pool_;
   const CommittedTable& table_;
   const Arrivals& arrivals_;
   std::map<PageKey, uint64_t> shown_;  ///< The highest version of each page that a node has told a host of.
-  RangeMap<bool> excused_;  ///< Runs that dropped a useless witness, until they have a whole backup.
-  std::map<PageKey, uint64_t>
-      witnessed_;               ///< Of excused pages: the newest version that a second server held.
+  /// The useless witnesses that each run has dropped since it last had a whole backup.
+  RangeMap<std::vector<NodeId>> dropped_;
+  std::map<PageKey, uint64_t> witnessed_;  ///< The newest version of each page that one of those held.
   std::vector<Range> changed_;  ///< What the node that is running has been told of, and so may discard.
 };
 

@@ -75,7 +75,8 @@ void Referee::check_served(const Client& client, const PageCall& call) {
   const auto drop = dropped_.find(call.request.region);
   if (drop == dropped_.end()) return;
   // A write in doubt that is run again may be told the outcome that it already had before the drop.
-  const Time ordered = arrivals_.ordered_at(HostId{client.id()}, call.key());
+  const Time ordered =
+      arrivals_.ordered_at(client, call.key(), call.request.version, call.request.status == Status::conflict);
   const bool had_outcome =
       is_write(call.request.operation) && call.began <= ordered && ordered <= drop->second;
   POOL_CHECK(asked <= drop->second || had_outcome,

@@ -31,6 +31,7 @@ void Program::start_client() {
   client_ = &pool_.add_client(computer_);
   ready_ = renewing_ = left_doubts_ = false;
   pages_.clear();
+  given_up_.clear();
   renew();
 }
 
@@ -167,6 +168,15 @@ void Program::sweep() {
   });
 }
 
+void Program::overwrite_given_up() {
+  if (!client_->alive()) return;
+  ++sweeps_;
+  client_->post([this] {
+    --sweeps_;
+    for (const PageKey key : std::exchange(given_up_, {})) start(key, Operation::write, true);
+  });
+}
+
 Operation Program::choose_operation(PageKey key) {
   if (random_.percent(load_.read_percent)) return random_.percent(15) ? Operation::scan : Operation::read;
   const Operation write = random_.one_of({Operation::write, Operation::write_if, Operation::fetch_add});
@@ -220,8 +230,10 @@ void Program::judge(Handle open) {
 
 void Program::forget(Handle open) {
   const Request& request = open->call.request;
-  left_doubts_ =
-      left_doubts_ || request.resolvable() || (request.in_doubt && request.status != Status::in_doubt);
+  left_doubts_ = left_doubts_ || request.resolvable();
+  // One that insists is followed by another write to its page.
+  if (request.in_doubt && request.status != Status::in_doubt && !open->insists)
+    given_up_.insert(open->call.key());
   open_.erase(open);
 }
 

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <memory>
+#include <set>
 
 #include "checks/referee.h"
 
@@ -28,7 +29,8 @@ class Program {
   [[nodiscard]] Client& client() const { return *client_; }
   [[nodiscard]] bool ready() const { return ready_ && client_->alive(); }
   [[nodiscard]] bool idle() const { return open_.empty() && sweeps_ == 0; }
-  /// Whether it has walked away from a write in doubt, whose record the servers must then keep.
+  /// Whether it has walked away from a write in doubt that it could have resolved. The servers must then keep
+  /// its record.
   [[nodiscard]] bool has_left_doubts() const { return left_doubts_; }
   [[nodiscard]] const std::vector<PageKey>& pages() const { return pages_; }
 
@@ -45,6 +47,8 @@ class Program {
   void poke(Range range);
   /// Reads each of its pages and writes some, trying each until the answer is final.
   void sweep();
+  /// Writes the pages on which it gave up any other write in doubt, after which that one needs no record.
+  void overwrite_given_up();
 
  private:
   struct Open {
@@ -95,6 +99,7 @@ class Program {
   bool left_doubts_ = false;
   uint32_t sweeps_ = 0;
   std::vector<PageKey> pages_;
+  std::set<PageKey> given_up_;
   std::list<Open> open_;
   std::map<uint32_t, Restore> restores_;  ///< By region.
 };

@@ -32,7 +32,7 @@ void Program::run_batch(const std::shared_ptr<Batch>& batch) {
     const bool reruns = request.in_doubt && !random_.percent(5);
     if (!reruns) {
       // This gives it other contents, so one that is in doubt has changed and is a new write.
-      left_doubts_ = left_doubts_ || request.in_doubt;
+      if (request.in_doubt) given_up_.insert(open->call.key());
       open->began = referee_.begin(*client_, open->call);
     }
     request.timeout = timeout;
