@@ -49,8 +49,7 @@ def try_to_drop(trial: Trial, host: Host) -> bool:
 
 def region_dropped_out_of_reach(trial: Trial) -> None:
     """First no server can hear of the drop, and then two cannot that have been evicted together."""
-    # The second cut must be shorter than a lease, or the host rightly loses its own with the evicted pair.
-    pool = trial.start(Shape(settings={"host_lease": "60s"}))
+    pool = trial.start()
     host = trial.load("h1", hot=[0])
     trial.allowed.add("no_region")
     trial.network.cut(["h1", *pool.servers], DIRECTORIES)
@@ -59,8 +58,11 @@ def region_dropped_out_of_reach(trial: Trial) -> None:
     trial.settle()
 
     place = pool.locate(0)
-    trial.network.isolate("h1", place["primary"], place["backup"])
-    require(not try_to_drop(trial, host), "the drop did not wait for the evicted pair")
+    # This cut outlasts a lease, so the host inside it may lose its own with the evicted pair. No other may.
+    castaway = trial.load("h2", "--renew", hot=[0])
+    trial.allowed.add("lease_expired")
+    trial.network.isolate("h2", place["primary"], place["backup"])
+    require(not try_to_drop(trial, castaway), "the drop did not wait for the evicted pair")
     for role in ("primary", "backup"):
         pool.await_eviction(place[role])
     trial.network.heal()
@@ -69,7 +71,9 @@ def region_dropped_out_of_reach(trial: Trial) -> None:
     trial.network.cut(["h1"], DIRECTORIES)
     require(try_to_drop(trial, host), "the region cannot be dropped although every server is in touch")
     trial.network.heal()
-    trial.stop([host])
+    trial.stop([host, castaway])
+    require(all(answer.status != "lease_expired" for answer in host.returns()),
+            "a host that reached every member lost its lease")
 
 
 def primary_and_reader_restored(trial: Trial) -> None:

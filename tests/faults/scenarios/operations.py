@@ -63,15 +63,20 @@ def verdict_kept_from_the_source(trial: Trial) -> None:
     pool = trial.start(Shape(settings={"silence": "10s"}))
     source, target = pool.locate(0)["primary"], pool.spare_server(0)
     trial.load("h1", hot=[0])
+    bystander = trial.load("h3", "--hot-share", 0)
     trial.network.cut(["h1"], [*DIRECTORIES, target, pool.locate(0)["backup"]])
     pool[target].pause()
     pool.attempt("move", REGION, "0", "--to", target, "--timeout", "300ms")
     trial.network.drop(DIRECTORIES, [source])
     pool[target].resume()
     pool.command("move", REGION, "0", "--to", target)
-    # Only page 0: the source refuses a host that joined after it went deaf, so its other pages are away.
+    # The source refuses a host that joined after it went deaf, so a new one is sure of page 0 alone.
     trial.load("h2", "--hot-share", 1, hot=[0])
+    trial.record("h4", "--hot-pages", 0)
+    mark = bystander.mark()
     time.sleep(2)
+    statuses = {answer.status for answer in bystander.returns(mark) if answer.page != 0}
+    require(bool(statuses) and statuses <= {"ok", "conflict"}, f"the other pages gave {statuses}")
     trial.network.heal()
     trial.finish()
 
