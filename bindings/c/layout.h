@@ -16,6 +16,7 @@ static_assert(offsetof(pagepool_request, into) == offsetof(Request, into));
 static_assert(offsetof(pagepool_request, from) == offsetof(Request, from));
 static_assert(offsetof(pagepool_request, operand) == offsetof(Request, operand));
 static_assert(offsetof(pagepool_request, offset) == offsetof(Request, offset));
+static_assert(offsetof(pagepool_request, length) == offsetof(Request, length));
 static_assert(offsetof(pagepool_request, user) == offsetof(Request, user));
 static_assert(offsetof(pagepool_request, status) == offsetof(Request, status));
 static_assert(offsetof(pagepool_request, in_doubt) == offsetof(Request, in_doubt));

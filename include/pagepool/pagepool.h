@@ -63,8 +63,9 @@ typedef struct pagepool_request {
   uint64_t page;
   void* into;
   const void* from;
-  uint64_t operand; /* The expected version, or the addend. */
+  uint64_t operand; /* The expected version, or what is applied to a word. */
   uint32_t offset;
+  uint32_t length;    /* Of a range, or of each value of a swap. */
   int64_t timeout_us; /* The library retries inside it. Zero means the client's. */
   void* user;         /* The program's own. */
 

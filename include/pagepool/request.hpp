@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <type_traits>
 
 namespace pagepool {
 
@@ -14,7 +15,7 @@ inline constexpr std::size_t kPageSize = 4096;
 /// How a call ended, and what the program must do about it.
 enum class Status : std::uint8_t {
   ok,             ///< Done. A write is on two servers.
-  conflict,       ///< A conditional write found another version and changed nothing.
+  conflict,       ///< A conditional write or a swap found something else and changed nothing.
   retry,          ///< It had no effect and never will. Try again.
   unavailable,    ///< As `retry`, but the servers needed are away, so it may take long.
   in_doubt,       ///< A write was sent and not answered. Run the same Request again to get its true outcome.
@@ -74,11 +75,39 @@ struct Region {
   std::string name;
 };
 
-/// Those after `fetch_add` are the library's own, for checkpoints.
-enum class Operation : std::uint8_t { read, write, write_if, fetch_add, scan, restore };
+/// `scan` and `restore` are the library's own, for checkpoints.
+enum class Operation : std::uint8_t {
+  read,
+  write,
+  write_if,
+  fetch_add,
+  scan,
+  restore,
+  read_range,
+  write_range,
+  compare_swap,
+  fetch_or,
+  fetch_min,
+  fetch_max,
+};
 
-/// One access to one page, and then its result. Make it with one of the four static functions.
+/// The buffer of a compare_swap. `Value` is any plain type of 8 or 16 bytes with no padding, which is
+/// compared byte by byte.
+template <typename Value>
+struct Swap {
+  static_assert(std::has_unique_object_representations_v<Value> &&
+                (sizeof(Value) == 8 || sizeof(Value) == 16));
+
+  Value expected{};
+  Value desired{};
+  Value found{};  ///< With `ok` and `conflict`: what the page held.
+};
+
+/// One access to one page, and then its result. Make it with one of the static functions.
 /// The Request and its buffer belong to the library from submission until completion.
+///
+/// Those with an offset work on part of the page, and send only that part. If it does not lie within the page
+/// they give `invalid`. A word is a little-endian, unsigned 64-bit number whose offset is a multiple of 8.
 struct [[nodiscard]] Request {
   using Page = std::span<std::byte, kPageSize>;
   using ConstPage = std::span<const std::byte, kPageSize>;
@@ -103,14 +132,67 @@ struct [[nodiscard]] Request {
             .operand = expected};
   }
 
-  /// Adds `addend`, modulo 2^64, to the little-endian word at byte `offset`, a multiple of 8. It is a write.
-  static Request fetch_add(const Region& region, std::uint64_t page, std::uint32_t offset,
-                           std::uint64_t addend) {
-    return {.operation = Operation::fetch_add,
+  /// As read(), for the one or more bytes from `offset` that fill `into`.
+  static Request read_range(const Region& region, std::uint64_t page, std::uint32_t offset,
+                            std::span<std::byte> into) {
+    return {.operation = Operation::read_range,
             .region = region.id,
             .page = page,
-            .operand = addend,
-            .offset = offset};
+            .into = into.data(),
+            .offset = offset,
+            .length = length_of(into.size())};
+  }
+
+  /// Replaces one or more bytes from `offset`, and leaves the rest of the page as it is.
+  static Request write_range(const Region& region, std::uint64_t page, std::uint32_t offset,
+                             std::span<const std::byte> from) {
+    return {.operation = Operation::write_range,
+            .region = region.id,
+            .page = page,
+            .from = from.data(),
+            .offset = offset,
+            .length = length_of(from.size())};
+  }
+
+  /// Stores `swap.desired` at `offset`, a multiple of 8, if `swap.expected` is there. Otherwise it gives
+  /// `conflict`.
+  template <typename Value>
+  static Request compare_swap(const Region& region, std::uint64_t page, std::uint32_t offset,
+                              Swap<Value>& swap) {
+    return {.operation = Operation::compare_swap,
+            .region = region.id,
+            .page = page,
+            .into = reinterpret_cast<std::byte*>(&swap.found),
+            .from = reinterpret_cast<const std::byte*>(&swap),
+            .offset = offset,
+            .length = sizeof(Value)};
+  }
+
+  /// Adds `addend` to the word at `offset`, modulo 2^64. Like the three below, it sets `previous`, and is a
+  /// write even if the word stays as it was.
+  static Request fetch_add(const Region& region, std::uint64_t page, std::uint32_t offset,
+                           std::uint64_t addend) {
+    return on_word(Operation::fetch_add, region, page, offset, addend);
+  }
+  /// Sets `bits` in the word at `offset`.
+  static Request fetch_or(const Region& region, std::uint64_t page, std::uint32_t offset,
+                          std::uint64_t bits) {
+    return on_word(Operation::fetch_or, region, page, offset, bits);
+  }
+  /// Lowers the word at `offset` to `value`, if it is higher.
+  static Request fetch_min(const Region& region, std::uint64_t page, std::uint32_t offset,
+                           std::uint64_t value) {
+    return on_word(Operation::fetch_min, region, page, offset, value);
+  }
+  /// Raises the word at `offset` to `value`, if it is lower.
+  static Request fetch_max(const Region& region, std::uint64_t page, std::uint32_t offset,
+                           std::uint64_t value) {
+    return on_word(Operation::fetch_max, region, page, offset, value);
+  }
+  /// Whichever of the four above `operation` names.
+  static Request on_word(Operation operation, const Region& region, std::uint64_t page, std::uint32_t offset,
+                         std::uint64_t operand) {
+    return {.operation = operation, .region = region.id, .page = page, .operand = operand, .offset = offset};
   }
 
   [[nodiscard]] bool ok() const { return status == Status::ok; }
@@ -128,8 +210,9 @@ struct [[nodiscard]] Request {
   std::uint64_t page = 0;
   std::byte* into = nullptr;
   const std::byte* from = nullptr;
-  std::uint64_t operand = 0;  ///< The expected version, or the addend.
+  std::uint64_t operand = 0;  ///< The expected version, or what is applied to a word.
   std::uint32_t offset = 0;
+  std::uint32_t length = 0;  ///< Of a range, or of each value in a Swap.
   /// The call ends within this time, and the library retries inside it. Zero means Options::timeout.
   std::chrono::microseconds timeout{0};
   void* user = nullptr;  ///< The program's own; the library does not touch it.
@@ -139,9 +222,15 @@ struct [[nodiscard]] Request {
   bool in_doubt = false;
   /// With `ok` and `conflict`: how many writes the page has taken, this one included. 0 if never written.
   std::uint64_t version = 0;
-  std::uint64_t previous = 0;  ///< For fetch_add: the word before the addition.
+  std::uint64_t previous = 0;  ///< What the word held before. For a swap, the first word of `found`.
   /// Marks a write that is in doubt, or that landed in a batch that failed, so that no rerun repeats it.
   std::uint64_t ticket = 0;
+
+ private:
+  /// A size that is too large must stay so, and not wrap round to one that fits.
+  static constexpr std::uint32_t length_of(std::size_t size) {
+    return static_cast<std::uint32_t>(size <= kPageSize ? size : kPageSize + 1);
+  }
 };
 
 }  // namespace pagepool

@@ -12,12 +12,7 @@ namespace {
 constexpr int kEarlyFraction = 20;
 
 bool is_well_formed(const Request& request) {
-  if (request.timeout.count() < 0) return false;
-  if (request.operation == Operation::read) return request.into != nullptr;
-  if (request.operation == Operation::scan) return request.into != nullptr && request.operand != 0;
-  if (request.operation == Operation::restore && !is_restorable(request.operand)) return false;
-  if (carries_page(request.operation)) return request.from != nullptr;
-  return request.operation == Operation::fetch_add && is_word_offset(request.offset);
+  return request.operation <= Operation::restore && has_valid_fields(request);
 }
 
 /// Whether a write that has ended may yet succeed if it is run again.

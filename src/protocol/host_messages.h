@@ -7,6 +7,7 @@
 #include "protocol/clock_id.h"
 #include "protocol/confirmation.h"
 #include "protocol/frame.h"
+#include "protocol/operations.h"
 #include "protocol/placement.h"
 
 namespace pagepool {
@@ -55,19 +56,6 @@ struct Renewed {
   Instant sent{};
   Instant stamp{};  ///< As in HostWelcome.
 };
-
-/// Whether an Access has the page as its payload.
-[[nodiscard]] constexpr bool carries_page(Operation operation) {
-  return operation == Operation::write || operation == Operation::write_if || operation == Operation::restore;
-}
-
-/// Whether a restore may give a page this version. It leaves room for every write that can follow.
-[[nodiscard]] constexpr bool is_restorable(uint64_t version) { return version != 0 && version <= INT64_MAX; }
-
-/// Whether fetch_add may name this byte of a page.
-[[nodiscard]] constexpr bool is_word_offset(uint32_t offset) {
-  return offset % sizeof(uint64_t) == 0 && offset < kPageSize;
-}
 
 inline constexpr uint64_t kMostSuperseded = 4096;
 

@@ -5,12 +5,9 @@
 #include <span>
 
 #include "protocol/ids.h"
+#include "protocol/operations.h"
 
 namespace pagepool {
-
-[[nodiscard]] constexpr bool is_write(Operation operation) {
-  return operation != Operation::read && operation != Operation::scan;
-}
 
 /// Sums over some pages, modulo 2^64. Versions only rise, so the same sums twice prove that none of the pages
 /// was written in between.

@@ -35,7 +35,8 @@ Effect effect_of(const Access& access, uint64_t version) {
 bool Primary::is_well_formed(const Access& access, Bytes page) {
   return access.operation <= Operation::restore &&
          page.size() == (carries_page(access.operation) ? kPageSize : 0) &&
-         (access.operation != Operation::fetch_add || is_word_offset(access.offset)) &&
+         (access.operation != Operation::fetch_add ||
+          fits_page(access.operation, access.offset, kWordSize)) &&
          (access.operation != Operation::write || access.operand <= kMostSuperseded) &&
          (access.operation != Operation::scan || access.operand != 0) &&
          (access.operation != Operation::restore || is_restorable(access.operand)) &&
