@@ -5,13 +5,15 @@ import signal
 import time
 from collections.abc import Callable
 
-from harness import load, machine, outage, processes, program
+from harness import load, machine, outage, processes, program, rack
 from harness.machine import PAGE_BYTES
-from harness.pool import Pool, back_and_forth, filled_pool
+from harness.pool import Pool, back_and_forth
 from harness.program import Figures
+from harness.testbed import LOOPBACK, Testbed
 
 PAGES = 1_000_000
 HOSTS = 400
+CROWD = machine.scaled(3000)
 PAUSED_HOSTS = 10
 RATE = machine.scaled(200_000)
 LOAD = {"hosts": HOSTS, "rate": RATE}
@@ -19,40 +21,58 @@ LOAD = {"hosts": HOSTS, "rate": RATE}
 HEADLINES = (
     "kill_gap_ms",
     "silent_gap_ms",
+    "cut_gap_ms",
     "repair_mb_s",
     "directory_gap_ms",
     "paused_hosts_drain_ratio",
     "overload_kept",
     "overload_growth_mb",
     "overload_evictions",
+    "crowd_kept",
+    "peak_repair_share",
     "recovery_ms",
     "idle_cores",
 )
 
 
-def fail_server(pool: Pool, number: int, options: load.Options) -> tuple[load.Result, float, float]:
+def fail_server(pool: Pool, harm: Callable[[], float], options: load.Options,
+                may_fail: bool = False) -> tuple[load.Result, float, float]:
     """Returns what the hosts saw, the time of the fault and the time at which the repair was over."""
     with load.under_load(pool, {**options, "watch": "s0"}) as traffic:
         time.sleep(2)
-        fault = pool.signal("s0", number)
+        fault = harm()
         repaired = pool.await_repair()
         time.sleep(2)
-        return traffic.stop(), fault, repaired
+        return traffic.stop(may_fail), fault, repaired
+
+
+def kill_server(pool: Pool, options: load.Options,
+                may_fail: bool = False) -> tuple[load.Result, float, float]:
+    return fail_server(pool, lambda: pool.signal("s0", signal.SIGKILL), options, may_fail)
+
+
+def repair_mb_s(pool: Pool, seconds: float) -> float:
+    return pool.pages_sent() * PAGE_BYTES / 1e6 / seconds
 
 
 def kill(pool: Pool) -> Figures:
-    result, fault, repaired = fail_server(pool, signal.SIGKILL, LOAD)
+    result, fault, repaired = kill_server(pool, LOAD)
     return {
-        "kill_gap_ms": outage.gap_ms(result, fault),
+        **outage.figures("kill", result, fault),
         "repair_s": repaired - fault,
-        "repair_mb_s": pool.pages_sent() * PAGE_BYTES / 1e6 / (repaired - fault),
+        "repair_mb_s": repair_mb_s(pool, repaired - fault),
     }
 
 
 def silence(pool: Pool) -> Figures:
-    result, fault, _ = fail_server(pool, signal.SIGSTOP, LOAD)
+    result, fault, _ = fail_server(pool, lambda: pool.signal("s0", signal.SIGSTOP), LOAD)
     pool.signal("s0", signal.SIGKILL)
-    return {"silent_gap_ms": outage.gap_ms(result, fault)}
+    return outage.figures("silent", result, fault)
+
+
+def cut(pool: Pool) -> Figures:
+    result, fault, _ = fail_server(pool, lambda: rack.unplug("s0"), LOAD)
+    return outage.figures("cut", result, fault)
 
 
 def directory(pool: Pool) -> Figures:
@@ -125,10 +145,46 @@ def overload(pool: Pool) -> Figures:
     }
 
 
+def crowd(pool: Pool) -> Figures:
+    """So many hosts use one shard that it needs twice their timeout to answer one attempt from each."""
+    hosts = {"hosts": CROWD, "watch": "s0", "focus": 1}
+    peak = load.steady(pool, {**hosts, "timeout": "10s"}, 2)["accesses_per_s"]
+    timeout_ms = round(1000 * CROWD / peak / 2)
+    options = {**hosts, "rate": 2 * peak, "timeout": f"{timeout_ms}ms", "patience": 0}
+    with load.under_load(pool, options) as traffic:
+        time.sleep(6)
+        report = traffic.stop(may_fail=True).report
+    return {
+        "crowd_peak_per_s": peak,
+        "crowd_timeout_ms": timeout_ms,
+        "crowd_kept": report["accesses_per_s"] / peak,
+        "crowd_evictions": pool.status()["evictions"],
+    }
+
+
+def idle_repair(pool: Pool) -> Figures:
+    fault = pool.signal("s0", signal.SIGKILL)
+    return {"idle_repair_mb_s": repair_mb_s(pool, pool.await_repair() - fault)}
+
+
+def peak_repair(pool: Pool) -> Figures:
+    """Three servers cannot carry this load, so some arrivals find their host full and never become calls."""
+    rate = 0.8 * peak_rate(pool)
+    result, fault, repaired = kill_server(pool, {"hosts": HOSTS, "rate": rate, "patience": "60s"}, True)
+    return {
+        "peak_repair_mb_s": repair_mb_s(pool, repaired - fault),
+        "peak_repair_load_per_s": rate,
+        "peak_repair_failed": result.report["failed"] - result.report["dropped"],
+        "peak_repair_dropped": result.report["dropped"],
+        "peak_repair_longest_wait_ms": outage.longest_wait_ms(result, fault),
+        "peak_repair_false_evictions": pool.status()["evictions"] - 1,
+    }
+
+
 def recovery(pool: Pool) -> Figures:
     """Until the end of the last 100 ms in which p99 was over twice its level before the kill."""
     rate = 0.7 * peak_rate(pool)
-    result, fault, repaired = fail_server(pool, signal.SIGKILL, {"hosts": HOSTS, "rate": rate})
+    result, fault, repaired = kill_server(pool, {"hosts": HOSTS, "rate": rate})
     level = result.window("all", fault - 2, fault - 0.1).quantile_us(0.99)
     timeline = [(moment - fault, p99) for moment, p99 in result.timeline("all", 0.99, fault)]
     return {
@@ -160,25 +216,38 @@ def idle(pool: Pool) -> Figures:
 PARTS: dict[str, tuple[Callable[[Pool], Figures], int]] = {
     "kill": (kill, 4),
     "silence": (silence, 4),
+    "cut": (cut, 4),
     "directory": (directory, 4),
     "paused-hosts": (paused_hosts, 4),
     "overload": (overload, 1),
+    "crowd": (crowd, 1),
+    "idle-repair": (idle_repair, 1),
+    "peak-repair": (peak_repair, 1),
     "recovery": (recovery, 1),
     "idle": (idle, 4),
 }
 
 
 def measure(arguments: argparse.Namespace) -> Figures:
-    pages = program.pages(arguments, PAGES)
+    testbed = Testbed(program.pages(arguments, PAGES), arguments.set, arguments.link)
 
     def on_fresh_pool(name: str) -> Figures:
         part, shards = PARTS[name]
-        with filled_pool(pages, arguments.set, shards) as pool:
+        with (testbed.on_rack() if part is cut else testbed).pool(shards) as pool:
             return part(pool)
 
-    return {"pages": pages, "load_per_s": RATE, **program.gather(arguments.parts, on_fresh_pool)}
+    figures = program.gather(arguments.parts, on_fresh_pool)
+    if {"idle-repair", "peak-repair"} <= set(arguments.parts):
+        figures["peak_repair_share"] = figures["peak_repair_mb_s"] / figures["idle_repair_mb_s"]
+    return {"pages": testbed.pages, "load_per_s": RATE, **figures}
 
 
 if __name__ == "__main__":
-    chosen = program.parser(__doc__, PARTS, list(PARTS)).parse_args()
-    program.main("failover", lambda: measure(chosen), HEADLINES, faults=["overload_evictions"])
+    parser = program.parser(__doc__, PARTS, list(PARTS))
+    parser.add_argument("--link", default=LOOPBACK, help="each server's on the rack, as tc writes it")
+    chosen = parser.parse_args()
+    if chosen.link != LOOPBACK or "cut" in chosen.parts:
+        rack.enter_namespaces()
+    program.main("failover", lambda: measure(chosen), HEADLINES,
+                 faults=["overload_evictions", "crowd_evictions", "peak_repair_failed",
+                         "peak_repair_false_evictions"])

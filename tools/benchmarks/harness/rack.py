@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
@@ -36,6 +37,13 @@ def enter_namespaces() -> None:
 
 def ip(lines: Sequence[str], inside: Sequence[str] = ()) -> None:
     subprocess.run([*inside, "ip", "-batch", "-"], input="\n".join(lines), text=True, check=True)
+
+
+def unplug(name: str) -> float:
+    """Takes a server off the switch, which tells nobody. Returns a time just before that."""
+    before = time.monotonic()
+    ip([f"link set {name} nomaster"])
+    return before
 
 
 @dataclass
