@@ -83,8 +83,12 @@ bool Accesses::on_answer(NodeLink& link, const Answer& answer, Bytes payload, In
   Flight& flight = flights_[slot];
   if (flight.state != Flight::State::kSent || flight.tag != answer.tag) return true;  // Its call has ended.
   if (flight.link != link.id || answer.verdict > Verdict::kFull) return false;
-  link.window.on_answered(flight.sent, flight.span(), now);
-  if (answer.verdict <= Verdict::kConflict) return on_outcome(slot, answer, payload, now);
+  if (answer.verdict <= Verdict::kConflict) {
+    link.window.on_answered(flight.sent, flight.span(), now);
+    return on_outcome(slot, answer, payload, now);
+  }
+  // The node may have parked the access on purpose, so the delay of a refusal says nothing of its load.
+  link.window.on_given_up(false, flight.sent, now);
   if (!payload.empty()) return false;
 
   flight.state = Flight::State::kPaused;  // This attempt, at least, had no effect.

@@ -6,6 +6,8 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kLongestPause = 5ms;
+/// An attempt that goes unanswered for this long is a sign of overload, whatever the program's timeout.
+constexpr Duration kTellingWait = 25ms;
 /// Writes wait rather than queue behind this much for a node that does not read.
 constexpr size_t kMostBacklog = size_t{4} << 20U;
 /// A Renew is answered after the accesses ahead of it, so a link carries no more than this many at once.
@@ -76,8 +78,9 @@ bool Accesses::admit_waiting(Instant now) {
 void Accesses::time_out(Slot slot, Instant now) {
   const Flight& flight = flights_[slot];
   if (NodeLink* link = flight.state == Flight::State::kSent ? parts_.nodes.find(flight.link) : nullptr) {
-    // A call with a very short timeout says nothing about the node.
-    link->window.on_given_up(now - flight.sent >= parts_.settings.heartbeat / 4, flight.sent, now);
+    // A call with a timeout far below the program's usual one says nothing about the node.
+    const Duration telling = std::min(default_timeout_ / 4, kTellingWait);
+    link->window.on_given_up(now - flight.sent >= telling, flight.sent, now);
   }
   finish(slot, flight.may_have_landed() ? Status::in_doubt : flight.failure, now);
 }

@@ -35,7 +35,7 @@ void Accesses::attempt(Slot slot, Instant now) {
   NodeLink* link = route(flight, location, now);
   if (link == nullptr || (flight.writes() && parts_.writes.must_wait(slot))) return pause(slot, now);
   if (!has_room(*link, flight)) return wait_for_room(slot, link->node);
-  if (link->window.is_full()) return hold_back(slot, now);
+  if (link->window.is_full(now)) return hold_back(slot, now);
   send(slot, *link, location.epoch, now);
 }
 

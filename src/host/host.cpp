@@ -140,6 +140,7 @@ void Host::on_frame(LinkId link, const Frame& frame, Instant now) {
 }
 
 bool Host::on_node_frame(NodeLink& link, const Frame& frame, Instant now) {
+  link.window.on_heard(now);
   bool accepted = false;
   const auto on_answer = [&](const Answer& answer) {
     accepted = link.ready() && accesses_.on_answer(link, answer, frame.payload, now);

@@ -34,7 +34,10 @@ void NodeLinks::update(LifeId life, HostId host, const Members& members, Instant
       add(member, now);
     }
   }
+  if (gone.empty()) return;
   for (const NodeId node : gone) remove(node);
+  // Accesses to healthy nodes have been timing out too, wherever a failed one was the backup.
+  for (auto& [node, link] : links_) link.window.reopen(now);
 }
 
 void NodeLinks::add(const Member& member, Instant now) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 namespace pagepool {
@@ -25,7 +26,7 @@ TEST(AccessWindow, OpensAgainAfterAnOutageOnASlowPath) {
   AccessWindow window = after_an_outage(now);
   int sent = 0;
   for (const Instant end = now + 1s; now < end; now += kRoundTrip) {
-    for (sent = 0; sent < kWanted && !window.is_full(); ++sent) window.on_sent();
+    for (sent = 0; sent < kWanted && !window.is_full(now); ++sent) window.on_sent();
     for (int answer = 0; answer < sent; ++answer) window.on_answered(now, kTimeout, now + kRoundTrip);
   }
   EXPECT_EQ(sent, kWanted);
@@ -37,7 +38,7 @@ TEST(AccessWindow, KeepsTheQueueOfANodeThatManyHostsOverloadShortOfTheDeadline) 
   std::vector<AccessWindow> windows(400, after_an_outage(now));
   std::deque<std::pair<AccessWindow*, Instant>> queue;
   const auto fill = [&](AccessWindow& window) {
-    for (int sent = 0; sent < 1000 && !window.is_full(); ++sent) {
+    for (int sent = 0; sent < 1000 && !window.is_full(now); ++sent) {
       window.on_sent();
       queue.emplace_back(&window, now);
     }
@@ -53,6 +54,67 @@ TEST(AccessWindow, KeepsTheQueueOfANodeThatManyHostsOverloadShortOfTheDeadline) 
     fill(*window);
   }
   EXPECT_LT(longest, kTimeout / 2);
+}
+
+/// The share of its time that a node spends on attempts which it answers in time, if hosts never stop asking.
+double useful_share(size_t hosts, Duration work) {
+  struct Caller {
+    AccessWindow window;
+    std::optional<Instant> sent;
+  };
+  Instant now{1h};
+  const Instant settled = now + 10s;
+  const Instant end = settled + 10s;
+  std::vector<Caller> callers(hosts, {after_an_outage(now), {}});
+  std::deque<std::pair<Caller*, Instant>> queue;
+  Duration useful{};
+  for (; now < end; now += 1ms) {
+    for (Duration spent{}; spent < 1ms && !queue.empty(); spent += work, queue.pop_front()) {
+      const auto [caller, sent] = queue.front();
+      caller->window.on_heard(now);
+      if (caller->sent != sent) continue;
+      caller->window.on_answered(sent, kTimeout, now);
+      caller->sent.reset();
+      if (now >= settled) useful += work;
+    }
+    for (Caller& caller : callers) {
+      if (caller.sent && now - *caller.sent >= kTimeout)
+        caller.window.on_given_up(true, *std::exchange(caller.sent, {}), now);
+      if (caller.sent || caller.window.is_full(now)) continue;
+      caller.window.on_sent();
+      caller.sent = now;
+      queue.emplace_back(&caller, now);
+    }
+  }
+  return static_cast<double>(useful.count()) / static_cast<double>((end - settled).count());
+}
+
+TEST(AccessWindow, KeepsANodeUsefulWhenOneAttemptFromEachHostIsTooMuch) {
+  for (const int timeouts : {2, 4}) EXPECT_GT(useful_share(800, timeouts * kTimeout / 800), 0.9) << timeouts;
+}
+
+TEST(AccessWindow, DoesNotRestWhileANodeIsSilent) {
+  Instant now{1h};
+  AccessWindow window;
+  for (int timeouts = 0; timeouts < 20; ++timeouts) {
+    ASSERT_FALSE(window.is_full(now));
+    window.on_sent();
+    now += kTimeout;
+    window.on_given_up(true, now - kTimeout, now);
+  }
+}
+
+TEST(AccessWindow, EndsItsRestWhenAnEvictionExplainsTheTimeouts) {
+  Instant now{1h};
+  AccessWindow window = after_an_outage(now);
+  window.on_sent();
+  window.on_heard(now);
+  now += kTimeout;
+  window.on_given_up(true, now - kTimeout, now);
+  ASSERT_TRUE(window.is_full(now + kTimeout));
+  window.reopen(now);
+  window.on_sent();
+  EXPECT_FALSE(window.is_full(now));
 }
 
 }  // namespace
