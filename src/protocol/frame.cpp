@@ -26,8 +26,10 @@ ParsedFrame parse_frame(Bytes stream, PoolId pool, size_t max_size) {
     return {.error = "a frame with a bad checksum"};
   }
   const Bytes body = stream.subspan(sizeof header, size - sizeof header);
+  const auto type = static_cast<uint16_t>(header.type);
   return {.size = size,
-          .frame = Frame{header.type, body.first(header.fields_size), body.last(header.payload_size)}};
+          .frame = Frame{MessageType(type & ~kPackedBit), body.first(header.fields_size),
+                         body.last(header.payload_size), (type & kPackedBit) != 0}};
 }
 
 void seal_frame(std::byte* start, PoolId pool, MessageType type, size_t fields_size, size_t payload_size) {

@@ -1,4 +1,6 @@
-// A frame is a header, a message's encoded fields, and a payload of whole pages.
+// A frame is a header, a message's encoded fields, and a payload of whole pages. A packed frame has many
+// small messages in place of the fields, each with its own payload, so that the header's checksum covers
+// those too.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "protocol/codec.h"
+#include "protocol/codec/packed.h"
 
 namespace pagepool {
 
@@ -18,6 +21,12 @@ inline constexpr uint16_t kProtocolVersion = 2;
 enum class PoolId : uint32_t {};
 /// Each message names its own as kType.
 enum class MessageType : uint16_t {};
+/// Set in the header's type of a packed frame.
+inline constexpr uint16_t kPackedBit = 0x8000;
+
+/// A message that may come in a packed frame says `kPackable`.
+template <typename Message>
+concept Packable = Message::kPackable;
 
 struct FrameHeader {
   uint32_t checksum;  ///< Of the rest of the header and the fields. Pages carry their own from end to end.
@@ -34,6 +43,7 @@ struct Frame {
   MessageType type{};
   Bytes fields;
   Bytes payload;
+  bool packed = false;
 };
 
 inline constexpr std::string_view kFrameOfFirstRelease =
@@ -81,13 +91,26 @@ template <typename Message>
   return bytes;
 }
 
-/// Decodes `frame` as whichever of `Messages` it is and calls `handle(message)`. False if it is none of them.
+/// Decodes `frame` as whichever of `Messages` it is and calls `handle(message, payload)`, or
+/// `handle(message)`, for each message in it. False if it is none of them, or if a packed frame turns out to
+/// be malformed.
 template <typename... Messages, typename Handle>
 [[nodiscard]] bool dispatch(const Frame& frame, Handle&& handle) {
   const auto attempt = [&]<typename Message>(std::type_identity<Message> /*which*/) {
     if (frame.type != Message::kType) return false;
+    const auto deliver = [&](Message& message, [[maybe_unused]] Bytes payload) {
+      if constexpr (std::is_invocable_v<Handle&, Message&, Bytes>) {
+        handle(message, payload);
+      } else {
+        handle(message);
+      }
+    };
+    if (frame.packed) {
+      if constexpr (Packable<Message>) return codec::packed::for_each<Message>(frame.fields, deliver);
+      return false;
+    }
     auto message = codec::decode<Message>(frame.fields);
-    if (message) handle(*message);
+    if (message) deliver(*message, frame.payload);
     return message.has_value();
   };
   return (attempt(std::type_identity<Messages>{}) || ...);

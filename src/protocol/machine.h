@@ -7,6 +7,7 @@
 #include "protocol/clock_id.h"
 #include "protocol/frame.h"
 #include "protocol/ids.h"
+#include "protocol/packs.h"
 
 namespace pagepool {
 
@@ -50,15 +51,26 @@ class Network {
   /// What is sent on a closed link is discarded.
   template <typename Message>
   [[nodiscard]] MutableBytes start(LinkId link, const Message& message, size_t payload_size) {
-    return write_frame(pool_, message, payload_size, [&](size_t size) {
-      bytes_sent_ += size;
-      return append(link, size);
-    });
+    if (Pack* earlier = packs_.find(link)) send_pack(link, *earlier);
+    return write_frame(pool_, message, payload_size, [&](size_t size) { return make_room(link, size); });
   }
 
   template <typename Message>
   void send(LinkId link, const Message& message, Bytes payload = {}) {
     copy_bytes(start(link, message, payload.size()), payload);
+  }
+
+  /// As send(), for a small message that may share a frame with the next ones. It keeps its place among all
+  /// that is sent on the link. The machine must call send_packs() before its turn ends.
+  template <Packable Message>
+  void pack(LinkId link, const Message& message, Bytes payload = {}) {
+    Pack& open = packs_.open(link);
+    if (!open.takes(Message::kType)) send_pack(link, open);
+    open.add(message, payload);
+  }
+
+  void send_packs() {
+    packs_.close_all([&](LinkId link, Pack& open) { send_pack(link, open); });
   }
 
   /// `size` more bytes at the end of the link's queue, for one whole frame.
@@ -67,7 +79,16 @@ class Network {
   [[nodiscard]] uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
+  [[nodiscard]] MutableBytes make_room(LinkId link, size_t size) {
+    bytes_sent_ += size;
+    return append(link, size);
+  }
+  void send_pack(LinkId link, Pack& open) {
+    if (!open.empty()) open.move_into(make_room(link, open.frame_size()), pool_);
+  }
+
   PoolId pool_;
+  Packs<LinkId> packs_;
   uint64_t bytes_sent_ = 0;
 };
 

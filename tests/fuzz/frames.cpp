@@ -17,7 +17,7 @@ void decode(const Frame& frame) {
                raw(frame.type));
     // Only by the fields that an older sender leaves out may page traffic be longer than it came.
     if constexpr (codec::Fixed<Message>) {
-      POOL_CHECK(encoded.size() <= frame.fields.size() + codec::encode(Message{}).size(),
+      POOL_CHECK(frame.packed || encoded.size() <= frame.fields.size() + codec::encode(Message{}).size(),
                  "a message of type {} grows in the codec", raw(frame.type));
     }
   });
@@ -40,6 +40,7 @@ void run(Bytes input) {
   const ParsedFrame whole = parse_frame(sealed, kPool, kMaxFrame);
   POOL_CHECK(whole.frame && whole.size == sealed.size(), "a sealed frame is refused: {}", whole.error);
   decode(*whole.frame);
+  decode({whole.frame->type, whole.frame->fields, {}, true});
   const ParsedFrame part = parse_frame(Bytes(sealed).first(sealed.size() - 1), kPool, kMaxFrame);
   POOL_CHECK(!part.frame && part.error.empty(), "a frame that is not all here is not waited for");
 }

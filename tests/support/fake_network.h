@@ -50,8 +50,8 @@ class FakeNetwork final : public Network {
     std::vector<Sent<Message>> taken;
     std::erase_if(links_.at(id).frames, [&](const std::vector<std::byte>& bytes) {
       const Frame frame = parse_frame(bytes, pool(), bytes.size()).frame.value();
-      return dispatch<Message>(frame, [&](const Message& message) {
-        taken.push_back({message, {frame.payload.begin(), frame.payload.end()}});
+      return dispatch<Message>(frame, [&](const Message& message, Bytes payload) {
+        taken.push_back({message, {payload.begin(), payload.end()}});
       });
     });
     return taken;

@@ -1,0 +1,94 @@
+// A write to part of a page travels as a list of steps, each of which is one small operation. So does the
+// change that it made, as a list of patches: steps that only write a range.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <vector>
+
+#include "protocol/operations.h"
+
+namespace pagepool {
+
+/// The most that the steps of one write take. One step always fits.
+inline constexpr size_t kMostStepBytes = 2 * kPageSize;
+
+/// The words that a write's steps found in the page, in order. A step that writes a range finds none.
+using Findings = absl::InlinedVector<uint64_t, 2>;
+
+struct Step {
+  /// The operation in one byte, and then the offset and the size of the input in two each.
+  static constexpr size_t kHeaderSize = 5;
+
+  /// A view of `request`, which is a small write with valid fields.
+  [[nodiscard]] static Step of(const Request& request) {
+    return {request.operation, request.offset,
+            is_on_word(request.operation) ? std::as_bytes(std::span(&request.operand, 1))
+                                          : Bytes(request.from, size_of_input(request))};
+  }
+
+  /// How many bytes of the page it works on.
+  [[nodiscard]] size_t length() const {
+    return operation == Operation::compare_swap ? input.size() / 2 : input.size();
+  }
+  /// How many of those it reads and reports.
+  [[nodiscard]] size_t found_size() const { return operation == Operation::write_range ? 0 : length(); }
+  [[nodiscard]] size_t encoded_size() const { return kHeaderSize + input.size(); }
+  /// Whether it changes nothing and counts as no version, given the bytes that it `found`.
+  [[nodiscard]] bool conflicts(Bytes found) const {
+    return operation == Operation::compare_swap && std::memcmp(found.data(), input.data(), length()) != 0;
+  }
+
+  /// Writes it at `out`, which has room for encoded_size().
+  void encode_into(std::byte* out) const {
+    const uint64_t header =
+        static_cast<uint64_t>(operation) | (uint64_t{offset} << 8U) | (input.size() << 24U);
+    std::memcpy(out, &header, kHeaderSize);
+    std::memcpy(out + kHeaderSize, input.data(), input.size());
+  }
+  void append_to(std::vector<std::byte>& steps) const {
+    steps.resize(steps.size() + encoded_size());
+    encode_into(&steps[steps.size() - encoded_size()]);
+  }
+  /// Takes the first of `steps`. Its input is cut short if they end too soon.
+  [[nodiscard]] static Step take(Bytes& steps) {
+    uint32_t start = 0;
+    std::memcpy(&start, steps.data(), sizeof start);
+    const size_t size = (start >> 24U) | (std::to_integer<size_t>(steps[sizeof start]) << 8U);
+    const Bytes input = steps.subspan(kHeaderSize, std::min(size, steps.size() - kHeaderSize));
+    steps = steps.subspan(kHeaderSize + input.size());
+    return {static_cast<Operation>(start & 0xFFU), (start >> 8U) & 0xFFFFU, input};
+  }
+
+  Operation operation{};
+  uint32_t offset = 0;
+  Bytes input;  ///< The operand, the bytes of the range, or the expected and then the desired value.
+};
+
+/// Whether `steps` are one or more small writes that each fit the page. All that follows relies on it.
+[[nodiscard]] bool are_well_formed(Bytes steps);
+[[nodiscard]] bool are_patches(Bytes steps);
+
+/// Works out what `steps` do to `page`, each seeing the changes of those before it, and leaves the page
+/// alone. Appends to `findings` and `patches`, and returns how many were not conflicts.
+[[nodiscard]] uint32_t run_steps(Bytes steps, Bytes page, Findings& findings,
+                                 std::vector<std::byte>& patches);
+
+void apply_patches(Bytes patches, MutableBytes page);
+/// What to XOR into the checksum of `page` when `patches` are applied. So a page that did not match its
+/// checksum still does not, which a checksum that is worked out anew would hide.
+[[nodiscard]] uint32_t checksum_change(Bytes patches, Bytes page);
+
+/// How one step ended.
+struct StepOutcome {
+  bool conflict = false;
+  uint64_t version = 0;  ///< Of the page after it.
+  Bytes found;           ///< Part of the findings.
+};
+
+/// Replaces `outcomes` with those of `steps`, which left their page at `version`. False if the `findings` and
+/// the version cannot be theirs.
+[[nodiscard]] bool outcomes_of(Bytes steps, Bytes findings, uint64_t version,
+                               std::vector<StepOutcome>& outcomes);
+
+}  // namespace pagepool
