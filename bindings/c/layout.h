@@ -45,5 +45,6 @@ static_assert(Status{PAGEPOOL_NO_SPACE} == Status::no_space);
 static_assert(Status{PAGEPOOL_INVALID} == Status::invalid);
 static_assert(Status{PAGEPOOL_DENIED} == Status::denied);
 static_assert(Status{PAGEPOOL_FENCED} == Status::fenced);
+static_assert(Status{PAGEPOOL_SEALED} == Status::sealed);
 
 }  // namespace pagepool

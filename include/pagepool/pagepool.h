@@ -32,7 +32,8 @@ enum {
   PAGEPOOL_NO_SPACE,      /* The pool is full, or this process is out of memory. */
   PAGEPOOL_INVALID,       /* A bad argument or setting, or use of a client after fork(). */
   PAGEPOOL_DENIED,        /* The pool did not accept this client's key. */
-  PAGEPOOL_FENCED         /* The pool has retired this client for good. */
+  PAGEPOOL_FENCED,        /* The pool has retired this client for good. */
+  PAGEPOOL_SEALED         /* The region is read-only for good. The write had no effect. */
 };
 
 typedef uint8_t pagepool_operation;

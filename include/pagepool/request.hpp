@@ -29,6 +29,7 @@ enum class Status : std::uint8_t {
   invalid,        ///< A bad argument or setting, or use of a client after fork().
   denied,         ///< The pool did not accept this client's key.
   fenced,         ///< The pool has retired this client for good. Only a new Client can go on.
+  sealed,         ///< The region is read-only for good. The write had no effect and never will.
 };
 
 /// The enumerator's name, such as "in_doubt".
@@ -64,6 +65,8 @@ enum class Status : std::uint8_t {
       return "denied";
     case Status::fenced:
       return "fenced";
+    case Status::sealed:
+      return "sealed";
   }
   return "unknown";
 }
@@ -73,6 +76,7 @@ struct Region {
   std::uint32_t id = 0;
   std::uint64_t pages = 0;
   std::string name;
+  bool sealed = false;  ///< Whether it was sealed when this value was made.
 };
 
 /// `scan` and `restore` are the library's own, for checkpoints.

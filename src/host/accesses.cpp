@@ -18,7 +18,7 @@ bool is_well_formed(const Request& request) {
 /// Whether a write that has ended may yet succeed if it is run again.
 bool can_be_finished(const Request& write) {
   if (write.status == Status::in_doubt) return write.resolvable();
-  return !write.finished() && write.status != Status::corrupt;
+  return !write.finished() && write.status != Status::corrupt && write.status != Status::sealed;
 }
 
 }  // namespace
@@ -82,18 +82,21 @@ bool Accesses::on_answer(NodeLink& link, const Answer& answer, Bytes payload, In
   if (slot >= flights_.size()) return false;
   Flight& flight = flights_[slot];
   if (flight.state != Flight::State::kSent || flight.tag != answer.tag) return true;  // Its call has ended.
-  if (flight.link != link.id || answer.verdict > Verdict::kFull) return false;
+  if (flight.link != link.id || answer.verdict > Verdict::kSealed) return false;
   if (answer.verdict <= Verdict::kConflict) {
     link.window.on_answered(flight.sent, flight.span(), now);
     return on_outcome(slot, answer, payload, now);
   }
   // The node may have parked the access on purpose, so the delay of a refusal says nothing of its load.
   link.window.on_given_up(false, flight.sent, now);
-  if (!payload.empty()) return false;
+  if (!payload.empty() || (answer.verdict == Verdict::kSealed && !flight.writes())) return false;
 
   flight.state = Flight::State::kPaused;  // This attempt, at least, had no effect.
   if (answer.verdict == Verdict::kNotHere) {
     on_not_here(slot, named.contains(flight.key), now);
+  } else if (answer.verdict == Verdict::kSealed) {
+    if (flight.rerun) std::ignore = parts_.writes.on_outcome(slot, *flight.request, Doubt::kRefused);
+    finish(slot, Status::sealed, now);
   } else if (answer.verdict == Verdict::kFull) {
     finish(slot, Status::no_space, now);
   } else if (answer.verdict == Verdict::kCorrupt && !carries_page(flight.request->operation)) {
@@ -141,7 +144,7 @@ void Accesses::finish(Slot slot, Status status, Instant now) {
   Request& request = *flight.request;
   stop_waiting(slot);
   request.status = status;
-  request.in_doubt = flight.may_have_landed() && !request.finished();
+  request.in_doubt = flight.may_have_landed() && !request.finished() && status != Status::sealed;
   if (request.in_doubt) {
     parts_.writes.keep_in_doubt(slot, sharing_doubt(flight));
     // After any other status, running it again at once would only give the same.

@@ -62,6 +62,7 @@ void Accesses::finish_unsendable_rerun(Slot slot, Instant now) {
   Request& request = *flights_[slot].request;
   if (const auto version = parts_.writes.claim_version(request)) {
     parts_.network.note("host_doubt_shared");
+    if (*version == Doubt::kRefused) return finish(slot, Status::sealed, now);
     request.version = *version;
     return finish(slot, Status::ok, now);
   }

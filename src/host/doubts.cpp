@@ -89,7 +89,8 @@ std::optional<uint64_t> Doubts::claim_version(const Request& rerun) {
   if (entry == by_name_.end() || entry->second->version == 0) return std::nullopt;
   Doubt& doubt = *entry->second;
   const uint64_t place = name_in(rerun) - doubt.name;
-  const uint64_t version = doubt.version - (doubt.superseded() - place);
+  const uint64_t version =
+      doubt.version == Doubt::kRefused ? Doubt::kRefused : doubt.version - (doubt.superseded() - place);
   doubt.fingerprints[place] = 0;
   if (++doubt.told == doubt.fingerprints.size()) remove(entry);
   return version;

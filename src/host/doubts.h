@@ -14,6 +14,9 @@ namespace pagepool {
 
 /// A write that was sent and not answered. If it carried earlier writes of its batch, they share its fate.
 struct Doubt {
+  /// As its `version`: it has not landed and never will, because its region is sealed.
+  static constexpr uint64_t kRefused = UINT64_MAX;
+
   [[nodiscard]] uint64_t superseded() const { return fingerprints.size() - 1; }
 
   PageKey key = 0;

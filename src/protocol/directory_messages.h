@@ -76,6 +76,9 @@ struct View {
   /// otherwise.
   uint32_t closed_region = 0;
   bool drains = false;  ///< Some move that this node sends belongs to a drain, and not to the rebalancer.
+  /// `closed_region` is about to be sealed instead, so the node refuses only its writes.
+  bool closed_to_seal = false;
+  std::vector<uint32_t> sealed_regions;
 };
 
 struct Evicted {
@@ -100,7 +103,8 @@ struct Heat {
 struct Report {
   static constexpr MessageType kType{54};
   /// The node has applied the table up to this index, and has no unfinished write of a host retired by then.
-  /// Its leases to the nodes evicted by then have run out.
+  /// Its leases to the nodes evicted by then have run out, and it has no unfinished write to a region that
+  /// is closed to be sealed.
   uint64_t settled = 0;
   std::vector<NodeId> suspects;  ///< Partners that are silent, or whose link broke and has not come back.
   uint64_t pages_held = 0;
@@ -168,6 +172,7 @@ struct Members {
   bool complete = false;
   std::vector<Member> members;
   Position position;
+  std::vector<uint32_t> sealed_regions;  ///< All if `complete`, and otherwise those that are newly so.
 };
 
 /// The host's keep-alive, which the directory echoes with no waits.
@@ -193,6 +198,7 @@ enum class RegionVerb : uint8_t {
   kRestore,        ///< Creates a region that nobody can open yet, or joins the one from the same checkpoint.
   kFinishRestore,  ///< Lets hosts open it. `key` is one of its pages, in case the name has been used again.
   kListRestores,   ///< The regions that kList leaves out.
+  kSeal,           ///< `key` is as for kFinishRestore.
 };
 
 [[nodiscard]] constexpr bool is_listing(RegionVerb verb) {

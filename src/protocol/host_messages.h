@@ -80,7 +80,7 @@ struct Access {
   ClockId clock{};      ///< Which clock `sent` was read from.
 };
 
-/// Any verdict but the first two says only that this attempt had no effect.
+/// Any verdict but the first two and kSealed says only that this attempt had no effect.
 enum class Verdict : uint8_t {
   kDone,
   kConflict,
@@ -89,6 +89,7 @@ enum class Verdict : uint8_t {
   kUnavailable,  ///< The run is being merged, or waits for its sources.
   kCorrupt,
   kFull,
+  kSealed,  ///< No attempt at this write has landed, and none will.
 };
 
 /// A read that is done carries the page as its payload, unless `version` is 0.

@@ -30,12 +30,18 @@ struct LocalTable {
   Epoch horizon{};
   HostRoster roster;
   uint32_t closed_region = 0;  ///< As in View.
+  bool closed_to_seal = false;
+  absl::btree_set<uint32_t> sealed_regions;
   uint64_t pages_per_second = 0;
   Priority elective_priority = Priority::kRebalance;  ///< Of the moves and backup moves that it sends.
 
   [[nodiscard]] const Placement* placement_of(PageKey key) const {
     const auto* run = runs.find(key);
     return run != nullptr ? &run->value : nullptr;
+  }
+
+  [[nodiscard]] bool is_closed_to(PageKey key, bool writes) const {
+    return region_of(key) == closed_region && (writes || !closed_to_seal);
   }
 
   /// Whether all of `range` has a copy here and a placement that passes `test`.

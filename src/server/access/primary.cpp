@@ -68,7 +68,8 @@ Primary::Progress Primary::attempt(const Call& call) {
   if (run == nullptr || run->value.primary != context_.self) return redirect(call, run);
   const Placement& placement = run->value;
   if (placement.condition != Condition::kServed) return refuse(call, Verdict::kUnavailable);
-  if (region_of(access.key) == context_.table.closed_region) return refuse(call, Verdict::kUnavailable);
+  if (context_.table.is_closed_to(access.key, is_write(access.operation)))
+    return refuse(call, Verdict::kUnavailable);
   if (parts_.mover.is_frozen(access.key) || parts_.takeover.withholds(access.key)) return Progress::kMustWait;
 
   // A write from before this tenure may have been applied elsewhere, confirmed, and its record dropped.
@@ -126,6 +127,9 @@ bool Primary::holds_lease(const Call& call, NodeId grantor) {
 
 Primary::Progress Primary::write(const Call& call, const Placement& placement) {
   if (const auto answered = answer_if_seen(call)) return *answered;
+  // Only now, so that a write which landed before the seal gets its outcome when it is sent again.
+  if (context_.table.sealed_regions.contains(region_of(call.access.key)))
+    return refuse(call, Verdict::kSealed);
   if (placement.backup == kNoNode && placement.incoming == kNoNode) {
     context_.network.note("write_refused_without_backup");
     return refuse(call, Verdict::kBusy);
