@@ -11,8 +11,12 @@ struct Address {
   bool operator==(const Address&) const = default;
 };
 
+/// Whether it names an agent on this machine: `host` is then '@' and the name of an abstract Unix socket.
+[[nodiscard]] inline bool is_local(const Address& address) { return address.host.starts_with('@'); }
+
 /// As people type it: "10.0.0.1:7100", "name:7100" or "[::1]:7100".
 [[nodiscard]] inline std::string format_address(const Address& address) {
+  if (is_local(address)) return address.host;
   const bool is_ipv6 = address.host.find(':') != std::string::npos;
   return (is_ipv6 ? '[' + address.host + ']' : address.host) + ':' + std::to_string(address.port);
 }

@@ -34,7 +34,7 @@ Endpoint::~Endpoint() {
 }
 
 uint16_t Endpoint::listen(const Address& address, size_t ports) {
-  for (const Role role : kRoles) require_key(credentials_, role);
+  for (const Role role : kRoles) require_key(credentials_, is_local(address) ? Role::kHost : role);
   return links_.listen(*this, address, ports);
 }
 

@@ -13,31 +13,43 @@ FrameReader::Arrival nothing(ssize_t count) {
   return {.ended = count == 0 || (errno != EAGAIN && errno != EINTR)};
 }
 
-}  // namespace
-
-FrameReader::Arrival FrameReader::read(int socket, MutableBytes shared) {
-  return missing_ == 0 ? read_fresh(socket, shared) : read_rest(socket, shared);
+ssize_t read_from(int socket, std::span<iovec> pieces) {
+  if (pieces.size() == 1) return ::recv(socket, pieces[0].iov_base, pieces[0].iov_len, 0);
+  msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  return ::recvmsg(socket, &message, 0);
 }
 
-FrameReader::Arrival FrameReader::read_fresh(int socket, MutableBytes shared) {
-  const ssize_t count = ::recv(socket, shared.data() + stub_size_, shared.size() - stub_size_, 0);
+ssize_t read_from(SharedRings& rings, std::span<iovec> pieces) { return rings.read(pieces); }
+
+}  // namespace
+
+FrameReader::Arrival FrameReader::read_fresh(auto& source, MutableBytes shared) {
+  std::array pieces{iovec{shared.data() + stub_size_, shared.size() - stub_size_}};
+  const ssize_t count = read_from(source, pieces);
   if (count <= 0) return nothing(count);
   std::copy_n(stub_.begin(), stub_size_, shared.begin());
   return {.following = shared.first(std::exchange(stub_size_, 0) + count)};
 }
 
-FrameReader::Arrival FrameReader::read_rest(int socket, MutableBytes shared) {
+FrameReader::Arrival FrameReader::read_rest(auto& source, MutableBytes shared) {
   const size_t wanted = std::min(missing_, shared.size());
   std::array pieces{iovec{frame_.memory.get() + frame_.end, wanted},
                     iovec{shared.data(), shared.size() - wanted}};
-  msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-  const ssize_t count = ::recvmsg(socket, &message, 0);
+  const ssize_t count = read_from(source, pieces);
   if (count <= 0) return nothing(count);
   const size_t kept = std::min<size_t>(count, wanted);
   frame_.extend(kept);
   missing_ -= kept;
   if (missing_ > 0) return {};
   return {.finished = std::exchange(frame_, {}), .following = shared.first(count - kept)};
+}
+
+FrameReader::Arrival FrameReader::read(int socket, MutableBytes shared) {
+  return missing_ == 0 ? read_fresh(socket, shared) : read_rest(socket, shared);
+}
+
+FrameReader::Arrival FrameReader::read(SharedRings& rings, MutableBytes shared) {
+  return missing_ == 0 ? read_fresh(rings, shared) : read_rest(rings, shared);
 }
 
 void FrameReader::keep(Bytes start, size_t size, ChunkPool& pool) {

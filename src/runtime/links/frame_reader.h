@@ -3,7 +3,7 @@
 #include <array>
 
 #include "protocol/frame.h"
-#include "runtime/links/chunk_pool.h"
+#include "runtime/links/shared_rings.h"
 
 namespace pagepool {
 
@@ -18,13 +18,14 @@ class FrameReader {
 
   /// One system call, which takes no more bytes than `shared` holds.
   [[nodiscard]] Arrival read(int socket, MutableBytes shared);
+  [[nodiscard]] Arrival read(SharedRings& rings, MutableBytes shared);
   /// Keeps the `start` of a frame of `size` bytes. The rest will be read in place behind it.
   void keep(Bytes start, size_t size, ChunkPool& pool);
   void clear(ChunkPool& pool);
 
  private:
-  Arrival read_fresh(int socket, MutableBytes shared);
-  Arrival read_rest(int socket, MutableBytes shared);
+  Arrival read_fresh(auto& source, MutableBytes shared);
+  Arrival read_rest(auto& source, MutableBytes shared);
 
   Chunk frame_;
   size_t missing_ = 0;

@@ -45,13 +45,15 @@ struct Transcript {
   Token listener_nonce{};
   Levels dialler_levels;
   Levels listener_levels;
+  bool local = false;
 };
 
 }  // namespace
 
-Handshake::Handshake(const Credentials& credentials, std::optional<Role> dialling_as)
+Handshake::Handshake(const Credentials& credentials, std::optional<Role> dialling_as, bool local)
     : credentials_(credentials),
       dials_(dialling_as.has_value()),
+      local_(local),
       awaiting_(dialling_as ? Awaiting::kChallenge : Awaiting::kGreeting),
       role_(dialling_as.value_or(Role{})) {
   (dials_ ? dialler_nonce_ : listener_nonce_) = random_value<Token>();
@@ -67,7 +69,7 @@ std::vector<std::byte> Handshake::denial() const { return framed(credentials_.po
 Handshake::Step Handshake::on_frame(const Frame& frame) {
   Step step{Outcome::kGarbled};
   const auto on_greeting = [&](const Greeting& greeting) {
-    if (raw(greeting.role) >= kRoles.size()) return;
+    if (raw(greeting.role) >= kRoles.size() || (local_ && greeting.role != Role::kHost)) return;
     role_ = greeting.role;
     dialler_nonce_ = greeting.nonce;
     dialler_levels_ = greeting.levels;
@@ -112,7 +114,7 @@ Token Handshake::proof(const char* side) const {
   const Key& key = credentials_.key(role_).value();
   const std::string text =
       codec::encode(Transcript{side, credentials_.pool, kProtocolVersion, role_, dialler_nonce_,
-                               listener_nonce_, dialler_levels_, listener_levels_});
+                               listener_nonce_, dialler_levels_, listener_levels_, local_});
   Token token{};
   const auto* done = HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
                           reinterpret_cast<const uint8_t*>(text.data()), text.size(),

@@ -29,8 +29,10 @@ class Handshake {
     std::vector<std::byte> reply;  ///< To send, whatever the outcome.
   };
 
-  /// A dialler names its role. A listener has every key, and learns the role from the Greeting.
-  Handshake(const Credentials& credentials, std::optional<Role> dialling_as);
+  /// A dialler names its role. A listener learns the role from the Greeting.
+  /// A proof made on a `local` link is good on no other, or any process could pose as an agent and pass a
+  /// program's proofs on to a server.
+  Handshake(const Credentials& credentials, std::optional<Role> dialling_as, bool local = false);
 
   [[nodiscard]] std::vector<std::byte> greeting() const;
   [[nodiscard]] Step on_frame(const Frame& frame);
@@ -48,6 +50,7 @@ class Handshake {
 
   const Credentials& credentials_;
   bool dials_;
+  bool local_;
   Awaiting awaiting_;
   Role role_;
   Token dialler_nonce_{};

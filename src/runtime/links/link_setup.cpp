@@ -37,8 +37,9 @@ uint16_t LinkTable::listen(Endpoint& owner, const Address& address, size_t ports
   most_strangers_ = most_strangers(ports);
   Descriptor socket = listen_on(address);
   Link& listener = add(owner, Stage::kListening);
+  listener.local = is_local(address);
   if (!adopt(listener, std::move(socket), EPOLLIN)) throw_errno("cannot watch " + format_address(address));
-  return local_port(listener.socket);
+  return listener.local ? 0 : local_port(listener.socket);
 }
 
 void LinkTable::accept_from(Link& listener) {
@@ -57,7 +58,8 @@ void LinkTable::accept_from(Link& listener) {
     if (strangers_.size() >= most_strangers_) drop_stranger(strangers_.first_to_drop(), "stranger_displaced");
     Link& link = add(owner, Stage::kProving);
     link.accepted = true;
-    link.handshake = std::make_unique<Handshake>(owner.credentials_, std::nullopt);
+    link.local = listener.local;
+    link.handshake = std::make_unique<Handshake>(owner.credentials_, std::nullopt, link.local);
     if (adopt(link, std::move(socket), EPOLLIN)) {
       strangers_.add(link.id, peer_host(link.socket), clock_now() + owner.handshake_timeout_);
     } else {
@@ -74,6 +76,7 @@ void LinkTable::drop_stranger(LinkId id, std::string_view event) {
 
 LinkId LinkTable::dial(Endpoint& owner, const Address& address) {
   Link& link = add(owner, Stage::kResolving);
+  link.local = is_local(address);
   connect(link, address);
   return link.id;
 }
@@ -107,7 +110,7 @@ void LinkTable::send_handshake(Link& link, Bytes bytes) {
 /// If the connection was refused, the read that follows finds out.
 void LinkTable::greet(Link& link) {
   link.stage = Stage::kProving;
-  link.handshake = std::make_unique<Handshake>(link.owner->credentials_, link.owner->role_);
+  link.handshake = std::make_unique<Handshake>(link.owner->credentials_, link.owner->role_, link.local);
   send_handshake(link, link.handshake->greeting());
   watch(link, EPOLLIN);
 }
@@ -119,7 +122,7 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
     case Handshake::Outcome::kPending:
       return;
     case Handshake::Outcome::kProved:
-      return open(link, now);
+      return link.local ? share_memory(link) : open(link, now);
     case Handshake::Outcome::kDenied:
       return deny(link, fmt::format("our {} keys differ", name_of(link.handshake->role())));
     case Handshake::Outcome::kNoCommonLevel: {
@@ -176,6 +179,7 @@ void LinkTable::on_reminder(const Reminder& reminder) {
 }
 
 void LinkTable::run_chores() {
+  read_awake_rings();
   if (!reminders_.empty() || strangers_.size() > 0) {
     const Instant now = clock_now();
     while (strangers_.next_deadline() <= now) drop_stranger(strangers_.oldest(), "handshake_timed_out");
@@ -189,7 +193,7 @@ void LinkTable::run_chores() {
 }
 
 Instant LinkTable::next_chore() const {
-  if (!failed_.empty()) return Instant{};
+  if (!failed_.empty() || !awake_.empty()) return Instant{};
   return std::min(strangers_.next_deadline(), reminders_.empty() ? kNever : reminders_.begin()->first);
 }
 

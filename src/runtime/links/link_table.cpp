@@ -5,8 +5,6 @@
 namespace pagepool {
 namespace {
 
-/// The most that one link is read at a time, so that a bulk copy cannot hold up the others.
-constexpr size_t kReadSize = size_t{128} << 10U;
 /// A chunk of eight pages, with its headers and records, and about how long it takes to store.
 constexpr size_t kChunkSize = size_t{36} << 10U;
 constexpr Duration kChunkTime = 30us;
@@ -94,7 +92,7 @@ void LinkTable::close(const Endpoint& owner, LinkId id) {
   if (link == nullptr) return;
   for (size_t before = 0; link->stage == Stage::kOpen && link->output.size() != before;) {
     before = link->output.size();
-    if (!link->output.send(link->socket.get(), chunks_)) break;
+    if (!send_some(*link)) break;
   }
   remove(*link);
 }
@@ -138,8 +136,12 @@ void LinkTable::flush() {
   written_.clear();
 }
 
+bool LinkTable::send_some(Link& link) {
+  return link.rings ? link.output.send(*link.rings, chunks_) : link.output.send(link.socket.get(), chunks_);
+}
+
 void LinkTable::send(Link& link) {
-  if (!link.output.send(link.socket.get(), chunks_)) {
+  if (!send_some(link)) {
     // The peer's last words may be unread, so the reading side reports the end once it has passed them on.
     shutdown(link.socket.get(), SHUT_RDWR);
     link.output.clear(chunks_);
@@ -147,10 +149,12 @@ void LinkTable::send(Link& link) {
   watch_open(link);
 }
 
+// Only the accepting end pauses, or two ends could each wait for the other to read.
+bool LinkTable::is_paused(const Link& link) { return link.accepted && link.output.size() > kPauseBacklog; }
+
 void LinkTable::watch_open(Link& link) const {
-  // Only the accepting end pauses, or two ends could each wait for the other to read.
-  const bool paused = link.accepted && link.output.size() > kPauseBacklog;
-  watch(link, (paused ? 0U : EPOLLIN) | (link.output.size() == 0 ? 0U : EPOLLOUT));
+  if (link.rings) return;
+  watch(link, (is_paused(link) ? 0U : EPOLLIN) | (link.output.size() == 0 ? 0U : EPOLLOUT));
 }
 
 void LinkTable::on_event(LinkId id, uint32_t events) {
@@ -158,6 +162,8 @@ void LinkTable::on_event(LinkId id, uint32_t events) {
   if (link == nullptr || link->stage == Stage::kFailed) return;
   if (link->stage == Stage::kListening) return accept_from(*link);
   if (link->stage == Stage::kConnecting) return greet(*link);
+  if (link->stage == Stage::kSharing) return share_memory(*link);
+  if (link->rings) return on_bell(*link);
   if (link->stage == Stage::kOpen && (events & EPOLLOUT) != 0) {
     send(*link);
     link->owner->touch();
@@ -187,7 +193,9 @@ void LinkTable::read_bulk_links(Instant began) {
 }
 
 void LinkTable::receive(Link& link, size_t most) {
-  FrameReader::Arrival arrival = link.input.read(link.socket.get(), shared_input_.filled().first(most));
+  const MutableBytes room = shared_input_.filled().first(most);
+  FrameReader::Arrival arrival =
+      link.rings ? link.input.read(*link.rings, room) : link.input.read(link.socket.get(), room);
   if (arrival.ended) return fail(link, CloseReason::kBroken);
   const Instant now = clock_now();
   link.owner->touch();
@@ -213,7 +221,7 @@ bool LinkTable::deliver(Link& link, Bytes stream, Instant now) {
     } else {
       continue_handshake(link, *parsed.frame, now);
     }
-    if (link.id != id || link.stage == Stage::kFailed) return false;
+    if (link.id != id || link.stage == Stage::kFailed || link.stage == Stage::kSharing) return false;
     stream = stream.subspan(parsed.size);
   }
   return true;

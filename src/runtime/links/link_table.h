@@ -42,7 +42,10 @@ class LinkTable {
   [[nodiscard]] Instant next_chore() const;
 
  private:
-  enum class Stage : uint8_t { kListening, kResolving, kConnecting, kProving, kOpen, kFailed };
+  enum class Stage : uint8_t { kListening, kResolving, kConnecting, kProving, kSharing, kOpen, kFailed };
+
+  /// The most that one link is read at a time, so that a bulk copy cannot hold up the others.
+  static constexpr size_t kReadSize = size_t{128} << 10U;
 
   struct Link {
     LinkId id = kNoLink;
@@ -52,11 +55,14 @@ class LinkTable {
     bool accepted = false;
     bool written = false;  ///< It is in written_.
     bool bulk = false;
+    bool local = false;
+    bool awake = false;     ///< It is in awake_.
     uint32_t interest = 0;  ///< What epoll watches for.
     size_t max_frame_size = Handshake::kMaxFrameSize;
     SendQueue output;
     FrameReader input;
     std::unique_ptr<Handshake> handshake;
+    std::unique_ptr<SharedRings> rings;  ///< Of a local link that is open.
   };
 
   /// A link to look at again: to resume listening, or to ask the resolver again.
@@ -77,8 +83,16 @@ class LinkTable {
   void receive(Link& link, size_t most);
   [[nodiscard]] bool deliver(Link& link, Bytes stream, Instant now);
   void refuse_stream(Link& link, std::string_view error);
+  [[nodiscard]] bool send_some(Link& link);
   void send(Link& link);
+  [[nodiscard]] static bool is_paused(const Link& link);
   void watch_open(Link& link) const;
+
+  // link_sharing.cpp
+  void share_memory(Link& link);
+  void on_bell(Link& link);
+  void read_ring(Link& link);
+  void read_awake_rings();
 
   void accept_from(Link& listener);
   void drop_stranger(LinkId id, std::string_view event);
@@ -101,6 +115,7 @@ class LinkTable {
   std::vector<std::byte> discarded_;
   std::vector<LinkId> written_;
   std::vector<LinkId> failed_;
+  std::vector<LinkId> awake_;  ///< Local links that will get no bell, and so must be looked at again.
   std::multimap<Instant, Reminder> reminders_;
   Strangers strangers_;
   size_t most_strangers_ = 0;

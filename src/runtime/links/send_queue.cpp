@@ -24,8 +24,14 @@ ssize_t send_chunks(int socket, std::span<const Chunk> chunks) {
 }  // namespace
 
 bool SendQueue::send(int socket, ChunkPool& pool) {
-  if (size_ == 0) return true;
-  const ssize_t count = send_chunks(socket, chunks_);
+  return size_ == 0 || on_sent(send_chunks(socket, chunks_), pool);
+}
+
+bool SendQueue::send(SharedRings& rings, ChunkPool& pool) {
+  return size_ == 0 || on_sent(rings.write(chunks_, size_), pool);
+}
+
+bool SendQueue::on_sent(ssize_t count, ChunkPool& pool) {
   if (count < 0) return errno == EAGAIN || errno == EINTR;
   consume(count, pool);
   return true;

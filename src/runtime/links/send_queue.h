@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "runtime/links/chunk_pool.h"
+#include "runtime/links/shared_rings.h"
 
 namespace pagepool {
 
@@ -18,10 +18,12 @@ class SendQueue {
 
   /// Offers the front of the queue to `socket` in one system call. False if the connection has failed.
   [[nodiscard]] bool send(int socket, ChunkPool& pool);
+  [[nodiscard]] bool send(SharedRings& rings, ChunkPool& pool);
   void clear(ChunkPool& pool) { consume(size_, pool); }
   [[nodiscard]] size_t size() const { return size_; }
 
  private:
+  [[nodiscard]] bool on_sent(ssize_t count, ChunkPool& pool);
   void consume(size_t count, ChunkPool& pool);
 
   std::vector<Chunk> chunks_;

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/un.h>
 
 #include <array>
 #include <cerrno>
@@ -24,16 +25,27 @@ std::string cannot_listen(const Address& address) { return "cannot listen on " +
 /// An accepted socket inherits these options from its listener.
 Descriptor open_socket(const SocketAddress& address) {
   Descriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!socket) return socket;
+  if (!socket || address.storage.ss_family == AF_UNIX) return socket;
   const int on = 1;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
   return socket;
 }
 
+/// An abstract name needs no folder or permissions, and is free again the moment that its process dies.
+std::optional<SocketAddress> abstract_address(std::string_view name) {
+  sockaddr_un local{.sun_family = AF_UNIX};
+  if (name.size() >= sizeof local.sun_path) return {};
+  name.copy(&local.sun_path[1], name.size());
+  SocketAddress found{.size = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + name.size())};
+  std::memcpy(&found.storage, &local, found.size);
+  return found;
+}
+
 }  // namespace
 
 std::optional<SocketAddress> look_up(const Address& address, Lookup lookup) {
+  if (is_local(address)) return abstract_address(std::string_view(address.host).substr(1));
   const addrinfo hints{.ai_flags = AI_NUMERICSERV | (lookup == Lookup::kNumeric ? AI_NUMERICHOST : 0),
                        .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
@@ -84,6 +96,7 @@ std::string peer_host(const Descriptor& socket) {
   SocketAddress address{.size = sizeof address.storage};
   std::array<char, NI_MAXHOST> host{};
   if (getpeername(socket.get(), generic(address.storage), &address.size) != 0 ||
+      address.storage.ss_family == AF_UNIX ||
       getnameinfo(generic(address.storage), address.size, host.data(), host.size(), nullptr, 0,
                   NI_NUMERICHOST) != 0) {
     return "a peer";

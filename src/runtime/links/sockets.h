@@ -1,4 +1,4 @@
-// Opens non-blocking TCP sockets that do not delay small packets.
+// Opens non-blocking TCP sockets that do not delay small packets, and Unix sockets for local addresses.
 #pragma once
 
 #include <sys/socket.h>

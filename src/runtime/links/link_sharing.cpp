@@ -1,0 +1,43 @@
+// The part of LinkTable that serves links within one machine, whose bytes go through shared memory.
+#include <cerrno>
+
+#include "runtime/links/link_table.h"
+
+namespace pagepool {
+
+void LinkTable::share_memory(Link& link) {
+  link.stage = Stage::kSharing;
+  link.rings = link.accepted ? SharedRings::offer(link.socket.get()) : SharedRings::take(link.socket.get());
+  if (link.rings) return open(link, clock_now());
+  if (link.accepted || errno != EAGAIN) fail(link, CloseReason::kBroken);
+}
+
+void LinkTable::on_bell(Link& link) {
+  link.rings->hear_bells();
+  if (link.output.size() > 0) {
+    send(link);
+    link.owner->touch();
+  }
+  if (!link.awake) read_ring(link);
+}
+
+void LinkTable::read_ring(Link& link) {
+  // A peer that leaves its answers unread is not heard. It rings when it has made room for more.
+  if (is_paused(link)) return;
+  const LinkId id = link.id;
+  receive(link, kReadSize);
+  if (link.id != id || link.stage == Stage::kFailed || link.rings->sleep()) return;
+  link.awake = true;
+  awake_.push_back(id);
+}
+
+void LinkTable::read_awake_rings() {
+  for (const LinkId id : std::exchange(awake_, {})) {
+    Link* link = find(id);
+    if (link == nullptr || link->stage == Stage::kFailed) continue;
+    link->awake = false;
+    read_ring(*link);
+  }
+}
+
+}  // namespace pagepool

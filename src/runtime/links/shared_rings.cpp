@@ -1,0 +1,139 @@
+#include "runtime/links/shared_rings.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "runtime/system.h"
+
+namespace pagepool {
+namespace {
+
+using Memory = SharedRings::Memory;
+
+/// One byte, with room for one descriptor beside it.
+struct Envelope {
+  char byte = 0;
+  iovec piece{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{
+      .msg_iov = &piece, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+};
+
+std::unique_ptr<SharedRings> map(const Descriptor& file, int socket, bool listens) {
+  void* memory = mmap(nullptr, sizeof(Memory), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (memory == MAP_FAILED) return nullptr;
+  return std::make_unique<SharedRings>(static_cast<Memory*>(memory), socket, listens);
+}
+
+ssize_t failure(int error) {
+  errno = error;
+  return -1;
+}
+
+}  // namespace
+
+std::unique_ptr<SharedRings> SharedRings::offer(int socket) {
+  const Descriptor file(memfd_create("pagepool-rings", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file || ftruncate(file.get(), sizeof(Memory)) != 0 ||
+      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+    return nullptr;
+  }
+  Envelope envelope;
+  cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
+  *header = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  const int number = file.get();
+  std::memcpy(CMSG_DATA(header), &number, sizeof number);
+  return sendmsg(socket, &envelope.message, MSG_NOSIGNAL) == 1 ? map(file, socket, true) : nullptr;
+}
+
+std::unique_ptr<SharedRings> SharedRings::take(int socket) {
+  Envelope envelope;
+  if (recvmsg(socket, &envelope.message, MSG_CMSG_CLOEXEC) < 0) return nullptr;
+  const cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
+  int number = -1;
+  if (header != nullptr && header->cmsg_type == SCM_RIGHTS && header->cmsg_len == CMSG_LEN(sizeof(int)))
+    std::memcpy(&number, CMSG_DATA(header), sizeof number);
+  const Descriptor file(number);
+  struct stat status {};
+  if (file && fstat(file.get(), &status) == 0 && status.st_size == sizeof(Memory))
+    return map(file, socket, false);
+  errno = EPROTO;
+  return nullptr;
+}
+
+SharedRings::SharedRings(Memory* memory, int socket, bool listens)
+    : memory_(memory),
+      socket_(socket),
+      in_(listens ? memory->to_listener : memory->to_dialler),
+      out_(listens ? memory->to_dialler : memory->to_listener) {}
+
+SharedRings::~SharedRings() { munmap(memory_, sizeof(Memory)); }
+
+// If the socket is full, it holds bells enough.
+void SharedRings::ring_bell() const { ::send(socket_, "", 1, MSG_NOSIGNAL | MSG_DONTWAIT); }
+
+void SharedRings::hear_bells() {
+  std::array<char, 64> bells{};
+  const ssize_t count = ::recv(socket_, bells.data(), bells.size(), MSG_DONTWAIT);
+  ended_ = ended_ || count == 0 || (count < 0 && errno != EAGAIN && errno != EINTR);
+}
+
+// Each end sets its flag and then looks at the other's position, and moves its position and then looks at the
+// other's flag. All four are sequentially consistent, so one of the two ends sees the other's change.
+bool SharedRings::sleep() {
+  in_.reader_is_awake = 0;
+  return in_.written == read_;
+}
+
+size_t SharedRings::put(Bytes bytes, size_t room) {
+  const size_t size = std::min(bytes.size(), room);
+  const size_t start = written_ % kCapacity;
+  const size_t first = std::min(size, kCapacity - start);
+  std::memcpy(&out_.bytes[start], bytes.data(), first);
+  std::memcpy(&out_.bytes[0], bytes.data() + first, size - first);
+  written_ += size;
+  return size;
+}
+
+ssize_t SharedRings::write(std::span<const Chunk> chunks, size_t size) {
+  uint64_t unread = written_ - out_.read;
+  if (size + unread > kCapacity) {
+    out_.writer_wants_bell = 1;
+    unread = written_ - out_.read;
+  }
+  if (ended_ || unread > kCapacity) return failure(EPIPE);
+  const size_t room = kCapacity - unread;
+  size_t count = 0;
+  for (auto chunk = chunks.begin(); chunk != chunks.end() && count < room; ++chunk)
+    count += put(chunk->filled(), room - count);
+  if (count == 0) return failure(EAGAIN);
+  out_.written = written_;
+  if (out_.reader_is_awake == 0 && out_.reader_is_awake.exchange(1) == 0) ring_bell();
+  return static_cast<ssize_t>(count);
+}
+
+ssize_t SharedRings::read(std::span<const iovec> pieces) {
+  const uint64_t unread = in_.written - read_;
+  if (unread > kCapacity) return failure(EPROTO);
+  if (unread == 0) return ended_ ? 0 : failure(EAGAIN);
+  size_t count = 0;
+  for (const iovec& piece : pieces) {
+    const size_t size = std::min(piece.iov_len, unread - count);
+    const size_t start = (read_ + count) % kCapacity;
+    const size_t first = std::min(size, kCapacity - start);
+    std::memcpy(piece.iov_base, &in_.bytes[start], first);
+    std::memcpy(static_cast<std::byte*>(piece.iov_base) + first, &in_.bytes[0], size - first);
+    count += size;
+  }
+  in_.read = read_ += count;
+  if (in_.writer_wants_bell != 0 && in_.writer_wants_bell.exchange(0) != 0) ring_bell();
+  return static_cast<ssize_t>(count);
+}
+
+}  // namespace pagepool
