@@ -5,7 +5,7 @@ from functools import partial
 
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import (block_device, checks, damage, directories, hosts, interfaces, leases,
-                                    lives, operations, room, servers)
+                                    lives, operations, overload, room, servers)
 
 Scenario = Callable[[Trial], None]
 
@@ -26,6 +26,7 @@ PLAIN: list[Scenario] = [
     servers.two_crashes_then_restart,
     servers.two_crashes_then_declare_dead,
     servers.both_replicas_paused,
+    overload.crash_under_overload,
     room.room_only_beside_the_survivor,
     room.full_backups_relieved,
     room.crash_after_full_backups_are_relieved,
