@@ -3,9 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <cerrno>
 
-#include "base/check.h"
 #include "runtime/busy_poller.h"
 #include "runtime/loop_parts.h"
 
@@ -29,8 +27,8 @@ void run_posted(Loop::Parts& parts) {
 Loop::Loop() : parts_(std::make_unique<Parts>()) {
   parts_->bell = Descriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   epoll_event event{EPOLLIN, {.u64 = raw(kNoLink)}};
-  if (!parts_->epoll || !parts_->bell ||
-      epoll_ctl(parts_->epoll.get(), EPOLL_CTL_ADD, parts_->bell.get(), &event) != 0) {
+  if (!parts_->bell ||
+      epoll_ctl(parts_->queue.descriptor(), EPOLL_CTL_ADD, parts_->bell.get(), &event) != 0) {
     throw_errno("cannot start an event loop");
   }
 }
@@ -38,12 +36,7 @@ Loop::Loop() : parts_(std::make_unique<Parts>()) {
 Loop::~Loop() = default;
 
 void Loop::wait(Duration timeout, Events& events) const {
-  const timespec limit = to_timespec(std::clamp<Duration>(timeout, 0s, 1h));
-  const int count = epoll_pwait2(parts_->epoll.get(), events.ready.data(),
-                                 static_cast<int>(events.ready.size()), &limit, nullptr);
-  POOL_CHECK(count >= 0 || errno == EINTR, "epoll_pwait2, which needs Linux 5.11, failed with errno {}",
-             errno);
-  events.count = std::max(count, 0);
+  events.count = parts_->queue.wait(timeout, events.ready);
 }
 
 void Loop::dispatch(const Events& events) {

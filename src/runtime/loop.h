@@ -38,7 +38,8 @@ class Loop {
   Loop(const Loop&) = delete;
   Loop& operator=(const Loop&) = delete;
 
-  /// Any thread. Returns when something has happened, or after `timeout`, which may be zero or less.
+  /// Any thread, but one at a time. Returns when something has happened, or after `timeout`, which may be
+  /// zero or less.
   void wait(Duration timeout, Events& events) const;
   /// Reads sockets and hands frames to machines. Runs posted functions.
   void dispatch(const Events& events);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "runtime/event_queue.h"
 #include "runtime/links/link_table.h"
 #include "runtime/schedule.h"
 
@@ -10,9 +11,9 @@ namespace pagepool {
 
 /// What a Loop shares with its endpoints and hides from everyone else.
 struct Loop::Parts {
-  Descriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
+  EventQueue queue;
   Descriptor bell;  ///< An eventfd, which epoll knows as kNoLink.
-  LinkTable links{epoll.get()};
+  LinkTable links{queue.descriptor()};
   Schedule schedule;
   std::atomic<bool> stopping = false;
   std::mutex posted_mutex;

@@ -1,3 +1,8 @@
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
 #include <list>
 #include <numeric>
 #include <thread>
@@ -54,6 +59,42 @@ TEST_F(Turns, PostedWorkRunsOnTheLoopsThreadInOrder) {
   loop.stop();
   runner.join();
   EXPECT_EQ(done, expected);
+}
+
+TEST_F(Turns, AWaitHasItsOwnDeadlineWhateverTheLastOneWas) {
+  Loop::Events events;
+  for (const Duration abandoned : {Duration(1h), Duration(5ms)}) {
+    loop.wake();
+    loop.wait(abandoned, events);
+    loop.dispatch(events);
+    const Instant start = clock_now();
+    loop.wait(20ms, events);
+    EXPECT_EQ(events.count, 0);
+    EXPECT_GE(clock_now() - start, 20ms);
+  }
+}
+
+/// From now on, this thread finds no system call that came after Linux 4.18.
+bool pretend_old_kernel() {
+  // Since 5.1 all architectures have numbered their new calls from here, and none came in between.
+  constexpr uint32_t kFirstNewCall = SYS_pidfd_send_signal;
+  std::array<sock_filter, 4> rules{{{BPF_LD | BPF_W | BPF_ABS, 0, 0, offsetof(seccomp_data, nr)},
+                                    {BPF_JMP | BPF_JGE | BPF_K, 0, 1, kFirstNewCall},
+                                    {BPF_RET | BPF_K, 0, 0, SECCOMP_RET_ERRNO | ENOSYS},
+                                    {BPF_RET | BPF_K, 0, 0, SECCOMP_RET_ALLOW}}};
+  const sock_fprog filter{rules.size(), rules.data()};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
+}
+
+TEST_F(Turns, LinksAndTimersNeedNothingNewerThanLinux418) {
+  std::jthread([&] {
+    ASSERT_TRUE(pretend_old_kernel());
+    Witness host(loop, config, Role::kHost);
+    host.endpoint.send(host.endpoint.dial(address), Numbered{7});
+    host.alarm = clock_now() + 300us;
+    EXPECT_TRUE(run_until([&] { return !server.heard.empty() && host.turns.back() >= host.alarm; }));
+  }).join();
 }
 
 TEST_F(Turns, AWakeBeforeTheWaitIsNotLost) {
