@@ -63,6 +63,9 @@ Tally Generator::run(Time start, Time end) {
   } else if (options_.rate > 0) {
     reset(Pace::kOpen, start, end);
     run_open();
+  } else if (options_.batch > 1) {
+    reset(Pace::kBatches, start, end);
+    run_closed(hosts_.size() * options_.batch);
   } else {
     reset(Pace::kClosed, start, end);
     run_closed(hosts_.size() * options_.depth);
@@ -250,7 +253,12 @@ void Generator::finish(Access& access, Time now, bool succeeded) {
                  .succeeded = succeeded});
   --depths_[access.host];
   idle_.push_back(&access);
-  if ((pace_ == Pace::kClosed || pace_ == Pace::kFill) && !over(now)) start_next(access.host, now);
+  if (over(now)) return;
+  const uint32_t host = access.host;
+  if (pace_ == Pace::kClosed || pace_ == Pace::kFill) start_next(host, now);
+  if (pace_ == Pace::kBatches && depths_[host] == 0) {
+    for (uint32_t i = 0; i < options_.batch; ++i) start_next(host, now);
+  }
 }
 
 }  // namespace pagepool::bench

@@ -37,7 +37,7 @@ class Generator {
   Tally run(Time start, Time end);
 
  private:
-  enum class Pace : uint8_t { kFill, kOpen, kClosed, kBlocking };
+  enum class Pace : uint8_t { kFill, kOpen, kClosed, kBatches, kBlocking };
 
   void reset(Pace pace, Time start, Time end);
   [[nodiscard]] bool over(Time now) const { return now >= end_ || workload_.stop; }

@@ -20,6 +20,7 @@ void check_options(const LoadOptions& options) {
   if (options.rate != 0) require_between("--rate", options.rate, 0.01, 1e9);
   require_between("--duty", options.duty, 0.01, 1);
   require_between("--depth", options.depth, 1, kMaxDepth);
+  require_between("--batch", options.batch, 1, kMaxDepth);
   require_between("--pages", static_cast<double>(options.pages), 0, 1U << 28U);
   require_between("--zipf", options.zipf_exponent, 0, 10);
   require_between("--hot-pages", options.hot_pages, 0, 1);
@@ -32,9 +33,9 @@ void check_options(const LoadOptions& options) {
   require(options.write_ifs + options.adds <= 1, "--write-ifs and --adds add up to more than 1");
   require(options.hot_period > 0s, "--hot-period must be above zero");
   require(options.slice >= 10ms, "--slice must be at least 10ms");
-  const int paces = (options.rate > 0 ? 1 : 0) + (options.depth > 1 ? 1 : 0) +
+  const int paces = (options.rate > 0 ? 1 : 0) + (options.depth > 1 ? 1 : 0) + (options.batch > 1 ? 1 : 0) +
                     (options.blocking || options.dependent ? 1 : 0);
-  require(paces <= 1, "give only one of --rate, --depth, and --blocking or --dependent");
+  require(paces <= 1, "give only one of --rate, --depth, --batch, and --blocking or --dependent");
 }
 
 }  // namespace pagepool::bench

@@ -19,6 +19,7 @@ struct LoadOptions {
   double rate = 0;
   double duty = 1;
   uint32_t depth = 1;
+  uint32_t batch = 1;
   bool blocking = false;
   bool dependent = false;
   Duration duration = 10s;

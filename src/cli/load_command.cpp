@@ -33,6 +33,8 @@ void declare_pace(const Command& command, LoadOptions& load) {
       .option("--duty", load.duty,
               "With --rate, the share of each half second into which its accesses are packed")
       .option("--depth", load.depth, "Closed loop, the default: accesses in flight for each host")
+      .option("--batch", load.batch,
+              "Closed loop: each host starts this many at once, and waits for them all")
       .flag("--blocking", load.blocking, "Each thread makes one blocking call at a time")
       .flag("--dependent", load.dependent, "Blocking reads, each of a page chosen by the bytes of the last")
       .option("--duration", load.duration, "How long to run; 0 runs until SIGINT or SIGTERM")

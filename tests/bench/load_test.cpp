@@ -72,6 +72,13 @@ TEST(Load, ConditionalWritesAndAdditionsRaiseNoAlarm) {
   EXPECT_GT(report["statuses"]["conflict"], 0);
 }
 
+TEST(Load, AHostStartsABatchOnlyWhenItsLastHasEnded) {
+  FlawedStore store(4, true, Flaw::kNone);
+  const nlohmann::json report = run_for(5000, store, {.batch = 101, .duration = 0s});
+  EXPECT_EQ(store.requests() % 101, 0);
+  EXPECT_EQ(report["completed"], store.requests());
+}
+
 TEST(Load, RefusalsFailOncePatienceRunsOut) {
   FlawedStore store(4, true, Flaw::kRefusesSome);
   const nlohmann::json report = run_for(1000, store, {.blocking = true, .duration = 0s, .patience = 0s});

@@ -15,10 +15,14 @@ PAGES = 1_000_000
 CLASSIC_SLOTS = 256
 
 DRAIN_LOAD = {"distribution": "zipf", "hosts": 400, "rate": machine.scaled(150_000)}
+BATCH_HOSTS = machine.scaled(20)
+BATCH = 64 * machine.SERVERS
 STEADY_LOADS: dict[str, load.Options] = {
     "sparse": {"distribution": "zipf", "hosts": 400, "rate": machine.scaled(200_000)},
-    "batched": {"distribution": "zipf", "hosts": 10, "depth": 64},
-    # Over loopback a server pays to wake a sleeping host, which would hide half of its own cost.
+    # Whole batches, because a sliding window piles up behind the slowest queue and leaves the others a few
+    # requests to a packet. The hosts spin, because over loopback a server pays to wake a sleeping one.
+    "batched": {"distribution": "zipf", "hosts": BATCH_HOSTS, "batch": BATCH, "spin": True},
+    "batched-uniform": {"hosts": BATCH_HOSTS, "batch": BATCH, "spin": True},
     "sparse-peak": {"distribution": "zipf", "hosts": 400, "threads": machine.scaled(10), "spin": True},
     "lone": {"distribution": "zipf", "blocking": True, "reads": 1},
     "lone-write": {"distribution": "zipf", "blocking": True, "reads": 0},
@@ -26,16 +30,20 @@ STEADY_LOADS: dict[str, load.Options] = {
 }
 # The parts that run with four cores a server, and those that run with one shard.
 WIDE = ("sparse", "hot-page", "drain")
-NARROW = ("batched", "sparse-peak", "lone", "lone-write")
-VALKEY_PARTS = ("sparse", "drain", "batched")
+NARROW = ("batched", "batched-uniform", "sparse-peak", "lone", "lone-write")
+VALKEY_PARTS = ("sparse", "drain", "batched", "batched-uniform")
 FLOOR_PARTS = ("sparse", *NARROW)
+ONE_THREAD = "valkey io-threads=1"
+OWN_BENCHMARK = " under valkey-benchmark"
 
 HEADLINES = (
     "drain_rate_vs_valkey",
     "drain_p99_vs_valkey",
     "sparse_p99_vs_valkey",
     "batched_per_cpu_vs_valkey",
+    "valkey_vs_own_benchmark",
     "sparse_per_cpu_vs_floor",
+    "sparse_cores",
     "lone_read_vs_floor",
     "hot_page_per_s",
 )
@@ -75,21 +83,32 @@ def drains(store: Store) -> Iterator[tuple[str, Figures]]:
         )
 
 
+def variants(store: Store, part: str) -> Iterator[tuple[str, Figures]]:
+    if part == "drain":
+        yield from drains(store)
+        return
+    yield "", load.steady(store, STEADY_LOADS[part])
+    # A check that the generator gets from Valkey what it can give. It replaces the pages, so it comes last.
+    if part == "batched-uniform" and isinstance(store, peers.Valkey):
+        yield OWN_BENCHMARK, store.under_own_benchmark(BATCH_HOSTS, BATCH)
+
+
 def run_parts(runs: Runs, name: str, started: AbstractContextManager[Store], parts: list[str]) -> None:
     if not parts:
         return
     with started as store:
         for part in parts:
-            for variant, figures in (
-                drains(store) if part == "drain" else [("", load.steady(store, STEADY_LOADS[part]))]
-            ):
+            for variant, figures in variants(store, part):
                 runs.setdefault(part, {})[name + variant] = figures
                 program.show(f"{part}, {name}{variant}", figures)
 
 
 def ratios(runs: Runs) -> Figures:
+    def figure(part: str, store: str, key: str) -> float:
+        return float(runs[part][store][key])
+
     def ours(part: str, key: str) -> float:
-        return float(runs[part]["pagepool"][key])
+        return figure(part, "pagepool", key)
 
     def theirs(part: str, store: str, key: str) -> list[float]:
         return [figures[key] for name, figures in runs[part].items() if name.startswith(store)]
@@ -102,6 +121,9 @@ def ratios(runs: Runs) -> Figures:
         "sparse_p99_vs_valkey": lambda: min(theirs("sparse", "valkey", "p99_us")) / ours("sparse", "p99_us"),
         "batched_per_cpu_vs_valkey": lambda: ours("batched", "per_cpu_second")
         / max(theirs("batched", "valkey", "per_cpu_second")),
+        "valkey_vs_own_benchmark": lambda: figure("batched-uniform", ONE_THREAD, "per_cpu_second")
+        / figure("batched-uniform", ONE_THREAD + OWN_BENCHMARK, "per_cpu_second"),
+        "sparse_cores": lambda: ours("sparse", "store_cores"),
         "sparse_per_cpu_vs_floor": lambda: ours("sparse-peak", "per_cpu_second")
         / max(theirs("sparse-peak", "floor", "per_cpu_second")),
         "lone_read_vs_floor": lambda: ours("lone", "accesses_per_s")

@@ -1,14 +1,16 @@
 """The stores that the pool is compared with: the bare TCP floor, and Valkey Cluster."""
 
+import itertools
 import os
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 from harness import load, machine, processes
-from harness.machine import SERVERS, Cores
+from harness.machine import PAGE_BYTES, SERVERS, Cores
 
 PROGRAM = processes.BUILD / "peers"
 VALKEY = Path(os.environ.get("VALKEY", processes.BUILD / "valkey")).resolve() / "bin"
@@ -118,6 +120,39 @@ class Valkey(Peer):
 
     def keys_on(self, port: int) -> int:
         return int(self.ask(port, "DBSIZE"))
+
+    def own_benchmark(self, port: int, *words: object) -> processes.Command:
+        """valkey-benchmark on one primary. `KEY` in `words` stands for any of its share of the pages."""
+        slots = range(self.ports.index(port) * SLOTS_EACH, (self.ports.index(port) + 1) * SLOTS_EACH)
+        tag = next(n for n in itertools.count() if int(self.ask(port, "CLUSTER", "KEYSLOT", n)) in slots)
+        shape = ["-p", port, "-q", "-d", PAGE_BYTES, "-r", self.pages // SERVERS]
+        named = (f"{{{tag}}}__rand_int__" if word == "KEY" else word for word in words)
+        return [VALKEY / "valkey-benchmark", *shape, *named]
+
+    def accesses(self) -> int:
+        """The reads and writes that the primaries have served."""
+        counts = [self.info(port, "INFO", "commandstats") for port in self.ports[:SERVERS]]
+        lines = [count.get(f"cmdstat_{name}", "calls=0") for count in counts for name in ("get", "set")]
+        return sum(int(line.split(",")[0].removeprefix("calls=")) for line in lines)
+
+    def under_own_benchmark(self, hosts: int, batch: int, seconds: float = 3) -> dict[str, float]:
+        """Replaces the pages with valkey-benchmark's own, and has it send batches of 80% reads."""
+        primaries, share = self.ports[:SERVERS], batch // SERVERS
+        for port in primaries:
+            self.ask(port, "FLUSHALL", "SYNC")
+            fill = ["--sequential", "-P", 16, "-n", self.pages // SERVERS, "SET", "KEY", "__data__"]
+            processes.run(self.own_benchmark(port, *fill), self.cores.hosts)
+        writes = round(share / 5)
+        mix = [share - writes, "GET", "KEY", ";", writes, "SET", "KEY", "__data__", ";", "WAIT", 1, 0]
+        with ExitStack() as stack:
+            for port in primaries:
+                command = self.own_benchmark(port, "-c", hosts, "--threads", 3, "--duration", 600, "--", *mix)
+                stack.enter_context(processes.running(command, self.cores.hosts))
+            time.sleep(load.WARM_UP_S)
+            before, start = self.accesses(), time.monotonic()
+            [cores] = processes.cores_used([self.pids()], seconds)
+            rate = (self.accesses() - before) / (time.monotonic() - start)
+        return {"accesses_per_s": rate, "store_cores": cores, "per_cpu_second": rate / cores}
 
     def migrate_atomically(self) -> None:
         """Moves the first primary's slots to the spare, and returns when the spare's replica has them too."""
