@@ -1,4 +1,4 @@
-/* One page under moves, backup moves, failovers, fills and merges.
+/* One page under moves, backup moves, swaps, failovers, fills, returns and merges.
  *
  * The directory appends placements to `table`. Each node acts on its own, possibly old, entry and may skip
  * entries. A pause, a cut and a crash are all a node that takes no step, and any node may be evicted at any
@@ -15,6 +15,12 @@
 #define EVERYONE 127
 #ifndef RELIEFS
 #define RELIEFS 0               /* How often a member may be replaced because it is full. */
+#endif
+#ifndef RETURNS
+#define RETURNS 0               /* How often an evicted server may come back with its memory. */
+#endif
+#ifndef SWAPS
+#define SWAPS 0                 /* How often a primary may move to its own backup. */
 #endif
 
 typedef Placement {
@@ -34,6 +40,8 @@ typedef Node {
   bit waiting;                  /* Promoted, and its old grants may still run. */
   bit frozen; bit gave_up; bit copied; bit asked;
   bit remnant; bit freed;
+  bit compared; bit matched;    /* Its incoming backup has answered a comparison, and had the page. */
+  unsigned former : 3;          /* The evicted node that it is heir to. */
   byte version; byte write_version;
   byte confirmed;               /* Who has confirmed `write`. */
   byte pulled;
@@ -42,6 +50,7 @@ typedef Node {
 
 typedef Pages {
   unsigned from : 3; unsigned to : 3; unsigned epoch : 4; unsigned content : 3; unsigned records : 3;
+  bit only_version;
   byte version
 }
 
@@ -53,7 +62,7 @@ byte evicted, dead;
 byte used = 2;                  /* Nodes above this are alike, so only the next is ever picked. */
 byte request_from;              /* The Publish or Filled in flight. */
 bit request_is_publish;
-byte writes, moves, backup_moves, evictions, reliefs;
+byte writes, moves, backup_moves, evictions, reliefs, returns, swaps;
 byte shown;                     /* The latest content that any host has been shown. */
 
 #define NOW table[top]

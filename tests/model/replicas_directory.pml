@@ -71,6 +71,21 @@ inline relieve_witness() {
   NOW.witnesses = NOW.witnesses | BIT(NOW.incoming)
 }
 
+/* The server of evicted node k is back as a new node, which takes over from the witness. */
+inline take_back(k) {
+  returns++; append(); used++;
+  node[used].former = k;
+#ifdef WITHOUT_WITNESSES_IN_RETURN
+  NOW.witnesses = 0;
+#endif
+  NOW.incoming = used;
+  NOW.witnesses = NOW.witnesses | BIT(used)
+}
+#define MAY_RETURN(k) (k <= NODES && ROOM && INTACT && !NOW.merging && NOW.backup == NONE && returns < RETURNS \
+                       && used < NODES && HAS(LINEAGE(NOW), k) && node[k].remnant \
+                       && (k == NOW.elder || node[k].former != NONE))
+#define TRY_RETURN(k) d_step { MAY_RETURN(k) -> take_back(k) }
+
 inline lose_half_of_pair() {
   cancel();
   if
@@ -127,7 +142,9 @@ inline follow_eviction() {
 inline grant_request() {
   append();
   if
-  :: NOW.target != NONE -> NOW.primary = NOW.target; NOW.epoch = NOW.since; NOW.tenure = NOW.since
+  :: NOW.target != NONE ->
+    NOW.backup = (NOW.target == NOW.backup -> NOW.primary : NOW.backup);
+    NOW.primary = NOW.target; NOW.epoch = NOW.since; NOW.tenure = NOW.since
   :: else ->
     NOW.backup = NOW.incoming; NOW.merging = false;
     NOW.elder = NONE; NOW.keeper = NONE; NOW.witnesses = 0; NOW.solo = false
@@ -149,6 +166,9 @@ end:
        moves++; append(); NOW.epoch = table[top - 1].epoch; NOW.since = top; pick(NOW.target) }
   :: atomic { ROOM && QUIET && INTACT && ANY_FREE && backup_moves < BACKUP_MOVES ->
        backup_moves++; append(); pick(NOW.incoming) }
+  :: atomic { ROOM && QUIET && INTACT && swaps < SWAPS ->
+       swaps++; append(); NOW.epoch = table[top - 1].epoch; NOW.since = top; NOW.target = NOW.backup }
+  :: TRY_RETURN(1) :: TRY_RETURN(2) :: TRY_RETURN(3) :: TRY_RETURN(4)
   :: atomic { ROOM && CANCELS && NOW.backup != NONE && !QUIET -> append(); cancel() }
   :: atomic { ROOM && request_from != NONE && REQUEST_FITS && REQUEST_IS_INTACT ->
        grant_request() }

@@ -142,11 +142,13 @@ inline discard() {
 }
 
 inline forget_operation() {
-  ME.frozen = false; ME.gave_up = false; ME.copied = false; ME.asked = false; ME.pulled = 0
+  ME.frozen = false; ME.gave_up = false; ME.copied = false; ME.asked = false; ME.pulled = 0;
+  ME.compared = false; ME.matched = false
 }
 
 inline drop_pages() {
-  pages.from = NONE; pages.to = NONE; pages.epoch = 0; pages.content = 0; pages.records = 0; pages.version = 0
+  pages.from = NONE; pages.to = NONE; pages.epoch = 0; pages.content = 0; pages.records = 0; pages.version = 0;
+  pages.only_version = false
 }
 
 /* Saves states: a transfer that its receiver will refuse is as good as gone. */
@@ -163,7 +165,7 @@ inline drop_write() {
 
 #define NEXT table[entry]
 #define ASSIGNMENT (NEXT.incoming == n -> NEXT.epoch : \
-                    (NEXT.target == n || (NEXT.merging && NEXT.primary == n) -> NEXT.since : 0))
+                    ((NEXT.target == n && NEXT.backup != n) || (NEXT.merging && NEXT.primary == n) -> NEXT.since : 0))
 #define CAN_HEAR(i) (i <= top && i > ME.view && RUNS(n) && !HAS(table[i].evicted, n) \
                      && HAS(COPIES(table[i]) | table[i].witnesses | COPIES(MINE) | MINE.witnesses, n))
 #define STILL_WITNESS (HAS(NEXT.witnesses & MINE.witnesses, n) && NEXT.elder == MINE.elder)
@@ -178,6 +180,12 @@ inline drop_write() {
 #define KEEPS_IN_NEW_ROLE STILL_WITNESS
 #endif
 
+#ifdef WITHOUT_WAIT_AFTER_SWAP
+#define NOTICES_NEW_TENURE (MINE.primary != n)
+#else
+#define NOTICES_NEW_TENURE true
+#endif
+
 inline hear(entry) {
   if
   :: !HAS(COPIES(table[entry]), n) && !KEEPS_WITHOUT_ROLE -> discard()
@@ -189,7 +197,8 @@ inline hear(entry) {
   ME.assigned = ASSIGNMENT;
   if
   :: NEXT.primary != n -> drop_write(); ME.waiting = false
-  :: NEXT.primary == n && NEXT.tenure != MINE.tenure && !(MINE.target == n && NEXT.tenure == MINE.since) ->
+  :: NEXT.primary == n && NEXT.tenure != MINE.tenure && !(MINE.target == n && NEXT.tenure == MINE.since) &&
+     NOTICES_NEW_TENURE ->
     ME.waiting = true
   :: else
   fi;
@@ -245,8 +254,76 @@ inline pull(k) {
   ME.pulled = ME.pulled | BIT(k)
 }
 
+/* A return. The heir's remnants are those of its former node, and of that node's. */
+
+#define RETURNING (!MINE.merging && MINE.backup == NONE && node[MINE.incoming].former != NONE)
+#define FIRST_REMNANT ME.former
+#define SECOND_REMNANT node[ME.former].former
+#ifdef WITHOUT_EXACT_VERSION
+#define MATCHES(k) (node[k].version >= pages.version)
+#else
+#define MATCHES(k) (node[k].version == pages.version)
+#endif
+#ifdef WITHOUT_OLD_PAGES_IN_RETURN
+#define SUPERSEDED(k) true
+#else
+#define SUPERSEDED(k) (node[k].version <= ME.version)
+#endif
+#ifdef WITHOUT_COMPARING_OLD_EPOCHS
+#define LOOKS_UNCHANGED (pages.version / 4 <= THEIRS(ME.former).epoch)
+#else
+#define LOOKS_UNCHANGED false
+#endif
+
+inline release(k) {
+  if
+  :: k != NONE && !MINE.merging && HAS(MINE.witnesses, n) && SUPERSEDED(k) ->
+#ifndef WITHOUT_RECORDS_WITH_PAGE
+    ME.records = ME.records | (node[k].version <= ME.version -> node[k].records : 0); node[k].records = 0;
+#endif
+    node[k].version = 0; node[k].content = 0
+  :: else
+  fi
+}
+
+/* The page changes hands, so the remnant no longer has it. */
+inline reuse(k) {
+  if
+  :: k != NONE && (MATCHES(k) || LOOKS_UNCHANGED) -> store(n, node[k].version, node[k].content, 0)
+  :: else
+  fi;
+  release(k)
+}
+
+inline receive_version() {
+  reuse(FIRST_REMNANT); reuse(SECOND_REMNANT);
+  if
+  :: RUNS(pages.from) && THEIRS(pages.from).epoch == pages.epoch ->
+    node[pages.from].compared = true; node[pages.from].matched = ME.version >= pages.version || LOOKS_UNCHANGED
+  :: else
+  fi;
+  drop_pages()
+}
+
+inline send_pages() {
+  drop_pages();
+  pages.from = n; pages.to = RECEIVER;
+  pages.epoch = TRANSFER_EPOCH(MINE);
+  if
+  :: RETURNING && !ME.compared -> pages.only_version = true; pages.version = ME.version
+  :: ME.matched || RECEIVER == MINE.backup
+  :: else -> pages.version = ME.version; pages.content = ME.content
+  fi;
+#if defined(WITHOUT_RECORDS_OF_MATCHES)
+  pages.records = (pages.only_version || ME.matched -> 0 : ME.records)
+#elif !defined(WITHOUT_RECORDS_IN_TRANSFER)
+  pages.records = (pages.only_version -> 0 : ME.records)
+#endif
+}
+
 inline receive_pages() {
   store(n, pages.version, pages.content, pages.records);
+  release(FIRST_REMNANT); release(SECOND_REMNANT);
   if
   :: RUNS(pages.from) && TRANSFER_EPOCH(THEIRS(pages.from)) == pages.epoch && !node[pages.from].gave_up ->
     node[pages.from].copied = true; node[pages.from].dirty = false
@@ -294,15 +371,9 @@ end:
 
   :: d_step { LEADS && MINE.target != NONE && !ME.frozen && !ME.gave_up -> ME.frozen = true }
   :: d_step { LEADS && CANCELS && ME.frozen && MAY_THAW -> ME.frozen = false; ME.copied = false; ME.gave_up = true }
-  :: d_step { LEADS && !ME.copied && (CAN_FILL || CAN_MOVE) && RUNS(RECEIVER) && IN_TIME ->
-       pages.from = n; pages.to = RECEIVER;
-       pages.epoch = TRANSFER_EPOCH(MINE);
-       pages.version = ME.version; pages.content = ME.content;
-#ifndef WITHOUT_RECORDS_IN_TRANSFER
-       pages.records = ME.records
-#endif
-     }
-  :: d_step { RUNS(n) && pages.to == n && EXPECTS_PAGES -> receive_pages() }
+  :: d_step { LEADS && !ME.copied && (CAN_FILL || CAN_MOVE) && RUNS(RECEIVER) && IN_TIME -> send_pages() }
+  :: d_step { RUNS(n) && pages.to == n && EXPECTS_PAGES && !pages.only_version -> receive_pages() }
+  :: d_step { RUNS(n) && pages.to == n && EXPECTS_PAGES && pages.only_version -> receive_version() }
   :: d_step { LEADS && ME.copied && !ME.asked && MAY_ASK && ASKS_IN_TIME ->
        ME.asked = true; request_from = n; request_is_publish = MINE.target != NONE }
   od
