@@ -73,7 +73,7 @@ Instant Leader::on_turn(Instant now) {
   LedgerWriter& log = ledger_.writer();
   if (!log.transaction()) {
     planner_.run();
-    if (planner_.repairer.is_behind()) due = now;
+    if (planner_.repairer.is_behind() || planner_.returns.is_behind()) due = now;
     if (!log.is_backed_up() && regions_.make_changes()) due = now;
     term_.views.flush();
     if (planner_.has_stopped()) log.resign();

@@ -3,6 +3,7 @@
 namespace pagepool::directory {
 
 void Planner::run() {
+  returns.run();
   repairer.run(mover.endings());
   if (!repairer.has_followed_evictions()) return;
   folder_.run();

@@ -3,6 +3,7 @@
 #include "directory/balancing/balancer.h"
 #include "directory/planning/detector.h"
 #include "directory/planning/drainer.h"
+#include "directory/planning/returns.h"
 #include "directory/planning/room_maker.h"
 
 namespace pagepool::directory {
@@ -28,6 +29,7 @@ class Planner {
 
  public:
   Chooser chooser{term_};
+  Returns returns{term_, chooser};
   Repairer repairer{term_, chooser};
   Mover mover{term_, repairer};
   RoomMaker room_maker{term_, chooser, mover};

@@ -77,7 +77,7 @@ struct Confirmations {
 };
 
 /// Why pages are copied. It decides which placement the receiver must see to accept them.
-enum class Purpose : uint8_t { kMove, kFill, kMerge, kMend };
+enum class Purpose : uint8_t { kMove, kFill, kMerge, kMend, kCompare };
 
 /// Which copies go first. The first are those that accesses wait for.
 enum class Priority : uint8_t { kAwaited, kRepair, kDrain, kRebalance };
@@ -120,6 +120,18 @@ struct Pages {
   std::vector<WriteRecord> records;
 };
 
+/// A chunk of a comparison: the version of every page that the primary has in `range`. The lists have an
+/// entry for each page, and are made of small numbers, which take few bytes.
+struct Versions {
+  static constexpr MessageType kType{45};
+  uint64_t transfer = 0;
+  Epoch epoch{};
+  Range range;
+  std::vector<uint32_t> gaps;           ///< The unwritten pages before this one.
+  std::vector<uint64_t> epoch_changes;  ///< The bits in which its epoch differs from the previous page's.
+  std::vector<uint64_t> counts;
+};
+
 enum class Receipt : uint8_t { kStored, kWrongEpoch, kFull };
 
 struct PagesReceived {
@@ -129,6 +141,7 @@ struct PagesReceived {
   Range range;
   uint32_t pages = 0;
   Receipt receipt{};
+  std::vector<uint32_t> lacking;  ///< In answer to Versions: the pages to send, as offsets in `range`.
 };
 
 /// Asks for a transfer of `origin`'s copy of `range`, to merge or mend. It is repeated until the pages come.

@@ -41,7 +41,7 @@ struct Placement {
   NodeId primary{};
   NodeId backup{};    ///< A whole copy, if there is a second one.
   NodeId incoming{};  ///< A backup that takes writes and is being filled. It was assigned at `epoch`.
-  NodeId target{};    ///< The intent to move the primary there.
+  NodeId target{};    ///< The intent to move the primary there. It may be `backup`: see swaps().
   /// With `target`, the epoch that published slices take. When merging, the epoch that assigned `primary` its
   /// copy.
   Epoch since{};
@@ -50,6 +50,10 @@ struct Placement {
   std::vector<NodeId> sources;  ///< When merging, the nodes to pull from. Empty while one is away.
 
   [[nodiscard]] bool exists() const { return epoch != Epoch{}; }
+  /// The intent is for the primary and the backup to change places, so no page needs to be copied.
+  [[nodiscard]] bool swaps() const { return target != kNoNode && target == backup; }
+  /// With `target`, the backup of the slices that are published.
+  [[nodiscard]] NodeId backup_of_target() const { return swaps() ? primary : backup; }
   [[nodiscard]] bool replicates_to(NodeId node) const { return node == backup || node == incoming; }
   [[nodiscard]] bool has_copy_on(NodeId node) const {
     return node == primary || node == target || replicates_to(node);
@@ -85,6 +89,8 @@ struct Member {
   NodeId heir{};  ///< Once evicted, the node that the same shard rejoined as, which keeps this one's copies.
   /// Join::process. A restored etcd hands out `id` again, but not this. The table has it in the NodeRecord.
   uint64_t process = 0;
+  /// Evicted for its silence while its links stood, so it may only have paused and may soon be back.
+  bool stalled = false;
 };
 
 }  // namespace pagepool

@@ -23,6 +23,9 @@ struct Settings {
   Duration heartbeat = 100ms;
   /// How long a node may be silent before it is suspected.
   Duration silence = 550ms;
+  /// How long the pool waits for a server that fell silent to come back, before it copies its pages
+  /// elsewhere.
+  Duration return_wait = 3s;
   /// How long the directory's leader may commit nothing before a standby takes over.
   Duration takeover = 600ms;
   /// How long a move may keep pages frozen while its target confirms none, until it gives up.

@@ -23,6 +23,7 @@ constexpr auto kEntries = std::to_array<SettingEntry>({
     {"revoke_deadline", &Settings::revoke_deadline, 1, kDay},
     {"heartbeat", &Settings::heartbeat, kMillisecond, kDay},
     {"silence", &Settings::silence, kMillisecond, kDay},
+    {"return_wait", &Settings::return_wait, 0, kDay},
     {"takeover", &Settings::takeover, kMillisecond, kDay},
     {"copy_timeout", &Settings::copy_timeout, kMillisecond, kDay},
     {"handshake_timeout", &Settings::handshake_timeout, kMillisecond, kDay},

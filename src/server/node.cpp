@@ -77,6 +77,10 @@ bool Node::from_caller(LinkId link, NodeId from, const Frame& frame) {
         creditor_.on_chunk(link, chunk.transfer);
         intake_.on_pages(link, from, chunk, frame.payload);
       },
+      [&](const Versions& chunk) {
+        creditor_.on_chunk(link, chunk.transfer);
+        intake_.on_versions(link, from, chunk);
+      },
       [&](const Ping& ping) {
         backup_.on_finished(from, ping.finished_below);
         callers_.on_ping(link, from, ping);
@@ -90,7 +94,7 @@ bool Node::from_caller(LinkId link, NodeId from, const Frame& frame) {
         echo_handovers();
       },
   };
-  return dispatch<Replicate, Ask, Pages, Ping, Confirmations, Pull, Handover>(frame, handle);
+  return dispatch<Replicate, Ask, Pages, Versions, Ping, Confirmations, Pull, Handover>(frame, handle);
 }
 
 bool Node::from_partner(NodeId from, const Frame& frame) {

@@ -19,7 +19,7 @@ bool stays_witness(const Placement& before, const Placement& after, NodeId node)
 Epoch unfinished_since(const Placement& placement, NodeId node) {
   if (placement.incoming == node || is_relieved(placement, node)) return placement.epoch;
   const bool merges = placement.primary == node && placement.condition == Condition::kMerging;
-  return merges || placement.target == node ? placement.since : Epoch{};
+  return merges || (placement.target == node && !placement.swaps()) ? placement.since : Epoch{};
 }
 
 }  // namespace
@@ -100,7 +100,7 @@ void Node::learn_run(Range range, const Placement& placement) {
   takeover_.on_change(range);
   repairer_.on_change(range, placement);
   // With a lease in hand before the first slice is published, its first reads do not wait for one.
-  if (placement.target == context_.self) partners_.request_grant(placement.backup);
+  if (placement.target == context_.self) partners_.request_grant(placement.backup_of_target());
 }
 
 void Node::change_copy(Range range, const Placement& before, const Placement& after) {
@@ -111,7 +111,9 @@ void Node::change_copy(Range range, const Placement& before, const Placement& af
   const bool starts_afresh = assigned != Epoch{} && assigned != unfinished_since(before, self);
   const bool is_surplus = before.exists() && !after.has_copy_on(self) && !mover_.is_leaving(range);
   if ((starts_afresh || is_surplus) && !stays_witness(before, after, self)) context_.discard(range);
-  if (after.primary == self && before.primary != self) takeover_.begin(range, before.replicates_to(self));
+  // This node may have missed a swap, and the eviction of the primary that it made.
+  const bool is_new_tenure = before.primary != self || (before.swaps() && after.tenure != before.tenure);
+  if (after.primary == self && is_new_tenure) takeover_.begin(range, before.replicates_to(self));
 }
 
 void Node::echo_handovers() {

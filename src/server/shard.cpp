@@ -27,7 +27,7 @@ void Shard::on_accept(LinkId link, Role role, Instant now) {
 }
 
 void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
-  if (frame.type != Pages::kType)
+  if (frame.type != Pages::kType && frame.type != Versions::kType)
     counters_.foreground_bytes_in += sizeof(FrameHeader) + frame.fields.size() + frame.payload.size();
   if (link != directory_.link()) {
     if (Node* node = node_at(now)) node->on_frame(link, frame);

@@ -1,5 +1,7 @@
 #include "directory/balancing/balancer.h"
 
+#include "directory/balancing/primaries.h"
+
 namespace pagepool::directory {
 
 void Balancer::set_order(const RebalanceOrder& order) {
@@ -30,8 +32,9 @@ void Balancer::run(bool draining) {
   }
   // Each waits for the one before it to have nothing left, so that none undoes another's moves half way.
   // Zones come first, because they decide what a failure costs, and a busy pool may always have hot spots.
-  const bool has_plans =
-      tidier_.part_zones() || hot_spots_.run() || fullness_.run() || tidier_.gather_extents();
+  // Swaps come before those, because they may even out the load with nothing copied.
+  const bool has_plans = tidier_.part_zones() || even_out_primaries(round_) || hot_spots_.run() ||
+                         fullness_.run() || tidier_.gather_extents();
   working_ = has_plans || !term_.table.moves().empty();
   asked_ = asked_ && working_;
 }

@@ -48,18 +48,26 @@ bool Mover::can_receive(const NodeEntry& node, size_t most) {
 }
 
 uint64_t Mover::start(const Replica& replica, const NodeEntry& to) {
-  const Placement& run = term_.table.runs().find(replica.range.first)->value;
-  const Epoch next = term_.table.next_epoch();
   Range range = replica.range;
   if (replica.is_primary) {
     range.end = std::min(range.end, range.first + term_.settings.move_range_pages);
-    const auto slice =
-        static_cast<uint32_t>(std::min<uint64_t>(range.size(), term_.settings.move_slice_pages));
-    term_.put_run(range, transition::move_primary(run, to.id(), slice, next));
+    move_primary(range, to);
   } else {
-    term_.put_run(range, transition::move_backup(run, to.id(), next));
+    const Placement& run = term_.table.runs().find(range.first)->value;
+    term_.put_run(range, transition::move_backup(run, to.id(), term_.table.next_epoch()));
   }
   return range.size();
+}
+
+void Mover::swap(const Replica& primary) {
+  term_.outbox.note("swap_begun");
+  move_primary(primary.range, *primary.mate);
+}
+
+void Mover::move_primary(Range range, const NodeEntry& to) {
+  const Placement& run = term_.table.runs().find(range.first)->value;
+  const auto slice = static_cast<uint32_t>(std::min<uint64_t>(range.size(), term_.settings.move_slice_pages));
+  term_.put_run(range, transition::move_primary(run, to.id(), slice, term_.table.next_epoch()));
 }
 
 void Mover::cancel_if(const std::function<bool(Range, const Move&)>& is_unwanted) {

@@ -41,6 +41,8 @@ class Mover {
   [[nodiscard]] static bool can_receive(const NodeEntry& node, size_t most = kMostMoves);
   /// A primary's range is cut to the longest intent. Returns the pages that will move.
   uint64_t start(const Replica& replica, const NodeEntry& to);
+  /// Starts to make the backup of a primary replica its primary, which copies no page.
+  void swap(const Replica& primary);
   void cancel_if(const std::function<bool(Range, const Move&)>& is_unwanted);
   /// Counts the moves and repairs that have ended, however they did.
   [[nodiscard]] uint64_t endings() const { return endings_; }
@@ -51,6 +53,7 @@ class Mover {
   void on_request(NodeId sender, const Filled& filled);
 
  private:
+  void move_primary(Range range, const NodeEntry& to);
   void cancel(Range range, const Placement& placement);
 
   Term& term_;

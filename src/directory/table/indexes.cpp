@@ -28,7 +28,7 @@ void mark(bool in, RangeMap<Value>& map, Range range, const Value& value = {}) {
 
 std::optional<Move> move_of(const Placement& placement) {
   if (placement.target != kNoNode) {
-    return Move{placement.since, placement.primary, placement.primary, placement.target};
+    return Move{placement.since, placement.primary, placement.primary, placement.target, placement.swaps()};
   }
   if (placement.backup != kNoNode && placement.incoming != kNoNode) {
     return Move{placement.epoch, placement.primary, placement.backup, placement.incoming};
@@ -83,13 +83,14 @@ void Table::index_pairs(Way way, Range range, const Placement& placement) {
   const bool in = way == Way::kIn;
   if (placement.primary == kNoNode) return;
   NodeEntry& primary = nodes_.at(placement.primary);
-  for (const NodeId id : {placement.backup, placement.incoming, placement.target}) {
+  const NodeId target = placement.swaps() ? kNoNode : placement.target;
+  for (const NodeId id : {placement.backup, placement.incoming, target}) {
     if (id == kNoNode) continue;
     NodeEntry& other = nodes_.at(id);
     tally(in, primary.partners, id, range);
     tally(in, other.partners, primary.id(), range);
     // A target will replicate with the backup, and not with the primary that it replaces.
-    ServerEntry& mate = *(id == placement.target ? nodes_.at(placement.backup) : primary).server;
+    ServerEntry& mate = *(id == target ? nodes_.at(placement.backup) : primary).server;
     tally(in, mate.partners, other.record.server, range);
     tally(in, other.server->partners, mate.record.id, range);
     if (id != placement.backup) continue;
@@ -102,7 +103,7 @@ void Table::index_move(Way way, Range range, const Move& move) {
   const bool in = way == Way::kIn;
   mark(in, moves_, range, move);
   for (const NodeId id : {move.sender, move.from, move.to}) mark(in, nodes_.at(id).moves, range, move);
-  count(way, move.from, &Usage::leaving, range);
+  if (!move.swaps) count(way, move.from, &Usage::leaving, range);
   if (move.of_primary()) {
     count(way, move.from, &Usage::leaving_primaries, range);
     count(way, move.to, &Usage::arriving_primaries, range);

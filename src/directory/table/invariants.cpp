@@ -6,7 +6,7 @@ namespace pagepool {
 namespace {
 
 bool has_distinct_nodes(const Placement& run) {
-  const std::array nodes{run.primary, run.backup, run.incoming, run.target};
+  const std::array nodes{run.primary, run.backup, run.incoming, run.swaps() ? kNoNode : run.target};
   return std::ranges::all_of(
       nodes, [&](NodeId node) { return node == kNoNode || std::ranges::count(nodes, node) == 1; });
 }

@@ -18,6 +18,7 @@ struct Move {
   NodeId sender{};
   NodeId from{};
   NodeId to{};
+  bool swaps = false;  ///< `to` is the backup, and `from` takes its place.
 
   [[nodiscard]] bool of_primary() const { return from == sender; }
   bool operator==(const Move&) const = default;
@@ -187,7 +188,8 @@ class Table {
 /// Calls `visit(id)` once for each node that has a copy of the run or is in its lineage.
 template <typename Visit>
 void for_each_named(const Placement& placement, Visit&& visit) {
-  for (const NodeId id : {placement.primary, placement.backup, placement.incoming, placement.target}) {
+  const NodeId target = placement.swaps() ? kNoNode : placement.target;
+  for (const NodeId id : {placement.primary, placement.backup, placement.incoming, target}) {
     if (id != kNoNode) visit(id);
   }
   const auto visit_remnant = [&](NodeId id) {

@@ -94,7 +94,7 @@ bool is_idle(const Placement& run) {
 }
 
 Placement move_primary(Placement run, NodeId target, uint32_t slice, Epoch next) {
-  POOL_CHECK(is_idle(run) && !run.has_copy_on(target), "extent {} cannot move", run.extent);
+  POOL_CHECK(is_idle(run) && target != run.primary, "extent {} cannot move", run.extent);
   run.target = target;
   run.slice = slice;
   run.since = next;
@@ -124,6 +124,7 @@ std::optional<Placement> publish(const Run& remainder, const Publish& request, N
     return std::nullopt;
   if (request.range.first != remainder.range.first || !remainder.range.covers(request.range))
     return std::nullopt;
+  run.backup = run.backup_of_target();
   run.primary = run.target;
   run.epoch = run.tenure = run.since;
   drop_operation(run);
@@ -158,6 +159,18 @@ std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Rec
     if (!witnesses_matter) run.lineage.witnesses.clear();
     appoint_witness(run, relief);
   }
+  run.epoch = next;
+  return run;
+}
+
+std::optional<Placement> take_back(Placement run, NodeId heir, const Fates& fate, Epoch next) {
+  // Each return starts the fill again, so a server that keeps coming and going must not be asked for ever.
+  constexpr size_t kMostWitnesses = 6;
+  const Lineage& lineage = run.lineage;
+  if (run.condition != Condition::kServed || run.backup != kNoNode || has_evicted_copy(run, fate) ||
+      lineage.is_witness(heir) || lineage.witnesses.size() >= kMostWitnesses)
+    return std::nullopt;
+  appoint_witness(run, heir);
   run.epoch = next;
   return run;
 }

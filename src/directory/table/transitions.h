@@ -42,6 +42,9 @@ using Recruit = std::function<NodeId(NodeId beside)>;
 /// Empty if the incoming backup must stay, full though it is.
 [[nodiscard]] std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit,
                                                    Epoch next);
+/// The elder's server is back, and `heir` takes over the fill. Empty if the run is past that, or has had
+/// enough.
+[[nodiscard]] std::optional<Placement> take_back(Placement run, NodeId heir, const Fates& fate, Epoch next);
 /// The primary of a merge is full. Empty if it must stay.
 [[nodiscard]] std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit,
                                                     Epoch next);

@@ -50,9 +50,10 @@ void Term::retire_host(HostId host) {
   log_.record(RetireHost{host});
 }
 
-void Term::evict(const NodeEntry& node) {
+void Term::evict(const NodeEntry& node, bool stalled) {
   NodeRecord record = node.record;
   record.member.evicted = true;
+  record.member.stalled = stalled;
   put_node(record);
   if (const LinkId link = watch.contact(node.id()).link; link != kNoLink) {
     outbox.send(link, Evicted{});
@@ -65,13 +66,20 @@ void Term::evict(const ServerEntry& server, std::string_view reason) {
   if (server.members.empty()) return;
   outbox.note("server_evicted");
   outbox.log(fmt::format("evicting {}: {}", server.name(), reason));
-  while (!server.members.empty()) evict(*server.members.front());
+  // The links of a process that has ended are closed, and one that is evicted while it answers has not
+  // paused.
+  const auto is_linked = [&](const NodeEntry* node) { return watch.contact(node->id()).link != kNoLink; };
+  const auto is_silent = [&](const NodeEntry* node) { return !watch.is_in_touch(node->id()); };
+  const bool stalled = std::ranges::all_of(server.members, is_linked) &&
+                       std::ranges::any_of(server.members, is_silent) && !server.is_draining();
+  while (!server.members.empty()) evict(*server.members.front(), stalled);
 }
 
 void Term::declare_dead(const NodeEntry& node) {
   if (node.record.dead) return;
   NodeRecord record = node.record;
   record.dead = true;
+  record.member.stalled = false;
   record.member.heir = kNoNode;
   put_node(record);
 }

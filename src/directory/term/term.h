@@ -36,7 +36,7 @@ class Term {
   [[nodiscard]] Levels own_levels() const { return log_.supported(); }
   void raise_format_level(uint32_t level) { log_.raise_level(level); }
 
-  void evict(const NodeEntry& node);
+  void evict(const NodeEntry& node, bool stalled = false);
   void evict(const ServerEntry& server, std::string_view reason);
   /// `node` must be evicted.
   void declare_dead(const NodeEntry& node);

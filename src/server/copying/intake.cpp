@@ -1,5 +1,7 @@
 #include "server/copying/intake.h"
 
+#include "server/copying/reuse.h"
+
 namespace pagepool {
 namespace {
 
@@ -35,6 +37,24 @@ void Intake::on_pages(LinkId link, NodeId from, const Pages& chunk, Bytes payloa
       link, PagesReceived{chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt});
 }
 
+void Intake::on_versions(LinkId link, NodeId from, const Versions& chunk) {
+  context_.network.mark_bulk(link);
+  const auto wanted = unpack_versions(chunk);
+  if (!wanted) return callers_.close(link);
+  PagesReceived answer{chunk.transfer, chunk.range, pages_worth(chunk), Receipt::kWrongEpoch};
+  if (context_.table.all_of(chunk.range, [&](const Placement& run) {
+        return run.epoch == chunk.epoch && run.primary == from && may_reuse(context_, run);
+      })) {
+    reuse_remnants(context_, chunk.range, *wanted);
+    answer.receipt = Receipt::kStored;
+    answer.lacking = lacking_of(context_, chunk.range, *wanted);
+    if (answer.lacking.size() < wanted->size()) context_.network.note("pages_reused");
+    if (!answer.lacking.empty()) context_.network.note("pages_differ");
+    context_.counters.pages_received += answer.pages;
+  }
+  context_.network.send(link, answer);
+}
+
 bool Intake::is_expected(NodeId from, const Pages& chunk, const Placement& placement) const {
   const NodeId self = context_.self;
   switch (chunk.purpose) {
@@ -47,6 +67,8 @@ bool Intake::is_expected(NodeId from, const Pages& chunk, const Placement& place
              placement.condition == Condition::kMerging;
     case Purpose::kMend:
       return placement.epoch == chunk.epoch;
+    case Purpose::kCompare:
+      break;
   }
   return false;
 }
@@ -60,13 +82,23 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
       mender_.on_page(page, page_at(payload, index++));
     return Receipt::kStored;
   }
-  if (!chunk.pages.empty() && context_.frames.full()) return Receipt::kFull;
+  const auto is_reusing = [&](const Placement& run) { return may_reuse(context_, run); };
+  const bool reuses = !context_.remnants.empty() && context_.table.all_of(chunk.range, is_reusing);
+  const auto needs_room = [&](const PageHeader& page) {
+    return !reuses || !replaces_old_page(context_, page);
+  };
+  if (context_.frames.full() && std::ranges::any_of(chunk.pages, needs_room)) return Receipt::kFull;
   for (size_t index = 0; const PageHeader& page : chunk.pages) {
     const Bytes data = page_at(payload, index++);
     if (page.damaged && pages.find(page.key).value_or(StoredPage{}).stamp.version == page.version) continue;
     if (!pages.put(page.key, {page.version, page.checksum}, data)) return Receipt::kFull;
   }
   for (const WriteRecord& record : chunk.records) context_.copies.records.keep(record);
+  if (reuses) {
+    std::vector<PageVersion> stored;
+    for (const PageHeader& page : chunk.pages) stored.push_back({page.key, page.version});
+    reuse_remnants(context_, chunk.range, stored);
+  }
   context_.counters.pages_received += chunk.pages.size();
   return Receipt::kStored;
 }

@@ -13,6 +13,8 @@ class Intake {
       : context_(context), callers_(callers), mender_(mender), repairer_(repairer) {}
 
   void on_pages(LinkId link, NodeId from, const Pages& chunk, Bytes payload);
+  /// Takes what it can from this shard's remnants, and tells the primary what it still lacks.
+  void on_versions(LinkId link, NodeId from, const Versions& chunk);
 
  private:
   [[nodiscard]] bool is_expected(NodeId from, const Pages& chunk, const Placement& placement) const;

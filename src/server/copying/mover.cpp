@@ -17,12 +17,15 @@ void Mover::on_turn() {
 
 void Mover::advance(Move& move) {
   if (move.step == Step::kRevoking && parts_.holders.is_done(move.revocation)) {
+    // A backup lacks no page once the frozen pages' writes have finished.
+    const auto differences = move.intent.swaps() ? std::make_shared<Differences>() : nullptr;
     move.copy = parts_.transfers.start({.purpose = Purpose::kMove,
                                         .priority = context_.table.elective_priority,
                                         .to = move.intent.target,
                                         .epoch = move.intent.since,
                                         .origin = context_.self,
-                                        .range = move.remaining});
+                                        .range = move.remaining,
+                                        .differences = differences});
     move.step = Step::kCopying;
     move.last_progress = context_.now;
     limits_are_stale_ = true;
@@ -160,7 +163,7 @@ void Mover::take_verdict(Move& move, Range decided, const Placement& placement) 
     move.remaining.end = decided.first;
   }
   if (published && decided.end == move.whole.end) {
-    const Location location{move.intent.since, move.intent.target, move.intent.backup};
+    const Location location{move.intent.since, move.intent.target, move.intent.backup_of_target()};
     parts_.holders.announce(move.intent.extent, {move.whole, location}, move.notice_interval);
   }
   for (; !move.slices.empty() && !move.slices.front().range.overlaps(move.remaining);

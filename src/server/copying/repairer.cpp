@@ -10,8 +10,10 @@ constexpr int kRepairsAtOnce = 4;
 }  // namespace
 
 void Repairer::on_change(Range range, const Placement& placement) {
-  for (auto it = waiting_.upper_bound(range.first); it != waiting_.end() && it->second.range.overlaps(range);)
-    it = waiting_.erase(it);
+  for (auto* jobs : {&waiting_, &deferred_}) {
+    for (auto it = jobs->upper_bound(range.first); it != jobs->end() && it->second.range.overlaps(range);)
+      it = jobs->erase(it);
+  }
   const auto outdated = [&](const auto& item) { return item.range.overlaps(range); };
   std::erase_if(active_, outdated);
   std::erase_if(reported_, outdated);
@@ -26,10 +28,16 @@ void Repairer::on_change(Range range, const Placement& placement) {
       const bool is_whole = origin == lineage.elder || origin == lineage.keeper;
       job.sources.push_back({origin, is_whole ? kNoNode : lineage.elder, range.first, context_.now});
     }
+  } else if (!job.elective) {
+    job.elder = placement.lineage.elder;
+    job.compares = context_.table.holder_of(job.elder) == job.incoming;
   }
   // The directory limits the backups that move, and their priority keeps them out of a repair's way.
   if (job.elective) {
     active_.push_back(std::move(job));
+  } else if (!job.compares && absentees_.is_awaited(job.elder)) {
+    context_.network.note("fill_deferred");
+    deferred_.emplace(range.end, std::move(job));
   } else {
     waiting_.emplace(range.end, std::move(job));
   }
@@ -55,6 +63,7 @@ void Repairer::on_no_room(Range range) {
 }
 
 void Repairer::on_turn() {
+  if (absentees_.end_waits()) resume_deferred();
   admit();
   for (auto it = active_.begin(); it != active_.end();) {
     if (!advance(*it)) {
@@ -62,6 +71,7 @@ void Repairer::on_turn() {
     } else if (it->setbacks > 1 && !waiting_.empty()) {
       // The end of another repair may be what frees the memory that this one lacks.
       it->fill.reset();
+      it->comparison.reset();
       it->setbacks = 0;
       waiting_.emplace(it->range.end, *it);
     } else {
@@ -71,6 +81,12 @@ void Repairer::on_turn() {
     it = active_.erase(it);
     context_.turn_by(context_.now);
   }
+}
+
+void Repairer::resume_deferred() {
+  absl::erase_if(deferred_, [&](const auto& entry) {
+    return !absentees_.is_awaited(entry.second.elder) && waiting_.insert(entry).second;
+  });
 }
 
 void Repairer::admit() {
@@ -83,20 +99,29 @@ void Repairer::admit() {
 }
 
 bool Repairer::advance(Job& job) {
+  if (job.comparison) job.fill->allow_to(job.comparison->confirmed_to());
   if (job.fill && job.fill->take_setback()) on_setback(job);
   if (job.fill) return job.fill->state() == Transfer::State::kRunning;
   // A whole backup could take over in its turn, and it knows nothing of the leases that this node granted.
-  if (pull_sources(job) && !takeover_.is_contested(job.range.first)) {
-    const bool to_witness = !job.elective && job.sources.empty();
-    job.fill = transfers_.start({.purpose = Purpose::kFill,
-                                 .priority = job.priority,
-                                 .to = job.incoming,
-                                 .epoch = job.epoch,
-                                 .origin = context_.self,
-                                 .range = job.range,
-                                 .insistent = to_witness});
-  }
+  if (pull_sources(job) && !takeover_.is_contested(job.range.first)) start_fill(job);
   return true;
+}
+
+void Repairer::start_fill(Job& job) {
+  const bool to_witness = !job.elective && job.sources.empty();
+  TransferPlan plan{.purpose = Purpose::kFill,
+                    .priority = job.priority,
+                    .to = job.incoming,
+                    .epoch = job.epoch,
+                    .origin = context_.self,
+                    .range = job.range,
+                    .insistent = to_witness,
+                    .differences = job.compares ? std::make_shared<Differences>() : nullptr};
+  job.fill = transfers_.start(plan);
+  if (!job.compares) return;
+  job.fill->allow_to(job.range.first);
+  plan.purpose = Purpose::kCompare;
+  job.comparison = transfers_.start(plan);
 }
 
 bool Repairer::pull_sources(Job& job) {

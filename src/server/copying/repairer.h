@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "server/copying/absentees.h"
 #include "server/copying/takeover.h"
 #include "server/links/directory_link.h"
 
@@ -45,10 +46,15 @@ class Repairer {
     std::vector<Source> sources;
     std::shared_ptr<Transfer> fill;
     uint32_t setbacks = 0;  ///< The times that it has found a node full since it was admitted.
+    NodeId elder{};
+    bool compares = false;  ///< `incoming` is the elder's heir, so it has most of the pages already.
+    std::shared_ptr<Transfer> comparison;
   };
 
+  void resume_deferred();
   void admit();
   [[nodiscard]] bool advance(Job& job);
+  void start_fill(Job& job);
   [[nodiscard]] bool pull_sources(Job& job);
   void on_setback(Job& job);
   void report(const Filled& filled);
@@ -60,6 +66,8 @@ class Repairer {
   const Takeover& takeover_;
   absl::btree_map<PageKey, Job> waiting_;  ///< Repairs, by the ends of their ranges.
   PageKey admitted_to_ = 0;                ///< They take their turns in the order of their keys.
+  Absentees absentees_{context_};
+  absl::btree_map<PageKey, Job> deferred_;  ///< Like `waiting_`, but their elders are expected back.
   std::vector<Job> active_;
   std::vector<Filled> reported_;
 };

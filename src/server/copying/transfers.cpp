@@ -86,6 +86,8 @@ void Transfers::on_received(NodeId from, const PagesReceived& receipt) {
     context_.network.note("transfer_turned_down");
     rewind(*transfer);
   } else {
+    if (transfer->plan_.purpose == Purpose::kCompare)
+      transfer->plan_.differences->add(receipt.range, receipt.lacking);
     transfer->confirmed_to_ = receipt.range.end;
     transfer->turned_down_ = false;
     if (receipt.range.end == transfer->plan_.range.end) transfer->state_ = Transfer::State::kDone;
@@ -146,16 +148,20 @@ bool Transfers::send_chunk(Transfer& transfer) {
   if (link == kNoLink) return false;
   const Copies& source = *source_of(plan);
   const Range range =
-      source.pages.prefix({transfer.sent_to_, transfer.asked_to_}, transfer.credits_[0]).range;
+      plan.prefix(source.pages, {transfer.sent_to_, transfer.asked_to_}, transfer.credits_[0]).range;
   if (range.empty()) return true;
+  if (plan.purpose == Purpose::kCompare) {
+    send_versions(transfer, link, range);
+    return true;
+  }
   transfer.taken_to_ = std::max(transfer.taken_to_, range.end);
   // A move's pages are frozen from here on. Writes reach a fill's receiver anyway, but never a move's.
   if (plan.purpose == Purpose::kMove && replicator_.any_in(range)) return false;
 
   chunk_.pages.clear();
   chunk_data_.clear();
-  for (auto page = source.pages.first_in(range); page;
-       page = source.pages.first_in({page->key + 1, range.end})) {
+  for (auto page = plan.first_in(source.pages, range); page;
+       page = plan.first_in(source.pages, {page->key + 1, range.end})) {
     const bool damaged = !page->intact();
     const bool mendable = plan.purpose == Purpose::kMove || plan.purpose == Purpose::kFill;
     if (damaged && mendable && mender_.examine(page->key) == Health::kMending) return false;
@@ -177,6 +183,17 @@ bool Transfers::send_chunk(Transfer& transfer) {
   transfer.last_progress_ = context_.now;
   transfer.sent_to_ = range.end;
   return true;
+}
+
+void Transfers::send_versions(Transfer& transfer, LinkId link, Range range) {
+  Versions chunk = pack_versions(context_.copies.pages, range);
+  chunk.transfer = transfer.attempt_;
+  chunk.epoch = transfer.plan_.epoch;
+  const uint64_t sent_before = context_.network.bytes_sent();
+  context_.network.send(link, chunk);
+  context_.counters.copy_bytes_out += context_.network.bytes_sent() - sent_before;
+  transfer.last_progress_ = context_.now;
+  transfer.sent_to_ = range.end;
 }
 
 void Transfers::ask_for_credit() {
@@ -211,7 +228,7 @@ bool Transfers::ask(Transfer& transfer) {
   const TransferPlan& plan = transfer.plan_;
   const PageStore& store = source_of(plan)->pages;
   const Range rest{transfer.asked_to_, transfer.allowed_to_};
-  const uint32_t written = store.prefix(rest, kMostPagesAsked).pages;
+  const uint32_t written = plan.prefix(store, rest, kMostPagesAsked).pages;
   // A chunk with no pages takes a slot like any other, but costs the operator's rate nothing.
   const bool capped = is_elective(plan.priority) && written > 0 && context_.table.pages_per_second != 0;
   const uint32_t wanted = capped ? under_ceiling(written) : std::max(written, 1U);
@@ -226,7 +243,7 @@ bool Transfers::ask(Transfer& transfer) {
   if (transfer.asked_pages_ == 0 && transfer.sent_to_ == transfer.confirmed_to_)
     transfer.last_progress_ = context_.now;
   transfer.asked_pages_ += pages;
-  transfer.asked_to_ = store.prefix(rest, pages).range.end;
+  transfer.asked_to_ = plan.prefix(store, rest, pages).range.end;
   context_.network.send(partners_.bulk_link(plan.to), Ask{transfer.attempt_, plan.priority, pages});
   context_.turn_by(transfer.last_progress_ + context_.settings.link_timeout);
   return true;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "server/copying/comparison.h"
 #include "server/copying/mender.h"
 #include "server/links/callers.h"
 #include "server/replication/replicator.h"
@@ -20,6 +21,17 @@ struct TransferPlan {
   bool insistent = false;
   /// Nothing is sent, and the transfer does not end, before this.
   Instant not_before{};
+  /// A comparison adds to these. Any other transfer that has them sends only those pages.
+  std::shared_ptr<Differences> differences;
+
+  /// The longest start of `part` that credit for `pages` pays for.
+  [[nodiscard]] PageStore::Prefix prefix(const PageStore& store, Range part, uint32_t pages) const {
+    if (purpose == Purpose::kCompare) return prefix_to_compare(store, part, pages);
+    return differences ? differences->prefix(part, pages) : store.prefix(part, pages);
+  }
+  [[nodiscard]] std::optional<StoredPage> first_in(const PageStore& store, Range part) const {
+    return differences ? differences->first_in(store, part) : store.first_in(part);
+  }
 };
 
 /// One copy of a range's pages and write records to another node. It runs for as long as its owner keeps it.
@@ -94,6 +106,7 @@ class Transfers {
   [[nodiscard]] Transfer* find(NodeId receiver, uint64_t attempt);
   void advance(Transfer& transfer);
   [[nodiscard]] bool send_chunk(Transfer& transfer);
+  void send_versions(Transfer& transfer, LinkId link, Range range);
   void ask_for_credit();
   [[nodiscard]] bool wants_credit(Transfer& transfer);
   [[nodiscard]] bool ask(Transfer& transfer);

@@ -76,6 +76,15 @@ Scan PageStore::describe(Range range) const {
   return found;
 }
 
+std::vector<PageVersion> PageStore::versions_in(Range range) const {
+  std::vector<PageVersion> found;
+  scan(range, [&](PageKey key, const Entry& entry) {
+    found.push_back({key, entry.version});
+    return true;
+  });
+  return found;
+}
+
 bool PageStore::put(PageKey key, PageStamp stamp, Bytes data) {
   POOL_CHECK(data.size() == kPageSize, "page {} has {} bytes", key, data.size());
   auto& chunk = chunks_[key / kChunkPages];

@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/scan.h"
@@ -15,6 +16,11 @@ namespace pagepool {
 struct PageStamp {
   Version version;
   uint32_t checksum = 0;
+};
+
+struct PageVersion {
+  PageKey key = 0;
+  Version version;
 };
 
 /// A view of a page in a store, valid until the store changes.
@@ -45,10 +51,14 @@ class PageStore {
   [[nodiscard]] Prefix prefix(Range range, uint32_t pages) const;
   /// Describes the longest start of `range` that fits one Scan.
   [[nodiscard]] Scan describe(Range range) const;
+  [[nodiscard]] std::vector<PageVersion> versions_in(Range range) const;
 
   /// Stores the page unless a newer version is here. False only if the system has no memory.
   [[nodiscard]] bool put(PageKey key, PageStamp stamp, Bytes data);
   void erase(Range range);
+  /// Takes from `old`, which shares this store's frames, the `wanted` pages that it has at exactly those
+  /// versions. Frees those that are here already, at a version as new. `wanted` is in key order.
+  void take_matching(PageStore& old, std::span<const PageVersion> wanted);
 
  private:
   static constexpr uint64_t kChunkPages = 512;
@@ -64,6 +74,8 @@ class PageStore {
     /// How many pages come before `slot`.
     [[nodiscard]] size_t rank(uint64_t slot) const;
   };
+
+  class OpenChunk;
 
   /// Calls `visit(key, entry)` for the pages in `range` until it returns false.
   template <typename Visit>

@@ -22,7 +22,7 @@ def room_only_beside_the_survivor(trial: Trial) -> None:
 def pause_one_of_a_full_pool(trial: Trial) -> Pool:
     """Every new backup is full, and has the second copy of the writes that hosts make meanwhile."""
     pool = trial.start(Shape(servers=4, memory=("16MiB",) * 4, pages=64 * PAGES_IN_MEBIBYTE, written=False,
-                             server_options=("--overcommit",)))
+                             server_options=("--overcommit",), settings={"return_wait": "0s"}))
     trial.allowed.add("no_space")
     written = [page for page, answer in trial.sweep(reads=0, all_ok=False).items() if answer.answered]
     require(len(written) < pool.shape.pages, "the pool did not fill up")
@@ -30,14 +30,16 @@ def pause_one_of_a_full_pool(trial: Trial) -> Pool:
         trial.load(machine, "--hot-share", 1, "--rate", 1000, hot=written[::len(written) // 256])
     pool["s0"].pause()
     pool.await_eviction("s0")
-    pool["s0"].resume()
     time.sleep(2)
     require(pool.status()["pages_short_of_copies"] > 0, "a full pool found room to repair")
     return pool
 
 
 def full_backups_relieved(trial: Trial) -> None:
-    pause_one_of_a_full_pool(trial).add_server(memory="16MiB")
+    pool = pause_one_of_a_full_pool(trial)
+    pool.add_server(memory="32MiB")
+    wait_for("the repair", lambda: pool.status()["pages_short_of_copies"] == 0)
+    pool["s0"].resume()
     trial.finish()
 
 
@@ -52,6 +54,7 @@ def crash_after_full_backups_are_relieved(trial: Trial) -> None:
 
     pool[wait_for("a repair to the new server", senders, 0)[0]].kill()
     wait_for("a merge", lambda: int(pool.status()["pages_unavailable"]), 0)
+    pool["s0"].resume()
     trial.network.limit(pool.servers)
     pool.add_server()
     trial.finish()

@@ -7,11 +7,11 @@
 
 namespace pagepool::sim {
 
-using AnyMessage =
-    std::variant<HostHello, HostWelcome, Renew, Renewed, Access, Answer, Mapping, Revoke, Revoked, PeerHello,
-                 Replicate, Replicated, Ping, Pong, Confirmations, Ask, Credit, Pages, PagesReceived, Pull,
-                 Handover, Join, View, Evicted, Refused, Report, Publish, Abandon, Filled, Enrol, Enrolled,
-                 Members, Presence, Leave, RegionCall, RegionReply, AdminCall, AdminReply, Disowned>;
+using AnyMessage = std::variant<HostHello, HostWelcome, Renew, Renewed, Access, Answer, Mapping, Revoke,
+                                Revoked, PeerHello, Replicate, Replicated, Ping, Pong, Confirmations, Ask,
+                                Credit, Pages, PagesReceived, Versions, Pull, Handover, Join, View, Evicted,
+                                Refused, Report, Publish, Abandon, Filled, Enrol, Enrolled, Members, Presence,
+                                Leave, RegionCall, RegionReply, AdminCall, AdminReply, Disowned>;
 
 /// Calls `handle(message)` with whichever message of the protocol `frame` holds. False if it holds none.
 template <typename Handle>

@@ -1,0 +1,75 @@
+#include "server/copying/comparison.h"
+
+#include <algorithm>
+
+namespace pagepool {
+namespace {
+
+/// A version takes three to eight bytes, so this many are no more than a page.
+constexpr uint64_t kVersionsPerCredit = 512;
+constexpr uint64_t kMostKeysPerChunk = 32768;
+
+}  // namespace
+
+// It counts keys and not pages, so that it takes no scan.
+PageStore::Prefix prefix_to_compare(const PageStore& store, Range range, uint32_t credit) {
+  const auto first = store.first_in(range);
+  if (!first) return {range, 0};
+  const uint64_t keys = std::min(range.end - first->key, credit * kVersionsPerCredit);
+  return {{range.first, first->key + keys},
+          static_cast<uint32_t>((keys + kVersionsPerCredit - 1) / kVersionsPerCredit)};
+}
+
+Versions pack_versions(const PageStore& store, Range range) {
+  Versions message{.range = range};
+  PageKey next = range.first;
+  Epoch epoch{};
+  for (const auto& [key, version] : store.versions_in(range)) {
+    message.gaps.push_back(static_cast<uint32_t>(key - next));
+    message.epoch_changes.push_back(raw(version.epoch) ^ raw(epoch));
+    message.counts.push_back(version.count);
+    next = key + 1;
+    epoch = version.epoch;
+  }
+  return message;
+}
+
+std::optional<std::vector<PageVersion>> unpack_versions(const Versions& message) {
+  const size_t size = message.gaps.size();
+  if (message.epoch_changes.size() != size || message.counts.size() != size) return std::nullopt;
+  std::vector<PageVersion> pages;
+  pages.reserve(size);
+  PageKey next = message.range.first;
+  Epoch epoch{};
+  for (size_t index = 0; index < size; ++index) {
+    const PageKey key = next + message.gaps[index];
+    if (!message.range.contains(key)) return std::nullopt;
+    epoch = Epoch{raw(epoch) ^ message.epoch_changes[index]};
+    pages.push_back({key, {epoch, message.counts[index]}});
+    next = key + 1;
+  }
+  return pages;
+}
+
+uint32_t pages_worth(const Versions& message) {
+  return static_cast<uint32_t>((message.gaps.size() + kVersionsPerCredit - 1) / kVersionsPerCredit);
+}
+
+void Differences::add(Range compared, std::span<const uint32_t> offsets) {
+  for (const uint32_t offset : offsets) keys_.push_back(compared.first + offset);
+}
+
+PageStore::Prefix Differences::prefix(Range range, uint32_t pages) const {
+  range.end = std::min(range.end, range.first + kMostKeysPerChunk);
+  const auto first = std::ranges::lower_bound(keys_, range.first);
+  const auto within = std::lower_bound(first, keys_.end(), range.end) - first;
+  if (within <= pages) return {range, static_cast<uint32_t>(within)};
+  return {{range.first, first[pages]}, pages};
+}
+
+std::optional<StoredPage> Differences::first_in(const PageStore& store, Range range) const {
+  const auto key = std::ranges::lower_bound(keys_, range.first);
+  return key != keys_.end() && *key < range.end ? store.find(*key) : std::nullopt;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,37 @@
+// A fill to a shard that has come back with its memory is two transfers. The first carries only versions, and
+// the receiver says which of those it lacks. The second carries those pages, and all write records.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/peer_messages.h"
+#include "server/store/page_store.h"
+
+namespace pagepool {
+
+/// The longest start of `range` whose versions `credit` pays for. Its `pages` is the credit that it needs.
+[[nodiscard]] PageStore::Prefix prefix_to_compare(const PageStore& store, Range range, uint32_t credit);
+
+[[nodiscard]] Versions pack_versions(const PageStore& store, Range range);
+/// Empty if the lists are not of distinct pages in the message's range, in order.
+[[nodiscard]] std::optional<std::vector<PageVersion>> unpack_versions(const Versions& message);
+/// How many pages would take as long on a link.
+[[nodiscard]] uint32_t pages_worth(const Versions& message);
+
+/// The pages that a receiver is known to lack. A transfer that has these sends no others.
+class Differences {
+ public:
+  /// Ranges must come in order.
+  void add(Range compared, std::span<const uint32_t> offsets);
+
+  /// As PageStore::prefix(), but it may end sooner, which bounds the write records in one chunk.
+  [[nodiscard]] PageStore::Prefix prefix(Range range, uint32_t pages) const;
+  [[nodiscard]] std::optional<StoredPage> first_in(const PageStore& store, Range range) const;
+
+ private:
+  std::vector<PageKey> keys_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,74 @@
+// Moves pages between two stores of one shard. Only index entries move: the bytes stay in their frames.
+#include "server/store/page_store.h"
+
+#include <algorithm>
+
+namespace pagepool {
+
+/// One chunk of a store with a place for every slot, so that each of many changes takes constant time.
+class PageStore::OpenChunk {
+ public:
+  OpenChunk(PageStore& store, uint64_t number) : store_(store), number_(number) {
+    const PageKey base = number * kChunkPages;
+    const auto it = store.chunks_.find(number);
+    if (it == store.chunks_.end()) return;
+    auto entry = it->second->entries.begin();
+    for (PageKey key = base; key < base + kChunkPages; ++key) {
+      if (it->second->has(key - base)) (*this)[key] = *entry++;
+    }
+  }
+
+  std::optional<Entry>& operator[](PageKey key) { return slots_[key % kChunkPages]; }
+
+  /// Puts the changes in the store.
+  void close() {
+    auto chunk = std::make_unique<Chunk>();
+    chunk->entries.reserve(std::ranges::count_if(slots_, [](const auto& slot) { return slot.has_value(); }));
+    for (uint64_t slot = 0; const std::optional<Entry>& entry : slots_) {
+      if (entry) {
+        chunk->entries.push_back(*entry);
+        chunk->present[slot / 64] |= uint64_t{1} << (slot % 64);
+      }
+      ++slot;
+    }
+    if (chunk->entries.empty()) {
+      store_.chunks_.erase(number_);
+    } else {
+      store_.chunks_[number_] = std::move(chunk);
+    }
+  }
+
+ private:
+  PageStore& store_;
+  uint64_t number_;
+  std::array<std::optional<Entry>, kChunkPages> slots_;
+};
+
+void PageStore::take_matching(PageStore& old, std::span<const PageVersion> wanted) {
+  while (!wanted.empty()) {
+    const uint64_t number = wanted.front().key / kChunkPages;
+    const auto end = std::ranges::lower_bound(wanted, (number + 1) * kChunkPages, {}, &PageVersion::key);
+    const std::span<const PageVersion> in_chunk(wanted.begin(), end);
+    wanted = wanted.subspan(in_chunk.size());
+    if (!old.chunks_.contains(number)) continue;
+
+    OpenChunk ours(*this, number);
+    OpenChunk theirs(old, number);
+    std::vector<Entry> freed;
+    for (const auto& [key, version] : in_chunk) {
+      std::optional<Entry>& own = ours[key];
+      std::optional<Entry>& other = theirs[key];
+      if (!other) continue;
+      // A newer version than the primary's is of a write that it has not finished, and may never finish.
+      if (other->version == version && (!own || own->version < version)) std::swap(own, other);
+      if (!other || !own || other->version > own->version) continue;
+      freed.push_back(*other);
+      other.reset();
+    }
+    ours.close();
+    theirs.close();
+    if (!freed.empty()) frames_.give_back(std::move(freed));
+  }
+}
+
+}  // namespace pagepool
