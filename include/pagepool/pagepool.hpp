@@ -62,6 +62,8 @@ struct Options {
   std::chrono::milliseconds directory_timeout{10'000};  ///< For connecting, renew() and the calls on regions.
   std::size_t max_in_flight = 1024;                     ///< Requests submitted and not complete.
   std::shared_ptr<Context> context;  ///< Empty means one of a few that the whole process shares.
+  /// The most memory that this client uses to keep pages of sealed regions. Zero keeps none.
+  std::size_t cache_bytes = std::size_t{256} << 20U;
 };
 
 /// Runs when a request is complete: in poll(), flush() or ~Client(), or else on the background thread. A

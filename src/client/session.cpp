@@ -62,6 +62,7 @@ Client::Impl::Impl(const Options& options, const Config& config, std::shared_ptr
     : context_(std::move(context)), driver_(*context_->impl_), places_(options.max_in_flight) {
   driver_.check_may_wait();
   HostProfile profile = profile_of(options, config);
+  profile.cache_memory = [this, bytes = options.cache_bytes] { return cache_.map(bytes); };
   const Lock held = driver_.lock();
   endpoint_.emplace(driver_.loop(), config, Role::kHost,
                     [this](std::string_view line) { complaint_ = line; });
@@ -131,6 +132,18 @@ void Client::Impl::start(Request& request, Owner& owner, FailedPages* batch, Ins
   host_->submit(request, now, std::bit_cast<uint64_t>(&owner), batch);
 }
 
+bool Client::Impl::read_cached(std::span<Request> batch) const {
+  const SealedReads& sealed = host_->sealed_reads();
+  std::optional<Instant> now;
+  bool all = true;
+  for (Request& request : batch) {
+    if (request.finished()) continue;
+    if (sealed.may_serve(request)) now = now ? now : clock_now();
+    all = now && sealed.serve(request, *now) && all;
+  }
+  return all;
+}
+
 void Client::Impl::run_unfinished(std::span<Request> batch) {
   if (guard().forked() || Context::Impl::in_completion()) {
     for (Request& request : batch) {
@@ -140,6 +153,7 @@ void Client::Impl::run_unfinished(std::span<Request> batch) {
     }
     return;
   }
+  if (read_cached(batch)) return;
   Batch running(*this);
   FailedPages* failed = batch.size() > 1 ? &running.failed : nullptr;
   Lock held = driver_.lock();

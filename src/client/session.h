@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/driver.h"
+#include "client/private_cache.h"
 #include "host/host.h"
 #include "runtime/endpoint.h"
 
@@ -45,6 +46,8 @@ class Client::Impl final : private Machine {
     std::optional<CallResult> result;
   };
 
+  /// Completes the reads that the cache can answer, without the lock. True if that leaves nothing to do.
+  [[nodiscard]] bool read_cached(std::span<Request> batch) const;
   void start(Request& request, Owner& owner, FailedPages* batch, Instant now);
   [[nodiscard]] size_t free_places() const { return places_ - std::min(places_, taken_); }
   std::vector<Region> await(Context::Impl::Lock& lock, CallId id);
@@ -57,6 +60,7 @@ class Client::Impl final : private Machine {
 
   std::shared_ptr<Context> context_;
   Context::Impl& driver_;
+  PrivateCache cache_;
   // Optional so that they can come and go under the lock.
   std::optional<Endpoint> endpoint_;
   std::optional<Host> host_;

@@ -50,6 +50,10 @@ void Accesses::submit(Request& request, uint64_t cookie, FailedPages* batch, Ins
     Doubts::give_up(request);
     return completed_.push_back({&request, cookie});
   }
+  if (parts_.sealed.serve(request, now)) {
+    parts_.network.note("host_read_from_cache");
+    return completed_.push_back({&request, cookie});
+  }
 
   const Duration timeout = request.timeout.count() == 0
                                ? default_timeout_
@@ -127,7 +131,9 @@ bool Accesses::on_outcome(Slot slot, const Answer& answer, Bytes payload, Instan
     }
     return true;
   }
-  if (has_page) {
+  if (flight.fills_cache) {
+    fill_cache(flight, answer.version, payload);
+  } else if (has_page) {
     std::memcpy(request.into, payload.data(), kPageSize);
   } else if (!flight.writes()) {
     std::memset(request.into, 0, kPageSize);
@@ -137,6 +143,14 @@ bool Accesses::on_outcome(Slot slot, const Answer& answer, Bytes payload, Instan
   if (flight.doubt) parts_.network.note("host_doubt_resolved");
   finish(slot, answer.verdict == Verdict::kDone ? Status::ok : Status::conflict, now);
   return true;
+}
+
+void Accesses::fill_cache(const Flight& flight, uint64_t version, Bytes page) {
+  static constexpr std::array<std::byte, kPageSize> kUnwritten{};
+  if (page.empty()) page = kUnwritten;
+  parts_.sealed.keep(flight.key, version, page.first<kPageSize>());
+  const Request& request = *flight.request;
+  std::memcpy(request.into, &page[start_of_read(request)], size_of_output(request));
 }
 
 void Accesses::finish(Slot slot, Status status, Instant now) {

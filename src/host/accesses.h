@@ -10,6 +10,7 @@
 #include "host/mapping_cache.h"
 #include "host/node_links.h"
 #include "host/outcomes.h"
+#include "host/sealed_reads.h"
 #include "host/wait_histogram.h"
 #include "host/write_order.h"
 #include "protocol/scan.h"
@@ -30,6 +31,7 @@ class Accesses {
     Locator& locator;
     WriteOrder& writes;
     WaitHistogram& waits;
+    SealedReads& sealed;
   };
 
   Accesses(const Parts& parts, Duration default_timeout) : parts_(parts), default_timeout_(default_timeout) {}
@@ -88,6 +90,7 @@ class Accesses {
     bool rerun = false;
     bool doubt = false;  ///< An attempt before the latest went unanswered.
     bool verify = false;
+    bool fills_cache = false;  ///< The latest attempt reads the whole page, whatever part the request wants.
   };
 
   [[nodiscard]] uint64_t next_tag(Slot slot) { return ++attempts_ * kMostInFlight + slot; }
@@ -96,6 +99,7 @@ class Accesses {
   [[nodiscard]] Status check(const Request& request) const;
   [[nodiscard]] Slot take_slot();
   [[nodiscard]] bool on_outcome(Slot slot, const Answer& answer, Bytes payload, Instant now);
+  void fill_cache(const Flight& flight, uint64_t version, Bytes page);
   void finish(Slot slot, Status status, Instant now);
   void release(Slot slot, Instant now);
 

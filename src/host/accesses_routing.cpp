@@ -63,6 +63,7 @@ void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {
   flight.link = link.id;
   flight.epoch = epoch;
   flight.sent = now;
+  flight.fills_cache = parts_.sealed.wants_page_of(request);
   link.window.on_sent();
   const Duration patience = std::min<Duration>((flight.deadline - now) / 2, 1s);
   Access access{.tag = flight.tag,
@@ -70,7 +71,7 @@ void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {
                 .epoch = epoch,
                 .sent = now,
                 .patience_us = static_cast<uint32_t>(patience / 1us),
-                .operation = request.operation,
+                .operation = flight.fills_cache ? Operation::read : request.operation,
                 .mapped = link.grants.find(flight.key) != nullptr,
                 .verify = flight.verify,
                 .sequence = flight.writes() ? parts_.writes.number(slot) : 0,

@@ -10,7 +10,7 @@ namespace {
 constexpr const char* kRetired = "the pool has retired this client; only a new one can go on";
 
 bool is_valid(const RegionReply& reply) {
-  return reply.tag != 0 && reply.status <= Status::fenced &&
+  return reply.tag != 0 && reply.status <= Status::sealed &&
          std::ranges::all_of(reply.regions,
                              [](const Region& region) { return MappingCache::is_valid(region); }) &&
          std::ranges::all_of(reply.layout, [](const LocatedRun& run) {
@@ -35,7 +35,8 @@ Host::Host(Network& network, const Settings& settings, HostProfile profile)
       directory_(network, settings_, profile_, lease_, waits_),
       calls_(directory_, mappings_, results_),
       locator_(network, settings_, directory_, mappings_),
-      accesses_({network, settings_, lease_, mappings_, nodes_, locator_, writes_, waits_},
+      sealed_(network, settings_, profile_, lease_, directory_, mappings_),
+      accesses_({network, settings_, lease_, mappings_, nodes_, locator_, writes_, waits_, sealed_},
                 profile_.timeout) {
   POOL_CHECK(!profile_.directories.empty(), "a host needs a directory's address");
 }
@@ -59,10 +60,7 @@ CallId Host::call(RegionCall message, Instant now) {
   return id;
 }
 
-void Host::leave(Instant now) {
-  if (directory_.enrolled_link() != kNoLink) network_.send(directory_.id(), Leave{});
-  retire(now);
-}
+void Host::leave(Instant now) { retire(now, true); }
 
 bool Host::holds_grant(NodeId node, PageKey key) const {
   const NodeLink* link = nodes_.find(node);
@@ -81,8 +79,12 @@ void Host::expire(Instant now) {
   accesses_.refuse_all(now);
 }
 
-void Host::retire(Instant now) {
+void Host::retire(Instant now, bool leaves) {
   lease_.enter(Lease::State::kRetired);
+  sealed_.follow_lease();
+  // This also tells a fence that it need not wait for the cache's permit to run out.
+  if ((leaves || sealed_.has_asked()) && directory_.enrolled_link() != kNoLink)
+    network_.send(directory_.id(), Leave{});
   nodes_.close_all(now);
   directory_.close();
   accesses_.refuse_all(now);
@@ -186,7 +188,7 @@ bool Host::on_directory_frame(const Frame& frame, Instant now) {
       dispatch<Refused>(frame, [&](const Refused& word) { fail_calls(Status::denied, word.reason); });
   if (directory_.enrolled_link() == kNoLink && frame.type != Enrolled::kType) return false;
   bool accepted = false;
-  return dispatch<Enrolled, Members, Presence, RegionReply>(
+  return dispatch<Enrolled, Members, Presence, RegionReply, Permit, Recall>(
              frame, [&](auto& message) { accepted = receive(message, now); }) &&
          accepted;
 }
@@ -200,6 +202,7 @@ bool Host::receive(const Enrolled& enrolled, Instant now) {
 bool Host::receive(const Members& members, Instant now) {
   if (std::ranges::find(members.members, kNoNode, &Member::id) != members.members.end()) return false;
   directory_.on_told(members.position);
+  for (const uint32_t region : members.sealed_regions) mappings_.seal(region);
   nodes_.update(directory_.life(), id(), members, now);
   return true;
 }
@@ -214,6 +217,13 @@ bool Host::receive(RegionReply& reply, Instant now) {
   directory_.on_told(reply.position);
   if (locator_.on_reply(reply, now)) accesses_.reroute(now);
   return calls_.on_reply(reply);
+}
+
+bool Host::receive(Permit& permit, Instant /*now*/) { return sealed_.on_permit(std::move(permit)); }
+
+bool Host::receive(const Recall& recall, Instant /*now*/) {
+  sealed_.on_recall(recall);
+  return true;
 }
 
 void Host::on_close(LinkId link, CloseReason reason, Instant now) {
@@ -243,8 +253,9 @@ Instant Host::on_turn(Instant now) {
   if (nodes_.take_changed()) accesses_.reroute(now);
   const Instant renewals = settle_renewals(now);
   const Instant accesses = accesses_.on_turn(now);
+  const Instant permit = sealed_.on_turn(now);
   // Asked again, because a write just sent may have brought a Renew with it.
-  return std::min({directory, calls, renewals, accesses, nodes_.on_turn(now), lease_.end()});
+  return std::min({directory, calls, renewals, accesses, permit, nodes_.on_turn(now), lease_.end()});
 }
 
 }  // namespace pagepool

@@ -47,6 +47,8 @@ class Host final : public Machine {
   [[nodiscard]] HostId id() const { return directory_.host(); }
   [[nodiscard]] const Lease& lease() const { return lease_; }
   [[nodiscard]] const MappingCache& mappings() const { return mappings_; }
+  /// The one part that other threads may use without the driver's lock.
+  [[nodiscard]] const SealedReads& sealed_reads() const { return sealed_; }
   [[nodiscard]] size_t in_flight() const { return accesses_.in_flight(); }
   /// Whether `node` has granted this host the mapping of `key`, and not revoked it.
   [[nodiscard]] bool holds_grant(NodeId node, PageKey key) const;
@@ -73,10 +75,12 @@ class Host final : public Machine {
   [[nodiscard]] bool receive(const Members& members, Instant now);
   [[nodiscard]] bool receive(const Presence& echo, Instant now);
   [[nodiscard]] bool receive(RegionReply& reply, Instant now);
+  [[nodiscard]] bool receive(Permit& permit, Instant now);
+  [[nodiscard]] bool receive(const Recall& recall, Instant now);
 
   void check_lease(Instant now);
   void expire(Instant now);
-  void retire(Instant now);
+  void retire(Instant now, bool leaves = false);
   void fail_calls(Status status, const std::string& message);
   [[nodiscard]] Instant joined_at() const;
   [[nodiscard]] Instant settle_renewals(Instant now);
@@ -93,6 +97,7 @@ class Host final : public Machine {
   DirectorySession directory_;
   RegionCalls calls_;
   Locator locator_;
+  SealedReads sealed_;
   Accesses accesses_;
   std::vector<Renewal> renewals_;
   uint64_t calls_made_ = 0;

@@ -10,7 +10,17 @@ bool MappingCache::is_valid(Range range, const Location& location) {
   return !range.empty() && location.epoch != Epoch{} && location.condition <= Condition::kLost;
 }
 
+void MappingCache::open(const Region& region) {
+  regions_.insert_or_assign(region.id, region);
+  if (region.sealed) seal(region.id);
+}
+
+void MappingCache::seal(uint32_t region) {
+  if (regions_.contains(region)) sealed_.insert(region);
+}
+
 void MappingCache::forget(uint32_t region) {
+  sealed_.erase(region);
   if (const auto held = regions_.extract(region)) locations_.erase(keys_of(held.mapped()));
 }
 

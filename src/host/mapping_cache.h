@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <string_view>
 
@@ -18,7 +19,10 @@ class MappingCache {
   [[nodiscard]] static bool is_valid(const Region& region);
   [[nodiscard]] static bool is_valid(Range range, const Location& location);
 
-  void open(const Region& region) { regions_.insert_or_assign(region.id, region); }
+  void open(const Region& region);
+  /// Does nothing unless the region is open.
+  void seal(uint32_t region);
+  [[nodiscard]] bool is_sealed(uint32_t region) const { return sealed_.contains(region); }
   /// The region has been dropped.
   void forget(uint32_t region);
   void forget(std::string_view name);
@@ -35,6 +39,7 @@ class MappingCache {
 
  private:
   absl::btree_map<uint32_t, Region> regions_;
+  absl::btree_set<uint32_t> sealed_;
   RangeMap<Location> locations_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -11,12 +12,20 @@
 
 namespace pagepool {
 
+/// The memory of a page cache, which outlives the Host. If another process fills it, `to_write` is empty.
+struct CacheMemory {
+  Bytes to_read;
+  MutableBytes to_write;
+};
+
 struct HostProfile {
   std::vector<Address> directories;  ///< At least one.
   std::string name;
   uint64_t nonce = 0;                ///< Drawn at random. It also staggers this host's timers.
   Duration timeout = 100ms;          ///< For an access that sets none.
   Duration directory_timeout = 10s;  ///< For renew() and the calls on regions.
+  /// Called once, at the first read of a sealed region. Without it, or with no memory, nothing is cached.
+  std::function<CacheMemory()> cache_memory;
 };
 
 /// A request that has its result and belongs to the program again.

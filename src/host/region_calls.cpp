@@ -22,8 +22,8 @@ bool RegionCalls::on_reply(RegionReply& reply) {
     for (const LocatedRun& run : reply.layout) mappings_.learn(run.range, run.location);
   }
   const bool dropped = reply.status == Status::ok && call.verb == RegionVerb::kDrop;
-  // The end of a restore is about one region with that name, and another may have taken the name since.
-  const bool is_missing = reply.status == Status::no_region && call.verb != RegionVerb::kFinishRestore;
+  // A call with a key is about one region with that name, and another may have taken the name since.
+  const bool is_missing = reply.status == Status::no_region && call.key == 0;
   if (dropped || is_missing) mappings_.forget(call.name);
   finish(reply.status, std::move(reply.message), std::move(reply.regions));
   return true;

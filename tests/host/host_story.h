@@ -136,7 +136,13 @@ class HostStory : public testing::Test {
   const Settings settings{};
   const Region region{.id = 3, .pages = 1U << 20U, .name = "table"};
   FakeNetwork network;
-  Host host{network, settings, {{directory_address(0), directory_address(1)}, "tested", 0x1234'5678'9abc}};
+  std::function<CacheMemory()> cache_memory = [] { return CacheMemory{}; };
+  Host host{network,
+            settings,
+            {.directories = {directory_address(0), directory_address(1)},
+             .name = "tested",
+             .nonce = 0x1234'5678'9abc,
+             .cache_memory = [this] { return cache_memory(); }}};
   Instant now{1000s};
   Instant wake = kNever;
   Page buffer = page_of_bytes(1);

@@ -1,0 +1,90 @@
+#include "host/page_cache.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/check.h"
+
+namespace pagepool {
+namespace {
+
+using Label = PageCacheLayout::Label;
+constexpr size_t kWord = sizeof(PageCacheLayout::Word);
+
+// Word by word and not with memcpy, because the writer may be replacing the page. Each load acquires, so that
+// the second look at the label cannot come before it.
+void copy_out(const PageCacheLayout::Page& page, size_t offset, MutableBytes into) {
+  const auto word_at = [&](size_t at) { return page[at / kWord].load(std::memory_order_acquire); };
+  const auto copy_part_of_word = [&](size_t size) {
+    const auto word = std::bit_cast<std::array<std::byte, kWord>>(word_at(offset));
+    std::memcpy(into.data(), &word[offset % kWord], size);
+    into = into.subspan(size);
+    offset += size;
+  };
+  if (offset % kWord != 0) copy_part_of_word(std::min(kWord - offset % kWord, into.size()));
+  for (; into.size() >= kWord; into = into.subspan(kWord), offset += kWord) {
+    const uint64_t word = word_at(offset);
+    std::memcpy(into.data(), &word, kWord);
+  }
+  if (!into.empty()) copy_part_of_word(into.size());
+}
+
+/// The layout is const for the readers' sake. The writer was given the memory to change.
+template <typename Part>
+Part& writable(const Part& part) {
+  return const_cast<Part&>(part);
+}
+
+}  // namespace
+
+PageCacheLayout::PageCacheLayout(Bytes memory) {
+  const size_t sets = memory.size() / kLeastBytes;
+  POOL_CHECK(sets > 0, "a cache of {} bytes holds no page", memory.size());
+  pages_ = {reinterpret_cast<const Page*>(memory.data()), sets * kWays};
+  labels_ = {reinterpret_cast<const Set*>(memory.subspan(pages_.size_bytes()).data()), sets};
+}
+
+size_t PageCacheLayout::set_of(PageKey key) const {
+  // Regions with consecutive ids begin far apart.
+  constexpr uint32_t kGoldenRatio = 0x9e3779b9;
+  const uint32_t fraction = region_of(key) * kGoldenRatio;
+  const uint64_t first = (uint64_t{fraction} * labels_.size()) >> 32U;
+  return (first + page_of(key)) % labels_.size();
+}
+
+std::optional<uint64_t> PageCacheReader::read(PageKey key, size_t offset, MutableBytes into) const {
+  const size_t set = layout_.set_of(key);
+  for (size_t way = 0; way < PageCacheLayout::kWays; ++way) {
+    const Label& label = layout_.labels(set)[way];
+    const uint64_t serial = label.serial.load(std::memory_order_acquire);
+    if (serial == 0 || label.key.load(std::memory_order_acquire) != key) continue;
+    const uint64_t version = label.version.load(std::memory_order_acquire);
+    copy_out(layout_.page(set, way), offset, into);
+    if (label.serial.load(std::memory_order_relaxed) != serial) break;
+    return version;
+  }
+  return std::nullopt;
+}
+
+void PageCacheWriter::put(PageKey key, uint64_t version, Request::ConstPage page) {
+  const size_t set = layout_.set_of(key);
+  const PageCacheLayout::Set& labels = layout_.labels(set);
+  if (std::ranges::any_of(labels, [&](const Label& label) { return label.key == key; })) return;
+  const Label* oldest =
+      std::ranges::min_element(labels, {}, [](const Label& one) { return one.serial.load(); });
+
+  // Each store releases, so a reader that sees any of them also sees that the serial has changed.
+  Label& label = writable(*oldest);
+  label.serial.store(0, std::memory_order_release);
+  label.key.store(key, std::memory_order_release);
+  label.version.store(version, std::memory_order_release);
+  const std::byte* from = page.data();
+  for (PageCacheLayout::Word& word : writable(layout_.page(set, oldest - labels.data()))) {
+    uint64_t value = 0;
+    std::memcpy(&value, std::exchange(from, from + kWord), kWord);
+    word.store(value, std::memory_order_release);
+  }
+  label.serial.store(++serial_, std::memory_order_release);
+}
+
+}  // namespace pagepool

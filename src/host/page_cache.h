@@ -1,0 +1,74 @@
+// Pages that never change, in memory that one thread writes and any number of threads or processes read.
+// Readers take no lock and write nothing, so they may map it read-only, and one that stops delays nobody.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <optional>
+#include <span>
+
+#include "protocol/ids.h"
+
+namespace pagepool {
+
+/// Where things are in a cache's memory, which follows from its size alone. All zeros is an empty cache.
+///
+/// A page can be in any of the kWays places of one set. A region's pages take consecutive sets, so a region
+/// that fits does not push its own pages out, and a small one touches little of the memory.
+class PageCacheLayout {
+ public:
+  static constexpr size_t kWays = 4;
+  using Word = std::atomic<uint64_t>;
+  static_assert(Word::is_always_lock_free && sizeof(Word) == sizeof(uint64_t));
+
+  /// Says what one place holds.
+  struct alignas(32) Label {
+    /// Zero while the place is empty or being written, and otherwise higher than it has ever been. A reader
+    /// that finds the same number before and after its copy has copied one page, whole.
+    Word serial;
+    Word key;
+    Word version;
+  };
+  using Set = std::array<Label, kWays>;
+  using Page = std::array<Word, kPageSize / sizeof(Word)>;
+
+  /// The least memory that holds a page.
+  static constexpr size_t kLeastBytes = kWays * kPageSize + sizeof(Set);
+
+  /// `memory` starts at a page boundary, and has at least kLeastBytes.
+  explicit PageCacheLayout(Bytes memory);
+
+  [[nodiscard]] size_t set_of(PageKey key) const;
+  [[nodiscard]] const Set& labels(size_t set) const { return labels_[set]; }
+  [[nodiscard]] const Page& page(size_t set, size_t way) const { return pages_[way * labels_.size() + set]; }
+
+ private:
+  std::span<const Page> pages_;
+  std::span<const Set> labels_;
+};
+
+class PageCacheReader {
+ public:
+  explicit PageCacheReader(Bytes memory) : layout_(memory) {}
+
+  /// Fills `into` from `offset` of the page, within which it must lie, and returns the page's version.
+  /// If the page is not there, it returns nothing, and `into` holds nothing of use.
+  [[nodiscard]] std::optional<uint64_t> read(PageKey key, size_t offset, MutableBytes into) const;
+
+ private:
+  PageCacheLayout layout_;
+};
+
+class PageCacheWriter {
+ public:
+  explicit PageCacheWriter(MutableBytes zeros) : layout_(zeros) {}
+
+  /// Replaces the oldest page of its set. Readers leave no trace, so nobody knows which was used last.
+  void put(PageKey key, uint64_t version, Request::ConstPage page);
+
+ private:
+  PageCacheLayout layout_;
+  uint64_t serial_ = 0;
+};
+
+}  // namespace pagepool
