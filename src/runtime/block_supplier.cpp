@@ -81,7 +81,8 @@ class BlockSupplier::Source final : public BlockSource {
   }
 
   [[nodiscard]] size_t floor() const { return std::max(expected, supplier_.resident_blocks_); }
-  [[nodiscard]] size_t goal() const { return std::max(held + wanted, floor()) - held; }
+  /// Growth that was expected needs no stock beyond it, however quickly it comes.
+  [[nodiscard]] size_t goal() const { return held < floor() ? floor() - held : wanted; }
   [[nodiscard]] size_t shortfall() const { return goal() - std::min(goal(), stock.size() + coming); }
 
   std::vector<std::byte*> stock;

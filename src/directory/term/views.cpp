@@ -109,25 +109,25 @@ void Views::subscribe(LinkId host_link) {
 }
 
 // Clearing new memory stalls a core, so a node makes ready what a drain or a repair would bring it before
-// either begins. A server counts until it is empty, which keeps the figure steady during its drain.
+// either begins. The figure holds still meanwhile: pages in motion are held three times, and an emptied
+// server counts until it has gone.
 uint64_t Views::likely_pages(const NodeEntry& node) {
-  constexpr double kUnevenness = 1.06;
-  const auto has_left = [](const ServerEntry& server) {
-    return server.is_draining() && server.usage.copies == 0;
-  };
+  constexpr double kUnevenness = 1.08;
   if (survey_.fires(watch_.now(), watch_.tick(), watch_.revision())) {
     uint64_t capacity = 0;
     uint64_t largest = 0;
+    uint64_t draining = 0;
     for (const auto& [id, server] : table_.servers()) {
-      if (has_left(server)) continue;
       capacity += server.capacity;
       largest = std::max(largest, server.capacity);
+      if (server.is_draining()) draining += server.capacity;
     }
+    if (table_.moves().empty()) pages_at_rest_ = watch_.pages_held();
     // No server takes both copies of a page.
-    const uint64_t left = std::max({capacity - largest, 2 * largest, uint64_t{1}});
-    likely_fullness_ = kUnevenness * static_cast<double>(watch_.pages_held()) / static_cast<double>(left);
+    const uint64_t left = std::max({capacity - std::max(largest, draining), 2 * largest, uint64_t{1}});
+    likely_fullness_ = kUnevenness * static_cast<double>(pages_at_rest_) / static_cast<double>(left);
   }
-  if (has_left(*node.server)) return 0;
+  if (node.server->is_draining() && node.server->usage.copies == 0) return 0;
   return static_cast<uint64_t>(likely_fullness_ * static_cast<double>(node.record.capacity_pages));
 }
 

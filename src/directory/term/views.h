@@ -59,6 +59,7 @@ class Views {
   uint32_t closed_region_ = 0;
   absl::btree_set<NodeId> joined_;
   absl::btree_set<LinkId> host_links_;
+  uint64_t pages_at_rest_ = 0;  ///< What all nodes held when no move was last under way.
   double likely_fullness_ = 0;
   Trigger survey_;
 };

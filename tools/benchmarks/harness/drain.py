@@ -29,9 +29,11 @@ class Drain:
         earlier = self.result.window(series, self.start - 2 * BEFORE_S, self.start - BEFORE_S)
         before = self.result.window(series, self.start - BEFORE_S, self.start)
         during = self.result.window(series, self.start, self.end)
+        after = self.result.window(series, self.end, self.end + AFTER_S)
         return {
             "p99_us_before": before.quantile_us(0.99),
             "p99_us_during": during.quantile_us(0.99),
+            "p99_us_after": after.quantile_us(0.99),
             "p99_ratio": during.quantile_us(0.99) / before.quantile_us(0.99),
             "control_p99_ratio": before.quantile_us(0.99) / earlier.quantile_us(0.99),
             "p999_us_before": before.quantile_us(0.999),
