@@ -2,6 +2,7 @@
 
 #include "directory/leader.h"
 #include "directory/ledger/ledger.h"
+#include "directory/tunnels.h"
 
 namespace pagepool {
 
@@ -24,14 +25,17 @@ void Directory::on_accept(LinkId link, Role role, Instant now) {
 void Directory::on_frame(LinkId link, const Frame& frame, Instant now) {
   if (!leader_) return;
   ++messages_;
-  leader_->on_frame(link, frame, now);
+  if (!tunnels_->on_frame(*leader_, link, frame, now)) leader_->on_frame(link, frame, now);
 }
 
 void Directory::on_close(LinkId link, CloseReason /*reason*/, Instant now) {
-  if (leader_) leader_->on_close(link, now);
+  if (!leader_) return;
+  leader_->on_close(link, now);
+  tunnels_->on_close(link);
 }
 
 Instant Directory::on_turn(Instant now) {
+  if (leader_) tunnels_->report_ended(*leader_, now);
   const Instant leader_due = leader_ ? leader_->on_turn(now) : kNever;
   const Instant ledger_due = ledger_->on_turn(now);
   follow_role(now);
@@ -49,7 +53,8 @@ void Directory::follow_role(Instant now) {
     leader_->close_links();
     leader_.reset();
   } else if (!leader_ && ledger_->leads()) {
-    leader_ = std::make_unique<directory::Leader>(network_, *ledger_, settings_, now);
+    tunnels_ = std::make_unique<directory::Tunnels>(network_);
+    leader_ = std::make_unique<directory::Leader>(*tunnels_, *ledger_, settings_, now);
     if (stopping_) leader_->begin_stop();
   }
 }

@@ -13,6 +13,7 @@ namespace pagepool {
 
 namespace directory {
 class Leader;
+class Tunnels;
 }
 class Ledger;
 class Table;
@@ -71,6 +72,7 @@ class Directory final : public Machine {
   const Handshakes& handshakes_;
   Settings settings_;
   std::unique_ptr<Ledger> ledger_;
+  std::unique_ptr<directory::Tunnels> tunnels_;  ///< The leader's network.
   std::unique_ptr<directory::Leader> leader_;  ///< Only while leading.
   uint64_t messages_ = 0;
   bool stopping_ = false;

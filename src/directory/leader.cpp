@@ -27,6 +27,19 @@ void Leader::on_accept(LinkId link, Role role, Instant now) {
   term_.outbox.on_accept(link, role);
 }
 
+bool Leader::may_carry(LinkId link) {
+  const Peer* peer = term_.outbox.peer(link);
+  return peer != nullptr && peer->host != HostId{};
+}
+
+void Leader::on_guest(LinkId link, LinkId carrier, Levels levels, Instant now) {
+  on_accept(link, Role::kHost, now);
+  Peer& guest = *term_.outbox.peer(link);
+  guest.levels = levels;
+  guest.carrier = carrier;
+  guest.agent = term_.outbox.peer(carrier)->host;
+}
+
 void Leader::on_frame(LinkId link, const Frame& frame, Instant now) {
   term_.watch.observe(now);
   const Peer* found = term_.outbox.peer(link);

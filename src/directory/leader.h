@@ -14,6 +14,9 @@ class Leader {
   Leader(Network& network, Ledger& ledger, const Settings& settings, Instant now);
 
   void on_accept(LinkId link, Role role, Instant now);
+  /// Whether `link` is a host's own, and so may carry the links of that host's guests.
+  [[nodiscard]] bool may_carry(LinkId link);
+  void on_guest(LinkId link, LinkId carrier, Levels levels, Instant now);
   void on_frame(LinkId link, const Frame& frame, Instant now);
   void on_close(LinkId link, Instant now);
   Instant on_turn(Instant now);

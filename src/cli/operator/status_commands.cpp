@@ -45,10 +45,11 @@ Exit locate(const Invocation& call, const PageName& name) {
 
 Exit hosts(const Invocation& call) {
   const json reply = AdminClient(call.config()).call({{"command", "hosts"}});
-  std::vector<TextRow> rows{{"ID", "NAME", "LEASE", "LAST HEARD"}};
+  std::vector<TextRow> rows{{"ID", "NAME", "LEASE", "LAST HEARD", "AGENT"}};
   for (const json& host : reply.at("hosts")) {
     rows.push_back({printable(host.at("id")), printable(host.at("name")), printable(host.at("state")),
-                    fmt::format("{:.1f} s ago", host.at("silent_ms").get<double>() / 1000)});
+                    fmt::format("{:.1f} s ago", host.at("silent_ms").get<double>() / 1000),
+host.contains("agent") ? printable(host.at("agent")) : ""});
   }
   call.report(reply, format_table(rows));
   return Exit::kOk;

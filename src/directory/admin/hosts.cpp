@@ -66,6 +66,7 @@ Json Admin::hosts(const Fields& fields) const {
          {"name", host.name},
          {"state", attendance.link == kNoLink || silence > term_.settings.host_lease ? "silent" : state},
          {"silent_ms", silence / 1ms}});
+    if (host.agent != HostId{}) hosts.back()["agent"] = raw(host.agent);
   }
   return {{"hosts", std::move(hosts)}};
 }

@@ -34,7 +34,8 @@ void HostDesk::on_enrol(LinkId link, const Enrol& enrol) {
     term_.record(HostRecord{.id = by_nonce_[enrol.nonce],
                             .name = enrol.name,
                             .nonce = enrol.nonce,
-                            .levels = outbox.peer(link)->levels});
+                            .levels = outbox.peer(link)->levels,
+.agent = outbox.peer(link)->agent});
     term_.views.on_enrolled({by_nonce_[enrol.nonce], enrol.nonce});
   }
   const auto known = by_nonce_.find(enrol.nonce);
@@ -50,8 +51,10 @@ void HostDesk::on_enrol(LinkId link, const Enrol& enrol) {
   attendance.link = link;
   attendance.heard = term_.now();
   outbox.peer(link)->host = host;
+  const HostId agent = outbox.peer(link)->agent;
+  if (HostRecord record = term_.table.hosts().at(host); std::exchange(record.agent, agent) != agent) term_.record(record);
   outbox.send(link, Enrolled{.host = host, .at = term_.table.bookmark()});
-  term_.views.subscribe(link);
+  if (agent == HostId{}) term_.views.subscribe(link);
 }
 
 void HostDesk::on_presence(HostId host, const Presence& presence) {
@@ -64,8 +67,11 @@ void HostDesk::on_presence(HostId host, const Presence& presence) {
 
 void HostDesk::on_report(const Report& report) {
   for (const HostId host : report.leased_hosts) {
-    if (const auto found = attendance_.find(host); found != attendance_.end())
-      found->second.leased = term_.now();
+    const auto found = attendance_.find(host);
+    if (found == attendance_.end()) continue;
+    Attendance& attendance = found->second;
+    attendance.leased = term_.now();
+    if (term_.now() - attendance.heard > term_.settings.host_retirement / 2) attendance.cut_off = term_.now();
   }
 }
 
@@ -85,12 +91,18 @@ void HostDesk::retire(HostId host) {
   attendance_.erase(host);
 }
 
+Instant HostDesk::last_in_touch(HostId host) const {
+  const Attendance& own = attendance_.at(host);
+  const auto agent = attendance_.find(term_.table.hosts().at(host).agent);
+  return std::max({own.heard, own.leased, agent != attendance_.end() ? agent->second.cut_off : Instant{}});
+}
+
 void HostDesk::run() {
   const Duration limit = term_.settings.host_retirement;
   if (!trigger_.fires(term_.now(), std::min<Duration>(limit / 8, 1s))) return;
   std::vector<HostId> absent;
   for (const auto& [host, attendance] : attendance_) {
-    const Instant heard = std::max(attendance.heard, attendance.leased);
+    const Instant heard = last_in_touch(host);
     // After a stall of our own, a host gets a little time to be heard.
     if (term_.now() - heard > limit && term_.watch.since(heard) > limit / 64) absent.push_back(host);
   }

@@ -12,6 +12,9 @@ class HostDesk {
     LinkId link{};
     Instant heard{};
     Instant leased{};  ///< When a node last said that the host has a lease there.
+    /// When one last said so while the host was not being heard here. Its guests, whom nodes do not list, had no
+    /// way to be heard then either.
+    Instant cut_off{};
     bool expired = false;
   };
 
@@ -31,6 +34,7 @@ class HostDesk {
   [[nodiscard]] const WaitSeries& waits() const { return waits_; }
 
  private:
+  [[nodiscard]] Instant last_in_touch(HostId host) const;
   void hang_up(Attendance& attendance);
 
   Term& term_;

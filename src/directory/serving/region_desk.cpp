@@ -23,6 +23,18 @@ std::string being_restored(const std::string& name) {
                      name);
 }
 
+/// All of a machine's programs open a region together, and their agent needs its layout once. If it lacks any
+/// part later, it asks for that. Unless this returns true, the layout is taken to be on its way.
+bool agent_has_layout(Peer* agent, uint32_t region) {
+  constexpr size_t kMostRemembered = 16;
+  if (agent == nullptr) return false;
+  std::vector<uint32_t>& sent = agent->layouts;
+  if (std::ranges::find(sent, region) != sent.end()) return true;
+  if (sent.size() == kMostRemembered) sent.erase(sent.begin());
+  sent.push_back(region);
+  return false;
+}
+
 }  // namespace
 
 RegionDesk::RegionDesk(Term& term, Chooser& chooser) : term_(term), chooser_(chooser) {
@@ -188,6 +200,9 @@ void RegionDesk::locate(const Call& call) {
     refuse(call, Status::no_region, "the region does not exist");
   } else if (page_of(key) >= found->second.region.pages) {
     refuse(call, Status::out_of_range, "the page is past the end of the region");
+  } else if (term_.outbox.peer(call.link)->carrier != kNoLink) {
+    // A guest asks only if its agent does not know the region at all.
+    layouts_.push_back({call.link, call.caller.tag, found->first});
   } else {
     term_.views.flush();
     std::ignore = send_layout(call.link, call.caller.tag, found->second.region, term_.table.extent_of(key));
@@ -222,8 +237,10 @@ bool RegionDesk::send_layouts() {
       term_.outbox.send(link, RegionReply{tag, Status::no_region, "the region was dropped"});
       continue;
     }
-    runs += send_layout(link, tag, found->second.region, keys_of(found->second.region));
-    recently_sent_.emplace_back(term_.now(), link);
+    const LinkId carrier = term_.outbox.peer(link)->carrier;
+    const Range wanted = agent_has_layout(term_.outbox.peer(carrier), id) ? Range{} : keys_of(found->second.region);
+    runs += 1 + send_layout(link, tag, found->second.region, wanted);
+    if (!wanted.empty()) recently_sent_.emplace_back(term_.now(), carrier != kNoLink ? carrier : link);
   }
   return !layouts_.empty();
 }

@@ -62,6 +62,7 @@ struct HostRecord {
   uint64_t nonce = 0;
   std::vector<FinishedCall> calls;  ///< Its latest creates and drops that succeeded.
   Levels levels;
+  HostId agent{};  ///< Through which it last enrolled, if any.
 };
 
 struct RegionRecord {

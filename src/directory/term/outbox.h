@@ -16,6 +16,9 @@ struct Peer {
   NodeId node{};
   HostId host{};
   Levels levels;
+  LinkId carrier{};  ///< For a guest: its agent's link, which carries this one.
+  HostId agent{};
+  std::vector<uint32_t> layouts;  ///< For an agent: the last few regions whose layouts it was sent.
 };
 
 /// The leader's links. Everything that is sent or closed here waits until the changes that were recorded
