@@ -14,7 +14,7 @@ namespace pagepool {
 namespace directory {
 class Leader;
 class Tunnels;
-}
+}  // namespace directory
 class Ledger;
 class Table;
 
@@ -73,7 +73,7 @@ class Directory final : public Machine {
   Settings settings_;
   std::unique_ptr<Ledger> ledger_;
   std::unique_ptr<directory::Tunnels> tunnels_;  ///< The leader's network.
-  std::unique_ptr<directory::Leader> leader_;  ///< Only while leading.
+  std::unique_ptr<directory::Leader> leader_;    ///< Only while leading.
   uint64_t messages_ = 0;
   bool stopping_ = false;
 };

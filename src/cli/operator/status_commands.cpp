@@ -49,7 +49,7 @@ Exit hosts(const Invocation& call) {
   for (const json& host : reply.at("hosts")) {
     rows.push_back({printable(host.at("id")), printable(host.at("name")), printable(host.at("state")),
                     fmt::format("{:.1f} s ago", host.at("silent_ms").get<double>() / 1000),
-host.contains("agent") ? printable(host.at("agent")) : ""});
+                    host.contains("agent") ? printable(host.at("agent")) : ""});
   }
   call.report(reply, format_table(rows));
   return Exit::kOk;

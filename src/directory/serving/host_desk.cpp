@@ -35,7 +35,7 @@ void HostDesk::on_enrol(LinkId link, const Enrol& enrol) {
                             .name = enrol.name,
                             .nonce = enrol.nonce,
                             .levels = outbox.peer(link)->levels,
-.agent = outbox.peer(link)->agent});
+                            .agent = outbox.peer(link)->agent});
     term_.views.on_enrolled({by_nonce_[enrol.nonce], enrol.nonce});
   }
   const auto known = by_nonce_.find(enrol.nonce);
@@ -52,7 +52,8 @@ void HostDesk::on_enrol(LinkId link, const Enrol& enrol) {
   attendance.heard = term_.now();
   outbox.peer(link)->host = host;
   const HostId agent = outbox.peer(link)->agent;
-  if (HostRecord record = term_.table.hosts().at(host); std::exchange(record.agent, agent) != agent) term_.record(record);
+  if (HostRecord record = term_.table.hosts().at(host); std::exchange(record.agent, agent) != agent)
+    term_.record(record);
   outbox.send(link, Enrolled{.host = host, .at = term_.table.bookmark()});
   if (agent == HostId{}) term_.views.subscribe(link);
 }

@@ -12,8 +12,8 @@ class HostDesk {
     LinkId link{};
     Instant heard{};
     Instant leased{};  ///< When a node last said that the host has a lease there.
-    /// When one last said so while the host was not being heard here. Its guests, whom nodes do not list, had no
-    /// way to be heard then either.
+    /// When one last said so while the host was not being heard here. Its guests, whom nodes do not list, had
+    /// no way to be heard then either.
     Instant cut_off{};
     bool expired = false;
   };

@@ -238,7 +238,8 @@ bool RegionDesk::send_layouts() {
       continue;
     }
     const LinkId carrier = term_.outbox.peer(link)->carrier;
-    const Range wanted = agent_has_layout(term_.outbox.peer(carrier), id) ? Range{} : keys_of(found->second.region);
+    const Range wanted =
+        agent_has_layout(term_.outbox.peer(carrier), id) ? Range{} : keys_of(found->second.region);
     runs += 1 + send_layout(link, tag, found->second.region, wanted);
     if (!wanted.empty()) recently_sent_.emplace_back(term_.now(), carrier != kNoLink ? carrier : link);
   }
