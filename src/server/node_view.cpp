@@ -31,6 +31,9 @@ void Node::on_view(const View& view) {
   table.life = view.life;
   table.newest = view.newest;
   const bool closing_changed = std::exchange(table.closed_region, view.closed_region) != view.closed_region;
+  table.closed_to_seal = view.closed_to_seal;
+  if (view.complete) table.sealed_regions.clear();
+  table.sealed_regions.insert(view.sealed_regions.begin(), view.sealed_regions.end());
   table.pages_per_second = view.pages_per_second;
   table.elective_priority = view.drains ? Priority::kDrain : Priority::kRebalance;
   if (view.complete || !view.members.empty() || !view.forgotten.empty()) learn_members(view);
@@ -50,6 +53,7 @@ void Node::on_view(const View& view) {
   }
   for (const Run& run : view.runs) {
     learn_run(run.range, run.placement);
+    if (!run.placement.exists()) table.sealed_regions.erase(region_of(run.range.first));
     for (auto& [node, remnant] : context_.remnants) {
       if (!run.placement.has_copy_on(node) && !run.placement.lineage.names(node))
         remnant->copies.erase(run.range);

@@ -2,7 +2,13 @@
  *
  * Node 0 is the primary and node 1 its backup, which takes over if the primary is evicted. A read lease ends
  * at some time after its grantor has stopped granting. No access that begins after the drop may be served.
+ * seal.pml closes the region in the same way, and then `dropped` stands for the commit of the seal.
  */
+
+#ifndef SEALING
+#define ALSO_HEAR(n) skip
+#define IS_QUIET(n) true
+#endif
 
 #define PRIMARY 0
 #define BACKUP 1
@@ -66,11 +72,14 @@ end:
   do
   :: d_step { !evicted[n] -> evicted[n] = true; index++; last_eviction = index }
   :: d_step { evicted[n] && !returned[n] -> returned[n] = true; waited = false }
-  :: d_step { !evicted[n] -> applied[n] = index; hears_closed[n] = closed; hears_other_evicted[n] = evicted[1 - n] }
-  :: d_step { !evicted[n] && !(n == BACKUP && hears_other_evicted[n] && lease) -> settled[n] = applied[n] }
+  :: d_step { !evicted[n] -> applied[n] = index; hears_closed[n] = closed; hears_other_evicted[n] = evicted[1 - n];
+       ALSO_HEAR(n) }
+  :: d_step { !evicted[n] && !(n == BACKUP && hears_other_evicted[n] && lease) && IS_QUIET(n) -> settled[n] = applied[n] }
   :: d_step { n == PRIMARY && GRANTING -> lease = true }
   :: d_step { n == PRIMARY && !GRANTING -> lease = false }
+#ifndef SEALING
   /* A node serves with the other's consent, or without it once it knows that the other is evicted. */
   :: d_step { SERVING(n) && (hears_other_evicted[n] || (n == PRIMARY && lease)) -> assert(!dropped) }
+#endif
   od
 }

@@ -2,16 +2,18 @@
 
 #include <string>
 
+#include "protocol/cache_messages.h"
 #include "protocol/directory_messages.h"
 #include "protocol/peer_messages.h"
 
 namespace pagepool::sim {
 
-using AnyMessage = std::variant<HostHello, HostWelcome, Renew, Renewed, Access, Answer, Mapping, Revoke,
-                                Revoked, PeerHello, Replicate, Replicated, Ping, Pong, Confirmations, Ask,
-                                Credit, Pages, PagesReceived, Versions, Pull, Handover, Join, View, Evicted,
-                                Refused, Report, Publish, Abandon, Filled, Enrol, Enrolled, Members, Presence,
-                                Leave, RegionCall, RegionReply, AdminCall, AdminReply, Disowned>;
+using AnyMessage =
+    std::variant<HostHello, HostWelcome, Renew, Renewed, Access, Answer, Mapping, Revoke, Revoked, PeerHello,
+                 Replicate, Replicated, Ping, Pong, Confirmations, Ask, Credit, Pages, PagesReceived,
+                 Versions, Pull, Handover, Join, View, Evicted, Refused, Report, Publish, Abandon, Filled,
+                 Enrol, Enrolled, Members, Presence, Leave, RegionCall, RegionReply, AdminCall, AdminReply,
+                 Disowned, AskPermit, Permit, Recall>;
 
 /// Calls `handle(message)` with whichever message of the protocol `frame` holds. False if it holds none.
 template <typename Handle>
