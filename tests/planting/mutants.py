@@ -22,7 +22,7 @@ LINKS_SIMULATOR = "pagepool-sim-links"
 PROGRAMS = {"scale": LARGE_SIMULATOR, "links": LINKS_SIMULATOR}
 # Those of the quick test, which the true code is known to pass.
 LINKS_SEEDS = 12
-# The rarest bug shows in one seed of tens of thousands, and any change to a message draws them all anew.
+# The rarest bug shows in one seed of a few thousand, and any change to a message draws them all anew.
 MOST_SEEDS = 1_000_000
 
 

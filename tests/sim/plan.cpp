@@ -34,9 +34,7 @@ std::vector<Fault> draw_faults(Random& random) {
   return faults;
 }
 
-}  // namespace
-
-Plan draw_plan(Random& random) {
+Plan draw_any_plan(Random& random) {
   return {.shape = {.settings = draw_settings(random),
                     .wire = {.latency = random.one_of({20us, 50us, 200us, 1000us}),
                              .batching_percent = random.one_of({0U, 20U, 80U}),
@@ -60,6 +58,31 @@ Plan draw_plan(Random& random) {
           .cascades = random.percent(35),
           .restores_etcd = random.percent(4),
           .restarts = random.one_of({0U, 0U, 0U, 1U, 3U})};
+}
+
+/// Gives the plan a cascade with a fixed course, and the pool that the course needs.
+void direct(Plan& plan, Random& random) {
+  plan.cascades = true;
+  plan.course = random.one_of(
+      {Course::kSoloKeeper, Course::kReplacedTwice, Course::kStoppedClocks, Course::kDrainedBackup});
+  if (random.percent(50)) plan.faults.clear();
+  if (plan.course == Course::kSoloKeeper) return;
+  plan.servers = std::max(plan.servers, 4U);
+  if (plan.course == Course::kReplacedTwice) {
+    plan.shape.settings.read_lease = 2500ms;
+    plan.shape.virtual_percent = 0;
+  } else if (plan.course == Course::kStoppedClocks) {
+    plan.shape.settings.read_lease = random.one_of({100ms, 400ms});
+    plan.shape.virtual_percent = 70;
+  }
+}
+
+}  // namespace
+
+Plan draw_plan(Random& random) {
+  Plan plan = draw_any_plan(random);
+  if (!plan.cascades && random.percent(12)) direct(plan, random);
+  return plan;
 }
 
 }  // namespace pagepool::sim

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "faults/faults.h"
+#include "faults/cascade.h"
 
 namespace pagepool::sim {
 
@@ -16,6 +16,7 @@ struct Plan {
   std::vector<Fault> faults;
   uint32_t poke_percent = 0;
   bool cascades = false;
+  Course course = Course::kRandom;
   bool restores_etcd = false;  ///< The trial ends with etcd restored from an old snapshot.
   uint32_t restarts = 0;       ///< The most servers that an operator restarts because the check has passed.
 };

@@ -85,7 +85,8 @@ class Trial {
                      [this, fault] { faults_.strike(fault, faults_.choose_victim()); });
       }
     }
-    if (plan_.cascades) world_.after(random_.up_to(plan_.storm / 2), [this] { cascade_.start(); });
+    if (plan_.cascades)
+      world_.after(random_.up_to(plan_.storm / 2), [this] { cascade_.start(plan_.course); });
     const Time last_strike = world_.now() + plan_.storm + (plan_.cascades ? 3s : 1s);
     while (world_.now() < last_strike) tend();
     plan_.load.longest_pause = std::max<Duration>(plan_.load.longest_pause, 100ms);

@@ -12,12 +12,14 @@ Cascade::Cascade(Pool& pool, Referee& referee, Faults& faults, AdminWork& admin,
       world_(pool.world()),
       random_(world_.random()) {}
 
-void Cascade::start() {
+void Cascade::start(Course course) {
   const Program& castaway = programs_.front();
   if (castaway.pages().empty()) return;
   key_ = castaway.pages().front();
-  ends_ = faults_.until(pool_.settings().grace() * random_.between(3, 9));
+  const bool is_directed = course != Course::kRandom;
+  ends_ = faults_.until(pool_.settings().grace() * (is_directed ? 9 : random_.between(3, 9)));
   keep_using();
+  if (is_directed) return world_.after(20ms + random_.up_to(100ms), [this, course] { direct(course); });
   const bool is_tight = random_.percent(40);
   if (is_tight) add_spare();
   world_.after(random_.up_to(100ms),

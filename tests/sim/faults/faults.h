@@ -45,6 +45,8 @@ class Faults {
   [[nodiscard]] Time until(Duration length);
   [[nodiscard]] std::vector<Computer*> computers() const;
   void cut(Computer& one, const std::vector<Computer*>& others, Time end, bool may_be_one_way);
+  /// Pauses `victim` and stops its clock, unless that is a steady one.
+  void freeze(Computer& victim, Time end);
   /// When the last fault so far ends.
   [[nodiscard]] Time ends() const { return ends_; }
   /// Causes no more, and tells the directory of the servers that are gone for good.
@@ -61,7 +63,6 @@ class Faults {
   void kill(Computer& victim, bool silently);
   void declare_dead(const std::string& server);
   void pause(Computer& victim, Duration length, bool clock_stops);
-  void freeze(Computer& victim, Time end);
   void split(Computer& victim);
   /// Cuts `inside` off from every other computer.
   void partition(const std::vector<Computer*>& inside, Time end);

@@ -55,6 +55,12 @@ void AdminWork::drain(const std::string& replacement) {
   order_drain(command);
 }
 
+void AdminWork::take_out(const std::string& server) {
+  if (staying_servers() <= 2 || !draining_.insert(server).second) return;
+  leaving_.insert(server);
+  order_drain({{"command", "drain"}, {"server", server}});
+}
+
 void AdminWork::order_drain(Json command) {
   pool_.admin().call(command, [this, command](const Json& reply) mutable {
     if (reply.at("ok") == true) return;

@@ -17,6 +17,8 @@ class AdminWork {
   void do_something();
   void create_region();
   void move_page(PageKey key);
+  /// Drains `server`, and switches it off once that is called safe.
+  void take_out(const std::string& server);
   void fence(const Program& program);
   /// Drains a server, onto `replacement` if that is not empty.
   void drain(const std::string& replacement);

@@ -156,6 +156,12 @@ void Program::poke(Range range) {
   });
 }
 
+void Program::peek(PageKey key) {
+  client_->post([this, key] {
+    if (load_.running && std::ranges::count(pages_, key) > 0) start(key, Operation::read, false);
+  });
+}
+
 void Program::sweep() {
   if (!client_->alive()) return;
   ++sweeps_;

@@ -45,6 +45,8 @@ class Program {
   void refresh();
   /// Makes one more access, now, to a page of `range` if it uses one.
   void poke(Range range);
+  /// Reads `key` if it uses that page, however many of its writes are stuck.
+  void peek(PageKey key);
   /// Reads each of its pages and writes some, trying each until the answer is final.
   void sweep();
   /// Writes the pages on which it gave up any other write in doubt, after which that one needs no record.
