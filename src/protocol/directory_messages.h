@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "protocol/bottleneck.h"
 #include "protocol/frame.h"
+#include "protocol/health_messages.h"
 #include "protocol/placement.h"
 
 namespace pagepool {
@@ -117,6 +118,7 @@ struct Report {
   Bottleneck receiving{};
   /// The hosts that have a lease here, in a few Reports of each `host_retirement`. Otherwise empty.
   std::vector<HostId> leased_hosts;
+  std::vector<Trouble> troubles;  ///< With its partners, and the nodes that it examines.
 };
 
 // The three requests below are answered only by the change that they cause, and are sent again on a new link.
@@ -182,6 +184,8 @@ struct Presence {
   /// Accesses since the last Presence: entry i counts those that took from 2^(i/4) to 2^((i+1)/4)
   /// microseconds.
   std::vector<uint32_t> waits;
+  MachineId machine{};  ///< With none, the host has no say in which servers are sick.
+  std::vector<Trouble> troubles;
 };
 
 /// Retires the sender.

@@ -16,6 +16,8 @@ namespace pagepool {
 enum class NodeId : uint32_t {};
 /// One incarnation of a host. The directory hands them out consecutively from 1.
 enum class HostId : uint64_t {};
+/// A computer that runs hosts, however many.
+enum class MachineId : uint64_t {};
 /// One counter for the whole pool, so a higher epoch is a later placement of a page.
 enum class Epoch : uint64_t {};
 
