@@ -18,8 +18,9 @@ Leader::Leader(Network& network, Ledger& ledger, const Settings& settings, Insta
       term_(network, ledger.table(), ledger.writer(), settings, now),
       planner_(term_),
       nodes_(term_, planner_.detector),
-      hosts_(term_),
-      regions_(term_, planner_.chooser),
+      caches_(term_),
+      hosts_(term_, caches_),
+      regions_(term_, planner_.chooser, caches_),
       admin_(term_, planner_, hosts_, ledger.leader_name()) {}
 
 void Leader::on_accept(LinkId link, Role role, Instant now) {
@@ -29,7 +30,7 @@ void Leader::on_accept(LinkId link, Role role, Instant now) {
 
 bool Leader::may_carry(LinkId link) {
   const Peer* peer = term_.outbox.peer(link);
-  return peer != nullptr && peer->host != HostId{};
+  return peer != nullptr && term_.table.hosts().contains(peer->host);
 }
 
 void Leader::on_guest(LinkId link, LinkId carrier, Levels levels, Instant now) {
@@ -79,6 +80,7 @@ Instant Leader::on_turn(Instant now) {
   if (doubt_) return kNever;
   Instant due = planner_.detector.run();
   hosts_.run();
+  caches_.run();
   term_.views.send_complete();
   if (term_.views.is_behind()) due = now;
 
@@ -143,8 +145,13 @@ bool Leader::from_node(NodeId node, const Frame& frame) {
 }
 
 bool Leader::from_host(LinkId link, HostId host, const Frame& frame) {
+  if (dispatch<Leave>(frame, [&](const Leave& /*leave*/) { hosts_.on_leave(host); })) return true;
+  if (!term_.table.hosts().contains(host)) return true;  // It is retired, and has yet to hear that.
+  bool accepted = true;
+  const auto on_ask = [&](AskPermit& ask) { accepted = caches_.on_ask(link, host, std::move(ask)); };
   return dispatch<Presence>(frame, [&](const Presence& presence) { hosts_.on_presence(host, presence); }) ||
-         dispatch<Leave>(frame, [&](const Leave& /*leave*/) { hosts_.retire(host); }) ||
+         (dispatch<AskPermit>(frame, on_ask) && accepted) ||
+         dispatch<Recall>(frame, [&](const Recall& recall) { caches_.on_recalled(host, recall); }) ||
          call_region(link, host, frame);
 }
 

@@ -44,6 +44,7 @@ class Leader {
   Term term_;
   Planner planner_;
   NodeDesk nodes_;
+  CachePermits caches_;
   HostDesk hosts_;
   RegionDesk regions_;
   Admin admin_;

@@ -13,7 +13,7 @@ constexpr size_t kMostFences = 4096;
 
 }  // namespace
 
-HostDesk::HostDesk(Term& term) : term_(term) {
+HostDesk::HostDesk(Term& term, CachePermits& caches) : term_(term), caches_(caches) {
   for (const auto& [id, host] : term_.table.hosts()) {
     attendance_[id].heard = term_.now();
     by_nonce_[host.nonce] = id;
@@ -76,7 +76,14 @@ void HostDesk::on_report(const Report& report) {
   }
 }
 
-void HostDesk::on_close(HostId host) { hang_up(attendance_.at(host)); }
+void HostDesk::on_close(HostId host) {
+  if (attendance_.contains(host)) hang_up(attendance_.at(host));
+}
+
+void HostDesk::on_leave(HostId host) {
+  caches_.on_left(host);
+  if (attendance_.contains(host)) retire(host);
+}
 
 void HostDesk::hang_up(Attendance& attendance) {
   term_.views.unsubscribe(attendance.link);
@@ -88,6 +95,8 @@ void HostDesk::retire(HostId host) {
   term_.retire_host(host);
   Attendance& attendance = attendance_.at(host);
   if (attendance.link != kNoLink) term_.outbox.send(attendance.link, Enrolled{host, true});
+  if (caches_.watches(host, attendance.link))
+    term_.views.unsubscribe(std::exchange(attendance.link, kNoLink));
   hang_up(attendance);
   attendance_.erase(host);
 }
@@ -118,6 +127,7 @@ bool HostDesk::fence(HostId host) {
   if (attendance_.contains(host)) retire(host);
   if (fences_.size() >= kMostFences) fences_.clear();
   const uint64_t index = fences_.try_emplace(host, term_.table.totals().index).first->second;
+  if (!caches_.has_stopped(host)) return false;
   // Evicted nodes that have not heard of it may still be serving, and a merge takes up what they hold.
   return term_.table.merging_by_region().empty() && term_.has_settled(index);
 }

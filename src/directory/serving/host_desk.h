@@ -1,5 +1,6 @@
 #pragma once
 
+#include "directory/serving/cache_permits.h"
 #include "directory/serving/wait_series.h"
 #include "directory/term/term.h"
 
@@ -18,16 +19,16 @@ class HostDesk {
     bool expired = false;
   };
 
-  explicit HostDesk(Term& term);
+  HostDesk(Term& term, CachePermits& caches);
 
   void on_enrol(LinkId link, const Enrol& enrol);
   void on_presence(HostId host, const Presence& presence);
   void on_report(const Report& report);
   void on_close(HostId host);
-  void retire(HostId host);
+  void on_leave(HostId host);
   /// Retires the hosts that neither this leader nor any node has heard for too long.
   void run();
-  /// Retires `host` unless it is retired already. True once no write of it can land.
+  /// Retires `host` unless it is retired already. True once no write of it can land, and it reads no cache.
   [[nodiscard]] bool fence(HostId host);
 
   [[nodiscard]] const Attendance& attendance(HostId host) const { return attendance_.at(host); }
@@ -35,9 +36,11 @@ class HostDesk {
 
  private:
   [[nodiscard]] Instant last_in_touch(HostId host) const;
+  void retire(HostId host);
   void hang_up(Attendance& attendance);
 
   Term& term_;
+  CachePermits& caches_;
   std::map<HostId, Attendance> attendance_;
   absl::btree_map<uint64_t, HostId> by_nonce_;
   /// For each fence under way, an index at or after the host's retirement.

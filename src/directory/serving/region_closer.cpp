@@ -8,12 +8,14 @@ constexpr int kPatience = 8;
 
 }  // namespace
 
-RegionCloser::RegionCloser(Term& term, Region region, Instant asked)
+RegionCloser::RegionCloser(Term& term, CachePermits& caches, Region region, bool to_seal, Instant asked)
     : term_(term),
+      caches_(caches),
       region_(std::move(region)),
       deadline_(std::max(asked + kPatience * term.settings.grace(), term.now() + term.settings.grace()) +
                 2 * term.settings.read_lease) {
-  term_.views.set_closed_region(region_.id);
+  term_.views.set_closed_region(region_.id, to_seal);
+  if (region_.sealed) deadline_ = std::max(deadline_, caches_.recall(region_.id) + term.settings.heartbeat);
   // This changes nothing but the index, by which the nodes' reports show that they have heard.
   term_.record(term_.table.regions().at(region_.id));
   index_ = term_.table.totals().index;
@@ -24,12 +26,18 @@ bool RegionCloser::is_closed() {
   if (std::exchange(node_changes_, term_.node_changes()) != term_.node_changes())
     nodes_changed_ = term_.now();
   if (!term_.has_settled(index_)) return false;
+  if (!caches_.is_recalled()) return false;
   if (!table.merging_by_region().contains(region_.id) && !table.lost_by_region().contains(region_.id))
     return true;
   // A node that has just died or rejoined may have granted a read lease to one that is still cut off.
   const Duration lease = term_.settings.read_lease;
   if (term_.now() < nodes_changed_ + lease + term_.settings.drift_over(lease)) return false;
   return !awaits_evicted_nodes();
+}
+
+void RegionCloser::end() {
+  term_.views.set_closed_region(0);
+  caches_.end_recall();
 }
 
 // Until a merge has its sources, its evicted replicas may be serving without knowing that they are evicted.

@@ -37,7 +37,8 @@ bool agent_has_layout(Peer* agent, uint32_t region) {
 
 }  // namespace
 
-RegionDesk::RegionDesk(Term& term, Chooser& chooser) : term_(term), chooser_(chooser) {
+RegionDesk::RegionDesk(Term& term, Chooser& chooser, CachePermits& caches)
+    : term_(term), chooser_(chooser), caches_(caches) {
   // Nobody was told that these exist, and whoever asked for one will ask again.
   std::vector<uint32_t> half_made;
   for (const auto& [id, record] : term_.table.regions()) {
@@ -50,7 +51,7 @@ RegionDesk::RegionDesk(Term& term, Chooser& chooser) : term_(term), chooser_(cho
 }
 
 bool RegionDesk::on_call(LinkId link, HostId host, RegionCall request) {
-  if (request.verb > RegionVerb::kListRestores || changes_.size() + layouts_.size() >= kMostWaitingCalls)
+  if (request.verb > RegionVerb::kSeal || changes_.size() + layouts_.size() >= kMostWaitingCalls)
     return false;
   const Caller caller{host, request.tag};
   Call call{link, caller, std::move(request), term_.now()};
@@ -98,7 +99,7 @@ bool RegionDesk::make_changes() {
   if (changes_.empty()) return false;
   const Call& call = changes_.front();
   if (!maker_ && !closer_ && !begin(call)) return false;
-  if (closer_ && !finish_drop(call, *closer_)) return false;
+  if (closer_ && !finish_closing(call, *closer_)) return false;
   closer_.reset();
   if (maker_) {
     const RegionMaker::Progress progress = maker_->advance();
@@ -120,30 +121,48 @@ bool RegionDesk::begin(const Call& call) {
   if (verb == RegionVerb::kCreate || verb == RegionVerb::kRestore) return begin_create(call);
   if (verb == RegionVerb::kFinishRestore) {
     finish_restore(call);
+  } else if (verb == RegionVerb::kSeal) {
+    begin_seal(call);
   } else if (const Region* region = term_.table.region_named(call.request.name)) {
-    closer_.emplace(term_, *region, call.arrived);
+    closer_.emplace(term_, caches_, *region, false, call.arrived);
   } else {
     refuse(call, Status::no_region, no_such_region(call.request.name));
   }
   return true;
 }
 
-bool RegionDesk::finish_drop(const Call& call, RegionCloser& closer) {
-  const Region& region = closer.region();
+void RegionDesk::begin_seal(const Call& call) {
+  const std::string& name = call.request.name;
+  const RegionRecord* record = record_named(name);
+  if (record == nullptr || record->region.id != region_of(call.request.key))
+    return refuse(call, Status::no_region, fmt::format("the region {} has been dropped", name));
+  if (record->restoring) return refuse(call, Status::unavailable, being_restored(name));
+  if (record->region.sealed) {
+    term_.confirm();
+    return term_.outbox.send(call.link, RegionReply{.tag = call.caller.tag, .regions = {record->region}});
+  }
+  closer_.emplace(term_, caches_, record->region, true, call.arrived);
+}
+
+bool RegionDesk::finish_closing(const Call& call, RegionCloser& closer) {
+  Region region = closer.region();
+  const bool seals = call.request.verb == RegionVerb::kSeal;
   if (closer.is_closed()) {
-    term_.drop_region(region.id, call.caller);
+    seals ? term_.seal_region(region.id) : term_.drop_region(region.id, call.caller);
+    region.sealed = region.sealed || seals;
+    closer.end();
     term_.views.flush();
     term_.outbox.send(call.link, RegionReply{.tag = call.caller.tag, .regions = {region}});
   } else if (closer.is_overdue() || term_.outbox.peer(call.link) == nullptr) {
-    term_.outbox.note("drop_given_up");
+    closer.end();
+    term_.outbox.note(seals ? "seal_given_up" : "drop_given_up");
     refuse(call, Status::unavailable,
-           fmt::format("{} is not dropped, because servers that are out of touch could go on serving it; try "
+           fmt::format("{} is not {}, because servers that are out of touch could go on serving it; try "
                        "again when they are back or declared dead",
-                       region.name));
+                       region.name, seals ? "sealed" : "dropped"));
   } else {
     return false;
   }
-  closer.end();
   return true;
 }
 

@@ -7,11 +7,11 @@
 
 namespace pagepool::directory {
 
-/// Answers RegionCalls. Creates and drops take their turn one at a time, and layouts go out at a pace that
-/// bounds memory and leaves time for heartbeats.
+/// Answers RegionCalls. Creates, seals and drops take their turn one at a time, and layouts go out at a pace
+/// that bounds memory and leaves time for heartbeats.
 class RegionDesk {
  public:
-  RegionDesk(Term& term, Chooser& chooser);
+  RegionDesk(Term& term, Chooser& chooser, CachePermits& caches);
 
   /// False if the call is malformed, or too many are waiting.
   [[nodiscard]] bool on_call(LinkId link, HostId host, RegionCall request);
@@ -37,7 +37,8 @@ class RegionDesk {
   /// False if the call must wait.
   [[nodiscard]] bool begin(const Call& call);
   [[nodiscard]] bool begin_create(const Call& call);
-  [[nodiscard]] bool finish_drop(const Call& call, RegionCloser& closer);
+  [[nodiscard]] bool finish_closing(const Call& call, RegionCloser& closer);
+  void begin_seal(const Call& call);
   void open(const Call& call);
   void finish_restore(const Call& call);
   [[nodiscard]] const RegionRecord* record_named(const std::string& name) const;
@@ -50,6 +51,7 @@ class RegionDesk {
 
   Term& term_;
   Chooser& chooser_;
+  CachePermits& caches_;
   std::deque<Call> changes_;
   std::optional<RegionMaker> maker_;    ///< For the first of changes_.
   bool has_created_ = false;            ///< In this term.

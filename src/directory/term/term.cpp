@@ -45,6 +45,13 @@ void Term::drop_region(uint32_t region, Caller caller) {
   log_.record(DropRegion{region, caller});
 }
 
+void Term::seal_region(uint32_t region) {
+  RegionRecord record = table.regions().at(region);
+  record.region.sealed = true;
+  views.on_sealed(region);
+  log_.record(record);
+}
+
 void Term::retire_host(HostId host) {
   views.on_retired(host);
   log_.record(RetireHost{host});

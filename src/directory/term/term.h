@@ -28,6 +28,7 @@ class Term {
   void put_node(const NodeRecord& record);
   void forget_node(NodeId node);
   void drop_region(uint32_t region, Caller caller);
+  void seal_region(uint32_t region);
   void retire_host(HostId host);
   /// For a change that no node or host needs to hear of.
   void record(const Change& change) { log_.record(change); }

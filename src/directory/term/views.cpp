@@ -14,6 +14,14 @@ Member member_of(const NodeRecord& record) {
   return member;
 }
 
+std::vector<uint32_t> sealed_regions_of(const Table& table) {
+  std::vector<uint32_t> sealed;
+  for (const auto& [id, record] : table.regions()) {
+    if (record.region.sealed) sealed.push_back(id);
+  }
+  return sealed;
+}
+
 }  // namespace
 
 void Views::on_member(const NodeRecord& record) { common_.members.push_back(member_of(record)); }
@@ -43,18 +51,20 @@ void Views::set_orders(absl::btree_map<NodeId, CopyOrders> orders) {
   orders_ = std::move(orders);
 }
 
-void Views::set_closed_region(uint32_t region) {
+void Views::set_closed_region(uint32_t region, bool to_seal) {
+  closed_to_seal_ = to_seal;
   closed_region_ = region;
   for (const auto& [id, node] : table_.nodes()) answer(id);
 }
 
 void Views::flush() {
-  if (!common_.members.empty()) {
-    const Members members{false, common_.members, table_.position()};
+  const bool concerns_hosts = !common_.members.empty() || !common_.sealed_regions.empty();
+  if (concerns_hosts) {
+    const Members members{false, common_.members, table_.position(), common_.sealed_regions};
     for (const LinkId link : host_links_) outbox_.send(link, members);
   }
-  if (!common_.members.empty() || !common_.forgotten.empty() || !common_.retired.empty() ||
-      !common_.runs.empty() || !common_.enrolled.empty()) {
+  if (concerns_hosts || !common_.forgotten.empty() || !common_.retired.empty() || !common_.runs.empty() ||
+      !common_.enrolled.empty()) {
     for (const auto& [id, node] : table_.nodes()) answer(id);
   }
   for (auto& [node, runs] : runs_) {
@@ -82,7 +92,7 @@ void Views::send_complete() {
 }
 
 View Views::complete_view(NodeId node) const {
-  View view{.complete = true};
+  View view{.complete = true, .sealed_regions = sealed_regions_of(table_)};
   RangeSet concerns;
   for (const auto& [id, listed] : table_.nodes()) {
     view.members.push_back(member_of(listed.record));
@@ -100,7 +110,8 @@ View Views::complete_view(NodeId node) const {
 
 void Views::subscribe(LinkId host_link) {
   flush();
-  Members members{.complete = true, .position = table_.position()};
+  Members members{
+      .complete = true, .position = table_.position(), .sealed_regions = sealed_regions_of(table_)};
   for (const auto& [id, node] : table_.nodes()) {
     if (!node.evicted()) members.members.push_back(member_of(node.record));
   }
@@ -136,6 +147,7 @@ void Views::send(NodeId node, View view) {
   if (link == kNoLink) return;
   view.self = node;
   view.closed_region = closed_region_;
+  view.closed_to_seal = closed_to_seal_;
   view.position = table_.position();
   view.horizon = table_.totals().horizon;
   view.newest = table_.totals().newest_node;

@@ -27,12 +27,13 @@ class Views {
   void on_enrolled(LiveHost host) { common_.enrolled.push_back(host); }
   void on_retired(HostId host) { common_.retired.push_back(host); }
   void on_dropped(Range keys) { common_.runs.push_back({keys, {}}); }
+  void on_sealed(uint32_t region) { common_.sealed_regions.push_back(region); }
   /// The node gets a View at the next flush, even an empty one.
   void answer(NodeId node) { runs_.try_emplace(node); }
   /// For each node that sends a move.
   void set_orders(absl::btree_map<NodeId, CopyOrders> orders);
-  /// Tells every node to refuse accesses to `region`, or to none if it is zero.
-  void set_closed_region(uint32_t region);
+  /// Tells every node to refuse accesses to `region`, or to none if it is zero. For a seal, only writes.
+  void set_closed_region(uint32_t region, bool to_seal = false);
 
   void flush();
   /// The node has a new link, on which its first View must be a complete one.
@@ -57,6 +58,7 @@ class Views {
   std::map<NodeId, std::vector<Run>> runs_;
   absl::btree_map<NodeId, CopyOrders> orders_;
   uint32_t closed_region_ = 0;
+  bool closed_to_seal_ = false;
   absl::btree_set<NodeId> joined_;
   absl::btree_set<LinkId> host_links_;
   uint64_t pages_at_rest_ = 0;  ///< What all nodes held when no move was last under way.

@@ -1,0 +1,122 @@
+#include <gmock/gmock.h>
+
+#include "protocol/cache_messages.h"
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Seals : public Stage {
+ protected:
+  void SetUp() override {
+    start(4);
+    region = create("r", 100).regions.at(0).id;
+  }
+
+  Status call(RegionVerb verb, uint32_t id) {
+    const RegionCall message{.tag = 1, .verb = verb, .name = "r", .key = page_key(id, 0)};
+    return ask<RegionReply>(leader().connect(Role::kOperator, now), message).status;
+  }
+  Status seal() { return call(RegionVerb::kSeal, region); }
+
+  LinkId enrol() {
+    const LinkId link = leader().connect(Role::kHost, now);
+    host = ask<Enrolled>(link, Enrol{"reader", 7, host}).host;
+    return link;
+  }
+
+  /// Seals the region, and gives a host a permit for it.
+  LinkId cache() {
+    EXPECT_EQ(seal(), Status::ok);
+    const LinkId link = enrol();
+    EXPECT_THAT(ask<Permit>(link, AskPermit{{region}}).regions, ElementsAre(region));
+    permitted = now;
+    return link;
+  }
+
+  void begin_drop() {
+    deliver(leader().directory, leader().connect(Role::kOperator, now), RegionCall{1, RegionVerb::kDrop, "r"},
+            now);
+  }
+  bool is_dropped() { return table().region_named("r") == nullptr; }
+  bool fence() { return admin({{"command", "fence"}, {"host", raw(host)}}).at("done"); }
+
+  uint32_t region = 0;
+  HostId host{};
+  Instant permitted{};
+};
+
+TEST_F(Seals, ASealHappensWhollyOrNotAtAllAndOutlastsItsLeader) {
+  const LinkId link = enrol();
+  shard("s0").reaches_directory = false;
+  EXPECT_EQ(seal(), Status::unavailable);
+  EXPECT_FALSE(table().region_named("r")->sealed);
+  EXPECT_THAT(ask<Permit>(link, AskPermit{{region}}).regions, IsEmpty());
+
+  shard("s0").reaches_directory = true;
+  EXPECT_EQ(seal(), Status::ok);
+  EXPECT_THAT(leader().network.take<Members>(link).back().message.sealed_regions, ElementsAre(region));
+  kill_leader();
+  EXPECT_EQ(seal(), Status::ok);
+  EXPECT_THAT(leader().network.take_one<Members>(enrol()).sealed_regions, ElementsAre(region));
+}
+
+TEST_F(Seals, ALateSealLeavesANewRegionOfThatNameAlone) {
+  EXPECT_EQ(call(RegionVerb::kDrop, 0), Status::ok);
+  create("r", 1);
+  EXPECT_EQ(seal(), Status::no_region);
+  EXPECT_FALSE(table().region_named("r")->sealed);
+}
+
+TEST_F(Seals, ADropEndsAsSoonAsTheCacheAnswersItsRecall) {
+  const LinkId link = cache();
+  begin_drop();
+  run_for(1s);
+  const auto recall = leader().network.take_one<Recall>(link);
+  deliver(leader().directory, link, Recall{region, recall.number - 1}, now);
+  EXPECT_THAT(ask<Permit>(link, AskPermit{{region}}).regions, IsEmpty());
+  EXPECT_FALSE(is_dropped());
+
+  deliver(leader().directory, link, recall, now);
+  run_until([&] { return is_dropped(); }, 100ms);
+  EXPECT_THAT(ask<Permit>(link, AskPermit{{region}}).dropped, ElementsAre(region));
+}
+
+TEST_F(Seals, ADropWaitsOutThePermitOfASilentHost) {
+  cache();
+  EXPECT_EQ(call(RegionVerb::kDrop, 0), Status::ok);
+  EXPECT_GE(now - permitted, settings.host_lease - 2 * kStep);
+}
+
+TEST_F(Seals, ANewLeaderWaitsOutThePermitsOfTheLast) {
+  cache();
+  kill_leader();
+  begin_drop();
+  run_until([&] { return fence() || is_dropped(); });
+  EXPECT_GE(now - permitted, settings.host_lease);
+}
+
+TEST_F(Seals, AFenceWaitsForTheHostsLastWord) {
+  const LinkId link = cache();
+  EXPECT_FALSE(fence());
+  deliver(leader().directory, link, AskPermit{{region}}, now);
+  run_for(1s);
+  EXPECT_FALSE(fence());
+  EXPECT_THAT(leader().network.take<Permit>(link), IsEmpty());
+  deliver(leader().directory, link, Leave{}, now);
+  EXPECT_TRUE(fence());
+  EXPECT_FALSE(leader().network.is_open(link));
+}
+
+TEST_F(Seals, AFenceWaitsOutThePermitOfASilentHost) {
+  const LinkId link = cache();
+  run_until([&] { return fence(); });
+  EXPECT_GE(now - permitted, settings.host_lease - 2 * kStep);
+  run_until([&] { return !leader().network.is_open(link); }, 1s);
+}
+
+}  // namespace
+}  // namespace pagepool
