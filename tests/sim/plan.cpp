@@ -10,6 +10,7 @@ Settings draw_settings(Random& random) {
   settings.link_timeout = random.one_of({300ms, 1500ms});
   settings.read_lease = random.one_of({0ms, 20ms, 100ms, 100ms, 400ms, 1000ms, 2500ms});
   settings.revoke_deadline = random.one_of({5ms, 50ms});
+  settings.return_wait = random.one_of({0ms, 0ms, 300ms, 3000ms});
   settings.copy_timeout = random.one_of({100ms, 2000ms});
   settings.move_range_pages =
       random.one_of({1U, 5U, 32U, settings.move_range_pages, settings.move_range_pages});
@@ -57,7 +58,8 @@ Plan draw_any_plan(Random& random) {
           .poke_percent = random.one_of({0U, 20U, 80U}),
           .cascades = random.percent(35),
           .restores_etcd = random.percent(4),
-          .restarts = random.one_of({0U, 0U, 0U, 1U, 3U})};
+          .restarts = random.one_of({0U, 0U, 0U, 1U, 3U}),
+          .returns = random.percent(20)};
 }
 
 /// Gives the plan a cascade with a fixed course, and the pool that the course needs.

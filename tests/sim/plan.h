@@ -19,6 +19,7 @@ struct Plan {
   Course course = Course::kRandom;
   bool restores_etcd = false;  ///< The trial ends with etcd restored from an old snapshot.
   uint32_t restarts = 0;       ///< The most servers that an operator restarts because the check has passed.
+  bool returns = false;
 };
 
 [[nodiscard]] Plan draw_plan(Random& random);

@@ -3,6 +3,7 @@
 #include "checks/aftermath.h"
 #include "faults/ambush.h"
 #include "faults/cascade.h"
+#include "faults/returns.h"
 #include "load/roll_calls.h"
 #include "plan.h"
 #include "remade/trial.h"
@@ -87,7 +88,8 @@ class Trial {
     }
     if (plan_.cascades)
       world_.after(random_.up_to(plan_.storm / 2), [this] { cascade_.start(plan_.course); });
-    const Time last_strike = world_.now() + plan_.storm + (plan_.cascades ? 3s : 1s);
+    if (plan_.returns) world_.after(random_.up_to(plan_.storm / 2), [this] { returns_.start(); });
+    const Time last_strike = world_.now() + plan_.storm + (plan_.cascades || plan_.returns ? 3s : 1s);
     while (world_.now() < last_strike) tend();
     plan_.load.longest_pause = std::max<Duration>(plan_.load.longest_pause, 100ms);
     faults_.cease();
@@ -121,8 +123,9 @@ class Trial {
           if (std::string harm = unrepaired(pool_, referee_.table()); !harm.empty()) return harm;
           const Json status = pool_.admin().ask({{"command", "status"}});
           const auto stopped = std::ranges::count_if(pool_.servers(), std::not_fn(&Server::running));
-          POOL_CHECK(!plan_.faults.empty() || plan_.cascades || status.at("evictions") <= stopped,
-                     "a server was evicted with no fault");
+          POOL_CHECK(
+              !plan_.faults.empty() || plan_.cascades || plan_.returns || status.at("evictions") <= stopped,
+              "a server was evicted with no fault");
           return admin_.tend_drains(status) ? "" : "a drain has not finished: " + status.at("servers").dump();
         },
         kTendingInterval);
@@ -189,6 +192,7 @@ class Trial {
   Faults faults_;
   Ambush ambush_;
   Cascade cascade_;
+  Returns returns_{pool_, referee_, faults_, programs_};
   RollCalls roll_calls_{pool_, referee_, admin_, plan_.restarts};
 };
 

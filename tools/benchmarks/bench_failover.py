@@ -23,6 +23,8 @@ HEADLINES = (
     "silent_gap_ms",
     "cut_gap_ms",
     "repair_mb_s",
+    "return_copied_share",
+    "return_whole_s",
     "directory_gap_ms",
     "paused_hosts_drain_ratio",
     "overload_kept",
@@ -73,6 +75,29 @@ def silence(pool: Pool) -> Figures:
 def cut(pool: Pool) -> Figures:
     result, fault, _ = fail_server(pool, lambda: rack.unplug("s0"), LOAD)
     return outage.figures("cut", result, fault)
+
+
+def come_back(pool: Pool) -> Figures:
+    """A server is stopped for two seconds. The rebalancer is on, so what it copies afterwards counts too."""
+    before = pool.server("s0")
+    pool.call("rebalance", "--on")
+    with load.under_load(pool, {**LOAD, "watch": "s0"}) as traffic:
+        time.sleep(2)
+        sent = pool.pages_sent()
+        pool.signal("s0", signal.SIGSTOP)
+        time.sleep(2)
+        back = pool.signal("s0", signal.SIGCONT)
+        whole = pool.await_repair()
+        balanced = processes.wait_until(lambda: pool.server("s0")["primaries"] >= 0.4 * before["copies"],
+                                        "its primaries to return")
+        sent = pool.pages_sent() - sent
+        result = traffic.stop()
+    return {
+        "return_copied_share": sent / before["copies"],
+        "return_whole_s": whole - back,
+        "return_balanced_s": balanced - back,
+        "return_longest_wait_ms": outage.longest_wait_ms(result, back + 0.1),
+    }
 
 
 def directory(pool: Pool) -> Figures:
@@ -217,6 +242,7 @@ PARTS: dict[str, tuple[Callable[[Pool], Figures], int]] = {
     "kill": (kill, 4),
     "silence": (silence, 4),
     "cut": (cut, 4),
+    "return": (come_back, 4),
     "directory": (directory, 4),
     "paused-hosts": (paused_hosts, 4),
     "overload": (overload, 1),

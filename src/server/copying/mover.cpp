@@ -152,7 +152,7 @@ void Mover::take_verdict(Move& move, Range decided, const Placement& placement) 
   if (published) {
     POOL_CHECK(!parts_.replicator.any_in(decided), "the slice from {} took a write after it was copied",
                decided.first);
-    hand_over(move, decided);
+    if (!move.intent.swaps()) hand_over(move, decided);
   } else {
     context_.network.note("move_cancelled");
   }

@@ -5,7 +5,7 @@ from functools import partial
 
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import (block_device, checks, damage, directories, hosts, interfaces, leases,
-                                    lives, operations, overload, room, servers)
+                                    lives, operations, overload, returns, room, servers)
 
 Scenario = Callable[[Trial], None]
 
@@ -27,6 +27,10 @@ PLAIN: list[Scenario] = [
     servers.two_crashes_then_declare_dead,
     servers.both_replicas_paused,
     overload.crash_under_overload,
+    returns.second_faults_in_returns,
+    returns.server_flaps,
+    returns.server_returns,
+    returns.server_returns_to_a_full_pool,
     room.room_only_beside_the_survivor,
     room.full_backups_relieved,
     room.crash_after_full_backups_are_relieved,

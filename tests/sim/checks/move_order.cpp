@@ -125,7 +125,8 @@ void MoveOrder::on_message(Node& node, Socket& /*socket*/, const Publish& publis
                "step 3: {} publishes {} before the target has confirmed it", node.name(), describe(part));
     source.progress.assign(part, {state.since, state.transfer, Step::kAsked});
     table_.for_each_followed(part, [&](PageKey key) {
-      if (node.stored(key))
+      // After a swap the source's copy is the backup, which is never freed as part of the move.
+      if (node.stored(key) && !node.placement(key)->swaps())
         source.kept.push_back({key, publish.since, node.id(), node.placement(key)->target});
     });
   }

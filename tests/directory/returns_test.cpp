@@ -1,0 +1,89 @@
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+using State = FakeShard::State;
+
+class Returning : public Stage {
+ protected:
+  void SetUp() override {
+    start(4, {.shards = 2});
+    create("r", 8192);
+    run_for(3s);
+    copying = false;
+  }
+
+  void stall(const std::string& name) {
+    set_state(name, State::kPaused);
+    run_until([&] { return server(name).members.empty(); });
+    run_for(100ms);
+  }
+  void wake(const std::string& name) {
+    set_state(name, State::kRunning);
+    run_until([&] { return server(name).is_complete(); });
+    run_for(500ms);
+  }
+};
+
+TEST_F(Returning, OnlyAServerThatFellSilentIsWaitedForAndOnlyUntilItIsKnownToBeDead) {
+  const NodeId paused = shard("s0").join.node;
+  const NodeId killed = shard("s1").join.node;
+  stall("s0");
+  kill("s1");
+  run_until([&] { return server("s1").members.empty(); });
+  EXPECT_TRUE(table().node(paused).record.member.stalled);
+  EXPECT_FALSE(table().node(killed).record.member.stalled);
+  admin({{"command", "declare_dead"}, {"server", "s0"}});
+  EXPECT_FALSE(table().node(paused).record.member.stalled);
+}
+
+TEST_F(Returning, EachShardTakesOverItsOwnRunsAndTheEarlierBackupsStayListed) {
+  const uint64_t copies = server("s0").usage.copies;
+  stall("s0");
+  wake("s0");
+  EXPECT_EQ(server("s0").usage.copies, copies);
+  table().for_each_damaged([&](Range /*range*/, const Placement& run) {
+    EXPECT_EQ(run.incoming, table().node(run.lineage.elder).record.member.heir);
+    EXPECT_EQ(run.lineage.witnesses.size(), 2);
+  });
+  expect_views_agree();
+}
+
+TEST_F(Returning, ItGetsPrimariesAgainWithNoCopyMoved) {
+  const uint64_t copies = server("s0").usage.copies;
+  stall("s0");
+  wake("s0");
+  copying = true;
+  run_until_whole();
+  EXPECT_EQ(server("s0").usage.primaries, 0);
+  const auto pairs = server("s0").whole_pairs;
+  run_for(settings.rebalance_delay + 5s);
+  EXPECT_NEAR(server("s0").usage.primaries, copies / 2.0, copies / 20.0);
+  EXPECT_EQ(server("s0").whole_pairs, pairs);
+  EXPECT_EQ(leader().network.noted("rebalancing_move"), 0);
+  EXPECT_TRUE(table().moves().empty());
+  expect_views_agree();
+}
+
+TEST_F(Returning, AServerThatKeepsStallingIsNotWaitedForAgainAndAgain) {
+  for (int round = 0; round < 5; ++round) {
+    stall("s0");
+    wake("s0");
+  }
+  const uint64_t taken_back = leader().network.noted("run_taken_back");
+  stall("s0");
+  wake("s0");
+  EXPECT_GT(taken_back, 0);
+  EXPECT_EQ(leader().network.noted("run_taken_back"), taken_back);
+}
+
+TEST_F(Returning, ADrainingServerGetsNothingBack) {
+  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s0"}})["ok"], true);
+  stall("s0");
+  wake("s0");
+  EXPECT_EQ(server("s0").usage.copies, 0);
+}
+
+}  // namespace
+}  // namespace pagepool
