@@ -4,6 +4,7 @@ The router is the scenario's own namespace, so nothing here touches the real mac
 commands run on the router, and reach every machine whatever is cut.
 """
 
+import json
 import os
 import subprocess
 from collections.abc import Iterable
@@ -63,6 +64,12 @@ class Network:
             link set eth0 up
             address add {address_of(machine)}/32 dev eth0
             route add default via {ROUTER} dev eth0 onlink\n""")
+
+    def bytes_sent(self, machines: Iterable[str]) -> int:
+        """By those machines, so far."""
+        links = json.loads(run("ip", "-json", "-stats", "link"))
+        received = {link["ifname"]: int(link["stats64"]["rx"]["bytes"]) for link in links}
+        return sum(received[machine] for machine in machines)
 
     def others(self, *machines: str) -> list[str]:
         return [machine for machine in self.namespaces if machine not in machines]

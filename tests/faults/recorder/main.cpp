@@ -8,7 +8,8 @@
 namespace pagepool::recorder {
 namespace {
 
-std::atomic<bool> stop_requested;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+std::atomic<bool> start_requested;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+std::atomic<bool> stop_requested;   // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 int run(int count, char** arguments) {
   CLI::App program("Records calls on a region of the pool in $PAGEPOOL_CONFIG, until SIGTERM.");
@@ -24,11 +25,14 @@ int run(int count, char** arguments) {
   program.add_option("--hot-pages", workload.hot_pages)->delimiter(',');
   program.add_option("--hot-share", workload.hot_share)->check(CLI::Range(0.0, 1.0));
   program.add_flag("--once", workload.once, "Read or write each page once, and end");
+  program.add_flag("--batch", workload.batch, "At SIGUSR1, write every page in one batch for each host");
   program.add_flag("--renew", workload.renew, "Renew after lease_expired");
   CLI11_PARSE(program, count, arguments)
 
   std::signal(SIGTERM, [](int /*signal*/) { stop_requested = true; });
-  Recorder(workload).run(stop_requested);
+  std::signal(SIGUSR1, [](int /*signal*/) { start_requested = true; });
+  Recorder recorder(workload);
+  workload.batch ? recorder.run_batches(start_requested, stop_requested) : recorder.run(stop_requested);
   return 0;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <deque>
+#include <thread>
 #include <utility>
 
 namespace pagepool::recorder {
@@ -20,7 +22,7 @@ Recorder::Recorder(Workload workload)
     : workload_(std::move(workload)),
       history_(workload_.history),
       random_(workload_.writer),
-      slots_(workload_.depth),
+      slots_(workload_.batch ? 0 : workload_.depth),
       expired_(workload_.hosts) {
   history_.exceptions(std::ios::failbit | std::ios::badbit);
   history_ << fmt::format("# pagepool-history 1 writer={} machine=local wall_offset_ns=0", workload_.writer)
@@ -30,7 +32,7 @@ Recorder::Recorder(Workload workload)
     clients_.push_back(std::make_unique<Client>(Options{.name = fmt::format("h{}.{}", workload_.writer, host),
                                                         .timeout = workload_.timeout_ms * 1ms,
                                                         .max_in_flight = workload_.depth,
-                                                        .context = context_}));
+                                                        .context = workload_.batch ? nullptr : context_}));
     region_ = clients_.back()->open_region(workload_.region);
   }
   versions_.resize(region_.pages);
@@ -52,6 +54,45 @@ void Recorder::run(const std::atomic<bool>& stop) {
     if (workload_.renew && !stop) renew_expired();
     history_.flush();
   }
+}
+
+void Recorder::run_batches(const std::atomic<bool>& start, const std::atomic<bool>& stop) {
+  constexpr uint64_t kPagesPerLanding = 64;
+  const auto value_of = [&](uint64_t page) { return (uint64_t{workload_.writer} << 40U) | (page + 1); };
+  const Words unused{};
+  std::deque<Words> pages;
+  std::vector<std::vector<Request>> batches(workload_.hosts);
+  for (uint64_t page = 0; page < region_.pages; ++page) {
+    const bool lands = page % kPagesPerLanding == 0;
+    const Request::ConstPage bytes =
+        std::as_bytes(std::span(lands ? pages.emplace_back(contents(page, value_of(page), 0)) : unused));
+    batches[page % workload_.hosts].push_back(lands ? Request::write(region_, page, bytes)
+                                                    : Request::write_if(region_, page, bytes, INT32_MAX));
+  }
+  history_ << "# ready" << std::endl;
+  while (!start && !stop) std::this_thread::sleep_for(1ms);
+
+  Slot slot{.invoked = monotonic_now()};
+  const auto record_all = [&](std::string_view kind) {
+    for (slot.host = 0; slot.host < workload_.hosts; ++slot.host) {
+      for (const Request& request : batches[slot.host]) {
+        slot.request = request;
+        slot.id = request.page + 1;
+        slot.words[1] = value_of(request.page);
+        record(kind, slot, kind == "call" ? "-" : to_string(request.status));
+      }
+    }
+  };
+  record_all("call");
+  history_.flush();
+  std::vector<std::jthread> threads;
+  for (uint32_t host = 0; host < workload_.hosts; ++host)
+    threads.emplace_back([&, host] { clients_[host]->run(batches[host]); });
+  threads.clear();
+  slot.returned = monotonic_now();
+  record_all("return");
+  history_ << "# done" << std::endl;
+  while (!stop) std::this_thread::sleep_for(10ms);
 }
 
 uint64_t Recorder::choose_page() {

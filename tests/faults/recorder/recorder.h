@@ -24,6 +24,7 @@ struct Workload {
   std::vector<uint64_t> hot_pages;  ///< These get `hot_share` of the calls. The rest go to any page.
   double hot_share = 0.5;
   bool once = false;   ///< Read or write each page once, in order, and end.
+  bool batch = false;  ///< See Recorder::run_batches().
   bool renew = false;  ///< After `lease_expired`.
 };
 
@@ -33,6 +34,9 @@ class Recorder {
 
   /// Returns when `stop` is set or the workload is over, and every call has returned.
   void run(const std::atomic<bool>& stop);
+  /// Once `start` is set, each host writes its share of the region in one batch, and then idles until `stop`.
+  /// Most of the writes are made to conflict, so that they can share their bytes and take no memory.
+  void run_batches(const std::atomic<bool>& start, const std::atomic<bool>& stop);
 
  private:
   /// One call, from its first submission to its last return.

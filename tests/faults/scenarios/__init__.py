@@ -5,7 +5,7 @@ from functools import partial
 
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import (block_device, checks, damage, directories, hosts, interfaces, leases,
-                                    lives, operations, overload, returns, room, servers)
+                                    lives, operations, overload, returns, room, servers, volume)
 
 Scenario = Callable[[Trial], None]
 
@@ -50,6 +50,8 @@ PLAIN: list[Scenario] = [
     leases.host_paused_behind_a_slow_link,
     leases.region_dropped_out_of_reach,
     leases.primary_and_reader_restored,
+    volume.batch_of_the_largest_size,
+    volume.doubts_left_by_idle_clients,
     damage.bits_flipped_in_memory,
     damage.bits_flipped_on_the_wire,
     damage.full_target,
