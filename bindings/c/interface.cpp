@@ -102,6 +102,9 @@ pagepool_request describe(const pagepool_region* region, pagepool_request reques
   return request;
 }
 
+/// A length that is too large must stay so, and not wrap round to one that fits.
+uint32_t narrowed(size_t length) { return static_cast<uint32_t>(std::min<size_t>(length, UINT32_MAX)); }
+
 }  // namespace
 
 pagepool_request pagepool_read_request(const pagepool_region* region, uint64_t page, void* into) {
@@ -121,6 +124,52 @@ pagepool_request pagepool_fetch_add_request(const pagepool_region* region, uint6
                                             uint64_t addend) {
   return describe(region,
                   {.operation = PAGEPOOL_FETCH_ADD, .page = page, .operand = addend, .offset = offset});
+}
+
+pagepool_request pagepool_fetch_or_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                           uint64_t bits) {
+  return describe(region, {.operation = PAGEPOOL_FETCH_OR, .page = page, .operand = bits, .offset = offset});
+}
+
+pagepool_request pagepool_fetch_min_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                            uint64_t value) {
+  return describe(region,
+                  {.operation = PAGEPOOL_FETCH_MIN, .page = page, .operand = value, .offset = offset});
+}
+
+pagepool_request pagepool_fetch_max_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                            uint64_t value) {
+  return describe(region,
+                  {.operation = PAGEPOOL_FETCH_MAX, .page = page, .operand = value, .offset = offset});
+}
+
+pagepool_request pagepool_read_range_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                             void* into, size_t length) {
+  return describe(region, {.operation = PAGEPOOL_READ_RANGE,
+                           .page = page,
+                           .into = into,
+                           .offset = offset,
+                           .length = narrowed(length)});
+}
+
+pagepool_request pagepool_write_range_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                              const void* from, size_t length) {
+  return describe(region, {.operation = PAGEPOOL_WRITE_RANGE,
+                           .page = page,
+                           .from = from,
+                           .offset = offset,
+                           .length = narrowed(length)});
+}
+
+pagepool_request pagepool_compare_swap_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                               void* values, size_t length) {
+  const bool usable = values != nullptr && (length == 8 || length == 16);
+  return describe(region, {.operation = PAGEPOOL_COMPARE_SWAP,
+                           .page = page,
+                           .into = usable ? static_cast<std::byte*>(values) + 2 * length : nullptr,
+                           .from = values,
+                           .offset = offset,
+                           .length = narrowed(length)});
 }
 
 bool pagepool_resolvable(const pagepool_request* request) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <vector>
 
 namespace pagepool {
@@ -13,32 +12,28 @@ namespace {
 /// With this many pages in doubt, a write flushes first. It bounds them for a client that never flushes.
 constexpr size_t kMostDoubtful = 4096;
 
-/// Cuts `bytes` at the boundaries of pages. Calls `part(offset, bytes)` for each piece that is less than a
-/// page, and returns a request for each of the others.
-template <typename Byte, typename MakeRequest, typename Part>
-std::vector<Request> split(const Region& region, uint64_t offset, std::span<Byte> bytes,
-                           MakeRequest make_request, const Part& part) {
-  std::vector<Request> whole;
-  whole.reserve(bytes.size() / kPageSize);
+/// Cuts `bytes` at the boundaries of pages, and returns a request for each piece.
+template <typename Byte, typename OfPage, typename OfRange>
+std::vector<Request> split(const Region& region, uint64_t offset, std::span<Byte> bytes, OfPage of_page,
+                           OfRange of_range) {
+  std::vector<Request> requests;
+  requests.reserve(bytes.size() / kPageSize + 2);
   while (!bytes.empty()) {
+    const uint64_t page = offset / kPageSize;
     const size_t size = std::min(bytes.size(), kPageSize - offset % kPageSize);
-    if (size == kPageSize) {
-      whole.push_back(make_request(region, offset / kPageSize, bytes.template first<kPageSize>()));
-    } else {
-      part(offset, bytes.first(size));
-    }
+    requests.push_back(size == kPageSize ? of_page(region, page, bytes.template first<kPageSize>())
+                                         : of_range(region, page, offset % kPageSize, bytes.first(size)));
     offset += size;
     bytes = bytes.subspan(size);
   }
-  return whole;
+  return requests;
 }
 
 }  // namespace
 
 void BlockDevice::read(uint64_t offset, std::span<std::byte> into) {
-  std::vector<Request> whole =
-      split(region_, offset, into, &Request::read, [this](uint64_t at, auto part) { read_part(at, part); });
-  run(whole);
+  std::vector<Request> reads = split(region_, offset, into, &Request::read, &Request::read_range);
+  run(reads);
 }
 
 void BlockDevice::write(uint64_t offset, std::span<const std::byte> from) {
@@ -47,12 +42,10 @@ void BlockDevice::write(uint64_t offset, std::span<const std::byte> from) {
     hold.unlock();
     flush();
   }
-  // The conditional write is what makes parts safe. This keeps our own threads from conflicting, and from
-  // abandoning each other's writes in doubt.
+  // This keeps our own threads from abandoning each other's writes in doubt.
   const RangeLock::Guard guard(writing_, offset / kPageSize, (offset + from.size() - 1) / kPageSize);
-  std::vector<Request> whole =
-      split(region_, offset, from, &Request::write, [this](uint64_t at, auto part) { write_part(at, part); });
-  run_writes(whole);
+  std::vector<Request> writes = split(region_, offset, from, &Request::write, &Request::write_range);
+  run_writes(writes);
 }
 
 // A client's write to a page shuts out its earlier ones. One that must conflict does so and changes nothing.
@@ -70,25 +63,6 @@ void BlockDevice::flush() {
   run(barriers);
   hold.lock();
   for (const uint64_t page : pages) doubtful_.erase(page);
-}
-
-void BlockDevice::read_part(uint64_t offset, std::span<std::byte> into) {
-  std::array<std::byte, kPageSize> page{};
-  Request read = Request::read(region_, offset / kPageSize, page);
-  run({&read, 1});
-  std::memcpy(into.data(), &page[offset % kPageSize], into.size());
-}
-
-void BlockDevice::write_part(uint64_t offset, std::span<const std::byte> from) {
-  std::array<std::byte, kPageSize> page{};
-  Request write;
-  do {
-    Request read = Request::read(region_, offset / kPageSize, page);
-    run({&read, 1});
-    std::memcpy(&page[offset % kPageSize], from.data(), from.size());
-    write = Request::write_if(region_, read.page, page, read.version);
-    run_writes({&write, 1});
-  } while (write.status == Status::conflict);
 }
 
 void BlockDevice::run_writes(std::span<Request> batch) {

@@ -26,8 +26,6 @@ class BlockDevice {
   void flush();
 
  private:
-  void read_part(uint64_t offset, std::span<std::byte> into);
-  void write_part(uint64_t offset, std::span<const std::byte> from);
   void run_writes(std::span<Request> batch);
   void run(std::span<Request> batch);
 

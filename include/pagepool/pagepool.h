@@ -19,7 +19,7 @@ enum { PAGEPOOL_PAGE_SIZE = 4096, PAGEPOOL_NAME_SIZE = 256 };
 typedef uint8_t pagepool_status;
 enum {
   PAGEPOOL_OK,            /* Done. A write is on two servers. */
-  PAGEPOOL_CONFLICT,      /* A conditional write found another version and changed nothing. */
+  PAGEPOOL_CONFLICT,      /* A conditional write or a swap found something else and changed nothing. */
   PAGEPOOL_RETRY,         /* It had no effect and never will. Try again. */
   PAGEPOOL_UNAVAILABLE,   /* As PAGEPOOL_RETRY, but it may take long. */
   PAGEPOOL_IN_DOUBT,      /* A write was not answered. Run the same request again to get its outcome. */
@@ -37,7 +37,18 @@ enum {
 };
 
 typedef uint8_t pagepool_operation;
-enum { PAGEPOOL_READ, PAGEPOOL_WRITE, PAGEPOOL_WRITE_IF, PAGEPOOL_FETCH_ADD };
+enum {
+  PAGEPOOL_READ,
+  PAGEPOOL_WRITE,
+  PAGEPOOL_WRITE_IF,
+  PAGEPOOL_FETCH_ADD,
+  PAGEPOOL_READ_RANGE = 6,
+  PAGEPOOL_WRITE_RANGE,
+  PAGEPOOL_COMPARE_SWAP,
+  PAGEPOOL_FETCH_OR,
+  PAGEPOOL_FETCH_MIN,
+  PAGEPOOL_FETCH_MAX
+};
 
 typedef struct pagepool_client pagepool_client;
 
@@ -56,7 +67,7 @@ typedef struct pagepool_region {
   char name[PAGEPOOL_NAME_SIZE];
 } pagepool_region;
 
-/* One access to one page, and then its result. Make it with one of the four functions below.
+/* One access to one page, and then its result. Make it with one of the functions below.
  * The request and its buffer belong to the library from submission until completion. */
 typedef struct pagepool_request {
   pagepool_operation operation;
@@ -73,7 +84,7 @@ typedef struct pagepool_request {
   pagepool_status status;
   bool in_doubt;     /* The write may have landed, or may yet. */
   uint64_t version;  /* How many writes the page has taken. */
-  uint64_t previous; /* For fetch-and-add: the word before the addition. */
+  uint64_t previous; /* What the word held before. For a swap, the first word found. */
   uint64_t ticket;   /* The library's own. It keeps a rerun from applying a write twice. */
 } pagepool_request;
 
@@ -82,8 +93,25 @@ pagepool_request pagepool_read_request(const pagepool_region* region, uint64_t p
 pagepool_request pagepool_write_request(const pagepool_region* region, uint64_t page, const void* from);
 pagepool_request pagepool_write_if_request(const pagepool_region* region, uint64_t page, const void* from,
                                            uint64_t expected);
+
+/* These describe an access to part of a page. It gives PAGEPOOL_INVALID if the part does not lie within it.
+ */
+pagepool_request pagepool_read_range_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                             void* into, size_t length);
+pagepool_request pagepool_write_range_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                              const void* from, size_t length);
+/* `values` is an array of three values of `length` bytes, 8 or 16: the expected one, the desired one, and
+ * room for the one that is found. `offset` is a multiple of 8, as it is for the 64-bit words below. */
+pagepool_request pagepool_compare_swap_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                               void* values, size_t length);
 pagepool_request pagepool_fetch_add_request(const pagepool_region* region, uint64_t page, uint32_t offset,
                                             uint64_t addend);
+pagepool_request pagepool_fetch_or_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                           uint64_t bits);
+pagepool_request pagepool_fetch_min_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                            uint64_t value);
+pagepool_request pagepool_fetch_max_request(const pagepool_region* region, uint64_t page, uint32_t offset,
+                                            uint64_t value);
 
 /* Whether running this write in doubt again at once may give its outcome. Loop on this, not on the status. */
 bool pagepool_resolvable(const pagepool_request* request);

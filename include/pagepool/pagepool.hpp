@@ -119,7 +119,20 @@ class Client {
   Request read(const Region& region, std::uint64_t page, Request::Page into);
   Request write(const Region& region, std::uint64_t page, Request::ConstPage from);
   Request write_if(const Region& region, std::uint64_t page, Request::ConstPage from, std::uint64_t expected);
+  Request read_range(const Region& region, std::uint64_t page, std::uint32_t offset,
+                     std::span<std::byte> into);
+  Request write_range(const Region& region, std::uint64_t page, std::uint32_t offset,
+                      std::span<const std::byte> from);
+  template <typename Value>
+  Request compare_swap(const Region& region, std::uint64_t page, std::uint32_t offset, Swap<Value>& swap) {
+    Request request = Request::compare_swap(region, page, offset, swap);
+    run(request);
+    return request;
+  }
   Request fetch_add(const Region& region, std::uint64_t page, std::uint32_t offset, std::uint64_t addend);
+  Request fetch_or(const Region& region, std::uint64_t page, std::uint32_t offset, std::uint64_t bits);
+  Request fetch_min(const Region& region, std::uint64_t page, std::uint32_t offset, std::uint64_t value);
+  Request fetch_max(const Region& region, std::uint64_t page, std::uint32_t offset, std::uint64_t value);
 
   /// Runs one request and returns its status. If it is in doubt and unchanged, this finds out its outcome.
   /// It is a batch of one, so the rule below for a write that landed applies too.

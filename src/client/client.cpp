@@ -73,6 +73,27 @@ Request Client::fetch_add(const Region& region, uint64_t page, uint32_t offset, 
   return complete(*this, Request::fetch_add(region, page, offset, addend));
 }
 
+Request Client::fetch_or(const Region& region, uint64_t page, uint32_t offset, uint64_t bits) {
+  return complete(*this, Request::fetch_or(region, page, offset, bits));
+}
+
+Request Client::fetch_min(const Region& region, uint64_t page, uint32_t offset, uint64_t value) {
+  return complete(*this, Request::fetch_min(region, page, offset, value));
+}
+
+Request Client::fetch_max(const Region& region, uint64_t page, uint32_t offset, uint64_t value) {
+  return complete(*this, Request::fetch_max(region, page, offset, value));
+}
+
+Request Client::read_range(const Region& region, uint64_t page, uint32_t offset, std::span<std::byte> into) {
+  return complete(*this, Request::read_range(region, page, offset, into));
+}
+
+Request Client::write_range(const Region& region, uint64_t page, uint32_t offset,
+                            std::span<const std::byte> from) {
+  return complete(*this, Request::write_range(region, page, offset, from));
+}
+
 Status Client::run(Request& request) {
   run(std::span(&request, 1));
   return request.status;

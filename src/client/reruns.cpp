@@ -13,8 +13,7 @@ namespace {
 constexpr uint64_t kSizeBits = (uint64_t{1} << 24U) - 1;
 
 bool has_landed(const Request& request) {
-  return request.ok() && is_write(request.operation) &&
-         (!carries_page(request.operation) || request.from != nullptr);
+  return request.ok() && is_write(request.operation) && has_valid_fields(request);
 }
 
 }  // namespace

@@ -1,8 +1,6 @@
 // How an access begins, is answered and ends.
 #include "host/accesses.h"
 
-#include <cstring>
-
 #include "base/check.h"
 
 namespace pagepool {
@@ -10,10 +8,6 @@ namespace {
 
 /// A call is ended this fraction of its timeout early, so that its thread can wake and return in time.
 constexpr int kEarlyFraction = 20;
-
-bool is_well_formed(const Request& request) {
-  return request.operation <= Operation::restore && has_valid_fields(request);
-}
 
 /// Whether a write that has ended may yet succeed if it is run again.
 bool can_be_finished(const Request& write) {
@@ -24,7 +18,7 @@ bool can_be_finished(const Request& write) {
 }  // namespace
 
 Status Accesses::check(const Request& request) const {
-  if (!is_well_formed(request)) return Status::invalid;
+  if (!has_valid_fields(request)) return Status::invalid;
   // Any other page has a key of its own, and attempt() finds out that it has no mapping.
   if (request.region > kMaxRegionId || request.page > kMaxRegionPages) {
     return parts_.mappings.check(request.region, request.page);
@@ -75,6 +69,7 @@ void Accesses::submit(Request& request, uint64_t cookie, FailedPages* batch, Ins
     if (flight.rerun) request.ticket |= Request::kResolvable;  // Until this run shows otherwise.
     if (carries_page(request.operation))
       flight.checksum = page_checksum(flight.key, {request.from, kPageSize});
+    if (is_small_write(request.operation)) flight.step_bytes = Step::of(request).encoded_size();
     if (!parts_.writes.enqueue(slot, flight.key)) return;
   }
   attempt(slot, now);
@@ -89,7 +84,7 @@ bool Accesses::on_answer(NodeLink& link, const Answer& answer, Bytes payload, In
   if (flight.link != link.id || answer.verdict > Verdict::kSealed) return false;
   if (answer.verdict <= Verdict::kConflict) {
     link.window.on_answered(flight.sent, flight.span(), now);
-    return on_outcome(slot, answer, payload, now);
+    return flight.writes() ? on_written(slot, answer, payload, now) : on_read(slot, answer, payload, now);
   }
   // The node may have parked the access on purpose, so the delay of a refusal says nothing of its load.
   link.window.on_given_up(false, flight.sent, now);
@@ -99,8 +94,8 @@ bool Accesses::on_answer(NodeLink& link, const Answer& answer, Bytes payload, In
   if (answer.verdict == Verdict::kNotHere) {
     on_not_here(slot, named.contains(flight.key), now);
   } else if (answer.verdict == Verdict::kSealed) {
-    if (flight.rerun) std::ignore = parts_.writes.on_outcome(slot, *flight.request, Doubt::kRefused);
-    finish(slot, Status::sealed, now);
+    outcomes_.assign(sending_of(slot).superseded + 1, {Status::sealed});
+    finish_with_outcomes(slot, now);
   } else if (answer.verdict == Verdict::kFull) {
     finish(slot, Status::no_space, now);
   } else if (answer.verdict == Verdict::kCorrupt && !carries_page(flight.request->operation)) {
@@ -110,47 +105,6 @@ bool Accesses::on_answer(NodeLink& link, const Answer& answer, Bytes payload, In
     pause(slot, now);
   }
   return true;
-}
-
-bool Accesses::on_outcome(Slot slot, const Answer& answer, Bytes payload, Instant now) {
-  Flight& flight = flights_[slot];
-  Request& request = *flight.request;
-  const bool has_page = request.operation == Operation::scan || (!flight.writes() && answer.version != 0);
-  if (payload.size() != (has_page ? kPageSize : 0)) return false;
-  const bool is_conditional =
-      request.operation == Operation::write_if || request.operation == Operation::restore;
-  if (answer.verdict == Verdict::kConflict && !is_conditional) return false;
-  if (has_page && page_checksum(flight.key, payload) != answer.checksum) {
-    parts_.network.note("host_read_failed_checksum");
-    flight.failure = Status::retry;
-    flight.state = Flight::State::kPaused;
-    if (std::exchange(flight.verify, true)) {
-      pause(slot, now);
-    } else {
-      attempt(slot, now);
-    }
-    return true;
-  }
-  if (flight.fills_cache) {
-    fill_cache(flight, answer.version, payload);
-  } else if (has_page) {
-    std::memcpy(request.into, payload.data(), kPageSize);
-  } else if (!flight.writes()) {
-    std::memset(request.into, 0, kPageSize);
-  }
-  request.version = flight.rerun ? parts_.writes.on_outcome(slot, request, answer.version) : answer.version;
-  request.previous = answer.previous;
-  if (flight.doubt) parts_.network.note("host_doubt_resolved");
-  finish(slot, answer.verdict == Verdict::kDone ? Status::ok : Status::conflict, now);
-  return true;
-}
-
-void Accesses::fill_cache(const Flight& flight, uint64_t version, Bytes page) {
-  static constexpr std::array<std::byte, kPageSize> kUnwritten{};
-  if (page.empty()) page = kUnwritten;
-  parts_.sealed.keep(flight.key, version, page.first<kPageSize>());
-  const Request& request = *flight.request;
-  std::memcpy(request.into, &page[start_of_read(request)], size_of_output(request));
 }
 
 void Accesses::finish(Slot slot, Status status, Instant now) {

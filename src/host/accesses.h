@@ -83,6 +83,7 @@ class Accesses {
     NodeId waits_for{};       ///< While it is kWaiting, for room on that link.
     uint32_t superseded = 0;  ///< How many earlier writes it stands for.
     Slot earlier = kNoSlot;   ///< The last of those.
+    uint32_t step_bytes = 0;  ///< What its step takes, with those of the writes that it stands for.
     uint32_t checksum = 0;
     uint32_t pauses = 0;
     State state = State::kFree;
@@ -93,15 +94,28 @@ class Accesses {
     bool fills_cache = false;  ///< The latest attempt reads the whole page, whatever part the request wants.
   };
 
+  /// What goes with every attempt at a write.
+  struct Sending {
+    Bytes payload;  ///< Valid until the next call to sending_of().
+    uint64_t superseded = 0;
+    uint32_t checksum = 0;
+  };
+
   [[nodiscard]] uint64_t next_tag(Slot slot) { return ++attempts_ * kMostInFlight + slot; }
   [[nodiscard]] static Slot slot_of(uint64_t tag) { return static_cast<Slot>(tag % kMostInFlight); }
 
   [[nodiscard]] Status check(const Request& request) const;
   [[nodiscard]] Slot take_slot();
-  [[nodiscard]] bool on_outcome(Slot slot, const Answer& answer, Bytes payload, Instant now);
-  void fill_cache(const Flight& flight, uint64_t version, Bytes page);
   void finish(Slot slot, Status status, Instant now);
   void release(Slot slot, Instant now);
+
+  // accesses_outcomes.cpp
+  [[nodiscard]] bool on_read(Slot slot, const Answer& answer, Bytes payload, Instant now);
+  void fill_cache(const Flight& flight, uint64_t version, Bytes page);
+  [[nodiscard]] bool on_written(Slot slot, const Answer& answer, Bytes payload, Instant now);
+  void finish_with_outcomes(Slot slot, Instant now);
+  /// Sets `outcomes_`. False if the answer cannot be this write's.
+  [[nodiscard]] bool find_outcomes(Slot slot, const Answer& answer, Bytes payload);
 
   // accesses_routing.cpp
   void attempt(Slot slot, Instant now);
@@ -121,7 +135,9 @@ class Accesses {
   void sweep(Slot first, Instant now);
 
   // accesses_combining.cpp
+  [[nodiscard]] static bool can_go_as_one(const Flight& earlier, const Flight& later);
   [[nodiscard]] Slot combine(Slot front);
+  [[nodiscard]] Sending sending_of(Slot slot);
   [[nodiscard]] std::vector<Request*> sharing_doubt(const Flight& last) const;
   void finish_superseded(const Flight& last, Instant now);
   void finish_unsendable_rerun(Slot slot, Instant now);
@@ -132,6 +148,8 @@ class Accesses {
   std::vector<Slot> free_;
   std::vector<Slot> unblocked_;  ///< Writes that have come to the front of their page's queue.
   std::vector<Completed> completed_;
+  std::vector<std::byte> steps_ = std::vector<std::byte>(kMostStepBytes);
+  std::vector<Outcome> outcomes_;  ///< Of the requests that the write which is being answered stands for.
   uint64_t attempts_ = 0;
   DueSlots due_;
   absl::btree_set<std::pair<NodeId, uint64_t>> waiting_;  ///< The node and the tag of each that is kWaiting.

@@ -66,6 +66,8 @@ void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {
   flight.fills_cache = parts_.sealed.wants_page_of(request);
   link.window.on_sent();
   const Duration patience = std::min<Duration>((flight.deadline - now) / 2, 1s);
+  const Sending sending = flight.writes() ? sending_of(slot) : Sending{};
+  const bool counts_superseded = request.operation == Operation::write || is_small_write(request.operation);
   Access access{.tag = flight.tag,
                 .key = flight.key,
                 .epoch = epoch,
@@ -75,20 +77,19 @@ void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {
                 .mapped = link.grants.find(flight.key) != nullptr,
                 .verify = flight.verify,
                 .sequence = flight.writes() ? parts_.writes.number(slot) : 0,
-                .operand = request.operation == Operation::write ? flight.superseded : request.operand,
-                .offset = request.operation == Operation::fetch_add ? request.offset : 0,
-                .checksum = flight.checksum,
+                .operand = counts_superseded ? sending.superseded : request.operand,
+                .checksum = sending.checksum,
                 .lease_end = link.lease_end,
                 .clock = parts_.network.clock_id(now)};
-  Bytes page = carries_page(request.operation) ? Bytes{request.from, kPageSize} : Bytes{};
-  // Every attempt under one number must be the same write, whichever of its requests is run again.
-  const Doubt* doubt = flight.rerun ? parts_.writes.resumed(slot) : nullptr;
-  if (doubt != nullptr && doubt->superseded() > 0) {
-    page = doubt->page;
-    access.operand = doubt->superseded();
-    access.checksum = page_checksum(flight.key, page);
+  if (access.operation == Operation::read_range) {
+    access.offset = request.offset;
+    access.operand = request.length;
   }
-  parts_.network.send(link.id, access, page);
+  if (is_small(access.operation)) {
+    parts_.network.pack(link.id, access, sending.payload);
+  } else {
+    parts_.network.send(link.id, access, sending.payload);
+  }
   if (flight.writes()) parts_.nodes.on_write_sent(link, now);
 }
 

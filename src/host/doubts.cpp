@@ -18,10 +18,9 @@ constexpr uint64_t kFingerprintBits = ~(Request::kResolvable | kNameBits);
 // Not the page's CRC: all pages that end in their own CRC have the same one.
 uint64_t Doubts::fingerprint_of(const Request& request) {
   const std::hash<std::string_view> hash;
-  const bool has_page = request.operation != Operation::fetch_add;
   const std::array<uint64_t, 5> parts{
       page_key(request.region, request.page), raw(request.operation), request.operand, request.offset,
-      has_page ? hash({reinterpret_cast<const char*>(request.from), kPageSize}) : 0};
+      hash({reinterpret_cast<const char*>(request.from), size_of_input(request)})};
   return hash({reinterpret_cast<const char*>(parts.data()), sizeof parts});
 }
 
@@ -40,13 +39,17 @@ void Doubts::add(PageKey key, uint64_t sequence, std::span<Request* const> write
     write->ticket =
         Request::kResolvable | (fingerprint & kFingerprintBits) | ((next_name_++ ^ nonce_) & kNameBits);
   }
-  if (writes.size() > 1) doubt->page.assign(writes.back()->from, writes.back()->from + kPageSize);
+  if (writes.size() > 1 && carries_page(writes.back()->operation)) {
+    doubt->payload.assign(writes.back()->from, writes.back()->from + kPageSize);
+  } else if (writes.size() > 1) {
+    for (const Request* write : writes) Step::of(*write).append_to(doubt->payload);
+  }
   keep(std::move(doubt));
 }
 
 void Doubts::keep(std::unique_ptr<Doubt> doubt) {
-  if (doubt->version != 0) {
-    doubt->page = std::vector<std::byte>();
+  if (!doubt->is_open()) {
+    doubt->payload = std::vector<std::byte>();
   } else {
     const bool is_alone = open_.emplace(doubt->key, doubt->name).second;
     POOL_CHECK(is_alone, "page {} has two writes in doubt", doubt->key);
@@ -75,25 +78,24 @@ Doubts::ByName::iterator Doubts::find(const Request& rerun) {
 std::unique_ptr<Doubt> Doubts::remove(ByName::iterator entry) {
   std::unique_ptr<Doubt> doubt = std::move(entry->second);
   by_name_.erase(entry);
-  if (doubt->version == 0) open_.erase(doubt->key);
+  if (doubt->is_open()) open_.erase(doubt->key);
   return doubt;
 }
 
 std::unique_ptr<Doubt> Doubts::take(const Request& rerun) {
   const auto entry = find(rerun);
-  return entry == by_name_.end() || entry->second->version != 0 ? nullptr : remove(entry);
+  return entry == by_name_.end() || !entry->second->is_open() ? nullptr : remove(entry);
 }
 
-std::optional<uint64_t> Doubts::claim_version(const Request& rerun) {
+std::optional<Outcome> Doubts::claim_outcome(const Request& rerun) {
   const auto entry = find(rerun);
-  if (entry == by_name_.end() || entry->second->version == 0) return std::nullopt;
+  if (entry == by_name_.end() || entry->second->is_open()) return std::nullopt;
   Doubt& doubt = *entry->second;
   const uint64_t place = name_in(rerun) - doubt.name;
-  const uint64_t version =
-      doubt.version == Doubt::kRefused ? Doubt::kRefused : doubt.version - (doubt.superseded() - place);
+  const Outcome outcome = doubt.outcomes[place];
   doubt.fingerprints[place] = 0;
   if (++doubt.told == doubt.fingerprints.size()) remove(entry);
-  return version;
+  return outcome;
 }
 
 void Doubts::abandon(PageKey key) {
@@ -102,7 +104,7 @@ void Doubts::abandon(PageKey key) {
 
 void Doubts::list_open(std::vector<uint64_t>& sequences) const {
   for (const auto& [name, doubt] : by_name_) {
-    if (doubt->version == 0) sequences.push_back(doubt->sequence);
+    if (doubt->is_open()) sequences.push_back(doubt->sequence);
   }
 }
 

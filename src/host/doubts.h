@@ -9,24 +9,23 @@
 #include <vector>
 
 #include "protocol/ids.h"
+#include "protocol/steps.h"
 
 namespace pagepool {
 
 /// A write that was sent and not answered. If it carried earlier writes of its batch, they share its fate.
 struct Doubt {
-  /// As its `version`: it has not landed and never will, because its region is sealed.
-  static constexpr uint64_t kRefused = UINT64_MAX;
-
   [[nodiscard]] uint64_t superseded() const { return fingerprints.size() - 1; }
+  [[nodiscard]] bool is_open() const { return outcomes.empty(); }
 
   PageKey key = 0;
   uint64_t sequence = 0;
   uint64_t name = 0;                   ///< In its first write's ticket. The others' follow on.
   std::vector<uint64_t> fingerprints;  ///< Of its writes, in order. Zero once that one has its outcome.
   /// What was sent, if it superseded any: the program may run one of those again without the last.
-  std::vector<std::byte> page;
-  uint64_t version = 0;  ///< Of its last write, once it is known to have landed.
-  size_t told = 0;       ///< How many of its writes have been given that outcome.
+  std::vector<std::byte> payload;
+  std::vector<Outcome> outcomes;  ///< Of its writes, once they are known.
+  size_t told = 0;                ///< How many of its writes have been given theirs.
 };
 
 /// Remembers the writes in doubt, and recognises them by their tickets when the program runs them again.
@@ -51,10 +50,10 @@ class Doubts {
   /// Hands over the doubt of a rerun, so that it is not forgotten while it is sent again. Null if it has been
   /// forgotten, or if it has landed and needs no sending.
   [[nodiscard]] std::unique_ptr<Doubt> take(const Request& rerun);
-  /// Takes one back, with its `version` if that is now known.
+  /// Takes one back, with its `outcomes` if those are now known.
   void keep(std::unique_ptr<Doubt> doubt);
-  /// The version that a rerun made, if another write of its doubt has found that out. Each is told once.
-  [[nodiscard]] std::optional<uint64_t> claim_version(const Request& rerun);
+  /// The outcome of a rerun, if another write of its doubt has found that out. Each is told once.
+  [[nodiscard]] std::optional<Outcome> claim_outcome(const Request& rerun);
   /// A new write to the page is about to be sent, after which no node will tell an earlier one's outcome.
   void abandon(PageKey key);
 
@@ -71,7 +70,7 @@ class Doubts {
   uint64_t nonce_;
   uint64_t next_name_ = 1;
   ByName by_name_;
-  absl::flat_hash_map<PageKey, uint64_t> open_;  ///< The names of those with no version. Never iterated.
+  absl::flat_hash_map<PageKey, uint64_t> open_;  ///< The names of those that are open. Never iterated.
 };
 
 }  // namespace pagepool

@@ -143,9 +143,9 @@ void Host::on_frame(LinkId link, const Frame& frame, Instant now) {
 
 bool Host::on_node_frame(NodeLink& link, const Frame& frame, Instant now) {
   link.window.on_heard(now);
-  bool accepted = false;
-  const auto on_answer = [&](const Answer& answer) {
-    accepted = link.ready() && accesses_.on_answer(link, answer, frame.payload, now);
+  bool accepted = true;
+  const auto on_answer = [&](const Answer& answer, Bytes payload) {
+    accepted = accepted && link.ready() && accesses_.on_answer(link, answer, payload, now);
   };
   const auto on_other = [&](const auto& message) {
     accepted = frame.payload.empty() && receive(link, message, now);
@@ -253,6 +253,7 @@ Instant Host::on_turn(Instant now) {
   if (nodes_.take_changed()) accesses_.reroute(now);
   const Instant renewals = settle_renewals(now);
   const Instant accesses = accesses_.on_turn(now);
+  network_.send_packs();
   const Instant permit = sealed_.on_turn(now);
   // Asked again, because a write just sent may have brought a Renew with it.
   return std::min({directory, calls, renewals, accesses, permit, nodes_.on_turn(now), lease_.end()});

@@ -48,12 +48,12 @@ bool WriteOrder::resume(Slot slot, const Request& request) {
   return true;
 }
 
-uint64_t WriteOrder::on_outcome(Slot slot, const Request& request, uint64_t version) {
+Outcome WriteOrder::on_outcomes(Slot slot, const Request& request, std::span<const Outcome> outcomes) {
   std::unique_ptr<Doubt> doubt = std::move(writes_[slot].resumed);
-  if (!doubt || doubt->superseded() == 0) return version;
-  doubt->version = version;
+  if (!doubt || doubt->superseded() == 0) return outcomes.back();
+  doubt->outcomes.assign(outcomes.begin(), outcomes.end());
   doubts_.keep(std::move(doubt));
-  return doubts_.claim_version(request).value_or(version);
+  return doubts_.claim_outcome(request).value_or(outcomes.back());
 }
 
 void WriteOrder::keep_in_doubt(Slot slot, std::span<Request* const> requests) {

@@ -38,11 +38,11 @@ class WriteOrder {
   [[nodiscard]] bool resume(Slot slot, const Request& request);
   /// Null unless the write has been resumed.
   [[nodiscard]] const Doubt* resumed(Slot slot) const { return writes_[slot].resumed.get(); }
-  /// The write under a slot's number has made `version`. Returns the version of `request`, which is lower if
-  /// it is a rerun of a write that was superseded.
-  [[nodiscard]] uint64_t on_outcome(Slot slot, const Request& request, uint64_t version);
-  [[nodiscard]] std::optional<uint64_t> claim_version(const Request& rerun) {
-    return doubts_.claim_version(rerun);
+  /// The requests that went under a rerun's number have these `outcomes`. Returns that of `request`, and
+  /// keeps the others until they are run again.
+  [[nodiscard]] Outcome on_outcomes(Slot slot, const Request& request, std::span<const Outcome> outcomes);
+  [[nodiscard]] std::optional<Outcome> claim_outcome(const Request& rerun) {
+    return doubts_.claim_outcome(rerun);
   }
   /// Remembers a write that ends in doubt, and sets the tickets of `requests`: those that it superseded, in
   /// order, and then its own. Comes before dequeue().

@@ -59,9 +59,12 @@ struct Renewed {
 
 inline constexpr uint64_t kMostSuperseded = 4096;
 
+/// Its payload is the page if carries_page(), and for a small write its steps, whose kinds may differ from
+/// `operation`. Small operations and their answers are packed.
 struct Access {
   static constexpr MessageType kType{14};
   static constexpr bool kFixed = true;
+  static constexpr bool kPackable = true;
   uint64_t tag = 0;  ///< Names this attempt, and comes back in the Answer.
   PageKey key = 0;
   Epoch epoch{};             ///< Of the host's Location for the page.
@@ -72,9 +75,9 @@ struct Access {
   bool verify = false;    ///< An earlier answer failed its checksum, so check the stored page and mend it.
   uint64_t sequence = 0;  ///< Numbers the host's writes from 1. Every attempt at one write has the same.
   /// As in Request. For a plain write, how many of the host's earlier writes it supersedes: they were never
-  /// sent, take effect just before it, and each count as a version.
+  /// sent, take effect just before it, and each count as a version. For read_range, the length.
   uint64_t operand = 0;
-  uint32_t offset = 0;
+  uint32_t offset = 0;  ///< For read_range.
   uint32_t checksum = 0;
   Instant lease_end{};  ///< As in the last Renew before it. From then on the node refuses the access.
   ClockId clock{};      ///< Which clock `sent` was read from.
@@ -92,14 +95,15 @@ enum class Verdict : uint8_t {
   kSealed,  ///< No attempt at this write has landed, and none will.
 };
 
-/// A read that is done carries the page as its payload, unless `version` is 0.
+/// A read that is done carries the page or the range as its payload, unless `version` is 0. A small write
+/// with an outcome carries its Findings, and is a conflict only if all of its steps are.
 struct Answer {
   static constexpr MessageType kType{15};
   static constexpr bool kFixed = true;
+  static constexpr bool kPackable = true;
   uint64_t tag = 0;
   Verdict verdict{};
   uint64_t version = 0;
-  uint64_t previous = 0;
   uint32_t checksum = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/host_messages.h"
+#include "protocol/steps.h"
 
 namespace pagepool {
 
@@ -23,28 +24,42 @@ struct WriteRecord {
   HostId host{};
   uint64_t sequence = 0;
   uint64_t version = 0;
-  uint64_t previous = 0;
+  Findings findings;
   bool conflict = false;
 };
 
-/// An ordered write, with the whole page as its payload unless it is a conflict.
+/// What the payload of a Replicate is.
+enum class Form : uint8_t {
+  kPage,
+  kPatches,
+  kDamagedPage,  ///< Known not to match its checksum. It is stored so that it stays an error.
+};
+
+/// An ordered write. A conflict has no payload.
 struct Replicate {
   static constexpr MessageType kType{31};
   static constexpr bool kFixed = true;
+  static constexpr bool kPackable = true;
   uint64_t id = 0;              ///< Rises with each write that the primary orders.
   uint64_t finished_below = 0;  ///< The primary has finished all of its writes with a lower id.
   Epoch epoch{};
   Version version;
   uint32_t checksum = 0;
   WriteRecord record;
+  Form form{};
+  Version base;  ///< The only version that its patches may be applied to.
 };
 
 struct Replicated {
   static constexpr MessageType kType{32};
   static constexpr bool kFixed = true;
+  static constexpr bool kPackable = true;
   uint64_t id = 0;
   PageKey key = 0;
   Epoch epoch{};
+  /// It confirms nothing: the patches did not fit, and the page's later writes are dropped until this one
+  /// comes again, whole.
+  bool needs_page = false;
 };
 
 /// The heartbeat between partners, which also asks for a read lease.

@@ -102,7 +102,7 @@ uint32_t checksum_change(Bytes patches, Bytes page) {
   return before ^ crc32c(after);
 }
 
-bool outcomes_of(Bytes steps, Bytes findings, uint64_t version, std::vector<StepOutcome>& outcomes) {
+bool outcomes_of(Bytes steps, Bytes findings, uint64_t version, std::vector<Outcome>& outcomes) {
   outcomes.clear();
   uint64_t changes = 0;
   while (!steps.empty()) {
@@ -112,9 +112,11 @@ bool outcomes_of(Bytes steps, Bytes findings, uint64_t version, std::vector<Step
     findings = findings.subspan(found.size());
     const bool conflict = step.conflicts(found);
     changes += conflict ? 0 : 1;
-    outcomes.push_back({conflict, changes, found});
+    copy_bytes(std::as_writable_bytes(std::span(
+                   outcomes.emplace_back(Outcome{conflict ? Status::conflict : Status::ok, changes}).found)),
+               found);
   }
-  for (StepOutcome& outcome : outcomes) outcome.version += version - changes;
+  for (Outcome& outcome : outcomes) outcome.version += version - changes;
   return findings.empty() && changes <= version;
 }
 

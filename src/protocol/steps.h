@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <vector>
 
 #include "protocol/operations.h"
@@ -79,16 +80,24 @@ void apply_patches(Bytes patches, MutableBytes page);
 /// checksum still does not, which a checksum that is worked out anew would hide.
 [[nodiscard]] uint32_t checksum_change(Bytes patches, Bytes page);
 
-/// How one step ended.
-struct StepOutcome {
-  bool conflict = false;
+/// How one of the requests that went as one write ended.
+struct Outcome {
+  /// Fills in the results of `request`, and returns its status.
+  Status give_to(Request& request) const {
+    if (status == Status::sealed) return status;
+    request.version = version;
+    request.previous = found[0];
+    if (request.operation == Operation::compare_swap) std::memcpy(request.into, found.data(), request.length);
+    return status;
+  }
+
+  Status status = Status::ok;
   uint64_t version = 0;  ///< Of the page after it.
-  Bytes found;           ///< Part of the findings.
+  std::array<uint64_t, 2> found{};
 };
 
 /// Replaces `outcomes` with those of `steps`, which left their page at `version`. False if the `findings` and
 /// the version cannot be theirs.
-[[nodiscard]] bool outcomes_of(Bytes steps, Bytes findings, uint64_t version,
-                               std::vector<StepOutcome>& outcomes);
+[[nodiscard]] bool outcomes_of(Bytes steps, Bytes findings, uint64_t version, std::vector<Outcome>& outcomes);
 
 }  // namespace pagepool

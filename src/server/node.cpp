@@ -2,6 +2,7 @@
 #include "server/node.h"
 
 #include "base/overloaded.h"
+#include "protocol/access_rules.h"
 
 namespace pagepool {
 namespace {
@@ -29,6 +30,7 @@ void Node::on_frame(LinkId link, const Frame& frame) {
     understood = caller->node != kNoNode ? from_caller(link, caller->node, frame)
                                          : from_stranger(link, caller->role, frame);
   }
+  context_.network.send_packs();
   if (understood) return;
   context_.network.note("malformed_message");
   on_close(link);
@@ -38,6 +40,7 @@ void Node::on_close(LinkId link) {
   sessions_.end(link);
   callers_.close(link);
   partners_.on_close(link);
+  context_.network.send_packs();
 }
 
 bool Node::from_stranger(LinkId link, Role role, const Frame& frame) {
@@ -51,9 +54,9 @@ bool Node::from_stranger(LinkId link, Role role, const Frame& frame) {
 bool Node::from_host(Session& session, const Frame& frame) {
   bool well_formed = true;
   const Overloaded handle{
-      [&](const Access& access) {
-        well_formed = Primary::is_well_formed(access, frame.payload);
-        if (well_formed) primary_.on_access(session, access, frame.payload);
+      [&](const Access& access, Bytes payload) {
+        well_formed = well_formed && is_well_formed(access, payload);
+        if (well_formed) primary_.on_access(session, access, payload);
       },
       [&](Renew& renew) {
         well_formed = is_plausible(renew.sent);
@@ -67,8 +70,11 @@ bool Node::from_host(Session& session, const Frame& frame) {
 }
 
 bool Node::from_caller(LinkId link, NodeId from, const Frame& frame) {
+  bool open = true;
   const Overloaded handle{
-      [&](const Replicate& write) { backup_.on_replicate(link, from, write, frame.payload); },
+      [&](const Replicate& write, Bytes payload) {
+        open = open && backup_.on_replicate(link, from, write, payload);
+      },
       [&](const Ask& ask) {
         partners_.meet(from);
         creditor_.on_ask(link, ask);
@@ -132,6 +138,7 @@ Instant Node::on_turn() {
   transfers_.on_turn();
   confirmed_.on_turn();
   context_.turn_by(context_.frames.tidy(context_.now));
+  context_.network.send_packs();
   return context_.next_turn;
 }
 

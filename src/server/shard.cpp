@@ -99,6 +99,7 @@ void Shard::on_view(const View& view, Instant now) {
     node_ = std::make_unique<Node>(std::move(context), directory_);
   }
   node_at(now)->on_view(view);
+  network_.send_packs();
 }
 
 void Shard::on_evicted(Instant now) {

@@ -44,7 +44,7 @@ BUGS = [
     Bug("serves_before_the_merge", "pause_then_crash", "src/server/access/primary.cpp",
         "placement.condition != Condition::kServed",
         "placement.condition != Condition::kServed && access.operation != Operation::read"),
-    Bug("host_skips_the_checksum", "bits_flipped_in_memory", "src/host/accesses.cpp",
+    Bug("host_skips_the_checksum", "bits_flipped_in_memory", "src/host/accesses_outcomes.cpp",
         "page_checksum(flight.key, payload) != answer.checksum", "false"),
     Bug("host_overruns_deadlines", "primary_paused", "src/host/accesses.cpp",
         "deadline = now + timeout", "deadline = now + 300ms + timeout", "past its deadline"),

@@ -125,7 +125,9 @@ class HostStory : public testing::Test {
   Access access_at(NodeId node) { return network.take_one<Access>(link(node)); }
   [[nodiscard]] bool quiet(NodeId node) { return network.take<Access>(link(node)).empty(); }
   void answer(NodeId node, const Access& access, Verdict verdict, uint64_t version = 0) {
-    tell(link(node), Answer{access.tag, verdict, version});
+    const bool finds_word = is_on_word(access.operation) && verdict == Verdict::kDone;
+    tell(link(node), Answer{access.tag, verdict, version},
+         std::vector<std::byte>(finds_word ? kWordSize : 0));
   }
 
   /// The request's status, or "unfinished".

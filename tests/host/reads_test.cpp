@@ -9,7 +9,7 @@ TEST_F(Reads, APageIsCheckedAndAnUnwrittenOneIsZeros) {
   const Page stored = page_of_bytes(9);
   Request read = Request::read(region, 5, buffer);
   submit(read);
-  tell(link(kA), Answer{access_at(kA).tag, Verdict::kDone, 4, 0, page_checksum(key(5), stored)}, stored);
+  tell(link(kA), Answer{access_at(kA).tag, Verdict::kDone, 4, page_checksum(key(5), stored)}, stored);
   EXPECT_EQ(outcome(read), "ok");
   EXPECT_EQ(read.version, 4);
   EXPECT_EQ(buffer, stored);
@@ -24,7 +24,7 @@ TEST_F(Reads, AnotherPagesBytesAreAskedForAgainWithVerification) {
   const Page other = page_of_bytes(9);
   Request read = Request::read(region, 5, buffer);
   submit(read);
-  tell(link(kA), Answer{access_at(kA).tag, Verdict::kDone, 4, 0, page_checksum(key(6), other)}, other);
+  tell(link(kA), Answer{access_at(kA).tag, Verdict::kDone, 4, page_checksum(key(6), other)}, other);
   const Access again = access_at(kA);
   EXPECT_TRUE(again.verify);
   answer(kA, again, Verdict::kCorrupt);
@@ -76,7 +76,7 @@ TEST_F(Reads, BadRequestsAreRefusedWithoutAMessage) {
       {Request::fetch_add(region, 0, 4, 1), "invalid"},
       {Request::fetch_add(region, 0, kPageSize, 1), "invalid"},
       {Request{.region = region.id}, "invalid"},
-      {Request{.operation = Operation{9}, .region = region.id}, "invalid"},
+      {Request{.operation = Operation{99}, .region = region.id}, "invalid"},
       {negative, "invalid"}};
   for (auto& [request, expected] : cases) {
     submit(request);

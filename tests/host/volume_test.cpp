@@ -83,6 +83,7 @@ TEST_F(Volume, ATurnTriesOnlySomeOfThePausedAgainAndAsksForAnother) {
 
 TEST_F(Volume, ASlowWriteDoesNotKeepLaterOnesFromBeingConfirmed) {
   submit_many(Operation::fetch_add, 1);
+  turn();
   const Access slow = access_at(kA);
   finish_writes(WriteNumbers::kStraggling + 512);
   EXPECT_GT(confirmation.floor, WriteNumbers::kStraggling);
@@ -91,6 +92,7 @@ TEST_F(Volume, ASlowWriteDoesNotKeepLaterOnesFromBeingConfirmed) {
 
 TEST_F(Volume, NewWritesWaitWhileTooManyAreUnconfirmed) {
   submit_many(Operation::fetch_add, WriteNumbers::kMostStragglers + 1);
+  turn();
   const Access slow = network.take<Access>(link(kA)).at(0).message;
   EXPECT_EQ(finish_writes(2 * WriteNumbers::kMostAboveFloor), WriteNumbers::kMostAboveFloor - 1);
   answer(kA, slow, Verdict::kDone, 1);

@@ -43,7 +43,7 @@ TEST_F(Writes, OnePagesWritesGoOneAtATimeInOrder) {
   answer(kA, first, Verdict::kDone, 1);
   const Access second = access_at(kA);
   EXPECT_GT(second.sequence, first.sequence);
-  tell(link(kA), Answer{second.tag, Verdict::kDone, 2, 41});
+  tell(link(kA), Answer{second.tag, Verdict::kDone, 2}, std::as_bytes(std::span<const uint64_t>({41})));
   EXPECT_EQ(outcome(later), "ok");
   EXPECT_EQ(later.previous, 41);
 }
@@ -81,7 +81,10 @@ TEST_F(Writes, AQueuedWriteThatRunsOutOfTimeLeavesTheQueueWhole) {
   pass(10ms);
   EXPECT_EQ(outcome(later), "retry");
   answer(kA, access_at(kA), Verdict::kDone, 1);
-  EXPECT_EQ(access_at(kA).offset, 16);
+  const auto sent = network.take<Access>(link(kA));
+  ASSERT_EQ(sent.size(), 1);
+  Bytes steps = sent[0].payload;
+  EXPECT_EQ(Step::take(steps).offset, 16);
 }
 
 TEST_F(Writes, ARefusedWriteIsNotPutInDoubtJustBeforeItsDeadline) {

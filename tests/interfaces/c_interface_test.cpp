@@ -144,7 +144,7 @@ TEST_F(CInterface, MistakesComeBackAsStatuses) {
   EXPECT_EQ(pagepool_run(client, &request), PAGEPOOL_INVALID);
   Page page{};
   request = pagepool_write_request(&region, 0, page.data());
-  request.operation = 9;
+  request.operation = 99;
   EXPECT_EQ(pagepool_run(client, &request), PAGEPOOL_INVALID);
   request = pagepool_write_request(nullptr, 0, page.data());
   EXPECT_EQ(pagepool_run(client, &request), PAGEPOOL_NO_REGION);

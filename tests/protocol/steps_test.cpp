@@ -40,13 +40,13 @@ TEST(Steps, EachSeesWhatTheOnesBeforeItDid) {
   apply_patches(patches, std::as_writable_bytes(std::span(page)));
   EXPECT_THAT(std::span(page).first(3), ElementsAre(8, 265, 0));
 
-  std::vector<StepOutcome> outcomes;
+  std::vector<Outcome> outcomes;
   ASSERT_TRUE(outcomes_of(steps, std::as_bytes(std::span(findings)), 16, outcomes));
   std::vector<uint64_t> versions;
-  std::ranges::transform(outcomes, std::back_inserter(versions), &StepOutcome::version);
+  std::ranges::transform(outcomes, std::back_inserter(versions), &Outcome::version);
   EXPECT_THAT(versions, ElementsAre(11, 12, 12, 13, 14, 15, 16));
-  EXPECT_EQ(std::ranges::count(outcomes, true, &StepOutcome::conflict), 1);
-  EXPECT_TRUE(outcomes[2].conflict);
+  EXPECT_EQ(std::ranges::count(outcomes, Status::conflict, &Outcome::status), 1);
+  EXPECT_EQ(outcomes[2].status, Status::conflict);
   EXPECT_FALSE(outcomes_of(steps, std::as_bytes(std::span(findings)), 5, outcomes));
   EXPECT_FALSE(outcomes_of(steps, std::as_bytes(std::span(findings).first(6)), 16, outcomes));
 }

@@ -75,10 +75,11 @@ TEST_F(NodeLeases, AHelloDoesNotExtendALease) {
 }
 
 TEST_F(NodeLeases, AParkedAccessEndsWithTheLeaseThatItWasSentUnder) {
-  Access early = access(Operation::fetch_add, 2);
+  Access early = access(Operation::write, 2);
+  early.checksum = page_checksum(kPage, filled(1));
   early.sequence = 1;
   early.lease_end = now_ + 10ms;
-  tell(host_, early);
+  tell(host_, early, filled(1));
   ASSERT_EQ(shard_.stats().parked_accesses, 1U);
   pass(10ms);
   change(kRun, pair(kSelf, kSecond, 2));

@@ -3,6 +3,7 @@
 #include <pybind11/stl.h>
 
 #include "batch.h"
+#include "numbers.h"
 #include "without_gil.h"
 
 namespace pagepool::python {
@@ -41,29 +42,15 @@ void raise_as_python(std::exception_ptr thrown) {
   }
 }
 
-/// pybind11's own conversion would take 1.5 in a NumPy array for page 1.
-uint64_t whole_number(py::handle value) {
-  const auto index = py::reinterpret_steal<py::object>(PyNumber_Index(value.ptr()));
-  const uint64_t number = index ? PyLong_AsUnsignedLongLong(index.ptr()) : 0;
-  if (PyErr_Occurred() == nullptr) return number;
-  PyErr_Clear();
-  throw Error(Status::invalid,
-              "pages, versions and offsets are whole numbers from 0, not " + std::string(py::repr(value)));
-}
-
-std::vector<uint64_t> whole_numbers(const py::object& values) {
-  std::vector<uint64_t> numbers;
-  for (const py::handle value : values) numbers.push_back(whole_number(value));
-  return numbers;
-}
-
 Batch make_batch(Operation operation, const Region& region, const py::object& pages, const py::object& buffer,
-                 const py::object& operands, const py::object& offset, int64_t timeout_us) {
-  const Request model{.operation = operation,
-                      .region = region.id,
-                      .offset = static_cast<uint32_t>(std::min<uint64_t>(whole_number(offset), kPageSize)),
-                      .timeout = std::chrono::microseconds(timeout_us)};
-  return {model, whole_numbers(pages), whole_numbers(operands), buffer};
+                 const py::object& operands, const py::object& offsets, int64_t timeout_us) {
+  const Request model{
+      .operation = operation, .region = region.id, .timeout = std::chrono::microseconds(timeout_us)};
+  Batch::Columns columns{whole_numbers(pages)};
+  columns.offsets = one_or_each(offsets, columns.pages.size());
+  columns.operands = one_or_each(operands, columns.pages.size(),
+                                 operation == Operation::fetch_add ? Overflow::kWrap : Overflow::kRefuse);
+  return {model, columns, buffer};
 }
 
 /// A method that lists one thing about each request of a batch.
@@ -82,7 +69,13 @@ void declare_batch(py::module_& module) {
       .value("read", Operation::read)
       .value("write", Operation::write)
       .value("write_if", Operation::write_if)
-      .value("fetch_add", Operation::fetch_add);
+      .value("fetch_add", Operation::fetch_add)
+      .value("read_range", Operation::read_range)
+      .value("write_range", Operation::write_range)
+      .value("compare_swap", Operation::compare_swap)
+      .value("fetch_or", Operation::fetch_or)
+      .value("fetch_min", Operation::fetch_min)
+      .value("fetch_max", Operation::fetch_max);
 
   py::class_<Batch>(module, "Batch")
       .def(py::init(&make_batch))
@@ -90,6 +83,7 @@ void declare_batch(py::module_& module) {
       .def("pages", each(&Request::page))
       .def("versions", each(&Request::version))
       .def("previous", each(&Request::previous))
+      .def("successes", each(&Request::ok))
       .def("doubts", each(&Request::in_doubt))
       .def("resolvable", each(&Request::resolvable))
       .def("statuses", each([](const Request& request) { return to_string(request.status); }));

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-import operator
 import os
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -25,6 +24,8 @@ if TYPE_CHECKING:
     Source = Union[ReadableBuffer, Array]
     Target = Union[WriteableBuffer, Array]
     Numbers = Union[Sequence[int], Array]
+    #: One number for each page, or one for all of them.
+    EachOrAll = Union[Numbers, int]
     Folder = Union[str, os.PathLike[str]]
     Progress = Callable[[int, int], object]
 
@@ -59,6 +60,10 @@ def _error_of(batch: Batch, again: Callable[[], object]) -> Error:
 
 def _only_version(batch: Batch) -> int:
     return batch.versions()[0]
+
+
+def _only_previous(batch: Batch) -> int:
+    return batch.previous()[0]
 
 
 class CheckpointResult(NamedTuple):
@@ -191,7 +196,13 @@ class Region:
     A buffer is any C-contiguous one, such as bytes, a bytearray or a NumPy
     array, with exactly PAGE_SIZE bytes for each page. It is not copied, so
     leave it alone during the call. A page's version is the number of writes
-    that it has taken. A batch is not atomic and may write a page only once.
+    that it has taken. A batch is not atomic, and may write a whole page only
+    once.
+
+    The calls that take an offset work on part of a page. A batch of them may
+    name a page many times, and its writes there take effect in order. Its
+    buffer has an equal part for each. A word is an unsigned, little-endian
+    64-bit number whose offset is a multiple of 8.
     """
 
     def __init__(self, client: Client, region: _native.Region) -> None:
@@ -223,18 +234,73 @@ class Region:
             Operation.write_if, (page,), data, timeout, (expected,))
         return self._client._run(batch, _only_version)
 
+    def read_range(
+        self, page: int, offset: int, into: Target, *,
+        timeout: float | None = None,
+    ) -> int:
+        """Fills `into` from byte `offset` and returns the page's version."""
+        batch = self._batch(
+            Operation.read_range, (page,), into, timeout, (), (offset,))
+        return self._client._run(batch, _only_version)
+
+    def write_range(
+        self, page: int, offset: int, data: Source, *,
+        timeout: float | None = None,
+    ) -> int:
+        """Stores `data` from byte `offset` and returns the new version."""
+        batch = self._batch(
+            Operation.write_range, (page,), data, timeout, (), (offset,))
+        return self._client._run(batch, _only_version)
+
+    def compare_swap(
+        self, page: int, offset: int, expected: Source, desired: Source, *,
+        found: Target | None = None, timeout: float | None = None,
+    ) -> bool:
+        """Stores `desired` if `expected` is there, and says whether it did.
+
+        Both have 8 or 16 bytes, and `offset` is a multiple of 8. `found` is
+        filled with what was there.
+        """
+        batch = self._batch(
+            Operation.compare_swap, (page,), (expected, desired, found),
+            timeout, (), (offset,))
+        return self._client._run(batch, lambda done: done.successes()[0])
+
     def fetch_add(
         self, page: int, offset: int, addend: int, *,
         timeout: float | None = None,
     ) -> int:
-        """Adds, modulo 2**64, to the little-endian word at byte `offset`.
-
-        Returns the word before the addition. `offset` is a multiple of 8.
-        """
+        """Adds to a word, modulo 2**64, and returns what it was before."""
         batch = self._batch(
-            Operation.fetch_add, (page,), None, timeout,
-            (operator.index(addend) % 2**64,), offset)
-        return self._client._run(batch, lambda done: done.previous()[0])
+            Operation.fetch_add, (page,), None, timeout, (addend,), (offset,))
+        return self._client._run(batch, _only_previous)
+
+    def fetch_or(
+        self, page: int, offset: int, bits: int, *,
+        timeout: float | None = None,
+    ) -> int:
+        """Sets `bits` in a word, and returns what it was before."""
+        batch = self._batch(
+            Operation.fetch_or, (page,), None, timeout, (bits,), (offset,))
+        return self._client._run(batch, _only_previous)
+
+    def fetch_min(
+        self, page: int, offset: int, value: int, *,
+        timeout: float | None = None,
+    ) -> int:
+        """Lowers a word to `value` if it is higher. Returns what it was."""
+        batch = self._batch(
+            Operation.fetch_min, (page,), None, timeout, (value,), (offset,))
+        return self._client._run(batch, _only_previous)
+
+    def fetch_max(
+        self, page: int, offset: int, value: int, *,
+        timeout: float | None = None,
+    ) -> int:
+        """Raises a word to `value` if it is lower. Returns what it was."""
+        batch = self._batch(
+            Operation.fetch_max, (page,), None, timeout, (value,), (offset,))
+        return self._client._run(batch, _only_previous)
 
     def read_many(
         self, pages: Numbers, into: Target, *, timeout: float | None = None,
@@ -258,10 +324,76 @@ class Region:
         batch = self._batch(Operation.write_if, pages, data, timeout, expected)
         return self._client._run(batch, Batch.versions)
 
+    def read_range_many(
+        self, pages: Numbers, offsets: EachOrAll, into: Target, *,
+        timeout: float | None = None,
+    ) -> list[int]:
+        """As read_range() for each page and offset."""
+        batch = self._batch(
+            Operation.read_range, pages, into, timeout, (), offsets)
+        return self._client._run(batch, Batch.versions)
+
+    def write_range_many(
+        self, pages: Numbers, offsets: EachOrAll, data: Source, *,
+        timeout: float | None = None,
+    ) -> list[int]:
+        """As write_range() for each page and offset."""
+        batch = self._batch(
+            Operation.write_range, pages, data, timeout, (), offsets)
+        return self._client._run(batch, Batch.versions)
+
+    def compare_swap_many(
+        self, pages: Numbers, offsets: EachOrAll, expected: Source,
+        desired: Source, *, found: Target | None = None,
+        timeout: float | None = None,
+    ) -> list[bool]:
+        """As compare_swap() for each page and offset."""
+        batch = self._batch(
+            Operation.compare_swap, pages, (expected, desired, found), timeout,
+            (), offsets)
+        return self._client._run(batch, Batch.successes)
+
+    def fetch_add_many(
+        self, pages: Numbers, offsets: EachOrAll, addends: EachOrAll, *,
+        timeout: float | None = None,
+    ) -> list[int]:
+        """As fetch_add() for each page and offset."""
+        batch = self._batch(
+            Operation.fetch_add, pages, None, timeout, addends, offsets)
+        return self._client._run(batch, Batch.previous)
+
+    def fetch_or_many(
+        self, pages: Numbers, offsets: EachOrAll, bits: EachOrAll, *,
+        timeout: float | None = None,
+    ) -> list[int]:
+        """As fetch_or() for each page and offset."""
+        batch = self._batch(
+            Operation.fetch_or, pages, None, timeout, bits, offsets)
+        return self._client._run(batch, Batch.previous)
+
+    def fetch_min_many(
+        self, pages: Numbers, offsets: EachOrAll, values: EachOrAll, *,
+        timeout: float | None = None,
+    ) -> list[int]:
+        """As fetch_min() for each page and offset."""
+        batch = self._batch(
+            Operation.fetch_min, pages, None, timeout, values, offsets)
+        return self._client._run(batch, Batch.previous)
+
+    def fetch_max_many(
+        self, pages: Numbers, offsets: EachOrAll, values: EachOrAll, *,
+        timeout: float | None = None,
+    ) -> list[int]:
+        """As fetch_max() for each page and offset."""
+        batch = self._batch(
+            Operation.fetch_max, pages, None, timeout, values, offsets)
+        return self._client._run(batch, Batch.previous)
+
     def _batch(
-        self, operation: Operation, pages: Numbers, buffer: Source | None,
-        timeout: float | None, operands: Numbers = (), offset: int = 0,
+        self, operation: Operation, pages: Numbers, buffer: object,
+        timeout: float | None, operands: EachOrAll = (),
+        offsets: EachOrAll = 0,
     ) -> Batch:
         timeout_us = 0 if timeout is None else _microseconds(timeout)
-        return Batch(operation, self._region, pages, buffer, operands, offset,
-                     timeout_us)
+        return Batch(operation, self._region, pages, buffer, operands,
+                     offsets, timeout_us)

@@ -1,52 +1,38 @@
 #include "server/access/primary.h"
 
-#include <cstring>
-
 namespace pagepool {
 namespace {
 
 /// Parked accesses are refused this much early, so that one pass serves many of them.
 constexpr Duration kDeadlineGrain = 1ms;
 
-/// Adds to one word of `page` and returns what it was.
-uint64_t add_to_word(PageBuffer& page, uint32_t offset, uint64_t addend) {
-  uint64_t previous = 0;
-  std::memcpy(&previous, &page[offset], sizeof previous);
-  const uint64_t sum = previous + addend;
-  std::memcpy(&page[offset], &sum, sizeof sum);
-  return previous;
-}
-
 struct Effect {
   bool conflict;
   uint64_t version;  ///< Unless it is a conflict.
+  uint32_t checksum;
 };
 
-/// What a write does to a page that is at `version`.
+/// What a write of a whole page does to a page that is at `version`.
 Effect effect_of(const Access& access, uint64_t version) {
-  if (access.operation == Operation::write) return {false, version + 1 + access.operand};
+  if (access.operation == Operation::write) return {false, version + 1 + access.operand, access.checksum};
   // Only onto an unwritten page, so that one that comes late or twice replaces nothing.
-  if (access.operation == Operation::restore) return {version != 0, access.operand};
-  return {access.operation == Operation::write_if && access.operand != version, version + 1};
+  if (access.operation == Operation::restore) return {version != 0, access.operand, access.checksum};
+  return {access.operation == Operation::write_if && access.operand != version, version + 1, access.checksum};
+}
+
+/// What `steps` do to `page`. It gives `write` their findings and patches.
+Effect effect_of(Bytes steps, const StoredPage& page, Replicator::Write& write) {
+  const uint32_t changes = run_steps(steps, page.data, write.record.findings, write.patches);
+  if (changes == 0) return {true, page.stamp.version.count, page.stamp.checksum};
+  return {false, page.stamp.version.count + changes, page.checksum_after(write.patches)};
 }
 
 }  // namespace
 
-bool Primary::is_well_formed(const Access& access, Bytes page) {
-  return access.operation <= Operation::restore &&
-         page.size() == (carries_page(access.operation) ? kPageSize : 0) &&
-         (access.operation != Operation::fetch_add ||
-          fits_page(access.operation, access.offset, kWordSize)) &&
-         (access.operation != Operation::write || access.operand <= kMostSuperseded) &&
-         (access.operation != Operation::scan || access.operand != 0) &&
-         (access.operation != Operation::restore || is_restorable(access.operand)) &&
-         (!is_write(access.operation) || access.sequence != 0) && is_plausible(access.sent);
-}
-
-void Primary::on_access(Session& session, const Access& access, Bytes page) {
+void Primary::on_access(Session& session, const Access& access, Bytes payload) {
   session.clock.observe(access.sent, context_.now, context_.settings);
-  const Call call{session, access, page, parts_.partners.pings()};
-  if (!page.empty() && page_checksum(access.key, page) != access.checksum) {
+  const Call call{session, access, payload, parts_.partners.pings()};
+  if (carries_page(access.operation) && page_checksum(access.key, payload) != access.checksum) {
     context_.network.note("write_damaged_on_wire");
     refuse(call, Verdict::kCorrupt);
   } else if (attempt(call) == Progress::kMustWait) {
@@ -86,11 +72,23 @@ Primary::Progress Primary::read(const Call& call, const Placement& placement) {
   const bool incoming_agrees = holds_lease(call, placement.incoming);
   if (!backup_agrees || !incoming_agrees) return Progress::kMustWait;
   if (access.operation == Operation::scan) return scan(call);
+  if (access.operation == Operation::read_range) return read_range(call);
   if (const auto stopped = access.verify ? stop_if_damaged(call) : std::nullopt) return *stopped;
 
   const StoredPage page = context_.copies.pages.find(access.key).value_or(StoredPage{});
-  const Answer answer{access.tag, Verdict::kDone, page.stamp.version.count, 0, page.stamp.checksum};
+  const Answer answer{access.tag, Verdict::kDone, page.stamp.version.count, page.stamp.checksum};
   context_.network.send(call.session.link, answer, page.data);
+  ++context_.counters.reads;
+  return Progress::kAnswered;
+}
+
+// The host cannot check part of a page against the page's checksum.
+Primary::Progress Primary::read_range(const Call& call) {
+  const Access& access = call.access;
+  const auto page = context_.copies.pages.find(access.key);
+  if (page && !page->intact()) return stop_if_damaged(call).value_or(Progress::kMustWait);
+  call.reply_to().send(context_.network, Verdict::kDone, page ? page->stamp.version.count : 0,
+                       page ? page->data.subspan(access.offset, access.operand) : Bytes{});
   ++context_.counters.reads;
   return Progress::kAnswered;
 }
@@ -106,7 +104,7 @@ Primary::Progress Primary::scan(const Call& call) {
   const Scan found = context_.copies.pages.describe(range);
   const Bytes page = std::as_bytes(std::span(&found, 1));
   context_.network.send(call.session.link,
-                        Answer{access.tag, Verdict::kDone, 0, 0, page_checksum(access.key, page)}, page);
+                        Answer{access.tag, Verdict::kDone, 0, page_checksum(access.key, page)}, page);
   ++context_.counters.reads;
   return Progress::kAnswered;
 }
@@ -156,9 +154,9 @@ std::optional<Primary::Progress> Primary::answer_if_seen(const Call& call) {
   if (!record || access.sequence != record->sequence) return std::nullopt;
   context_.network.note("resent_write_recognised");
   if (unfinished != nullptr) {
-    unfinished->reply_to = {call.session.link, access.tag};
+    unfinished->reply_to = call.reply_to();
   } else {
-    context_.network.send(call.session.link, answer_from(*record, access.tag));
+    call.reply_to().send(context_.network, *record);
   }
   return Progress::kAnswered;
 }
@@ -169,26 +167,24 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
   if (!before && (context_.frames.full() || parts_.partners.is_full(location_of(placement).backup))) {
     return refuse(call, Verdict::kFull);
   }
-  // The new checksum would bless whatever damage the page has.
-  if (access.operation == Operation::fetch_add && before && !before->intact()) {
-    return stop_if_damaged(call).value_or(Progress::kMustWait);
-  }
+  const bool is_small = is_small_write(access.operation);
+  // What a step finds would be the damage, and what it stores would be made from that.
+  if (is_small && before && !before->intact()) return stop_if_damaged(call).value_or(Progress::kMustWait);
 
-  const uint64_t count = before ? before->stamp.version.count : 0;
-  const auto [conflict, after] = effect_of(access, count);
   auto write = parts_.replicator.blank();
-  write->record = {access.key, call.session.host, access.sequence, conflict ? count : after, 0, conflict};
-  write->stamp = {{placement.epoch, after}, access.checksum};
-  write->reply_to = {call.session.link, access.tag};
-  if (access.operation == Operation::fetch_add) {
-    write->data.fill(std::byte{0});
-    if (before) copy_bytes(write->data, before->data);
-    write->record.previous = add_to_word(write->data, access.offset, access.operand);
-    write->stamp.checksum = page_checksum(access.key, write->data);
-  } else if (!conflict) {
-    copy_bytes(write->data, call.page);
-  }
-  parts_.replicator.start(std::move(write), placement);
+  write->record.key = access.key;
+  write->record.host = call.session.host;
+  write->record.sequence = access.sequence;
+  write->base = before ? before->stamp.version : Version{};
+  write->reply_to = call.reply_to();
+  const uint64_t count = write->base.count;
+  const auto [conflict, after, checksum] =
+      is_small ? effect_of(call.payload, before ? *before : StoredPage::unwritten(access.key), *write)
+               : effect_of(access, count);
+  write->record.version = conflict ? count : after;
+  write->record.conflict = conflict;
+  write->stamp = {{placement.epoch, after}, checksum};
+  parts_.replicator.start(std::move(write), is_small || conflict ? Bytes{} : call.payload, placement);
   ++context_.counters.writes;
   return Progress::kAnswered;
 }
@@ -217,7 +213,7 @@ Primary::Progress Primary::redirect(const Call& call, const RangeMap<Placement>:
 }
 
 Primary::Progress Primary::refuse(const Call& call, Verdict verdict) {
-  context_.network.send(call.session.link, Answer{call.access.tag, verdict});
+  call.reply_to().send(context_.network, verdict);
   ++context_.counters.refusals;
   return Progress::kAnswered;
 }
@@ -231,9 +227,9 @@ void Primary::park(const Call& call) {
       std::min<Duration>(std::chrono::microseconds(call.access.patience_us), context_.settings.grace());
   Parked& parked = parked_.emplace_back(
       Parked{call.session.link, call.access, call.pings_before, context_.now + patience});
-  if (!call.page.empty()) {
-    parked.page = buffers_.take();
-    copy_bytes(*parked.page, call.page);
+  if (!call.payload.empty()) {
+    parked.payload = buffers_.take();
+    parked.payload->assign(call.payload.begin(), call.payload.end());
   }
   first_deadline_ = std::min(first_deadline_, parked.deadline);
   context_.turn_by(first_deadline_);
@@ -248,7 +244,7 @@ void Primary::on_turn() {
       first_deadline_ = std::min(first_deadline_, parked.deadline);
       return false;
     }
-    if (parked.page) buffers_.give(std::move(parked.page));
+    if (parked.payload) buffers_.give(std::move(parked.payload));
     return true;
   });
   context_.turn_by(first_deadline_);
@@ -257,7 +253,8 @@ void Primary::on_turn() {
 bool Primary::keeps_waiting(const Parked& parked, bool try_again) {
   Session* session = parts_.sessions.find(parked.link);
   if (session == nullptr) return false;
-  const Call call{*session, parked.access, parked.page ? Bytes(*parked.page) : Bytes{}, parked.pings_before};
+  const Call call{*session, parked.access, parked.payload ? Bytes(*parked.payload) : Bytes{},
+                  parked.pings_before};
   if (context_.now + kDeadlineGrain < parked.deadline)
     return !try_again || attempt(call) == Progress::kMustWait;
   context_.network.note("parked_access_timed_out");

@@ -33,9 +33,8 @@ class Primary {
 
   Primary(NodeContext& context, Parts parts) : context_(context), parts_(parts) {}
 
-  /// False if no working host would send this.
-  [[nodiscard]] static bool is_well_formed(const Access& access, Bytes page);
-  void on_access(Session& session, const Access& access, Bytes page);
+  /// The access must be well formed.
+  void on_access(Session& session, const Access& access, Bytes payload);
   /// Tries the parked accesses again if they may go now, and refuses those whose time is up.
   void on_turn();
 
@@ -47,9 +46,11 @@ class Primary {
   enum class Progress : uint8_t { kAnswered, kMustWait };
 
   struct Call {
+    [[nodiscard]] ReplyTo reply_to() const { return ReplyTo::of(access, session.link); }
+
     Session& session;
     const Access& access;
-    Bytes page;
+    Bytes payload;
     uint64_t pings_before;  ///< Any Ping with a higher number was sent after the access had arrived.
   };
   struct Parked {
@@ -57,11 +58,12 @@ class Primary {
     Access access;
     uint64_t pings_before = 0;
     Instant deadline{};
-    std::unique_ptr<PageBuffer> page;
+    std::unique_ptr<std::vector<std::byte>> payload;
   };
 
   [[nodiscard]] Progress attempt(const Call& call);
   [[nodiscard]] Progress read(const Call& call, const Placement& placement);
+  [[nodiscard]] Progress read_range(const Call& call);
   [[nodiscard]] Progress scan(const Call& call);
   [[nodiscard]] bool holds_lease(const Call& call, NodeId grantor);
   [[nodiscard]] Progress write(const Call& call, const Placement& placement);
@@ -79,7 +81,7 @@ class Primary {
   Parts parts_;
   std::vector<Parked> parked_;
   Instant first_deadline_ = kNever;
-  Recycler<PageBuffer> buffers_;
+  Recycler<std::vector<std::byte>> buffers_;
 };
 
 }  // namespace pagepool

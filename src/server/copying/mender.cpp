@@ -16,8 +16,11 @@ Health Mender::examine(PageKey key) {
                                                              : placement->primary;
   if (other == kNoNode) return Health::kBeyondRepair;
 
-  const auto [attempt, is_new] = attempts_.try_emplace(key, Attempt{context_.now});
-  if (is_new) {
+  const Attempt fresh{context_.now, page->stamp.version};
+  const auto [attempt, is_new] = attempts_.try_emplace(key, fresh);
+  // A small write that was under way has moved the version on, and left the damage.
+  if (is_new || attempt->second.version != fresh.version) {
+    attempt->second = fresh;
     context_.network.note("damaged_page_found");
     partners_.send(other, Pull{Purpose::kMend, placement->epoch, other, only(key)});
   }
@@ -27,7 +30,7 @@ Health Mender::examine(PageKey key) {
 void Mender::on_page(const PageHeader& header, Bytes data) {
   const auto attempt = attempts_.find(header.key);
   const auto page = context_.copies.pages.find(header.key);
-  // Another version means that a write is under way, which replaces the page when it finishes.
+  // Another version means that a write is under way. The next look at the page asks again.
   if (attempt == attempts_.end() || !page || page->stamp.version != header.version) return;
   if (!header.damaged && context_.copies.pages.put(header.key, {header.version, header.checksum}, data)) {
     context_.network.note("damaged_page_mended");

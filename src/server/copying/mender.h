@@ -25,6 +25,7 @@ class Mender {
  private:
   struct Attempt {
     Instant started{};
+    Version version;  ///< Of the damaged page.
     bool failed = false;
   };
 

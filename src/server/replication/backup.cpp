@@ -2,21 +2,44 @@
 
 namespace pagepool {
 
-void Backup::on_replicate(LinkId link, NodeId from, const Replicate& write, Bytes page) {
-  const bool intact = write.record.conflict ||
-                      (page.size() == kPageSize && page_checksum(write.record.key, page) == write.checksum);
-  if (!intact) context_.network.note("replica_damaged_on_wire");
-  // Closing the link makes the primary send again, and keeps later writes from overtaking this one.
-  if (!intact || !apply(link, from, write, page)) callers_.close(link);
+namespace {
+
+/// A page that is patched all the time is never at the primary's version for long enough to be mended. So the
+/// backup checks all of it after this many versions, and asks for the page if it is damaged.
+constexpr uint64_t kVersionsBetweenChecks = 64;
+
+bool patches_fit(const StoredPage& page, const Replicate& write, Bytes patches) {
+  const bool check_is_due =
+      write.base.count / kVersionsBetweenChecks != write.version.count / kVersionsBetweenChecks;
+  return page.stamp.version == write.base && page.checksum_after(patches) == write.checksum &&
+         (!check_is_due || page.intact());
 }
 
-bool Backup::apply(LinkId link, NodeId from, const Replicate& write, Bytes page) {
+bool arrived_whole(const Replicate& write, Bytes payload) {
+  if (write.record.conflict) return true;
+  if (write.form == Form::kPatches) return are_patches(payload);
+  return payload.size() == kPageSize &&
+         (write.form == Form::kDamagedPage || page_checksum(write.record.key, payload) == write.checksum);
+}
+
+}  // namespace
+
+bool Backup::on_replicate(LinkId link, NodeId from, const Replicate& write, Bytes payload) {
+  const bool intact = arrived_whole(write, payload);
+  if (!intact) context_.network.note("replica_damaged_on_wire");
+  if (intact && apply(link, from, write, payload)) return true;
+  // Closing the link makes the primary send again, and keeps later writes from overtaking this one.
+  callers_.close(link);
+  return false;
+}
+
+bool Backup::apply(LinkId link, NodeId from, const Replicate& write, Bytes payload) {
   const PageKey key = write.record.key;
   const Placement* placement = context_.table.placement_of(key);
   if (context_.table.is_behind(placement, write.epoch)) {
     if (early_.size() >= kMaxEarly) return false;
     context_.network.note("replica_ahead_of_table");
-    early_.push_back({link, from, write, {page.begin(), page.end()}});
+    early_.push_back({link, from, write, {payload.begin(), payload.end()}});
     return true;
   }
   if (placement == nullptr || placement->epoch != write.epoch || placement->primary != from ||
@@ -24,13 +47,50 @@ bool Backup::apply(LinkId link, NodeId from, const Replicate& write, Bytes page)
     context_.network.note("old_epoch_replica_dropped");
     return true;
   }
-  if (!write.record.conflict && !context_.copies.pages.put(key, {write.version, write.checksum}, page))
-    return false;
+  if (follows_gap(write)) return true;
+  const Stored stored = store(write, payload);
+  if (stored == Stored::kNoMemory) return false;
+  if (stored == Stored::kNeedsPage) {
+    context_.network.note("patches_did_not_fit");
+    gaps_[key] = {write.epoch, write.id};
+    context_.network.pack(link, Replicated{write.id, key, write.epoch, true});
+    return true;
+  }
   context_.copies.records.keep(write.record);
   on_finished(from, write.finished_below);
   unfinished_[from].push_back({write.id, key});
-  context_.network.send(link, Replicated{write.id, key, write.epoch});
+  const Replicated confirmation{write.id, key, write.epoch};
+  write.form == Form::kPatches ? context_.network.pack(link, confirmation)
+                               : context_.network.send(link, confirmation);
   return true;
+}
+
+// A later write's page would include the missing one without its record. Promoted, this node would then apply
+// a resend of the missing one a second time.
+bool Backup::follows_gap(const Replicate& write) {
+  const auto gap = gaps_.find(write.record.key);
+  if (gap == gaps_.end()) return false;
+  if (gap->second.epoch == write.epoch && gap->second.id < write.id) {
+    context_.network.note("replica_behind_gap_dropped");
+    return true;
+  }
+  gaps_.erase(gap);
+  return false;
+}
+
+Backup::Stored Backup::store(const Replicate& write, Bytes payload) {
+  if (write.record.conflict) return Stored::kDone;
+  const PageKey key = write.record.key;
+  const PageStamp stamp{write.version, write.checksum};
+  PageStore& pages = context_.copies.pages;
+  if (write.form == Form::kPage) return pages.put(key, stamp, payload) ? Stored::kDone : Stored::kNoMemory;
+
+  const std::optional<StoredPage> found = pages.find(key);
+  const StoredPage held = found ? *found : StoredPage::unwritten(key);
+  if (held.stamp.version >= write.version) return Stored::kDone;
+  if (write.form != Form::kPatches) return pages.put(key, stamp, payload) ? Stored::kDone : Stored::kNoMemory;
+  if (!patches_fit(held, write, payload)) return Stored::kNeedsPage;
+  return pages.patch(key, write.base, stamp, payload) ? Stored::kDone : Stored::kNoMemory;
 }
 
 void Backup::on_finished(NodeId primary, uint64_t id) {
@@ -40,8 +100,12 @@ void Backup::on_finished(NodeId primary, uint64_t id) {
 }
 
 void Backup::on_view() {
+  absl::erase_if(gaps_, [&](const auto& entry) {
+    const Placement* placement = context_.table.placement_of(entry.first);
+    return placement == nullptr || placement->epoch != entry.second.epoch;
+  });
   for (const Early& early : std::exchange(early_, {})) {
-    if (callers_.hear(early.link) != nullptr && !apply(early.link, early.from, early.write, early.page)) {
+    if (callers_.hear(early.link) != nullptr && !apply(early.link, early.from, early.write, early.payload)) {
       callers_.close(early.link);
     }
   }

@@ -15,7 +15,8 @@ class Backup {
  public:
   Backup(NodeContext& context, Callers& callers) : context_(context), callers_(callers) {}
 
-  void on_replicate(LinkId link, NodeId from, const Replicate& write, Bytes page);
+  /// False if it has closed the link, whose later writes must then be ignored.
+  [[nodiscard]] bool on_replicate(LinkId link, NodeId from, const Replicate& write, Bytes payload);
   /// `primary` has finished its writes with ids below `id`.
   void on_finished(NodeId primary, uint64_t id);
   /// Applies the writes that came ahead of the table.
@@ -33,18 +34,27 @@ class Backup {
     LinkId link{};
     NodeId from{};
     Replicate write;
-    std::vector<std::byte> page;
+    std::vector<std::byte> payload;
   };
   struct Applied {
     uint64_t id = 0;
     PageKey key = 0;
   };
+  /// A write whose patches did not fit, and which its primary has been asked to send whole.
+  struct Gap {
+    Epoch epoch{};
+    uint64_t id = 0;
+  };
+  enum class Stored : uint8_t { kDone, kNeedsPage, kNoMemory };
 
-  [[nodiscard]] bool apply(LinkId link, NodeId from, const Replicate& write, Bytes page);
+  [[nodiscard]] bool apply(LinkId link, NodeId from, const Replicate& write, Bytes payload);
+  [[nodiscard]] bool follows_gap(const Replicate& write);
+  [[nodiscard]] Stored store(const Replicate& write, Bytes payload);
 
   NodeContext& context_;
   Callers& callers_;
   std::vector<Early> early_;
+  absl::btree_map<PageKey, Gap> gaps_;
   absl::btree_map<NodeId, std::deque<Applied>> unfinished_;
 };
 

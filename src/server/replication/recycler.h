@@ -11,7 +11,7 @@ namespace pagepool {
 using PageBuffer = std::array<std::byte, kPageSize>;
 
 /// Hands used objects out again, as they were left, so that steady traffic allocates nothing.
-template <typename T>
+template <typename T, size_t MostSpare = 512>
 class Recycler {
  public:
   [[nodiscard]] std::unique_ptr<T> take() {
@@ -22,11 +22,10 @@ class Recycler {
   }
 
   void give(std::unique_ptr<T> item) {
-    if (spare_.size() < kMaxSpare) spare_.push_back(std::move(item));
+    if (spare_.size() < MostSpare) spare_.push_back(std::move(item));
   }
 
  private:
-  static constexpr size_t kMaxSpare = 512;
   std::vector<std::unique_ptr<T>> spare_;
 };
 

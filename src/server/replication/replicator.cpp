@@ -12,20 +12,33 @@ bool has(const std::array<NodeId, 2>& nodes, NodeId node) { return nodes[0] == n
 /// The store keeps the newer of two versions without a word, which here would lose an acknowledged write.
 bool store(PageStore& pages, const Replicator::Write& write) {
   const PageKey key = write.record.key;
-  const Version before = pages.find(key).value_or(StoredPage{}).stamp.version;
+  const Version before = write.page ? pages.find(key).value_or(StoredPage{}).stamp.version : write.base;
   const Version after = write.stamp.version;
   POOL_CHECK(before.epoch <= after.epoch && before.count < after.count,
              "the version of page {} would go from {}.{} to {}.{}", key, raw(before.epoch), before.count,
              raw(after.epoch), after.count);
-  return pages.put(key, write.stamp, write.data);
+  return write.page ? pages.put(key, write.stamp, *write.page)
+                    : pages.patch(key, before, write.stamp, write.patches);
 }
 
 }  // namespace
 
-std::optional<StoredPage> Replicator::latest(PageKey key) const {
+std::optional<StoredPage> Replicator::latest(PageKey key) {
   const auto it = by_page_.find(key);
   if (it == by_page_.end() || it->second.last_change == nullptr) return context_.copies.pages.find(key);
-  return StoredPage{key, it->second.last_change->stamp, it->second.last_change->data};
+  return page_after(*it->second.last_change);
+}
+
+StoredPage Replicator::page_after(const Write& write) {
+  const PageKey key = write.record.key;
+  if (write.page) return {key, write.stamp, *write.page};
+  copy_bytes(draft_, context_.copies.pages.find(key).value_or(StoredPage::unwritten(key)).data);
+  for (const Write* earlier = by_page_.at(key).first.get(); earlier != write.next.get();
+       earlier = earlier->next.get()) {
+    if (earlier->page) draft_ = *earlier->page;
+    apply_patches(earlier->patches, draft_);
+  }
+  return {key, write.stamp, draft_};
 }
 
 Replicator::Write* Replicator::last_from(HostId host, PageKey key) {
@@ -38,10 +51,14 @@ Replicator::Write* Replicator::last_from(HostId host, PageKey key) {
   return found;
 }
 
-void Replicator::start(std::unique_ptr<Write> write, const Placement& placement) {
+void Replicator::start(std::unique_ptr<Write> write, Bytes page, const Placement& placement) {
   POOL_CHECK(placement.primary == context_.self && placement.condition == Condition::kServed,
              "ordering a write to page {}, which this node does not serve", write->record.key);
   Write& added = *write;
+  if (!page.empty()) {
+    added.page = pages_.take();
+    copy_bytes(*added.page, page);
+  }
   Queue& queue = by_page_[added.record.key];
   (queue.last != nullptr ? queue.last->next : queue.first) = std::move(write);
   queue.last = &added;
@@ -60,10 +77,28 @@ void Replicator::send(Write& write, const Placement& placement) {
   }
 }
 
+Replicate Replicator::message_of(const Write& write, Form form) const {
+  return {write.id,
+          in_order_.front().id,
+          write.epoch,
+          write.stamp.version,
+          write.stamp.checksum,
+          write.record,
+          form,
+          write.base};
+}
+
 void Replicator::send_to(NodeId node, const Write& write) {
-  const Replicate message{
-      write.id, in_order_.front().id, write.epoch, write.stamp.version, write.stamp.checksum, write.record};
-  partners_.send(node, message, write.record.conflict ? Bytes{} : write.data);
+  if (write.page) return partners_.send(node, message_of(write, Form::kPage), *write.page);
+  if (const LinkId link = partners_.link_to(node); link != kNoLink)
+    context_.network.pack(link, message_of(write, Form::kPatches), write.patches);
+}
+
+// The stored page may have been damaged since the write was ordered. Waiting for a mend could be for ever,
+// since the other copy may already be a version ahead, and this one cannot follow until the write finishes.
+void Replicator::send_whole(NodeId node, const Write& write) {
+  const StoredPage page = page_after(write);
+  partners_.send(node, message_of(write, page.intact() ? Form::kPage : Form::kDamagedPage), page.data);
 }
 
 void Replicator::on_replicated(NodeId from, const Replicated& confirmation) {
@@ -72,6 +107,11 @@ void Replicator::on_replicated(NodeId from, const Replicated& confirmation) {
   while (write != nullptr && write->id != confirmation.id) write = write->next.get();
   if (write == nullptr) return;
   if (confirmation.epoch != write->epoch) return context_.network.note("old_epoch_confirmation_ignored");
+  if (confirmation.needs_page) {
+    send_whole(from, *write);
+    while ((write = write->next.get()) != nullptr) send_to(from, *write);
+    return;
+  }
   std::ranges::replace(write->awaited, from, kNoNode);
   finish_confirmed(confirmation.key);
 }
@@ -82,7 +122,7 @@ void Replicator::finish_confirmed(PageKey key) {
     if (write.sent_to == kNobody || write.awaited != kNobody) return;
     if (!write.record.conflict && !store(context_.copies.pages, write)) return;
     context_.copies.records.keep(write.record);
-    context_.network.send(write.reply_to.link, answer_from(write.record, write.reply_to.tag));
+    write.reply_to.send(context_.network, write.record);
     pop(key);
   }
 }
@@ -95,6 +135,9 @@ void Replicator::pop(PageKey key) {
   if (queue.last_change == write.get()) queue.last_change = nullptr;
   if (!queue.first) by_page_.erase(it);
   write->unlink();
+  if (write->page) pages_.give(std::move(write->page));
+  write->patches.clear();
+  write->record.findings.clear();
   blanks_.give(std::move(write));
   --count_;
 }
@@ -112,7 +155,7 @@ void Replicator::on_change(Range range) {
     const Placement* placement = context_.table.placement_of(write.record.key);
     if (placement == nullptr) {
       // The region was dropped. A move cannot take a page from under an unfinished write.
-      context_.network.send(write.reply_to.link, Answer{write.reply_to.tag, Verdict::kNotHere});
+      write.reply_to.send(context_.network, Verdict::kNotHere);
       pop(write.record.key);
     } else if (placement->epoch != write.epoch) {
       POOL_CHECK(placement->primary == context_.self, "page {} left with a write unfinished",

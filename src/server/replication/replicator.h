@@ -13,14 +13,24 @@ namespace pagepool {
 
 /// Where an access's answer goes.
 struct ReplyTo {
+  [[nodiscard]] static ReplyTo of(const Access& access, LinkId link) {
+    return {link, access.tag, is_small(access.operation)};
+  }
+
+  void send(Network& network, Verdict verdict, uint64_t version = 0, Bytes payload = {}) const {
+    const Answer answer{tag, verdict, version};
+    packed ? network.pack(link, answer, payload) : network.send(link, answer, payload);
+  }
+  /// The answer that a write with this outcome gets, the first time and every time.
+  void send(Network& network, const WriteRecord& record) const {
+    send(network, record.conflict ? Verdict::kConflict : Verdict::kDone, record.version,
+         std::as_bytes(std::span(record.findings)));
+  }
+
   LinkId link{};
   uint64_t tag = 0;
+  bool packed = false;
 };
-
-/// The answer that a write with this outcome gets, the first time and every time.
-[[nodiscard]] inline Answer answer_from(const WriteRecord& record, uint64_t tag) {
-  return {tag, record.conflict ? Verdict::kConflict : Verdict::kDone, record.version, record.previous};
-}
 
 /// The writes that this node has ordered as primary and its backups have yet to confirm.
 /// Only when they have does a write reach the store, and so any reader, transfer or answer.
@@ -29,28 +39,32 @@ class Replicator {
   struct Write
       : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     WriteRecord record;
-    PageStamp stamp;  ///< With `data`, the page after this write. Unused in a conflict.
+    PageStamp stamp;  ///< Of the page after this write. Unused in a conflict.
+    Version base;     ///< Of the page before it.
     ReplyTo reply_to;
+    std::vector<std::byte> patches;  ///< What a small write changes.
 
     uint64_t id = 0;
     Epoch epoch{};  ///< At which it was last sent.
     std::array<NodeId, 2> sent_to{};
     std::array<NodeId, 2> awaited{};
-    std::unique_ptr<Write> next;  ///< The next write to the same page.
-    PageBuffer data;
+    std::unique_ptr<Write> next;       ///< The next write to the same page.
+    std::unique_ptr<PageBuffer> page;  ///< What any other write stores.
   };
 
   Replicator(NodeContext& context, Partners& partners) : context_(context), partners_(partners) {}
 
-  /// What the page will hold once its unfinished writes finish, if that is not zeros.
-  [[nodiscard]] std::optional<StoredPage> latest(PageKey key) const;
+  /// What the page will hold once its unfinished writes finish, if that is not zeros. It is valid until the
+  /// next call.
+  [[nodiscard]] std::optional<StoredPage> latest(PageKey key);
   /// The host's last unfinished write to the page, if any.
   [[nodiscard]] Write* last_from(HostId host, PageKey key);
   [[nodiscard]] bool has_room() const { return count_ < kMaxUnfinished; }
 
-  /// A blank for the caller to fill in, up to `reply_to` and `data`, and pass to start().
+  /// A blank for the caller to fill in, up to `patches`, and pass to start().
   [[nodiscard]] std::unique_ptr<Write> blank() { return blanks_.take(); }
-  void start(std::unique_ptr<Write> write, const Placement& placement);
+  /// `page` is empty for a small write or a conflict.
+  void start(std::unique_ptr<Write> write, Bytes page, const Placement& placement);
 
   void on_replicated(NodeId from, const Replicated& confirmation);
   void on_relinked(NodeId node);
@@ -75,6 +89,9 @@ class Replicator {
 
   void send(Write& write, const Placement& placement);
   void send_to(NodeId node, const Write& write);
+  void send_whole(NodeId node, const Write& write);
+  [[nodiscard]] Replicate message_of(const Write& write, Form form) const;
+  [[nodiscard]] StoredPage page_after(const Write& write);
   void finish_confirmed(PageKey key);
   void pop(PageKey key);
 
@@ -82,7 +99,9 @@ class Replicator {
   Partners& partners_;
   boost::intrusive::list<Write, boost::intrusive::constant_time_size<false>> in_order_;
   absl::flat_hash_map<PageKey, Queue> by_page_;
-  Recycler<Write> blanks_;
+  Recycler<Write, kMaxUnfinished / 4> blanks_;
+  Recycler<PageBuffer> pages_;
+  PageBuffer draft_{};
   uint64_t next_id_ = 1;
   size_t count_ = 0;
 };

@@ -7,6 +7,11 @@
 
 namespace pagepool {
 
+StoredPage StoredPage::unwritten(PageKey key) {
+  static constexpr std::array<std::byte, kPageSize> kZeros{};
+  return {key, {.checksum = page_checksum(key, kZeros)}, kZeros};
+}
+
 size_t PageStore::Chunk::rank(uint64_t slot) const {
   if (entries.size() == kChunkPages) return slot;
   size_t count = 0;
@@ -30,10 +35,15 @@ void PageStore::scan(Range range, Visit visit) const {
   }
 }
 
-std::optional<StoredPage> PageStore::find(PageKey key) const {
+PageStore::Entry* PageStore::entry_of(PageKey key) const {
   const auto it = chunks_.find(key / kChunkPages);
-  if (it == chunks_.end() || !it->second->has(key % kChunkPages)) return std::nullopt;
-  return view(key, it->second->entries[it->second->rank(key % kChunkPages)]);
+  if (it == chunks_.end() || !it->second->has(key % kChunkPages)) return nullptr;
+  return &it->second->entries[it->second->rank(key % kChunkPages)];
+}
+
+std::optional<StoredPage> PageStore::find(PageKey key) const {
+  const Entry* entry = entry_of(key);
+  return entry != nullptr ? std::optional(view(key, *entry)) : std::nullopt;
 }
 
 std::optional<StoredPage> PageStore::first_in(Range range) const {
@@ -106,6 +116,20 @@ bool PageStore::put(PageKey key, PageStamp stamp, Bytes data) {
   entry.version = stamp.version;
   entry.checksum = stamp.checksum;
   std::memcpy(frames_.data(entry.frame), data.data(), data.size());
+  return true;
+}
+
+bool PageStore::patch(PageKey key, Version base, PageStamp stamp, Bytes patches) {
+  Entry* entry = entry_of(key);
+  if (entry == nullptr) {
+    if (!put(key, {}, StoredPage::unwritten(key).data)) return false;
+    entry = entry_of(key);
+  }
+  POOL_CHECK(entry->version == base, "patching version {} of page {} with a change to version {}",
+             entry->version.count, key, base.count);
+  entry->version = stamp.version;
+  entry->checksum = stamp.checksum;
+  apply_patches(patches, {frames_.data(entry->frame), kPageSize});
   return true;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/scan.h"
+#include "protocol/steps.h"
 #include "server/store/frame_pool.h"
 
 namespace pagepool {
@@ -29,7 +30,14 @@ struct StoredPage {
   PageStamp stamp;
   Bytes data;
 
+  /// What a page holds until its first write.
+  [[nodiscard]] static StoredPage unwritten(PageKey key);
+
   [[nodiscard]] bool intact() const { return page_checksum(key, data) == stamp.checksum; }
+  /// Its checksum once `patches` are applied. Any damage will fail that one too.
+  [[nodiscard]] uint32_t checksum_after(Bytes patches) const {
+    return stamp.checksum ^ checksum_change(patches, data);
+  }
 };
 
 /// The written pages of one node, in key order. Its index takes 24 to 27 bytes a page.
@@ -55,6 +63,8 @@ class PageStore {
 
   /// Stores the page unless a newer version is here. False only if the system has no memory.
   [[nodiscard]] bool put(PageKey key, PageStamp stamp, Bytes data);
+  /// Changes part of a page, which must be at `base`. False only if the system has no memory.
+  [[nodiscard]] bool patch(PageKey key, Version base, PageStamp stamp, Bytes patches);
   void erase(Range range);
   /// Takes from `old`, which shares this store's frames, the `wanted` pages that it has at exactly those
   /// versions. Frees those that are here already, at a version as new. `wanted` is in key order.
@@ -77,6 +87,7 @@ class PageStore {
 
   class OpenChunk;
 
+  [[nodiscard]] Entry* entry_of(PageKey key) const;
   /// Calls `visit(key, entry)` for the pages in `range` until it returns false.
   template <typename Visit>
   void scan(Range range, Visit visit) const;

@@ -23,11 +23,18 @@ std::optional<WriteRecord> WriteRecords::find_from(PageKey key, HostId host, uin
 }
 
 void WriteRecords::append_to(std::vector<WriteRecord>& out, Range range) const {
+  const auto earlier = static_cast<ptrdiff_t>(out.size());
   for (auto it = buckets_.lower_bound(range.first / kBucketPages);
        it != buckets_.end() && it->first * kBucketPages < range.end; ++it) {
     std::ranges::copy_if(it->second, std::back_inserter(out),
                          [&](const WriteRecord& record) { return range.contains(record.key); });
   }
+  // A hot page has thousands, and only each host's latest can be asked for.
+  const auto whose = [](const WriteRecord& record) { return std::pair(record.key, record.host); };
+  const std::ranges::subrange added(out.begin() + earlier, out.end());
+  std::ranges::sort(added, std::greater{},
+                    [&](const WriteRecord& record) { return std::pair(whose(record), record.sequence); });
+  out.erase(std::ranges::unique(added, {}, whose).begin(), out.end());
 }
 
 void WriteRecords::erase(Range range) {
