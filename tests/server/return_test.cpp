@@ -101,6 +101,7 @@ TEST_F(Return, APrimarySendsOnlyWhatTheHeirLacksAndEveryRecord) {
   ASSERT_EQ(chunk.pages.size(), 1);
   EXPECT_EQ(chunk.pages[0].key, kPage + 1);
   EXPECT_EQ(chunk.range, kRun);
+  EXPECT_EQ(chunk.records.size(), 3);
   EXPECT_TRUE(network_.take<Filled>(directory()).empty());
   tell(bulk(kHeir), PagesReceived{chunk.transfer, chunk.range, 1, Receipt::kStored});
   EXPECT_FALSE(network_.take_one<Filled>(directory()).failed);
