@@ -8,6 +8,8 @@ using State = FakeShard::State;
 class Returning : public Stage {
  protected:
   void SetUp() override {
+    settings.move_slice_pages = 4;
+    settings.pin_time = 1s;
     start(4, {.shards = 2});
     create("r", 8192);
     run_for(3s);
@@ -64,6 +66,21 @@ TEST_F(Returning, ItGetsPrimariesAgainWithNoCopyMoved) {
   EXPECT_EQ(leader().network.noted("rebalancing_move"), 0);
   EXPECT_TRUE(table().moves().empty());
   expect_views_agree();
+}
+
+TEST_F(Returning, ASwapThatStoppedHalfWayIsPutRightWithNoCopyMoved) {
+  stall("s0");
+  wake("s0");
+  copying = true;
+  const size_t runs = table().runs().size();
+  run_until([&] { return table().runs().size() > runs; });
+  admin({{"command", "rebalance"}, {"paused", true}});
+  run_for(100ms);
+  ASSERT_GT(table().runs().size(), runs);
+  admin({{"command", "rebalance"}, {"paused", false}});
+  run_for(settings.pin_time + 3 * settings.rebalance_delay);
+  EXPECT_EQ(table().runs().size(), runs);
+  EXPECT_EQ(leader().network.noted("rebalancing_move"), 0);
 }
 
 TEST_F(Returning, AServerThatKeepsStallingIsNotWaitedForAgainAndAgain) {

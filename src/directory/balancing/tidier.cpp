@@ -57,11 +57,18 @@ void Tidier::send_home(Range range, const Placement& run, const Placement& home)
   const auto are_apart = [&](NodeId one, NodeId other) {
     return table.node(one).server != table.node(other).server;
   };
-  const bool primary = run.primary != home.primary && are_apart(home.primary, run.backup);
+  const bool has_swapped = run.backup == home.primary;
+  const bool primary = has_swapped || (run.primary != home.primary && are_apart(home.primary, run.backup));
   const auto replica = round_.mover.replica_at(range.first, primary);
   if (!replica) return;
+  if (has_swapped) {
+    if (!round_.chooser.accepts(*replica->mate, 0)) return;
+    found_ = true;
+    if (round_.can_start(*replica, *replica->mate)) round_.mover.swap(*replica);
+    return;
+  }
   if (primary) return attempt(*replica, &table.node(home.primary));
-  // If the two replicas have changed places, the backup first steps aside.
+  // If the backup's home is on the primary's server, it first steps aside.
   attempt(*replica, are_apart(home.backup, run.primary) ? &table.node(home.backup)
                                                         : round_.chooser.choose(replica->need()));
 }
