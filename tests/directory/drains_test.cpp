@@ -48,6 +48,18 @@ TEST_F(Drains, ItIsNotSafeUntilThePrimariesHaveHeard) {
   run_until_drained();
 }
 
+TEST_F(Drains, NorIfItIsEvictedBeforeTheyHave) {
+  drain();
+  run_until([&] { return server("s0").usage.copies == 0; });
+  for (FakeShard& one : shards) one.reaches_directory = false;
+  kill("s0");
+  step();
+  ASSERT_EQ(admin({{"command", "declare_dead"}, {"server", "s0"}})["ok"], true);
+  EXPECT_EQ(status_of("s0")["drain"]["safe_to_switch_off"], false);
+  for (FakeShard& one : shards) one.reaches_directory = true;
+  run_until([&] { return status_of("s0")["drain"]["safe_to_switch_off"] == true; });
+}
+
 TEST_F(Drains, PageByPageTheTableEndsAsSmallAsItBegan) {
   const size_t runs = table().runs().size();
   drain({{"batch", 1}});

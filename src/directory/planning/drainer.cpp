@@ -156,7 +156,8 @@ DrainProgress Drainer::progress(const ServerEntry& server) const {
 
 bool Drainer::is_safe_to_switch_off(const ServerEntry& server) const {
   if (!server.is_draining() || copies_left_on(server) > 0) return false;
-  uint64_t emptied_at = 0;
+  // A primary that has not heard of an eviction may still be using the evicted node.
+  uint64_t emptied_at = term_.table.totals().last_eviction;
   for (const NodeEntry* node : server.members) emptied_at = std::max(emptied_at, node->changed_at);
   // Until a primary hears that its backup has moved, it needs the old one for every access.
   return std::ranges::all_of(term_.table.nodes(), [&](const auto& listed) {
