@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/names.h"
+#include "runtime/own_clock.h"
 
 namespace pagepool {
 namespace {
@@ -15,7 +16,8 @@ HostProfile profile_of(const Options& options, const Config& config) {
       .name = options.name.empty() ? fmt::format("{}:{}", host_name(), getpid()) : options.name,
       .nonce = random_value<uint64_t>(),
       .timeout = std::min<std::chrono::microseconds>(options.timeout, kLongestTimeout),
-      .directory_timeout = std::min<std::chrono::milliseconds>(options.directory_timeout, kLongestTimeout)};
+      .directory_timeout = std::min<std::chrono::milliseconds>(options.directory_timeout, kLongestTimeout),
+      .machine = own_machine()};
 }
 
 }  // namespace

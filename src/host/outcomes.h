@@ -26,6 +26,7 @@ struct HostProfile {
   Duration directory_timeout = 10s;  ///< For renew() and the calls on regions.
   /// Called once, at the first read of a sealed region. Without it, or with no memory, nothing is cached.
   std::function<CacheMemory()> cache_memory;
+  MachineId machine{};
 };
 
 /// A request that has its result and belongs to the program again.

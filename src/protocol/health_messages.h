@@ -21,20 +21,20 @@ inline constexpr size_t kMostTroubles = 1024;
 
 /// From the directory to a host or a node: send each of `nodes` this many Probes, one after another.
 struct Examine {
-  static constexpr MessageType kType{110};
+  static constexpr MessageType kType{140};
   std::vector<NodeId> nodes;
   uint32_t probes = 0;
 };
 
 /// Its payload is a page, which the node sends back in the same message.
 struct Probe {
-  static constexpr MessageType kType{111};
+  static constexpr MessageType kType{141};
   uint64_t number = 0;
 };
 
 /// To the directory, once for each Examine: a page has gone to `node` and come back intact.
 struct Echoed {
-  static constexpr MessageType kType{112};
+  static constexpr MessageType kType{142};
   NodeId node{};
 };
 

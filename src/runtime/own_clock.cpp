@@ -40,9 +40,11 @@ std::string text_of(const char* path) {
   return text;
 }
 
+std::string boot_id() { return text_of("/proc/sys/kernel/random/boot_id"); }
+
 /// Empty if it cannot be told. The kernel reuses a namespace's inode, but each restore has other offsets.
 std::string read_origin() {
-  const std::string boot = text_of("/proc/sys/kernel/random/boot_id");
+  const std::string boot = boot_id();
   return boot.empty() ? "" : boot + own_namespace("time") + text_of("/proc/self/timens_offsets");
 }
 
@@ -61,6 +63,10 @@ ClockId identify(const std::string& origin) {
 }
 
 }  // namespace
+
+MachineId own_machine() {
+  return MachineId{std::hash<std::string>{}(boot_id() + host_name() + own_namespace("net")) | 1U};
+}
 
 // In this order, so that a restore between any two steps is seen by the next call to id().
 OwnClock::OwnClock() : boot_(wall_time_of_boot()), origin_(read_origin()), id_(identify(origin_)) {}

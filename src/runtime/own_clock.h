@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "protocol/clock_id.h"
+#include "protocol/ids.h"
 
 namespace pagepool {
 
@@ -26,5 +27,8 @@ class OwnClock {
   ClockId id_;
   Instant checked_ = Instant::min();
 };
+
+/// The same for all processes that share this one's network interfaces.
+[[nodiscard]] MachineId own_machine();
 
 }  // namespace pagepool

@@ -34,10 +34,23 @@ bool is_silent(const json& server) {
   return !server.at("in_touch").get<bool>() && server.at("state") != "down";
 }
 
-TextRow health_lines(const json& status) {
+TextRow sickness_lines(const json& servers) {
   TextRow lines;
+  for (const json& server : servers) {
+    if (const json sickness = server.value("sickness", json()); !sickness.is_null()) {
+      lines.push_back(
+          fmt::format("SICK: {}, because {}. It is trusted again once it has been well for {} s more.",
+                      printable(server.at("name")), printable(sickness.at("explanation")),
+                      count(sickness, "probation_left_s")));
+    }
+  }
+  return lines;
+}
+
+TextRow health_lines(const json& status) {
+  TextRow lines = sickness_lines(status.at("servers"));
   const uint64_t in_one_zone = count(status, "pages_in_one_zone");
-  if (status.at("every_page_has_two_copies") && in_one_zone == 0)
+  if (status.at("every_page_has_two_copies") && in_one_zone == 0 && lines.empty())
     lines.emplace_back("OK: every page has two copies.");
   if (const json& unconfirmed = status.at("unconfirmed_servers"); !unconfirmed.empty()) {
     lines.push_back(

@@ -54,6 +54,21 @@ json poll_after(json reply, AdminClient& admin, const json& request,
   return reply;
 }
 
+const json* find_server(const json& status, const json& name) {
+  const json& servers = status.at("servers");
+  const auto found = std::find_if(servers.begin(), servers.end(),
+                                  [&](const json& listed) { return listed.at("name") == name; });
+  return found != servers.end() ? &*found : nullptr;
+}
+
+void require_well_replacement(const json& status, const json& drain, const std::string& server) {
+  const json* replacement = find_server(status, drain.at("replacement"));
+  if (replacement == nullptr || replacement->value("sickness", json()).is_null()) return;
+  throw std::runtime_error(fmt::format(
+      "{} is sick, because {}. The drain waits for it: cure it, or run 'pagepool drain {} --cancel'",
+      printable(replacement->at("name")), printable(replacement->at("sickness").at("explanation")), server));
+}
+
 /// Begins a roll call, and polls the status that rests on it. `patience` is for finding a leader.
 json call_roll(AdminClient& admin, Duration patience, const std::function<bool(const json&)>& finished) {
   const json first = admin.call({{"command", "status"}, {"roll_call", true}}, patience);
@@ -83,10 +98,8 @@ std::string bar_of(const json& drain) {
 }
 
 const json& drain_of(const json& status, const std::string& name) {
-  const json& servers = status.at("servers");
-  const auto server = std::find_if(servers.begin(), servers.end(),
-                                   [&](const json& listed) { return listed.at("name") == name; });
-  if (server == servers.end() || server->at("drain").is_null()) {
+  const json* server = find_server(status, name);
+  if (server == nullptr || server->at("drain").is_null()) {
     throw std::runtime_error(fmt::format("the drain of {} was cancelled, or the server was restarted", name));
   }
   // Otherwise repair finishes the drain of a server that went down.
@@ -106,6 +119,7 @@ json await_drain(AdminClient& admin, const std::string& server) {
   };
   poll_until(admin, {{"command", "status"}}, [&](const json& status) {
     const json& drain = drain_of(status, server);
+    require_well_replacement(status, drain, server);
     return drain.at("copies_left") == 0 || show(drain);
   });
   const json last =

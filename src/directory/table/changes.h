@@ -26,12 +26,22 @@ struct DrainOrder {
   bool operator==(const DrainOrder&) const = default;
 };
 
+enum class Ailment : uint8_t { kNone, kCutFromHosts, kCutFromOnlyHost, kCutFromServers, kStalls, kDropsOut };
+
+struct HealthRecord {
+  Ailment ailment{};
+  uint32_t strikes = 0;  ///< How often it has been found sick lately, under this name.
+
+  bool operator==(const HealthRecord&) const = default;
+};
+
 struct ServerRecord {
   ServerId id{};
   NodeProfile profile;  ///< Of the first shard of `process` to join.
   uint64_t process = 0;
   bool declared_dead = false;
   DrainOrder drain;
+  HealthRecord health;
 };
 
 struct NodeRecord {

@@ -76,9 +76,19 @@ struct ServerEntry {
 
   [[nodiscard]] const std::string& name() const { return record.profile.server; }
   [[nodiscard]] const std::string& zone() const { return record.profile.zone; }
+  [[nodiscard]] const Address& address() const {
+    return members.empty() ? record.profile.address : members.front()->record.member.address;
+  }
   [[nodiscard]] bool is_complete() const { return members.size() == record.profile.shards; }
   [[nodiscard]] bool is_draining() const { return record.drain.active; }
-  [[nodiscard]] bool takes_copies() const { return !members.empty() && !is_draining(); }
+  [[nodiscard]] bool is_sick() const { return !members.empty() && record.health.ailment != Ailment::kNone; }
+  [[nodiscard]] bool is_cut_from_hosts() const {
+    return record.health.ailment == Ailment::kCutFromHosts ||
+           record.health.ailment == Ailment::kCutFromOnlyHost;
+  }
+  /// Its copies are to go elsewhere.
+  [[nodiscard]] bool is_emptying() const { return is_draining() || is_sick(); }
+  [[nodiscard]] bool takes_copies() const { return !members.empty() && !is_emptying(); }
 };
 
 /// The page location table, its members, and indexes that spare everyone a scan of the runs.

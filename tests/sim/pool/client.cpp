@@ -9,7 +9,8 @@ Client::Client(Wire& wire, Computer& computer, const Settings& settings, std::ve
       host_(*this, settings,
             {.directories = std::move(directories),
              .name = computer.name,
-             .nonce = wire.world().random().next()}) {
+             .nonce = wire.world().random().next(),
+             .machine = MachineId{crc32c(std::as_bytes(std::span(computer.name))) | 1U}}) {
   run(host_);
 }
 

@@ -13,7 +13,7 @@ using AnyMessage =
                  Replicate, Replicated, Ping, Pong, Confirmations, Ask, Credit, Pages, PagesReceived,
                  Versions, Pull, Handover, Join, View, Evicted, Refused, Report, Publish, Abandon, Filled,
                  Enrol, Enrolled, Members, Presence, Leave, RegionCall, RegionReply, AdminCall, AdminReply,
-                 Disowned, AskPermit, Permit, Recall>;
+                 Disowned, AskPermit, Permit, Recall, Examine, Probe, Echoed>;
 
 /// Calls `handle(message)` with whichever message of the protocol `frame` holds. False if it holds none.
 template <typename Handle>
