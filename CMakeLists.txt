@@ -5,7 +5,7 @@ include(tools/cmake/Options.cmake)
 include(tools/cmake/Dependencies.cmake)
 include(tools/cmake/Targets.cmake)
 
-foreach(folder base protocol server host directory runtime service client bench cli)
+foreach(folder base protocol server host agent directory runtime service client bench cli)
   add_subdirectory(src/${folder})
 endforeach()
 

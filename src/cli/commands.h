@@ -15,6 +15,7 @@ void declare_failures(const Command& program);
 void declare_upgrade(const Command& program);
 void declare_up_and_down(const Command& program);
 void declare_server(const Command& program);
+void declare_agent(const Command& program);
 void declare_region(const Command& program);
 void declare_put_and_get(const Command& program);
 void declare_checkpoints(const Command& program);

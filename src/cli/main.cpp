@@ -23,8 +23,8 @@ int main(int count, char** arguments) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   // In the order of --help.
   const std::vector<Declaration> declarations{
-      declare_up_and_down, declare_status,    declare_region,  declare_checkpoints, declare_put_and_get,
-      declare_movement,    declare_failures,  declare_upgrade, declare_init,        declare_bench,
-      declare_server,      declare_directory, declare_etcd};
+      declare_up_and_down, declare_status,   declare_region,    declare_checkpoints, declare_put_and_get,
+      declare_movement,    declare_failures, declare_upgrade,   declare_init,        declare_bench,
+      declare_server,      declare_agent,    declare_directory, declare_etcd};
   return run_program(std::span(arguments, count), declarations);
 }

@@ -3,6 +3,7 @@
 #include "client/reruns.h"
 #include "client/session.h"
 #include "protocol/names.h"
+#include "runtime/agent_address.h"
 #include "runtime/require.h"
 #include "runtime/threads.h"
 
@@ -30,8 +31,20 @@ Request complete(Client& client, Request request) {
 Client::Client(const Options& options) {
   check(options);
   const Config config = load_config(options.config);
-  impl_ = std::make_unique<Impl>(options, config, options.context ? options.context : shared_context());
-  impl_->join();
+  const auto join = [&](const Config& route) {
+    impl_ = std::make_unique<Impl>(options, route, options.context ? options.context : shared_context());
+    impl_->join();
+  };
+  if (const Address agent = agent_address(config); has_listener(agent)) {
+    try {
+      join({config.credentials, {{"agent", agent}}, config.settings});
+      return;
+    } catch (const Error& error) {
+      // Anybody can listen there. If it is our own key that is wrong, the directory says so.
+      if (error.status() != Status::denied) throw;
+    }
+  }
+  join(config);
 }
 
 Client::~Client() {

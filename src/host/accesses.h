@@ -5,14 +5,12 @@
 #include <vector>
 
 #include "host/due_slots.h"
-#include "host/lease.h"
-#include "host/locator.h"
-#include "host/mapping_cache.h"
-#include "host/node_links.h"
 #include "host/outcomes.h"
+#include "host/routes.h"
 #include "host/sealed_reads.h"
 #include "host/wait_histogram.h"
 #include "host/write_order.h"
+#include "protocol/agent_messages.h"
 #include "protocol/scan.h"
 
 namespace pagepool {
@@ -22,13 +20,8 @@ inline constexpr size_t kMostInFlight = size_t{1} << 20U;
 /// The requests in flight: sends each to the right node, tries again, and ends it by its deadline.
 class Accesses {
  public:
-  struct Parts {
-    Network& network;
+  struct Parts : Routes {
     const Settings& settings;
-    const Lease& lease;
-    const MappingCache& mappings;
-    NodeLinks& nodes;
-    Locator& locator;
     WriteOrder& writes;
     WaitHistogram& waits;
     SealedReads& sealed;
@@ -39,6 +32,7 @@ class Accesses {
   void submit(Request& request, uint64_t cookie, FailedPages* batch, Instant now);
   /// False if no honest node could have sent it.
   [[nodiscard]] bool on_answer(NodeLink& link, const Answer& answer, Bytes payload, Instant now);
+  [[nodiscard]] bool on_bounced(NodeLink& link, const Bounced& bounced, Instant now);
   /// Links or mappings have changed: the next turns try again whatever waits or has lost its link.
   void reroute(Instant now);
   /// Ends every request with the lease's refusal. Writes in doubt can be resolved under the next lease.
@@ -119,14 +113,12 @@ class Accesses {
 
   // accesses_routing.cpp
   void attempt(Slot slot, Instant now);
-  [[nodiscard]] NodeLink* route(Flight& flight, const Location& location, Instant now);
   void send(Slot slot, NodeLink& link, Epoch epoch, Instant now);
   void on_not_here(Slot slot, bool named, Instant now);
 
   // accesses_retries.cpp
   void pause(Slot slot, Instant now);
   void hold_back(Slot slot, Instant now);
-  [[nodiscard]] bool has_room(const NodeLink& link, const Flight& flight) const;
   void wait_for_room(Slot slot, NodeId node);
   void stop_waiting(Slot slot);
   /// False if it left some that have room for the next turn.

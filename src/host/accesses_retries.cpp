@@ -8,10 +8,6 @@ namespace {
 constexpr Duration kLongestPause = 5ms;
 /// An attempt that goes unanswered for this long is a sign of overload, whatever the program's timeout.
 constexpr Duration kTellingWait = 25ms;
-/// Writes wait rather than queue behind this much for a node that does not read.
-constexpr size_t kMostBacklog = size_t{4} << 20U;
-/// A Renew is answered after the accesses ahead of it, so a link carries no more than this many at once.
-constexpr uint32_t kMostAwaited = 8192;
 /// A backlog may drain without a word from the node.
 constexpr Duration kLookForRoom = 1ms;
 /// A turn tries about this many accesses again, and leaves the rest until the links have been served.
@@ -37,11 +33,6 @@ void Accesses::hold_back(Slot slot, Instant now) {
   due_.note(slot, flight.due);
 }
 
-bool Accesses::has_room(const NodeLink& link, const Flight& flight) const {
-  return link.window.awaited() < kMostAwaited &&
-         (!flight.writes() || parts_.network.backlog(link.id) <= kMostBacklog);
-}
-
 // In line and with no timer, because a batch may be far larger than what its links can hold.
 void Accesses::wait_for_room(Slot slot, NodeId node) {
   Flight& flight = flights_[slot];
@@ -64,7 +55,7 @@ bool Accesses::admit_waiting(Instant now) {
   for (auto first = waiting_.begin(); first != waiting_.end();) {
     const auto [node, tag] = *first;
     const NodeLink* link = parts_.nodes.find(node);
-    if (link != nullptr && link->ready() && !has_room(*link, flights_[slot_of(tag)])) {
+    if (link != nullptr && link->ready() && !parts_.has_room(*link, flights_[slot_of(tag)].writes())) {
       first = waiting_.upper_bound({node, UINT64_MAX});
       continue;
     }
@@ -80,7 +71,8 @@ void Accesses::time_out(Slot slot, Instant now) {
   if (NodeLink* link = flight.state == Flight::State::kSent ? parts_.nodes.find(flight.link) : nullptr) {
     // A call with a timeout far below the program's usual one says nothing about the node.
     const Duration telling = std::min(default_timeout_ / 4, kTellingWait);
-    link->window.on_given_up(now - flight.sent >= telling, flight.sent, now);
+    // An agent has a window for each node. One for all of them would let a single node throttle the rest.
+    link->window.on_given_up(link->node != kAgentNode && now - flight.sent >= telling, flight.sent, now);
   }
   finish(slot, flight.may_have_landed() ? Status::in_doubt : flight.failure, now);
 }

@@ -32,25 +32,12 @@ void Accesses::attempt(Slot slot, Instant now) {
                               : Duration{};
   if (now + needed >= flight.deadline || flight.follows_failure()) return time_out(slot, now);
 
-  NodeLink* link = route(flight, location, now);
+  NodeLink* link = parts_.choose(flight.key, location, now);
+  if (link == nullptr || link->node != location.primary) flight.failure = Status::unavailable;
   if (link == nullptr || (flight.writes() && parts_.writes.must_wait(slot))) return pause(slot, now);
-  if (!has_room(*link, flight)) return wait_for_room(slot, link->node);
+  if (!parts_.has_room(*link, flight.writes())) return wait_for_room(slot, link->node);
   if (link->window.is_full(now)) return hold_back(slot, now);
   send(slot, *link, location.epoch, now);
-}
-
-NodeLink* Accesses::route(Flight& flight, const Location& location, Instant now) {
-  NodeLink* primary = parts_.nodes.find(location.primary);
-  if (primary != nullptr && primary->ready() && parts_.lease.held()) return primary;
-  flight.failure = Status::unavailable;
-  if (!parts_.lease.held() || (primary != nullptr && primary->opening())) return nullptr;
-  NodeLink* backup = parts_.nodes.find(location.backup);
-  if (backup != nullptr && backup->ready()) {
-    parts_.network.note("host_probed_backup");
-    return backup;
-  }
-  parts_.locator.ask(flight.key, now);
-  return nullptr;
 }
 
 void Accesses::send(Slot slot, NodeLink& link, Epoch epoch, Instant now) {

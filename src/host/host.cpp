@@ -36,8 +36,7 @@ Host::Host(Network& network, const Settings& settings, HostProfile profile)
       calls_(directory_, mappings_, results_),
       locator_(network, settings_, directory_, mappings_),
       sealed_(network, settings_, profile_, lease_, directory_, mappings_),
-      accesses_({network, settings_, lease_, mappings_, nodes_, locator_, writes_, waits_, sealed_},
-                profile_.timeout) {
+      accesses_({routes(), settings_, writes_, waits_, sealed_}, profile_.timeout) {
   POOL_CHECK(!profile_.directories.empty(), "a host needs a directory's address");
 }
 
@@ -151,7 +150,7 @@ bool Host::on_node_frame(NodeLink& link, const Frame& frame, Instant now) {
     accepted = frame.payload.empty() && receive(link, message, now);
   };
   return (dispatch<Answer>(frame, on_answer) ||
-          dispatch<HostWelcome, Renewed, Mapping, Revoke>(frame, on_other)) &&
+          dispatch<HostWelcome, Renewed, Mapping, Revoke, Bounced>(frame, on_other)) &&
          accepted;
 }
 
@@ -178,6 +177,10 @@ bool Host::receive(NodeLink& link, const Revoke& revoke, Instant /*now*/) {
   link.grants.erase(revoke.range);
   network_.send(link.id, Revoked{revoke.id});
   return true;
+}
+
+bool Host::receive(NodeLink& link, const Bounced& bounced, Instant now) {
+  return link.ready() && accesses_.on_bounced(link, bounced, now);
 }
 
 bool Host::on_directory_frame(const Frame& frame, Instant now) {

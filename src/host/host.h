@@ -49,6 +49,8 @@ class Host final : public Machine {
   [[nodiscard]] const MappingCache& mappings() const { return mappings_; }
   /// The one part that other threads may use without the driver's lock.
   [[nodiscard]] const SealedReads& sealed_reads() const { return sealed_; }
+  /// For an agent, which sends its guests' accesses by them.
+  [[nodiscard]] Routes routes() { return {network_, lease_, mappings_, nodes_, locator_, directory_}; }
   [[nodiscard]] size_t in_flight() const { return accesses_.in_flight(); }
   /// Whether `node` has granted this host the mapping of `key`, and not revoked it.
   [[nodiscard]] bool holds_grant(NodeId node, PageKey key) const;
@@ -70,6 +72,7 @@ class Host final : public Machine {
   [[nodiscard]] bool receive(NodeLink& link, const Renewed& renewed, Instant now);
   [[nodiscard]] bool receive(NodeLink& link, const Mapping& mapping, Instant now);
   [[nodiscard]] bool receive(NodeLink& link, const Revoke& revoke, Instant now);
+  [[nodiscard]] bool receive(NodeLink& link, const Bounced& bounced, Instant now);
   [[nodiscard]] bool on_directory_frame(const Frame& frame, Instant now);
   [[nodiscard]] bool receive(const Enrolled& enrolled, Instant now);
   [[nodiscard]] bool receive(const Members& members, Instant now);

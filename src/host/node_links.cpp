@@ -4,6 +4,7 @@
 
 #include "host/outcomes.h"
 #include "host/pacing.h"
+#include "protocol/agent_messages.h"
 
 namespace pagepool {
 namespace {
@@ -66,6 +67,8 @@ void NodeLinks::dial(NodeLink& link, Instant now) {
 void NodeLinks::close(NodeLink& link) {
   if (link.state == State::kDown) return;
   if (link.state == State::kUnvouched) --unvouched_;
+  if (link.ready()) --ready_;
+  ++closed_;
   network_.close(link.id);
   by_link_.erase(link.id);
   link = {.node = link.node,
@@ -103,7 +106,8 @@ void NodeLinks::renew(NodeLink& link, Instant now) {
   // The node's clock has come at least this far. If ours stood still, we only ask for less.
   const Duration passed = now - link.stamp_read;
   link.lease_end = link.stamp + passed - settings_.drift_over(passed) + link.term;
-  network_.send(link.id, Renew{now, catch_up(link.confirmed, writes_.confirmation()), link.lease_end});
+  network_.send(link.id, Renew{now, catch_up(link.confirmed, writes_.confirmation()), link.lease_end,
+                               link.node == kAgentNode && lease_.wanted(), vouchers_});
 }
 
 void NodeLinks::plan_renewal(NodeLink& link, Instant now) {
@@ -116,6 +120,7 @@ void NodeLinks::make_ready(NodeLink& link, Instant now) {
   if (link.state == State::kUnvouched) --unvouched_;
   renew(link, now);  // Accesses name the lease that it asks for, and any vouching is still fresh.
   link.state = State::kReady;
+  ++ready_;
   changed_ = true;
   plan_renewal(link, now);
 }
@@ -149,6 +154,7 @@ bool NodeLinks::on_renewed(NodeLink& link, const Renewed& renewed, Instant now) 
   if (!link.ready() || !link.question || link.question->sent != renewed.sent || !is_plausible(renewed.stamp))
     return false;
   link.failures = 0;
+  if (link.node == kAgentNode) vouchers_ = renewed.vouchers;
   link.stamp = renewed.stamp;
   link.stamp_read = now;
   const Duration left = std::min(link.lease_end - renewed.stamp, link.term);

@@ -65,6 +65,8 @@ class NodeLinks {
   void update(LifeId life, HostId host, const Members& members, Instant now);
   [[nodiscard]] bool on_welcome(NodeLink& link, const HostWelcome& welcome, Instant now);
   [[nodiscard]] bool on_renewed(NodeLink& link, const Renewed& renewed, Instant now);
+  /// Asks for a renewal now, or as soon as the link's last question is answered.
+  void renew(NodeLink& link, Instant now);
   void on_write_sent(NodeLink& link, Instant now);
   /// Closes a link that is of no more use, and plans to dial it again.
   void fail(NodeLink& link, Instant now);
@@ -78,6 +80,11 @@ class NodeLinks {
   [[nodiscard]] bool empty() const { return links_.empty(); }
   /// Whether every link has either failed or come up.
   [[nodiscard]] bool all_tried() const;
+  [[nodiscard]] bool all_ready() const { return ready_ == links_.size(); }
+  /// Any question that is asked from now on has a higher Question::order.
+  [[nodiscard]] uint64_t order() const { return order_; }
+  /// How many links have been closed so far.
+  [[nodiscard]] uint64_t closed() const { return closed_; }
 
  private:
   template <typename Id>
@@ -91,7 +98,6 @@ class NodeLinks {
   void dial(NodeLink& link, Instant now);
   void close(NodeLink& link);
   void ask(NodeLink& link, Instant now);
-  void renew(NodeLink& link, Instant now);
   void make_ready(NodeLink& link, Instant now);
   void plan_renewal(NodeLink& link, Instant now);
   void count_renewal(NodeLink& link, Duration left, Instant now);
@@ -109,7 +115,10 @@ class NodeLinks {
   absl::flat_hash_map<NodeId, NodeLink*> by_node_;  ///< Never iterated.
   absl::flat_hash_map<LinkId, NodeLink*> by_link_;  ///< Never iterated.
   uint64_t order_ = 0;
+  uint64_t closed_ = 0;
+  size_t ready_ = 0;
   size_t unvouched_ = 0;
+  std::vector<Voucher> vouchers_;  ///< From an agent. They outlive its links.
   bool vouchers_wanted_ = false;
   bool changed_ = false;
   bool knows_members_ = false;

@@ -42,6 +42,13 @@ struct HostWelcome {
   Instant stamp{};  ///< The node's clock. The host counts the leases that it asks for from the latest stamp.
 };
 
+/// When a guest's lease ends, on one node's clock. An agent gives its guest a few with each renewal, and
+/// the guest shows them on its next link, which may be to another agent.
+struct Voucher {
+  NodeId node{};
+  Instant lease_end{};
+};
+
 /// The only message that extends a lease. A node closes a link whose lease has lapsed.
 struct Renew {
   static constexpr MessageType kType{12};
@@ -49,12 +56,15 @@ struct Renew {
   Confirmation confirmation;  ///< What is new since the last Renew on this link.
   /// On the node's clock, and at most one term after the sending, so that time on the way adds nothing.
   Instant lease_end{};
+  bool anew = false;  ///< To an agent: the program has asked for a lease, so it need not have had one.
+  std::vector<Voucher> vouchers;  ///< To an agent: those of the last Renewed.
 };
 
 struct Renewed {
   static constexpr MessageType kType{13};
   Instant sent{};
-  Instant stamp{};  ///< As in HostWelcome.
+  Instant stamp{};                ///< As in HostWelcome.
+  std::vector<Voucher> vouchers;  ///< From an agent.
 };
 
 inline constexpr uint64_t kMostSuperseded = 4096;
@@ -81,6 +91,8 @@ struct Access {
   uint32_t checksum = 0;
   Instant lease_end{};  ///< As in the last Renew before it. From then on the node refuses the access.
   ClockId clock{};      ///< Which clock `sent` was read from.
+  HostId guest{};  ///< From an agent: whose access this is. `sequence` and `lease_end` are then that host's.
+  uint64_t guest_nonce = 0;  ///< As in Enrol. It proves `guest`.
 };
 
 /// Any verdict but the first two and kSealed says only that this attempt had no effect.

@@ -64,9 +64,10 @@ bool Node::from_host(Session& session, const Frame& frame) {
         sessions_.renew(session, renew);
         confirmed_.learn_from_host(session.host, std::move(renew.confirmation));
       },
+      [&](GuestConfirmations& news) { confirmed_.learn_from_agent(news); },
       [&](const Revoked& revoked) { holders_.on_revoked(session, revoked); },
   };
-  return dispatch<Access, Renew, Revoked>(frame, handle) && well_formed;
+  return dispatch<Access, Renew, GuestConfirmations, Revoked>(frame, handle) && well_formed;
 }
 
 bool Node::from_caller(LinkId link, NodeId from, const Frame& frame) {

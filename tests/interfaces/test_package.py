@@ -37,7 +37,7 @@ def test_pkg_config_serves_a_strict_c_compiler(prefix, pool, tmp_path):
 
 def test_the_units_start_the_packaged_program(prefix, pool):
     units = list(prefix.glob("lib/systemd/system/pagepool-*.service"))
-    assert len(units) == 3
+    assert len(units) == 4
     for unit in units:
         assert re.search("ExecStart=(/usr/bin/)?pagepool ", unit.read_text())
     assert "s0" in run(prefix / "bin/pagepool", "status",

@@ -16,6 +16,14 @@ void ConfirmedWrites::learn_from_host(HostId host, Confirmation confirmation) {
   learn(host, std::move(confirmation));
 }
 
+void ConfirmedWrites::learn_from_agent(GuestConfirmations& news) {
+  for (GuestConfirmation& guest : news.guests) {
+    if (!context_.table.roster.is_live(guest.host, guest.nonce)) continue;
+    if (news.pass_on) news_.insert(guest.host);
+    learn(guest.host, std::move(guest.confirmation));
+  }
+}
+
 void ConfirmedWrites::pass_on(Partners& partners, const absl::btree_set<NodeId>& nodes) {
   Confirmations news;
   for (const HostId host : std::exchange(news_, {})) {

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "protocol/agent_messages.h"
 #include "protocol/peer_messages.h"
 #include "server/links/partners.h"
 #include "server/node_context.h"
@@ -20,6 +21,8 @@ class ConfirmedWrites {
   void learn(HostId host, Confirmation confirmation);
   /// As learn(), and remembers to pass it on to the backups.
   void learn_from_host(HostId host, Confirmation confirmation);
+  /// An agent tells the backups itself, unless it says that it cannot.
+  void learn_from_agent(GuestConfirmations& news);
   /// Tells `nodes` what is new, and everything on a link that is new. A host may be unable to reach them.
   void pass_on(Partners& partners, const absl::btree_set<NodeId>& nodes);
 

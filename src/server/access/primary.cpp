@@ -1,5 +1,7 @@
 #include "server/access/primary.h"
 
+#include "protocol/agent_messages.h"
+
 namespace pagepool {
 namespace {
 
@@ -43,6 +45,8 @@ void Primary::on_access(Session& session, const Access& access, Bytes payload) {
 Primary::Progress Primary::attempt(const Call& call) {
   const Access& access = call.access;
   if (call.session.fence != 0) return refuse(call, Verdict::kBusy);
+  if (access.guest != HostId{} && !context_.table.roster.is_live(access.guest, access.guest_nonce))
+    return refuse_guest(call);
   if (!parts_.sessions.is_running(access.lease_end)) {
     context_.network.note("access_outlived_its_lease");
     return refuse(call, Verdict::kBusy);
@@ -141,7 +145,7 @@ Primary::Progress Primary::write(const Call& call, const Placement& placement) {
 
 std::optional<Primary::Progress> Primary::answer_if_seen(const Call& call) {
   const Access& access = call.access;
-  const HostId host = call.session.host;
+  const HostId host = call.writer();
   Replicator::Write* unfinished = parts_.replicator.last_from(host, access.key);
   const auto record = unfinished != nullptr
                           ? unfinished->record
@@ -173,7 +177,7 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
 
   auto write = parts_.replicator.blank();
   write->record.key = access.key;
-  write->record.host = call.session.host;
+  write->record.host = call.writer();
   write->record.sequence = access.sequence;
   write->base = before ? before->stamp.version : Version{};
   write->reply_to = call.reply_to();
@@ -210,6 +214,16 @@ Primary::Progress Primary::redirect(const Call& call, const RangeMap<Placement>:
     context_.network.send(call.session.link, Mapping{gone->range, gone->value});
   }
   return refuse(call, Verdict::kNotHere);
+}
+
+// One that is only new is ahead of this node's View, and tries again.
+Primary::Progress Primary::refuse_guest(const Call& call) {
+  const HostId guest = call.access.guest;
+  if (context_.table.roster.is_retired(guest)) {
+    context_.network.note("retired_guest_refused");
+    context_.network.send(call.session.link, GuestRetired{guest});
+  }
+  return refuse(call, Verdict::kBusy);
 }
 
 Primary::Progress Primary::refuse(const Call& call, Verdict verdict) {

@@ -46,6 +46,7 @@ class Primary {
   enum class Progress : uint8_t { kAnswered, kMustWait };
 
   struct Call {
+    [[nodiscard]] HostId writer() const { return access.guest != HostId{} ? access.guest : session.host; }
     [[nodiscard]] ReplyTo reply_to() const { return ReplyTo::of(access, session.link); }
 
     Session& session;
@@ -73,6 +74,7 @@ class Primary {
 
   void offer_mapping(const Call& call, const RangeMap<Placement>::Entry& run);
   [[nodiscard]] Progress redirect(const Call& call, const RangeMap<Placement>::Entry* run);
+  [[nodiscard]] Progress refuse_guest(const Call& call);
   Progress refuse(const Call& call, Verdict verdict);
   void park(const Call& call);
   [[nodiscard]] bool keeps_waiting(const Parked& parked, bool try_again);

@@ -1,0 +1,1 @@
+pagepool_layer(agent pagepool_host)

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+
+#include "agent/node_clocks.h"
+#include "protocol/host_messages.h"
+#include "protocol/machine.h"
+
+namespace pagepool::agent {
+
+/// One client of this machine, and its link for accesses. Its id and nonce are only what it claims: nodes
+/// check them at each use.
+struct Guest {
+  struct Renewal {
+    Renew request;
+    GuestLease wanted;
+    uint64_t arrived = 0;  ///< NodeLinks::order() at its arrival.
+  };
+  /// What one link to a node has carried of this guest.
+  struct Told {
+    LinkId link{};
+    Confirmation confirmation;
+    uint64_t turn = 0;     ///< The last in which it was told everything.
+    uint64_t written = 0;  ///< The highest number of a write whose record that node may have.
+  };
+
+  LinkId link{};
+  HostId host{};
+  uint64_t nonce = 0;
+
+  bool welcomed = false;
+  Instant dropped_at{};  ///< Unless it renews first.
+  std::optional<GuestLease> lease;
+  std::optional<Renewal> renewal;  ///< Awaits a node's word.
+  uint64_t stamped = 0;            ///< NodeClocks::mark() when it was last sent a stamp.
+  uint32_t hurried = 0;            ///< This many of its next renewals have an access waiting for them.
+
+  uint32_t awaited = 0;  ///< Attempts that are at nodes.
+  Confirmation confirmed;
+  absl::flat_hash_map<NodeId, Told> told;
+};
+
+/// The guests that are linked to this agent. A client has at most one link, so that nothing of an old one can
+/// come after what it says on a new one.
+class Guests {
+ public:
+  explicit Guests(Network& network) : network_(network) {}
+
+  Guest& add(LinkId link, const HostHello& hello) {
+    if (const auto old = by_nonce_.find(hello.nonce); old != by_nonce_.end()) drop(old->second);
+    by_nonce_[hello.nonce] = link;
+    return by_link_[link] = {.link = link, .host = hello.host, .nonce = hello.nonce};
+  }
+
+  /// Valid until that guest is dropped.
+  [[nodiscard]] Guest* find(LinkId link) {
+    const auto found = by_link_.find(link);
+    return found != by_link_.end() ? &found->second : nullptr;
+  }
+
+  void drop(LinkId link) {
+    const auto gone = by_link_.extract(link);
+    if (gone.empty()) return;
+    by_nonce_.erase(gone.mapped().nonce);
+    network_.close(link);
+  }
+
+  /// `visit` may drop the guest that it is given.
+  template <typename Visit>
+  void for_each(Visit visit) {
+    for (auto next = by_link_.begin(); next != by_link_.end();) visit((next++)->second);
+  }
+  [[nodiscard]] size_t size() const { return by_link_.size(); }
+
+ private:
+  Network& network_;
+  std::map<LinkId, Guest> by_link_;
+  absl::btree_map<uint64_t, LinkId> by_nonce_;
+};
+
+}  // namespace pagepool::agent

@@ -1,0 +1,39 @@
+#include "agent/node_clocks.h"
+
+#include <algorithm>
+
+namespace pagepool::agent {
+namespace {
+
+// Together they reach back past the stamp of any lease that is still running.
+constexpr int kReadingsInTerm = 6;
+constexpr size_t kMostReadings = 10;
+
+}  // namespace
+
+void NodeClocks::observe(NodeId node, Instant there, Instant now) {
+  std::vector<Reading>& readings = readings_[node];
+  if (!readings.empty()) {
+    const Duration passed = std::max(there - readings.back().there, now - readings.back().here);
+    if (passed < settings_.host_lease / kReadingsInTerm) return;
+  }
+  if (readings.size() == kMostReadings) readings.erase(readings.begin());
+  readings.push_back({there, now, mark()});
+}
+
+std::optional<Instant> NodeClocks::end_at(NodeId node, const GuestLease& lease) const {
+  const auto found = readings_.find(node);
+  if (found == readings_.end()) return std::nullopt;
+  std::optional<Instant> latest;
+  // Each gives a safe answer. One that was long on its way gives a poor one, so all are tried.
+  for (const Reading& reading : found->second) {
+    if (reading.order > lease.basis) break;
+    const Duration span = lease.end - reading.here;
+    const Duration until_asked = std::max(span - settings_.host_lease, Duration{});
+    const Instant end = reading.there + span - settings_.drift_over(until_asked);
+    latest = std::max(latest.value_or(end), end);
+  }
+  return latest;
+}
+
+}  // namespace pagepool::agent

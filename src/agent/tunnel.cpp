@@ -1,0 +1,115 @@
+#include "agent/tunnel.h"
+
+namespace pagepool::agent {
+namespace {
+
+// A working guest stays far within these. They keep any other from filling or breaking the link of all.
+constexpr size_t kLargestMessage = 4096;
+constexpr int kMostUnanswered = 128;
+constexpr size_t kMostBacklog = size_t{4} << 20U;
+
+size_t size_of(const Frame& frame) { return sizeof(FrameHeader) + frame.fields.size(); }
+
+void put_frame(MutableBytes room, PoolId pool, const Frame& frame) {
+  copy_bytes(room.subspan(sizeof(FrameHeader)), frame.fields);
+  seal_frame(room.data(), pool, frame.type, frame.fields.size(), 0);
+}
+
+}  // namespace
+
+void Tunnel::open(LinkId link, Levels levels, const Frame& frame) {
+  if (frame.fields.size() > kLargestMessage) return network_.close(link);
+  Channel& channel = by_link_[link] = {.levels = levels, .first = std::vector<std::byte>(size_of(frame))};
+  put_frame(channel.first, network_.pool(), frame);
+  if (directory_ != kNoLink) start(link, channel);
+}
+
+void Tunnel::start(LinkId link, Channel& channel) {
+  channel.number = ++last_number_;
+  by_number_[channel.number] = link;
+  network_.send(directory_, Carried{channel.number, channel.levels}, std::exchange(channel.first, {}));
+}
+
+void Tunnel::from_guest(LinkId link, const Frame& frame) {
+  Channel& channel = by_link_.at(link);
+  if (!channel.enrolled || frame.fields.size() > kLargestMessage || ++channel.unanswered > kMostUnanswered ||
+      network_.backlog(directory_) > kMostBacklog) {
+    network_.note("guest_refused");
+    return close(link);
+  }
+  put_frame(network_.start(directory_, Carried{channel.number}, size_of(frame)), network_.pool(), frame);
+}
+
+void Tunnel::from_directory(const Carried& carried, Bytes payload) {
+  const auto found = by_number_.find(carried.channel);
+  // A layout is sent once to an agent, so it is of use even if its guest has gone.
+  const LinkId link = found != by_number_.end() ? found->second : kNoLink;
+  const auto frame = parse_frame(payload, network_.pool(), payload.size()).frame;
+  if (!frame) return forget(link);
+  if (!dispatch<RegionReply>(*frame, [&](RegionReply& reply) { pass_on(link, reply); }) && link != kNoLink)
+    copy_bytes(network_.append(link, payload.size()), payload);
+  if (link == kNoLink) return;
+  Channel& channel = by_link_.at(link);
+  channel.unanswered = std::max(channel.unanswered - 1, -kMostUnanswered);
+  if (frame->type != Enrolled::kType || std::exchange(channel.enrolled, true)) return;
+  send_members(link);
+}
+
+void Tunnel::send_members(LinkId link) {
+  Members members{.complete = true};
+  if (has_nodes_) members.members.push_back({kAgentNode, address_});
+  network_.send(link, members);
+}
+
+void Tunnel::pass_on(LinkId link, RegionReply& reply) {
+  if (reply.position.index != 0 && reply.regions.size() == 1 && MappingCache::is_valid(reply.regions[0])) {
+    const Region& region = reply.regions.front();
+    routes_.directory.on_told(reply.position);
+    routes_.mappings.open(region);
+    regions_.insert(region.id);
+    for (const LocatedRun& run : reply.layout) {
+      if (MappingCache::is_valid(run.range, run.location)) routes_.mappings.learn(run.range, run.location);
+    }
+    reply.layout = {{keys_of(region), kAtAgent}};
+  }
+  if (link != kNoLink) network_.send(link, reply);
+}
+
+void Tunnel::close(LinkId link) {
+  const auto found = by_link_.find(link);
+  if (found == by_link_.end()) return;
+  if (found->second.number != 0) network_.send(directory_, Carried{found->second.number});
+  forget(link);
+}
+
+void Tunnel::forget(LinkId link) {
+  const auto gone = by_link_.extract(link);
+  if (gone.empty()) return;
+  by_number_.erase(gone.mapped().number);
+  network_.close(link);
+}
+
+void Tunnel::on_turn() {
+  const LinkId directory = routes_.nodes.knows_members() ? routes_.directory.enrolled_link() : kNoLink;
+  if (std::exchange(directory_, directory) != directory) {
+    while (!by_number_.empty()) forget(by_number_.begin()->second);
+    for (auto& [link, channel] : by_link_) {
+      if (directory_ != kNoLink) start(link, channel);
+    }
+  }
+  if (std::exchange(has_nodes_, !routes_.nodes.empty()) == !routes_.nodes.empty()) return;
+  for (const auto& [link, channel] : by_link_) {
+    if (channel.enrolled) send_members(link);
+  }
+}
+
+void Tunnel::keep_only(const std::vector<Region>& regions) {
+  absl::btree_set<uint32_t> gone = regions_;
+  for (const Region& region : regions) gone.erase(region.id);
+  for (const uint32_t id : gone) {
+    routes_.mappings.forget(id);
+    regions_.erase(id);
+  }
+}
+
+}  // namespace pagepool::agent

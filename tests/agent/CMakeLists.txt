@@ -1,0 +1,1 @@
+pagepool_test(agent pagepool_agent pagepool_client pagepool_test_support)

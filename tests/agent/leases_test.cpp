@@ -1,0 +1,63 @@
+#include "tests/agent/agent_story.h"
+
+namespace pagepool {
+namespace {
+
+using GuestLease = AgentStory;
+
+TEST_F(GuestLease, AnAccessNamesTheEndOfItsGuestsLeaseAndNotTheMachines) {
+  const Instant asked = node_clock();
+  const LinkId guest = join(7);
+  pass(3s);
+  tell(guest, read(1));
+  const auto access = network.take_one<Access>(link(kA));
+  EXPECT_LE(access.lease_end, asked + settings.host_lease);
+  EXPECT_GT(access.lease_end, asked + settings.host_lease - 200ms);
+}
+
+TEST_F(GuestLease, TimeThatTheAgentsClockMissedStillCounts) {
+  const Instant asked = node_clock();
+  const LinkId guest = join(7);
+  nodes_ahead += 3s;
+  pass(1500ms);
+  tell(guest, read(1));
+  EXPECT_LE(network.take_one<Access>(link(kA)).lease_end, asked + settings.host_lease);
+  pass(1s);
+  EXPECT_FALSE(renew(guest));
+}
+
+TEST_F(GuestLease, ASilentGuestIsDroppedAndItsNeighbourIsNot) {
+  const LinkId silent = join(7);
+  const LinkId neighbour = join(8);
+  for (int second = 0; second < 7; ++second) {
+    pass(1s);
+    ASSERT_TRUE(renew(neighbour));
+  }
+  EXPECT_FALSE(network.is_open(silent));
+}
+
+TEST_F(GuestLease, VouchersCarryALeaseToANewLinkOnlyWhileItRuns) {
+  const std::vector<Voucher> vouchers = renew(join(7)).value_or(Renewed{}).vouchers;
+  EXPECT_FALSE(renew(greet(7)));
+  EXPECT_TRUE(renew(greet(7), {.vouchers = vouchers}));
+  pass(settings.host_lease);
+  const LinkId late = greet(7);
+  EXPECT_FALSE(renew(late, {.vouchers = vouchers}));
+  tell(late, read(1));
+  EXPECT_TRUE(network.take<Access>(link(kA)).empty());
+}
+
+TEST_F(GuestLease, ManyGuestsCostTheNodesNoMoreRenewalsThanOne) {
+  std::vector<LinkId> guests;
+  for (uint64_t id = 10; id < 74; ++id) guests.push_back(join(id));
+  for (const LinkId guest : guests) tell(guest, Renew{.lease_end = now + settings.host_lease});
+  now += 400ms;
+  agent.on_turn(now);
+  for (const NodeId node : {kA, kB, kC}) {
+    tell(link(node), Renewed{network.take_one<Renew>(link(node)).sent, node_clock()});
+  }
+  for (const LinkId guest : guests) EXPECT_EQ(network.take<Renewed>(guest).size(), 1);
+}
+
+}  // namespace
+}  // namespace pagepool

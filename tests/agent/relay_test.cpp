@@ -1,0 +1,99 @@
+#include "tests/agent/agent_story.h"
+
+namespace pagepool {
+namespace {
+
+using Relaying = AgentStory;
+
+TEST_F(Relaying, TwoGuestsWithOneTagEachGetTheirOwnAnswer) {
+  const LinkId first = join(7);
+  const LinkId second = join(8);
+  Access forged = read(1);
+  forged.guest = HostId{7};
+  forged.guest_nonce = 70;
+  tell(first, read(1));
+  tell(second, forged);
+  const auto sent = network.take<Access>(link(kA));
+  ASSERT_EQ(sent.size(), 2);
+  EXPECT_EQ(sent[1].message.guest, HostId{8});
+  EXPECT_EQ(sent[1].message.guest_nonce, 80);
+  tell(link(kA), Answer{sent[1].message.tag, Verdict::kCorrupt});
+  EXPECT_TRUE(network.take<Answer>(first).empty());
+  EXPECT_EQ(network.take_one<Answer>(second).tag, 1);
+}
+
+TEST_F(Relaying, AMalformedAccessCostsOnlyItsGuestsLink) {
+  const LinkId guest = join(7);
+  Access write = read(1);
+  write.operation = Operation::write;
+  tell(guest, write);
+  EXPECT_FALSE(network.is_open(guest));
+  EXPECT_TRUE(network.take<Access>(link(kA)).empty());
+}
+
+TEST_F(Relaying, AnAttemptWhoseLinkBreaksIsCalledUnansweredAndIsNotSentAgain) {
+  const LinkId guest = join(7);
+  tell(guest, read(1));
+  agent.on_close(link(kA), CloseReason::kBroken, now);
+  agent.on_turn(now);
+  EXPECT_EQ(network.take_one<Bounced>(guest).cause, Bounced::Cause::kUnanswered);
+  EXPECT_TRUE(network.take<Access>(link(kB)).empty());
+}
+
+TEST_F(Relaying, OneGuestsRedirectionServesAll) {
+  const LinkId first = join(7);
+  const LinkId second = join(8);
+  tell(first, read(1));
+  tell(link(kA), Mapping{keys_of(region), {Epoch{11}, kC, kB}});
+  tell(link(kA), Answer{network.take_one<Access>(link(kA)).tag, Verdict::kNotHere});
+  EXPECT_EQ(network.take_one<Bounced>(first).cause, Bounced::Cause::kRedirected);
+  tell(second, read(1));
+  EXPECT_EQ(network.take_one<Access>(link(kC)).epoch, Epoch{11});
+}
+
+TEST_F(Relaying, AFloodIsRefusedAndItsNeighbourIsServed) {
+  const LinkId flooder = join(7);
+  const LinkId neighbour = join(8);
+  for (uint64_t tag = 1; tag <= 10'000; ++tag) tell(flooder, read(tag));
+  EXPECT_EQ(network.take<Access>(link(kA)).size(), 2 * kMostGuestAttempts);
+  tell(neighbour, read(1));
+  EXPECT_EQ(network.take_one<Access>(link(kA)).guest, HostId{8});
+}
+
+TEST_F(Relaying, ConfirmationsGoToTheNodesThatHaveTheRecords) {
+  std::vector<LinkId> guests;
+  for (uint64_t id = 10; id < 26; ++id) guests.push_back(join(id));
+  const std::array<std::byte, kPageSize> page{};
+  Access write = read(1);
+  write.operation = Operation::write;
+  write.sequence = 1;
+  for (const LinkId guest : guests) {
+    tell(guest, write, page);
+    tell(guest, Renew{.confirmation = {.floor = 2}, .lease_end = now + settings.host_lease});
+  }
+  pass(1s);
+  const auto guests_told = [&](NodeId node) {
+    size_t count = 0;
+    for (const auto& news : network.take<GuestConfirmations>(link(node))) count += news.message.guests.size();
+    return count;
+  };
+  EXPECT_GE(guests_told(kA), guests.size());
+  EXPECT_GE(guests_told(kB), guests.size());
+  EXPECT_LE(guests_told(kC), 2);
+  pass(1s);
+  EXPECT_EQ(guests_told(kA), 1);
+}
+
+TEST_F(Relaying, AGuestCannotBreakTheLinkToTheDirectory) {
+  const LinkId guest = accept();
+  tell(guest, Enrol{"guest", 70});
+  const auto opened = network.take_one<Carried>(directory());
+  tell(directory(), opened, framed(network.pool(), Enrolled{HostId{7}}));
+  EXPECT_EQ(network.take_one<Members>(guest).members.at(0).id, kAgentNode);
+  tell(guest, RegionCall{.name = std::string(1'000'000, 'x')});
+  EXPECT_FALSE(network.is_open(guest));
+  EXPECT_TRUE(network.take<Carried>(directory()).at(0).payload.empty());
+}
+
+}  // namespace
+}  // namespace pagepool
