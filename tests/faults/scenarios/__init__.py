@@ -4,8 +4,8 @@ from collections.abc import Callable
 from functools import partial
 
 from tests.faults.harness.trial import Trial
-from tests.faults.scenarios import (block_device, checks, damage, directories, hosts, interfaces, leases,
-                                    lives, operations, overload, returns, room, servers, volume)
+from tests.faults.scenarios import (agents, block_device, checks, damage, directories, hosts, interfaces,
+                                    leases, lives, operations, overload, returns, room, servers, volume)
 
 Scenario = Callable[[Trial], None]
 
@@ -40,6 +40,9 @@ PLAIN: list[Scenario] = [
     hosts.host_cut_from_most_servers,
     hosts.host_cut_from_the_directories,
     hosts.host_fenced,
+    agents.guest_paused_and_guest_fenced,
+    agents.agent_killed_and_stopped,
+    agents.guests_scribble_flood_and_die,
     lives.pool_made_again,
     lives.pool_made_again_under_nbdkit,
     lives.old_server_beside_a_new_pool,
