@@ -104,6 +104,9 @@ class Machine {
   /// Someone has dialled this machine and proved the key of `role`.
   virtual void on_accept(LinkId link, Role role, Instant now) = 0;
   virtual void on_frame(LinkId link, const Frame& frame, Instant now) = 0;
+  /// These frames came together and are next, so that what they need can be brought into the cache. Only a
+  /// hint: it must change nothing.
+  virtual void prefetch(std::span<const Frame> /*frames*/) const {}
   virtual void on_close(LinkId link, CloseReason reason, Instant now) = 0;
   /// Runs at the start, after each group of events, and at the time that it last returned, so it must be
   /// cheap when nothing is due. Returning `now` asks for another turn as soon as waiting events have been

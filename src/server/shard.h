@@ -45,6 +45,7 @@ class Shard final : public Machine {
 
   void on_accept(LinkId link, Role role, Instant now) override;
   void on_frame(LinkId link, const Frame& frame, Instant now) override;
+  void prefetch(std::span<const Frame> frames) const override;
   void on_close(LinkId link, CloseReason reason, Instant now) override;
   Instant on_turn(Instant now) override;
 

@@ -71,6 +71,31 @@ TEST_F(Links, AMalformedOrOversizedFrameEndsOnlyItsOwnLink) {
   expect_heard({4096});
 }
 
+TEST_F(Links, FramesThatCameWithAMalformedOneAreHeardUpToIt) {
+  RawPeer peer(*this);
+  peer.prove(Role::kHost);
+  std::vector<std::byte> stream;
+  for (size_t i = 0; i < 50; ++i) {
+    std::ranges::copy(peer.frame(i, 0), std::back_inserter(stream));
+    if (i == 40) stream.back() ^= std::byte{1};
+  }
+  peer.send(stream);
+  EXPECT_TRUE(peer.is_dropped());
+  expect_heard(std::vector<size_t>(40, 0));
+}
+
+TEST_F(Links, AnAnswerDoesNotWaitForTheOtherLinksOfItsTurn) {
+  RawPeer first(*this);
+  RawPeer second(*this);
+  for (RawPeer* peer : {&first, &second}) peer->prove(Role::kHost);
+  server.react = [&](LinkId link) {
+    for (const LinkId each : server.accepted) EXPECT_EQ(server.endpoint.backlog(each), 0);
+    server.endpoint.send(link, Numbered{});
+  };
+  for (RawPeer* peer : {&first, &second}) peer->send(peer->frame(0, 0));
+  EXPECT_TRUE(run_until([&] { return server.heard.size() == 2; }));
+}
+
 TEST_F(Links, ARefusedDialIsReportedLaterAndWhatWasSentIsDiscarded) {
   const Descriptor not_listening = bind_to({kLoopback, 0});
   const LinkId link = client.endpoint.dial({kLoopback, local_port(not_listening)});

@@ -123,17 +123,19 @@ MutableBytes LinkTable::append(const Endpoint& owner, LinkId id, size_t size) {
 
 void LinkTable::flush() {
   for (const LinkId id : written_) {
-    Link* link = find(id);
-    if (link == nullptr) continue;
-    link->written = false;
-    if (link->stage != Stage::kOpen) continue;
-    if ((link->interest & EPOLLOUT) == 0) {
-      send(*link);
-    } else {
-      watch_open(*link);
-    }
+    if (Link* link = find(id); link != nullptr && link->written) flush(*link);
   }
   written_.clear();
+}
+
+void LinkTable::flush(Link& link) {
+  link.written = false;
+  if (link.stage != Stage::kOpen) return;
+  if ((link.interest & EPOLLOUT) == 0) {
+    send(link);
+  } else {
+    watch_open(link);
+  }
 }
 
 bool LinkTable::send_some(Link& link) {
@@ -169,8 +171,10 @@ void LinkTable::on_event(LinkId id, uint32_t events) {
     link->owner->touch();
   }
   if ((events & ~EPOLLOUT) == 0) return;
-  if (!link->bulk) return receive(*link, kReadSize);
-  readable_bulk_.push_back(id);
+  if (link->bulk) return readable_bulk_.push_back(id);
+  receive(*link, kReadSize);
+  // Answers go while they and their socket are in the cache. What else was written waits to share a packet.
+  if (link->id == id && link->accepted && link->written) flush(*link);
 }
 
 void LinkTable::mark_bulk(const Endpoint& owner, LinkId id) {
@@ -207,7 +211,27 @@ void LinkTable::receive(Link& link, size_t most) {
 bool LinkTable::deliver(Link& link, Bytes stream, Instant now) {
   const LinkId id = link.id;
   while (!stream.empty()) {
-    const ParsedFrame parsed = parse_frame(stream, link.owner->pool(), link.max_frame_size);
+    // Each frame of a handshake decides how the next is read.
+    const size_t most = link.stage == Stage::kOpen ? group_.size() : 1;
+    size_t count = 0;
+    ParsedFrame parsed;
+    do {
+      parsed = parse_frame(stream, link.owner->pool(), link.max_frame_size);
+      if (!parsed.frame) break;
+      group_[count++] = *parsed.frame;
+      stream = stream.subspan(parsed.size);
+    } while (count < most && !stream.empty());
+
+    const auto frames = std::span(group_).first(count);
+    if (count > 1) link.owner->machine_->prefetch(frames);
+    for (const Frame& frame : frames) {
+      if (link.stage == Stage::kOpen) {
+        link.owner->machine_->on_frame(id, frame, now);
+      } else {
+        continue_handshake(link, frame, now);
+      }
+      if (link.id != id || link.stage == Stage::kFailed || link.stage == Stage::kSharing) return false;
+    }
     if (!parsed.error.empty()) {
       refuse_stream(link, parsed.error);
       return false;
@@ -216,13 +240,6 @@ bool LinkTable::deliver(Link& link, Bytes stream, Instant now) {
       link.input.keep(stream, parsed.size, chunks_);
       break;
     }
-    if (link.stage == Stage::kOpen) {
-      link.owner->machine_->on_frame(id, *parsed.frame, now);
-    } else {
-      continue_handshake(link, *parsed.frame, now);
-    }
-    if (link.id != id || link.stage == Stage::kFailed || link.stage == Stage::kSharing) return false;
-    stream = stream.subspan(parsed.size);
   }
   return true;
 }

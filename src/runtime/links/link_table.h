@@ -84,6 +84,7 @@ class LinkTable {
   [[nodiscard]] bool deliver(Link& link, Bytes stream, Instant now);
   void refuse_stream(Link& link, std::string_view error);
   [[nodiscard]] bool send_some(Link& link);
+  void flush(Link& link);
   void send(Link& link);
   [[nodiscard]] static bool is_paused(const Link& link);
   void watch_open(Link& link) const;
@@ -112,6 +113,7 @@ class LinkTable {
   std::vector<LinkId> readable_bulk_;
   ChunkPool chunks_;
   Chunk shared_input_;
+  std::array<Frame, 32> group_;  ///< Frames of one read that are parsed and not yet delivered.
   std::vector<std::byte> discarded_;
   std::vector<LinkId> written_;
   std::vector<LinkId> failed_;

@@ -46,6 +46,25 @@ std::optional<StoredPage> PageStore::find(PageKey key) const {
   return entry != nullptr ? std::optional(view(key, *entry)) : std::nullopt;
 }
 
+// Each step's address comes from the step before, so all keys take one step at a time.
+void PageStore::prefetch(const KeyGroup& keys) const {
+  boost::container::static_vector<std::pair<const Chunk*, uint64_t>, KeyGroup::static_capacity> slots;
+  for (const PageKey key : keys) {
+    const auto it = chunks_.find(key / kChunkPages);
+    if (it == chunks_.end()) continue;
+    const auto [chunk, slot] = slots.emplace_back(it->second.get(), key % kChunkPages);
+    __builtin_prefetch(&chunk->present[slot / 64]);
+    __builtin_prefetch(&chunk->entries);
+  }
+  boost::container::static_vector<const Entry*, KeyGroup::static_capacity> entries;
+  for (const auto& [chunk, slot] : slots) {
+    if (chunk->has(slot))
+      __builtin_prefetch(&entries.emplace_back(&chunk->entries[chunk->rank(slot)])->frame);
+  }
+  // The processor finds the rest of a page by itself.
+  for (const Entry* entry : entries) __builtin_prefetch(frames_.data(entry->frame));
+}
+
 std::optional<StoredPage> PageStore::first_in(Range range) const {
   std::optional<StoredPage> found;
   scan(range, [&](PageKey key, const Entry& entry) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <memory>
 #include <optional>
 #include <span>
@@ -48,6 +49,9 @@ class PageStore {
   PageStore(PageStore&&) = default;
 
   [[nodiscard]] std::optional<StoredPage> find(PageKey key) const;
+  using KeyGroup = boost::container::static_vector<PageKey, 32>;
+  /// Starts to bring these pages into the cache, so that the waits for memory overlap.
+  void prefetch(const KeyGroup& keys) const;
   /// The first page in `range`.
   [[nodiscard]] std::optional<StoredPage> first_in(Range range) const;
 
