@@ -24,14 +24,17 @@ STEADY_LOADS: dict[str, load.Options] = {
     "batched": {"distribution": "zipf", "hosts": BATCH_HOSTS, "batch": BATCH, "spin": True},
     "batched-uniform": {"hosts": BATCH_HOSTS, "batch": BATCH, "spin": True},
     "sparse-peak": {"distribution": "zipf", "hosts": 400, "threads": machine.scaled(10), "spin": True},
+    # Zipf's hottest pages fall differently in each store, and the busiest server sets a closed loop's pace.
+    "sparse-uniform": {"hosts": 400, "threads": machine.scaled(10), "spin": True},
     "lone": {"distribution": "zipf", "blocking": True, "reads": 1},
     "lone-write": {"distribution": "zipf", "blocking": True, "reads": 0},
     "hot-page": {"pages": 1, "hosts": 400, "depth": 4},
 }
 # The parts that run with four cores a server, and those that run with one shard.
 WIDE = ("sparse", "hot-page", "drain")
-NARROW = ("batched", "batched-uniform", "sparse-peak", "lone", "lone-write")
-VALKEY_PARTS = ("sparse", "drain", "batched", "batched-uniform")
+BATCHED = ("batched", "batched-uniform")
+NARROW = (*BATCHED, "sparse-peak", "sparse-uniform", "lone", "lone-write")
+VALKEY_PARTS = ("sparse", "drain", *BATCHED)
 FLOOR_PARTS = ("sparse", *NARROW)
 ONE_THREAD = "valkey io-threads=1"
 OWN_BENCHMARK = " under valkey-benchmark"
@@ -43,6 +46,7 @@ HEADLINES = (
     "batched_per_cpu_vs_valkey",
     "valkey_vs_own_benchmark",
     "sparse_per_cpu_vs_floor",
+    "sparse_uniform_per_cpu_vs_floor",
     "sparse_cores",
     "lone_read_vs_floor",
     "hot_page_per_s",
@@ -120,12 +124,15 @@ def ratios(runs: Runs) -> Figures:
         / ours("drain", "p99_us_during"),
         "sparse_p99_vs_valkey": lambda: min(theirs("sparse", "valkey", "p99_us")) / ours("sparse", "p99_us"),
         "batched_per_cpu_vs_valkey": lambda: ours("batched", "per_cpu_second")
-        / max(theirs("batched", "valkey", "per_cpu_second")),
+        / max(per_cpu for part in BATCHED if part in runs
+              for per_cpu in theirs(part, "valkey", "per_cpu_second")),
         "valkey_vs_own_benchmark": lambda: figure("batched-uniform", ONE_THREAD, "per_cpu_second")
         / figure("batched-uniform", ONE_THREAD + OWN_BENCHMARK, "per_cpu_second"),
         "sparse_cores": lambda: ours("sparse", "store_cores"),
         "sparse_per_cpu_vs_floor": lambda: ours("sparse-peak", "per_cpu_second")
         / max(theirs("sparse-peak", "floor", "per_cpu_second")),
+        "sparse_uniform_per_cpu_vs_floor": lambda: ours("sparse-uniform", "per_cpu_second")
+        / figure("sparse-uniform", "floor", "per_cpu_second"),
         "lone_read_vs_floor": lambda: ours("lone", "accesses_per_s")
         / max(theirs("lone", "floor", "accesses_per_s")),
         "hot_page_per_s": lambda: ours("hot-page", "accesses_per_s"),
