@@ -77,6 +77,7 @@ bool Agent::from_guest(agent::Guest& guest, const Frame& frame, Instant now) {
         // A node would close the link that every guest uses.
         good = good && is_well_formed(access, payload);
         if (good) relay_.on_access(guest, access, payload, now);
+        std::ignore = routes_.nodes.look_for_stalls(true, now);
       },
       [&](Renew& renew) {
         good = good && agent::Confirmer::on_confirmation(guest, std::exchange(renew.confirmation, {})) &&
@@ -102,6 +103,7 @@ void Agent::from_node(NodeLink& link, const Frame& frame, Instant now) {
   };
   if (dispatch<Answer, GuestRetired>(frame, handle)) {
     link.window.on_heard(now);
+    routes_.nodes.on_heard(link, now);
     if (!good) routes_.nodes.fail(link, now);
     return;
   }

@@ -7,6 +7,7 @@
 #include "cli/daemon.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/agent_address.h"
+#include "runtime/own_clock.h"
 
 namespace pagepool {
 namespace {
@@ -21,7 +22,8 @@ class RunningAgent {
         agent_(endpoint_, config.settings,
                {.directories = config.directory_addresses(),
                 .name = fmt::format("{}:agent:{}", host_name(), getpid()),
-                .nonce = random_value<uint64_t>()},
+                .nonce = random_value<uint64_t>(),
+                .machine = own_machine()},
                address, endpoint_.handshakes()) {
     endpoint_.listen(address);
     endpoint_.attach(agent_);

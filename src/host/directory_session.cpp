@@ -12,7 +12,14 @@ void DirectorySession::send(RegionCall& call) {
 }
 
 void DirectorySession::plan_presence(Instant now) {
-  due_ = next_beat(now, std::min(settings_.host_lease, settings_.host_retirement) / 5, profile_.nonce);
+  const Duration interval =
+      std::min({settings_.host_lease / 5, settings_.host_retirement / 5, checkup_of(settings_)});
+  due_ = next_beat(now, interval, profile_.nonce);
+}
+
+// A guest has no links to nodes, so its agent speaks for the machine.
+MachineId DirectorySession::machine() const {
+  return is_local(profile_.directories.front()) ? MachineId{} : profile_.machine;
 }
 
 bool DirectorySession::on_enrolled(const Enrolled& enrolled, Instant now) {
@@ -66,7 +73,8 @@ Instant DirectorySession::on_turn(Instant now) {
     network_.send(link_, Enrol{profile_.name, profile_.nonce, host_, seen_});
     due_ = kNever;
   } else {
-    network_.send(link_, Presence{lease_.refusal() == Status::lease_expired, waits_.take()});
+    network_.send(link_, Presence{lease_.refusal() == Status::lease_expired, waits_.take(), machine(),
+                                  nodes_.take_troubles(now), nodes_.take_busy()});
     plan_presence(now);
   }
   answer_due_ = std::min(answer_due_, now + settings_.link_timeout);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "host/lease.h"
+#include "host/node_links.h"
 #include "host/outcomes.h"
 #include "host/wait_histogram.h"
 #include "protocol/directory_messages.h"
@@ -16,8 +17,13 @@ namespace pagepool {
 class DirectorySession {
  public:
   DirectorySession(Network& network, const Settings& settings, const HostProfile& profile, const Lease& lease,
-                   WaitHistogram& waits)
-      : network_(network), settings_(settings), profile_(profile), lease_(lease), waits_(waits) {}
+                   WaitHistogram& waits, NodeLinks& nodes)
+      : network_(network),
+        settings_(settings),
+        profile_(profile),
+        lease_(lease),
+        waits_(waits),
+        nodes_(nodes) {}
 
   [[nodiscard]] LinkId id() const { return link_; }
   /// The link once the leader has answered on it, and otherwise none.
@@ -44,12 +50,14 @@ class DirectorySession {
 
  private:
   void plan_presence(Instant now);
+  [[nodiscard]] MachineId machine() const;
 
   Network& network_;
   const Settings& settings_;
   const HostProfile& profile_;
   const Lease& lease_;
   WaitHistogram& waits_;
+  NodeLinks& nodes_;
   HostId host_{};
   Bookmark seen_;
   std::optional<std::string> disowned_;

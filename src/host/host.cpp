@@ -32,7 +32,7 @@ Host::Host(Network& network, const Settings& settings, HostProfile profile)
       profile_(std::move(profile)),
       writes_(profile_.nonce),
       nodes_(network, settings_, profile_, lease_, writes_),
-      directory_(network, settings_, profile_, lease_, waits_),
+      directory_(network, settings_, profile_, lease_, waits_, nodes_),
       calls_(directory_, mappings_, results_),
       locator_(network, settings_, directory_, mappings_),
       sealed_(network, settings_, profile_, lease_, directory_, mappings_),
@@ -129,7 +129,7 @@ void Host::on_accept(LinkId link, Role /*role*/, Instant /*now*/) { network_.clo
 void Host::on_frame(LinkId link, const Frame& frame, Instant now) {
   check_lease(now);
   if (NodeLink* node = nodes_.find(link)) {
-    if (on_node_frame(*node, frame, now)) return;
+    if (on_node_frame(*node, frame, now)) return nodes_.on_heard(*node, now);
     nodes_.fail(*node, now);
   } else if (link == directory_.id()) {
     if (on_directory_frame(frame, now)) return;
@@ -141,7 +141,8 @@ void Host::on_frame(LinkId link, const Frame& frame, Instant now) {
 }
 
 bool Host::on_node_frame(NodeLink& link, const Frame& frame, Instant now) {
-  link.window.on_heard(now);
+  // The window would take the answer to a check for a sign that the node is working through a queue.
+  if (frame.type != Renewed::kType || !std::exchange(link.checking, false)) link.window.on_heard(now);
   bool accepted = true;
   const auto on_answer = [&](const Answer& answer, Bytes payload) {
     accepted = accepted && link.ready() && accesses_.on_answer(link, answer, payload, now);
@@ -149,7 +150,13 @@ bool Host::on_node_frame(NodeLink& link, const Frame& frame, Instant now) {
   const auto on_other = [&](const auto& message) {
     accepted = frame.payload.empty() && receive(link, message, now);
   };
-  return (dispatch<Answer>(frame, on_answer) ||
+  const auto on_probe = [&](const Probe& probe) {
+    const ProbeTrain::Echo echo = nodes_.on_echo(link, probe, frame.payload, now);
+    accepted = echo != ProbeTrain::Echo::kWrong;
+    if (echo == ProbeTrain::Echo::kFirst && directory_.enrolled_link() != kNoLink)
+      network_.send(directory_.id(), Echoed{link.node});
+  };
+  return (dispatch<Answer>(frame, on_answer) || dispatch<Probe>(frame, on_probe) ||
           dispatch<HostWelcome, Renewed, Mapping, Revoke, Bounced>(frame, on_other)) &&
          accepted;
 }
@@ -191,7 +198,7 @@ bool Host::on_directory_frame(const Frame& frame, Instant now) {
       dispatch<Refused>(frame, [&](const Refused& word) { fail_calls(Status::denied, word.reason); });
   if (directory_.enrolled_link() == kNoLink && frame.type != Enrolled::kType) return false;
   bool accepted = false;
-  return dispatch<Enrolled, Members, Presence, RegionReply, Permit, Recall>(
+  return dispatch<Enrolled, Members, Presence, Examine, RegionReply, Permit, Recall>(
              frame, [&](auto& message) { accepted = receive(message, now); }) &&
          accepted;
 }
@@ -212,6 +219,11 @@ bool Host::receive(const Members& members, Instant now) {
 
 bool Host::receive(const Presence& /*echo*/, Instant /*now*/) {
   directory_.on_echo();
+  return true;
+}
+
+bool Host::receive(const Examine& examine, Instant now) {
+  nodes_.examine(examine, now);
   return true;
 }
 
@@ -258,8 +270,9 @@ Instant Host::on_turn(Instant now) {
   const Instant accesses = accesses_.on_turn(now);
   network_.send_packs();
   const Instant permit = sealed_.on_turn(now);
+  const Instant look = nodes_.look_for_stalls(accesses_.in_flight() > 0, now);
   // Asked again, because a write just sent may have brought a Renew with it.
-  return std::min({directory, calls, renewals, accesses, permit, nodes_.on_turn(now), lease_.end()});
+  return std::min({directory, calls, renewals, accesses, look, permit, nodes_.on_turn(now), lease_.end()});
 }
 
 }  // namespace pagepool

@@ -77,6 +77,7 @@ class Host final : public Machine {
   [[nodiscard]] bool receive(const Enrolled& enrolled, Instant now);
   [[nodiscard]] bool receive(const Members& members, Instant now);
   [[nodiscard]] bool receive(const Presence& echo, Instant now);
+  [[nodiscard]] bool receive(const Examine& examine, Instant now);
   [[nodiscard]] bool receive(RegionReply& reply, Instant now);
   [[nodiscard]] bool receive(Permit& permit, Instant now);
   [[nodiscard]] bool receive(const Recall& recall, Instant now);

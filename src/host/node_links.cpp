@@ -71,10 +71,14 @@ void NodeLinks::close(NodeLink& link) {
   ++closed_;
   network_.close(link.id);
   by_link_.erase(link.id);
+  link.gauge.on_settled();
+  link.train.on_link_lost();
   link = {.node = link.node,
           .address = std::move(link.address),
           .process = link.process,
-          .failures = link.failures};
+          .failures = link.failures,
+          .gauge = link.gauge,
+          .train = link.train};
   changed_ = true;
 }
 
@@ -95,6 +99,7 @@ void NodeLinks::close_all(Instant now) {
 
 void NodeLinks::ask(NodeLink& link, Instant now) {
   link.question = {now, ++order_};
+  link.gauge.on_asked(now);
   wake_ = std::min(wake_, now + settings_.link_timeout);
 }
 
@@ -123,6 +128,7 @@ void NodeLinks::make_ready(NodeLink& link, Instant now) {
   ++ready_;
   changed_ = true;
   plan_renewal(link, now);
+  send_probe(link, now);
 }
 
 bool NodeLinks::on_welcome(NodeLink& link, const HostWelcome& welcome, Instant now) {

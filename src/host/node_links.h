@@ -11,8 +11,11 @@
 #include "host/outcomes.h"
 #include "host/write_order.h"
 #include "protocol/directory_messages.h"
+#include "protocol/health_timing.h"
 #include "protocol/machine.h"
+#include "protocol/probe_train.h"
 #include "protocol/settings.h"
+#include "protocol/stall_gauge.h"
 
 namespace pagepool {
 
@@ -49,6 +52,10 @@ struct NodeLink {
   AccessWindow window;
   RangeMap<bool> grants;
   Range named;  ///< Of the last Mapping, unless an Answer has come since.
+  StallGauge gauge;
+  ProbeTrain train;
+  bool heard_since_look = false;
+  bool checking = false;  ///< Its question was asked only to find out whether the node has stalled.
 };
 
 /// Keeps a link to every member node, and the lease alive over them.
@@ -73,6 +80,17 @@ class NodeLinks {
   /// Closes every link. They are dialled again, at once, when a lease is wanted.
   void close_all(Instant now);
   [[nodiscard]] Instant on_turn(Instant now);
+
+  // node_links_health.cpp
+  void examine(const Examine& examine, Instant now);
+  [[nodiscard]] ProbeTrain::Echo on_echo(NodeLink& link, const Probe& probe, Bytes payload, Instant now);
+  /// After each message from a node has been dealt with.
+  void on_heard(NodeLink& link, Instant now);
+  /// While the host is `busy` with accesses, finds out whether the nodes that keep them waiting have stalled.
+  [[nodiscard]] Instant look_for_stalls(bool busy, Instant now);
+  [[nodiscard]] std::vector<Trouble> take_troubles(Instant now);
+  /// Whether it has been busy since the last call.
+  [[nodiscard]] bool take_busy() { return std::exchange(was_busy_, false); }
 
   /// Whether a link has come up or gone down, or the lease has begun, since the last call.
   [[nodiscard]] bool take_changed() { return std::exchange(changed_, false); }
@@ -102,6 +120,8 @@ class NodeLinks {
   void plan_renewal(NodeLink& link, Instant now);
   void count_renewal(NodeLink& link, Duration left, Instant now);
   void seek_vouchers(Instant now);
+  void send_probe(NodeLink& link, Instant now);
+  void excuse_own_pause(Instant now);
   [[nodiscard]] Instant tend(NodeLink& link, Instant now);
 
   Network& network_;
@@ -123,6 +143,8 @@ class NodeLinks {
   bool changed_ = false;
   bool knows_members_ = false;
   Instant wake_ = kNever;
+  Instant next_look_ = kNever;
+  bool was_busy_ = false;
 };
 
 }  // namespace pagepool

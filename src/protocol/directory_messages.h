@@ -186,6 +186,7 @@ struct Presence {
   std::vector<uint32_t> waits;
   MachineId machine{};  ///< With none, the host has no say in which servers are sick.
   std::vector<Trouble> troubles;
+  bool busy = false;  ///< Its links have carried accesses since the last Presence.
 };
 
 /// Retires the sender.

@@ -29,6 +29,8 @@ void Node::on_frame(LinkId link, const Frame& frame) {
   } else if (const auto* caller = callers_.hear(link)) {
     understood = caller->node != kNoNode ? from_caller(link, caller->node, frame)
                                          : from_stranger(link, caller->role, frame);
+  } else {
+    examiner_.on_frame(link, frame);
   }
   context_.network.send_packs();
   if (understood) return;
@@ -40,6 +42,7 @@ void Node::on_close(LinkId link) {
   sessions_.end(link);
   callers_.close(link);
   partners_.on_close(link);
+  examiner_.on_close(link);
   context_.network.send_packs();
 }
 
@@ -52,6 +55,7 @@ bool Node::from_stranger(LinkId link, Role role, const Frame& frame) {
 }
 
 bool Node::from_host(Session& session, const Frame& frame) {
+  if (frame.type == Probe::kType) return echo_probe(context_.network, session.link, frame);
   bool well_formed = true;
   const Overloaded handle{
       [&](const Access& access, Bytes payload) {
@@ -71,6 +75,7 @@ bool Node::from_host(Session& session, const Frame& frame) {
 }
 
 bool Node::from_caller(LinkId link, NodeId from, const Frame& frame) {
+  if (frame.type == Probe::kType) return echo_probe(context_.network, link, frame);
   bool open = true;
   const Overloaded handle{
       [&](const Replicate& write, Bytes payload) {
@@ -107,12 +112,16 @@ bool Node::from_caller(LinkId link, NodeId from, const Frame& frame) {
 bool Node::from_partner(NodeId from, const Frame& frame) {
   const Overloaded handle{
       [&](const Replicated& confirmation) {
+        stalls_.on_heard(from);
         replicator_.on_replicated(from, confirmation);
         if (mover_.is_frozen(confirmation.key)) context_.turn_by(context_.now);
       },
       [&](const Credit& credit) { transfers_.on_credit(from, credit); },
       [&](const PagesReceived& receipt) { transfers_.on_received(from, receipt); },
-      [&](const Pong& pong) { partners_.on_pong(from, pong); },
+      [&](const Pong& pong) {
+        stalls_.on_pong(from, pong.asked);
+        partners_.on_pong(from, pong);
+      },
       [&](const Handover& handover) { mover_.on_handover(handover); },
   };
   return dispatch<Replicated, Credit, PagesReceived, Pong, Handover>(frame, handle);
@@ -147,6 +156,7 @@ void Node::heartbeat() {
   next_heartbeat_ = context_.now + context_.settings.heartbeat;
   if (std::exchange(survey_is_stale_, false)) survey_table();
   partners_.on_heartbeat(named_);
+  examiner_.on_heartbeat();
   callers_.prune();
   replicator_.on_heartbeat();
   mover_.on_heartbeat();
@@ -177,6 +187,8 @@ void Node::report() {
     next_host_list_ = context_.now + context_.settings.host_retirement / kHostListsPerRetirement;
     report.leased_hosts = sessions_.leased_hosts();
   }
+  report.troubles = stalls_.take();
+  examiner_.report_to(report.troubles);
   heat_.fill(report, context_.now);
   directory_.send(report);
 }

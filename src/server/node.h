@@ -5,6 +5,8 @@
 #include "server/access/primary.h"
 #include "server/copying/creditor.h"
 #include "server/copying/intake.h"
+#include "server/links/examiner.h"
+#include "server/links/partner_stalls.h"
 #include "server/replication/backup.h"
 
 namespace pagepool {
@@ -18,6 +20,7 @@ class Node {
   /// Must be called before each event.
   void set_time(Instant now) { context_.now = now; }
   void on_view(const View& view);
+  void on_examine(const Examine& examine) { examiner_.on_examine(examine); }
   void on_accept(LinkId link, Role role) { callers_.accept(link, role); }
   void on_frame(LinkId link, const Frame& frame);
   void on_close(LinkId link);
@@ -53,6 +56,8 @@ class Node {
   Sessions sessions_{context_};
   Callers callers_{context_};
   Partners partners_;
+  PartnerStalls stalls_{context_};
+  Examiner examiner_{context_, directory_};
   Holders holders_{context_, sessions_};
   ConfirmedWrites confirmed_{context_};
   Replicator replicator_{context_, partners_};

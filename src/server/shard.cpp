@@ -35,11 +35,14 @@ void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
   }
   const Overloaded handle{
       [&](const View& view) { on_view(view, now); },
+      [&](const Examine& examine) {
+        if (Node* node = node_at(now)) node->on_examine(examine);
+      },
       [&](const Evicted& /*evicted*/) { on_evicted(now); },
       [&](const Refused& refused) { refusal_ = refused.reason; },
       [&](const Disowned& disowned) { on_disowned(disowned, now); },
   };
-  if (!dispatch<View, Evicted, Refused, Disowned>(frame, handle)) directory_.drop(now);
+  if (!dispatch<View, Examine, Evicted, Refused, Disowned>(frame, handle)) directory_.drop(now);
 }
 
 void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
