@@ -13,6 +13,10 @@ add none, and what it adds in user space must be lost in the noise, with 2,000 l
   a buffer that is given back when empty regrows, and so recopies, in every turn of a pipelined link.
 - No timer heap. Machines move their deadlines at nearly every turn and seldom meet one, so the loop keeps a lower
   bound and scans its machines when that passes.
+- Waits use `epoll_wait` and a `timerfd`, which is set again only for an earlier deadline or after it has rung. The first
+  design used `epoll_pwait2`, which needs Linux 5.11 and starts and cancels a timer at every sleep.
+- A link that dialled us is answered as soon as it has been read. Other links are sent to once, at the end of the turn, so
+  that the writes of many hosts share a packet to the backup. `cpu-for-each-access.md` has the figures.
 - A failed `send` does not close the link. The peer's `Refused` or `Evicted` may be unread behind it.
 - The handshake is three small frames inside the runtime. A listener of another pool or version answers with any
   frame of its own, whose header is enough for the dialler to report `kDenied`.
@@ -27,5 +31,5 @@ work on it (load 11), so these show only that the two cannot be told apart.
 | 10 x 64 | 0.83, 0.78, 0.52 | 0.65, 0.66, 0.55 |
 | 1 x 1 | 21.7, 22.5, 24.6 | 23.4, 28.4, 24.6 |
 
-An idle link takes 215 bytes of heap, over 4,000 links. The lone request is a little dearer in all three pairs. The
-likely cause is the timer that each sleep arms; a `timerfd` that is rearmed only for an earlier deadline is untried.
+An idle link takes 215 bytes of heap, over 4,000 links. The lone request is a little dearer in all three pairs, which
+were measured with `epoll_pwait2`.
