@@ -69,6 +69,15 @@ std::vector<HostId> Sessions::leased_hosts() const {
   return leased;
 }
 
+std::vector<LinkId> Sessions::take_holders() {
+  std::vector<LinkId> links;
+  for (const auto& [host, known] : hosts_) {
+    Session* session = find(known.link);
+    if (session != nullptr && std::exchange(session->holds, false)) links.push_back(session->link);
+  }
+  return links;
+}
+
 void Sessions::prune() {
   for (auto it = hosts_.begin(); it != hosts_.end();) {
     const bool retired = context_.table.roster.is_retired(it->first);

@@ -18,6 +18,8 @@ struct Session {
   Instant lease_end{};
   bool leased = false;  ///< False while a host that had no lease here has yet to ask for one.
   uint64_t fence = 0;   ///< The revocation of everything that the host must acknowledge before it is served.
+  bool holds = false;   ///< It has been granted a mapping since all of its mappings were last revoked.
+  uint64_t announcements_told = 0;
   HostClock clock;
 };
 
@@ -42,6 +44,8 @@ class Sessions {
   void prune();
 
   [[nodiscard]] std::vector<HostId> leased_hosts() const;
+  /// The links whose sessions hold mappings, which from now on count as holding none.
+  [[nodiscard]] std::vector<LinkId> take_holders();
   [[nodiscard]] size_t size() const { return sessions_.size(); }
 
  private:
