@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "layout.h"
 #include "pagepool/pagepool.h"
@@ -206,6 +207,18 @@ pagepool_status pagepool_open_region(pagepool_client* client, const char* name, 
   return guarded([&] {
     *required(region, "region") = to_c(required(client, "client")->open_region(required(name, "name")));
   });
+}
+
+pagepool_status pagepool_seal(pagepool_client* client, const pagepool_region* region) {
+  return guarded([&] {
+    required(region, "region");
+    const std::string name(region->name, strnlen(region->name, PAGEPOOL_NAME_SIZE));
+    required(client, "client")->seal({region->id, region->pages, name});
+  });
+}
+
+pagepool_status pagepool_limit_cache(pagepool_client* client, size_t bytes) {
+  return guarded([&] { required(client, "client")->limit_cache(bytes); });
 }
 
 pagepool_status pagepool_drop_region(pagepool_client* client, const char* name) {

@@ -34,7 +34,9 @@ int guarded(const Call& call) noexcept {
   } catch (const std::exception& error) {
     const auto* ours = dynamic_cast<const Error*>(&error);
     nbdkit_error("%s", error.what());
-    nbdkit_set_error(ours != nullptr && ours->status() == Status::no_space ? ENOSPC : EIO);
+    const Status status = ours != nullptr ? ours->status() : Status::invalid;
+    const int refusal = status == Status::sealed ? EROFS : EIO;
+    nbdkit_set_error(status == Status::no_space ? ENOSPC : refusal);
     return -1;
   }
 }

@@ -128,6 +128,10 @@ pagepool_status pagepool_client_id(pagepool_client* client, uint64_t* id);
 pagepool_status pagepool_create_region(pagepool_client* client, const char* name, uint64_t pages,
                                        pagepool_region* region);
 pagepool_status pagepool_open_region(pagepool_client* client, const char* name, pagepool_region* region);
+/* Makes the region read-only for good. Writes then give PAGEPOOL_SEALED, and reads are cached. */
+pagepool_status pagepool_seal(pagepool_client* client, const pagepool_region* region);
+/* Sets the most memory for that cache, 256 MiB otherwise. Call it before reading any sealed region. */
+pagepool_status pagepool_limit_cache(pagepool_client* client, size_t bytes);
 pagepool_status pagepool_drop_region(pagepool_client* client, const char* name);
 /* Sets `*count` to the number of regions, and stores the first `capacity` of them in name order. */
 pagepool_status pagepool_list_regions(pagepool_client* client, pagepool_region* regions, size_t capacity,

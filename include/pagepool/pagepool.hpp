@@ -62,8 +62,6 @@ struct Options {
   std::chrono::milliseconds directory_timeout{10'000};  ///< For connecting, renew() and the calls on regions.
   std::size_t max_in_flight = 1024;                     ///< Requests submitted and not complete.
   std::shared_ptr<Context> context;  ///< Empty means one of a few that the whole process shares.
-  /// The most memory that this client uses to keep pages of sealed regions. Zero keeps none.
-  std::size_t cache_bytes = std::size_t{256} << 20U;
 };
 
 /// Runs when a request is complete: in poll(), flush() or ~Client(), or else on the background thread. A
@@ -91,8 +89,17 @@ class Client {
   /// Fetches the region's layout, which this client needs before any access. Throws `no_region` or
   /// `unavailable`.
   Region open_region(std::string_view name);
-  /// Discards the region for every host, and returns once no server can serve it. Throws `no_region`, or
-  /// `unavailable`, as it does while servers that could still serve the region are out of touch.
+  /// Makes the region read-only for good, and returns once no write to it can land. Writes then give
+  /// `sealed`, and every client keeps the pages that it reads in a cache. Sealing it again does nothing.
+  /// Throws `no_region`, or `unavailable`, as it does while servers that could still take writes are out of
+  /// touch.
+  void seal(const Region& region);
+  /// Sets the most memory that this client's own cache takes, which is 256 MiB otherwise. Zero turns it off.
+  /// Throws `invalid` once the client has read a sealed region.
+  void limit_cache(std::size_t bytes);
+  /// Discards the region for every host, and returns once no server or cache can serve it. Throws
+  /// `no_region`, or `unavailable`, as it does while servers that could still serve the region are out of
+  /// touch.
   void drop_region(std::string_view name);
   /// All regions that can be opened, in name order. Throws `unavailable`.
   std::vector<Region> list_regions();

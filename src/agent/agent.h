@@ -22,6 +22,8 @@ class Agent final : public Machine {
   Agent(Network& network, const Settings& settings, HostProfile profile, const Address& address,
         const Handshakes& handshakes);
 
+  /// `cache` is zeros that guests can read.
+  void fill(MutableBytes cache) { relay_.fill(cache); }
   /// Retires the agent's own id, and not its guests'. They go on with the next agent.
   void leave(Instant now) { host_.leave(now); }
 

@@ -20,6 +20,12 @@ void pass(Network& network, LinkId link, const Message& message, Bytes payload, 
   packed ? network.pack(link, message, payload) : network.send(link, message, payload);
 }
 
+bool has_sound_page(PageKey key, const Answer& answer, Bytes payload) {
+  if (answer.verdict != Verdict::kDone) return false;
+  if (answer.version == 0) return payload.empty();
+  return payload.size() == kPageSize && page_checksum(key, payload) == answer.checksum;
+}
+
 }  // namespace
 
 void Relay::refuse(LinkId guest, uint64_t tag, Verdict verdict) const {
@@ -55,8 +61,10 @@ void Relay::on_access(Guest& guest, Access access, Bytes payload, Instant now) {
   // A host's patience is half of the time that its call has left.
   const Duration span =
       std::min<Duration>(2 * std::chrono::microseconds(access.patience_us), settings_.host_lease);
-  access.tag =
-      begin({0, access.tag, guest.link, link->id, access.key, location.epoch, now, now + span + 1ms});
+  const bool fills_cache =
+      cache_ && access.operation == Operation::read && routes_.mappings.is_sealed(region_of(access.key));
+  access.tag = begin(
+      {0, access.tag, guest.link, link->id, access.key, location.epoch, now, now + span + 1ms, fills_cache});
   access.epoch = location.epoch;
   access.sent = now;
   access.mapped = link->grants.find(access.key) != nullptr;
@@ -104,6 +112,8 @@ bool Relay::on_answer(NodeLink& link, Answer answer, Bytes payload, bool packed,
   } else {
     link.window.on_given_up(false, passage.sent, now);
   }
+  if (passage.fills_cache && has_sound_page(passage.key, answer, payload))
+    cache_->put(passage.key, answer.version, payload);
   if (end(slot) == nullptr) return true;
   if (answer.verdict == Verdict::kNotHere) {
     on_not_here(passage, named.contains(passage.key), now);

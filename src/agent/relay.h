@@ -5,6 +5,7 @@
 #include "agent/confirmer.h"
 #include "agent/guest_leases.h"
 #include "host/due_slots.h"
+#include "host/page_cache.h"
 #include "host/routes.h"
 #include "protocol/agent_messages.h"
 
@@ -18,6 +19,10 @@ class Relay {
  public:
   Relay(const Settings& settings, Routes routes, Guests& guests, GuestLeases& leases)
       : settings_(settings), routes_(routes), guests_(guests), leases_(leases) {}
+
+  /// Keeps the pages of sealed regions that pass, where every guest can read them. The agent itself never
+  /// answers from there, because each guest has its own lease and permit to check.
+  void fill(MutableBytes cache) { cache_.emplace(cache); }
 
   void on_access(Guest& guest, Access access, Bytes payload, Instant now);
   /// False if no honest node could have sent it. `packed` if it came in a pack, as it then goes on.
@@ -40,6 +45,7 @@ class Relay {
     Epoch epoch{};
     Instant sent{};
     Instant deadline{};
+    bool fills_cache = false;  ///< It reads a whole page, and was sent after the agent heard of the seal.
   };
 
   [[nodiscard]] bool has_room(const Guest& guest, const NodeLink& link, bool writes, Instant now) const;
@@ -55,6 +61,7 @@ class Relay {
   Routes routes_;
   Guests& guests_;
   GuestLeases& leases_;
+  std::optional<PageCacheWriter> cache_;
   std::vector<Passage> passages_;
   std::vector<Slot> free_;
   DueSlots due_;

@@ -58,6 +58,7 @@ void Tunnel::from_directory(const Carried& carried, Bytes payload) {
 void Tunnel::send_members(LinkId link) {
   Members members{.complete = true};
   if (has_nodes_) members.members.push_back({kAgentNode, address_});
+  members.sealed_regions.assign(routes_.mappings.sealed().begin(), routes_.mappings.sealed().end());
   network_.send(link, members);
 }
 
@@ -97,7 +98,8 @@ void Tunnel::on_turn() {
       if (directory_ != kNoLink) start(link, channel);
     }
   }
-  if (std::exchange(has_nodes_, !routes_.nodes.empty()) == !routes_.nodes.empty()) return;
+  const bool has_new_seal = std::exchange(seals_, routes_.mappings.seals()) != routes_.mappings.seals();
+  if (std::exchange(has_nodes_, !routes_.nodes.empty()) == !routes_.nodes.empty() && !has_new_seal) return;
   for (const auto& [link, channel] : by_link_) {
     if (channel.enrolled) send_members(link);
   }

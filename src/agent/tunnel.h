@@ -22,7 +22,7 @@ class Tunnel {
   void from_guest(LinkId link, const Frame& frame);
   void from_directory(const Carried& carried, Bytes payload);
   void close(LinkId link);
-  /// Follows the agent's own link to the directory, and whether the pool has servers.
+  /// Follows the agent's own link to the directory, whether the pool has servers, and its seals.
   void on_turn();
 
   /// Forgets the layouts of all other regions.
@@ -49,6 +49,7 @@ class Tunnel {
   Address address_;
   LinkId directory_{};  ///< The link that the numbered channels are in.
   bool has_nodes_ = false;
+  uint64_t seals_ = 0;
   absl::btree_map<LinkId, Channel> by_link_;
   absl::btree_map<uint64_t, LinkId> by_number_;
   uint64_t last_number_ = 0;

@@ -7,6 +7,7 @@
 #include "cli/daemon.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/agent_address.h"
+#include "runtime/cache_files.h"
 #include "runtime/own_clock.h"
 
 namespace pagepool {
@@ -17,7 +18,7 @@ constexpr Duration kLookInterval = 100ms;
 /// One incarnation of the agent, on a thread of its own.
 class RunningAgent {
  public:
-  RunningAgent(const Config& config, const Address& address, const Endpoint::Log& log)
+  RunningAgent(const Config& config, const Address& address, size_t cache_bytes, const Endpoint::Log& log)
       : endpoint_(loop_, config, Role::kHost, log),
         agent_(endpoint_, config.settings,
                {.directories = config.directory_addresses(),
@@ -25,6 +26,10 @@ class RunningAgent {
                 .nonce = random_value<uint64_t>(),
                 .machine = own_machine()},
                address, endpoint_.handshakes()) {
+    if (cache_bytes >= PageCacheLayout::kLeastBytes) {
+      agent_.fill(cache_.emplace(cache_bytes).bytes());
+      endpoint_.lend(cache_->file());
+    }
     endpoint_.listen(address);
     endpoint_.attach(agent_);
     thread_ = std::thread([this] { loop_.run(); });
@@ -44,6 +49,7 @@ class RunningAgent {
   }
 
  private:
+  std::optional<LentCache> cache_;
   Loop loop_;
   Endpoint endpoint_;
   Agent agent_;
@@ -61,7 +67,7 @@ std::optional<std::string> watch(RunningAgent& agent, const StopSignals& signals
   return std::nullopt;
 }
 
-Exit serve(const Invocation& call) {
+Exit serve(const Invocation& call, Size cache) {
   ignore_stray_signals();
   const Config config = call.config();
   const Address address = agent_address(config);
@@ -69,7 +75,7 @@ Exit serve(const Invocation& call) {
   const Endpoint::Log log = daemon_log("agent");
   const StopSignals signals;
   for (;;) {
-    RunningAgent agent(config, address, log);
+    RunningAgent agent(config, address, cache.bytes, log);
     log(fmt::format("serving this machine's programs at {}", format_address(address)));
     const std::optional<std::string> end = watch(agent, signals, log);
     if (!end) return Exit::kOk;
@@ -80,12 +86,14 @@ Exit serve(const Invocation& call) {
 }  // namespace
 
 void declare_agent(const Command& program) {
+  auto cache = std::make_shared<Size>(Size{uint64_t{1} << 30U});
   program.subcommand("agent", "Run this machine's agent, whose links to the servers its programs share")
       .footer(
           "Programs that start while it runs use it, with no change. It needs only the host key. If it is "
           "restarted\nwithin a lease, they go on without calling renew().\n\n"
           "Example:\n  pagepool agent --config host.toml")
-      .run(serve);
+      .option("--cache", *cache, "The most memory for pages of sealed regions, which all programs share")
+      .run([cache](const Invocation& call) { return serve(call, *cache); });
 }
 
 }  // namespace pagepool

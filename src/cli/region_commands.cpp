@@ -81,16 +81,28 @@ Exit drop(const Invocation& call, const RegionOptions& options) {
   return Exit::kOk;
 }
 
+Exit seal(const Invocation& call, const RegionOptions& options) {
+  Client client({call.config_path});
+  const Region region = client.open_region(options.name);
+  client.seal(region);
+  call.report({{"sealed", region.name}}, fmt::format("Sealed {}: it is read-only for good.", region.name));
+  return Exit::kOk;
+}
+
 }  // namespace
 
 void declare_region(const Command& program) {
   auto options = std::make_shared<RegionOptions>();
-  const Command region = program.subcommand("region", "Create, list and drop regions: named arrays of pages");
+  const Command region =
+      program.subcommand("region", "Create, list, seal and drop regions: named arrays of pages");
   region.subcommand("create", "Reserve room for two copies of a new region, which reads as zeros")
       .required("NAME", options->name, "The region's name")
       .required("--size", options->size, "Such as 1GiB. It is rounded up to whole 4 KiB pages")
       .run([options](const Invocation& call) { return create(call, *options); });
   region.subcommand("list", "List the regions").run(list);
+  region.subcommand("seal", "Make a region read-only for good, so that hosts can cache its pages")
+      .required("NAME", options->name, "The region's name")
+      .run([options](const Invocation& call) { return seal(call, *options); });
   region.subcommand("drop", "Discard a region and its pages, for every host")
       .required("NAME", options->name, "The region's name")
       .flag("--yes", options->consent.given, Consent::kHelp)

@@ -64,7 +64,7 @@ Client::Impl::Impl(const Options& options, const Config& config, std::shared_ptr
     : context_(std::move(context)), driver_(*context_->impl_), places_(options.max_in_flight) {
   driver_.check_may_wait();
   HostProfile profile = profile_of(options, config);
-  profile.cache_memory = [this, bytes = options.cache_bytes] { return cache_.map(bytes); };
+  profile.cache_memory = [this] { return cache_memory(); };
   const Lock held = driver_.lock();
   endpoint_.emplace(driver_.loop(), config, Role::kHost,
                     [this](std::string_view line) { complaint_ = line; });
@@ -132,18 +132,6 @@ std::vector<Region> Client::Impl::call(RegionCall message) {
 void Client::Impl::start(Request& request, Owner& owner, FailedPages* batch, Instant now) {
   ++taken_;
   host_->submit(request, now, std::bit_cast<uint64_t>(&owner), batch);
-}
-
-bool Client::Impl::read_cached(std::span<Request> batch) const {
-  const SealedReads& sealed = host_->sealed_reads();
-  std::optional<Instant> now;
-  bool all = true;
-  for (Request& request : batch) {
-    if (request.finished()) continue;
-    if (sealed.may_serve(request)) now = now ? now : clock_now();
-    all = now && sealed.serve(request, *now) && all;
-  }
-  return all;
 }
 
 void Client::Impl::run_unfinished(std::span<Request> batch) {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "client/driver.h"
-#include "client/private_cache.h"
 #include "host/host.h"
+#include "runtime/cache_files.h"
 #include "runtime/endpoint.h"
 
 namespace pagepool {
@@ -28,6 +28,7 @@ class Client::Impl final : private Machine {
   void run_unfinished(std::span<Request> batch);
   size_t submit(std::span<Request> requests, Completion done);
   void flush();
+  void limit_cache(size_t bytes);
 
  private:
   /// Whom a request's cookie names.
@@ -46,8 +47,11 @@ class Client::Impl final : private Machine {
     std::optional<CallResult> result;
   };
 
+  // seals.cpp
+  [[nodiscard]] CacheMemory cache_memory();
   /// Completes the reads that the cache can answer, without the lock. True if that leaves nothing to do.
   [[nodiscard]] bool read_cached(std::span<Request> batch) const;
+
   void start(Request& request, Owner& owner, FailedPages* batch, Instant now);
   [[nodiscard]] size_t free_places() const { return places_ - std::min(places_, taken_); }
   std::vector<Region> await(Context::Impl::Lock& lock, CallId id);
@@ -60,7 +64,9 @@ class Client::Impl final : private Machine {
 
   std::shared_ptr<Context> context_;
   Context::Impl& driver_;
-  PrivateCache cache_;
+  size_t cache_bytes_ = size_t{256} << 20U;
+  std::optional<MappedMemory> own_cache_;
+  BorrowedCache agents_cache_;
   // Optional so that they can come and go under the lock.
   std::optional<Endpoint> endpoint_;
   std::optional<Host> host_;

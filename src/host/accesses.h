@@ -105,7 +105,6 @@ class Accesses {
 
   // accesses_outcomes.cpp
   [[nodiscard]] bool on_read(Slot slot, const Answer& answer, Bytes payload, Instant now);
-  void fill_cache(const Flight& flight, uint64_t version, Bytes page);
   [[nodiscard]] bool on_written(Slot slot, const Answer& answer, Bytes payload, Instant now);
   void finish_with_outcomes(Slot slot, Instant now);
   /// Sets `outcomes_`. False if the answer cannot be this write's.

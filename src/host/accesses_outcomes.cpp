@@ -24,24 +24,16 @@ bool Accesses::on_read(Slot slot, const Answer& answer, Bytes payload, Instant n
     }
     return true;
   }
-  if (flight.fills_cache) {
-    fill_cache(flight, answer.version, payload);
-  } else if (has_bytes) {
-    std::memcpy(request.into, payload.data(), size);
+  if (flight.fills_cache) parts_.sealed.keep(flight.key, answer.version, payload);
+  if (has_bytes) {
+    std::memcpy(request.into, &payload[flight.fills_cache ? start_of_read(request) : 0],
+                size_of_output(request));
   } else {
-    std::memset(request.into, 0, size);
+    std::memset(request.into, 0, size_of_output(request));
   }
   request.version = answer.version;
   finish(slot, Status::ok, now);
   return true;
-}
-
-void Accesses::fill_cache(const Flight& flight, uint64_t version, Bytes page) {
-  static constexpr std::array<std::byte, kPageSize> kUnwritten{};
-  if (page.empty()) page = kUnwritten;
-  parts_.sealed.keep(flight.key, version, page.first<kPageSize>());
-  const Request& request = *flight.request;
-  std::memcpy(request.into, &page[start_of_read(request)], size_of_output(request));
 }
 
 bool Accesses::on_written(Slot slot, const Answer& answer, Bytes payload, Instant now) {

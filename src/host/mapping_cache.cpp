@@ -16,7 +16,7 @@ void MappingCache::open(const Region& region) {
 }
 
 void MappingCache::seal(uint32_t region) {
-  if (regions_.contains(region)) sealed_.insert(region);
+  if (regions_.contains(region) && sealed_.insert(region).second) ++seals_;
 }
 
 void MappingCache::forget(uint32_t region) {

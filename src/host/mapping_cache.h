@@ -23,6 +23,9 @@ class MappingCache {
   /// Does nothing unless the region is open.
   void seal(uint32_t region);
   [[nodiscard]] bool is_sealed(uint32_t region) const { return sealed_.contains(region); }
+  [[nodiscard]] const absl::btree_set<uint32_t>& sealed() const { return sealed_; }
+  /// Rises whenever that gains a region.
+  [[nodiscard]] uint64_t seals() const { return seals_; }
   /// The region has been dropped.
   void forget(uint32_t region);
   void forget(std::string_view name);
@@ -40,6 +43,7 @@ class MappingCache {
  private:
   absl::btree_map<uint32_t, Region> regions_;
   absl::btree_set<uint32_t> sealed_;
+  uint64_t seals_ = 0;
   RangeMap<Location> locations_;
 };
 

@@ -24,7 +24,8 @@ struct HostProfile {
   uint64_t nonce = 0;                ///< Drawn at random. It also staggers this host's timers.
   Duration timeout = 100ms;          ///< For an access that sets none.
   Duration directory_timeout = 10s;  ///< For renew() and the calls on regions.
-  /// Called once, at the first read of a sealed region. Without it, or with no memory, nothing is cached.
+  /// Asked at the first read of a sealed region, and often after. It gives other memory when the agent has
+  /// been restarted. Without it, or with no memory, nothing is cached.
   std::function<CacheMemory()> cache_memory;
   MachineId machine{};
 };

@@ -66,7 +66,16 @@ std::optional<uint64_t> PageCacheReader::read(PageKey key, size_t offset, Mutabl
   return std::nullopt;
 }
 
-void PageCacheWriter::put(PageKey key, uint64_t version, Request::ConstPage page) {
+void PageCacheReader::prefetch(PageKey key, size_t offset) const {
+  const size_t set = layout_.set_of(key);
+  for (size_t way = 0; way < PageCacheLayout::kWays; ++way) {
+    if (layout_.labels(set)[way].key.load(std::memory_order_relaxed) == key)
+      return __builtin_prefetch(&layout_.page(set, way)[offset % kPageSize / kWord]);
+  }
+}
+
+void PageCacheWriter::put(PageKey key, uint64_t version, Bytes page) {
+  static constexpr std::array<std::byte, kPageSize> kUnwritten{};
   const size_t set = layout_.set_of(key);
   const PageCacheLayout::Set& labels = layout_.labels(set);
   if (std::ranges::any_of(labels, [&](const Label& label) { return label.key == key; })) return;
@@ -78,7 +87,7 @@ void PageCacheWriter::put(PageKey key, uint64_t version, Request::ConstPage page
   label.serial.store(0, std::memory_order_release);
   label.key.store(key, std::memory_order_release);
   label.version.store(version, std::memory_order_release);
-  const std::byte* from = page.data();
+  const std::byte* from = page.empty() ? kUnwritten.data() : page.data();
   for (PageCacheLayout::Word& word : writable(layout_.page(set, oldest - labels.data()))) {
     uint64_t value = 0;
     std::memcpy(&value, std::exchange(from, from + kWord), kWord);

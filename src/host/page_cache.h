@@ -54,6 +54,8 @@ class PageCacheReader {
   /// Fills `into` from `offset` of the page, within which it must lie, and returns the page's version.
   /// If the page is not there, it returns nothing, and `into` holds nothing of use.
   [[nodiscard]] std::optional<uint64_t> read(PageKey key, size_t offset, MutableBytes into) const;
+  /// Asks the processor for what a read from `offset` will need, and does not wait for it.
+  void prefetch(PageKey key, size_t offset) const;
 
  private:
   PageCacheLayout layout_;
@@ -64,7 +66,8 @@ class PageCacheWriter {
   explicit PageCacheWriter(MutableBytes zeros) : layout_(zeros) {}
 
   /// Replaces the oldest page of its set. Readers leave no trace, so nobody knows which was used last.
-  void put(PageKey key, uint64_t version, Request::ConstPage page);
+  /// `page` is whole, or empty for one that was never written.
+  void put(PageKey key, uint64_t version, Bytes page);
 
  private:
   PageCacheLayout layout_;

@@ -18,11 +18,11 @@ bool contains(const std::vector<uint32_t>& regions, uint32_t region) {
 }  // namespace
 
 bool SealedReads::serve(Request& request, Instant now) const {
-  if (!gate_.admits(request.region, now) || !reader_) return false;
+  if (!gate_.admits(request.region, now)) return false;
   if (!is_read(request) || !has_valid_fields(request) || request.page > kMaxRegionPages) return false;
   const std::optional<uint64_t> version =
-      reader_->read(page_key(request.region, request.page), start_of_read(request),
-                    {request.into, size_of_output(request)});
+      reader_.load()->read(page_key(request.region, request.page), start_of_read(request),
+                           {request.into, size_of_output(request)});
   if (!version) return false;
   request.status = Status::ok;
   request.in_doubt = false;
@@ -31,25 +31,26 @@ bool SealedReads::serve(Request& request, Instant now) const {
   return true;
 }
 
-bool SealedReads::has_memory() {
-  if (!std::exchange(memory_sought_, true) && profile_.cache_memory) {
-    const CacheMemory memory = profile_.cache_memory();
-    if (memory.to_read.size() >= PageCacheLayout::kLeastBytes) reader_.emplace(memory.to_read);
-    if (memory.to_write.size() >= PageCacheLayout::kLeastBytes) writer_.emplace(memory.to_write);
-  }
-  return reader_ || writer_;
+void SealedReads::seek_memory() {
+  const CacheMemory memory = profile_.cache_memory ? profile_.cache_memory() : CacheMemory{};
+  if (memory.to_read.size() < PageCacheLayout::kLeastBytes || memory.to_read.data() == memory_) return;
+  memory_ = memory.to_read.data();
+  writer_.reset();
+  if (!memory.to_write.empty()) writer_.emplace(memory.to_write);
+  reader_ = &readers_.emplace_back(memory.to_read);
 }
 
 bool SealedReads::wants_page_of(const Request& request) {
-  if (!mappings_.is_sealed(request.region) || !is_read(request) || !has_memory()) return false;
-  if (!reader_ || contains(wanted_, request.region)) return true;
-  if (wanted_.size() == kMostCachedRegions) return false;
+  if (!mappings_.is_sealed(request.region) || !is_read(request)) return false;
+  if (contains(wanted_, request.region)) return true;
+  seek_memory();
+  if (memory_ == nullptr || wanted_.size() == kMostCachedRegions) return false;
   wanted_.push_back(request.region);
   due_ = Instant::min();
   return true;
 }
 
-void SealedReads::keep(PageKey key, uint64_t version, Request::ConstPage page) {
+void SealedReads::keep(PageKey key, uint64_t version, Bytes page) {
   if (writer_) writer_->put(key, version, page);
 }
 
@@ -85,6 +86,7 @@ Instant SealedReads::tend_permit(Instant now) {
   std::erase_if(permitted_, is_gone);
   gate_.list(permitted_);
   if (wanted_.empty()) return kNever;
+  seek_memory();
   network_.send(link, AskPermit{wanted_});
   asked_on_ = link;
   asked_at_ = now;

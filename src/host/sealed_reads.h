@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -27,15 +28,21 @@ class SealedReads {
         directory_(directory),
         mappings_(mappings) {}
 
-  /// Whether serve() is worth trying. Any thread may call these two, at any time.
+  // Any thread may call these three, at any time.
+
+  /// Whether serve() is worth trying.
   [[nodiscard]] bool may_serve(const Request& request) const { return gate_.lists(request.region); }
+  /// Starts to fetch from memory what serve() will copy. It needs may_serve().
+  void prefetch(const Request& request) const {
+    reader_.load()->prefetch(page_key(request.region, request.page), request.offset);
+  }
   /// Completes `request` if it is a read that the cache can answer. `now` was read during the program's call.
   [[nodiscard]] bool serve(Request& request, Instant now) const;
 
   /// Whether `request`, which is about to be sent, should fetch its whole page for keep(). It is only so if
   /// the host has heard of the seal already: an earlier read could be overtaken by a write.
   [[nodiscard]] bool wants_page_of(const Request& request);
-  void keep(PageKey key, uint64_t version, Request::ConstPage page);
+  void keep(PageKey key, uint64_t version, Bytes page);
 
   /// False if no honest directory could have sent it.
   [[nodiscard]] bool on_permit(Permit permit);
@@ -50,7 +57,7 @@ class SealedReads {
   [[nodiscard]] bool has_asked() const { return asked_on_ != kNoLink; }
 
  private:
-  [[nodiscard]] bool has_memory();
+  void seek_memory();
   [[nodiscard]] Instant tend_permit(Instant now);
 
   Network& network_;
@@ -65,9 +72,10 @@ class SealedReads {
   LinkId asked_on_{};
   std::optional<Instant> asked_at_;  ///< Until the answer comes.
   Instant due_ = Instant::min();
-  bool memory_sought_ = false;
-  std::optional<PageCacheWriter> writer_;  ///< None if another process fills the cache.
-  std::optional<PageCacheReader> reader_;  ///< Set before the gate lists any region, and never again.
+  const std::byte* memory_ = nullptr;
+  std::optional<PageCacheWriter> writer_;                 ///< None if another process fills the cache.
+  std::deque<PageCacheReader> readers_;                   ///< A thread may still be using any of them.
+  std::atomic<const PageCacheReader*> reader_ = nullptr;  ///< Set before the gate lists any region.
   CacheGate gate_;
 };
 

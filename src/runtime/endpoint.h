@@ -8,6 +8,7 @@
 #include "runtime/config.h"
 #include "runtime/loop.h"
 #include "runtime/own_clock.h"
+#include "runtime/system.h"
 
 namespace pagepool {
 
@@ -39,6 +40,11 @@ class Endpoint final : public Network {
   /// Asks for a turn at the next settle(), after the machine was called from outside the loop.
   void touch();
 
+  /// Gives `file`, which must outlive this, to each process of this machine that dials and proves its key.
+  void lend(const Descriptor& file) { lent_ = &file; }
+  /// The file that the last such listener has lent, if it has not been taken yet.
+  [[nodiscard]] Descriptor take_borrowed() { return std::move(borrowed_); }
+
   /// How often each event has been noted, by the machine or by the runtime.
   [[nodiscard]] const std::map<std::string_view, uint64_t>& notes() const { return notes_; }
   [[nodiscard]] const Handshakes& handshakes() const { return handshakes_; }
@@ -68,6 +74,8 @@ class Endpoint final : public Network {
   size_t open_links_ = 0;
   std::map<std::string_view, uint64_t> notes_;
   Handshakes handshakes_;
+  const Descriptor* lent_ = nullptr;
+  Descriptor borrowed_;
 };
 
 }  // namespace pagepool

@@ -174,8 +174,11 @@ void Node::heartbeat() {
 }
 
 void Node::report() {
+  const uint32_t closed = context_.table.closed_region;
+  const bool delays_seal =
+      context_.table.closed_to_seal && replicator_.any_in({page_key(closed, 0), page_key(closed + 1, 0)});
   // An evicted primary that still reads under our lease does not show the unfinished writes that we hold.
-  if (!replicator_.any_from_retired_host() && context_.now >= callers_.evicted_leases_end())
+  if (!delays_seal && !replicator_.any_from_retired_host() && context_.now >= callers_.evicted_leases_end())
     settled_ = applied_;
   const ShardCounters& counters = context_.counters;
   Report report{settled_, partners_.suspects(), context_.frames.used(), counters.reads + counters.writes,

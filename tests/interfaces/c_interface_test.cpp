@@ -47,6 +47,20 @@ TEST_F(CInterface, ABatchGivesEachRequestItsOwnResult) {
   EXPECT_FALSE(pagepool_resolvable(&read));
 }
 
+TEST_F(CInterface, ASealedRegionIsReadAndNotWritten) {
+  Page page{"hello"};
+  pagepool_request write = pagepool_write_request(&region, 0, page.data());
+  ASSERT_EQ(pagepool_run(client, &write), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_limit_cache(client, 1 << 20), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_seal(client, nullptr), PAGEPOOL_INVALID);
+  ASSERT_EQ(pagepool_seal(client, &region), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_run(client, &write), PAGEPOOL_SEALED);
+  page = {};
+  pagepool_request read = pagepool_read_request(&region, 0, page.data());
+  ASSERT_EQ(pagepool_run(client, &read), PAGEPOOL_OK);
+  EXPECT_STREQ(page.data(), "hello");
+}
+
 TEST_F(CInterface, ACheckpointIsStoppedFinishedCheckedAndRestored) {
   const TemporaryFolder files;
   const char* folder = files.path().c_str();

@@ -31,6 +31,19 @@ def region(client):
     return client.create_region(f"test-{client.id}", 64)
 
 
+def test_a_sealed_region_is_read_and_not_written(client, region):
+    region.write(1, b"x" * PAGE_SIZE)
+    with pytest.raises(pagepool.Invalid):
+        client.limit_cache(-1)
+    client.limit_cache(2**20)
+    region.seal()
+    with pytest.raises(pagepool.Sealed) as refused:
+        region.fetch_add(1, 0, 1)
+    assert not refused.value.in_doubt
+    page = bytearray(PAGE_SIZE)
+    assert region.read(1, page) == 1 and page == b"x" * PAGE_SIZE
+
+
 @contextmanager
 def servers_stopped(pool):
     names = [server["name"] for server in pool.run("status")["servers"]]

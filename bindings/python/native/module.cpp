@@ -128,6 +128,8 @@ void declare_client(py::module_& module) {
       .def(py::init(&connect))
       .def("create_region", &Client::create_region, Waits())
       .def("open_region", &Client::open_region, Waits())
+      .def("seal", &Client::seal, Waits())
+      .def("limit_cache", &Client::limit_cache, Waits())
       .def("drop_region", &Client::drop_region, Waits())
       .def("list_regions", &Client::list_regions, Waits())
       .def("checkpoint", &Client::checkpoint, Waits())

@@ -3,13 +3,14 @@
 from ._client import CheckpointResult, Client, Region, verify_checkpoint
 from ._errors import (
     Conflict, Corrupt, Denied, Error, Exists, Fenced, InDoubt, Invalid,
-    LeaseExpired, Lost, NoRegion, NoSpace, OutOfRange, Retry, Unavailable,
+    LeaseExpired, Lost, NoRegion, NoSpace, OutOfRange, Retry, Sealed,
+    Unavailable,
 )
 from ._native import PAGE_SIZE
 
 __all__ = [
     "PAGE_SIZE", "Client", "Region", "Conflict", "Corrupt", "Denied", "Error",
     "Exists", "Fenced", "InDoubt", "Invalid", "LeaseExpired", "Lost",
-    "NoRegion", "NoSpace", "OutOfRange", "Retry", "Unavailable",
+    "NoRegion", "NoSpace", "OutOfRange", "Retry", "Sealed", "Unavailable",
     "CheckpointResult", "verify_checkpoint",
 ]

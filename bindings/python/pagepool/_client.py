@@ -141,6 +141,15 @@ class Client:
         regions = self._connection().list_regions()
         return {region.name: region.pages for region in regions}
 
+    def limit_cache(self, size: int) -> None:
+        """Sets the most bytes that pages of sealed regions take here.
+
+        The default is 256 MiB. Call it before reading any sealed region.
+        """
+        if not 0 <= size < 2**64:
+            raise Invalid(f"a cache cannot have {size} bytes")
+        self._connection().limit_cache(size)
+
     def checkpoint(
         self, name: str, folder: Folder, *, part: int = 1, parts: int = 1,
         timeout: float = 30, progress: Progress | None = None,
@@ -210,6 +219,13 @@ class Region:
         self._region = region
         self.name = region.name
         self.pages = region.pages
+
+    def seal(self) -> None:
+        """Makes the region read-only for good, so that reads are cached.
+
+        Returns once no write can land. Later writes raise Sealed.
+        """
+        self._client._connection().seal(self._region)
 
     def read(
         self, page: int, into: Target, *, timeout: float | None = None,

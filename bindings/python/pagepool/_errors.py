@@ -113,4 +113,9 @@ class Fenced(Error):
     status = "fenced"
 
 
+class Sealed(Error):
+    """The region is read-only for good. The write had no effect."""
+    status = "sealed"
+
+
 BY_STATUS = {kind.status: kind for kind in Error.__subclasses__()}

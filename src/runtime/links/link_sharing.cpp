@@ -7,7 +7,8 @@ namespace pagepool {
 
 void LinkTable::share_memory(Link& link) {
   link.stage = Stage::kSharing;
-  link.rings = link.accepted ? SharedRings::offer(link.socket.get()) : SharedRings::take(link.socket.get());
+  link.rings = link.accepted ? SharedRings::offer(link.socket.get(), link.owner->lent_)
+                             : SharedRings::take(link.socket.get(), link.owner->borrowed_);
   if (link.rings) return open(link, clock_now());
   if (link.accepted || errno != EAGAIN) fail(link, CloseReason::kBroken);
 }

@@ -16,11 +16,11 @@ namespace {
 
 using Memory = SharedRings::Memory;
 
-/// One byte, with room for one descriptor beside it.
+/// One byte, with room for two descriptors beside it.
 struct Envelope {
   char byte = 0;
   iovec piece{&byte, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(2 * sizeof(int))> control{};
   msghdr message{
       .msg_iov = &piece, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
@@ -38,7 +38,7 @@ ssize_t failure(int error) {
 
 }  // namespace
 
-std::unique_ptr<SharedRings> SharedRings::offer(int socket) {
+std::unique_ptr<SharedRings> SharedRings::offer(int socket, const Descriptor* lent) {
   const Descriptor file(memfd_create("pagepool-rings", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ftruncate(file.get(), sizeof(Memory)) != 0 ||
       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
@@ -46,20 +46,22 @@ std::unique_ptr<SharedRings> SharedRings::offer(int socket) {
   }
   Envelope envelope;
   cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
-  *header = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-  const int number = file.get();
-  std::memcpy(CMSG_DATA(header), &number, sizeof number);
+  const std::array numbers{file.get(), lent != nullptr ? lent->get() : -1};
+  const size_t size = (lent != nullptr ? 2 : 1) * sizeof(int);
+  *header = {.cmsg_len = CMSG_LEN(size), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(header), numbers.data(), size);
   return sendmsg(socket, &envelope.message, MSG_NOSIGNAL) == 1 ? map(file, socket, true) : nullptr;
 }
 
-std::unique_ptr<SharedRings> SharedRings::take(int socket) {
+std::unique_ptr<SharedRings> SharedRings::take(int socket, Descriptor& borrowed) {
   Envelope envelope;
   if (recvmsg(socket, &envelope.message, MSG_CMSG_CLOEXEC) < 0) return nullptr;
   const cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
-  int number = -1;
-  if (header != nullptr && header->cmsg_type == SCM_RIGHTS && header->cmsg_len == CMSG_LEN(sizeof(int)))
-    std::memcpy(&number, CMSG_DATA(header), sizeof number);
-  const Descriptor file(number);
+  std::array numbers{-1, -1};
+  if (header != nullptr && header->cmsg_type == SCM_RIGHTS)
+    std::memcpy(numbers.data(), CMSG_DATA(header), std::min(header->cmsg_len - CMSG_LEN(0), sizeof numbers));
+  const Descriptor file(numbers[0]);
+  borrowed = Descriptor(numbers[1]);
   struct stat status {};
   if (file && fstat(file.get(), &status) == 0 && status.st_size == sizeof(Memory))
     return map(file, socket, false);

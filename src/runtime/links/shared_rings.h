@@ -7,6 +7,7 @@
 #include <span>
 
 #include "runtime/links/chunk_pool.h"
+#include "runtime/system.h"
 
 namespace pagepool {
 
@@ -34,8 +35,9 @@ class SharedRings {
 
   /// The listener makes the memory, so that nobody can shrink it under the listener, and sends it on
   /// `socket`. The dialler takes it from there. Each returns null, with errno set, on failure.
-  [[nodiscard]] static std::unique_ptr<SharedRings> offer(int socket);
-  [[nodiscard]] static std::unique_ptr<SharedRings> take(int socket);
+  /// The listener may lend a file of its own with it.
+  [[nodiscard]] static std::unique_ptr<SharedRings> offer(int socket, const Descriptor* lent);
+  [[nodiscard]] static std::unique_ptr<SharedRings> take(int socket, Descriptor& borrowed);
 
   SharedRings(Memory* memory, int socket, bool listens);
   ~SharedRings();

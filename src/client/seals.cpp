@@ -1,0 +1,49 @@
+// The calls on sealed regions and their cache.
+#include <sys/mman.h>
+
+#include "client/session.h"
+#include "runtime/require.h"
+
+namespace pagepool {
+
+void Client::seal(const Region& region) {
+  impl_->call({.verb = RegionVerb::kSeal, .name = region.name, .key = page_key(region.id, 0)});
+}
+
+void Client::limit_cache(size_t bytes) { impl_->limit_cache(bytes); }
+
+void Client::Impl::limit_cache(size_t bytes) {
+  guard().check();
+  const Context::Impl::Lock held = driver_.lock();
+  require(!own_cache_, "the cache's size must be set before the first read of a sealed region");
+  cache_bytes_ = bytes;
+}
+
+CacheMemory Client::Impl::cache_memory() {
+  if (const Descriptor file = endpoint_->take_borrowed()) agents_cache_.map(file);
+  if (!agents_cache_.bytes().empty()) return {.to_read = agents_cache_.bytes()};
+  if (!own_cache_) own_cache_.emplace(cache_bytes_, PROT_READ | PROT_WRITE, -1);
+  return {own_cache_->bytes(), own_cache_->bytes()};
+}
+
+bool Client::Impl::read_cached(std::span<Request> batch) const {
+  // Most of a cached read is its wait for memory, so a batch's reads wait together, this many at a time.
+  constexpr size_t kOverlapped = 32;
+  const SealedReads& sealed = host_->sealed_reads();
+  bool all = true;
+  while (!batch.empty()) {
+    const std::span<Request> group = batch.first(std::min(kOverlapped, batch.size()));
+    batch = batch.subspan(group.size());
+    bool any = false;
+    for (const Request& request : group) {
+      if (!sealed.may_serve(request)) continue;
+      sealed.prefetch(request);
+      any = true;
+    }
+    const Instant now = any ? clock_now() : kNever;
+    for (Request& request : group) all = (request.finished() || sealed.serve(request, now)) && all;
+  }
+  return all;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,56 @@
+// The memory that page caches live in. The system provides each part of it when it is first used.
+#pragma once
+
+#include <sys/types.h>
+
+#include <list>
+
+#include "runtime/system.h"
+
+namespace pagepool {
+
+/// Owns a mapping, which a child of fork() does not get. It is empty if the system had no room for it.
+class MappedMemory {
+ public:
+  /// Zeros of its own if `file` is -1, and otherwise that file.
+  MappedMemory(size_t size, int protection, int file);
+  ~MappedMemory();
+  MappedMemory(const MappedMemory&) = delete;
+  MappedMemory& operator=(const MappedMemory&) = delete;
+
+  [[nodiscard]] MutableBytes bytes() const { return bytes_; }
+  /// Lets go of the memory, and reads as zeros from now on, for the sake of threads that are still reading.
+  void blank();
+
+ private:
+  MutableBytes bytes_;
+};
+
+/// The cache that an agent fills for its machine. Whoever is given the file can read it, but can neither
+/// write it nor change its size.
+class LentCache {
+ public:
+  /// Throws Error if the system refuses.
+  explicit LentCache(size_t size);
+
+  [[nodiscard]] const Descriptor& file() const { return file_; }
+  [[nodiscard]] MutableBytes bytes() const { return memory_.bytes(); }
+
+ private:
+  Descriptor file_;
+  MappedMemory memory_;
+};
+
+/// A client's view of its agent's cache. Each start of the agent has another.
+class BorrowedCache {
+ public:
+  /// Maps `file` in place of the last, unless it is that same file.
+  void map(const Descriptor& file);
+  [[nodiscard]] Bytes bytes() const { return mappings_.empty() ? Bytes{} : mappings_.back().bytes(); }
+
+ private:
+  ino_t inode_ = 0;
+  std::list<MappedMemory> mappings_;  ///< All but the last are blank, and take only addresses.
+};
+
+}  // namespace pagepool

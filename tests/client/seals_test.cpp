@@ -1,0 +1,146 @@
+#include <sys/mman.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "tests/client/connected.h"
+
+namespace pagepool {
+namespace {
+
+using testing::HasSubstr;
+
+class Seals : public Connected {
+ protected:
+  void SetUp() override {
+    for (uint64_t page = 0; page < kPages - 1; ++page)
+      ASSERT_TRUE(client.write(region, page, page_of_words(page + 1)).ok());
+  }
+
+  /// A microsecond is too short for any server to answer.
+  [[nodiscard]] static bool is_cached(Client& reader, const Region& open, uint64_t page) {
+    uint64_t word = 0;
+    Request read = Request::read_range(open, page, 8, std::as_writable_bytes(std::span(&word, 1)));
+    read.timeout = 1us;
+    return reader.run(read) == Status::ok && word == (page + 1) % kPages;
+  }
+
+  void warm_up(Client& reader, uint64_t page) {
+    while (!is_cached(reader, region, page)) ASSERT_TRUE(reader.read(region, page, buffer).ok());
+  }
+};
+
+TEST_F(Seals, EveryKindOfWriteIsRefusedForEveryClient) {
+  Client other(patient());
+  other.open_region(region.name);
+  EXPECT_THAT(pool.run({"region", "seal", region.name}).out, HasSubstr("Sealed table"));
+  client.seal(region);
+
+  Swap<uint64_t> swap{1, 2};
+  std::vector<Request> writes{Request::write(region, 0, buffer), Request::write_if(region, 0, buffer, 1),
+                              Request::fetch_add(region, 0, 0, 1), Request::compare_swap(region, 0, 0, swap),
+                              Request::write_range(region, 0, 1, std::span(buffer).first(3))};
+  EXPECT_FALSE(other.run(writes));
+  for (const Request& write : writes) EXPECT_TRUE(write.status == Status::sealed && !write.in_doubt);
+  EXPECT_EQ(other.read(region, 0, buffer).version, 1);
+  EXPECT_EQ(buffer, page_of_words(1));
+  // LATER  EXPECT_EQ(pool.json({"region", "list"})["regions"][0]["sealed"], true);
+}
+
+TEST_F(Seals, CachedReadsNeedNoServerAndKeepTheirChecks) {
+  client.seal(region);
+  warm_up(client, 3);
+  warm_up(client, kPages - 1);
+  for (const char* server : {"s0", "s1", "s2", "s3"}) pool.signal(server, SIGSTOP);
+  EXPECT_EQ(client.read(region, 3, buffer).version, 1);
+  EXPECT_EQ(buffer, page_of_words(4));
+  EXPECT_EQ(client.read(region, kPages - 1, buffer).version, 0);
+  EXPECT_EQ(buffer, Page{});
+  for (const char* server : {"s0", "s1", "s2", "s3"}) pool.signal(server, SIGCONT);
+
+  Request overlong = Request::read_range(region, 3, 1, buffer);
+  EXPECT_EQ(client.run(overlong), Status::invalid);
+  EXPECT_EQ(client.read(region, kPages, buffer).status, Status::out_of_range);
+  EXPECT_EQ(thrown_by([&] { client.limit_cache(0); }), Status::invalid);
+}
+
+TEST_F(Seals, ThreadsShareACacheFarSmallerThanTheRegionUntilItIsDropped) {
+  Client reader(patient());
+  reader.limit_cache(16 * kPageSize);
+  reader.open_region(region.name);
+  client.seal(region);
+  warm_up(reader, 0);
+
+  std::atomic<bool> dropped = false;
+  std::atomic<uint64_t> served = 0;
+  std::vector<std::jthread> threads;
+  for (uint64_t thread = 1; thread <= 3; ++thread) {
+    threads.emplace_back([&, thread] {
+      Page page;
+      for (uint64_t turn = 0;; ++turn, ++served) {
+        const uint64_t number = turn * thread % 16;
+        const bool after_drop = dropped;
+        if (!reader.read(region, number, page).ok()) return;
+        ASSERT_TRUE(!after_drop && page == page_of_words(number + 1));
+      }
+    });
+  }
+  while (served < 3000 && !HasFailure()) std::this_thread::sleep_for(1ms);
+  client.drop_region(region.name);
+  dropped = true;
+  threads.clear();
+  EXPECT_EQ(reader.read(region, 0, buffer).status, Status::no_region);
+}
+
+/// Where this process has mapped an agent's cache.
+std::vector<void*> caches_of_agents() {
+  std::vector<void*> starts;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("pagepool-cache") != std::string::npos)
+      starts.push_back(std::bit_cast<void*>(std::stoul(line, nullptr, 16)));
+  }
+  return starts;
+}
+
+TEST_F(Seals, AnAgentsGuestsShareOneCacheThatNoneCanWriteAndGoOnWithTheNextAgents) {
+  std::optional<Child> agent;
+  const auto start_agent = [&] {
+    agent.emplace(pool.command({"agent", "--cache", "4MiB"}));
+    ASSERT_TRUE(eventually([&] { return agent->err().find("joined") != std::string::npos; }));
+  };
+  start_agent();
+  Client first(patient());
+  Client second(patient());
+  first.open_region(region.name);
+  client.seal(region);
+  second.open_region(region.name);
+  warm_up(second, 0);
+  EXPECT_FALSE(is_cached(second, region, 7));
+  warm_up(first, 7);
+  EXPECT_TRUE(is_cached(second, region, 7));
+  ASSERT_EQ(caches_of_agents().size(), 2);
+  EXPECT_NE(mprotect(caches_of_agents().front(), kPageSize, PROT_READ | PROT_WRITE), 0);
+
+  start_agent();
+  warm_up(first, 8);
+  warm_up(second, 9);
+  EXPECT_TRUE(is_cached(first, region, 9));
+  EXPECT_EQ(caches_of_agents().size(), 2) << "the last agent's memory is given back";
+
+  client.drop_region(region.name);
+  EXPECT_EQ(first.read(region, 8, buffer).status, Status::no_region);
+}
+
+TEST_F(Seals, ARestoreGivesAWritableCopy) {
+  client.seal(region);
+  const std::string folder = pool.dir() / "saved";
+  ASSERT_TRUE(client.checkpoint(region.name, folder).complete);
+  ASSERT_TRUE(client.restore(folder, "copy").complete);
+  EXPECT_EQ(client.fetch_add(client.open_region("copy"), 5, 0, 1).previous, 6);
+  // LATER  EXPECT_EQ(client.list_sealed_regions().size(), 1);
+}
+
+}  // namespace
+}  // namespace pagepool
