@@ -13,12 +13,12 @@
 #include <thread>
 #include <utility>
 
-#include "graph.h"
 #include "interruption.h"
 #include "local_memory.h"
 #include "pool_memory.h"
 #include "sequences.h"
 #include "table.h"
+#include "walk.h"
 #include "work_queue.h"
 #include "worker.h"
 #include "worker_process.h"
@@ -55,35 +55,42 @@ void check_outputs(const Assembly& assembly) {
   }
 }
 
-void count_in_threads(const Assembly& assembly, Memory& memory) {
+void work_in_threads(const Assembly& assembly, const std::function<void()>& task) {
   std::vector<std::future<void>> workers(assembly.workers);
-  for (auto& worker : workers) worker = std::async(std::launch::async, [&] { work(memory); });
+  for (auto& worker : workers) worker = std::async(std::launch::async, task);
   for (auto& worker : workers) worker.get();
 }
 
-/// Returns when each worker has counted `most_chunks`, or found no more.
-void count_in_processes(const Assembly& assembly, Memory& memory, const Job& job, uint64_t most_chunks) {
+/// Runs workers that join the job in `table` with `options`, and reports on `queue` until all have ended.
+void work_in_processes(const Assembly& assembly, const Memory& table, std::vector<std::string> options,
+                       std::string_view activity, WorkQueue queue) {
+  options.insert(options.end(), {"--join", table.region().name, "--config", assembly.config});
   std::list<WorkerProcess> workers;
   while (workers.size() < assembly.workers) {
-    workers.emplace_back(std::vector<std::string>{"--join", memory.region().name, "--config", assembly.config,
-                                                  "--rest-ms", std::to_string(assembly.rest_ms),
-                                                  "--most-chunks", std::to_string(most_chunks)});
-    fmt::print(stderr, "worker {} is process {}\n", workers.size(), workers.back().pid());
+    workers.emplace_back(options);
+    fmt::print(stderr, "{} worker {} is process {}\n", activity, workers.size(), workers.back().pid());
   }
-  WorkQueue queue(memory, job);
   uint64_t tenths_shown = 0;
   while (std::ranges::any_of(workers, &WorkerProcess::running)) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-    const uint64_t done = job.chunks() - queue.unfinished().size();
-    if (const uint64_t tenths = 10 * done / job.chunks(); std::exchange(tenths_shown, tenths) != tenths) {
-      fmt::print(stderr, "counting: {} of {} chunks\n", done, job.chunks());
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    const uint64_t done = queue.chunks() - queue.unfinished().size();
+    if (const uint64_t tenths = 10 * done / queue.chunks(); std::exchange(tenths_shown, tenths) != tenths) {
+      fmt::print(stderr, "{}: {} of {} chunks\n", activity, done, queue.chunks());
     }
   }
 }
 
+/// Returns when each worker has counted `most_chunks`, or found no more.
+void count_in_processes(const Assembly& assembly, Memory& memory, const Job& job, uint64_t most_chunks) {
+  work_in_processes(
+      assembly, memory,
+      {"--rest-ms", std::to_string(assembly.rest_ms), "--most-chunks", std::to_string(most_chunks)},
+      "counting", WorkQueue(memory, job.chunks()));
+}
+
 /// Nobody writes between two rounds of workers, so that is where the job is saved.
 void count_with_checkpoints(const Assembly& assembly, PoolMemory& memory, const Job& job) {
-  WorkQueue queue(memory, job);
+  WorkQueue queue(memory, job.chunks());
   for (uint64_t left = queue.unfinished().size();;) {
     if (memory.save(assembly.checkpoint_folder)) {
       fmt::print(stderr, "saved with {} chunks left\n", left);
@@ -100,7 +107,7 @@ void count_with_checkpoints(const Assembly& assembly, PoolMemory& memory, const 
 void count(const Assembly& assembly, Memory& memory, const Job& job) {
   const auto start = Clock::now();
   if (assembly.local) {
-    count_in_threads(assembly, memory);
+    work_in_threads(assembly, [&] { work(memory); });
   } else if (assembly.checkpoint_folder.empty()) {
     count_in_processes(assembly, memory, job, kMaxChunks);
   } else {
@@ -111,15 +118,31 @@ void count(const Assembly& assembly, Memory& memory, const Job& job) {
   fmt::print(stderr, "counted in {:.2f} s\n", seconds_since(start));
 }
 
-std::vector<std::string> find_contigs(const Assembly& assembly, Memory& memory, const Job& job) {
-  Graph graph(job.k);
-  uint64_t distinct = 0;
-  scan_table(memory, job, [&](Kmer kmer, uint32_t count) {
-    ++distinct;
-    if (count >= assembly.min_count) graph.add(kmer, count);
-  });
-  fmt::print(stderr, "{} distinct {}-mers\n", distinct, job.k);
-  return std::move(graph).contigs(assembly.min_length);
+std::unique_ptr<Memory> allocate(const Assembly& assembly, const std::string& name, uint64_t pages) {
+  if (assembly.local) return std::make_unique<LocalMemory>(pages);
+  catch_interruptions();
+  return std::make_unique<PoolMemory>(assembly.config, name, pages);
+}
+
+std::vector<std::string> find_contigs(const Assembly& assembly, Memory& table, const Job& job) {
+  // Paths differ in length, so the queue needs several chunks for each worker to even them out.
+  constexpr uint64_t kChunksPerWorker = 4;
+  const auto start = Clock::now();
+  table.seal();
+  const Walk plan = Walk::plan(job, assembly.thresholds, assembly.workers * kChunksPerWorker);
+  const std::unique_ptr<Memory> results =
+      allocate(assembly, Walk::region_for(table.region().name), plan.pages());
+  plan.start(*results);
+  if (assembly.local) {
+    work_in_threads(assembly, [&] { walk(table, *results); });
+  } else {
+    work_in_processes(assembly, table, {"--walk"}, "walking", WorkQueue(*results, plan.chunks));
+  }
+  Findings paths = plan.gather(table, *results);
+  fmt::print(stderr, "{} distinct {}-mers\n", paths.totals.distinct, job.k);
+  std::vector<std::string> contigs = complete_contigs(table, job, assembly.thresholds, std::move(paths));
+  fmt::print(stderr, "walked in {:.2f} s\n", seconds_since(start));
+  return contigs;
 }
 
 std::string summary(const std::vector<std::string>& longest_first) {
@@ -152,10 +175,12 @@ std::string region_name(const Assembly& assembly) {
   return fmt::format("assemble-{:x}", std::hash<std::string>()(inside));
 }
 
-std::unique_ptr<Memory> allocate(const Assembly& assembly, uint64_t pages) {
-  if (assembly.local) return std::make_unique<LocalMemory>(pages);
-  catch_interruptions();
-  return std::make_unique<PoolMemory>(assembly.config, region_name(assembly), pages);
+/// Each chunk changes nearly every page of the table, so few are fastest. A worker takes 8 bytes for each
+/// base.
+uint64_t chunks_for(const Assembly& assembly, uint64_t bases) {
+  constexpr uint64_t kMostBasesInChunk = uint64_t{16} << 20U;
+  const uint64_t fewest = bases / (kMostBasesInChunk * assembly.workers) + 1;
+  return assembly.workers * (assembly.chunks_per_worker != 0 ? assembly.chunks_per_worker : fewest);
 }
 
 /// The memory of a new job, or of a saved one. Everything that a job needs is in its memory.
@@ -164,8 +189,8 @@ std::unique_ptr<Memory> begin(const Assembly& assembly, std::string bases) {
     catch_interruptions();
     return std::make_unique<PoolMemory>(assembly.config, region_name(assembly), assembly.restore_folder);
   }
-  const Job job = Job::plan(bases, assembly.k, uint64_t{assembly.workers} * assembly.chunks_per_worker);
-  std::unique_ptr<Memory> memory = allocate(assembly, job.pages());
+  const Job job = Job::plan(bases, assembly.k, chunks_for(assembly, bases.size()));
+  std::unique_ptr<Memory> memory = allocate(assembly, region_name(assembly), job.pages());
   job.start(*memory, std::move(bases));
   return memory;
 }

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "contigs.h"
+
 namespace pagepool::assembler {
 
 /// What the command line asks for.
@@ -16,10 +18,9 @@ struct Assembly {
   std::string restore_folder;
   bool local = false;
   unsigned k = 31;
-  uint32_t min_count = 3;
-  size_t min_length = 100;
+  Thresholds thresholds;
   unsigned workers = 4;
-  unsigned chunks_per_worker = 4;
+  unsigned chunks_per_worker = 0;  ///< Zero is the fewest that keep each chunk within 16 M bases.
   unsigned checkpoint_every = 1;
   unsigned rest_ms = 0;
 };

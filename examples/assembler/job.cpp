@@ -1,5 +1,6 @@
 #include "job.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -12,35 +13,44 @@
 namespace pagepool::assembler {
 namespace {
 
-constexpr uint64_t kMagic = 0x31626d6573736170;
+constexpr uint64_t kMagic = 0x32626d6573736170;
 
 struct alignas(kPageSize) Description {
   uint64_t magic = 0;
   Job job;
 };
 
-/// An estimate from a sample, four standard deviations on the high side.
-double distinct_kmers_at_most(std::string_view bases, unsigned k) {
+/// Enough that a full bucket is eight standard deviations away, so the table needs no overflow pages.
+/// It goes by a sample of the k-mers' middles, because up to 16 k-mers share one and so share a bucket.
+uint64_t table_pages_for(std::string_view bases, unsigned k) {
   constexpr uint64_t kOneIn = 64;
-  absl::flat_hash_set<Kmer> sample;
-  for_each_kmer(bases, k, [&](Kmer kmer) {
-    if (hash(kmer) % kOneIn == 0) sample.insert(kmer);
+  absl::flat_hash_map<Kmer, absl::flat_hash_set<Kmer>> sample;
+  for_each_kmer(bases, k, [&](Strand strand) {
+    if (hash(strand.middle(k)) % kOneIn == 0) sample[strand.middle(k)].insert(strand.canonical());
   });
-  const auto size = static_cast<double>(sample.size());
-  return kOneIn * (size + 4 * std::sqrt(size) + 16);
+  // One largest group is added, so that a small sample errs on the safe side.
+  double kmers = 16;
+  double squares = kmers * kmers;
+  for (const auto& [middle, group] : sample) {
+    kmers += static_cast<double>(group.size());
+    squares += static_cast<double>(group.size() * group.size());
+  }
+  const double most_kmers = kOneIn * (kmers + 4 * std::sqrt(squares));
+  // A bucket with a mean load of m has a variance of m * group. This solves m + 8 deviations = capacity.
+  const double group = squares / kmers;
+  const double load = std::pow(std::sqrt(16 * group + Bucket::kCapacity) - 4 * std::sqrt(group), 2);
+  return static_cast<uint64_t>(most_kmers / load) + 1;
 }
 
 }  // namespace
 
 Job Job::plan(std::string_view bases, unsigned k, uint64_t chunks) {
-  // At this load a full bucket is eight standard deviations away, so the table needs no overflow pages.
-  constexpr double kKmersPerBucket = 0.65 * Bucket::kCapacity;
   const uint64_t read_pages = bases.size() / kPageSize + 1;
   chunks = std::clamp<uint64_t>(chunks, 1, kMaxChunks);
   return {.k = k,
           .read_pages = read_pages,
           .chunk_pages = (read_pages + chunks - 1) / chunks,
-          .table_pages = static_cast<uint64_t>(distinct_kmers_at_most(bases, k) / kKmersPerBucket) + 1};
+          .table_pages = table_pages_for(bases, k)};
 }
 
 Job Job::find(Memory& memory) {

@@ -20,9 +20,11 @@ struct Strand {
   Kmer reverse = 0;
 
   static Strand of(Kmer kmer, unsigned k) {
-    Strand strand;
-    for (unsigned left = k; left > 0; --left) strand = strand.followed_by((kmer >> (2 * left - 2)) & 3U, k);
-    return strand;
+    // Complements the bases and reverses their order: the bytes, and then the four bases in each.
+    uint64_t bits = __builtin_bswap64(~kmer);
+    bits = ((bits >> 4U) & 0x0f0f0f0f0f0f0f0fU) | ((bits & 0x0f0f0f0f0f0f0f0fU) << 4U);
+    bits = ((bits >> 2U) & 0x3333333333333333U) | ((bits & 0x3333333333333333U) << 2U);
+    return {kmer, bits >> (64 - 2 * k)};
   }
 
   [[nodiscard]] Strand followed_by(uint64_t base, unsigned k) const {
@@ -32,6 +34,11 @@ struct Strand {
   [[nodiscard]] Strand flipped() const { return {reverse, forward}; }
   /// The one name that both strands share.
   [[nodiscard]] Kmer canonical() const { return std::min(forward, reverse); }
+  /// The same for all of it but its first and last base.
+  [[nodiscard]] Kmer middle(unsigned k) const {
+    const Kmer mask = (Kmer{1} << (2 * k - 4)) - 1;
+    return std::min((forward >> 2U) & mask, (reverse >> 2U) & mask);
+  }
 };
 
 [[nodiscard]] inline std::string spell(Kmer kmer, unsigned k) {
@@ -47,7 +54,7 @@ struct Strand {
   return kmer ^ (kmer >> 31U);
 }
 
-/// Calls `visit` with each canonical k-mer of `bases`, which holds only kBases and kGap.
+/// Calls `visit` with each k-mer of `bases`, which holds only kBases and kGap.
 template <typename Visit>
 void for_each_kmer(std::string_view bases, unsigned k, const Visit& visit) {
   Strand strand;
@@ -57,7 +64,7 @@ void for_each_kmer(std::string_view bases, unsigned k, const Visit& visit) {
     const uint64_t gray = (static_cast<uint64_t>(letter) >> 1U) & 3U;
     strand = strand.followed_by(gray ^ (gray >> 1U), k);
     since_gap = letter == kGap ? 0 : since_gap + 1;
-    if (since_gap >= k) visit(strand.canonical());
+    if (since_gap >= k) visit(strand);
   }
 }
 

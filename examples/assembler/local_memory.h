@@ -15,17 +15,19 @@ class LocalMemory : public Memory {
 
   [[nodiscard]] const Region& region() const override { return region_; }
   void run(std::span<Request> batch) override;
+  void seal() override { sealed_ = true; }
 
  private:
   struct Page {
     std::mutex mutex;
     uint64_t version = 0;
-    std::array<uint64_t, kPageSize / sizeof(uint64_t)> words{};
+    alignas(64) std::array<uint64_t, kPageSize / sizeof(uint64_t)> words{};
   };
 
-  static Status apply(Request& request, Page& page);
+  Status apply(Request& request, Page& page) const;
 
   Region region_;
+  bool sealed_ = false;
   std::vector<Page> pages_;
 };
 

@@ -6,14 +6,25 @@
 #include "interruption.h"
 #include "job.h"
 #include "pool_memory.h"
+#include "walk.h"
 #include "worker.h"
 
 namespace pagepool::assembler {
 namespace {
 
+/// The first process takes over the chunks of a worker that is slow, and seals the table without it.
+void count_until_sealed(Memory& memory, std::chrono::milliseconds rest, uint64_t most_chunks) {
+  try {
+    work(memory, rest, most_chunks);
+  } catch (const Error& error) {
+    if (error.status() != Status::sealed) throw;
+  }
+}
+
 int run(int argc, char** argv) {
   Assembly assembly;
   std::string region;
+  bool walks = false;
   uint64_t most_chunks = kMaxChunks;
   CLI::App app("Assembles reads into contigs, with a k-mer table that several processes build in the pool.");
   app.option_defaults()->always_capture_default();
@@ -25,12 +36,14 @@ int run(int argc, char** argv) {
   app.add_option("--config", assembly.config, "The pool's TOML file (default: $PAGEPOOL_CONFIG)");
   auto* local = app.add_flag("--local", assembly.local, "Use local memory and threads instead of the pool");
   auto* k = app.add_option("-k", assembly.k, "Length of a k-mer; odd")->check(CLI::Range(3, 31));
-  app.add_option("--min-count", assembly.min_count, "Rarer k-mers are taken for errors")
+  app.add_option("--min-count", assembly.thresholds.min_count, "Rarer k-mers are taken for errors")
       ->check(CLI::Range(1, 1 << 30));
-  app.add_option("--min-length", assembly.min_length, "Shorter contigs are left out")
+  app.add_option("--min-length", assembly.thresholds.min_length, "Shorter contigs are left out")
       ->check(CLI::Range(1, 1 << 30));
   app.add_option("--workers", assembly.workers, "How many count at once")->check(CLI::Range(1, 256));
-  app.add_option("--chunks-per-worker", assembly.chunks_per_worker, "More take less memory and more accesses")
+  app.add_option("--chunks-per-worker", assembly.chunks_per_worker,
+                 "More take less memory and more accesses (default: one for each 16 M bases)")
+      ->default_str("")
       ->check(CLI::Range(1, 511));
   app.add_option("--rest-ms", assembly.rest_ms,
                  "Each process rests this long after a chunk, to spread its load")
@@ -45,15 +58,21 @@ int run(int argc, char** argv) {
       ->excludes(local)
       ->excludes(k);
   app.add_option("--most-chunks", most_chunks, "With --join, stop after this many");
-  app.add_option("--join", region, "Be one more worker for the job in this region")
-      ->excludes(reads)
-      ->excludes(local);
+  auto* join = app.add_option("--join", region, "Be one more worker for the job in this region")
+                   ->excludes(reads)
+                   ->excludes(local);
+  app.add_flag("--walk", walks, "With --join, help to walk the table once it is sealed")->needs(join);
   CLI11_PARSE(app, argc, argv);
 
   if (!region.empty()) {
     catch_interruptions();
     PoolMemory memory(assembly.config, region);
-    work(memory, std::chrono::milliseconds(assembly.rest_ms), most_chunks);
+    if (walks) {
+      PoolMemory results(assembly.config, Walk::region_for(region));
+      walk(memory, results);
+    } else {
+      count_until_sealed(memory, std::chrono::milliseconds(assembly.rest_ms), most_chunks);
+    }
     return 0;
   }
   if (assembly.inputs.empty() && assembly.restore_folder.empty())

@@ -19,6 +19,17 @@ class Memory {
   /// Runs the requests, or throws if the job cannot go on. A status other than `ok` and `conflict` means
   /// that the outcome is unknown for good: a write has landed, never will, or lands later.
   virtual void run(std::span<Request> batch) = 0;
+  /// Ends all writing, after which reads are cheap.
+  virtual void seal() = 0;
+
+  /// Adds to a word of a page, and returns what it held. If an outcome is hidden, it may add twice.
+  uint64_t add(uint64_t page, uint64_t word, uint64_t addend) {
+    for (;;) {
+      Request request = Request::fetch_add(region(), page, static_cast<uint32_t>(word * sizeof word), addend);
+      run({&request, 1});
+      if (request.ok()) return request.previous;
+    }
+  }
 
   /// Fills `values`, a whole number of pages, from page `first` on.
   template <typename Value>

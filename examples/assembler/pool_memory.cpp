@@ -7,6 +7,9 @@
 namespace pagepool::assembler {
 namespace {
 
+/// A smaller table takes only its own size, and a larger one is walked more slowly.
+constexpr size_t kCacheBytes = size_t{2} << 30U;
+
 /// The library retries inside a call's timeout, so a long one is all that a drain or a failover needs.
 Options patient(const std::string& config) { return {.config = config, .timeout = std::chrono::minutes(1)}; }
 
@@ -28,7 +31,9 @@ PoolMemory::PoolMemory(const std::string& config, const std::string& name, const
     : client_(patient(config)), region_(restore(client_, folder, or_new(name, client_))), owned_(true) {}
 
 PoolMemory::PoolMemory(const std::string& config, const std::string& name)
-    : client_(patient(config)), region_(client_.open_region(name)) {}
+    : client_(patient(config)), region_(client_.open_region(name)) {
+  client_.limit_cache(kCacheBytes);
+}
 
 PoolMemory::~PoolMemory() {
   try {

@@ -4,8 +4,6 @@
 #include <numeric>
 #include <vector>
 
-#include "bucket.h"
-
 namespace pagepool::assembler {
 namespace {
 
@@ -19,17 +17,16 @@ struct Update {
 
 /// Sorts the k-mers of `bases` into `kmers` by bucket, and returns the updates, which point there.
 std::vector<Update> group_by_bucket(const Job& job, std::string_view bases, std::vector<Kmer>& kmers) {
-  const auto bucket_of = [&](Kmer kmer) { return ((hash(kmer) >> 32U) * job.table_pages) >> 32U; };
   std::vector<size_t> bounds(job.table_pages + 1);
-  for_each_kmer(bases, job.k, [&](Kmer kmer) { ++bounds[bucket_of(kmer)]; });
+  for_each_kmer(bases, job.k, [&](Strand strand) { ++bounds[Home::of(strand, job).bucket]; });
   std::partial_sum(bounds.begin(), bounds.end(), bounds.begin());
   kmers.resize(bounds.back());
-  for_each_kmer(bases, job.k, [&](Kmer kmer) { kmers[--bounds[bucket_of(kmer)]] = kmer; });
+  for_each_kmer(bases, job.k,
+                [&](Strand strand) { kmers[--bounds[Home::of(strand, job).bucket]] = strand.canonical(); });
 
   std::vector<Update> updates;
   for (uint64_t bucket = 0; bucket < job.table_pages; ++bucket) {
     const auto group = std::span(kmers).subspan(bounds[bucket], bounds[bucket + 1] - bounds[bucket]);
-    std::ranges::sort(group);
     if (!group.empty()) updates.push_back({job.first_table_page() + bucket, group});
   }
   return updates;
@@ -37,8 +34,8 @@ std::vector<Update> group_by_bucket(const Job& job, std::string_view bases, std:
 
 /// Reads, changes and conditionally writes the pages of `updates`. Adds those not known to be done to
 /// `again`.
-void try_updates(Memory& memory, uint64_t chunk, std::span<const Update> updates, std::span<Bucket> buckets,
-                 std::vector<Update>& again) {
+void try_updates(Memory& memory, const Job& job, uint64_t chunk, std::span<const Update> updates,
+                 std::span<Bucket> buckets, std::vector<Update>& again) {
   std::vector<Request> reads;
   for (size_t i = 0; i < updates.size(); ++i) {
     reads.push_back(Request::read(memory.region(), updates[i].page, buckets[i].page()));
@@ -52,7 +49,9 @@ void try_updates(Memory& memory, uint64_t chunk, std::span<const Update> updates
       again.push_back(updates[i]);
     } else if (!buckets[i].chunks.test(chunk)) {
       // If an earlier attempt is still on its way, it names the same version, so only one of the two lands.
-      buckets[i].add(chunk, updates[i].kmers);
+      buckets[i].chunks.set(chunk);
+      for (const Kmer kmer : updates[i].kmers)
+        buckets[i].add(kmer, Home::of(Strand::of(kmer, job.k), job).line);
       writes.push_back(
           Request::write_if(memory.region(), updates[i].page, buckets[i].page(), reads[i].version));
       written.push_back(updates[i]);
@@ -81,21 +80,32 @@ void count_chunk(Memory& memory, const Job& job, uint64_t chunk) {
     std::vector<Update> again;
     for (size_t first = 0; first < updates.size(); first += kBatchPages) {
       const auto batch = std::span(updates).subspan(first, std::min(kBatchPages, updates.size() - first));
-      try_updates(memory, chunk, batch, buckets, again);
+      try_updates(memory, job, chunk, batch, buckets, again);
     }
     updates = std::move(again);
   }
 }
 
-void scan_table(Memory& memory, const Job& job, const std::function<void(Kmer, uint32_t)>& visit) {
+void scan_buckets(Memory& memory, const Job& job, uint64_t first, uint64_t count,
+                  const std::function<void(const Bucket&)>& visit) {
   std::vector<Bucket> buckets;
-  for (uint64_t first = 0; first < job.table_pages; first += buckets.size()) {
-    buckets.resize(std::min<uint64_t>(kBatchPages, job.table_pages - first));
-    memory.load(job.first_table_page() + first, std::span(buckets));
-    for (const Bucket& bucket : buckets) {
-      for (uint64_t i = 0; i < bucket.size; ++i) visit(bucket.kmers.at(i), bucket.counts.at(i));
-    }
+  for (uint64_t done = 0; done < count; done += buckets.size()) {
+    buckets.resize(std::min<uint64_t>(kBatchPages, count - done));
+    memory.load(job.first_table_page() + first + done, std::span(buckets));
+    std::ranges::for_each(buckets, visit);
   }
+}
+
+void scan_table(Memory& memory, const Job& job, const std::function<void(Kmer, uint32_t)>& visit) {
+  std::vector<std::pair<Kmer, uint32_t>> entries;
+  scan_buckets(memory, job, 0, job.table_pages, [&](const Bucket& bucket) {
+    entries.clear();
+    for (const Line& line : bucket.lines) {
+      for (uint32_t at = 0; at < line.size; ++at) entries.emplace_back(line.kmers.at(at), line.counts.at(at));
+    }
+    std::ranges::sort(entries);  // Their places depend on the order in which the chunks were counted.
+    for (const auto& [kmer, count] : entries) visit(kmer, count);
+  });
 }
 
 }  // namespace pagepool::assembler

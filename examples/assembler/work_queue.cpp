@@ -27,13 +27,6 @@ std::vector<uint64_t> WorkQueue::unfinished() {
   return found;
 }
 
-uint64_t WorkQueue::increment(uint64_t word) {
-  for (;;) {
-    const auto offset = static_cast<uint32_t>(word * sizeof(uint64_t));
-    Request request = Request::fetch_add(memory_.region(), Job::kQueuePage, offset, 1);
-    memory_.run({&request, 1});
-    if (request.ok()) return request.previous;
-  }
-}
+uint64_t WorkQueue::increment(uint64_t word) { return memory_.add(Job::kQueuePage, word, 1); }
 
 }  // namespace pagepool::assembler

@@ -13,12 +13,13 @@ namespace pagepool::assembler {
 /// while it takes the ticket, so somebody must count the unfinished ones at the end.
 class WorkQueue {
  public:
-  WorkQueue(Memory& memory, const Job& job) : memory_(memory), chunks_(job.chunks()) {}
+  WorkQueue(Memory& memory, uint64_t chunks) : memory_(memory), chunks_(chunks) {}
 
   /// A chunk that nobody else was given, if any is left.
   std::optional<uint64_t> take();
   void finish(uint64_t chunk);
   std::vector<uint64_t> unfinished();
+  [[nodiscard]] uint64_t chunks() const { return chunks_; }
 
  private:
   uint64_t increment(uint64_t word);

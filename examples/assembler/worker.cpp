@@ -9,7 +9,7 @@ namespace pagepool::assembler {
 
 void work(Memory& memory, std::chrono::milliseconds rest, uint64_t most_chunks) {
   const Job job = Job::find(memory);
-  WorkQueue queue(memory, job);
+  WorkQueue queue(memory, job.chunks());
   for (; most_chunks > 0; --most_chunks) {
     const auto chunk = queue.take();
     if (!chunk) return;
@@ -21,7 +21,7 @@ void work(Memory& memory, std::chrono::milliseconds rest, uint64_t most_chunks) 
 
 uint64_t finish_leftovers(Memory& memory) {
   const Job job = Job::find(memory);
-  const std::vector<uint64_t> leftovers = WorkQueue(memory, job).unfinished();
+  const std::vector<uint64_t> leftovers = WorkQueue(memory, job.chunks()).unfinished();
   for (const uint64_t chunk : leftovers) count_chunk(memory, job, chunk);
   return leftovers.size();
 }

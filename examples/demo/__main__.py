@@ -1,6 +1,6 @@
 """Assembles a genome on a local pool while its servers come and go.
 
-Usage: python3 -m examples.demo BUILD_FOLDER lambda|ecoli
+Usage: python3 -m examples.demo BUILD_FOLDER lambda|ecoli|speed
 """
 
 import argparse
@@ -9,10 +9,11 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import ecoli, phage
+from . import ecoli, phage, speed
 from .programs import Failure, Workshop
 
-DEMOS = {"lambda": phage.demonstrate, "ecoli": ecoli.demonstrate}
+DEMOS = {"lambda": phage.demonstrate, "ecoli": ecoli.demonstrate,
+         "speed": speed.demonstrate}
 
 
 def main() -> None:

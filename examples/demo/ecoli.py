@@ -18,6 +18,8 @@ SERVERS = 5
 COVERAGE = 20
 REPEATS = 5
 PAUSE_S = 7  # Longer than a host's lease.
+# So that there is counting left to disturb once some has been done.
+IN_STEPS = ("--chunks-per-worker", 4)
 
 Disturbance = Callable[[Pool, Progress], None]
 
@@ -93,7 +95,8 @@ def time_job(
     workshop: Workshop, assembler: Assembler, disturb: Disturbance,
 ) -> dict[str, float]:
     with Pool(workshop, SERVERS) as pool:
-        with assembler.on(pool, shown=disturb is cause_faults) as progress:
+        with assembler.on(pool, *IN_STEPS,
+                          shown=disturb is cause_faults) as progress:
             disturb(pool, progress)
     return {"job_s": float(progress.wait_for(r"assembled in (\S+)")),
             "counting_s": float(progress.wait_for(r"counted in (\S+)"))}

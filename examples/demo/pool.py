@@ -53,6 +53,15 @@ class Pool:
         os.kill(int((self.folder / f"{server}.pid").read_text()), number)
 
     @contextmanager
+    def agent(self) -> Iterator[None]:
+        """Programs that start in the block share this machine's agent."""
+        with started(*self.command("agent")) as agent:
+            assert agent.stderr
+            if not any("joined" in line for line in agent.stderr):
+                raise Failure("the agent did not start")
+            yield
+
+    @contextmanager
     def load(self, *options: object) -> Iterator[dict[str, Any]]:
         """Runs checked load beside the block, then fills in its report."""
         report: dict[str, Any] = {}

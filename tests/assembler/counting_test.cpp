@@ -24,6 +24,7 @@ class UnreliableMemory : public Memory {
   ~UnreliableMemory() override { deliver_late_writes(); }
 
   [[nodiscard]] const Region& region() const override { return real_.region(); }
+  void seal() override { real_.seal(); }
 
   void run(std::span<Request> batch) override {
     if (random_() % 3 == 0) deliver_late_writes();
@@ -102,7 +103,7 @@ TEST_F(Counting, CountsAreExactWhenWorkersRaceAndOutcomesAreHidden) {
 }
 
 TEST_F(Counting, AChunkThatIsTakenOverAndThenResumedCountsOnce) {
-  const uint64_t abandoned = WorkQueue(memory, job).take().value_or(0);
+  const uint64_t abandoned = WorkQueue(memory, job.chunks()).take().value_or(0);
   work(memory);
   EXPECT_NE(table(), count_by_letters(bases));
 

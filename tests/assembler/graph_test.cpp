@@ -1,9 +1,12 @@
-#include "examples/assembler/graph.h"
-
 #include <gmock/gmock.h>
 
 #include <map>
 
+#include "examples/assembler/kmer.h"
+#include "examples/assembler/local_memory.h"
+#include "examples/assembler/walk.h"
+#include "examples/assembler/work_queue.h"
+#include "examples/assembler/worker.h"
 #include "tests/assembler/genome.h"
 
 namespace pagepool::assembler {
@@ -15,13 +18,24 @@ using testing::SizeIs;
 constexpr unsigned kK = 21;
 
 /// Assembles sequences, each seen the given number of times.
-std::vector<std::string> contigs_of(const std::map<std::string, uint32_t>& sequences) {
-  std::map<Kmer, uint32_t> counts;
-  for (const auto& seen : sequences)
-    for_each_kmer(seen.first, kK, [&](Kmer kmer) { counts[kmer] += seen.second; });
-  Graph graph(kK);
-  for (const auto& [kmer, count] : counts) graph.add(kmer, count);
-  return std::move(graph).contigs(50);
+std::vector<std::string> contigs_of(const std::map<std::string, uint32_t>& sequences, unsigned k = kK,
+                                    uint64_t min_length = 50) {
+  std::string bases;
+  for (const auto& [sequence, times] : sequences) {
+    for (uint32_t time = 0; time < times; ++time) bases += sequence + kGap;
+  }
+  const Job job = Job::plan(bases, k, 1);
+  LocalMemory table(job.pages());
+  job.start(table, bases);
+  work(table);
+  table.seal();
+
+  const Walk plan = Walk::plan(job, {.min_count = 1, .min_length = min_length}, 3);
+  LocalMemory results(plan.pages());
+  plan.start(results);
+  std::ignore = WorkQueue(results, plan.chunks).take();  // By a worker that then dies.
+  walk(table, results);
+  return complete_contigs(table, job, plan.thresholds, plan.gather(table, results));
 }
 
 TEST(Graph, JoinsOverlappingReadsAndIgnoresARareError) {
@@ -44,6 +58,25 @@ TEST(Graph, NeverGuessesItsWayThroughARepeat) {
 TEST(Graph, GoesOnceAroundACircle) {
   const std::string plasmid = random_genome(300, 1);
   EXPECT_THAT(contigs_of({{plasmid + plasmid, 5}}), ElementsAre(SizeIs(300 + kK - 1)));
+}
+
+// With a small k there are hairpins, runs of one base, and up to 16 k-mers with one middle.
+TEST(Graph, PutsEveryKmerInExactlyOneContig) {
+  const std::string half = random_genome(40, 1);
+  const std::string plasmid = random_genome(60, 2);
+  std::string hairpin(half.rbegin(), half.rend());
+  for (char& base : hairpin) base = kBases[3 - kBases.find(base)];
+  const std::map<std::string, uint32_t> sequences{
+      {random_genome(30'000, 3), 1}, {half + hairpin, 9}, {std::string(40, 'A'), 9}, {plasmid + plasmid, 9}};
+  for (const unsigned k : {3, 5, 7, 9, 31}) {
+    std::map<Kmer, int> expected;
+    for (const auto& [bases, times] : sequences)
+      for_each_kmer(bases, k, [&](Strand strand) { expected[strand.canonical()] = 1; });
+    std::map<Kmer, int> found;
+    for (const std::string& contig : contigs_of(sequences, k, 1))
+      for_each_kmer(contig, k, [&](Strand strand) { ++found[strand.canonical()]; });
+    EXPECT_TRUE(found == expected) << "k = " << k;
+  }
 }
 
 }  // namespace

@@ -1,9 +1,10 @@
 # make demo              assemble lambda phage under load while a server is drained
 # make demo-ecoli        assemble E. coli through a replacement, a crash and a pause; time it with a drain
+# make demo-speed        time E. coli in the pool beside local memory
 # make package           build $(BUILD)/pagepool_*.deb
 # make bench-interfaces  time each interface into $(BUILD)/results/interfaces.json
 
-.PHONY: demo-programs demo demo-ecoli package bench-interfaces
+.PHONY: demo-programs demo demo-ecoli demo-speed package bench-interfaces
 
 demo-programs: configure
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool assemble
@@ -13,6 +14,9 @@ demo: demo-programs
 
 demo-ecoli: demo-programs
 	/usr/bin/python3 -m examples.demo $(BUILD) ecoli
+
+demo-speed: demo-programs
+	/usr/bin/python3 -m examples.demo $(BUILD) speed
 
 package: configure
 	cmake --build $(BUILD) -j $(JOBS) --target deb
