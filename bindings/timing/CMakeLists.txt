@@ -3,3 +3,6 @@ target_link_libraries(time_native PRIVATE pagepool::pagepool fmt::fmt)
 
 add_executable(time_checkpoint time_checkpoint.cpp)
 target_link_libraries(time_checkpoint PRIVATE pagepool::pagepool fmt::fmt)
+
+add_executable(time_cache time_cache.cpp)
+target_link_libraries(time_cache PRIVATE pagepool::pagepool fmt::fmt)

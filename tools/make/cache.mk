@@ -1,0 +1,7 @@
+# make bench-cache  time reads of a sealed region into $(BUILD)/results/cache.json
+
+.PHONY: bench-cache
+
+bench-cache: configure
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool time_cache
+	$(BENCH) tools/benchmarks/bench_cache.py $(BENCH_FLAGS)
