@@ -33,7 +33,7 @@ bool Locator::on_reply(const RegionReply& reply, Instant now) {
     return true;
   }
   inquiry->tag = 0;
-  inquiry->until = now + settings_.heartbeat / 2;
+  inquiry->until = now + settings_.heartbeat;
   if (!reply.layout.empty())
     inquiry->range = {reply.layout.front().range.first, reply.layout.back().range.end};
   return false;

@@ -16,13 +16,13 @@ struct Settings {
   Duration link_timeout = 1500ms;
   /// How long a primary may read alone on one grant from its backup. Zero confirms every read with the
   /// backup.
-  Duration read_lease = 100ms;
+  Duration read_lease = 25ms;
   /// How long a holder has to acknowledge a revocation before it is fenced.
   Duration revoke_deadline = 50ms;
   /// The interval between a node's messages to each partner and to the directory.
-  Duration heartbeat = 100ms;
-  /// How long a node may be silent before it is suspected.
-  Duration silence = 550ms;
+  Duration heartbeat = 50ms;
+  /// How long a node may be silent before it is suspected, and a whole server before it may be evicted.
+  Duration silence = 200ms;
   /// How long the pool waits for a server that fell silent to come back, before it copies its pages
   /// elsewhere.
   Duration return_wait = 3s;
@@ -50,7 +50,8 @@ struct Settings {
   uint32_t snapshot_log_bytes = 128U << 10U;
 
   /// How long the pool waits where the signs of a failure are unclear, and the unit of its slower timers.
-  [[nodiscard]] Duration grace() const { return silence; }
+  /// The extra time lets TCP send a lost packet again, which takes it 200 ms or more.
+  [[nodiscard]] Duration grace() const { return silence + 350ms; }
   /// The most that another clock can gain or lose on ours in `span`.
   [[nodiscard]] Duration drift_over(Duration span) const { return span / 100 * clock_drift_percent; }
 };

@@ -42,8 +42,8 @@ TEST_F(Failures, APausedServerIsEvictedAfterTheSilenceAndRejoinsAsHeir) {
   const NodeId former = shard("s0").join.node;
   set_state("s0", State::kPaused);
   const Duration took = run_until([&] { return is_down("s0"); });
-  EXPECT_GT(took, settings.grace());
-  EXPECT_LT(took, 700ms);
+  EXPECT_GT(took, settings.silence);
+  EXPECT_LT(took, 275ms);
   run_for(100ms);
   set_state("s0", State::kRunning);
   run_for(5s);

@@ -179,7 +179,7 @@ bool Stage::suspects(const FakeShard& shard, NodeId other) const {
   const FakeShard& partner = *found->second;
   return partner.state == FakeShard::State::kKilled ||
          shard.cannot_hear.contains(partner.join.profile.server) ||
-         (partner.state == FakeShard::State::kPaused && now - partner.stopped_at > settings.grace());
+         (partner.state == FakeShard::State::kPaused && now - partner.stopped_at > settings.silence);
 }
 
 void Stage::report(FakeShard& shard) {

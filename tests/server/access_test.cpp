@@ -108,7 +108,7 @@ TEST_F(Accesses, APrimaryWhoseClockStoodStillAsksItsBackupAgain) {
   read(host, 1);
   ASSERT_EQ(answer(host).verdict, Verdict::kDone);
 
-  host_clock_ahead_ = Settings{}.read_lease;
+  host_clock_ahead_ = kStageSettings.read_lease;
   read(host, 1);
   EXPECT_TRUE(is_unanswered(host));
 }

@@ -89,7 +89,7 @@ TEST_F(Return, APrimarySendsOnlyWhatTheHeirLacksAndEveryRecord) {
   start_as_backup({kPage, kPage + 1, kPage + 2});
   tell_view(kSelf, {{kSecond, address_of(kSecond), true, kHeir}, {kHeir, address_of(kHeir)}},
             {{kRun, short_of(kSecond, kSelf, kHeir, 2)}});
-  pass(Settings{}.read_lease);
+  pass(kStageSettings.read_lease);
   give_credit(kHeir);
   const auto versions = network_.take_one<Versions>(bulk(kHeir));
   EXPECT_EQ(versions.gaps, (std::vector<uint32_t>{7, 0, 0}));
@@ -168,12 +168,12 @@ TEST_F(Swap, ASourceThatMissesItAndIsPromotedAgainWaitsOutItsGrant) {
   start(swapping(kSelf, kSecond));
   confirm_pages(kSecond);
   std::ignore = network_.take_one<Publish>(directory());
-  tell(connect_peer(kSecond), Ping{1, now_, Settings{}.read_lease});
+  tell(connect_peer(kSecond), Ping{1, now_, kStageSettings.read_lease});
   change(kRun, pair(kSelf, kNoNode, 3), kSecond);
   const LinkId host = connect_host(1);
   read(host, 3);
   EXPECT_TRUE(is_unanswered(host));
-  pass(Settings{}.read_lease);
+  pass(kStageSettings.read_lease);
   EXPECT_EQ(answer(host).verdict, Verdict::kDone);
 }
 

@@ -9,6 +9,9 @@
 
 namespace pagepool {
 
+/// Partners on the stage answer only when a story tells them to, and the stories count on this lease.
+inline constexpr Settings kStageSettings{.read_lease = 100ms, .silence = 550ms, .takeover = 1h};
+
 class ShardStage : public testing::Test {
  protected:
   static constexpr NodeId kSelf{1};
@@ -135,8 +138,7 @@ class ShardStage : public testing::Test {
 
   FakeNetwork network_;
   HeapBlocks blocks_;
-  Shard shard_{
-      network_, blocks_, {Settings{.takeover = 1h}, {.capacity_pages = 1000}, {{"directory", 1}}, 1}};
+  Shard shard_{network_, blocks_, {kStageSettings, {.capacity_pages = 1000}, {{"directory", 1}}, 1}};
   Instant now_{1h};
   Duration host_clock_ahead_{};
   ClockId host_clock_ = kSteadyClock;

@@ -13,6 +13,7 @@ Instant Detector::run() {
   const Watch& watch = term_.watch;
   const Duration period = watch.accused().empty() ? watch.tick() : watch.tick() / 5;
   if (suspicion_.fires(term_.now(), period, watch.revision())) {
+    stalls_.sample();
     count_quorum();
     evict_convicted();
   }
@@ -59,7 +60,9 @@ void Detector::evict_convicted() {
   std::vector<const ServerEntry*> convicted;
   for (const auto& [id, accusers] : term_.watch.accused()) {
     const NodeEntry& node = term_.table.node(id);
-    if (term_.watch.has_lost_touch(id) && is_convicted(node, accusers)) convicted.push_back(node.server);
+    // While other shards of its server are heard, a silent one is more likely short of CPU than gone.
+    const bool is_lost = term_.watch.has_lost_touch(id) || stalls_.is_unusually_silent(*node.server);
+    if (is_lost && is_convicted(node, accusers)) convicted.push_back(node.server);
   }
   for (const ServerEntry* server : convicted)
     term_.evict(*server, "neither the directory nor its partners hear from it");

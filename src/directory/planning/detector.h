@@ -1,6 +1,7 @@
 #pragma once
 
 #include "directory/planning/mover.h"
+#include "directory/planning/stall_history.h"
 
 namespace pagepool::directory {
 
@@ -39,6 +40,7 @@ class Detector {
 
   Term& term_;
   Mover& mover_;
+  StallHistory stalls_{term_};
   Trigger suspicion_;
   Trigger patrol_;
   std::optional<Instant> quorum_since_;  ///< At least half of the servers have been in touch.

@@ -76,7 +76,9 @@ void Term::evict(const ServerEntry& server, std::string_view reason) {
   // The links of a process that has ended are closed, and one that is evicted while it answers has not
   // paused.
   const auto is_linked = [&](const NodeEntry* node) { return watch.contact(node->id()).link != kNoLink; };
-  const auto is_silent = [&](const NodeEntry* node) { return !watch.is_in_touch(node->id()); };
+  const auto is_silent = [&](const NodeEntry* node) {
+    return watch.since(watch.contact(node->id()).heard) > settings.silence;
+  };
   const bool stalled = std::ranges::all_of(server.members, is_linked) &&
                        std::ranges::any_of(server.members, is_silent) && !server.is_draining();
   while (!server.members.empty()) evict(*server.members.front(), stalled);

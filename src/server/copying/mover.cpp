@@ -103,7 +103,7 @@ bool Mover::is_stranded(PageKey key) const {
   return std::ranges::any_of(moves_, [&](const Move& move) {
     if (!Range{move.remaining.first, move.asked_to()}.contains(key)) return false;
     return !parts_.directory.joined() ||
-           context_.now - move.slices.front().asked >= context_.settings.heartbeat / 2;
+           context_.now - move.slices.front().asked >= context_.settings.heartbeat;
   });
 }
 

@@ -4,7 +4,7 @@ namespace pagepool {
 namespace {
 
 constexpr size_t kMaxWriteBacklog = size_t{8} << 20U;
-constexpr int kRenewalsPerLease = 4;
+constexpr int kRenewalsPerLease = 2;
 
 }  // namespace
 
@@ -178,7 +178,7 @@ void Partners::on_heartbeat(const absl::btree_set<NodeId>& named) {
     if (partner->shortest < settings.grace()) partner->shortest += partner->shortest / 128;
     // Counting heartbeats as well as time keeps a node that was itself paused from blaming everybody.
     const bool unanswered = ++partner->missed_heartbeats > 2;
-    if (unanswered && now - partner->heard > settings.grace()) suspect(*partner);
+    if (unanswered && now - partner->heard > settings.silence) suspect(*partner);
     const bool stuck = unanswered && now - std::max(partner->heard, partner->dialled) > settings.link_timeout;
     if (partner->link == kNoLink || stuck) {
       redial(node, *partner);

@@ -37,7 +37,7 @@ void Returns::stall() {
   if (stalls_left_ == 0 || world_.now() >= ends_) return;
   --stalls_left_;
   const Settings& settings = pool_.settings();
-  back_at_ = faults_.until(settings.silence + 2 * settings.heartbeat + random_.up_to(200ms));
+  back_at_ = faults_.until(settings.grace() + 2 * settings.heartbeat + random_.up_to(200ms));
   world_.trace("== {} stalls", absentee_->name);
   if (random_.percent(50)) {
     absentee_->paused_until = std::max(absentee_->paused_until, back_at_);

@@ -10,8 +10,14 @@ namespace {
 constexpr uint64_t kPagesForShard = 1U << 20U;
 constexpr uint32_t kHosts = 8;
 constexpr Duration kBurst = 20ms;
-/// Shorter than the silence after which a server is suspected.
 constexpr Duration kPause = 300ms;
+
+Settings settings_of(const Story& story) {
+  Settings settings{.clock_drift_percent = 1};
+  // The pause is there to test credit, so it must not get the sender evicted.
+  if (story.pauses_a_sender) settings.silence += kPause;
+  return settings;
+}
 
 class Study {
  public:
@@ -212,9 +218,9 @@ class Study {
 
   Story story_;
   World world_;
-  Pool pool_{world_,
-             {.settings = {.clock_drift_percent = 1},
-              .wire = {.latency = story_.round_trip / 4, .batching_percent = 0}}};
+  Pool pool_{
+      world_,
+      {.settings = settings_of(story_), .wire = {.latency = story_.round_trip / 4, .batching_percent = 0}}};
   Referee referee_{pool_, false};
   Tap tap_;
 };
