@@ -175,6 +175,8 @@ bool Transfers::send_chunk(Transfer& transfer) {
   chunk_.epoch = plan.epoch;
   chunk_.origin = plan.origin;
   chunk_.range = range;
+  // Answers that wait in a pack were given before the freeze, so they leave before the copy does.
+  if (plan.purpose == Purpose::kMove) context_.network.send_packs();
   const MutableBytes payload = context_.network.start(link, chunk_, chunk_data_.size() * kPageSize);
   auto out = payload.begin();
   for (const Bytes data : chunk_data_) out = std::copy(data.begin(), data.end(), out);
