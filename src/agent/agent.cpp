@@ -19,7 +19,7 @@ Agent::Agent(Network& network, const Settings& settings, HostProfile profile, co
       settings_(settings),
       handshakes_(handshakes),
       host_(network, settings, std::move(profile)),
-      tunnel_(network, routes_, address) {}
+      tunnel_(network, settings_, routes_, address) {}
 
 std::optional<std::string> Agent::end() const {
   if (routes_.directory.disowned()) return routes_.directory.disowned();
@@ -40,7 +40,7 @@ void Agent::on_frame(LinkId link, const Frame& frame, Instant now) {
   } else if (agent::Guest* guest = guests_.find(link)) {
     understood = from_guest(*guest, frame, now);
   } else if (tunnel_.has(link)) {
-    tunnel_.from_guest(link, frame);
+    tunnel_.from_guest(link, frame, now);
   } else if (const auto caller = callers_.extract(link)) {
     understood = from_caller(link, caller.mapped().levels, frame, now);
   } else if (link != routes_.directory.enrolled_link() ||
@@ -144,11 +144,11 @@ Instant Agent::on_turn(Instant now) {
   const Instant leases = leases_.on_turn(now);
   const Instant relay = relay_.on_turn(now);
   const Instant host = host_.on_turn(now);
-  tunnel_.on_turn();
+  const Instant tunnel = tunnel_.on_turn(now);
   if (std::exchange(links_closed_, routes_.nodes.closed()) != routes_.nodes.closed())
     relay_.on_links_changed(now);
   network_.send_packs();
-  return host_.lease().state() == Lease::State::kExpired ? now : std::min({leases, relay, host});
+  return host_.lease().state() == Lease::State::kExpired ? now : std::min({leases, relay, host, tunnel});
 }
 
 }  // namespace pagepool

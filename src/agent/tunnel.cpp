@@ -30,14 +30,33 @@ void Tunnel::start(LinkId link, Channel& channel) {
   network_.send(directory_, Carried{channel.number, channel.levels}, std::exchange(channel.first, {}));
 }
 
-void Tunnel::from_guest(LinkId link, const Frame& frame) {
+void Tunnel::from_guest(LinkId link, const Frame& frame, Instant now) {
   Channel& channel = by_link_.at(link);
   if (!channel.enrolled || frame.fields.size() > kLargestMessage || ++channel.unanswered > kMostUnanswered ||
       network_.backlog(directory_) > kMostBacklog) {
     network_.note("guest_refused");
     return close(link);
   }
+  if (frame.type == Presence::kType) return hold_presence(link, channel, frame, now);
   put_frame(network_.start(directory_, Carried{channel.number}, size_of(frame)), network_.pool(), frame);
+}
+
+// A packet for each process would keep the directory busy by itself. The agent can answer for it, because it
+// ends every channel when its own Presence goes unanswered.
+void Tunnel::hold_presence(LinkId link, Channel& channel, const Frame& frame, Instant now) {
+  if (!channel.presence.empty()) send_presences();
+  channel.presence.resize(size_of(frame));
+  put_frame(channel.presence, network_.pool(), frame);
+  presences_due_ = std::min(presences_due_, now + std::min(settings_.host_lease, settings_.host_retirement) / 5);
+  network_.send(link, Presence{});
+}
+
+void Tunnel::send_presences() {
+  presences_due_ = kNever;
+  for (auto& [link, channel] : by_link_) {
+    if (!channel.presence.empty()) network_.send(directory_, Carried{channel.number}, channel.presence);
+    channel.presence.clear();
+  }
 }
 
 void Tunnel::from_directory(const Carried& carried, Bytes payload) {
@@ -46,7 +65,7 @@ void Tunnel::from_directory(const Carried& carried, Bytes payload) {
   const LinkId link = found != by_number_.end() ? found->second : kNoLink;
   const auto frame = parse_frame(payload, network_.pool(), payload.size()).frame;
   if (!frame) return forget(link);
-  if (!dispatch<RegionReply>(*frame, [&](RegionReply& reply) { pass_on(link, reply); }) && link != kNoLink)
+  if (!dispatch<RegionReply>(*frame, [&](RegionReply& reply) { pass_on(link, reply); }) && link != kNoLink && frame->type != Presence::kType)
     copy_bytes(network_.append(link, payload.size()), payload);
   if (link == kNoLink) return;
   Channel& channel = by_link_.at(link);
@@ -90,7 +109,13 @@ void Tunnel::forget(LinkId link) {
   network_.close(link);
 }
 
-void Tunnel::on_turn() {
+Instant Tunnel::on_turn(Instant now) {
+  follow_pool();
+  if (now >= presences_due_) send_presences();
+  return presences_due_;
+}
+
+void Tunnel::follow_pool() {
   const LinkId directory = routes_.nodes.knows_members() ? routes_.directory.enrolled_link() : kNoLink;
   if (std::exchange(directory_, directory) != directory) {
     while (!by_number_.empty()) forget(by_number_.begin()->second);

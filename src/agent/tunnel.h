@@ -13,17 +13,17 @@ namespace pagepool::agent {
 /// all.
 class Tunnel {
  public:
-  Tunnel(Network& network, Routes routes, Address address)
-      : network_(network), routes_(routes), address_(std::move(address)) {}
+  Tunnel(Network& network, const Settings& settings, Routes routes, Address address)
+      : network_(network), settings_(settings), routes_(routes), address_(std::move(address)) {}
 
   /// Starts to carry `link`, whose first frame this is. While the agent has no directory, it waits.
   void open(LinkId link, Levels levels, const Frame& frame);
   [[nodiscard]] bool has(LinkId link) const { return by_link_.contains(link); }
-  void from_guest(LinkId link, const Frame& frame);
+  void from_guest(LinkId link, const Frame& frame, Instant now);
   void from_directory(const Carried& carried, Bytes payload);
   void close(LinkId link);
   /// Follows the agent's own link to the directory, whether the pool has servers, and its seals.
-  void on_turn();
+  [[nodiscard]] Instant on_turn(Instant now);
 
   /// Forgets the layouts of all other regions.
   void keep_only(const std::vector<Region>& regions);
@@ -35,19 +35,25 @@ class Tunnel {
     uint64_t number = 0;  ///< Zero until the directory is told of it.
     Levels levels;
     std::vector<std::byte> first;  ///< What waits until then.
+    std::vector<std::byte> presence;  ///< Its latest, until all go together.
     int unanswered = 0;            ///< Its messages, less the directory's.
     bool enrolled = false;
   };
 
   void start(LinkId link, Channel& channel);
+  void hold_presence(LinkId link, Channel& channel, const Frame& frame, Instant now);
+  void send_presences();
+  void follow_pool();
   void forget(LinkId link);
   void send_members(LinkId link);
   void pass_on(LinkId link, RegionReply& reply);
 
   Network& network_;
+  const Settings& settings_;
   Routes routes_;
   Address address_;
   LinkId directory_{};  ///< The link that the numbered channels are in.
+  Instant presences_due_ = kNever;
   bool has_nodes_ = false;
   uint64_t seals_ = 0;
   absl::btree_map<LinkId, Channel> by_link_;

@@ -116,7 +116,8 @@ void NodeLinks::renew(NodeLink& link, Instant now) {
 }
 
 void NodeLinks::plan_renewal(NodeLink& link, Instant now) {
-  const uint64_t phase = nonce_ + raw(link.node) * (1024 / kRenewalGroups);
+  // A guest renews as it sends its Presence, which wakes the agent once for both.
+  const uint64_t phase = nonce_ + (link.node == kAgentNode ? 0 : raw(link.node) * (1024 / kRenewalGroups));
   link.due = next_beat(now, link.term / kRenewalsInTerm, phase);
   wake_ = std::min(wake_, link.due);
 }

@@ -84,6 +84,22 @@ TEST_F(Relaying, ConfirmationsGoToTheNodesThatHaveTheRecords) {
   EXPECT_EQ(guests_told(kA), 1);
 }
 
+TEST_F(Relaying, PresencesAreAnsweredAtOnceAndGoToTheDirectoryTogether) {
+  const std::array guests{accept(), accept()};
+  for (const LinkId guest : guests) {
+    tell(guest, Enrol{"guest", raw(guest)});
+    tell(directory(), network.take_one<Carried>(directory()), framed(network.pool(), Enrolled{HostId{7}}));
+  }
+  for (const LinkId guest : guests) {
+    tell(guest, Presence{});
+    EXPECT_EQ(network.take<Presence>(guest).size(), 1);
+    pass(400ms);
+  }
+  EXPECT_TRUE(network.take<Carried>(directory()).empty());
+  pass(200ms);
+  EXPECT_EQ(network.take<Carried>(directory()).size(), 2);
+}
+
 TEST_F(Relaying, AGuestCannotBreakTheLinkToTheDirectory) {
   const LinkId guest = accept();
   tell(guest, Enrol{"guest", 70});
