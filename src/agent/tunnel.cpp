@@ -47,7 +47,8 @@ void Tunnel::hold_presence(LinkId link, Channel& channel, const Frame& frame, In
   if (!channel.presence.empty()) send_presences();
   channel.presence.resize(size_of(frame));
   put_frame(channel.presence, network_.pool(), frame);
-  presences_due_ = std::min(presences_due_, now + std::min(settings_.host_lease, settings_.host_retirement) / 5);
+  presences_due_ =
+      std::min(presences_due_, now + std::min(settings_.host_lease, settings_.host_retirement) / 5);
   network_.send(link, Presence{});
 }
 
@@ -65,7 +66,8 @@ void Tunnel::from_directory(const Carried& carried, Bytes payload) {
   const LinkId link = found != by_number_.end() ? found->second : kNoLink;
   const auto frame = parse_frame(payload, network_.pool(), payload.size()).frame;
   if (!frame) return forget(link);
-  if (!dispatch<RegionReply>(*frame, [&](RegionReply& reply) { pass_on(link, reply); }) && link != kNoLink && frame->type != Presence::kType)
+  if (!dispatch<RegionReply>(*frame, [&](RegionReply& reply) { pass_on(link, reply); }) && link != kNoLink &&
+      frame->type != Presence::kType)
     copy_bytes(network_.append(link, payload.size()), payload);
   if (link == kNoLink) return;
   Channel& channel = by_link_.at(link);

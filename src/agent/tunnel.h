@@ -34,9 +34,9 @@ class Tunnel {
   struct Channel {
     uint64_t number = 0;  ///< Zero until the directory is told of it.
     Levels levels;
-    std::vector<std::byte> first;  ///< What waits until then.
+    std::vector<std::byte> first;     ///< What waits until then.
     std::vector<std::byte> presence;  ///< Its latest, until all go together.
-    int unanswered = 0;            ///< Its messages, less the directory's.
+    int unanswered = 0;               ///< Its messages, less the directory's.
     bool enrolled = false;
   };
 

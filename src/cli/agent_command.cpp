@@ -9,6 +9,7 @@
 #include "runtime/agent_address.h"
 #include "runtime/cache_files.h"
 #include "runtime/own_clock.h"
+#include "service/server_size.h"
 
 namespace pagepool {
 namespace {
@@ -32,7 +33,7 @@ class RunningAgent {
     }
     endpoint_.listen(address);
     endpoint_.attach(agent_);
-    thread_ = std::thread([this] { loop_.run(); });
+    thread_ = std::thread([this, polling = config.settings.busy_poll] { loop_.run(polling); });
   }
 
   ~RunningAgent() {
@@ -69,7 +70,8 @@ std::optional<std::string> watch(RunningAgent& agent, const StopSignals& signals
 
 Exit serve(const Invocation& call, Size cache) {
   ignore_stray_signals();
-  const Config config = call.config();
+  Config config = call.config();
+  if (!may_poll(1, read_resources())) config.settings.busy_poll = {};
   const Address address = agent_address(config);
   if (has_listener(address)) throw std::runtime_error("this machine already has an agent for the pool");
   const Endpoint::Log log = daemon_log("agent");

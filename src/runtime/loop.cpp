@@ -62,10 +62,13 @@ Instant Loop::settle() {
 void Loop::run(Duration busy_poll) {
   Events events;
   BusyPoller poller(busy_poll);
+  LinkTable& links = parts_->links;
+  if (busy_poll > 0s) links.keep_rings_awake();
   for (Instant until = settle(); !parts_->stopping; until = settle()) {
     poller.wait(until, [&](Duration timeout) {
-      wait(timeout, events);
-      return events.count != 0;
+      const bool has_input = timeout > 0s ? !links.let_rings_sleep() : links.has_ring_input();
+      wait(has_input ? 0s : timeout, events);
+      return has_input || events.count != 0;
     });
     dispatch(events);
   }

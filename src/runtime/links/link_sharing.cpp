@@ -26,19 +26,37 @@ void LinkTable::read_ring(Link& link) {
   // A peer that leaves its answers unread is not heard. It rings when it has made room for more.
   if (is_paused(link)) return;
   const LinkId id = link.id;
-  receive(link, kReadSize);
-  if (link.id != id || link.stage == Stage::kFailed || link.rings->sleep()) return;
+  if (link.rings->has_input()) receive(link, kReadSize);
+  if (link.id != id || link.stage == Stage::kFailed || (!keeps_rings_awake_ && link.rings->sleep())) return;
   link.awake = true;
   awake_.push_back(id);
 }
 
 void LinkTable::read_awake_rings() {
-  for (const LinkId id : std::exchange(awake_, {})) {
-    Link* link = find(id);
+  const size_t count = awake_.size();
+  for (size_t index = 0; index < count; ++index) {
+    Link* link = find(awake_[index]);
     if (link == nullptr || link->stage == Stage::kFailed) continue;
     link->awake = false;
     read_ring(*link);
   }
+  awake_.erase(awake_.begin(), awake_.begin() + static_cast<ptrdiff_t>(count));
+}
+
+bool LinkTable::has_ring_input() const {
+  return std::ranges::any_of(awake_, [&](LinkId id) {
+    const Link* link = find(id);
+    return link != nullptr && link->rings->has_input();
+  });
+}
+
+bool LinkTable::let_rings_sleep() {
+  std::erase_if(awake_, [&](LinkId id) {
+    Link* link = find(id);
+    if (link != nullptr) link->awake = !link->rings->sleep();
+    return link == nullptr || !link->awake;
+  });
+  return awake_.empty();
 }
 
 }  // namespace pagepool

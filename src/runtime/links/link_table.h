@@ -40,6 +40,12 @@ class LinkTable {
   /// One send for each link that was written to, in the order of their first writes.
   void flush();
   [[nodiscard]] Instant next_chore() const;
+  /// From now on a local link that has been read gets no bell until let_rings_sleep(), which spares both of
+  /// its ends a system call for each message. Until then the loop must look at has_ring_input() itself.
+  void keep_rings_awake() { keeps_rings_awake_ = true; }
+  [[nodiscard]] bool has_ring_input() const;
+  /// False if some have input, and so stay awake.
+  [[nodiscard]] bool let_rings_sleep();
 
  private:
   enum class Stage : uint8_t { kListening, kResolving, kConnecting, kProving, kSharing, kOpen, kFailed };
@@ -111,6 +117,7 @@ class LinkTable {
   std::vector<uint32_t> vacant_;
   uint64_t links_made_ = 0;
   std::vector<LinkId> readable_bulk_;
+  bool keeps_rings_awake_ = false;
   ChunkPool chunks_;
   Chunk shared_input_;
   std::array<Frame, 32> group_;  ///< Frames of one read that are parsed and not yet delivered.

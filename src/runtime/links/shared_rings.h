@@ -53,6 +53,8 @@ class SharedRings {
   void hear_bells();
   /// Asks for a bell when more bytes come. False if some are there already.
   [[nodiscard]] bool sleep();
+  /// Whether read() has bytes or the end to give.
+  [[nodiscard]] bool has_input() const { return ended_ || in_.written != read_; }
 
  private:
   [[nodiscard]] size_t put(Bytes bytes, size_t room);
