@@ -23,7 +23,10 @@ MachineId DirectorySession::machine() const {
 }
 
 bool DirectorySession::on_enrolled(const Enrolled& enrolled, Instant now) {
-  if (enrolled.host == HostId{} || (host_ != HostId{} && enrolled.host != host_)) return false;
+  const HostId first = enrolled.first != HostId{} ? enrolled.first : enrolled.host;
+  if (enrolled.host == HostId{} || enrolled.host < host_ || (first_ != HostId{} && first != first_))
+    return false;
+  first_ = first;
   host_ = enrolled.host;
   seen_ = enrolled.at;
   enrolled_ = true;

@@ -29,6 +29,7 @@ class DirectorySession {
   /// The link once the leader has answered on it, and otherwise none.
   [[nodiscard]] LinkId enrolled_link() const { return enrolled_ ? link_ : kNoLink; }
   [[nodiscard]] HostId host() const { return host_; }
+  [[nodiscard]] HostId first() const { return first_; }
   [[nodiscard]] LifeId life() const { return seen_.life; }
   /// Why the directory will have nothing more to do with this host, if that is so.
   [[nodiscard]] const std::optional<std::string>& disowned() const { return disowned_; }
@@ -59,6 +60,7 @@ class DirectorySession {
   WaitHistogram& waits_;
   NodeLinks& nodes_;
   HostId host_{};
+  HostId first_{};
   Bookmark seen_;
   std::optional<std::string> disowned_;
   LinkId link_{};

@@ -102,6 +102,11 @@ void Doubts::abandon(PageKey key) {
   if (const auto open = open_.find(key); open != open_.end()) remove(by_name_.find(open->second));
 }
 
+void Doubts::abandon_all() {
+  absl::erase_if(by_name_, [&](const auto& entry) { return entry.second->is_open(); });
+  open_.clear();
+}
+
 void Doubts::list_open(std::vector<uint64_t>& sequences) const {
   for (const auto& [name, doubt] : by_name_) {
     if (doubt->is_open()) sequences.push_back(doubt->sequence);

@@ -56,6 +56,7 @@ class Doubts {
   [[nodiscard]] std::optional<Outcome> claim_outcome(const Request& rerun);
   /// A new write to the page is about to be sent, after which no node will tell an earlier one's outcome.
   void abandon(PageKey key);
+  void abandon_all();
 
   /// Appends the numbers of the writes that may be sent again.
   void list_open(std::vector<uint64_t>& sequences) const;

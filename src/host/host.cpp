@@ -78,6 +78,14 @@ void Host::expire(Instant now) {
   accesses_.refuse_all(now);
 }
 
+// Nodes have dropped the records of the old id's writes, so one that was sent again could land twice.
+void Host::come_back(Instant now) {
+  network_.note("host_came_back");
+  if (lease_.held()) expire(now);
+  writes_.abandon_doubts();
+  nodes_.change_id(id(), now);
+}
+
 void Host::retire(Instant now, bool leaves) {
   lease_.enter(Lease::State::kRetired);
   sealed_.follow_lease();
@@ -162,6 +170,11 @@ bool Host::on_node_frame(NodeLink& link, const Frame& frame, Instant now) {
 }
 
 bool Host::receive(NodeLink& link, const HostWelcome& welcome, Instant now) {
+  if (welcome.standing == Standing::kTimedOut) {
+    nodes_.fail(link, now);
+    if (lease_.held()) expire(now);
+    return true;
+  }
   if (welcome.standing != Standing::kRetired) return nodes_.on_welcome(link, welcome, now);
   retire(now);
   return true;
@@ -204,8 +217,13 @@ bool Host::on_directory_frame(const Frame& frame, Instant now) {
 }
 
 bool Host::receive(const Enrolled& enrolled, Instant now) {
-  if (!enrolled.retired) return directory_.on_enrolled(enrolled, now);
-  retire(now);
+  if (enrolled.retired) {
+    retire(now);
+    return true;
+  }
+  const HostId before = id();
+  if (!directory_.on_enrolled(enrolled, now)) return false;
+  if (before != HostId{} && before != id()) come_back(now);
   return true;
 }
 

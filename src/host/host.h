@@ -45,6 +45,9 @@ class Host final : public Machine {
 
   /// Zero until the directory has enrolled this host.
   [[nodiscard]] HostId id() const { return directory_.host(); }
+  /// What programs and operators call it. Unlike id(), it stays the same when the host comes back from a
+  /// timeout.
+  [[nodiscard]] HostId first_id() const { return directory_.first(); }
   [[nodiscard]] const Lease& lease() const { return lease_; }
   [[nodiscard]] const MappingCache& mappings() const { return mappings_; }
   /// The one part that other threads may use without the driver's lock.
@@ -84,6 +87,7 @@ class Host final : public Machine {
 
   void check_lease(Instant now);
   void expire(Instant now);
+  void come_back(Instant now);
   void retire(Instant now, bool leaves = false);
   void fail_calls(Status status, const std::string& message);
   [[nodiscard]] Instant joined_at() const;

@@ -79,6 +79,11 @@ class NodeLinks {
   void fail(NodeLink& link, Instant now);
   /// Closes every link. They are dialled again, at once, when a lease is wanted.
   void close_all(Instant now);
+  /// No link of the old id stays open.
+  void change_id(HostId host, Instant now) {
+    host_ = host;
+    close_all(now);
+  }
   [[nodiscard]] Instant on_turn(Instant now);
 
   // node_links_health.cpp

@@ -48,6 +48,9 @@ class WriteOrder {
   /// order, and then its own. Comes before dequeue().
   void keep_in_doubt(Slot slot, std::span<Request* const> requests);
 
+  /// No write that is in doubt now will be sent again.
+  void abandon_doubts() { doubts_.abandon_all(); }
+
   [[nodiscard]] Confirmation confirmation() const;
 
  private:

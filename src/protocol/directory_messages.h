@@ -80,6 +80,8 @@ struct View {
   /// `closed_region` is about to be sealed instead, so the node refuses only its writes.
   bool closed_to_seal = false;
   std::vector<uint32_t> sealed_regions;
+  /// Retired hosts whose clients may come back under a new id. A later `retired` takes one off this list.
+  std::vector<HostId> timed_out;
 };
 
 struct Evicted {
@@ -160,12 +162,15 @@ struct Enrol {
   Bookmark seen;  ///< Where the last id that it was told comes from.
 };
 
-/// Also sent unasked when the host is retired.
+/// Also sent unasked when the host is retired for good.
 struct Enrolled {
   static constexpr MessageType kType{71};
   HostId host{};
   bool retired = false;
   Bookmark at;
+  /// If the client has timed out, `host` is a new id. This is then its first, which programs and operators
+  /// use.
+  HostId first{};
 };
 
 /// If `complete`, these are all the nodes that are not evicted.

@@ -33,6 +33,7 @@ enum class Standing : uint8_t {
   kContinued,  ///< The host's lease here has not lapsed.
   kNew,        ///< It has none. A Renew starts one, so the host sends nothing until it is vouched for.
   kRetired,
+  kTimedOut,  ///< Retired, but the directory may give the client a new id.
 };
 
 struct HostWelcome {

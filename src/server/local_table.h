@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "base/range_map.h"
+#include "protocol/host_messages.h"
 #include "protocol/peer_messages.h"
 
 namespace pagepool {
@@ -12,8 +13,12 @@ namespace pagepool {
 struct HostRoster {
   HostId newest{};
   absl::btree_map<HostId, uint64_t> live;  ///< With their nonces.
+  absl::btree_set<HostId> timed_out;       ///< As in View.
 
   [[nodiscard]] bool is_retired(HostId host) const { return host <= newest && !live.contains(host); }
+  [[nodiscard]] Standing standing_of_retired(HostId host) const {
+    return timed_out.contains(host) ? Standing::kTimedOut : Standing::kRetired;
+  }
   /// Whether the client that drew `nonce` is the one that has this id.
   [[nodiscard]] bool is_live(HostId host, uint64_t nonce) const {
     const auto it = live.find(host);

@@ -38,10 +38,14 @@ void Node::on_view(const View& view) {
   table.elective_priority = view.drains ? Priority::kDrain : Priority::kRebalance;
   if (view.complete || !view.members.empty() || !view.forgotten.empty()) learn_members(view);
 
-  if (view.complete) table.roster.live.clear();
+  if (view.complete) table.roster = {};
   table.roster.newest = view.newest_host;
   for (const LiveHost& host : view.enrolled) table.roster.live[host.id] = host.nonce;
-  for (const HostId host : view.retired) table.roster.live.erase(host);
+  for (const HostId host : view.retired) {
+    table.roster.live.erase(host);
+    table.roster.timed_out.erase(host);
+  }
+  table.roster.timed_out.insert(view.timed_out.begin(), view.timed_out.end());
   if (view.complete || !view.retired.empty()) sessions_.prune();
 
   if (view.complete) {

@@ -65,7 +65,7 @@ TEST_F(Hosts, OnlyASilentHostIsRetired) {
   EXPECT_EQ(hosts[0]["state"], "expired");
   EXPECT_EQ(status()["p99"][0]["p99_us"], 4);
   enrol({"silent", 7, HostId{1}});
-  EXPECT_TRUE(enrolled.retired);
+  EXPECT_EQ(enrolled.host, HostId{3}) << "its first id is retired";
 }
 
 TEST_F(Hosts, ASilentHostIsKeptWhileOneNodeGivesItALease) {

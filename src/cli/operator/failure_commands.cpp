@@ -27,9 +27,13 @@ Exit fence(const Invocation& call, const HostChoice& host) {
   if (host.id) lookup["host"] = *host.id;
   if (host.name) lookup["name"] = *host.name;
   AdminClient admin(call.config());
-  const json id = admin.call(lookup).at("host");
-  const json reply = poll_until(admin, {{"command", "fence"}, {"host", id}},
-                                [](const json& polled) { return polled.at("done").get<bool>(); });
+  const auto is_done = [](const json& polled) { return polled.at("done").get<bool>(); };
+  const json found = admin.call(lookup);
+  const json& id = found.at("host");
+  for (const json& other : found.value("namesakes", json::array())) {
+    poll_until(admin, {{"command", "fence"}, {"host", other}}, is_done);
+  }
+  const json reply = poll_until(admin, {{"command", "fence"}, {"host", id}}, is_done);
   call.report(reply, fmt::format("Host {} is fenced: no write of it can land.", printable(id)));
   return Exit::kOk;
 }

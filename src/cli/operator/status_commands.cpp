@@ -44,7 +44,7 @@ Exit locate(const Invocation& call, const PageName& name) {
   return Exit::kOk;
 }
 
-Exit hosts(const Invocation& call) {
+Exit hosts(const Invocation& call, bool all) {
   const json reply = AdminClient(call.config()).call({{"command", "hosts"}});
   std::vector<TextRow> rows{{"ID", "NAME", "LEASE", "LAST HEARD", "AGENT"}};
   for (const json& host : reply.at("hosts")) {
@@ -52,6 +52,8 @@ Exit hosts(const Invocation& call) {
                     fmt::format("{:.1f} s ago", host.at("silent_ms").get<double>() / 1000),
                     host.contains("agent") ? printable(host.at("agent")) : ""});
   }
+  for (const json& host : all ? reply.value("timed_out", json::array()) : json::array())
+    rows.push_back({printable(host.at("id")), printable(host.at("name")), "timed out", "", ""});
   call.report(reply, format_table(rows));
   return Exit::kOk;
 }
@@ -71,7 +73,10 @@ void declare_status(const Command& program) {
       .required("PAGE", page->page, "The page's number")
       .run([page](const Invocation& call) { return locate(call, *page); });
 
-  program.subcommand("hosts", "List the hosts and the state of their leases").run(hosts);
+  auto all = std::make_shared<bool>(false);
+  program.subcommand("hosts", "List the hosts and the state of their leases")
+      .flag("--all", *all, "Also list those that have timed out and may come back")
+      .run([all](const Invocation& call) { return hosts(call, *all); });
 }
 
 }  // namespace pagepool

@@ -11,6 +11,7 @@ CachePermits::CachePermits(Term& term) : term_(term), inherited_end_(term.now() 
 bool CachePermits::on_ask(LinkId link, HostId host, AskPermit ask) {
   if (ask.regions.size() > kMostCachedRegions) return false;
   Holder& holder = holders_[host];
+  if (term_.table.hosts().contains(host)) holder.first = term_.table.hosts().at(host).first;
   const bool has_new_link = std::exchange(holder.link, link) != link;
   if (has_new_link && awaited_.contains(host)) term_.outbox.send(link, recall_);
   if (holder.regions != ask.regions) ++first_asks_;
@@ -89,8 +90,10 @@ void CachePermits::end_recall() {
 
 bool CachePermits::has_stopped(HostId host) const {
   if (!inherited_.empty() && term_.now() < inherited_end_) return false;
-  const auto holder = holders_.find(host);
-  return holder == holders_.end() || term_.now() >= holder->second.end;
+  return std::ranges::none_of(holders_, [&](const auto& entry) {
+    const auto& [id, holder] = entry;
+    return (id == host || holder.first == host) && term_.now() < holder.end;
+  });
 }
 
 bool CachePermits::watches(HostId host, LinkId link) const {

@@ -40,6 +40,7 @@ class CachePermits {
     LinkId link{};
     std::vector<uint32_t> regions;  ///< All that it last asked for. It may have an earlier permit for any.
     Instant end = Instant::min();
+    HostId first{};  ///< As in HostRecord. A fence names a client by this.
   };
 
   void answer(HostId host, Holder& holder);

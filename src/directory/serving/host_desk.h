@@ -9,7 +9,11 @@ namespace pagepool::directory {
 /// Enrols hosts, keeps track of their presence, and retires them.
 class HostDesk {
  public:
+  /// Beyond this, the client that timed out first can no longer come back.
+  static constexpr size_t kMostTimedOut = 4096;
+
   struct Attendance {
+    uint64_t nonce = 0;
     LinkId link{};
     Instant heard{};
     Instant leased{};  ///< When a node last said that the host has a lease there.
@@ -26,7 +30,9 @@ class HostDesk {
   void on_report(const Report& report);
   void on_close(HostId host);
   void on_leave(HostId host);
-  /// Retires the hosts that neither this leader nor any node has heard for too long.
+  /// Retires for good the client that has or had this id, whether it is live or has timed out.
+  void retire(HostId host);
+  /// Retires the hosts that neither this leader nor any node has heard for too long. They may come back.
   void run();
   /// Retires `host` unless it is retired already. True once no write of it can land, and it reads no cache.
   [[nodiscard]] bool fence(HostId host);
@@ -36,8 +42,11 @@ class HostDesk {
 
  private:
   [[nodiscard]] Instant last_in_touch(HostId host) const;
-  void retire(HostId host);
   void hang_up(Attendance& attendance);
+  [[nodiscard]] HostId admit(LinkId link, const Enrol& enrol, const HostRecord* earlier);
+  void time_out(HostId host);
+  void forget_oldest_timed_out();
+  void dismiss(HostId host);
 
   Term& term_;
   CachePermits& caches_;

@@ -72,8 +72,15 @@ struct HostRecord {
   uint64_t nonce = 0;
   std::vector<FinishedCall> calls;  ///< Its latest creates and drops that succeeded.
   Levels levels;
-  HostId agent{};  ///< Through which it last enrolled, if any.
+  HostId agent{};             ///< Through which it last enrolled, if any.
+  HostId first{};             ///< The client's first id, if it has timed out and come back under this one.
+  uint64_t timed_out_at = 0;  ///< The index at which it was retired for silence, if it was.
 };
+
+/// The id by which programs and operators know a client, which never changes.
+[[nodiscard]] inline HostId client_id(const HostRecord& host) {
+  return host.first != HostId{} ? host.first : host.id;
+}
 
 struct RegionRecord {
   Region region;

@@ -24,6 +24,7 @@ void Table::describe(const std::function<void(const Change&)>& yield) const {
   for (const auto& [id, server] : servers_) yield(server.record);
   for (const auto& [id, node] : nodes_) yield(node.record);
   for (const auto& [id, host] : hosts_) yield(host);
+  for (const auto& [id, host] : timed_out_) yield(host);
   for (const auto& [id, region] : regions_) yield(region);
   for (const PageKey key : pins_) yield(Pin{key, true});
   runs_.for_each(kEverything, [&](Range range, const Placement& placement) { yield(Run{range, placement}); });
@@ -107,8 +108,14 @@ void Table::take(const NodeRecord& record) {
 }
 
 void Table::take(const HostRecord& record) {
-  hosts_[record.id] = record;
+  hosts_.erase(record.id);
+  (record.timed_out_at == 0 ? hosts_ : timed_out_)[record.id] = record;
   totals_.newest_host = std::max(totals_.newest_host, record.id);
+}
+
+void Table::take(const RetireHost& retire) {
+  hosts_.erase(retire.id);
+  timed_out_.erase(retire.id);
 }
 
 void Table::take(const RegionRecord& record) {

@@ -147,6 +147,8 @@ class Table {
   /// Null unless the region is ready.
   [[nodiscard]] const Region* region_named(const std::string& name) const;
   [[nodiscard]] const std::map<HostId, HostRecord>& hosts() const { return hosts_; }
+  /// Hosts that were retired for silence, and have not been fenced since. Their clients may come back.
+  [[nodiscard]] const std::map<HostId, HostRecord>& timed_out() const { return timed_out_; }
   [[nodiscard]] const RebalanceOrder& rebalance() const { return rebalance_; }
   [[nodiscard]] const absl::btree_set<PageKey>& pins() const { return pins_; }
 
@@ -164,7 +166,7 @@ class Table {
   void take(const DropRegion& drop);
   void take(const ForgetNode& forget);
   void take(const ForgetServer& forget) { servers_.erase(forget.id); }
-  void take(const RetireHost& retire) { hosts_.erase(retire.id); }
+  void take(const RetireHost& retire);
   void take(const Pin& pin);
   void take(const BeginTerm& begin) { terms_.push_back(begin.start); }
   void take(const Totals& totals) { totals_ = totals; }
@@ -183,6 +185,7 @@ class Table {
   std::map<ServerId, ServerEntry> servers_;
   std::map<uint32_t, RegionRecord> regions_;
   std::map<HostId, HostRecord> hosts_;
+  std::map<HostId, HostRecord> timed_out_;
   RebalanceOrder rebalance_;
   absl::btree_set<PageKey> pins_;
 

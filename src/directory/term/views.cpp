@@ -7,6 +7,7 @@ namespace {
 
 /// Runs and members. A View is never split, so a turn may go over this by one View.
 constexpr size_t kEntriesPerTurn = 16384;
+constexpr size_t kIdsPerEntry = 16;
 
 Member member_of(const NodeRecord& record) {
   Member member = record.member;
@@ -25,6 +26,16 @@ std::vector<uint32_t> sealed_regions_of(const Table& table) {
 }  // namespace
 
 void Views::on_member(const NodeRecord& record) { common_.members.push_back(member_of(record)); }
+
+void Views::on_retired(HostId host) {
+  common_.retired.push_back(host);
+  std::erase(common_.timed_out, host);
+}
+
+void Views::on_timed_out(HostId host) {
+  common_.retired.push_back(host);
+  common_.timed_out.push_back(host);
+}
 
 NodeId Views::reader_of(NodeId named) const {
   const Member& member = table_.node(named).record.member;
@@ -86,7 +97,7 @@ void Views::send_complete() {
     const NodeId node = joined_.extract(joined_.begin()).value();
     if (table_.member(node) == nullptr) continue;
     View view = complete_view(node);
-    entries += view.runs.size() + view.members.size();
+    entries += view.runs.size() + view.members.size() + view.timed_out.size() / kIdsPerEntry;
     send(node, std::move(view));
   }
 }
@@ -105,6 +116,7 @@ View Views::complete_view(NodeId node) const {
     });
   });
   for (const auto& [id, host] : table_.hosts()) view.enrolled.push_back({id, host.nonce});
+  for (const auto& [id, host] : table_.timed_out()) view.timed_out.push_back(id);
   return view;
 }
 

@@ -25,7 +25,8 @@ class Views {
   void on_forgotten(NodeId node) { common_.forgotten.push_back(node); }
   /// Nodes refuse a host that they have not heard of, so they are told before it gets their addresses.
   void on_enrolled(LiveHost host) { common_.enrolled.push_back(host); }
-  void on_retired(HostId host) { common_.retired.push_back(host); }
+  void on_retired(HostId host);
+  void on_timed_out(HostId host);
   void on_dropped(Range keys) { common_.runs.push_back({keys, {}}); }
   void on_sealed(uint32_t region) { common_.sealed_regions.push_back(region); }
   /// The node gets a View at the next flush, even an empty one.

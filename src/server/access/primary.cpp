@@ -221,7 +221,8 @@ Primary::Progress Primary::refuse_guest(const Call& call) {
   const HostId guest = call.access.guest;
   if (context_.table.roster.is_retired(guest)) {
     context_.network.note("retired_guest_refused");
-    context_.network.send(call.session.link, GuestRetired{guest});
+    context_.network.send(call.session.link,
+                          GuestRetired{guest, context_.table.roster.standing_of_retired(guest)});
   }
   return refuse(call, Verdict::kBusy);
 }

@@ -48,7 +48,10 @@ bool Callers::hand_over(LinkId link, const HostHello& hello) {
   const HostRoster& roster = context_.table.roster;
   const bool issued = roster.is_live(hello.host, hello.nonce) || roster.is_retired(hello.host);
   if (!issued) context_.network.note("unknown_host_refused");
-  if (shares_history(context_, hello.life, hello.process) && issued) return callers_.erase(link) != 0;
+  if (shares_history(context_, hello.life, hello.process) && issued) {
+    if (!roster.timed_out.contains(hello.host)) return callers_.erase(link) != 0;
+    context_.network.send(link, HostWelcome{Standing::kTimedOut});
+  }
   close(link);
   return false;
 }

@@ -22,7 +22,7 @@ void LateMessages::on_node_sent(const Socket& from, const Frame& frame) {
   const Actor& node = *from.owner;
   const Time now = node.world().now();
   const auto& host = static_cast<const Client&>(*from.peer->owner);
-  const std::pair<const Actor*, uint64_t> pair{&node, host.id()};
+  const std::pair<const Actor*, uint64_t> pair{&node, host.first_id()};
   if_holds<HostWelcome>(frame, [&](const HostWelcome& welcome) {
     if (welcome.standing == Standing::kNew) granted_[pair] = now + term_;
   });

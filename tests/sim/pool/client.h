@@ -30,6 +30,7 @@ class Client final : public Actor {
 
   [[nodiscard]] const Host& host() const { return host_; }
   [[nodiscard]] uint64_t id() const { return raw(host_.id()); }
+  [[nodiscard]] uint64_t first_id() const { return raw(host_.first_id()); }
   /// How often the program has called renew().
   [[nodiscard]] uint64_t renewals() const { return renewals_; }
 
