@@ -28,6 +28,8 @@ gaps average over 200 µs, so an idle pool sleeps, and it backs off when another
 
 ## Deep pipelines
 
+This load was later found to understate every store: see `cpu-for-each-access.md`.
+
 With 10 hosts at depth 64 we began at 192,000 accesses for each CPU second, against the floor's 409,000. Three causes:
 
 - A host sent one write to a page at a time, so under Zipf the hottest page's queue swallowed the pipeline: write p99 was
