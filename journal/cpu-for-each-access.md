@@ -54,8 +54,8 @@ a write would have to leave a page alone until the kernel had taken it.
 in user space against 5%, and polls through the gaps in which the floor sleeps. Under Zipf its busiest server also gets 32% of
 the accesses, against 28%. We took that for a large part of the gap, but the ratio is no better on uniform keys.
 
-**Cores at 200,000 accesses a second.** We tried one polling thread for two shards ("Let one thread poll for two lightly
-loaded loops"). The second thread lends its loop while both are light and neither is copying, and is called back at a long turn.
+**Cores at 200,000 accesses a second.** We tried one polling thread for two shards (f5a6624).
+The second thread lends its loop while both are light and neither is copying, and is called back at a long turn.
 
 | 16 shards, five alternating rounds | Cores | p50, µs | p99, µs |
 |---|---|---|---|
