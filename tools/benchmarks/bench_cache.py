@@ -2,9 +2,8 @@
 
 import argparse
 import os
-from contextlib import ExitStack
 
-from harness import agents, machine, processes, program
+from harness import machine, processes, program
 from harness.pool import Pool, unfilled_pool
 from harness.program import Figures
 
@@ -21,11 +20,11 @@ def time_reads(pool: Pool, label: str, pages: int, reads: int) -> Figures:
 
 def measure(arguments: argparse.Namespace) -> Figures:
     pages = program.pages(arguments, PAGES)
-    with unfilled_pool(1, arguments.set) as pool, ExitStack() as stack:
+    with unfilled_pool(1, arguments.set) as pool:
         os.environ["PAGEPOOL_CONFIG"] = str(pool.folder / "pool.toml")
         figures = time_reads(pool, "own", pages, arguments.reads)
-        agents.start_agents(stack, pool, ["one"])
-        with agents.on_machine("one"):
+        with processes.running(pool.command("agent"), pool.cores.hosts):
+            processes.wait_until(lambda: pool.call("hosts")["hosts"], "the agent")
             return figures | time_reads(pool, "agent", pages, arguments.reads)
 
 
