@@ -11,7 +11,9 @@ namespace {
 constexpr size_t kCacheBytes = size_t{2} << 30U;
 
 /// The library retries inside a call's timeout, so a long one is all that a drain or a failover needs.
-Options patient(const std::string& config) { return {.config = config, .timeout = std::chrono::minutes(1)}; }
+Options patient(const std::string& config) {
+  return {.config = config, .timeout = std::chrono::minutes(1), .max_in_flight = 16384};
+}
 
 std::string or_new(const std::string& name, const Client& client) {
   return name.empty() ? fmt::format("assemble-{}", client.id()) : name;
