@@ -27,9 +27,7 @@ Record record_at(uint64_t index) {
   return record;
 }
 
-void fill(Client& client, const Region& region) {
-  std::vector<Record> records(region.pages * kRecordsInPage);
-  for (uint64_t index = 0; index < records.size(); ++index) records[index] = record_at(index);
+void fill(Client& client, const Region& region, const std::vector<Record>& records) {
   std::vector<Request> writes;
   for (uint64_t page = 0; page < region.pages; ++page) {
     const auto bytes = std::as_bytes(std::span(records)).subspan(page * kPageSize);
@@ -63,6 +61,18 @@ double time_reads(Client& client, const Region& region, uint64_t pages, uint64_t
   return std::chrono::duration<double, std::nano>(Clock::now() - start).count() / static_cast<double>(count);
 }
 
+/// The same reads from a plain array, which shows how much of their time is the memory's.
+double time_array(const std::vector<Record>& records, uint64_t count) {
+  Record record{};
+  const auto start = Clock::now();
+  for (uint64_t done = 0; done < count; ++done) {
+    const uint64_t index = scramble(record[0] + done) % records.size();
+    record = records[index];
+    if (record != record_at(index)) throw std::runtime_error("the array is wrong");
+  }
+  return std::chrono::duration<double, std::nano>(Clock::now() - start).count() / static_cast<double>(count);
+}
+
 double time_threads(Client& client, const Region& region, uint64_t count, unsigned threads) {
   std::vector<std::future<double>> running;
   for (unsigned thread = 0; thread < threads; ++thread) {
@@ -79,7 +89,10 @@ void report(const char* name, double value) { fmt::print("{} {:.1f}\n", name, va
 void run(uint64_t pages, uint64_t count, unsigned threads) {
   Client client({.timeout = std::chrono::minutes(1)});
   const Region region = client.create_region("time-cache", pages);
-  fill(client, region);
+  std::vector<Record> records(pages * kRecordsInPage);
+  for (uint64_t index = 0; index < records.size(); ++index) records[index] = record_at(index);
+  fill(client, region, records);
+  report("array_ns", time_array(records, count));
   report("unsealed_ns", time_reads(client, region, pages, count / 1000, 1, {}));
   auto start = Clock::now();
   client.seal(region);

@@ -44,51 +44,54 @@ PageCacheLayout::PageCacheLayout(Bytes memory) {
   labels_ = {reinterpret_cast<const Set*>(memory.subspan(pages_.size_bytes()).data()), sets};
 }
 
-size_t PageCacheLayout::set_of(PageKey key) const {
+PageCacheLayout::Place PageCacheLayout::home_of(PageKey key) const {
   // Regions with consecutive ids begin far apart.
   constexpr uint32_t kGoldenRatio = 0x9e3779b9;
   const uint32_t fraction = region_of(key) * kGoldenRatio;
-  const uint64_t first = (uint64_t{fraction} * labels_.size()) >> 32U;
-  return (first + page_of(key)) % labels_.size();
+  const uint64_t place = ((uint64_t{fraction} * pages_.size()) >> 32U) + page_of(key);
+  return {place % labels_.size(), place / labels_.size() % kWays};
 }
 
-std::optional<uint64_t> PageCacheReader::read(PageKey key, size_t offset, MutableBytes into) const {
-  const size_t set = layout_.set_of(key);
-  for (size_t way = 0; way < PageCacheLayout::kWays; ++way) {
-    const Label& label = layout_.labels(set)[way];
-    const uint64_t serial = label.serial.load(std::memory_order_acquire);
-    if (serial == 0 || label.key.load(std::memory_order_acquire) != key) continue;
-    const uint64_t version = label.version.load(std::memory_order_acquire);
-    copy_out(layout_.page(set, way), offset, into);
-    if (label.serial.load(std::memory_order_relaxed) != serial) break;
-    return version;
+std::optional<PageCacheLayout::Place> PageCacheLayout::find(PageKey key) const {
+  Place place = home_of(key);
+  for (size_t tried = 0; tried < kWays; ++tried, place.way = (place.way + 1) % kWays) {
+    if (labels_[place.set][place.way].key.load(std::memory_order_relaxed) == key) return place;
   }
   return std::nullopt;
 }
 
+std::optional<uint64_t> PageCacheReader::read(PageKey key, size_t offset, MutableBytes into) const {
+  const auto place = layout_.find(key);
+  if (!place) return std::nullopt;
+  const Label& label = layout_.labels(place->set)[place->way];
+  const uint64_t serial = label.serial.load(std::memory_order_acquire);
+  if (serial == 0 || label.key.load(std::memory_order_acquire) != key) return std::nullopt;
+  const uint64_t version = label.version.load(std::memory_order_acquire);
+  copy_out(layout_.page(*place), offset, into);
+  return label.serial.load(std::memory_order_relaxed) == serial ? std::optional(version) : std::nullopt;
+}
+
 void PageCacheReader::prefetch(PageKey key, size_t offset) const {
-  const size_t set = layout_.set_of(key);
-  for (size_t way = 0; way < PageCacheLayout::kWays; ++way) {
-    if (layout_.labels(set)[way].key.load(std::memory_order_relaxed) == key)
-      return __builtin_prefetch(&layout_.page(set, way)[offset % kPageSize / kWord]);
-  }
+  if (const auto place = layout_.find(key))
+    __builtin_prefetch(&layout_.page(*place)[offset % kPageSize / kWord]);
 }
 
 void PageCacheWriter::put(PageKey key, uint64_t version, Bytes page) {
   static constexpr std::array<std::byte, kPageSize> kUnwritten{};
-  const size_t set = layout_.set_of(key);
-  const PageCacheLayout::Set& labels = layout_.labels(set);
-  if (std::ranges::any_of(labels, [&](const Label& label) { return label.key == key; })) return;
-  const Label* oldest =
-      std::ranges::min_element(labels, {}, [](const Label& one) { return one.serial.load(); });
+  if (layout_.find(key)) return;
+  PageCacheLayout::Place place = layout_.home_of(key);
+  const PageCacheLayout::Set& labels = layout_.labels(place.set);
+  for (size_t way = 0; way < labels.size(); ++way) {
+    if (labels[way].serial < labels[place.way].serial) place.way = way;
+  }
 
   // Each store releases, so a reader that sees any of them also sees that the serial has changed.
-  Label& label = writable(*oldest);
+  Label& label = writable(labels[place.way]);
   label.serial.store(0, std::memory_order_release);
   label.key.store(key, std::memory_order_release);
   label.version.store(version, std::memory_order_release);
   const std::byte* from = page.empty() ? kUnwritten.data() : page.data();
-  for (PageCacheLayout::Word& word : writable(layout_.page(set, oldest - labels.data()))) {
+  for (PageCacheLayout::Word& word : writable(layout_.page(place))) {
     uint64_t value = 0;
     std::memcpy(&value, std::exchange(from, from + kWord), kWord);
     word.store(value, std::memory_order_release);

@@ -14,7 +14,9 @@ namespace pagepool {
 /// Where things are in a cache's memory, which follows from its size alone. All zeros is an empty cache.
 ///
 /// A page can be in any of the kWays places of one set. A region's pages take consecutive sets, so a region
-/// that fits does not push its own pages out, and a small one touches little of the memory.
+/// that fits does not push its own pages out, and a small one touches little of the memory. Each page also
+/// has a way that it takes if it can, so that the processor guesses right and fetches label and bytes at
+/// once.
 class PageCacheLayout {
  public:
   static constexpr size_t kWays = 4;
@@ -38,9 +40,17 @@ class PageCacheLayout {
   /// `memory` starts at a page boundary, and has at least kLeastBytes.
   explicit PageCacheLayout(Bytes memory);
 
-  [[nodiscard]] size_t set_of(PageKey key) const;
+  struct Place {
+    size_t set;
+    size_t way;
+  };
+
+  /// Where the page would like to be.
+  [[nodiscard]] Place home_of(PageKey key) const;
+  /// The place whose label names the page, which the writer may be changing.
+  [[nodiscard]] std::optional<Place> find(PageKey key) const;
   [[nodiscard]] const Set& labels(size_t set) const { return labels_[set]; }
-  [[nodiscard]] const Page& page(size_t set, size_t way) const { return pages_[way * labels_.size() + set]; }
+  [[nodiscard]] const Page& page(Place place) const { return pages_[place.way * labels_.size() + place.set]; }
 
  private:
   std::span<const Page> pages_;
