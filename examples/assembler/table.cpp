@@ -66,30 +66,7 @@ void try_updates(Memory& memory, const Job& job, uint64_t chunk, std::span<const
 
 }  // namespace
 
-// One addition for each distinct k-mer of the chunk. A real counter would also have to find or claim the
-// k-mer's place, and survive a worker's death, so this takes less time than any could, and counts nothing.
-void time_small_operations(Memory& memory, const Job& job, uint64_t chunk) {
-  constexpr size_t kBatch = 16384;
-  std::vector<Kmer> kmers;
-  std::vector<Request> additions;
-  for (const Update& update : group_by_bucket(job, job.load_chunk(memory, chunk), kmers)) {
-    Bucket sums;
-    for (const Kmer kmer : update.kmers) sums.add(kmer, Home::of(Strand::of(kmer, job.k), job).line);
-    for (uint32_t line = 0; line < Bucket::kLines; ++line) {
-      for (uint32_t at = 0; at < sums.lines[line].size; ++at)
-        additions.push_back(
-            Request::fetch_add(memory.region(), update.page, Bucket::offset_of(line) + 8 * at, 1));
-    }
-    if (additions.size() < kBatch) continue;
-    memory.run(additions);
-    additions.clear();
-  }
-  memory.run(additions);
-}
-
 void count_chunk(Memory& memory, const Job& job, uint64_t chunk) {
-  if (std::getenv("ASSEMBLE_TIME_SMALL_OPERATIONS") != nullptr)
-    return time_small_operations(memory, job, chunk);
   std::vector<Kmer> kmers;
   std::vector<Update> updates = group_by_bucket(job, job.load_chunk(memory, chunk), kmers);
   if (updates.empty()) return;
