@@ -1,0 +1,48 @@
+# Sealed regions and their cache
+
+## Problem
+
+A finished graph was fetched again at every read, at 20 to 70 µs each. So the assembler copied its table into one
+process and walked it there. A cache is only safe if its pages cannot change, and it must still end when a region is
+dropped, a host is fenced or a lease lapses, although no server sees its reads.
+
+## Sealing
+
+| Option | Verdict |
+|---|---|
+| Commit *sealing*, wait until no write can land, commit *sealed* | Not built. It was the first plan. A seal that cannot finish leaves a third state, which every command must show and some leader must finish |
+| Close the region to writes as a drop does, wait, and commit once | Chosen |
+
+The closing is not stored, so a seal happens wholly or not at all, and a node says `sealed` only of a seal that is final.
+That made the refusal an outcome: a primary that knows of the seal and has no record of a write knows that it never
+lands. `seal.pml` checks this. The one thing that a seal needs beyond a drop is to wait for unfinished writes.
+
+A checkpoint does not record the seal. Its format stays at version 1, and a restore is the way to a writable copy.
+
+## Ending cached reads
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| The host's lease alone, with nodes recalling caches | Wrong. An evicted server that has not heard of its eviction renews a lease for ever, so a host that is cut off with it never stops |
+| Any served read of the region permits the cache for a short time | Needs no new message, and works without the directory. But every drop and fence would wait out the term, and the read that renews it stalls in a failover |
+| The same, with acknowledgements at nodes | Nodes keep nothing for the programs behind an agent |
+| A permit from the directory, which it can recall | Chosen |
+
+Its cost is that caches rest in an outage of the directory that outlasts `host_lease`. Reads then go to the servers, and
+the pages stay in the cache. A permit also needs a commit, to show that the leader still leads, so renewals are answered
+together, at most 20 times in a term.
+
+## The cache's layout
+
+Readers write nothing, so that an agent can lend its cache read-only and a stopped reader holds nobody up. They check a
+serial number before and after their copy. The price is that nobody knows which page was used last, so the oldest goes.
+
+The lease and the permit are each program's own and not in the shared memory. So the agent never answers from the cache,
+and need not know who may read it.
+
+## A wrong first step
+
+The first version added `sealed` to `Region` and the cache's size to `Options`. Both structs cross the shared library's
+boundary, so programs compiled against 0.1.0 would have broken. They are calls now.
