@@ -27,6 +27,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} servers that hold copies cannot be heard, and have not been replaced."
+      - alert: PagepoolServerSick
+        expr: max by (server, reason) (pagepool_server_sick) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} is sick ({{ $labels.reason }}). pagepool status says more."
       - alert: PagepoolCopiesInOneZone
         expr: max(pagepool_pages_in_one_zone) > 0
         for: 15m

@@ -38,6 +38,7 @@ tests:
       - {series: pagepool_pages_unavailable, values: 4+0x20}
       - {series: pagepool_pages_short_of_copies, values: 5+0x20}
       - {series: pagepool_servers_unconfirmed, values: 2+0x20}
+      - {series: 'pagepool_server_sick{server="s2",reason="stalls"}', values: 1+0x20}
       - {series: pagepool_pages_in_one_zone, values: 6+0x20}
       - {series: pagepool_reserve_missing_bytes, values: 4096+0x20}
       - {series: 'pagepool_drain_left_bytes{server="s1"}', values: 500+0x20}
@@ -53,6 +54,7 @@ tests:
           - {labels: '{alertname="PagepoolPagesUnavailable"}', value: 1}
           - {labels: '{alertname="PagepoolRepairStalled"}', value: 1}
           - {labels: '{alertname="PagepoolServersUnconfirmed"}', value: 1}
+          - {labels: '{alertname="PagepoolServerSick"}', value: 1}
           - {labels: '{alertname="PagepoolCopiesInOneZone"}', value: 1}
           - {labels: '{alertname="PagepoolReserveInUse"}', value: 1}
           - {labels: '{alertname="PagepoolNoLeader"}', value: 1}

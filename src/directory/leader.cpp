@@ -135,13 +135,16 @@ bool Leader::from_node(NodeId node, const Frame& frame) {
   const auto on_report = [&](const Report& report) {
     term_.watch.on_report(node, report);
     planner_.loads.on_report(node, report);
+    planner_.health.on_report(node, report);
     hosts_.on_report(report);
     term_.views.answer(node);
   };
   const auto on_request = [&](const auto& request) {
     if (!request.range.empty()) planner_.mover.on_request(node, request);
   };
-  return dispatch<Report>(frame, on_report) || dispatch<Publish, Abandon, Filled>(frame, on_request);
+  const auto on_echoed = [&](const Echoed& echoed) { planner_.health.on_echoed(echoed.node, false); };
+  return dispatch<Report>(frame, on_report) || dispatch<Echoed>(frame, on_echoed) ||
+         dispatch<Publish, Abandon, Filled>(frame, on_request);
 }
 
 bool Leader::from_host(LinkId link, HostId host, const Frame& frame) {
@@ -149,7 +152,13 @@ bool Leader::from_host(LinkId link, HostId host, const Frame& frame) {
   if (!term_.table.hosts().contains(host)) return true;  // It is retired, and has yet to hear that.
   bool accepted = true;
   const auto on_ask = [&](AskPermit& ask) { accepted = caches_.on_ask(link, host, std::move(ask)); };
-  return dispatch<Presence>(frame, [&](const Presence& presence) { hosts_.on_presence(host, presence); }) ||
+  const auto on_presence = [&](const Presence& presence) {
+    hosts_.on_presence(host, presence);
+    planner_.health.on_presence(link, host, presence);
+  };
+  return dispatch<Presence>(frame, on_presence) ||
+         dispatch<Echoed>(frame,
+                          [&](const Echoed& echoed) { planner_.health.on_echoed(echoed.node, true); }) ||
          (dispatch<AskPermit>(frame, on_ask) && accepted) ||
          dispatch<Recall>(frame, [&](const Recall& recall) { caches_.on_recalled(host, recall); }) ||
          call_region(link, host, frame);

@@ -3,6 +3,7 @@
 namespace pagepool::directory {
 
 void Planner::run() {
+  health.run();
   returns.run();
   repairer.run(mover.endings());
   if (!repairer.has_followed_evictions()) return;
@@ -36,7 +37,7 @@ void Planner::share_out_rates() {
   absl::btree_set<NodeId> making_room;
   table.moves().for_each(kEverything, [&](Range /*range*/, const Move& move) {
     const ServerEntry& from = *table.node(move.from).server;
-    senders[from.is_draining() ? from.record.id : ServerId{}].insert(move.sender);
+    senders[from.is_emptying() ? from.record.id : ServerId{}].insert(move.sender);
     if (table.node(move.to).server->usage.unpaired > 0) making_room.insert(move.sender);
   });
   absl::btree_map<NodeId, CopyOrders> orders;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "directory/balancing/balancer.h"
+#include "directory/health/health.h"
 #include "directory/planning/detector.h"
 #include "directory/planning/drainer.h"
 #include "directory/planning/returns.h"
@@ -34,6 +35,7 @@ class Planner {
   Mover mover{term_, repairer};
   RoomMaker room_maker{term_, chooser, mover};
   Detector detector{term_, mover};
+  Health health{term_, chooser, mover};
   Drainer drainer{term_, chooser, mover};
   Loads loads{term_};
   Balancer balancer{term_, chooser, mover, loads, folder_};

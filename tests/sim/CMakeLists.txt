@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS world/*.cpp pool/*.cpp checks/*.cpp load/*.cpp faults/*.cpp scale/*.cpp
-     links/*.cpp remade/*.cpp)
+     links/*.cpp remade/*.cpp sick/*.cpp)
 add_library(pagepool_simulator STATIC ${sources} plan.cpp runner.cpp trial.cpp)
 target_include_directories(pagepool_simulator PUBLIC . ${PROJECT_SOURCE_DIR})
 target_link_libraries(pagepool_simulator PUBLIC pagepool_server pagepool_host pagepool_directory

@@ -7,6 +7,7 @@
 #include "load/roll_calls.h"
 #include "plan.h"
 #include "remade/trial.h"
+#include "sick/trial.h"
 
 namespace pagepool::sim {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kPatience = 60s;
 constexpr Duration kTendingInterval = 250ms;
 /// One seed in this many goes on to a second pool, which is made again.
 constexpr uint64_t kRemakingInterval = 4;
+/// And one in this many to a pool with one lasting ailment.
+constexpr uint64_t kSicknessInterval = 61;
 
 class Trial {
  public:
@@ -202,12 +205,14 @@ TrialResult run_trial(uint64_t seed, bool tracing) {
   World world(seed, tracing);
   Trial(world).run();
   TrialResult result{world.digest(), world.tally()};
-  if (seed % kRemakingInterval != 0) return result;
-
-  World remade(~seed, tracing);
-  run_remade_trial(remade);
-  result.digest ^= remade.digest();
-  for (const auto& [event, times] : remade.tally()) result.tally[event] += times;
+  const auto go_on_to = [&](void (*run_in)(World&)) {
+    World next(~seed, tracing);
+    run_in(next);
+    result.digest ^= next.digest();
+    for (const auto& [event, times] : next.tally()) result.tally[event] += times;
+  };
+  if (seed % kRemakingInterval == 0) go_on_to(run_remade_trial);
+  if (seed % kSicknessInterval == 0) go_on_to(run_sickness_trial);
   return result;
 }
 

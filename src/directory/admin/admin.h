@@ -45,6 +45,7 @@ class Admin {
   [[nodiscard]] Json describe(const ServerEntry& server, const DrainOrder& order, bool confirmed) const;
   [[nodiscard]] Json describe_losses(std::span<const NodeEntry* const> doomed) const;
   [[nodiscard]] Json describe(Range range, const Placement& run) const;
+  [[nodiscard]] Json describe_sickness(const ServerEntry& server) const;
   [[nodiscard]] Json describe_format() const;
   [[nodiscard]] Json describe_rebalancing() const;
   [[nodiscard]] std::string_view state_of(const ServerEntry& server, bool confirmed = true) const;

@@ -48,6 +48,7 @@ Json Admin::status(uint64_t roll_call) const {
               {"reserve_missing_bytes", reserve_missing_bytes(table)},
               {"roll_call", roll_call},
               {"unconfirmed_servers", unconfirmed},
+              {"sick_servers", Json::array()},
               {"regions", table.regions().size()},
               {"hosts", table.hosts().size()},
               {"evictions", table.totals().evictions},
@@ -69,8 +70,10 @@ Json Admin::status(uint64_t roll_call) const {
   std::ranges::sort(servers, {}, [](const ServerEntry* server) {
     return std::pair(server->name().size(), server->name());
   });
-  for (const ServerEntry* server : servers)
+  for (const ServerEntry* server : servers) {
     status["servers"].push_back(describe(*server, unconfirmed.empty()));
+    if (server->is_sick()) status["sick_servers"].push_back(server->name());
+  }
   for (const WaitSeries::Second& second : hosts_.waits().seconds()) {
     status["p99"].push_back({{"age_s", (term_.now() - second.start) / 1s},
                              {"p99_us", second.p99_us()},
@@ -119,6 +122,8 @@ std::string_view Admin::state_of(const ServerEntry& server, bool confirmed) cons
   if (server.members.empty()) return "down";
   if (server.is_draining())
     return confirmed && planner_.drainer.is_safe_to_switch_off(server) ? "drained" : "draining";
+  if (server.is_sick()) return "sick";
+  if (planner_.chooser.is_on_trial(server)) return "joining";
   const auto has_joined = [&](const NodeEntry* node) {
     const Contact& contact = term_.watch.contact(node->id());
     return contact.proven || !contact.seen;
@@ -128,8 +133,6 @@ std::string_view Admin::state_of(const ServerEntry& server, bool confirmed) cons
 
 Json Admin::describe(const ServerEntry& server, bool confirmed) const {
   const NodeProfile& profile = server.record.profile;
-  const Address& address =
-      server.members.empty() ? profile.address : server.members.front()->record.member.address;
   uint64_t held = 0;
   uint64_t sent = 0;
   for (const NodeEntry* node : server.members) {
@@ -140,7 +143,7 @@ Json Admin::describe(const ServerEntry& server, bool confirmed) const {
   return {{"name", server.name()},
           {"state", state_of(server, confirmed)},
           {"zone", profile.zone},
-          {"address", format_address(address)},
+          {"address", format_address(server.address())},
           {"shards", profile.shards},
           {"in_touch", term_.watch.is_in_touch(server)},
           {"copies", server.members.empty() ? copies_left_on(server) : server.usage.copies},
@@ -150,7 +153,17 @@ Json Admin::describe(const ServerEntry& server, bool confirmed) const {
           {"pages_held", held},
           {"pages_sent", sent},
           {"accesses_per_s", std::llround(planner_.loads.rate(server))},
+          {"sickness", describe_sickness(server)},
           {"drain", server.is_draining() ? describe(server, server.record.drain, confirmed) : Json()}};
+}
+
+Json Admin::describe_sickness(const ServerEntry& server) const {
+  if (!server.is_sick()) return {};
+  return {{"reason", directory::name_of(server.record.health.ailment)},
+          {"explanation", explain(server)},
+          {"strikes", server.record.health.strikes},
+          {"probation_left_s",
+           std::chrono::ceil<std::chrono::seconds>(planner_.health.probation_left(server)).count()}};
 }
 
 Json Admin::describe(const ServerEntry& server, const DrainOrder& order, bool confirmed) const {

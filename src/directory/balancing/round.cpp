@@ -11,13 +11,11 @@ constexpr size_t kArrivals = 2;
 }  // namespace
 
 bool Round::begin() {
-  servers_.clear();
+  servers_ = chooser.takers();
   double load = 0;
   double shards = 0;
   double capacity = 0;
-  for (const ServerEntry* server : chooser.ready_servers()) {
-    if (server->is_draining()) continue;
-    servers_.push_back(server);
+  for (const ServerEntry* server : servers_) {
     load += loads.rate(*server);
     shards += static_cast<double>(server->members.size());
     capacity += static_cast<double>(server->capacity);
@@ -68,7 +66,7 @@ Range Round::start(const Replica& replica, const NodeEntry& to) {
 void Round::call_off() {
   mover.cancel_if([&](Range range, const Move& move) {
     const bool by_hand = range.size() == 1 && term.table.pins().contains(range.first);
-    return !by_hand && !term.table.node(move.from).server->is_draining();
+    return !by_hand && !term.table.node(move.from).server->is_emptying();
   });
 }
 

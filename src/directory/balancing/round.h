@@ -19,7 +19,7 @@ class Round {
 
   /// Takes stock. False if no server is ready.
   [[nodiscard]] bool begin();
-  /// Those that are ready and not draining.
+  /// Those that may be given pages.
   [[nodiscard]] const std::vector<const ServerEntry*>& servers() const { return servers_; }
   /// The accesses a second that are a server's due, by its cores or its memory, whichever is more. Zero while
   /// the pool is too quiet for its load to matter.

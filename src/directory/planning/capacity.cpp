@@ -63,4 +63,14 @@ std::optional<Shortfall> find_shortfall(const Table& table, std::span<const Serv
   return std::nullopt;
 }
 
+bool holds_only_copy(const Table& table, const ServerEntry& server) {
+  const auto is_here = [&](NodeId node) { return table.node(node).server == &server; };
+  bool holds = false;
+  table.for_each_damaged([&](Range /*range*/, const Placement& run) {
+    holds = holds || (run.condition == Condition::kServed ? is_here(run.primary)
+                                                          : std::ranges::any_of(run.sources, is_here));
+  });
+  return holds;
+}
+
 }  // namespace pagepool::directory

@@ -23,4 +23,7 @@ struct Shortfall {
                                                       std::span<const ServerEntry* const> servers,
                                                       uint64_t new_pages);
 
+/// Whether some page has no whole copy on any other member.
+[[nodiscard]] bool holds_only_copy(const Table& table, const ServerEntry& server);
+
 }  // namespace pagepool::directory

@@ -67,6 +67,20 @@ const std::vector<const ServerEntry*>& Chooser::ready_servers() {
   return ready_;
 }
 
+bool Chooser::is_on_trial(const ServerEntry& server) const {
+  return !term_.watch.is_examined(server) &&
+         std::ranges::any_of(term_.table.servers(), [&](const auto& other) {
+           return &other.second != &server && !other.second.members.empty();
+         });
+}
+
+std::vector<const ServerEntry*> Chooser::takers() {
+  std::vector<const ServerEntry*> servers = ready_servers();
+  std::erase_if(servers,
+                [&](const ServerEntry* server) { return server->is_draining() || !is_fit(*server); });
+  return servers;
+}
+
 const NodeEntry* Chooser::choose(const Need& need) {
   const std::vector<const ServerEntry*>& servers = ready_servers();
   // Servers within one copy of each other count as level, so that pairs vary and a repair has many senders.
@@ -98,6 +112,10 @@ const NodeEntry* Chooser::choose(const Need& need) {
 std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need) const {
   Offer offer;
   Drawbacks& drawbacks = offer.drawbacks;
+  drawbacks.unfit = !is_fit(server);
+  // A page with no backup takes no writes, so any backup that its primary can reach is better than none.
+  if (drawbacks.unfit && (!need.urgent || server.record.health.ailment == Ailment::kCutFromServers))
+    return std::nullopt;
   drawbacks.draining = server.is_draining();
   // A server that may have been called safe to switch off is never refilled.
   if (drawbacks.draining && (!need.urgent || server.usage.copies == 0)) return std::nullopt;
@@ -126,8 +144,8 @@ std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need)
 }
 
 bool Chooser::accepts(const NodeEntry& node, uint64_t pages) const {
-  return !node.evicted() && !node.server->is_draining() && term_.watch.is_ready(node.id()) &&
-         has_room(node, {.pages = pages}, true);
+  return !node.evicted() && !node.server->is_draining() && is_fit(*node.server) &&
+         term_.watch.is_ready(node.id()) && has_room(node, {.pages = pages}, true);
 }
 
 const NodeEntry* Chooser::choose_shard(const ServerEntry& server, const Need& need, bool at_once) const {

@@ -17,6 +17,7 @@ struct Need {
 
 /// What is wrong with a place for a copy, the worst first. The lowest is best.
 struct Drawbacks {
+  bool unfit = false;  ///< It is sick, or has yet to pass its exam.
   bool draining = false;
   bool crowded = false;  ///< It has room only once it has freed something, such as its remnants.
   bool rift = false;
@@ -40,6 +41,14 @@ class Chooser {
 
   /// The servers whose shards have all joined and are ready, draining ones included.
   [[nodiscard]] const std::vector<const ServerEntry*>& ready_servers();
+  /// Neither sick nor waiting to pass its exam.
+  [[nodiscard]] bool is_fit(const ServerEntry& server) const {
+    return !server.is_sick() && !is_on_trial(server);
+  }
+  /// It has yet to pass its exam, and there is another server that could give one.
+  [[nodiscard]] bool is_on_trial(const ServerEntry& server) const;
+  /// The ready servers that are fit and not draining.
+  [[nodiscard]] std::vector<const ServerEntry*> takers();
   /// The emptiest of the places with the fewest drawbacks, or null.
   [[nodiscard]] const NodeEntry* choose(const Need& need);
   /// Empty if the copy must not go to `server`.

@@ -22,7 +22,8 @@ void Detector::settle_disputes() {
       left.insert(std::minmax(dispute.accused->record.server, dispute.accuser->record.server));
     }
     // So many cuts are more likely a slow network, which a repair would only slow further.
-    const bool widespread = left.size() >= std::max<size_t>(2, servers_ / 4);
+    const bool widespread =
+        left.size() >= std::max<size_t>(2, servers_ / 4) || term_.watch.is_slow_everywhere();
     const Duration age = std::ranges::max(disputes, {}, &Dispute::age).age;
     if (widespread && age < term_.settings.grace() * kWidespreadDispute) return;
   }

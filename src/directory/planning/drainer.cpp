@@ -16,7 +16,15 @@ size_t backups_at_once(const NodeEntry& node) {
   return primaries == 0 ? 3 : node.usage.copies - primaries > primaries ? 2 : 1;
 }
 
+/// A sick server's primaries go first, because every access to them waits for it. One host machine's word is
+/// not enough to empty a server, and that machine needs no way to the backups.
+bool gives_up_backups(const ServerEntry& server) {
+  return server.is_draining() ||
+         (server.usage.primaries == 0 && server.record.health.ailment != Ailment::kCutFromOnlyHost);
+}
+
 bool wants_another_move(const NodeEntry& node, bool primary) {
+  if (!primary && !gives_up_backups(*node.server)) return false;
   const size_t moves = count_moves(
       node, [&](const Move& move) { return move.from == node.id() && move.of_primary() == primary; });
   const uint64_t pages =
@@ -45,7 +53,7 @@ void Drainer::set_order(const ServerEntry& server, DrainOrder order) {
   mover_.cancel_if([&](Range /*range*/, const Move& move) {
     const ServerEntry& from = *term_.table.node(move.from).server;
     const ServerEntry& to = *term_.table.node(move.to).server;
-    return (halts && &from == &server) || (begins && (&to == &server || !from.is_draining()));
+    return (halts && &from == &server) || (begins && (&to == &server || !from.is_emptying()));
   });
 }
 
@@ -56,7 +64,7 @@ void Drainer::run() {
   busy_ = false;
   absl::erase_if(drains_, [&](const auto& drain) { return !term_.table.servers().contains(drain.first); });
   for (const auto& [id, server] : term_.table.servers()) {
-    if (!server.is_draining()) continue;
+    if (!server.is_emptying()) continue;
     Drain& drain = drains_.try_emplace(id, Drain{.last_unblocked = term_.now()}).first->second;
     // Reports of the last moves come a little after their end.
     if (term_.now() - drain.last_active <= term_.settings.grace()) drain.progress.pages_sent += newly_sent;
@@ -81,6 +89,11 @@ void Drainer::advance(const ServerEntry& server, Drain& drain) {
   }
   if (server.usage.leaving > 0) {
     drain.last_active = term_.now();
+  } else if (const ServerEntry* replacement = replacement_of(server);
+             replacement != nullptr && (replacement->members.empty() || !chooser_.is_fit(*replacement))) {
+    const bool is_sick = replacement->record.health.ailment != Ailment::kNone;
+    drain.progress.blocked =
+        is_sick ? "the replacement is sick" : "waiting for pages to reach the replacement";
   } else if (drain.lacks_zone) {
     drain.progress.blocked = "waiting for room in a second zone, or for --allow-same-zone";
   } else {
@@ -102,6 +115,11 @@ bool Drainer::start_one(const NodeEntry& node, bool primary, Drain& drain) {
                            [](const Replica& replica) { return moves_sent_by(replica.sender()); });
   for (Replica replica : replicas) {
     if (!mover_.can_send(replica)) continue;
+    // The quickest way off a sick server, and one that needs no room.
+    if (primary && node.server->is_sick() && chooser_.accepts(*replica.mate, 0)) {
+      mover_.swap(replica);
+      return true;
+    }
     const NodeEntry* target = choose_target(replica, drain);
     if (target == nullptr) {
       // The last free pages of a pool may lie in pieces smaller than the run.
@@ -122,11 +140,10 @@ bool Drainer::start_one(const NodeEntry& node, bool primary, Drain& drain) {
 const NodeEntry* Drainer::choose_target(const Replica& replica, Drain& drain) {
   if (const NodeEntry* neighbours = target_of_neighbour(replica)) return neighbours;
   Need need = replica.need();
-  const ServerEntry* replacement = term_.table.server_named(replica.holder->server->record.drain.replacement);
-  if (replacement != nullptr && !replacement->members.empty() && !replacement->is_draining()) {
-    // A replacement that is merely slow to answer is worth waiting for.
-    const auto& ready = chooser_.ready_servers();
-    if (std::ranges::find(ready, replacement) == ready.end()) return nullptr;
+  if (const ServerEntry* replacement = replacement_of(*replica.holder->server)) {
+    // The operator has named it, so it is waited for even if it is slow to answer, or sick.
+    const auto takers = chooser_.takers();
+    if (std::ranges::find(takers, replacement) == takers.end()) return nullptr;
     need.preferred = replacement;
   }
   if (const NodeEntry* apart = chooser_.choose(need)) return apart;
@@ -135,6 +152,13 @@ const NodeEntry* Drainer::choose_target(const Replica& replica, Drain& drain) {
   if (replica.holder->server->record.drain.allow_same_zone) return beside;
   drain.lacks_zone = drain.lacks_zone || beside != nullptr;
   return nullptr;
+}
+
+const ServerEntry* Drainer::replacement_of(const ServerEntry& server) const {
+  const ServerEntry* named = term_.table.server_named(server.record.drain.replacement);
+  if (named == nullptr || named->is_draining() || named->record.declared_dead) return nullptr;
+  // One that went down sick is most likely being started again, with the cause put right.
+  return !named->members.empty() || named->record.health.ailment != Ailment::kNone ? named : nullptr;
 }
 
 /// An extent that moves in pieces stays together, so that the pieces fold.

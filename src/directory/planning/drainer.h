@@ -11,7 +11,7 @@ struct DrainProgress {
   DrainForecast forecast;
 };
 
-/// Empties the servers that the table says are draining.
+/// Empties the servers that the table says are draining or sick.
 class Drainer {
  public:
   Drainer(Term& term, Chooser& chooser, Mover& mover) : term_(term), chooser_(chooser), mover_(mover) {}
@@ -36,6 +36,8 @@ class Drainer {
   void advance(const ServerEntry& server, Drain& drain);
   [[nodiscard]] bool start_one(const NodeEntry& node, bool primary, Drain& drain);
   [[nodiscard]] const NodeEntry* choose_target(const Replica& replica, Drain& drain);
+  /// Null unless its drain names one that is still there to take the copies.
+  [[nodiscard]] const ServerEntry* replacement_of(const ServerEntry& server) const;
   [[nodiscard]] const NodeEntry* target_of_neighbour(const Replica& replica) const;
 
   Term& term_;

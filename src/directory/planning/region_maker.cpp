@@ -38,8 +38,7 @@ uint32_t next_region_id(const Table& table, bool first_of_term) {
 RegionMaker::RegionMaker(Term& term, Chooser& chooser, Region region, uint64_t checkpoint, Caller caller)
     : term_(term), chooser_(chooser), caller_(caller) {
   uint64_t nodes = 0;
-  for (const ServerEntry* server : chooser_.ready_servers())
-    nodes += server->is_draining() ? 0 : server->members.size();
+  for (const ServerEntry* server : chooser_.takers()) nodes += server->members.size();
   record_.extent_pages = extent_pages_for(term_.table, region.pages, nodes);
   record_.region = std::move(region);
   record_.checkpoint = checkpoint;

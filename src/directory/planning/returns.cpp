@@ -49,6 +49,7 @@ bool Returns::suits(const NodeEntry& heir, Range range, const Placement& run) co
   if (!offer || offer->drawbacks.draining) return false;
   if (!heir.server->record.profile.overcommit && unreserved_pages(heir) < range.size()) return false;
   const NodeEntry* other = term_.table.member(run.incoming);
+  if (offer->drawbacks.unfit && other != nullptr) return false;
   return other == nullptr || !offer->drawbacks.same_zone || other->server->zone() == primary.server->zone();
 }
 

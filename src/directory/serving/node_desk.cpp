@@ -78,9 +78,11 @@ const ServerEntry* NodeDesk::claim_name(LinkId link, const Join& join) {
     if (!server->record.declared_dead) return server;
     record.id = server->record.id;
     record.drain = server->record.drain;
+    record.health = server->record.health;
   } else if (server != nullptr) {
     if (!may_displace(link, *server, join)) return nullptr;
     term_.evict(*server, "another process has started under its name");
+    record.health.strikes = server->record.health.strikes;
     record.id = server->record.id;
   }
   term_.record(record);

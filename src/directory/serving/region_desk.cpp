@@ -183,12 +183,10 @@ bool RegionDesk::answer_again(const Call& call) {
 bool RegionDesk::begin_create(const Call& call) {
   const Table& table = term_.table;
   const RegionCall& request = call.request;
-  std::vector<const ServerEntry*> servers = chooser_.ready_servers();
+  std::vector<const ServerEntry*> servers = chooser_.takers();
   // A server that is about to be ready should get its share.
-  const auto listed =
-      std::ranges::count_if(table.servers(), [](const auto& entry) { return !entry.second.members.empty(); });
+  const auto listed = std::ssize(servers_that_take_copies(table, nullptr));
   if (std::ssize(servers) < listed && term_.now() - call.arrived < term_.settings.grace()) return false;
-  std::erase_if(servers, [](const ServerEntry* server) { return server->is_draining(); });
 
   const RegionRecord* named = record_named(request.name);
   if (request.pages == 0 || request.pages > kMaxRegionPages) {

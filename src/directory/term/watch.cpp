@@ -14,7 +14,7 @@ constexpr int kHealing = 16;
 Watch::Watch(const Table& table, const Settings& settings, Instant now)
     : settings_(settings), now_(now), began_(now), fresh_start_(now) {
   for (const auto& [id, node] : table.nodes()) {
-    if (!node.evicted()) contacts_[id].heard = now;
+    if (!node.evicted()) contacts_[id] = {.heard = now, .examined = node.server->usage.copies > 0};
   }
   unseen_ = contacts_.size();
 }
@@ -69,6 +69,16 @@ void Watch::on_eviction(NodeId node) {
   if (!contacts_.at(node).seen) --unseen_;
   contacts_.erase(node);
   accused_.erase(node);
+}
+
+void Watch::on_examined(const ServerEntry& server) {
+  for (const NodeEntry* node : server.members) contacts_.at(node->id()).examined = true;
+  ++revision_;
+}
+
+bool Watch::is_examined(const ServerEntry& server) const {
+  return std::ranges::all_of(server.members,
+                             [&](const NodeEntry* node) { return contact(node->id()).examined; });
 }
 
 void Watch::set_suspects(NodeId node, Contact& contact, std::vector<NodeId> suspects) {

@@ -12,6 +12,7 @@ struct Contact {
   Instant heard{};
   bool seen = false;    ///< It has joined in this term.
   bool proven = false;  ///< It has shown that it knows its id, so it will answer for copies that it is given.
+  bool examined = false;  ///< Pages have gone to it and come back, or it held copies when this term began.
   uint64_t settled = 0;
   uint64_t pages_held = 0;
   std::optional<uint64_t> pages_sent;
@@ -47,11 +48,13 @@ class Watch {
   void on_report(NodeId node, const Report& report);
   void on_close(NodeId node);
   void on_eviction(NodeId node);
+  void on_examined(const ServerEntry& server);
 
   /// `node` must be a member.
   [[nodiscard]] const Contact& contact(NodeId node) const { return contacts_.at(node); }
   [[nodiscard]] bool is_in_touch(NodeId node) const;
   [[nodiscard]] bool is_in_touch(const ServerEntry& server) const;
+  [[nodiscard]] bool is_examined(const ServerEntry& server) const;
   /// Its link broke, or it is silent. A node that has yet to find a new leader is neither this nor in touch.
   [[nodiscard]] bool has_lost_touch(NodeId node) const;
   /// In touch and unsuspected: fit to take part in a change.
@@ -64,6 +67,10 @@ class Watch {
 
   /// By all members.
   [[nodiscard]] uint64_t pages_held() const { return pages_held_; }
+
+  /// Most servers have stalled lately, so the fault is in what they share.
+  [[nodiscard]] bool is_slow_everywhere() const { return now_ < slow_until_; }
+  void expect_slowness_for(Duration span) { slow_until_ = now_ + span; }
 
   /// Gives `node` no new copy for a while.
   void avoid(NodeId node, Duration span);
@@ -85,6 +92,7 @@ class Watch {
   Instant now_;
   Instant began_;
   Instant fresh_start_;
+  Instant slow_until_ = Instant::min();
   uint64_t revision_ = 1;
   size_t unseen_ = 0;
   uint64_t pages_sent_ = 0;

@@ -46,6 +46,8 @@ function healthOf(status) {
   if (status.pages_unavailable) {
     return ["bad", `${status.pages_unavailable} pages are unavailable: ${status.unavailable_regions.join(", ")}`];
   }
+  const sick = status.servers.filter((server) => server.sickness);
+  if (sick.length) return ["bad", sick.map(({ name, sickness }) => `${name} is sick: ${sickness.explanation}`).join("; ")];
   if (status.pages_short_of_copies) return ["warn", `${status.pages_short_of_copies} pages lack a second copy`];
   if (status.unconfirmed_servers.length) return ["warn", `Cannot hear ${status.unconfirmed_servers.join(", ")}`];
   if (status.pages_in_one_zone) return ["warn", `${status.pages_in_one_zone} pages have both copies in one zone`];

@@ -19,6 +19,10 @@ void add_server(Metrics& metrics, const json& server) {
   metrics.add("server_reserved_bytes", "Copies assigned to the server.", bytes_in(server.at("copies")), name);
   metrics.add("server_capacity_bytes", "The server's memory for pages.",
               bytes_in(server.at("capacity_pages")), name);
+  if (const json& sickness = server.at("sickness"); !sickness.is_null()) {
+    metrics.add("server_sick", "1 for the reason why the server is sick.", 1,
+                {name[0], {"reason", sickness.at("reason")}});
+  }
   const json& drain = server.at("drain");
   if (drain.is_null()) return;
   metrics.add("drain_left_bytes", "Copies that the drain has yet to move.", bytes_in(drain.at("copies_left")),
@@ -42,6 +46,8 @@ void add_pool(Metrics& metrics, const json& status) {
   add("reserve_missing_bytes", "Room that is lacking to repair the loss of the largest server.");
   metrics.add("servers_unconfirmed", "Servers that hold copies and cannot be heard.",
               status.at("unconfirmed_servers").size());
+  metrics.add("servers_sick", "Servers that run, but are not trusted with pages.",
+              status.at("sick_servers").size());
   add("regions", "Regions.");
   add("hosts", "Hosts that are not retired.");
   add("moves_in_flight", "Moves and repairs under way.");
