@@ -166,6 +166,11 @@ void Stage::listen(FakeShard& shard) {
       if (run.placement.has_copy_on(view.self)) shard.runs.assign(run.range, run.placement);
     }
   }
+  for (const auto& [examine, payload] : network.take<Examine>(shard.link)) {
+    for (const NodeId node : examine.nodes) {
+      if (!suspects(shard, node)) deliver(shard.process->directory, shard.link, Echoed{node}, now);
+    }
+  }
   for (const auto& [refused, payload] : network.take<Refused>(shard.link)) shard.refusal = refused.reason;
   if (!network.take<Evicted>(shard.link).empty()) {
     shard.join.former = std::exchange(shard.join.node, kNoNode);

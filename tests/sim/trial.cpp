@@ -1,6 +1,7 @@
 #include "trial.h"
 
 #include "checks/aftermath.h"
+#include "faults/ailments.h"
 #include "faults/ambush.h"
 #include "faults/cascade.h"
 #include "faults/returns.h"
@@ -17,6 +18,7 @@ constexpr Duration kPatience = 60s;
 constexpr Duration kTendingInterval = 250ms;
 /// One seed in this many goes on to a second pool, which is made again.
 constexpr uint64_t kRemakingInterval = 4;
+constexpr uint32_t kAilingPercent = 5;
 /// And one in this many to a pool with one lasting ailment.
 constexpr uint64_t kSicknessInterval = 61;
 
@@ -92,6 +94,7 @@ class Trial {
     if (plan_.cascades)
       world_.after(random_.up_to(plan_.storm / 2), [this] { cascade_.start(plan_.course); });
     if (plan_.returns) world_.after(random_.up_to(plan_.storm / 2), [this] { returns_.start(); });
+    if (!plan_.faults.empty() && random_.percent(kAilingPercent)) ail(faults_.choose_victim());
     const Time last_strike = world_.now() + plan_.storm + (plan_.cascades || plan_.returns ? 3s : 1s);
     while (world_.now() < last_strike) tend();
     plan_.load.longest_pause = std::max<Duration>(plan_.load.longest_pause, 100ms);
@@ -99,6 +102,16 @@ class Trial {
     while (world_.now() < faults_.ends()) tend();
     roll_calls_.cease();
     world_.trace("== the faults are over");
+  }
+
+  /// For long enough to be found sick, so that the other faults meet what follows from that.
+  void ail(Computer& victim) {
+    const Time end = faults_.until(checkup_of(pool_.settings()) * random_.between(4, 8));
+    const uint64_t choice = random_.below(3);
+    if (choice == 0) return stutter(world_, victim, random_.spread(50ms, 400ms), end);
+    if (choice == 1) return lose_packets(pool_.wire(), victim, faults_.computers(), end);
+    for (const Program& program : programs_)
+      close_port(pool_.wire(), victim, {&program.client().computer()}, end);
   }
 
   void tend() {

@@ -36,7 +36,6 @@ class Detector {
   [[nodiscard]] std::vector<Dispute> find_disputes() const;
   [[nodiscard]] bool call_off_moves(const std::vector<Dispute>& disputes);
   [[nodiscard]] const ServerEntry* choose_loser(const std::vector<Dispute>& disputes) const;
-  [[nodiscard]] bool holds_only_copy(const ServerEntry& server) const;
 
   Term& term_;
   Mover& mover_;

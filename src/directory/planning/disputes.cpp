@@ -1,4 +1,5 @@
 // The Detector's handling of a cut between two servers that are both alive.
+#include "directory/planning/capacity.h"
 #include "directory/planning/detector.h"
 
 namespace pagepool::directory {
@@ -87,22 +88,12 @@ const ServerEntry* Detector::choose_loser(const std::vector<Dispute>& disputes) 
   for (const auto& [id, record] : records) {
     const std::pair blame{record.opponents.size(), record.accusations};
     const ServerEntry& server = term_.table.servers().at(id);
-    if (blame >= worst && !holds_only_copy(server)) {
+    if (blame >= worst && !holds_only_copy(term_.table, server)) {
       loser = &server;
       worst = blame;
     }
   }
   return loser;
-}
-
-bool Detector::holds_only_copy(const ServerEntry& server) const {
-  const auto is_here = [&](NodeId node) { return term_.table.node(node).server == &server; };
-  bool holds = false;
-  term_.table.for_each_damaged([&](Range /*range*/, const Placement& run) {
-    holds = holds || (run.condition == Condition::kServed ? is_here(run.primary)
-                                                          : std::ranges::any_of(run.sources, is_here));
-  });
-  return holds;
 }
 
 }  // namespace pagepool::directory

@@ -1,5 +1,7 @@
 #include "server/links/partners.h"
 
+#include "server/links/dial_peer.h"
+
 namespace pagepool {
 namespace {
 
@@ -39,11 +41,7 @@ Partners::Partner* Partners::reach(NodeId node) {
 }
 
 LinkId Partners::dial(NodeId node) {
-  const Member& member = context_.table.members.at(node);
-  const LinkId link = context_.network.dial(member.address);
-  const uint64_t own_process = context_.table.members.at(context_.self).process;
-  context_.network.send(link,
-                        PeerHello{context_.self, node, context_.table.life, member.process, own_process});
+  const LinkId link = dial_peer(context_, node);
   links_[link] = node;
   return link;
 }
