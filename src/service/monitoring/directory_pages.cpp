@@ -19,10 +19,9 @@ void add_server(Metrics& metrics, const json& server) {
   metrics.add("server_reserved_bytes", "Copies assigned to the server.", bytes_in(server.at("copies")), name);
   metrics.add("server_capacity_bytes", "The server's memory for pages.",
               bytes_in(server.at("capacity_pages")), name);
-  if (const json& sickness = server.at("sickness"); !sickness.is_null()) {
-    metrics.add("server_sick", "1 for the reason why the server is sick.", 1,
-                {name[0], {"reason", sickness.at("reason")}});
-  }
+  const json& sickness = server.at("sickness");
+  metrics.add("server_sick", "1 if the server is sick, with the reason.", !sickness.is_null(),
+              {name[0], {"reason", sickness.is_null() ? json("none") : sickness.at("reason")}});
   const json& drain = server.at("drain");
   if (drain.is_null()) return;
   metrics.add("drain_left_bytes", "Copies that the drain has yet to move.", bytes_in(drain.at("copies_left")),
