@@ -4,3 +4,7 @@ add_executable(peers EXCLUDE_FROM_ALL ${sources} ${PROJECT_SOURCE_DIR}/src/cli/c
 target_compile_definitions(peers PRIVATE PAGEPOOL_VERSION="${PROJECT_VERSION}")
 target_include_directories(peers PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(peers PRIVATE pagepool_bench CLI11::CLI11 Boost::headers)
+
+# The load of `make bench-small`.
+add_executable(small-load EXCLUDE_FROM_ALL small/main.cpp)
+target_link_libraries(small-load PRIVATE pagepool_client CLI11::CLI11)

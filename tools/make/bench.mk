@@ -1,11 +1,11 @@
-# make bench-drain, bench-failover, bench-soak, bench-peers, bench-scale: see docs/benchmarks.md.
+# make bench-drain, bench-failover, bench-soak, bench-peers, bench-scale, bench-small: see docs/benchmarks.md.
 # BENCH_FLAGS goes to the script, as in: make bench-drain BENCH_FLAGS='--parts uniform hotspot'
 
 BENCH_FLAGS ?=
 VALKEY ?= $(BUILD)/valkey
 BENCH = BUILD=$(BUILD) VALKEY=$(VALKEY) PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3
 
-.PHONY: bench-program bench-drain bench-failover bench-soak bench-peers bench-scale
+.PHONY: bench-program bench-drain bench-failover bench-soak bench-peers bench-scale bench-small
 
 bench-program: configure
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool
@@ -20,3 +20,7 @@ bench-peers: bench-program $(VALKEY)/bin/valkey-server
 	tools/scripts/install-packages tools/benchmarks/packages.txt
 	cmake --build $(BUILD) -j $(JOBS) --target peers
 	$(BENCH) tools/benchmarks/bench_peers.py $(BENCH_FLAGS)
+
+bench-small: bench-program $(VALKEY)/bin/valkey-server
+	cmake --build $(BUILD) -j $(JOBS) --target small-load pagepool_python
+	$(BENCH) tools/benchmarks/bench_small.py $(BENCH_FLAGS)

@@ -129,10 +129,10 @@ class Valkey(Peer):
         named = (f"{{{tag}}}__rand_int__" if word == "KEY" else word for word in words)
         return [VALKEY / "valkey-benchmark", *shape, *named]
 
-    def accesses(self) -> int:
-        """The reads and writes that the primaries have served."""
+    def accesses(self, *commands: str) -> int:
+        """The calls of these commands that the primaries have served."""
         counts = [self.info(port, "INFO", "commandstats") for port in self.ports[:SERVERS]]
-        lines = [count.get(f"cmdstat_{name}", "calls=0") for count in counts for name in ("get", "set")]
+        lines = [count.get(f"cmdstat_{name}", "calls=0") for count in counts for name in commands]
         return sum(int(line.split(",")[0].removeprefix("calls=")) for line in lines)
 
     def under_own_benchmark(self, hosts: int, batch: int, seconds: float = 3) -> dict[str, float]:
@@ -149,9 +149,9 @@ class Valkey(Peer):
                 command = self.own_benchmark(port, "-c", hosts, "--threads", 3, "--duration", 600, "--", *mix)
                 stack.enter_context(processes.running(command, self.cores.hosts))
             time.sleep(load.WARM_UP_S)
-            before, start = self.accesses(), time.monotonic()
+            before, start = self.accesses("get", "set"), time.monotonic()
             [cores] = processes.cores_used([self.pids()], seconds)
-            rate = (self.accesses() - before) / (time.monotonic() - start)
+            rate = (self.accesses("get", "set") - before) / (time.monotonic() - start)
         return {"accesses_per_s": rate, "store_cores": cores, "per_cpu_second": rate / cores}
 
     def migrate_atomically(self) -> None:
@@ -195,12 +195,18 @@ class Valkey(Peer):
 
 
 @contextmanager
-def filled_valkey(pages: int, shards: int, io_threads: int) -> Iterator[Valkey]:
+def empty_valkey(pages: int, shards: int, io_threads: int) -> Iterator[Valkey]:
     valkey = Valkey(pages, shards)
     with ExitStack() as stack:
         for i, (primary, replica) in enumerate(zip(valkey.ports, valkey.replicas)):
             valkey.start(stack, primary, valkey.cores.servers[i], io_threads)
             valkey.start(stack, replica, valkey.cores.servers[(i + 1) % SERVERS], 1)
         valkey.form_cluster()
+        yield valkey
+
+
+@contextmanager
+def filled_valkey(pages: int, shards: int, io_threads: int) -> Iterator[Valkey]:
+    with empty_valkey(pages, shards, io_threads) as valkey:
         load.fill(valkey)
         yield valkey
