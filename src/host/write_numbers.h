@@ -3,6 +3,8 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <deque>
+#include <utility>
 
 #include "protocol/host_messages.h"
 
@@ -18,36 +20,38 @@ class WriteNumbers {
   static constexpr uint64_t kMostAboveFloor = uint64_t{1} << 20U;
 
   /// If so, new writes wait until some old ones have ended.
-  [[nodiscard]] bool is_exhausted() const { return next_ - floor() >= kMostAboveFloor; }
+  [[nodiscard]] bool is_exhausted() const { return next_ - floor_ >= kMostAboveFloor; }
 
   [[nodiscard]] uint64_t take() {
-    recent_.insert(recent_.end(), next_);
-    pass_stragglers();
-    return next_++;
+    recent_.push_back(true);
+    ++next_;
+    raise_floor();
+    return next_ - 1;
   }
   /// A write in doubt is under way again.
   void resume(uint64_t sequence) { listed_.insert(sequence); }
   void end(uint64_t sequence) {
-    if (recent_.erase(sequence) == 0) listed_.erase(sequence);
-    pass_stragglers();
+    if (sequence < floor_ || !std::exchange(recent_[sequence - floor_], false)) listed_.erase(sequence);
+    raise_floor();
   }
 
   /// Its `open` may go past the floor, and lacks the writes in doubt that are not under way.
   [[nodiscard]] Confirmation under_way() const {
-    return {.floor = floor(), .open = {listed_.begin(), listed_.end()}};
+    return {.floor = floor_, .open = {listed_.begin(), listed_.end()}};
   }
 
  private:
-  [[nodiscard]] uint64_t floor() const { return recent_.empty() ? next_ : *recent_.begin(); }
-
-  void pass_stragglers() {
-    while (next_ - floor() > kStraggling && listed_.size() < kMostStragglers) {
-      listed_.insert(recent_.extract(recent_.begin()));
+  void raise_floor() {
+    for (; floor_ != next_; ++floor_, recent_.pop_front()) {
+      if (!recent_.front()) continue;
+      if (next_ - floor_ <= kStraggling || listed_.size() >= kMostStragglers) return;
+      listed_.insert(floor_);
     }
   }
 
+  uint64_t floor_ = 1;
   uint64_t next_ = 1;
-  absl::btree_set<uint64_t> recent_;
+  std::deque<bool> recent_;  ///< For each number from the floor up, whether it holds the floor down.
   absl::btree_set<uint64_t> listed_;  ///< Stragglers and reruns, which do not hold the floor down.
 };
 

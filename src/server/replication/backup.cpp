@@ -56,7 +56,7 @@ bool Backup::apply(LinkId link, NodeId from, const Replicate& write, Bytes paylo
     context_.network.pack(link, Replicated{write.id, key, write.epoch, true});
     return true;
   }
-  context_.copies.records.keep(write.record);
+  context_.copies.records.keep_as_backup(write.record);
   on_finished(from, write.finished_below);
   unfinished_[from].push_back({write.id, key});
   const Replicated confirmation{write.id, key, write.epoch};
@@ -100,6 +100,7 @@ void Backup::on_finished(NodeId primary, uint64_t id) {
 }
 
 void Backup::on_view() {
+  context_.copies.records.on_roles_changed();
   absl::erase_if(gaps_, [&](const auto& entry) {
     const Placement* placement = context_.table.placement_of(entry.first);
     return placement == nullptr || placement->epoch != entry.second.epoch;

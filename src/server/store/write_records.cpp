@@ -2,11 +2,16 @@
 
 namespace pagepool {
 
-void WriteRecords::keep(const WriteRecord& record) {
+void WriteRecords::keep(const WriteRecord& record, Highest& highest) {
   buckets_[record.key / kBucketPages].push_back(record);
-  uint64_t& highest = highest_[record.host];
-  highest = std::max(highest, record.sequence);
+  uint64_t& sequence = highest[record.host];
+  sequence = std::max(sequence, record.sequence);
   ++size_;
+}
+
+void WriteRecords::on_roles_changed() {
+  for (const auto& [host, sequence] : highest_as_backup_) highest_[host] = std::max(highest_[host], sequence);
+  highest_as_backup_.clear();
 }
 
 std::optional<WriteRecord> WriteRecords::find_from(PageKey key, HostId host, uint64_t sequence) const {

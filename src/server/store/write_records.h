@@ -14,7 +14,11 @@ namespace pagepool {
 /// Nearly all are dropped unread, so keeping one is an append, and it is finding one that takes a search.
 class WriteRecords {
  public:
-  void keep(const WriteRecord& record);
+  void keep(const WriteRecord& record) { keep(record, highest_); }
+  /// For a page that this node backs up. find_from() may miss it until the next call to on_roles_changed(), and so
+  /// need not search just because the host has since sent another primary a write with a higher number.
+  void keep_as_backup(const WriteRecord& record) { keep(record, highest_as_backup_); }
+  void on_roles_changed();
   /// The host's latest write to the page, if its number is `sequence` or higher.
   [[nodiscard]] std::optional<WriteRecord> find_from(PageKey key, HostId host, uint64_t sequence) const;
   void append_to(std::vector<WriteRecord>& out, Range range) const;
@@ -30,9 +34,11 @@ class WriteRecords {
     }
     swept_to_ = it == buckets_.end() ? 0 : it->first;
     if (it != buckets_.end()) return true;
-    absl::erase_if(highest_, [&](const auto& entry) {
+    for (Highest* highest : {&highest_, &highest_as_backup_}) {
+    absl::erase_if(*highest, [&](const auto& entry) {
       return spent(WriteRecord{.host = entry.first, .sequence = UINT64_MAX});
     });
+    }
     return false;
   }
 
@@ -41,7 +47,9 @@ class WriteRecords {
  private:
   static constexpr uint64_t kBucketPages = 1024;
   using Buckets = absl::btree_map<uint64_t, std::vector<WriteRecord>>;
+  using Highest = absl::flat_hash_map<HostId, uint64_t>;
 
+  void keep(const WriteRecord& record, Highest& highest);
   /// Returns the next bucket.
   template <typename Test>
   Buckets::iterator drop_from(Buckets::iterator bucket, Test test) {
@@ -51,7 +59,8 @@ class WriteRecords {
 
   Buckets buckets_;
   /// No record of the host has a higher number, which spares a new write the search.
-  absl::flat_hash_map<HostId, uint64_t> highest_;
+  Highest highest_;
+  Highest highest_as_backup_;
   uint64_t swept_to_ = 0;
   size_t size_ = 0;
 };

@@ -27,11 +27,13 @@ void take_number(std::string_view& line, Number& number) {
 }
 
 Action take_action(std::string_view& line) {
-  constexpr std::array<std::string_view, 4> kNames{"read", "write", "write_if", "fetch_add"};
+  // A range that is read or written is one that tells the page's whole value.
+  using Name = std::pair<std::string_view, Action>;
+  constexpr std::array kNames{Name{"read", Action::kRead}, Name{"read_range", Action::kRead}, Name{"write", Action::kWrite}, Name{"write_range", Action::kWrite}, Name{"write_if", Action::kWriteIf}, Name{"fetch_add", Action::kAdd}, Name{"compare_swap", Action::kSwap}};
   const std::string_view word = take_word(line);
-  const auto* found = std::ranges::find(kNames, word);
+  const auto* found = std::ranges::find(kNames, word, &Name::first);
   if (found == kNames.end()) throw std::runtime_error(fmt::format("unknown operation '{}'", word));
-  return static_cast<Action>(found - kNames.begin());
+  return found->second;
 }
 
 Outcome take_outcome(std::string_view& line) {

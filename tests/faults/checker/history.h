@@ -12,7 +12,7 @@
 
 namespace pagepool::checker {
 
-enum class Action : uint8_t { kRead, kWrite, kWriteIf, kAdd };
+enum class Action : uint8_t { kRead, kWrite, kWriteIf, kAdd, kSwap };
 
 enum class Outcome : uint8_t {
   kDone,
@@ -25,7 +25,8 @@ enum class Outcome : uint8_t {
 inline constexpr uint64_t kGarbage = std::numeric_limits<uint64_t>::max();
 
 /// A page is a value, a counter and a version, all 0 at first. Each write raises the version. An add raises
-/// the counter, and any other write zeroes it and sets a value that no other write to the page has.
+/// the counter, and any other write zeroes it and sets a value that no other write to the page has. A swap is an
+/// add that conflicts unless it finds the counter that it expects.
 struct Call {
   Action action{};
   Outcome outcome{};
@@ -34,7 +35,7 @@ struct Call {
   uint64_t id = 0;    ///< Within its file, in order of submission.
   uint64_t value = 0;
   uint64_t expected = 0;
-  uint64_t counter = 0;  ///< What a read saw, or what an add found.
+  uint64_t counter = 0;  ///< What a read saw, or what an add or a swap found.
   uint64_t version = 0;
   int64_t invoked = 0;
   int64_t returned = 0;

@@ -13,6 +13,7 @@ constexpr uint64_t kNoLimit = std::numeric_limits<uint64_t>::max();
 bool is_answered(const Call& call) {
   return call.outcome == Outcome::kDone || call.outcome == Outcome::kConflict;
 }
+bool adds(const Call& call) { return call.action == Action::kAdd || call.action == Action::kSwap; }
 bool made_version(const Call& call) { return call.action != Action::kRead && call.outcome == Outcome::kDone; }
 
 /// What the answers say of one version of the page.
@@ -75,6 +76,11 @@ class PageCheck {
     if (version.first_seen == nullptr || call.returned < version.first_seen->returned)
       version.first_seen = &call;
 
+    if (call.action == Action::kSwap) {
+      const bool conflict = call.outcome == Outcome::kConflict;
+      if (conflict == (call.counter == call.expected)) fail(conflict ? "a false conflict" : "a missed conflict", &call);
+      if (conflict) return learn(call.version, std::nullopt, call.counter, &call);
+    }
     if (call.outcome == Outcome::kConflict) {
       if (call.action != Action::kWriteIf || call.version == call.expected) fail("a false conflict", &call);
       return;
@@ -86,7 +92,7 @@ class PageCheck {
         fail("a missed conflict", &call);
       version.maker = &call;
     }
-    if (call.action == Action::kAdd) {
+    if (adds(call)) {
       learn(call.version, std::nullopt, call.counter + 1, &call);
     } else {
       learn(call.version, call.value, call.action == Action::kRead ? call.counter : 0, &call);
@@ -159,6 +165,7 @@ class PageCheck {
     if (number <= candidate.floor || number > candidate.limit) return false;
     if (version.first_seen->returned < call.invoked) return false;
     if (call.action == Action::kAdd) return version.counter != 0;
+    if (call.action == Action::kSwap) return version.counter.value_or(call.expected + 1) == call.expected + 1;
     if (call.action == Action::kWriteIf && call.expected + 1 != number) return false;
     return version.counter.value_or(0) == 0 && version.value.value_or(call.value) == call.value;
   }
@@ -181,7 +188,7 @@ class PageCheck {
   [[noreturn]] void explain_unmatched(uint64_t number) const {
     const Version& version = versions_[number];
     const auto source = std::ranges::find_if(calls_, [&](const Call& call) {
-      return call.action != Action::kRead && call.action != Action::kAdd && version.value == call.value;
+      return call.action != Action::kRead && !adds(call) && version.value == call.value;
     });
     if (source == calls_.end() || version.counter != 0) {
       fail(fmt::format("no write can have made version {}", number), version.first_seen);

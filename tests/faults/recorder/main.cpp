@@ -26,13 +26,20 @@ int run(int count, char** arguments) {
   program.add_option("--hot-share", workload.hot_share)->check(CLI::Range(0.0, 1.0));
   program.add_flag("--once", workload.once, "Read or write each page once, and end");
   program.add_flag("--batch", workload.batch, "At SIGUSR1, write every page in one batch for each host");
+  program.add_option("--small-batch", workload.small_batch, "Run small operations in batches of this many");
   program.add_flag("--renew", workload.renew, "Renew after lease_expired");
   CLI11_PARSE(program, count, arguments)
 
   std::signal(SIGTERM, [](int /*signal*/) { stop_requested = true; });
   std::signal(SIGUSR1, [](int /*signal*/) { start_requested = true; });
   Recorder recorder(workload);
-  workload.batch ? recorder.run_batches(start_requested, stop_requested) : recorder.run(stop_requested);
+  if (workload.batch) {
+    recorder.run_batches(start_requested, stop_requested);
+  } else if (workload.small_batch > 0) {
+    recorder.run_small_batches(stop_requested);
+  } else {
+    recorder.run(stop_requested);
+  }
   return 0;
 }
 

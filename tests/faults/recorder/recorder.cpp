@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <deque>
 #include <thread>
 #include <utility>
@@ -15,6 +16,14 @@ using namespace std::chrono_literals;
 constexpr double kResubmitShare = 0.9;
 /// A return that is later than this after its deadline is noted.
 constexpr auto kNotablyLate = 10ms;
+
+bool only_reads(const Request& request) {
+  return request.operation == Operation::read || request.operation == Operation::read_range;
+}
+
+bool is_addition(const Request& request) {
+  return request.operation == Operation::fetch_add || request.operation == Operation::compare_swap;
+}
 
 }  // namespace
 
@@ -36,6 +45,7 @@ Recorder::Recorder(Workload workload)
     region_ = clients_.back()->open_region(workload_.region);
   }
   versions_.resize(region_.pages);
+  counters_.resize(region_.pages);
 }
 
 void Recorder::run(const std::atomic<bool>& stop) {
@@ -47,7 +57,8 @@ void Recorder::run(const std::atomic<bool>& stop) {
     for (next = std::max(next, now - 10ms); next <= now && !idle_.empty() && !stopping(); next += interval) {
       Slot& slot = *idle_.back();
       idle_.pop_back();
-      begin(slot);
+      begin(slot, random_() % workload_.hosts);
+      submit(slot);
     }
     context_->poll(1ms);
     collect(stop);
@@ -95,6 +106,31 @@ void Recorder::run_batches(const std::atomic<bool>& start, const std::atomic<boo
   while (!stop) std::this_thread::sleep_for(10ms);
 }
 
+void Recorder::run_small_batches(const std::atomic<bool>& stop) {
+  const std::span<Slot> slots = std::span(slots_).first(std::min<size_t>(workload_.small_batch, slots_.size()));
+  std::vector<Request> batch;
+  while (!stop) {
+    const uint32_t host = random_() % workload_.hosts;
+    batch.clear();
+    for (Slot& slot : slots) {
+      begin(slot, host);
+      batch.push_back(slot.request);
+    }
+    do {
+      clients_[host]->run_unfinished(batch);
+    } while (!stop && std::ranges::any_of(batch, &Request::resolvable));
+    for (const Request& request : batch) {
+      Slot& slot = *static_cast<Slot*>(request.user);
+      slot.request = request;
+      slot.returned = monotonic_now();
+      on_return(slot);
+    }
+    if (workload_.renew) renew_expired();
+    history_.flush();
+    std::this_thread::sleep_for(std::chrono::nanoseconds(1s) * slots.size() / workload_.rate);
+  }
+}
+
 uint64_t Recorder::choose_page() {
   if (workload_.once) return calls_;
   const std::vector<uint64_t>& hot = workload_.hot_pages;
@@ -106,27 +142,37 @@ Request Recorder::choose_request(Slot& slot) {
   const uint64_t page = choose_page();
   const Request::Page bytes = std::as_writable_bytes(std::span(slot.words));
   slot.words.fill(kMark);
-  if (chance(workload_.reads)) return Request::read(region_, page, bytes);
-  if (!workload_.once && chance(0.3)) return Request::fetch_add(region_, page, 0, 1);
+  const bool is_small = workload_.small_batch > 0 || (!workload_.once && chance(0.3));
+  if (chance(workload_.reads)) {
+    return is_small ? Request::read_range(region_, page, 0, bytes.first(16 + random_() % 1000)) : Request::read(region_, page, bytes);
+  }
+  if (is_small && chance(0.95)) return choose_addition(slot, page);
   slot.words = contents(page, (uint64_t{workload_.writer} << 40U) | slot.id, 0);
+  if (is_small) return Request::write_range(region_, page, 0, bytes);
   if (!workload_.once && chance(0.3)) return Request::write_if(region_, page, bytes, versions_.at(page));
   return Request::write(region_, page, bytes);
 }
 
-void Recorder::begin(Slot& slot) {
+Request Recorder::choose_addition(Slot& slot, uint64_t page) {
+  const uint64_t counter = counters_.at(page)++;
+  if (chance(0.7)) return Request::fetch_add(region_, page, 0, 1);
+  slot.swap = {counter, counter + 1};
+  return Request::compare_swap(region_, page, 0, slot.swap);
+}
+
+void Recorder::begin(Slot& slot, uint32_t host) {
   slot.id = calls_ + 1;
-  slot.host = random_() % workload_.hosts;
+  slot.host = host;
   slot.request = choose_request(slot);
   slot.request.user = &slot;
   ++calls_;
   slot.returned = {};
   slot.invoked = monotonic_now();
-  if (slot.request.operation != Operation::read) {
+  if (!only_reads(slot.request)) {
     // In the file before it is sent, so that it survives a kill.
     record("call", slot, "-");
     history_.flush();
   }
-  submit(slot);
 }
 
 void Recorder::submit(Slot& slot) {
@@ -149,16 +195,23 @@ void Recorder::collect(bool stopping) {
   }
   for (Slot* slot : returned) {
     const Request& request = slot->request;
-    record("return", *slot, to_string(request.status));
+    on_return(*slot);
     note_if_late(*slot);
-    if (request.ok() || request.status == Status::conflict) versions_.at(request.page) = request.version;
-    if (request.status == Status::lease_expired) expired_[slot->host] = true;
     if (request.resolvable() && !stopping && chance(kResubmitShare)) {
       submit(*slot);
     } else {
       idle_.push_back(slot);
     }
   }
+}
+
+void Recorder::on_return(const Slot& slot) {
+  const Request& request = slot.request;
+  record("return", slot, to_string(request.status));
+  if (request.status == Status::lease_expired) expired_[slot.host] = true;
+  if (!request.finished()) return;
+  versions_.at(request.page) = request.version;
+  counters_.at(request.page) = is_addition(request) ? request.previous + (request.ok() ? 1 : 0) : slot.words[0];
 }
 
 void Recorder::note_if_late(const Slot& slot) {
@@ -182,14 +235,15 @@ void Recorder::renew_expired() {
 }
 
 void Recorder::record(std::string_view kind, const Slot& slot, std::string_view status) {
-  constexpr std::array kOperations{"read", "write", "write_if", "fetch_add"};
+  constexpr std::array kOperations{"read", "write", "write_if", "fetch_add", "scan", "restore", "read_range", "write_range", "compare_swap"};
   const Request& request = slot.request;
-  const bool adds = request.operation == Operation::fetch_add;
-  const bool reads = request.operation == Operation::read;
-  const uint64_t value = adds ? 0 : reads ? value_in(slot.words, request.page) : slot.words[1];
+  const bool adds = is_addition(request);
+  const size_t size = request.operation == Operation::read_range ? request.length : kPageSize;
+  const uint64_t value = adds ? 0 : only_reads(request) ? value_in(slot.words, size, request.page) : slot.words[1];
+  const uint64_t expected = request.operation == Operation::compare_swap ? slot.swap.expected : request.operand;
   history_ << fmt::format("{} {} {} {} {} {} {} {} {} {} {:d} {} {}\n", kind, slot.id, slot.host,
                           kOperations.at(static_cast<size_t>(request.operation)), request.page, value,
-                          request.operand, adds ? request.previous : slot.words[0], request.version, status,
+                          expected, adds ? request.previous : slot.words[0], request.version, status,
                           request.in_doubt, slot.invoked.count(), slot.returned.count());
 }
 

@@ -25,6 +25,7 @@ struct Workload {
   double hot_share = 0.5;
   bool once = false;   ///< Read or write each page once, in order, and end.
   bool batch = false;  ///< See Recorder::run_batches().
+  uint32_t small_batch = 0;  ///< See Recorder::run_small_batches().
   bool renew = false;  ///< After `lease_expired`.
 };
 
@@ -37,12 +38,16 @@ class Recorder {
   /// Once `start` is set, each host writes its share of the region in one batch, and then idles until `stop`.
   /// Most of the writes are made to conflict, so that they can share their bytes and take no memory.
   void run_batches(const std::atomic<bool>& start, const std::atomic<bool>& stop);
+  /// As run(), but the calls are small operations, which go `small_batch` at a time. A batch is run again for as
+  /// long as that may end a doubt.
+  void run_small_batches(const std::atomic<bool>& stop);
 
  private:
   /// One call, from its first submission to its last return.
   struct Slot {
     Request request;
     Words words{};
+    Swap<uint64_t> swap;
     uint64_t id = 0;
     uint32_t host = 0;
     std::chrono::nanoseconds invoked{};
@@ -54,7 +59,9 @@ class Recorder {
   [[nodiscard]] bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
   [[nodiscard]] uint64_t choose_page();
   [[nodiscard]] Request choose_request(Slot& slot);
-  void begin(Slot& slot);
+  [[nodiscard]] Request choose_addition(Slot& slot, uint64_t page);
+  void begin(Slot& slot, uint32_t host);
+  void on_return(const Slot& slot);
   void submit(Slot& slot);
   void collect(bool stopping);
   void note_if_late(const Slot& slot);
@@ -67,6 +74,7 @@ class Recorder {
   StallWatch stalls_;
   uint64_t calls_ = 0;
   std::vector<uint64_t> versions_;  ///< The latest seen of each page, which conditional writes expect.
+  std::vector<uint64_t> counters_;  ///< The same for swaps.
   std::vector<Slot> slots_;
   std::vector<Slot*> idle_;
   std::mutex mutex_;

@@ -36,6 +36,7 @@ class Arrivals final : public NodeObserver {
     Access access;
     Time time;
     Range pages;  ///< Those that its answer speaks of.
+    std::vector<std::byte> steps;
     bool answered = false;
   };
 
@@ -55,8 +56,8 @@ class Arrivals final : public NodeObserver {
     return found != outcomes_.end() ? found->second : kEndOfTime;
   }
 
-  /// When a node was last given an access that it answered with the plain write by `host` that made
-  /// `version`.
+  /// When a node was last given an access that it answered with a write by `host` that ended at
+  /// `version`, and that was plain or went as one with others.
   [[nodiscard]] Time last_asked_for(const Actor& host, PageKey key, uint64_t version) const {
     const auto found = asked_.find(std::tuple{&host, key, version});
     return found != asked_.end() ? found->second : kEndOfTime;
@@ -69,8 +70,9 @@ class Arrivals final : public NodeObserver {
   };
 
   void on_node_given(Node& node, Socket& socket, const Frame& frame) override {
-    if_holds<Access>(frame, [&](const Access& access) {
-      arrivals_[{socket.id, access.tag}] = {access, node.world().now(), only(access.key)};
+    if_holds<Access>(frame, [&](const Access& access, Bytes payload) {
+      const Bytes steps = is_small_write(access.operation) ? payload : Bytes{};
+      arrivals_[{socket.id, access.tag}] = {access, node.world().now(), only(access.key), {steps.begin(), steps.end()}};
     });
   }
 
@@ -81,7 +83,7 @@ class Arrivals final : public NodeObserver {
       ordered.primaries.push_back(node.id());
       ordered.time = node.world().now();
     });
-    if_holds<Answer>(frame, [&](const Answer& answer) {
+    if_holds<Answer>(frame, [&](const Answer& answer, Bytes payload) {
       const auto found = arrivals_.find(std::pair{socket.id, answer.tag});
       POOL_CHECK(found != arrivals_.end() && !std::exchange(found->second.answered, true),
                  "{} answers an access that is not waiting", node.name());
@@ -90,21 +92,28 @@ class Arrivals final : public NodeObserver {
         arrival.pages.end = arrival.pages.first + scan_in(frame.payload).covered;
       }
       if (is_write(arrival.access.operation) && answer.verdict <= Verdict::kConflict)
-        note_outcome(static_cast<const Client&>(*socket.peer->owner), arrival, answer);
+        note_outcome(static_cast<const Client&>(*socket.peer->owner), arrival, answer, payload);
     });
   }
 
-  void note_outcome(const Client& host, const Arrival& arrival, const Answer& answer) {
+  void note_outcome(const Client& host, const Arrival& arrival, const Answer& answer, Bytes findings) {
     const Access& access = arrival.access;
     const auto ordered = ordered_.find(std::pair{HostId{host.id()}, access.sequence});
     const bool is_plain = access.operation == Operation::write;
-    // A plain write also stands for the writes that it superseded, which its operand counts.
-    for (uint64_t back = 0; back <= (is_plain ? access.operand : 0); ++back) {
-      Time& fixed =
-          outcomes_[{&host, access.key, answer.version - back, answer.verdict == Verdict::kConflict}];
+    std::vector<Outcome> outcomes;
+    if (is_small_write(access.operation)) {
+      POOL_CHECK(outcomes_of(arrival.steps, findings, answer.version, outcomes), "an answer does not fit its steps");
+    } else {
+      // A plain write also stands for the writes that it superseded, which its operand counts.
+      const Status status = answer.verdict == Verdict::kConflict ? Status::conflict : Status::ok;
+      for (uint64_t back = 0; back <= (is_plain ? access.operand : 0); ++back)
+        outcomes.push_back({status, answer.version - back});
+    }
+    for (const Outcome& outcome : outcomes) {
+      Time& fixed = outcomes_[{&host, access.key, outcome.version, outcome.status == Status::conflict}];
       fixed = std::max(fixed, ordered != ordered_.end() ? ordered->second.time : kEndOfTime);
-      if (!is_plain) continue;
-      Time& asked = asked_[{&host, access.key, answer.version - back}];
+      if (!is_plain && outcomes.size() == 1) continue;
+      Time& asked = asked_[{&host, access.key, outcome.version}];
       asked = std::max(asked, arrival.time);
     }
   }

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "protocol/operations.h"
 #include "world/describe.h"
 
 namespace pagepool::sim {
@@ -12,6 +13,7 @@ namespace {
 
 constexpr uint32_t kWords = kPageSize / sizeof(uint64_t);
 constexpr uint32_t kAdditionsInWord = 20;
+constexpr uint32_t kAdditionsInByte = 4;
 constexpr uint32_t kNumberShift = 2 * kAdditionsInWord;
 constexpr uint64_t kAdditionBits = (uint64_t{1} << kNumberShift) - 1;
 
@@ -28,7 +30,8 @@ PageHistory::PageHistory(PageKey key, uint64_t first_version)
       makers_{0} {}
 
 bool PageHistory::has_room_for_addition() const {
-  return additions_.size() < size_t{kWords} * kAdditionsInWord;
+  // A batch asks before it begins any, and a swap takes in the next word.
+  return additions_.size() < size_t{kWords - 8} * kAdditionsInWord;
 }
 
 // A restore is then a conditional write that expects version 0.
@@ -47,14 +50,12 @@ Request PageHistory::counted_from_one(Request request) const {
 
 PageHistory::Call PageHistory::begin(uint64_t host, Request& request, Request::Page buffer) {
   Call call{.floor = floor_, .fences = static_cast<uint32_t>(fenced_.size())};
-  if (request.operation == Operation::read) return call;
+  if (!is_write(request.operation)) return call;
   call.write = static_cast<uint32_t>(writes_.size());
   Write write{.host = host, .earliest = floor_ + 1};
-  if (request.operation == Operation::fetch_add) {
-    write.addition = static_cast<uint32_t>(additions_.size());
-    additions_.push_back(call.write);
-    request.offset = write.addition / kAdditionsInWord * sizeof(uint64_t);
-    request.operand = addend_of(write.addition);
+  if (is_small_write(request.operation)) {
+    make_addition(call.write, request, buffer);
+    write.addition = static_cast<uint32_t>(std::ranges::find(additions_, call.write) - additions_.begin());
   } else {
     Words words;
     words.fill(uint64_t{call.write} << kNumberShift);
@@ -70,12 +71,51 @@ PageHistory::Call PageHistory::begin(uint64_t host, Request& request, Request::P
   return call;
 }
 
+void PageHistory::make_addition(uint32_t number, Request& request, Request::Page buffer) {
+  const size_t places = request.operation == Operation::write_range ? kAdditionsInByte : 1;
+  additions_.resize((additions_.size() + places - 1) / places * places, kNobody);
+  const auto addition = static_cast<uint32_t>(additions_.size());
+  additions_.push_back(number);
+  additions_.resize(addition + places, kNobody);
+
+  const uint32_t index = addition / kAdditionsInWord;
+  request.offset = index * kWordSize;
+  request.from = buffer.data();
+  if (request.operation == Operation::write_range) {
+    request.offset += addition % kAdditionsInWord / kAdditionsInByte;
+    request.length = 1;
+    buffer[0] = std::byte{1};
+  } else if (request.operation == Operation::compare_swap) {
+    request.length = (1 + number % 2) * kWordSize;
+    request.into = &buffer[size_t{2} * request.length];
+    const std::array desired{last_seen_[index] + addend_of(addition), last_seen_[index + 1]};
+    std::memcpy(buffer.data(), &last_seen_[index], request.length);
+    std::memcpy(&buffer[request.length], desired.data(), request.length);
+  } else {
+    request.operand = addend_of(addition);
+  }
+}
+
+void PageHistory::see_findings(const Request& request) {
+  Words words{request.previous};
+  const size_t size = is_on_word(request.operation) ? kWordSize : size_of_output(request);
+  if (!is_on_word(request.operation) && size > 0) std::memcpy(words.data(), request.into, size);
+  if (request.operation == Operation::compare_swap) {
+    POOL_CHECK((std::memcmp(request.from, request.into, size) == 0) == request.ok(),
+               "P1: a swap on page {} gives {}, which is not what it found", describe_page(key_),
+               to_string(request.status));
+  }
+  const uint64_t version = request.version - (request.ok() && is_write(request.operation) ? 1 : 0);
+  for (uint32_t index = 0; index < size / kWordSize; ++index)
+    see_word({version, request.offset / kWordSize + index, words[index]});
+}
+
 void PageHistory::finish(const Call& call, Request request) {
   request = counted_from_one(request);
-  const bool writes = request.operation != Operation::read;
+  const bool writes = is_write(request.operation);
   if (request.status == Status::ok || request.status == Status::conflict) see_version(call, request.version);
   if (request.status == Status::conflict) {
-    POOL_CHECK(request.operation == Operation::write_if && request.version != request.operand,
+    POOL_CHECK(request.operation == Operation::compare_swap || (request.operation == Operation::write_if && request.version != request.operand),
                "P1: page {} gives a conflict at the expected version {}", describe_page(key_),
                request.version);
     refuse(call.write);
@@ -83,15 +123,12 @@ void PageHistory::finish(const Call& call, Request request) {
     POOL_CHECK(request.status != Status::in_doubt || (writes && request.in_doubt),
                "page {} gives in_doubt to a call that is not in doubt", describe_page(key_));
     if (writes && !request.in_doubt) refuse(call.write);
-  } else if (!writes) {
-    see_page(request.version, request.into);
-  } else {
+  } else if (writes) {
     land(call.write, request.version, request.version);
-    if (request.operation == Operation::fetch_add) {
-      see_word(
-          {request.version - 1, static_cast<uint32_t>(request.offset / sizeof(uint64_t)), request.previous});
-    }
+  } else if (request.operation == Operation::read) {
+    see_page(request.version, request.into);
   }
+  if (request.finished() && is_small(request.operation)) see_findings(request);
   check_gaps();
 }
 
@@ -122,7 +159,7 @@ std::vector<uint32_t> PageHistory::additions_in(uint32_t index, uint64_t word) c
   for (uint64_t bits = word & kAdditionBits; bits != 0; bits &= bits - 1) {
     const auto bit = static_cast<uint32_t>(std::countr_zero(bits));
     const size_t addition = size_t{index} * kAdditionsInWord + bit / 2;
-    POOL_CHECK(addition < additions_.size(), "P6: page {} shows bytes that nobody wrote",
+    POOL_CHECK(addition < additions_.size() && additions_[addition] != kNobody, "P6: page {} shows bytes that nobody wrote",
                describe_page(key_));
     POOL_CHECK(bit % 2 == 0, "P7: page {} took an addition twice", describe_page(key_));
     numbers.push_back(additions_[addition]);
@@ -133,6 +170,7 @@ std::vector<uint32_t> PageHistory::additions_in(uint32_t index, uint64_t word) c
 void PageHistory::see_page(uint64_t version, const std::byte* page) {
   Words words;
   std::memcpy(words.data(), page, kPageSize);
+  last_seen_ = words;
   const uint64_t base = words[0] >> kNumberShift;
   std::vector<uint32_t> added;
   for (uint32_t index = 0; index < kWords; ++index) {
@@ -157,6 +195,7 @@ void PageHistory::see_word(const WordSight& sight) {
   }
   check_word(sight);
   word_sights_.push_back(sight);
+  last_seen_[sight.index] = sight.word;
 }
 
 void PageHistory::check_word(const WordSight& sight) const {

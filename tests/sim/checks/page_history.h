@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -12,6 +13,9 @@ namespace pagepool::sim {
 /// Contents name their history. A write fills every word with its own number, and each fetch_add has two bits
 /// of one word to itself, so a read shows the last write and exactly which additions followed it. A history
 /// is linearizable if the writes can be given the versions 1, 2, 3... in a way that fits every such sight.
+///
+/// The other small writes are made to act as additions. A fetch_or sets the addition's bit, a swap sets it if
+/// the word is as last seen, and a write_range stores a byte that it has to itself.
 class PageHistory {
  public:
   /// What the history needs to remember of a call until it returns.
@@ -24,7 +28,7 @@ class PageHistory {
   /// A page that is restored goes from version 0 straight to `first_version`, and counts on from there.
   explicit PageHistory(PageKey key, uint64_t first_version = 1);
 
-  /// Starts a call by `host`. Chooses a write's contents, in `buffer`, or an addition's offset and addend.
+  /// Starts a call by `host`. Chooses a write's contents, in `buffer`, or an addition's place and bytes.
   [[nodiscard]] Call begin(uint64_t host, Request& request, Request::Page buffer);
   /// Judges a result. A write in doubt may be finished again, with its first Call.
   void finish(const Call& call, Request request);
@@ -52,7 +56,7 @@ class PageHistory {
     bool placed = false;
   };
 
-  /// What a fetch_add returned.
+  /// What a small operation found.
   struct WordSight {
     uint64_t version;
     uint32_t index;
@@ -61,6 +65,8 @@ class PageHistory {
 
   [[nodiscard]] uint64_t shown_as(uint64_t count) const { return count == 0 ? 0 : count + skipped_; }
   [[nodiscard]] Request counted_from_one(Request request) const;
+  void make_addition(uint32_t number, Request& request, Request::Page buffer);
+  void see_findings(const Request& request);
   void see_page(uint64_t version, const std::byte* page);
   void see_word(const WordSight& sight);
   void check_word(const WordSight& sight) const;
@@ -80,6 +86,7 @@ class PageHistory {
   std::vector<uint32_t> unplaced_;   ///< Writes that may have landed, at a version that is not known.
   std::vector<uint64_t> fenced_;
   std::vector<WordSight> word_sights_;
+  std::array<uint64_t, kPageSize / sizeof(uint64_t)> last_seen_{};  ///< What swaps expect.
 };
 
 }  // namespace pagepool::sim

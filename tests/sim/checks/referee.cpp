@@ -67,7 +67,7 @@ void Referee::check_served(const Client& client, const PageCall& call) {
   // Writes that went as one share one answer, which the host passes on to each that is run again. Such a
   // write was served when a node was last asked for it, however much later the program hears of that.
   Time asked = call.submitted;
-  if (call.request.operation == Operation::write) {
+  if (call.request.operation == Operation::write || is_small_write(call.request.operation)) {
     const Time last = arrivals_.last_asked_for(client, call.key(), call.request.version);
     if (last >= call.began) asked = std::min(asked, last);
   }

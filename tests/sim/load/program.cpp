@@ -183,15 +183,19 @@ void Program::overwrite_given_up() {
   });
 }
 
+Operation Program::choose_small_write() {
+  return random_.one_of({Operation::fetch_add, Operation::fetch_add, Operation::fetch_or, Operation::write_range, Operation::compare_swap, Operation::compare_swap});
+}
+
 Operation Program::choose_operation(PageKey key) {
-  if (random_.percent(load_.read_percent)) return random_.percent(15) ? Operation::scan : Operation::read;
-  const Operation write = random_.one_of({Operation::write, Operation::write_if, Operation::fetch_add});
+  if (random_.percent(load_.read_percent)) return random_.percent(15) ? Operation::scan : random_.percent(25) ? Operation::read_range : Operation::read;
+  const Operation write = random_.one_of({Operation::write, Operation::write_if, choose_small_write()});
   return referee_.history(key).has_room_for_addition() ? write : Operation::write;
 }
 
 void Program::work_on(PageKey key) {
   const Operation operation = choose_operation(key);
-  if (operation == Operation::write && random_.percent(30)) return start_batch(key);
+  if ((operation == Operation::write || is_small_write(operation)) && random_.percent(30)) return start_batch(key, is_small_write(operation) ? 90 : 10);
   start(key, operation, false);
 }
 
@@ -201,6 +205,10 @@ Program::Handle Program::prepare(PageKey key, Operation operation) {
   request = {.operation = operation, .region = region_of(key), .page = page_of(key)};
   if (!is_write(operation)) request.into = open->call.buffer.data();
   if (operation == Operation::scan) request.operand = random_.one_of<uint64_t>({2, 10, kMaxRegionPages});
+  if (operation == Operation::read_range) {
+    request.offset = random_.below(3) * kWordSize;
+    request.length = random_.one_of({1U, 2U, 8U}) * kWordSize;
+  }
   if (carries_page(operation)) request.from = open->call.buffer.data();
   if (operation == Operation::restore) request.operand = referee_.first_version(key);
   if (operation == Operation::write_if)

@@ -84,10 +84,11 @@ class Program {
   void judge(Handle open);
   void forget(Handle open);
   void on_result(Handle open);
-  void start_batch(PageKey key);
+  void start_batch(PageKey key, uint32_t small_percent);
   void run_batch(const std::shared_ptr<Batch>& batch);
   void end_run(const std::shared_ptr<Batch>& batch);
   [[nodiscard]] std::chrono::milliseconds draw_timeout();
+  [[nodiscard]] Operation choose_small_write();
   [[nodiscard]] Operation choose_operation(PageKey key);
 
   Pool& pool_;

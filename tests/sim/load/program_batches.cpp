@@ -9,11 +9,11 @@ constexpr uint32_t kMostRuns = 8;
 
 }  // namespace
 
-void Program::start_batch(PageKey key) {
+void Program::start_batch(PageKey key, uint32_t small_percent) {
   const auto batch = std::make_shared<Batch>();
   for (uint64_t count = 3 + random_.below(4); count > 0; --count) {
-    const bool adds = random_.percent(10) && referee_.history(key).has_room_for_addition();
-    batch->unfinished.push_back(prepare(key, adds ? Operation::fetch_add : Operation::write));
+    const bool adds = random_.percent(small_percent) && referee_.history(key).has_room_for_addition();
+    batch->unfinished.push_back(prepare(key, adds ? choose_small_write() : Operation::write));
   }
   run_batch(batch);
 }
