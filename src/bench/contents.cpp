@@ -23,6 +23,18 @@ class Filler {
   uint64_t mask_;
 };
 
+template <size_t FillerWords>
+ValueId identify_by(const Contents& contents, uint64_t page) {
+  uint64_t difference = 0;
+  if (contents.value == kZeros) {
+    for (size_t i = 0; i < FillerWords; ++i) difference |= contents.filler[i];
+  } else {
+    const Filler words(page, contents.value);
+    for (size_t i = 0; i < FillerWords; ++i) difference |= contents.filler[i] ^ words[i];
+  }
+  return difference == 0 ? contents.value : kGarbage;
+}
+
 }  // namespace
 
 void Contents::generate(uint64_t page, ValueId written) {
@@ -32,15 +44,8 @@ void Contents::generate(uint64_t page, ValueId written) {
   for (size_t i = 0; i < kFillerWords; ++i) filler[i] = words[i];
 }
 
-ValueId Contents::identify(uint64_t page) const {
-  uint64_t difference = 0;
-  if (value == kZeros) {
-    for (const uint64_t word : filler) difference |= word;
-  } else {
-    const Filler words(page, value);
-    for (size_t i = 0; i < kFillerWords; ++i) difference |= filler[i] ^ words[i];
-  }
-  return difference == 0 ? value : kGarbage;
-}
+ValueId Contents::identify(uint64_t page) const { return identify_by<kFillerWords>(*this, page); }
+
+ValueId Contents::identify_start(uint64_t page) const { return identify_by<kSmallSize / 8 - 2>(*this, page); }
 
 }  // namespace pagepool::bench

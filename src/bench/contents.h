@@ -27,6 +27,8 @@ inline constexpr ValueId kGarbage = UINT64_MAX;
 
 struct alignas(64) Contents {
   static constexpr size_t kFillerWords = kPageSize / 8 - 2;
+  /// What a small read takes, from the start.
+  static constexpr uint32_t kSmallSize = 64;
 
   uint64_t counter;  ///< Zero when written. It is the word that fetch_add raises.
   ValueId value;
@@ -35,6 +37,8 @@ struct alignas(64) Contents {
   void generate(uint64_t page, ValueId written);
   /// The write to `page` that gives exactly these bytes, the counter aside, or kZeros, or kGarbage.
   [[nodiscard]] ValueId identify(uint64_t page) const;
+  /// The same from the first kSmallSize bytes.
+  [[nodiscard]] ValueId identify_start(uint64_t page) const;
 };
 static_assert(sizeof(Contents) == kPageSize);
 

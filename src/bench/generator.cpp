@@ -164,11 +164,16 @@ void Generator::begin_call(Access& access) {
   } else if (access.operation == Operation::fetch_add) {
     request.offset = offsetof(Contents, counter);
     request.operand = 1;
+    if (workload_.sums) workload_.sums->begin_addition(access.index);
   } else {
     // The buffer may still hold this very page, which would pass for an answer that filled in nothing.
     access.contents.value = kGarbage;
     access.contents.filler[Contents::kFillerWords - 1] = kGarbage;
     request.into = reinterpret_cast<std::byte*>(&access.contents);
+    if (options_.small) {
+      request.operation = Operation::read_range;
+      request.length = Contents::kSmallSize;
+    }
   }
   access.invoked = Clock::now();
   if (workload_.history) workload_.history->record_call(access, hosts_.first + access.host);
@@ -222,6 +227,8 @@ void Generator::end_call(Access& access, Time now) {
   if (carries_page(access.operation) && !request.in_doubt) {
     workload_.verifier.end_write(access.index, access.write, request.ok());
   }
+  if (workload_.sums && access.operation == Operation::fetch_add && !request.ok() && !request.in_doubt)
+    workload_.sums->refuse_addition(access.index);
   const Verdict verdict = answered(request) ? judge(access) : Verdict::kRight;
   if (workload_.history) workload_.history->record_return(access, hosts_.first + access.host, now);
   if (verdict == Verdict::kRight) return;
@@ -235,14 +242,20 @@ void Generator::end_call(Access& access, Time now) {
 
 Verdict Generator::judge(Access& access) {
   Verifier& verifier = workload_.verifier;
+  const Request& request = access.request;
   if (access.operation == Operation::read) {
-    access.value = access.contents.identify(access.request.page);
+    access.value = options_.small ? access.contents.identify_start(request.page) : access.contents.identify(request.page);
     last_word_ = access.contents.filler[0];
     const Verdict verdict =
         verifier.judge_read(access.index, access.floor, access.value, access.contents.counter);
     if (verdict != Verdict::kRight) return verdict;
   }
-  return verifier.judge_version(access.index, access.floor, access.request);
+  if (workload_.sums && !carries_page(access.operation)) {
+    const bool adds = access.operation == Operation::fetch_add;
+    const uint64_t found = adds ? request.previous : access.contents.counter;
+    if (!workload_.sums->is_right(access.index, found, found + (adds ? 1 : 0), request.version)) return Verdict::kGarbled;
+  }
+  return verifier.judge_version(access.index, access.floor, request);
 }
 
 void Generator::finish(Access& access, Time now, bool succeeded) {

@@ -9,6 +9,7 @@
 #include "bench/backend.h"
 #include "bench/chooser.h"
 #include "bench/history.h"
+#include "bench/sums.h"
 #include "bench/tally.h"
 
 namespace pagepool::bench {
@@ -20,6 +21,7 @@ struct Workload {
   Verifier verifier;
   std::atomic<bool>& stop;
   std::unique_ptr<History> history;
+  std::unique_ptr<Sums> sums;  ///< With --small.
   RangeMap<Holding> watched;
   std::atomic<uint64_t> next_to_fill = 0;
   std::atomic<uint32_t> complaints = 0;

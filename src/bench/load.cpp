@@ -26,6 +26,7 @@ constexpr Duration kRunUp = 20ms;
 
 void check_and_complete(LoadOptions& options, const Backend& backend) {
   check_options(options);
+  if (options.small) options.adds = 1;
   if (options.pages == 0) options.pages = std::min(backend.pages(), kMostPagesByDefault);
   if (options.pages > backend.pages()) {
     throw Error(Status::invalid,
@@ -143,6 +144,7 @@ nlohmann::json run_load(Backend& backend, LoadOptions options, std::atomic<bool>
                               .adds = options.adds > 0};
   Workload workload{options, backend.pages() / options.pages, {options.pages, writer, rules}, stop};
   if (!options.history.empty()) workload.history = std::make_unique<History>(options.history, writer);
+  if (options.small) workload.sums = std::make_unique<Sums>(options.pages, options.sole_writer);
   if (!options.watch.empty()) workload.watched = backend.pages_on(options.watch);
 
   Generators generators = connect_and_open(backend, workload, progress);

@@ -34,6 +34,7 @@ struct LoadOptions {
   double reads = 0.8;
   double write_ifs = 0;
   double adds = 0;
+  bool small = false;
   uint64_t seed = 1;
 
   bool fill = false;

@@ -3,6 +3,8 @@
 #include <array>
 #include <utility>
 
+#include "protocol/operations.h"
+
 namespace pagepool::bench {
 namespace {
 
@@ -59,7 +61,7 @@ Verdict Verifier::judge_read(uint64_t index, Floor floor, ValueId value, uint64_
 Verdict Verifier::judge_version(uint64_t index, Floor floor, const Request& result) {
   if (!rules_.versions) return Verdict::kRight;
   raise_to(pages_[index].version, result.version);
-  const bool wrote = result.ok() && result.operation != Operation::read;
+  const bool wrote = result.ok() && is_write(result.operation);
   if (result.version < floor.version + (wrote ? 1 : 0)) return Verdict::kStale;
   const bool conditional = wrote && result.operation == Operation::write_if;
   return conditional && result.version != result.operand + 1 ? Verdict::kStale : Verdict::kRight;

@@ -9,6 +9,7 @@
 
 #include "bench/backend.h"
 #include "bench/contents.h"
+#include "protocol/operations.h"
 
 namespace pagepool::bench {
 
@@ -26,6 +27,9 @@ enum class Flaw : uint8_t {
   kMisplaced,
   kFlippedBit,
   kUnfilled,
+  // And these one addition.
+  kLosesAddition,
+  kAddsTwice,
 };
 
 /// Pages in memory. Each request takes effect, and later returns, at a random point among the others.
@@ -92,12 +96,14 @@ class FlawedStore final : public Backend {
     if (flaw == Flaw::kStallsOnce && requests_ == 100) std::this_thread::sleep_for(kStall);
     request.status = flaw == Flaw::kRefusesSome ? Status::retry : Status::ok;
     if (!request.ok() || std::exchange(request.in_doubt, false)) return;
-    if (request.operation == Operation::read) return read(request, flaw);
+    if (!is_write(request.operation)) return read(request, flaw);
     if (flaw == Flaw::kLandsLate) {
       delay(request);
     } else {
       write(request);
     }
+    if (flaw == Flaw::kAddsTwice) write(request);
+    if (flaw == Flaw::kLosesAddition) --pages_[request.page].now.counter;
     request.in_doubt = flaw == Flaw::kLandsLate || (flaw == Flaw::kDoubtsSome && request.ok());
     if (request.in_doubt) request.status = Status::in_doubt;
     request.ticket = flaw == Flaw::kDoubtsSome ? UINT64_MAX : 0;
@@ -133,7 +139,7 @@ class FlawedStore final : public Backend {
     if (flaw == Flaw::kZeroed) answer = {};
     if (flaw == Flaw::kMisplaced) answer = pages_[(request.page + 1) % pages()].now;
     if (flaw == Flaw::kFlippedBit) answer.filler[requests_ % Contents::kFillerWords] ^= 1U;
-    if (flaw != Flaw::kUnfilled) std::memcpy(request.into, &answer, kPageSize);
+    if (flaw != Flaw::kUnfilled) std::memcpy(request.into, &answer, size_of_output(request));
     request.version = versions_ ? page.version : 0;
   }
 

@@ -72,6 +72,18 @@ TEST(Load, ConditionalWritesAndAdditionsRaiseNoAlarm) {
   EXPECT_GT(report["statuses"]["conflict"], 0);
 }
 
+TEST(Load, SmallOperationsHaveEverySumChecked) {
+  LoadOptions options = kBusy;
+  options.small = options.sole_writer = true;
+  const auto wrong_with = [&](Flaw flaw) {
+    FlawedStore store(4, true, flaw);
+    return run_for(20'000, store, options)["wrong"].get<uint64_t>();
+  };
+  for (const Flaw flaw : {Flaw::kNone, Flaw::kRefusesSome, Flaw::kDoubtsSome}) EXPECT_EQ(wrong_with(flaw), 0);
+  for (const Flaw flaw : {Flaw::kLosesAddition, Flaw::kAddsTwice, Flaw::kZeroed, Flaw::kMisplaced, Flaw::kUnfilled})
+    EXPECT_GT(wrong_with(flaw), 0);
+}
+
 TEST(Load, AHostStartsABatchOnlyWhenItsLastHasEnded) {
   FlawedStore store(4, true, Flaw::kNone);
   const nlohmann::json report = run_for(5000, store, {.batch = 101, .duration = 0s});

@@ -41,6 +41,8 @@ BUGS = [
         "parts_.mover.is_frozen(access.key)) ||"),
     Bug("moves_no_write_records", "answers_lost_across_a_move", "src/server/copying/transfers.cpp",
         "source.records.append_to(chunk_.records, range);", ""),
+    Bug("steps_miss_earlier_steps", "small_batches_through_a_drain_and_a_crash", "src/protocol/steps.cpp",
+        "apply_patches(Bytes(patches).subspan(earlier), draft);", "std::ignore = earlier;"),
     Bug("serves_before_the_merge", "pause_then_crash", "src/server/access/primary.cpp",
         "placement.condition != Condition::kServed",
         "placement.condition != Condition::kServed && access.operation != Operation::read"),

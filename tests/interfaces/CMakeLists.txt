@@ -3,7 +3,7 @@ pagepool_test(interfaces pagepool_block_device pagepool_test_support)
 # Python, nbdkit and outside projects cannot load a sanitized library.
 set(scripts assembler)
 if(NOT PAGEPOOL_SANITIZE)
-  list(APPEND scripts agent nbd package python source)
+  list(APPEND scripts agent nbd package python python_small source)
 endif()
 
 foreach(script ${scripts})

@@ -29,6 +29,7 @@ TRAFFIC: dict[str, load.Options] = {
     "tarnby": {"focus": 0.585},
     "dependent": {},
     "idle": {"rate": 0.01},
+    "small": {"small": True, "reads": 0.2},
     "saturated": {"rate": False, "depth": 4},
 }
 HEADLINES = ("copies_per_s", "p99_us_before", "p99_us_during", "p999_ratio", "max_us_before", "max_us_during",

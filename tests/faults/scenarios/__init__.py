@@ -5,7 +5,7 @@ from functools import partial
 
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import (agents, block_device, checks, damage, directories, hosts, interfaces,
-                                    leases, lives, operations, overload, returns, room, servers, volume)
+                                    leases, lives, operations, overload, returns, room, servers, small_operations, volume)
 
 Scenario = Callable[[Trial], None]
 
@@ -53,6 +53,7 @@ PLAIN: list[Scenario] = [
     leases.host_paused_behind_a_slow_link,
     leases.region_dropped_out_of_reach,
     leases.primary_and_reader_restored,
+    small_operations.small_batches_through_a_drain_and_a_crash,
     volume.batch_of_the_largest_size,
     volume.doubts_left_by_idle_clients,
     damage.bits_flipped_in_memory,

@@ -263,7 +263,8 @@ void Faults::flip_in_store(const Computer& victim) {
     std::byte* page = node.stored(key);
     if (page == nullptr || !random_.percent(30)) return;
     world_.trace("== a bit flips in page {} on {}", describe_page(key), node.name());
-    flip_bit({page, kPageSize}, random_);
+    // Small operations work on the first words.
+    flip_bit({page, random_.one_of<size_t>({16, kPageSize})}, random_);
     referee_.damage(key);
   });
 }

@@ -1,0 +1,125 @@
+/* Small writes to one word of a page, sent to the backup as patches over a link that may break.
+ *
+ * The backup may start without the page, whose copy then comes at any time. One bit may flip in either copy, in
+ * the word or in the rest of the page. A checksum is the content that it was made for, which is as linear as a CRC.
+ * A write sets a bit of its own or, like a fetch_max, changes nothing. Write number v makes version v.
+ */
+
+#define WORD 15
+#define REST 16
+
+byte truth[WRITES + 1];          /* What each version should hold. */
+
+/* The primary, with each unfinished write already in its page. */
+byte page, sum, ordered, finished;
+byte image[WRITES + 1], sums[WRITES + 1];
+bool confirmed[WRITES + 1];
+
+/* The backup. Version 0 is the page as it starts. */
+bool has_page;
+byte copy, copy_sum, version, gap;
+bool recorded[WRITES + 1];
+
+bool damaged;
+byte breaks;
+chan writes = [2 * WRITES] of { byte, bool };    /* The version, and whether the page comes whole. */
+chan answers = [2 * WRITES] of { byte, bool };   /* The version, and whether the page is needed. */
+
+#ifdef WITHOUT_CHECKING_FIRST
+#define INTACT true
+#else
+#define INTACT (page == sum)
+#endif
+
+#ifdef WITHOUT_BASE_VERSION
+#define AT_BASE has_page
+#else
+#define AT_BASE (has_page && version == v - 1)
+#endif
+
+#ifdef WITHOUT_CHECKING_RESULT
+#define SAME_RESULT true
+#else
+#define SAME_RESULT ((copy_sum ^ ((copy ^ image[v]) & WORD)) == sums[v])
+#endif
+
+#ifdef WITHOUT_WAITING_AT_GAP
+#define BEHIND_GAP false
+#else
+#define BEHIND_GAP (gap != 0 && v > gap)
+#endif
+
+inline resend_from(first, whole) {
+  for (v : first .. ordered) { writes ! v, (whole && v == first) }
+  v = 0
+}
+
+active proctype primary() {
+  byte v, change;
+  bool whole;
+end:
+  do
+  :: atomic { ordered < WRITES && INTACT ->
+       assert((page & WORD) == truth[ordered]);
+       if :: change = 0 :: change = 1 << ordered fi;
+       if :: whole = true :: whole = false fi;
+       ordered++;
+       page = page ^ change; sum = sum ^ change;
+       truth[ordered] = truth[ordered - 1] ^ change; image[ordered] = page; sums[ordered] = sum;
+       writes ! ordered, whole;
+       change = 0; whole = false }
+  :: atomic { answers ? change, whole ->
+       if
+       :: whole && change > finished -> resend_from(change, true)
+       :: !whole -> confirmed[change] = true
+       :: else
+       fi;
+       change = 0; whole = false }
+  :: d_step { finished < ordered && confirmed[finished + 1] ->
+       finished++;
+       assert(has_page && version >= finished && recorded[finished]) }
+  :: atomic { breaks < BREAKS ->
+       breaks++;
+       do :: writes ? _, _ :: answers ? _, _ :: empty(writes) && empty(answers) -> break od;
+       resend_from(finished + 1, false) }
+  :: d_step { !damaged -> damaged = true; page = page ^ 8 }
+  :: d_step { !damaged -> damaged = true; page = page ^ REST }
+  od
+}
+
+active proctype backup() {
+  byte v;
+  bool whole;
+end:
+  do
+  :: d_step { !has_page && finished == 0 -> has_page = true }
+  :: d_step { !damaged && has_page -> damaged = true; copy = copy ^ 8 }
+  :: d_step { !damaged && has_page -> damaged = true; copy = copy ^ REST }
+  :: d_step { writes ? v, whole ->
+       if
+       :: BEHIND_GAP
+       :: else ->
+            gap = 0;
+            if
+            :: has_page && version >= v
+            :: !(has_page && version >= v) && whole ->
+                 has_page = true; version = v; copy = image[v]; copy_sum = sums[v]
+            :: !(has_page && version >= v) && !whole && AT_BASE && SAME_RESULT ->
+                 version = v; copy = (copy & REST) | (image[v] & WORD);
+#ifdef WITHOUT_KEEPING_DAMAGE_VISIBLE
+                 copy_sum = copy
+#else
+                 copy_sum = sums[v]
+#endif
+            :: else -> gap = v
+            fi;
+            if :: gap == 0 -> recorded[v] = true :: else fi;
+            answers ! v, (gap != 0)
+       fi;
+       /* It may be promoted now. What it would serve must be right, and a resend of any write that is in its page
+        * must find a record. */
+       assert(copy != copy_sum || copy == truth[version]);
+       for (v : 1 .. version) { assert(recorded[v]) }
+       v = 0; whole = false }
+  od
+}

@@ -1,0 +1,163 @@
+#include <gmock/gmock.h>
+
+#include "tests/server/shard_stage.h"
+
+namespace pagepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Version kFirst{Epoch{1}, 1};
+constexpr Version kSecondVersion{Epoch{1}, 2};
+
+std::vector<std::byte> step(Operation operation, uint32_t offset, uint64_t word) {
+  std::vector<std::byte> steps;
+  Step{operation, offset, std::as_bytes(std::span(&word, 1))}.append_to(steps);
+  return steps;
+}
+
+std::vector<std::byte> patched(std::vector<std::byte> page, Bytes patches) {
+  apply_patches(patches, page);
+  return page;
+}
+
+class SmallWrites : public ShardStage {
+ protected:
+  [[nodiscard]] StoredPage stored() const { return shard_.node()->copies.pages.find(kPage).value(); }
+  void flip_bit(size_t offset) { const_cast<std::byte&>(stored().data[offset]) ^= std::byte{1}; }
+};
+
+class SmallWritesAtPrimary : public SmallWrites {
+ protected:
+  void SetUp() override {
+    start(pair(kSelf, kSecond, 1));
+    host_ = connect_host(1);
+    write(host_, 1, 1, 0);
+    confirm_writes(kSecond);
+    ASSERT_EQ(answer(host_).version, 1);
+  }
+
+  void add(LinkId host, uint64_t sequence, uint64_t addend) {
+    Access message = access(Operation::fetch_add, 1);
+    message.sequence = sequence;
+    tell(host, message, step(Operation::fetch_add, 8, addend));
+  }
+
+  /// The version and the word of each answer.
+  std::vector<std::pair<uint64_t, uint64_t>> found(LinkId host) {
+    std::vector<std::pair<uint64_t, uint64_t>> results;
+    for (const auto& [message, payload] : network_.take<Answer>(host)) {
+      EXPECT_EQ(payload.size(), kWordSize);
+      std::memcpy(&results.emplace_back(message.version, 0).second, payload.data(), payload.size());
+    }
+    return results;
+  }
+
+  LinkId host_{};
+};
+
+TEST_F(SmallWritesAtPrimary, OneSeesTheUnfinishedOneAheadOfItAndAResendGetsTheSameResult) {
+  const LinkId other = connect_host(2);
+  add(host_, 2, 5);
+  add(other, 1, 7);
+  EXPECT_THAT(found(host_), IsEmpty());
+  confirm_writes(kSecond);
+  EXPECT_THAT(found(host_), ElementsAre(std::pair(2, 0)));
+  EXPECT_THAT(found(other), ElementsAre(std::pair(3, 5)));
+
+  add(other, 1, 7);
+  EXPECT_THAT(found(other), ElementsAre(std::pair(3, 5)));
+  EXPECT_EQ(stored().data[8], std::byte{12});
+  EXPECT_TRUE(stored().intact());
+}
+
+TEST_F(SmallWritesAtPrimary, ABackupThatLacksThePageGetsItWholeAndThenTheLaterPatches) {
+  add(host_, 2, 5);
+  add(connect_host(2), 1, 7);
+  const auto first = network_.take<Replicate>(partner(kSecond));
+  ASSERT_EQ(first.size(), 2);
+  EXPECT_EQ(first[0].message.base, kFirst);
+  EXPECT_EQ(first[0].payload, step(Operation::write_range, 8, 5));
+
+  tell(partner(kSecond), Replicated{first[0].message.id, kPage, Epoch{1}, true});
+  const auto again = network_.take<Replicate>(partner(kSecond));
+  ASSERT_EQ(again.size(), 2);
+  EXPECT_EQ(again[0].payload, patched(filled(0), first[0].payload));
+  EXPECT_EQ(again[1].payload, first[1].payload);
+  EXPECT_TRUE(is_unanswered(host_));
+}
+
+TEST_F(SmallWritesAtPrimary, NothingIsMadeFromDamagedBytesUntilTheyAreMended) {
+  flip_bit(8);
+  add(host_, 2, 5);
+  EXPECT_THAT(network_.take<Replicate>(partner(kSecond)), IsEmpty());
+  EXPECT_EQ(network_.take_one<Pull>(partner(kSecond)).purpose, Purpose::kMend);
+
+  const PageHeader good{kPage, kFirst, page_checksum(kPage, filled(0))};
+  tell(connect_peer(kSecond), Pages{1, Purpose::kMend, Epoch{1}, kSecond, only(kPage), {good}}, filled(0));
+  confirm_writes(kSecond);
+  EXPECT_THAT(found(host_), ElementsAre(std::pair(2, 0)));
+}
+
+TEST_F(SmallWritesAtPrimary, DamageBetweenTheOrderAndTheFinishStaysVisible) {
+  add(host_, 2, 5);
+  flip_bit(3000);
+  confirm_writes(kSecond);
+  EXPECT_EQ(stored().stamp.version, kSecondVersion);
+  EXPECT_FALSE(stored().intact());
+}
+
+class SmallWritesAtBackup : public SmallWrites {
+ protected:
+  void SetUp() override {
+    start(pair(kSecond, kSelf, 1));
+    primary_ = connect_peer(kSecond);
+  }
+
+  /// Sends the write that makes `count`, and returns what the backup asks or confirms.
+  std::string replicate(uint64_t count, Form form) {
+    const std::vector<std::byte> patch = step(Operation::write_range, 8, count);
+    const std::vector<std::byte> page = patched(filled(1), patch);
+    const Replicate message{count, 1, Epoch{1}, {Epoch{1}, count}, page_checksum(kPage, page),
+                            {kPage, HostId{count}, 1, count}, form, {Epoch{1}, count - 1}};
+    tell(primary_, message, form == Form::kPatches ? patch : page);
+    const auto answers = network_.take<Replicated>(primary_);
+    if (answers.empty()) return "nothing";
+    return answers.at(0).message.needs_page ? "needs page" : "confirmed";
+  }
+
+  LinkId primary_{};
+};
+
+TEST_F(SmallWritesAtBackup, NoWriteOvertakesOneWhosePatchesDidNotFit) {
+  EXPECT_EQ(replicate(1, Form::kPage), "confirmed");
+  EXPECT_EQ(replicate(3, Form::kPatches), "needs page");
+  EXPECT_EQ(replicate(4, Form::kPage), "nothing");
+  EXPECT_EQ(stored().stamp.version, kFirst);
+
+  EXPECT_EQ(replicate(3, Form::kPage), "confirmed");
+  EXPECT_EQ(replicate(4, Form::kPatches), "confirmed");
+  EXPECT_EQ(replicate(3, Form::kPatches), "confirmed");
+  EXPECT_EQ(stored().data[8], std::byte{4});
+  EXPECT_TRUE(stored().intact());
+}
+
+TEST_F(SmallWritesAtBackup, DamageUnderAPatchMakesItAskForThePage) {
+  EXPECT_EQ(replicate(1, Form::kPage), "confirmed");
+  flip_bit(9);
+  EXPECT_EQ(replicate(2, Form::kPatches), "needs page");
+}
+
+TEST_F(SmallWritesAtBackup, DamageElsewhereInABusyPageIsFoundBeforeLong) {
+  EXPECT_EQ(replicate(1, Form::kPage), "confirmed");
+  flip_bit(3000);
+  uint64_t count = 2;
+  for (; count < 100 && replicate(count, Form::kPatches) == "confirmed"; ++count) EXPECT_FALSE(stored().intact());
+  EXPECT_EQ(count, 64);
+  EXPECT_EQ(replicate(count, Form::kPage), "confirmed");
+  EXPECT_TRUE(stored().intact());
+}
+
+}  // namespace
+}  // namespace pagepool
