@@ -244,7 +244,8 @@ Verdict Generator::judge(Access& access) {
   Verifier& verifier = workload_.verifier;
   const Request& request = access.request;
   if (access.operation == Operation::read) {
-    access.value = options_.small ? access.contents.identify_start(request.page) : access.contents.identify(request.page);
+    access.value = options_.small ? access.contents.identify_start(request.page)
+                                  : access.contents.identify(request.page);
     last_word_ = access.contents.filler[0];
     const Verdict verdict =
         verifier.judge_read(access.index, access.floor, access.value, access.contents.counter);
@@ -253,7 +254,8 @@ Verdict Generator::judge(Access& access) {
   if (workload_.sums && !carries_page(access.operation)) {
     const bool adds = access.operation == Operation::fetch_add;
     const uint64_t found = adds ? request.previous : access.contents.counter;
-    if (!workload_.sums->is_right(access.index, found, found + (adds ? 1 : 0), request.version)) return Verdict::kGarbled;
+    if (!workload_.sums->is_right(access.index, found, found + (adds ? 1 : 0), request.version))
+      return Verdict::kGarbled;
   }
   return verifier.judge_version(access.index, access.floor, request);
 }

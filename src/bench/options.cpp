@@ -31,7 +31,8 @@ void check_options(const LoadOptions& options) {
   require_between("--focus", options.focus, 0, 1);
   require(options.focus == 0 || !options.watch.empty(), "--focus needs --watch");
   require(options.write_ifs + options.adds <= 1, "--write-ifs and --adds add up to more than 1");
-  require(!options.small || options.write_ifs + options.adds == 0, "--small does not go with --write-ifs or --adds");
+  require(!options.small || options.write_ifs + options.adds == 0,
+          "--small does not go with --write-ifs or --adds");
   require(options.hot_period > 0s, "--hot-period must be above zero");
   require(options.slice >= 10ms, "--slice must be at least 10ms");
   const int paces = (options.rate > 0 ? 1 : 0) + (options.depth > 1 ? 1 : 0) + (options.batch > 1 ? 1 : 0) +

@@ -57,7 +57,8 @@ void declare_mix(const Command& command, LoadOptions& load) {
       .option("--write-ifs", load.write_ifs, "The share of writes that are conditional")
       .option("--adds", load.adds,
               "The share of writes that are fetch_add; set it in all loads on a region, or none")
-      .flag("--small", load.small, "Read 64 bytes, write by fetch_add, and check every sum; no other load may write whole pages")
+      .flag("--small", load.small,
+            "Read 64 bytes, write by fetch_add, and check every sum; no other load may write whole pages")
       .option("--seed", load.seed, "Decides the times, pages and kinds of the accesses");
 }
 

@@ -51,7 +51,7 @@ class WriteNumbers {
 
   uint64_t floor_ = 1;
   uint64_t next_ = 1;
-  std::deque<bool> recent_;  ///< For each number from the floor up, whether it holds the floor down.
+  std::deque<bool> recent_;           ///< For each number from the floor up, whether it holds the floor down.
   absl::btree_set<uint64_t> listed_;  ///< Stragglers and reruns, which do not hold the floor down.
 };
 

@@ -7,6 +7,7 @@
 #include <array>
 #include <vector>
 
+#include "base/range_map.h"
 #include "protocol/operations.h"
 
 namespace pagepool {
@@ -69,6 +70,12 @@ struct Step {
 /// Whether `steps` are one or more small writes that each fit the page. All that follows relies on it.
 [[nodiscard]] bool are_well_formed(Bytes steps);
 [[nodiscard]] bool are_patches(Bytes steps);
+
+/// The bytes of the page that `steps` work on, or all of them if there are several steps.
+[[nodiscard]] inline Range reach_of(Bytes steps) {
+  const Step first = Step::take(steps);
+  return steps.empty() ? Range{first.offset, first.offset + first.length()} : Range{0, kPageSize};
+}
 
 /// Works out what `steps` do to `page`, each seeing the changes of those before it, and leaves the page
 /// alone. Appends to `findings` and `patches`, and returns how many were not conflicts.

@@ -30,6 +30,7 @@ void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
   if (frame.type != Pages::kType && frame.type != Versions::kType)
     counters_.foreground_bytes_in += sizeof(FrameHeader) + frame.fields.size() + frame.payload.size();
   if (link != directory_.link()) {
+    if (frame.packed) prefetch_pack(frame);
     if (Node* node = node_at(now)) node->on_frame(link, frame);
     return;
   }

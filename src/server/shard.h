@@ -61,6 +61,7 @@ class Shard final : public Machine {
   void on_view(const View& view, Instant now);
   void on_evicted(Instant now);
   void on_disowned(const Disowned& disowned, Instant now);
+  void prefetch_pack(const Frame& frame) const;
   [[nodiscard]] Node* node_at(Instant now);
 
   Network& network_;

@@ -17,8 +17,8 @@ constexpr uint64_t kMiB = uint64_t{1} << 20U;
 constexpr uint32_t kMostShards = 64;
 
 // journal/daemon-limits.md has the measurements.
-/// The index and the kernel's page tables.
-constexpr uint64_t kPageOverhead = 40;
+/// The index, the kernel's page tables, and the checksums of a page's sectors.
+constexpr uint64_t kPageOverhead = 72;
 /// Blocks made ready ahead of need, the buffers of links, and write records.
 constexpr uint64_t kShardOverhead = 128 * kMiB;
 constexpr uint64_t kProcessOverhead = 32 * kMiB;

@@ -80,7 +80,8 @@ TEST(Load, SmallOperationsHaveEverySumChecked) {
     return run_for(20'000, store, options)["wrong"].get<uint64_t>();
   };
   for (const Flaw flaw : {Flaw::kNone, Flaw::kRefusesSome, Flaw::kDoubtsSome}) EXPECT_EQ(wrong_with(flaw), 0);
-  for (const Flaw flaw : {Flaw::kLosesAddition, Flaw::kAddsTwice, Flaw::kZeroed, Flaw::kMisplaced, Flaw::kUnfilled})
+  for (const Flaw flaw :
+       {Flaw::kLosesAddition, Flaw::kAddsTwice, Flaw::kZeroed, Flaw::kMisplaced, Flaw::kUnfilled})
     EXPECT_GT(wrong_with(flaw), 0);
 }
 

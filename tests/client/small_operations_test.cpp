@@ -79,7 +79,8 @@ TEST_F(SmallOperations, BatchesOnOnePageKeepTheirOrderAndLandOnceThroughDoubts) 
     Request add = Request::fetch_add(region_, 5, 0, 1);
     add.timeout = 20ms;
     std::vector<Request> batch(kBatch, add);
-    while (!client_.run(batch)) shared_doubts += std::ranges::count(batch, true, &Request::in_doubt) > 1 ? 1 : 0;
+    while (!client_.run(batch))
+      shared_doubts += std::ranges::count(batch, true, &Request::in_doubt) > 1 ? 1 : 0;
     for (const Request& done : batch) {
       ASSERT_EQ(done.previous, sum);
       ASSERT_EQ(done.version, ++sum);

@@ -1,6 +1,6 @@
 /* Small writes to one word of a page, sent to the backup as patches over a link that may break.
  *
- * The backup may start without the page, whose copy then comes at any time. One bit may flip in either copy, in
+ * The backup may start without the page or with an old one, and its copy then comes at any time. One bit may flip in either copy, in
  * the word or in the rest of the page. A checksum is the content that it was made for, which is as linear as a CRC.
  * A write sets a bit of its own or, like a fetch_max, changes nothing. Write number v makes version v.
  */
@@ -16,7 +16,7 @@ byte image[WRITES + 1], sums[WRITES + 1];
 bool confirmed[WRITES + 1];
 
 /* The backup. Version 0 is the page as it starts. */
-bool has_page;
+bool has_page, stale;
 byte copy, copy_sum, version, gap;
 bool recorded[WRITES + 1];
 
@@ -34,7 +34,7 @@ chan answers = [2 * WRITES] of { byte, bool };   /* The version, and whether the
 #ifdef WITHOUT_BASE_VERSION
 #define AT_BASE has_page
 #else
-#define AT_BASE (has_page && version == v - 1)
+#define AT_BASE (has_page && !stale && version == v - 1)
 #endif
 
 #ifdef WITHOUT_CHECKING_RESULT
@@ -90,9 +90,10 @@ end:
 active proctype backup() {
   byte v;
   bool whole;
+  if :: d_step { has_page = true; stale = true; copy = REST; copy_sum = REST } :: skip fi;
 end:
   do
-  :: d_step { !has_page && finished == 0 -> has_page = true }
+  :: d_step { (!has_page || stale) && version == 0 -> has_page = true; stale = false; copy = 0; copy_sum = 0 }
   :: d_step { !damaged && has_page -> damaged = true; copy = copy ^ 8 }
   :: d_step { !damaged && has_page -> damaged = true; copy = copy ^ REST }
   :: d_step { writes ? v, whole ->
@@ -103,9 +104,9 @@ end:
             if
             :: has_page && version >= v
             :: !(has_page && version >= v) && whole ->
-                 has_page = true; version = v; copy = image[v]; copy_sum = sums[v]
+                 has_page = true; stale = false; version = v; copy = image[v]; copy_sum = sums[v]
             :: !(has_page && version >= v) && !whole && AT_BASE && SAME_RESULT ->
-                 version = v; copy = (copy & REST) | (image[v] & WORD);
+                 stale = false; version = v; copy = (copy & REST) | (image[v] & WORD);
 #ifdef WITHOUT_KEEPING_DAMAGE_VISIBLE
                  copy_sum = copy
 #else
@@ -118,7 +119,7 @@ end:
        fi;
        /* It may be promoted now. What it would serve must be right, and a resend of any write that is in its page
         * must find a record. */
-       assert(copy != copy_sum || copy == truth[version]);
+       assert(stale || (copy == copy_sum -> copy == truth[version] : damaged));
        for (v : 1 .. version) { assert(recorded[v]) }
        v = 0; whole = false }
   od

@@ -100,6 +100,21 @@ TEST_F(SmallWritesAtPrimary, NothingIsMadeFromDamagedBytesUntilTheyAreMended) {
   EXPECT_THAT(found(host_), ElementsAre(std::pair(2, 0)));
 }
 
+TEST_F(SmallWritesAtPrimary, ABitThatFlipsBackToItsOldValueIsStillDamage) {
+  add(host_, 2, 0x0101'0101'0101'0100);
+  confirm_writes(kSecond);
+  std::vector<std::byte> page(stored().data.begin(), stored().data.end());
+  page[8] = std::byte{1};
+  Access whole = access(Operation::write, 1);
+  whole.sequence = 3;
+  whole.checksum = page_checksum(kPage, page);
+  tell(host_, whole, page);
+  confirm_writes(kSecond);
+  flip_bit(8);
+  add(host_, 4, 1);
+  EXPECT_THAT(network_.take<Replicate>(partner(kSecond)), IsEmpty());
+}
+
 TEST_F(SmallWritesAtPrimary, DamageBetweenTheOrderAndTheFinishStaysVisible) {
   add(host_, 2, 5);
   flip_bit(3000);
@@ -119,8 +134,14 @@ class SmallWritesAtBackup : public SmallWrites {
   std::string replicate(uint64_t count, Form form) {
     const std::vector<std::byte> patch = step(Operation::write_range, 8, count);
     const std::vector<std::byte> page = patched(filled(1), patch);
-    const Replicate message{count, 1, Epoch{1}, {Epoch{1}, count}, page_checksum(kPage, page),
-                            {kPage, HostId{count}, 1, count}, form, {Epoch{1}, count - 1}};
+    const Replicate message{count,
+                            1,
+                            Epoch{1},
+                            {Epoch{1}, count},
+                            page_checksum(kPage, page),
+                            {kPage, HostId{count}, 1, count},
+                            form,
+                            {Epoch{1}, count - 1}};
     tell(primary_, message, form == Form::kPatches ? patch : page);
     const auto answers = network_.take<Replicated>(primary_);
     if (answers.empty()) return "nothing";
@@ -153,7 +174,8 @@ TEST_F(SmallWritesAtBackup, DamageElsewhereInABusyPageIsFoundBeforeLong) {
   EXPECT_EQ(replicate(1, Form::kPage), "confirmed");
   flip_bit(3000);
   uint64_t count = 2;
-  for (; count < 100 && replicate(count, Form::kPatches) == "confirmed"; ++count) EXPECT_FALSE(stored().intact());
+  for (; count < 100 && replicate(count, Form::kPatches) == "confirmed"; ++count)
+    EXPECT_FALSE(stored().intact());
   EXPECT_EQ(count, 64);
   EXPECT_EQ(replicate(count, Form::kPage), "confirmed");
   EXPECT_TRUE(stored().intact());

@@ -10,6 +10,8 @@ constexpr int kPagesPerScrub = 64;
 Health Mender::examine(PageKey key) {
   const auto page = context_.copies.pages.find(key);
   if (!page || page->intact()) return Health::kIntact;
+  // Small writes to its other sectors must wait too, or it may never stay at one version for long enough.
+  context_.copies.pages.forget_sectors(key);
   const Placement* placement = context_.table.placement_of(key);
   const NodeId other = placement == nullptr                  ? kNoNode
                        : placement->primary == context_.self ? location_of(*placement).backup

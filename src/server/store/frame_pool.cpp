@@ -43,6 +43,7 @@ bool FramePool::add_block() {
     vacant_.push_back(static_cast<uint32_t>(blocks_.size()));
     blocks_.emplace_back();
     memory_.emplace_back();
+    sector_sums_.emplace_back();
   }
   memory_[vacant_.back()] = data;
   Block& block = blocks_[vacant_.back()];
@@ -88,6 +89,7 @@ void FramePool::free_frame(FrameId frame) {
   block.idle.set(frame % kBlockPages);
   if (block.free.size() < kBlockPages) return;
   source_.release(std::exchange(memory_[index], nullptr));
+  sector_sums_[index].reset();
   block = {};
   open_.erase(index);
   holed_.erase(index);

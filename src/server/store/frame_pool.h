@@ -4,13 +4,14 @@
 
 #include <bitset>
 #include <deque>
-
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/time.h"
 #include "protocol/ids.h"
 #include "server/block_source.h"
+#include "server/store/sector_sums.h"
 
 namespace pagepool {
 
@@ -20,7 +21,8 @@ using FrameId = uint32_t;
 struct FramedPage {
   Version version;
   uint32_t checksum = 0;
-  FrameId frame = 0;
+  FrameId frame : 31 = 0;
+  bool summed : 1 = false;  ///< Whether the frame's SectorSums are those of this page.
 };
 
 /// One shard's page frames. A frame's bytes mean nothing until it is written.
@@ -49,6 +51,13 @@ class FramePool {
     return memory_[frame / kBlockPages] + (frame % kBlockPages) * kPageSize;
   }
 
+  /// They take memory only in blocks whose pages have had small operations.
+  [[nodiscard]] SectorSums& sector_sums(FrameId frame) {
+    auto& block = sector_sums_[frame / kBlockPages];
+    if (!block) block = std::make_unique<BlockSums>();
+    return (*block)[frame % kBlockPages];
+  }
+
   [[nodiscard]] uint64_t used() const { return used_; }
   [[nodiscard]] bool full() const { return used_ >= capacity_; }
 
@@ -57,6 +66,7 @@ class FramePool {
     std::vector<uint16_t> free;
     std::bitset<kBlockPages> idle;  ///< Free, but still taking the system's memory.
   };
+  using BlockSums = std::array<SectorSums, kBlockPages>;
 
   [[nodiscard]] bool add_block();
   void free_some();
@@ -67,6 +77,7 @@ class FramePool {
   uint64_t capacity_;
   uint64_t used_ = 0;
   std::vector<std::byte*> memory_;  ///< Of each block, apart from the rest so that it stays in cache.
+  std::vector<std::unique_ptr<BlockSums>> sector_sums_;
   std::deque<Block> blocks_;
   std::vector<uint32_t> vacant_;     ///< Null places in `memory_`.
   absl::btree_set<uint32_t> open_;   ///< Blocks with a free frame.

@@ -46,23 +46,46 @@ std::optional<StoredPage> PageStore::find(PageKey key) const {
   return entry != nullptr ? std::optional(view(key, *entry)) : std::nullopt;
 }
 
+bool PageStore::is_sound(const StoredPage& page, Range bytes) {
+  if (bytes.size() > kPageSize / 4) return page.intact();
+  if (page.sectors != nullptr && page.sectors->match(page.data, bytes)) return true;
+  Entry* entry = entry_of(page.key);
+  if (entry == nullptr || entry->version != page.stamp.version) return page.intact();
+  const uint32_t total = frames_.sector_sums(entry->frame).make(page.data);
+  entry->summed = (total ^ StoredPage::unwritten(page.key).stamp.checksum) == entry->checksum;
+  return entry->summed;
+}
+
+void PageStore::forget_sectors(PageKey key) {
+  if (Entry* entry = entry_of(key)) entry->summed = false;
+}
+
 // Each step's address comes from the step before, so all keys take one step at a time.
 void PageStore::prefetch(const KeyGroup& keys) const {
-  boost::container::static_vector<std::pair<const Chunk*, uint64_t>, KeyGroup::static_capacity> slots;
-  for (const PageKey key : keys) {
-    const auto it = chunks_.find(key / kChunkPages);
+  constexpr size_t kCacheLine = 64;
+  boost::container::static_vector<std::pair<const Chunk*, Place>, KeyGroup::static_capacity> chunks;
+  for (const Place& place : keys) {
+    const auto it = chunks_.find(place.key / kChunkPages);
     if (it == chunks_.end()) continue;
-    const auto [chunk, slot] = slots.emplace_back(it->second.get(), key % kChunkPages);
-    __builtin_prefetch(&chunk->present[slot / 64]);
+    const Chunk* chunk = chunks.emplace_back(it->second.get(), place).first;
+    __builtin_prefetch(&chunk->present[place.key % kChunkPages / 64]);
     __builtin_prefetch(&chunk->entries);
   }
-  boost::container::static_vector<const Entry*, KeyGroup::static_capacity> entries;
-  for (const auto& [chunk, slot] : slots) {
-    if (chunk->has(slot))
-      __builtin_prefetch(&entries.emplace_back(&chunk->entries[chunk->rank(slot)])->frame);
+  boost::container::static_vector<std::pair<const Entry*, Place>, KeyGroup::static_capacity> entries;
+  for (const auto& [chunk, place] : chunks) {
+    if (const uint64_t slot = place.key % kChunkPages; chunk->has(slot))
+      __builtin_prefetch(&entries.emplace_back(&chunk->entries[chunk->rank(slot)], place).first->checksum);
   }
-  // The processor finds the rest of a page by itself.
-  for (const Entry* entry : entries) __builtin_prefetch(frames_.data(entry->frame));
+  for (const auto& [entry, place] : entries) {
+    // The processor finds the rest of a page by itself.
+    const std::byte* page = frames_.data(entry->frame);
+    __builtin_prefetch(page + place.offset);
+    if (!place.checked || !entry->summed) continue;
+    __builtin_prefetch(&frames_.sector_sums(entry->frame));
+    const std::byte* sector = page + place.offset / SectorSums::kSectorSize * SectorSums::kSectorSize;
+    for (size_t line = 0; line < SectorSums::kSectorSize; line += kCacheLine)
+      __builtin_prefetch(sector + line);
+  }
 }
 
 std::optional<StoredPage> PageStore::first_in(Range range) const {
@@ -134,6 +157,7 @@ bool PageStore::put(PageKey key, PageStamp stamp, Bytes data) {
   if (entry.version > stamp.version) return true;
   entry.version = stamp.version;
   entry.checksum = stamp.checksum;
+  entry.summed = false;
   std::memcpy(frames_.data(entry.frame), data.data(), data.size());
   return true;
 }
@@ -146,6 +170,9 @@ bool PageStore::patch(PageKey key, Version base, PageStamp stamp, Bytes patches)
   }
   POOL_CHECK(entry->version == base, "patching version {} of page {} with a change to version {}",
              entry->version.count, key, base.count);
+  entry->summed =
+      entry->summed &&
+      frames_.sector_sums(entry->frame).follow(reach_of(patches), entry->checksum ^ stamp.checksum);
   entry->version = stamp.version;
   entry->checksum = stamp.checksum;
   apply_patches(patches, {frames_.data(entry->frame), kPageSize});

@@ -30,6 +30,7 @@ struct StoredPage {
   PageKey key = 0;
   PageStamp stamp;
   Bytes data;
+  const SectorSums* sectors = nullptr;
 
   /// What a page holds until its first write.
   [[nodiscard]] static StoredPage unwritten(PageKey key);
@@ -49,7 +50,18 @@ class PageStore {
   PageStore(PageStore&&) = default;
 
   [[nodiscard]] std::optional<StoredPage> find(PageKey key) const;
-  using KeyGroup = boost::container::static_vector<PageKey, 32>;
+  /// Whether these `bytes` of a page, as it is here or will be after unfinished writes, are free of damage.
+  [[nodiscard]] bool is_sound(const StoredPage& page, Range bytes);
+  /// Makes the next is_sound() check the whole page.
+  void forget_sectors(PageKey key);
+
+  /// What an access will touch first.
+  struct Place {
+    PageKey key = 0;
+    uint32_t offset = 0;
+    bool checked = false;  ///< With is_sound().
+  };
+  using KeyGroup = boost::container::static_vector<Place, 32>;
   /// Starts to bring these pages into the cache, so that the waits for memory overlap.
   void prefetch(const KeyGroup& keys) const;
   /// The first page in `range`.
@@ -96,7 +108,10 @@ class PageStore {
   template <typename Visit>
   void scan(Range range, Visit visit) const;
   [[nodiscard]] StoredPage view(PageKey key, const Entry& entry) const {
-    return {key, {entry.version, entry.checksum}, Bytes(frames_.data(entry.frame), kPageSize)};
+    return {key,
+            {entry.version, entry.checksum},
+            Bytes(frames_.data(entry.frame), kPageSize),
+            entry.summed ? &frames_.sector_sums(entry.frame) : nullptr};
   }
 
   FramePool& frames_;

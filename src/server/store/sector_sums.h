@@ -8,8 +8,8 @@
 
 namespace pagepool {
 
-/// A checksum for each eighth of a page, so that a small operation can check its bytes without fetching the whole
-/// page from memory. Each is its sector's share of the page's checksum. They are never sent.
+/// A checksum for each eighth of a page, so that a small operation can check its bytes without fetching the
+/// whole page from memory. Each is its sector's share of the page's checksum. They are never sent.
 class alignas(32) SectorSums {
  public:
   static constexpr size_t kSectorSize = 512;
@@ -37,7 +37,8 @@ class alignas(32) SectorSums {
 
  private:
   [[nodiscard]] static uint32_t sum_of(Bytes page, size_t sector) {
-    return crc32c_remainder(page.subspan(sector * kSectorSize, kSectorSize), kPageSize - (sector + 1) * kSectorSize);
+    return crc32c_remainder(page.subspan(sector * kSectorSize, kSectorSize),
+                            kPageSize - (sector + 1) * kSectorSize);
   }
 
   std::array<uint32_t, kPageSize / kSectorSize> sums_{};

@@ -15,8 +15,9 @@ namespace pagepool {
 class WriteRecords {
  public:
   void keep(const WriteRecord& record) { keep(record, highest_); }
-  /// For a page that this node backs up. find_from() may miss it until the next call to on_roles_changed(), and so
-  /// need not search just because the host has since sent another primary a write with a higher number.
+  /// For a page that this node backs up. find_from() may miss it until the next call to on_roles_changed(),
+  /// and so need not search just because the host has since sent another primary a write with a higher
+  /// number.
   void keep_as_backup(const WriteRecord& record) { keep(record, highest_as_backup_); }
   void on_roles_changed();
   /// The host's latest write to the page, if its number is `sequence` or higher.
@@ -35,9 +36,9 @@ class WriteRecords {
     swept_to_ = it == buckets_.end() ? 0 : it->first;
     if (it != buckets_.end()) return true;
     for (Highest* highest : {&highest_, &highest_as_backup_}) {
-    absl::erase_if(*highest, [&](const auto& entry) {
-      return spent(WriteRecord{.host = entry.first, .sequence = UINT64_MAX});
-    });
+      absl::erase_if(*highest, [&](const auto& entry) {
+        return spent(WriteRecord{.host = entry.first, .sequence = UINT64_MAX});
+      });
     }
     return false;
   }

@@ -29,7 +29,10 @@ void take_number(std::string_view& line, Number& number) {
 Action take_action(std::string_view& line) {
   // A range that is read or written is one that tells the page's whole value.
   using Name = std::pair<std::string_view, Action>;
-  constexpr std::array kNames{Name{"read", Action::kRead}, Name{"read_range", Action::kRead}, Name{"write", Action::kWrite}, Name{"write_range", Action::kWrite}, Name{"write_if", Action::kWriteIf}, Name{"fetch_add", Action::kAdd}, Name{"compare_swap", Action::kSwap}};
+  constexpr std::array kNames{Name{"read", Action::kRead},        Name{"read_range", Action::kRead},
+                              Name{"write", Action::kWrite},      Name{"write_range", Action::kWrite},
+                              Name{"write_if", Action::kWriteIf}, Name{"fetch_add", Action::kAdd},
+                              Name{"compare_swap", Action::kSwap}};
   const std::string_view word = take_word(line);
   const auto* found = std::ranges::find(kNames, word, &Name::first);
   if (found == kNames.end()) throw std::runtime_error(fmt::format("unknown operation '{}'", word));

@@ -25,8 +25,8 @@ enum class Outcome : uint8_t {
 inline constexpr uint64_t kGarbage = std::numeric_limits<uint64_t>::max();
 
 /// A page is a value, a counter and a version, all 0 at first. Each write raises the version. An add raises
-/// the counter, and any other write zeroes it and sets a value that no other write to the page has. A swap is an
-/// add that conflicts unless it finds the counter that it expects.
+/// the counter, and any other write zeroes it and sets a value that no other write to the page has. A swap is
+/// an add that conflicts unless it finds the counter that it expects.
 struct Call {
   Action action{};
   Outcome outcome{};

@@ -78,7 +78,8 @@ class PageCheck {
 
     if (call.action == Action::kSwap) {
       const bool conflict = call.outcome == Outcome::kConflict;
-      if (conflict == (call.counter == call.expected)) fail(conflict ? "a false conflict" : "a missed conflict", &call);
+      if (conflict == (call.counter == call.expected))
+        fail(conflict ? "a false conflict" : "a missed conflict", &call);
       if (conflict) return learn(call.version, std::nullopt, call.counter, &call);
     }
     if (call.outcome == Outcome::kConflict) {

@@ -26,7 +26,8 @@ inline constexpr uint64_t kMark = 0x6465'6472'6f63'6572;
 
 /// From the first `size` bytes, which are at least two words.
 [[nodiscard]] inline uint64_t value_in(const Words& words, size_t size, uint64_t page) {
-  return std::memcmp(words.data(), contents(page, words[1], words[0]).data(), size) == 0 ? words[1] : checker::kGarbage;
+  return std::memcmp(words.data(), contents(page, words[1], words[0]).data(), size) == 0 ? words[1]
+                                                                                         : checker::kGarbage;
 }
 
 }  // namespace pagepool::recorder

@@ -107,7 +107,8 @@ void Recorder::run_batches(const std::atomic<bool>& start, const std::atomic<boo
 }
 
 void Recorder::run_small_batches(const std::atomic<bool>& stop) {
-  const std::span<Slot> slots = std::span(slots_).first(std::min<size_t>(workload_.small_batch, slots_.size()));
+  const std::span<Slot> slots =
+      std::span(slots_).first(std::min<size_t>(workload_.small_batch, slots_.size()));
   std::vector<Request> batch;
   while (!stop) {
     const uint32_t host = random_() % workload_.hosts;
@@ -144,7 +145,8 @@ Request Recorder::choose_request(Slot& slot) {
   slot.words.fill(kMark);
   const bool is_small = workload_.small_batch > 0 || (!workload_.once && chance(0.3));
   if (chance(workload_.reads)) {
-    return is_small ? Request::read_range(region_, page, 0, bytes.first(16 + random_() % 1000)) : Request::read(region_, page, bytes);
+    return is_small ? Request::read_range(region_, page, 0, bytes.first(16 + random_() % 1000))
+                    : Request::read(region_, page, bytes);
   }
   if (is_small && chance(0.95)) return choose_addition(slot, page);
   slot.words = contents(page, (uint64_t{workload_.writer} << 40U) | slot.id, 0);
@@ -211,7 +213,8 @@ void Recorder::on_return(const Slot& slot) {
   if (request.status == Status::lease_expired) expired_[slot.host] = true;
   if (!request.finished()) return;
   versions_.at(request.page) = request.version;
-  counters_.at(request.page) = is_addition(request) ? request.previous + (request.ok() ? 1 : 0) : slot.words[0];
+  counters_.at(request.page) =
+      is_addition(request) ? request.previous + (request.ok() ? 1 : 0) : slot.words[0];
 }
 
 void Recorder::note_if_late(const Slot& slot) {
@@ -235,12 +238,16 @@ void Recorder::renew_expired() {
 }
 
 void Recorder::record(std::string_view kind, const Slot& slot, std::string_view status) {
-  constexpr std::array kOperations{"read", "write", "write_if", "fetch_add", "scan", "restore", "read_range", "write_range", "compare_swap"};
+  constexpr std::array kOperations{"read",    "write",      "write_if",    "fetch_add",   "scan",
+                                   "restore", "read_range", "write_range", "compare_swap"};
   const Request& request = slot.request;
   const bool adds = is_addition(request);
   const size_t size = request.operation == Operation::read_range ? request.length : kPageSize;
-  const uint64_t value = adds ? 0 : only_reads(request) ? value_in(slot.words, size, request.page) : slot.words[1];
-  const uint64_t expected = request.operation == Operation::compare_swap ? slot.swap.expected : request.operand;
+  const uint64_t value = adds                  ? 0
+                         : only_reads(request) ? value_in(slot.words, size, request.page)
+                                               : slot.words[1];
+  const uint64_t expected =
+      request.operation == Operation::compare_swap ? slot.swap.expected : request.operand;
   history_ << fmt::format("{} {} {} {} {} {} {} {} {} {} {:d} {} {}\n", kind, slot.id, slot.host,
                           kOperations.at(static_cast<size_t>(request.operation)), request.page, value,
                           expected, adds ? request.previous : slot.words[0], request.version, status,

@@ -23,10 +23,10 @@ struct Workload {
   double reads = 0.5;
   std::vector<uint64_t> hot_pages;  ///< These get `hot_share` of the calls. The rest go to any page.
   double hot_share = 0.5;
-  bool once = false;   ///< Read or write each page once, in order, and end.
-  bool batch = false;  ///< See Recorder::run_batches().
+  bool once = false;         ///< Read or write each page once, in order, and end.
+  bool batch = false;        ///< See Recorder::run_batches().
   uint32_t small_batch = 0;  ///< See Recorder::run_small_batches().
-  bool renew = false;  ///< After `lease_expired`.
+  bool renew = false;        ///< After `lease_expired`.
 };
 
 class Recorder {
@@ -38,8 +38,8 @@ class Recorder {
   /// Once `start` is set, each host writes its share of the region in one batch, and then idles until `stop`.
   /// Most of the writes are made to conflict, so that they can share their bytes and take no memory.
   void run_batches(const std::atomic<bool>& start, const std::atomic<bool>& stop);
-  /// As run(), but the calls are small operations, which go `small_batch` at a time. A batch is run again for as
-  /// long as that may end a doubt.
+  /// As run(), but the calls are small operations, which go `small_batch` at a time. A batch is run again for
+  /// as long as that may end a doubt.
   void run_small_batches(const std::atomic<bool>& stop);
 
  private:

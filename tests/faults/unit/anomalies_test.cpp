@@ -69,16 +69,20 @@ TEST(Checker, CatchesARefusedWriteThatLands) {
 TEST(Checker, HoldsASwapToWhatItFound) {
   const std::string swapped = "return 2 1 compare_swap 0 0 0 0 2 ok 0 11 12\n";
   EXPECT_EQ(after_a_write(swapped + "return 3 1 compare_swap 0 0 0 1 2 conflict 0 13 14\n"), "linearizable");
-  EXPECT_EQ(after_a_write(swapped + "return 3 1 compare_swap 0 0 1 1 2 conflict 0 13 14\n"), "a false conflict");
+  EXPECT_EQ(after_a_write(swapped + "return 3 1 compare_swap 0 0 1 1 2 conflict 0 13 14\n"),
+            "a false conflict");
   EXPECT_EQ(after_a_write(swapped + "return 3 1 compare_swap 0 0 0 1 3 ok 0 13 14\n"), "a missed conflict");
-  EXPECT_THAT(after_a_write(swapped + "return 3 1 compare_swap 0 0 0 0 3 ok 0 13 14\n"), HasSubstr("two contents"));
-  EXPECT_THAT(after_a_write(swapped + "return 3 1 read_range 0 11 0 0 2 ok 0 13 14\n"), HasSubstr("two contents"));
+  EXPECT_THAT(after_a_write(swapped + "return 3 1 compare_swap 0 0 0 0 3 ok 0 13 14\n"),
+              HasSubstr("two contents"));
+  EXPECT_THAT(after_a_write(swapped + "return 3 1 read_range 0 11 0 0 2 ok 0 13 14\n"),
+              HasSubstr("two contents"));
 }
 
 TEST(Checker, LetsASwapInDoubtLandOnlyOnWhatItExpects) {
   const std::string seen = "return 3 2 read 0 11 0 1 2 ok 0 13 14\n";
   EXPECT_EQ(after_a_write("return 2 1 compare_swap 0 0 0 0 0 in_doubt 1 11 12\n" + seen), "linearizable");
-  EXPECT_THAT(after_a_write("return 2 1 compare_swap 0 0 5 0 0 in_doubt 1 11 12\n" + seen), HasSubstr("no write can"));
+  EXPECT_THAT(after_a_write("return 2 1 compare_swap 0 0 5 0 0 in_doubt 1 11 12\n" + seen),
+              HasSubstr("no write can"));
 }
 
 TEST(Checker, CatchesWrongConditionalWrites) {

@@ -72,7 +72,8 @@ class Arrivals final : public NodeObserver {
   void on_node_given(Node& node, Socket& socket, const Frame& frame) override {
     if_holds<Access>(frame, [&](const Access& access, Bytes payload) {
       const Bytes steps = is_small_write(access.operation) ? payload : Bytes{};
-      arrivals_[{socket.id, access.tag}] = {access, node.world().now(), only(access.key), {steps.begin(), steps.end()}};
+      arrivals_[{socket.id, access.tag}] = {
+          access, node.world().now(), only(access.key), {steps.begin(), steps.end()}};
     });
   }
 
@@ -102,7 +103,8 @@ class Arrivals final : public NodeObserver {
     const bool is_plain = access.operation == Operation::write;
     std::vector<Outcome> outcomes;
     if (is_small_write(access.operation)) {
-      POOL_CHECK(outcomes_of(arrival.steps, findings, answer.version, outcomes), "an answer does not fit its steps");
+      POOL_CHECK(outcomes_of(arrival.steps, findings, answer.version, outcomes),
+                 "an answer does not fit its steps");
     } else {
       // A plain write also stands for the writes that it superseded, which its operand counts.
       const Status status = answer.verdict == Verdict::kConflict ? Status::conflict : Status::ok;

@@ -115,7 +115,8 @@ void PageHistory::finish(const Call& call, Request request) {
   const bool writes = is_write(request.operation);
   if (request.status == Status::ok || request.status == Status::conflict) see_version(call, request.version);
   if (request.status == Status::conflict) {
-    POOL_CHECK(request.operation == Operation::compare_swap || (request.operation == Operation::write_if && request.version != request.operand),
+    POOL_CHECK(request.operation == Operation::compare_swap ||
+                   (request.operation == Operation::write_if && request.version != request.operand),
                "P1: page {} gives a conflict at the expected version {}", describe_page(key_),
                request.version);
     refuse(call.write);
@@ -159,8 +160,8 @@ std::vector<uint32_t> PageHistory::additions_in(uint32_t index, uint64_t word) c
   for (uint64_t bits = word & kAdditionBits; bits != 0; bits &= bits - 1) {
     const auto bit = static_cast<uint32_t>(std::countr_zero(bits));
     const size_t addition = size_t{index} * kAdditionsInWord + bit / 2;
-    POOL_CHECK(addition < additions_.size() && additions_[addition] != kNobody, "P6: page {} shows bytes that nobody wrote",
-               describe_page(key_));
+    POOL_CHECK(addition < additions_.size() && additions_[addition] != kNobody,
+               "P6: page {} shows bytes that nobody wrote", describe_page(key_));
     POOL_CHECK(bit % 2 == 0, "P7: page {} took an addition twice", describe_page(key_));
     numbers.push_back(additions_[addition]);
   }

@@ -184,18 +184,23 @@ void Program::overwrite_given_up() {
 }
 
 Operation Program::choose_small_write() {
-  return random_.one_of({Operation::fetch_add, Operation::fetch_add, Operation::fetch_or, Operation::write_range, Operation::compare_swap, Operation::compare_swap});
+  return random_.one_of({Operation::fetch_add, Operation::fetch_add, Operation::fetch_or,
+                         Operation::write_range, Operation::compare_swap, Operation::compare_swap});
 }
 
 Operation Program::choose_operation(PageKey key) {
-  if (random_.percent(load_.read_percent)) return random_.percent(15) ? Operation::scan : random_.percent(25) ? Operation::read_range : Operation::read;
+  if (random_.percent(load_.read_percent))
+    return random_.percent(15)   ? Operation::scan
+           : random_.percent(25) ? Operation::read_range
+                                 : Operation::read;
   const Operation write = random_.one_of({Operation::write, Operation::write_if, choose_small_write()});
   return referee_.history(key).has_room_for_addition() ? write : Operation::write;
 }
 
 void Program::work_on(PageKey key) {
   const Operation operation = choose_operation(key);
-  if ((operation == Operation::write || is_small_write(operation)) && random_.percent(30)) return start_batch(key, is_small_write(operation) ? 90 : 10);
+  if ((operation == Operation::write || is_small_write(operation)) && random_.percent(30))
+    return start_batch(key, is_small_write(operation) ? 90 : 10);
   start(key, operation, false);
 }
 

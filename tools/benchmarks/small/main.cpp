@@ -1,5 +1,5 @@
-// One thread's batches of small operations on a region of zeros, through the public library. It then reads the
-// region back, and counts each word that is not what those operations must have left.
+// One thread's batches of small operations on a region of zeros, through the public library. It then reads
+// the region back, and counts each word that is not what those operations must have left.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
