@@ -39,11 +39,6 @@ void NodeLinks::update(LifeId life, HostId host, const Members& members, Instant
   for (const NodeId node : gone) remove(node);
   // Accesses to healthy nodes have been timing out too, wherever a failed one was the backup.
   for (auto& [node, link] : links_) link.window.reopen(now);
-  for (auto& [node, link] : links_) {
-    if (!link.ready()) continue;
-    link.left.insert(link.left.end(), gone.begin(), gone.end());
-    renew(link, now);
-  }
 }
 
 void NodeLinks::add(const Member& member, Instant now) {
@@ -116,9 +111,8 @@ void NodeLinks::renew(NodeLink& link, Instant now) {
   // The node's clock has come at least this far. If ours stood still, we only ask for less.
   const Duration passed = now - link.stamp_read;
   link.lease_end = link.stamp + passed - settings_.drift_over(passed) + link.term;
-  network_.send(link.id,
-                Renew{now, catch_up(link.confirmed, writes_.confirmation()), link.lease_end,
-                      link.node == kAgentNode && lease_.wanted(), vouchers_, std::exchange(link.left, {})});
+  network_.send(link.id, Renew{now, catch_up(link.confirmed, writes_.confirmation()), link.lease_end,
+                               link.node == kAgentNode && lease_.wanted(), vouchers_});
 }
 
 void NodeLinks::plan_renewal(NodeLink& link, Instant now) {

@@ -41,7 +41,6 @@ struct NodeLink {
   uint32_t failures = 0;  ///< Since a Renew was last answered.
   uint32_t writes = 0;    ///< Since the last Renew.
   bool renew_again = false;
-  std::vector<NodeId> left;  ///< For the next Renew.
   Duration term{};
   Instant stamp{};       ///< The latest reading of its clock that the node has sent.
   Instant stamp_read{};  ///< When we read that, on our clock.

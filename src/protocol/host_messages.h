@@ -59,7 +59,6 @@ struct Renew {
   Instant lease_end{};
   bool anew = false;  ///< To an agent: the program has asked for a lease, so it need not have had one.
   std::vector<Voucher> vouchers;  ///< To an agent: those of the last Renewed.
-  std::vector<NodeId> left;       ///< Evicted nodes from which the host will take no more answers.
 };
 
 struct Renewed {

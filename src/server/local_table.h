@@ -34,8 +34,6 @@ struct LocalTable {
   NodeId newest{};
   Epoch horizon{};
   HostRoster roster;
-  /// For the latest evicted nodes, the hosts that have said that they take no more answers from them.
-  absl::btree_map<NodeId, absl::btree_set<HostId>> left_by;
   uint32_t closed_region = 0;  ///< As in View.
   bool closed_to_seal = false;
   absl::btree_set<uint32_t> sealed_regions;
@@ -68,13 +66,6 @@ struct LocalTable {
   [[nodiscard]] bool is_evicted(NodeId node) const {
     const auto it = members.find(node);
     return it != members.end() ? it->second.evicted : node <= newest;
-  }
-
-  [[nodiscard]] bool has_no_readers(NodeId node) const {
-    const auto it = left_by.find(node);
-    return it != left_by.end() && it->second.size() >= roster.live.size() &&
-           std::ranges::all_of(roster.live,
-                               [&](const auto& host) { return it->second.contains(host.first); });
   }
 
   /// The member that has `node`'s copies, if there is one.

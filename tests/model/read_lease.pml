@@ -4,8 +4,6 @@
  * virtual machine or a restored process, and the backup's may gain DRIFT ticks. A clock that has missed one is
  * from then on known to be one that can. Messages take any time. A read is stale if the promoted backup was
  * serving before the program made the call.
- *
- * The backup need not wait for the lease once every host has said that it has left the evicted primary.
  */
 
 #define NEVER 255
@@ -33,14 +31,6 @@ bit grant_after_read;
 
 byte promised_until;
 bit knows_of_eviction, successor_serves;
-
-bit reader_left, reader_said_so, other_host_said_so;
-
-#ifdef WITHOUT_EVERY_HOST
-#define HOSTS_HAVE_LEFT (reader_said_so || other_host_said_so)
-#else
-#define HOSTS_HAVE_LEFT (reader_said_so && other_host_said_so)
-#endif
 
 mtype read = idle;
 byte read_sent;
@@ -92,13 +82,6 @@ end:
   :: d_step { stamp == NEVER -> stamp = host_clock }
   :: d_step { read == idle ->
        read = sent; read_sent = host_clock; read_clock_stopped = host_stopped; read_is_late = successor_serves }
-  :: reader_left = true
-#ifdef WITHOUT_LEAVING_FIRST
-  :: reader_said_so = true
-#else
-  :: d_step { reader_left -> reader_said_so = true }
-#endif
-  :: other_host_said_so = true
   od
 }
 
@@ -125,7 +108,7 @@ end:
   :: d_step { read == sent -> read = arrived }
   :: d_step { read == arrived && grant_asked != NEVER &&
        (grant_after_read || (ONE_CLOCK_RUNS && OWN_CLOCK_AGREES && HOST_CLOCK_AGREES)) ->
-       assert(!read_is_late || reader_left) }
+       assert(!read_is_late) }
   od
 }
 
@@ -134,6 +117,6 @@ end:
   do
   :: d_step { ping == sent && !knows_of_eviction -> ping = arrived; promised_until = backup_clock + LEASE }
   :: knows_of_eviction = true
-  :: d_step { knows_of_eviction && (backup_clock >= promised_until || HOSTS_HAVE_LEFT) -> successor_serves = true }
+  :: d_step { knows_of_eviction && backup_clock >= promised_until -> successor_serves = true }
   od
 }

@@ -33,7 +33,7 @@ void Takeover::on_change(Range range) {
 }
 
 void Takeover::on_turn() {
-  if (!contested_.empty() && context_.reached(std::min(contested_until_, callers_.evicted_reads_end()))) {
+  if (!contested_.empty() && context_.reached(contested_until_)) {
     contested_ = {};
     context_.wake_parked();
   }

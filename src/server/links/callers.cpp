@@ -81,18 +81,8 @@ void Callers::prune() {
   absl::erase_if(lease_ends_, [&](const auto& entry) {
     const auto& [node, lease_end] = entry;
     if (table.is_evicted(node)) evicted_leases_end_ = std::max(evicted_leases_end_, lease_end);
-    if (table.is_evicted(node)) evicted_lease_ends_[node] = lease_end;
     return table.is_evicted(node);
   });
-  absl::erase_if(evicted_lease_ends_, [&](const auto& entry) { return entry.second <= context_.now; });
-}
-
-Instant Callers::evicted_reads_end() const {
-  Instant end{};
-  for (const auto& [node, lease_end] : evicted_lease_ends_) {
-    if (!context_.table.has_no_readers(node)) end = std::max(end, lease_end);
-  }
-  return end;
 }
 
 }  // namespace pagepool

@@ -37,8 +37,6 @@ class Callers {
 
   /// From when no evicted node can be reading under a lease from this one.
   [[nodiscard]] Instant evicted_leases_end() const { return evicted_leases_end_; }
-  /// The same, but leaving out the nodes that every host has left.
-  [[nodiscard]] Instant evicted_reads_end() const;
   /// From when nobody can.
   [[nodiscard]] Instant all_leases_end() const { return all_leases_end_; }
 
@@ -46,7 +44,6 @@ class Callers {
   NodeContext& context_;
   absl::btree_map<LinkId, Caller> callers_;
   absl::btree_map<NodeId, Instant> lease_ends_;
-  absl::btree_map<NodeId, Instant> evicted_lease_ends_;
   Instant evicted_leases_end_{};
   Instant all_leases_end_{};
 };

@@ -45,13 +45,6 @@ void Sessions::renew(Session& session, const Renew& request) {
   const Instant longest = context_.now + context_.settings.host_lease;
   session.lease_end = std::max(session.lease_end, std::min(request.lease_end, longest));
   session.leased = true;
-  constexpr size_t kMostLeft = 256;
-  auto& left_by = context_.table.left_by;
-  for (const NodeId node : request.left) {
-    if (left_by.size() == kMostLeft) left_by.clear();
-    left_by[node].insert(session.host);
-    context_.turn_by(context_.now);
-  }
   session.clock.observe(request.sent, context_.now, context_.settings);
   context_.network.send(session.link, Renewed{request.sent, context_.now});
 }
