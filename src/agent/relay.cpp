@@ -7,8 +7,6 @@ using Cause = Bounced::Cause;
 
 /// A tag is a serial number above the number of its slot.
 constexpr uint64_t kMostPassages = uint64_t{1} << 24U;
-/// A guest with fewer attempts than this at nodes is let past a full link, which others have filled.
-constexpr uint32_t kFewAttempts = 2;
 /// An attempt that goes unanswered for this long is a sign of overload. A shorter call says nothing, or one
 /// impatient guest would throttle all.
 constexpr Duration kTellingWait = 25ms;
@@ -37,9 +35,12 @@ void Relay::bounce(LinkId guest, uint64_t tag, Cause cause) const {
 }
 
 bool Relay::has_room(const Guest& guest, const NodeLink& link, bool writes, Instant now) const {
+  // One attempt of each guest always goes, so none is shut out by others, and answers keep coming to open the
+  // window again.
+  if (guest.awaited == 0) return true;
   // Twice what it may have, since it gives up an attempt a moment before the agent does.
-  if (guest.awaited >= 2 * kMostGuestAttempts || link.window.is_full(now)) return false;
-  return guest.awaited < kFewAttempts || routes_.has_room(link, writes);
+  return guest.awaited < 2 * kMostGuestAttempts && !link.window.is_full(now) &&
+         routes_.has_room(link, writes);
 }
 
 void Relay::on_access(Guest& guest, Access access, Bytes payload, Instant now) {
@@ -54,7 +55,7 @@ void Relay::on_access(Guest& guest, Access access, Bytes payload, Instant now) {
   NodeLink* link = routes_.choose(access.key, location, now);
   if (link == nullptr) return refuse(guest.link, access.tag, Verdict::kUnavailable);
   const bool writes = is_write(access.operation);
-  if (!has_room(guest, *link, writes, now)) return refuse(guest.link, access.tag, Verdict::kBusy);
+  if (!has_room(guest, *link, writes, now)) return bounce(guest.link, access.tag, Cause::kNoRoom);
   const std::optional<Instant> lease_end = leases_.end_at(link->node, guest, now);
   if (!lease_end) return bounce(guest.link, access.tag, Cause::kOldStamp);
 

@@ -23,6 +23,7 @@ struct Bounced {
     kUnanswered,  ///< It was sent, and may have taken effect.
     kLost,        ///< Both copies of the page are gone.
     kOldStamp,    ///< The guest must renew before the agent can tell that node when its lease ends.
+    kNoRoom,      ///< The link to that node is full.
   };
 
   static constexpr MessageType kType{110};

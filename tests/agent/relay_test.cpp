@@ -60,6 +60,21 @@ TEST_F(Relaying, AFloodIsRefusedAndItsNeighbourIsServed) {
   EXPECT_EQ(network.take_one<Access>(link(kA)).guest, HostId{8});
 }
 
+TEST_F(Relaying, OneGuestsTimeoutsDoNotShutOutAnother) {
+  const LinkId unlucky = join(7);
+  const LinkId neighbour = join(8);
+  for (uint64_t tag = 1; tag <= 8; ++tag) {
+    tell(unlucky, read(tag));
+    pass(150ms);
+  }
+  tell(unlucky, read(9));
+  std::ignore = network.take<Access>(link(kA));
+  tell(neighbour, read(1));
+  tell(neighbour, read(2));
+  EXPECT_EQ(network.take_one<Access>(link(kA)).guest, HostId{8});
+  EXPECT_EQ(network.take_one<Bounced>(neighbour).cause, Bounced::Cause::kNoRoom);
+}
+
 TEST_F(Relaying, ConfirmationsGoToTheNodesThatHaveTheRecords) {
   std::vector<LinkId> guests;
   for (uint64_t id = 10; id < 26; ++id) guests.push_back(join(id));
