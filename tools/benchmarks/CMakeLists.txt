@@ -8,3 +8,6 @@ target_link_libraries(peers PRIVATE pagepool_bench CLI11::CLI11 Boost::headers)
 # The load of `make bench-small`.
 add_executable(small-load EXCLUDE_FROM_ALL small/main.cpp)
 target_link_libraries(small-load PRIVATE pagepool_client CLI11::CLI11)
+
+add_executable(start-ranks start_ranks.cpp)
+target_link_libraries(start-ranks PRIVATE pagepool_client)

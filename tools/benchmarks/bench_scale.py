@@ -1,4 +1,5 @@
-"""Runs 64 servers and 400 hosts on a 40 TB region, 2,000 hosts on four servers, and thousands of regions."""
+"""Runs 64 servers and 400 hosts on a 40 TB region, 2,000 hosts on four servers, 25,600 clients behind
+agents, and thousands of regions."""
 
 import argparse
 import signal
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 
-from harness import load, machine, outage, processes, program
+from harness import agents, load, machine, outage, processes, program
 from harness.machine import PAGE_BYTES, Cores
 from harness.pool import REGION, Pool, empty_pool, unfilled_pool
 from harness.program import Figures
@@ -24,7 +25,9 @@ GENERATORS = 4
 REGION_PAGES = 1024
 
 HEADLINES = ("create_s", "open_all_s", "host_mapping_mb", "directory_rss_mb", "kill_gap_ms", "idle_host_kb",
-             "regions_repair_s", "most_regions_repair_s")
+             "regions_repair_s", "most_regions_repair_s", "agent_added_sockets", "agent_lone_read_extra_us",
+             "agent_open_ms", "agent_idle_cores", "guests_server_sockets", "guests_drain_pages_per_s_ratio",
+             "guests_drain_p99_us_ratio")
 
 
 def connected(stack: ExitStack, pool: Pool, hosts: int, options: load.Options) -> list[load.Load]:
@@ -54,12 +57,6 @@ def timed(action: Callable[[], object]) -> float:
     start = time.monotonic()
     action()
     return time.monotonic() - start
-
-
-def stop_all(loads: list[load.Load]) -> list[load.Result]:
-    for each in loads:
-        each.process.terminate()
-    return [each.finish() for each in loads]
 
 
 def hosts_bytes(loads: list[load.Load]) -> int:
@@ -108,7 +105,7 @@ def many_servers(pages: int, settings: list[str]) -> Figures:
         changes, fault = change_servers(pool)
         peaks = (processes.resident_bytes(pid, peak=True) for pid in pool.pids("d"))
         figures.update(changes, directory_rss_mb=max(peaks) / 1e6)
-        results = stop_all(loads)
+        results = load.stop_all(loads)
         evictions = pool.status()["evictions"]
     return {
         **figures,
@@ -138,7 +135,7 @@ def many_hosts(pages: int, settings: list[str]) -> Figures:
         load.fill(pool)
         figures["mostly_idle_p99_us"] = load.steady(pool, {"hosts": 20, "rate": RATE / 5})["p99_us"]
         figures["busy_host_extra_kb"] = kilobytes_a_host(lambda: pass_gate(loads, "running"))
-        results = stop_all(loads)
+        results = load.stop_all(loads)
         evictions = pool.status()["evictions"]
     return {
         **figures,
@@ -182,6 +179,8 @@ def many_regions(prefix: str, regions: int, shards: int, pages: int, settings: l
 PARTS: dict[str, Callable[[int, list[str]], Figures]] = {
     "servers": many_servers,
     "hosts": many_hosts,
+    "agent": agents.one_machine,
+    "guests": agents.many_machines,
     "regions": partial(many_regions, "regions", 5000, 8),
     "most_regions": partial(many_regions, "most_regions", 16_384, 64),
 }
@@ -193,5 +192,5 @@ def measure(arguments: argparse.Namespace) -> Figures:
 
 
 if __name__ == "__main__":
-    chosen = program.parser(__doc__, PARTS, ["servers", "hosts", "regions"]).parse_args()
+    chosen = program.parser(__doc__, PARTS, ["servers", "hosts", "agent", "guests", "regions"]).parse_args()
     program.main("scale", lambda: measure(chosen), HEADLINES)

@@ -8,7 +8,7 @@ BENCH = BUILD=$(BUILD) VALKEY=$(VALKEY) PYTHONDONTWRITEBYTECODE=1 /usr/bin/pytho
 .PHONY: bench-program bench-drain bench-failover bench-soak bench-peers bench-scale bench-small
 
 bench-program: configure
-	cmake --build $(BUILD) -j $(JOBS) --target pagepool
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool start-ranks
 
 bench-drain bench-failover bench-soak bench-scale: bench-%: bench-program
 	$(BENCH) tools/benchmarks/bench_$*.py $(BENCH_FLAGS)

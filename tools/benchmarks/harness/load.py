@@ -128,6 +128,12 @@ def under_load(store: Store, options: Options, cores: Optional[list[int]] = None
         yield load
 
 
+def stop_all(loads: list[Load]) -> list[Result]:
+    for each in loads:
+        each.process.terminate()
+    return [each.finish() for each in loads]
+
+
 def fill(store: Store, options: Optional[Options] = None) -> None:
     filling = {"hosts": len(store.cores.hosts), "fill_only": True, "patience": "60s", **(options or {})}
     with launched(store, filling) as load:
