@@ -98,5 +98,81 @@ TEST_F(Moves, AFullTargetLeavesThePagesAtTheSource) {
   EXPECT_EQ(answer(holder_).version, 1U);
 }
 
+TEST_F(Moves, AHostHearsOfAFinishedMoveWithItsNextAnswer) {
+  constexpr Range kOther{kRun.end, kRun.end + 100};
+  change(kOther, pair(kSelf, kSecond, 1));
+  acknowledge_revocation();
+  confirm_pages(kThird);
+  change(kRun, pair(kThird, kSecond, 2));
+  EXPECT_TRUE(network_.take<Mapping>(holder_).empty());
+
+  Access elsewhere = access(Operation::read, 1);
+  elsewhere.key = kOther.first;
+  elsewhere.mapped = true;
+  tell(holder_, elsewhere);
+  const auto news = network_.take_one<Mapping>(holder_);
+  EXPECT_EQ(news.range, kRun);
+  EXPECT_EQ(news.location.primary, kThird);
+  tell(holder_, elsewhere);
+  EXPECT_TRUE(network_.take<Mapping>(holder_).empty());
+}
+
+/// A holder of a node that is being drained, which has three runs.
+class DrainedMoves : public ShardStage {
+ protected:
+  static constexpr Range kNext{kRun.end, kRun.end + 100};
+  static constexpr Range kLast{kNext.end, kNext.end + 100};
+
+  void SetUp() override {
+    start(pair(kSelf, kSecond, 1));
+    for (const Range range : {kNext, kLast}) show(range, kNoNode, false);
+    holder_ = connect_host(1);
+    ASSERT_TRUE(is_granted(kNext));
+  }
+
+  void show(Range range, NodeId target, bool drains) {
+    View view{.self = kSelf, .position = {1, 1}, .horizon = Epoch{2}, .newest = kThird};
+    Placement placement = pair(kSelf, kSecond, 1);
+    placement.extent = range.first;
+    placement.target = target;
+    placement.since = target != kNoNode ? Epoch{2} : Epoch{};
+    placement.slice = 256;
+    view.runs.push_back({range, placement});
+    view.newest_host = kNewestHost;
+    view.drains = drains;
+    tell(directory(), view);
+  }
+
+  bool is_granted(Range range) {
+    Access read = access(Operation::read, 1);
+    read.key = range.first;
+    tell(holder_, read);
+    return std::ranges::any_of(network_.take<Mapping>(holder_),
+                               [](const auto& sent) { return sent.message.granted; });
+  }
+
+  LinkId holder_{};
+};
+
+TEST_F(DrainedMoves, OneRevocationServesThemAllAndEachWaitsForIt) {
+  show(kRun, kThird, true);
+  show(kNext, kThird, true);
+  const auto revoke = network_.take_one<Revoke>(holder_);
+  EXPECT_EQ(revoke.range, kEverything);
+  EXPECT_EQ(bulk(kThird), kNoLink);
+  tell(holder_, Revoked{revoke.id});
+  confirm_pages(kThird);
+  EXPECT_EQ(network_.take<Publish>(directory()).size(), 2U);
+}
+
+TEST_F(DrainedMoves, NothingIsGrantedUntilTheDrainStops) {
+  show(kRun, kThird, true);
+  tell(holder_, Revoked{network_.take_one<Revoke>(holder_).id});
+  EXPECT_FALSE(is_granted(kLast));
+  show(kRun, kNoNode, false);
+  for (int beat = 0; beat < 4; ++beat) pass(Settings{}.heartbeat);
+  EXPECT_TRUE(is_granted(kLast));
+}
+
 }  // namespace
 }  // namespace pagepool

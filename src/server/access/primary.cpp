@@ -32,6 +32,7 @@ Effect effect_of(Bytes steps, const StoredPage& page, Replicator::Write& write) 
 }  // namespace
 
 void Primary::on_access(Session& session, const Access& access, Bytes payload) {
+  parts_.holders.tell_news(session);
   session.clock.observe(access.sent, context_.now, context_.settings);
   const Call call{session, access, payload, parts_.partners.pings()};
   if (carries_page(access.operation) && page_checksum(access.key, payload) != access.checksum) {
@@ -200,8 +201,7 @@ std::optional<Primary::Progress> Primary::stop_if_damaged(const Call& call) {
 }
 
 void Primary::offer_mapping(const Call& call, const RangeMap<Placement>::Entry& run) {
-  const bool granted = run.value.target == kNoNode;
-  if (granted) parts_.holders.add(run.value.extent, call.session.link);
+  const bool granted = run.value.target == kNoNode && parts_.holders.grant(run.value.extent, call.session);
   if (granted || call.access.epoch != run.value.epoch) {
     context_.network.send(call.session.link, Mapping{run.range, location_of(run.value), granted});
   }

@@ -136,7 +136,6 @@ void Mover::begin(Range range, const Placement& intent) {
   moves_.push_back({.intent = intent,
                     .whole = range,
                     .remaining = range,
-                    .notice_interval = interval,
                     .revocation = parts_.holders.revoke(intent.extent, range, interval)});
 }
 
@@ -164,7 +163,7 @@ void Mover::take_verdict(Move& move, Range decided, const Placement& placement) 
   }
   if (published && decided.end == move.whole.end) {
     const Location location{move.intent.since, move.intent.target, move.intent.backup_of_target()};
-    parts_.holders.announce(move.intent.extent, {move.whole, location}, move.notice_interval);
+    parts_.holders.announce({move.whole, location});
   }
   for (; !move.slices.empty() && !move.slices.front().range.overlaps(move.remaining);
        move.slices.pop_front()) {

@@ -69,8 +69,7 @@ class Mover {
   struct Move {
     Placement intent;
     Range whole;
-    Range remaining;             ///< It starts at the intent's cursor.
-    Duration notice_interval{};  ///< Between telling one holder and the next.
+    Range remaining;  ///< It starts at the intent's cursor.
     Holders::RevocationId revocation = 0;
     Step step = Step::kRevoking;
     std::shared_ptr<Transfer> copy;

@@ -5,6 +5,8 @@ namespace {
 
 // Each costs a system call, so hundreds in one turn would hold up accesses for milliseconds.
 constexpr int kMessagesPerTurn = 2;
+/// A host that has missed more is redirected to the older ones.
+constexpr size_t kMostNews = 16;
 
 }  // namespace
 
@@ -15,9 +17,23 @@ std::vector<LinkId> Holders::live_holders(PageKey extent) {
   return {it->second.begin(), it->second.end()};
 }
 
+bool Holders::grant(PageKey extent, Session& session) {
+  if (all_revoked_) return false;
+  by_extent_[extent].insert(session.link);
+  session.holds = true;
+  return true;
+}
+
 Holders::RevocationId Holders::revoke(PageKey extent, Range range, Duration interval) {
   const RevocationId id = ++last_id_;
-  std::vector<LinkId> links = live_holders(extent);
+  std::vector<LinkId> links;
+  if (context_.table.elective_priority != Priority::kDrain) {
+    links = live_holders(extent);
+  } else if (!std::exchange(all_revoked_, true)) {
+    links = sessions_.take_holders();
+    range = kEverything;
+    by_extent_.clear();
+  }
   if (links.empty()) return id;
   revocations_[id].awaited.insert(links.begin(), links.end());
   broadcasts_.push_back({Revoke{id, range}, std::move(links), interval});
@@ -25,10 +41,16 @@ Holders::RevocationId Holders::revoke(PageKey extent, Range range, Duration inte
   return id;
 }
 
-void Holders::announce(PageKey extent, const Mapping& mapping, Duration interval) {
-  std::vector<LinkId> links = live_holders(extent);
-  if (!links.empty()) broadcasts_.push_back({mapping, std::move(links), interval});
-  context_.turn_by(context_.now);
+void Holders::announce(const Mapping& mapping) {
+  if (news_.size() == kMostNews) news_.pop_front();
+  news_.push_back(mapping);
+  ++announced_;
+}
+
+void Holders::send_news(Session& session) {
+  const uint64_t missed = announced_ - std::exchange(session.announcements_told, announced_);
+  for (size_t index = news_.size() - std::min<uint64_t>(missed, news_.size()); index < news_.size(); ++index)
+    context_.network.send(session.link, news_[index]);
 }
 
 void Holders::on_revoked(Session& session, const Revoked& revoked) {
@@ -60,14 +82,12 @@ void Holders::send_some() {
   for (int count = 0; count < kMessagesPerTurn && !broadcast.unsent.empty(); ++count) {
     if (!context_.reached(next_send_)) return;
     next_send_ = std::max(next_send_, context_.now - broadcast.interval) + broadcast.interval;
-    std::visit([&](const auto& message) { context_.network.send(broadcast.unsent.back(), message); },
-               broadcast.message);
+    context_.network.send(broadcast.unsent.back(), broadcast.message);
     broadcast.unsent.pop_back();
   }
   context_.turn_by(context_.now);
   if (!broadcast.unsent.empty()) return;
-  const auto* revoke = std::get_if<Revoke>(&broadcast.message);
-  if (const auto it = revocations_.find(revoke != nullptr ? revoke->id : 0); it != revocations_.end()) {
+  if (const auto it = revocations_.find(broadcast.message.id); it != revocations_.end()) {
     it->second.deadline = context_.now + context_.settings.revoke_deadline;
   }
   broadcasts_.pop_front();
@@ -83,11 +103,13 @@ void Holders::fence(LinkId link) {
   Session* session = sessions_.find(link);
   if (session == nullptr || session->fence != 0) return;
   context_.network.note("holder_fenced");
+  session->holds = false;
   session->fence = ++last_id_;
   context_.network.send(link, Revoke{session->fence, kEverything});
 }
 
 void Holders::keep_only(const absl::btree_set<PageKey>& extents) {
+  if (context_.table.elective_priority != Priority::kDrain) all_revoked_ = false;
   absl::erase_if(by_extent_, [&](const auto& entry) { return !extents.contains(entry.first); });
   const auto next = by_extent_.lower_bound(pruned_to_);
   pruned_to_ = next != by_extent_.end() ? next->first + 1 : 0;

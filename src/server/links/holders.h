@@ -4,7 +4,6 @@
 #include <absl/container/btree_set.h>
 
 #include <deque>
-#include <variant>
 #include <vector>
 
 #include "server/links/sessions.h"
@@ -18,14 +17,24 @@ class Holders {
 
   Holders(NodeContext& context, Sessions& sessions) : context_(context), sessions_(sessions) {}
 
-  void add(PageKey extent, LinkId link) { by_extent_[extent].insert(link); }
+  /// Makes the host a holder, unless this node is being drained.
+  [[nodiscard]] bool grant(PageKey extent, Session& session);
 
-  /// Tells the holders of `extent` to drop their mappings of `range`, one each `interval`.
+  /// Tells the holders of `extent` to drop their mappings of `range`, one each `interval`. A drain revokes
+  /// all of this node's mappings with its first move, so that its other moves have nobody to tell.
   [[nodiscard]] RevocationId revoke(PageKey extent, Range range, Duration interval);
-  /// Whether every holder has acknowledged, lost its session, or been fenced.
-  [[nodiscard]] bool is_done(RevocationId id) const { return !revocations_.contains(id); }
-  /// Tells the holders of `extent` where pages have gone, which spares each a redirection.
-  void announce(PageKey extent, const Mapping& mapping, Duration interval);
+  /// Whether every holder has acknowledged, lost its session, or been fenced. Earlier revocations count,
+  /// because their holders may have been left out of this one.
+  [[nodiscard]] bool is_done(RevocationId id) const {
+    return revocations_.empty() || revocations_.begin()->first > id;
+  }
+
+  /// Hosts are to learn where pages have gone, which spares each a redirection.
+  void announce(const Mapping& mapping);
+  /// Sends the announcements that the host has not had. Before an answer, they cost no packet of their own.
+  void tell_news(Session& session) {
+    if (session.announcements_told != announced_) send_news(session);
+  }
 
   void on_revoked(Session& session, const Revoked& revoked);
   void on_turn();
@@ -34,7 +43,7 @@ class Holders {
 
  private:
   struct Broadcast {
-    std::variant<Revoke, Mapping> message;
+    Revoke message;
     std::vector<LinkId> unsent;
     Duration interval{};
   };
@@ -45,6 +54,7 @@ class Holders {
 
   [[nodiscard]] std::vector<LinkId> live_holders(PageKey extent);
   void send_some();
+  void send_news(Session& session);
   void fence(LinkId link);
   void strike_off(RevocationId id, LinkId link);
 
@@ -53,6 +63,9 @@ class Holders {
   absl::btree_map<PageKey, absl::btree_set<LinkId>> by_extent_;
   absl::btree_map<RevocationId, Revocation> revocations_;
   std::deque<Broadcast> broadcasts_;
+  bool all_revoked_ = false;
+  std::deque<Mapping> news_;  ///< The last few announcements.
+  uint64_t announced_ = 0;
   Instant next_send_{};
   RevocationId last_id_ = 0;
   PageKey pruned_to_ = 0;
