@@ -76,7 +76,7 @@ std::vector<const ServerEntry*> Exams::choose_servers(const ServerEntry& examine
   if (std::ssize(others) - std::ranges::count_if(others, is_unfit) >= 2) std::erase_if(others, is_unfit);
   if (others.size() <= kExaminers) return others;
   turn_ += kExaminers;
-  std::ranges::rotate(others, others.begin() + static_cast<ptrdiff_t>(turn_ % others.size()));
+  std::rotate(others.begin(), others.begin() + static_cast<ptrdiff_t>(turn_ % others.size()), others.end());
   others.resize(kExaminers);
   return others;
 }

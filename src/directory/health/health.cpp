@@ -68,7 +68,8 @@ void Health::check_up() {
   const ServerEntry* to_evict = nullptr;
   for (const auto& [id, server] : table.servers()) {
     Chart& chart = charts_[id];
-    if (chart.process != server.record.process) chart = {.process = server.record.process};
+    if (chart.process != server.record.process)
+      chart = {.process = server.record.process, .known_to_hosts = server.usage.copies > 0};
     ++chart.age;
     // One that has stopped altogether is for the Detector.
     const auto was_heard = [&](const NodeEntry* node) {
@@ -81,7 +82,7 @@ void Health::check_up() {
   }
   // One at a time, because the next may then hold the only whole copy of some pages.
   if (to_evict != nullptr) {
-    charts_.at(to_evict->record.id).evicted_for_stalls = true;
+    charts_.at(to_evict->record.id).known_to_hosts = false;
     term_.outbox.note("sick_server_evicted");
     term_.evict(*to_evict, explain(*to_evict));
   }
@@ -127,6 +128,7 @@ void Health::check(const ServerEntry& server, Chart& chart, Ailment complaint) {
   }
 
   const HealthRecord health = server.record.health;
+  if (!server.is_sick()) chart.known_to_hosts = server.usage.copies > 0;
   if (chart.failed[0] && chart.failed.count() >= kFailuresToBeSick) {
     declare(server, ailment);
   } else if (chart.returns.size() >= kReturnsToBeSick) {
@@ -135,7 +137,6 @@ void Health::check(const ServerEntry& server, Chart& chart, Ailment complaint) {
   } else if (server.is_sick() && chart.well_for >= probation_of(server)) {
     term_.outbox.note("server_trusted_again");
     term_.outbox.log(fmt::format("{} is well again", server.name()));
-    chart.evicted_for_stalls = false;
     put(server, {.strikes = health.strikes});
   } else if (health.strikes > 0 && chart.well_for >= kForgivenAfter) {
     put(server, {});
@@ -181,9 +182,8 @@ bool Health::should_evict(const ServerEntry& server, const Chart& chart) const {
   const Ailment ailment = server.record.health.ailment;
   if (!chart.failed[0] || (ailment != Ailment::kStalls && ailment != Ailment::kCutFromHosts)) return false;
   // Hosts need no way to a backup, but every write waits for one that stalls.
-  const bool holds_up_writes =
-      ailment == Ailment::kStalls && server.usage.copies > 0 && !chart.evicted_for_stalls;
-  if (server.usage.primaries == 0 && !holds_up_writes) return false;
+  const bool holds_up_accesses = ailment == Ailment::kStalls && chart.known_to_hosts;
+  if (server.usage.primaries == 0 && !holds_up_accesses) return false;
   // With nowhere else to go its copies would only come back, and that too would stall.
   const auto shortfall = find_shortfall(table, servers_that_take_copies(table, &server), 0);
   if (ailment == Ailment::kStalls && shortfall && !shortfall->only_of_reserve) return false;

@@ -33,7 +33,9 @@ class Health {
     std::vector<uint64_t> returns;  ///< Its age at each recent return from an eviction.
     NodeId newest_node{};
     std::bitset<kRemembered> failed;
-    bool evicted_for_stalls = false;
+    /// It had copies when it fell sick, and has not been evicted since. Even if they have been moved, hosts
+    /// go on sending it accesses until it answers one in time or is evicted.
+    bool known_to_hosts = false;
   };
 
   void pass_newcomers();

@@ -42,7 +42,7 @@ def sicken(trial: Trial, server: str, ailment: AbstractContextManager[None], rea
     pool = trial.pool
     with ailment:
         sickness = await_sickness(pool, server, reason)
-        wait_for(f"{server} to be emptied", lambda: pool.server(server)["copies"] == 0)
+        wait_for(f"{server} to be emptied", lambda: not pool.server(server)["copies"])
         trial.await_service(trial.running_hosts())
         trial.sweep()
         require(pool.status()["pages_short_of_copies"] == 0, "some pages have one copy")
@@ -90,7 +90,7 @@ def server_closed_to_the_only_host(trial: Trial) -> None:
     copies = pool.server("s0")["copies"] - pool.server("s0")["primaries"]
     with closed_to_hosts("s0"):
         await_sickness(pool, "s0", "cut_from_only_host")
-        wait_for("its primaries to leave", lambda: pool.server("s0")["primaries"] == 0)
+        wait_for("its primaries to leave", lambda: not pool.server("s0")["primaries"])
         trial.await_service(hosts)
         kept = pool.server("s0")["copies"] >= copies and pool.status()["evictions"] == 0
         require(kept, "one machine's word took a server's backups away")
