@@ -30,7 +30,8 @@ def server_returns(trial: Trial) -> None:
     stall(pool, "s0", 1.5)
     trial.settle()
     pool.command("rebalance", "--on")
-    wait_for("s0 to get primaries", lambda: pool.server("s0")["primaries"] >= 0.4 * before["copies"])
+    wait_for("s0 to get primaries",
+             lambda: int(pool.server("s0")["primaries"]) >= 0.4 * int(before["copies"]))
     pool.command("rebalance", "--off")
     sent = pages_sent(pool)
     log(f"{sent} pages were sent for a server with {before['copies']}")

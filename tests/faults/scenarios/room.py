@@ -38,7 +38,7 @@ def pause_one_of_a_full_pool(trial: Trial) -> Pool:
 def full_backups_relieved(trial: Trial) -> None:
     pool = pause_one_of_a_full_pool(trial)
     pool.add_server(memory="32MiB")
-    wait_for("the repair", lambda: pool.status()["pages_short_of_copies"] == 0)
+    wait_for("the repair", lambda: int(pool.status()["pages_short_of_copies"]) == 0)
     pool["s0"].resume()
     trial.finish()
 
