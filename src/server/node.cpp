@@ -147,6 +147,7 @@ Instant Node::on_turn() {
   repairer_.on_turn();
   transfers_.on_turn();
   confirmed_.on_turn();
+  scrubber_.on_turn();
   context_.turn_by(context_.frames.tidy(context_.now));
   context_.network.send_packs();
   return context_.next_turn;
@@ -161,6 +162,7 @@ void Node::heartbeat() {
   replicator_.on_heartbeat();
   mover_.on_heartbeat();
   mender_.on_heartbeat();
+  scrubber_.on_heartbeat();
   forwarding_.age(context_.now);
   handovers_.clear();  // Their sources ask again at each heartbeat.
   report();

@@ -5,6 +5,7 @@
 #include "server/access/primary.h"
 #include "server/copying/creditor.h"
 #include "server/copying/intake.h"
+#include "server/copying/scrubber.h"
 #include "server/links/examiner.h"
 #include "server/links/partner_stalls.h"
 #include "server/replication/backup.h"
@@ -63,6 +64,7 @@ class Node {
   Replicator replicator_{context_, partners_};
   Backup backup_{context_, callers_};
   Mender mender_{context_, partners_};
+  Scrubber scrubber_{context_, mender_};
   Transfers transfers_{context_, callers_, partners_, replicator_, mender_};
   Creditor creditor_{context_, callers_};
   Takeover takeover_{context_, callers_, backup_, transfers_};

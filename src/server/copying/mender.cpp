@@ -1,11 +1,6 @@
 #include "server/copying/mender.h"
 
 namespace pagepool {
-namespace {
-
-constexpr int kPagesPerScrub = 64;
-
-}  // namespace
 
 Health Mender::examine(PageKey key) {
   const auto page = context_.copies.pages.find(key);
@@ -52,12 +47,6 @@ void Mender::on_heartbeat() {
   absl::erase_if(attempts_, [&](const auto& entry) {
     return context_.now - entry.second.started > context_.settings.grace();
   });
-  for (int count = 0; count < kPagesPerScrub; ++count) {
-    const auto page = context_.copies.pages.first_in({scrubbed_to_, kEverything.end});
-    scrubbed_to_ = page ? page->key + 1 : 0;
-    if (!page) return;
-    if (examine(page->key) == Health::kBeyondRepair) context_.network.note("page_beyond_repair");
-  }
 }
 
 }  // namespace pagepool

@@ -19,8 +19,8 @@ class Mender {
   void on_page(const PageHeader& header, Bytes data);
   /// The other node is being filled, and does not have the page yet.
   void on_absent(PageKey key);
-  /// Examines the next few pages, so that damage nobody reads is found while the other copy is good.
   void on_heartbeat();
+  [[nodiscard]] size_t under_way() const { return attempts_.size(); }
 
  private:
   struct Attempt {
@@ -32,7 +32,6 @@ class Mender {
   NodeContext& context_;
   Partners& partners_;
   absl::btree_map<PageKey, Attempt> attempts_;
-  PageKey scrubbed_to_ = 0;
 };
 
 }  // namespace pagepool

@@ -21,6 +21,8 @@ Metrics shard_metrics(const WatchedShard& watched, size_t number) {
   add("sent_bytes_total", "Page data sent by moves and repairs.", stats.counters.pages_sent * kPageSize);
   add("received_bytes_total", "Page data received from moves and repairs.",
       stats.counters.pages_received * kPageSize);
+  add("scrubbed_bytes_total", "Page data checked for damage in the background.",
+      stats.counters.pages_scrubbed * kPageSize);
   add("held_bytes", "Memory that written pages take.", stats.pages_held * kPageSize);
   add("runs", "Entries in its part of the table.", stats.runs);
   add("hosts", "Hosts that it knows.", stats.hosts);
