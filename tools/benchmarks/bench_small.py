@@ -101,7 +101,7 @@ def run_valkey(arguments: argparse.Namespace, seconds: float = 3) -> Figures:
 def measure(arguments: argparse.Namespace) -> Figures:
     arguments.pages = program.pages(arguments, PAGES)
     figures = program.gather(
-        arguments.parts, lambda name: run_valkey(arguments) if name == "valkey" else run_part(name, arguments))
+        arguments.parts, lambda part: run_part(part, arguments) if part in PARTS else run_valkey(arguments))
     for name, ours, theirs in (("python_vs_native", "python_per_s", "adds_per_s"),
                                ("per_cpu_vs_valkey", "adds_per_cpu_second", "valkey_per_cpu_second")):
         if ours in figures and theirs in figures:
