@@ -91,7 +91,8 @@ Primary::Progress Primary::read(const Call& call, const Placement& placement) {
 Primary::Progress Primary::read_range(const Call& call) {
   const Access& access = call.access;
   const auto page = context_.copies.pages.find(access.key);
-  if (page && !page->intact()) return stop_if_damaged(call).value_or(Progress::kMustWait);
+  if (page && !context_.copies.pages.is_sound(*page, {access.offset, access.offset + access.operand}))
+    return stop_if_damaged(call).value_or(Progress::kMustWait);
   call.reply_to().send(context_.network, Verdict::kDone, page ? page->stamp.version.count : 0,
                        page ? page->data.subspan(access.offset, access.operand) : Bytes{});
   ++context_.counters.reads;
@@ -174,7 +175,8 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
   }
   const bool is_small = is_small_write(access.operation);
   // What a step finds would be the damage, and what it stores would be made from that.
-  if (is_small && before && !before->intact()) return stop_if_damaged(call).value_or(Progress::kMustWait);
+  if (is_small && before && !is_sound(*before, call.payload, placement))
+    return stop_if_damaged(call).value_or(Progress::kMustWait);
 
   auto write = parts_.replicator.blank();
   write->record.key = access.key;
@@ -192,6 +194,12 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
   parts_.replicator.start(std::move(write), is_small || conflict ? Bytes{} : call.payload, placement);
   ++context_.counters.writes;
   return Progress::kAnswered;
+}
+
+bool Primary::is_sound(const StoredPage& page, Bytes steps, const Placement& placement) {
+  // A backup that is being filled may ask for the whole page.
+  return placement.incoming != kNoNode ? page.intact()
+                                       : context_.copies.pages.is_sound(page, reach_of(steps));
 }
 
 std::optional<Primary::Progress> Primary::stop_if_damaged(const Call& call) {

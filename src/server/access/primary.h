@@ -70,6 +70,7 @@ class Primary {
   [[nodiscard]] Progress write(const Call& call, const Placement& placement);
   [[nodiscard]] std::optional<Progress> answer_if_seen(const Call& call);
   [[nodiscard]] Progress order(const Call& call, const Placement& placement);
+  [[nodiscard]] bool is_sound(const StoredPage& page, Bytes steps, const Placement& placement);
   [[nodiscard]] std::optional<Progress> stop_if_damaged(const Call& call);
 
   void offer_mapping(const Call& call, const RangeMap<Placement>::Entry& run);
