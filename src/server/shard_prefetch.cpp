@@ -2,6 +2,8 @@
 #include "protocol/host_messages.h"
 #include "server/shard.h"
 
+#include "server/trial_switch.h"
+
 namespace pagepool {
 
 void Shard::prefetch(std::span<const Frame> frames) const {
@@ -36,7 +38,7 @@ void Shard::prefetch_pack(const Frame& frame) const {
   };
   const Overloaded collect{
       [&](const Access& access, Bytes steps) { add(access.key, access.offset, steps, true); },
-      [&](const Replicate& write, Bytes patches) { add(write.record.key, 0, patches, false); },
+      [&](const Replicate& write, Bytes patches) { add(write.record.key, 0, patches, kTrySendingSteps); },
   };
   std::ignore = dispatch<Access, Replicate>(frame, collect);
   context->copies.pages.prefetch(keys);
