@@ -2,8 +2,6 @@
 #include "protocol/host_messages.h"
 #include "server/shard.h"
 
-#include "server/trial_switch.h"
-
 namespace pagepool {
 
 void Shard::prefetch(std::span<const Frame> frames) const {
@@ -38,7 +36,7 @@ void Shard::prefetch_pack(const Frame& frame) const {
   };
   const Overloaded collect{
       [&](const Access& access, Bytes steps) { add(access.key, access.offset, steps, true); },
-      [&](const Replicate& write, Bytes patches) { add(write.record.key, 0, patches, kTrySendingSteps); },
+      [&](const Replicate& write, Bytes patches) { add(write.record.key, 0, patches, false); },
   };
   std::ignore = dispatch<Access, Replicate>(frame, collect);
   context->copies.pages.prefetch(keys);

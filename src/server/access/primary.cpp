@@ -2,8 +2,6 @@
 
 #include "protocol/agent_messages.h"
 
-#include "server/trial_switch.h"
-
 namespace pagepool {
 namespace {
 
@@ -26,7 +24,6 @@ Effect effect_of(const Access& access, uint64_t version) {
 
 /// What `steps` do to `page`. It gives `write` their findings and patches.
 Effect effect_of(Bytes steps, const StoredPage& page, Replicator::Write& write) {
-  if (kTrySendingSteps) write.steps.assign(steps.begin(), steps.end());
   const uint32_t changes = run_steps(steps, page.data, write.record.findings, write.patches);
   if (changes == 0) return {true, page.stamp.version.count, page.stamp.checksum};
   return {false, page.stamp.version.count + changes, page.checksum_after(write.patches)};

@@ -1,7 +1,5 @@
 #include "server/replication/backup.h"
 
-#include "server/trial_switch.h"
-
 namespace pagepool {
 
 namespace {
@@ -19,7 +17,7 @@ bool patches_fit(const StoredPage& page, const Replicate& write, Bytes patches) 
 
 bool arrived_whole(const Replicate& write, Bytes payload) {
   if (write.record.conflict) return true;
-  if (write.form == Form::kPatches) return kTrySendingSteps ? are_well_formed(payload) : are_patches(payload);
+  if (write.form == Form::kPatches) return are_patches(payload);
   return payload.size() == kPageSize &&
          (write.form == Form::kDamagedPage || page_checksum(write.record.key, payload) == write.checksum);
 }
@@ -50,17 +48,6 @@ bool Backup::apply(LinkId link, NodeId from, const Replicate& write, Bytes paylo
     return true;
   }
   if (follows_gap(write)) return true;
-  if (kTrySendingSteps && write.form == Form::kPatches && !write.record.conflict) {
-    // The record is made from this node's own bytes, so they must be checked.
-    static thread_local std::vector<std::byte> patches;
-    patches.clear();
-    const auto found = context_.copies.pages.find(key);
-    const StoredPage held = found ? *found : StoredPage::unwritten(key);
-    if (!context_.copies.pages.is_sound(held, reach_of(payload)) ||
-        run_steps(payload, held.data, const_cast<Findings&>(write.record.findings), patches) == 0)
-      return false;
-    payload = patches;
-  }
   const Stored stored = store(write, payload);
   if (stored == Stored::kNoMemory) return false;
   if (stored == Stored::kNeedsPage) {

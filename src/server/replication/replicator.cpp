@@ -2,8 +2,6 @@
 
 #include "base/check.h"
 
-#include "server/trial_switch.h"
-
 namespace pagepool {
 namespace {
 
@@ -92,13 +90,6 @@ Replicate Replicator::message_of(const Write& write, Form form) const {
 
 void Replicator::send_to(NodeId node, const Write& write) {
   if (write.page) return partners_.send(node, message_of(write, Form::kPage), *write.page);
-  if (kTrySendingSteps && !write.record.conflict) {
-    Replicate message = message_of(write, Form::kPatches);
-    message.record.findings.clear();
-    if (const LinkId link = partners_.link_to(node); link != kNoLink)
-      context_.network.pack(link, message, write.steps);
-    return;
-  }
   if (const LinkId link = partners_.link_to(node); link != kNoLink)
     context_.network.pack(link, message_of(write, Form::kPatches), write.patches);
 }

@@ -42,7 +42,6 @@ class Replicator {
     PageStamp stamp;  ///< Of the page after this write. Unused in a conflict.
     Version base;     ///< Of the page before it.
     ReplyTo reply_to;
-    std::vector<std::byte> steps;
     std::vector<std::byte> patches;  ///< What a small write changes.
 
     uint64_t id = 0;

@@ -5,8 +5,6 @@
 
 #include "base/check.h"
 
-#include "server/trial_switch.h"
-
 namespace pagepool {
 
 StoredPage StoredPage::unwritten(PageKey key) {
@@ -49,7 +47,7 @@ std::optional<StoredPage> PageStore::find(PageKey key) const {
 }
 
 bool PageStore::is_sound(const StoredPage& page, Range bytes) {
-  if (kTryWholePageChecks || bytes.size() > kPageSize / 4) return page.intact();
+  if (bytes.size() > kPageSize / 4) return page.intact();
   if (page.sectors != nullptr && page.sectors->match(page.data, bytes)) return true;
   Entry* entry = entry_of(page.key);
   if (entry == nullptr || entry->version != page.stamp.version) return page.intact();
