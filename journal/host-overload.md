@@ -28,7 +28,31 @@ process that is short of CPU, it stayed wherever an outage had left it. With a 1
 is one access at a time, for ever. Such answers now add one for each round trip. In a simulated queue with 400 hosts the
 longest wait stays under half the timeout (`tests/host/access_window_test.cpp`). The table's figures are from before that.
 
+## Less than one attempt
+
+With enough hosts, a window of one is still too much. 3,000 hosts on one shard, with a timeout of half the time that it needs
+to answer each once, kept 0.7% of its peak (`--parts crowd`).
+
+Below one, a link now rests after each answer, for a multiple of the time that the answer queued. A model of one queue gave these
+shares of useful work, by how many timeouts the node needs for one attempt from every host. The hosts never stop asking.
+
+| The rest | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|
+| A multiple of a fixed time | 1.00 | 0.72 | 0 | 0 |
+| A multiple of the last answer's time in the queue | 1.00 | 0.88 | 0 | 0 |
+| That, and after a timeout it begins only when the late answer has come. Chosen | 1.00 | 1.00 | 0.68 | 0 |
+
+A fixed rest lets the node fall idle while everybody rests. With the second, a host that met no queue comes back at once. The
+third stops a host from adding to a queue that still holds its last attempt.
+
+A stall looks like overload, and long rests would outlast it. So rests grow only while the node is heard from, the delay of a
+refusal does not count, and an eviction lifts every limit. Delay now counts from the link's shortest round trip, so a slow path
+is no longer taken for a queue.
+
+The scenario `crash_under_overload` passes without rests too. Its limit is a slow link and not a core, and we did not find
+what sheds the load there. It checks answers, and `tests/host/access_window_test.cpp` checks that the node stays useful.
+
 ## Not tried
 
-Letting the node skip accesses whose deadline has passed. It would help where one attempt from each host is already
-more than a shard can answer in time, since the window goes no lower.
+Letting the node skip accesses whose deadline has passed. It must still read each one, which is much of the cost when they come
+one to a packet, and those that it served would be the ones nearest their deadlines.
