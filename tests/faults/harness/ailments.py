@@ -33,6 +33,12 @@ def closed_to_hosts(server: str) -> Iterator[None]:
 
 
 @contextmanager
+def losing_packets_to_hosts(server: str, percent: int) -> Iterator[None]:
+    with filtered(f"ip saddr {address_of(server)} ip daddr {HOSTS} numgen random mod 100 < {percent} drop"):
+        yield
+
+
+@contextmanager
 def losing_packets(machines: list[str], percent: int) -> Iterator[None]:
     """Of those that they send, and of those that are sent to them."""
     addresses = ", ".join(map(address_of, machines))

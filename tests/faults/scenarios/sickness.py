@@ -3,10 +3,11 @@
 import time
 from contextlib import AbstractContextManager
 
-from tests.faults.harness.ailments import closed_to_hosts, losing_packets, stuttering
+from tests.faults.harness.ailments import closed_to_hosts, losing_packets, losing_packets_to_hosts, stuttering
 from tests.faults.harness.pool import Json, Pool, Shape
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require, wait_for
+from tests.faults.scenarios.agents import start_agent
 
 CHECKUP = 1.0
 # It takes four or five to be found sick.
@@ -108,6 +109,16 @@ def server_loses_packets(trial: Trial) -> None:
     trial.start()
     trial.usual_load()
     sicken(trial, "s0", losing_packets(["s0"], 5), "stalls")
+    trial.finish()
+
+
+def server_loses_packets_to_agents(trial: Trial) -> None:
+    """Its partners see nothing wrong, and the programs have no links to it."""
+    trial.start()
+    for machine in ("h1", "h2", "h3"):
+        start_agent(trial, machine)
+    trial.usual_load()
+    sicken(trial, "s0", losing_packets_to_hosts("s0", 10), "stalls")
     trial.finish()
 
 
