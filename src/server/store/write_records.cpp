@@ -36,10 +36,13 @@ void WriteRecords::append_to(std::vector<WriteRecord>& out, Range range) const {
   }
   // A hot page has thousands, and only each host's latest can be asked for.
   const auto whose = [](const WriteRecord& record) { return std::pair(record.key, record.host); };
-  const std::ranges::subrange added(out.begin() + earlier, out.end());
-  std::ranges::sort(added, std::greater{},
+  const auto added = out.begin() + earlier;
+  std::ranges::sort(added, out.end(), std::greater{},
                     [&](const WriteRecord& record) { return std::pair(whose(record), record.sequence); });
-  out.erase(std::ranges::unique(added, {}, whose).begin(), out.end());
+  const auto same = [&](const WriteRecord& one, const WriteRecord& other) {
+    return whose(one) == whose(other);
+  };
+  out.erase(std::unique(added, out.end(), same), out.end());
 }
 
 void WriteRecords::erase(Range range) {
