@@ -91,7 +91,10 @@ The result is 9c9a961. These are MB/s in five turns. `dd` wrote directly, and sy
 Batches read a median of 1,996 alone, so the median save is 91% of `dd`, and the worst turn 74%. Restoring went from
 1,002, 1,269 and 973 to 1,342, 1,226 and 1,081.
 
-**Left.** Nothing here was measured on an idle machine. Every part still scans the whole region, and no progress shows
+On an idle machine the shares held, and the manual has those figures. Three earlier tries there had seemed to hang. They were
+only cut off too soon: the two large parts take 130 s, and Python held back their output from the pipe.
+
+**Left.** Every part still scans the whole region, and no progress shows
 meanwhile. Extrapolated from 2 GiB, that takes a lone part 20 to 40 s for 40 TB of written pages, and the servers' work
 grows with the number of parts.
 

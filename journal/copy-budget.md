@@ -64,19 +64,64 @@ One for each verdict stays. Over loopback the three were level, at 2.7 to 3.4 ti
 | Noise needs no special care | A machine with a load average of 40 | The first controller fell to 4,000 copies a second. So the capacity is now the most that recent searches found, a queue must last two rounds, and floors are shares of the capacity |
 | Separate machines would be limited by their links alone | Two cores a server, one page a chunk, a probe every millisecond | p99 rose 3 to 4 times, and the nodes stalled for 10 to 20 ms with their tunnels short of CPU. With longer chunks on long routes, fewer probes and four cores, it rose 1.2 times. We did not part those three |
 
+## Where the slow accesses wait
+
+With the link no longer full, p99 on the rack still rose 2 to 4 times, and 17 times on a machine that was quicker to begin with.
+Guessing had stopped paying, so we stamped every access at the host, the primary and the backup, and every stall of a shard's
+loop. Each access that took over 1.2 times the earlier p99 was put down to its longest step. Most runs were of a quarter of the
+rack, on quiet VMs of eight cores: one shard a server, 1,250 Mbit/s and 47,000 accesses a second.
+
+| What the stamps showed | Change | p99, during over before |
+|---|---|---|
+| As it was | | 14 and 16. With a fixed pace, 3 to 30 |
+| Servers made memory resident during the drain, at 5 to 15 ms a block, on the shards' cores. A displaced shard then stopped polling for 0.5 s | The figure that they aim at holds still while pages move, and an emptied server still counts | 1.7 and 1.7, at a fixed and lower pace |
+| Each move cost three packets for each of 400 hosts, half as many as the source's accesses | A drain revokes everything once. News of a move goes with a host's next answer | Not parted from the noise |
+| Each search filled a link for several milliseconds, five or more times in the first second | The link trial, below | On the four quietest machines, 1.4, 1.4, 1.4 and 9 at a fixed pace, against 1.0, 2.3, 4.7 and 12 with searches |
+
+The first was our own doing. The memory that a server keeps ready was a share of what all servers held, and pages in motion are
+held three times.
+
+## Finding the capacity before it is needed
+
+| Option | Result |
+|---|---|
+| Search when copies begin, as before | The last row above |
+| A fixed pace, set by hand | The best that any search could give, but it needs a setting |
+| Time one burst | Not built. One connection's ramp and one shard's speed would both read as the link's |
+| Search when the server joins, with filler that others send back | Chosen. It found 131,000 to 146,000 pages a second on 5 Gbit/s, which carries 152,000 |
+
+Three things went wrong on the way. An echo crosses four ports where a chunk crosses two, so with the usual window the simulator's
+trial found only 17,000 of 30,500. One trial that found nothing, because its links were not yet open, left the pace at its least.
+And a result that is simply believed would flood a link that is capped after the server has joined, so each drain climbs to it
+and treats it only as the place to stop.
+
+## A floor by time
+
+At 80% of peak load, a repair got 6.5% of its idle rate, with a floor of a third. The floor counted an access as one copied page,
+but on a busy shard it costs about six. Counting accesses would also have taken five million small additions for five million pages.
+Shards now time their own work, and a saturated server's floor is a third of what its shards could copy. Four machines then gave 25%,
+28%, 32% and 46%.
+
+A drain has no floor against a repair on the same server, though the plan gave it one. A repair ends, its pages have one copy until
+it does, and the directory starts no move on a shard that is repairing.
+
 ## What is left
 
-On one machine the target of 1.2 times is missed, and the link is no longer the main cause. At a fixed pace that leaves the link
-40% idle, p99 still rises 1.5 to 2 times, on all pages alike. Even at 4 MB/s it rose 1.1 times over loopback and 1.3 on the rack, so
-part of the cost does not depend on the bytes. Commits to etcd then run back to back, on the same machine. The rack's accesses have
-a median of 160 µs against 40 over loopback, which suggests that its shards are already busy.
+| Guess at the rest | Test | Result |
+|---|---|---|
+| Two more busy cores slow their neighbours | No drain, but a spinning process on the spare's and the directory's cores | 0.9 to 1.2 times, so no |
+| It is etcd's disk | etcd's data in memory | No change that showed above the noise |
+| It is the number of commits | Slices at least 5 ms apart | p99 during was 811 and 836 µs, against 778 to 1,311. The median rose 1.2 times and not 1.35. It doubles the freeze, which only a small pool would trade for, so we left it |
+| Chunks block shards for too long | Four pages, not eight | 795 µs |
+| The link is still too full | 55% of it, not 65% | 827 µs, at 65,500 copies a second |
+| The spare's shards sleep | They always poll | 926 µs |
 
-A drain onto the others is worse than a replacement. In the simulator that comes from the searches: each partner fills its own link
-for some milliseconds, which in a drain of six seconds is more than 1% of the time.
+With copies switched on and off every 200 ms within one drain, the median was 12% higher while they ran, and p90 25%. On the rack every
+step of an access is slower by about 30%, even those inside the generator, and only 0.04% of accesses meet a frozen page. That points
+at what one machine shares, its caches and its kernel's network path. We could not read the processor's counters to prove it.
 
-To try next:
+Part of the ratio is not the drain's at all. After a drain onto the others, three servers carry the load of four, and p99 stays 1.3 to
+1.5 times as high with nothing being copied. `make bench-drain` now reports that too.
 
-- Measure a link when its server joins, before it serves, so that no search meets accesses.
-- Profile a shard before and during a drain at 4 MB/s, and put etcd on another machine, to find the fixed cost.
-- Send receipts with credit, and drop the `Handover` for each slice, for fewer packets.
-- Let repairs take more than the share for drains: over loopback they are now about a third slower.
+Not tried: sending receipts with credit, and sending from the store without a copy. A sender that wakes from a pause still uses its old
+credit at once.

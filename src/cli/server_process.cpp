@@ -22,6 +22,7 @@ ServerProcess::ServerProcess(const Config& config, const NodeProfile& profile, c
     : blocks_(profile.shards, profile.capacity_pages / profile.shards / kBlockPages *
                                   config.settings.resident_percent / 100) {
   ShardConfig shard_config{config.settings, profile, config.directory_addresses(), id_};
+  shard_config.budget->plan_trial();
   NodeProfile& own = shard_config.profile;
   own.capacity_pages /= profile.shards;
   for (own.shard = 0; own.shard < profile.shards; ++own.shard, ++own.address.port) {

@@ -100,13 +100,14 @@ bool Node::from_caller(LinkId link, NodeId from, const Frame& frame) {
       [&](Confirmations& news) {
         for (HostConfirmation& item : news.hosts) confirmed_.learn(item.host, std::move(item.confirmation));
       },
+      [&](const Echo& echo) { trial_.reflect(link, echo, frame.payload); },
       [&](const Pull& pull) { transfers_.on_pull(from, pull); },
       [&](const Handover& handover) {
         handovers_.emplace_back(link, handover);
         echo_handovers();
       },
   };
-  return dispatch<Replicate, Ask, Pages, Versions, Ping, Confirmations, Pull, Handover>(frame, handle);
+  return dispatch<Replicate, Ask, Pages, Versions, Ping, Confirmations, Echo, Pull, Handover>(frame, handle);
 }
 
 bool Node::from_partner(NodeId from, const Frame& frame) {
@@ -118,13 +119,14 @@ bool Node::from_partner(NodeId from, const Frame& frame) {
       },
       [&](const Credit& credit) { transfers_.on_credit(from, credit); },
       [&](const PagesReceived& receipt) { transfers_.on_received(from, receipt); },
+      [&](const Echo& echo) { trial_.on_return(echo, frame.payload); },
       [&](const Pong& pong) {
         stalls_.on_pong(from, pong.asked);
         partners_.on_pong(from, pong);
       },
       [&](const Handover& handover) { mover_.on_handover(handover); },
   };
-  return dispatch<Replicated, Credit, PagesReceived, Pong, Handover>(frame, handle);
+  return dispatch<Replicated, Credit, PagesReceived, Echo, Pong, Handover>(frame, handle);
 }
 
 Instant Node::on_turn() {
@@ -135,8 +137,8 @@ Instant Node::on_turn() {
   context_.turn_by(next_heartbeat_);
 
   // First, so that the probe does not wait behind this turn's chunks.
-  if ((transfers_.is_active() || creditor_.is_active()) && context_.budget.claim_probe(context_.now))
-    partners_.probe();
+  const bool copies = transfers_.is_active() || creditor_.is_active() || trial_.is_active();
+  if (copies && context_.budget.claim_probe(context_.now)) partners_.probe();
   creditor_.on_turn();
   takeover_.on_turn();
   // Before the mover, so that a slice that has just thawed is served before the next one freezes.
@@ -146,6 +148,7 @@ Instant Node::on_turn() {
   mover_.on_turn();
   repairer_.on_turn();
   transfers_.on_turn();
+  trial_.on_turn();
   confirmed_.on_turn();
   scrubber_.on_turn();
   context_.turn_by(context_.frames.tidy(context_.now));
@@ -161,6 +164,7 @@ void Node::heartbeat() {
   callers_.prune();
   replicator_.on_heartbeat();
   mover_.on_heartbeat();
+  trial_.on_heartbeat();
   mender_.on_heartbeat();
   scrubber_.on_heartbeat();
   forwarding_.age(context_.now);

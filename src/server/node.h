@@ -5,6 +5,7 @@
 #include "server/access/primary.h"
 #include "server/copying/creditor.h"
 #include "server/copying/intake.h"
+#include "server/copying/link_trial.h"
 #include "server/copying/scrubber.h"
 #include "server/links/examiner.h"
 #include "server/links/partner_stalls.h"
@@ -67,6 +68,7 @@ class Node {
   Scrubber scrubber_{context_, mender_};
   Transfers transfers_{context_, callers_, partners_, replicator_, mender_};
   Creditor creditor_{context_, callers_};
+  LinkTrial trial_{context_, partners_};
   Takeover takeover_{context_, callers_, backup_, transfers_};
   Repairer repairer_{context_, directory_, partners_, transfers_, takeover_};
   Intake intake_{context_, callers_, mender_, repairer_};

@@ -27,7 +27,8 @@ void Shard::on_accept(LinkId link, Role role, Instant now) {
 }
 
 void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
-  if (frame.type != Pages::kType && frame.type != Versions::kType)
+  counters_.busy.on_message(now);
+  if (frame.type != Pages::kType && frame.type != Versions::kType && frame.type != Echo::kType)
     counters_.foreground_bytes_in += sizeof(FrameHeader) + frame.fields.size() + frame.payload.size();
   if (link != directory_.link()) {
     if (frame.packed) prefetch_pack(frame);
@@ -61,11 +62,13 @@ void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
 Instant Shard::on_turn(Instant now) {
   if (!refusal_.empty()) return kNever;
   if (directory_.redial_if_due(now)) join();
+  counters_.busy.on_turn(now);
   meter_.set({.foreground_in = counters_.foreground_bytes_in,
               .foreground_out = network_.bytes_sent() - counters_.copy_bytes_out,
-              .copies_in = counters_.pages_received,
-              .copies_out = counters_.pages_sent,
-              .accesses = counters_.reads + counters_.writes});
+              .copies_in = counters_.pages_received + counters_.pages_echoed,
+              .copies_out = counters_.pages_sent + counters_.pages_echoed,
+              .accesses = counters_.reads + counters_.writes,
+              .busy_ns = static_cast<uint64_t>(counters_.busy.total() / 1ns)});
   Node* node = node_at(now);
   return std::min(directory_.due(), node != nullptr ? node->on_turn() : kNever);
 }

@@ -39,13 +39,19 @@ int run(int argc, char** argv) {
   app.add_option("--most-failures", batch.most_failures, "Stop after this many");
   app.add_option("--tarnby", slowdown, "Use Tarnby's pool, with its rates divided by this, and draw no other")
       ->check(CLI::Range(1, 25));
+  uint32_t measured_at = 0;
+  app.add_option("--measured-at", measured_at,
+                 "Servers measure their links, which are then this many times as fast")
+      ->check(CLI::Range(1, 100));
   CLI11_PARSE(app, argc, argv);
 
   fmt::print("{}", kHeading);
   const BatchResult result = run_batch(batch, [&](uint64_t seed) {
-    if (slowdown == 0) return run_story(draw_story(seed), seed);
-    const std::vector<Story> stories = tarnby_stories(slowdown);
-    return run_story(stories.at((seed - 1) % stories.size()), seed);
+    const std::vector<Story> stories =
+        slowdown == 0 ? std::vector{draw_story(seed)} : tarnby_stories(slowdown);
+    Story story = stories.at((seed - 1) % stories.size());
+    story.measured_at = measured_at;
+    return run_story(story, seed);
   });
   fmt::print("{} seeds passed, {} failed\n", result.passed, result.failed.size());
   return result.failed.empty() ? 0 : 1;

@@ -5,11 +5,7 @@ namespace {
 
 /// A receiver that turns a chunk down has usually just not heard of the epoch yet.
 constexpr Duration kPauseBeforeResend = 2ms;
-/// So many take a shard about twice as long as a chunk does.
-constexpr uint64_t kAccessesPerChunk = 8;
 constexpr uint32_t kMostPagesAsked = 32;
-/// The operator's rate is kept over every span of this length.
-constexpr Duration kCeilingGrain = 250us;
 
 /// Nobody's data depends on it, so the operator's rate applies.
 bool is_elective(Priority priority) { return priority >= Priority::kDrain; }
@@ -122,8 +118,8 @@ void Transfers::on_turn() {
   });
   // An access waits behind one chunk at most, unless the shard is so busy that copies would get less than a
   // third.
-  const uint64_t accesses = context_.counters.reads + context_.counters.writes;
-  chunks_left_ = 1 + (accesses - std::exchange(accesses_seen_, accesses)) / kAccessesPerChunk;
+  const Duration busy = context_.counters.busy.total();
+  chunks_left_ = 1 + (busy - std::exchange(busy_seen_, busy)) / (2 * kChunkWork);
   for (const auto& transfer : running_) advance(*transfer);
   ask_for_credit();
 }
@@ -201,7 +197,7 @@ void Transfers::send_versions(Transfer& transfer, LinkId link, Range range) {
 void Transfers::ask_for_credit() {
   bottleneck_ = Bottleneck::kNone;
   if (std::ranges::none_of(running_, [](const auto& each) { return is_elective(each->plan_.priority); }))
-    ceiling_paid_to_ = kNever;
+    ceiling_.rest();
   for (;;) {
     auto next = running_.end();
     for (auto it = running_.begin(); it != running_.end(); ++it) {
@@ -221,7 +217,8 @@ bool Transfers::wants_credit(Transfer& transfer) {
       transfer.turned_down_
           ? transfer.asked_to_ != transfer.confirmed_to_
           : transfer.asked_pages_ > 0 &&
-                transfer.asked_pages_ >= context_.budget.pages_ahead(transfer.plan_.priority);
+                transfer.asked_pages_ >=
+                    context_.budget.pages_ahead(transfer.plan_.priority, rate_of(transfer.plan_));
   if (has_asked_enough) bottleneck_ = Bottleneck::kReceiver;
   return !has_asked_enough;
 }
@@ -232,7 +229,7 @@ bool Transfers::ask(Transfer& transfer) {
   const Range rest{transfer.asked_to_, transfer.allowed_to_};
   const uint32_t written = plan.prefix(store, rest, kMostPagesAsked).pages;
   // A chunk with no pages takes a slot like any other, but costs the operator's rate nothing.
-  const bool capped = is_elective(plan.priority) && written > 0 && context_.table.pages_per_second != 0;
+  const bool capped = written > 0 && rate_of(plan) != 0;
   const uint32_t wanted = capped ? under_ceiling(written) : std::max(written, 1U);
   const uint32_t pages =
       wanted > 0 ? context_.budget.take(Direction::kOut, plan.priority, wanted, booking_, context_.now) : 0;
@@ -241,7 +238,7 @@ bool Transfers::ask(Transfer& transfer) {
     if (wanted > 0) context_.turn_by(booking_.at);
     return false;
   }
-  if (capped) ceiling_paid_to_ += Duration{1s} * pages / context_.table.pages_per_second;
+  if (capped) ceiling_.spend(pages, rate_of(plan));
   if (transfer.asked_pages_ == 0 && transfer.sent_to_ == transfer.confirmed_to_)
     transfer.last_progress_ = context_.now;
   transfer.asked_pages_ += pages;
@@ -251,13 +248,13 @@ bool Transfers::ask(Transfer& transfer) {
   return true;
 }
 
-// Pages are paid for before they go, so that many short moves on many nodes keep to the rate as well.
+uint64_t Transfers::rate_of(const TransferPlan& plan) const {
+  return is_elective(plan.priority) ? context_.table.pages_per_second : 0;
+}
+
 uint32_t Transfers::under_ceiling(uint32_t pages) {
-  const uint64_t rate = context_.table.pages_per_second;
-  pages = static_cast<uint32_t>(std::clamp<uint64_t>(rate / (1s / kCeilingGrain), 1, pages));
-  const Duration cost = Duration{1s} * pages / rate;
-  ceiling_paid_to_ = std::clamp(ceiling_paid_to_, context_.now - cost - kCeilingGrain, context_.now);
-  return context_.reached(ceiling_paid_to_ + cost) ? pages : 0;
+  const Ceiling::Offer offer = ceiling_.offer(pages, context_.table.pages_per_second, context_.now);
+  return context_.reached(offer.at) ? offer.pages : 0;
 }
 
 }  // namespace pagepool

@@ -7,6 +7,7 @@
 #include "server/copying/mender.h"
 #include "server/links/callers.h"
 #include "server/replication/replicator.h"
+#include "server/scheduling/ceiling.h"
 
 namespace pagepool {
 
@@ -110,6 +111,8 @@ class Transfers {
   void ask_for_credit();
   [[nodiscard]] bool wants_credit(Transfer& transfer);
   [[nodiscard]] bool ask(Transfer& transfer);
+  /// The operator's, in pages a second, or zero.
+  [[nodiscard]] uint64_t rate_of(const TransferPlan& plan) const;
   [[nodiscard]] uint32_t under_ceiling(uint32_t pages);
   void rewind(Transfer& transfer);
 
@@ -122,10 +125,10 @@ class Transfers {
   std::vector<std::shared_ptr<Transfer>> running_;
   std::vector<std::shared_ptr<Transfer>> pulled_;
   CopyBudget::Booking booking_;
-  Instant ceiling_paid_to_ = kNever;  ///< The time up to which the operator's rate has been used.
+  Ceiling ceiling_;
   Bottleneck bottleneck_{};
-  uint64_t accesses_seen_ = 0;
-  uint64_t chunks_left_ = 0;  ///< In this turn.
+  Duration busy_seen_{};
+  int64_t chunks_left_ = 0;  ///< In this turn.
   uint64_t last_attempt_ = 0;
   Pages chunk_;
   std::vector<Bytes> chunk_data_;

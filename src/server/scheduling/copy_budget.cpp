@@ -7,7 +7,6 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kChunkTime = 200us;
-constexpr uint32_t kMostChunkPages = 8;
 /// A delay below this is taken for noise.
 constexpr Duration kLeastQueue = 100us;
 constexpr Duration kShortestRound = 3ms;
@@ -17,6 +16,12 @@ constexpr size_t kProbesPerRound = 8;
 constexpr double kLeastPace = 256;
 /// How long after its last access a server still counts as serving.
 constexpr Duration kQuiet = 1s;
+
+/// The rest of a saturated shard's time goes to its turns and to the system.
+constexpr double kSaturated = 0.4;
+/// On a machine too noisy to be measured in this many rounds, the first copies search instead.
+constexpr int kRoundsOfTrial = 160;
+constexpr Duration kLongestTrial = 2s;
 
 /// The share of a full link, or of a busy shard's time, that each priority is owed.
 constexpr std::array<double, kPriorities> kFloors{1.0 / 3, 1.0 / 3, 1.0 / 8, 0};
@@ -42,10 +47,18 @@ Meter& CopyBudget::add_meter() {
 }
 
 double CopyBudget::floor_of(Priority priority) const {
-  const double foreground = std::max({in_.foreground, out_.foreground, accesses_});
+  const double foreground = std::max(in_.foreground, out_.foreground);
   const double share = kFloors.at(raw(priority));
   // On a server that has always been saturated, the foreground is the only measure of the capacity.
-  return std::max({kLeastPace, share * steering_.capacity(), share / (1 - share) * foreground});
+  return std::max({kLeastPace, share * steering_.capacity(), share / (1 - share) * foreground,
+                   busy_ > kSaturated ? share * shards_pace() : 0});
+}
+
+/// What the shards could both send and store if they did nothing else. A search cannot find this while
+/// accesses keep them busy.
+double CopyBudget::shards_pace() const {
+  const double pace = static_cast<double>(meters_.size()) * kMostChunkPages / seconds(2 * kChunkWork);
+  return steering_.trusts_a_capacity() ? std::min(pace, steering_.trusted_capacity()) : pace;
 }
 
 double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
@@ -72,12 +85,17 @@ uint32_t CopyBudget::window_of(const Lane& lane, Priority priority) const {
   const double pace = pace_of(lane, priority);
   const double pages = std::max(pace * seconds(gauge_.calm_round_trip() + 2 * tolerance()),
                                 floor_of(priority) * seconds(2 * gauge_.round_trip()));
-  return static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) + 2 * chunk_pages(pace);
+  // An echo crosses twice as many ports as a chunk does.
+  return (static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) + 2 * chunk_pages(pace)) *
+         (is_in_trial() ? 2 : 1);
 }
 
-uint32_t CopyBudget::pages_ahead(Priority priority) const {
+uint32_t CopyBudget::pages_ahead(Priority priority, uint64_t ceiling) const {
   const auto held = lock();
-  return window_of(out_, priority);
+  const uint32_t window = window_of(out_, priority);
+  if (ceiling == 0) return window;
+  const double needed = static_cast<double>(ceiling) * seconds(gauge_.round_trip() + 2 * tolerance());
+  return static_cast<uint32_t>(std::min<double>(window, std::ceil(needed)));
 }
 
 Duration CopyBudget::credit_lifetime() const {
@@ -130,6 +148,14 @@ void CopyBudget::settle(uint32_t pages) {
   outstanding_ -= pages;
 }
 
+bool CopyBudget::continues_trial(Instant now) {
+  const auto held = lock();
+  if (trial_began_ == kNever) trial_began_ = now;
+  const Duration longest = std::min<Duration>(kRoundsOfTrial * shortest_round(), kLongestTrial);
+  trial_due_ = trial_due_ && !steering_.trusts_a_capacity() && now < trial_began_ + longest;
+  return trial_due_;
+}
+
 bool CopyBudget::claim_probe(Instant now) {
   const auto held = lock();
   if (now < next_probe_) return false;
@@ -149,7 +175,7 @@ Duration CopyBudget::shortest_round() const {
 
 /// Probes cost partners time too, so there are fewer while nothing changes.
 Duration CopyBudget::round_length() const {
-  return shortest_round() * (steering_.is_steady() ? kSteadyRounds : 1);
+  return shortest_round() * (steering_.is_steady() && !is_in_trial() ? kSteadyRounds : 1);
 }
 
 void CopyBudget::measure_foreground(Instant now) {
@@ -159,7 +185,7 @@ void CopyBudget::measure_foreground(Instant now) {
   const double weight = std::min(1.0, seconds(length) / seconds(2 * shortest_round()));
   in_.foreground += (rates.foreground_in - in_.foreground) * weight;
   out_.foreground += (rates.foreground_out - out_.foreground) * weight;
-  accesses_ += (rates.accesses - accesses_) * weight;
+  busy_ += (rates.busy_ns / 1e9 / static_cast<double>(meters_.size()) - busy_) * weight;
   if (rates.accesses > 0) last_access_ = now - length;
 }
 
@@ -179,7 +205,8 @@ void CopyBudget::end_round_if_due(Instant now) {
       .paced = std::max(in_.booked, out_.booked) > length * 4 / 5 && slots_lost_ < slots_used_ / 4 + 1,
       .stalled = probed && slots_lost_ > slots_used_ / 2 + 1,
       .queued = probed && gauge_.delay() > gauge_.usual_delay() + tolerance(),
-      .serving = now < last_access_ + kQuiet};
+      .serving = now < last_access_ + kQuiet,
+      .trial = is_in_trial()};
   steering_.on_round(round);
   in_.booked = out_.booked = {};
   slots_used_ = slots_lost_ = 0;
@@ -197,7 +224,8 @@ Traffic<double> CopyBudget::rates_since(Reading& reading, Instant now) const {
           .foreground_out = rate(&Totals::foreground_out) / kPageSize,
           .copies_in = rate(&Totals::copies_in),
           .copies_out = rate(&Totals::copies_out),
-          .accesses = rate(&Totals::accesses)};
+          .accesses = rate(&Totals::accesses),
+          .busy_ns = rate(&Totals::busy_ns)};
 }
 
 }  // namespace pagepool

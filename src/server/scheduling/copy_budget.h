@@ -14,6 +14,10 @@ namespace pagepool {
 
 enum class Direction : uint8_t { kIn, kOut };
 
+inline constexpr uint32_t kMostChunkPages = 8;
+/// About how long a shard takes to send such a chunk, or to store one.
+inline constexpr Duration kChunkWork = 30us;
+
 /// The one scheduler of a server's copies: moves, fills, merges and mends, in both directions, on all shards.
 ///
 /// The shards share the server's port, so they share this object, from their own threads. It divides the time
@@ -40,12 +44,18 @@ class CopyBudget {
   /// Credit has been used, or has expired.
   void settle(uint32_t pages);
 
+  /// The server is to measure its link as soon as there is another server.
+  void plan_trial() { trial_due_ = true; }
+  /// False once the capacity is known, or the time for finding it is up. The first call starts that time.
+  [[nodiscard]] bool continues_trial(Instant now);
+
   /// Whether the caller is to send a probe now. Shards ask at each turn while they copy.
   [[nodiscard]] bool claim_probe(Instant now);
   void on_probe(Duration round_trip, Duration shortest);
 
-  /// How many pages one transfer must have asked for in advance to keep up with the pace.
-  [[nodiscard]] uint32_t pages_ahead(Priority priority) const;
+  /// How many pages one transfer must have asked for in advance to keep up with the pace, or with `ceiling`
+  /// pages a second unless that is zero. More would all go at once when a slow receiver speeds up.
+  [[nodiscard]] uint32_t pages_ahead(Priority priority, uint64_t ceiling) const;
   [[nodiscard]] Duration credit_lifetime() const;
 
  private:
@@ -62,7 +72,9 @@ class CopyBudget {
 
   [[nodiscard]] std::unique_lock<std::mutex> lock() const;
   [[nodiscard]] Lane& lane_of(Direction direction) { return direction == Direction::kIn ? in_ : out_; }
+  [[nodiscard]] bool is_in_trial() const { return trial_due_ && trial_began_ != kNever; }
   [[nodiscard]] double floor_of(Priority priority) const;
+  [[nodiscard]] double shards_pace() const;
   [[nodiscard]] double pace_of(const Lane& lane, Priority priority) const;
   [[nodiscard]] uint32_t window_of(const Lane& lane, Priority priority) const;
   [[nodiscard]] uint32_t chunk_pages(double pace) const;
@@ -79,9 +91,11 @@ class CopyBudget {
   Lane in_;
   Lane out_;
   uint32_t outstanding_ = 0;
-  double accesses_ = 0;  ///< A second, smoothed.
+  double busy_ = 0;  ///< The share of its time that a shard spends on messages, smoothed.
   Instant last_access_ = Instant::min();
   Instant next_probe_{};
+  bool trial_due_ = false;
+  Instant trial_began_ = kNever;
   DelayGauge gauge_;
   Steering steering_;
 

@@ -9,8 +9,9 @@ namespace pagepool {
 /// Decides how much traffic a server's port may carry while it copies, accesses and copies together.
 ///
 /// It searches for the port's capacity by raising the pace until a queue forms, and then keeps to a share of
-/// that capacity at which none does. A search disturbs accesses for a few milliseconds, so searches that
-/// agree become rare. Rates are in pages a second, for one direction.
+/// that capacity at which none does. A search disturbs accesses for some milliseconds. So a capacity on which
+/// three searches agree is trusted: later copies rise only to their share of it, and search seldom. Rates are
+/// in pages a second, for one direction.
 class Steering {
  public:
   /// What a few milliseconds of copying were like.
@@ -22,6 +23,7 @@ class Steering {
     bool stalled = false;   ///< They could not keep to the pace, because their credit came back too slowly.
     bool queued = false;    ///< Round trips to most other servers took longer than they do without copies.
     bool serving = false;   ///< There are accesses to protect.
+    bool trial = false;     ///< The copies are only for searching, so one search follows another.
   };
 
   void on_round(const Round& round);
@@ -29,6 +31,9 @@ class Steering {
   [[nodiscard]] double allowed() const { return allowed_; }
   /// The most that recent searches found, since noise can only make one find less. Zero before the first.
   [[nodiscard]] double capacity() const { return std::max(found_, found_earlier_); }
+  /// Zero until three searches have agreed.
+  [[nodiscard]] double trusted_capacity() const { return trusted_; }
+  [[nodiscard]] bool trusts_a_capacity() const { return trusted_ > 0; }
   /// The pace is not changing, and there is no sign that it should.
   [[nodiscard]] bool is_steady() const {
     return !backing_off_ && !last_.queued && !(searching_ && last_.end - pushed_ < kPushing);
@@ -40,20 +45,28 @@ class Steering {
   static constexpr double kFirstPace = 4096;
   static constexpr Duration kPushing = 50ms;
 
-  void end_search(Instant now);
+  /// Whether this search is only to show that the link still carries its share of the trusted capacity.
+  /// Without accesses, a real search costs nothing.
+  [[nodiscard]] bool is_confirming(const Round& round) const;
+  void start_afresh();
+  void change_pace(const Round& round, bool queued);
+  void end_search(const Round& round);
+  void keep_result(double found, Duration rest, Instant now);
 
   Round last_;
   double allowed_ = kFirstPace;
   bool backing_off_ = false;
 
   bool searching_ = true;
-  double reached_ = 0;  ///< The highest throughput that this search has kept up for two rounds.
-  Instant pushed_{};    ///< When this server's own pace was last what held copies back.
-  Duration rest_{};
+  double reached_ = 0;   ///< The highest throughput that this search has kept up for two rounds.
+  Instant pushed_{};     ///< When this server's own pace was last what held copies back.
+  int calm_rounds_ = 0;  ///< In a row, at the full share of the trusted capacity.
   Instant next_search_{};
   double found_ = 0;
   double found_earlier_ = 0;
   Instant turnover_{};
+  int agreements_ = 0;  ///< Searches that have found the present capacity again.
+  double trusted_ = 0;
 };
 
 }  // namespace pagepool

@@ -32,6 +32,8 @@ struct Story {
   Duration round_trip{};  ///< The longest on an empty network. Jitter takes up to half off it.
   double ceiling = 0;     ///< The operator's rate, as a share of the link. Zero is none.
   bool pauses_a_sender = false;
+  /// How many times as fast the links were when the servers joined and measured them. Zero if they did not.
+  uint32_t measured_at = 0;
 
   [[nodiscard]] bool repairs() const { return chore == Chore::kRepair || chore == Chore::kRepairInDrain; }
   /// Pages a second.

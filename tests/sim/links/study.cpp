@@ -33,7 +33,7 @@ class Study {
     accesses.fill();
     if (story_.chore == Chore::kReplace || story_.chore == Chore::kRebalance) add_server();
     await_servers();
-    for (Server& server : pool_.servers()) server.computer->in = server.computer->out = Port(story_.port);
+    limit_ports(story_.port);
 
     Findings findings;
     start_load(accesses, pages);
@@ -85,7 +85,16 @@ class Study {
         pool_.add_computer(name));
   }
 
+  void limit_ports(const PortOptions& port) {
+    for (Server& server : pool_.servers()) server.computer->in = server.computer->out = Port(port);
+  }
+
   void await_servers() {
+    if (story_.measured_at > 0) {
+      limit_ports(
+          {story_.port.bits_per_second * story_.measured_at, story_.port.queue_bytes * story_.measured_at});
+      world_.run_for(3s);
+    }
     await("the servers join", [&] { return std::ranges::count(pool_.nodes(), kNoNode, &Node::id) == 0; });
     world_.run_for(2 * pool_.settings().heartbeat);
   }
@@ -218,9 +227,10 @@ class Study {
 
   Story story_;
   World world_;
-  Pool pool_{
-      world_,
-      {.settings = settings_of(story_), .wire = {.latency = story_.round_trip / 4, .batching_percent = 0}}};
+  Pool pool_{world_,
+             {.settings = settings_of(story_),
+              .wire = {.latency = story_.round_trip / 4, .batching_percent = 0},
+              .link_trials = story_.measured_at > 0}};
   Referee referee_{pool_, false};
   Tap tap_;
 };

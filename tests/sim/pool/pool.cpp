@@ -43,6 +43,7 @@ Server& Pool::start(const NodeProfile& profile, Computer& computer) {
   world().trace("== {} starts", profile.server);
   Server& server = servers_.emplace_back(Server{profile, &computer});
   ShardConfig config{settings(), profile, addresses_, world().random().next()};
+  if (shape_.link_trials) config.budget->plan_trial();
   for (uint32_t shard = 0; shard < profile.shards; ++shard) {
     config.profile.shard = shard;
     config.profile.address = {computer.name, static_cast<uint16_t>(kFirstShardPort + shard)};

@@ -18,6 +18,7 @@ struct PoolShape {
   uint32_t virtual_percent = 0;  ///< The share of computers whose clocks can stop.
   uint32_t zones = 0;            ///< Zero gives each server its own.
   uint64_t shard_capacity_pages = uint64_t{1} << 20U;
+  bool link_trials = false;  ///< Without limited ports, a trial would never find a queue.
 };
 
 /// One start of a memory server.

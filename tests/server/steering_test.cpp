@@ -1,0 +1,92 @@
+#include "server/scheduling/steering.h"
+
+#include <gtest/gtest.h>
+
+namespace pagepool {
+namespace {
+
+/// A link that queues whenever it is offered more than it carries.
+class Steer : public testing::Test {
+ protected:
+  static constexpr Duration kRound = 3ms;
+
+  /// Returns how many rounds met a queue.
+  int run(Duration length, Steering::Round round) {
+    int queued = 0;
+    for (const Instant end = now_ + length; now_ < end;) {
+      round.end = now_ += kRound;
+      round.throughput = std::min(steering_.allowed(), link_);
+      round.paced = true;
+      round.queued = steering_.allowed() > link_ || noisy_;
+      queued += round.queued ? 1 : 0;
+      steering_.on_round(round);
+    }
+    return queued;
+  }
+  int copy_for(Duration length) { return run(length, {.serving = true}); }
+  void measure_then_rest() {
+    run(200ms, {.trial = true});
+    ASSERT_TRUE(steering_.trusts_a_capacity());
+    now_ += 1h;
+  }
+  [[nodiscard]] double share() const { return steering_.allowed() / link_; }
+
+  Steering steering_;
+  Instant now_{1h};
+  double link_ = 150'000;
+  bool noisy_ = false;
+};
+
+TEST_F(Steer, WithoutATrialTheFirstCopiesSearch) {
+  EXPECT_GT(copy_for(1s), 0);
+  EXPECT_NEAR(share(), 0.65, 0.05);
+}
+
+TEST_F(Steer, AfterATrialTheyReachTheirShareWithNoQueue) {
+  measure_then_rest();
+  EXPECT_EQ(copy_for(100ms), 0);
+  EXPECT_NEAR(share(), 0.65, 0.05);
+  EXPECT_EQ(copy_for(9s), 0);
+}
+
+TEST_F(Steer, SearchesTakeUnderAThousandthOfALongDrain) {
+  measure_then_rest();
+  EXPECT_LT(copy_for(15min) * kRound, Duration{15min} / 1000);
+}
+
+TEST_F(Steer, ALinkThatWasSlowedSinceTheTrialGetsItsOwnShare) {
+  measure_then_rest();
+  link_ /= 20;
+  copy_for(1s);
+  EXPECT_NEAR(share(), 0.65, 0.05);
+  EXPECT_LE(steering_.capacity(), link_);
+}
+
+TEST_F(Steer, ALinkThatIsSlowedDuringADrainDoesToo) {
+  measure_then_rest();
+  copy_for(1min);
+  link_ /= 3;
+  copy_for(1min);
+  EXPECT_EQ(copy_for(1s), 0);
+  EXPECT_NEAR(share(), 0.65, 0.05);
+}
+
+TEST_F(Steer, ALinkThatHasBecomeFasterIsFoundByTheNextSearch) {
+  measure_then_rest();
+  link_ *= 4;
+  copy_for(12s);
+  EXPECT_NEAR(share(), 0.65, 0.05);
+}
+
+TEST_F(Steer, ThePaceIsBackSoonAfterLongNoise) {
+  measure_then_rest();
+  copy_for(1s);
+  noisy_ = true;
+  copy_for(2min);
+  noisy_ = false;
+  copy_for(1s);
+  EXPECT_GT(share(), 0.6);
+}
+
+}  // namespace
+}  // namespace pagepool
