@@ -10,6 +10,8 @@ from tests.faults.harness.waiting import require, wait_for
 from tests.faults.interfaces.disk import Disk
 
 PAGE = 4096
+# Only the changed bytes are sent, and hold_pages lets a packet of up to 1,000 bytes through.
+PART = 2000
 OLD = b"O"
 
 
@@ -42,9 +44,9 @@ def start(trial: Trial, lease: int, timeout: int) -> tuple[list[Change], Disk]:
     trial.start(Shape(servers=3, settings={"host_lease": f"{lease}s", "link_timeout": "30s"}))
     trial.pool.command("region", "create", "disk", "--size", "32KiB")
     kinds = [("a write of two pages", "h1", 0, b"A" * 2 * PAGE),
-             ("a write of part of a page", "h2", 2 * PAGE + 100, b"A" * 500),
+             ("a write of part of a page", "h2", 2 * PAGE + 100, b"A" * PART),
              ("the zeroing of a page", "h3", 3 * PAGE, bytes(PAGE)),
-             ("the zeroing of part of a page", "h4", 4 * PAGE + 100, bytes(500))]
+             ("the zeroing of part of a page", "h4", 4 * PAGE + 100, bytes(PART))]
     changes = [Change(name, gateway, serve_disk(trial, gateway, timeout), offset, data)
                for name, gateway, offset, data in kinds]
     elsewhere = serve_disk(trial, "h5")
@@ -61,8 +63,9 @@ def nbd_paused_past_its_lease(trial: Trial) -> None:
     lease = 4
     changes, elsewhere = start(trial, lease, timeout=60)
     with ThreadPoolExecutor(len(changes)) as threads:
-        results = threads.map(Change.make, changes)
+        results = [threads.submit(change.make) for change in changes]
         time.sleep(0.5)
+        require(not any(result.done() for result in results), "a change was answered")
         for change in changes:
             trial.pool[change.gateway].pause()
         try:
@@ -75,7 +78,7 @@ def nbd_paused_past_its_lease(trial: Trial) -> None:
         finally:
             for change in changes:
                 trial.pool[change.gateway].resume()
-    require(all(results), "a change that had landed gave an I/O error")
+    require(all(result.result() for result in results), "a change that had landed gave an I/O error")
     twice = [change.name for change in changes if change.read(elsewhere) != OLD * len(change.data)]
     require(not twice, f"these landed twice: {twice}")
     trial.finish()
