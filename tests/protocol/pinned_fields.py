@@ -17,8 +17,8 @@ PINNED = Path(__file__).with_suffix(".txt")
 SOURCES = ["src/protocol/*.h", "include/pagepool/*.hpp", "src/directory/table/*.h",
            "src/directory/ledger/*.h", "src/runtime/links/handshake.*", "src/base/range_map.h"]
 STORED = ["Head", "LogEntry"]
-BUILT_IN = re.compile(r"u?int\d+_t|bool|double|string|vector|btree_set|InlinedVector|Duration|Instant|codec|absl|"
-                      r"Unused")
+BUILT_IN = re.compile(r"u?int\d+_t|bool|double|string|vector|btree_set|InlinedVector|Duration|Instant|"
+                      r"codec|absl|Unused")
 ZERO = ("", "0", "false")
 
 
