@@ -107,7 +107,7 @@ def no_backup_left(trial: Trial) -> None:
     time.sleep(1.5)
     answered = {answer.operation for answer in host.returns(mark) if answer.invoked > since
                 and answer.answered}
-    require(answered == {"read"}, f"with one copy, the calls answered were {answered}")
+    require(answered == {"read", "read_range"}, f"with one copy, the calls answered were {answered}")
     pool["s0"].start()
     trial.settle()
     pool["s1"].kill()
