@@ -42,7 +42,7 @@ def server_returns(trial: Trial) -> None:
 
 
 def slow_return(trial: Trial) -> Pool:
-    """Hosts write all over a small region, so that a return has much to copy."""
+    """Hosts write all over a small region, and the pool waits for a stalled server."""
     pool = trial.start(Shape(settings={"return_wait": "1min"}))
     trial.usual_load("--reads", 0.2, "--rate", 500)
     return pool
@@ -53,8 +53,12 @@ def await_return(trial: Trial) -> str:
     def senders() -> list[str]:
         return [move["from"] for move in trial.pool.status()["moves"] if move["to"] == "s0"]
 
-    trial.network.limit(trial.pool.servers, megabits=40)
-    stall(trial.pool, "s0", 1)
+    trial.pool["s0"].pause()
+    trial.pool.await_eviction("s0")
+    trial.network.limit(trial.pool.servers)
+    trial.sweep(reads=0)  # With every page changed, the return is too long to slip between two looks.
+    trial.network.limit(trial.pool.servers, megabits=20)
+    trial.pool["s0"].resume()
     return wait_for("s0 to be caught up", senders, 0)[0]
 
 
