@@ -45,8 +45,9 @@ void Tunnel::from_guest(LinkId link, const Frame& frame, Instant now) {
 // ends every channel when its own Presence goes unanswered.
 void Tunnel::hold_presence(LinkId link, Channel& channel, const Frame& frame, Instant now) {
   if (!channel.presence.empty()) send_presences();
-  channel.presence.resize(size_of(frame));
-  put_frame(channel.presence, network_.pool(), frame);
+  // A guest has no links to servers, so it has no say in which are sick.
+  Presence said = codec::decode<Presence>(frame.fields).value_or(Presence{});
+  channel.presence = framed(network_.pool(), Presence{said.expired, std::move(said.waits)});
   presences_due_ =
       std::min(presences_due_, now + std::min(settings_.host_lease, settings_.host_retirement) / 5);
   network_.send(link, Presence{});

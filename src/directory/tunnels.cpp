@@ -60,18 +60,23 @@ void Tunnels::close(LinkId link) {
     network_.send(channel->second.carrier, Carried{channel->second.number});
     return forget(link);
   }
+  if (is_ours(link)) return;
   on_close(link);
   network_.close(link);
 }
 
 size_t Tunnels::backlog(LinkId link) const {
   // A guest's replies count once, with its agent's.
-  return channels_.contains(link) ? 0 : network_.backlog(link);
+  return is_ours(link) ? 0 : network_.backlog(link);
 }
 
 MutableBytes Tunnels::append(LinkId link, size_t size) {
+  if (!is_ours(link)) return network_.append(link, size);
   const auto channel = channels_.find(link);
-  if (channel == channels_.end()) return network_.append(link, size);
+  if (channel == channels_.end()) {
+    discarded_.resize(size);
+    return discarded_;
+  }
   return network_.start(channel->second.carrier, Carried{channel->second.number}, size);
 }
 

@@ -43,12 +43,15 @@ class Tunnels final : public Network {
   };
 
   [[nodiscard]] LinkId open(Leader& leader, LinkId link, const Carried& carried, Instant now);
+  /// Whether it is, or was, a channel.
+  [[nodiscard]] bool is_ours(LinkId link) const { return raw(link) > last_id_; }
   void forget(LinkId link);
 
   Network& network_;
   absl::btree_map<LinkId, Carrier> carriers_;
   absl::btree_map<LinkId, Channel> channels_;
   std::vector<LinkId> ended_;
+  std::vector<std::byte> discarded_;
   uint64_t last_id_ = UINT64_MAX;  ///< Counts down, away from the ids of real links.
 };
 

@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS world/*.cpp pool/*.cpp checks/*.cpp load/*.c
      links/*.cpp remade/*.cpp sick/*.cpp)
 add_library(pagepool_simulator STATIC ${sources} plan.cpp runner.cpp trial.cpp)
 target_include_directories(pagepool_simulator PUBLIC . ${PROJECT_SOURCE_DIR})
-target_link_libraries(pagepool_simulator PUBLIC pagepool_server pagepool_host pagepool_directory
+target_link_libraries(pagepool_simulator PUBLIC pagepool_server pagepool_agent pagepool_directory
                                                 nlohmann_json::nlohmann_json)
 
 add_executable(pagepool-sim main.cpp)

@@ -87,4 +87,10 @@ Plan draw_plan(Random& random) {
   return plan;
 }
 
+Plan draw_plan_with_agents(Random& random) {
+  Plan plan = draw_plan(random);
+  plan.agent_faults = random.between(1, 4);
+  return plan;
+}
+
 }  // namespace pagepool::sim

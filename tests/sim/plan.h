@@ -20,8 +20,11 @@ struct Plan {
   bool restores_etcd = false;  ///< The trial ends with etcd restored from an old snapshot.
   uint32_t restarts = 0;       ///< The most servers that an operator restarts because the check has passed.
   bool returns = false;
+  uint32_t agent_faults = 0;  ///< With any, the hosts are guests of agents.
 };
 
 [[nodiscard]] Plan draw_plan(Random& random);
+/// The same, with each two hosts on one computer, behind its agent.
+[[nodiscard]] Plan draw_plan_with_agents(Random& random);
 
 }  // namespace pagepool::sim

@@ -1,6 +1,8 @@
 #include "trial.h"
 
 #include "checks/aftermath.h"
+#include "checks/guest_leases.h"
+#include "faults/agent_faults.h"
 #include "faults/ailments.h"
 #include "faults/ambush.h"
 #include "faults/cascade.h"
@@ -18,22 +20,28 @@ constexpr Duration kPatience = 60s;
 constexpr Duration kTendingInterval = 250ms;
 /// One seed in this many goes on to a second pool, which is made again.
 constexpr uint64_t kRemakingInterval = 4;
+/// One in this many goes on to a second pool, whose hosts have agents.
+constexpr uint64_t kAgentsInterval = 8;
 constexpr uint32_t kAilingPercent = 5;
 /// And one in this many to a pool with one lasting ailment.
 constexpr uint64_t kSicknessInterval = 61;
 
 class Trial {
  public:
-  explicit Trial(World& world)
+  Trial(World& world, Plan plan)
       : world_(world),
         random_(world.random()),
-        plan_(draw_plan(random_)),
+        plan_(std::move(plan)),
         pool_(world, plan_.shape),
         referee_(pool_, true),
         admin_(pool_, referee_, programs_),
         faults_(pool_, referee_, admin_, programs_),
         ambush_(pool_, faults_, programs_),
-        cascade_(pool_, referee_, faults_, admin_, programs_) {}
+        cascade_(pool_, referee_, faults_, admin_, programs_) {
+    if (plan_.agent_faults == 0) return;
+    agent_faults_.emplace(pool_, agents_.emplace(pool_), faults_, programs_);
+    guest_leases_.emplace(pool_);
+  }
 
   void run() {
     start();
@@ -66,7 +74,11 @@ class Trial {
       return std::ranges::count(pool_.nodes(), kNoNode, &Node::id) > 0 ? "a shard has not joined" : "";
     });
     for (uint32_t index = 0; index < plan_.hosts; ++index) {
-      programs_.emplace_back(pool_, referee_, plan_.load, pool_.add_computer(fmt::format("h{}", index)));
+      const bool shares = agents_ && index % 2 == 1;
+      Computer& computer =
+          shares ? programs_.back().client().computer() : pool_.add_computer(fmt::format("h{}", index));
+      if (agents_) agents_->start(computer);
+      programs_.emplace_back(pool_, referee_, plan_.load, computer);
     }
     await_programs(&Program::ready, "a host has not joined");
     admin_.create_region();
@@ -90,6 +102,9 @@ class Trial {
         world_.after(random_.up_to(plan_.storm),
                      [this, fault] { faults_.strike(fault, faults_.choose_victim()); });
       }
+    }
+    for (uint32_t index = 0; index < plan_.agent_faults; ++index) {
+      world_.after(random_.up_to(plan_.storm), [this] { agent_faults_->strike(); });
     }
     if (plan_.cascades)
       world_.after(random_.up_to(plan_.storm / 2), [this] { cascade_.start(plan_.course); });
@@ -203,12 +218,15 @@ class Trial {
   Plan plan_;
   Pool pool_;
   Referee referee_;
+  std::optional<Agents> agents_;
   std::deque<Program> programs_;
   AdminWork admin_;
   Faults faults_;
   Ambush ambush_;
   Cascade cascade_;
   Returns returns_{pool_, referee_, faults_, programs_};
+  std::optional<GuestLeases> guest_leases_;
+  std::optional<AgentFaults> agent_faults_;
   RollCalls roll_calls_{pool_, referee_, admin_, plan_.restarts};
 };
 
@@ -216,7 +234,7 @@ class Trial {
 
 TrialResult run_trial(uint64_t seed, bool tracing) {
   World world(seed, tracing);
-  Trial(world).run();
+  Trial(world, draw_plan(world.random())).run();
   TrialResult result{world.digest(), world.tally()};
   const auto go_on_to = [&](void (*run_in)(World&)) {
     World next(~seed, tracing);
@@ -226,6 +244,8 @@ TrialResult run_trial(uint64_t seed, bool tracing) {
   };
   if (seed % kRemakingInterval == 0) go_on_to(run_remade_trial);
   if (seed % kSicknessInterval == 0) go_on_to(run_sickness_trial);
+  if (seed % kAgentsInterval == 1)
+    go_on_to([](World& next) { Trial(next, draw_plan_with_agents(next.random())).run(); });
   return result;
 }
 

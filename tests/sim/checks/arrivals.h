@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "checks/scan_check.h"
-#include "pool/client.h"
+#include "pool/agents.h"
 #include "pool/node.h"
 #include "world/describe.h"
 
@@ -93,7 +93,7 @@ class Arrivals final : public NodeObserver {
         arrival.pages.end = arrival.pages.first + scan_in(frame.payload).covered;
       }
       if (is_write(arrival.access.operation) && answer.verdict <= Verdict::kConflict)
-        note_outcome(static_cast<const Client&>(*socket.peer->owner), arrival, answer, payload);
+        note_outcome(client_of(*socket.peer->owner, arrival.access), arrival, answer, payload);
     });
   }
 

@@ -29,6 +29,10 @@ void Leases::on_delivered(Socket& to, const Frame& /*frame*/) {
   } else if (receiver.job() == Job::kNode && sender.job() == Job::kHost) {
     state_of(static_cast<const Client&>(sender)).heard_by_node = pool_.world().now();
     on_node_hears(to);
+  } else if (receiver.job() == Job::kNode && sender.job() == Job::kAgent) {
+    on_node_hears(to);
+  } else if (receiver.job() == Job::kHost && sender.job() == Job::kAgent) {
+    state_of(static_cast<const Client&>(receiver)).heard_node = receiver.clock();
   }
 }
 
@@ -44,6 +48,7 @@ void Leases::on_node_hears(const Socket& socket) {
 }
 
 void Leases::on_sent(Socket& from, const Frame& frame) {
+  if (from.owner->job() == Job::kAgent) return;  // GuestLeases checks what it passes on.
   arrivals_.if_served(from, frame, [&](const Arrivals::Arrival& arrival, const Answer& /*answer*/) {
     POOL_CHECK(arrival.time < links_.at(from.id).lapsed, "P4: {} serves link {} after its lease has lapsed",
                from.owner->name(), raw(from.id));

@@ -36,7 +36,7 @@ void Actor::kill() {
 }
 
 Role Actor::role() const {
-  if (job_ == Job::kHost) return Role::kHost;
+  if (job_ == Job::kHost || job_ == Job::kAgent) return Role::kHost;
   return job_ == Job::kOperator ? Role::kOperator : Role::kServer;
 }
 
@@ -47,7 +47,8 @@ Socket& Actor::socket_of(LinkId link) const {
 }
 
 LinkId Actor::dial(const Address& address) {
-  Socket& socket = wire_.dial(*this, address);
+  const bool is_guest = job_ == Job::kHost && computer_.agent_port != 0;
+  Socket& socket = wire_.dial(*this, is_guest ? Address{computer_.name, computer_.agent_port} : address);
   sockets_.emplace(socket.id, &socket);
   world().trace("{} dials {}:{} as link {}", name_, address.host, address.port, raw(socket.id));
   return socket.id;

@@ -10,7 +10,7 @@
 
 namespace pagepool::sim {
 
-enum class Job : uint8_t { kNode, kHost, kDirectory, kOperator };
+enum class Job : uint8_t { kNode, kHost, kAgent, kDirectory, kOperator };
 
 /// One thread that runs one state machine: the simulator's counterpart of the runtime's event loop.
 /// It stays in memory after it is killed, because sockets and queued events point to it.

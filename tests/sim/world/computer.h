@@ -49,7 +49,8 @@ struct Computer {
   Time paused_until{};
   Time off_until{};  ///< Without power, nothing answers packets, not even with a reset.
   Time slow_until{};
-  Duration slowness{};  ///< Until then, what it sends or receives may take this much longer.
+  Duration slowness{};      ///< Until then, what it sends or receives may take this much longer.
+  uint16_t agent_port = 0;  ///< If it has an agent, its clients dial that and nothing else.
   Port in;
   Port out;
 };

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "protocol/agent_messages.h"
 #include "protocol/cache_messages.h"
 #include "protocol/directory_messages.h"
 #include "protocol/peer_messages.h"
@@ -13,7 +14,8 @@ using AnyMessage =
                  Replicate, Replicated, Ping, Pong, Confirmations, Ask, Credit, Pages, PagesReceived,
                  Versions, Pull, Handover, Join, View, Evicted, Refused, Report, Publish, Abandon, Filled,
                  Enrol, Enrolled, Members, Presence, Leave, RegionCall, RegionReply, AdminCall, AdminReply,
-                 Disowned, AskPermit, Permit, Recall, Examine, Probe, Echoed>;
+                 Disowned, Bounced, GuestConfirmations, GuestRetired, Carried, AskPermit, Permit, Recall,
+                 Examine, Probe, Echoed>;
 
 /// Calls `handle(message)` with whichever message of the protocol `frame` holds. False if it holds none.
 template <typename Handle>

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "agent/agent.h"
+#include "pool/client.h"
+
+namespace pagepool::sim {
+
+class Agents;
+class Pool;
+
+/// One start of a computer's agent.
+class AgentProcess final : public Actor {
+ public:
+  AgentProcess(Agents& agents, Pool& pool, Computer& computer);
+
+  [[nodiscard]] const Agents& agents() const { return agents_; }
+
+ private:
+  void on_step() override;
+
+  Agents& agents_;
+  bool ended_ = false;
+  Handshakes handshakes_;
+  Agent agent_;
+};
+
+/// Every agent of a simulated pool, dead ones included.
+class Agents final : public Observer {
+ public:
+  explicit Agents(Pool& pool);
+
+  /// Does nothing if the computer has one that runs. Its clients are guests from the first start on.
+  void start(Computer& computer);
+  /// Its latest start.
+  [[nodiscard]] AgentProcess& on(const Computer& computer) { return *latest_.at(computer.name); }
+  [[nodiscard]] const Client& guest_of(const Access& access) const {
+    return *by_nonce_.at(access.guest_nonce);
+  }
+
+ private:
+  void on_sent(Socket& from, const Frame& frame) override;
+
+  Pool& pool_;
+  std::deque<AgentProcess> starts_;
+  std::map<std::string, AgentProcess*> latest_;
+  std::map<uint64_t, const Client*> by_nonce_;
+};
+
+/// The client that made `access`, which `sender` sent to a node.
+[[nodiscard]] inline const Client& client_of(const Actor& sender, const Access& access) {
+  if (sender.job() == Job::kAgent) return static_cast<const AgentProcess&>(sender).agents().guest_of(access);
+  return static_cast<const Client&>(sender);
+}
+
+}  // namespace pagepool::sim
