@@ -30,10 +30,15 @@ class AccessWindow {
   /// for the next timeout would waste a whole queue of work each time.
   void on_answered(Instant sent, Duration span, Instant now) {
     shortest_ = std::min(shortest_, now - sent);
+    timed_out_ = false;
     if (limit_ != kUnlimited) {
       // The rest of the delay is the path's, and sending less would not shorten it.
       const Duration queued = now - sent - shortest_;
-      if (queued > span / 4) {
+      if (rests_ > 0) {
+        // Slow answers shorten the rest too. The queue may be that of hosts which have never timed out and so
+        // have no limit, and resting would only starve this one.
+        if (queued < span / 8 || ++slow_answers_ % kSlowAnswersInStep == 0) --rests_;
+      } else if (queued > span / 4) {
         halve(sent, now);
       } else if (queued < span / 16 || sent >= std::max(grown_at_, halved_at_)) {
         grow(now);
@@ -46,6 +51,10 @@ class AccessWindow {
   /// `overdue` if the attempt waited long enough to be a sign of overload.
   void on_given_up(bool overdue, Instant sent, Instant now) {
     if (overdue) {
+      // A node that says nothing has stalled or is cut off, and a long rest would only outlast that.
+      // And one timeout among answers is bad luck, for which a host must not fall behind the others.
+      const bool again = std::exchange(timed_out_, true);
+      if (std::exchange(heard_, false) && again && limit_ == 1 && sent >= halved_at_) rests_ = kMostRests;
       halve(sent, now);
       // The attempt is still in the node's queue, so the next would only add to it.
       if (rests_ > 0) {
@@ -67,25 +76,20 @@ class AccessWindow {
  private:
   static constexpr uint32_t kAmple = 1024;
   static constexpr uint32_t kUnlimited = UINT32_MAX;
-  static constexpr uint32_t kMostRests = 64;
-  static constexpr Duration kLongestRest = 2s;
+  static constexpr uint32_t kMostRests = 8;
+  static constexpr uint32_t kSlowAnswersInStep = 8;
+  static constexpr Duration kLongestRest = 500ms;
 
   /// Attempts that were under way together count as one sign of overload.
   void halve(Instant sent, Instant now) {
     if (sent < halved_at_) return;
-    // A node that says nothing has stalled or is cut off, and a long rest would only outlast that.
-    if (std::exchange(heard_, false) && limit_ == 1) rests_ = std::min(rests_ + rests_ / 2 + 1, kMostRests);
     limit_ = std::max(std::min(limit_, awaited_) / 2, 1U);
     halved_at_ = now;
   }
 
   void grow(Instant now) {
     grown_at_ = now;
-    if (rests_ > 0) {
-      rests_ -= rests_ / 8 + 1;
-    } else if (++limit_ > kAmple) {
-      limit_ = kUnlimited;
-    }
+    if (++limit_ > kAmple) limit_ = kUnlimited;
   }
 
   void rest_after(Duration queued, Instant now) {
@@ -95,7 +99,9 @@ class AccessWindow {
   uint32_t awaited_ = 0;
   uint32_t limit_ = kUnlimited;
   uint32_t rests_ = 0;  ///< How many times as long as an attempt has queued the link then rests.
-  bool heard_ = false;  ///< Since the limit was last halved.
+  uint32_t slow_answers_ = 0;
+  bool timed_out_ = false;  ///< Since the last answer.
+  bool heard_ = false;      ///< Since the last timeout.
   Duration shortest_ = Duration::max();
   Instant halved_at_ = Instant::min();
   Instant grown_at_ = Instant::min();

@@ -57,6 +57,8 @@ class Accesses {
     [[nodiscard]] bool writes() const { return is_write(request->operation); }
     [[nodiscard]] bool may_have_landed() const { return writes() && (doubt || state == State::kSent); }
     [[nodiscard]] Duration span() const { return deadline - submitted; }
+    /// With less than half its time left, a call would only add to the work that a node does for nothing.
+    [[nodiscard]] Instant halfway() const { return submitted + span() / 2; }
     [[nodiscard]] bool follows_failure() const {
       return batch != nullptr && state == State::kQueued && writes() && batch->contains(key);
     }
@@ -119,6 +121,7 @@ class Accesses {
   void pause(Slot slot, Instant now);
   void hold_back(Slot slot, Instant now);
   void wait_for_room(Slot slot, NodeId node);
+  void wait_for_window(Slot slot, NodeId node, Instant now);
   void stop_waiting(Slot slot);
   /// False if it left some that have room for the next turn.
   [[nodiscard]] bool admit_waiting(Instant now);

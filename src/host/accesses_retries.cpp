@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kLongestPause = 5ms;
 /// An attempt that goes unanswered for this long is a sign of overload, whatever the program's timeout.
 constexpr Duration kTellingWait = 25ms;
-/// A backlog may drain without a word from the node.
+/// A backlog may drain, and a rest may end, without a word from the node.
 constexpr Duration kLookForRoom = 1ms;
 /// A turn tries about this many accesses again, and leaves the rest until the links have been served.
 constexpr Slot kAttemptsInTurn = 4096;
@@ -27,8 +27,7 @@ void Accesses::pause(Slot slot, Instant now) {
 void Accesses::hold_back(Slot slot, Instant now) {
   Flight& flight = flights_[slot];
   flight.state = Flight::State::kPaused;
-  // With less than half its time left, it would only add to the work that the node does for nothing.
-  if (now >= flight.submitted + flight.span() / 2) return time_out(slot, now);
+  if (now >= flight.halfway()) return time_out(slot, now);
   flight.due = std::min(next_beat(now, kLongestPause, 0), flight.deadline);
   due_.note(slot, flight.due);
 }
@@ -43,6 +42,15 @@ void Accesses::wait_for_room(Slot slot, NodeId node) {
   waiting_.emplace(node, flight.tag);
 }
 
+// In line, or a program that makes a new call for each answer would always take the place first.
+void Accesses::wait_for_window(Slot slot, NodeId node, Instant now) {
+  Flight& flight = flights_[slot];
+  wait_for_room(slot, node);
+  if (now >= flight.halfway()) return time_out(slot, now);
+  flight.due = flight.halfway();
+  due_.note(slot, flight.due);
+}
+
 void Accesses::stop_waiting(Slot slot) {
   Flight& flight = flights_[slot];
   if (flight.state != Flight::State::kWaiting) return;
@@ -55,7 +63,8 @@ bool Accesses::admit_waiting(Instant now) {
   for (auto first = waiting_.begin(); first != waiting_.end();) {
     const auto [node, tag] = *first;
     const NodeLink* link = parts_.nodes.find(node);
-    if (link != nullptr && link->ready() && !parts_.has_room(*link, flights_[slot_of(tag)].writes())) {
+    if (link != nullptr && link->ready() &&
+        (link->window.is_full(now) || !parts_.has_room(*link, flights_[slot_of(tag)].writes()))) {
       first = waiting_.upper_bound({node, UINT64_MAX});
       continue;
     }

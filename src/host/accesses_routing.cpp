@@ -36,7 +36,7 @@ void Accesses::attempt(Slot slot, Instant now) {
   if (link == nullptr || link->node != location.primary) flight.failure = Status::unavailable;
   if (link == nullptr || (flight.writes() && parts_.writes.must_wait(slot))) return pause(slot, now);
   if (!parts_.has_room(*link, flight.writes())) return wait_for_room(slot, link->node);
-  if (link->window.is_full(now)) return hold_back(slot, now);
+  if (link->window.is_full(now)) return wait_for_window(slot, link->node, now);
   send(slot, *link, location.epoch, now);
 }
 

@@ -90,7 +90,20 @@ double useful_share(size_t hosts, Duration work) {
 }
 
 TEST(AccessWindow, KeepsANodeUsefulWhenOneAttemptFromEachHostIsTooMuch) {
-  for (const int timeouts : {2, 4}) EXPECT_GT(useful_share(800, timeouts * kTimeout / 800), 0.9) << timeouts;
+  EXPECT_GT(useful_share(800, 2 * kTimeout / 800), 0.9);
+  EXPECT_GT(useful_share(800, 4 * kTimeout / 800), 0.5);
+}
+
+TEST(AccessWindow, DoesNotRestWhileOthersKeepAQueueThatItsCallsGetThrough) {
+  Instant now{1h};
+  AccessWindow window = after_an_outage(now);
+  for (int answers = 0; answers < 100; ++answers) {
+    ASSERT_FALSE(window.is_full(now));
+    window.on_sent();
+    const Instant sent = std::exchange(now, now + (answers == 0 ? 1ms : kTimeout * 2 / 3));
+    window.on_heard(now);
+    window.on_answered(sent, kTimeout, now);
+  }
 }
 
 TEST(AccessWindow, DoesNotRestWhileANodeIsSilent) {

@@ -1,0 +1,26 @@
+#include "tests/host/host_story.h"
+
+namespace pagepool {
+namespace {
+
+using Overload = HostStory;
+
+TEST_F(Overload, ACallThatIsHeldBackGetsTheNextPlace) {
+  join();
+  Page page{};
+  Request first = Request::read(region, 1, page);
+  Request second = Request::read(region, 2, page);
+  submit(first);
+  std::ignore = access_at(kA);
+  pass(100ms);
+
+  submit(first);
+  const Access sent = access_at(kA);
+  submit(second);
+  ASSERT_TRUE(quiet(kA));
+  answer(kA, sent, Verdict::kDone);
+  EXPECT_EQ(access_at(kA).key, key(2));
+}
+
+}  // namespace
+}  // namespace pagepool
