@@ -30,6 +30,8 @@ It is commit b09cd35, and lost for two reasons.
   with the old primary was retired, so the others were then all the hosts that there were. That can be mended, but it shows
   how much more the rule rests on than a clock does. The simulator also caught the rule's mutant, at seed 59.
 
+Its gap was not timed on real processes. It could be no shorter than the gap with no lease at all, which follows.
+
 **Our wrong guess** was that the lease is nearly all of the gap. With no lease at all, writes still stopped for 49 ms. Linux
 frees a killed process's memory before it closes its sockets, so nobody hears anything until then. On a busy machine the first
 socket closed after 6 ms with 20,000 pages in the pool, and after 25 ms with 500,000. The eviction came 20 to 30 ms later still.
@@ -55,8 +57,8 @@ Stalls are remembered for the whole pool, and not for each server. One noisy ser
 what it was before, and a server's first long stall is forgiven if others have had shorter ones. A stall of over 150 ms that
 comes with no warning may still evict a server. That is why the [cheap return](../docs/protocol.md) came first.
 
-The heartbeat had to halve too, or a stall of 100 ms just before a report would have looked like 200 ms of silence. That
-raised an idle pool's CPU, without etcd, from 0.08 to 0.18 cores.
+The heartbeat had to halve too, or a stall of 100 ms just before a report would have looked like 200 ms of silence. An idle pool
+then took 0.18 cores without etcd, where release 0.1.0 took 0.08.
 
 The quick tests and all 55 fault scenarios passed with these timers while other work kept the load at 50 to 90 on 32 cores.
 

@@ -40,10 +40,19 @@ shares of useful work, by how many timeouts the node needs for one attempt from 
 |---|---|---|---|---|
 | A multiple of a fixed time | 1.00 | 0.72 | 0 | 0 |
 | A multiple of the last answer's time in the queue | 1.00 | 0.88 | 0 | 0 |
-| That, and after a timeout it begins only when the late answer has come. Chosen | 1.00 | 1.00 | 0.68 | 0 |
+| That, and after a timeout it begins only when the late answer has come (b647fbf) | 1.00 | 1.00 | 0.68 | 0 |
+| That, but only after two timeouts in a row, and for at most 8 times the delay and 500 ms. Chosen | 0.92 | 0.56 | 0 | 0 |
 
 A fixed rest lets the node fall idle while everybody rests. With the second, a host that met no queue comes back at once. The
-third stops a host from adding to a queue that still holds its last attempt.
+third stops a host from adding to a queue that still holds its last attempt. It kept 0.86 of the peak on real processes.
+
+But the third was unfair, which a model of equal hosts could not show. Behind a full link, hosts that had never timed out had no
+limit and kept the queue, while the others rested for up to 2 s at every slow answer. A new call also took a free place before
+those that were held back, so these now wait in line. The longest waits of 130 hosts at depth 4 behind 400 Mbit/s, on a busy machine:
+
+| | No rests | Long rests, and calls in line | Chosen |
+|---|---|---|---|
+| Before and during a drain, s | 0.35, 0.54 | 6.9, 4.6 | 0.78, 1.2 |
 
 A stall looks like overload, and long rests would outlast it. So rests grow only while the node is heard from, the delay of a
 refusal does not count, and an eviction lifts every limit. Delay now counts from the link's shortest round trip, so a slow path
