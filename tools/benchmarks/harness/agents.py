@@ -75,6 +75,18 @@ def sockets_of(pid: int) -> int:
     return len(os.listdir(f"/proc/{pid}/fd"))
 
 
+def links_to(server: int, pids: Sequence[int]) -> int:
+    """Those of these processes alone, because the links between servers come and go."""
+
+    def owned_by(owners: Sequence[int]) -> list[list[str]]:
+        files = {str(file.resolve().name) for pid in owners for file in Path(f"/proc/{pid}/fd").iterdir()}
+        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+        return [row for row in rows if f"socket:[{row[9]}]" in files]
+
+    listening = {row[1] for row in owned_by([server]) if row[3] == "0A"}
+    return len({row[9] for row in owned_by(pids) if row[2] in listening})
+
+
 def precise_cores(pid: int) -> float:
     """For a process that uses too little to show in clock ticks."""
 
@@ -87,28 +99,28 @@ def precise_cores(pid: int) -> float:
     return (seconds() - before) / WATCH_S
 
 
-def busy_ranks(pool: Pool, name: str, options: load.Options) -> Figures:
+def busy_ranks(pool: Pool, name: str, agents: list[int], options: load.Options) -> Figures:
     with ExitStack() as stack:
         loads = start_loads(stack, pool, [name] * RANKS, {"hosts": 1, **options})
         start = time.monotonic()
         (server_cores,) = processes.cores_used([pool.pids("s")], WATCH_S)
         end = time.monotonic()
-        sockets = sockets_of(pool.pid("s0"))
+        sockets = links_to(pool.pid("s0"), agents + [each.process.pid for each in loads])
         window = window_of(load.stop_all(loads), start, end)
     return {"per_s": window.rate, "server_us": server_cores / window.rate * 1e6, "sockets": sockets,
             "p99_us": window.quantile_us(0.99)}
 
 
-def measure_machine(pool: Pool, name: str, sockets_before: int) -> Figures:
+def measure_machine(pool: Pool, name: str, agents: list[int]) -> Figures:
     with on_machine(name):
         start = [processes.BUILD / "start-ranks", pool.folder / "pool.toml", REGION, RANKS]
         starts = [float(processes.run(start, pool.cores.hosts)) for _ in range(5)]
         lone = load.steady(pool, {"hosts": 1, "threads": 1, "dependent": True, "pin": False}, 2)
     figures = {"open_ms": statistics.median(starts), "open_worst_ms": max(starts),
                "lone_read_us": lone["p50_us"]}
-    busy = busy_ranks(pool, name, {"blocking": True})
-    deep = busy_ranks(pool, name, {"depth": 16})
-    figures["added_sockets"] = busy.pop("sockets") - sockets_before
+    busy = busy_ranks(pool, name, agents, {"blocking": True})
+    deep = busy_ranks(pool, name, agents, {"depth": 16})
+    figures["added_sockets"] = busy.pop("sockets")
     del deep["sockets"]
     return figures | {f"busy_{key}": value for key, value in busy.items()} | {
         f"deep_{key}": value for key, value in deep.items()}
@@ -117,12 +129,10 @@ def measure_machine(pool: Pool, name: str, sockets_before: int) -> Figures:
 def one_machine(pages: int, settings: list[str]) -> Figures:
     """64 processes with their own links, and then behind an agent."""
     with filled_pool(pages, settings) as pool, ExitStack() as stack:
-        time.sleep(1)
-        sockets = sockets_of(pool.pid("s0"))
-        figures = {f"direct_{key}": value for key, value in measure_machine(pool, "none", sockets).items()}
+        figures = {f"direct_{key}": value for key, value in measure_machine(pool, "none", []).items()}
         (agent,) = start_agents(stack, pool, ["one"])
         figures["agent_alone_cores"] = precise_cores(agent)
-        figures |= {f"agent_{key}": value for key, value in measure_machine(pool, "one", sockets).items()}
+        figures |= {f"agent_{key}": value for key, value in measure_machine(pool, "one", [agent]).items()}
         with on_machine("one"), load.launched(pool, {"hosts": RANKS, "threads": 1, "gate": True}) as idle:
             idle.await_line("connected")
             figures["agent_idle_cores"] = precise_cores(agent)
