@@ -94,6 +94,8 @@ class Client {
   /// Throws `no_region`, or `unavailable`, as it does while servers that could still take writes are out of
   /// touch.
   void seal(const Region& region);
+  /// Those of list_regions() that are sealed. Throws `unavailable`.
+  std::vector<Region> list_sealed_regions();
   /// Sets the most memory that this client's own cache takes, which is 256 MiB otherwise. Zero turns it off.
   /// Throws `invalid` once the client has read a sealed region.
   void limit_cache(std::size_t bytes);

@@ -76,7 +76,6 @@ struct Region {
   std::uint32_t id = 0;
   std::uint64_t pages = 0;
   std::string name;
-  bool sealed = false;  ///< Whether it was sealed when this value was made.
 };
 
 /// `scan` and `restore` are the library's own, for checkpoints.

@@ -31,16 +31,18 @@ Exit create(const Invocation& call, const RegionOptions& options) {
 
 Exit list(const Invocation& call) {
   std::string text = fmt::format("{:<24} {:>10} {:>12}", "NAME", "SIZE", "PAGES");
+  Client client({call.config_path});
+  const std::vector<Region> sealed = client.list_sealed_regions();
   const auto add = [&](const std::vector<Region>& listed, std::string_view remark) {
     nlohmann::json regions = nlohmann::json::array();
     for (const Region& region : listed) {
-      regions.push_back(describe(region));
+      const bool is_sealed = std::ranges::count(sealed, region.id, &Region::id) > 0;
+      regions.emplace_back(describe(region))["sealed"] = is_sealed;
       text += fmt::format("\n{:<24} {:>10} {:>12}{}", region.name, format_size(region.pages * kPageSize),
-                          region.pages, remark);
+                          region.pages, is_sealed ? "  sealed" : remark);
     }
     return regions;
   };
-  Client client({call.config_path});
   const nlohmann::json result{{"regions", add(client.list_regions(), "")},
                               {"restoring", add(client.list_unfinished_restores(), "  being restored")}};
   call.report(result, text);

@@ -10,6 +10,8 @@ void Client::seal(const Region& region) {
   impl_->call({.verb = RegionVerb::kSeal, .name = region.name, .key = page_key(region.id, 0)});
 }
 
+std::vector<Region> Client::list_sealed_regions() { return impl_->call({.verb = RegionVerb::kListSealed}); }
+
 void Client::limit_cache(size_t bytes) { impl_->limit_cache(bytes); }
 
 void Client::Impl::limit_cache(size_t bytes) {

@@ -10,11 +10,6 @@ bool MappingCache::is_valid(Range range, const Location& location) {
   return !range.empty() && location.epoch != Epoch{} && location.condition <= Condition::kLost;
 }
 
-void MappingCache::open(const Region& region) {
-  regions_.insert_or_assign(region.id, region);
-  if (region.sealed) seal(region.id);
-}
-
 void MappingCache::seal(uint32_t region) {
   if (regions_.contains(region) && sealed_.insert(region).second) ++seals_;
 }

@@ -19,7 +19,7 @@ class MappingCache {
   [[nodiscard]] static bool is_valid(const Region& region);
   [[nodiscard]] static bool is_valid(Range range, const Location& location);
 
-  void open(const Region& region);
+  void open(const Region& region) { regions_.insert_or_assign(region.id, region); }
   /// Does nothing unless the region is open.
   void seal(uint32_t region);
   [[nodiscard]] bool is_sealed(uint32_t region) const { return sealed_.contains(region); }

@@ -19,6 +19,7 @@ bool RegionCalls::on_reply(RegionReply& reply) {
   if (reply.status == Status::ok && opens) {
     if (reply.regions.size() != 1) return false;
     mappings_.open(reply.regions.front());
+    if (reply.sealed) mappings_.seal(reply.regions.front().id);
     for (const LocatedRun& run : reply.layout) mappings_.learn(run.range, run.location);
   }
   const bool dropped = reply.status == Status::ok && call.verb == RegionVerb::kDrop;

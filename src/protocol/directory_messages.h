@@ -209,10 +209,11 @@ enum class RegionVerb : uint8_t {
   kFinishRestore,  ///< Lets hosts open it. `key` is one of its pages, in case the name has been used again.
   kListRestores,   ///< The regions that kList leaves out.
   kSeal,           ///< `key` is as for kFinishRestore.
+  kListSealed,
 };
 
 [[nodiscard]] constexpr bool is_listing(RegionVerb verb) {
-  return verb == RegionVerb::kList || verb == RegionVerb::kListRestores;
+  return verb == RegionVerb::kList || verb == RegionVerb::kListRestores || verb == RegionVerb::kListSealed;
 }
 
 /// A host sends it again, unchanged, on a new link, and gets the first outcome of a create or drop.
@@ -238,7 +239,8 @@ struct RegionReply {
   std::string message;
   std::vector<Region> regions;
   std::vector<LocatedRun> layout;
-  Position position;  ///< Only with a layout.
+  Position position;    ///< Only with a layout.
+  bool sealed = false;  ///< Likewise.
 };
 
 // Operators

@@ -45,6 +45,7 @@ TEST_F(Seals, EveryKindOfWriteIsRefusedForEveryClient) {
   for (const Request& write : writes) EXPECT_TRUE(write.status == Status::sealed && !write.in_doubt);
   EXPECT_EQ(other.read(region, 0, buffer).version, 1);
   EXPECT_EQ(buffer, page_of_words(1));
+  EXPECT_EQ(pool.json({"region", "list"})["regions"][0]["sealed"], true);
   // LATER  EXPECT_EQ(pool.json({"region", "list"})["regions"][0]["sealed"], true);
 }
 
@@ -139,6 +140,7 @@ TEST_F(Seals, ARestoreGivesAWritableCopy) {
   ASSERT_TRUE(client.checkpoint(region.name, folder).complete);
   ASSERT_TRUE(client.restore(folder, "copy").complete);
   EXPECT_EQ(client.fetch_add(client.open_region("copy"), 5, 0, 1).previous, 6);
+  EXPECT_EQ(client.list_sealed_regions().size(), 1);
   // LATER  EXPECT_EQ(client.list_sealed_regions().size(), 1);
 }
 

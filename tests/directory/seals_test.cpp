@@ -53,7 +53,7 @@ TEST_F(Seals, ASealHappensWhollyOrNotAtAllAndOutlastsItsLeader) {
   const LinkId link = enrol();
   shard("s0").reaches_directory = false;
   EXPECT_EQ(seal(), Status::unavailable);
-  EXPECT_FALSE(table().region_named("r")->sealed);
+  EXPECT_FALSE(table().regions().begin()->second.sealed);
   EXPECT_THAT(ask<Permit>(link, AskPermit{{region}}).regions, IsEmpty());
 
   shard("s0").reaches_directory = true;
@@ -68,7 +68,7 @@ TEST_F(Seals, ALateSealLeavesANewRegionOfThatNameAlone) {
   EXPECT_EQ(call(RegionVerb::kDrop, 0), Status::ok);
   create("r", 1);
   EXPECT_EQ(seal(), Status::no_region);
-  EXPECT_FALSE(table().region_named("r")->sealed);
+  EXPECT_FALSE(table().regions().begin()->second.sealed);
 }
 
 TEST_F(Seals, ADropEndsAsSoonAsTheCacheAnswersItsRecall) {

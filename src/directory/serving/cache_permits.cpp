@@ -4,7 +4,7 @@ namespace pagepool::directory {
 
 CachePermits::CachePermits(Term& term) : term_(term), inherited_end_(term.now() + term.settings.host_lease) {
   for (const auto& [id, record] : term_.table.regions()) {
-    if (record.region.sealed) inherited_.insert(id);
+    if (record.sealed) inherited_.insert(id);
   }
 }
 
@@ -57,7 +57,7 @@ void CachePermits::answer(HostId host, Holder& holder) {
     const auto found = term_.table.regions().find(region);
     if (found == term_.table.regions().end()) {
       permit.dropped.push_back(region);
-    } else if (found->second.region.sealed && region != recall_.region) {
+    } else if (found->second.sealed && region != recall_.region) {
       permit.regions.push_back(region);
     }
   }

@@ -15,7 +15,8 @@ RegionCloser::RegionCloser(Term& term, CachePermits& caches, Region region, bool
       deadline_(std::max(asked + kPatience * term.settings.grace(), term.now() + term.settings.grace()) +
                 2 * term.settings.read_lease) {
   term_.views.set_closed_region(region_.id, to_seal);
-  if (region_.sealed) deadline_ = std::max(deadline_, caches_.recall(region_.id) + term.settings.heartbeat);
+  if (term_.table.regions().at(region_.id).sealed)
+    deadline_ = std::max(deadline_, caches_.recall(region_.id) + term.settings.heartbeat);
   // This changes nothing but the index, by which the nodes' reports show that they have heard.
   term_.record(term_.table.regions().at(region_.id));
   index_ = term_.table.totals().index;

@@ -51,7 +51,7 @@ RegionDesk::RegionDesk(Term& term, Chooser& chooser, CachePermits& caches)
 }
 
 bool RegionDesk::on_call(LinkId link, HostId host, RegionCall request) {
-  if (request.verb > RegionVerb::kSeal || changes_.size() + layouts_.size() >= kMostWaitingCalls)
+  if (request.verb > RegionVerb::kListSealed || changes_.size() + layouts_.size() >= kMostWaitingCalls)
     return false;
   const Caller caller{host, request.tag};
   Call call{link, caller, std::move(request), term_.now()};
@@ -137,7 +137,7 @@ void RegionDesk::begin_seal(const Call& call) {
   if (record == nullptr || record->region.id != region_of(call.request.key))
     return refuse(call, Status::no_region, fmt::format("the region {} has been dropped", name));
   if (record->restoring) return refuse(call, Status::unavailable, being_restored(name));
-  if (record->region.sealed) {
+  if (record->sealed) {
     term_.confirm();
     return term_.outbox.send(call.link, RegionReply{.tag = call.caller.tag, .regions = {record->region}});
   }
@@ -145,11 +145,10 @@ void RegionDesk::begin_seal(const Call& call) {
 }
 
 bool RegionDesk::finish_closing(const Call& call, RegionCloser& closer) {
-  Region region = closer.region();
+  const Region& region = closer.region();
   const bool seals = call.request.verb == RegionVerb::kSeal;
   if (closer.is_closed()) {
     seals ? term_.seal_region(region.id) : term_.drop_region(region.id, call.caller);
-    region.sealed = region.sealed || seals;
     closer.end();
     term_.views.flush();
     term_.outbox.send(call.link, RegionReply{.tag = call.caller.tag, .regions = {region}});
@@ -229,6 +228,7 @@ void RegionDesk::locate(const Call& call) {
 void RegionDesk::list(const Call& call) {
   RegionReply reply{.tag = call.caller.tag};
   for (const auto& [id, record] : term_.table.regions()) {
+    if (call.request.verb == RegionVerb::kListSealed && !record.sealed) continue;
     if (record.ready && record.restoring == (call.request.verb == RegionVerb::kListRestores))
       reply.regions.push_back(record.region);
   }
@@ -264,7 +264,10 @@ bool RegionDesk::send_layouts() {
 }
 
 size_t RegionDesk::send_layout(LinkId link, uint64_t tag, const Region& region, Range within) {
-  RegionReply reply{.tag = tag, .regions = {region}, .position = term_.table.position()};
+  RegionReply reply{.tag = tag,
+                    .regions = {region},
+                    .position = term_.table.position(),
+                    .sealed = term_.table.regions().at(region.id).sealed};
   term_.table.runs().for_each(within, [&](Range range, const Placement& run) {
     reply.layout.push_back({range, location_of(run)});
   });

@@ -88,6 +88,7 @@ struct RegionRecord {
   bool ready = false;       ///< All of its runs are placed.
   uint64_t checkpoint = 0;  ///< The id of the one that it is made from, if any.
   bool restoring = false;   ///< Pages of that may be missing, so nobody can open it.
+  bool sealed = false;
 };
 
 struct RebalanceOrder {

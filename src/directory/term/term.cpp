@@ -47,7 +47,7 @@ void Term::drop_region(uint32_t region, Caller caller) {
 
 void Term::seal_region(uint32_t region) {
   RegionRecord record = table.regions().at(region);
-  record.region.sealed = true;
+  record.sealed = true;
   views.on_sealed(region);
   log_.record(record);
 }

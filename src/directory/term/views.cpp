@@ -18,7 +18,7 @@ Member member_of(const NodeRecord& record) {
 std::vector<uint32_t> sealed_regions_of(const Table& table) {
   std::vector<uint32_t> sealed;
   for (const auto& [id, record] : table.regions()) {
-    if (record.region.sealed) sealed.push_back(id);
+    if (record.sealed) sealed.push_back(id);
   }
   return sealed;
 }
