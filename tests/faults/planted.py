@@ -60,6 +60,8 @@ BUGS = [
         "stamp < voucher.lease_end", "true", "served after its lease"),
     Bug("records_by_the_agent", "agent_killed_and_stopped", "src/server/access/primary.cpp",
         "const HostId host = call.writer();", "const HostId host = call.session.host;"),
+    Bug("drop_ignores_caches", "cached_region_dropped", "src/directory/serving/region_closer.cpp",
+        "!caches_.is_recalled()", "false", "a dropped region was read from a cache"),
     Bug("misses_a_restore", "primary_and_reader_restored", "src/runtime/own_clock.cpp",
         "read_origin() != origin_", "false"),
     Bug("queues_without_limit", "host_asks_without_reading", "src/runtime/links/link_table.cpp",

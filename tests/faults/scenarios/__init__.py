@@ -5,7 +5,8 @@ from functools import partial
 
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import (agents, block_device, checks, damage, directories, hosts, interfaces,
-                                    leases, lives, operations, overload, returns, room, servers, small_operations, volume)
+                                    leases, lives, operations, overload, returns, room, seals, servers,
+                                    small_operations, volume)
 
 Scenario = Callable[[Trial], None]
 
@@ -53,6 +54,8 @@ PLAIN: list[Scenario] = [
     leases.host_paused_behind_a_slow_link,
     leases.region_dropped_out_of_reach,
     leases.primary_and_reader_restored,
+    seals.region_sealed_under_load,
+    seals.cached_region_dropped,
     small_operations.small_batches_through_a_drain_and_a_crash,
     volume.batch_of_the_largest_size,
     volume.doubts_left_by_idle_clients,

@@ -63,7 +63,24 @@ void Referee::check_deadline(const Client& client, const PageCall& call) const {
              describe_page(call.key()), (client.clock() - call.deadline) / 1us);
 }
 
+void Referee::check_cached(const Client& client, const PageCall& call) {
+  // A clock that has stood still stretches the lease and the permit that it began before, and no server is
+  // asked that could know better. The page is still checked.
+  const Time stopped = client.computer().clock.stopped_until();
+  if (stopped != Time{} && call.submitted <= stopped + pool_.settings().host_lease) return;
+  leases_.check_result(client, call.submitted);
+  POOL_CHECK(!dropped_.contains(call.request.region), "{} reads page {} from its cache after the drop",
+             client.name(), describe_page(call.key()));
+  POOL_CHECK(std::ranges::count(fenced_, client.id()) == 0, "{} reads its cache after it is fenced",
+             client.name());
+}
+
 void Referee::check_served(const Client& client, const PageCall& call) {
+  if (call.cached) return check_cached(client, call);
+  const auto seal = sealed_.find(call.request.region);
+  POOL_CHECK(seal == sealed_.end() || !is_write(call.request.operation) || call.began <= seal->second,
+             "{} writes page {} after the seal of its region has returned", client.name(),
+             describe_page(call.key()));
   // Writes that went as one share one answer, which the host passes on to each that is run again. Such a
   // write was served when a node was last asked for it, however much later the program hears of that.
   Time asked = call.submitted;
@@ -92,6 +109,10 @@ void Referee::check_status(const PageCall& call) const {
   };
   bool possible = status != Status::exists && status != Status::out_of_range && status != Status::invalid &&
                   status != Status::denied;
+  if (status == Status::sealed && table_trusted_) {
+    const auto region = table_.table().regions().find(call.request.region);
+    possible = region == table_.table().regions().end() || region->second.sealed;
+  }
   if (status == Status::corrupt) possible = may_be_corrupt(key);
   if (status == Status::no_region && table_trusted_) possible = !table_.placement(key).exists();
   if (status == Status::lost && table_trusted_) {

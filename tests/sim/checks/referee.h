@@ -37,6 +37,8 @@ class Referee {
   void called_safe(const Server& server) const;
   /// A program has been told that `region` is dropped.
   void dropped(const Region& region) { dropped_.try_emplace(region.id, pool_.world().now()); }
+  /// A program has been told that `region` is sealed.
+  void sealed(const Region& region) { sealed_.try_emplace(region.id, pool_.world().now()); }
   /// The region is being restored. None of its pages has been used yet.
   void restoring(uint32_t region) { restored_.insert(region); }
   /// The version that the page has in its checkpoint, or 1.
@@ -53,6 +55,7 @@ class Referee {
  private:
   void check_deadline(const Client& client, const PageCall& call) const;
   void check_served(const Client& client, const PageCall& call);
+  void check_cached(const Client& client, const PageCall& call);
   void check_status(const PageCall& call) const;
   [[nodiscard]] bool may_be_corrupt(PageKey key) const;
 
@@ -71,6 +74,7 @@ class Referee {
   std::vector<uint64_t> fenced_;
   std::set<uint32_t> restored_;
   std::map<uint32_t, Time> dropped_;
+  std::map<uint32_t, Time> sealed_;
 };
 
 }  // namespace pagepool::sim

@@ -65,6 +65,9 @@ void Faults::strike(Fault fault, Computer& victim) {
     case Fault::kDropOutOfReach:
       admin_.create_region();
       return world_.at(until(120ms), [this] { drop_out_of_reach(); });
+    case Fault::kSealUnderWrites:
+      admin_.create_region();
+      return world_.at(until(120ms), [this] { seal_under_writes(); });
     case Fault::kPauseThenCrash:
     case Fault::kTwoCrashes: {
       Computer& second = partner_of(victim);

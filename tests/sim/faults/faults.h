@@ -27,8 +27,9 @@ enum class Fault : uint8_t {
   kDirectoriesDown,      ///< All three, and etcd.
   kHandOver,             ///< The leader is stopped in good order.
   kPauseBehindSlowLink,  ///< A host is paused, while its kernel goes on sending its writes over a slow link.
-  kDropOutOfReach,  ///< A region is dropped while a host uses it at servers that the directory cannot reach.
-  kPauseThenCrash,  ///< One server pauses, and a partner of it crashes.
+  kDropOutOfReach,   ///< A region is dropped while a host uses it at servers that the directory cannot reach.
+  kSealUnderWrites,  ///< A region is sealed, cached, and then often dropped behind a reader's back.
+  kPauseThenCrash,   ///< One server pauses, and a partner of it crashes.
   kTwoCrashes,
 };
 inline constexpr uint32_t kFaultKinds = raw(Fault::kTwoCrashes) + 1;
@@ -72,7 +73,11 @@ class Faults {
   void fill_target();
   void stop_directories();
   void pause_behind_slow_link();
+  /// The newest region, unless it is the one that is never dropped or sealed, or the faults are over.
+  [[nodiscard]] std::optional<Region> spare_region() const;
   void drop_out_of_reach();
+  void seal_under_writes();
+  void end_cached_reads(const Region& region);
 
   Pool& pool_;
   Referee& referee_;

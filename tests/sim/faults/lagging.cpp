@@ -18,14 +18,18 @@ void Faults::pause_behind_slow_link() {
   });
 }
 
+std::optional<Region> Faults::spare_region() const {
+  const auto& regions = referee_.table().table().regions();
+  if (ceased_ || regions.empty()) return std::nullopt;
+  const RegionRecord& newest = regions.rbegin()->second;
+  return newest.ready && newest.region.name != "r0" ? std::optional(newest.region) : std::nullopt;
+}
+
 void Faults::drop_out_of_reach() {
   constexpr int kAccesses = 40;
-  const auto& regions = referee_.table().table().regions();
-  // The first region is never dropped.
-  if (ceased_ || regions.empty() || !regions.rbegin()->second.ready ||
-      regions.rbegin()->second.region.name == "r0")
-    return;
-  const Region region = regions.rbegin()->second.region;
+  const std::optional<Region> spare = spare_region();
+  if (!spare) return;
+  const Region& region = *spare;
   const auto run = referee_.table().runs().slice(keys_of(region)).front();
   const Node* primary = pool_.node(run.value.primary);
   const Node* backup = pool_.node(run.value.backup);

@@ -3,7 +3,7 @@
 namespace pagepool::sim {
 namespace {
 
-/// The first region is never dropped, so that there is always data to lose.
+/// The first region is never dropped or sealed, so that there is always data to lose.
 std::string region_name(uint64_t index) { return fmt::format("r{}", index % 3); }
 
 /// Adds to `command` the option that `text` names, unless it has it. False if there is none to add.
@@ -22,7 +22,8 @@ AdminWork::AdminWork(Pool& pool, Referee& referee, std::deque<Program>& programs
 
 void AdminWork::do_something() {
   const uint64_t choice = random_.below(100);
-  if (choice < 46) return move_some_page();
+  if (choice < 44) return move_some_page();
+  if (choice < 46) return seal_region();
   if (choice < 50) return restore_region();
   if (choice < 68) return drain("");
   if (choice < 74) return cancel_drain();
@@ -144,6 +145,11 @@ void AdminWork::restore_region() {
       restores ? program.restore_region(name, pages) : program.open_region(name);
     });
   }
+}
+
+void AdminWork::seal_region() {
+  if (const Region* region = referee_.table().table().region_named(region_name(random_.between(1, 2))))
+    random_.pick(programs_).seal_region(*region);
 }
 
 void AdminWork::drop_region() { random_.pick(programs_).drop_region(region_name(random_.between(1, 2))); }

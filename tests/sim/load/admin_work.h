@@ -37,6 +37,7 @@ class AdminWork {
   void cancel_drain();
   void move_some_page();
   void rebalance();
+  void seal_region();
   void drop_region();
   void await_fence(uint64_t host);
 

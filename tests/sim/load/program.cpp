@@ -10,7 +10,7 @@ constexpr uint64_t kClusterPages = 6;
 
 bool Program::is_final(Status status) {
   return status == Status::ok || status == Status::conflict || status == Status::lost ||
-         status == Status::corrupt || status == Status::no_region;
+         status == Status::corrupt || status == Status::no_region || status == Status::sealed;
 }
 
 std::vector<PageKey> sample_of(const Region& region) {
@@ -116,6 +116,15 @@ void Program::on_restored(PageKey key) {
 void Program::open_region(const std::string& name) {
   later(0ns, [this, name] {
     client_->call(RegionVerb::kOpen, name, 0, [this](const CallResult& result) { adopt(result); });
+  });
+}
+
+void Program::seal_region(const Region& region) {
+  client_->post([this, region] {
+    client_->call({.verb = RegionVerb::kSeal, .name = region.name, .key = page_key(region.id, 0)},
+                  [this, region](const CallResult& result) {
+                    if (result.status == Status::ok) referee_.sealed(region);
+                  });
   });
 }
 

@@ -40,6 +40,7 @@ class Program {
   /// Restores its sample of pages, as any number of programs may at once, and then lets the region be opened.
   void restore_region(const std::string& name, uint64_t pages);
   void open_region(const std::string& name);
+  void seal_region(const Region& region);
   void drop_region(const std::string& name);
   /// Opens every region that exists.
   void refresh();

@@ -10,6 +10,11 @@ Client::Client(Wire& wire, Computer& computer, const Settings& settings, std::ve
             {.directories = std::move(directories),
              .name = computer.name,
              .nonce = wire.world().random().next(),
+             .cache_memory =
+                 [this] {
+                   cache_ = std::make_unique<Cache>();
+                   return CacheMemory{*cache_, *cache_};
+                 },
              .machine = MachineId{crc32c(std::as_bytes(std::span(computer.name))) | 1U}}) {
   run(host_);
 }
@@ -18,7 +23,9 @@ void Client::submit(PageCall& call, AccessDone done, FailedPages* batch) {
   call.submitted = world().now();
   call.deadline = clock() + call.request.timeout;
   accesses_.emplace(++submitted_, std::move(done));
+  const size_t before = host_.in_flight();
   host_.submit(call.request, clock(), submitted_, batch);
+  call.cached = host_.in_flight() == before && call.request.ok() && !is_write(call.request.operation);
 }
 
 void Client::renew(CallDone done) {

@@ -16,6 +16,7 @@ struct PageCall {
   Time began{};  ///< Its first run. A write in doubt may have several.
   Time submitted{};
   Instant deadline{};
+  bool cached = false;  ///< Its latest run was answered from the host's cache.
 
   [[nodiscard]] PageKey key() const { return page_key(request.region, request.page); }
 };
@@ -46,6 +47,10 @@ class Client final : public Actor {
  private:
   void on_step() override;
 
+  /// Two sets, so that pages are often pushed out.
+  struct alignas(kPageSize) Cache : std::array<std::byte, 2 * PageCacheLayout::kLeastBytes> {};
+
+  std::unique_ptr<Cache> cache_;
   Host host_;
   uint64_t submitted_ = 0;
   uint64_t renewals_ = 0;
