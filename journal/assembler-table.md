@@ -49,14 +49,35 @@ conflicts and is the slowest. The likely cause, not measured: a shuffled batch w
 servers, where an ascending one lies in an extent or two.
 
 Every chunk touches nearly every page, so the accesses are proportional to the number of chunks. One chunk for each
-worker is fastest, but leaves the queue nothing to balance, and a worker needs 8 bytes for each k-mer of its chunk. The
-default is four; `--chunks-per-worker` changes it.
+worker is fastest, but leaves the queue nothing to balance, and a worker needs 8 bytes for each k-mer of its chunk.
+`--chunks-per-worker` sets the number.
 
 ## The walk
 
-The graph is walked in the first process's own memory, after one scan of the table. Walking it in the pool would be a
-chain of 4.8 M dependent steps. With reading the input, this serial part is about 5 s of the job, so the demo reports
-the counting's time as well as the job's.
+At first one process copied the table and walked it alone. Now the table is sealed and every worker walks it from its cache.
+Nobody can mark a k-mer as used, so a path is found from its ends, and the first process looks for circles only if the
+paths leave k-mers over. That takes more look-ups, so a k-mer is placed by its middle: one line of 64 bytes then holds
+all four that can follow another. Such k-mers share a page, so the table is sized by their groups, and has 45,832 pages.
+The contigs of E. coli are byte for byte the same as before.
+
+Medians on a quiet machine of 32 cores, with 8 workers and 5 servers. The first two rows have six runs, and the rest three.
+
+| | Counting | Walking | The whole process |
+|---|---|---|---|
+| Local memory | 0.74 s | 0.91 s | 3.41 s |
+| **The pool, 8 chunks** | 1.64 s | 1.80 s | 5.13 s |
+| The pool, 32 chunks | 4.18 s | 1.70 s | 7.37 s |
+| Through an agent, 8 chunks | 2.74 s | 1.74 s | 5.98 s |
+| Small operations, 8 chunks (commit 3fede1e) | At least 3.53 s | | |
+
+The last row only sends one `fetch_add` for each distinct k-mer of a chunk. A real counter would also have to claim the
+k-mer's place and survive a worker's death. It is already twice as slow as whole pages, each of which carries about a
+hundred k-mers, so counting stays as it was. The default is now the fewest chunks that keep each within 16 M bases.
+
+The job takes 1.5 times as long as in local memory, and the target of 1.2 is missed. The wrong guess was that a cached walk
+would cost what a local one does. Its look-ups do, but each worker first fetches all 188 MB into new memory of its own. An
+agent fetches them once, but on one thread, and it slows the counting. Not tried: overlapping a worker's transfers with
+its merging, and filling the caches in bulk.
 
 ## What a drain costs the job
 
