@@ -89,6 +89,7 @@ void Tunnel::pass_on(LinkId link, RegionReply& reply) {
     const Region& region = reply.regions.front();
     routes_.directory.on_told(reply.position);
     routes_.mappings.open(region);
+    if (reply.sealed) routes_.mappings.seal(region.id);
     regions_.insert(region.id);
     for (const LocatedRun& run : reply.layout) {
       if (MappingCache::is_valid(run.range, run.location)) routes_.mappings.learn(run.range, run.location);
