@@ -6,7 +6,7 @@ from functools import partial
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import (agents, block_device, checks, damage, directories, hosts, interfaces,
                                     leases, lives, operations, overload, returns, room, seals, servers,
-                                    small_operations, volume)
+                                    sickness, small_operations, volume)
 
 Scenario = Callable[[Trial], None]
 
@@ -56,6 +56,15 @@ PLAIN: list[Scenario] = [
     leases.primary_and_reader_restored,
     seals.region_sealed_under_load,
     seals.cached_region_dropped,
+    sickness.full_server_closed_to_hosts,
+    sickness.new_server_closed_to_hosts,
+    sickness.server_closed_to_the_only_host,
+    sickness.server_stutters,
+    sickness.server_loses_packets,
+    sickness.server_loses_packets_to_agents,
+    sickness.replacement_without_an_address,
+    sickness.one_host_has_a_bad_network,
+    sickness.every_link_is_slow,
     small_operations.small_batches_through_a_drain_and_a_crash,
     volume.batch_of_the_largest_size,
     volume.doubts_left_by_idle_clients,
