@@ -6,7 +6,7 @@ from functools import partial
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import (agents, block_device, checks, damage, directories, hosts, interfaces,
                                     leases, lives, operations, overload, returns, room, seals, servers,
-                                    sickness, small_operations, volume)
+                                    sickness, small_operations, timeouts, volume)
 
 Scenario = Callable[[Trial], None]
 
@@ -41,6 +41,7 @@ PLAIN: list[Scenario] = [
     hosts.host_cut_from_most_servers,
     hosts.host_cut_from_the_directories,
     hosts.host_fenced,
+    timeouts.host_back_from_a_timeout,
     agents.guest_paused_and_guest_fenced,
     agents.agent_killed_and_stopped,
     agents.guests_scribble_flood_and_die,

@@ -34,7 +34,8 @@ PageHistory::Call Referee::begin(const Client& client, PageCall& call) {
   POOL_CHECK(
       call.request.operation == Operation::restore || first_version(call.key()) == 1 || page.version() > 0,
       "P6: {} has opened a region before its page {} was restored", client.name(), describe_page(call.key()));
-  if (call.request.operation != Operation::scan) return page.begin(client.id(), call.request, call.buffer);
+  if (call.request.operation != Operation::scan)
+    return page.begin(client.first_id(), call.request, call.buffer);
   scans_.begin(call.request);
   return {};
 }
@@ -49,6 +50,8 @@ void Referee::finish(const Client& client, const PageHistory::Call& began, const
   world.count(std::string("sim_status_") + to_string(request.status));
   check_deadline(client, call);
   check_status(call);
+  POOL_CHECK(request.status != Status::fenced || !table_trusted_ || fences_asked_.contains(client.first_id()),
+             "{} is fenced, and nobody asked for that", client.name());
   if (request.ok() || request.status == Status::conflict) check_served(client, call);
   if (request.operation == Operation::scan) {
     if (request.ok()) world.count("sim_scan_answered");

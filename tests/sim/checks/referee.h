@@ -27,6 +27,7 @@ class Referee {
   /// Fills in the contents of a write.
   [[nodiscard]] PageHistory::Call begin(const Client& client, PageCall& call);
   void finish(const Client& client, const PageHistory::Call& began, const PageCall& call);
+  void fence_asked(uint64_t host) { fences_asked_.insert(host); }
   /// The directory has said that no write of `host` can land.
   void fence(uint64_t host);
   /// The directory has said that every page has two copies, in answer to a roll call that began at `asked`.
@@ -71,6 +72,7 @@ class Referee {
   std::map<PageKey, PageHistory> histories_;
   ScanCheck scans_{histories_};
   std::map<PageKey, std::vector<Time>> damage_;
+  std::set<uint64_t> fences_asked_;
   std::vector<uint64_t> fenced_;
   std::set<uint32_t> restored_;
   std::map<uint32_t, Time> dropped_;

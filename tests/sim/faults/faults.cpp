@@ -68,6 +68,8 @@ void Faults::strike(Fault fault, Computer& victim) {
     case Fault::kSealUnderWrites:
       admin_.create_region();
       return world_.at(until(120ms), [this] { seal_under_writes(); });
+    case Fault::kSleepPastRetirement:
+      return sleep_past_retirement();
     case Fault::kPauseThenCrash:
     case Fault::kTwoCrashes: {
       Computer& second = partner_of(victim);

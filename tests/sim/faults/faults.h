@@ -29,7 +29,8 @@ enum class Fault : uint8_t {
   kPauseBehindSlowLink,  ///< A host is paused, while its kernel goes on sending its writes over a slow link.
   kDropOutOfReach,   ///< A region is dropped while a host uses it at servers that the directory cannot reach.
   kSealUnderWrites,  ///< A region is sealed, cached, and then often dropped behind a reader's back.
-  kPauseThenCrash,   ///< One server pauses, and a partner of it crashes.
+  kSleepPastRetirement,  ///< A host sleeps with writes unanswered, and may be fenced around its return.
+  kPauseThenCrash,       ///< One server pauses, and a partner of it crashes.
   kTwoCrashes,
 };
 inline constexpr uint32_t kFaultKinds = raw(Fault::kTwoCrashes) + 1;
@@ -73,6 +74,7 @@ class Faults {
   void fill_target();
   void stop_directories();
   void pause_behind_slow_link();
+  void sleep_past_retirement();
   /// The newest region, unless it is the one that is never dropped or sealed, or the faults are over.
   [[nodiscard]] std::optional<Region> spare_region() const;
   void drop_out_of_reach();

@@ -25,6 +25,24 @@ std::optional<Region> Faults::spare_region() const {
   return newest.ready && newest.region.name != "r0" ? std::optional(newest.region) : std::nullopt;
 }
 
+void Faults::sleep_past_retirement() {
+  constexpr int kAccesses = 12;
+  const Duration retirement = pool_.settings().host_retirement;
+  if (retirement > 4s) return;  // It would only make the trial long.
+  Program& program = random_.pick(programs_);
+  Computer& computer = program.client().computer();
+  const Time wakes = until(retirement * 5 / 4 + random_.up_to(retirement / 2));
+  for (const Server* server : pool_.running_servers()) pool_.wire().cut(*server->computer, computer, wakes);
+  for (int access = 0; access < kAccesses; ++access) program.poke(kEverything);
+  world_.after(random_.up_to(5ms), [this, &computer, wakes] {
+    if (!actors_on(computer).empty()) pause(computer, wakes - world_.now(), random_.percent(50));
+  });
+  if (random_.percent(60)) return;
+  const Duration offset = random_.spread(100us, 500ms);
+  world_.at(until(wakes - world_.now() + (random_.percent(50) ? offset : -offset)),
+            [this, &program] { admin_.fence(program); });
+}
+
 void Faults::drop_out_of_reach() {
   constexpr int kAccesses = 40;
   const std::optional<Region> spare = spare_region();

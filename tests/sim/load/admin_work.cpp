@@ -157,7 +157,8 @@ void AdminWork::drop_region() { random_.pick(programs_).drop_region(region_name(
 void AdminWork::fence(const Program& program) {
   if (program.client().id() == 0) return;
   ++fences_;
-  await_fence(program.client().id());
+  referee_.fence_asked(program.client().first_id());
+  await_fence(program.client().first_id());
 }
 
 void AdminWork::await_fence(uint64_t host) {
