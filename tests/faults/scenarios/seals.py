@@ -14,7 +14,7 @@ def statuses_from_now(host: Host, seconds: float, reads: bool = True) -> set[str
     since, mark = time.monotonic_ns(), host.mark()
     time.sleep(seconds)
     return {answer.status for answer in host.returns(mark)
-            if answer.invoked > since and (answer.operation == "read") == reads}
+            if answer.invoked > since and answer.operation.startswith("read") == reads}
 
 
 def cached_reader(trial: Trial, machine: str) -> Host:
