@@ -181,7 +181,12 @@ class Trial {
     for (Program& program : programs_) {
       if (program.has_left_doubts()) program.client().post([&program] { program.client().leave(); });
     }
-    await([&] { return leftovers(pool_, referee_.table()); }, kTendingInterval);
+    await(
+        [&] {
+          for (Program& program : programs_) program.renew_if_expired();
+          return leftovers(pool_, referee_.table());
+        },
+        kTendingInterval);
     referee_.audit();
     for (const DirectoryProcess* directory : pool_.directories()) {
       POOL_CHECK(!directory->directory().halted(), "a directory halts: {}", *directory->directory().halted());

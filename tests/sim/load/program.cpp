@@ -183,6 +183,11 @@ void Program::sweep() {
   });
 }
 
+void Program::renew_if_expired() {
+  if (client_->alive() && client_->host().lease().state() == Lease::State::kExpired)
+    client_->post([this] { renew(); });
+}
+
 void Program::overwrite_given_up() {
   if (!client_->alive()) return;
   ++sweeps_;
