@@ -46,3 +46,11 @@ and need not know who may read it.
 
 The first version added `sealed` to `Region` and the cache's size to `Options`. Both structs cross the shared library's
 boundary, so programs compiled against 0.1.0 would have broken. They are calls now.
+
+## No huge pages
+
+A client's own cache first lay in huge pages, and a read anywhere in 128 MiB took 180 ns, against 221 ns from an agent's
+cache in small pages. But the thread that fills the cache also keeps every call's deadline, and the first touch of a huge
+page takes milliseconds. Just after a seal, calls in `region_sealed_under_load` returned 50, 59, 60 and 108 ms late on a
+busy machine. With small pages none was late in four runs. A deadline is a promise, so the cache uses small pages. The
+assembler's times were taken before this change.

@@ -22,7 +22,8 @@ MappedMemory::MappedMemory(size_t size, int protection, int file) {
   void* const start = mmap(nullptr, size, protection, file < 0 ? kOwnZeros : MAP_SHARED, file, 0);
   if (start == MAP_FAILED) return;
   bytes_ = {static_cast<std::byte*>(start), size};
-  madvise(start, size, MADV_HUGEPAGE);  // Reads jump about, and each would otherwise miss in the TLB.
+  // The first touch of a huge page takes milliseconds, on the thread that must keep every call's deadline.
+  madvise(start, size, MADV_NOHUGEPAGE);
   madvise(start, size, MADV_DONTFORK);
 }
 
