@@ -24,15 +24,13 @@ Leases::HostState& Leases::state_of(const Client& client) {
 void Leases::on_delivered(Socket& to, const Frame& /*frame*/) {
   const Actor& receiver = *to.owner;
   const Actor& sender = *to.peer->owner;
-  if (receiver.job() == Job::kHost && sender.job() == Job::kNode) {
+  if (receiver.job() == Job::kHost && (sender.job() == Job::kNode || sender.job() == Job::kAgent)) {
     state_of(static_cast<const Client&>(receiver)).heard_node = receiver.clock();
   } else if (receiver.job() == Job::kNode && sender.job() == Job::kHost) {
     state_of(static_cast<const Client&>(sender)).heard_by_node = pool_.world().now();
     on_node_hears(to);
   } else if (receiver.job() == Job::kNode && sender.job() == Job::kAgent) {
     on_node_hears(to);
-  } else if (receiver.job() == Job::kHost && sender.job() == Job::kAgent) {
-    state_of(static_cast<const Client&>(receiver)).heard_node = receiver.clock();
   }
 }
 
