@@ -1,4 +1,5 @@
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <fstream>
@@ -18,7 +19,7 @@ class Seals : public Connected {
       ASSERT_TRUE(client.write(region, page, page_of_words(page + 1)).ok());
   }
 
-  /// A microsecond is too short for any server to answer.
+  /// A microsecond is too short for any server to answer, unless this thread loses its core meanwhile.
   [[nodiscard]] static bool is_cached(Client& reader, const Region& open, uint64_t page) {
     uint64_t word = 0;
     Request read = Request::read_range(open, page, 8, std::as_writable_bytes(std::span(&word, 1)));
@@ -26,8 +27,18 @@ class Seals : public Connected {
     return reader.run(read) == Status::ok && word == (page + 1) % kPages;
   }
 
+  [[nodiscard]] static bool is_surely_cached(Client& reader, const Region& open, uint64_t page) {
+    const auto switches = [] {
+      rusage usage{};
+      getrusage(RUSAGE_THREAD, &usage);
+      return usage.ru_nvcsw + usage.ru_nivcsw;
+    };
+    const auto before = switches();
+    return is_cached(reader, open, page) && switches() == before;
+  }
+
   void warm_up(Client& reader, uint64_t page) {
-    while (!is_cached(reader, region, page)) ASSERT_TRUE(reader.read(region, page, buffer).ok());
+    while (!is_surely_cached(reader, region, page)) ASSERT_TRUE(reader.read(region, page, buffer).ok());
   }
 };
 
@@ -46,7 +57,6 @@ TEST_F(Seals, EveryKindOfWriteIsRefusedForEveryClient) {
   EXPECT_EQ(other.read(region, 0, buffer).version, 1);
   EXPECT_EQ(buffer, page_of_words(1));
   EXPECT_EQ(pool.json({"region", "list"})["regions"][0]["sealed"], true);
-  // LATER  EXPECT_EQ(pool.json({"region", "list"})["regions"][0]["sealed"], true);
 }
 
 TEST_F(Seals, CachedReadsNeedNoServerAndKeepTheirChecks) {
@@ -118,7 +128,7 @@ TEST_F(Seals, AnAgentsGuestsShareOneCacheThatNoneCanWriteAndGoOnWithTheNextAgent
   client.seal(region);
   second.open_region(region.name);
   warm_up(second, 0);
-  EXPECT_FALSE(is_cached(second, region, 7));
+  EXPECT_FALSE(is_surely_cached(second, region, 7));
   warm_up(first, 7);
   EXPECT_TRUE(is_cached(second, region, 7));
   ASSERT_EQ(caches_of_agents().size(), 2);
