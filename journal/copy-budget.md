@@ -88,7 +88,7 @@ held three times.
 | Search when copies begin, as before | The last row above |
 | A fixed pace, set by hand | The best that any search could give, but it needs a setting |
 | Time one burst | Not built. One connection's ramp and one shard's speed would both read as the link's |
-| Search when the server joins, with filler that others send back | Chosen. It found 131,000 to 146,000 pages a second on 5 Gbit/s, which carries 152,000 |
+| Search when the server joins, with filler that others send back | Chosen. It found 123,000 to 146,000 pages a second on 5 Gbit/s, which carries 152,000 |
 
 Three things went wrong on the way. An echo crosses four ports where a chunk crosses two, so with the usual window the simulator's
 trial found only 17,000 of 30,500. One trial that found nothing, because its links were not yet open, left the pace at its least.
@@ -106,6 +106,9 @@ A drain has no floor against a repair on the same server, though the plan gave i
 it does, and the directory starts no move on a shard that is repairing.
 
 ## What is left
+
+On a quiet 32-core machine the rack's replacement now raises p99 1.5, 1.8 and 2.0 times, and a drain onto the others 3.1 and 3.8.
+Those were builds with switches for experiments. The manual has the plain build's figures, from a noisier machine.
 
 | Guess at the rest | Test | Result |
 |---|---|---|
