@@ -95,6 +95,10 @@ trial found only 17,000 of 30,500. One trial that found nothing, because its lin
 And a result that is simply believed would flood a link that is capped after the server has joined, so each drain climbs to it
 and treats it only as the place to stop.
 
+A fourth showed as a `--rate` that was not smooth, at 1.7 times in the busiest 40 ms. We first blamed the pages that senders ask for in
+advance, and bounding those hid it for one draw. The cause was the trial's last probes. They were still there when the drain began, so
+their queue became the usual delay, and the first round lasted 280 ms. With them forgotten the peak is 1.1 times.
+
 ## A floor by time
 
 At 80% of peak load, a repair got 6.5% of its idle rate, with a floor of a third. The floor counted an access as one copied page,

@@ -192,6 +192,8 @@ void CopyBudget::measure_foreground(Instant now) {
 void CopyBudget::end_round_if_due(Instant now) {
   const Duration length = now - round_reading_.time;
   const Duration wanted = round_length();
+  // Probes from before a break would pass an old queue off as the usual delay, and stretch the next rounds.
+  if (length > std::max(kQuiet, 8 * wanted)) gauge_ = {};
   const bool probed = gauge_.probes() >= kProbesPerRound / 2;
   if (length < wanted || (!probed && length < 4 * wanted)) return;
   const Traffic<double> rates = rates_since(round_reading_, now);

@@ -36,15 +36,16 @@ bool Steering::is_confirming(const Round& round) const {
   return searching_ && round.serving && capacity() < trusted_ * (1 - kAgreement);
 }
 
-void Steering::start_afresh() {
+void Steering::start_afresh(Instant now) {
   const double trusted = trusted_;
   *this = {};
   trusted_ = trusted;
+  pushed_ = now;  // The pace is about to rise, so rounds must be short.
 }
 
 void Steering::on_round(const Round& round) {
   const bool failed_trial = last_.trial && !round.trial && !trusts_a_capacity();
-  if (failed_trial || (trusts_a_capacity() && round.end - last_.end > kBreak)) start_afresh();
+  if (failed_trial || (trusts_a_capacity() && round.end - last_.end > kBreak)) start_afresh(round.end);
   // A busy machine often fakes a queue for one round.
   const bool queued = round.queued && last_.queued;
   const bool stalled = round.stalled && last_.stalled;

@@ -48,7 +48,7 @@ class Steering {
   /// Whether this search is only to show that the link still carries its share of the trusted capacity.
   /// Without accesses, a real search costs nothing.
   [[nodiscard]] bool is_confirming(const Round& round) const;
-  void start_afresh();
+  void start_afresh(Instant now);
   void change_pace(const Round& round, bool queued);
   void end_search(const Round& round);
   void keep_result(double found, Duration rest, Instant now);
