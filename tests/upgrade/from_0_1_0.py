@@ -91,7 +91,8 @@ def old_store_opens(trial: Trial, new: Path) -> None:
     def table() -> Json:
         status = pool.status()
         kept = ("name", "zone", "address", "shards", "copies", "primaries", "capacity_pages")
-        return {"regions": pool.command("region", "list")["regions"],
+        # 0.1.0 does not list seals, and none of its regions has one.
+        return {"regions": [{"sealed": False, **each} for each in pool.command("region", "list")["regions"]],
                 "runs": pool.pages_by_pair(),
                 "epoch": pool.locate(5)["epoch"],
                 "rebalancing": status["rebalance"]["enabled"],

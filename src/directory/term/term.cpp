@@ -79,8 +79,10 @@ void Term::evict(const ServerEntry& server, std::string_view reason) {
   const auto is_silent = [&](const NodeEntry* node) {
     return watch.since(watch.contact(node->id()).heard) > settings.silence;
   };
-  const bool stalled = std::ranges::all_of(server.members, is_linked) &&
-                       std::ranges::any_of(server.members, is_silent) && !server.is_draining();
+  // One that is draining or sick would get no pages back, so repairs must not wait for it.
+  const bool is_wanted = !server.is_draining() && server.record.health.ailment == Ailment::kNone;
+  const bool stalled = is_wanted && std::ranges::all_of(server.members, is_linked) &&
+                       std::ranges::any_of(server.members, is_silent);
   while (!server.members.empty()) evict(*server.members.front(), stalled);
 }
 
