@@ -104,7 +104,8 @@ their queue became the usual delay, and the first round lasted 280 ms. With them
 At 80% of peak load, a repair got 6.5% of its idle rate, with a floor of a third. The floor counted an access as one copied page,
 but on a busy shard it costs about six. Counting accesses would also have taken five million small additions for five million pages.
 Shards now time their own work, and a saturated server's floor is a third of what its shards could copy. Four machines then gave 25%,
-28%, 32% and 46%.
+28%, 32% and 46%. But a 32-core machine, whose generator could overload the survivors, still gave 7.4%. So something else
+binds there, and we have not traced it. The window and the length of a saturated loop's round are the suspects.
 
 A drain has no floor against a repair on the same server, though the plan gave it one. A repair ends, its pages have one copy until
 it does, and the directory starts no move on a shard that is repairing.

@@ -20,7 +20,8 @@ class AccessWindow {
   [[nodiscard]] uint32_t awaited() const { return awaited_; }
 
   void on_sent() { ++awaited_; }
-  /// The node has sent something, if only an answer that came too late.
+  /// An answer has come too late, which shows that the node is working through a queue. Other messages do
+  /// not: a node whose backup has stalled goes on renewing leases and refusing reads.
   void on_heard(Instant now) {
     heard_ = true;
     if (stranded_ != kNever) rest_after(now - std::exchange(stranded_, kNever), now);

@@ -80,7 +80,10 @@ bool Accesses::on_answer(NodeLink& link, const Answer& answer, Bytes payload, In
   const Slot slot = slot_of(answer.tag);
   if (slot >= flights_.size()) return false;
   Flight& flight = flights_[slot];
-  if (flight.state != Flight::State::kSent || flight.tag != answer.tag) return true;  // Its call has ended.
+  if (flight.state != Flight::State::kSent || flight.tag != answer.tag) {
+    link.window.on_heard(now);  // Its call has ended.
+    return true;
+  }
   if (flight.link != link.id || answer.verdict > Verdict::kSealed) return false;
   if (answer.verdict <= Verdict::kConflict) {
     link.window.on_answered(flight.sent, flight.span(), now);

@@ -149,8 +149,6 @@ void Host::on_frame(LinkId link, const Frame& frame, Instant now) {
 }
 
 bool Host::on_node_frame(NodeLink& link, const Frame& frame, Instant now) {
-  // The window would take the answer to a check for a sign that the node is working through a queue.
-  if (frame.type != Renewed::kType || !std::exchange(link.checking, false)) link.window.on_heard(now);
   bool accepted = true;
   const auto on_answer = [&](const Answer& answer, Bytes payload) {
     accepted = accepted && link.ready() && accesses_.on_answer(link, answer, payload, now);

@@ -55,7 +55,6 @@ struct NodeLink {
   StallGauge gauge;
   ProbeTrain train;
   bool heard_since_look = false;
-  bool checking = false;  ///< Its question was asked only to find out whether the node has stalled.
 };
 
 /// Keeps a link to every member node, and the lease alive over them.

@@ -45,7 +45,6 @@ Instant NodeLinks::look_for_stalls(bool busy, Instant now) {
       busy = busy || link.window.awaited() > 0;
       const bool heard = std::exchange(link.heard_since_look, false);
       if (heard || !link.ready() || link.question || link.window.awaited() == 0) continue;
-      link.checking = true;
       renew(link, now);
     }
   }

@@ -22,5 +22,23 @@ TEST_F(Overload, ACallThatIsHeldBackGetsTheNextPlace) {
   EXPECT_EQ(access_at(kA).key, key(2));
 }
 
+TEST_F(Overload, ANodeThatRefusesInTimeIsNotRestedFrom) {
+  join();
+  Page page{};
+  Request request = Request::read(region, 1, page);
+  submit(request);
+  std::ignore = access_at(kA);
+  pass(100ms);
+
+  submit(request);
+  answer(kA, access_at(kA), Verdict::kBusy);
+  pass(5ms);
+  std::ignore = access_at(kA);
+  pass(100ms);
+
+  submit(request);
+  EXPECT_EQ(access_at(kA).key, key(1));
+}
+
 }  // namespace
 }  // namespace pagepool
