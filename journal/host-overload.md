@@ -65,3 +65,9 @@ what sheds the load there. It checks answers, and `tests/host/access_window_test
 
 Letting the node skip accesses whose deadline has passed. It must still read each one, which is much of the cost when they come
 one to a packet, and those that it served would be the ones nearest their deadlines.
+
+**A stalled backup still passed for overload.** A scenario paused one server for 330 ms, and a bystander's calls kept failing for
+450 ms after it woke. A trace of the windows showed links going to eight rests during the pause, and then resting for the full
+500 ms. We first blamed slow refusals, but those were already left out. Any message had counted as hearing from a node, and a
+primary whose backup has stalled goes on refusing reads while its writes time out. Now only an answer that comes too late
+counts (903ebf4). The crowd's figures above are from before that.

@@ -63,3 +63,9 @@ So a stalling server is evicted even if moves have emptied it first.
 If only one machine runs hosts, nothing tells its fault from the server's. Doing nothing leaves a fifth of its pages
 unreadable for good, and an eviction gives one machine too much power. Swapping primaries with their backups copies
 nothing and keeps both copies, so that is what its word is good for.
+
+## Repairs waited for a sick server
+
+Two scenarios found pages with one copy a second after a sick server's eviction. A server that stutters or loses packets is often
+silent at that moment, so by reading, it passed for one that had paused, and fills waited `return_wait` for it. But a sick server gets
+no pages back. Fills no longer wait for one, and both scenarios pass.
