@@ -4,7 +4,7 @@
 
 namespace pagepool {
 
-/// Lets a person stop a command that destroys data. A script has nobody to ask, and goes ahead.
+/// Lets a person stop a command that cannot be undone. A script has nobody to ask, and goes ahead.
 struct Consent {
   static constexpr const char* kHelp = "On a terminal, go ahead without asking";
 

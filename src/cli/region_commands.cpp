@@ -144,6 +144,8 @@ Exit drop(const Invocation& call, const RegionOptions& options) {
 Exit seal(const Invocation& call, const RegionOptions& options) {
   Client client({call.config_path});
   const Region region = client.open_region(options.name);
+  if (options.consent.must_ask())
+    Consent::ask(fmt::format("Nobody will be able to write to {} again.", region.name), "Seal it?");
   client.seal(region);
   call.report({{"sealed", region.name}}, fmt::format("Sealed {}: it is read-only for good.", region.name));
   return Exit::kOk;
@@ -167,6 +169,7 @@ void declare_region(const Command& program) {
       .run([options](const Invocation& call) { return expire(call, *options); });
   region.subcommand("seal", "Make a region read-only for good, so that clients can cache its pages")
       .required("NAME", options->name, "The region's name")
+      .flag("--yes", options->consent.given, Consent::kHelp)
       .run([options](const Invocation& call) { return seal(call, *options); });
   region.subcommand("drop", "Discard a region and its pages, for every client")
       .required("NAME", options->name, "The region's name")

@@ -157,5 +157,17 @@ TEST(Terminal, DeclareDeadSaysWhatWouldBeLostAndAsks) {
               ContainsRegex("up to 8 MiB.*Dropped doomed"));
 }
 
+TEST(Terminal, SealingAsks) {
+  const LocalPool pool({"--directories", "1"});
+  pool.json({"region", "create", "data", "--size", "1MiB"});
+  const auto is_sealed = [&] {
+    return pool.json({"region", "list"}).at("regions").at(0).at("sealed") == true;
+  };
+  EXPECT_EQ(on_terminal(pool, {"region", "seal", "data"}, "n\n").code, 1);
+  EXPECT_FALSE(is_sealed());
+  EXPECT_EQ(on_terminal(pool, {"region", "seal", "data"}, "y\n").code, 0);
+  EXPECT_TRUE(is_sealed());
+}
+
 }  // namespace
 }  // namespace pagepool
