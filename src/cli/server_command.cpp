@@ -76,43 +76,72 @@ Bookmark seen_by(const ServerProcess& server) {
   return latest;
 }
 
-void drain_self(const Config& config, const ServerProcess& server, const std::string& name) {
-  // Another process may have the name by now, in this pool or in one that was made again.
-  AdminClient admin(config, seen_by(server));
-  nlohmann::json request{{"command", "drain"}, {"server", name}, {"process", server.id()}};
-  admin.call(request);
-  await_drain(admin, name);
-  request.update({{"dry_run", true}, {"existing", true}});
-  admin.call(request);  // Refused if the drain that ended was a successor's.
-}
-
 /// A signal to stop, which holds until the server has exited or an operator has cancelled its drain.
-struct Stop {
-  bool asked = false;
-  std::string obstacle;  ///< The last that was logged.
+class Stop {
+ public:
+  Stop(const Config& config, const ServerProcess& server, const std::string& name, const StopSignals& signals,
+       const Endpoint::Log& log)
+      : config_(config), server_(server), name_(name), signals_(signals), log_(log) {}
 
-  /// Whether the server may exit now.
-  bool attempt(const Config& config, const ServerProcess& server, const std::string& name,
-               const Endpoint::Log& log) {
-    if (every_shard(server, is_outside)) return true;
+  /// Waits a little for a signal, and says whether the server may exit now.
+  bool is_done() {
+    if (std::exchange(signalled_, false) || signals_.wait(asked_ ? 1s : 250ms)) {
+      asked_ = true;
+      obstacle_.clear();
+      cancels_.reset();
+    }
+    return asked_ && attempt();
+  }
+
+ private:
+  bool attempt() {
+    if (every_shard(server_, is_outside)) return true;
     try {
-      if (obstacle.empty()) log("draining before it stops");
-      drain_self(config, server, name);
-      log("drained");
+      if (obstacle_.empty()) log_("draining before it stops");
+      drain();
+      log_("drained");
       return true;
     } catch (const DrainCancelled& problem) {
-      log(fmt::format("still serving, because {}. Signal it again to retry", problem.what()));
-      asked = false;
+      log_(fmt::format("still serving, because {}. Signal it again to retry", problem.what()));
+      asked_ = false;
     } catch (const std::exception& problem) {
-      if (every_shard(server, is_empty)) {
-        log(fmt::format("stops without a drain, since it holds nothing: {}", problem.what()));
+      if (every_shard(server_, is_empty)) {
+        log_(fmt::format("stops without a drain, since it holds nothing: {}", problem.what()));
         return true;
       }
-      if (std::exchange(obstacle, problem.what()) != problem.what())
-        log(fmt::format("still serving, and will keep trying to drain: {}", obstacle));
+      if (std::exchange(obstacle_, problem.what()) != problem.what())
+        log_(fmt::format("still serving, and will keep trying to drain: {}", obstacle_));
     }
     return false;
   }
+
+  void drain() {
+    // Another process may have the name by now, in this pool or in one that was made again.
+    AdminClient admin(config_, seen_by(server_));
+    nlohmann::json request{{"command", "drain"}, {"server", name_}, {"process", server_.id()}};
+    const nlohmann::json status = admin.call({{"command", "status"}});
+    if (const auto* own = find_server(status, name_); own != nullptr && own->contains("drain_cancels")) {
+      const uint64_t cancels = own->at("drain_cancels");
+      if (cancels > cancels_.value_or(cancels)) throw DrainCancelled(name_);
+      cancels_ = cancels;
+      request["drain_cancels"] = cancels;
+    }
+    admin.call(request);
+    // A signal that came before the drain was last seen came before any cancel, which calls it off too.
+    await_drain(admin, name_, [&] { signalled_ = signals_.wait(0s); });
+    request.update({{"dry_run", true}, {"existing", true}});
+    admin.call(request);  // Refused if the drain that ended was a successor's.
+  }
+
+  const Config& config_;
+  const ServerProcess& server_;
+  const std::string& name_;
+  const StopSignals& signals_;
+  const Endpoint::Log& log_;
+  bool asked_ = false;
+  bool signalled_ = false;           ///< Since the drain was last seen.
+  std::string obstacle_;             ///< The last that was logged.
+  std::optional<uint64_t> cancels_;  ///< The directory's count when this stop first reached it.
 };
 
 /// A restart would take a drain, so a server is the one process that takes new keys while it runs.
@@ -155,15 +184,14 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   if (options.http) http.emplace(*options.http, pages_of(server));
   log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
                   format_address(profile.address)));
-  Stop stop;
+  Stop stop(config, server, profile.server, signals, log);
   for (bool ready = false;;) {
     if (const std::string reason = server.refusal(); !reason.empty()) throw std::runtime_error(reason);
     if (!ready && every_shard(server, is_member)) {
       report_ready();
       ready = true;
     }
-    if (signals.wait(stop.asked ? 1s : 250ms)) stop = {.asked = true};
-    if (stop.asked && stop.attempt(config, server, profile.server, log)) return Exit::kOk;
+    if (stop.is_done()) return Exit::kOk;
   }
 }
 

@@ -45,27 +45,35 @@ bool Planner::move_by_hand(PageKey key, const ServerEntry& to) {
 void Planner::share_out_rates() {
   const Table& table = term_.table;
   // A move belongs to the drain of the server that it leaves, or else to the rebalancer, which has no id.
-  absl::btree_map<ServerId, absl::btree_set<ShardId>> senders;
+  absl::btree_map<ServerId, absl::btree_map<ShardId, absl::btree_set<ShardId>>> leaving_by_sender;
   absl::btree_set<ShardId> making_room;
   table.moves().for_each(kEverything, [&](Range /*range*/, const Move& move) {
     const ServerEntry& from = *table.shard(move.from).server;
-    senders[from.is_emptying() ? from.record.id : ServerId{}].insert(move.sender);
+    leaving_by_sender[from.is_emptying() ? from.record.id : ServerId{}][move.sender].insert(move.from);
     if (table.shard(move.to).server->usage.unpaired > 0) making_room.insert(move.sender);
   });
   absl::btree_map<ShardId, CopyOrders> orders;
-  for (const auto& [job, shards] : senders) {
+  for (const auto& [job, senders] : leaving_by_sender) {
     const bool drains = job != ServerId{};
     const uint64_t rate =
         drains ? table.servers().at(job).record.drain.bytes_per_second : table.rebalance().bytes_per_second;
-    const uint64_t share = std::max<uint64_t>(rate / kPageSize / shards.size(), 1);
-    for (const ShardId shard : shards) {
+    const uint64_t share = rate > 0 ? std::max<uint64_t>(rate / kPageSize / senders.size(), 1) : 0;
+    for (const auto& [shard, leaving] : senders) {
       CopyOrders& own = orders[shard];
       own.drains = own.drains || drains;
       const ServerEntry& server = *table.shard(shard).server;
       own.revokes_ahead = server.is_emptying() && server.record.drain.batch == 0;
-      if (rate > 0 && (own.pages_per_second == 0 || share < own.pages_per_second))
-        own.pages_per_second = share;
+      own.paces.push_back({raw(job), {leaving.begin(), leaving.end()}, share});
     }
+  }
+  // The slowest job needs no Pace of its own. Its rate holds for all on a shard that knows of no paces.
+  for (auto& [shard, own] : orders) {
+    const auto slowest = std::ranges::min_element(own.paces, {}, [](const Pace& pace) {
+      return pace.pages_per_second > 0 ? pace.pages_per_second : UINT64_MAX;
+    });
+    own.pages_per_second = slowest->pages_per_second;
+    term_.watch.set_job(shard, ServerId{slowest->job});
+    own.paces.erase(slowest);
   }
   // A repair waits for these, so they give way to nothing that an operator has asked for.
   for (const ShardId shard : making_room) orders[shard] = {.drains = true};

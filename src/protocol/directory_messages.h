@@ -67,6 +67,19 @@ struct LiveClient {
   uint64_t nonce = 0;
 };
 
+/// The part of one job's rate that a shard gets, where it sends for several: drains, and the rebalancer.
+struct Pace {
+  uint32_t job = 0;
+  std::vector<ShardId> leaving;   ///< The job's copies leave these shards.
+  uint64_t pages_per_second = 0;  ///< Zero is no limit.
+  bool operator==(const Pace&) const = default;
+};
+
+struct PacedPages {
+  uint32_t job = 0;
+  uint64_t pages = 0;
+};
+
 /// What a shard needs of the table: everything if `complete`, and otherwise what changed since the last View.
 /// The leader answers each Report with one, even if nothing changed. It is applied in the order of its
 /// fields.
@@ -84,7 +97,7 @@ struct View {
   /// Each change to a run whose old or new placement has a copy on this shard, or a retained copy of it in
   /// its lineage.
   std::vector<Run> runs;
-  /// Limits the moves and backup moves that this shard sends, all together. Zero is no limit.
+  /// Limits the moves and backup moves that this shard sends, but for those in `paces`. Zero is no limit.
   uint64_t pages_per_second = 0;
   uint64_t likely_pages = 0;  ///< How many pages the shard would hold if one server were to leave.
   LifeId life{};
@@ -110,6 +123,7 @@ struct View {
   /// If `complete`: a bit for each part of Join::client_digest that is right. The shard keeps those clients,
   /// and `enrolled` and `timed_out` leave them out.
   uint64_t kept_client_parts = 0;
+  std::vector<Pace> paces;
 };
 
 struct Evicted {
@@ -152,7 +166,8 @@ struct Report {
   bool queued = false;            ///< All its heartbeats since the last Report have waited in a queue.
   /// Like `settled`, but it does not wait for retired clients' writes. Zero if that makes no difference.
   uint64_t followed = 0;
-  std::vector<PageKey> corrupt;  ///< The first few of its pages of which it knows that no copy is sound.
+  std::vector<PageKey> corrupt;   ///< The first few of its pages of which it knows that no copy is sound.
+  std::vector<PacedPages> paced;  ///< What it has sent for the jobs of View::paces since its last Report.
 };
 
 // The three requests below are answered only by the change that they cause, and are sent again on a new link.

@@ -5,6 +5,7 @@
 
 #include "base/range_map.h"
 #include "protocol/client_messages.h"
+#include "protocol/directory_messages.h"
 #include "protocol/peer_messages.h"
 #include "server/client_roster.h"
 
@@ -25,6 +26,7 @@ struct LocalTable {
   bool closed_to_seal = false;
   absl::btree_set<uint32_t> sealed_regions;
   uint64_t pages_per_second = 0;
+  std::vector<Pace> paces;
   bool revokes_ahead = false;                         ///< As in View.
   Priority elective_priority = Priority::kRebalance;  ///< Of the moves and backup moves that it sends.
 

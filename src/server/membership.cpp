@@ -230,6 +230,7 @@ void Membership::report() {
     next_client_list_ = context_.now + context_.settings.host_retirement / kClientListsPerRetirement;
     report.leased_clients = sessions_.leased_clients();
   }
+  report.paced = transfers_.take_paced();
   report.queued = queued_;
   report.corrupt = mender_.beyond_repair();
   if (followed_ > settled_) report.followed = followed_;

@@ -36,6 +36,7 @@ void Membership::on_view(const View& view) {
   if (view.complete) table.sealed_regions.clear();
   table.sealed_regions.insert(view.sealed_regions.begin(), view.sealed_regions.end());
   table.pages_per_second = view.pages_per_second;
+  table.paces = view.paces;
   table.revokes_ahead = view.revokes_ahead;
   table.elective_priority = view.drains ? Priority::kDrain : Priority::kRebalance;
   if (view.complete || !view.members.empty() || !view.forgotten.empty()) learn_members(view);

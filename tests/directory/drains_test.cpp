@@ -140,6 +140,37 @@ TEST_F(Drains, StatusSaysWhenItWillEndUnlessItIsPaused) {
   EXPECT_TRUE(status_of("s0")["drain"]["seconds_left"].is_null());
 }
 
+TEST_F(Drains, TheTimeLeftCountsOnlyWrittenPages) {
+  const PageKey first = all_runs().front().range.first;
+  written = {first, first + 4096};
+  run_for(settings.heartbeat * 2);
+  const double held = status_of("s0")["pages_held"];
+  ASSERT_LT(held, server("s0").usage.copies / 2);
+  copying = false;
+  drain();
+  for (int tenth = 0; tenth < 50; ++tenth) {
+    shard("s0").pages_sent += 10;
+    run_for(100ms);
+  }
+  const Json forecast = status_of("s0")["drain"]["seconds_left"];
+  ASSERT_TRUE(forecast.is_number());
+  EXPECT_NEAR(forecast.get<double>(), held / 100, 2);
+}
+
+TEST_F(Drains, ADropInTheMiddleLetsServersGiveMemoryBack) {
+  admin({{"command", "rebalance"}, {"enabled", false}});
+  const uint64_t ready = shard("s1").likely_pages;
+  copying = false;
+  drain();
+  run_for(2s);
+  EXPECT_EQ(shard("s1").likely_pages, ready);
+  const PageKey first = all_runs().front().range.first;
+  written = {first, first + 1024};  // As after a drop, which leaves another region's moves running.
+  run_for(2s);
+  ASSERT_FALSE(table().moves().empty());
+  EXPECT_LT(shard("s1").likely_pages, ready / 4);
+}
+
 TEST_F(Drains, StatusNamesTheLimitAndFollowsItToTheReceiver) {
   copying = false;
   add_server("spare", {.capacity_pages = 8192, .shards = 2});

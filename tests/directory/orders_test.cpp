@@ -344,5 +344,58 @@ TEST_F(Orders, AYesCoversOnlyTheLossThatWasShown) {
   EXPECT_GT(status()["pages_lost"], 0);
 }
 
+TEST_F(Orders, ACancelReachesAStopWhoseDrainWasRefused) {
+  start_with({"a", "b"}, 1024);
+  const Json stop{{"process", shard("a").join.process}, {"drain_cancels", status_of("a")["drain_cancels"]}};
+  ASSERT_EQ(drain("a", stop)["code"], "no_space");
+  admin({{"command", "cancel_drain"}, {"server", "a"}});
+  add_directory();
+  kill_leader();
+  add("c");
+  add("d");
+  EXPECT_THAT(drain("a", stop).dump(), HasSubstr("cancelled"));
+  EXPECT_FALSE(server("a").is_draining());
+}
+
+TEST_F(Orders, AShardThatSendsForTwoDrainsGetsARateForEach) {
+  start_with({"a", "b", "c", "d", "e", "f"}, 8192);
+  copying = false;
+  drain("a", {{"rate", 64 * kPageSize}});
+  drain("b");
+  run_for(1s);
+  size_t shared = 0;
+  for (const FakeShard& each : shards) {
+    for (const Pace& pace : each.paces) {
+      EXPECT_EQ(pace, (Pace{raw(server("b").record.id), {shard("b").join.shard}, 0}));
+      EXPECT_GT(each.pages_per_second, 0);
+      ++shared;
+    }
+  }
+  EXPECT_GT(shared, 0);
+}
+
+TEST_F(Orders, EachDrainCountsOnlyItsOwnPages) {
+  start_with({"a", "b", "c", "d", "e", "f"}, 8192);
+  copying = false;
+  drain("a");
+  drain("b");
+  run_for(1s);
+  const auto sends_for_a_alone = [&](const FakeShard& each) {
+    const auto moves = table().moves().entries(kEverything);
+    const auto sends_for = [&](const char* name) {
+      return std::ranges::any_of(moves, [&](const auto& move) {
+        return move.value.sender == each.join.shard && name_of(move.value.from) == name;
+      });
+    };
+    return sends_for("a") && !sends_for("b");
+  };
+  const auto sender = std::ranges::find_if(shards, sends_for_a_alone);
+  ASSERT_NE(sender, shards.end());
+  sender->pages_sent += 100;
+  run_for(1s);
+  EXPECT_EQ(status_of("a")["drain"]["copies_sent"], 100);
+  EXPECT_EQ(status_of("b")["drain"]["copies_sent"], 0);
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -162,6 +162,7 @@ void Stage::listen(FakeShard& shard) {
     shard.join.life = view.life;
     shard.format_level = view.format_level;
     shard.pages_per_second = view.pages_per_second;
+    shard.paces = view.paces;
     shard.likely_pages = view.likely_pages;
     shard.has_work = shard.has_work || !view.runs.empty();
     for (const pagepool::Run& run : view.runs) {
@@ -196,7 +197,9 @@ void Stage::report(FakeShard& shard) {
   shard.next_report = now + settings.heartbeat;
   Report& report = shard.report;
   const uint64_t followed = shard.join.position.index;
-  report = {.settled = std::min(followed, shard.settles_to), .accesses = report.accesses};
+  report = {.settled = std::min(followed, shard.settles_to),
+            .accesses = report.accesses,
+            .pages_sent = shard.pages_sent};
   if (followed > report.settled) report.followed = followed;
   report.queued = shard.busy;
   report.sending = shard.sending;
@@ -204,7 +207,7 @@ void Stage::report(FakeShard& shard) {
   std::set<ShardId> partners;
   shard.runs.for_each(kEverything, [&](Range range, const Placement& run) {
     partners.insert({run.primary, run.backup, run.incoming, run.target});
-    report.pages_held += range.size();
+    report.pages_held += written_in(range);
   });
   std::ranges::copy_if(partners, std::back_inserter(report.suspects),
                        [&](ShardId other) { return suspects(shard, other); });
@@ -248,11 +251,13 @@ void Stage::work(FakeShard& shard) {
       continue;
     if (run.target != kNoShard) {
       const Range slice = range.clipped_to({range.first, range.first + run.slice});
-      if (!can_afford(shard, slice.size())) return;
+      if (!can_afford(shard, written_in(slice))) return;
+      shard.pages_sent += written_in(slice);
       copies_moved += slice.size();
       deliver(directory, shard.link, Publish{slice, run.since}, now);
     } else if (run.incoming != kNoShard && owners_.at(run.incoming)->state == FakeShard::State::kRunning) {
-      if (run.backup != kNoShard && !can_afford(shard, range.size())) return;
+      if (run.backup != kNoShard && !can_afford(shard, written_in(range))) return;
+      shard.pages_sent += written_in(range);
       copies_moved += range.size();
       deliver(directory, shard.link, Filled{range, run.epoch, owners_.at(run.incoming)->full}, now);
       shard.has_work = shard.has_work || owners_.at(run.incoming)->full;

@@ -63,6 +63,8 @@ struct FakeShard {
   bool has_work = false;
   uint32_t format_level = 0;
   uint64_t pages_per_second = 0;
+  std::vector<Pace> paces;
+  uint64_t pages_sent = 0;
   uint64_t likely_pages = 0;
   Instant paid_to = kNever;
   std::string refusal;
@@ -130,6 +132,7 @@ class Stage : public testing::Test {
   std::deque<FakeShard> shards;
   bool copying = true;  ///< Whether shards finish their moves and fills.
   uint64_t copies_moved = 0;
+  Range written = kEverything;  ///< Other pages take no memory, and move for free.
   double accesses_per_page = 0;
   std::map<PageKey, uint64_t> hot_pages;  ///< Accesses a second, beyond that.
 
@@ -138,6 +141,9 @@ class Stage : public testing::Test {
   void listen(FakeShard& shard);
   void report(FakeShard& shard);
   void sample(FakeShard& shard);
+  [[nodiscard]] uint64_t written_in(Range range) const {
+    return range.overlaps(written) ? range.clipped_to(written).size() : 0;
+  }
   [[nodiscard]] bool can_afford(FakeShard& shard, uint64_t pages);
   void work(FakeShard& shard);
   [[nodiscard]] bool suspects(const FakeShard& shard, ShardId other) const;

@@ -72,6 +72,18 @@ TEST(Sigterm, LeavesAServerServingUntilItCanBeDrained) {
   EXPECT_EQ(pool.run({"status", "--check"}).code, 0);
 }
 
+TEST(Sigterm, IsCalledOffByACancelWhileItsDrainIsRefused) {
+  const BusyPool pool(2);
+  pool.signal("s0", SIGTERM);
+  ASSERT_TRUE(logs(pool, "s0", "will keep trying to drain: the pool does not fit"));
+  pool.json({"drain", "s0", "--cancel"});
+  pool.add_server();
+  ASSERT_TRUE(logs(pool, "s0", "because the drain of s0 was cancelled"));
+  EXPECT_EQ(server_in(pool, "s0").at("state"), "up");
+  pool.signal("s0", SIGTERM);
+  EXPECT_TRUE(exits(pool, "s0"));
+}
+
 TEST(Sigterm, EndsAServerThatWasEvictedInAStall) {
   const LocalPool pool({"--directories", "1"});
   pool.json({"bench", "--region", "data", "--size", "8MiB", "--fill-only"});

@@ -22,13 +22,6 @@ json poll_after(json reply, AdminClient& admin, const json& request,
   return reply;
 }
 
-const json* find_server(const json& status, const json& name) {
-  const json& servers = status.at("servers");
-  const auto found = std::find_if(servers.begin(), servers.end(),
-                                  [&](const json& listed) { return listed.at("name") == name; });
-  return found != servers.end() ? &*found : nullptr;
-}
-
 void require_well_replacement(const json& status, const json& drain, const std::string& server) {
   const json* replacement = find_server(status, drain.at("replacement"));
   if (replacement == nullptr || replacement->value("sickness", json()).is_null()) return;
@@ -44,6 +37,13 @@ json call_roll(AdminClient& admin, Duration patience, const std::function<bool(c
 }
 
 }  // namespace
+
+const json* find_server(const json& status, const json& name) {
+  const json& servers = status.at("servers");
+  const auto found = std::find_if(servers.begin(), servers.end(),
+                                  [&](const json& listed) { return listed.at("name") == name; });
+  return found != servers.end() ? &*found : nullptr;
+}
 
 json poll_until(AdminClient& admin, const json& request, const std::function<bool(const json&)>& finished) {
   return poll_after(admin.call(request), admin, request, finished);
@@ -69,9 +69,7 @@ std::string bar_of(const json& drain) {
 
 const json& drain_of(const json& status, const std::string& name) {
   const json* server = find_server(status, name);
-  if (server == nullptr || server->at("drain").is_null()) {
-    throw DrainCancelled(fmt::format("the drain of {} was cancelled", name));
-  }
+  if (server == nullptr || server->at("drain").is_null()) throw DrainCancelled(name);
   // Otherwise repair finishes the drain of a server that went down.
   if (server->at("state") == "down" && (status.at("pages_unavailable") > 0 || status.at("pages_lost") > 0)) {
     throw std::runtime_error(
@@ -80,9 +78,10 @@ const json& drain_of(const json& status, const std::string& name) {
   return server->at("drain");
 }
 
-json await_drain(AdminClient& admin, const std::string& server) {
+json await_drain(AdminClient& admin, const std::string& server, const std::function<void()>& on_alive) {
   ProgressLine line(1s);
   const auto show = [&](const json& drain) {
+    if (on_alive) on_alive();
     const bool safe = drain.at("safe_to_switch_off");
     line.show(fmt::format("{} {}  {}", server, bar_of(drain), describe_drain(drain)), safe);
     return safe;

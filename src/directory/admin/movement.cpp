@@ -99,6 +99,8 @@ Admin::Servers Admin::find_servers(const Fields& fields) const {
 DrainOrder Admin::order_for(const ServerEntry& server, const Fields& fields) const {
   if (fields.number_or("process", server.record.process) != server.record.process)
     throw Rejection("refused", fmt::format("another process has taken over the name {}", server.name()));
+  if (fields.number_or("drain_cancels", server.record.drain_cancels) != server.record.drain_cancels)
+    throw Rejection("refused", fmt::format("the drain of {} has been cancelled since", server.name()));
   if (fields.flag_or("existing", false) && !server.is_draining()) {
     throw Rejection("refused", fmt::format("{} is not draining", server.name()));
   }
@@ -137,7 +139,7 @@ void Admin::check_plan(const Plan& plan, bool afresh) const {
 // All begin in one step or none does, so no copy goes to a server that is about to be emptied too.
 Json Admin::drain(const Fields& fields) {
   fields.allow({"server", "servers", "zone", "replacement", "rate", "batch", "paused", "dry_run", "existing",
-                "use_reserve", "allow_same_zone", "process"});
+                "use_reserve", "allow_same_zone", "process", "drain_cancels"});
   if (fields.has("replacement") && !fields.has("server"))
     throw Rejection("invalid", "a replacement stands in for one server");
   Plan plan;
@@ -202,6 +204,12 @@ void Admin::check_zones_without(const Servers& leaving) const {
 Json Admin::cancel_drain(const Fields& fields) {
   fields.allow({"server", "servers", "zone"});
   for (const ServerEntry* server : find_servers(fields)) {
+    // A server that has been told to stop may still be asking for a drain, and learns from this to give up.
+    if (term_.keeps_orders()) {
+      ServerRecord record = server->record;
+      ++record.drain_cancels;
+      term_.record(record);
+    }
     if (!server->is_draining()) continue;
     term_.add_event("drain_cancelled", fmt::format("{} takes copies again", server->name()));
     planner_.drainer.set_order(*server, {});

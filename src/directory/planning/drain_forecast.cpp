@@ -22,6 +22,8 @@ void DrainForecast::observe(const Term& term, const ServerEntry& server, uint64_
   if (!recent_.empty() && term.now() - recent_.back().time < term.settings.heartbeat) return;
   recent_.push_back({term.now(), left, sent});
   while (term.now() - recent_.front().time > kWindow) recent_.pop_front();
+  written_left_ = 0;
+  for (const ShardEntry* shard : server.members) written_left_ += term.watch.contact(shard->id()).pages_held;
 
   for (auto& [limit, weight] : votes_) weight *= kVoteDecay;
   absl::erase_if(votes_, [](const auto& vote) { return vote.second < kLeastVote; });
@@ -44,6 +46,9 @@ double DrainForecast::pages_per_second() const {
 }
 
 std::optional<double> DrainForecast::seconds_left() const {
+  // Written pages take nearly all of the time, wherever they lie among the others.
+  if (const double speed = pages_per_second(); speed > 0 && written_left_ > 0)
+    return static_cast<double>(std::min(written_left_, recent_.back().left)) / speed;
   if (recent_.empty() || recent_.back().left >= recent_.front().left) return std::nullopt;
   const uint64_t left = recent_.back().left;
   return static_cast<double>(left) / static_cast<double>(recent_.front().left - left) * seconds();

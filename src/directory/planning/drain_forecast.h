@@ -36,6 +36,7 @@ class DrainForecast {
   [[nodiscard]] double seconds() const;
 
   std::deque<Sample> recent_;
+  uint64_t written_left_ = 0;
   absl::btree_map<Limit, double> votes_;
 };
 

@@ -79,14 +79,13 @@ void Drainer::set_order(const ServerEntry& server, DrainOrder order) {
 void Drainer::run() {
   const uint64_t news = mover_.endings() + mover_.slices_published() + term_.watch.revision() + orders_;
   if (!trigger_.fires(term_.now(), term_.watch.tick(), news)) return;
-  const uint64_t newly_sent = term_.watch.pages_sent() - std::exchange(pages_sent_, term_.watch.pages_sent());
+  auto newly_sent = term_.watch.take_pages_sent();
   busy_ = false;
   absl::erase_if(drains_, [&](const auto& drain) { return !term_.table.servers().contains(drain.first); });
   for (const auto& [id, server] : term_.table.servers()) {
     if (!server.is_emptying()) continue;
     Drain& drain = drains_.try_emplace(id, Drain{.last_unblocked = term_.now()}).first->second;
-    // Reports of the last moves come a little after their end.
-    if (term_.now() - drain.last_active <= term_.settings.grace()) drain.progress.pages_sent += newly_sent;
+    drain.progress.pages_sent += newly_sent[id];
     drain.progress.blocked = {};
     const uint64_t left = copies_left_on(server);
     if (server.record.drain.paused || left == 0) {
@@ -110,11 +109,7 @@ void Drainer::advance(const ServerEntry& server, Drain& drain) {
              term_.table.shard(move.to).server->usage.unpaired == 0;
     });
   }
-  if (server.usage.leaving > 0) {
-    drain.last_active = term_.now();
-  } else if (blocked.empty()) {
-    blocked = why_nothing_moves(server, drain);
-  }
+  if (server.usage.leaving == 0 && blocked.empty()) blocked = why_nothing_moves(server, drain);
   if (blocked.empty()) drain.last_unblocked = term_.now();
   // A drain may stay blocked for good, and rebalancing may be what makes room for it.
   const bool is_stuck = term_.now() - drain.last_unblocked > term_.settings.rebalance_delay;

@@ -28,7 +28,6 @@ class Drainer {
  private:
   struct Drain {
     DrainProgress progress;
-    Instant last_active{};
     Instant last_unblocked{};
     bool lacks_zone = false;  ///< The only places for some copy are in the zone of its page's other copy.
   };
@@ -52,7 +51,6 @@ class Drainer {
   absl::btree_map<ServerId, Drain> drains_;
   Trigger trigger_;
   uint64_t orders_ = 0;
-  uint64_t pages_sent_ = 0;
   bool busy_ = false;
 };
 

@@ -98,6 +98,7 @@ const ServerEntry* ShardService::claim_name(LinkId link, const Join& join) {
     record.id = server->record.id;
     record.drain = server->record.drain;
     record.health = server->record.health;
+    record.drain_cancels = server->record.drain_cancels;
   } else if (server != nullptr) {
     if (!may_displace(link, *server, join)) return nullptr;
     term_.evict(*server, "another process has started under its name");

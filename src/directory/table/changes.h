@@ -52,6 +52,8 @@ struct ServerRecord {
   bool declared_dead = false;
   DrainOrder drain;
   HealthRecord health;
+  /// How often an operator has cancelled its drain, whether or not one had begun. From format level 3.
+  uint64_t drain_cancels = 0;
 };
 
 struct ShardRecord {

@@ -171,7 +171,9 @@ uint64_t Views::likely_pages(const ShardEntry& shard) {
     }
     // The last move's source reports what it has freed a little later.
     if (!table_.moves().empty()) at_rest_from_ = watch_.now() + kSettling;
-    if (watch_.now() >= at_rest_from_) pages_at_rest_ = watch_.pages_held();
+    // Moves only add to what is held, so a lower figure means that a region has gone.
+    if (watch_.now() >= at_rest_from_ || watch_.pages_held() < pages_at_rest_)
+      pages_at_rest_ = watch_.pages_held();
     // No server takes both copies of a page.
     const uint64_t left = std::max({capacity - std::max(largest, draining), 2 * largest, uint64_t{1}});
     likely_fullness_ = kUnevenness * static_cast<double>(pages_at_rest_) / static_cast<double>(left);
@@ -195,6 +197,7 @@ void Views::send(ShardId shard, View view) {
   view.newest_client = table_.totals().newest_client;
   if (const auto order = orders_.find(shard); order != orders_.end()) {
     view.pages_per_second = order->second.pages_per_second;
+    view.paces = order->second.paces;
     view.drains = order->second.drains;
     view.revokes_ahead = order->second.revokes_ahead;
   }

@@ -14,6 +14,7 @@ struct CopyOrders {
   uint64_t pages_per_second = 0;  ///< Zero is no limit.
   bool drains = false;
   bool revokes_ahead = false;
+  std::vector<Pace> paces;
   bool operator==(const CopyOrders&) const = default;
 };
 

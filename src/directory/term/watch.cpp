@@ -48,9 +48,7 @@ void Watch::on_report(ShardId shard, const Report& report) {
   contact.settled = std::max(report.followed, report.settled);
   contact.finished = report.settled;
   pages_held_ += report.pages_held - std::exchange(contact.pages_held, report.pages_held);
-  pages_sent_ +=
-      report.pages_sent - std::min(contact.pages_sent.value_or(report.pages_sent), report.pages_sent);
-  contact.pages_sent = report.pages_sent;
+  count_pages_sent(contact, report);
   contact.sending = report.sending;
   contact.receiving = report.receiving;
   contact.queued <<= 1;
@@ -60,6 +58,25 @@ void Watch::on_report(ShardId shard, const Report& report) {
   std::erase_if(suspects, [&](ShardId suspect) { return suspect == shard || !contacts_.contains(suspect); });
   std::ranges::sort(suspects);
   set_suspects(shard, contact, std::move(suspects));
+}
+
+void Watch::count_pages_sent(Contact& contact, const Report& report) {
+  uint64_t rest =
+      report.pages_sent - std::min(contact.pages_sent.value_or(report.pages_sent), report.pages_sent);
+  contact.pages_sent = report.pages_sent;
+  for (const auto& [job, pages] : report.paced) {
+    pages_sent_[ServerId{job}] += pages;
+    rest -= std::min(rest, pages);
+  }
+  if (now_ < contact.job_until) pages_sent_[contact.job] += rest;
+}
+
+void Watch::set_job(ShardId shard, ServerId job) {
+  const auto found = contacts_.find(shard);
+  if (found == contacts_.end()) return;
+  found->second.job = job;
+  // Reports of the last moves come a little after their end.
+  found->second.job_until = now_ + settings_.grace();
 }
 
 void Watch::on_close(ShardId shard) {

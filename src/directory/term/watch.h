@@ -19,6 +19,8 @@ struct Contact {
   uint64_t finished = 0;  ///< Report::settled, which also waits for the writes of retired clients.
   uint64_t pages_held = 0;
   std::optional<uint64_t> pages_sent;
+  ServerId job{};  ///< The drain for which it sends, unless a Report says otherwise.
+  Instant job_until{};
   Bottleneck sending{};
   Bottleneck receiving{};
   std::vector<ShardId> suspects;
@@ -76,8 +78,12 @@ class Watch {
   [[nodiscard]] Duration long_silence() const { return 4 * settings_.grace(); }
   /// Its port or one of its threads has lately had all the work that it can do.
   [[nodiscard]] bool is_busy(const ServerEntry& server) const;
-  /// By all transfers, in this term.
-  [[nodiscard]] uint64_t pages_sent() const { return pages_sent_; }
+  /// What `shard` sends just now belongs to the drain of `job`, but for what its View's paces cover.
+  void set_job(ShardId shard, ServerId job);
+  /// For each drain, since the last call.
+  [[nodiscard]] absl::btree_map<ServerId, uint64_t> take_pages_sent() {
+    return std::exchange(pages_sent_, {});
+  }
 
   /// By all members.
   [[nodiscard]] uint64_t pages_held() const { return pages_held_; }
@@ -96,6 +102,7 @@ class Watch {
     Duration fresh_for{};
   };
 
+  void count_pages_sent(Contact& contact, const Report& report);
   void set_suspects(ShardId shard, Contact& contact, std::vector<ShardId> suspects);
 
   const Settings& settings_;
@@ -104,7 +111,7 @@ class Watch {
   Instant fresh_start_;
   uint64_t revision_ = 1;
   size_t unseen_ = 0;
-  uint64_t pages_sent_ = 0;
+  absl::btree_map<ServerId, uint64_t> pages_sent_;
   uint64_t pages_held_ = 0;
   std::map<ShardId, Contact> contacts_;
   absl::btree_map<ServerId, Instant> heard_before_eviction_;

@@ -97,7 +97,7 @@ void Mover::limit_frozen_pages() {
   if (std::exchange(holding_, holds) == holds && !std::exchange(limits_are_stale_, false)) return;
 
   // The oldest move gets all that it can use, since accesses to a half-moved range cost a redirection each.
-  uint32_t room = kFrozenSlices * context_.settings.move_slice_pages;
+  uint32_t room = kFrozenSlices * std::min(context_.settings.move_slice_pages, UINT32_MAX / kFrozenSlices);
   for (Move& move : moves_) {
     if (!move.copy) continue;
     const auto [allowed, pages] = context_.copies.pages.prefix(move.remaining, std::max(room, 1U));

@@ -23,6 +23,10 @@ std::shared_ptr<Transfer> Transfers::start(const TransferPlan& plan) {
     transfer->comparison_ = start(first);
     transfer->allow_to(plan.range.first);
   }
+  if (const Placement* placement = context_.table.placement_of(plan.range.first);
+      placement != nullptr && is_elective(plan.priority)) {
+    transfer->leaving_ = plan.purpose == Purpose::kMove ? placement->primary : placement->backup;
+  }
   transfer->attempt_ = ++last_attempt_;
   running_.push_back(transfer);
   context_.turn_by(context_.now);
@@ -108,6 +112,7 @@ void Transfers::on_received(ShardId from, const PagesReceived& receipt) {
     transfer->turned_down_ = false;
     if (receipt.range.end == transfer->plan_.range.end) transfer->state_ = Transfer::State::kDone;
     context_.counters.pages_sent += receipt.pages;
+    rates_.count_sent(transfer->leaving_, receipt.pages);
   }
 }
 
@@ -239,7 +244,8 @@ void Transfers::send_versions(Transfer& transfer, LinkId link, Range range) {
 
 void Transfers::ask_for_credit() {
   bottleneck_ = Bottleneck::kNone;
-  if (context_.table.pages_per_second == 0) ceiling_.rest();
+  rates_.rest_idle_jobs();
+  for (const auto& transfer : running_) transfer->at_ceiling_ = false;
   for (;;) {
     auto next = running_.end();
     for (auto it = running_.begin(); it != running_.end(); ++it) {
@@ -247,12 +253,12 @@ void Transfers::ask_for_credit() {
       if (outranks && wants_credit(**it)) next = it;
     }
     if (next == running_.end() || !ask(**next)) return;
-    std::rotate(next, next + 1, running_.end());
+    if (!(*next)->at_ceiling_) std::rotate(next, next + 1, running_.end());
   }
 }
 
 bool Transfers::wants_credit(Transfer& transfer) {
-  if (transfer.asked_to_ >= transfer.allowed_to_ || !transfer.credits_.empty() ||
+  if (transfer.at_ceiling_ || transfer.asked_to_ >= transfer.allowed_to_ || !transfer.credits_.empty() ||
       !context_.reached(transfer.resume_at_) || partners_.bulk_link(transfer.plan_.to) == kNoLink)
     return false;
   const bool has_asked_enough =
@@ -260,8 +266,8 @@ bool Transfers::wants_credit(Transfer& transfer) {
           ? transfer.asked_to_ != transfer.acknowledged_to_
           : transfer.asked_pages_ > 0 &&
                 transfer.asked_pages_ >=
-                    context_.budget.pages_ahead(transfer.plan_.priority, rate_of(transfer.plan_));
-  if (has_asked_enough) bottleneck_ = Bottleneck::kReceiver;
+                    context_.budget.pages_ahead(transfer.plan_.priority, rates_.rate_of(transfer.leaving_));
+  if (has_asked_enough && bottleneck_ != Bottleneck::kCeiling) bottleneck_ = Bottleneck::kReceiver;
   return !has_asked_enough;
 }
 
@@ -271,17 +277,23 @@ bool Transfers::ask(Transfer& transfer) {
   const Range rest{transfer.asked_to_, transfer.allowed_to_};
   const uint32_t written = plan.prefix(store, rest, kMostPagesAsked).pages;
   // A chunk with no pages takes a slot like any other, but costs the operator's rate nothing.
-  const bool capped = written > 0 && rate_of(plan) != 0;
-  const uint32_t wanted = capped ? under_ceiling(written) : std::max(written, 1U);
-  const uint32_t pages = wanted > 0 ? context_.budget.take(Direction::kOut, plan.priority, wanted,
-                                                           context_.time, booking_, context_.now)
-                                    : 0;
+  const uint64_t rate = written > 0 ? rates_.rate_of(transfer.leaving_) : 0;
+  const uint32_t wanted = rate != 0 ? under_ceiling(transfer, written, rate) : std::max(written, 1U);
+  if (wanted == 0) {
+    bottleneck_ = Bottleneck::kCeiling;
+    // The job's other transfers wait too, or those with fewer pages to ask for would always go first.
+    for (const auto& other : running_)
+      other->at_ceiling_ = other->at_ceiling_ || rates_.are_of_one_job(other->leaving_, transfer.leaving_);
+    return true;
+  }
+  const uint32_t pages =
+      context_.budget.take(Direction::kOut, plan.priority, wanted, context_.time, booking_, context_.now);
   if (pages == 0) {
-    bottleneck_ = wanted == 0 ? Bottleneck::kCeiling : booking_.cause;
-    if (wanted > 0) context_.turn_by(booking_.at);
+    bottleneck_ = booking_.cause;
+    context_.turn_by(booking_.at);
     return false;
   }
-  if (capped) ceiling_.spend(pages, rate_of(plan));
+  if (rate != 0) rates_.ceiling_of(transfer.leaving_).spend(pages, rate);
   if (transfer.asked_pages_ == 0 && transfer.sent_to_ == transfer.acknowledged_to_)
     transfer.last_progress_ = context_.now;
   transfer.asked_pages_ += pages;
@@ -291,12 +303,8 @@ bool Transfers::ask(Transfer& transfer) {
   return true;
 }
 
-uint64_t Transfers::rate_of(const TransferPlan& plan) const {
-  return is_elective(plan.priority) ? context_.table.pages_per_second : 0;
-}
-
-uint32_t Transfers::under_ceiling(uint32_t pages) {
-  const Ceiling::Offer offer = ceiling_.offer(pages, context_.table.pages_per_second, context_.now);
+uint32_t Transfers::under_ceiling(const Transfer& transfer, uint32_t pages, uint64_t rate) {
+  const Ceiling::Offer offer = rates_.ceiling_of(transfer.leaving_).offer(pages, rate, context_.now);
   return context_.reached(offer.at) ? offer.pages : 0;
 }
 

@@ -7,7 +7,7 @@
 #include "server/copying/mender.h"
 #include "server/links/callers.h"
 #include "server/replication/replicator.h"
-#include "server/scheduling/ceiling.h"
+#include "server/scheduling/rates.h"
 
 namespace pagepool {
 
@@ -71,6 +71,7 @@ class Transfer {
   friend class Transfers;
 
   TransferPlan plan_;
+  ShardId leaving_{};  ///< The shard that gives up its copy once this is done, if any.
   std::shared_ptr<Transfer> comparison_;
   State state_ = State::kRunning;
   uint64_t attempt_ = 0;  ///< Names it on the wire. It changes whenever what was sent must be sent again.
@@ -83,6 +84,7 @@ class Transfer {
   std::deque<uint32_t> credits_;  ///< Each is good for one chunk.
   bool turned_down_ = false;      ///< Until a chunk is stored, it sends one at a time.
   bool setback_ = false;
+  bool at_ceiling_ = false;  ///< In this turn.
   std::vector<Range> unmended_;
   Instant resume_at_;
   Instant last_progress_{};
@@ -107,6 +109,8 @@ class Transfers {
   [[nodiscard]] bool is_active() const { return !running_.empty(); }
   /// What keeps the transfers from going faster, if any has more to ask for.
   [[nodiscard]] Bottleneck bottleneck() const { return bottleneck_; }
+  /// For Report::paced.
+  [[nodiscard]] std::vector<PacedPages> take_paced() { return rates_.take_paced(); }
 
  private:
   [[nodiscard]] const Copies* source_of(const TransferPlan& plan) const;
@@ -119,10 +123,9 @@ class Transfers {
   void send_versions(Transfer& transfer, LinkId link, Range range);
   void ask_for_credit();
   [[nodiscard]] bool wants_credit(Transfer& transfer);
+  /// False if the budget lets no other transfer ask either.
   [[nodiscard]] bool ask(Transfer& transfer);
-  /// The operator's, in pages a second, or zero.
-  [[nodiscard]] uint64_t rate_of(const TransferPlan& plan) const;
-  [[nodiscard]] uint32_t under_ceiling(uint32_t pages);
+  [[nodiscard]] uint32_t under_ceiling(const Transfer& transfer, uint32_t pages, uint64_t rate);
   void rewind(Transfer& transfer);
 
   ShardContext& context_;
@@ -134,7 +137,7 @@ class Transfers {
   std::vector<std::shared_ptr<Transfer>> running_;
   std::vector<std::shared_ptr<Transfer>> pulled_;
   CopyBudget::Booking booking_;
-  Ceiling ceiling_;
+  Rates rates_{context_.table};
   Bottleneck bottleneck_{};
   Duration busy_seen_{};
   int64_t chunks_left_ = 0;  ///< In this turn.
