@@ -4,12 +4,18 @@
 
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "pagepool/pagepool.hpp"
 #include "runtime/units.h"
 #include "service/etcd/etcd_store.h"
 #include "service/monitoring/directory_pages.h"
 
 namespace pagepool {
 namespace {
+
+class Halted : public std::runtime_error {
+ public:
+  using runtime_error::runtime_error;
+};
 
 /// A Directory on a thread of its own, joined to the network and to etcd.
 class DirectoryProcess {
@@ -49,7 +55,7 @@ class DirectoryProcess {
   bool has_stopped() {
     const auto [halted, stopped] =
         loop_.ask([this] { return std::pair(directory_.halted(), directory_.stopped()); }).get();
-    if (halted) throw std::runtime_error("the directory has halted: " + *halted);
+    if (halted) throw Halted("the directory has halted: " + *halted);
     return stopped;
   }
 
@@ -69,7 +75,7 @@ class DirectoryProcess {
   std::thread thread_;
 };
 
-Exit run_directory(const Invocation& call, const std::string& name) {
+Exit run_directory(const Invocation& call, const std::string& name) try {
   ignore_stray_signals();
   const StopSignals signals;
   const Config config = call.config();
@@ -87,6 +93,13 @@ Exit run_directory(const Invocation& call, const std::string& name) {
   }
   log("stopped");
   return Exit::kOk;
+} catch (const Halted&) {
+  throw;
+} catch (const Error&) {
+  throw;
+} catch (const std::exception& trouble) {
+  // Its unit takes the exit code of a plain failure for a halt, and would not start it again.
+  throw Error(Status::unavailable, trouble.what());
 }
 
 }  // namespace

@@ -63,7 +63,7 @@ TEST(Usage, AResultThatCannotBePrintedIsAFailure) {
   const std::string file = folder / "long";
   write_text(file, "");
   std::filesystem::resize_file(file, 64 << 20);
-  EXPECT_EQ(run_in_shell(R"(ulimit -f 16384; exec "$@" >>')" + file + "'", {"--help"}).code,
+  EXPECT_EQ(run_in_shell(R"(ulimit -f 16384; exec "$@" >>')" + file + "' 2>&1", {"--help"}).code,
             raw(Exit::kFailed));
 }
 

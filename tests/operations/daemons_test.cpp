@@ -121,6 +121,24 @@ TEST(FailedBind, IsRetriedBySystemd) {
   EXPECT_FALSE(systemd_restarts("directory", 1)) << "it has halted";
 }
 
+TEST(FailedStart, OfADirectoryIsRetriedBySystemdWhicheverDescriptorItLacked) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer needs descriptors of its own";
+#endif
+  const LocalPool pool({"--servers", "2", "--memory", "64MiB", "--directories", "1"});
+  pool.signal("d0", SIGKILL);
+  ASSERT_TRUE(exits(pool, "d0"));
+  for (int descriptors = 5;; ++descriptors) {
+    Words words{"prlimit", "--nofile=" + std::to_string(descriptors)};
+    std::ranges::copy(pool.command({"directory", "--name", "d0"}), std::back_inserter(words));
+    Child directory(words);
+    const auto has_said = [&](const char* text) { return directory.err().find(text) != std::string::npos; };
+    ASSERT_TRUE(eventually([&] { return has_said("pagepool: ") || has_said("listening on"); }));
+    if (has_said("listening on")) break;
+    EXPECT_TRUE(systemd_restarts("directory", directory.wait().code)) << directory.err();
+  }
+}
+
 TEST(FailedBind, IsAvoidedByALocalRestartThatFindsThePortStillHeld) {
   const LocalPool pool({"--servers", "2", "--memory", "64MiB", "--directories", "1"});
   const DirectoryEntry directory = load_config(pool.config()).directories[0];

@@ -33,6 +33,14 @@ TEST(PoolSettings, AServerWhoseFileIsOutOfDateStillJoins) {
   EXPECT_THAT(pool.run({"events"}).out, HasSubstr("s2 is joining; its file has host_lease 4s where"));
 }
 
+TEST(PoolSettings, TheCheckWaitsForThePoolsHeartbeatAndNotTheFiles) {
+  const LocalPool pool({"--servers", "2", "--memory", "128MiB", "--directories", "1"});
+  pool.json({"region", "create", "data", "--size", "1MiB"});
+  set(pool, {"silence=8s"});
+  set(pool, {"heartbeat=2s"});
+  EXPECT_EQ(pool.run({"status", "--check"}).code, 0);
+}
+
 TEST(PoolSettings, MistakesAreNamed) {
   const LocalPool pool({"--servers", "2", "--memory", "128MiB"});
   const auto attempt = [&](const char* assignment) { return pool.run({"settings", "--set", assignment}); };

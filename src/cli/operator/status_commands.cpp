@@ -21,7 +21,7 @@ std::string describe_format(const json& format) {
 Exit status(const Invocation& call, bool check) {
   const Config config = call.config();
   AdminClient admin(config);
-  const json reply = check ? confirmed_status(admin, 2 * config.settings.grace()) : admin.status();
+  const json reply = check ? confirmed_status(admin, config.settings) : admin.status();
   call.report(reply, describe_status(reply) + '\n' + describe_format(reply.at("format")));
   const bool is_well = reply.at("every_page_has_two_copies") && reply.value("sick_servers", json()).empty() &&
                        reply.value("missing_servers", json()).empty();

@@ -48,6 +48,7 @@ Json Admin::status(uint64_t roll_call) const {
               {"pages_in_one_zone", pages_in_one_zone(table)},
               {"reserve_missing_bytes", reserve_missing_bytes(table)},
               {"roll_call", roll_call},
+              {"grace_ms", term_.settings.grace() / 1ms},
               {"unconfirmed_servers", unconfirmed},
               {"sick_servers", Json::array()},
               {"missing_servers", Json::array()},

@@ -14,9 +14,10 @@ def passes_check(pool: Pool) -> bool:
 
 
 def check_finds_two_copies(pool: Pool) -> bool:
-    """The check's word on the pages. Its exit code also says whether a server is missing."""
+    """The check's word on the pages, while a server is dead. So it must never pass."""
     done = subprocess.run([pool.site.program, "status", "--check", "--json"], capture_output=True, text=True,
                           timeout=PATIENCE)
+    require(done.returncode != 0, "the check passed with a server dead")
     return bool(json.loads(done.stdout or "{}").get("every_page_has_two_copies"))
 
 

@@ -15,6 +15,19 @@ bool follow_advice(const Json& text, Json& command) {
   return false;
 }
 
+/// Whether the rest of `status` bears out that the replacement of `server` cannot take its copies.
+bool needs_another_replacement(const Json& status, const Json& server) {
+  const Json& drain = server.at("drain");
+  if (drain.at("blocked").dump().find("name another") == std::string::npos) return false;
+  for (const Json& other : status.at("servers")) {
+    if (other.at("name") != drain.at("replacement")) continue;
+    const uint64_t used = std::max(other.at("copies"), other.at("pages_held"));
+    return other.at("membership").is_null() || !other.at("drain").is_null() ||
+           used + server.at("copies").get<uint64_t>() > other.at("capacity_pages");
+  }
+  return true;
+}
+
 }  // namespace
 
 AdminWork::AdminWork(Pool& pool, Referee& referee, std::deque<Program>& programs)
@@ -96,8 +109,7 @@ bool AdminWork::tend_drains(const Json& status) {
       finished = false;
       Json command{{"command", "drain"}, {"server", server.at("name")}, {"existing", true}};
       if (follow_advice(drain.at("blocked"), command)) pool_.admin().call(command);
-      if (drain.at("blocked").dump().find("name another") != std::string::npos)
-        give_up_replacement(server.at("name"));
+      if (needs_another_replacement(status, server)) give_up_replacement(server.at("name"));
       continue;
     }
     for (Server* running : pool_.running_servers()) {

@@ -141,9 +141,12 @@ class OutageTrial final : public Observer {
     });
     if_holds<Pages>(frame, [&](const Pages& chunk) {
       // Backups are moved aside, to let pages that have none take writes. The pool's free room bounds that.
-      // It goes by the sender's table, since one that has not heard of its eviction goes on with such a move.
-      const Placement* believed = as_shard(*from.owner)->placement(chunk.range.first);
-      if (believed != nullptr && believed->backup != kNoShard) return;
+      if (referee_.table().placement(chunk.range.first).backup != kNoShard) return;
+      // A shard that has not heard of its eviction goes on with such a move.
+      const ShardProcess& sender = *as_shard(*from.owner);
+      const Placement* believed = sender.placement(chunk.range.first);
+      if (referee_.table().is_evicted(sender.id()) && believed != nullptr && believed->backup != kNoShard)
+        return;
       for (const PageHeader& page : chunk.pages) {
         POOL_CHECK(may_copy_all_ || std::ranges::count(sample_of(region_), page.key) > 0,
                    "page {} is copied, though no program uses it", describe_page(page.key));
