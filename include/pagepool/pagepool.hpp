@@ -243,7 +243,8 @@ class Client {
 
   /// Takes a new lease after `lease_expired`. Other clients may have given this one up for dead meanwhile, so
   /// check that its work is still its own. Running a write in doubt again then gives its outcome, and lands
-  /// it if it had not landed. Throws `fenced` or `unavailable`.
+  /// it if it had not landed, unless the client was away for `host_retirement`: the write then stays in
+  /// doubt. Throws `fenced` or `unavailable`.
   void renew();
 
   /// This incarnation's number, as `pagepool hosts` and `pagepool fence` know it.

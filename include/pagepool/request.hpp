@@ -25,7 +25,7 @@ enum class Status : std::uint8_t {
   no_region,      ///< The region does not exist, was dropped, or has not been opened by this client.
   exists,         ///< A region has that name already.
   out_of_range,   ///< The page is past the end of the region.
-  no_space,       ///< The pool, or an overcommitted server, is full. It had no effect.
+  no_space,       ///< The pool or a server is full. Request::in_doubt tells whether a write may have landed.
   invalid,        ///< A bad argument or setting, or use of a client after fork().
   denied,         ///< The pool did not accept this client's key.
   fenced,         ///< The pool has retired this client for good. Only a new Client can go on.

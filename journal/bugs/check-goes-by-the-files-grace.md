@@ -1,0 +1,11 @@
+# `status --check` failed in a healthy pool with a slow heartbeat
+
+**Found by** the tester of the operator's fixes, as a lead. With `heartbeat=2s` set in the running pool, the check said that servers had not been heard.
+
+**Cause.** It waited two graces of the caller's file, though the settings are the pool's.
+
+**Fix.** `status` gives `grace_ms`, and the command waits by that.
+
+**Cost.** None.
+
+**Test.** `PoolSettings.TheCheckWaitsForThePoolsHeartbeatAndNotTheFiles`.
