@@ -1,6 +1,6 @@
 # One drain's rate held back another
 
-**Found by** the independent check of a7e4860's operator's tools. Beside a drain at 1 MB/s, one with no limit that took 0.3 s alone was not done in 30.
+**Found by** the independent check of a7e4860's operator's tools. Beside a drain at 1 MB/s, one with no limit took 13 s.
 
 **Cause.** A backup is sent by its page's primary, so nearly every shard sends for every drain. A shard had one ceiling, the lowest of its shares.
 
