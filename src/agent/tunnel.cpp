@@ -23,15 +23,30 @@ void put_frame(MutableBytes room, PoolId pool, const Frame& frame) {
 
 void Tunnel::open(LinkId link, Levels levels, uint32_t process, const Frame& frame) {
   POOL_CHECK(!has(link), "link {} is carried already", raw(link));
-  if (frame.fields.size() > kLargestMessage) return network_.close(link);
+  auto enrol = frame.fields.size() <= kLargestMessage ? codec::decode<Enrol>(frame.fields) : std::nullopt;
+  if (!enrol) return network_.close(link);
   Channel& channel = by_link_[link] = {
       .levels = levels, .process = process, .first = std::vector<std::byte>(size_of(frame))};
+  if (enrol->client == ClientId{} || enrol->seen.life != routes_.directory.life())
+    channel.directories = std::move(enrol->directories);
   put_frame(channel.first, network_.pool(), frame);
-  if (directory_ != kNoLink) start(link, channel);
+  start(link);
 }
 
-void Tunnel::start(LinkId link, Channel& channel) {
+void Tunnel::start(LinkId link) {
+  Channel& channel = by_link_.at(link);
   POOL_CHECK(channel.number == 0, "channel {} would span two links to the directory", channel.number);
+  // Two pools can have the same id and keys. A guest gets only the leader that it would have found by itself.
+  const std::span leaders = routes_.directory.possible_leaders();
+  if (!channel.directories.empty() &&
+      std::ranges::find_first_of(leaders, channel.directories) == leaders.end()) {
+    network_.note("guest_of_another_pool");
+    network_.send(link,
+                  Refused{"this machine's agent uses the directory at " + format_address(leaders.front()) +
+                          ", which this program's file does not name"});
+    return forget(link);
+  }
+  if (directory_ == kNoLink || directory_ != routes_.directory.enrolled_link()) return;
   channel.number = ++last_number_;
   by_number_[channel.number] = link;
   network_.send(directory_, Carried{channel.number, channel.levels}, std::exchange(channel.first, {}));
@@ -149,9 +164,9 @@ void Tunnel::follow_pool() {
   if (std::exchange(directory_, directory) != directory) {
     departures_.clear();
     while (!by_number_.empty()) forget(by_number_.begin()->second);
-    for (auto& [link, channel] : by_link_) {
-      if (directory_ != kNoLink) start(link, channel);
-    }
+    std::vector<LinkId> waiting;
+    for (const auto& [link, channel] : by_link_) waiting.push_back(link);
+    for (const LinkId link : waiting) start(link);
   }
   const bool has_new_seal = std::exchange(seals_, routes_.mappings.seals()) != routes_.mappings.seals();
   const uint32_t level = routes_.directory.format_level();

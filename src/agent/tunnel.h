@@ -43,13 +43,15 @@ class Tunnel {
     uint64_t number = 0;  ///< Zero until the directory is told of it.
     Levels levels;
     uint32_t process = 0;
-    std::vector<std::byte> first;     ///< What waits until then.
-    std::vector<std::byte> presence;  ///< Its latest, until all go together.
-    int unanswered = 0;               ///< Its messages, less the directory's.
+    std::vector<Address> directories;  ///< The guest's, unless its id shows that it is of this pool.
+    std::vector<std::byte> first;      ///< What waits for a number.
+    std::vector<std::byte> presence;   ///< Its latest, until all go together.
+    int unanswered = 0;                ///< Its messages, less the directory's.
     bool enrolled = false;
   };
 
-  void start(LinkId link, Channel& channel);
+  /// Refuses the guest if it may mean another pool, and otherwise opens its channel if there is a directory.
+  void start(LinkId link);
   void hold_presence(LinkId link, Channel& channel, const Frame& frame, Instant now);
   void send_presences();
   void follow_pool();

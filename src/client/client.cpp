@@ -51,8 +51,9 @@ Client::Client(const Options& options) {
   const Uncancelled whole = begin_waiting_call();
   check(options);
   const Config config = load_config(options.config);
-  const auto join = [&](const Config& route) {
-    impl_ = std::make_unique<Impl>(options, route, options.context ? options.context : shared_context());
+  const auto join = [&](const std::optional<Address>& agent) {
+    impl_ =
+        std::make_unique<Impl>(options, config, agent, options.context ? options.context : shared_context());
     impl_->join();
   };
   std::string refusal;
@@ -63,7 +64,7 @@ Client::Client(const Options& options) {
                           format_address(agent));
   } else if (has_agent) {
     try {
-      join({config.credentials, {{"agent", agent}}, config.settings});
+      join(agent);
       return;
     } catch (const Error& error) {
       if (!impl_) throw;
@@ -76,7 +77,7 @@ Client::Client(const Options& options) {
       refusal = error.what();
     }
   }
-  join(config);
+  join(std::nullopt);
   if (!refusal.empty()) warn_once(refusal);
 }
 

@@ -38,10 +38,12 @@ ClientProfile profile_of(const Options& options, const Config& config) {
 
 }  // namespace
 
-Client::Impl::Impl(const Options& options, const Config& config, std::shared_ptr<Context> context)
+Client::Impl::Impl(const Options& options, const Config& config, const std::optional<Address>& agent,
+                   std::shared_ptr<Context> context)
     : context_(std::move(context)), driver_(*context_->impl_), places_(options.max_in_flight) {
   driver_.check_may_wait();
   ClientProfile profile = profile_of(options, config);
+  if (agent) profile.behind_agent = std::exchange(profile.directories, {*agent});
   profile.cache_memory = [this] { return cache_memory(); };
   const Lock held = driver_.lock();
   const bool has_started = driver_.attempt([&] {
@@ -49,7 +51,7 @@ Client::Impl::Impl(const Options& options, const Config& config, std::shared_ptr
                                            [this](std::string_view line) { complaint_ = line; });
     core_ = std::make_unique<ClientCore>(*endpoint_, config.settings, std::move(profile));
     endpoint_->attach(*this);
-    if (is_local(config.directory_addresses().front())) driver_.poller().start(config.settings.busy_poll);
+    if (agent) driver_.poller().start(config.settings.busy_poll);
     driver_.add_client(*this);
   });
   if (has_started) return;

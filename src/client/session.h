@@ -19,7 +19,9 @@ namespace pagepool {
 /// A ClientCore on a Context's loop, and the calls that wait for it. The Context's mutex guards all of it.
 class Client::Impl final : private Machine, private Interruptible {
  public:
-  Impl(const Options& options, const Config& config, std::shared_ptr<Context> context);
+  /// With an `agent` it is a guest.
+  Impl(const Options& options, const Config& config, const std::optional<Address>& agent,
+       std::shared_ptr<Context> context);
   ~Impl() override;
 
   [[nodiscard]] const ForkGuard& guard() const { return driver_.guard(); }

@@ -35,6 +35,7 @@ struct ClientProfile {
   uint64_t starts = 0;  ///< How many processes have had this nonce before. Only agents hand one on.
   std::string user;     ///< As in Enrol.
   std::string program;
+  std::vector<Address> behind_agent;  ///< Of a guest: the directories that its own file names.
 };
 
 /// A request that has its result and belongs to the program again.

@@ -210,6 +210,7 @@ struct Enrol {
   Bookmark seen;      ///< Where the last id that it was told comes from.
   std::string user;   ///< Such as "alice@login1". Like `program`, it is only a label.
   std::string program;
+  std::vector<Address> directories;  ///< From a guest, for its agent: those that the guest's own file names.
 };
 
 /// Also sent unasked when the client is retired for good.

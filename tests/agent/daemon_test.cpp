@@ -144,6 +144,21 @@ TEST_F(Daemon, AnAgentWithAnotherKeyIsPassedOver) {
   EXPECT_THAT(pool.run({"region", "list"}).err, HasSubstr("connected directly: this machine's agent"));
 }
 
+TEST_F(Daemon, AClientOfAnotherPoolWithTheSameKeysIsNotServed) {
+  start_agent();
+  Client(options()).create_region("r", 1);
+  const LocalPool other({"--servers", "2", "--memory", "64MiB"});
+  Config twin = load_config(other.config());
+  twin.credentials = load_config(pool.config()).credentials;
+  for (const bool is_required : {false, true}) {
+    twin.require_agent = is_required;
+    write_text(other.dir() / "twin.toml", format_config(twin));
+    const std::string error = error_of(other.dir() / "twin.toml");
+    EXPECT_THAT(error,
+                HasSubstr(is_required ? "does not name" : format_address(twin.directories[0].address)));
+  }
+}
+
 TEST_F(Daemon, GuestsGoOnThroughRestartsWhileNoDirectoryAnswers) {
   start_agent();
   Client client(options());

@@ -12,6 +12,45 @@ TEST_F(TakingGuests, AGuestOfAnEarlierPoolGetsNoWelcome) {
   EXPECT_FALSE(network.is_open(guest));
 }
 
+TEST_F(TakingGuests, AGuestGetsOnlyALeaderThatItsOwnFileNames) {
+  const auto is_carried = [&](const Enrol& enrol) {
+    const LinkId guest = accept();
+    tell(guest, enrol);
+    const bool was_carried = !network.take<Carried>(directory()).empty();
+    EXPECT_EQ(network.is_open(guest), was_carried);
+    return was_carried;
+  };
+  const Address other{"directory", 2};
+  EXPECT_TRUE(is_carried({.nonce = 1, .directories = {other, {"directory", 1}}}));
+  EXPECT_FALSE(is_carried({.nonce = 2, .directories = {other}}));
+  EXPECT_FALSE(is_carried({.client = ClientId{7}, .seen = {.life = LifeId{99}}, .directories = {other}}));
+  EXPECT_TRUE(is_carried({.client = ClientId{7}, .directories = {other}}))
+      << "it has joined this pool before";
+}
+
+TEST_F(TakingGuests, AGuestThatWaitedIsRefusedIfTheLeaderIsNotOneOfItsOwn) {
+  FakeNetwork links;
+  Agent fresh(links, settings, {{{"first", 1}, {"second", 1}}, "agent", 1}, {"@agent"}, handshakes);
+  fresh.on_turn(now);
+  const auto enrol = [&](const char* directory) {
+    const LinkId guest = links.accept();
+    fresh.on_accept(guest, Role::kClient, now);
+    deliver(fresh, guest, Enrol{.directories = {{directory, 1}}}, now);
+    return guest;
+  };
+  EXPECT_FALSE(links.is_open(enrol("third")));
+  const LinkId of_first = enrol("first");
+  const LinkId of_second = enrol("second");
+  EXPECT_TRUE(links.is_open(of_second));
+  const LinkId leader = links.link_to({"first", 1});
+  deliver(fresh, leader, Enrolled{ClientId{1}}, now);
+  deliver(fresh, leader, Members{.complete = true}, now);
+  fresh.on_turn(now);
+  EXPECT_EQ(links.take<Carried>(leader).size(), 1);
+  EXPECT_TRUE(links.is_open(of_first));
+  EXPECT_FALSE(links.is_open(of_second));
+}
+
 TEST_F(TakingGuests, GuestsLeaveTheAgentDescriptorsForItsOwnLinks) {
   agent.limit_descriptors(256);
   size_t taken = 0;

@@ -12,6 +12,11 @@ void DirectorySession::send(RegionCall& call) {
   network_.send(link_, call);
 }
 
+std::span<const Address> DirectorySession::possible_leaders() const {
+  const std::span all(profile_.directories);
+  return enrolled_ ? all.subspan(next_, 1) : all;
+}
+
 void DirectorySession::plan_presence(Instant now) {
   const Duration interval =
       std::min({settings_.host_lease / 5, settings_.host_retirement / 5, health_round_of(settings_)});
@@ -76,8 +81,8 @@ Instant DirectorySession::on_turn(Instant now) {
   if (now < due_) return std::min(due_, answer_due_);
   if (link_ == kNoLink) {
     link_ = network_.dial(profile_.directories[next_]);
-    network_.send(link_,
-                  Enrol{profile_.name, profile_.nonce, client_, seen_, profile_.user, profile_.program});
+    network_.send(link_, Enrol{profile_.name, profile_.nonce, client_, seen_, profile_.user, profile_.program,
+                               profile_.behind_agent});
     due_ = kNever;
   } else {
     // A guest has no links to shards, so its agent speaks for the machine.

@@ -27,6 +27,8 @@ class DirectorySession {
   [[nodiscard]] LinkId id() const { return link_; }
   /// The link once the leader has answered on it, and otherwise none.
   [[nodiscard]] LinkId enrolled_link() const { return enrolled_ ? link_ : kNoLink; }
+  /// The directory that has answered on that link, and with no such link, all.
+  [[nodiscard]] std::span<const Address> possible_leaders() const;
   [[nodiscard]] ClientId client() const { return client_; }
   [[nodiscard]] ClientId first() const { return first_; }
   [[nodiscard]] LifeId life() const { return seen_.life; }
