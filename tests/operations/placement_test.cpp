@@ -93,6 +93,9 @@ TEST(Zones, TheLastServerOfASecondZoneLeavesOnlyOnRequestAndThePoolSaysSo) {
   EXPECT_THAT(pool.run({"drain", apart}), FailsWith(1, "--allow-same-zone"));
   pool.signal(apart, SIGTERM);
   EXPECT_TRUE(logs(pool, apart, "--allow-same-zone"));
+  // Or it would exit once it is empty, and could not be filled again.
+  pool.json({"drain", apart, "--cancel"});
+  ASSERT_TRUE(logs(pool, apart, "was cancelled"));
 
   pool.json({"drain", apart, "--allow-same-zone", "--wait"});
   const std::string text = pool.run({"status"}).out;
