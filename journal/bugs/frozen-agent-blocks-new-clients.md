@@ -10,4 +10,4 @@ A stranger can still delay each new client by that second, and keep the agent fr
 `require_agent`. An abstract address has no owner. Curing that needs a socket in a folder that only the agent can write, which programs of
 0.2.0 would not find.
 
-Test: `LocalStrangers.AClientCanTellASilentListenerFromAnAgent`.
+[Signed names](agent-address-can-be-taken.md) have since replaced that second, and cured the rest.

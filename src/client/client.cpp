@@ -7,6 +7,7 @@
 #include "client/session.h"
 #include "protocol/names.h"
 #include "runtime/agent_address.h"
+#include "runtime/links/local_listeners.h"
 #include "runtime/require.h"
 #include "runtime/threads.h"
 
@@ -24,8 +25,10 @@ void check(const Options& options) {
   require(options.name.empty() || is_valid_name(options.name), fmt::format("a client's name {}", kNameRule));
 }
 
-const char* why_agent_failed(const Address& agent, bool answered) {
-  if (!has_listener(agent)) return "is not running, and the pool's file has require_agent";
+const char* why_agent_failed(Holder holder, bool answered) {
+  if (holder == Holder::kNobody) return "is not running, and the pool's file has require_agent";
+  if (holder == Holder::kStranger)
+    return "is another user's process, with no sign of the host key. If it is an agent of 0.2.0, restart it";
   return answered ? "is running, but cannot reach the pool. Its log says why"
                   : "does not answer. It may be stopped";
 }
@@ -58,21 +61,24 @@ Client::Client(const Options& options) {
   };
   std::string refusal;
   const Address agent = agent_address(config);
-  const bool has_agent = config.require_agent || has_listener(agent);
-  if (has_agent && !config.require_agent && has_strange_listener(agent, config.credentials)) {
-    refusal = fmt::format("the process at the agent's address, {}, has not proved the host key",
-                          format_address(agent));
-  } else if (has_agent) {
+  const auto describe_agent = [&](Holder holder, bool answered) {
+    return fmt::format("this machine's agent at {} {}", format_address(agent),
+                       why_agent_failed(holder, answered));
+  };
+  const Holder holder = config.require_agent ? Holder::kAgent : holder_of(agent, config.credentials);
+  if (holder == Holder::kStranger) {
+    refusal = describe_agent(holder, false);
+  } else if (holder == Holder::kAgent) {
     try {
       join(agent);
       return;
     } catch (const Error& error) {
       if (!impl_) throw;
       if (error.status() == Status::unavailable && impl_->local_fault().empty()) {
-        throw Error(Status::unavailable, fmt::format("this machine's agent at {} {}", format_address(agent),
-                                                     why_agent_failed(agent, impl_->has_been_answered())));
+        throw Error(Status::unavailable,
+                    describe_agent(holder_of(agent, config.credentials), impl_->has_been_answered()));
       }
-      // Anybody can listen there. If it is our own key that is wrong, the directory says so.
+      // If it is our own key that is wrong and not the agent's, the directory says so.
       if (error.status() != Status::denied || config.require_agent) throw;
       refusal = error.what();
     }

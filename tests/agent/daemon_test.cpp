@@ -8,6 +8,8 @@
 
 #include "pagepool/pagepool.hpp"
 #include "runtime/agent_address.h"
+#include "runtime/links/local_listeners.h"
+#include "runtime/links/sockets.h"
 #include "tests/support/local_pool.h"
 
 namespace pagepool {
@@ -137,7 +139,8 @@ TEST_F(Daemon, AnAgentWithAnotherKeyIsPassedOver) {
   wrong.credentials.keys[0] = random_value<Key>();
   write_text(pool.dir() / "wrong.toml", format_config(wrong));
   const Child impostor(pagepool_command({"agent", "--config", pool.dir() / "wrong.toml"}));
-  ASSERT_TRUE(eventually([&] { return has_listener(agent_address(wrong)); }));
+  ASSERT_TRUE(
+      eventually([&] { return holder_of(agent_address(wrong), wrong.credentials) == Holder::kAgent; }));
   Client client(options());
   EXPECT_TRUE(client.write(client.create_region("r", 1), 0, page).ok());
   EXPECT_FALSE(is_guest(client));
@@ -181,6 +184,35 @@ TEST_F(Daemon, GuestsGoOnThroughRestartsWhileNoDirectoryAnswers) {
   EXPECT_EQ(listed.size(), 2);
   EXPECT_EQ(listed[0]["id"], id);
   EXPECT_THAT(listed[0]["name"].get<std::string>(), testing::EndsWith(std::to_string(agent->pid())));
+}
+
+TEST_F(Daemon, GuestsGoOnThoughTheAddressAndTheStateFilesNameAreTakenInARestart) {
+  start_agent();
+  Client client(options());
+  const Region region = client.create_region("r", 4);
+  const auto stop_agent = [&] {
+    agent->signal(SIGTERM);
+    agent->wait();
+  };
+  stop_agent();
+  const Descriptor squatter = bind_to(agent_address(load_config(pool.config())));
+  std::vector<std::filesystem::path> state_files;
+  for (const auto& entry : std::filesystem::directory_iterator(pool.dir())) {
+    if (entry.path().filename().string().starts_with("pagepool.")) state_files.push_back(entry);
+  }
+  ASSERT_EQ(state_files.size(), 1);
+  std::filesystem::remove(state_files[0]);
+  std::filesystem::create_directory(state_files[0]);
+  start_agent();
+  EXPECT_TRUE(client.write(client.open_region("r"), 0, page).ok());
+  EXPECT_TRUE(is_guest(Client(options())));
+  EXPECT_THAT(pool.run({"agent"}).err, HasSubstr("already has an agent"));
+
+  stop_agent();
+  signal_directories(SIGSTOP);
+  start_agent("serving");
+  EXPECT_TRUE(client.write(region, 0, page).ok());
+  signal_directories(SIGCONT);
 }
 
 TEST_F(Daemon, OneThatWasFencedWhileAwayJoinsAfreshAndOneWithNoGuestsLeaves) {

@@ -1,10 +1,12 @@
 // What a process with no key can do at a local address.
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/syscall.h>
 
 #include <cstring>
 
-#include "runtime/agent_address.h"
+#include "runtime/links/local_listeners.h"
+#include "runtime/links/socket_list.h"
 #include "runtime/links/sockets.h"
 #include "tests/runtime/loop_fixture.h"
 
@@ -94,17 +96,40 @@ TEST_F(LocalStrangers, ADescriptorWhoseCloseBlocksDoesNotStopTheLoop) {
   EXPECT_LT(clock_now() - began, 50s);
 }
 
-TEST_F(LocalStrangers, AClientCanTellASilentListenerFromAnAgent) {
-  const Descriptor squatter = listen_on(squatted);
-  EXPECT_FALSE(listener_proves_key(squatted, clients.credentials));
-  std::thread serving([&] { loop.run({}); });
-  bool is_proved = false;
-  // On a busy machine the agent's thread may miss its second.
-  for (const Instant end = clock_now() + 60s; !is_proved && clock_now() < end;)
-    is_proved = listener_proves_key(local, clients.credentials);
-  loop.stop();
-  serving.join();
-  EXPECT_TRUE(is_proved);
+TEST_F(LocalStrangers, ASilentListenerOfAnotherUserHoldsUpNeitherClientsNorAnAgent) {
+  Descriptor squatter;
+  std::thread([&] {
+    // Unlike the library's call, this changes only one thread.
+    if (syscall(SYS_setresuid, -1, 65'534, -1) == 0 && getuid() != geteuid()) squatter = listen_on(squatted);
+  }).join();
+  if (!squatter) GTEST_SKIP() << "it needs root";
+  EXPECT_EQ(holder_of(squatted, clients.credentials), Holder::kStranger);
+  EXPECT_FALSE(connect_locally(squatted, clients.credentials));
+  agent.endpoint.listen(squatted);
+  EXPECT_EQ(holder_of(squatted, clients.credentials), Holder::kAgent);
+  std::ignore = program.endpoint.dial(squatted);
+  EXPECT_TRUE(run_until([&] { return !agent.accepted.empty(); }));
+}
+
+TEST_F(LocalStrangers, ASignedNameCountsOnlyOnItsOwnSocketForItsOwnAddressAndKeys) {
+  const Descriptor squatter = bind_to(squatted);
+  Credentials rotating = clients.credentials;
+  rotating.spare_keys[0] = random_value<Key>();
+  std::vector<Descriptor> listeners = listen_locally(squatted, rotating);
+  ASSERT_EQ(listeners.size(), 1);
+  EXPECT_THROW(std::ignore = listen_locally(squatted, rotating), std::runtime_error);
+  EXPECT_EQ(holder_of(squatted, clients.credentials), Holder::kAgent);
+  EXPECT_EQ(holder_of(squatted, {.pool = rotating.pool, .keys = rotating.spare_keys}), Holder::kAgent);
+  EXPECT_EQ(holder_of(squatted, {.pool = rotating.pool, .keys = {random_value<Key>()}}), Holder::kNobody);
+  EXPECT_EQ(holder_of({squatted.hostname + "2"}, rotating), Holder::kNobody);
+
+  const std::vector<ListeningSocket> all = listening_sockets("@");
+  const auto own = std::ranges::find(all, id_of_socket(listeners[0]).cookie,
+                                     [](const ListeningSocket& socket) { return socket.id.cookie; });
+  ASSERT_NE(own, all.end());
+  listeners.clear();
+  const Descriptor copy = listen_on({own->name});
+  EXPECT_EQ(holder_of(squatted, rotating), Holder::kNobody);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "runtime/agent_address.h"
+#include "runtime/links/local_listeners.h"
 #include "runtime/require.h"
 #include "runtime/units.h"
 #include "service/server_size.h"
@@ -73,8 +74,10 @@ Exit serve(const Invocation& call, const AgentOptions& options) {
   const Resources resources = read_resources();
   const RunningAgent::Size size{thread_count(options, resources), cache_size(options, resources)};
   const Address address = agent_address(config);
-  if (has_listener(address)) throw std::runtime_error("this machine already has an agent for the pool");
   const Endpoint::Log log = daemon_log("agent");
+  if (holder_of(address, config.credentials) == Holder::kStranger)
+    log(fmt::format("another user's process has {}, so programs of 0.2.0 will not find this agent",
+                    format_address(address)));
   const StopSignals signals;
   AgentStateFile file(options.state_dir, address, log);
   for (AgentState saved = file.load();; saved = {}) {

@@ -19,10 +19,29 @@ std::string file_name(const Address& agent) {
   return name;
 }
 
+/// Anybody may write in the folder, and so take the usual name first.
+std::filesystem::path other_name(const std::filesystem::path& usual) {
+  return fmt::format("{}+{:016x}", usual.string(), random_value<uint64_t>());
+}
+
+/// The file that our own user has under such a name, or else `usual`.
+std::filesystem::path name_in_use(const std::filesystem::path& usual) {
+  const size_t size = other_name(usual).string().size();
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(usual.parent_path(), error), end; entry != end;
+       entry.increment(error)) {
+    const std::string path = entry->path();
+    if (struct stat facts{}; path.size() == size && path.starts_with(usual.string() + '+') &&
+                             lstat(path.c_str(), &facts) == 0 && facts.st_uid == geteuid())
+      return path;
+  }
+  return usual;
+}
+
 }  // namespace
 
 AgentStateFile::AgentStateFile(const std::filesystem::path& folder, const Address& agent, Endpoint::Log log)
-    : path_(folder / file_name(agent)), log_(std::move(log)) {}
+    : usual_(folder / file_name(agent)), path_(name_in_use(usual_)), log_(std::move(log)) {}
 
 AgentState AgentStateFile::load() const {
   const Descriptor file(open(path_.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
@@ -40,9 +59,20 @@ AgentState AgentStateFile::load() const {
   return {};
 }
 
+void AgentStateFile::write(std::string_view text) {
+  try {
+    write_text(path_, text);
+  } catch (const Error&) {
+    const std::filesystem::path other = other_name(usual_);
+    write_text(other, text);
+    remove();
+    path_ = other;
+  }
+}
+
 bool AgentStateFile::save(const AgentState& state) {
   try {
-    write_text(path_, codec::encode(state));
+    write(codec::encode(state));
     failing_ = false;
   } catch (const Error& error) {
     if (!std::exchange(failing_, true))

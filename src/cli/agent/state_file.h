@@ -26,6 +26,9 @@ class AgentStateFile {
   void remove() const;
 
  private:
+  void write(std::string_view text);
+
+  std::filesystem::path usual_;
   std::filesystem::path path_;
   Endpoint::Log log_;
   bool failing_ = false;

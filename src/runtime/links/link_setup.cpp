@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "runtime/links/link_table.h"
+#include "runtime/links/local_listeners.h"
 #include "runtime/links/unproved.h"
 #include "runtime/units.h"
 
@@ -36,11 +37,15 @@ size_t most_strangers(size_t ports) {
 
 uint16_t LinkTable::listen(Endpoint& owner, const Address& address, size_t ports) {
   most_strangers_ = most_strangers(ports);
-  Descriptor socket = listen_on(address);
-  Link& listener = add(owner, Stage::kListening);
-  listener.local = is_local(address);
-  if (!adopt(listener, std::move(socket), EPOLLIN)) throw_errno("cannot watch " + format_address(address));
-  return listener.local ? 0 : local_port(listener.socket);
+  const auto watch_listener = [&](Descriptor socket) -> const Link& {
+    Link& listener = add(owner, Stage::kListening);
+    listener.local = is_local(address);
+    if (!adopt(listener, std::move(socket), EPOLLIN)) throw_errno("cannot watch " + format_address(address));
+    return listener;
+  };
+  if (!is_local(address)) return local_port(watch_listener(listen_on(address)).socket);
+  for (Descriptor& socket : listen_locally(address, owner.credentials_)) watch_listener(std::move(socket));
+  return 0;
 }
 
 void LinkTable::accept_from(Link& listener) {
@@ -114,10 +119,13 @@ void LinkTable::connect(Link& link, const Address& address) {
     reminders_.emplace(now + kResolverPoll, Reminder{link.id, address});
   } else if (!answer.address) {
     fail_dial(link, address, answer.why_not);
-  } else if (adopt(link, connect_to(*answer.address), EPOLLOUT)) {
+  } else if (adopt(link,
+                   link.local ? connect_locally(address, link.owner->credentials_)
+                              : connect_to(*answer.address),
+                   EPOLLOUT)) {
     link.stage = Stage::kConnecting;
     // A local link has yet to be handed its shared memory, which takes a descriptor too.
-    link.local ? watch_unproved(link.socket) : link.owner->local_fault_.clear(address);
+    if (!link.local) link.owner->local_fault_.clear(address);
   } else {
     fail_dial(link, address, local_cause_of(errno));
   }

@@ -36,6 +36,13 @@ Descriptor open_socket(const SocketAddress& address) {
   return socket;
 }
 
+Descriptor start_listening(Descriptor socket, const Address& address) {
+  const int off = 0;
+  if (is_local(address)) setsockopt(socket.get(), SOL_SOCKET, kPassRights, &off, sizeof off);
+  if (listen(socket.get(), SOMAXCONN) != 0) throw_errno(cannot_listen(address));
+  return socket;
+}
+
 /// An abstract name needs no folder or permissions, and is free again the moment that its process dies.
 std::optional<SocketAddress> abstract_address(std::string_view name) {
   sockaddr_un local{.sun_family = AF_UNIX};
@@ -86,12 +93,15 @@ Descriptor bind_to(const Address& address) {
   return socket;
 }
 
-Descriptor listen_on(const Address& address) {
-  Descriptor socket = bind_to(address);
-  const int off = 0;
-  if (is_local(address)) setsockopt(socket.get(), SOL_SOCKET, kPassRights, &off, sizeof off);
-  if (listen(socket.get(), SOMAXCONN) != 0) throw_errno(cannot_listen(address));
-  return socket;
+Descriptor listen_on(const Address& address) { return start_listening(bind_to(address), address); }
+
+Descriptor listen_under(const std::function<Address(const Descriptor&)>& name_for) {
+  Descriptor socket = open_socket({.storage = {.ss_family = AF_UNIX}});
+  if (!socket) throw_errno("cannot make a socket");
+  const Address name = name_for(socket);
+  const SocketAddress found = look_up(name, Lookup::kNumeric).value_or(SocketAddress{});
+  if (bind(socket.get(), generic(found.storage), found.size) != 0) throw_errno(cannot_listen(name));
+  return start_listening(std::move(socket), name);
 }
 
 Descriptor connect_to(const SocketAddress& address) {

@@ -3,6 +3,7 @@
 
 #include <sys/socket.h>
 
+#include <functional>
 #include <optional>
 
 #include "protocol/ids.h"
@@ -22,9 +23,11 @@ enum class Lookup : uint8_t { kNumeric, kByName };
 [[nodiscard]] std::optional<SocketAddress> look_up(const Address& address, Lookup lookup,
                                                    std::string* why_not = nullptr);
 
-/// These two throw Error(invalid) that names the address and the cause.
+/// These three throw Error(invalid) that names the address and the cause.
 [[nodiscard]] Descriptor bind_to(const Address& address);
 [[nodiscard]] Descriptor listen_on(const Address& address);
+/// At the local address that `name_for` makes for the new socket.
+[[nodiscard]] Descriptor listen_under(const std::function<Address(const Descriptor&)>& name_for);
 /// Starts to connect. The result is empty, with errno set, if that fails at once.
 [[nodiscard]] Descriptor connect_to(const SocketAddress& address);
 

@@ -1,0 +1,24 @@
+// What the kernel says of the Unix sockets in this network namespace.
+#pragma once
+
+#include "runtime/system.h"
+
+namespace pagepool {
+
+/// No other socket has it until the machine is restarted.
+struct SocketId {
+  uint32_t inode = 0;
+  uint64_t cookie = 0;
+};
+
+struct ListeningSocket {
+  std::string name;  ///< As in a local Address.
+  SocketId id;
+};
+
+[[nodiscard]] SocketId id_of_socket(const Descriptor& socket);
+
+/// Those with an abstract name that starts with `prefix`, '@' included. None if the kernel will not say.
+[[nodiscard]] std::vector<ListeningSocket> listening_sockets(std::string_view prefix);
+
+}  // namespace pagepool
