@@ -53,8 +53,7 @@ class BadDisks : public EtcdTrio {
 TEST_F(BadDisks, AMemberThatDiffersIsNotBelievedAndFailsItsHealthCheck) {
   flip_a_bit_on_member_0();
   std::deque<Child> unguarded;
-  for (const DirectoryEntry& member : cluster().members)
-    unguarded.emplace_back(voter_command(cluster(), member));
+  for (size_t member = 0; member < 3; ++member) unguarded.emplace_back(unguarded_command(member));
   ASSERT_TRUE(all_serve());
   // A new client asks member 0 first.
   EXPECT_EQ(EtcdClient(cluster()).read({all_pool_keys()}).outcome, StoreOutcome::kUnknown);
@@ -69,8 +68,7 @@ TEST_F(BadDisks, AMemberThatDiffersIsNotBelievedAndFailsItsHealthCheck) {
 TEST_F(BadDisks, AMemberThatHasStoppedApplyingCommitsIsNotBelieved) {
   flip_a_bit_on_member_0();
   std::deque<Child> unguarded;
-  for (const DirectoryEntry& member : cluster().members)
-    unguarded.emplace_back(voter_command(cluster(), member));
+  for (size_t member = 0; member < 3; ++member) unguarded.emplace_back(unguarded_command(member));
   ASSERT_TRUE(all_serve());
   commit({kKey, "sound value", {{"pagepool/later", "on two disks"}}});
   ASSERT_EQ(get("pagepool/later"), "on two disks");

@@ -46,6 +46,17 @@ Words EtcdTrio::start_command(size_t member) const {
   return pagepool_command({"etcd", "--config", folder_ / "pool.toml", "--name", name(member)});
 }
 
+Words EtcdTrio::unguarded_command(size_t member) const {
+  const DirectoryEntry& own = cluster_.members.at(member);
+  const std::string tls = MemberFolders(own.etcd_data).tls;
+  Words words = voter_command(cluster_, own);
+  words.insert(words.end(), {"--listen-client-urls=" + url_of({kLoopback, own.etcd_client.port}),
+                             "--listen-peer-urls=" + url_of({kLoopback, own.etcd_peer.port}),
+                             "--cert-file=" + tls + "/cert.pem", "--key-file=" + tls + "/key.pem",
+                             "--trusted-ca-file=" + tls + "/ca.pem"});
+  return words;
+}
+
 void EtcdTrio::start(size_t member, const Words& options) {
   Words words = start_command(member);
   words.insert(words.end(), options.begin(), options.end());

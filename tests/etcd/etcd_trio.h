@@ -26,11 +26,14 @@ class EtcdTrio : public testing::Test {
   [[nodiscard]] const EtcdCluster& cluster() const { return cluster_; }
   [[nodiscard]] EtcdClient& client() { return client_; }
   [[nodiscard]] Words start_command(size_t member) const;
+  /// etcd itself, on the member's disk and ports.
+  [[nodiscard]] Words unguarded_command(size_t member) const;
 
   void start(size_t member, const Words& options = {});
   /// Returns once the member can be started again.
   void kill(size_t member);
   void signal(size_t member, int number) const { members_.at(member)->signal(number); }
+  [[nodiscard]] Child& process(size_t member) { return members_.at(member).value(); }
   [[nodiscard]] bool says(size_t member, const std::string& words) const;
   [[nodiscard]] EtcdGateway gateway(size_t member) const;
   /// Waits until each of the three serves a linearizable read.

@@ -98,11 +98,8 @@ TEST_F(MemberGuard, AnEmptyDiskAndALaggingMemberCannotOutvoteTheLeader) {
 TEST_F(MemberGuard, WithoutTheGuardAnOldDiskLosesTheCommit) {
   commit_behind_the_back_of_member_2();
   restore_disk(1);
-  const auto unguarded = [this](size_t member) {
-    return Child(voter_command(cluster(), cluster().members.at(member)));
-  };
-  const Child old = unguarded(1);
-  const Child lagging = unguarded(2);
+  const Child old(unguarded_command(1));
+  const Child lagging(unguarded_command(2));
   EXPECT_EQ(get("key"), "old");
 }
 

@@ -22,8 +22,8 @@ class Trial {
   Trial(const EtcdCluster& cluster, const DirectoryEntry& own)
       : cluster_(cluster),
         stand_in_(own),
-        certificate_({fmt::format("{} {}", cluster.secret.own, random_value<uint64_t>())},
-                     {own.etcd_client.hostname, own.etcd_peer.hostname}) {
+        certificate_(
+            certificate_of(own, {fmt::format("{} {}", cluster.secret.own, random_value<uint64_t>())})) {
     stand_in_.etcd_data = MemberFolders(own.etcd_data).trial;
   }
 
@@ -38,10 +38,10 @@ class Trial {
     remove_all(stand_in_.etcd_data);
     certificate_.write_to(folders.tls);
     if (disk) copy(*disk, folders.voter, fs::copy_options::recursive);
-    auto command = hidden_command(cluster_, stand_in_, folders.voter,
-                                  stand_in_.name + "=" + url_of(stand_in_.etcd_peer), false);
+    auto command = child_command(cluster_, stand_in_, folders.voter,
+                                 stand_in_.name + "=" + url_of(stand_in_.etcd_peer), false);
     command.emplace_back("--backend-batch-interval=10ms");  // Some damage shows only when it is written over.
-    const EtcdChild etcd(command);
+    const EtcdChild etcd(command, stand_in_, certificate_);
     // etcd answers its peers only once it has read its log and snapshot, and every key in its database.
     EtcdGateway peer_port(stand_in_.etcd_peer, certificate_, cluster_.patience);
     const Instant start = clock_now();

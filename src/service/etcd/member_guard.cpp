@@ -32,7 +32,7 @@ class Guard {
         own_(own),
         version_(supported_etcd_version()),
         folders_(own.etcd_data),
-        certificate_(cluster.secret, {own.etcd_client.hostname, own.etcd_peer.hostname}),
+        certificate_(certificate_of(own, cluster.secret)),
         server_(own.etcd_client, {{kGuardPath, [this] { return describe(); }}},
                 [this](SSL_CTX& context) { certificate_.require_on(context); }) {
     // Found out later, a port in use would already have cost the member its identity.

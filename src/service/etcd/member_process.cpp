@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <netdb.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -10,7 +9,6 @@
 
 #include "pagepool/pagepool.hpp"
 #include "runtime/descriptors.h"
-#include "runtime/links/sockets.h"
 #include "runtime/system.h"
 #include "runtime/units.h"
 
@@ -19,46 +17,31 @@ namespace {
 
 using Arguments = std::vector<std::string>;
 
-/// etcd listens only on numeric addresses.
-std::string listen_url(const Address& address) {
-  const auto found = look_up(address, Lookup::kByName);
-  std::array<char, NI_MAXHOST> hostname{};
-  if (!found || getnameinfo(reinterpret_cast<const sockaddr*>(&found->storage), found->size, hostname.data(),
-                            hostname.size(), nullptr, 0, NI_NUMERICHOST) != 0) {
-    throw Error(Status::invalid, fmt::format("cannot find the address of {}", address.hostname));
-  }
-  return url_of({hostname.data(), address.port});
-}
-
 Arguments arguments_for(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more) {
   // An election should be over before the call that was lost with the old leader times out. Heartbeats are
   // much of what an idle member does, and five to an election timeout are the fewest that etcd allows.
   const auto heartbeat_ms = std::clamp<int64_t>(2 * cluster.patience / 15ms, 1, 10'000);
-  Arguments all{
-      "etcd", "--name=" + own.name, "--advertise-client-urls=" + url_of(own.etcd_client),
-      "--initial-advertise-peer-urls=" + url_of(own.etcd_peer),
-      "--listen-peer-urls=" + listen_url(own.etcd_peer), "--initial-cluster-token=" + cluster.token,
-      fmt::format("--heartbeat-interval={}", heartbeat_ms),
-      fmt::format("--election-timeout={}", heartbeat_ms * 5), "--pre-vote=true",
-      // The guard sees a quorum for itself, where this check would wait five seconds.
-      "--strict-reconfig-check=false",
-      // The directory never reads an old revision. Small batches keep commits from waiting.
-      "--auto-compaction-mode=periodic", "--auto-compaction-retention=5s",
-      "--experimental-compaction-batch-limit=250", "--snapshot-count=10000", "--max-wals=2",
-      "--max-snapshots=2",
-      // A commit is safe once it is in the log, so an idle member need seldom write its database.
-      "--backend-batch-interval=5s", "--backend-batch-limit=200",
-      // The certificate is the proof. A machine may dial from an address that it does not listen on.
-      "--experimental-peer-skip-client-san-verification=true",
-      // At "warn", etcd logs a line for each write that comes through the gateway.
-      "--logger=zap", "--log-level=error"};
+  Arguments all{"etcd", "--name=" + own.name, "--advertise-client-urls=" + url_of(own.etcd_client),
+                "--initial-advertise-peer-urls=" + url_of(own.etcd_peer),
+                fmt::format("--listen-client-urls=unix://{}", EtcdFront::kClientSocket),
+                fmt::format("--listen-peer-urls=unix://{}", EtcdFront::kPeerSocket),
+                "--initial-cluster-token=" + cluster.token,
+                fmt::format("--heartbeat-interval={}", heartbeat_ms),
+                fmt::format("--election-timeout={}", heartbeat_ms * 5), "--pre-vote=true",
+                // The guard sees a quorum for itself, where this check would wait five seconds.
+                "--strict-reconfig-check=false",
+                // The directory never reads an old revision. Small batches keep commits from waiting.
+                "--auto-compaction-mode=periodic", "--auto-compaction-retention=5s",
+                "--experimental-compaction-batch-limit=250", "--snapshot-count=10000", "--max-wals=2",
+                "--max-snapshots=2",
+                // A commit is safe once it is in the log, so an idle member need seldom write its database.
+                "--backend-batch-interval=5s", "--backend-batch-limit=200",
+                // At "warn", etcd logs a line for each write that comes through the gateway.
+                "--logger=zap", "--log-level=error"};
+  // For the connections that it opens. Its front takes the others.
   const std::string tls = MemberFolders(own.etcd_data).tls;
-  for (const char* side : {"--", "--peer-"}) {
-    all.insert(all.end(), {fmt::format("{}cert-file={}/cert.pem", side, tls),
-                           fmt::format("{}key-file={}/key.pem", side, tls),
-                           fmt::format("{}trusted-ca-file={}/ca.pem", side, tls),
-                           fmt::format("{}client-cert-auth=true", side)});
-  }
+  all.insert(all.end(), {"--peer-cert-file=" + tls + "/cert.pem", "--peer-key-file=" + tls + "/key.pem",
+                         "--peer-trusted-ca-file=" + tls + "/ca.pem"});
   all.insert(all.end(), more.begin(), more.end());
   return all;
 }
@@ -81,7 +64,7 @@ Arguments clean_environment() {
   return kept;
 }
 
-pid_t start_child(Arguments arguments, Descriptor output = {}) {
+pid_t start_child(Arguments arguments, const std::filesystem::path& folder, Descriptor output = {}) {
   Arguments environment = clean_environment();
   const auto variables = pointers_to(environment);
   const auto pointers = pointers_to(arguments);
@@ -93,11 +76,39 @@ pid_t start_child(Arguments arguments, Descriptor output = {}) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (output) dup2(output.get(), STDOUT_FILENO);
   for (const int number : inherited) close(number);
-  if (getppid() == parent) execvpe(pointers[0], pointers.data(), variables.data());
+  if (getppid() == parent && chdir(folder.c_str()) == 0)
+    execvpe(pointers[0], pointers.data(), variables.data());
   _exit(127);
 }
 
+/// Runs `front` in a child process. This process is killed when the returned descriptor's pipe closes.
+Descriptor fork_front(EtcdFront& front) {
+  std::array<int, 2> ends{};
+  if (pipe(ends.data()) != 0) throw_errno("cannot start etcd");
+  Descriptor lifeline(ends[0]);
+  const Descriptor fronts_end(ends[1]);
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) throw_errno("cannot start etcd");
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    // A signal for the whole group is meant for etcd, which needs its ports to hand over.
+    for (const int number : {SIGTERM, SIGINT}) std::ignore = std::signal(number, SIG_IGN);
+    if (getppid() == parent) front.run();
+    _exit(1);
+  }
+  if (fcntl(lifeline.get(), F_SETOWN, parent) != 0 || fcntl(lifeline.get(), F_SETSIG, SIGKILL) != 0 ||
+      fcntl(lifeline.get(), F_SETFL, O_ASYNC) != 0) {
+    throw_errno("cannot start etcd");
+  }
+  return lifeline;
+}
+
 }  // namespace
+
+EtcdCertificate certificate_of(const DirectoryEntry& own, const EtcdSecrets& secret) {
+  return EtcdCertificate(secret, {own.etcd_client.hostname, own.etcd_peer.hostname});
+}
 
 std::string url_of(const Address& address) { return "https://" + format_address(address); }
 
@@ -108,31 +119,40 @@ Arguments voter_command(const EtcdCluster& cluster, const DirectoryEntry& own) {
   }
   return arguments_for(
       cluster, own,
-      {"--data-dir=" + MemberFolders(own.etcd_data).voter.string(),
-       "--listen-client-urls=" + listen_url(own.etcd_client), "--initial-cluster=" + everyone});
+      {"--data-dir=" + MemberFolders(own.etcd_data).voter.string(), "--initial-cluster=" + everyone});
 }
 
 void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more_flags) {
   Arguments arguments = voter_command(cluster, own);
   arguments.insert(arguments.end(), more_flags.begin(), more_flags.end());
   Arguments environment = clean_environment();
-  execvpe("etcd", pointers_to(arguments).data(), pointers_to(environment).data());
+  const std::filesystem::path sockets = MemberFolders(own.etcd_data).sockets;
+  EtcdFront front(certificate_of(own, cluster.secret), sockets);
+  front.listen(own.etcd_client, EtcdFront::kClientSocket);
+  front.listen(own.etcd_peer, EtcdFront::kPeerSocket);
+  const Descriptor lifeline = fork_front(front);
+  if (chdir(sockets.c_str()) == 0)
+    execvpe("etcd", pointers_to(arguments).data(), pointers_to(environment).data());
   throw_errno("cannot run etcd");
 }
 
-Arguments hidden_command(const EtcdCluster& cluster, const DirectoryEntry& own,
-                         const std::filesystem::path& folder, const std::string& initial_cluster,
-                         bool joins) {
-  return arguments_for(
-      cluster, own,
-      {"--data-dir=" + folder.string(), "--listen-client-urls=" + listen_url({own.etcd_client.hostname, 0}),
-       "--initial-cluster=" + initial_cluster,
-       fmt::format("--initial-cluster-state={}", joins ? "existing" : "new")});
+Arguments child_command(const EtcdCluster& cluster, const DirectoryEntry& own,
+                        const std::filesystem::path& folder, const std::string& initial_cluster, bool joins) {
+  return arguments_for(cluster, own,
+                       {"--data-dir=" + folder.string(), "--initial-cluster=" + initial_cluster,
+                        fmt::format("--initial-cluster-state={}", joins ? "existing" : "new")});
 }
 
-EtcdChild::EtcdChild(Arguments command) : pid_(start_child(std::move(command))) {}
+EtcdChild::EtcdChild(Arguments command, const DirectoryEntry& own, const EtcdCertificate& certificate)
+    : front_(certificate, MemberFolders(own.etcd_data).sockets) {
+  front_.listen(own.etcd_peer, EtcdFront::kPeerSocket);
+  pid_ = start_child(std::move(command), MemberFolders(own.etcd_data).sockets);
+  serving_ = std::thread([this] { front_.run(); });
+}
 
 EtcdChild::~EtcdChild() {
+  front_.stop();
+  serving_.join();
   kill(pid_, SIGKILL);
   waitpid(pid_, nullptr, 0);
 }
@@ -147,7 +167,7 @@ std::string output_of(Arguments command) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot start etcd");
   const Descriptor reading(ends[0]);
-  const pid_t child = start_child(std::move(command), Descriptor(ends[1]));
+  const pid_t child = start_child(std::move(command), ".", Descriptor(ends[1]));
   std::string text(4096, '\0');
   text.resize(read_fully(reading, std::as_writable_bytes(std::span(text)), "etcd's output"));
   kill(child, SIGKILL);

@@ -4,20 +4,30 @@
 
 #include <filesystem>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "service/etcd/cluster.h"
+#include "service/etcd/front.h"
 
 namespace pagepool {
 
 [[nodiscard]] std::string url_of(const Address& address);
 
+/// The one that `own` presents on both of its ports.
+[[nodiscard]] EtcdCertificate certificate_of(const DirectoryEntry& own, const EtcdSecrets& secret);
+
 /// The folders under a member's etcd_data.
 struct MemberFolders {
   explicit MemberFolders(const std::filesystem::path& root)
-      : tls(root / "tls"), voter(root / "voter"), learner(root / "learner"), trial(root / "trial") {}
+      : tls(root / "tls"),
+        sockets(root / "sockets"),
+        voter(root / "voter"),
+        learner(root / "learner"),
+        trial(root / "trial") {}
 
   std::filesystem::path tls;
+  std::filesystem::path sockets;  ///< etcd's working folder. See front.h.
   std::filesystem::path voter;
   /// Renamed to `voter` on promotion, so a learner's log never counts as a voter's.
   std::filesystem::path learner;
@@ -25,20 +35,21 @@ struct MemberFolders {
 };
 
 [[nodiscard]] std::vector<std::string> voter_command(const EtcdCluster& cluster, const DirectoryEntry& own);
-/// etcd in `folder`, leaving the member's client port free. With an empty folder, it joins `initial_cluster`
-/// if `joins`, and otherwise founds it.
-[[nodiscard]] std::vector<std::string> hidden_command(const EtcdCluster& cluster, const DirectoryEntry& own,
-                                                      const std::filesystem::path& folder,
-                                                      const std::string& initial_cluster, bool joins);
+/// etcd in `folder`. With an empty folder, it joins `initial_cluster` if `joins`, and otherwise founds it.
+[[nodiscard]] std::vector<std::string> child_command(const EtcdCluster& cluster, const DirectoryEntry& own,
+                                                     const std::filesystem::path& folder,
+                                                     const std::string& initial_cluster, bool joins);
 
 /// Replaces this process with etcd as a voter, so that signals and exit codes are etcd's own.
+/// Its front is a child process, and each of the two ends with the other.
 [[noreturn]] void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own,
                                const std::vector<std::string>& more_flags = {});
 
-/// etcd beside the guard. It ends with this object, or with the thread that made it.
+/// etcd beside the guard, leaving the member's client port free. It ends with this object, or with the thread
+/// that made it.
 class EtcdChild {
  public:
-  explicit EtcdChild(std::vector<std::string> command);
+  EtcdChild(std::vector<std::string> command, const DirectoryEntry& own, const EtcdCertificate& certificate);
   ~EtcdChild();
   EtcdChild(const EtcdChild&) = delete;
   EtcdChild& operator=(const EtcdChild&) = delete;
@@ -46,7 +57,9 @@ class EtcdChild {
   [[nodiscard]] bool alive() const;
 
  private:
+  EtcdFront front_;
   pid_t pid_ = 0;
+  std::thread serving_;
 };
 
 /// The start of what a short command prints, in the environment that etcd gets. Empty if it cannot be run.

@@ -133,7 +133,8 @@ bool rejoin_as_learner(const EtcdCluster& cluster, const DirectoryEntry& own, st
   {
     std::filesystem::remove_all(folders.learner);
     const EtcdChild learner(
-        hidden_command(cluster, own, folders.learner, initial_cluster(added->at("members"), own), true));
+        child_command(cluster, own, folders.learner, initial_cluster(added->at("members"), own), true), own,
+        certificate_of(own, cluster.secret));
     std::optional<uint64_t> promoted_by;
     while (!is_promoted(membership, added->at("member").at("ID")) ||
            !knows_of_promotion(membership, folders.learner, promoted_by)) {

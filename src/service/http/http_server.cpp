@@ -1,7 +1,5 @@
 #include "service/http/http_server.h"
 
-#include <fcntl.h>
-
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/beast/core.hpp>
@@ -9,8 +7,7 @@
 #include <optional>
 #include <thread>
 
-#include "runtime/links/sockets.h"
-#include "runtime/links/strangers.h"
+#include "service/http/open_port.h"
 
 namespace pagepool {
 namespace {
@@ -23,7 +20,6 @@ using beast::error_code;
 
 /// For the whole of a request, TLS included, and again for the whole of its reply.
 constexpr Duration kClientTime = 5s;
-constexpr Duration kAcceptPause = 50ms;
 
 using SharedReply = std::shared_ptr<const HttpReply>;
 
@@ -59,11 +55,13 @@ using SharedConnection = std::shared_ptr<Connection>;
 /// All but the pages' own functions run on `thread_`.
 class HttpServer::Service {
  public:
-  Service(const Address& address, HttpPages pages, const TlsSetup& tls) : pages_(std::move(pages)) {
+  Service(const Address& address, HttpPages pages, const TlsSetup& tls)
+      : pages_(std::move(pages)),
+        port_(
+            events_, address, kMostConnections,
+            [this](LinkId id, tcp::socket socket) { admit(id, std::move(socket)); },
+            [this](LinkId id) { close(*connections_.at(id)); }) {
     if (tls) tls(*tls_.emplace(asio::ssl::context::tls_server).native_handle());
-    // Asio needs the family only to open a socket.
-    listener_.assign(tcp::v6(), fcntl(listen_on(address).get(), F_DUPFD_CLOEXEC, 0));
-    accept();
     thread_ = std::thread([this] { events_.run(); });
   }
 
@@ -73,24 +71,9 @@ class HttpServer::Service {
   }
 
  private:
-  void accept() {
-    listener_.async_accept([this](error_code error, tcp::socket socket) {
-      if (error) {
-        // Out of descriptors, the listener stays readable.
-        pause_.expires_after(kAcceptPause);
-        return pause_.async_wait([this](error_code /*cancelled*/) { accept(); });
-      }
-      const tcp::endpoint peer = socket.remote_endpoint(error);
-      if (!error) admit(std::move(socket), peer.address().to_string());
-      accept();
-    });
-  }
-
-  void admit(tcp::socket socket, const std::string& source) {
-    if (strangers_.size() == kMostConnections) close(*connections_.at(strangers_.first_to_drop()));
-    const auto client = std::make_shared<Connection>(LinkId{++accepted_}, std::move(socket));
-    connections_[client->id] = client;
-    strangers_.add(client->id, source, kNever);
+  void admit(LinkId id, tcp::socket socket) {
+    const auto client = std::make_shared<Connection>(id, std::move(socket));
+    connections_[id] = client;
     client->plain.expires_after(kClientTime);
     if (!tls_) return read(client);
     client->secure.emplace(client->plain, *tls_)
@@ -100,7 +83,7 @@ class HttpServer::Service {
 
   void close(Connection& client) {
     client.plain.close();
-    strangers_.remove(client.id);
+    port_.release(client.id);
     connections_.erase(LinkId{client.id});
   }
 
@@ -178,11 +161,8 @@ class HttpServer::Service {
   const HttpPages pages_;
   std::optional<asio::ssl::context> tls_;
   asio::io_context events_;
-  tcp::acceptor listener_{events_};
-  asio::steady_timer pause_{events_};
-  uint64_t accepted_ = 0;
+  OpenPort port_;
   std::map<LinkId, SharedConnection> connections_;
-  Strangers strangers_;
   std::set<std::string> being_made_;
   asio::thread_pool makers_{std::max<size_t>(pages_.size(), 1)};
   std::thread thread_;
