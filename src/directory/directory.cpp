@@ -17,8 +17,8 @@ Directory::Directory(Network& network, Store& store, const Settings& settings, s
 Directory::~Directory() = default;
 
 void Directory::on_accept(LinkId link, Role role, Instant now) {
-  if (!leader_) return network_.close(link);
-  leader_->on_accept(link, role, now);
+  if (!leader_ || !leader_->on_accept(link, role, now - handshakes_.caller_waited, now))
+    return network_.close(link);
   leader_->set_levels(link, handshakes_.caller);
 }
 

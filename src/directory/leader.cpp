@@ -30,9 +30,11 @@ Leader::Leader(Network& network, ReplicatedLog& log, const Settings& settings, I
   term_.add_event("leader", log.leader_name() + " leads" + describe_differences(settings, term_));
 }
 
-void Leader::on_accept(LinkId link, Role role, Instant now) {
+bool Leader::on_accept(LinkId link, Role role, Instant connected, Instant now) {
   term_.watch.observe(now);
-  term_.outbox.on_accept(link, role);
+  if (connected < term_.watch.began()) return false;
+  term_.outbox.on_accept(link, role, connected);
+  return true;
 }
 
 bool Leader::may_carry(LinkId link) {
@@ -41,7 +43,8 @@ bool Leader::may_carry(LinkId link) {
 }
 
 void Leader::on_guest(LinkId link, LinkId carrier, Levels levels, Instant now) {
-  on_accept(link, Role::kClient, now);
+  term_.watch.observe(now);
+  term_.outbox.on_accept(link, Role::kClient, now);
   Peer& guest = *term_.outbox.peer(link);
   guest.levels = levels;
   guest.carrier = carrier;

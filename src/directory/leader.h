@@ -14,7 +14,8 @@ class Leader {
  public:
   Leader(Network& network, ReplicatedLog& log, const Settings& settings, Instant now);
 
-  void on_accept(LinkId link, Role role, Instant now);
+  /// False if it connected before this term: what it brings may be older than what the last leader was told.
+  [[nodiscard]] bool on_accept(LinkId link, Role role, Instant connected, Instant now);
   /// Whether `link` is a client's own, and so may carry the links of that client's guests.
   [[nodiscard]] bool may_carry(LinkId link);
   void on_guest(LinkId link, LinkId carrier, Levels levels, Instant now);

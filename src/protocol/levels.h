@@ -33,6 +33,7 @@ inline constexpr const char* kNeedsLevel3 = "this needs format level 3: run 'pag
 struct Handshakes {
   Levels caller = kLevels;                   ///< Of the last link accepted: the one that on_accept announces.
   uint32_t caller_process = 0;               ///< Its process id, if it is on this machine and in our sight.
+  Duration caller_waited{};                  ///< From its connection to the end of its handshake.
   Instant outdated_caller = Instant::min();  ///< When a program that is too old for this one last dialled.
   std::optional<uint32_t> agreed_level;      ///< On the last dialled link that opened.
   std::string denial;                        ///< The cause of the last kDenied on a dialled link.

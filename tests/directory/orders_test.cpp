@@ -308,6 +308,46 @@ TEST_F(Orders, ACopyThatWasHeldUpDoesNotUndoALaterOrder) {
   EXPECT_THAT(ask<AdminReply>(watching, AdminCall{R"({"command": "status"})"}).json, HasSubstr("drained"));
 }
 
+TEST_F(Orders, NorDoesOneThatWasHeldUpWithItsHandshakeEvenUnderANewLeader) {
+  add_directory_with(kLevels);
+  start_with(four, 4096);
+  add_directory_with(kLevels);
+  const Json cancel{{"command", "cancel_drain"}, {"server", "a0"}};
+  const Instant connected = now;
+  admin(cancel);
+  drain("a0");
+  run_until_safe("a0");
+  for (const bool fails_over : {false, true}) {
+    if (fails_over) kill_leader();
+    handshakes.caller_waited = now - connected;
+    const LinkId late = leader().connect(Role::kOperator, now);
+    handshakes.caller_waited = {};
+    deliver(leader().directory, late, AdminCall{cancel.dump()}, now);
+    expect_stays_empty("a0");
+    EXPECT_FALSE(leader().network.is_open(late));
+  }
+}
+
+TEST_F(Orders, AJoinThatWasHeldUpWithItsHandshakeDoesNotBuryItsSuccessor) {
+  add_directory_with(kLevels);
+  start_with(four, 4096);
+  const Instant connected = now;
+  Join first = shard("a0").join;
+  first.shard = first.predecessor = kNoShard;
+  run_for(kStep);
+  restart("a0");
+  const uint64_t successor = shard("a0").join.process;
+  ASSERT_EQ(server("a0").record.process, successor);
+  set_state("a0", State::kPaused);
+  run_for(1s);
+  handshakes.caller_waited = now - connected;
+  const LinkId late = leader().connect(Role::kServer, now);
+  handshakes.caller_waited = {};
+  deliver(leader().directory, late, first, now);
+  run_for(1s);
+  EXPECT_EQ(server("a0").record.process, successor);
+}
+
 TEST_F(Orders, AnUpgradeWaitsForAServerWhoseSettingsItCannotSee) {
   add_directory_with({2, 2});
   start_with(four, 4096);

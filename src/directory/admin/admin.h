@@ -85,7 +85,7 @@ class Admin {
   const CorruptPages& corrupt_;
   PoolSettings& settings_;
   std::string leader_name_;
-  uint64_t last_order_ = 0;  ///< The Peer::arrival of the link that it came by.
+  Arrival last_order_;  ///< Of the link that it came by.
 };
 
 }  // namespace pagepool::directory

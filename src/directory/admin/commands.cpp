@@ -40,7 +40,7 @@ std::optional<Json> Admin::call(const std::string& text) {
 // an order that was meant to follow it. A caller that is still there repeats a call whose link is closed.
 bool Admin::is_overtaken(const Fields& fields) {
   if (!is_order(fields)) return false;
-  const uint64_t arrival = term_.outbox.peer(term_.commander)->arrival;
+  const Arrival arrival = term_.outbox.peer(term_.commander)->arrival;
   last_order_ = std::max(last_order_, arrival);
   return arrival < last_order_;
 }

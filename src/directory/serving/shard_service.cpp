@@ -111,7 +111,7 @@ const ServerEntry* ShardService::claim_name(LinkId link, const Join& join) {
                   fmt::format("{} is joining{}{}", join.profile.server,
                               record.drain.active ? ", and takes no copies until its drain is cancelled" : "",
                               describe_differences(settings_in(join.terms, term_), term_)));
-  named_at_[record.id] = term_.outbox.arrivals();
+  named_at_[record.id] = term_.outbox.latest_arrival(term_.now());
   return &term_.table.servers().at(record.id);
 }
 

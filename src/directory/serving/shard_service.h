@@ -25,7 +25,7 @@ class ShardService {
 
   Term& term_;
   /// How many links had been accepted when a server's process took its name.
-  absl::btree_map<ServerId, uint64_t> named_at_;
+  absl::btree_map<ServerId, Arrival> named_at_;
   /// The process that was last said to wait for each name.
   absl::btree_map<ServerId, uint64_t> waiting_;
 };

@@ -9,10 +9,18 @@
 
 namespace pagepool::directory {
 
+/// Orders links by when they connected, which is before their callers could send anything. The end of the
+/// handshake would not do: a caller's first message travels with its proof, and is held up with it.
+struct Arrival {
+  Instant connected = Instant::min();
+  uint64_t serial = 0;
+  auto operator<=>(const Arrival&) const = default;
+};
+
 /// Who is at the other end of a link.
 struct Peer {
   Role role{};
-  uint64_t arrival = 0;  ///< Rises with each link accepted.
+  Arrival arrival;
   ShardId shard{};
   ClientId client{};
   Levels levels;
@@ -29,11 +37,14 @@ class Outbox final : public ForwardingNetwork {
  public:
   Outbox(Network& network, const LogWriter& log) : ForwardingNetwork(network), log_(log) {}
 
-  void on_accept(LinkId link, Role role) { peers_[link] = {role, ++arrivals_}; }
+  void on_accept(LinkId link, Role role, Instant connected) {
+    peers_[link] = {role, {connected, ++arrivals_}};
+  }
   void on_close(LinkId link) { peers_.erase(link); }
   /// Null once the link is closed, or about to be.
   [[nodiscard]] Peer* peer(LinkId link);
-  [[nodiscard]] uint64_t arrivals() const { return arrivals_; }
+  /// No earlier than that of any link so far, even of one that is still in its handshake.
+  [[nodiscard]] Arrival latest_arrival(Instant now) const { return {now, arrivals_}; }
 
   /// Passes on whatever no longer has to wait.
   void release();

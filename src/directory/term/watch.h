@@ -43,6 +43,7 @@ class Watch {
   /// Takes the time of each event. After a gap the silence may be our own, so it restarts all timers.
   void observe(Instant now);
   [[nodiscard]] Instant now() const { return now_; }
+  [[nodiscard]] Instant began() const { return began_; }
   /// The longest that the leader sleeps.
   [[nodiscard]] Duration tick() const { return std::min(settings_.heartbeat / 2, settings_.grace() / 8); }
   /// How long ago `then` was, as far as this leader has been there to see.
