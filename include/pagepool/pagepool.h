@@ -201,8 +201,9 @@ pagepool_status pagepool_run_anew(pagepool_client* client, pagepool_request* req
 /* Runs on one of the library's threads or in a waiting call. It may submit, and must not wait or close. */
 typedef void (*pagepool_completion)(pagepool_request* request);
 /* Starts as many of the first requests as max_in_flight allows, without waiting, and sets `*started` to that
- * number. `done` runs exactly once for each of them, and never inside this call. A request that is
- * PAGEPOOL_OK runs anew, so after a failure submit only those that failed. */
+ * number. `done` runs exactly once for each of them, and never inside this call. A call that begins where
+ * this one stopped carries on the same batch. A batch that is all PAGEPOOL_OK runs anew, so after a failure
+ * submit only those that failed. In any other, an unchanged write that landed gives PAGEPOOL_AMBIGUOUS. */
 pagepool_status pagepool_submit(pagepool_client* client, pagepool_request* requests, size_t count,
                                 pagepool_completion done, size_t* started);
 /* Waits until every request submitted before this call is complete and its completion has returned. */

@@ -234,8 +234,13 @@ class Client {
   /// Starts as many of the first requests as `max_in_flight` allows and returns that number, without waiting.
   /// `done`, which may be empty, runs exactly once for each of them, and never inside this call.
   /// It stops before a request that is still in flight, and once it has writes to 4,096 pages.
-  /// A request that is `ok` runs anew, so after a failure submit only those that failed. A write that landed
-  /// gives `ambiguous` instead if it is beside an unchanged failure, or if run() has yet to finish its batch.
+  ///
+  /// All of `requests` are one batch. A call that begins where this one stopped carries it on, up to its end,
+  /// and each page keeps its order across the cut. Those that are left no longer say `ok`.
+  ///
+  /// A batch that is all `ok` runs anew, so after a failure submit only those that failed. An unchanged write
+  /// that landed gives `ambiguous` instead if it is beside any request that is not `ok`, even a new one, or
+  /// if a blocking call has failed on its batch and has yet to finish it.
   [[nodiscard]] std::size_t submit(std::span<Request> requests, const Completion& done);
   /// Waits until every request submitted before this call is complete and its Completion has returned.
   /// Throws `interrupted` if an InterruptCheck stops it while other threads' requests are left.

@@ -38,8 +38,9 @@ void Client::Impl::Job::on_finished(Request& request) { client.driver_.on_finish
 void Client::Impl::Job::before_completion() { --client.taken_; }
 
 void Client::Impl::Job::complete(Request& request) noexcept {
-  conclude_submitted(request);
-  std::atomic_ref(lent[&request - requests().data()]).store(false, std::memory_order_release);
+  const size_t index = &request - requests().data();
+  conclude_submitted(request, digests[index]);
+  std::atomic_ref(lent[index]).store(false, std::memory_order_release);
   if (done) done(request);
   if (--to_run == 0) done = nullptr;  // Here, because what it holds may call the library as it dies.
 }
@@ -50,18 +51,19 @@ void Client::Impl::Job::after_completion() {
   client.has_jobs_.store(!client.jobs_.empty(), std::memory_order_release);
 }
 
-bool Client::Impl::Job::holds_any_of(std::span<const Request> batch) {
+size_t Client::Impl::Job::first_held(std::span<const Request> batch) {
   const std::span<const Request> own = requests();
   const Request* end = std::min(batch.data() + batch.size(), own.data() + own.size(), std::less());
   for (const Request* each = std::max(batch.data(), own.data(), std::less()); std::less()(each, end);
        ++each) {
-    if (std::atomic_ref(lent[each - own.data()]).load(std::memory_order_acquire)) return true;
+    if (std::atomic_ref(lent[each - own.data()]).load(std::memory_order_acquire)) return each - batch.data();
   }
-  return false;
+  return batch.size();
 }
 
-bool Client::Impl::holds_any_of(std::span<const Request> batch) {
-  return std::ranges::any_of(jobs_, [&](Job& job) { return job.holds_any_of(batch); });
+size_t Client::Impl::first_held(std::span<const Request> batch) {
+  for (Job& job : jobs_) batch = batch.first(job.first_held(batch));
+  return batch.size();
 }
 
 void Client::Impl::fail_submitted() {
@@ -113,6 +115,8 @@ void Client::Impl::run_unfinished(std::span<Request> batch) {
   // A batch's write never goes as one with another thread's, so an interruption ends only its own.
   running.line_up(batch, batch.size() == 1 && !Context::Impl::is_interruptible());
   Lock held = driver_.lock();
+  if (const Rests::Rest* rest = rests_.find(batch)) running.carry_on(rest->course);
+  rests_.pass(batch);
   // A thread may always have one request in flight, so it never waits for a place that others keep taking.
   const auto can_start = [&] {
     return running.can_start() && (free_places() > 0 || running.unfinished == 0);
@@ -131,7 +135,7 @@ void Client::Impl::run_unfinished(std::span<Request> batch) {
     driver_.wait(held, running.waiter, [&] { return running.unfinished <= low_water || has_failed(); });
   };
   while (running.has_unstarted() && !Context::Impl::is_interrupted() && driver_.attempt(start_some)) {
-    if (can_start()) {
+    if (can_start() || (running.has_unstarted() && running.unfinished == 0)) {
       driver_.give_turn(held);
     } else if (running.has_unstarted()) {
       wait_for(running.unfinished - std::min((running.unfinished + 1) / 2, kMostRefill));
@@ -142,29 +146,58 @@ void Client::Impl::run_unfinished(std::span<Request> batch) {
 }
 
 size_t Client::Impl::room_for(std::span<const Request> requests) {
-  const size_t places = closing_ ? 0 : std::min(free_places(), requests.size());
+  const Rests::Rest* rest = rests_.find(requests);
+  const size_t places =
+      closing_ ? 0 : std::min({free_places(), requests.size(), rest != nullptr ? rest->size : SIZE_MAX});
+  const size_t most_written =
+      rest != nullptr && !has_failed() ? rest->course->room_for_writes() : Lineup::kMostAtStake;
   std::set<PageKey> written;  // A page has one doubt at most.
   for (size_t count = 0; count < places; ++count) {
     const Request& request = requests[count];
     if (request.status == Status::in_flight && holds_any_of({&request, 1})) return count;
-    if (places <= Lineup::kMostAtStake || !is_write(request.operation)) continue;
+    if (places <= most_written || !is_write(request.operation)) continue;
     written.insert(page_key(request.region, request.page));
-    if (written.size() > Lineup::kMostAtStake) return count;
+    if (written.size() > most_written) return count;
   }
   return places;
+}
+
+size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
+  size_t count = room_for(requests);
+  if (count == 0) return 0;
+  if (const Rests::Rest* rest = rests_.find(requests)) {
+    if (std::ranges::none_of(requests.first(count), &Request::ok)) return count;
+    rests_.pass({requests.data(), rest->size});  // Another batch has its address now.
+    count = room_for(requests);
+  }
+  if (count == requests.size()) {
+    judge_submitted(requests, false);
+    return count;
+  }
+  const std::span<Request> batch = requests.first(first_held(requests));
+  if (batch.empty()) return 0;
+  lock.unlock();  // It may be of any length, and the lease must be renewed meanwhile.
+  auto course = std::make_shared<Course>(batch);
+  judge_submitted(batch, batch.size() < requests.size());
+  lock.lock();
+  rests_.add(batch, std::move(course));
+  return room_for(requests);
 }
 
 size_t Client::Impl::submit(std::span<Request> requests, Completion done) {
   const Uncancelled whole;
   guard().check();
   Lock held = driver_.lock();
-  const size_t count = room_for(requests);
+  const size_t count = admit(held, requests);
   if (count == 0) return 0;
   if (spare_jobs_.empty()) spare_jobs_.emplace_back(*this);
   Job& job = spare_jobs_.front();
   job.lent.assign(count, true);
-  reopen_submitted(requests.first(count));
+  job.digests.resize(count);
+  std::ranges::transform(requests.first(count), job.digests.begin(), reopen_submitted);
   job.line_up(requests.first(count), count == 1);
+  if (const Rests::Rest* rest = rests_.find(requests)) job.carry_on(rest->course);
+  rests_.pass(requests.first(count));
   jobs_.splice(jobs_.end(), spare_jobs_, spare_jobs_.begin());
   has_jobs_.store(true, std::memory_order_release);
   job.self = std::prev(jobs_.end());

@@ -33,9 +33,11 @@ std::string Client::explain(const Request& request) const {
   std::string cause;
   if (request.status == Status::ambiguous) {
     cause =
-        "these requests hold writes from a batch that failed, but are not that batch unchanged, so nothing "
-        "was sent. To finish those writes, call run_unfinished. To make them again, call run_anew (in C, "
-        "pagepool_run_unfinished and pagepool_run_anew)";
+        "these requests hold writes that have landed, in a batch that may have failed, so the call could be "
+        "a "
+        "rerun or new work and this one was not sent. To finish those writes, call run_unfinished. To make "
+        "them again, call run_anew (in C, pagepool_run_unfinished and pagepool_run_anew), or submit new "
+        "requests";
   } else if (request.status == Status::invalid) {
     cause = impl_->guard().forked() ? "a client does not survive fork" : misfit_of(request);
     if (cause.empty() && request.operation == Operation::tally && has_valid_fields(request))

@@ -13,24 +13,41 @@ constexpr size_t kMostDoubts = Lineup::kMostAtStake / 2;
 
 PageKey key_of(const Request& request) { return page_key(request.region, request.page); }
 
+bool is_rerun(const Request& request) { return has_valid_fields(request) && Doubts::is_rerun(request); }
+
+bool is_a_write(const Request& request) { return is_write(request.operation); }
+
 }  // namespace
+
+Course::Course(std::span<const Request> batch) : has_writes(std::ranges::any_of(batch, is_a_write)) {
+  for (const Request& request : batch) {
+    if (is_rerun(request)) ++unsettled[key_of(request)];
+  }
+}
+
+bool Course::has_most_doubts() const { return doubts + unsettled.size() >= kMostDoubts; }
+
+size_t Course::room_for_writes() const {
+  if (has_most_doubts()) return Lineup::kMostAtStake;
+  return Lineup::kMostAtStake - std::min(Lineup::kMostAtStake, writes + doubts + unsettled.size());
+}
 
 void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   states_.assign(requests.size(), State::kNotOurs);
-  failed_.clear();
+  own_.failed.clear();
+  shared_.reset();
   written_.clear();
   requests_ = requests;
   thread_ = std::this_thread::get_id();
   is_alone_ = is_alone;
-  unstarted_ = next_ = writes_ = doubts_ = 0;
+  unstarted_ = next_ = own_.writes = own_.doubts = 0;
   starting_ = State::kUnstarted;
   bool has_reads = false;
   for (size_t index = 0; index < requests.size(); ++index) {
     const Request& request = requests[index];
     if (request.finished()) continue;
-    const bool is_rerun = has_valid_fields(request) && Doubts::is_rerun(request);
-    states_[index] = is_rerun ? State::kInDoubt : State::kUnstarted;
-    if (is_rerun) starting_ = State::kInDoubt;
+    states_[index] = is_rerun(request) ? State::kInDoubt : State::kUnstarted;
+    if (states_[index] == State::kInDoubt) starting_ = State::kInDoubt;
     has_reads = has_reads || !is_write(request.operation);
     ++unstarted_;
   }
@@ -40,6 +57,11 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   }
   std::ranges::sort(written_);
   find_next();
+}
+
+void Lineup::carry_on(std::shared_ptr<Course> course) {
+  shared_ = std::move(course);
+  shared_->has_writes = shared_->has_writes || std::ranges::any_of(requests_, is_a_write);
 }
 
 void Lineup::find_next() {
@@ -52,29 +74,46 @@ void Lineup::find_next() {
 }
 
 bool Lineup::can_start() const {
-  return has_unstarted() && (writes_ + doubts_ < kMostAtStake || doubts_ >= kMostDoubts ||
-                             starting_ == State::kInDoubt || !is_write(requests_[next_].operation));
+  return has_unstarted() &&
+         (course().room_for_writes() > 0 || starting_ == State::kInDoubt || !is_a_write(requests_[next_]));
+}
+
+bool Lineup::yields_to_doubt(const Request& request) {
+  if (!shared_) return false;
+  const auto doubted = shared_->unsettled.find(key_of(request));
+  const bool has_doubt = doubted != shared_->unsettled.end();
+  if (starting_ == State::kInDoubt) {
+    if (has_doubt && --doubted->second == 0) shared_->unsettled.erase(doubted);
+    return false;
+  }
+  if (request.status == Status::ambiguous) return false;
+  if (has_doubt && is_a_write(request)) shared_->yielded.insert(key_of(request));
+  return shared_->yielded.contains(key_of(request));
 }
 
 void Lineup::start_next(ClientCore& core, Instant now) {
   core.foresee(requests_.subspan(next_));
   Request& request = requests_[next_];
-  const bool writes = is_write(request.operation);
-  if (writes && starting_ == State::kUnstarted && doubts_ >= kMostDoubts) failed_.insert(key_of(request));
-  const bool keeps_order = writes ? !is_alone_ : std::ranges::binary_search(written_, key_of(request));
+  const bool writes = is_a_write(request);
+  const bool is_unsent = yields_to_doubt(request) || request.status == Status::ambiguous;
+  if (writes && starting_ == State::kUnstarted && course().has_most_doubts())
+    course().failed.insert(key_of(request));
+  const bool keeps_order = shared_  ? shared_->has_writes
+                           : writes ? !is_alone_
+                                    : std::ranges::binary_search(written_, key_of(request));
   states_[next_] = State::kStarted;
   --unstarted_;
-  writes_ += writes ? 1 : 0;
+  course().writes += writes ? 1 : 0;
   find_next();
-  if (request.status == Status::ambiguous) return on_completed(request);
-  core.submit(request, now, std::bit_cast<uint64_t>(this), keeps_order ? &failed_ : nullptr);
+  if (is_unsent) return on_completed(request);
+  core.submit(request, now, std::bit_cast<uint64_t>(this), keeps_order ? &course().failed : nullptr);
 }
 
 void Lineup::on_completed(Request& request) {
   on_finished(request);
   states_[&request - requests_.data()] = State::kNotOurs;
-  writes_ -= is_write(request.operation) ? 1 : 0;
-  if (request.in_doubt && (request.resolvable() || request.status != Status::in_doubt)) ++doubts_;
+  course().writes -= is_a_write(request) ? 1 : 0;
+  if (request.in_doubt && (request.resolvable() || request.status != Status::in_doubt)) ++course().doubts;
 }
 
 bool Lineup::abandon(size_t index) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <span>
 #include <thread>
 #include <vector>
@@ -9,6 +11,27 @@
 #include "client_core/client_core.h"
 
 namespace pagepool {
+
+/// How far one batch has come. If submit() takes it in parts, they all share this.
+struct Course {
+  Course() = default;
+  /// For a batch that will be taken in parts.
+  explicit Course(std::span<const Request> batch);
+
+  /// Whether its other writes end unsent.
+  [[nodiscard]] bool has_most_doubts() const;
+  /// How many more writes it may start before some of those under way have ended.
+  [[nodiscard]] size_t room_for_writes() const;
+
+  FailedPages failed;
+  size_t writes = 0;  ///< Under way.
+  size_t doubts = 0;  ///< Whose outcomes can still be had.
+
+  // Only for one that is taken in parts.
+  bool has_writes = false;
+  absl::flat_hash_map<PageKey, size_t> unsettled;  ///< How many writes in doubt have yet to start.
+  FailedPages yielded;  ///< A write to each has ended unsent, so as not to abandon one of those.
+};
 
 /// The requests of one call, on their way through the core. It is whom their cookies name.
 ///
@@ -23,6 +46,8 @@ class Lineup {
   /// Takes the requests that are not finished. One that is `ambiguous` is only handed back. A write that
   /// `is_alone` may go as one with another call's.
   void line_up(std::span<Request> requests, bool is_alone);
+  /// Makes them a part of a longer batch. It comes before the first starts.
+  void carry_on(std::shared_ptr<Course> course);
 
   [[nodiscard]] bool has_unstarted() const { return unstarted_ > 0; }
   /// Whether there is a next request, and it need not wait for others to end.
@@ -44,7 +69,11 @@ class Lineup {
  private:
   enum class State : uint8_t { kNotOurs, kInDoubt, kUnstarted, kStarted };
 
+  [[nodiscard]] Course& course() { return shared_ ? *shared_ : own_; }
+  [[nodiscard]] const Course& course() const { return shared_ ? *shared_ : own_; }
   void find_next();
+  /// Whether the next request must end unsent, because a later part has a write in doubt on its page.
+  [[nodiscard]] bool yields_to_doubt(const Request& request);
 
   std::span<Request> requests_;
   std::thread::id thread_;
@@ -53,9 +82,8 @@ class Lineup {
   size_t unstarted_ = 0;
   State starting_ = State::kInDoubt;  ///< Whose turn it is.
   size_t next_ = 0;
-  size_t writes_ = 0;  ///< Under way.
-  size_t doubts_ = 0;  ///< Whose outcomes can still be had.
-  FailedPages failed_;
+  Course own_;
+  std::shared_ptr<Course> shared_;
   std::vector<PageKey> written_;  ///< In order. Empty unless the call has reads too.
 };
 

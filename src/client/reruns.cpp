@@ -51,6 +51,16 @@ uint32_t digest_in(const Request& request) {
   return (request.in_doubt ? request.previous : request.ticket) & kDigestBits;
 }
 
+Origin origin_in(uint32_t digest) { return Origin{static_cast<uint8_t>(digest & kOriginBits)}; }
+
+void set_digest(Request& request, uint32_t digest) {
+  if (request.in_doubt) {
+    request.previous = digest;
+  } else {
+    request.ticket = (request.ticket & kOwnBits) | digest;
+  }
+}
+
 /// A digest with no Origin, the same in any order. It reads only tickets: a finished one's buffer may be
 /// gone.
 uint32_t sum_of(std::span<const Request> batch) {
@@ -76,6 +86,11 @@ Past past_of(const Request& request) {
       landed && digest_in(request) == 0 ? receipt_for_fields(request) : fingerprint_of(request);
   if (((request.ticket ^ fingerprint) & kOwnBits) != 0) return Past::kNone;
   return landed ? Past::kLanded : Past::kNoEffect;
+}
+
+/// Whether it is unchanged, and in a batch on which a blocking call has failed and not yet succeeded.
+bool is_open_in_a_run(const Request& request) {
+  return origin_in(digest_in(request)) != Origin::kSubmit && past_of(request) != Past::kNone;
 }
 
 void refuse(Request& request) {
@@ -205,31 +220,34 @@ bool BatchRun::conclude() {
     for (Request& request : batch_) request.ticket = 0;
     return true;
   }
+  const bool is_after_submit = std::ranges::all_of(digests_, [](uint32_t digest) {
+    return digest == kUntouched || origin_in(digest) == Origin::kSubmit ||
+           origin_in(digest) == Origin::kAfterSubmit;
+  });
+  const Origin origin = is_own ? origin_ : is_after_submit ? Origin::kAfterSubmit : Origin::kPart;
   // A write that landed vouches for a rerun of this call. The others go on naming the batch that they began
   // in.
   for (Request& request : batch_) {
     uint32_t digest = digest_before(request);
     if (digest == kUntouched) continue;
-    if (digest == 0 || (!succeeded && looks_landed(request)))
-      digest = sum | raw(is_own ? origin_ : Origin::kPart);
-    if (request.in_doubt) {
-      request.previous = digest;
-    } else {
-      request.ticket = (request.ticket & kOwnBits) | digest;
-    }
+    if (digest == 0 || (!succeeded && looks_landed(request))) digest = sum | raw(origin);
+    // What submit() began is handed back to it.
+    if (succeeded && digest == (sum | raw(Origin::kAfterSubmit))) digest = sum | raw(Origin::kSubmit);
+    set_digest(request, digest);
   }
   return succeeded;
 }
 
-void reopen_submitted(std::span<Request> requests) {
-  const bool has_failure = std::ranges::any_of(requests, [](const Request& each) {
-    return each.ticket != 0 && !each.ok() && past_of(each) != Past::kNone;
-  });
-  for (Request& request : requests) {
-    if (request.status == Status::in_flight) lose_track_of(request);
-    const Origin origin{static_cast<uint8_t>(digest_in(request) & kOriginBits)};
-    const bool may_be_rerun = has_failure || origin == Origin::kRun || origin == Origin::kRunOfOne;
-    if (may_be_rerun && looks_landed(request) && past_of(request) == Past::kLanded) {
+void judge_submitted(std::span<Request> batch, bool has_more) {
+  const bool has_open = has_more || std::ranges::any_of(batch, [](const Request& each) {
+                          return each.ok() ? is_open_in_a_run(each) : each.ticket != 0;
+                        });
+  // A new request may stand in for a failure, or be one that submit() never reached.
+  const bool may_be_rerun = has_open || !std::ranges::all_of(batch, &Request::ok);
+  for (Request& request : batch) {
+    if (!request.ok()) continue;
+    const Past past = may_be_rerun && looks_landed(request) ? past_of(request) : Past::kNone;
+    if (past == Past::kLanded || (past == Past::kSucceeded && has_open)) {
       refuse(request);
     } else {
       reset(request);
@@ -237,9 +255,20 @@ void reopen_submitted(std::span<Request> requests) {
   }
 }
 
-void conclude_submitted(Request& request) {
-  if (request.ticket == 0)
-    request.ticket = request.ok() ? receipt_for_fields(request) : fingerprint_of(request) & kOwnBits;
+uint32_t reopen_submitted(Request& request) {
+  if (request.status == Status::in_flight) lose_track_of(request);
+  if (looks_landed(request) && past_of(request) == Past::kLanded) return 0;  // It stays refused.
+  const uint32_t digest = is_open_in_a_run(request) ? digest_in(request) : 0;
+  reset(request);
+  return digest;
+}
+
+void conclude_submitted(Request& request, uint32_t digest) {
+  if (request.ticket == 0) {
+    request.ticket =
+        request.ok() && digest == 0 ? receipt_for_fields(request) : fingerprint_of(request) & kOwnBits;
+  }
+  if (digest != 0) set_digest(request, digest);
 }
 
 void lose_track_of(Request& request) {

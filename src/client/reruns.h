@@ -16,8 +16,9 @@
 
 namespace pagepool {
 
-/// The kind of call that began a batch. kPart is any that took some requests over from another.
-enum class Origin : uint8_t { kSubmit, kRunOfOne, kRun, kRunUnfinished, kPart };
+/// The kind of call that began a batch. The last two are for one that took some requests over from another:
+/// from a blocking call, or only from submit().
+enum class Origin : uint8_t { kSubmit, kRunOfOne, kRun, kRunUnfinished, kPart, kAfterSubmit };
 
 /// One blocking call on a batch: one of the first three, then the unfinished requests run, then conclude().
 class BatchRun {
@@ -44,12 +45,17 @@ class BatchRun {
   std::vector<uint32_t> digests_;  ///< The one that each request had. Empty if none had any.
 };
 
-/// Comes before submit(). Gives `ambiguous` to each write that has landed, if it may be meant as a rerun, and
-/// `retry` to every other request.
-void reopen_submitted(std::span<Request> requests);
+/// Comes before submit() takes any of `batch`, and leaves none of it `ok`. A write that has landed is new
+/// work only if all that submit() was given has succeeded, and no blocking call has it open. Otherwise it
+/// gets `ambiguous`. `has_more` means that it was also given a request that is still in flight.
+void judge_submitted(std::span<Request> batch, bool has_more);
 
-/// Comes after a submitted request is complete. It stays open, as nothing tells that the whole has succeeded.
-void conclude_submitted(Request& request);
+/// Comes as submit() takes a request. Returns the digest of the blocking call that has it open, or zero.
+[[nodiscard]] uint32_t reopen_submitted(Request& request);
+
+/// Comes after a submitted request is complete, with that digest. It stays open, as nothing tells that the
+/// whole has succeeded.
+void conclude_submitted(Request& request, uint32_t digest);
 
 /// Ends a request of which nobody can tell any more whether it was sent.
 void lose_track_of(Request& request);

@@ -10,6 +10,7 @@
 #include "client/driver.h"
 #include "client/lineup.h"
 #include "client/reruns.h"
+#include "client/rests.h"
 #include "client_core/client_core.h"
 #include "runtime/cache_files.h"
 #include "runtime/endpoint.h"
@@ -65,12 +66,13 @@ class Client::Impl final : private Machine, private Interruptible {
     void before_completion() override;
     void complete(Request& request) noexcept override;
     void after_completion() override;
-    [[nodiscard]] bool holds_any_of(std::span<const Request> batch);
+    [[nodiscard]] size_t first_held(std::span<const Request> batch);
 
     Impl& client;
     std::list<Job>::iterator self;
     Completion done;
     absl::InlinedVector<bool, 64> lent;  ///< For each request, whether its completion has yet to begin.
+    absl::InlinedVector<uint32_t, 16> digests;  ///< For each, as reopen_submitted() gave it.
     uint64_t number = 0;
     size_t to_run = 0;
     size_t unfinished = 0;
@@ -91,8 +93,9 @@ class Client::Impl final : private Machine, private Interruptible {
   [[nodiscard]] bool read_cached(std::span<Request> batch) const;
 
   // batches.cpp
-  /// Whether submit() still has any of these requests.
-  [[nodiscard]] bool holds_any_of(std::span<const Request> batch);
+  /// How many of these requests come before the first that submit() still has.
+  [[nodiscard]] size_t first_held(std::span<const Request> batch);
+  [[nodiscard]] bool holds_any_of(std::span<const Request> batch) { return first_held(batch) < batch.size(); }
   /// Waits until it has none. False if it is interrupted, or inside a Completion, which cannot wait.
   [[nodiscard]] bool take_back(std::span<const Request> batch);
   /// An interruption ends only this thread's requests. False if it leaves others.
@@ -100,6 +103,9 @@ class Client::Impl final : private Machine, private Interruptible {
   void run_unfinished(std::span<Request> batch);
   /// How many of the first requests one submit() may start.
   [[nodiscard]] size_t room_for(std::span<const Request> requests);
+  /// Judges all of `requests`, unless they are the rest of a batch, and returns room_for() them. It may let
+  /// go of the lock.
+  [[nodiscard]] size_t admit(Context::Impl::Lock& lock, std::span<Request> requests);
 
   [[nodiscard]] size_t free_places() const {
     return has_failed() ? places_ : places_ - std::min(places_, taken_);
@@ -134,6 +140,7 @@ class Client::Impl final : private Machine, private Interruptible {
   std::list<Job> jobs_;  ///< In the order of submission.
   std::atomic<bool> has_jobs_ = false;
   std::list<Job> spare_jobs_;
+  Rests rests_;
   std::vector<Call*> calls_;
   /// By name. Unlike the core's mappings, it keeps a region that another client has dropped.
   std::map<std::string, Region, std::less<>> last_opened_;

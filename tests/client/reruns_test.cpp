@@ -15,6 +15,11 @@ using testing::Field;
 using testing::HasSubstr;
 using testing::Property;
 
+/// By the usual loop.
+void submit_all(Client& client, std::span<Request> rest) {
+  for (; !rest.empty(); client.flush()) rest = rest.subspan(client.submit(rest, {}));
+}
+
 class Reruns : public Connected {
  protected:
   [[nodiscard]] Request add(uint64_t page) const { return Request::fetch_add(region, page, 0, 1); }
@@ -205,6 +210,99 @@ TEST_F(Reruns, SubmittingAFailedBatchWholeRepeatsNoWrite) {
   EXPECT_THAT(versions(1), ElementsAre(1));
 }
 
+TEST_F(Reruns, SubmittingALongFailedBatchWholeRepeatsNoWrite) {
+  uint64_t added = 0;
+  for (const size_t failure : {0, 20, 49}) {
+    std::vector batch(50, add(0));
+    batch[failure] = held(1);
+    for (int round = 0; round < 3; ++round) submit_all(client, batch);
+    EXPECT_EQ(std::ranges::count(batch, Status::ambiguous, &Request::status), 49);
+    EXPECT_THAT(versions(1), ElementsAre(added += 49));
+  }
+}
+
+TEST_F(Reruns, ALongBatchThatSucceededIsNewWorkAndItsRestIsUnfinished) {
+  std::vector batch(50, add(0));
+  for (int round = 0; round < 2; ++round) submit_all(client, batch);
+  ASSERT_EQ(client.submit(batch, {}), 16);
+  EXPECT_TRUE(client.run_unfinished(batch));
+  EXPECT_THAT(versions(1), ElementsAre(150));
+}
+
+TEST_F(Reruns, SubmitRefusesAWriteThatLandedInAnyBatchThatMayBeUnfinished) {
+  using Batch = std::vector<Request>;
+  const auto submit_fails = [&](Batch& batch) { submit_all(client, batch); };
+  const std::map<std::string, std::function<void(Batch&)>> pasts{
+      {"its rest was never taken",
+       [&](Batch& batch) {
+         batch.resize(20, add(2));
+         ASSERT_EQ(client.submit(batch, {}), 16);
+         client.flush();
+         batch.erase(batch.begin() + 1);
+       }},
+      {"its failure is moved",
+       [&](Batch& batch) {
+         submit_fails(batch);
+         batch[1].page = 2;
+       }},
+      {"its failure is made again",
+       [&](Batch& batch) {
+         submit_fails(batch);
+         batch[1] = held(1);
+       }},
+      {"it was run in parts",
+       [&](Batch& batch) {
+         for (Request& request : batch) client.run(request);
+       }},
+      {"run_unfinished began it",
+       [&](Batch& batch) {
+         EXPECT_FALSE(client.run_unfinished(batch));
+         batch.resize(1);
+       }},
+      {"run_unfinished failed after run",
+       [&](Batch& batch) {
+         EXPECT_FALSE(client.run(batch));
+         EXPECT_FALSE(client.run_unfinished(batch));
+         batch.resize(1);
+       }},
+  };
+  for (const auto& [name, past] : pasts) {
+    SCOPED_TRACE(name);
+    const uint64_t before = versions(1)[0];
+    Batch batch{add(0), held(1)};
+    past(batch);
+    submit_all(client, batch);
+    EXPECT_EQ(batch[0].status, Status::ambiguous);
+    client.run_unfinished(batch);
+    EXPECT_EQ(batch[0].status, Status::ok);
+    EXPECT_THAT(versions(1), ElementsAre(before + 1));
+  }
+}
+
+TEST_F(Reruns, SubmitDoesNotRepeatAWriteThatItFinishedForARun) {
+  Client late(patient());
+  std::array batch{add(0), add(0)};
+  EXPECT_FALSE(late.run(batch));  // It has not opened the region.
+  late.open_region("table");
+  for (int round = 0; round < 2; ++round) submit_all(late, batch);
+  EXPECT_THAT(batch, Each(Field(&Request::status, Status::ambiguous)));
+  EXPECT_THAT(versions(1), ElementsAre(2));
+}
+
+TEST_F(Reruns, WhatSubmitBeganIsNewWorkOnceItsFailuresAreFinished) {
+  uint64_t added = 0;
+  for (const bool by_submit : {false, true}) {
+    Client late(patient());
+    std::array batch{add(0), add(0)};
+    submit_all(late, batch);
+    EXPECT_TRUE(by_submit || !late.run_unfinished(batch));
+    late.open_region("table");
+    by_submit ? submit_all(late, batch) : void(late.run_unfinished(batch));
+    submit_all(late, batch);
+    EXPECT_THAT(versions(1), ElementsAre(added += 4));
+  }
+}
+
 TEST_F(Reruns, ABatchIsNewWorkOnceEveryWriteThatLandedIsChanged) {
   std::array batch{add(0), Request::write(region, 1, buffer), stray()};
   EXPECT_FALSE(client.run(batch));
@@ -340,6 +438,62 @@ TEST_F(Doubts, ACallSettlesItsDoubtsBeforeItsOtherWritesCanAbandonThem) {
   std::array batch{Request::fetch_add(region, 0, 8, 1), leave_in_doubt()};
   EXPECT_TRUE(client.run_unfinished(batch));
   EXPECT_EQ(client.fetch_add(region, 0, 0, 0).previous, 2);
+}
+
+TEST_F(Doubts, ADoubtBeyondTheCutIsNotAbandoned) {
+  std::vector batch(17, Request::fetch_add(region, 1, 0, 1));
+  batch.front() = Request::fetch_add(region, 0, 8, 1);
+  batch.back() = leave_in_doubt();
+  submit_all(client, batch);
+  EXPECT_TRUE(client.run_unfinished(batch));
+  EXPECT_EQ(client.fetch_add(region, 0, 0, 0).previous, 2);
+}
+
+TEST_F(Doubts, AFailureHoldsBackItsPageBeyondTheCut) {
+  for (const bool by_submit : {true, false}) {
+    std::vector batch(17, Request::fetch_add(region, by_submit ? 1 : 2, 0, 1));
+    for (Request& request : std::span(batch).first(16)) request.timeout = 20ms;
+    signal_servers(SIGSTOP);
+    ASSERT_EQ(client.submit(batch, {}), 16);
+    client.flush();
+    signal_servers(SIGCONT);
+    by_submit ? submit_all(client, {&batch.back(), 1}) : void(client.run(batch.back()));
+    EXPECT_EQ(batch.back().status, Status::retry);
+    for (Request& request : batch) request.timeout = {};
+    ASSERT_TRUE(client.run_unfinished(batch));
+    for (size_t index = 0; index < batch.size(); ++index) EXPECT_EQ(batch[index].previous, index);
+  }
+}
+
+// The second addition waits for the first, so a read that did not wait too would be sent ahead of it.
+TEST_F(Doubts, AReadBeyondTheCutFollowsTheWritesBeforeIt) {
+  Page found;
+  std::vector batch(16, Request::fetch_add(region, 0, 0, 1));
+  batch.front().timeout = -1s;  // It fails at once, and frees a place.
+  batch.front().page = 1;
+  batch.push_back(Request::read(region, 0, found));
+  signal_servers(SIGSTOP);
+  for (std::span rest(batch); !rest.empty(); std::this_thread::yield())
+    rest = rest.subspan(client.submit(rest, {}));
+  signal_servers(SIGCONT);
+  client.flush();
+  EXPECT_EQ(batch.back().version, 15);
+}
+
+TEST_F(Doubts, ABatchThatIsSubmittedInPartsKeepsEveryOutcome) {
+  constexpr uint64_t kWrites = 6000;  // More than a client remembers.
+  Client wide({.config = pool.config(), .timeout = 30s});
+  const Region many = wide.create_region("many", kWrites);
+  std::vector<Request> batch;
+  for (uint64_t page = 0; page < kWrites; ++page) batch.push_back(Request::fetch_add(many, page, 0, 1));
+  ASSERT_TRUE(wide.run(batch));
+  for (Request& request : batch) request.timeout = 30ms;
+  pool.signal("s0", SIGSTOP);
+  submit_all(wide, batch);
+  pool.signal("s0", SIGCONT);
+  for (Request& request : batch) request.timeout = {};
+  EXPECT_TRUE(wide.run_unfinished(batch));
+  EXPECT_THAT(batch, Each(Field(&Request::version, 2)));
 }
 
 TEST_F(Doubts, UnderACheckThatHasStoppedARerunStaysInDoubtAndItsLoopEnds) {

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <map>
 #include <random>
+#include <thread>
 
 #include "base/time.h"
 #include "pagepool/pagepool.h"
@@ -18,13 +19,15 @@ using Requests = std::span<Request>;
 
 constexpr uint64_t kRounds = 150;
 constexpr uint64_t kPagesInRound = 3;
+/// Values of `max_in_flight`: one with room for every batch, and one that cuts most.
+constexpr std::array<size_t, 2> kPlaces{1024, 3};
 
 /// The calls of one language.
 struct Language {
   std::function<bool(Requests)> run;
   std::function<bool(Requests)> run_unfinished;
   std::function<void(Request&)> run_one;
-  std::function<void(Requests)> submit;
+  std::function<size_t(Requests)> submit;
   std::function<void()> flush;
 };
 
@@ -77,6 +80,7 @@ class MixedRound {
 
   size_t doubts = 0;
   size_t refusals = 0;
+  size_t cuts = 0;
 
  private:
   enum class Call : uint8_t { kRun, kRunUnfinished, kSubmit, kSingles };
@@ -110,7 +114,7 @@ class MixedRound {
     if (call == Call::kRunUnfinished) succeeded = calls_.run_unfinished(part);
     if (call == Call::kSingles) run_singly(part);
     if (call == Call::kSubmit) {
-      calls_.submit(part);
+      submit(part, leaves_in_flight);
       if (leaves_in_flight && calls_.run_unfinished(part)) {
         EXPECT_TRUE(std::ranges::all_of(part, &Request::ok));
       }
@@ -120,6 +124,18 @@ class MixedRound {
     doubts += std::ranges::count(part, Status::in_doubt, &Request::status);
     refusals += std::ranges::count(part, Status::ambiguous, &Request::status);
     return succeeded;
+  }
+
+  /// Sometimes it waits between the parts, and sometimes it gives the rest up.
+  void submit(Requests rest, bool leaves_in_flight) {
+    const bool flushes = below(2) == 0 && !leaves_in_flight;
+    const size_t left = below(4) == 0 ? below(rest.size()) : 0;
+    while (rest.size() > left) {
+      const size_t started = calls_.submit(rest);
+      cuts += started > 0 && started < rest.size() ? 1 : 0;
+      rest = rest.subspan(started);
+      flushes ? calls_.flush() : std::this_thread::yield();
+    }
   }
 
   void run_singly(Requests part) const {
@@ -141,11 +157,12 @@ class MixedRound {
   bool resubmitted_ = false;  ///< submit() runs every read and conflict again, so those may be later.
 };
 
-class MixedCalls : public testing::Test {
+class MixedCalls : public testing::TestWithParam<size_t> {
  protected:
   void play(const Language& calls) {
     size_t doubts = 0;
     size_t refusals = 0;
+    size_t cuts = 0;
     for (uint64_t seed = 0; seed < kRounds; ++seed) {
       SCOPED_TRACE("seed " + std::to_string(seed));
       MixedRound round(pool, calls, region, seed);
@@ -153,9 +170,11 @@ class MixedCalls : public testing::Test {
       ASSERT_NO_FATAL_FAILURE(round.check(witness, region));
       doubts += round.doubts;
       refusals += round.refusals;
+      cuts += round.cuts;
     }
     EXPECT_GT(doubts, 0);
     EXPECT_GT(refusals, 0);
+    EXPECT_EQ(cuts > 0, GetParam() == kPlaces.back());
   }
 
   LocalPool pool{{"--servers", "2", "--memory", "64MiB", "--set", "silence=30s", "--set", "host_lease=60s",
@@ -164,17 +183,17 @@ class MixedCalls : public testing::Test {
   Region region = witness.create_region("table", kRounds* kPagesInRound);
 };
 
-TEST_F(MixedCalls, EachWriteLandsOnceAndInOrderInCpp) {
-  Client client({.config = pool.config()});
+TEST_P(MixedCalls, EachWriteLandsOnceAndInOrderInCpp) {
+  Client client({.config = pool.config(), .max_in_flight = GetParam()});
   client.open_region("table");
   play({[&](Requests batch) { return client.run(batch); },
         [&](Requests batch) { return client.run_unfinished(batch); }, [&](Request& one) { client.run(one); },
-        [&](Requests batch) { EXPECT_EQ(client.submit(batch, {}), batch.size()); }, [&] { client.flush(); }});
+        [&](Requests batch) { return client.submit(batch, {}); }, [&] { client.flush(); }});
 }
 
-TEST_F(MixedCalls, EachWriteLandsOnceAndInOrderInC) {
+TEST_P(MixedCalls, EachWriteLandsOnceAndInOrderInC) {
   const std::string config = pool.config();
-  const pagepool_options options{.config = config.c_str()};
+  const pagepool_options options{.config = config.c_str(), .max_in_flight = GetParam()};
   pagepool_client* client = nullptr;
   ASSERT_EQ(pagepool_connect(&options, &client), PAGEPOOL_OK);
   const std::unique_ptr<pagepool_client, void (*)(pagepool_client*)> closer(client, pagepool_close);
@@ -192,10 +211,12 @@ TEST_F(MixedCalls, EachWriteLandsOnceAndInOrderInC) {
           size_t started = 0;
           pagepool_submit(
               client, in_c(batch.data()), batch.size(), [](pagepool_request* /*done*/) {}, &started);
-          EXPECT_EQ(started, batch.size());
+          return started;
         },
         [&] { pagepool_flush(client); }});
 }
+
+INSTANTIATE_TEST_SUITE_P(Places, MixedCalls, testing::ValuesIn(kPlaces));
 
 }  // namespace
 }  // namespace pagepool
