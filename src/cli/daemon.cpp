@@ -1,18 +1,43 @@
 #include "cli/daemon.h"
 
 #include <spdlog/logger.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <cstdlib>
 
-namespace pagepool {
+#include "service/log_queue.h"
 
-Endpoint::Log daemon_log(const std::string& name) {
-  auto logger = std::make_shared<spdlog::logger>(name, std::make_shared<spdlog::sinks::stderr_sink_mt>());
+namespace pagepool {
+namespace {
+
+class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
+ protected:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    queue_.write({line.data(), line.size()});
+  }
+  void flush_() override { queue_.flush(); }
+
+ private:
+  LogQueue& queue_ = process_log();
+};
+
+Endpoint::Log log_to(spdlog::sink_ptr sink, const std::string& name) {
+  auto logger = std::make_shared<spdlog::logger>(name, std::move(sink));
   logger->set_pattern("%Y-%m-%d %H:%M:%S.%f %n: %v");
   return [logger](std::string_view line) { logger->info("{}", line); };
+}
+
+}  // namespace
+
+Endpoint::Log daemon_log(const std::string& name) { return log_to(std::make_shared<QueuedSink>(), name); }
+
+Endpoint::Log daemon_log(const std::string& name, const LogRelay& /*relay*/) {
+  return log_to(std::make_shared<spdlog::sinks::stderr_sink_mt>(), name);
 }
 
 void ignore_stray_signals() {

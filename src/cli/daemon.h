@@ -8,8 +8,12 @@
 
 namespace pagepool {
 
-/// Writes each line to stderr with the time and `name`. Any thread may call it.
+class LogRelay;
+
+/// Writes each line to stderr with the time and `name`. Any thread may call it, and it never waits.
 [[nodiscard]] Endpoint::Log daemon_log(const std::string& name);
+/// The same through a relay, so that no line is lost if the process becomes another program.
+[[nodiscard]] Endpoint::Log daemon_log(const std::string& name, const LogRelay& relay);
 
 /// Ignores the signals that would end the process although nobody meant them to, such as the SIGHUP of a
 /// closed terminal or of a log rotation. A program that it execs ignores them too.

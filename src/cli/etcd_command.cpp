@@ -1,6 +1,8 @@
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "service/etcd/member_guard.h"
+#include "service/log_queue.h"
+#include "service/log_relay.h"
 
 namespace pagepool {
 
@@ -23,8 +25,14 @@ void declare_etcd(const Command& program) {
       .run([options](const Invocation& call) -> Exit {
         ignore_stray_signals();
         const Config config = call.config();
-        run_etcd_member(EtcdCluster(config, daemon_log("etcd " + options->name)),
-                        config.directory(options->name), options->alone);
+        try {
+          const LogRelay relay;
+          run_etcd_member(EtcdCluster(config, daemon_log("etcd " + options->name, relay)),
+                          config.directory(options->name), options->alone);
+        } catch (...) {
+          std::ignore = process_log();  // So that saying why it failed cannot keep it from exiting.
+          throw;
+        }
       });
 }
 
