@@ -93,6 +93,7 @@ class Endpoint final : public Network {
   Machine* machine_ = nullptr;
   size_t seat_ = 0;
   size_t open_links_ = 0;
+  size_t ports_ = 1;  ///< As given to listen().
   std::map<std::string_view, uint64_t> notes_;
   Handshakes handshakes_;
   LocalFault local_fault_;

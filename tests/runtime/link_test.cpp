@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <deque>
@@ -215,6 +216,29 @@ TEST_F(Links, APeerThatNeverReadsIsDropped) {
   }
   EXPECT_THAT(server.closed, ElementsAre(CloseReason::kBroken));
   EXPECT_EQ(server.noted("link_overflowed"), 1);
+}
+
+TEST_F(Links, ClientsLeaveTheLastDescriptorsToServersAndOperators) {
+  const Descriptor hold_lower_numbers = open_file("/", O_PATH);
+  std::vector<Descriptor> crowd;
+  while (crowd.empty() || crowd.back().get() < 256) crowd.emplace_back(dup(hold_lower_numbers.get()));
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit tight{320, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &tight);
+  const auto is_taken = [&](Role role) {
+    Listener peer(loop, config, role);
+    const size_t before = server.accepted.size();
+    std::ignore = peer.endpoint.dial(address);
+    EXPECT_TRUE(run_until([&] { return server.accepted.size() > before || !peer.closed.empty(); }));
+    return server.accepted.size() > before;
+  };
+  EXPECT_FALSE(is_taken(Role::kClient));
+  EXPECT_TRUE(is_taken(Role::kServer));
+  EXPECT_TRUE(is_taken(Role::kOperator));
+  crowd.clear();
+  EXPECT_TRUE(is_taken(Role::kClient));
+  setrlimit(RLIMIT_NOFILE, &usual);
 }
 
 TEST_F(Links, RunningOutOfDescriptorsNeitherSpinsNorLosesTheListener) {

@@ -18,6 +18,7 @@ constexpr size_t kMaxTrustedFrameSize = size_t{256} << 20U;
 constexpr size_t kMaxClientFrameSize = size_t{1} << 20U;
 /// A crowd of new clients is let in a few at a time, between the accesses of the others.
 constexpr int kAcceptsPerEvent = 8;
+constexpr size_t kMostStrangersInReserve = 32;
 constexpr Duration kAcceptPause = 50ms;
 constexpr Duration kResolverPoll = 1ms;
 
@@ -25,18 +26,31 @@ bool is_shortage(int error) {
   return error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM;
 }
 
+size_t descriptor_limit() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return descriptors.rlim_cur;
+}
+
 /// All of a process's ports together leave three quarters of its descriptors to peers that have a key.
 size_t most_strangers(size_t ports) {
   constexpr size_t kMostStrangers = 1024;
-  rlimit descriptors{};
-  getrlimit(RLIMIT_NOFILE, &descriptors);
-  return std::clamp<size_t>(descriptors.rlim_cur / 4 / ports, kAcceptsPerEvent, kMostStrangers);
+  return std::clamp<size_t>(descriptor_limit() / 4 / ports, kAcceptsPerEvent, kMostStrangers);
+}
+
+/// The highest descriptors are kept for links to servers, directories and operators. A new socket gets the
+/// lowest that is free, so all threads can tell without a count whether the others are in use.
+bool is_in_reserve(const Descriptor& socket, size_t ports) {
+  constexpr size_t kForEachPort = 80 + kMostStrangersInReserve;
+  const size_t limit = descriptor_limit();
+  return static_cast<size_t>(socket.get()) >= limit - std::clamp(ports * kForEachPort, limit / 4, limit / 2);
 }
 
 }  // namespace
 
 uint16_t LinkTable::listen(Endpoint& owner, const Address& address, size_t ports) {
   most_strangers_ = most_strangers(ports);
+  owner.ports_ = ports;
   const auto watch_listener = [&](Descriptor socket) -> const Link& {
     Link& listener = add(owner, Stage::kListening);
     listener.local = is_local(address);
@@ -76,7 +90,9 @@ void LinkTable::take_local(Endpoint& owner, Descriptor socket, size_t takers) {
 }
 
 void LinkTable::await_proof(Endpoint& owner, Descriptor socket, bool local) {
-  if (strangers_.size() >= most_strangers_) drop_stranger(strangers_.first_to_drop(), "stranger_displaced");
+  if (strangers_.size() >= most_strangers_ ||
+      (!local && strangers_.size() >= kMostStrangersInReserve && is_in_reserve(socket, owner.ports_)))
+    drop_stranger(strangers_.first_to_drop(), "stranger_displaced");
   Link& link = add(owner, Stage::kProving);
   link.accepted = true;
   link.local = local;
@@ -169,6 +185,15 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
       if (link.local && link.accepted && !link.handshake->names_connection() && link.owner->pool_level_ &&
           link.owner->pool_level_() != link.handshake->peer_levels().newest)
         return fail(link, CloseReason::kBroken);
+      if (link.accepted && !link.local && link.handshake->role() == Role::kClient &&
+          is_in_reserve(link.socket, link.owner->ports_)) {
+        complain(
+            *link.owner, "client_over_limit",
+            fmt::format("refused a client at {}: the rest of this process's {} file descriptors (ulimit -n) "
+                        "are kept for servers and directories",
+                        peer_hostname(link.socket), descriptor_limit()));
+        return fail(link, CloseReason::kBroken);
+      }
       return link.local ? share_memory(link) : open(link, now);
     case Handshake::Outcome::kDenied:
       return deny(link, fmt::format("our {} keys differ", name_of(link.handshake->role())));
