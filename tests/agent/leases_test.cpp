@@ -51,6 +51,7 @@ TEST_F(GuestLease, AGuestIsWelcomedAnewWhenThePoolsLeaseChanges) {
   const LinkId guest = join(7);
   const std::vector<Voucher> vouchers = renew(guest).value_or(Renewed{}).vouchers;
   tell(directory(), Members{.settings = {{"read_lease", 0}}});
+  pass(settings.heartbeat);
   EXPECT_TRUE(network.is_open(guest));
   tell(directory(), Members{.settings = {{"host_lease", Duration(2s).count()}}});
   pass(settings.heartbeat);

@@ -139,8 +139,14 @@ TEST_F(Sharing, AnAttemptInLineIsNotInDoubtWhenTheShardsLinkBreaks) {
 TEST_F(Relaying, ConfirmationsGoToTheShardsThatHaveTheRecords) {
   std::vector<LinkId> guests;
   for (uint64_t id = 10; id < 26; ++id) guests.push_back(join(id));
-  // Each guest's first lease had some shards asked about it.
-  for (const ShardId shard : {kA, kB, kC}) std::ignore = network.take<GuestConfirmations>(link(shard));
+  const auto guests_told = [&](ShardId shard) {
+    size_t count = 0;
+    for (const auto& news : network.take<GuestConfirmations>(link(shard)))
+      count += news.message.guests.size();
+    return count;
+  };
+  // Each guest's first lease had each shard asked about it once, and each renewal repeats one guest.
+  for (const ShardId shard : {kA, kB, kC}) EXPECT_LE(guests_told(shard), guests.size() + 1);
   const std::array<std::byte, kPageSize> page{};
   Access write = read(1);
   write.operation = Operation::write;
@@ -150,12 +156,6 @@ TEST_F(Relaying, ConfirmationsGoToTheShardsThatHaveTheRecords) {
     tell(guest, Renew{.confirmation = {.floor = 2}, .lease_end = now + settings.host_lease});
   }
   pass(1s);
-  const auto guests_told = [&](ShardId shard) {
-    size_t count = 0;
-    for (const auto& news : network.take<GuestConfirmations>(link(shard)))
-      count += news.message.guests.size();
-    return count;
-  };
   EXPECT_GE(guests_told(kA), guests.size());
   EXPECT_GE(guests_told(kB), guests.size());
   EXPECT_LE(guests_told(kC), 2);
