@@ -143,14 +143,17 @@ bool Agent::from_caller(LinkId link, const Newcomer& caller, const Frame& frame,
                   Refused{"this machine's agent only serves the clients that it has, because " + *reason});
     return false;
   }
-  if (const size_t most = most_guests(); frame.type == Enrol::kType && tunnel_.size() >= most) {
-    network_.note("guest_over_limit");
-    network_.send(
-        link, Refused{fmt::format("this machine's agent already has {} clients{}", tunnel_.size(),
-                                  most < kMostGuests ? ", and its limit on open files allows no more" : "")});
-    return false;
-  }
   if (frame.type == Enrol::kType) {
+    // A guest that enrols again, as all do with each new leader, keeps its place meanwhile.
+    const bool is_new = codec::decode<Enrol>(frame.fields).value_or(Enrol{}).client == ClientId{};
+    const size_t taken = is_new ? std::max(guests_.size(), tunnel_.size()) : tunnel_.size();
+    if (taken >= (is_new ? most_guests() : kMostGuests)) {
+      network_.note("guest_over_limit");
+      network_.send(link, Refused{fmt::format(
+                              "this machine's agent already has {} clients{}", taken,
+                              taken < kMostGuests ? ", and its limit on open files allows no more" : "")});
+      return false;
+    }
     tunnel_.open(link, caller.levels, caller.process, frame);
     return true;
   }

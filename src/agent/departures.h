@@ -22,6 +22,9 @@ class Departures {
   Departures(Network& network, const Settings& settings) : network_(network), settings_(settings) {}
 
   void watch_with(HasEnded has_ended) { has_ended_ = std::move(has_ended); }
+  [[nodiscard]] bool has_ended(uint32_t process) const {
+    return process != 0 && has_ended_ && has_ended_(process);
+  }
   /// `process` is zero if it is not known.
   void add(LinkId directory, uint64_t channel, uint32_t process, Instant now);
   /// The link to the directory has gone, and its channels with it.

@@ -155,8 +155,19 @@ void Tunnel::forget(LinkId link) {
 
 Instant Tunnel::on_turn(Instant now) {
   follow_pool();
+  if (now >= looked_for_dead_ + settings_.host_lease) close_those_of_dead_guests(now);
   if (now >= presences_due_) send_presences();
   return std::min(presences_due_, departures_.on_turn(directory_, now));
+}
+
+// A child that a guest has forked keeps its sockets open, and cannot use them.
+void Tunnel::close_those_of_dead_guests(Instant now) {
+  looked_for_dead_ = now;
+  std::vector<LinkId> dead;
+  for (const auto& [link, channel] : by_link_) {
+    if (departures_.has_ended(channel.process)) dead.push_back(link);
+  }
+  for (const LinkId link : dead) close(link, now);
 }
 
 void Tunnel::follow_pool() {

@@ -55,6 +55,7 @@ class Tunnel {
   void hold_presence(LinkId link, Channel& channel, const Frame& frame, Instant now);
   void send_presences();
   void follow_pool();
+  void close_those_of_dead_guests(Instant now);
   void forget(LinkId link);
   void send_members(LinkId link);
   void pass_on(LinkId link, RegionReply& reply);
@@ -66,6 +67,7 @@ class Tunnel {
   Departures departures_{network_, settings_};
   LinkId directory_{};  ///< The link that the numbered channels are in.
   Instant presences_due_ = kNever;
+  Instant looked_for_dead_{};
   bool has_shards_ = false;
   uint64_t seals_ = 0;
   uint32_t format_level_ = 0;

@@ -89,7 +89,7 @@ struct AgentStage {
 
   const Settings settings{};
   const Region region{.id = 3, .pages = 100, .name = "table"};
-  const Handshakes handshakes{};
+  Handshakes handshakes;
   FakeNetwork network;
   Agent agent{network, settings, {{{"directory", 1}}, "agent", 0x1234}, {"@agent"}, handshakes};
   Instant now{1000s};

@@ -68,6 +68,11 @@ TEST_F(TwoThreads, WhenOneIsFencedBothJoinAgainAndTheGuestsGoOn) {
   EXPECT_EQ(addition.previous, 1);
 }
 
+TEST_F(TwoThreads, EachHasANameThatCanBeFenced) {
+  const nlohmann::json before = listed();
+  EXPECT_EQ(pool.json({"fence", before[1]["name"].get<std::string>()})["host"], before[1]["id"]);
+}
+
 TEST(AgentThreads, ThereIsOneForEveryFourCoresUpToFour) {
   const LocalPool pool({"--servers", "2", "--memory", "64MiB"});
   const Child agent(pool.command({"agent", "--state-dir", pool.dir()}));

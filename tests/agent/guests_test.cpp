@@ -62,6 +62,38 @@ TEST_F(TakingGuests, GuestsLeaveTheAgentDescriptorsForItsOwnLinks) {
   EXPECT_EQ(taken, 38) << "each takes four, of the 192 that strangers leave";
 }
 
+TEST_F(TakingGuests, AGuestKeepsItsPlaceThoughTheLimitHasFallen) {
+  std::ignore = join(7);
+  agent.limit_descriptors(56);
+  ASSERT_EQ(agent.stats().most_guests, 1);
+  const auto is_taken = [&](ClientId client) {
+    const LinkId guest = accept();
+    tell(guest, Enrol{.client = client});
+    return network.is_open(guest);
+  };
+  EXPECT_FALSE(is_taken(ClientId{}));
+  EXPECT_TRUE(is_taken(ClientId{7}));
+  EXPECT_TRUE(is_taken(ClientId{8}));
+}
+
+TEST_F(TakingGuests, ADeadGuestIsRetiredThoughAChildKeepsItsLinkOpen) {
+  agent.watch_processes([](uint32_t process) { return process == 100; });
+  const auto enrol = [&](uint32_t process) {
+    handshakes.caller_process = process;
+    const LinkId guest = accept();
+    tell(guest, Enrol{"guest", process});
+    return guest;
+  };
+  const LinkId dead = enrol(100);
+  const LinkId stopped = enrol(101);
+  pass(settings.host_lease);
+  EXPECT_FALSE(network.is_open(dead));
+  EXPECT_EQ(network.noted("dead_guest_retired"), 0);
+  pass(2 * settings.host_lease);
+  EXPECT_EQ(network.noted("dead_guest_retired"), 1);
+  EXPECT_TRUE(network.is_open(stopped));
+}
+
 TEST_F(TakingGuests, ADisownedAgentServesItsGuestsWhileServersDoAndTakesNoMore) {
   const LinkId guest = join(7);
   tell(directory(), Disowned{"etcd was restored"});

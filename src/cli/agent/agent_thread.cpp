@@ -9,9 +9,11 @@
 namespace pagepool {
 namespace {
 
-ClientProfile profile_of(const Config& config, const agent::SavedState* saved) {
+ClientProfile profile_of(const Config& config, size_t index, const agent::SavedState* saved) {
+  // A name that two clients share cannot be fenced.
+  const std::string suffix = index == 0 ? "" : fmt::format(".{}", index);
   return {.directories = config.directory_addresses(),
-          .name = fmt::format("{}:agent:{}", own_hostname(), getpid()),
+          .name = fmt::format("{}:agent:{}{}", own_hostname(), getpid(), suffix),
           .nonce = saved != nullptr ? saved->nonce : random_value<uint64_t>(),
           .machine = own_machine(),
           .starts = saved != nullptr ? saved->starts : 0};
@@ -21,10 +23,10 @@ ClientProfile profile_of(const Config& config, const agent::SavedState* saved) {
 
 bool has_ended(uint32_t process) { return kill(static_cast<pid_t>(process), 0) != 0 && errno == ESRCH; }
 
-AgentThread::AgentThread(const Config& config, const Address& address, const Endpoint::Log& log,
+AgentThread::AgentThread(const Config& config, size_t index, const Address& address, const Endpoint::Log& log,
                          const agent::SavedState* saved)
     : endpoint_(loop_, config, Role::kClient, log),
-      agent_(endpoint_, config.settings, profile_of(config, saved), address, endpoint_.handshakes()) {
+      agent_(endpoint_, config.settings, profile_of(config, index, saved), address, endpoint_.handshakes()) {
   agent_.watch_processes(has_ended);
   endpoint_.follow_level([this] { return agent_.format_level(); });
   if (saved != nullptr) agent_.resume(*saved, clock_now());

@@ -14,7 +14,7 @@ namespace pagepool {
 /// One thread of the agent. To the pool and to its guests it is a whole agent, with its own id and links.
 class AgentThread {
  public:
-  AgentThread(const Config& config, const Address& address, const Endpoint::Log& log,
+  AgentThread(const Config& config, size_t index, const Address& address, const Endpoint::Log& log,
               const agent::SavedState* saved);
   ~AgentThread() { stop(); }
   AgentThread(const AgentThread&) = delete;

@@ -16,7 +16,7 @@ RunningAgent::RunningAgent(const Config& config, const Address& address, Size si
   for (size_t index = 0; index < size.threads; ++index) {
     std::optional<agent::SavedState> own;
     if (index < saved.threads.size()) own.emplace(saved.threads[index]).regions = regions;
-    threads_.emplace_back(config, address, log, own ? &*own : nullptr);
+    threads_.emplace_back(config, index, address, log, own ? &*own : nullptr);
     threads_.back().agent().limit_descriptors(descriptors.rlim_cur / size.threads);
   }
   if (size.cache_bytes >= PageCacheLayout::kLeastBytes) share_cache(size.cache_bytes);

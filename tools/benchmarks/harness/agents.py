@@ -52,7 +52,8 @@ def start_agents(stack: ExitStack, pool: Pool, names: Sequence[str], threads: in
         pids.append(agent.pid)
 
     def have_joined() -> bool:
-        listed = Counter(client["name"].rpartition(":agent:")[2] for client in pool.call("hosts")["hosts"])
+        listed = Counter(client["name"].rpartition(":agent:")[2].partition(".")[0]
+                         for client in pool.call("hosts")["hosts"])
         return all(listed[str(pid)] == threads for pid in pids)
 
     processes.wait_until(have_joined, "the agents")
