@@ -21,8 +21,10 @@ class Front : public EtcdTrio {
         std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", process(0).pid())));
   }
 
+  /// The first child relays the log.
   pid_t front() {
-    return std::stoi(file_contents(fmt::format("/proc/{0}/task/{0}/children", process(0).pid())));
+    const std::string children = file_contents(fmt::format("/proc/{0}/task/{0}/children", process(0).pid()));
+    return std::stoi(children.substr(children.find(' ')));
   }
 };
 
