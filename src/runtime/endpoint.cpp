@@ -25,6 +25,8 @@ Endpoint::Endpoint(Loop& loop, const Config& config, Role role, Log log)
       handshake_timeout_(config.settings.handshake_timeout),
       log_(std::move(log)) {
   require_key(credentials_, role);
+  // A standby is first dialled when the leader has failed, and the name server may have failed with it.
+  for (const DirectoryEntry& directory : config.directories) links_.look_up_ahead(directory.address);
   seat_ = schedule_.add_seat();
 }
 

@@ -27,6 +27,7 @@ class LinkTable {
   uint16_t listen(Endpoint& owner, const Address& address, size_t ports);
   void take_local(Endpoint& owner, Descriptor socket, size_t takers);
   [[nodiscard]] LinkId dial(Endpoint& owner, const Address& address);
+  void look_up_ahead(const Address& address) { std::ignore = resolver_.resolve(address, clock_now()); }
   [[nodiscard]] MutableBytes append(const Endpoint& owner, LinkId id, size_t size);
   [[nodiscard]] size_t backlog(const Endpoint& owner, LinkId id) const;
   void close(const Endpoint& owner, LinkId id);

@@ -6,7 +6,11 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <mutex>
 #include <optional>
+#include <thread>
+
+#include "runtime/links/resolver.h"
 
 namespace pagepool {
 namespace {
@@ -21,6 +25,25 @@ constexpr uint64_t kMostAnswerBytes = uint64_t{2} << 30U;
 /// Beast reads no more at once than its buffer has room for.
 constexpr size_t kReadBytes = size_t{64} << 10U;
 
+/// One for the whole process, since many clients last for a single request.
+Resolver::Answer ask_resolver(const Address& address) {
+  static std::mutex mutex;
+  static Resolver resolver;
+  const std::scoped_lock lock(mutex);
+  return resolver.resolve(address, clock_now());
+}
+
+tcp::endpoint endpoint_of(const Address& address) {
+  Resolver::Answer answer = ask_resolver(address);
+  for (; answer.pending && answer.why_not.empty(); answer = ask_resolver(address))
+    std::this_thread::sleep_for(1ms);
+  if (!answer.address) throw beast::system_error(asio::error::host_not_found);
+  tcp::endpoint endpoint;
+  std::memcpy(endpoint.data(), &answer.address->storage,
+              std::min<size_t>(answer.address->size, endpoint.capacity()));
+  return endpoint;
+}
+
 }  // namespace
 
 class HttpsClient::Connection {
@@ -29,6 +52,7 @@ class HttpsClient::Connection {
       : address_(std::move(address)), timeout_(timeout) {
     secure(*tls_.native_handle());
     input_.reserve(kReadBytes);
+    ask_resolver(address_);  // By the first request, the name server may be down.
   }
 
   Answer ask(http::verb method, const std::string& path, std::string json, const Headers& headers) {
@@ -68,8 +92,8 @@ class HttpsClient::Connection {
   void open() {
     input_.clear();
     beast::tcp_stream& plain = stream_.emplace(events_, tls_).next_layer();
-    const auto places = tcp::resolver(events_).resolve(address_.hostname, std::to_string(address_.port));
-    await([&](auto done) { plain.async_connect(places, done); });
+    const tcp::endpoint place = endpoint_of(address_);
+    await([&](auto done) { plain.async_connect(place, done); });
     plain.socket().set_option(tcp::no_delay(true));
     await([&](auto done) { stream_->async_handshake(asio::ssl::stream_base::client, done); });
   }

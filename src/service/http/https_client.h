@@ -10,8 +10,8 @@
 
 namespace pagepool {
 
-/// Requests over one kept-alive TLS connection, which is made again when it has closed. Calls block. One
-/// thread uses it.
+/// Requests over one kept-alive TLS connection, which is made again when it has closed. Calls block, but
+/// wait for DNS only until this process has had its first answer about the name. One thread uses it.
 class HttpsClient {
  public:
   using Headers = std::map<std::string, std::string>;  ///< Names are in lower case.
