@@ -17,19 +17,27 @@ Directory::Directory(Network& network, Store& store, const Settings& settings, s
 Directory::~Directory() = default;
 
 void Directory::on_accept(LinkId link, Role role, Instant now) {
+  if (!leader_ && role == Role::kServer) {
+    seeker_links_.insert(link);
+    return;
+  }
   if (!leader_ || !leader_->on_accept(link, role, now - handshakes_.caller_waited, now))
     return network_.close(link);
   leader_->set_levels(link, handshakes_.caller);
 }
 
 void Directory::on_frame(LinkId link, const Frame& frame, Instant now) {
+  if (seeker_links_.erase(link) > 0) {
+    std::ignore = dispatch<Join>(frame, [&](const Join& join) { log_->on_seeker(join.profile.server, now); });
+    return network_.close(link);
+  }
   if (!leader_) return;
   ++messages_;
   if (!tunnels_->on_frame(*leader_, link, frame, now)) leader_->on_frame(link, frame, now);
 }
 
 void Directory::on_close(LinkId link, CloseReason /*reason*/, Instant now) {
-  if (!leader_) return;
+  if (seeker_links_.erase(link) > 0 || !leader_) return;
   leader_->on_close(link, now);
   tunnels_->on_close(link);
 }

@@ -15,6 +15,9 @@ class Failures : public Stage {
     create("r", 8192);
     run_for(3s);
   }
+  void cut_from_directory(const std::set<std::string>& names) {
+    for (FakeShard& one : shards) one.reaches_directory = !names.contains(one.join.profile.server);
+  }
   bool is_down(const std::string& name) { return server(name).members.empty(); }
   uint64_t pages_shared(const std::string& one, const std::string& other) {
     return server(one).partners.at(server(other).record.id);
@@ -119,12 +122,48 @@ TEST_F(Failures, ANewLeaderFinishesTheRepairsOfAnEviction) {
   for (const auto& [range, run] : all_runs()) ASSERT_FALSE(run.lineage.solo);
 }
 
-TEST_F(Failures, AServerThatOnlyLostTheDirectoryStays) {
+TEST_F(Failures, AServerThatOnlyLostTheDirectoryStaysForAWhileAndThenHoldsUpNothing) {
   start_with_region(4);
-  for (FakeShard& one : shards) one.reaches_directory = one.join.profile.server != "s0";
+  cut_from_directory({"s0"});
+  run_for(8s);
+  EXPECT_EQ(evictions(), 0);
+  EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s0"}})["code"], "refused");
+  run_until([&] { return is_down("s0"); }, 2s);
+  run_until_whole();
+  EXPECT_EQ(
+      ask<RegionReply>(leader().connect(Role::kOperator, now), RegionCall{1, RegionVerb::kDrop, "r"}).status,
+      Status::ok);
+  EXPECT_EQ(evictions(), 1);
+}
+
+TEST_F(Failures, AServerThatOnlyLostTheDirectoryStaysIfItsCopiesHaveNowhereToGo) {
+  start_with_region(2);
+  cut_from_directory({"s0"});
   run_for(30s);
   EXPECT_EQ(evictions(), 0);
   EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s0"}})["code"], "refused");
+}
+
+TEST_F(Failures, AServerThatOnlyLostTheDirectoryStaysIfItHasAnOnlyCopy) {
+  start_with_region(4);
+  ASSERT_GT(pages_shared("s0", "s1"), 0);
+  cut_from_directory({"s0"});
+  kill("s1");
+  run_for(30s);
+  EXPECT_TRUE(is_down("s1"));
+  EXPECT_FALSE(is_down("s0"));
+}
+
+TEST_F(Failures, PartnersThatOnlyLostTheDirectoryStayAndMayComeBackOneByOne) {
+  start_with_region(5);
+  ASSERT_GT(pages_shared("s0", "s1"), 0);
+  cut_from_directory({"s0", "s1"});
+  run_for(30s);
+  cut_from_directory({"s0"});
+  run_for(3s);
+  cut_from_directory({});
+  run_for(30s);
+  EXPECT_EQ(evictions(), 0);
 }
 
 TEST_F(Failures, ADirectoryThatIsCutOffEvictsNobody) {

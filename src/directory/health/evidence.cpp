@@ -68,6 +68,16 @@ bool Reports::is_heard_by_partners(const ServerEntry& server) const {
   });
 }
 
+bool Reports::is_missed_alone(const ServerEntry& server) const {
+  const auto is_missed = [&](const ServerEntry& one) {
+    return std::ranges::any_of(one.members,
+                               [&](const ShardEntry* shard) { return !watch.is_in_touch(shard->id()); });
+  };
+  return is_missed(server) && std::ranges::none_of(server.partners, [&](const auto& partner) {
+           return is_missed(table.servers().at(partner.first));
+         });
+}
+
 Cuts Reports::cuts(Duration least) const {
   Cuts cuts;
   for (const auto& [id, accusers] : watch.accused()) {
@@ -148,6 +158,8 @@ void History::observe_servers(const Reports& reports) {
     Instant heard = history.heard;
     for (const ShardEntry* shard : server.members) heard = std::max(heard, watch.contact(shard->id()).heard);
     slowness.add(now, heard - std::exchange(history.heard, heard) - settings.heartbeat);
+    history.missed_alone_since =
+        reports.is_missed_alone(server) ? std::min(history.missed_alone_since, now) : kNever;
 
     // Servers that stop together were last heard up to a heartbeat apart.
     const Duration silence = longest_silence(watch, server);

@@ -40,6 +40,8 @@ struct Reports {
   [[nodiscard]] bool is_suspected(const ShardEntry& shard) const;
   /// A partner that is in touch does not suspect it.
   [[nodiscard]] bool is_heard_by_partners(const ServerEntry& server) const;
+  /// The leader has lost touch with one of its shards, and with none of its partners'.
+  [[nodiscard]] bool is_missed_alone(const ServerEntry& server) const;
   /// Those in which both ends have been heard for `least` since the suspicion began.
   [[nodiscard]] Cuts cuts(Duration least) const;
 };
@@ -71,6 +73,7 @@ struct ServerHistory {
   uint64_t process = 0;
   Instant heard{};
   Instant spared_until = Instant::min();  ///< It fell silent together with another server.
+  Instant missed_alone_since = kNever;
   Instant blamed_until = Instant::min();  ///< It has been evicted for a cut.
 
   uint64_t age = 0;  ///< In health rounds, as are the next two.

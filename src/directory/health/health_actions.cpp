@@ -19,6 +19,9 @@ void Health::carry_out(const Action& action) {
   switch (action.kind) {
     case Action::Kind::kEvictSilent:
       return term_.evict(server, "neither the directory nor its partners hear from it");
+    case Action::Kind::kEvictUnheard:
+      term_.outbox.note("unheard_server_evicted");
+      return term_.evict(server, "it cannot reach the directory");
     case Action::Kind::kEvictShard:
       return term_.evict(*action.shard);
     case Action::Kind::kEvictCut:

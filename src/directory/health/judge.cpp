@@ -59,6 +59,9 @@ class Judge : Reports {
     const auto is_lost = [&](const ShardEntry* shard) { return has_failed(*shard); };
     if (std::ranges::all_of(server.members, is_forsaken) || std::ranges::any_of(server.members, is_lost))
       return Action{Kind::kEvictSilent, &server};
+    if (watch.since(std::min(history_.of(server).missed_alone_since, now_)) > longest &&
+        can_do_without(server))
+      return Action{Kind::kEvictUnheard, &server};
     for (const ShardEntry* shard : server.members) {
       if (shard->runs.empty() && is_forsaken(shard)) return Action{Kind::kEvictShard, &server, {}, shard};
     }
@@ -79,6 +82,18 @@ class Judge : Reports {
         watch.silence_of(server) > std::max(settings.silence, 2 * history_.slowness.get());
     // An eviction must help, and so must not take pages out of service.
     return has_stopped && !holds_only_copy(table, server);
+  }
+
+  /// For a server that still serves, but follows no change to the table, so that fences, moves and failovers
+  /// wait for it. Its eviction must leave each of its pages in service, and room for a second copy.
+  [[nodiscard]] bool can_do_without(const ServerEntry& server) const {
+    return server.usage.copies > 0 && table.copies_on_evicted_shards() == 0 && has_room_without(server) &&
+           !holds_only_copy(table, server);
+  }
+
+  [[nodiscard]] bool has_room_without(const ServerEntry& server) const {
+    const auto shortfall = find_shortfall(table, servers_that_take_copies(table, &server), 0);
+    return !shortfall || shortfall->only_of_reserve;
   }
 
   // Servers that answer, but not each other.
@@ -198,8 +213,7 @@ class Judge : Reports {
     const bool holds_up_accesses = reason == SickReason::kStalls && past.known_to_clients;
     if ((server.usage.primaries == 0 && !holds_up_accesses) || !is_whole()) return false;
     // With nowhere else to go its copies would only come back, and that too would stall.
-    const auto shortfall = find_shortfall(table, servers_that_take_copies(table, &server), 0);
-    if (reason == SickReason::kStalls && shortfall && !shortfall->only_of_reserve) return false;
+    if (reason == SickReason::kStalls && !has_room_without(server)) return false;
     return std::ranges::all_of(server.partners, [&](const auto& partner) {
       return watch.is_in_touch(table.servers().at(partner.first));
     });

@@ -9,7 +9,8 @@ namespace pagepool::directory {
 struct Action {
   enum class Kind : uint8_t {
     kEvictSilent,
-    kEvictShard,  ///< `shard` alone, which holds nothing.
+    kEvictUnheard,  ///< Its partners hear it, and the directory does not.
+    kEvictShard,    ///< `shard` alone, which holds nothing.
     kEvictCut,
     kEvictSick,
     kSeparate,  ///< Call off the copying between `server` and `other`, and keep them apart for a while.

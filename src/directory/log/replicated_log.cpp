@@ -11,9 +11,8 @@ constexpr int kIdlePolls = 3;
 constexpr int kBusyPolls = 6;  ///< While the table changes, when a late takeover would hold up moves.
 constexpr int kRetries = 60;
 
-/// In this many times Settings::takeover, a server that has no leader dials every directory.
-constexpr int kTakeoversToBeDialled = 5;
-/// A head that has not changed for this many is not just waiting for a takeover, or for etcd's election.
+/// A head that has not changed for this many times Settings::takeover is not just waiting for a takeover, or
+/// for etcd's election.
 constexpr int kTakeoversToStandStill = 3;
 
 }  // namespace
@@ -105,6 +104,7 @@ void ReplicatedLog::on_read(const StoreAnswer& answer, Instant now) {
   if (!table_.extends(known_))
     return halt(describe_lost_history("this directory", known_, table_.position()));
   if (known_.index != table_.position().index) changed_at_ = now;
+  if (known_.term != table_.position().term) seekers_.on_new_leader();
   known_ = table_.position();
   leader_name_ = reader_.head().leader;
   caught_up_ = now;
@@ -121,11 +121,16 @@ void ReplicatedLog::consider_takeover(Instant now) {
   const bool vacant =
       !watched_head_ || head.resigned || head.position.term == own_term_ || asked_ >= deadline;
   const bool willing = ambitious_ && !waits_for_outdated_programs(now);
-  if (!vacant || !willing) {
+  const bool sought = seekers_.need_another_leader(now);
+  if (!willing || (!vacant && !sought)) {
     const bool busy = now - changed_at_ < 2 * settings_.takeover;
     next_request_ = now + settings_.takeover / (busy ? kBusyPolls : kIdlePolls);
     if (willing) next_request_ = std::min(next_request_, deadline);
     return;
+  }
+  if (!vacant) {
+    network_.note("unreached_leader_challenged");
+    network_.log(fmt::format("half of the servers cannot reach {}: trying to take over", head.leader));
   }
   head.leader = name_;
   own_term_ = terms_() | 1U;
@@ -173,6 +178,7 @@ void ReplicatedLog::step_down(std::string_view reason, Instant now) {
   if (leads()) {
     network_.note("directory_stepped_down");
     network_.log(fmt::format("no longer leading: {}", reason));
+    seekers_.on_own_term_over(now);
   }
   if (!is_settled()) reader_.start_over();
   writer_.reset();

@@ -4,6 +4,7 @@
 
 #include "directory/directory.h"
 #include "directory/log/reader.h"
+#include "directory/log/seekers.h"
 #include "directory/log/writer.h"
 
 namespace pagepool {
@@ -15,6 +16,8 @@ class ReplicatedLog {
                 const Handshakes& handshakes, Levels levels);
 
   void on_answer(const StoreAnswer& answer, Instant now);
+  /// `server` has tried to join this process, which does not lead.
+  void on_seeker(const std::string& server, Instant now) { seekers_.on_join(server, now); }
   /// Sends the next request, if it is time.
   Instant on_turn(Instant now);
 
@@ -52,6 +55,7 @@ class ReplicatedLog {
   StoreKeys keys_;
   Table table_;
   LogReader reader_;
+  Seekers seekers_{table_, settings_};
   std::optional<LogWriter> writer_;  ///< From the attempt to take over until the term ends.
 
   uint64_t requests_ = 0;
