@@ -36,8 +36,8 @@ until its call is done or the lead is handed to it.
   behind a long wait. With asynchronous requests outstanding and nobody polling, it is woken at once.
 - **The first call after an idle spell pays a thread switch**, because the background thread has the lead. Evicting it
   would take an eventfd write and two wakes.
-- **A blocking call runs no completions.** Clients share contexts without knowing it, so a caller that holds a lock could
-  otherwise run another client's completion that takes the same lock.
+- **A blocking call runs no completions.** A caller that holds a lock could
+  otherwise run a completion that takes the same lock.
 - **Only a turn at the sockets counts as activity.** If any call did, a loop of calls that fail at once would keep the
   background thread away and starve every other client on the Context.
 - **`submit()` just after a `poll()` only queues**, so that a generator's requests share packets. If no poll follows, the
@@ -46,4 +46,4 @@ until its call is done or the lead is handed to it.
 ## What is left
 
 Sends and receives happen under the mutex, so one Context uses about one core however many threads call it. Threads that
-need more take a Client each: up to eight contexts are shared out among them.
+need more take a Client each, which has a Context of its own.

@@ -3,7 +3,8 @@
 // Every page is a linearizable register. Accesses report through Request::status and never throw.
 // Connecting and the calls on regions throw Error.
 //
-// pthread_cancel() takes effect as a call that waits begins, and never inside a call.
+// pthread_cancel() takes effect as a call that waits begins, and never inside a call. The thread first waits
+// there for the requests that it has submitted, and their completions can then submit no more.
 //
 // A Client or Context does not survive fork(). In the child its accesses give `invalid`, its other calls
 // throw it, and destroying it is harmless. The child may make new ones.
@@ -85,7 +86,7 @@ struct Options {
   std::chrono::microseconds timeout{100'000};           ///< For an access that sets none.
   std::chrono::milliseconds directory_timeout{10'000};  ///< For connecting, renew() and the calls on regions.
   std::size_t max_in_flight = 1024;                     ///< Requests submitted and not complete.
-  std::shared_ptr<Context> context;  ///< Empty means one of a few that the whole process shares.
+  std::shared_ptr<Context> context;  ///< Empty means one of the client's own, with its own thread.
 };
 
 /// What the pool knows of a region. One that was made before format level 3 has no maker or time of making.
@@ -219,7 +220,8 @@ class Client {
   /// gives `ambiguous`. The two calls below say which is meant.
   ///
   /// A call's requests to one page take effect in order. When one fails, the later ones give `retry`.
-  /// If submit() still has any of the requests, these calls first flush().
+  /// If submit() still has any of the requests, these calls first flush(). They also wait for a Completion of
+  /// one that is running.
   bool run(std::span<Request> batch);
   /// A rerun, of any mix of requests. It leaves alone each that is `finished`, changed or not, so assign a
   /// new Request to try a conflict again. It also completes what submit() began, and calling it once more

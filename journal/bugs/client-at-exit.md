@@ -7,7 +7,6 @@
 **Fix.** The handshake and the checkpoint's plan use OpenSSL's plain SHA-256 functions, which have no such state. They are deprecated, but in every 3.x.
 `OPENSSL_INIT_NO_ATEXIT` was not enough: it does nothing if the program used OpenSSL first, and leaves the locks. The bytes on the wire are the same.
 
-A third fault was reported with these and is still open. From the ninth on, clients with no `Context` of their own share one, so one's `flush` can
-run or wait for another's completion. A cure needs a queue of completions for each client. Until then, give such a client its own `Context`.
+A third fault was reported with these: see [ninth-client-shares-a-context](ninth-client-shares-a-context.md).
 
 **Test.** `Survival.ALinkOpensAndASaveRunsAfterOpenSslHasEndedAsItDoesAtExit`, and `Sha256.TheHmacIsOpenSsls`. The hang after `fork` has no test of its own.

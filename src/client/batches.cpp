@@ -16,6 +16,8 @@ constexpr size_t kStartsInTurn = 4096;
 /// A batch refills its places once half of them are free, or this many, so that the servers always have work.
 constexpr size_t kMostRefill = 1024;
 
+constexpr Duration kLookAtCompletion = 100us;
+
 }  // namespace
 
 /// The requests of one run(), on its caller's stack.
@@ -47,6 +49,7 @@ void Client::Impl::Job::complete(Request& request) noexcept {
 
 void Client::Impl::Job::after_completion() {
   if (--unfinished > 0) return;
+  std::exchange(submitter, nullptr)->on_finished();
   client.spare_jobs_.splice(client.spare_jobs_.begin(), client.jobs_, self);
   client.has_jobs_.store(!client.jobs_.empty(), std::memory_order_release);
 }
@@ -84,10 +87,18 @@ void Client::Impl::end_accesses_of(std::thread::id thread) {
 bool Client::Impl::take_back(std::span<const Request> batch) {
   if (!has_jobs_.load(std::memory_order_acquire) || guard().forked()) return true;
   Lock held = driver_.lock();
-  while (holds_any_of(batch)) {  // A completion may submit its request again.
-    if (Context::Impl::in_completion() || !flush_unless_interrupted(held)) return false;
+  for (;;) {  // A completion may submit its request again, at any time until it returns.
+    if (holds_any_of(batch)) {
+      if (Context::Impl::in_completion() || !flush_unless_interrupted(held)) return false;
+    } else if (!Context::Impl::in_completion() && driver_.is_completing_any_of(batch)) {
+      // Not a flush: the completion may have told this thread to go on, and other requests may take long.
+      held.unlock();
+      std::this_thread::sleep_for(kLookAtCompletion);
+      held.lock();
+    } else {
+      return true;
+    }
   }
-  return true;
 }
 
 bool Client::Impl::run(std::span<Request> batch, Origin origin, bool (*prepare)(BatchRun&)) {
@@ -187,6 +198,8 @@ size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
 size_t Client::Impl::submit(std::span<Request> requests, Completion done) {
   const Uncancelled whole;
   guard().check();
+  const std::shared_ptr<Submitter>& submitter = Submitter::current();
+  if (submitter->is_ending()) return 0;
   Lock held = driver_.lock();
   const size_t count = admit(held, requests);
   if (count == 0) return 0;
@@ -202,6 +215,8 @@ size_t Client::Impl::submit(std::span<Request> requests, Completion done) {
   has_jobs_.store(true, std::memory_order_release);
   job.self = std::prev(jobs_.end());
   job.done = std::move(done);
+  job.submitter = submitter;
+  submitter->on_started();
   job.number = ++jobs_started_;
   job.to_run = job.unfinished = count;
   job.abandoned = 0;

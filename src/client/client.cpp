@@ -55,8 +55,8 @@ Client::Client(const Options& options) {
   check(options);
   const Config config = load_config(options.config);
   const auto join = [&](const std::optional<Address>& agent) {
-    impl_ =
-        std::make_unique<Impl>(options, config, agent, options.context ? options.context : shared_context());
+    impl_ = std::make_unique<Impl>(options, config, agent,
+                                   options.context ? options.context : std::make_shared<Context>());
     impl_->join();
   };
   std::string refusal;

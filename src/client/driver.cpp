@@ -48,6 +48,11 @@ void Context::Impl::fail() {
 
 bool Context::Impl::in_completion() { return completing_for != nullptr; }
 
+bool Context::Impl::is_completing_any_of(std::span<const Request> batch) const {
+  const Request* request = being_completed_.load(std::memory_order_acquire);
+  return !std::less()(request, batch.data()) && std::less()(request, batch.data() + batch.size());
+}
+
 void Context::Impl::check_may_wait() const {
   guard_.check();
   if (in_completion()) throw Error(Status::invalid, "a Completion must not make a call that waits");
@@ -172,7 +177,10 @@ size_t Context::Impl::run_completions(Lock& lock) {
       turn_between_completions(lock);
       due = clock_now() + kLongestCompleting;
     }
+    const Submitter::Standing standing(one.submission->submitter);
+    being_completed_.store(one.request, std::memory_order_release);
     one.submission->complete(*one.request);
+    being_completed_.store(nullptr, std::memory_order_release);
   }
   completing_for = nullptr;
   lock.lock();

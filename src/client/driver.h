@@ -8,6 +8,7 @@
 
 #include "client/fork_guard.h"
 #include "client/ring_poller.h"
+#include "client/submitter.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/loop.h"
 #include "runtime/threads.h"
@@ -36,6 +37,8 @@ class Submission {
   virtual void complete(Request& request) noexcept = 0;
   /// Under the lock, once the whole group has run.
   virtual void after_completion() = 0;
+
+  std::shared_ptr<Submitter> submitter;
 
  protected:
   ~Submission() = default;
@@ -87,7 +90,8 @@ class Context::Impl {
   static void sleep_for(Duration span);
 
   [[nodiscard]] bool has_failed() const { return failed_; }
-  [[nodiscard]] static bool has_failed(const Context& context) { return context.impl_->failed_; }
+  /// Whether the Completion of one of these requests is running.
+  [[nodiscard]] bool is_completing_any_of(std::span<const Request> batch) const;
 
   [[nodiscard]] Lock lock() { return Lock(mutex_); }
   size_t poll(Duration timeout);
@@ -173,6 +177,7 @@ class Context::Impl {
   std::vector<Finished> finished_;
   std::vector<Finished> running_;  ///< Belongs to the thread that has set `completing_`.
   bool completing_ = false;
+  std::atomic<const Request*> being_completed_ = nullptr;
 
   Instant called_at_{};  ///< When one of the program's threads last led or followed.
   Instant polled_at_{};
@@ -184,8 +189,5 @@ class Context::Impl {
 
 inline constexpr const char* kOutOfMemory =
     "this process ran out of memory inside the library, which ended this client. Only a new one can go on";
-
-/// The least used of the few contexts that the process shares.
-[[nodiscard]] std::shared_ptr<Context> shared_context();
 
 }  // namespace pagepool

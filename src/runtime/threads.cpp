@@ -8,16 +8,11 @@
 #include "pagepool/pagepool.hpp"
 
 namespace pagepool {
-namespace {
 
-/// In a library that was loaded with dlopen(), a thread's variables are allocated when it first uses them,
-/// and the process is ended if that fails. Those of exceptions would be first used to throw std::bad_alloc.
 void allocate_thread_locals() {
   [[maybe_unused]] thread_local volatile int used = 0;
   used = std::uncaught_exceptions();
 }
-
-}  // namespace
 
 std::thread start_quiet_thread(std::function<void()> work) {
   // A thread inherits its mask, so no signal can reach it before it runs.
@@ -54,12 +49,6 @@ void start_detached_thread(std::function<void()> work) {
 Uncancelled::Uncancelled() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
 
 Uncancelled::~Uncancelled() { pthread_setcancelstate(before_, nullptr); }
-
-Uncancelled begin_waiting_call() {
-  pthread_testcancel();
-  allocate_thread_locals();
-  return {};
-}
 
 NoFileSizeSignal::NoFileSizeSignal() {
   sigemptyset(&signal_);

@@ -24,8 +24,9 @@ class Uncancelled {
   int before_ = 0;
 };
 
-/// The same for a call that waits. A thread that has been cancelled ends here, before the call has begun.
-[[nodiscard]] Uncancelled begin_waiting_call();
+/// In a library that was loaded with dlopen(), a thread's variables are allocated when it first uses them,
+/// and the process is ended if that fails. Those of exceptions would be first used to throw std::bad_alloc.
+void allocate_thread_locals();
 
 /// While it lives, a file that passes this process's limit on size gives this thread EFBIG, and no signal.
 class NoFileSizeSignal {

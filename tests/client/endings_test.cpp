@@ -71,6 +71,23 @@ TEST_F(Survival, ACancelledThreadEndsBetweenItsCalls) {
   EXPECT_EQ(client.fetch_add(region, 1, 0, 0).previous, added);
 }
 
+TEST_F(Survival, ACancelledThreadOutlivesItsRequestsThoughTheyKeepSubmitting) {
+  Request add = Request::fetch_add(region, 0, 0, 1);
+  std::atomic<bool> is_back = false;
+  std::atomic<bool> has_ended = false;
+  const Completion again = [&](Request& request) {
+    is_back = has_ended || client.submit({&request, 1}, again) == 0;
+  };
+  std::thread([&] {
+    std::ignore = client.submit({&add, 1}, again);
+    pthread_cancel(pthread_self());
+    client.flush();
+  }).join();
+  EXPECT_TRUE(is_back);
+  has_ended = true;
+  while (!is_back) client.flush();
+}
+
 TEST_F(Survival, TheLoopRunsBetweenTheCompletionsOfOneGroup) {
   constexpr size_t kGroup = 10'000;
   Client busy({.config = pool.config(), .timeout = 1h, .max_in_flight = kGroup});

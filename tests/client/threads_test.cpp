@@ -94,6 +94,50 @@ TEST_F(Threads, ABlockingCallMayHoldALockThatACompletionTakes) {
   held.unlock();
 }
 
+TEST_F(Threads, AClientNeverWaitsForTheCompletionOfOneThatWasGivenNoContext) {
+  std::vector<Request> add = additions(1);
+  std::promise<void> has_begun;
+  std::promise<void> may_end;
+  std::future_status ending{};
+  Client first(patient());
+  first.open_region("table");
+  const auto block = [&](Request& /*request*/) {
+    has_begun.set_value();
+    ending = may_end.get_future().wait_for(30s);
+  };
+  ASSERT_EQ(first.submit(add, block), 1);
+  has_begun.get_future().wait();
+  std::deque<Client> others;
+  for (int count = 0; count < 8; ++count) {
+    Client& other = others.emplace_back(patient());
+    Request read = Request::read(other.open_region("table"), 0, buffer);
+    EXPECT_EQ(other.submit({&read, 1}, {}), 1);
+    other.flush();
+  }
+  may_end.set_value();
+  first.flush();
+  EXPECT_EQ(ending, std::future_status::ready);
+}
+
+TEST_F(Threads, ARerunWaitsForACompletionThatMaySubmitAgain) {
+  Request add = Request::fetch_add(region, 0, 0, 1);
+  add.timeout = -1s;  // So that it fails.
+  std::promise<void> has_begun;
+  std::promise<void> has_run;
+  const auto retry = [&](Request& failed) {
+    failed.timeout = {};
+    has_begun.set_value();
+    has_run.get_future().wait_for(300ms);  // In vain, unless the rerun overtakes it.
+    EXPECT_EQ(client.submit({&failed, 1}, {}), 1);
+  };
+  ASSERT_EQ(client.submit({&add, 1}, retry), 1);
+  has_begun.get_future().wait();
+  EXPECT_TRUE(client.run_unfinished({&add, 1}));
+  has_run.set_value();
+  for (int round = 0; round < 2; ++round) client.flush();
+  EXPECT_EQ(total(), 1);
+}
+
 TEST_F(Threads, DestroyingAClientWaitsForItsRequests) {
   std::vector<Request> adds = additions(16);
   size_t done = 0;
@@ -105,10 +149,10 @@ TEST_F(Threads, DestroyingAClientWaitsForItsRequests) {
   EXPECT_EQ(done, 16);
 }
 
-TEST_F(Threads, AHundredClientsNeedOnlyAFewThreads) {
+TEST_F(Threads, AHundredClientsOfOneContextNeedOnlyAFewThreads) {
   std::deque<Client> clients;
   for (int count = 0; count < 100; ++count) {
-    Client& one = clients.emplace_back(patient());
+    Client& one = clients.emplace_back(patient(context));
     EXPECT_EQ(one.fetch_add(one.open_region("table"), 0, 0, 1).previous, count);
   }
   EXPECT_LT(std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}), 16);

@@ -150,7 +150,6 @@ TEST_F(OutOfMemory, AnIdleClientSaysSoAtItsNextCallAndANewOneGoesOn) {
   EXPECT_EQ(completed, 1);
   EXPECT_EQ(submitted[0].status, Status::fenced);
   EXPECT_THAT([&] { client.renew(); }, testing::ThrowsMessage<Error>(HasSubstr("ran out of memory")));
-  // Each may be given another of the shared contexts.
   std::deque<Client> others;
   for (uint64_t count = 0; count < 20; ++count) {
     Client& other = others.emplace_back(options());
