@@ -70,6 +70,13 @@ TEST_F(FormatLevels, WaitForAnOldServerAndAnOldClient) {
   EXPECT_EQ(raise()["ok"], true);
 }
 
+TEST_F(FormatLevels, ShutOutAnOldClientThatHasTimedOutOnlyOnRequest) {
+  std::ignore = enrol<Enrolled>(kOld);
+  run_until([&] { return !table().timed_out().empty(); }, 2 * settings.host_retirement);
+  EXPECT_THAT(raise().dump(), HasSubstr("could never come back. The newest are job."));
+  EXPECT_EQ(admin({{"command", "upgrade"}, {"level", kLevel + 1}, {"abandon_timed_out", true}})["ok"], true);
+}
+
 TEST_F(FormatLevels, WaitForAnOldServerThatIsDownWhileItsCopiesMayBeNeeded) {
   add_server_with("old", kOld);
   run_for(1s);

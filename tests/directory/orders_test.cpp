@@ -363,6 +363,23 @@ TEST_F(Orders, AnUpgradeWaitsForAServerWhoseSettingsItCannotSee) {
   EXPECT_EQ(admin(upgrade)["ok"], true);
 }
 
+TEST_F(Orders, AnUpgradeWaitsForADrainWhoseTermsWereNotStored) {
+  add_directory_with({2, 2});
+  start_with(four, 4096);
+  add_directory_with(kLevels);
+  kill_leader();
+  run_for(1s);
+  copying = false;
+  drain_self("a0");
+  const Json upgrade{{"command", "upgrade"}, {"level", 3}};
+  EXPECT_THAT(admin(upgrade).dump(), HasSubstr("a0 is draining"));
+  copying = true;
+  run_until_safe("a0");
+  restart("a0");
+  EXPECT_EQ(admin(upgrade)["ok"], true);
+  run_until_filled("a0");
+}
+
 TEST_F(Orders, AYesCoversOnlyTheLossThatWasShown) {
   start_with(four, 4096);
   copying = false;

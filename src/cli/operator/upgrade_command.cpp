@@ -25,12 +25,14 @@ void require_directories_at(uint32_t level, const Config& config) {
   }
 }
 
-Exit upgrade(const Invocation& call) {
+Exit upgrade(const Invocation& call, bool abandons) {
   const Config config = call.config();
   AdminClient admin(config);
   if (admin.status().at("format").at("level") < kLevels.newest)
     require_directories_at(kLevels.newest, config);
-  const nlohmann::json reply = admin.call({{"command", "upgrade"}, {"level", kLevels.newest}});
+  nlohmann::json request{{"command", "upgrade"}, {"level", kLevels.newest}};
+  if (abandons) request["abandon_timed_out"] = true;
+  const nlohmann::json reply = admin.call(request);
   call.report(reply,
               fmt::format("The pool is at format level {}.", reply.at("format").at("level").get<int>()));
   return Exit::kOk;
@@ -39,9 +41,12 @@ Exit upgrade(const Invocation& call) {
 }  // namespace
 
 void declare_upgrade(const Command& program) {
+  auto abandons = std::make_shared<bool>();
   program.subcommand("upgrade", "Raise the pool's format level, once every process runs this release")
+      .flag("--abandon-timed-out", *abandons,
+            "Go ahead though old clients that have timed out can then never come back")
       .footer("From then on the pool refuses programs that lack that level. It cannot be lowered again.")
-      .run(upgrade);
+      .run([abandons](const Invocation& call) { return upgrade(call, *abandons); });
 }
 
 }  // namespace pagepool

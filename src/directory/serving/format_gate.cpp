@@ -2,10 +2,26 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 namespace pagepool::directory {
 namespace {
 
 constexpr size_t kMostNamed = 8;
+
+/// Most clients that have timed out are dead, but one may belong to a job that is only suspended.
+std::optional<std::string> why_timed_out_object(const Table& table, uint32_t level) {
+  size_t count = 0;
+  std::vector<std::string> names;
+  for (const auto& [id, client] : table.timed_out() | std::views::reverse) {
+    if (!client.levels.include(level) && ++count <= kMostNamed) names.push_back(client.name);
+  }
+  if (count == 0) return std::nullopt;
+  return fmt::format(
+      "{} clients that have timed out are too old for format level {}, and could never come back. The newest "
+      "are {}. If none of those in 'pagepool hosts --all' is only suspended, give --abandon-timed-out",
+      count, level, fmt::join(names, ", "));
+}
 
 }  // namespace
 
@@ -19,7 +35,7 @@ bool FormatGate::admits(LinkId link) {
   return false;
 }
 
-std::optional<std::string> FormatGate::raise(uint64_t level) {
+std::optional<std::string> FormatGate::raise(uint64_t level, bool abandons_timed_out) {
   if (level <= term_.format_level()) return std::nullopt;
   if (level > term_.own_levels().newest) {
     return fmt::format("the leading directory has only {}", format_levels(term_.own_levels()));
@@ -27,6 +43,7 @@ std::optional<std::string> FormatGate::raise(uint64_t level) {
   if (const auto names = lacking(level); !names.empty()) {
     return fmt::format("too old for format level {}: {}", level, fmt::join(names, ", "));
   }
+  if (auto why_not = why_timed_out_object(term_.table, level); why_not && !abandons_timed_out) return why_not;
   term_.raise_format_level(level);
   term_.add_event("upgraded", fmt::format("the pool is now at format level {}", level));
   return std::nullopt;

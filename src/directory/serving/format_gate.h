@@ -13,7 +13,7 @@ class FormatGate {
   /// If not, it tells the newcomer why and closes the link.
   [[nodiscard]] bool admits(LinkId link);
   /// Returns why not, if it cannot. A level that the pool has reached changes nothing.
-  [[nodiscard]] std::optional<std::string> raise(uint64_t level);
+  [[nodiscard]] std::optional<std::string> raise(uint64_t level, bool abandons_timed_out);
   /// Names the first few servers and clients that lack `level`.
   [[nodiscard]] std::vector<std::string> lacking(uint32_t level) const;
 
