@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "pagepool/pagepool.hpp"
 #include "tests/runtime/raw_peer.h"
 
@@ -67,6 +69,18 @@ TEST_F(Authentication, TheEndsAgreeOnTheHighestLevelThatBothHave) {
     ASSERT_TRUE(run_until([&] { return listener.heard.size() > heard; }));
     EXPECT_EQ(client.endpoint.handshakes().agreed_level, agreed);
   }
+}
+
+TEST_F(Authentication, TheListenerLearnsHowLongACallerHasBeenConnected) {
+  Listener client(loop, config, Role::kClient);
+  const Instant dialled = clock_now();
+  client.endpoint.send(client.endpoint.dial(address), Numbered{1});
+  ASSERT_TRUE(run_until([&] { return server.endpoint.open_links() == 1; }));
+  ASSERT_THAT(server.accepted, IsEmpty());
+  std::this_thread::sleep_for(20ms);
+  ASSERT_TRUE(run_until([&] { return !server.accepted.empty(); }));
+  EXPECT_GE(server.endpoint.handshakes().caller_waited, 20ms);
+  EXPECT_LE(server.endpoint.handshakes().caller_waited, clock_now() - dialled);
 }
 
 TEST_F(Authentication, WithNoLevelInCommonTheOlderEndIsNamed) {

@@ -48,6 +48,7 @@ class Handshake {
   [[nodiscard]] std::vector<std::byte> denial() const;
   [[nodiscard]] Role role() const { return role_; }
   /// The other end's, once it has spoken.
+  [[nodiscard]] Levels own_levels() const { return dials_ ? dialler_levels_ : listener_levels_; }
   [[nodiscard]] Levels peer_levels() const { return dials_ ? listener_levels_ : dialler_levels_; }
 
  private:

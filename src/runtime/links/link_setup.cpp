@@ -198,7 +198,7 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
     case Handshake::Outcome::kDenied:
       return deny(link, fmt::format("our {} keys differ", name_of(link.handshake->role())));
     case Handshake::Outcome::kNoCommonLevel: {
-      const Levels ours = link.owner->credentials_.levels;
+      const Levels ours = link.handshake->own_levels();
       const Levels theirs = link.handshake->peer_levels();
       const bool older = theirs.newest < ours.oldest;
       if (older && link.accepted) link.owner->handshakes_.outdated_caller = now;
@@ -217,6 +217,8 @@ void LinkTable::open(Link& link, Instant now) {
   const Role role = link.handshake->role();
   if (link.accepted) {
     link.owner->handshakes_.caller = link.handshake->peer_levels();
+    link.owner->handshakes_.caller_waited =
+        link.owner->handshake_timeout_ - (strangers_.deadline_of(link.id) - now);
     link.owner->handshakes_.caller_process = link.local ? peer_process(link.socket) : 0;
   } else {
     link.owner->handshakes_.agreed_level =

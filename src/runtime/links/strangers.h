@@ -25,6 +25,7 @@ class Strangers {
   /// There must be one.
   [[nodiscard]] LinkId first_to_drop() const;
   [[nodiscard]] LinkId oldest() const { return arrivals_.begin()->first; }
+  [[nodiscard]] Instant deadline_of(LinkId id) const { return arrivals_.at(id).deadline; }
   /// That of the oldest, or kNever.
   [[nodiscard]] Instant next_deadline() const {
     return arrivals_.empty() ? kNever : arrivals_.begin()->second.deadline;
