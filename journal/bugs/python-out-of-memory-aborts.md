@@ -6,5 +6,7 @@
 
 **Fix.** The library's threads allocate that state as they start, and a program's threads at their first call.
 
-**Test.** None, so the fix rests on reading. The tester's script passes with it, but by then it also passed without it, in the two runs that were tried.
-Three attempts at a test that fails without the fix did not reach the fault.
+**Test.** `test_a_program_outlives_the_library_thread_running_out_of_memory` preloads a `malloc` that refuses the library's thread. Without the fix the program exits
+with 127. Earlier attempts used `ulimit -v`, and did not reach the fault.
+
+**What is left.** A thread that finds no memory at all in its very first moments in the library is still ended by the C library, which offers no way to fail there.

@@ -257,6 +257,48 @@ sys.modules["slow"] = Slow()  # So the thread asks for the GIL while the interpr
     assert subprocess.run(command, timeout=60).returncode == 0
 
 
+NO_MEMORY = """
+#include <pthread.h>
+#include <stddef.h>
+void* __libc_malloc(size_t size);
+static _Atomic pthread_t spared;
+_Atomic int refusals;
+void refuse_other_threads(void) { spared = pthread_self(); }
+void* malloc(size_t size) {
+  if (spared == 0 || spared == pthread_self()) return __libc_malloc(size);
+  ++refusals;
+  return NULL;
+}
+"""
+
+
+def test_a_program_outlives_the_library_thread_running_out_of_memory(pool, region, tmp_path):
+    """Python loads the C++ runtime late, so a thread's first exception would itself need memory."""
+    library = tmp_path / "no_memory.so"
+    compiler = ["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", library]
+    subprocess.run(compiler, input=NO_MEMORY, text=True, check=True)
+    program = """
+import ctypes, os, sys, time, pagepool
+def is_asleep(thread):
+    return open(f"/proc/self/task/{thread}/stat").read().rpartition(") ")[2][0] == "S"
+region = pagepool.Client(sys.argv[1], timeout=30).open_region(sys.argv[2])
+while not all(is_asleep(thread) for thread in os.listdir("/proc/self/task") if int(thread) != os.getpid()):
+    time.sleep(0.01)
+process = ctypes.CDLL(None)
+process.refuse_other_threads()
+while ctypes.c_int.in_dll(process, "refusals").value == 0:
+    time.sleep(0.01)
+try:
+    region.fetch_add(0, 0, 1)
+except pagepool.Fenced as error:
+    print(error)
+"""
+    done = subprocess.run([sys.executable, "-c", program, pool.config, region.name], timeout=60, text=True,
+                          capture_output=True, env={**os.environ, "LD_PRELOAD": str(library)})
+    assert done.returncode == 0, done.stderr
+    assert "ran out of memory" in done.stdout
+
+
 def test_a_failed_read_lets_go_of_its_buffer_and_retry_takes_it_again(pool, region):
     region.write(0, b"x" * PAGE_SIZE)
     page = bytearray(PAGE_SIZE)
