@@ -1,6 +1,4 @@
 // The calls on sealed regions and their cache.
-#include <sys/mman.h>
-
 #include "client/session.h"
 #include "runtime/require.h"
 
@@ -17,19 +15,14 @@ void Client::limit_cache(size_t bytes) { impl_->limit_cache(bytes); }
 void Client::Impl::limit_cache(size_t bytes) {
   guard().check();
   const Context::Impl::Lock held = driver_.lock();
-  require(!own_cache_, "the cache's size must be set before the first read of a sealed region");
+  require(!cache_.is_own(), "the cache's size must be set before the first read of a sealed region");
   cache_bytes_ = bytes;
 }
 
-void Client::Impl::follow_agents_cache() {
-  if (const Descriptor file = endpoint_->take_borrowed()) agents_cache_.map(file);
-}
-
 CacheMemory Client::Impl::cache_memory() {
-  follow_agents_cache();
-  if (!agents_cache_.bytes().empty()) return {.to_read = agents_cache_.bytes()};
-  if (!own_cache_) own_cache_.emplace(cache_bytes_, PROT_READ | PROT_WRITE, -1);
-  return {own_cache_->bytes(), own_cache_->bytes(), [this](MutableBytes part) { own_cache_->release(part); }};
+  const MappedMemory& memory = cache_.memory(cache_bytes_);
+  if (!cache_.is_own()) return {.to_read = memory.bytes()};
+  return {memory.bytes(), memory.bytes(), [&memory](MutableBytes part) { memory.release(part); }};
 }
 
 bool Client::Impl::read_cached(std::span<Request> batch) const {

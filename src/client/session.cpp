@@ -80,9 +80,14 @@ void Client::Impl::let_go() {
   std::ignore = endpoint_.release();
 }
 
+void Client::Impl::on_frame(LinkId link, const Frame& frame, Instant now) {
+  // An agent of another pool can have the same keys. It neither enrols this client nor gives it a lease.
+  if (link == endpoint_->lender() && (frame.type == Enrolled::kType || frame.type == Renewed::kType))
+    cache_.follow(endpoint_->take_borrowed());
+  core_->on_frame(link, frame, now);
+}
+
 Instant Client::Impl::on_turn(Instant now) {
-  // Even a client that reads no more from it must let go of the cache of an agent that has gone.
-  if (!agents_cache_.bytes().empty()) follow_agents_cache();
   const Instant wake = core_->on_turn(now);
   core_->take_completed(completed_);
   for (const auto [request, cookie] : completed_) std::bit_cast<Lineup*>(cookie)->on_completed(*request);

@@ -87,7 +87,6 @@ class Client::Impl final : private Machine, private Interruptible {
   // drops.cpp
   void note_outcome(RegionVerb verb, const std::vector<Region>& regions);
   // seals.cpp
-  void follow_agents_cache();
   [[nodiscard]] CacheMemory cache_memory();
   /// Completes the reads that the cache can answer, without the lock. True if that leaves nothing to do.
   [[nodiscard]] bool read_cached(std::span<Request> batch) const;
@@ -117,7 +116,7 @@ class Client::Impl final : private Machine, private Interruptible {
   void flush(Context::Impl::Lock& lock);
 
   void on_accept(LinkId link, Role role, Instant now) override { core_->on_accept(link, role, now); }
-  void on_frame(LinkId link, const Frame& frame, Instant now) override { core_->on_frame(link, frame, now); }
+  void on_frame(LinkId link, const Frame& frame, Instant now) override;
   void on_close(LinkId link, CloseReason reason, Instant now) override { core_->on_close(link, reason, now); }
   Instant on_turn(Instant now) override;
   void end_accesses_of(std::thread::id thread) override;
@@ -126,8 +125,7 @@ class Client::Impl final : private Machine, private Interruptible {
   std::shared_ptr<Context> context_;
   Context::Impl& driver_;
   size_t cache_bytes_ = size_t{256} << 20U;
-  std::optional<MappedMemory> own_cache_;
-  BorrowedCache agents_cache_;
+  ClientCache cache_;
   // They come and go under the lock.
   std::unique_ptr<Endpoint> endpoint_;
   std::unique_ptr<ClientCore> core_;

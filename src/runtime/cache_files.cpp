@@ -59,11 +59,24 @@ LentCache::LentCache(size_t size)
   file_ = open_file(fmt::format("/proc/self/fd/{}", file_.get()), O_RDONLY);
 }
 
-void BorrowedCache::map(const Descriptor& file) {
+void ClientCache::follow(Descriptor file) {
   struct stat status {};
-  if (fstat(file.get(), &status) != 0 || std::exchange(inode_, status.st_ino) == status.st_ino) return;
-  if (!mappings_.empty()) mappings_.back().blank();
-  mappings_.emplace_back(status.st_size, PROT_READ, file.get());
+  if (file) fstat(file.get(), &status);
+  if (std::exchange(inode_, status.st_ino) == status.st_ino) return;
+  file_ = std::move(file);
+  if (std::exchange(is_mapped_, false) && !is_own_) mappings_.back().blank();
+}
+
+const MappedMemory& ClientCache::memory(size_t own_size) {
+  if (is_mapped_) return mappings_.back();
+  if (is_own_) mappings_.back().blank();
+  const Descriptor file = std::move(file_);
+  struct stat status {};
+  is_own_ = !file || fstat(file.get(), &status) != 0 ||
+            mappings_.emplace_back(status.st_size, PROT_READ, file.get()).bytes().empty();
+  if (is_own_) mappings_.emplace_back(own_size, PROT_READ | PROT_WRITE, -1);
+  is_mapped_ = true;
+  return mappings_.back();
 }
 
 }  // namespace pagepool

@@ -45,15 +45,20 @@ class LentCache {
   MappedMemory memory_;
 };
 
-/// A client's view of its agent's cache. Each start of the agent has another.
-class BorrowedCache {
+/// The memory of a client's cache: its agent's, of which each start has another, or else its own.
+class ClientCache {
  public:
-  /// Maps `file` in place of the last, unless it is that same file.
-  void map(const Descriptor& file);
-  [[nodiscard]] Bytes bytes() const { return mappings_.empty() ? Bytes{} : mappings_.back().bytes(); }
+  /// The agent now lends `file`, or with none, nothing. Any other agent's memory is given back at once.
+  void follow(Descriptor file);
+  /// Maps it if that has yet to be done. What an earlier call gave must then be written no more.
+  [[nodiscard]] const MappedMemory& memory(size_t own_size);
+  [[nodiscard]] bool is_own() const { return is_own_; }
 
  private:
+  Descriptor file_;  ///< Until it is mapped.
   ino_t inode_ = 0;
+  bool is_mapped_ = false;
+  bool is_own_ = false;
   std::list<MappedMemory> mappings_;  ///< All but the last are blank, and take only addresses.
 };
 

@@ -58,8 +58,12 @@ class Endpoint final : public Network {
   void follow_level(std::function<uint32_t()> pool_level) { pool_level_ = std::move(pool_level); }
   /// Gives `file`, which must outlive this, to each process of this machine that dials and proves its key.
   void lend(const Descriptor& file) { lent_ = &file; }
-  /// The file that the last such listener has lent, if it has not been taken yet.
-  [[nodiscard]] Descriptor take_borrowed() { return std::move(borrowed_); }
+  /// The link to the last such listener, until take_borrowed() has given what it lent, which may be nothing.
+  [[nodiscard]] LinkId lender() const { return lender_; }
+  [[nodiscard]] Descriptor take_borrowed() {
+    lender_ = kNoLink;
+    return std::move(borrowed_);
+  }
 
   /// How often each event has been noted, by the machine or by the runtime.
   [[nodiscard]] const std::map<std::string_view, uint64_t>& notes() const { return notes_; }
@@ -100,6 +104,7 @@ class Endpoint final : public Network {
   Taker taker_;
   std::function<uint32_t()> pool_level_;
   const Descriptor* lent_ = nullptr;
+  LinkId lender_ = kNoLink;
   Descriptor borrowed_;
 };
 

@@ -5,7 +5,10 @@
 #include <fstream>
 #include <thread>
 
+#include "runtime/agent_address.h"
+#include "runtime/cache_files.h"
 #include "tests/client/connected.h"
+#include "tests/runtime/loop_fixture.h"
 
 namespace pagepool {
 namespace {
@@ -150,6 +153,53 @@ TEST_F(Seals, AnAgentsGuestsShareOneCacheThatNoneCanWriteAndGoOnWithTheNextAgent
   })) << "the dropped region's memory is given back";
 }
 
+TEST_F(Seals, AGuestHasACacheOfItsOwnWhileItsAgentHasNone) {
+  std::optional<Child> agent;
+  std::optional<Client> guest;
+  client.seal(region);
+  for (const std::string size : {"4MiB", "0", "4MiB", "0"}) {
+    agent.emplace(pool.command({"agent", "--cache", size, "--state-dir", pool.dir()}));
+    ASSERT_TRUE(eventually([&] { return agent->err().find("joined") != std::string::npos; }));
+    if (!guest) guest.emplace(patient()).open_region(region.name);
+    ASSERT_TRUE(eventually([&] {
+      guest->renew();
+      return guest->read(region, 7, buffer).ok() && caches_of_agents().size() == (size == "0" ? 0 : 1) &&
+             is_surely_cached(*guest, region, 7);
+    })) << size;
+  }
+}
+
+TEST_F(Seals, AGuestTakesNoCacheFromAnAgentThatDoesNotServeIt) {
+  std::optional<Child> agent(std::in_place,
+                             pool.command({"agent", "--cache", "4MiB", "--state-dir", pool.dir()}));
+  ASSERT_TRUE(eventually([&] { return agent->err().find("joined") != std::string::npos; }));
+  client.seal(region);
+  Client guest(patient());
+  guest.open_region(region.name);
+  warm_up(guest, 7);
+  const std::vector<void*> borrowed = caches_of_agents();
+  ASSERT_EQ(borrowed.size(), 1);
+  agent.reset();
+
+  // As the agent of another pool with the same keys does, it lends its cache and then hangs up.
+  const Config config = load_config(pool.config());
+  const LentCache other_cache(1U << 20U);
+  Loop loop;
+  Listener other(loop, config, Role::kClient);
+  other.endpoint.lend(other_cache.file());
+  other.endpoint.listen(agent_address(config));
+  other.react = [&](LinkId link) { other.endpoint.close(link); };
+  ASSERT_TRUE(eventually([&] {
+    Loop::Events events;
+    std::ignore = loop.settle();
+    loop.wait(1ms, events);
+    loop.dispatch(events);
+    return other.heard.size() >= 3;
+  }));
+  EXPECT_THAT(caches_of_agents(),
+              testing::UnorderedElementsAre(borrowed[0], other_cache.memory().bytes().data()));
+}
+
 TEST_F(Seals, ARestoreGivesAWritableCopy) {
   client.seal(region);
   const std::string folder = pool.dir() / "saved";
@@ -157,7 +207,6 @@ TEST_F(Seals, ARestoreGivesAWritableCopy) {
   ASSERT_TRUE(client.restore(folder, "copy").complete);
   EXPECT_EQ(client.fetch_add(client.open_region("copy"), 5, 0, 1).previous, 6);
   EXPECT_EQ(client.list_sealed_regions().size(), 1);
-  // LATER  EXPECT_EQ(client.list_sealed_regions().size(), 1);
 }
 
 }  // namespace

@@ -23,9 +23,9 @@ TEST(LentCache, CannotBeWrittenByABorrowerAndNeedsOnlyTheSealsOfLinux4) {
 
 TEST(LentCache, IsLeftOutOfABorrowersCoreDump) {
   const LentCache cache(kSize);
-  BorrowedCache borrowed;
-  borrowed.map(cache.file());
-  const std::string start = fmt::format("{:x}-", std::bit_cast<uintptr_t>(borrowed.bytes().data()));
+  ClientCache borrowed;
+  borrowed.follow(Descriptor(dup(cache.file().get())));
+  const std::string start = fmt::format("{:x}-", std::bit_cast<uintptr_t>(borrowed.memory(0).bytes().data()));
   std::ifstream maps("/proc/self/smaps");
   std::string line;
   for (const std::string& sought : {start, std::string("VmFlags:")}) {

@@ -34,9 +34,10 @@ bool SealedReads::serve(Request& request, Instant now) const {
 
 void SealedReads::seek_memory() {
   const CacheMemory memory = profile_.cache_memory ? profile_.cache_memory() : CacheMemory{};
-  if (memory.to_read.size() < PageCacheLayout::kLeastBytes || memory.to_read.data() == memory_) return;
-  memory_ = memory.to_read.data();
+  if (memory.to_read.data() == memory_) return;
   writer_.reset();
+  if (memory.to_read.size() < PageCacheLayout::kLeastBytes) return;
+  memory_ = memory.to_read.data();
   if (!memory.to_write.empty()) writer_.emplace(memory.to_write, memory.release);
   fetches_.start(memory.to_read.size() / kPageSize);
   reader_ = &readers_.emplace_back(memory.to_read);

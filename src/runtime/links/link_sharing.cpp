@@ -9,10 +9,15 @@ namespace pagepool {
 
 void LinkTable::share_memory(Link& link) {
   link.stage = Stage::kSharing;
+  Descriptor borrowed;
   link.rings = link.accepted ? SharedRings::offer(link.socket.get(), link.owner->lent_)
-                             : SharedRings::take(link.socket.get(), link.owner->borrowed_);
+                             : SharedRings::take(link.socket.get(), borrowed);
   if (link.rings) {
-    if (!link.accepted) link.owner->local_fault_.clear(link.dialled);
+    if (!link.accepted) {
+      link.owner->local_fault_.clear(link.dialled);
+      link.owner->lender_ = link.id;
+      link.owner->borrowed_ = std::move(borrowed);
+    }
     open(link, clock_now());
   } else if (link.accepted) {
     fail(link, CloseReason::kBroken);
