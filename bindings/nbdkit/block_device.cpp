@@ -14,7 +14,7 @@ constexpr std::chrono::milliseconds kWaitForDirectory{500};
 constexpr const char* kLapsed =
     "this device's lease lapsed while the connection was open, so another machine may have taken the disk "
     "over. If none has, connect again to write";
-constexpr const char* kHungUp = "the connection was closed, and another has flushed since";
+constexpr const char* kHungUp = "the connection is closed or silent, and another has written or flushed";
 
 /// Cuts `bytes` at the boundaries of pages, and returns a request for each piece.
 template <typename Byte, typename OfPage, typename OfRange>
@@ -83,10 +83,13 @@ void BlockDevice::read(uint64_t offset, std::span<std::byte> into) {
                      [](const Request& read) { return read.ok(); }, TimeLimit(timeout_));
 }
 
-void BlockDevice::write(const Connection& connection, uint64_t offset, std::span<const std::byte> from) {
+void BlockDevice::write(Connection& connection, uint64_t offset, std::span<const std::byte> from) {
   if (from.empty()) return;
   const TimeLimit limit(timeout_);
+  count_call(connection);
   const WriteLine::Place place(line_, offset / kPageSize, (offset + from.size() - 1) / kPageSize);
+  // Only with its place taken: whatever follows a later hang-up is then behind it in the line.
+  if (is_superseded(connection)) throw Error(Status::unavailable, kHungUp);
   if (std::unique_lock hold(mutex_); doubtful_.size() >= kMostDoubtful) {
     hold.unlock();
     settle_doubts(limit);
@@ -94,7 +97,7 @@ void BlockDevice::write(const Connection& connection, uint64_t offset, std::span
   TimeLimit::require_in_time(place.await_turn(limit.end()), "an earlier write to the same page");
   std::vector<Request> writes = split(region_, offset, from, &Request::write, &Request::write_range);
   const std::shared_lock sending(sending_);
-  if (const char* refusal = connection.refusal_) throw Error(Status::lease_expired, refusal);
+  if (connection.saw_lapse_) throw Error(Status::lease_expired, kLapsed);
   if (client_.run_unfinished(writes)) return;
 
   std::unique_lock hold(mutex_);
@@ -106,15 +109,28 @@ void BlockDevice::write(const Connection& connection, uint64_t offset, std::span
   throw Error(failed.status, failed.status == Status::lease_expired ? kLapsed : client_.explain(failed));
 }
 
-void BlockDevice::flush(const Connection& asker) {
+void BlockDevice::flush(Connection& asker) {
   const TimeLimit limit(timeout_);
-  std::unique_lock hold(mutex_);
-  for (Connection* other : connections_) {
-    if (other != &asker && other->refusal_ == nullptr && other->has_hung_up_()) other->refusal_ = kHungUp;
-  }
-  hold.unlock();
+  count_call(asker);
   TimeLimit::require_in_time(line_.await_all(limit.end()), "earlier writes");
   settle_doubts(limit);
+}
+
+void BlockDevice::count_call(Connection& caller) {
+  const std::scoped_lock hold(mutex_);
+  ++calls_;
+  ++caller.calls_;
+}
+
+bool BlockDevice::is_superseded(Connection& connection) {
+  std::unique_lock hold(mutex_);
+  const uint64_t others = calls_ - connection.calls_;
+  if (others == connection.others_before_hang_up_) return false;
+  hold.unlock();
+  if (connection.has_hung_up_()) return true;
+  hold.lock();
+  connection.others_before_hang_up_ = std::max(connection.others_before_hang_up_, others);
+  return false;
 }
 
 // A client's write to a page shuts out its earlier ones. One that must conflict does so and changes nothing.
@@ -158,7 +174,7 @@ std::unique_lock<std::timed_mutex> BlockDevice::hold_lease(const TimeLimit& limi
   if (client_.read_range(region_, region_.pages, 0, unused).status != Status::lease_expired) return renewing;
 
   std::unique_lock hold(mutex_);
-  for (Connection* connection : connections_) connection->refusal_ = kLapsed;
+  for (Connection* connection : connections_) connection->saw_lapse_ = true;
   hold.unlock();
   // The writes that were let through before that end at once, as long as the lease is not renewed.
   sending_.lock();

@@ -26,7 +26,8 @@ class BlockDevice {
   /// One source of writes, for as long as it lives.
   class Connection {
    public:
-    /// `has_hung_up` says whether its user has gone, even if some of its writes have yet to be read.
+    /// `has_hung_up` says whether its user has gone, even if some of its writes have yet to be read. It is
+    /// called on the thread of a write.
     explicit Connection(
         BlockDevice& device, std::function<bool()> has_hung_up = [] { return false; });
     ~Connection();
@@ -34,7 +35,8 @@ class BlockDevice {
     Connection& operator=(const Connection&) = delete;
 
     /// Changes only these bytes, whoever else writes to the rest of their pages. Writes that share a page
-    /// take effect in the order of the calls.
+    /// take effect in the order of the calls. After a hang-up it throws if another connection may have
+    /// written or flushed since.
     void write(uint64_t offset, std::span<const std::byte> from) { device_.write(*this, offset, from); }
     /// Once this returns, every earlier write to the device has landed or never will. That includes those
     /// that threw, and any that a connection which has hung up is still to bring.
@@ -45,7 +47,9 @@ class BlockDevice {
 
     BlockDevice& device_;
     std::function<bool()> has_hung_up_;
-    std::atomic<const char*> refusal_ = nullptr;  ///< Why it may not write, if that is so.
+    std::atomic<bool> saw_lapse_ = false;
+    uint64_t calls_ = 0;                  ///< Its share of the device's, and under the device's mutex.
+    uint64_t others_before_hang_up_ = 0;  ///< So many calls of other connections are known to be that early.
   };
 
   BlockDevice(const Options& options, std::string_view region)
@@ -59,8 +63,11 @@ class BlockDevice {
  private:
   class TimeLimit;
 
-  void write(const Connection& connection, uint64_t offset, std::span<const std::byte> from);
-  void flush(const Connection& asker);
+  void write(Connection& connection, uint64_t offset, std::span<const std::byte> from);
+  void flush(Connection& asker);
+  void count_call(Connection& caller);
+  /// Whether it has hung up, and another connection may have written or flushed since.
+  bool is_superseded(Connection& connection);
   void settle_doubts(const TimeLimit& limit);
   /// For requests that change nothing. It makes them again after each lapse, until all are `settled`.
   void run_through_lapses(const std::function<std::vector<Request>()>& make, bool (*settled)(const Request&),
@@ -74,9 +81,10 @@ class BlockDevice {
   std::atomic<bool> sealed_ = false;
   WriteLine line_;
   std::timed_mutex renewing_;
-  std::shared_mutex sending_;  ///< Shared by each write from its look at `refusal_` until it has ended.
+  std::shared_mutex sending_;  ///< Shared by each write from its look at `saw_lapse_` until it has ended.
   std::mutex mutex_;           ///< Guards the rest.
   std::list<Connection*> connections_;
+  uint64_t calls_ = 0;  ///< Writes and flushes. Each is counted before it comes to the line.
   uint64_t doubts_ = 0;
   std::map<uint64_t, uint64_t> doubtful_;  ///< The pages whose write threw in doubt, and `doubts_` then.
 };

@@ -5,6 +5,7 @@
 
 #include <sys/mman.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
@@ -13,7 +14,7 @@
 #include <string>
 
 #include "block_device.h"
-#include "peer_socket.h"
+#include "tcp_peer.h"
 
 namespace pagepool {
 namespace {
@@ -23,6 +24,7 @@ struct Plugin {
   Options options{.timeout = std::chrono::minutes(1)};
   std::string region;
   std::unique_ptr<BlockDevice> device;
+  std::atomic<uint64_t> connections_opened = 0;
 };
 
 Plugin& plugin() {
@@ -30,17 +32,36 @@ Plugin& plugin() {
   return instance;
 }
 
-/// nbdkit's handle. It is made on the connection's own thread, the only one that can ask for its peer.
+/// nbdkit's handle. It is made and used on the connection's own threads, by which nbdkit knows which is
+/// meant.
 struct Handle {
-  static PeerSocket find_socket() {
-    sockaddr_storage peer{};
-    socklen_t size = sizeof peer;
-    if (nbdkit_peer_name(reinterpret_cast<sockaddr*>(&peer), &size) != 0) size = 0;
-    return PeerSocket(std::as_bytes(std::span(&peer, 1)).first(size));
+  static TcpPeer find_peer() {
+    sockaddr_storage address{};
+    socklen_t size = sizeof address;
+    if (nbdkit_peer_name(reinterpret_cast<sockaddr*>(&address), &size) != 0) size = 0;
+    return TcpPeer(std::as_bytes(std::span(&address, 1)).first(size));
   }
 
-  PeerSocket socket = find_socket();
-  BlockDevice::Connection connection{*plugin().device, [this] { return socket.has_hung_up(); }};
+  [[nodiscard]] bool may_have_hung_up() {
+    using Clock = std::chrono::steady_clock;
+    constexpr unsigned kMillisecond = 1'000'000;
+    const Clock::time_point began = Clock::now();
+    // The peer may have connected again after a cut. This write is then sent again late, ahead of the
+    // hang-up.
+    const uint64_t opened = plugin().connections_opened;
+    const Clock::time_point earliest = opened == connections_outlived ? began : began + peer.time_to_answer();
+    while (Clock::now() < earliest || peer.is_awaited()) {
+      if (nbdkit_nanosleep(0, kMillisecond) != 0 || Clock::now() - began >= plugin().options.timeout)
+        return true;
+    }
+    connections_outlived = opened;
+    // nbdkit refuses even an empty sleep once a hang-up has arrived, however many bytes before it are unread.
+    return nbdkit_nanosleep(0, 0) != 0;
+  }
+
+  std::atomic<uint64_t> connections_outlived = ++plugin().connections_opened;
+  TcpPeer peer = find_peer();
+  BlockDevice::Connection connection{*plugin().device, [this] { return may_have_hung_up(); }};
 };
 
 template <typename Call>

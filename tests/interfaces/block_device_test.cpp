@@ -2,15 +2,12 @@
 
 #include <gtest/gtest.h>
 
-#include <sys/socket.h>
-
 #include <algorithm>
 #include <csignal>
 #include <future>
 #include <random>
 #include <thread>
 
-#include "bindings/nbdkit/peer_socket.h"
 #include "tests/support/local_pool.h"
 
 namespace pagepool {
@@ -109,6 +106,36 @@ TEST(BlockDevice, AFlushShutsOutAConnectionThatHasHungUp) {
   EXPECT_EQ(read(device, 0, 1), Data(1, std::byte{2}));
 }
 
+TEST(BlockDevice, OnlyWhatMayFollowAHangUpShutsItsConnectionOut) {
+  const LocalPool pool;
+  BlockDevice device(create_disk(pool), "disk");
+  bool has_hung_up = false;
+  Connection going(device, [&] { return has_hung_up; });
+  Connection staying(device);
+  staying.write(0, Data(1, std::byte{1}));
+  going.write(0, Data(1, std::byte{2}));
+  has_hung_up = true;
+  going.write(0, Data(1, std::byte{3}));
+  staying.write(0, Data(1, std::byte{4}));
+  EXPECT_THROW(going.write(0, Data(1, std::byte{5})), Error);
+  EXPECT_EQ(read(device, 0, 1), Data(1, std::byte{4}));
+}
+
+TEST(BlockDevice, AFlushSettlesADoubtAboutASealedPage) {
+  const LocalPool pool(
+      {"--servers", "2", "--memory", "64MiB", "--set", "host_lease=60s", "--set", "silence=30s"});
+  Options options = create_disk(pool);
+  options.timeout = 3s;
+  BlockDevice device(options, "disk");
+  Connection connection(device);
+  connection.write(0, Data(1, std::byte{1}));
+  for (const char* server : {"s0", "s1"}) pool.signal(server, SIGSTOP);
+  EXPECT_THROW(connection.write(0, Data(1, std::byte{2})), Error);
+  for (const char* server : {"s0", "s1"}) pool.signal(server, SIGCONT);
+  pool.json({"region", "seal", "disk"});
+  EXPECT_NO_THROW(connection.flush());
+}
+
 TEST(BlockDevice, ALargeRequestHasOneTimeout) {
   const LocalPool pool(
       {"--servers", "2", "--memory", "64MiB", "--set", "host_lease=60s", "--set", "silence=30s"});
@@ -146,24 +173,6 @@ TEST(WriteLine, AFlushWaitsForEarlierWritesAndNeedsNoIdleMoment) {
   while (flush.wait_for(1ms) != std::future_status::ready)
     write = std::make_unique<WriteLine::Place>(line, 0, 0);
   EXPECT_TRUE(flush.get());
-}
-
-TEST(PeerSocket, SeesAHangUpBehindUnreadBytesOfItsOwnPeerOnly) {
-  const sockaddr unnamed{.sa_family = AF_UNIX};
-  const auto peer = std::as_bytes(std::span(&unnamed.sa_family, 1));
-  std::array<std::array<int, 2>, 2> pairs{};
-  std::array<std::optional<PeerSocket>, 2> watched;
-  for (size_t index = 0; index < pairs.size(); ++index) {
-    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, pairs.at(index).data()), 0);
-    ASSERT_EQ(bind(pairs.at(index)[0], &unnamed, peer.size()), 0);  // The kernel chooses a name.
-    watched.at(index).emplace(peer);
-  }
-  ASSERT_EQ(send(pairs[1][1], "x", 1, 0), 1);
-  EXPECT_FALSE(watched[1]->has_hung_up());
-  close(pairs[1][1]);
-  EXPECT_TRUE(watched[1]->has_hung_up());
-  EXPECT_FALSE(watched[0]->has_hung_up());
-  for (const int descriptor : {pairs[0][0], pairs[0][1], pairs[1][0]}) close(descriptor);
 }
 
 }  // namespace
