@@ -140,6 +140,16 @@ TEST_F(Slices, StrandedPagesAreUnavailable) {
   EXPECT_EQ(answer(client_).verdict, Verdict::kUnavailable);
 }
 
+TEST_F(Slices, WritesToStrandedPagesDoNotHoldOnToTheirLinksAllowance) {
+  receive(copy_all().at(0));
+  write_to(kFirst);
+  lose_directory();
+  pass(Settings{}.heartbeat);
+  EXPECT_EQ(answer(client_).verdict, Verdict::kUnavailable);
+  write_to(kFirst);
+  EXPECT_EQ(answer(client_).verdict, Verdict::kUnavailable);
+}
+
 TEST_F(Slices, NothingMoreIsAskedForWithoutADirectory) {
   const auto asked_before = network_.take<Ask>(bulk(kThird));
   lose_directory();

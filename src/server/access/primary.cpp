@@ -12,6 +12,10 @@ constexpr Duration kDeadlineGrain = 1ms;
 /// faster than turns free them.
 constexpr size_t kUnparkedInTurn = 128;
 
+bool waits_for_thaw(const Access& access) {
+  return is_write(access.operation) || access.operation == Operation::scan;
+}
+
 struct Effect {
   bool conflict;
   uint64_t version;  ///< Unless it is a conflict.
@@ -72,8 +76,9 @@ Primary::Progress Primary::attempt(const Call& call) {
   if (context_.table.is_closed_to(access.key, is_write(access.operation)))
     return refuse(call, Verdict::kUnavailable);
   if (parts_.takeover.withholds(access.key)) return Progress::kMustWait;
-  const bool waits_for_thaw = is_write(access.operation) || access.operation == Operation::scan;
-  if (waits_for_thaw && parts_.mover.is_frozen(access.key)) return Progress::kMustWait;
+  // Whatever waits here uses its link's allowance, which the machine's accesses to other pages need too.
+  if (waits_for_thaw(access) && parts_.mover.is_frozen(access.key))
+    return parts_.mover.is_stranded(access.key) ? refuse(call, Verdict::kUnavailable) : Progress::kMustWait;
 
   // A write from before this primary_since may have been applied elsewhere, confirmed, and its record
   // dropped.
@@ -293,8 +298,11 @@ void Primary::park(const Call& call) {
     refuse(call, Verdict::kBusy);
     return;
   }
+  // The page may be stranded by then.
+  const bool is_frozen = waits_for_thaw(call.access) && parts_.mover.is_frozen(call.access.key);
   const Duration patience =
-      std::min<Duration>(std::chrono::microseconds(call.access.patience_us), context_.settings.grace());
+      std::min<Duration>(std::chrono::microseconds(call.access.patience_us),
+                         is_frozen ? context_.settings.heartbeat : context_.settings.grace());
   Parked& parked = parked_.emplace_back(
       Parked{call.session.link, call.access, call.pings_before, context_.now + patience, call.attester});
   if (!call.payload.empty()) {
