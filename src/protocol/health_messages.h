@@ -12,8 +12,9 @@ namespace pagepool {
 /// What a client or a shard has met on its link to `shard` since it last said so.
 struct Trouble {
   ShardId shard{};
-  Duration stalled{};        ///< All the silences longer than Settings::stall, while an answer was owed.
-  bool unreachable = false;  ///< The link has failed, and has not come back.
+  Duration stalled{};  ///< All the silences longer than Settings::stall, while an answer was owed.
+  /// From a client: the link has failed, and has not come back. From a shard: its copies do not get through.
+  bool unreachable = false;
 };
 
 /// The most that one message lists. Whoever has more is more likely at fault than they all are.

@@ -236,6 +236,7 @@ void Membership::report() {
   if (followed_ > settled_) report.followed = followed_;
   report.troubles = stalls_.take();
   prober_.report_to(report.troubles);
+  transfers_.report_to(report.troubles);
   heat_.fill(report, context_.now);
   directory_.send(report);
   reported_ = context_.now;

@@ -46,6 +46,33 @@ TEST_F(Repairs, AFullPartialBackupIsReportedAndTriedAgain) {
   EXPECT_FALSE(network_.take_one<Filled>(directory()).failed);
 }
 
+TEST_F(Repairs, APartnerThatAnswersHeartbeatsAndLosesPagesIsReported) {
+  start(pair(kSecond, kSelf, 1));
+  replicate({kPage});
+  change(kRun, kept_by(kSelf, kThird, {kThird}, 2), kSecond);
+  pass(kStageSettings.heartbeat);
+  const auto is_reported_within = [&](Duration span, bool gives_credit) {
+    bool reported = false;
+    for (const Instant end = now_ + span; now_ < end;) {
+      const LinkId heartbeats{raw(partner(kThird)) + 1};
+      for (const auto& [ping, none] : network_.take<Ping>(heartbeats)) tell(heartbeats, Pong{ping.number});
+      grant_leases(kThird);
+      gives_credit ? give_credit(kThird) : pass(10ms);
+      for (const auto& [report, none] : network_.take<Report>(directory())) {
+        EXPECT_TRUE(report.suspects.empty());
+        for (const Trouble& trouble : report.troubles)
+          reported = reported || (trouble.unreachable && trouble.shard == kThird);
+      }
+      change(kRun, kept_by(kSelf, kThird, {kThird}, 2));
+    }
+    return reported;
+  };
+  const Duration timeout = kStageSettings.link_timeout;
+  EXPECT_FALSE(is_reported_within(4 * timeout, false)) << "it is only busy";
+  EXPECT_FALSE(is_reported_within(timeout * 3 / 2, true));
+  EXPECT_TRUE(is_reported_within(2 * timeout, true));
+}
+
 TEST_F(Repairs, WhatAFullPartialBackupHasTakenIsReportedAsWhole) {
   start(pair(kSecond, kSelf, 1));
   replicate({kPage, kPage + 1});

@@ -13,6 +13,19 @@ constexpr uint64_t kReturnsRemembered = 60;
 
 }  // namespace
 
+void Health::on_report(ShardId shard, const Report& report) {
+  complaints_.on_report(shard, report);
+  const ServerEntry& sender = *term_.table.shard(shard).server;
+  for (const Trouble& trouble : report.troubles) {
+    const ShardEntry* receiver = trouble.unreachable ? term_.table.member(trouble.shard) : nullptr;
+    // A silent receiver is the judge's to evict.
+    if (receiver == nullptr || receiver->server == &sender || !term_.watch.is_in_touch(trouble.shard))
+      continue;
+    if (term_.watch.cut_link(sender.record.id, receiver->record.server) != Watch::CutLink::kFresh)
+      separate(*receiver->server, sender);
+  }
+}
+
 void Health::on_presence(LinkId link, ClientId client, const Presence& presence) {
   probe_runs_.on_presence(link, presence);
   complaints_.on_presence(client, presence);

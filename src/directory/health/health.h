@@ -12,7 +12,7 @@ class Health {
   Health(Term& term, Chooser& chooser, RepairPlanner& repairer, MovePlanner& mover)
       : term_(term), chooser_(chooser), repairer_(repairer), mover_(mover) {}
 
-  void on_report(ShardId shard, const Report& report) { complaints_.on_report(shard, report); }
+  void on_report(ShardId shard, const Report& report);
   void on_presence(LinkId link, ClientId client, const Presence& presence);
   void on_echoed(ShardId shard, bool by_client) { probe_runs_.on_echoed(shard, by_client); }
   /// Returns when it must run again.

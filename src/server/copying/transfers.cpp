@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kPauseBeforeResend = 2ms;
 constexpr uint32_t kMostPagesAsked = 32;
 constexpr size_t kMostUnmended = 16;
+/// The first may be the fault of one connection, or of a pause.
+constexpr uint32_t kStallsToBeUnreachable = 2;
 
 /// Nobody's data depends on it, so the operator's rate applies.
 bool is_elective(Priority priority) { return priority >= Priority::kDrain; }
@@ -96,6 +98,7 @@ void Transfers::on_credit(ShardId from, const Credit& credit) {
 void Transfers::on_received(ShardId from, const PagesReceived& receipt) {
   Transfer* transfer = find(from, receipt.transfer);
   if (transfer == nullptr) return;
+  if (receipt.pages > 0 && transfer->plan_.purpose != Purpose::kCompare) stalls_.erase(from);
   if (receipt.receipt == Receipt::kFull) {
     context_.network.note("transfer_receiver_full");
     rewind(*transfer);
@@ -161,10 +164,21 @@ void Transfers::advance(Transfer& transfer) {
   if (transfer.asked_pages_ == 0 && transfer.credits_.empty()) transfer.asked_to_ = transfer.sent_to_;
 
   const bool awaiting = transfer.sent_to_ != transfer.acknowledged_to_ || transfer.asked_pages_ > 0;
-  if (awaiting && context_.reached(transfer.last_progress_ + context_.settings.link_timeout)) {
-    context_.network.note("transfer_stalled");
-    partners_.drop_bulk_link(transfer.plan_.to);
-  }
+  if (awaiting && context_.reached(transfer.last_progress_ + context_.settings.link_timeout))
+    on_stall(transfer.plan_.to);
+}
+
+// A path may pass heartbeats and lose pages, and then nobody suspects anybody. A wait for credit shows only
+// that the receiver is busy.
+void Transfers::on_stall(ShardId receiver) {
+  context_.network.note("transfer_stalled");
+  const auto has_chunk_out = [&](const auto& transfer) {
+    return transfer->plan_.to == receiver && transfer->sent_to_ != transfer->acknowledged_to_;
+  };
+  absl::erase_if(stalls_, [&](const auto& entry) { return context_.table.is_evicted(entry.first); });
+  if (std::ranges::any_of(running_, has_chunk_out) && ++stalls_[receiver] >= kStallsToBeUnreachable)
+    unreached_.push_back({.shard = receiver, .unreachable = true});
+  partners_.drop_bulk_link(receiver);
 }
 
 bool Transfers::send_chunk(Transfer& transfer) {

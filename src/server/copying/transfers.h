@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "protocol/health_messages.h"
 #include "server/copying/comparison.h"
 #include "server/copying/mender.h"
 #include "server/links/callers.h"
@@ -106,6 +107,11 @@ class Transfers {
   void on_link_lost(ShardId shard);
   void on_turn();
 
+  /// Adds the shards that have let pages go unanswered yet again since the last call.
+  void report_to(std::vector<Trouble>& troubles) {
+    std::ranges::move(std::exchange(unreached_, {}), std::back_inserter(troubles));
+  }
+
   [[nodiscard]] bool is_active() const { return !running_.empty(); }
   /// What keeps the transfers from going faster, if any has more to ask for.
   [[nodiscard]] Bottleneck bottleneck() const { return bottleneck_; }
@@ -118,6 +124,7 @@ class Transfers {
   [[nodiscard]] bool is_at_epoch(Range range, Epoch epoch) const;
   [[nodiscard]] bool has_failed(const Transfer& pulled) const;
   void advance(Transfer& transfer);
+  void on_stall(ShardId receiver);
   [[nodiscard]] bool send_chunk(Transfer& transfer);
   [[nodiscard]] bool may_send_damaged(Transfer& transfer, PageKey key);
   void send_versions(Transfer& transfer, LinkId link, Range range);
@@ -136,6 +143,9 @@ class Transfers {
   /// In the order in which they ask. One that nobody else holds has been given up.
   std::vector<std::shared_ptr<Transfer>> running_;
   std::vector<std::shared_ptr<Transfer>> pulled_;
+  /// How often the link to each shard has stalled with a chunk on it, since that last confirmed a page.
+  absl::btree_map<ShardId, uint32_t> stalls_;
+  std::vector<Trouble> unreached_;
   CopyBudget::Booking booking_;
   Rates rates_{context_.table};
   Bottleneck bottleneck_{};
