@@ -30,7 +30,7 @@ std::filesystem::path name_in_use(const std::filesystem::path& usual) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(usual.parent_path(), error), end; entry != end;
        entry.increment(error)) {
-    const std::string path = entry->path();
+    std::string path = entry->path();
     if (struct stat facts{}; path.size() == size && path.starts_with(usual.string() + '+') &&
                              lstat(path.c_str(), &facts) == 0 && facts.st_uid == geteuid())
       return path;
