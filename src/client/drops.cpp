@@ -29,7 +29,7 @@ Region Client::Impl::region_meant_by(std::string_view name) {
   driver_.check_may_wait();
   require(is_valid_name(name), fmt::format("a region's name {}", kNameRule));
   if (const Context::Impl::Lock held = driver_.lock(); last_opened_.contains(name))
-    return last_opened_.find(name)->second;
+    return last_opened_.find(name)->second.region;
   // In this order, a restore that finishes meanwhile is not missed.
   for (const RegionVerb verb : {RegionVerb::kListRestores, RegionVerb::kList}) {
     const std::vector<Region> regions = call({.verb = verb});
@@ -39,12 +39,15 @@ Region Client::Impl::region_meant_by(std::string_view name) {
   throw Error(Status::no_region, fmt::format("there is no region named {}", name));
 }
 
-void Client::Impl::note_outcome(RegionVerb verb, const std::vector<Region>& regions) {
-  if (regions.size() != 1) return;
-  const Region& region = regions.front();
-  if (opens_a_region(verb)) last_opened_.insert_or_assign(region.name, region);
+void Client::Impl::note_outcome(RegionVerb verb, const CallResult& result) {
+  if (result.regions.size() != 1) return;
+  const Region& region = result.regions.front();
+  if (opens_a_region(verb)) {
+    last_opened_[region.name] = {
+        region, verb != RegionVerb::kRestore ? std::optional(result.checkpoint) : std::nullopt};
+  }
   const auto opened = last_opened_.find(region.name);
-  if (verb == RegionVerb::kDrop && opened != last_opened_.end() && opened->second.id == region.id)
+  if (verb == RegionVerb::kDrop && opened != last_opened_.end() && opened->second.region.id == region.id)
     last_opened_.erase(opened);
 }
 

@@ -167,7 +167,7 @@ CallResult Client::Impl::ask(RegionCall message) {
   Lock held = driver_.lock();
   const RegionVerb verb = message.verb;
   CallResult result = await(held, [&] { return core_->call(std::move(message), clock_now()); });
-  note_outcome(verb, result.regions);
+  note_outcome(verb, result);
   return result;
 }
 

@@ -78,6 +78,11 @@ class Client::Impl final : private Machine, private Interruptible {
     size_t unfinished = 0;
     size_t abandoned = 0;
   };
+  struct Opened {
+    Region region;
+    /// As in CallResult. It is missing after a restore, whose region may be unfinished.
+    std::optional<uint64_t> checkpoint;
+  };
   struct Call {
     CallId id{};
     Waiter waiter;
@@ -85,7 +90,10 @@ class Client::Impl final : private Machine, private Interruptible {
   };
 
   // drops.cpp
-  void note_outcome(RegionVerb verb, const std::vector<Region>& regions);
+  void note_outcome(RegionVerb verb, const CallResult& result);
+  // checkpoint/save.cpp
+  /// region_meant_by(), with its `checkpoint`. It needs no directory for one that is open.
+  [[nodiscard]] Opened open_to_save(std::string_view name);
   // seals.cpp
   [[nodiscard]] CacheMemory cache_memory();
   /// Completes the reads that the cache can answer, without the lock. True if that leaves nothing to do.
@@ -141,7 +149,7 @@ class Client::Impl final : private Machine, private Interruptible {
   Rests rests_;
   std::vector<Call*> calls_;
   /// By name. Unlike the core's mappings, it keeps a region that another client has dropped.
-  std::map<std::string, Region, std::less<>> last_opened_;
+  std::map<std::string, Opened, std::less<>> last_opened_;
   std::vector<Completed> completed_;
 };
 

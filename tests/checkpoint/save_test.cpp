@@ -213,6 +213,24 @@ TEST(Blocks, AChildSharesNoMemoryThatTheDiskMayBeUsing) {
   EXPECT_EQ(block->count, 7U);
 }
 
+TEST_F(Checkpoints, ARegionThatIsOpenIsSavedWithNoDirectory) {
+  save();
+  drop_and_restore();  // So the save must know its family.
+  change(0);
+  const Contents changed = contents_of("table");
+  pool.signal("d0", SIGKILL);
+  EXPECT_EQ(thrown_by([&] { save(); }), Status::ok);
+  pool.restart("d0");
+  EXPECT_EQ(restored(), changed);
+}
+
+TEST_F(Checkpoints, AnUnfinishedRestoreIsNotSaved) {
+  save();
+  client.restore(folder, "copy", {1, 2});
+  EXPECT_TRUE(
+      throws(Status::unavailable, "being restored", [&] { client.checkpoint("copy", scratch / "half"); }));
+}
+
 TEST_F(Checkpoints, AClientWithFewPlacesWillDo) {
   Client narrow({.config = pool.config(), .max_in_flight = 3});
   narrow.checkpoint("table", folder);

@@ -4,33 +4,55 @@
 #include "client/session.h"
 
 namespace pagepool {
+namespace {
 
 using namespace checkpoints;
+
+[[noreturn]] void fail_as_dropped(std::string_view name) {
+  throw Error(
+      Status::no_region,
+      fmt::format("region {} has been dropped. To save a later one of that name, open it first", name));
+}
+
+std::vector<PageSums> sum_to_plan(const Bulk& bulk, uint32_t parts) {
+  try {
+    return sum_shares(bulk, bulk.all(), shares_to_sum(bulk.region, parts));
+  } catch (const Error& error) {
+    if (error.status() != Status::no_region) throw;
+    fail_as_dropped(bulk.region.name);
+  }
+}
+
+}  // namespace
+
+Client::Impl::Opened Client::Impl::open_to_save(std::string_view name) {
+  const Region meant = region_meant_by(name);
+  {
+    const Context::Impl::Lock held = driver_.lock();
+    const auto last = last_opened_.find(name);
+    if (last != last_opened_.end() && last->second.region.id == meant.id && last->second.checkpoint)
+      return last->second;
+  }
+  const CallResult opened = ask({.verb = RegionVerb::kOpen, .name = meant.name});
+  if (opened.regions.front().id == meant.id) return {meant, opened.checkpoint};
+  const Context::Impl::Lock held = driver_.lock();
+  last_opened_[meant.name] = {meant};  // The program has not opened the later one.
+  fail_as_dropped(name);
+}
 
 CheckpointResult Client::Impl::save(Client& client, std::string_view name, const std::string& folder,
                                     const CheckpointOptions& options, bool replaces) {
   const Uncancelled whole = begin_waiting_call();
   const NoFileSizeSignal quiet;
   check_arguments(folder, options);
-  const Region meant = region_meant_by(name);
-  const CallResult opened = ask({.verb = RegionVerb::kOpen, .name = meant.name});
-  if (opened.regions.front().id != meant.id) {
-    const Context::Impl::Lock held = driver_.lock();
-    note_outcome(RegionVerb::kOpen, {meant});  // The program has not opened the later one.
-    throw Error(
-        Status::no_region,
-        fmt::format(
-            "region {} has been dropped, and a later one has its name. To save that one, open it first",
-            name));
-  }
-  const Bulk bulk{client, opened.regions.front(), options.timeout, places(), context()};
+  const Opened opened = open_to_save(name);
+  const Bulk bulk{client, opened.region, options.timeout, places(), context()};
   const LifeId life = [&] {
     const Context::Impl::Lock held = driver_.lock();
     return core_->life();
   }();
-  const Plan plan =
-      make_plan(life, bulk.region, opened.checkpoint,
-                sum_shares(bulk, bulk.all(), shares_to_sum(bulk.region, options.parts)), options.parts);
+  const Plan plan = make_plan(life, bulk.region, opened.checkpoint.value_or(0),
+                              sum_to_plan(bulk, options.parts), options.parts);
   CheckpointResult result{.pages = plan.manifest.pages, .written = plan.manifest.sums.written};
   uint64_t skipped = 0;
   uint64_t total = 0;
