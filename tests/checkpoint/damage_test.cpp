@@ -35,6 +35,17 @@ TEST_F(DamagedSaves, TheLastPartSavesAnEarlierPartsDamagedFileAgain) {
   EXPECT_EQ(restored(), contents_of("table"));
 }
 
+TEST_F(DamagedSaves, AFileThatGoesBadWhileTheLastPartWaitsForAnotherIsSavedAgain) {
+  CheckpointOptions last = after(1, [&] {
+    save(1, 3);
+    damage("1.saved");
+    save(2, 3);
+  });
+  last.part = last.parts = 3;
+  EXPECT_TRUE(client.checkpoint("table", folder, last).complete);
+  EXPECT_EQ(restored(), contents_of("table"));
+}
+
 TEST_F(DamagedSaves, AFileThatGoesBadWhileTheNextIsWrittenIsSavedAgain) {
   EXPECT_TRUE(client.checkpoint("table", folder, after(5000, [&] { damage("1.saved"); })).complete);
   EXPECT_EQ(restored(), contents_of("table"));

@@ -19,6 +19,18 @@ struct Interruptions : Saved {
     return Child(words).wait();
   }
 
+  /// Every read of `file` fails, but not those of a new file under its name.
+  Finished with_bad_sectors(const fs::path& file, const Words& command) {
+    const fs::path bad = scratch / "bad";
+    if (!fs::is_symlink(file)) {
+      fs::rename(file, bad);
+      fs::create_symlink(bad, file);
+    }
+    const Finished result = traced({"-f", "-P", bad, "-e", "inject=read,pread64:error=EIO"}, command);
+    EXPECT_THAT(file_contents(trace), testing::HasSubstr("INJECTED"));
+    return result;
+  }
+
   /// Strikes the first of the main thread's calls to `name`, then the second, and so on until there are no
   /// more. `check` runs after each strike.
   void strike_each(const std::string& name, const std::string& how, const Words& command,
@@ -104,6 +116,23 @@ TEST_F(Interruptions, AFailedWriteOnAnotherThreadIsNotOverlooked) {
   EXPECT_THAT(result.err, testing::HasSubstr("1.saved"));
   EXPECT_EQ(restored(), original);
   EXPECT_EQ(pool.json(command).at("complete"), true);
+  EXPECT_EQ(restored(), contents_of("table"));
+}
+
+TEST_F(Interruptions, AFileWithABadSectorIsSavedAgain) {
+  save(1, 2);
+  EXPECT_EQ(with_bad_sectors(files().front(), {"checkpoint", "table", folder, "--part", "2/2"}).code, 0);
+  EXPECT_EQ(restored(), original);
+}
+
+TEST_F(Interruptions, AManifestWithABadSectorIsReplacedOnlyOnPurpose) {
+  save();
+  change(0);
+  const fs::path manifest = files().back();
+  EXPECT_TRUE(
+      fails_with(with_bad_sectors(manifest, {"checkpoint", "table", folder}), Exit::kUsage, "--replace"));
+  EXPECT_EQ(restored(), original);
+  EXPECT_EQ(with_bad_sectors(manifest, {"checkpoint", "table", folder, "--replace"}).code, 0);
   EXPECT_EQ(restored(), contents_of("table"));
 }
 
@@ -222,6 +251,17 @@ TEST_F(Interruptions, AFullDiskLeavesTheLastOneAndTheRestFollowsOnceThereIsRoom)
   folder = scratch / "kept";
   EXPECT_EQ(files().size(), 2U);
   EXPECT_EQ(restored(), original);
+}
+
+TEST_F(Interruptions, ASaveFirstRemovesTheOldFilesThatAKilledOneWasRemoving) {
+  save();
+  change(0);
+  traced({"-e", "inject=unlinkat:signal=KILL"}, {"checkpoint", "table", folder});
+  const auto copies = [&] { return std::ranges::count(files(), "1.pages", &fs::path::filename); };
+  ASSERT_EQ(copies(), 2);
+  change(0);
+  EXPECT_TRUE(client.checkpoint("table", folder, after(1, [&] { EXPECT_EQ(copies(), 1); })).complete);
+  EXPECT_EQ(restored(), contents_of("table"));
 }
 
 TEST_F(Interruptions, GetLeavesNoPartialFileOnASignal) {

@@ -13,6 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kCommitPrefix = "pagepool-commit-";
+constexpr std::string_view kHowToReplace =
+    "To discard it, give --replace, or in a program call replace_checkpoint (Python: replace=True)";
 constexpr Duration kLongestPause = 200ms;
 
 bool is_draft(const std::string& name) { return name.find(".partial-") != std::string::npos; }
@@ -23,6 +25,16 @@ void remove_uncommitted(const Path& files) {
     if (is_draft(name) || name.ends_with(".saved")) ::unlink((files / name).c_str());
   }
   ::rmdir(files.c_str());
+}
+
+/// Removes the old checkpoints that killed saves had put aside. It takes nobody's right to commit.
+void remove_replaced(const Path& folder) {
+  for (const std::string& commit : names_in(folder)) {
+    if (!commit.starts_with(kCommitPrefix)) continue;
+    for (const Path& files : other_checkpoints(folder / commit, 0)) {
+      for (const std::string& name : names_in(files)) ::unlink((files / name).c_str());
+    }
+  }
 }
 
 void rename_file(const Path& from, const Path& to) {
@@ -72,11 +84,12 @@ Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool 
       // Another part may itself be waiting a whole timeout for a page.
       patience_(2 * std::min<std::chrono::microseconds>(options.timeout, std::chrono::years(1))),
       replaces_(replaces),
-      is_last_(options.part == options.parts),
+      checks_later_(options.part == options.parts),
       meanwhile_(std::move(meanwhile)) {
   make_folder(folder_);
   repeats_ = check_last().value_or(Manifest{}).id == plan_.manifest.id;
   std::ranges::for_each(other_checkpoints(folder_, plan_.manifest.id), remove_uncommitted);
+  remove_replaced(folder_);
   make_folder(files_);
   names_ = names_in(files_);
   for (const std::string& name : names_) {
@@ -84,10 +97,6 @@ Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool 
     std::from_chars(name.data(), name.data() + name.size(), number);
     const bool is_own = number - 1 < plan_.jobs.size() && plan_.jobs[number - 1].part == options.part;
     if (is_own && is_draft(name)) ::unlink((files_ / name).c_str());
-  }
-  for (uint32_t number = 1; is_last_ && number <= plan_.jobs.size(); ++number) {
-    if (names_.contains(fmt::format("{}.saved", number)) || names_.contains(fmt::format("{}.pages", number)))
-      unread_.insert(number);
   }
 }
 
@@ -97,9 +106,17 @@ std::optional<Manifest> Attempt::check_last() const {
   for (const Instant end = clock_now() + patience_; is_absent(path) && clock_now() < end;) {
     Context::Impl::sleep_for(kLongestPause);
   }
+  std::string text;
+  try {
+    text = read_text(path);
+  } catch (const Error& error) {
+    // The fault may pass, and the checkpoint may be another job's.
+    if (replaces_) return std::nullopt;
+    throw Error(error.status(), fmt::format("{}. {}", error.what(), kHowToReplace));
+  }
   Manifest last;
   try {
-    last = read_manifest(path);
+    last = parse_manifest(path, text);
   } catch (const Error& error) {
     if (error.status() != Status::corrupt) throw;
     return std::nullopt;
@@ -108,9 +125,8 @@ std::optional<Manifest> Attempt::check_last() const {
   if (replaces_ || reason.empty()) return last;
   throw Error(Status::exists,
               fmt::format("{} holds a checkpoint of region {}. Today's region {} does not descend from it, "
-                          "since it {}. Restore it or choose another folder. To discard it, give --replace, "
-                          "or in a program call replace_checkpoint (Python: replace=True)",
-                          folder_.string(), last.region, plan_.manifest.region, reason));
+                          "since it {}. Restore it or choose another folder. {}",
+                          folder_.string(), last.region, plan_.manifest.region, reason, kHowToReplace));
 }
 
 std::optional<Path> Attempt::find_file(uint32_t number) const {
@@ -127,10 +143,6 @@ std::optional<Path> Attempt::find_file(uint32_t number) const {
   return std::nullopt;
 }
 
-void Attempt::read_back(const Path& path, uint32_t number) const {
-  PagesReader(path, plan_.manifest, number).check_against_plan(meanwhile_);
-}
-
 void Attempt::save_file(uint32_t number, const std::function<void(PagesWriter&)>& fill) {
   const FileFacts& planned = plan_.manifest.files[number - 1];
   const std::optional<Path> earlier = find_file(number);
@@ -144,12 +156,9 @@ void Attempt::save_file(uint32_t number, const std::function<void(PagesWriter&)>
   if (found.written != planned.written || found.versions != planned.versions) fail_as_written();
   try {
     // The last part reads its own as late as it can, unless they are to take the place of others.
-    if (is_last_ && !earlier) {
-      unread_.insert(number);
-    } else {
+    if (!checks_later_ || earlier) {
       sync_file(draft.file(), path);
-      read_back(draft.draft_path(), number);
-      unread_.erase(number);
+      PagesReader(draft.draft_path(), plan_.manifest, number).check_against_plan(meanwhile_);
     }
   } catch (const Error& error) {
     if (error.status() != Status::corrupt || !is_absent(draft.draft_path())) throw;
@@ -185,25 +194,35 @@ void Attempt::await_files() {
                           plan_.parts));
 }
 
-std::vector<uint32_t> Attempt::find_damaged() {
-  std::vector<uint32_t> damaged;
-  for (const uint32_t number : unread_) {
-    const std::optional<Path> found = find_file(number);
-    if (!found) fail_as_overtaken();
-    try {
-      read_back(*found, number);
-    } catch (const Error& error) {
-      if (error.status() != Status::corrupt) throw;
-      if (!find_file(number)) fail_as_overtaken();
-      damaged.push_back(number);
-    }
+// A disk that gives an error, as for a bad sector, has lost the file as surely as one that gives other bytes.
+bool Attempt::reads_back(const Path& path, uint32_t number) const {
+  bool is_reading = true;
+  try {
+    PagesReader(path, plan_.manifest, number).check_against_plan([&] {
+      is_reading = false;
+      meanwhile_();
+      is_reading = true;
+    });
+  } catch (const Error&) {
+    if (!is_reading) throw;
+    return false;
   }
-  unread_ = {damaged.begin(), damaged.end()};
+  return true;
+}
+
+std::vector<uint32_t> Attempt::find_damaged() {
+  checks_later_ = false;
+  std::vector<uint32_t> damaged;
+  for (uint32_t number = 1; number <= plan_.jobs.size(); ++number) {
+    const std::optional<Path> found = find_file(number);
+    if (found && reads_back(*found, number)) continue;
+    if (!find_file(number)) fail_as_overtaken();
+    damaged.push_back(number);
+  }
   return damaged;
 }
 
 void Attempt::commit(const std::function<PageSums()>& sum_region) {
-  if (!unread_.empty()) fail_as_overtaken();
   const CommitFolder own(folder_);
   check_last();
   const std::vector<Path> older = other_checkpoints(folder_, plan_.manifest.id);

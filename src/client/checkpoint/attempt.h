@@ -16,7 +16,7 @@ namespace pagepool::checkpoints {
 /// - That name ends in `.saved`, which no manifest refers to. So the files of an abandoned attempt can be
 ///   removed without asking which checkpoint is the folder's, to which a mount may give a stale answer.
 /// - Only the last part renames them, replaces the manifest and then removes the old checkpoint.
-/// - By then each file has been read back since that part began: by the part that wrote it, or by the last.
+/// - Just before that it reads every file back, since one may go bad while it waits for another.
 ///
 /// A mount may remember that a name was missing, so a name is looked up only once a listing has shown it.
 class Attempt {
@@ -35,7 +35,7 @@ class Attempt {
 
   /// Throws `conflict` if the other parts leave files unsaved.
   void await_files();
-  /// Reads the files that nobody has read back. Those that it returns must be saved again before commit().
+  /// Reads every file back. Those that it returns must be saved again before commit().
   [[nodiscard]] std::vector<uint32_t> find_damaged();
   /// Makes this the folder's checkpoint. Throws `conflict` if `sum_region()` shows a write.
   void commit(const std::function<PageSums()>& sum_region);
@@ -44,7 +44,7 @@ class Attempt {
   /// The folder's checkpoint, if it has one and this one may replace it without being told to.
   std::optional<Manifest> check_last() const;
   [[nodiscard]] std::optional<Path> find_file(uint32_t number) const;
-  void read_back(const Path& path, uint32_t number) const;
+  [[nodiscard]] bool reads_back(const Path& path, uint32_t number) const;
   [[noreturn]] void fail_as_written() const;
   [[noreturn]] void fail_as_overtaken() const;
 
@@ -53,12 +53,11 @@ class Attempt {
   Path files_;
   Duration patience_;
   bool replaces_;
-  bool is_last_;
+  bool checks_later_;  ///< This is the last part, and find_damaged() is yet to come.
   Meanwhile meanwhile_;
   /// The folder has this very checkpoint already. Its files are saved again, in case they are damaged.
   bool repeats_ = false;
   std::set<std::string> names_;  ///< In `files_`, at the last look.
-  std::set<uint32_t> unread_;    ///< The files that the last part has yet to read back.
 };
 
 }  // namespace pagepool::checkpoints

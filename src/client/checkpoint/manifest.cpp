@@ -64,8 +64,9 @@ std::vector<Path> other_checkpoints(const Path& folder, uint64_t id) {
   return found;
 }
 
-Manifest read_manifest(const Path& path) {
-  const std::string text = read_text(path);
+Manifest read_manifest(const Path& path) { return parse_manifest(path, read_text(path)); }
+
+Manifest parse_manifest(const Path& path, const std::string& text) {
   std::istringstream in(text);
   in.imbue(std::locale::classic());
   std::string label;

@@ -47,6 +47,8 @@ struct Manifest {
 
 /// Throws `corrupt`, or `invalid` if the file cannot be read or is of a newer format.
 [[nodiscard]] Manifest read_manifest(const Path& path);
+/// The same, of the `text` that has been read from there.
+[[nodiscard]] Manifest parse_manifest(const Path& path, const std::string& text);
 /// Replaces the file in one step, and syncs it and its folder.
 void write_manifest(const Path& path, const Manifest& manifest);
 
