@@ -134,6 +134,22 @@ bool holds_exactly(const Bulk& bulk, const Manifest& manifest) {
   return sums.written == manifest.sums.written && sums.versions == manifest.sums.versions;
 }
 
+/// Throws `exists` unless a region that was finished earlier is as good as one that is restored now.
+void check_still_restored(const Bulk& bulk, const Manifest& manifest, const CheckpointOptions& options) {
+  const auto refuse = [&](std::string_view fault) {
+    throw Error(Status::exists,
+                fmt::format("a region named {} exists already, and {}", bulk.region.name, fault));
+  };
+  if (!holds_exactly(bulk, manifest)) refuse("has been written since it was restored");
+  try {
+    // Sums do not show damage.
+    read_written(bulk, share_of(bulk.all(), options.part - 1, options.parts), [](const BlockPointer&) {});
+  } catch (const Error& error) {
+    if (error.status() != Status::corrupt) throw;
+    refuse(fmt::format("is damaged, so drop it first. {}", error.what()));
+  }
+}
+
 }  // namespace
 
 CheckpointResult verify_checkpoint(const std::string& folder, const CheckpointOptions& options) {
@@ -175,10 +191,8 @@ CheckpointResult Client::restore(const std::string& folder, std::string_view nam
   };
   // Other parts may have left this one nothing to do, or a kill may have come just before the answer.
   if (is_finished()) {
-    if (holds_exactly(bulk, manifest)) return share.result(true, 0);
-    throw Error(Status::exists, fmt::format("a region named {} exists already, and has been written since it "
-                                            "was restored",
-                                            name));
+    check_still_restored(bulk, manifest, options);
+    return share.result(true, 0);
   }
 
   uint64_t copied = 0;

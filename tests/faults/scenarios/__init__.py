@@ -88,6 +88,7 @@ PLAIN: list[Scenario] = [
     late_doubts.doubts_land_late_from_paused_servers,
     damage.bits_flipped_in_memory,
     damage.bits_flipped_on_the_wire,
+    damage.restored_page_goes_bad,
     damage.full_target,
     damage.peers_stop_reading,
     damage.client_asks_without_reading,

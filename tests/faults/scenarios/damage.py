@@ -3,7 +3,7 @@
 import struct
 import time
 
-from tests.faults.harness.pool import REGION, Shape
+from tests.faults.harness.pool import REGION, Pool, Shape
 from tests.faults.harness.proxy import relay
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import log, require, wait_for
@@ -11,15 +11,19 @@ from tests.faults.harness.waiting import log, require, wait_for
 MEBIBYTE = 1 << 20
 
 
+def flip_copies(pool: Pool, page: int, value: int, *roles: str) -> None:
+    """All at once, before a server's own scan can mend the first."""
+    start = struct.pack("<3Q8s", 0, value, page, b"recorded")
+    servers = [pool[pool.locate(page)[role]] for role in roles]
+    for server, frames in [(server, server.frames_starting_with(start)) for server in servers]:
+        require(frames, f"page {page} is not in the memory of {server.name}")
+        for frame in frames:
+            server.flip_bit(frame + 1000)
+
+
 def bits_flipped_in_memory(trial: Trial) -> None:
     def flip(page: int, *roles: str) -> None:
-        """All at once, before a server's own scan can mend the first."""
-        start = struct.pack("<3Q8s", 0, written[page].value, page, b"recorded")
-        servers = [pool[pool.locate(page)[role]] for role in roles]
-        for server, frames in [(server, server.frames_starting_with(start)) for server in servers]:
-            require(frames, f"page {page} is not in the memory of {server.name}")
-            for frame in frames:
-                server.flip_bit(frame + 1000)
+        flip_copies(pool, page, written[page].value, *roles)
 
     def move(page: int) -> None:
         pool.command("move", REGION, str(page), "--to", pool.spare_server(page))
@@ -46,6 +50,24 @@ def bits_flipped_in_memory(trial: Trial) -> None:
     move(3)
     require_corrupt({3: "corrupt"})
     trial.sweep(reads=0)
+    trial.finish()
+
+
+def restored_page_goes_bad(trial: Trial) -> None:
+    """A second restore must not take the region for its own finished work."""
+    def restore_anew() -> None:
+        pool.command("region", "drop", REGION, "--yes")
+        pool.command("restore", saved, REGION)
+
+    pool = trial.start(Shape(pages=16384))
+    written = trial.sweep()
+    saved = str(trial.site.folder / "saved")
+    pool.command("checkpoint", REGION, saved)
+    restore_anew()
+    pool.command("restore", saved, REGION)
+    flip_copies(pool, 3, written[3].value, "primary", "backup")
+    require(not pool.attempt("restore", saved, REGION), "a restore left a corrupt page, and succeeded")
+    restore_anew()
     trial.finish()
 
 
