@@ -20,6 +20,10 @@ constexpr uint64_t kShortMagic = 0x32626d6573736170;
 struct alignas(kPageSize) Description {
   uint64_t magic = 0;
   Job job;
+  /// The id of the region that has an owner. In one that has just been restored, it is that of an earlier
+  /// one.
+  uint64_t owned_region = 0;
+  uint64_t claimant = 0;
 };
 
 /// Enough that a full bucket is eight standard deviations away, so the table needs no overflow pages.
@@ -67,6 +71,20 @@ Job Job::find(Memory& memory) {
   return description.job;
 }
 
+bool Job::claim(Memory& memory, uint64_t claimant) {
+  for (Description description;;) {
+    const auto page = std::as_writable_bytes(std::span<Description, 1>(&description, 1));
+    Request read = Request::read(memory.region(), 0, page);
+    memory.run({&read, 1});
+    if (!read.ok()) continue;
+    if (description.owned_region == memory.region().id) return description.claimant == claimant;
+    description.owned_region = memory.region().id;
+    description.claimant = claimant;
+    Request write = Request::write_if(memory.region(), 0, page, read.version);
+    memory.run({&write, 1});
+  }
+}
+
 void Job::start(Memory& memory, std::string bases) const {
   bases.resize(read_pages * kPageSize, kGap);
   memory.store(kFirstReadPage, std::span(bases));
@@ -74,7 +92,7 @@ void Job::start(Memory& memory, std::string bases) const {
 }
 
 void Job::describe(Memory& memory) const {
-  const Description description{kMagic, *this};
+  const Description description{kMagic, *this, memory.region().id};
   memory.store(0, std::span(&description, 1));
 }
 

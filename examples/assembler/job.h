@@ -34,6 +34,8 @@ struct Job {
   static Job plan(std::string_view bases, unsigned k, uint64_t chunks);
   /// The job that start() has put in `memory`.
   static Job find(Memory& memory);
+  /// Of all who have restored a job to the same `memory`, it is true for one.
+  [[nodiscard]] static bool claim(Memory& memory, uint64_t claimant);
 
   /// Writes the reads and this description to `memory`, which has pages() pages of zeros.
   void start(Memory& memory, std::string bases) const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "interruption.h"
+#include "job.h"
 
 namespace pagepool::assembler {
 namespace {
@@ -42,11 +43,14 @@ Region create(Client& client, const std::string& name, uint64_t pages) {
   return through_pauses(client, [&] { return client.create_region(name, pages); });
 }
 
+[[noreturn]] void refuse_as_taken(const std::string& name) {
+  throw Error(Status::exists,
+              fmt::format("a region named {} exists already. If its job has ended, drop it", name));
+}
+
 Region restore(Client& client, const std::string& folder, const std::string& name) {
   // A restore would succeed on a region that nobody has written since, and this job would then drop it.
-  if (std::ranges::count(client.list_regions(), name, &Region::name) > 0)
-    throw Error(Status::exists,
-                fmt::format("a region named {} exists already. If its job has ended, drop it", name));
+  if (std::ranges::count(client.list_regions(), name, &Region::name) > 0) refuse_as_taken(name);
   through_pauses(client, [&] { return client.restore(folder, name); });
   return client.open_region(name);
 }
@@ -57,7 +61,12 @@ PoolMemory::PoolMemory(const std::string& config, const std::string& name, uint6
     : client_(patient(config)), region_(create(client_, or_new(name, client_), pages)), owned_(true) {}
 
 PoolMemory::PoolMemory(const std::string& config, const std::string& name, const std::string& folder)
-    : client_(patient(config)), region_(restore(client_, folder, or_new(name, client_))), owned_(true) {}
+    : client_(patient(config)), region_(restore(client_, folder, or_new(name, client_))), is_claiming_(true) {
+  // Two restores that overlap both succeed.
+  if (!Job::claim(*this, client_.id())) refuse_as_taken(region_.name);
+  is_claiming_ = false;
+  owned_ = true;
+}
 
 PoolMemory::PoolMemory(const std::string& config, const std::string& name)
     : client_(patient(config)), region_(client_.open_region(name)) {
@@ -90,7 +99,7 @@ bool PoolMemory::save(const std::string& folder) {
 }
 
 void PoolMemory::run(std::span<Request> batch) {
-  throw_if_interrupted();
+  if (!is_claiming_) throw_if_interrupted();
   if (client_.run(batch)) return;
   bool expired = false;
   for (const Request& request : batch) {

@@ -28,6 +28,7 @@ class PoolMemory : public Memory {
   Client client_;
   Region region_;
   bool owned_ = false;
+  bool is_claiming_ = false;  ///< An interruption waits, or the region would be left behind.
 };
 
 }  // namespace pagepool::assembler

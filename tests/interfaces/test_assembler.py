@@ -148,26 +148,33 @@ def test_a_job_under_nohup_outlives_a_hangup(workshop, pool, reads):
 
 
 @contextmanager
-def stopped_in_a_save(workshop, pool, reads, folder):
-    """Gives a job whose lease has lapsed, and a call that wakes it."""
-    trace = folder.with_name("trace")
+def stopped(workshop, pool, trace, call, number, words, only=()):
+    """Gives a job that is stopped at a system call, and a way to wake it."""
     # LeakSanitizer cannot run under a tracer.
     with started("strace", "-o", trace, "-E", "LSAN_OPTIONS=detect_leaks=0",
-                 "-e", "trace=fallocate",
-                 "-e", "inject=fallocate:signal=STOP:when=2",
-                 workshop.build / "assemble", reads, "--config", pool.config,
-                 "--checkpoint", folder) as job:
+                 *only, "-e", f"trace={call}",
+                 "-e", f"inject={call}:signal=STOP:when={number}",
+                 workshop.build / "assemble", "--config", pool.config,
+                 *words) as job:
         while not (trace.exists() and "stopped by" in trace.read_text()):
             assert job.poll() is None
             time.sleep(0.01)
         children = Path(f"/proc/{job.pid}/task/{job.pid}/children")
-        stopped = int(children.read_text())
+        process = int(children.read_text())
         try:
-            time.sleep(2.2)
-            yield job, lambda: os.kill(stopped, signal.SIGCONT)
+            yield job, lambda: os.kill(process, signal.SIGCONT)
         finally:
             if job.poll() is None:
-                os.kill(stopped, signal.SIGKILL)
+                os.kill(process, signal.SIGKILL)
+
+
+@contextmanager
+def stopped_in_a_save(workshop, pool, reads, folder):
+    """Gives a job whose lease has lapsed, and a call that wakes it."""
+    with stopped(workshop, pool, folder.with_name("trace"), "fallocate", 2,
+                 (reads, "--checkpoint", folder)) as job_and_wake:
+        time.sleep(2.2)
+        yield job_and_wake
 
 
 def test_a_job_goes_on_after_a_pause_in_a_save(workshop, reads, tmp_path):
@@ -203,3 +210,23 @@ def test_a_job_takes_no_region_that_another_has_restored(
     with pytest.raises(Failure, match="\nassemble: .*exists already"):
         assemble(workshop, pool, "--restore", saved, "--checkpoint", saved)
     pool.run("region", "drop", name, "--yes")
+
+
+def test_of_two_jobs_that_restore_at_once_one_gets_the_region(
+    workshop, pool, reads, tmp_path,
+):
+    saved = tmp_path / "saved"
+    wanted = assemble(workshop, pool, reads, "--checkpoint", saved)
+    resume = ("--restore", saved, "--checkpoint", saved)
+    # A file is opened twice to check it, before the region is made.
+    pages = ("-P", next(saved.glob("*/1.pages")))
+    with stopped(workshop, pool, tmp_path / "slow", "openat", 3,
+                 (*resume, "--min-count", 5), pages) as (slow, wake_slow):
+        with stopped(workshop, pool, tmp_path / "quick", "fallocate", 1,
+                     resume) as (quick, wake_quick):
+            wake_slow()
+            with pytest.raises(Failure, match="assemble: .*exists already"):
+                output_of(slow)
+            wake_quick()
+            assert output_of(quick) == wanted
+    assert pool.run("status")["regions"] == 0
