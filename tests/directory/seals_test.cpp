@@ -43,6 +43,11 @@ class Seals : public Stage {
   }
   bool is_dropped() { return table().region_named("r") == nullptr; }
   bool fence() { return admin({{"command", "fence"}, {"host", raw(client)}}).at("done"); }
+  void take_over(const std::string& name, uint64_t nonce) {
+    const LinkId link = leader().connect(Role::kClient, now);
+    ask<Enrolled>(link, Enrol{name, nonce});
+    EXPECT_EQ(ask<RegionReply>(link, RegionCall{1, RegionVerb::kTakeOver}).status, Status::ok);
+  }
 
   uint32_t region = 0;
   ClientId client{};
@@ -135,6 +140,22 @@ TEST_F(Seals, AFenceWaitsOutThePermitOfASilentClient) {
   run_until([&] { return fence(); });
   EXPECT_GE(now - permitted, settings.host_lease - 2 * kStep);
   run_until([&] { return !leader().network.is_open(link); }, 1s);
+}
+
+TEST_F(Seals, ATakeoverWaitsOutThePermitOfItsOwnPredecessor) {
+  cache();
+  EXPECT_FALSE(fence());
+  take_over("another", 8);
+  EXPECT_LT(now - permitted, 1s);
+  take_over("reader", 9);
+  EXPECT_GE(now - permitted, settings.host_lease - 2 * kStep);
+}
+
+TEST_F(Seals, ATakeoverWaitsOutAPermitFromAnEarlierLeader) {
+  cache();
+  kill_leader();
+  take_over("reader", 9);
+  EXPECT_GE(now - permitted, settings.host_lease);
 }
 
 }  // namespace

@@ -13,7 +13,10 @@ CachePermits::CachePermits(Term& term) : term_(term), inherited_end_(term.now() 
 bool CachePermits::on_ask(LinkId link, ClientId client, AskPermit ask) {
   if (ask.regions.size() > kMostCachedRegions) return false;
   Holder& holder = holders_[client];
-  if (term_.table.clients().contains(client)) holder.first = term_.table.clients().at(client).first;
+  if (const auto live = term_.table.clients().find(client); live != term_.table.clients().end()) {
+    holder.first = live->second.first;
+    holder.name = live->second.name;
+  }
   const bool has_new_link = std::exchange(holder.link, link) != link;
   if (has_new_link && awaited_.contains(client)) term_.outbox.send(link, recall_);
   if (holder.regions != ask.regions) ++first_asks_;
@@ -95,7 +98,7 @@ void CachePermits::end_recall() {
 }
 
 bool CachePermits::has_stopped(ClientId client) const {
-  if (!inherited_.empty() && term_.now() < inherited_end_) return false;
+  if (may_be_inherited()) return false;
   return std::ranges::none_of(holders_, [&](const auto& entry) {
     const auto& [id, holder] = entry;
     return (id == client || holder.first == client) && term_.now() < holder.end;
@@ -103,10 +106,15 @@ bool CachePermits::has_stopped(ClientId client) const {
 }
 
 bool CachePermits::have_retired_stopped() const {
-  if (!inherited_.empty() && term_.now() < inherited_end_) return false;
-  return std::ranges::none_of(holders_, [&](const auto& entry) {
-    return term_.now() < entry.second.end && !term_.table.clients().contains(entry.first);
-  });
+  return !may_be_inherited() && names_of_retired_holders().empty();
+}
+
+absl::btree_set<std::string_view> CachePermits::names_of_retired_holders() const {
+  absl::btree_set<std::string_view> names;
+  for (const auto& [client, holder] : holders_) {
+    if (term_.now() < holder.end && !term_.table.clients().contains(client)) names.insert(holder.name);
+  }
+  return names;
 }
 
 bool CachePermits::watches(ClientId client, LinkId link) const {

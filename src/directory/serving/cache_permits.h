@@ -33,6 +33,10 @@ class CachePermits {
   [[nodiscard]] bool has_stopped(ClientId client) const;
   /// The same of every client that is retired.
   [[nodiscard]] bool have_retired_stopped() const;
+  /// Whether any client may still hold a permit from an earlier leader.
+  [[nodiscard]] bool may_be_inherited() const { return !inherited_.empty() && term_.now() < inherited_end_; }
+  /// Those that may still read their caches under a permit from this one.
+  [[nodiscard]] absl::btree_set<std::string_view> names_of_retired_holders() const;
   /// Whether the client's permit came by `link`. If so, the link is closed here once the client is retired
   /// and has left or lost its permit. Until then it carries the client's last word.
   [[nodiscard]] bool watches(ClientId client, LinkId link) const;
@@ -43,6 +47,7 @@ class CachePermits {
     std::vector<uint32_t> regions;  ///< All that it last asked for. It may have an earlier permit for any.
     Instant end = Instant::min();
     ClientId first{};  ///< As in ClientRecord. A fence names a client by this.
+    std::string name;  ///< And a takeover by this.
   };
 
   void answer(ClientId client, Holder& holder);

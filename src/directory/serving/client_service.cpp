@@ -34,7 +34,7 @@ void label(Peer& peer, const Enrol& enrol) {
 }  // namespace
 
 ClientService::ClientService(Term& term, CachePermits& caches)
-    : term_(term), caches_(caches), index_(term.table) {
+    : term_(term), caches_(caches), index_(term.table), retirements_(term) {
   for (const auto& [id, client] : term_.table.clients()) {
     attendance_[id] = {.nonce = client.nonce, .heard = term_.now()};
     by_nonce_[client.nonce] = id;
@@ -163,8 +163,10 @@ void ClientService::dismiss(ClientId client) {
 }
 
 void ClientService::erase(ClientId id) {
+  const std::string name = index_.record(id).name;
   index_.remove(index_.record(id));
   term_.retire_client(id);
+  retirements_.add(name);
 }
 
 void ClientService::retire(ClientId client) {
@@ -210,21 +212,17 @@ void ClientService::on_take_over(LinkId link, ClientId client, uint64_t tag) {
     if (client_id(*namesake) < client_id(own)) earlier.insert(namesake->id);
   }
   for (const ClientId id : earlier) shut_out(id, ", because its name is taken over", link);
-  // It waits even if there is none: one that has just left or been fenced may still have a write under way.
-  takeovers_[link] = {tag, term_.table.totals().index};
+  // It may wait even if there is none: one that has just left or been fenced may still have a write under
+  // way.
+  takeovers_[link] = {tag, own.name, retirements_.index_for(own.name)};
 }
 
 void ClientService::answer_takeovers() {
-  uint64_t stopped = 0;
-  uint64_t running = UINT64_MAX;
+  if (takeovers_.empty() || caches_.may_be_inherited()) return;
+  const absl::btree_set<std::string_view> reading = caches_.names_of_retired_holders();
   absl::erase_if(takeovers_, [&](const auto& entry) {
     const auto& [link, takeover] = entry;
-    if (takeover.index >= running) return false;
-    if (takeover.index > stopped && !term_.has_reached_all(takeover.index)) {
-      running = takeover.index;
-      return false;
-    }
-    stopped = std::max(stopped, takeover.index);
+    if (!retirements_.have_stopped(takeover.index) || reading.contains(takeover.name)) return false;
     term_.prove_leadership();
     term_.outbox.send(link, RegionReply{.tag = takeover.tag});
     return true;
@@ -232,7 +230,10 @@ void ClientService::answer_takeovers() {
 }
 
 void ClientService::run() {
-  if (!takeovers_.empty() && takeover_trigger_.fires(term_.now(), term_.watch.tick())) answer_takeovers();
+  if (takeover_trigger_.fires(term_.now(), term_.watch.tick())) {
+    retirements_.run();
+    answer_takeovers();
+  }
   const Duration limit = term_.longest().host_retirement;
   if (!trigger_.fires(term_.now(), std::min<Duration>(limit / 8, 1s))) return;
   // One that was left out would never time out, and a fence would leave its link open.

@@ -2,6 +2,7 @@
 
 #include "directory/serving/cache_permits.h"
 #include "directory/serving/client_index.h"
+#include "directory/serving/retirements.h"
 #include "directory/serving/wait_series.h"
 #include "directory/term/term.h"
 
@@ -47,7 +48,7 @@ class ClientService {
   /// Retires for good the client that has or had this id, whether it is live or has timed out.
   void shut_out(ClientId client, std::string_view why = {}, LinkId asker = kNoLink);
   /// Fences every earlier client with this one's name, and answers the call once none of their writes can
-  /// land.
+  /// land, and they read no cache.
   void on_take_over(LinkId link, ClientId client, uint64_t tag);
   /// Retires the clients that neither this leader nor any shard has heard for too long. They may come back.
   void run();
@@ -64,7 +65,8 @@ class ClientService {
  private:
   struct Takeover {
     uint64_t tag = 0;
-    uint64_t index = 0;  ///< At or after the retirement of every predecessor.
+    std::string name;
+    uint64_t index = 0;  ///< From Retirements::index_for().
   };
 
   void answer_takeovers();
@@ -82,6 +84,7 @@ class ClientService {
   Term& term_;
   CachePermits& caches_;
   ClientIndex index_;
+  Retirements retirements_;
   std::map<ClientId, Attendance> attendance_;
   absl::btree_map<uint64_t, ClientId> by_nonce_;
   /// For each fence under way, an index at or after the client's retirement.

@@ -1,0 +1,74 @@
+// Takeovers of names, while two servers that are evicted may still be serving a region.
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+class Takeovers : public Stage {
+ protected:
+  void SetUp() override {
+    start(5);
+    create("r", 1);
+    holders_ = {name_of(all_runs().at(0).value.primary), name_of(all_runs().at(0).value.backup)};
+  }
+
+  LinkId enrol(const std::string& name) {
+    const LinkId link = leader().connect(Role::kClient, now);
+    ask<Enrolled>(link, Enrol{name, ++nonces_});
+    return link;
+  }
+  void leave(LinkId link) {
+    deliver(leader().directory, link, Leave{}, now);
+    run_for(1s);
+  }
+  void lose_both_holders() {
+    for (const std::string& name : holders_) set_state(name, FakeShard::State::kPaused);
+    run_until([&] { return !table().merging_by_region().empty(); });
+  }
+  void bring_them_back() {
+    for (const std::string& name : holders_) set_state(name, FakeShard::State::kRunning);
+    run_until_whole();
+  }
+  bool takes_over(const std::string& name) {
+    const LinkId link = enrol(name);
+    deliver(leader().directory, link, RegionCall{1, RegionVerb::kTakeOver}, now);
+    run_for(2s);
+    return !leader().network.take<RegionReply>(link).empty();
+  }
+
+ private:
+  std::vector<std::string> holders_;
+  uint64_t nonces_ = 0;
+};
+
+TEST_F(Takeovers, OneWhosePredecessorsHadStoppedBeforeDoesNotWait) {
+  leave(enrol("finished"));
+  const LinkId other = enrol("other");
+  lose_both_holders();
+  leave(other);
+  EXPECT_TRUE(takes_over("finished"));
+  EXPECT_TRUE(takes_over("new"));
+}
+
+TEST_F(Takeovers, OneWaitsForEvictedServersThatKnowItsPredecessor) {
+  enrol("running");
+  const LinkId leaving = enrol("left");
+  lose_both_holders();
+  leave(leaving);
+  for (const char* name : {"running", "running", "left"}) EXPECT_FALSE(takes_over(name)) << name;
+  bring_them_back();
+  for (const char* name : {"running", "left"}) EXPECT_TRUE(takes_over(name)) << name;
+}
+
+TEST_F(Takeovers, ANewLeaderWaitsForPredecessorsThatItNeverKnew) {
+  const LinkId leaving = enrol("left");
+  lose_both_holders();
+  leave(leaving);
+  kill_leader();
+  EXPECT_FALSE(takes_over("left"));
+  bring_them_back();
+  EXPECT_TRUE(takes_over("left"));
+}
+
+}  // namespace
+}  // namespace pagepool
