@@ -36,7 +36,7 @@ PoolConnection::PoolConnection(Network& network, const Settings& settings, Clien
       user_(user),
       shards_(network, settings_, profile_, lease_, user),
       directory_(network, settings_, profile_, lease_, user, shards_),
-      calls_(directory_, mappings_, results_),
+      calls_(directory_, shards_, lease_, mappings_, results_),
       locator_(network, settings_, directory_, mappings_) {
   POOL_CHECK(!profile_.directories.empty(), "a client needs a directory's address");
 }
@@ -217,6 +217,7 @@ bool PoolConnection::receive(const Enrolled& enrolled, Instant now) {
   }
   const ClientId before = id();
   if (!directory_.on_enrolled(enrolled, now)) return false;
+  calls_.on_enrolled();
   if (before != ClientId{} && before != id()) come_back(now);
   return true;
 }

@@ -23,7 +23,7 @@ Leader::Leader(Network& network, ReplicatedLog& log, const Settings& settings, I
       caches_(term_),
       clients_(term_, caches_),
       times_(term_),
-      regions_(term_, planner_.chooser, caches_, times_),
+      regions_(term_, planner_.chooser, clients_, caches_, times_),
       traffic_(term_, times_),
       events_(term_),
       admin_(term_, planner_, clients_, traffic_, corrupt_, settings_, log.leader_name()) {

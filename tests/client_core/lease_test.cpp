@@ -202,5 +202,36 @@ TEST_F(Leases, RetirementIsForGood) {
   EXPECT_EQ(wake, kNever);
 }
 
+/// The client's clock has stood still, and the directory has closed the link on which it heard nothing.
+class AfterAHiddenPause : public Joined {
+ protected:
+  void SetUp() override {
+    Joined::SetUp();
+    client.call(RegionVerb::kDrop, region.name, 0, now);
+    turn();
+    ASSERT_EQ(network.take<RegionCall>(directory()).size(), 1);
+    cut(directory());
+    while (directory() == kNoLink) pass(1ms, false);
+    enrol({member(kA), member(kB), member(kC)});
+  }
+};
+
+TEST_F(AfterAHiddenPause, ADropIsNotRepeatedIfNoShardRenewsTheLease) {
+  EXPECT_TRUE(network.take<RegionCall>(directory()).empty());
+  for (const ShardId shard : {kA, kB, kC}) {
+    cut(link(shard));
+    while (link(shard) == kNoLink) pass(1ms, false);
+    welcome(shard, Standing::kNew);
+  }
+  EXPECT_TRUE(network.take<RegionCall>(directory()).empty());
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_EQ(results[0].status, Status::unavailable);
+}
+
+TEST_F(AfterAHiddenPause, ItIsRepeatedAtOnceIfOneDoes) {
+  answer_renewals(kB);
+  EXPECT_EQ(network.take<RegionCall>(directory()).size(), 1);
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -123,6 +123,50 @@ TEST_F(Seals, ANewLeaderWaitsOutThePermitsOfTheLast) {
   EXPECT_GE(now - permitted, settings.host_lease);
 }
 
+/// A client with a permit, whose link therefore outlives a fence, drops another region while that must wait.
+class QueuedDrops : public Seals {
+ protected:
+  LinkId queue_drop() {
+    create("work", 100);
+    const LinkId link = cache();
+    begin_drop();
+    deliver(leader().directory, link, RegionCall{1, RegionVerb::kDrop, "work"}, now);
+    run_for(1s);
+    return link;
+  }
+  bool is_work_left() {
+    run_until([&] { return is_dropped(); });
+    run_for(1s);
+    return table().region_named("work") != nullptr;
+  }
+  void answer_recall(LinkId link) {
+    deliver(leader().directory, link, leader().network.take_one<Recall>(link), now);
+  }
+};
+
+TEST_F(QueuedDrops, AreCarriedOutInTheirTurn) {
+  answer_recall(queue_drop());
+  EXPECT_FALSE(is_work_left());
+}
+
+TEST_F(QueuedDrops, EndWithTheirCallersLease) {
+  queue_drop();
+  EXPECT_TRUE(is_work_left());
+}
+
+TEST_F(QueuedDrops, EndWithAFenceOfTheirCaller) {
+  create("work", 100);
+  const LinkId link = cache();
+  shard("s0").reaches_directory = false;
+  deliver(leader().directory, link, RegionCall{1, RegionVerb::kDrop, "work"}, now);
+  run_for(100ms);
+  fence();
+  ASSERT_TRUE(leader().network.is_open(link));
+  shard("s0").reaches_directory = true;
+  run_for(2s);
+  EXPECT_NE(table().region_named("work"), nullptr);
+}
+
 TEST_F(Seals, AFenceWaitsForTheClientsLastWord) {
   const LinkId link = cache();
   EXPECT_FALSE(fence());

@@ -201,6 +201,7 @@ void ShardLinks::count_renewal(ShardLink& link, Duration left, Instant now) {
   const ShardLink::Question question = std::exchange(link.question, {}).value_or(ShardLink::Question{});
   changed_ = changed_ || !lease_.held();
   lease_.extend(question.sent + left - settings_.drift_over(left), now);
+  if (left > Duration{}) renewed_ = std::max(renewed_, question.order);
   // A guest has only the latest vouchers, so what is left of a longer lease is of no more use.
   if (link.kind().relays) lease_.shorten(question.sent + link.lease_length);
   if (unvouched_ == 0) return;

@@ -122,6 +122,10 @@ class ShardLinks {
   [[nodiscard]] bool all_unvouched() const { return unvouched_ > 0 && unvouched_ == links_.size(); }
   /// Any question that is asked from now on has a higher Question::order.
   [[nodiscard]] uint64_t order() const { return order_; }
+  /// Whether a shard has renewed the lease at a question that was asked after order() was `order`.
+  [[nodiscard]] bool has_renewed_since(uint64_t order) const { return renewed_ > order; }
+  /// Has the next turn ask a few shards to renew the lease.
+  void want_vouchers() { vouchers_wanted_ = true; }
   /// How many links have been closed so far.
   [[nodiscard]] uint64_t closed() const { return closed_; }
 
@@ -160,6 +164,7 @@ class ShardLinks {
   absl::flat_hash_map<ShardId, ShardLink*> by_shard_;  ///< Never iterated.
   absl::flat_hash_map<LinkId, ShardLink*> by_link_;    ///< Never iterated.
   uint64_t order_;
+  uint64_t renewed_ = 0;
   uint64_t closed_ = 0;
   size_t ready_ = 0;
   size_t unvouched_ = 0;

@@ -68,8 +68,20 @@ Instant RegionCalls::advance(Instant now) {
   if (calls_.empty()) return kNever;
   Call& call = calls_.front();
   const LinkId link = directory_.enrolled_link();
-  if (link != kNoLink && std::exchange(call.sent_on, link) != link) directory_.send(call.message);
+  if (link != kNoLink && call.sent_on != link && (!changes_the_pool(call.message.verb) || is_vouched_for())) {
+    call.sent_on = link;
+    directory_.send(call.message);
+  }
   return call.deadline;
+}
+
+// The directory notices a pause only on a link that was open through it, and this client's clock may have
+// stood still. So a shard must show that the lease has lasted until the link opened.
+bool RegionCalls::is_vouched_for() {
+  if (!lease_.held() || shards_.has_renewed_since(enrolled_at_)) return true;
+  if (std::exchange(sought_for_, directory_.enrolled_link()) != directory_.enrolled_link())
+    shards_.want_vouchers();
+  return false;
 }
 
 }  // namespace pagepool

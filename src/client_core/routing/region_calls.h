@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client_core/links/directory_session.h"
+#include "client_core/links/shard_links.h"
 #include "client_core/outcomes.h"
 #include "client_core/routing/mapping_cache.h"
 
@@ -13,10 +14,12 @@ namespace pagepool {
 /// the latest needs its first outcome again.
 class RegionCalls {
  public:
-  RegionCalls(DirectorySession& directory, MappingCache& mappings, std::vector<CallResult>& results)
-      : directory_(directory), mappings_(mappings), results_(results) {}
+  RegionCalls(DirectorySession& directory, ShardLinks& shards, const Lease& lease, MappingCache& mappings,
+              std::vector<CallResult>& results)
+      : directory_(directory), shards_(shards), lease_(lease), mappings_(mappings), results_(results) {}
 
   void start(CallId id, RegionCall message, Instant deadline);
+  void on_enrolled() { enrolled_at_ = shards_.order(); }
   /// Ignores a reply that is not to the current call. False if it is, and makes no sense.
   [[nodiscard]] bool on_reply(RegionReply& reply);
   /// No call that changes the pool, and was made before now, is sent from now on.
@@ -34,12 +37,17 @@ class RegionCalls {
   };
 
   [[nodiscard]] Instant advance(Instant now);
+  [[nodiscard]] bool is_vouched_for();
   void finish(Status status, std::string message, std::vector<Region> regions = {});
 
   DirectorySession& directory_;
+  ShardLinks& shards_;
+  const Lease& lease_;
   MappingCache& mappings_;
   std::vector<CallResult>& results_;
-  std::deque<Call> calls_;  ///< Bounded by the program's threads, each of which waits for its own.
+  std::deque<Call> calls_;    ///< Bounded by the program's threads, each of which waits for its own.
+  uint64_t enrolled_at_ = 0;  ///< ShardLinks::order() when the link to the directory opened.
+  LinkId sought_for_{};
 };
 
 }  // namespace pagepool

@@ -41,8 +41,9 @@ bool agent_has_layout(Peer* agent, uint32_t region) {
 
 }  // namespace
 
-RegionService::RegionService(Term& term, Chooser& chooser, CachePermits& caches, RegionTimes& times)
-    : term_(term), chooser_(chooser), caches_(caches), times_(times) {
+RegionService::RegionService(Term& term, Chooser& chooser, const ClientService& clients, CachePermits& caches,
+                             RegionTimes& times)
+    : term_(term), chooser_(chooser), clients_(clients), caches_(caches), times_(times) {
   // Nobody was told that these exist, and whoever asked for one will ask again.
   std::vector<uint32_t> half_made;
   for (const auto& [id, record] : term_.table.regions()) {
@@ -113,8 +114,13 @@ void RegionService::queue_expired() {
   expired_.pop_back();
 }
 
+bool RegionService::is_disowned(const Call& call) const {
+  const ClientId client = call.caller.client;
+  return client != ClientId{} && (!term_.table.clients().contains(client) || clients_.may_be_late(client));
+}
+
 bool RegionService::is_wanted(const Call& call) {
-  if (call.link != kNoLink) return term_.outbox.peer(call.link) != nullptr;
+  if (call.link != kNoLink) return term_.outbox.peer(call.link) != nullptr && !is_disowned(call);
   const RegionRecord* record = record_named(call.request.name);
   if (record == nullptr || !times_.has_expired(*record)) return false;
   // An expiry gives way to a caller who may be extending it, or who has waited long, and is tried again
@@ -209,7 +215,9 @@ void RegionService::begin_seal(const Call& call) {
 bool RegionService::finish_closing(const Call& call, RegionCloser& closer) {
   const Region& region = closer.region();
   const bool seals = call.request.verb == RegionVerb::kSeal;
-  if (closer.is_closed()) {
+  if (is_disowned(call)) {
+    closer.end();
+  } else if (closer.is_closed()) {
     const RegionRecord* record = record_named(call.request.name);
     POOL_CHECK(record != nullptr && record->region.id == region.id,
                "{} is no longer the region that was closed", region.name);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "directory/planning/region_maker.h"
+#include "directory/serving/client_service.h"
 #include "directory/serving/region_closer.h"
 #include "directory/serving/region_times.h"
 
@@ -12,7 +13,8 @@ namespace pagepool::directory {
 /// that bounds memory and leaves time for heartbeats.
 class RegionService {
  public:
-  RegionService(Term& term, Chooser& chooser, CachePermits& caches, RegionTimes& times);
+  RegionService(Term& term, Chooser& chooser, const ClientService& clients, CachePermits& caches,
+                RegionTimes& times);
 
   /// False if the call is malformed, or too many are waiting.
   [[nodiscard]] bool on_call(LinkId link, ClientId client, RegionCall request);
@@ -43,6 +45,8 @@ class RegionService {
   void begin_seal(const Call& call);
   void set_expiry(const Call& call);
   void queue_expired();
+  /// Its caller has been retired, or may have lost its lease, since the call arrived.
+  [[nodiscard]] bool is_disowned(const Call& call) const;
   [[nodiscard]] bool is_wanted(const Call& call);
   void open(const Call& call);
   void finish_restore(const Call& call);
@@ -58,6 +62,7 @@ class RegionService {
 
   Term& term_;
   Chooser& chooser_;
+  const ClientService& clients_;
   CachePermits& caches_;
   RegionTimes& times_;
   std::deque<Call> changes_;
