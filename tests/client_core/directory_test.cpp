@@ -16,6 +16,7 @@ TEST_F(DirectoryCalls, ACreateIsRepeatedUnchangedAtTheNextLeader) {
   cut(directory());
   EXPECT_EQ(network.take_one<Enrol>(network.link_to(directory_address(1))).client, kSelf);
   tell(directory(), Enrolled{kSelf});
+  answer_renewals(kA);
   EXPECT_EQ(network.take_one<RegionCall>(directory()).tag, first.tag);
 
   tell(directory(), RegionReply{first.tag, Status::no_space, "full"});
