@@ -17,6 +17,7 @@ void Planner::run() {
   returns.run();
   repairer.run(mover.endings());
   if (!repairer.has_followed_evictions()) return;
+  solo_ender_.run();
   folder_.run();
   loads.run();
   if (!stopping_) {

@@ -5,6 +5,7 @@
 #include "directory/planning/drainer.h"
 #include "directory/planning/returns.h"
 #include "directory/planning/room_maker.h"
+#include "directory/planning/solo_ender.h"
 
 namespace pagepool::directory {
 
@@ -28,6 +29,7 @@ class Planner {
   bool stopping_ = false;
   Instant moves_end_by_ = kNever;
   Folder folder_{term_};
+  SoloEnder solo_ender_{term_};
 
  public:
   Chooser chooser{term_};

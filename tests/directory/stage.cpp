@@ -196,7 +196,7 @@ void Stage::report(FakeShard& shard) {
   if (now < shard.next_report && std::ranges::none_of(shards, has_just_died)) return;
   shard.next_report = now + settings.heartbeat;
   Report& report = shard.report;
-  const uint64_t followed = shard.join.position.index;
+  const uint64_t followed = std::min(shard.join.position.index, shard.follows_to);
   report = {.settled = std::min(followed, shard.settles_to),
             .accesses = report.accesses,
             .pages_sent = shard.pages_sent};
