@@ -54,13 +54,15 @@ class Damage : public ShardStage {
     if (version) chunk.pages.push_back({kPage, *version, page_checksum(kPage, filled(1))});
     tell(connect_peer(holder), chunk, version ? filled(1) : std::vector<std::byte>{});
   }
-  /// The ranges that are reported as filled while kThird takes whatever it is sent.
+  /// The ranges that are reported as filled while kThird takes whatever it is sent, and has every version.
   std::vector<Range> fill(Duration span = 200ms) {
     for (const Instant end = now_ + span; now_ < end;) {
       const LinkId heartbeats{raw(partner(kThird)) + 1};
       for (const auto& [ping, none] : network_.take<Ping>(heartbeats)) tell(heartbeats, Pong{ping.number});
       grant_leases(kThird);
       confirm_pages(kThird);
+      for (const auto& [chunk, none] : network_.take<Versions>(bulk(kThird)))
+        tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 1, Receipt::kStored});
     }
     std::vector<Range> ranges;
     for (const auto& [report, none] : network_.take<Filled>(directory())) ranges.push_back(report.range);
@@ -93,6 +95,31 @@ TEST_F(Damage, APageKeepsItsLineageUntilTheFormerReplicaIsBackToMendIt) {
   EXPECT_THAT(fill(), ElementsAre(only(kPage)));
   EXPECT_TRUE(stored().intact());
   EXPECT_EQ(checked_read(), Verdict::kDone);
+}
+
+TEST_F(Damage, AFillThatComparesDoesNotPassOverIt) {
+  const ShardId stalled{5};
+  Placement placement = without_second();
+  placement.lineage.former = stalled;
+  placement.lineage.partial_backups.push_back(kSecond);
+  tell_view({{stalled, address_of(stalled), true, kThird}, {.id = kSecond, .evicted = true}},
+            {{kRun, placement}});
+  EXPECT_THAT(fill(), IsEmpty());
+  offer(kThird, stalled, std::nullopt);
+  offer(kThird, kThird, std::nullopt);
+  EXPECT_THAT(fill(), ElementsAre(Range{kRun.first, kPage}, Range{kPage + 1, kRun.end}));
+}
+
+TEST_F(Damage, APartialBackupDoesNotCallItCorrupt) {
+  Placement placement = pair(kThird, kNoShard, 2);
+  placement.incoming = kSelf;
+  placement.lineage = {.former = kSecond, .survivor = kThird, .partial_backups = {kSelf}};
+  tell_view({{.id = kSecond, .evicted = true}}, {{kRun, placement}});
+  tell(connect_peer(kThird),
+       Pages{1, Purpose::kFill, Epoch{2}, kThird, kRun, {{kPage, kStored, 0, true}}}, filled(1));
+  ASSERT_FALSE(stored().intact());
+  for (int beat = 0; beat < 2; ++beat) pass(kStageSettings.heartbeat);
+  EXPECT_THAT(network_.take<Report>(directory()).back().message.corrupt, IsEmpty());
 }
 
 TEST_F(Damage, ItIsCorruptOnceTheFormerReplicaIsDead) {

@@ -110,4 +110,15 @@ Plan draw_plan_with_retuning(Random& random) {
   return plan;
 }
 
+Plan draw_plan_with_damage(Random& random) {
+  Plan plan = draw_any_plan(random);
+  plan.damages = true;
+  plan.faults.clear();
+  plan.cascades = plan.returns = plan.restores_etcd = false;
+  plan.restarts = 0;
+  plan.servers = std::max(plan.servers, 3U);
+  if (random.percent(70)) plan.admin_actions = 0;
+  return plan;
+}
+
 }  // namespace pagepool::sim

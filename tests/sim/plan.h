@@ -20,6 +20,7 @@ struct Plan {
   bool restores_etcd = false;  ///< The trial ends with etcd restored from an old snapshot.
   uint32_t restarts = 0;       ///< The most servers that an operator restarts because the check has passed.
   bool returns = false;
+  bool damages = false;       ///< One copy of some pages is damaged, and both servers stall.
   uint32_t agent_faults = 0;  ///< With any, the clients are guests of agents.
   uint32_t retunings = 0;     ///< How often an operator changes the pool-wide settings.
 };
@@ -29,5 +30,7 @@ struct Plan {
 [[nodiscard]] Plan draw_plan_with_agents(Random& random);
 /// Either of those, with changes of the settings.
 [[nodiscard]] Plan draw_plan_with_retuning(Random& random);
+/// Damage and stalls, with no fault that would excuse the loss of a page.
+[[nodiscard]] Plan draw_plan_with_damage(Random& random);
 
 }  // namespace pagepool::sim

@@ -5,6 +5,7 @@
 #include "faults/agent_faults.h"
 #include "faults/ambush.h"
 #include "faults/cascade.h"
+#include "faults/damage.h"
 #include "faults/gray_failures.h"
 #include "faults/returns.h"
 #include "load/roll_calls.h"
@@ -30,6 +31,8 @@ constexpr uint64_t kSicknessInterval = 61;
 constexpr uint64_t kOutageInterval = 23;
 /// And one in this many to a pool whose settings are changed amid the faults.
 constexpr uint64_t kRetuningInterval = 13;
+/// And one in this many to a pool in which servers stall while a page has one sound copy.
+constexpr uint64_t kDamageInterval = 11;
 
 class Trial {
  public:
@@ -118,6 +121,11 @@ class Trial {
     if (plan_.cascades)
       world_.after(random_.up_to(plan_.storm / 2), [this] { cascade_.start(plan_.course); });
     if (plan_.returns) world_.after(random_.up_to(plan_.storm / 2), [this] { returns_.start(); });
+    if (plan_.damages && !programs_.front().pages().empty()) {
+      world_.after(random_.up_to(plan_.storm), [this, key = programs_.front().pages().front()] {
+        stall_around_damage(pool_, referee_, faults_, key);
+      });
+    }
     if (!plan_.faults.empty() && random_.percent(kGrayPercent)) degrade(faults_.choose_victim());
     const Time last_strike = world_.now() + plan_.storm + (plan_.cascades || plan_.returns ? 3s : 1s);
     while (world_.now() < last_strike) tend();
@@ -163,9 +171,8 @@ class Trial {
           if (std::string harm = unrepaired(pool_, referee_.table()); !harm.empty()) return harm;
           const Json status = pool_.admin().ask({{"command", "status"}});
           const auto stopped = std::ranges::count_if(pool_.servers(), std::not_fn(&Server::running));
-          POOL_CHECK(
-              !plan_.faults.empty() || plan_.cascades || plan_.returns || status.at("evictions") <= stopped,
-              "a server was evicted with no fault");
+          const bool had_faults = !plan_.faults.empty() || plan_.cascades || plan_.returns || plan_.damages;
+          POOL_CHECK(had_faults || status.at("evictions") <= stopped, "a server was evicted with no fault");
           return admin_.tend_drains(status) ? "" : "a drain has not finished: " + status.at("servers").dump();
         },
         kTendingInterval);
@@ -269,6 +276,7 @@ TrialResult run_trial(uint64_t seed, bool tracing) {
   if (story % kOutageInterval == 0) play(~seed, run_outage_trial);
   if (story % kAgentsInterval == 1) play(~seed, planned_by(draw_plan_with_agents, ~story));
   if (story % kRetuningInterval == 0) play(~seed, planned_by(draw_plan_with_retuning, ~story));
+  if (story % kDamageInterval == 0) play(~seed, planned_by(draw_plan_with_damage, ~story));
   return result;
 }
 

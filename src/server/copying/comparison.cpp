@@ -71,6 +71,14 @@ void Differences::add(Range compared, std::span<const uint32_t> offsets) {
   for (const uint32_t offset : offsets) keys_.push_back(compared.first + offset);
 }
 
+void Differences::add_damaged(const PageStore& store, Range compared) {
+  for (auto page = store.first_in(compared); page; page = store.first_in({page->key + 1, compared.end})) {
+    if (page->intact()) continue;
+    const auto place = std::ranges::lower_bound(keys_, page->key);
+    if (place == keys_.end() || *place != page->key) keys_.insert(place, page->key);
+  }
+}
+
 PageStore::Prefix Differences::prefix(Range range, uint32_t pages) const {
   range.end = std::min(range.end, range.first + kMostKeysPerChunk);
   const auto first = std::ranges::lower_bound(keys_, range.first);

@@ -24,11 +24,13 @@ namespace pagepool {
 [[nodiscard]] std::vector<uint32_t> lacking_of(const PageStore& store, Range range,
                                                std::span<const PageVersion> wanted);
 
-/// The pages that a receiver is known to lack. A transfer that has these sends no others.
+/// The pages that a receiver may lack. A transfer that has these sends no others.
 class Differences {
  public:
   /// Ranges must come in order.
   void add(Range compared, std::span<const uint32_t> offsets);
+  /// Adds the damaged pages in `compared`, of which add() must have had all.
+  void add_damaged(const PageStore& store, Range compared);
 
   /// As PageStore::prefix(), but it may end sooner, which bounds the write records in one chunk.
   [[nodiscard]] PageStore::Prefix prefix(Range range, uint32_t pages) const;

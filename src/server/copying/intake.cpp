@@ -95,8 +95,8 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
   }
   const bool reuses = context_.retained_copies.size() > 0 && may_reuse(chunk.range);
   const auto needs_room = [&](const PageHeader& page) {
-    const auto is_replaced = [&](Version old) { return old <= page.version; };
-    return !reuses || std::ranges::none_of(context_.retained_copies.versions_of(page.key), is_replaced);
+    const auto is_replaced = [&](const StoredPage& old) { return old.stamp.version <= page.version; };
+    return !reuses || std::ranges::none_of(context_.retained_copies.find(page.key), is_replaced);
   };
   if (context_.frames.full() && std::ranges::any_of(chunk.pages, needs_room)) return Receipt::kFull;
   for (size_t index = 0; const PageHeader& page : chunk.pages) {

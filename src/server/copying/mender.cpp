@@ -101,7 +101,12 @@ std::vector<PageKey> Mender::beyond_repair() {
   std::vector<PageKey> keys;
   for (auto key = given_up_.begin(); key != given_up_.end() && keys.size() < kMostReported;) {
     if (const auto page = pages_.find(*key); page && !page->intact()) {
-      keys.push_back(*key++);
+      // A fill also sends a damaged page while a sound copy is only out of reach. It then does not end.
+      const Placement* run = context_.table.placement_of(*key);
+      if (run != nullptr && run->condition == Condition::kServed &&
+          (run->primary == context_.self || run->backup == context_.self))
+        keys.push_back(*key);
+      ++key;
     } else {
       key = given_up_.erase(key);
     }

@@ -9,6 +9,8 @@ constexpr uint32_t kMostPagesAsked = 32;
 constexpr size_t kMostUnmended = 16;
 /// The first may be the fault of one connection, or of a pause.
 constexpr uint32_t kStallsToBeUnreachable = 2;
+/// To check these takes about as long as to send a chunk.
+constexpr uint32_t kPagesCheckedPerChunk = 128;
 
 /// Nobody's data depends on it, so the operator's rate applies.
 bool is_elective(Priority priority) { return priority >= Priority::kDrain; }
@@ -151,12 +153,13 @@ void Transfers::on_turn() {
   // third.
   const Duration busy = context_.time.busy();
   chunks_left_ = 1 + (busy - std::exchange(busy_seen_, busy)) / (2 * kChunkWork);
+  checks_left_ = chunks_left_;
   for (const auto& transfer : running_) advance(*transfer);
   ask_for_credit();
 }
 
 void Transfers::advance(Transfer& transfer) {
-  if (transfer.comparison_) transfer.allow_to(transfer.comparison_->acknowledged_to_);
+  if (transfer.comparison_) follow_comparison(transfer);
   for (; !transfer.credits_.empty() && chunks_left_ > 0 && send_chunk(transfer); --chunks_left_)
     transfer.credits_.pop_front();
   if (!transfer.credits_.empty() && chunks_left_ == 0) context_.turn_by(context_.now);
@@ -179,6 +182,21 @@ void Transfers::on_stall(ShardId receiver) {
   if (std::ranges::any_of(running_, has_chunk_out) && ++stalls_[receiver] >= kStallsToBeUnreachable)
     unreached_.push_back({.shard = receiver, .unreachable = true});
   partners_.drop_bulk_link(receiver);
+}
+
+// Equal versions do not show that either copy is sound, since one may have been made from the other. The end
+// of a fill frees all the rest, so it reads even the pages that it need not send.
+void Transfers::follow_comparison(Transfer& transfer) {
+  const TransferPlan& plan = transfer.plan_;
+  const PageKey compared_to = transfer.comparison_->acknowledged_to_;
+  if (plan.purpose != Purpose::kFill) return transfer.allow_to(compared_to);
+  const PageStore& pages = context_.copies.pages;
+  for (; transfer.allowed_to_ < compared_to && checks_left_ > 0; --checks_left_) {
+    const Range part = pages.prefix({transfer.allowed_to_, compared_to}, kPagesCheckedPerChunk).range;
+    plan.differences->add_damaged(pages, part);
+    transfer.allow_to(part.end);
+  }
+  if (transfer.allowed_to_ < compared_to) context_.turn_by(context_.now);
 }
 
 bool Transfers::send_chunk(Transfer& transfer) {

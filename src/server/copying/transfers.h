@@ -125,6 +125,7 @@ class Transfers {
   [[nodiscard]] bool has_failed(const Transfer& pulled) const;
   void advance(Transfer& transfer);
   void on_stall(ShardId receiver);
+  void follow_comparison(Transfer& transfer);
   [[nodiscard]] bool send_chunk(Transfer& transfer);
   [[nodiscard]] bool may_send_damaged(Transfer& transfer, PageKey key);
   void send_versions(Transfer& transfer, LinkId link, Range range);
@@ -151,6 +152,7 @@ class Transfers {
   Bottleneck bottleneck_{};
   Duration busy_seen_{};
   int64_t chunks_left_ = 0;  ///< In this turn.
+  int64_t checks_left_ = 0;  ///< Likewise.
   uint64_t last_attempt_ = 0;
   Pages chunk_;
   std::vector<Bytes> chunk_data_;

@@ -50,12 +50,12 @@ void RetainedCopies::reuse(Range range, const Placement& run, bool is_primary,
   }
 }
 
-std::vector<Version> RetainedCopies::versions_of(PageKey key) const {
-  std::vector<Version> versions;
+std::vector<StoredPage> RetainedCopies::find(PageKey key) const {
+  std::vector<StoredPage> pages;
   for (const auto& [shard, retained] : retained_) {
-    if (const auto page = retained.copies->pages.find(key)) versions.push_back(page->stamp.version);
+    if (const auto page = retained.copies->pages.find(key)) pages.push_back(*page);
   }
-  return versions;
+  return pages;
 }
 
 std::vector<ShardId> RetainedCopies::shards() const {

@@ -40,8 +40,8 @@ class RetainedCopies {
   void reuse(Range range, const Placement& run, bool is_primary, std::span<const PageVersion> wanted,
              Copies& own);
 
-  /// The versions of a page that take up memory here.
-  [[nodiscard]] std::vector<Version> versions_of(PageKey key) const;
+  /// The copies of a page that take up memory here, whether or not they may be used.
+  [[nodiscard]] std::vector<StoredPage> find(PageKey key) const;
   [[nodiscard]] std::vector<ShardId> shards() const;
   [[nodiscard]] size_t size() const { return retained_.size(); }
 

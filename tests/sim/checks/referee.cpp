@@ -9,6 +9,7 @@ Referee::Referee(Pool& pool, bool watch_shards) : pool_(pool), table_(pool), lea
   pool.wire().watch(late_messages_);
   pool.wire().watch(ownership_.emplace(pool, table_, arrivals_));
   pool.wire().watch(copies_.emplace(pool, table_, arrivals_));
+  pool.wire().watch(sound_copies_.emplace(pool, table_));
   pool.wire().watch(records_.emplace(pool, table_));
   pool.wire().watch(move_order_.emplace(pool, table_, arrivals_));
 }
@@ -18,6 +19,7 @@ void Referee::distrust_table() {
   table_.freeze();
   pool_.wire().unwatch(*ownership_);
   pool_.wire().unwatch(*move_order_);
+  pool_.wire().unwatch(*sound_copies_);
 }
 
 PageHistory& Referee::history(PageKey key) {
@@ -131,6 +133,7 @@ bool Referee::may_be_corrupt(PageKey key) const {
   const auto damage = damage_.find(key);
   if (damage == damage_.end()) return false;
   if (damage->second.size() > 1) return true;
+  if (sound_copies_ && table_trusted_ && !sound_copies_->may_have_none(key)) return false;
   const CommittedTable::Past& past = table_.followed().at(key);
   for (auto era = past.rbegin(); era != past.rend(); ++era) {
     if (era->placement.backup == kNoShard) return true;
@@ -157,7 +160,10 @@ void Referee::called_safe(const Server& server) const {
   });
 }
 
-void Referee::damage(PageKey key) { damage_[key].push_back(pool_.world().now()); }
+void Referee::damage(PageKey key) {
+  damage_[key].push_back(pool_.world().now());
+  if (sound_copies_) sound_copies_->on_flip(key);
+}
 
 void Referee::audit() {
   if (copies_) copies_->audit();

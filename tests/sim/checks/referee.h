@@ -11,6 +11,7 @@
 #include "checks/page_history.h"
 #include "checks/records.h"
 #include "checks/scan_check.h"
+#include "checks/sound_copies.h"
 
 namespace pagepool::sim {
 
@@ -69,6 +70,7 @@ class Referee {
   LateMessages late_messages_{pool_.settings().host_lease, arrivals_};
   std::optional<Ownership> ownership_;
   std::optional<Copies> copies_;
+  std::optional<SoundCopies> sound_copies_;
   std::optional<Records> records_;
   std::optional<MoveOrder> move_order_;
   std::map<PageKey, PageHistory> histories_;

@@ -1,5 +1,7 @@
 #include "faults/faults.h"
 
+#include "faults/damage.h"
+
 namespace pagepool::sim {
 namespace {
 
@@ -265,12 +267,7 @@ void Faults::flip_in_store(const Computer& victim) {
   if (server == nullptr) return;
   const ShardProcess& shard = *random_.pick(server->shards);
   referee_.table().for_each_followed(kEverything, [&](PageKey key) {
-    std::byte* page = shard.stored(key);
-    if (page == nullptr || !random_.percent(30)) return;
-    world_.trace("== a bit flips in page {} on {}", describe_page(key), shard.name());
-    // Small operations work on the first words.
-    flip_bit({page, random_.one_of<size_t>({16, kPageSize})}, random_);
-    referee_.damage(key);
+    if (shard.stored(key) != nullptr && random_.percent(30)) flip_stored_bit(world_, referee_, shard, key);
   });
 }
 

@@ -59,9 +59,16 @@ std::byte* ShardProcess::stored(PageKey key) const { return const_cast<std::byte
 
 uint64_t ShardProcess::stored_count(PageKey key) const { return find(key).stamp.version.count; }
 
+std::vector<StoredPage> ShardProcess::copies_of(PageKey key) const {
+  std::vector<StoredPage> copies = shard_.retained_copies().find(key);
+  if (const StoredPage own = find(key); !own.data.empty()) copies.push_back(own);
+  return copies;
+}
+
 uint64_t ShardProcess::newest_count(PageKey key) const {
   uint64_t count = stored_count(key);
-  for (const Version old : shard_.retained_copies().versions_of(key)) count = std::max(count, old.count);
+  for (const StoredPage& old : shard_.retained_copies().find(key))
+    count = std::max(count, old.stamp.version.count);
   return count;
 }
 

@@ -27,12 +27,15 @@ class ShardProcess final : public Actor {
   /// The present member's copy, or null.
   [[nodiscard]] std::byte* stored(PageKey key) const;
   [[nodiscard]] uint64_t stored_count(PageKey key) const;
+  /// The same, with no data if there is none.
+  [[nodiscard]] StoredPage find(PageKey key) const;
+  /// That one and the retained ones.
+  [[nodiscard]] std::vector<StoredPage> copies_of(PageKey key) const;
   /// The highest version that it has of the page, retained copies included.
   [[nodiscard]] uint64_t newest_count(PageKey key) const;
 
  private:
   void on_step() override;
-  [[nodiscard]] StoredPage find(PageKey key) const;
 
   const Server& server_;
   Blocks blocks_;

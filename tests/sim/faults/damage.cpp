@@ -1,0 +1,42 @@
+#include "faults/damage.h"
+
+namespace pagepool::sim {
+
+void flip_stored_bit(World& world, Referee& referee, const ShardProcess& shard, PageKey key) {
+  std::byte* page = shard.stored(key);
+  if (page == nullptr) return;
+  world.trace("== a bit flips in page {} on {}", describe_page(key), shard.name());
+  // Small operations work on the first words.
+  flip_bit({page, world.random().one_of<size_t>({16, kPageSize})}, world.random());
+  referee.damage(key);
+}
+
+void stall_around_damage(Pool& pool, Referee& referee, Faults& faults, PageKey key) {
+  World& world = pool.world();
+  Random& random = world.random();
+  const Placement& run = referee.table().placement(key);
+  ShardProcess* sound = pool.shard(run.primary);
+  ShardProcess* damaged = pool.shard(run.backup);
+  if (sound == nullptr || damaged == nullptr) return;
+  if (random.percent(30)) std::swap(sound, damaged);
+  referee.table().for_each_followed(kEverything, [&](PageKey other) {
+    if (random.percent(60)) flip_stored_bit(world, referee, *damaged, other);
+  });
+
+  const Duration grace = pool.settings().grace();
+  const auto stall = [&](const ShardProcess& shard, Duration delay, Duration length) {
+    world.after(delay, [&world, &computer = shard.computer(), end = faults.until(delay + length)] {
+      world.trace("== {} stalls until {:.6f}", computer.name, seconds(end));
+      computer.paused_until = std::max(computer.paused_until, end);
+    });
+  };
+  stall(*sound, 0s, 2 * grace + random.up_to(8 * grace));
+  stall(*damaged, random.percent(30) ? 0s : random.up_to(4 * grace), grace + random.up_to(2 * grace));
+  for (uint64_t more = random.below(4); more > 0; --more) {
+    const ShardProcess& any = pool.shards()[random.below(pool.shards().size())];
+    stall(*random.one_of<const ShardProcess*>({sound, damaged, &any}), random.up_to(10 * grace),
+          grace + random.up_to(2 * grace));
+  }
+}
+
+}  // namespace pagepool::sim

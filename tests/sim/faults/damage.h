@@ -1,0 +1,14 @@
+#pragma once
+
+#include "faults/faults.h"
+
+namespace pagepool::sim {
+
+/// Flips a bit in the page, and tells the referee. It does nothing if `shard` has no copy.
+void flip_stored_bit(World& world, Referee& referee, const ShardProcess& shard, PageKey key);
+
+/// Stalls both servers of a run until they are evicted, in any order and several times, and damages one copy
+/// of its pages too late for that to be mended first.
+void stall_around_damage(Pool& pool, Referee& referee, Faults& faults, PageKey key);
+
+}  // namespace pagepool::sim
