@@ -25,6 +25,9 @@
 #ifndef FULL
 #define FULL 0                  /* No server has room for a copy that it does not hold. */
 #endif
+#ifndef DEATHS
+#define DEATHS 0                /* A former replica may be known to be dead. */
+#endif
 #ifndef SWAPS
 #define SWAPS 0                 /* How often a primary may move to its own backup. */
 #endif
@@ -68,6 +71,7 @@ Shard shard[SHARDS + 1];
 Pages pages;                    /* The transfer in flight. */
 byte top = 1;
 byte evicted, dead;
+byte mourners;                  /* Who may hear of a former replica's death. An evicted shard gets no more views. */
 byte used = 2;                  /* Shards above this are alike, so only the next is ever picked. */
 byte request_from;              /* The Publish or Filled in flight. */
 bit request_is_publish;

@@ -232,5 +232,7 @@ end:
   :: d_step { ROOM && INTACT && !NOW.merging && NOW.solo && NOW.incoming != NONE && SURVIVOR_HAS_HEARD ->
        append(); NOW.solo = false }
   :: d_step { NOW.merging && NOW.solo && !HAS(dead, NOW.survivor) -> dead = dead | BIT(NOW.survivor) }
+  :: d_step { DEATHS && NOW.former != NONE && mourners == 0 ->
+       dead = dead | BIT(NOW.former); mourners = EVERYONE & ~evicted }
   od
 }

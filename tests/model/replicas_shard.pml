@@ -12,10 +12,12 @@
 #else
 #define WHOLE !MINE.merging
 #endif
-#ifdef WITHOUT_COPY_OF_UNFINISHED
+#if defined(WITHOUT_COPY_OF_UNFINISHED)
 #define CLEAN true
+#elif defined(WITHOUT_DEAD_FORMER)
+#define CLEAN (!ME.dirty || MINE.incoming == NONE)
 #else
-#define CLEAN !ME.dirty
+#define CLEAN (!ME.dirty || (HAS(dead, MINE.former) && HAS(mourners, n)))
 #endif
 #ifdef WITHOUT_PROMOTION_WAIT
 #define WAITED true

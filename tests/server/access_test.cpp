@@ -150,5 +150,26 @@ TEST_F(Accesses, APromotedBackupWaitsForItsGrantAndForASecondCopyOfUnfinishedWri
   EXPECT_EQ(answer(client).version, 1U);
 }
 
+TEST_F(Accesses, TheLastServerShowsAnUnfinishedWriteOnceTheOldPrimaryIsDead) {
+  start(pair(kSecond, kSelf, 1));
+  const WriteRecord record{kPage, ClientId{1}, 1, 1};
+  tell(connect_peer(kSecond),
+       Replicate{1, 1, Epoch{1}, {Epoch{1}, 1}, page_checksum(kPage, filled(0xaa)), record}, filled(0xaa));
+  Placement alone = pair(kSelf, kNoShard, 2);
+  alone.lineage = {.former = kSecond, .survivor = kSelf, .solo = true};
+  change(kRun, alone, kSecond);
+  const LinkId client = connect_client(2);
+  read(client, 2);
+  pass(kStageSettings.read_lease);
+  EXPECT_TRUE(is_unanswered(client));
+
+  View view{.self = kSelf, .position = {1, 2}, .horizon = alone.epoch, .newest = kThird};
+  view.members = {{.id = kSecond, .evicted = true, .dead = true}};
+  view.newest_client = kNewestClient;
+  tell(directory(), view);
+  pass(1ms);
+  EXPECT_EQ(answer(client).version, 1U);
+}
+
 }  // namespace
 }  // namespace pagepool

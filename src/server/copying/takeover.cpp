@@ -32,14 +32,21 @@ void Takeover::on_change(Range range) {
   }
 }
 
+bool Takeover::is_indispensable(PageKey key) const {
+  const Placement* placement = context_.table.placement_of(key);
+  return placement != nullptr && placement->lineage.former != kNoShard &&
+         context_.table.is_dead(placement->lineage.former);
+}
+
 void Takeover::on_turn() {
   if (!contested_.empty() && context_.reached(contested_until_)) {
     contested_ = {};
     context_.wake_parked();
   }
   absl::erase_if(unsettled_, [&](const auto& entry) {
-    if (!entry.second || entry.second->state() != Transfer::State::kDone) return false;
-    context_.network.note("unfinished_write_settled");
+    const auto& [key, copy] = entry;
+    if (copy ? copy->state() != Transfer::State::kDone : !is_indispensable(key)) return false;
+    context_.network.note(copy ? "unfinished_write_settled" : "unfinished_write_outlived_its_primary");
     context_.wake_parked();
     return true;
   });

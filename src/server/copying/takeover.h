@@ -36,6 +36,9 @@ class Takeover {
   }
 
  private:
+  /// Whether the page can no longer be rebuilt without this shard's copy, and so cannot go back.
+  [[nodiscard]] bool is_indispensable(PageKey key) const;
+
   ShardContext& context_;
   const Callers& callers_;
   const Backup& backup_;

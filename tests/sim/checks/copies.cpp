@@ -57,11 +57,21 @@ void Copies::on_shard_sent(ShardProcess& shard, Socket& socket, const Frame& fra
   });
 }
 
+// The old primary stores a write last. Once it is dead, whether it had done so makes no difference.
+bool Copies::is_left_by_the_dead(const ShardProcess& shard, PageKey key, uint64_t version) const {
+  const Placement& run = table_.placement(key);
+  const Placement* believed = shard.placement(key);
+  const Version stored = shard.find(key).stamp.version;
+  return run.backup == kNoShard && table_.table().shard(run.lineage.former).record.dead &&
+         believed != nullptr && stored.count >= version && stored.epoch < believed->primary_since;
+}
+
 void Copies::on_shown(const ShardProcess& shard, PageKey key, uint64_t version) {
   const Placement& placement = table_.placement(key);
   if (version == 0 || !placement.exists() || placement.condition == Condition::kLost) return;
   if (version <= shown_[key]) return;
   shown_[key] = version;
+  if (is_left_by_the_dead(shard, key, version)) partial_writes_[key] = std::max(partial_writes_[key], version);
   POOL_CHECK(copies_of(key, version) >= copies_due(key, version),
              "P2: {} shows version {} of page {} before two servers have it", shard.name(), version,
              describe_page(key));

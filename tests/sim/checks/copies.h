@@ -26,6 +26,7 @@ class Copies final : public ShardObserver {
   /// Called before `shard` reads a View, which may make it discard what it holds.
   void note_partial_write(const ShardProcess& shard);
   void on_shown(const ShardProcess& shard, PageKey key, uint64_t version);
+  [[nodiscard]] bool is_left_by_the_dead(const ShardProcess& shard, PageKey key, uint64_t version) const;
   void audit(Range range) const;
   [[nodiscard]] bool drops_useless_partial_backup(const Placement& before, const Placement& after) const;
   void note_dropped(Range range, const Placement& before, const Placement& after);
@@ -42,7 +43,8 @@ class Copies final : public ShardObserver {
       shown_;  ///< The highest version of each page that a shard has told a client of.
   /// The useless partial backups that each run has dropped since it last had a whole backup.
   RangeMap<std::vector<ShardId>> dropped_;
-  std::map<PageKey, uint64_t> partial_writes_;  ///< The newest version of each page that one of those held.
+  /// The newest version of each page that one of those held, or that a dead primary may have left unfinished.
+  std::map<PageKey, uint64_t> partial_writes_;
   std::vector<Range> changed_;  ///< What the shard that is running has been told of, and so may discard.
 };
 
