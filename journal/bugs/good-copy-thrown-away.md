@@ -14,7 +14,6 @@ from one to the other in between. Holding back the whole range would have left u
 it cannot be written anew meanwhile, and fences wait for it as for any merge. A fill holds back at most 16 stretches, so with more damaged pages sound ones wait among them.
 `Member` has a new field.
 
-**What is left.** A return compares versions and does not read the pages. If the same page is damaged on both the survivor and the returning server, a third, sound copy on a
-partial backup is still freed. [One bad bit and two stalls](second-stall-throws-good-copy-away.md) reach the same gap, so the fix is not whole.
+**What is left.** This fix was not whole: a return compared versions and did not read the pages. See [one bad bit and two stalls](second-stall-throws-good-copy-away.md).
 
 **Test.** `tests/server/damage_test.cpp`. Each rule was taken out in turn, and failed its test.

@@ -1,14 +1,28 @@
-# A second stall still frees the only sound copy (open)
+# A second stall freed the only sound copy
 
 **Found by** the independent test of the fix for [good-copy-thrown-away](good-copy-thrown-away.md), in 4 runs of 4. A bit flips in backup B, and primary A stalls. The page is rightly
-`unavailable`. Then B stalls until it is evicted, and comes back first. The page is now `corrupt` for good, and A's sound copy is freed when A returns. Nothing has crashed.
+`unavailable`. Then B stalls until it is evicted, and comes back first. The page was now `corrupt` for good, and A's sound copy was freed when A returned. Nothing had crashed.
 
-**Cause, by reading.** A fill looks for damage only in the pages that it sends. The merge's fill compares versions with B's successor, they match, and the page is never sent. So it is
-not left out of `Filled`. The earlier fix assumed that two copies which match are not both damaged, but here the merge made one from the other.
+**Cause.** A fill looked for damage only in the pages that it sent. The merge's fill compared versions with B's successor, they matched, and the page was never sent. So it was
+not left out of `Filled`. The earlier fix assumed that two copies which match are not both damaged, but here one was made from the other.
 
-**A fix to try.** A merging primary sees which pages arrive marked as damaged, in `Intake::store`. It should add those to the fill's differences, so that they meet `may_send_damaged`.
-That misses a damaged page that it reuses from its own retained copy while the other side is a copy of it, and a merge that starts again. Checking each page's checksum in a comparison
-misses nothing, but reads the whole run. Either changes when a copy may be discarded, so it needs the long run of the simulator, for which there was no time.
-The simulator should also check that no sound copy is freed in favour of a damaged one. Today it excuses `corrupt` whenever the run has been without a backup.
+**Fix.** A fill that compares reads every page of its own, 128 at a time, and treats a damaged one as different. So no fill ends before its primary has seen each page sound, or has asked
+every living copy. Noting only the pages that arrive damaged would have missed those that a shard reuses, and a merge that starts again.
 
-**A lead.** Once in eight runs in which B's successor led the merge, the page turned `corrupt` after A was back. That was neither repeated nor traced.
+The other places that free a copy were read too. A move checks each page that it sends, a swap frees nothing, reuse keeps the sound one of two, and a page that arrives damaged
+never replaces its own version. One more mistake turned up: a partial backup that was sent such a page reported it as corrupt, while a sound copy was only away. Now only a whole copy reports.
+
+A tester had also found that `status` forgot a corrupt page after a stall. That had the same cause: the return passed over it.
+
+**Cost.** A return or a resume reads the primary's pages once, where it read only their versions. It sends no more than before, but for damaged pages.
+
+**What is left.** Each of these needs damage that nobody has found yet.
+- A small write checks only the sectors that it uses. If the backup stalls before it has that write, the new version exists only on the damaged copy.
+- The receiver of a comparison does not read its pages. If its copy is damaged, the run has one sound copy until the scrubber comes by, as it had before the stall.
+- With the former replica dead, a full partial backup is dropped without a look at the survivor's pages.
+
+The first report had a lead: once in eight runs the page turned `corrupt` after A was back. That run was not traced. A merge that waits for A goes on when A returns, and can then
+compare with a partial backup that was sent the damaged page, which would be the same cause.
+
+**Test.** `Damage.AFillThatComparesDoesNotPassOverIt` and `Damage.APartialBackupDoesNotCallItCorrupt`. One simulated seed in eleven now stalls servers around damage, and `SoundCopies` checks that one
+flipped bit with no crash never costs a page. Ten of the first 900 seeds failed without the fix. The model is `damage.pml`, and the mutant `fill-trusts-equal-versions`.

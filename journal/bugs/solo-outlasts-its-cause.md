@@ -10,4 +10,4 @@ of that go on reading beside the merge, as the model shows without `SURVIVORS_WO
 
 **Cost.** One more change to each such run, which starts its fill again. That comes within a few heartbeats of the appointment.
 
-**Test.** `tests/directory/solo_test.cpp`, and the search `end_of_solo`.
+**Test.** `tests/directory/solo_test.cpp`, the search `end_of_solo`, and the mutant `end-solo-unheard`.

@@ -143,6 +143,12 @@ struct Heat {
   uint64_t accesses = 0;
 };
 
+/// Pages whose last write may be unfinished, and which have no backup to be copied to.
+struct WithheldPages {
+  uint32_t region = 0;
+  uint64_t pages = 0;
+};
+
 /// Sent at each heartbeat, and at once when `suspects` grows or a retirement or a region's closing takes
 /// hold.
 struct Report {
@@ -168,6 +174,7 @@ struct Report {
   uint64_t followed = 0;
   std::vector<PageKey> corrupt;   ///< The first few of its pages of which it knows that no copy is sound.
   std::vector<PacedPages> paced;  ///< What it has sent for the jobs of View::paces since its last Report.
+  std::vector<WithheldPages> withheld;
 };
 
 // The three requests below are answered only by the change that they cause, and are sent again on a new link.

@@ -232,6 +232,7 @@ void Membership::report() {
   }
   report.paced = transfers_.take_paced();
   report.queued = queued_;
+  report.withheld = takeover_.stranded();
   report.corrupt = mender_.beyond_repair();
   if (followed_ > settled_) report.followed = followed_;
   report.troubles = stalls_.take();

@@ -32,6 +32,26 @@ TEST_F(Solo, EndsWithANewBackupSoThatAPauseAndACrashHeal) {
   run_until([&] { return run().backup != kNoShard; });
 }
 
+TEST_F(Solo, StatusNamesTheServerThatAMergeWaitsFor) {
+  kill("s1");
+  set_state("s0", FakeShard::State::kRunning);
+  run_until([&] { return run().condition == Condition::kMerging; });
+  run_for(1s);
+  EXPECT_EQ(status()["pages_unavailable"], 100);
+  EXPECT_EQ(status()["awaited_servers"], Json::array({"s1"}));
+}
+
+TEST_F(Solo, StatusCountsThePagesThatTheSurvivorWithholds) {
+  EXPECT_EQ(status()["awaited_servers"], Json::array());
+  Report report = shard("s1").report;
+  report.withheld = {{region_of(all_runs().front().range.first), 7}};
+  deliver(leader().directory, shard("s1").link, report, now);
+  const Json told = Json::parse(leader().directory.status());
+  EXPECT_EQ(told["pages_unavailable"], 7);
+  EXPECT_EQ(told["unavailable_regions"], Json::array({"r"}));
+  EXPECT_EQ(told["awaited_servers"], Json::array({"s0"}));
+}
+
 TEST_F(Solo, LastsUntilTheSurvivorHasHeardOfThatBackup) {
   shard("s1").follows_to = table().position().index;
   add_backup();

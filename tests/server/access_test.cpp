@@ -162,6 +162,7 @@ TEST_F(Accesses, TheLastServerShowsAnUnfinishedWriteOnceTheOldPrimaryIsDead) {
   read(client, 2);
   pass(kStageSettings.read_lease);
   EXPECT_TRUE(is_unanswered(client));
+  EXPECT_EQ(network_.take<Report>(directory()).back().message.withheld.at(0).pages, 1U);
 
   View view{.self = kSelf, .position = {1, 2}, .horizon = alone.epoch, .newest = kThird};
   view.members = {{.id = kSecond, .evicted = true, .dead = true}};

@@ -115,8 +115,8 @@ TEST_F(Damage, APartialBackupDoesNotCallItCorrupt) {
   placement.incoming = kSelf;
   placement.lineage = {.former = kSecond, .survivor = kThird, .partial_backups = {kSelf}};
   tell_view({{.id = kSecond, .evicted = true}}, {{kRun, placement}});
-  tell(connect_peer(kThird),
-       Pages{1, Purpose::kFill, Epoch{2}, kThird, kRun, {{kPage, kStored, 0, true}}}, filled(1));
+  tell(connect_peer(kThird), Pages{1, Purpose::kFill, Epoch{2}, kThird, kRun, {{kPage, kStored, 0, true}}},
+       filled(1));
   ASSERT_FALSE(stored().intact());
   for (int beat = 0; beat < 2; ++beat) pass(kStageSettings.heartbeat);
   EXPECT_THAT(network_.take<Report>(directory()).back().message.corrupt, IsEmpty());

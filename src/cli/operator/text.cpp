@@ -74,6 +74,12 @@ TextRow health_lines(const json& status) {
   if (const uint64_t away = count(status, "pages_unavailable"); away > 0) {
     lines.push_back(
         fmt::format("UNAVAILABLE: {} pages, in {}.", away, names_in(status.at("unavailable_regions"))));
+    if (const json awaited = status.value("awaited_servers", json()); !awaited.empty()) {
+      lines.back() += fmt::format(
+          " They wait for {}. Bring each back with its memory, or run 'pagepool declare-dead' if that is "
+          "gone.",
+          names_in(awaited));
+    }
   }
   if (const uint64_t short_of = count(status, "pages_short_of_copies"); short_of > 0) {
     lines.push_back(

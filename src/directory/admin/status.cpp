@@ -21,6 +21,39 @@ void add_troubled(Json& status, const Table& table, const std::string& trouble,
   status["pages_" + trouble] = pages;
 }
 
+absl::btree_map<uint32_t, uint64_t> unavailable_by_region(const Term& term) {
+  absl::btree_map<uint32_t, uint64_t> counts = term.table.merging_by_region();
+  for (const auto& [id, shard] : term.table.shards()) {
+    if (shard.evicted()) continue;
+    for (const auto& [region, pages] : term.watch.contact(id).withheld) {
+      if (term.table.regions().contains(region)) counts[region] += pages;
+    }
+  }
+  return counts;
+}
+
+/// The servers that are away with a copy for which unavailable pages wait.
+Json awaited_servers(const Term& term) {
+  const transition::Fates fate = term.fates();
+  absl::btree_set<std::string> names;
+  const auto add_if_away = [&](ShardId shard) {
+    if (fate(shard) == transition::Fate::kAway) names.insert(term.table.shard(shard).server->name());
+  };
+  term.table.for_each_damaged([&](Range /*range*/, const Placement& run) {
+    const Lineage& lineage = run.lineage;
+    if (run.condition == Condition::kMerging && run.sources.empty()) {
+      add_if_away(lineage.survivor);
+      add_if_away(lineage.former);
+      std::ranges::for_each(lineage.partial_backups, add_if_away);
+    } else if (run.condition == Condition::kServed && run.incoming == kNoShard &&
+               fate(run.primary) == transition::Fate::kMember &&
+               !term.watch.contact(run.primary).withheld.empty()) {
+      add_if_away(lineage.former);
+    }
+  });
+  return std::vector(names.begin(), names.end());
+}
+
 const char* kind_of_move(const Placement& run) {
   if (run.condition == Condition::kMerging) return "merge";
   if (run.backup == kNoShard) return "repair";
@@ -63,7 +96,8 @@ Json Admin::status(uint64_t roll_call) const {
               {"rebalance", describe_rebalancing()},
               {"servers", Json::array()},
               {"p99", Json::array()}};
-  add_troubled(status, table, "unavailable", table.merging_by_region());
+  add_troubled(status, table, "unavailable", unavailable_by_region(term_));
+  status["awaited_servers"] = status["pages_unavailable"] > 0 ? awaited_servers(term_) : Json::array();
   add_troubled(status, table, "lost", table.lost_by_region());
   status["every_page_has_two_copies"] =
       unconfirmed.empty() && status["pages_short_of_copies"] == 0 && status["pages_lost"] == 0;

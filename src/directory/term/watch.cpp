@@ -49,6 +49,7 @@ void Watch::on_report(ShardId shard, const Report& report) {
   contact.finished = report.settled;
   pages_held_ += report.pages_held - std::exchange(contact.pages_held, report.pages_held);
   count_pages_sent(contact, report);
+  contact.withheld = report.withheld;
   contact.sending = report.sending;
   contact.receiving = report.receiving;
   contact.queued <<= 1;

@@ -24,6 +24,7 @@ struct Contact {
   Bottleneck sending{};
   Bottleneck receiving{};
   std::vector<ShardId> suspects;
+  std::vector<WithheldPages> withheld;
   std::bitset<32> queued;  ///< What its latest Reports said of that.
   Instant avoided_until{};
   std::vector<SettingValue> file;  ///< The settings in its server's file.

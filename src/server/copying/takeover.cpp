@@ -32,6 +32,16 @@ void Takeover::on_change(Range range) {
   }
 }
 
+std::vector<WithheldPages> Takeover::stranded() const {
+  std::vector<WithheldPages> counts;
+  for (const auto& [key, copy] : unsettled_) {
+    if (copy) continue;
+    if (counts.empty() || counts.back().region != region_of(key)) counts.push_back({region_of(key)});
+    ++counts.back().pages;
+  }
+  return counts;
+}
+
 bool Takeover::is_indispensable(PageKey key) const {
   const Placement* placement = context_.table.placement_of(key);
   return placement != nullptr && placement->lineage.former != kNoShard &&

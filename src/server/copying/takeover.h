@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "protocol/directory_messages.h"
 #include "server/copying/transfers.h"
 #include "server/replication/backup.h"
 
@@ -34,6 +35,8 @@ class Takeover {
       range.end = std::min(range.end, unsettled->first);
     return range;
   }
+  /// By region, those that only another server or the death of the old primary can release.
+  [[nodiscard]] std::vector<WithheldPages> stranded() const;
 
  private:
   /// Whether the page can no longer be rebuilt without this shard's copy, and so cannot go back.

@@ -71,7 +71,8 @@ void Copies::on_shown(const ShardProcess& shard, PageKey key, uint64_t version) 
   if (version == 0 || !placement.exists() || placement.condition == Condition::kLost) return;
   if (version <= shown_[key]) return;
   shown_[key] = version;
-  if (is_left_by_the_dead(shard, key, version)) partial_writes_[key] = std::max(partial_writes_[key], version);
+  if (is_left_by_the_dead(shard, key, version))
+    partial_writes_[key] = std::max(partial_writes_[key], version);
   POOL_CHECK(copies_of(key, version) >= copies_due(key, version),
              "P2: {} shows version {} of page {} before two servers have it", shard.name(), version,
              describe_page(key));
