@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "checks/arrivals.h"
 #include "checks/committed_table.h"
@@ -23,12 +24,15 @@ class SoundCopies final : public ShardObserver {
   struct Page {
     std::vector<Version> sound;  ///< On a shard that the placement counts on.
     std::vector<Version> damaged;
+    /// Its last sound copy was not freed, but replaced by a write that may never finish. That is the open bug
+    /// unfinished-write-costs-the-sound-copy.
+    std::set<Version> overwritten;
     bool flipped_again = false;
   };
 
   void on_shard_step(ShardProcess& shard) override;
   void look_at(const ShardProcess& shard, PageKey key, Page& page) const;
-  void check_kept(PageKey key, const Page& page) const;
+  void check_kept(PageKey key, Page& page) const;
   [[nodiscard]] bool has_any_crashed() const;
 
   Pool& pool_;
