@@ -12,10 +12,12 @@ class Disk:
         self.library = ctypes.CDLL("libnbd.so.0")
         self.library.nbd_create.restype = c_void_p
         self.gateway = gateway
+        self.reconnections = 0
         self.handle = self._await_connection()
 
     def reconnect(self) -> None:
         self.library.nbd_close(self.handle)
+        self.reconnections += 1
         self.handle = self._await_connection()
 
     def _await_connection(self) -> c_void_p:

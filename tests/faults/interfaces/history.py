@@ -50,6 +50,11 @@ class History:
         value = self.writer << 40 | number if operation.startswith("write") else 0
         return Call(number, client, operation, page, value, expected)
 
+    def note(self, *words: object) -> None:
+        """For the scenario. The checker ignores it."""
+        with self.lock:
+            print("#", *words, file=self.file)
+
     def end(self, call: Call, status: str, in_doubt: bool = False) -> None:
         with self.lock:
             print("return", call.id, call.client, call.operation, call.page, call.value, call.expected,

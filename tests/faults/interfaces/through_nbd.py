@@ -8,6 +8,9 @@ an I/O error is recorded as in doubt, and the scenario says whether it may. Its 
 import itertools
 import random
 import struct
+import time
+from collections.abc import Iterable
+from typing import NamedTuple
 
 from tests.faults.harness.waiting import require
 from tests.faults.interfaces.disk import Disk
@@ -19,9 +22,19 @@ FIRST_BYTE = 1 << 33
 RANGES = list(itertools.pairwise(itertools.accumulate([1000, 1000, 1000, 10_000] * 16, initial=0)))
 
 
-def range_of(page: int) -> int:
-    """Which of RANGES has this page of the history."""
-    return next(index for index, (_, end) in enumerate(RANGES) if page - FIRST_BYTE < end)
+class Write(NamedTuple):
+    gateway: str
+    thread: int
+    reconnections: int  # Of that thread to that gateway, before it.
+    ok: bool
+    invoked: int
+    returned: int
+
+
+def writes_in(lines: Iterable[str]) -> list[Write]:
+    notes = (line.split()[2:] for line in lines if line.startswith("# write "))
+    return [Write(gateway, int(thread), int(reconnections), outcome == "ok", int(invoked), int(returned))
+            for gateway, thread, reconnections, outcome, invoked, returned in notes]
 
 
 class ThroughNbd:
@@ -43,7 +56,10 @@ class ThroughNbd:
         if writes:
             self.counts[index] += 1
             data = struct.pack("<2I", self.counts[index], index) * ((end - first) // 8)
-            if not disk.write(first, data):
+            ok = disk.write(first, data)
+            self.history.note("write", disk.gateway, thread, disk.reconnections, "ok" if ok else "failed",
+                              calls[0].invoked, time.monotonic_ns())
+            if not ok:
                 for call in calls:
                     call.value = self.counts[index]
                     self.history.end(call, "in_doubt", in_doubt=True)

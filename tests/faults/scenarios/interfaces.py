@@ -1,5 +1,6 @@
 """The promises, as programs in C and Python and users of the block device see them."""
 
+import itertools
 import sys
 import time
 
@@ -9,7 +10,7 @@ from tests.faults.harness.network import address_of
 from tests.faults.harness.pool import Shape
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require, wait_for
-from tests.faults.interfaces.through_nbd import GATEWAYS, ThroughNbd, range_of
+from tests.faults.interfaces.through_nbd import GATEWAYS, ThroughNbd, writes_in
 
 HOT_PAGES = range(0, 4096, 512)
 LEASE_SECONDS = 2
@@ -25,16 +26,29 @@ def record_through(trial: Trial, machine: str, interface: str) -> Client:
     return trial.clients[-1]
 
 
-def await_refusal(client: Client) -> None:
-    wait_for("a write to be refused", lambda: not all(call.answered for call in client.returns()))
+def first_connections(gateways: list[str]) -> list[tuple[str, int, int]]:
+    return sorted(itertools.product(gateways, range(ThroughNbd.threads), [0]))
 
 
-def require_errors_only_of_a_lapse(client: Client, asleep: int, gateways: int) -> None:
-    """Each connection to a gateway that slept past its lease has one write refused, and is then replaced."""
-    failed = [call for call in client.returns() if not call.answered]
-    require(all(call.returned > asleep for call in failed), f"I/O errors before the lapse: {failed[:3]}")
-    writes = {(range_of(call.page), call.value) for call in failed}
-    require(len(writes) <= gateways * ThroughNbd.threads, f"{len(writes)} writes gave I/O errors")
+def await_replacements(client: Client, paused: list[str]) -> None:
+    """Until each thread has written through each of those gateways on a second connection."""
+    def all_wrote() -> bool:
+        wrote = {(write.gateway, write.thread) for write in writes_in(client.lines())
+                 if write.ok and write.reconnections > 0}
+        return all((gateway, thread) in wrote for gateway, thread, _ in first_connections(paused))
+
+    wait_for("every connection that saw the lapse to be replaced", all_wrote, 0.2)
+
+
+def require_errors_only_of_a_lapse(client: Client, paused: list[str], awake: int) -> None:
+    """Each connection that was open while its gateway slept past its lease has exactly one write refused."""
+    writes = writes_in(client.lines())
+    failed = [write for write in writes if not write.ok]
+    require(all(write.returned > awake for write in failed), f"I/O errors before the lapse: {failed[:3]}")
+    connections = sorted(write[:3] for write in failed)
+    require(connections == first_connections(paused), f"these connections gave I/O errors: {connections}")
+    late = [write for write in writes if write.ok and write[:3] in connections and write.invoked > awake]
+    require(not late, f"connections that saw the lapse took these: {late[:3]}")
 
 
 def other_interfaces(trial: Trial) -> None:
@@ -72,13 +86,13 @@ def other_interfaces(trial: Trial) -> None:
     sleepers = [gateways[0], *(client.process for client in programs)]
     for process in sleepers:
         process.pause()
-    asleep = time.monotonic_ns()
     time.sleep(LEASE_SECONDS + 1)
+    awake = time.monotonic_ns()
     for process in sleepers:
         process.resume()
-    await_refusal(block_user)
+    await_replacements(block_user, GATEWAYS[:1])
     trial.finish()
-    require_errors_only_of_a_lapse(block_user, asleep, gateways=1)
+    require_errors_only_of_a_lapse(block_user, GATEWAYS[:1], awake)
     for client, mark in zip(programs, marks):
         require(any(call.status == "lease_expired" for call in client.returns(mark)),
                 f"{client.process.name} was never refused")

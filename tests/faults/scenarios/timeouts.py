@@ -8,7 +8,7 @@ from tests.faults.harness.pool import Shape
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require, wait_for
 from tests.faults.interfaces.through_nbd import GATEWAYS
-from tests.faults.scenarios.interfaces import (HOT_PAGES, await_refusal, record_through,
+from tests.faults.scenarios.interfaces import (HOT_PAGES, await_replacements, record_through,
                                                require_errors_only_of_a_lapse)
 
 
@@ -44,7 +44,6 @@ def client_back_from_a_timeout(trial: Trial) -> None:
     sleepers = [*gateways, *(client.process for client in (returner, zombie, *programs))]
     for process in sleepers:
         process.pause()
-    asleep = time.monotonic_ns()
     trial.network.heal()
     wait_for("every client's retirement", lambda: not pool.command("hosts")["hosts"], 0.2)
     pool.command("fence", zombie_name)
@@ -64,6 +63,6 @@ def client_back_from_a_timeout(trial: Trial) -> None:
     pool.command("fence", "--id", str(ids[returner_name]))
     require_fenced(returner, time.monotonic_ns())
     trial.stop([returner])
-    await_refusal(block_user)
+    await_replacements(block_user, GATEWAYS)
     trial.finish()
-    require_errors_only_of_a_lapse(block_user, asleep, len(gateways))
+    require_errors_only_of_a_lapse(block_user, GATEWAYS, since)
