@@ -32,6 +32,14 @@ ParsedFrame parse_frame(Bytes stream, PoolId pool, size_t max_size) {
                          body.last(header.payload_size), (type & kPackedBit) != 0}};
 }
 
+bool starts_undamaged(Bytes stream) {
+  FrameHeader header{};
+  if (stream.size() < sizeof header) return false;
+  std::memcpy(&header, stream.data(), sizeof header);
+  return stream.size() - sizeof header >= header.fields_size &&
+         header.checksum == frame_checksum(stream.data(), header.fields_size);
+}
+
 void seal_frame(std::byte* start, PoolId pool, MessageType type, size_t fields_size, size_t payload_size) {
   FrameHeader header{0,
                      pool,

@@ -58,6 +58,10 @@ struct ParsedFrame {
 /// Looks for one frame of at most `max_size` bytes at the front of `stream`.
 [[nodiscard]] ParsedFrame parse_frame(Bytes stream, PoolId pool, size_t max_size);
 
+/// Whether `stream` starts with a header and fields that match their checksum, whatever their pool and
+/// version.
+[[nodiscard]] bool starts_undamaged(Bytes stream);
+
 /// Writes the header at `start`, in front of the `fields_size` bytes that are already in place.
 void seal_frame(std::byte* start, PoolId pool, MessageType type, size_t fields_size, size_t payload_size);
 

@@ -57,6 +57,21 @@ TEST_F(Authentication, AnotherPoolIsDeniedEvenWithTheSameKeys) {
   EXPECT_EQ(expect_denied(wrong, Role::kClient), "it sent a frame of another pool");
 }
 
+TEST_F(Authentication, AGreetingWithAnyByteDamagedIsDroppedAndNotDenied) {
+  const std::vector<std::byte> sound = Handshake(config.credentials, Role::kClient).greeting();
+  for (size_t place = 0; place < sound.size(); ++place) {
+    std::vector<std::byte> damaged = sound;
+    damaged[place] ^= std::byte{0x80};
+    damaged.resize(Handshake::kMaxFrameSize);  // A size that has grown is otherwise waited for.
+    RawPeer peer(*this);
+    peer.send(damaged);
+    EXPECT_TRUE(peer.is_dropped());
+  }
+  EXPECT_EQ(server.noted("link_denied"), 0);
+  EXPECT_EQ(server.noted("link_garbled"), sound.size());
+  expect_machine_saw_nothing();
+}
+
 TEST_F(Authentication, TheEndsAgreeOnTheHighestLevelThatBothHave) {
   config.credentials.levels = {2, 5};
   Listener listener(loop, config, Role::kServer);

@@ -66,7 +66,7 @@ bool LinkTable::parse(Link& link, Bytes stream) {
   while (!stream.empty()) {
     const ParsedFrame parsed = parse_frame(stream, link.owner->pool(), link.max_frame_size);
     if (!parsed.error.empty()) {
-      if (outlives_delivery()) refuse_stream(link, parsed.error);
+      if (outlives_delivery()) refuse_stream(link, stream, parsed.error);
       return false;
     }
     if (!parsed.frame) {
@@ -112,8 +112,9 @@ void LinkTable::deliver_group() {
   group_.senders.clear();
 }
 
-void LinkTable::refuse_stream(Link& link, std::string_view error) {
-  if (link.stage == Stage::kProving) {
+void LinkTable::refuse_stream(Link& link, Bytes stream, std::string_view error) {
+  // A denial is final, so it must not be the answer to damage on the way.
+  if (link.stage == Stage::kProving && starts_undamaged(stream)) {
     send_handshake(link, link.handshake->denial());
     return deny(link, fmt::format("it sent {}", error));
   }

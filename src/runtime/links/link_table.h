@@ -127,7 +127,7 @@ class LinkTable {
   [[nodiscard]] bool parse(Link& link, Bytes stream);
   /// Null unless the link's frames are still wanted.
   [[nodiscard]] Link* find_heard(LinkId id) const;
-  void refuse_stream(Link& link, std::string_view error);
+  void refuse_stream(Link& link, Bytes stream, std::string_view error);
 
   // link_sharing.cpp
   void share_memory(Link& link);
