@@ -39,6 +39,7 @@ Address advertised_address(const ServerOptions& options) {
 ShardProfile profile_of(const ServerOptions& options, const Resources& resources) {
   const uint32_t shards = options.shards.value_or(default_shards(resources));
   check_server_size({options.memory.bytes, shards}, resources);
+  check_address_space({options.memory.bytes, shards});
   if (options.listen.port + shards - 1 > UINT16_MAX) {
     throw Error(Status::invalid, "--listen: each shard takes a port, and the last would be past 65535");
   }
@@ -186,7 +187,7 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
                   format_address(profile.address)));
   Stop stop(config, server, profile.server, signals, log);
   for (bool ready = false;;) {
-    if (const std::string reason = server.refusal(); !reason.empty()) throw std::runtime_error(reason);
+    server.check_accepted();
     if (!ready && every_shard(server, is_member)) {
       report_ready();
       ready = true;

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include "cli/daemon.h"
+#include "pagepool/pagepool.hpp"
+#include "server/store/frame_limit.h"
 
 namespace pagepool {
 namespace {
@@ -29,8 +31,9 @@ ShardThread::~ShardThread() {
 
 ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile,
                              const std::string& listen_hostname)
-    : blocks_(profile.shards, profile.capacity_pages / profile.shards / kBlockPages *
-                                  config.settings.resident_percent / 100) {
+    : blocks_(profile.shards,
+              profile.capacity_pages / profile.shards / kBlockPages * config.settings.resident_percent / 100,
+              frame_limit(profile.capacity_pages / profile.shards, profile.overcommit) / kBlockPages + 1) {
   ShardConfig shard_config{config.settings, profile, config.directory_addresses(), id_};
   shard_config.budget->plan_trial();
   ShardProfile& own = shard_config.profile;
@@ -53,12 +56,14 @@ void ServerProcess::set_credentials(const Credentials& credentials) const {
   for (const auto& each : shards_) each->loop.ask([&] { each->endpoint.set_credentials(credentials); }).get();
 }
 
-std::string ServerProcess::refusal() const {
+void ServerProcess::check_accepted() const {
   for (const auto& each : shards_) {
-    std::string reason = each->loop.ask([&] { return each->shard.refusal(); }).get();
-    if (!reason.empty()) return reason;
+    const Shard& shard = each->shard;
+    const auto [reason, denied] =
+        each->loop.ask([&] { return std::pair(shard.refusal(), shard.is_denied()); }).get();
+    if (denied) throw Error(Status::denied, reason);
+    if (!reason.empty()) throw std::runtime_error(reason);
   }
-  return {};
 }
 
 }  // namespace pagepool

@@ -29,15 +29,15 @@ class ServerProcess {
  public:
   /// `profile` is the whole server's: the shards divide its capacity, and take ports from that of its
   /// address. Throws Error, before any shard has joined the pool, if one of them cannot listen on
-  /// `listen_hostname`.
+  /// `listen_hostname`, or if the memory cannot be mapped.
   ServerProcess(const Config& config, const ShardProfile& profile, const std::string& listen_hostname);
 
   [[nodiscard]] const std::vector<std::unique_ptr<ShardThread>>& shards() const { return shards_; }
   /// The random number by which the directory tells this process from others of its name.
   [[nodiscard]] uint64_t id() const { return id_; }
   void set_credentials(const Credentials& credentials) const;
-  /// If not empty, why the pool will not have this server.
-  [[nodiscard]] std::string refusal() const;
+  /// Throws if the pool will not have this server: Error(denied) if that is for its key.
+  void check_accepted() const;
 
  private:
   uint64_t id_ = random_value<uint64_t>();

@@ -11,7 +11,6 @@ namespace pagepool {
 namespace {
 
 constexpr size_t kArenaBlocks = 512;
-constexpr size_t kArenaSize = (kArenaBlocks + 1) * kBlockSize;  // One more, to align the rest.
 constexpr size_t kIdleStock = 2;
 constexpr size_t kMostStock = 32;
 constexpr Duration kReviewInterval = 200ms;
@@ -122,8 +121,10 @@ class BlockSupplier::Source final : public BlockSource {
   BlockSupplier& supplier_;
 };
 
-BlockSupplier::BlockSupplier(size_t shards, size_t resident_blocks)
+BlockSupplier::BlockSupplier(size_t shards, size_t resident_blocks, size_t promised_blocks)
     : resident_blocks_(resident_blocks), sources_(shards) {
+  // A shard also has its stock, and each thread has a block in its hands.
+  if (!add_arena(shards * (promised_blocks + kMostStock + 1))) throw_errno("cannot map the memory for pages");
   for (auto& source : sources_) source = std::make_unique<Source>(*this);
   while (threads_.size() < shards) threads_.emplace_back([this] { run(); });
 }
@@ -135,25 +136,29 @@ BlockSupplier::~BlockSupplier() {
   }
   work_.notify_all();
   for (std::thread& thread : threads_) thread.join();
-  for (void* arena : arenas_) munmap(arena, kArenaSize);
+  for (const MutableBytes arena : arenas_) munmap(arena.data(), arena.size());
 }
 
 BlockSource& BlockSupplier::source(size_t shard) const { return *sources_.at(shard); }
 
+bool BlockSupplier::add_arena(size_t blocks) {
+  size_t size = (blocks + 1) * kBlockSize;  // One more, to align the rest.
+  void* arena =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (arena == MAP_FAILED) return false;
+  arenas_.emplace_back(static_cast<std::byte*>(arena), size);
+  madvise(arena, size, MADV_HUGEPAGE);
+  // A core dump with the pages in it would take minutes, while clients wait for the process to die.
+  madvise(arena, size, MADV_DONTDUMP);
+  auto* first = static_cast<std::byte*>(std::align(kBlockSize, blocks * kBlockSize, arena, size));
+  for (size_t block = blocks; block-- > 0;) vacant_.push_back(first + block * kBlockSize);
+  return true;
+}
+
 std::byte* BlockSupplier::take_vacant() {
-  if (vacant_.empty()) {
-    void* arena =
-        mmap(nullptr, kArenaSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (arena == MAP_FAILED) return nullptr;
-    arenas_.push_back(arena);
-    madvise(arena, kArenaSize, MADV_HUGEPAGE);
-    // A core dump with the pages in it would take minutes, while clients wait for the process to die.
-    madvise(arena, kArenaSize, MADV_DONTDUMP);
-    size_t size = kArenaSize;
-    auto* first = static_cast<std::byte*>(std::align(kBlockSize, kArenaBlocks * kBlockSize, arena, size));
-    for (size_t block = kArenaBlocks; block-- > 0;) vacant_.push_back(first + block * kBlockSize);
-  }
-  return pop(vacant_);
+  if (!vacant_.empty()) return pop(vacant_);
+  if (!released_.empty()) return pop(released_);
+  return add_arena(kArenaBlocks) ? pop(vacant_) : nullptr;
 }
 
 bool BlockSupplier::restock(Source& source, std::unique_lock<std::mutex>& lock) {

@@ -15,12 +15,13 @@ namespace pagepool {
 ///
 /// Clearing a new block takes 50 microseconds, or 4 milliseconds if a hypervisor must supply it first. So
 /// background threads, one for each shard, do that ahead of need, and also give released blocks back.
-/// Addresses are reserved a gibibyte at a time and never unmapped: a mapping for each block could pass
-/// vm.max_map_count at 128 GiB, and unmapping stalls every other thread.
+/// Addresses are reserved at the start, and past that a gibibyte at a time. They are never unmapped: a
+/// mapping for each block could pass vm.max_map_count at 128 GiB, and unmapping stalls every other thread.
 class BlockSupplier {
  public:
-  /// Each shard keeps `resident_blocks` from the start, whether it uses them or not.
-  explicit BlockSupplier(size_t shards, size_t resident_blocks = 0);
+  /// Each shard keeps `resident_blocks` from the start, whether it uses them or not. Throws Error unless
+  /// it can reserve addresses for `promised_blocks` for each.
+  explicit BlockSupplier(size_t shards, size_t resident_blocks = 0, size_t promised_blocks = 512);
   ~BlockSupplier();
   BlockSupplier(const BlockSupplier&) = delete;
   BlockSupplier& operator=(const BlockSupplier&) = delete;
@@ -33,6 +34,7 @@ class BlockSupplier {
   void run();
   [[nodiscard]] bool do_one_job(std::unique_lock<std::mutex>& lock, Instant& rests_until);
   [[nodiscard]] bool restock(Source& source, std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] bool add_arena(size_t blocks);
   [[nodiscard]] std::byte* take_vacant();
 
   size_t resident_blocks_;
@@ -41,7 +43,7 @@ class BlockSupplier {
   std::vector<std::unique_ptr<Source>> sources_;
   std::vector<std::byte*> released_;
   std::vector<std::byte*> vacant_;  ///< Addresses with no memory behind them.
-  std::vector<void*> arenas_;
+  std::vector<MutableBytes> arenas_;
   bool stopping_ = false;
   Instant next_review_{};
   std::vector<std::thread> threads_;

@@ -54,6 +54,7 @@ void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
   // A shard that holds pages stays up whatever a directory says.
   if (reason == CloseReason::kDenied && position_.index == 0) {
     refusal_ = "the directory does not accept this server's key, pool id or protocol version";
+    denied_ = true;
   }
   directory_.drop(now);
 }

@@ -51,6 +51,8 @@ class Shard final : public Machine {
 
   /// If not empty, why the pool will not have this shard. It has stopped trying.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
+  /// Whether that is for its key, pool id or protocol version.
+  [[nodiscard]] bool is_denied() const { return denied_; }
   [[nodiscard]] ShardStats stats() const;
   /// The present member's id, table and copies, or null between memberships.
   [[nodiscard]] const ShardContext* context() const;
@@ -76,6 +78,7 @@ class Shard final : public Machine {
   Position position_;
   LifeId life_{};
   bool disowned_ = false;
+  bool denied_ = false;
   std::string refusal_;
 };
 

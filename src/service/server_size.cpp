@@ -1,6 +1,7 @@
 #include "service/server_size.h"
 
 #include <fmt/core.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
@@ -22,6 +23,10 @@ constexpr uint64_t kPageOverhead = 72;
 /// Blocks made ready ahead of need, the buffers of links, and write records.
 constexpr uint64_t kShardOverhead = 128 * kMiB;
 constexpr uint64_t kProcessOverhead = 32 * kMiB;
+/// Addresses that a thread takes and hardly uses: its stack, and the heap that glibc sets aside for it.
+constexpr uint64_t kThreadAddresses = 72 * kMiB;
+/// Beside two for each shard: for the log, HTTP and names, and one to spare.
+constexpr uint64_t kOtherThreads = 4;
 
 }  // namespace
 
@@ -49,6 +54,18 @@ void check_server_size(ServerSize size, const Resources& resources) {
                       "--memory {}MiB. To let regions reserve more than that, add --overcommit",
                       format_size(size.memory), resources.memory_source, format_size(resources.memory),
                       size.shards, most / kMiB));
+}
+
+void check_address_space(ServerSize size) {
+  const uint64_t needed =
+      memory_needed(size) + (uint64_t{2} * size.shards + kOtherThreads) * kThreadAddresses;
+  void* trial =
+      mmap(nullptr, needed, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  require(trial != MAP_FAILED,
+          fmt::format("--memory {} needs {}MiB of address space, which this process may not map. Raise "
+                      "`ulimit -v` and `ulimit -d`, or the limit of vm.overcommit_memory = 2",
+                      format_size(size.memory), needed / kMiB));
+  munmap(trial, needed);
 }
 
 double cores_of(const Resources& resources) {

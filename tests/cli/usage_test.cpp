@@ -112,6 +112,17 @@ TEST_F(Initialized, UpAndDownLeaveARealPoolsFileAlone) {
   EXPECT_EQ(file_contents(folder / "pool.toml"), before);
 }
 
+TEST_F(Initialized, AServerRefusesMemoryThatItMayNotMap) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer cannot start under such a limit";
+#endif
+  for (const char* script : {R"(ulimit -v 600000; exec "$@")", R"(ulimit -d 600000; exec "$@")"}) {
+    EXPECT_TRUE(fails_with(run_in_shell(script, {"server", "--config", folder / "pool.toml", "--memory",
+                                                 "512MiB", "--shards", "1", "--listen", address}),
+                           Exit::kUsage, "of address space"));
+  }
+}
+
 TEST_F(Initialized, AServerSaysWhyItCannotStart) {
   const auto server = [&](const std::string& file) {
     return run_pagepool({"server", "--config", folder / file, "--memory", "64MiB", "--listen", address});

@@ -65,7 +65,7 @@ TEST(AClientsKey, CanNeitherDrainNorJoinAsAServer) {
   EXPECT_THAT(
       run_pagepool({"server", "--name", "pretender", "--memory", "128MiB", "--listen", next_address(ports),
                     "--shards", "1", "--config", file_with_only_the_clients_key(pool, Role::kServer)}),
-      FailsWith(1, "key"));
+      FailsWith(4, "key"));
   EXPECT_EQ(server_in(pool, "s0").at("state"), "up");
   EXPECT_EQ(server_in(pool, "pretender"), nullptr);
 }
