@@ -257,6 +257,23 @@ sys.modules["slow"] = Slow()  # So the thread asks for the GIL while the interpr
     assert subprocess.run(command, timeout=60).returncode == 0
 
 
+@pytest.mark.parametrize("method, pages", [("__array__", "Pages()"), ("__index__", "[Pages()]")])
+def test_a_program_exits_cleanly_while_a_daemon_thread_converts_an_argument(pool, region, method, pages):
+    program = f"""
+import sys, threading, pagepool
+region = pagepool.Client(sys.argv[1], timeout=30).open_region(sys.argv[2])
+inside = threading.Event()
+class Pages:
+    def {method}(self):
+        inside.set()
+        while True:
+            pass
+threading.Thread(target=lambda: region.fetch_add_many({pages}, 0, 0), daemon=True).start()
+inside.wait()
+"""
+    assert subprocess.run([sys.executable, "-c", program, pool.config, region.name], timeout=60).returncode == 0
+
+
 NO_MEMORY = """
 #include <pthread.h>
 #include <stddef.h>
