@@ -35,6 +35,21 @@ TEST_F(Overload, CallsThatAreHeldBackGetThePlacesInTurn) {
   }
 }
 
+TEST_F(Overload, AWriteInDoubtWaitsForAPlaceUntilItsDeadline) {
+  const Page sent = buffer;
+  Request write = Request::write(region, 1, sent);
+  submit(write);
+  std::ignore = access_at(kA);
+  pass(100ms, false);
+  ASSERT_EQ(outcome(write), "in_doubt");
+  learn(attempts(1));
+  submit(write);
+  pass(90ms, false);
+  EXPECT_EQ(outcome(write), "unfinished");
+  pass(10ms, false);
+  EXPECT_EQ(outcome(write), "in_doubt");
+}
+
 TEST_F(Overload, ACallThatGetsNoPlaceEndsUnsentHalfway) {
   learn(attempts(1));
   Request write = Request::write(region, 1, buffer);

@@ -30,6 +30,7 @@ void Waits::wait_for_room(Slot slot, ShardId shard) {
 // In line, or a program that makes a new call for each answer would always take the place first.
 bool Waits::wait_for_allowance(Slot slot, ShardId shard, Instant now) {
   wait_for_room(slot, shard);
+  if (flights_[slot].doubt) return true;  // Ending it early would not spare it the doubt.
   const Instant end = flights_[slot].backoff.hold(now, flights_[slot].deadline);
   if (now >= end) return false;
   flights_.set_due(slot, end);
@@ -40,7 +41,7 @@ bool Waits::wait_for_allowance(Slot slot, ShardId shard, Instant now) {
 // as an access, so the waits double.
 bool Waits::wait_for_agent(Slot slot, Instant now) {
   const Flight& flight = flights_[slot];
-  if (now >= flight.submitted + flight.span() / 2) return false;
+  if (!flight.doubt && now >= flight.submitted + flight.span() / 2) return false;
   const Duration length = std::min(flight.attempt.ticket.sent - flight.submitted, kLongestWaitForAgent);
   flights_.set_due(slot, std::min(next_beat(now + length, Backoff::kLongestPause, 0), flight.deadline));
   return true;
