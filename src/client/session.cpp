@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 
+#include "client/issuers.h"
 #include "protocol/names.h"
 #include "runtime/caller.h"
 #include "runtime/own_clock.h"
@@ -45,6 +46,7 @@ Client::Impl::Impl(const Options& options, const Config& config, const std::opti
   ClientProfile profile = profile_of(options, config);
   if (agent) profile.behind_agent = std::exchange(profile.directories, {*agent});
   profile.cache_memory = [this] { return cache_memory(); };
+  profile.first_issuer = std::bind_front(first_issuer, config.credentials.pool);
   const Lock held = driver_.lock();
   const bool has_started = driver_.attempt([&] {
     endpoint_ = std::make_unique<Endpoint>(driver_.loop(), config, Role::kClient,

@@ -36,6 +36,9 @@ struct ClientProfile {
   std::string user;     ///< As in Enrol.
   std::string program;
   std::vector<Address> behind_agent;  ///< Of a guest: the directories that its own file names.
+  /// Who issued a region's id, as the program first heard through any client, or zero. An id that is new to
+  /// it becomes `issuer`'s. Without it, the program is taken to keep no Region from another client.
+  std::function<uint64_t(uint32_t region, uint64_t issuer)> first_issuer;
 };
 
 /// A request that has its result and belongs to the program again.

@@ -36,7 +36,7 @@ PoolConnection::PoolConnection(Network& network, const Settings& settings, Clien
       user_(user),
       shards_(network, settings_, profile_, lease_, user),
       directory_(network, settings_, profile_, lease_, user, shards_),
-      calls_(directory_, shards_, lease_, mappings_, results_),
+      calls_(profile_, directory_, shards_, lease_, mappings_, results_),
       locator_(network, settings_, directory_, mappings_) {
   POOL_CHECK(!profile_.directories.empty(), "a client needs a directory's address");
 }

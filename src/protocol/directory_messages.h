@@ -310,6 +310,7 @@ struct RegionCall {
   uint64_t checkpoint = 0;      ///< To restore: its id, which is never zero.
   uint64_t expiry_s = 0;        ///< To set the expiry: from now, or zero for never.
   bool only_restoring = false;  ///< To drop: not if its restore has finished.
+  uint64_t issuer = 0;          ///< Of the id in `key`, as the caller first heard, or zero.
 };
 
 struct LocatedRun {
@@ -338,6 +339,8 @@ struct RegionReply {
   bool sealed = false;             ///< Likewise.
   uint64_t checkpoint = 0;         ///< Likewise: the id of the one that the region was restored from, if any.
   std::vector<RegionFacts> facts;  ///< For kDescribe: one for each of `regions`.
+  /// For each of `regions`, the term that gave out its id. Another history may give out the same id.
+  std::vector<uint64_t> issuers;
 };
 
 // Operators

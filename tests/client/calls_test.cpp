@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "client/issuers.h"
 #include "runtime/config.h"
 #include "runtime/system.h"
 #include "tests/client/connected.h"
@@ -8,6 +9,33 @@ namespace pagepool {
 namespace {
 
 using Calls = Connected;
+
+// The process is told what a client would have told it before etcd was restored: the next id was another's.
+TEST_F(Calls, AKeptRegionNeverNamesTheOneThatGetsItsId) {
+  const Region kept{region.id + 1, kPages, "again"};
+  ASSERT_EQ(first_issuer(load_config(pool.config()).credentials.pool, kept.id, 42), 42);
+  EXPECT_EQ(thrown_by([&] { client.create_region(kept.name, kPages); }), Status::invalid);
+  ASSERT_EQ(client.list_regions().front().id, kept.id);
+  EXPECT_EQ(thrown_by([&] { client.open_region(kept.name); }), Status::invalid);
+  EXPECT_EQ(client.write(kept, 0, buffer).status, Status::no_region);
+  EXPECT_EQ(thrown_by([&] { client.seal(kept); }), Status::no_region);
+  EXPECT_EQ(thrown_by([&] { client.set_expiry(kept, 1h); }), Status::no_region);
+  EXPECT_EQ(thrown_by([&] { client.drop(kept); }), Status::no_region);
+
+  const Region next = client.create_region("next", 1);
+  EXPECT_TRUE(client.write(next, 0, buffer).ok());
+  client.drop(next);
+  client.drop(region);
+}
+
+TEST(Issuers, EachKeepsTheIdsBetweenThoseThatWereHeardOfInOnePool) {
+  const PoolId pool = random_value<PoolId>();
+  for (const uint32_t id : {20, 10, 30}) EXPECT_EQ(first_issuer(pool, id, 1), 1);
+  for (const uint32_t id : {10, 15, 25, 30}) EXPECT_EQ(first_issuer(pool, id, 2), 1);
+  for (const uint32_t id : {9, 31}) EXPECT_EQ(first_issuer(pool, id, 0), 0);
+  EXPECT_EQ(first_issuer(pool, 31, 2), 2);
+  EXPECT_EQ(first_issuer(PoolId{raw(pool) + 1}, 20, 3), 3);
+}
 
 TEST_F(Calls, EachOperationIsSeenByAnotherClient) {
   Client other(patient());

@@ -87,6 +87,24 @@ TEST_F(Lives, ARegionsIdIsNotUsedAgainByAnotherHistory) {
   }
 }
 
+TEST_F(Lives, ARegionKeepsItsIssuerAndAnotherHistoryHasAnother) {
+  const auto call = [&](const RegionCall& request) {
+    return ask<RegionReply>(leader().connect(Role::kOperator, now), request);
+  };
+  const MemoryStore copy = etcd;
+  const std::vector<uint64_t> old = create("r", 8).issuers;
+  kill_leader();
+  EXPECT_EQ(call({1, RegionVerb::kList}).issuers, old);
+
+  start_again(copy);
+  const RegionReply made = create("r", 8);
+  RegionCall drop{.tag = 1, .verb = RegionVerb::kDrop, .name = "r", .key = keys_of(made.regions.at(0)).first};
+  drop.issuer = old.at(0);
+  EXPECT_EQ(call(drop).status, Status::no_region);
+  drop.issuer = made.issuers.at(0);
+  EXPECT_EQ(call(drop).status, Status::ok);
+}
+
 TEST_F(Lives, ADeposedLeaderDisownsNobody) {
   FakeProcess& old = leader();
   const LinkId link = old.connect(Role::kClient, now);

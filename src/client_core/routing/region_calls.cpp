@@ -5,6 +5,7 @@
 namespace pagepool {
 
 void RegionCalls::start(CallId id, RegionCall message, Instant deadline) {
+  if (profile_.first_issuer) message.issuer = profile_.first_issuer(region_of(message.key), 0);
   calls_.push_back({id, std::move(message), deadline});
 }
 
@@ -13,11 +14,30 @@ void RegionCalls::finish(Status status, std::string message, std::vector<Region>
   calls_.pop_front();
 }
 
+bool RegionCalls::note_issuers(const RegionReply& reply) const {
+  bool all_agree = true;
+  for (size_t index = 0; profile_.first_issuer && index < reply.issuers.size(); ++index) {
+    const uint64_t issuer = reply.issuers[index];
+    all_agree = profile_.first_issuer(reply.regions[index].id, issuer) == issuer && all_agree;
+  }
+  return all_agree;
+}
+
 bool RegionCalls::on_reply(RegionReply& reply) {
   if (calls_.empty() || calls_.front().message.tag != reply.tag) return true;
   const RegionCall& call = calls_.front().message;
+  if (reply.issuers.size() > reply.regions.size()) return false;
+  const bool has_own_ids = note_issuers(reply);
   if (reply.status == Status::ok && opens_a_region(call.verb)) {
     if (reply.regions.size() != 1) return false;
+    if (!has_own_ids) {
+      finish(
+          Status::invalid,
+          "the region " + call.name +
+              " exists, but this process may hold its id for another region, from before the pool was made "
+              "again or its etcd was restored. Start the program again to use it");
+      return true;
+    }
     mappings_.open(reply.regions.front());
     if (reply.sealed) mappings_.seal(reply.regions.front().id);
     for (const LocatedRun& run : reply.layout) mappings_.learn(run.range, run.location);

@@ -14,9 +14,14 @@ namespace pagepool {
 /// the latest needs its first outcome again.
 class RegionCalls {
  public:
-  RegionCalls(DirectorySession& directory, ShardLinks& shards, const Lease& lease, MappingCache& mappings,
-              std::vector<CallResult>& results)
-      : directory_(directory), shards_(shards), lease_(lease), mappings_(mappings), results_(results) {}
+  RegionCalls(const ClientProfile& profile, DirectorySession& directory, ShardLinks& shards,
+              const Lease& lease, MappingCache& mappings, std::vector<CallResult>& results)
+      : profile_(profile),
+        directory_(directory),
+        shards_(shards),
+        lease_(lease),
+        mappings_(mappings),
+        results_(results) {}
 
   void start(CallId id, RegionCall message, Instant deadline);
   void on_enrolled() { enrolled_at_ = shards_.order(); }
@@ -38,8 +43,11 @@ class RegionCalls {
 
   [[nodiscard]] Instant advance(Instant now);
   [[nodiscard]] bool is_vouched_for();
+  /// False if the program may hold any of these ids for another region.
+  [[nodiscard]] bool note_issuers(const RegionReply& reply) const;
   void finish(Status status, std::string message, std::vector<Region> regions = {});
 
+  const ClientProfile& profile_;
   DirectorySession& directory_;
   ShardLinks& shards_;
   const Lease& lease_;

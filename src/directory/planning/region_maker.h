@@ -7,7 +7,7 @@ namespace pagepool::directory {
 /// The id for a new region. A program can keep a Region for longer than its pool lasts, and the id is all
 /// that an access carries. So the first region of a term skips a random number of ids, and a pool that is
 /// made again, or restored from an old copy, is most unlikely to give another region an id that a program
-/// holds.
+/// holds. If it does, that program refuses the region: see RegionReply::issuers.
 [[nodiscard]] uint32_t next_region_id(const Table& table, bool first_of_term);
 
 /// Places the runs of one new region, a few commits' worth at a time. The region has no name until the last.

@@ -10,6 +10,7 @@ namespace pagepool::directory {
 namespace {
 
 constexpr size_t kMostWaitingCalls = 65536;
+constexpr uint32_t kLevelOfIssuers = 3;
 constexpr size_t kMostRegions = 16384;
 constexpr size_t kMostRuns = 2'000'000;
 constexpr uint64_t kLongestExpirySeconds = uint64_t{3650} * 24 * 3600;
@@ -78,6 +79,16 @@ bool RegionService::on_call(LinkId link, ClientId client, RegionCall request) {
 const RegionRecord* RegionService::record_named(const std::string& name) const {
   const Region* region = term_.table.region_named(name);
   return region != nullptr ? &term_.table.regions().at(region->id) : nullptr;
+}
+
+uint64_t RegionService::issuer_of(const RegionRecord& record) const {
+  return record.term != 0 ? record.term : raw(term_.table.life());
+}
+
+bool RegionService::means_stranger(const RegionCall& request) const {
+  const auto found = term_.table.regions().find(region_of(request.key));
+  return request.issuer != 0 && found != term_.table.regions().end() &&
+         issuer_of(found->second) != request.issuer;
 }
 
 void RegionService::open(const Call& call) {
@@ -170,7 +181,12 @@ bool RegionService::begin(const Call& call) {
   if (!is_wanted(call) || answer_again(call)) return true;
   const RegionVerb verb = call.request.verb;
   if (verb == RegionVerb::kCreate || verb == RegionVerb::kRestore) return begin_create(call);
-  if (verb == RegionVerb::kFinishRestore) {
+  if (means_stranger(call.request)) {
+    refuse(call, Status::no_region,
+           fmt::format("this process knows the id of {} from before the pool was made again or its etcd was "
+                       "restored. The region that has it now is left alone",
+                       call.request.name));
+  } else if (verb == RegionVerb::kFinishRestore) {
     finish_restore(call);
   } else if (verb == RegionVerb::kSetExpiry) {
     set_expiry(call);
@@ -284,6 +300,7 @@ bool RegionService::begin_create(const Call& call) {
     POOL_CHECK(id > table.totals().newest_region && id <= kMaxRegionId, "region id {} cannot follow {}", id,
                table.totals().newest_region);
     RegionRecord record{.region = {id, request.pages, request.name}, .checkpoint = request.checkpoint};
+    if (term_.format_level() >= kLevelOfIssuers) record.term = table.position().term;
     times_.stamp_new(record, term_.outbox.peer(call.link)->caller);
     maker_.emplace(term_, chooser_, std::move(record), call.caller);
   }
@@ -314,6 +331,7 @@ void RegionService::list(const Call& call) {
     if (!record.ready || (!describes && record.restoring != (call.request.verb == RegionVerb::kListRestores)))
       continue;
     reply.regions.push_back(record.region);
+    reply.issuers.push_back(issuer_of(record));
     if (describes) reply.facts.push_back(times_.facts(record));
   }
   term_.prove_leadership();
@@ -360,7 +378,8 @@ size_t RegionService::send_layout(LinkId link, uint64_t tag, const Region& regio
                     .regions = {region},
                     .position = term_.table.position(),
                     .sealed = record.sealed,
-                    .checkpoint = record.checkpoint};
+                    .checkpoint = record.checkpoint,
+                    .issuers = {issuer_of(record)}};
   uint64_t placed = 0;
   term_.table.runs().for_each(within, [&](Range range, const Placement& run) {
     reply.layout.push_back({range, location_of(run)});

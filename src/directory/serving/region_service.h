@@ -51,6 +51,9 @@ class RegionService {
   void open(const Call& call);
   void finish_restore(const Call& call);
   [[nodiscard]] const RegionRecord* record_named(const std::string& name) const;
+  [[nodiscard]] uint64_t issuer_of(const RegionRecord& record) const;
+  /// Whether the call names a region of another history, whose id a region of this one has.
+  [[nodiscard]] bool means_stranger(const RegionCall& request) const;
   [[nodiscard]] bool answer_again(const Call& call);
   void locate(const Call& call);
   void list(const Call& call);

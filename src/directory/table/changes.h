@@ -106,6 +106,7 @@ struct RegionRecord {
   uint64_t made_unix_s = 0;
   uint64_t used_unix_s = 0;  ///< Stored only now and then.
   uint64_t expires_s = 0;    ///< On the clock of TimeLed.
+  uint64_t term = 0;         ///< The one that gave it its id.
 };
 
 struct RebalanceOrder {
