@@ -271,7 +271,8 @@ class Pages:
 threading.Thread(target=lambda: region.fetch_add_many({pages}, 0, 0), daemon=True).start()
 inside.wait()
 """
-    assert subprocess.run([sys.executable, "-c", program, pool.config, region.name], timeout=60).returncode == 0
+    done = subprocess.run([sys.executable, "-c", program, pool.config, region.name], timeout=60)
+    assert done.returncode == 0
 
 
 NO_MEMORY = """
