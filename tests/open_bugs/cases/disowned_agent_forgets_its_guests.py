@@ -9,7 +9,7 @@ import time
 
 import pagepool
 
-from tests.open_bugs.harness.checks import CONTROL, need, require, verdict
+from tests.open_bugs.harness.checks import CONTROL, require, verdict
 from tests.open_bugs.harness.daemons import Local
 from tests.open_bugs.harness.programs import Agent
 
