@@ -12,6 +12,11 @@ constexpr size_t kEventsOfEachKind = 200;
 void Table::apply(const Change& change) {
   ++totals_.index;
   restore(change);
+  const Run* run = std::get_if<Run>(&change);
+  if (run == nullptr) return;
+  const auto region = regions_.find(region_of(run->range.first));
+  if (region != regions_.end() && region->second.ready)
+    changed_extents_.on_change(run->placement.extent, totals_.index);
 }
 
 void Table::restore(const Change& change) {
@@ -82,6 +87,11 @@ void Table::take(const Run& run) {
   runs_.assign(run.range, run.placement);
   index(Way::kIn, run.range, run.placement);
   totals_.horizon = std::max({totals_.horizon, run.placement.epoch, run.placement.since});
+}
+
+void Table::take(const Totals& totals) {
+  totals_ = totals;
+  changed_extents_.begin_at(totals.index);
 }
 
 void Table::take(const ServerRecord& record) {
@@ -157,6 +167,7 @@ void Table::take(const DropRegion& drop) {
   const RegionRecord record = regions_.at(drop.id);
   const Range keys = keys_of(record.region);
   take(Run{keys, {}});
+  changed_extents_.on_dropped(record.region);
   pins_.erase(pins_.lower_bound(keys.first), pins_.lower_bound(keys.end));
   if (record.ready) region_ids_.erase(record.region.name);
   regions_.erase(drop.id);

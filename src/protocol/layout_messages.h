@@ -1,0 +1,34 @@
+// Between the directory and a client that has its own links to shards. From format level 3.
+//
+// Shards correct only the mappings that a client uses. These keep the others current, so that an idle client
+// needs no directory, and no server that has gone, when it comes back to a region.
+#pragma once
+
+#include <vector>
+
+#include "protocol/directory_messages.h"
+
+namespace pagepool {
+
+inline constexpr uint32_t kLevelOfLayoutNews = 3;
+
+struct KnownLayout {
+  uint32_t region = 0;
+  uint64_t index = 0;  ///< The client has every change to it up to here. With zero, it may have nothing.
+};
+
+/// A link has one unanswered at a time. The answer comes only once the table has changed.
+struct AwaitNews {
+  static constexpr MessageType kType{83};
+  std::vector<KnownLayout> layouts;  ///< By rising region.
+};
+
+/// Brings those layouts up to `position`. An agent sends its guests one unasked, with only `dropped`.
+struct LayoutNews {
+  static constexpr MessageType kType{84};
+  Position position;
+  std::vector<LocatedRun> runs;
+  std::vector<uint32_t> dropped;
+};
+
+}  // namespace pagepool
