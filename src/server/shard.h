@@ -5,8 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "protocol/directory_messages.h"
+#include "protocol/view_part.h"
 #include "server/links/directory_link.h"
+#include "server/missed_runs.h"
 #include "server/shard_context.h"
 
 namespace pagepool {
@@ -58,6 +59,7 @@ class Shard final : public Machine {
 
  private:
   void join();
+  void compare(Range keys, std::span<const Run> runs);
   void on_view(const View& view, Instant now);
   void on_evicted(Instant now);
   void on_disowned(const Disowned& disowned, Instant now);
@@ -71,6 +73,7 @@ class Shard final : public Machine {
   ShardCounters counters_;
   Meter& meter_ = config_.budget->add_meter();
   DirectoryLink directory_;
+  MissedRuns missed_;  ///< From a Join until its complete View.
   std::unique_ptr<Membership> membership_;
   ShardId predecessor_{};
   Position position_;

@@ -5,9 +5,11 @@
 namespace pagepool::directory {
 namespace {
 
-/// Runs and members. A View is never split, so a turn may go over this by one View.
+/// Runs and members. A turn may go over this by one part.
 constexpr size_t kEntriesPerTurn = 16384;
 constexpr size_t kIdsPerEntry = 16;
+/// A shard gets no further part while its link has this much unsent.
+constexpr size_t kMostPartsBacklog = size_t{256} << 10U;
 
 Member member_of(const ShardRecord& record) {
   Member member = record.member;
@@ -59,7 +61,21 @@ void Views::on_run(const Run& run) {
   for_each_named(run.placement, add_reader);
   table_.runs().for_each(run.range,
                          [&](Range /*range*/, const Placement& old) { for_each_named(old, add_reader); });
-  for (const ShardId reader : readers) runs_[reader].push_back(run);
+  for (const ShardId reader : readers) {
+    runs_[reader].push_back(run);
+    if (const auto waiting = joined_.find(reader); waiting != joined_.end())
+      waiting->second.unsent.assign(run.range, {});
+  }
+}
+
+void Views::on_dropped(Range keys) {
+  common_.runs.push_back({keys, {}});
+  for (auto& [shard, newcomer] : joined_) newcomer.unsent.assign(keys, {});
+}
+
+void Views::on_join(ShardId shard, const std::vector<uint64_t>& client_digest) {
+  if (joined_.empty()) next_reassurance_ = watch_.now() + watch_.tick();
+  (joined_[shard] = {client_digest}).unsent.assign(kEverything, {});
 }
 
 void Views::set_orders(absl::btree_map<ShardId, CopyOrders> orders) {
@@ -106,36 +122,69 @@ void Views::flush() {
 }
 
 void Views::send_complete() {
+  is_behind_ = false;
   if (joined_.empty()) return;
   flush();  // Or they would be told again, in the next View, what this one already holds.
-  for (size_t entries = 0; !joined_.empty() && entries < kEntriesPerTurn;) {
-    const auto joined = joined_.extract(joined_.begin());
-    const ShardId shard = joined.key();
-    if (table_.member(shard) == nullptr) continue;
-    View view = complete_view(shard);
-    if (!client_parts_) client_parts_.emplace(table_);
-    client_parts_->add_to(view, joined.mapped());
-    entries += view.runs.size() + view.members.size() +
-               (view.enrolled.size() + view.timed_out.size()) / kIdsPerEntry;
-    send(shard, std::move(view));
+  std::erase_if(joined_, [&](const auto& waiting) {
+    return table_.member(waiting.first) == nullptr || watch_.contact(waiting.first).link == kNoLink;
+  });
+  size_t entries = 0;
+  for (auto waiting = joined_.begin(); waiting != joined_.end() && entries < kEntriesPerTurn;) {
+    const ShardId shard = (waiting++)->first;
+    const LinkId link = watch_.contact(shard).link;
+    while (entries < kEntriesPerTurn && joined_.contains(shard) && outbox_.backlog(link) < kMostPartsBacklog)
+      entries += send_next_part(shard, link);
   }
+  if (format_level_ >= kLevelOfViewParts && watch_.now() >= next_reassurance_) {
+    next_reassurance_ = watch_.now() + watch_.tick();
+    for (const auto& [shard, newcomer] : joined_) outbox_.send(watch_.contact(shard).link, ViewPart{});
+  }
+  is_behind_ = !joined_.empty() && entries >= kEntriesPerTurn;
 }
 
-View Views::complete_view(ShardId shard) const {
+size_t Views::send_next_part(ShardId shard, LinkId link) {
+  Newcomer& newcomer = joined_.at(shard);
+  ViewPart part = part_for(shard, newcomer.unsent.first_from(0)->range,
+                           format_level_ >= kLevelOfViewParts ? kEntriesPerTurn : SIZE_MAX);
+  newcomer.unsent.erase(part.keys);
+  size_t entries = 1 + part.runs.size();
+  const bool is_all = part.keys == kEverything && !newcomer.has_parts;
+  if (!is_all) outbox_.send(link, part);
+  newcomer.has_parts = true;
+  if (!newcomer.unsent.empty()) return entries;
+
   View view{
       .complete = true, .sealed_regions = sealed_regions_of(table_), .settings = table_.settings().values};
-  RangeSet concerns;
+  if (is_all) view.runs = std::move(part.runs);
+  for (const auto& [id, listed] : table_.shards()) view.members.push_back(member_of(listed.record));
+  if (!client_parts_) client_parts_.emplace(table_);
+  client_parts_->add_to(view, newcomer.client_digest);
+  entries += view.members.size() + (view.enrolled.size() + view.timed_out.size()) / kIdsPerEntry;
+  joined_.erase(shard);
+  send(shard, std::move(view));
+  return entries;
+}
+
+ViewPart Views::part_for(ShardId shard, Range keys, size_t most_runs) const {
+  std::vector<const RangeSet*> concerns;
   for (const auto& [id, listed] : table_.shards()) {
-    view.members.push_back(member_of(listed.record));
-    if (reader_of(id) != shard) continue;
-    listed.runs.for_each(kEverything, [&](Range range, std::monostate in) { concerns.assign(range, in); });
+    if (reader_of(id) == shard) concerns.push_back(&listed.runs);
   }
-  concerns.for_each(kEverything, [&](Range concern, std::monostate /*in*/) {
-    table_.runs().for_each(concern, [&](Range range, const Placement& run) {
-      view.runs.push_back({range, run});
-    });
-  });
-  return view;
+  ViewPart part{keys};
+  for (PageKey next = keys.first;; next = part.runs.back().range.end) {
+    PageKey first = keys.end;
+    for (const RangeSet* runs : concerns) {
+      if (const auto* found = runs->first_from(next))
+        first = std::min(first, std::max(next, found->range.first));
+    }
+    if (first == keys.end) return part;
+    if (part.runs.size() == most_runs) {
+      part.keys.end = first;
+      return part;
+    }
+    const auto& [range, placement] = *table_.runs().find(first);
+    part.runs.push_back({range.clipped_to({first, keys.end}), placement});
+  }
 }
 
 void Views::subscribe(LinkId client_link) {

@@ -6,6 +6,7 @@
 #include "directory/term/outbox.h"
 #include "directory/term/trigger.h"
 #include "directory/term/watch.h"
+#include "protocol/view_part.h"
 
 namespace pagepool::directory {
 
@@ -32,7 +33,7 @@ class Views {
   void on_enrolled(LiveClient client);
   void on_retired(ClientId client);
   void on_timed_out(ClientId client);
-  void on_dropped(Range keys) { common_.runs.push_back({keys, {}}); }
+  void on_dropped(Range keys);
   void on_sealed(uint32_t region) { common_.sealed_regions.push_back(region); }
   /// Called once the table has taken the change.
   void on_settings() { common_.settings = table_.settings().values; }
@@ -49,18 +50,28 @@ class Views {
 
   void flush();
   /// The shard has a new link, on which its first View must be a complete one.
-  void on_join(ShardId shard, const std::vector<uint64_t>& client_digest) { joined_[shard] = client_digest; }
+  void on_join(ShardId shard, const std::vector<uint64_t>& client_digest);
   /// Sends some of those. A new leader owes one to every shard, and together they hold the table twice over.
   void send_complete();
-  [[nodiscard]] bool is_behind() const { return !joined_.empty(); }
+  /// There is more of them that could be sent at once.
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
   /// Sends the members, and from now on their changes.
   void subscribe(LinkId client_link);
   void unsubscribe(LinkId client_link) { client_links_.erase(client_link); }
 
  private:
+  /// A shard that waits for its complete View.
+  struct Newcomer {
+    std::vector<uint64_t> client_digest;
+    RangeSet unsent;  ///< The keys that no part has covered since they last changed.
+    bool has_parts = false;
+  };
+
   [[nodiscard]] ShardId reader_of(ShardId named) const;
   [[nodiscard]] uint64_t likely_pages(const ShardEntry& shard);
-  [[nodiscard]] View complete_view(ShardId shard) const;
+  [[nodiscard]] ViewPart part_for(ShardId shard, Range keys, size_t most_runs) const;
+  /// Returns how many entries it sent. The shard leaves `joined_` with its View.
+  size_t send_next_part(ShardId shard, LinkId link);
   void send(ShardId shard, View view);
 
   const Table& table_;
@@ -74,8 +85,10 @@ class Views {
   bool format_level_is_news_ = false;
   uint32_t closed_region_ = 0;
   bool closed_to_seal_ = false;
-  std::map<ShardId, std::vector<uint64_t>> joined_;  ///< With their digests.
-  std::optional<ClientParts> client_parts_;          ///< Until a client comes or goes.
+  std::map<ShardId, Newcomer> joined_;
+  bool is_behind_ = false;
+  Instant next_reassurance_ = kNever;
+  std::optional<ClientParts> client_parts_;  ///< Until a client comes or goes.
   absl::btree_set<LinkId> client_links_;
   Instant at_rest_from_{};
   Instant whole_from_{};

@@ -16,6 +16,11 @@ bool DirectoryLink::redial_if_due(Instant now) {
 void DirectoryLink::on_view(const View& view, Instant now) {
   if (view.beat != Instant{}) beat_ = view.beat;
   joined_ = true;
+  on_part(now);
+}
+
+void DirectoryLink::on_part(Instant now) {
+  answered_ = true;
   failures_ = 0;
   // An idle directory speaks only to answer a Report.
   due_ = now + std::max(settings_.takeover, 3 * settings_.heartbeat);
@@ -24,7 +29,7 @@ void DirectoryLink::on_view(const View& view, Instant now) {
 void DirectoryLink::drop(Instant now) {
   network_.close(link_);
   link_ = kNoLink;
-  joined_ = false;
+  answered_ = joined_ = false;
   current_ = (current_ + 1) % directories_.size();
   const bool tried_all = ++failures_ % directories_.size() == 0;
   due_ = tried_all ? now + settings_.heartbeat / 2 : now;

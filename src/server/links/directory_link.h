@@ -18,6 +18,7 @@ class DirectoryLink {
   /// Join.
   [[nodiscard]] bool redial_if_due(Instant now);
   void on_view(const View& view, Instant now);
+  void on_part(Instant now);
   /// Closes the link, and tries the next directory soon.
   void drop(Instant now);
 
@@ -25,6 +26,11 @@ class DirectoryLink {
   template <typename Message>
   void send(const Message& message) {
     if (joined_) network_.send(link_, message);
+  }
+
+  /// A shard that waits for the rest of its View must not seem silent.
+  void send(const Report& report) {
+    if (answered_) network_.send(link_, report);
   }
 
   [[nodiscard]] LinkId link() const { return link_; }
@@ -40,6 +46,7 @@ class DirectoryLink {
   size_t current_ = 0;
   size_t failures_ = 0;
   LinkId link_ = kNoLink;
+  bool answered_ = false;  ///< With a View, or a part of one.
   bool joined_ = false;
   Instant beat_{};
   Instant due_{};
