@@ -11,3 +11,4 @@ When the old primary returns, its copy is sound but has a version that never too
 Taking up version 2 instead is safe only while that write is still in doubt for its client. Either changes the safety rules.
 
 **The check** now tells a last sound copy that was overwritten from one that was freed, and lets only the first pass. That exception must go with the bug.
+A second reader found it too wide: any newer copy on any shard excuses that version, so a sound copy that is wrongly freed beside one goes unseen. It should need the newer version on the shard that had the sound one.
