@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <grp.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -120,6 +122,14 @@ Arguments voter_command(const EtcdCluster& cluster, const DirectoryEntry& own) {
   return arguments_for(
       cluster, own,
       {"--data-dir=" + MemberFolders(own.etcd_data).voter.string(), "--initial-cluster=" + everyone});
+}
+
+void become_owner_of_disk(const DirectoryEntry& own) {
+  struct stat disk {};
+  if (geteuid() != 0 || stat(MemberFolders(own.etcd_data).voter.c_str(), &disk) != 0 || disk.st_uid == 0)
+    return;
+  if (setgroups(0, nullptr) != 0 || setgid(disk.st_gid) != 0 || setuid(disk.st_uid) != 0)
+    throw_errno("cannot become the user who owns " + own.etcd_data.string());
 }
 
 void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more_flags) {
