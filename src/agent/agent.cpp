@@ -9,7 +9,7 @@
 namespace pagepool {
 namespace {
 
-/// How often the agent looks for regions that have been dropped, so that their layouts do not pile up.
+/// How often the agent looks for regions that have been dropped, in a pool whose level has no LayoutNews.
 constexpr Duration kListInterval = 1min;
 /// The same while some are sealed, since their pages take memory too.
 constexpr Duration kCachingListInterval = 5s;
@@ -110,6 +110,9 @@ void Agent::from_directory(LinkId link, const Frame& frame, Instant now) {
     if (std::exchange(refusal_, refused.reason) != refused.reason) network_.log("cannot join: " + refusal_);
   });
   connection_.on_frame(link, frame, now);
+  if (link == routes_.directory.enrolled_link())
+    std::ignore =
+        dispatch<LayoutNews>(frame, [&](const LayoutNews& news) { tunnel_.pass_on_drops(news.dropped); });
   if (frame.type == Enrolled::kType) {
     guests_.for_each([&](const agent::Guest& guest) {
       if (is_of_another_life(guest.life)) guests_.drop(guest.link);
@@ -227,7 +230,8 @@ void Agent::tend_connection(Instant now) {
   if (connection_.lease().state() == Lease::State::kExpired) std::ignore = connection_.renew(now);
   if (now >= listed_at_ + (routes_.mappings.sealed().empty() ? kListInterval : kCachingListInterval)) {
     listed_at_ = now;
-    if (tunnel_.has_regions()) listing_ = connection_.call({.verb = RegionVerb::kList}, now);
+    if (format_level() < kLevelOfLayoutNews && !routes_.mappings.empty())
+      listing_ = connection_.call({.verb = RegionVerb::kList}, now);
   }
   for (const CallResult& result : connection_.take_results()) {
     if (result.call == listing_ && result.status == Status::ok) tunnel_.keep_only(result.regions);

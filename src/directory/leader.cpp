@@ -110,6 +110,7 @@ Instant Leader::on_turn(Instant now) {
   events_.run();
   if (regions_.send_layouts()) due = now;
   if (regions_.has_layouts_waiting()) due = std::min(due, now + term_.watch.tick() / 16);
+  due = std::min(due, feed_.run());
   term_.outbox.release();
   return due;
 }
@@ -175,6 +176,7 @@ bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {
   if (!term_.table.clients().contains(client)) return true;  // It is retired, and has yet to hear that.
   bool accepted = true;
   const auto on_ask = [&](AskPermit& ask) { accepted = caches_.on_ask(link, client, std::move(ask)); };
+  const auto on_follow = [&](const FollowLayouts& follow) { accepted = feed_.on_follow(link, follow); };
   const auto on_presence = [&](const Presence& presence) {
     clients_.on_presence(client, presence);
     traffic_.on_presence(term_.outbox.peer(link)->job, presence);
@@ -184,6 +186,7 @@ bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {
          dispatch<Echoed>(frame,
                           [&](const Echoed& echoed) { planner_.health.on_echoed(echoed.shard, true); }) ||
          (dispatch<AskPermit>(frame, on_ask) && accepted) ||
+         (dispatch<FollowLayouts>(frame, on_follow) && accepted) ||
          dispatch<Recall>(frame, [&](const Recall& recall) { caches_.on_recalled(client, recall); }) ||
          call_region(link, client, frame);
 }

@@ -2,6 +2,7 @@
 
 #include "directory/admin/admin.h"
 #include "directory/log/replicated_log.h"
+#include "directory/serving/layout_feed.h"
 #include "directory/serving/region_service.h"
 #include "directory/serving/shard_service.h"
 #include "directory/serving/table_events.h"
@@ -52,6 +53,7 @@ class Leader {
   ClientService clients_;
   RegionTimes times_;
   RegionService regions_;
+  LayoutFeed feed_{term_};
   Traffic traffic_;
   CorruptPages corrupt_{term_};
   TableEvents events_;

@@ -11,6 +11,7 @@ constexpr size_t kEventsOfEachKind = 200;
 
 void Table::apply(const Change& change) {
   ++totals_.index;
+  if (const Run* run = std::get_if<Run>(&change)) note_layout_change(*run);
   restore(change);
 }
 
@@ -73,6 +74,18 @@ const Region* Table::region_named(const std::string& name) const {
   return found != region_ids_.end() ? &regions_.at(found->second).region : nullptr;
 }
 
+// A new epoch alone is of no use to a client, and accesses that named it would wait until the primary had it.
+void Table::note_layout_change(const Run& run) {
+  const auto region = regions_.find(region_of(run.range.first));
+  if (region == regions_.end() || !region->second.ready) return;
+  bool differs = false;
+  runs_.for_each(run.range, [&](Range /*range*/, Placement old) {
+    old.epoch = run.placement.epoch;
+    differs = differs || location_of(old) != location_of(run.placement);
+  });
+  if (differs) layout_changes_.add(totals_.index, run.range);
+}
+
 void Table::take(const Run& run) {
   runs_.for_each(run.range, [&](Range range, const Placement& old) { index(Way::kOut, range, old); });
   if (!run.placement.exists()) {
@@ -82,6 +95,11 @@ void Table::take(const Run& run) {
   runs_.assign(run.range, run.placement);
   index(Way::kIn, run.range, run.placement);
   totals_.horizon = std::max({totals_.horizon, run.placement.epoch, run.placement.since});
+}
+
+void Table::take(const Totals& totals) {
+  totals_ = totals;
+  layout_changes_.begin_at(totals.index);
 }
 
 void Table::take(const ServerRecord& record) {
@@ -157,6 +175,7 @@ void Table::take(const DropRegion& drop) {
   const RegionRecord record = regions_.at(drop.id);
   const Range keys = keys_of(record.region);
   take(Run{keys, {}});
+  if (record.ready) layout_changes_.add(totals_.index, keys);
   pins_.erase(pins_.lower_bound(keys.first), pins_.lower_bound(keys.end));
   if (record.ready) region_ids_.erase(record.region.name);
   regions_.erase(drop.id);

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "directory/table/changes.h"
+#include "directory/table/layout_changes.h"
 
 namespace pagepool {
 
@@ -135,6 +136,8 @@ class Table {
   }
   /// Zero, but for the few commits between an eviction and the changes that follow from it.
   [[nodiscard]] uint64_t copies_on_evicted_shards() const;
+  /// Of the regions that are ready, and since they have been.
+  [[nodiscard]] const LayoutChanges& layout_changes() const { return layout_changes_; }
   /// The extent that holds `key`, whose region must exist.
   [[nodiscard]] Range extent_of(PageKey key) const;
 
@@ -165,6 +168,7 @@ class Table {
   /// Whether a run is being added to the indexes or taken from them.
   enum class Way : bool { kOut, kIn };
 
+  void note_layout_change(const Run& run);
   void take(const Run& run);
   void take(const ServerRecord& record);
   void take(const ShardRecord& record);
@@ -178,7 +182,7 @@ class Table {
   void take(const RetireClient& retire);
   void take(const Pin& pin);
   void take(const BeginTerm& begin) { terms_.push_back(begin.start); }
-  void take(const Totals& totals) { totals_ = totals; }
+  void take(const Totals& totals);
   void take(const EventRecord& event);
   void take(const TimeLed& time) { time_led_ = time; }
   void take(const SettingsRecord& record) { settings_ = record; }
@@ -209,6 +213,7 @@ class Table {
   std::map<std::string, uint32_t> region_ids_;
   RangeSet damaged_;
   RangeMap<Move> moves_;
+  LayoutChanges layout_changes_;
   uint64_t pages_ = 0;
   uint64_t damaged_pages_ = 0;
   absl::btree_map<uint32_t, uint64_t> merging_;
