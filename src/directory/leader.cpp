@@ -94,7 +94,7 @@ Instant Leader::on_turn(Instant now) {
   settings_.run();
   traffic_.run();
   term_.views.send_complete();
-  if (term_.views.is_behind()) due = now;
+  if (term_.views.has_more_to_send()) due = now;
 
   // What is decided now rides on the commit that is about to start.
   LogWriter& log = log_.writer();
@@ -167,8 +167,9 @@ bool Leader::from_shard(ShardId shard, const Frame& frame) {
     if (!request.range.empty()) planner_.mover.on_request(shard, request);
   };
   const auto on_echoed = [&](const Echoed& echoed) { planner_.health.on_echoed(echoed.shard, false); };
-  return dispatch<Report>(frame, on_report) || dispatch<Echoed>(frame, on_echoed) ||
-         dispatch<Publish, Abandon, Filled>(frame, on_request);
+  const auto on_awaiting = [&](const AwaitingView& /*awaiting*/) { term_.watch.on_heard(shard); };
+  return dispatch<Report>(frame, on_report) || dispatch<AwaitingView>(frame, on_awaiting) ||
+         dispatch<Echoed>(frame, on_echoed) || dispatch<Publish, Abandon, Filled>(frame, on_request);
 }
 
 bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {

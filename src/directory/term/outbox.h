@@ -51,6 +51,9 @@ class Outbox final : public ForwardingNetwork {
   /// Ends the term: closes every link, and drops what is held.
   void close_all();
   [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
+  /// Names the commit for which all that has been sent so far may have to wait.
+  [[nodiscard]] uint64_t ticket() const { return log_.ticket(); }
+  [[nodiscard]] bool has_passed(uint64_t ticket) const { return ticket <= log_.committed(); }
 
   [[nodiscard]] LinkId dial(const Address& address) override;
   void close(LinkId link) override;

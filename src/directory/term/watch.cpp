@@ -40,11 +40,15 @@ void Watch::on_join(ShardId shard, LinkId link, bool proven, const FileTerms& te
   ++revision_;
 }
 
+void Watch::on_heard(ShardId shard) {
+  if (!is_in_touch(shard)) ++revision_;
+  contacts_.at(shard).heard = now_;
+}
+
 void Watch::on_report(ShardId shard, const Report& report) {
   Contact& contact = contacts_.at(shard);
-  if (!contact.proven || !is_in_touch(shard)) ++revision_;
-  contact.heard = now_;
-  contact.proven = true;
+  on_heard(shard);
+  if (!std::exchange(contact.proven, true)) ++revision_;
   contact.settled = std::max(report.followed, report.settled);
   contact.finished = report.settled;
   pages_held_ += report.pages_held - std::exchange(contact.pages_held, report.pages_held);

@@ -56,6 +56,7 @@ class Watch {
 
   void on_admission(ShardId shard);
   void on_join(ShardId shard, LinkId link, bool proven, const FileTerms& terms);
+  void on_heard(ShardId shard);
   void on_report(ShardId shard, const Report& report);
   void on_close(ShardId shard);
   void on_eviction(const ShardEntry& evicted);
