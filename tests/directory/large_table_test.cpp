@@ -1,9 +1,59 @@
 // No turn of the leader takes time by the size of the table.
+#include "directory/log/reader.h"
+#include "directory/log/writer.h"
 #include "protocol/view_part.h"
 #include "tests/directory/stage.h"
 
 namespace pagepool {
 namespace {
+
+std::string encoding_of(const Table& table) {
+  std::string bytes;
+  table.describe([&](const Change& change) { bytes += encode_change(change); });
+  return bytes;
+}
+
+/// The table as etcd has it, and a writer that goes on from there.
+struct StoredTable {
+  StoredTable(MemoryStore& store, uint64_t snapshot_log_bytes) : etcd(store) {
+    LogReader reader(keys, table);
+    while (reader.on_answer(etcd.run({}, reader.next_read())) == LogReader::Progress::kBehind) {
+    }
+    EXPECT_EQ(reader.problem(), "");
+    log = std::make_unique<LogWriter>(keys, table, reader.head(), reader.stored_head(), snapshot_log_bytes,
+                                      kLevels);
+  }
+
+  void commit() {
+    log->begin();
+    EXPECT_EQ(etcd.run({}, log->transaction().value()).outcome, StoreOutcome::kDone);
+    log->finish();
+  }
+
+  /// The change that gives one page to a primary that has no copy of it yet.
+  [[nodiscard]] Run moved(PageKey key) const {
+    Placement run = table.runs().find(key)->value;
+    const auto is_free = [&](const auto& shard) { return !run.has_copy_on(shard.first); };
+    run.primary = std::ranges::find_if(table.shards(), is_free)->first;
+    run.epoch = run.primary_since = table.next_epoch();
+    return {only(key), run};
+  }
+
+  [[nodiscard]] Table snapshot() const {
+    Table restored;
+    const SnapshotName name = log->head().snapshot;
+    for (uint32_t chunk = 0; chunk < name.chunks; ++chunk) {
+      const LogEntry entry = decode_entry(etcd.keys.at(keys.chunk(name.index, chunk))).value();
+      for (const Change& change : entry.changes) restored.restore(change);
+    }
+    return restored;
+  }
+
+  const StoreKeys keys{PoolId{1}};
+  MemoryStore& etcd;
+  Table table;
+  std::unique_ptr<LogWriter> log;
+};
 
 class LargeTable : public Stage {
  protected:
@@ -12,6 +62,9 @@ class LargeTable : public Stage {
 
   Range create_runs(const std::string& name, uint64_t runs) {
     return keys_of(create(name, runs * kPagesInRun).regions.at(0));
+  }
+  void stop_directories() {
+    for (FakeProcess& process : processes) process.running = false;
   }
   bool has_view(const FakeShard& one) { return one.process == &leader() && one.next_report != kNever; }
   void await_views() {
@@ -129,6 +182,45 @@ TEST_F(LargeTable, RepairsWaitForAShardThatTakesItsPartsAndNotForOneThatIsStuck)
   ASSERT_FALSE(has_view(slow));
   EXPECT_EQ(table().damaged_pages(), damaged);
   run_until([&] { return table().copies_on_evicted_shards() == 0; });
+}
+
+TEST_F(LargeTable, ASnapshotReadsARunOnlyWhenItsChunkIsDue) {
+  settings.snapshot_log_bytes = UINT32_MAX;
+  start(3, {.overcommit = true});
+  const Range keys = create_runs("r", 2 * kRunsInPart);
+  stop_directories();
+  StoredTable stored(etcd, 1);
+  stored.commit();
+  stored.commit();
+  // These go round the writer, so the snapshot has one only if it reads that run from now on.
+  const pagepool::Run early = stored.moved(keys.first);
+  const pagepool::Run late = stored.moved(keys.first + keys.size() / 2);
+  stored.table.restore(early);
+  stored.table.restore(late);
+  while (stored.log->has_work()) stored.commit();
+  const Table snapshot = stored.snapshot();
+  EXPECT_NE(snapshot.runs().find(early.range.first)->value, early.placement);
+  EXPECT_EQ(snapshot.runs().find(late.range.first)->value, late.placement);
+}
+
+TEST_F(LargeTable, ASnapshotIsOfOneMomentThoughTheTableChanges) {
+  settings.snapshot_log_bytes = UINT32_MAX;
+  start(3, {.overcommit = true});
+  const Range keys = create_runs("r", 2 * kRunsInPart);
+  const Range dropped = create_runs("dropped", 100);
+  stop_directories();
+  StoredTable stored(etcd, 1);
+  const std::string whole = encoding_of(stored.table);
+  stored.commit();
+  stored.log->record(DropRegion{region_of(dropped.first)});
+  for (uint64_t round = 1; stored.log->head().snapshot.chunks == 0; ++round) {
+    for (const PageKey key : {keys.first + round, keys.end - 2 * round * kPagesInRun + 1})
+      stored.log->record(stored.moved(key));
+    stored.commit();
+  }
+  EXPECT_GT(stored.log->head().snapshot.chunks, 4);
+  EXPECT_TRUE(encoding_of(stored.snapshot()) == whole);
+  EXPECT_TRUE(encoding_of(StoredTable(etcd, 1).table) == encoding_of(stored.table));
 }
 
 }  // namespace

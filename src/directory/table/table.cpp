@@ -20,6 +20,11 @@ void Table::restore(const Change& change) {
 }
 
 void Table::describe(const std::function<void(const Change&)>& yield) const {
+  describe_records(yield);
+  runs_.for_each(kEverything, [&](Range range, const Placement& placement) { yield(Run{range, placement}); });
+}
+
+void Table::describe_records(const std::function<void(const Change&)>& yield) const {
   yield(totals_);
   yield(rebalance_);
   for (const Position start : terms_) yield(BeginTerm{start});
@@ -32,7 +37,6 @@ void Table::describe(const std::function<void(const Change&)>& yield) const {
   for (const auto& [kind, events] : events_) std::ranges::for_each(events, std::cref(yield));
   if (time_led_.seconds > 0) yield(time_led_);
   if (!settings_.values.empty()) yield(settings_);
-  runs_.for_each(kEverything, [&](Range range, const Placement& placement) { yield(Run{range, placement}); });
 }
 
 bool Table::extends(Position position) const {

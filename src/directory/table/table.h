@@ -111,6 +111,8 @@ class Table {
   void restore(const Change& change);
   /// Yields the changes that restore an empty table to this one.
   void describe(const std::function<void(const Change&)>& yield) const;
+  /// The same without the runs, which may follow in any order.
+  void describe_records(const std::function<void(const Change&)>& yield) const;
 
   [[nodiscard]] Position position() const { return {terms_.empty() ? 0 : terms_.back().term, totals_.index}; }
   [[nodiscard]] LifeId life() const { return LifeId{terms_.empty() ? 0 : terms_.front().term}; }
