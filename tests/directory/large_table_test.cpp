@@ -223,5 +223,27 @@ TEST_F(LargeTable, ASnapshotIsOfOneMomentThoughTheTableChanges) {
   EXPECT_TRUE(encoding_of(StoredTable(etcd, 1).table) == encoding_of(stored.table));
 }
 
+TEST_F(LargeTable, TheRebalancerSurveysAnExtentOfManySingleMovesOnceInATurn) {
+  constexpr uint64_t kSplitPages = 1000;
+  start(3, {.capacity_pages = 1U << 22U});
+  const Range keys = create_runs("r", 4);
+  ASSERT_GT(table().extent_of(keys.first).size(), kSplitPages);
+  stop_directories();
+  StoredTable stored(etcd, UINT64_MAX);
+  for (PageKey key = keys.first; key < keys.first + kSplitPages; key += 2)
+    stored.log->record(stored.moved(key));
+  while (stored.log->has_work()) stored.commit();
+  const FakeProcess& next = add_directory();
+  add_server("new", {.capacity_pages = 1U << 22U});
+  size_t surveys = 0;
+  size_t most_in_a_turn = 0;
+  run_until([&] {
+    const size_t before = std::exchange(surveys, next.network.noted("split_extent_surveyed"));
+    most_in_a_turn = std::max(most_in_a_turn, surveys - before);
+    return copies_moved > 0;
+  });
+  EXPECT_EQ(most_in_a_turn, 1);
+}
+
 }  // namespace
 }  // namespace pagepool
