@@ -17,7 +17,12 @@ std::string encoding_of(const Table& table) {
 struct StoredTable {
   StoredTable(MemoryStore& store, uint64_t snapshot_log_bytes) : etcd(store) {
     LogReader reader(keys, table);
-    while (reader.on_answer(etcd.run({}, reader.next_read())) == LogReader::Progress::kBehind) {
+    for (bool is_behind = true; is_behind;) {
+      const StoreAnswer answer = etcd.run({}, reader.next_read());
+      size_t bytes = 0;
+      for (const KeyValue& found : answer.found) bytes += found.value.size();
+      largest_read = std::max(largest_read, bytes);
+      is_behind = reader.on_answer(answer) == LogReader::Progress::kBehind;
     }
     EXPECT_EQ(reader.problem(), "");
     log = std::make_unique<LogWriter>(keys, table, reader.head(), reader.stored_head(), snapshot_log_bytes,
@@ -53,6 +58,7 @@ struct StoredTable {
   MemoryStore& etcd;
   Table table;
   std::unique_ptr<LogWriter> log;
+  size_t largest_read = 0;
 };
 
 class LargeTable : public Stage {
@@ -127,25 +133,22 @@ TEST_F(LargeTable, ARunThatChangesAfterItsPartIsSentAgain) {
   expect_views_agree();
 }
 
-TEST_F(LargeTable, PartsDoNotPileUpBehindASlowCommit) {
+TEST_F(LargeTable, PartsDoNotWaitForACommitButTheirViewDoes) {
   start(2, {.overcommit = true});
-  create_runs("r", 7 * kRunsInPart);
+  create_runs("r", 3 * kRunsInPart);
   FakeShard& slow = shard("s0");
   const LinkId link = join_slowly(slow);
-  slow.reaches_directory = false;
   leader().etcd = FakeProcess::Etcd::kStalls;
   deliver(leader().directory, leader().connect(Role::kOperator, now), RegionCall{1, RegionVerb::kList}, now);
   leader().network.link(link).backlog = 0;
   run_for(100ms);
-  leader().network.link(link).backlog = 1U << 20U;
+  EXPECT_EQ(slow.runs_in_parts.size(), 3 * kRunsInPart);
+  EXPECT_FALSE(has_view(slow));
   leader().etcd = FakeProcess::Etcd::kWorks;
-  run_for(20ms);
-  size_t runs = 0;
-  for (const auto& [part, payload] : leader().network.take<ViewPart>(link)) runs += part.runs.size();
-  EXPECT_EQ(runs, 4 * kRunsInPart);
+  await_views();
 }
 
-TEST_F(LargeTable, AServerThatComesBackIsNotEvictedAgainWhileItWaitsForItsView) {
+TEST_F(LargeTable, AServerThatComesBackIsNotBlamedWhileItWaitsForItsView) {
   start(3, {.overcommit = true});
   create_runs("r", 7 * kRunsInPart);
   copying = false;
@@ -156,9 +159,13 @@ TEST_F(LargeTable, AServerThatComesBackIsNotEvictedAgainWhileItWaitsForItsView) 
   set_state("s0", FakeShard::State::kRunning);
   run_until([&] { return back.link != old; });
   leader().network.link(back.link).backlog = 1U << 20U;
-  run_for(5s);
+  // It takes no link yet.
+  for (const char* other : {"s1", "s2"}) shard(other).cannot_hear = {"s0"};
+  run_for(8s);
+  EXPECT_FALSE(server("s0").is_sick());
   EXPECT_FALSE(has_view(back));
   EXPECT_EQ(evictions(), 1);
+  for (FakeShard& one : shards) one.cannot_hear.clear();
   leader().network.link(back.link).backlog = 0;
   await_views();
 }
@@ -221,6 +228,22 @@ TEST_F(LargeTable, ASnapshotIsOfOneMomentThoughTheTableChanges) {
   EXPECT_GT(stored.log->head().snapshot.chunks, 4);
   EXPECT_TRUE(encoding_of(stored.snapshot()) == whole);
   EXPECT_TRUE(encoding_of(StoredTable(etcd, 1).table) == encoding_of(stored.table));
+}
+
+TEST_F(LargeTable, ALongLogOfLargeCommitsIsReadAFewMegabytesAtATime) {
+  start(2, {.overcommit = true});
+  const Range keys = create_runs("r", 2 * kRunsInPart);
+  run_for(1s);
+  stop_directories();
+  StoredTable stored(etcd, UINT64_MAX);
+  const auto [range, run] = *stored.table.runs().find(keys.first);
+  while (stored.log->head().logged_bytes < 16U << 20U) {
+    for (int change = 0; change < 1000; ++change) stored.log->record(pagepool::Run{range, run});
+    stored.commit();
+  }
+  const StoredTable loaded(etcd, UINT64_MAX);
+  EXPECT_EQ(loaded.table.position().index, stored.table.position().index);
+  EXPECT_LT(loaded.largest_read, 8U << 20U);
 }
 
 TEST_F(LargeTable, TheRebalancerSurveysAnExtentOfManySingleMovesOnceInATurn) {

@@ -6,6 +6,7 @@
 #include "directory/log/writer.h"
 #include "directory/term/forwarding_network.h"
 #include "protocol/levels.h"
+#include "protocol/view_part.h"
 
 namespace pagepool::directory {
 
@@ -51,9 +52,8 @@ class Outbox final : public ForwardingNetwork {
   /// Ends the term: closes every link, and drops what is held.
   void close_all();
   [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
-  /// Names the commit for which all that has been sent so far may have to wait.
-  [[nodiscard]] uint64_t ticket() const { return log_.ticket(); }
-  [[nodiscard]] bool has_passed(uint64_t ticket) const { return ticket <= log_.committed(); }
+  /// A part counts for nothing until its View comes, and that does wait.
+  void send_at_once(LinkId link, const ViewPart& part) { network_.send(link, part); }
 
   [[nodiscard]] LinkId dial(const Address& address) override;
   void close(LinkId link) override;

@@ -9,7 +9,6 @@ namespace {
 constexpr size_t kEntriesPerTurn = 16384;
 constexpr size_t kIdsPerEntry = 16;
 constexpr size_t kRunsPerPart = 4096;
-constexpr size_t kMostPartsHeld = 4;
 /// A shard gets no further part while its link has this much unsent. The directory does not read from a link
 /// that has much more, and would miss the shard's Reports.
 constexpr size_t kMostPartsBacklog = size_t{256} << 10U;
@@ -134,10 +133,9 @@ void Views::send_complete() {
   for (auto& [shard, newcomer] : joined_) {
     const LinkId link = watch_.contact(shard).link;
     if (outbox_.backlog(link) < kMostPartsBacklog) newcomer.had_room = watch_.now();
-    if (outbox_.has_passed(newcomer.ticket)) newcomer.parts_held = 0;
     // Like any change these go at once, or they could keep a shard from ever getting to the end.
     for (const auto& [keys, in] : std::exchange(newcomer.changed, {}).entries(kEverything))
-      outbox_.send(link, part_for(shard, keys, SIZE_MAX));
+      outbox_.send_at_once(link, part_for(shard, keys, SIZE_MAX));
   }
   size_t entries = 0;
   for (auto waiting = joined_.begin(); waiting != joined_.end() && entries < kEntriesPerTurn;) {
@@ -146,7 +144,7 @@ void Views::send_complete() {
   }
   if (format_level_ >= kLevelOfViewParts && watch_.now() >= next_reassurance_) {
     next_reassurance_ = watch_.now() + watch_.tick();
-    for (const auto& [shard, newcomer] : joined_) outbox_.send(watch_.contact(shard).link, ViewPart{});
+    for (const auto& [shard, newcomer] : joined_) outbox_.send_at_once(watch_.contact(shard).link, {});
   }
   has_more_to_send_ = !joined_.empty() && entries >= kEntriesPerTurn;
 }
@@ -160,12 +158,14 @@ bool Views::is_behind() const {
          });
 }
 
-bool Views::is_due_part(ShardId shard) const {
+bool Views::is_taking_parts(ShardId shard) const {
   const auto waiting = joined_.find(shard);
-  if (waiting == joined_.end()) return false;
-  const Newcomer& newcomer = waiting->second;
-  return newcomer.sent_to == 0 || (newcomer.parts_held < kMostPartsHeld &&
-                                   outbox_.backlog(watch_.contact(shard).link) < kMostPartsBacklog);
+  return waiting != joined_.end() && waiting->second.sent_to > 0;
+}
+
+bool Views::is_due_part(ShardId shard) const {
+  return joined_.contains(shard) &&
+         (!is_taking_parts(shard) || outbox_.backlog(watch_.contact(shard).link) < kMostPartsBacklog);
 }
 
 size_t Views::send_next_part(ShardId shard) {
@@ -174,10 +174,8 @@ size_t Views::send_next_part(ShardId shard) {
                            format_level_ >= kLevelOfViewParts ? kRunsPerPart : SIZE_MAX);
   size_t entries = 1 + part.runs.size();
   const bool is_all = part.keys == kEverything;
-  if (!is_all) outbox_.send(watch_.contact(shard).link, part);
+  if (!is_all) outbox_.send_at_once(watch_.contact(shard).link, part);
   newcomer.sent_to = part.keys.end;
-  newcomer.ticket = outbox_.ticket();
-  ++newcomer.parts_held;
   if (newcomer.sent_to != kEverything.end) return entries;
 
   View view{

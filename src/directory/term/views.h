@@ -56,6 +56,8 @@ class Views {
   [[nodiscard]] bool has_more_to_send() const { return has_more_to_send_; }
   /// Repairs wait while this holds, since a shard applies in one turn all that has changed during its wait.
   [[nodiscard]] bool is_behind() const;
+  /// It has had some of its parts. One that has just been admitted takes no link until it has them all.
+  [[nodiscard]] bool is_taking_parts(ShardId shard) const;
   /// Sends the members, and from now on their changes.
   void subscribe(LinkId client_link);
   void unsubscribe(LinkId client_link) { client_links_.erase(client_link); }
@@ -64,11 +66,9 @@ class Views {
   /// A shard that waits for its complete View.
   struct Newcomer {
     std::vector<uint64_t> client_digest;
-    PageKey sent_to = 0;    ///< Parts have covered the keys below this.
-    RangeSet changed;       ///< Those of them that have changed since.
-    uint64_t ticket = 0;    ///< The last part's, in the outbox.
-    size_t parts_held = 0;  ///< How many wait there.
-    Instant had_room{};     ///< When its link was last seen to take more.
+    PageKey sent_to = 0;  ///< Parts have covered the keys below this.
+    RangeSet changed;     ///< Those of them that have changed since.
+    Instant had_room{};   ///< When its link was last seen to take more.
 
     void on_change(Range keys) { changed.assign(keys.clipped_to({0, sent_to}), {}); }
   };
