@@ -2,6 +2,7 @@
 
 #include "directory/leader.h"
 #include "directory/log/replicated_log.h"
+#include "directory/serving/shard_service.h"
 #include "directory/tunnels.h"
 
 namespace pagepool {
@@ -28,7 +29,9 @@ void Directory::on_accept(LinkId link, Role role, Instant now) {
 
 void Directory::on_frame(LinkId link, const Frame& frame, Instant now) {
   if (seeker_links_.erase(link) > 0) {
-    std::ignore = dispatch<Join>(frame, [&](const Join& join) { log_->on_seeker(join.profile.server, now); });
+    std::ignore = dispatch<Join>(frame, [&](const Join& join) {
+      if (!directory::is_shut_out(table(), join)) log_->on_seeker(join.profile.server, now);
+    });
     return network_.close(link);
   }
   if (!leader_) return;

@@ -147,8 +147,7 @@ void Leader::on_join(LinkId link, const Join& join) {
   if (term_.table.extends(join.position)) return shards_.on_join(link, join);
   // A server left over from another life must not stop a pool that has servers of its own. Until it has one,
   // etcd may have been wiped by mistake, and an empty pool that looks healthy would hide that.
-  const bool has_begun = term_.table.totals().newest_shard != kNoShard;
-  if (has_begun && join.life != term_.table.life() && disowns(link, {join.life, join.position})) return;
+  if (is_shut_out(term_.table, join) && disowns(link, {join.life, join.position})) return;
   const std::string reporter = is_valid_name(join.profile.server) ? join.profile.server : "a server";
   doubt_ = {term_.prove_leadership(), describe_lost_history(reporter, join.position, term_.table.position())};
 }

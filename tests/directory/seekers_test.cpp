@@ -76,6 +76,32 @@ TEST_F(Seeking, ServersThatReachNoDirectoryOrAreFewChangeNoLeader) {
   EXPECT_EQ(terms(), 1);
 }
 
+TEST_F(Seeking, ServersThatNoLeaderWouldHaveChangeNoLeader) {
+  begin(4);
+  std::vector<FakeShard> disowned(2, shard("s0"));
+  for (FakeShard& one : disowned) {
+    one.join.life = LifeId{2};
+    one.join.position.term = 2;
+  }
+  disowned[1].join.profile.server = "old";
+  std::vector<FakeShard> namesakes;
+  for (const char* name : {"s2", "s3"}) {
+    ShardProfile profile = shard(name).join.profile;
+    profile.address.hostname = "elsewhere";
+    namesakes.push_back({.join = {profile, 1234}});
+  }
+  for (const std::vector<FakeShard>* shut_out : {&disowned, &namesakes}) {
+    for (const Instant end = now + 15s; now < end; run_for(settings.takeover)) {
+      for (const FakeShard& one : *shut_out) {
+        for (FakeProcess& process : processes) {
+          if (!process.directory.leads()) seek(one, process);
+        }
+      }
+    }
+    EXPECT_EQ(terms(), 1);
+  }
+}
+
 TEST_F(Seeking, DirectoriesThatEachMissHalfDoNotTakeTurnsForEver) {
   begin(4);
   const auto routes = [](const std::string& server, size_t index) { return (server < "s2") == (index == 0); };
