@@ -159,13 +159,10 @@ TEST_F(LargeTable, AServerThatComesBackIsNotBlamedWhileItWaitsForItsView) {
   set_state("s0", FakeShard::State::kRunning);
   run_until([&] { return back.link != old; });
   leader().network.link(back.link).backlog = 1U << 20U;
-  // It takes no link yet.
-  for (const char* other : {"s1", "s2"}) shard(other).cannot_hear = {"s0"};
   run_for(8s);
   EXPECT_FALSE(server("s0").is_sick());
   EXPECT_FALSE(has_view(back));
   EXPECT_EQ(evictions(), 1);
-  for (FakeShard& one : shards) one.cannot_hear.clear();
   leader().network.link(back.link).backlog = 0;
   await_views();
 }

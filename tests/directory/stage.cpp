@@ -159,7 +159,7 @@ void Stage::listen(FakeShard& shard) {
     deliver(shard.process->directory, shard.link, AwaitingView{}, now);
     shard.runs_in_parts.erase(part.keys);
     for (const pagepool::Run& run : part.runs) {
-      if (run.placement.has_copy_on(shard.join.shard)) shard.runs_in_parts.assign(run.range, run.placement);
+      if (run.placement.has_copy_on(part.self)) shard.runs_in_parts.assign(run.range, run.placement);
     }
   }
   for (const auto& [view, payload] : network.take<View>(shard.link)) {
@@ -185,7 +185,9 @@ void Stage::listen(FakeShard& shard) {
   }
   for (const auto& [probe, payload] : network.take<ProbeRequest>(shard.link)) {
     for (const ShardId probed : probe.shards) {
-      if (!suspects(shard, probed)) deliver(shard.process->directory, shard.link, Echoed{probed}, now);
+      // A shard takes no link until it has had its first View.
+      if (owners_.contains(probed) && !suspects(shard, probed))
+        deliver(shard.process->directory, shard.link, Echoed{probed}, now);
     }
   }
   for (const auto& [refused, payload] : network.take<Refused>(shard.link)) shard.refusal = refused.reason;
