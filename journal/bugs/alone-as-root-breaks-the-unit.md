@@ -6,6 +6,8 @@
 
 **Fix.** When root runs a member whose disk is another user's, the process becomes that user before it touches anything. Refusing was rejected, as it would break the guide of 0.2.0 in the middle of a disaster.
 
+The first version could not be run from root's own home, which that user may not enter. The tester of the fix found that.
+
 **Cost.** That user must be able to run `etcd`, as its unit does.
 
 **Test.** `MemberGuard.RootLeavesOnlyFilesOfTheUserWhoOwnsTheDisk`.

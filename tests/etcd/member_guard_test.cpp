@@ -312,7 +312,11 @@ TEST_F(MemberGuard, RootLeavesOnlyFilesOfTheUserWhoOwnsTheDisk) {
   remove_all(disk(1));
   start(0);
   start(1);
+  const TemporaryFolder roots_home;
+  const std::filesystem::path before = std::filesystem::current_path();
+  std::filesystem::current_path(roots_home.path());
   start(2, {"--alone"});
+  std::filesystem::current_path(before);
   ASSERT_TRUE(all_serve());
   EXPECT_EQ(get("key"), "kept");
   kill(2);

@@ -177,7 +177,7 @@ std::string output_of(Arguments command) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot start etcd");
   const Descriptor reading(ends[0]);
-  const pid_t child = start_child(std::move(command), ".", Descriptor(ends[1]));
+  const pid_t child = start_child(std::move(command), "/", Descriptor(ends[1]));
   std::string text(4096, '\0');
   text.resize(read_fully(reading, std::as_writable_bytes(std::span(text)), "etcd's output"));
   kill(child, SIGKILL);
