@@ -37,7 +37,7 @@ if MTU:
     rule = "ip saddr 10.9.0.%d meta length gt 1000 drop" % (2 + int(leader[1]))
     sh(
         " ".join(p.machine(10))
-        + f" nft 'add table ip t; add chain ip t i {{ type filter hook input priority 0; }};"
+        + " nft 'add table ip t; add chain ip t i { type filter hook input priority 0; };"
         + f" add rule ip t i {'counter' if CONTROL else rule}'"
     )
     sh(
