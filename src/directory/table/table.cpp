@@ -6,6 +6,9 @@ namespace {
 /// More than the creates and drops that one client can have under way.
 constexpr size_t kRememberedCalls = 64;
 constexpr size_t kEventsOfEachKind = 200;
+constexpr size_t kRememberedRestores = 1024;
+
+DroppedRestore trace_of(const RegionRecord& record) { return {record.region.name, record.checkpoint}; }
 
 }  // namespace
 
@@ -33,6 +36,7 @@ void Table::describe_records(const std::function<void(const Change&)>& yield) co
   for (const auto& [id, client] : clients_) yield(client);
   for (const auto& [id, client] : timed_out_) yield(client);
   for (const auto& [id, region] : regions_) yield(region);
+  std::ranges::for_each(dropped_restores_, std::cref(yield));
   for (const PageKey key : pins_) yield(Pin{key, true});
   for (const auto& [kind, events] : events_) std::ranges::for_each(events, std::cref(yield));
   if (time_led_.seconds > 0) yield(time_led_);
@@ -88,6 +92,10 @@ void Table::note_layout_change(const Run& run) {
     differs = differs || location_of(old) != location_of(run.placement);
   });
   if (differs) layout_changes_.add(totals_.index, run.range);
+}
+
+bool Table::is_begun_again(const RegionRecord& record) const {
+  return record.restoring && std::ranges::count(dropped_restores_, trace_of(record)) > 0;
 }
 
 void Table::take(const Run& run) {
@@ -165,6 +173,7 @@ void Table::take(const EventRecord& event) {
 void Table::take(const RegionRecord& record) {
   regions_[record.region.id] = record;
   if (record.ready) region_ids_[record.region.name] = record.region.id;
+  if (record.checkpoint != 0 && !record.restoring) std::erase(dropped_restores_, trace_of(record));
   totals_.newest_region = std::max(totals_.newest_region, record.region.id);
 }
 
@@ -184,6 +193,13 @@ void Table::take(const DropRegion& drop) {
   if (record.ready) region_ids_.erase(record.region.name);
   regions_.erase(drop.id);
   remember(drop.caller, record.region);
+  if (drop.leaves_trace) take(trace_of(record));
+}
+
+void Table::take(const DroppedRestore& dropped) {
+  std::erase(dropped_restores_, dropped);
+  if (dropped_restores_.size() == kRememberedRestores) dropped_restores_.erase(dropped_restores_.begin());
+  dropped_restores_.push_back(dropped);
 }
 
 void Table::take(const ForgetShard& forget) {

@@ -160,6 +160,8 @@ class Table {
   [[nodiscard]] std::vector<const ClientRecord*> clients_named(const std::string& name) const;
   /// The latest of each kind, so that a flood of one kind pushes out no other.
   [[nodiscard]] const std::map<std::string, std::deque<EventRecord>>& events() const { return events_; }
+  /// Whether it is being restored again after a drop, which took what earlier parts had restored.
+  [[nodiscard]] bool is_begun_again(const RegionRecord& record) const;
   [[nodiscard]] TimeLed time_led() const { return time_led_; }
   /// Has no values below format level 3.
   [[nodiscard]] const SettingsRecord& settings() const { return settings_; }
@@ -179,6 +181,7 @@ class Table {
   void take(const RebalanceOrder& order) { rebalance_ = order; }
   void take(const FinishRegion& finish);
   void take(const DropRegion& drop);
+  void take(const DroppedRestore& dropped);
   void take(const ForgetShard& forget);
   void take(const ForgetServer& forget) { servers_.erase(forget.id); }
   void take(const RetireClient& retire);
@@ -208,6 +211,7 @@ class Table {
   RebalanceOrder rebalance_;
   absl::btree_set<PageKey> pins_;
   std::map<std::string, std::deque<EventRecord>> events_;
+  std::vector<DroppedRestore> dropped_restores_;  ///< The latest, oldest first.
   TimeLed time_led_;
   SettingsRecord settings_;
 
