@@ -10,6 +10,8 @@ another thread. A completion may hand its request to a thread that submits it at
 
 **Not chosen.** Waiting with no limit hangs if the completion needs a lock that the caller holds. Taking the request after the limit would bring the wrong answer back.
 
+**What failed.** The first wait only slept. A completion that was blocked on the library's own thread then kept the lease from being renewed, which the new test showed under load.
+
 **Cost.** A hash table entry for each submitted request. A `submit` that finds such a completion running waits at least 0.1 ms, and starts nothing if it is blocked.
 
 **Test.** In `Threads`: `SubmitStopsBeforeARequestWhoseCompletionHasYetToRun` and the two after it.

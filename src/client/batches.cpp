@@ -17,8 +17,8 @@ constexpr size_t kStartsInTurn = 4096;
 constexpr size_t kMostRefill = 1024;
 
 constexpr Duration kLookAtCompletion = 100us;
-/// A second's worth. They are counted, so that a pause of the whole process uses up only one.
-constexpr int kMostLooksInSubmit = 10'000;
+/// About a second's worth. They are counted, so that a pause of the whole process uses up only one.
+constexpr int kMostLooksInSubmit = 5000;
 
 }  // namespace
 
@@ -89,6 +89,7 @@ void Client::Impl::await_completion(Lock& lock, std::span<const Request> request
     lock.unlock();
     std::this_thread::sleep_for(kLookAtCompletion);
     lock.lock();
+    driver_.give_turn(lock);  // The completion may be holding up the thread that renews the lease.
   }
 }
 
