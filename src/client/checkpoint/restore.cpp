@@ -144,7 +144,7 @@ uint64_t copy_other_shares(ShareReader& share, const Bulk& bulk, const Checkpoin
   constexpr Duration kQuiet = 2s;
   for (std::optional<uint64_t> before;; Context::Impl::sleep_for(kQuiet)) {
     const uint64_t written = sum_pages(bulk, bulk.all()).written;
-    if (written == share.manifest().sums.written) return 0;
+    if (written >= share.manifest().sums.written) return 0;  // It has more once a job is using it.
     if (std::exchange(before, written) == written) break;
     share.report();
   }
