@@ -312,14 +312,15 @@ TEST_F(MemberGuard, RootLeavesOnlyFilesOfTheUserWhoOwnsTheDisk) {
   remove_all(disk(1));
   start(0);
   start(1);
+  // The etcd under test may be in a folder that is closed to that user, who would then find another.
+  ASSERT_EQ(Child({"sh", "-c", R"sh(install -m 755 "$(command -v etcd)" "$0")sh", folder()}).wait().code, 0);
   const TemporaryFolder roots_home;
-  const std::filesystem::path before = std::filesystem::current_path();
-  std::filesystem::current_path(roots_home.path());
-  start(2, {"--alone"});
-  std::filesystem::current_path(before);
-  ASSERT_TRUE(all_serve());
+  Words alone{"env", "-C", roots_home.path()};
+  std::ranges::copy(with_etcd_in(folder(), 2), std::back_inserter(alone));
+  alone.emplace_back("--alone");
+  const Child member(alone);
+  ASSERT_TRUE(all_serve()) << member.err();
   EXPECT_EQ(get("key"), "kept");
-  kill(2);
   EXPECT_EQ(Child({"find", disk(2), "!", "-uid", "65534"}).wait().out, "");
 }
 
