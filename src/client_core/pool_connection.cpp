@@ -230,8 +230,8 @@ bool PoolConnection::receive(const Members& members, Instant now) {
   return true;
 }
 
-bool PoolConnection::receive(const Presence& /*echo*/, Instant /*now*/) {
-  directory_.on_echo();
+bool PoolConnection::receive(const Presence& echo, Instant now) {
+  directory_.on_echo(echo.stamp, now);
   return true;
 }
 

@@ -229,6 +229,7 @@ struct Enrolled {
   /// If the client has timed out, `client` is a new id. This is then its first, which programs and operators
   /// use.
   ClientId first{};
+  Instant stamp{};  ///< The leader's clock. From level 3.
 };
 
 /// If `complete`, these are all the shards that are not evicted.
@@ -256,6 +257,8 @@ struct Presence {
   std::vector<PageKey> samples;
   /// An agent passes on the samples of only some guests. Each then stands for this many.
   uint32_t sample_weight = 1;
+  /// The leader's clock had reached this when the message was sent. Zero if either end is of 0.2.0.
+  Instant stamp{};
 };
 
 /// Retires the sender.

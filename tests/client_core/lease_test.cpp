@@ -202,6 +202,20 @@ TEST_F(Leases, RetirementIsForGood) {
   EXPECT_EQ(wake, kNever);
 }
 
+using KeepAlives = Joined;
+
+TEST_F(KeepAlives, NameATimeThatTheLeadersClockHasSurelyReached) {
+  const Instant told = now;
+  tell(directory(), Presence{.stamp = told + 1h});
+  std::vector<Instant> named;
+  for (; named.empty(); pass(1ms, false)) {
+    for (const auto& sent : network.take<Presence>(directory())) named.push_back(sent.message.stamp);
+  }
+  const Duration passed = now - told;
+  EXPECT_LT(named[0], told + 1h + passed - settings.drift_over(passed));
+  EXPECT_GE(named[0], told + 1h + passed - settings.drift_over(passed) - 3ms);
+}
+
 /// The client's clock has stood still, and the directory has closed the link on which it heard nothing.
 class AfterAHiddenPause : public Joined {
  protected:

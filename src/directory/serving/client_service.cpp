@@ -36,7 +36,7 @@ void label(Peer& peer, const Enrol& enrol) {
 ClientService::ClientService(Term& term, CachePermits& caches)
     : term_(term), caches_(caches), index_(term.table), retirements_(term) {
   for (const auto& [id, client] : term_.table.clients()) {
-    attendance_[id] = {.nonce = client.nonce, .heard = term_.now()};
+    attendance_[id] = {.nonce = client.nonce, .heard = term_.now(), .running = term_.now()};
     by_nonce_[client.nonce] = id;
   }
 }
@@ -67,7 +67,7 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
   hang_up(attendance);
   attendance.link = link;
   attendance.was_silent = false;
-  attendance.heard = term_.now();
+  attendance.heard = attendance.running = term_.now();
   outbox.peer(link)->client = client;
   label(*outbox.peer(link), enrol);
   const ClientId agent = outbox.peer(link)->agent;
@@ -80,7 +80,10 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
     changed.name = enrol.name;
     term_.record(changed);
   }
-  outbox.send(link, Enrolled{.client = client, .at = term_.table.bookmark(), .first = live.at(client).first});
+  outbox.send(link, Enrolled{.client = client,
+                             .at = term_.table.bookmark(),
+                             .first = live.at(client).first,
+                             .stamp = term_.now()});
   if (agent == ClientId{}) term_.views.subscribe(link);
 }
 
@@ -121,14 +124,17 @@ void ClientService::on_presence(ClientId client, const Presence& presence) {
   Attendance& attendance = attendance_.at(client);
   attendance.was_silent = may_be_late(client);
   attendance.heard = term_.now();
+  // It may have waited on the way, with a call behind it, so its arrival counts only for want of a stamp.
+  const Instant sent = presence.stamp == Instant{} ? term_.now() : std::min(presence.stamp, term_.now());
+  attendance.running = std::max(attendance.running, sent);
   attendance.expired = presence.expired;
   waits_.add(presence.waits, term_.now());
-  term_.outbox.send(attendance.link, Presence{presence.expired});
+  term_.outbox.send(attendance.link, Presence{.expired = presence.expired, .stamp = term_.now()});
 }
 
 bool ClientService::may_be_late(ClientId client) const {
   const Attendance& attendance = attendance_.at(client);
-  return attendance.was_silent || term_.now() - attendance.heard > term_.settings.host_lease;
+  return attendance.was_silent || term_.now() - attendance.running > term_.settings.host_lease;
 }
 
 void ClientService::on_report(const Report& report) {

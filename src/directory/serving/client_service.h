@@ -27,7 +27,8 @@ class ClientService {
     uint64_t nonce = 0;
     LinkId link{};
     Instant heard{};
-    Instant leased{};  ///< When a shard last said that the client has a lease there.
+    Instant running{};  ///< The client is known to have sent something on `link` at this time or later.
+    Instant leased{};   ///< When a shard last said that the client has a lease there.
     /// When one last said so while the client was not being heard here. Its guests, whom shards do not list,
     /// had no way to be heard then either.
     Instant cut_off{};
