@@ -227,6 +227,7 @@ bool PoolConnection::receive(const Members& members, Instant now) {
   take_settings(members.settings, now);
   for (const uint32_t region : members.sealed_regions) mappings_.seal(region);
   shards_.update(directory_.life(), id(), members, now);
+  calls_.on_members();
   return true;
 }
 

@@ -149,6 +149,26 @@ TEST_F(Leases, ALeaseEndsWithTheEvictionOfTheLastShardThatHadIt) {
   EXPECT_EQ(read_outcome(), "lease_expired");
 }
 
+TEST_F(Leases, AShardThatOthersKnowToBeEvictedCannotVouch) {
+  join();
+  for (const ShardId shard : {kA, kB}) cut(link(shard));
+  EXPECT_TRUE(network.take_one<ClientHello>(link(kA)).has_lease);
+  for (const ShardId shard : {kA, kB}) {
+    tell(link(shard),
+         ClientWelcome{Standing::kNew, settings.host_lease, now + kShardsAhead, {}, {kA, kB}, kC});
+    answer_renewals(kC);
+  }
+  EXPECT_EQ(read_outcome(), "lease_expired");
+}
+
+TEST_F(Leases, OneThatIsNewerThanTheyKnowOfCan) {
+  join();
+  cut(link(kA));
+  tell(link(kA), ClientWelcome{Standing::kNew, settings.host_lease, now + kShardsAhead, {}, {kA, kB}, kB});
+  answer_renewals(kC);
+  EXPECT_EQ(network.noted("host_link_vouched_for"), 1);
+}
+
 TEST_F(Leases, InAnEmptyPoolTheLeaseBeginsWithTheFirstServer) {
   renew();
   enrol({});
@@ -240,6 +260,15 @@ TEST_F(AfterAHiddenPause, ADropIsNotRepeatedIfNoShardRenewsTheLease) {
   EXPECT_TRUE(network.take<RegionCall>(directory()).empty());
   ASSERT_EQ(results.size(), 1);
   EXPECT_EQ(results[0].status, Status::unavailable);
+}
+
+TEST_F(AfterAHiddenPause, NorIsItOnTheWordOfAShardThatMayBeEvicted) {
+  cut(directory());
+  while (directory() == kNoLink) pass(1ms, false);
+  tell(directory(), Enrolled{kSelf});
+  for (int round = 0; round < 3; ++round) answer_renewals(kC);
+  tell(directory(), Members{true, {member(kA), member(kB)}});
+  EXPECT_TRUE(network.take<RegionCall>(directory()).empty());
 }
 
 TEST_F(AfterAHiddenPause, ItIsRepeatedAtOnceIfOneDoes) {

@@ -74,7 +74,8 @@ class ShardLinks {
         user_(user),
         order_(profile.starts << kOrderBits) {}
 
-  /// Null unless it is a member, or its current link. Valid until the next update().
+  /// Null unless it is a member, or its current link. Valid until the next update(), or another link's
+  /// welcome.
   [[nodiscard]] ShardLink* find(ShardId shard) const { return find_in(by_shard_, shard); }
   [[nodiscard]] ShardLink* find(LinkId link) const { return find_in(by_link_, link); }
 
@@ -144,6 +145,7 @@ class ShardLinks {
 
   void add(const Member& member, Instant now);
   void remove(ShardId shard);
+  void remove_evicted(ShardId teller, const ClientWelcome& welcome);
   void dial(ShardLink& link, Instant now);
   void close(ShardLink& link);
   void ask(ShardLink& link, Instant now);

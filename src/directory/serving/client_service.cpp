@@ -51,9 +51,10 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
   const bool is_live = by_nonce_.contains(enrol.nonce);
   const ClientRecord* record =
       is_live ? &live.at(by_nonce_[enrol.nonce]) : index_.timed_out_with(enrol.nonce);
-  // A late copy of a fenced client's first Enrol makes a new record with its nonce, which must not let it
-  // back.
-  if (enrol.client != ClientId{} && (record == nullptr || client_id(*record) > enrol.client)) {
+  // At a later leader, a late copy of a fenced client's first Enrol makes a new record with its nonce, which
+  // must not let it back.
+  if (enrol.client == ClientId{} ? fenced_nonces_.contains(enrol.nonce)
+                                 : record == nullptr || client_id(*record) > enrol.client) {
     outbox.send(link, Enrolled{enrol.client, true});
     return outbox.close(link);
   }
@@ -153,7 +154,7 @@ void ClientService::on_close(ClientId client) {
 
 void ClientService::on_leave(ClientId client) {
   caches_.on_left(client);
-  if (attendance_.contains(client)) retire(client);
+  if (attendance_.contains(client)) retire(client, false);
 }
 
 void ClientService::hang_up(Attendance& attendance) {
@@ -175,8 +176,9 @@ void ClientService::erase(ClientId id) {
   retirements_.add(name);
 }
 
-void ClientService::retire(ClientId client) {
+void ClientService::retire(ClientId client, bool is_fenced) {
   for (const ClientId id : index_.ids_of_client(client)) {
+    if (is_fenced) fenced_nonces_.add(index_.record(id).nonce);
     erase(id);
     const auto present = attendance_.find(id);
     if (present == attendance_.end()) continue;
@@ -263,7 +265,7 @@ void ClientService::shut_out(ClientId client, std::string_view why, LinkId asker
   const ClientRecord& record = index_.record(ids[0]);
   term_.add_event("host_fenced",
                   fmt::format("client {} ({}) is fenced{}", raw(client_id(record)), record.name, why), asker);
-  retire(client);
+  retire(client, true);
   for (const ClientId id : ids)
     POOL_CHECK(!term_.table.clients().contains(id) && !term_.table.timed_out().contains(id),
                "fenced client {} keeps the id {}", raw(client), raw(id));
@@ -298,7 +300,7 @@ bool ClientService::fence(const Job& job) {
     const size_t count = std::min(left.size(), kMostAtOnce);
     if (count > 0)
       term_.add_event("host_fenced", fmt::format("{} clients of job {} are fenced", count, job.name));
-    for (const ClientId client : std::span(left).first(count)) retire(client);
+    for (const ClientId client : std::span(left).first(count)) retire(client, true);
     if (count < left.size()) return false;
     job_fences_[job] = term_.table.totals().index;
   }

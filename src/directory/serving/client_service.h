@@ -2,6 +2,7 @@
 
 #include "directory/serving/cache_permits.h"
 #include "directory/serving/client_index.h"
+#include "directory/serving/fenced_nonces.h"
 #include "directory/serving/retirements.h"
 #include "directory/serving/wait_series.h"
 #include "directory/term/term.h"
@@ -72,7 +73,7 @@ class ClientService {
 
   void answer_takeovers();
   void turn_away(LinkId link);
-  void retire(ClientId client);
+  void retire(ClientId client, bool is_fenced);
   /// Takes one id out of the table.
   void erase(ClientId id);
   [[nodiscard]] Instant last_in_touch(ClientId client) const;
@@ -86,6 +87,7 @@ class ClientService {
   CachePermits& caches_;
   ClientIndex index_;
   Retirements retirements_;
+  FencedNonces fenced_nonces_;
   std::map<ClientId, Attendance> attendance_;
   absl::btree_map<uint64_t, ClientId> by_nonce_;
   /// For each fence under way, an index at or after the client's retirement.
