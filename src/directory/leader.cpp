@@ -166,8 +166,11 @@ bool Leader::from_shard(ShardId shard, const Frame& frame) {
     if (!request.range.empty()) planner_.mover.on_request(shard, request);
   };
   const auto on_echoed = [&](const Echoed& echoed) { planner_.health.on_echoed(echoed.shard, false); };
+  const auto on_adopt = [&](const Adopt& request) {
+    if (!request.range.empty()) planner_.repairer.adopt(shard, request);
+  };
   return dispatch<Report>(frame, on_report) || dispatch<Echoed>(frame, on_echoed) ||
-         dispatch<Publish, Abandon, Filled>(frame, on_request);
+         dispatch<Publish, Abandon, Filled>(frame, on_request) || dispatch<Adopt>(frame, on_adopt);
 }
 
 bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {

@@ -177,7 +177,7 @@ struct Report {
   std::vector<WithheldPages> withheld;
 };
 
-// The three requests below are answered only by the change that they cause, and are sent again on a new link.
+// The four requests below are answered only by the change that they cause, and are sent again on a new link.
 // The directory ignores one that names an intent or epoch that is no longer the run's.
 
 /// The source has frozen `range`, which starts at the intent's cursor, and the target has confirmed all of
@@ -203,6 +203,14 @@ struct Filled {
   Epoch epoch{};
   bool failed = false;
   bool sender_is_full = false;  ///< With `failed`: it is the primary that has no room for a merge's pages.
+};
+
+/// A survivor with no backup asks for `writes` to become the `adopted_writes` of `range`. Level 3.
+struct Adopt {
+  static constexpr MessageType kType{58};
+  Range range;
+  Epoch epoch{};
+  std::vector<uint64_t> writes;
 };
 
 // Clients

@@ -22,6 +22,7 @@ class RepairPlanner {
   }
   /// The run's incoming backup, or the primary of its merge, turned out to be full.
   void replace(Range range, const Placement& placement, bool primary_is_full);
+  void adopt(ShardId sender, const Adopt& request);
 
  private:
   void follow_evictions();
@@ -29,6 +30,7 @@ class RepairPlanner {
   /// Repairs the front of the first run in `range`, and returns the key after it.
   [[nodiscard]] PageKey repair_first(Range range);
   [[nodiscard]] ShardId recruit(uint64_t pages, ShardId beside, bool urgent, const Lineage& lineage);
+  [[nodiscard]] ShardId find_witness(ShardId survivor);
   void forget_unnamed();
 
   Term& term_;

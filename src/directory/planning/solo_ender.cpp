@@ -19,11 +19,38 @@ void SoloEnder::run() {
     }
     const auto [range, run] = *table.runs().find(std::max(cursor_, next->range.first));
     cursor_ = range.end;
+    if (is_witness_a_burden(run)) {
+      term_.outbox.note("witness_dismissed");
+      term_.put_run(range, transition::dismiss_witness(run, table.next_epoch()));
+      continue;
+    }
+    if (has_witness_stopped(run)) {
+      term_.outbox.note("witness_released");
+      term_.put_run(range, transition::release_witness(run, term_.fates(), table.next_epoch()));
+      continue;
+    }
     auto after = transition::end_solo(run, term_.fates(), table.next_epoch());
     if (!after || !is_known_to_survivor(run)) continue;
     term_.outbox.note("solo_ended");
     term_.put_run(range, std::move(*after));
   }
+}
+
+// It gets no successor in the role: a survivor that reaches none of them would never read.
+bool SoloEnder::is_witness_a_burden(const Placement& run) const {
+  const ShardId witness = run.lineage.witness;
+  if (witness == kNoShard || run.condition != Condition::kServed || run.incoming != kNoShard ||
+      !term_.watch.is_in_touch(run.primary))
+    return false;
+  return term_.table.member(witness) == nullptr || term_.table.shard(run.lineage.former).record.dead ||
+         std::ranges::binary_search(term_.watch.contact(run.primary).suspects, witness);
+}
+
+bool SoloEnder::has_witness_stopped(const Placement& run) const {
+  const ShardId witness = run.lineage.witness;
+  return run.condition == Condition::kMerging && run.sources.empty() &&
+         term_.table.member(witness) != nullptr &&
+         term_.watch.contact(witness).settled >= term_.table.totals().last_eviction;
 }
 
 // The mark holds still until it is reached, since a shard that is busy with repairs is always a little

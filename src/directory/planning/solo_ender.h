@@ -5,8 +5,9 @@
 
 namespace pagepool::directory {
 
-/// Takes the mark `solo` off each run whose survivor has a backup again and has said that it knows so. From
-/// then on it reads under that backup's grants, so the run can be merged without it.
+/// Follows the survivors that have had no backup, since a run can be merged without its survivor only once that
+/// can no longer read. It takes `solo` and the witness off a run whose survivor knows that it has a backup
+/// again, and the witness off a merge when its grants have run out, or off a survivor that it holds up.
 class SoloEnder {
  public:
   explicit SoloEnder(Term& term) : term_(term) {}
@@ -21,6 +22,8 @@ class SoloEnder {
     uint64_t index = 0;
   };
 
+  [[nodiscard]] bool is_witness_a_burden(const Placement& run) const;
+  [[nodiscard]] bool has_witness_stopped(const Placement& run) const;
   [[nodiscard]] bool is_known_to_survivor(const Placement& run);
 
   Term& term_;

@@ -36,10 +36,15 @@ void lose_whole_copy(Placement& run, const Fates& fate, Epoch next) {
 void appoint_partial_backup(Placement& run, ShardId partial_backup) {
   run.incoming = partial_backup;
   if (run.incoming == kNoShard) {
-    run.lineage.solo = true;
+    if (run.lineage.witness == kNoShard) run.lineage.solo = true;
   } else if (!run.lineage.names(run.incoming)) {
     run.lineage.partial_backups.push_back(run.incoming);
   }
+}
+
+/// Without the former replica there can be no merge that would have to stop the survivor's reads.
+bool wants_witness(const Lineage& lineage, const Fates& fate) {
+  return !lineage.solo && lineage.witness == kNoShard && fate(lineage.former) != Fate::kDead;
 }
 
 /// The survivor is evicted. Its last partial backup keeps the writes that it has, and collects the rest.
@@ -72,6 +77,7 @@ std::vector<ShardId> sources_of(const Placement& run, const Fates& fate) {
   } else {
     // A survivor that read without a lease may still be doing so, and nobody's grant bounds that.
     if (lineage.solo && fate(lineage.survivor) != Fate::kDead) return {};
+    if (lineage.witness != kNoShard && fate(lineage.survivor) != Fate::kDead) return {};
     sources = stand_ins(lineage);
   }
   std::erase(sources, run.primary);
@@ -228,13 +234,42 @@ std::optional<Placement> resume(Placement run, ShardId retained, ShardId success
 }
 
 std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch next) {
-  if (!run.lineage.solo || run.condition != Condition::kServed || run.incoming == kNoShard ||
+  const bool was_alone = run.lineage.solo || run.lineage.witness != kNoShard;
+  if (!was_alone || run.condition != Condition::kServed || run.incoming == kNoShard ||
       has_evicted_copy(run, fate))
     return std::nullopt;
   Placement after = run;
   after.lineage.solo = false;
+  after.lineage.witness = kNoShard;
   after.epoch = next;
   return after;
+}
+
+Placement dismiss_witness(Placement run, Epoch next) {
+  run.lineage.witness = kNoShard;
+  run.lineage.solo = true;
+  run.epoch = next;
+  return run;
+}
+
+Placement release_witness(Placement run, const Fates& fate, Epoch next) {
+  POOL_CHECK(run.condition == Condition::kMerging, "the survivor of extent {} still reads", run.extent);
+  run.lineage.witness = kNoShard;
+  run.sources = sources_of(run, fate);
+  run.epoch = next;
+  return run;
+}
+
+std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId sender, const Fates& fate,
+                               Epoch next) {
+  const bool is_alone =
+      run.condition == Condition::kServed && run.backup == kNoShard && run.incoming == kNoShard;
+  if (!is_alone || run.epoch != request.epoch || run.primary != sender || has_evicted_copy(run, fate) ||
+      !run.lineage.adopted_writes.empty())
+    return std::nullopt;
+  run.lineage.adopted_writes = request.writes;
+  run.epoch = next;
+  return run;
 }
 
 std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next) {
@@ -259,7 +294,8 @@ Placement fold(Placement left, const Placement& right, Epoch next) {
   return left;
 }
 
-std::optional<Placement> repair(const Placement& run, const Fates& fate, const Recruit& recruit, Epoch next) {
+std::optional<Placement> repair(const Placement& run, const Fates& fate, const Recruit& recruit, Epoch next,
+                                const Recruit& find_witness) {
   if (run.condition == Condition::kLost) return std::nullopt;
   Placement after = run;
   if (after.backup != kNoShard) {
@@ -270,8 +306,12 @@ std::optional<Placement> repair(const Placement& run, const Fates& fate, const R
   if (after.condition == Condition::kServed && is_evicted(after.primary, fate)) begin_merge(after, next);
 
   if (after.condition == Condition::kServed) {
-    if (after.incoming == kNoShard || is_evicted(after.incoming, fate))
-      appoint_partial_backup(after, recruit(after.primary));
+    if (after.incoming == kNoShard || is_evicted(after.incoming, fate)) {
+      const ShardId partial_backup = recruit(after.primary);
+      if (partial_backup == kNoShard && find_witness && wants_witness(after.lineage, fate))
+        after.lineage.witness = find_witness(after.primary);
+      appoint_partial_backup(after, partial_backup);
+    }
   } else if (is_lost(after.lineage, fate)) {
     after = {.extent = run.extent, .condition = Condition::kLost};
   } else {

@@ -52,9 +52,16 @@ using Recruit = std::function<ShardId(ShardId beside)>;
 [[nodiscard]] std::optional<Placement> resume(Placement run, ShardId retained, ShardId successor,
                                               ShardId mate, const std::function<bool(ShardId)>& may_pair,
                                               const Fates& fate, Epoch next);
-/// For a survivor that is known to have heard of `run`. Empty unless that gives it a backup after it went
-/// solo.
+/// For a survivor that is known to have heard of `run`. Empty unless that gives it a backup after it had
+/// none.
 [[nodiscard]] std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch next);
+/// The survivor goes on without its witness, and so solo.
+[[nodiscard]] Placement dismiss_witness(Placement run, Epoch next);
+/// In a merge, the witness has said that its grants to the survivor have run out.
+[[nodiscard]] Placement release_witness(Placement run, const Fates& fate, Epoch next);
+/// Empty unless `sender` is the survivor, with no backup, and has adopted nothing yet.
+[[nodiscard]] std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId sender,
+                                             const Fates& fate, Epoch next);
 /// The primary of a merge is full. Empty if it must stay.
 [[nodiscard]] std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit,
                                                     Epoch next);
@@ -63,8 +70,8 @@ using Recruit = std::function<ShardId(ShardId beside)>;
 [[nodiscard]] Placement fold(Placement left, const Placement& right, Epoch next);
 
 /// Takes evicted shards out of their roles, fills the vacant ones, and brings a merge's sources up to date.
-/// Empty if there is nothing to change.
+/// Empty if there is nothing to change. `find_witness` is for a survivor that is left with no backup.
 [[nodiscard]] std::optional<Placement> repair(const Placement& run, const Fates& fate, const Recruit& recruit,
-                                              Epoch next);
+                                              Epoch next, const Recruit& find_witness = {});
 
 }  // namespace pagepool::transition

@@ -103,6 +103,8 @@ Primary::Progress Primary::read(const Call& call, const Placement& placement) {
   const bool incoming_agrees = placement.incoming == kNoShard || placement.incoming == call.attester ||
                                parts_.repairer.is_moving_backup(access.key) ||
                                holds_lease(call, placement.incoming);
+  if (placement.incoming == kNoShard && !holds_lease(call, placement.lineage.witness))
+    return Progress::kMustWait;
   if (!backup_agrees || !incoming_agrees) return Progress::kMustWait;
   if (access.operation == Operation::scan) return scan(call);
   if (access.operation == Operation::read_range) return read_range(call);

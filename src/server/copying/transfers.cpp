@@ -57,6 +57,8 @@ void Transfers::on_pull(ShardId from, const Pull& pull) {
     if (is_merge) context_.network.note("member_pulled_for_merge");
     if (is_merge) plan.not_before = callers_.evicted_leases_end();
   } else {
+    const bool is_current = context_.table.horizon >= pull.epoch;
+    if (is_merge && !context_.retained_copies.catch_up(pull.origin, pull.range, is_current)) return;
     // A mend takes only a version that its shard has already, so any copy can vouch for that.
     const auto loan = context_.retained_copies.lend(pull.origin, pull.range, pull.former);
     if (!loan) return;

@@ -192,6 +192,16 @@ bool Replicator::any_from_retired_client() const {
   });
 }
 
+std::vector<UnfinishedWrite> Replicator::unfinished() const {
+  std::vector<UnfinishedWrite> writes;
+  for (const Write& write : in_order_) {
+    const Bytes bytes = write.page ? Bytes(*write.page) : Bytes(write.patches);
+    writes.push_back(
+        {write.id, write.record, write.stamp, write.base, write.page != nullptr, {bytes.begin(), bytes.end()}});
+  }
+  return writes;
+}
+
 uint64_t Replicator::finished_below(ShardId partner) const {
   for (const Write& write : in_order_) {
     if (has(write.sent_to, partner)) return write.id;

@@ -84,6 +84,8 @@ class Replicator {
   [[nodiscard]] bool any_in(Range range) const;
   [[nodiscard]] bool any_from_retired_client() const;
   [[nodiscard]] uint64_t finished_below(ShardId partner) const;
+  /// In the order of their ids.
+  [[nodiscard]] std::vector<UnfinishedWrite> unfinished() const;
   [[nodiscard]] size_t size() const { return count_; }
 
  private:

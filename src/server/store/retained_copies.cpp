@@ -1,16 +1,76 @@
 #include "server/store/retained_copies.h"
 
-namespace pagepool {
+#include <absl/container/btree_set.h>
 
-void RetainedCopies::retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at) {
-  retained_[shard] = {std::make_shared<Copies>(std::move(copies)), std::move(runs), usable_at};
+#include <ranges>
+
+namespace pagepool {
+namespace {
+
+/// False only if the system has no memory.
+bool store_write(Copies& copies, const UnfinishedWrite& write) {
+  const PageKey key = write.record.key;
+  if (write.is_whole) {
+    if (!copies.pages.put(key, write.stamp, write.bytes)) return false;
+  } else if (!write.record.conflict) {
+    // The page has been freed, because a successor has the survivor's, and that has this write.
+    if (copies.pages.find(key).value_or(StoredPage{}).stamp.version != write.base) return true;
+    if (!copies.pages.patch(key, write.base, write.stamp, write.bytes)) return false;
+  }
+  copies.records.keep(write.record);
+  return true;
+}
+
+}  // namespace
+
+void RetainedCopies::retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at,
+                            std::vector<UnfinishedWrite> unfinished) {
+  retained_[shard] = {std::make_shared<Copies>(std::move(copies)), std::move(runs), usable_at,
+                      std::move(unfinished)};
 }
 
 void RetainedCopies::follow(const Run& run) {
   for (auto& [shard, retained] : retained_) {
     if (!run.placement.has_copy_on(shard) && !run.placement.lineage.names(shard))
       retained.copies->erase(run.range);
+    if (run.placement.lineage.former == shard) {
+      adopt(retained, run);
+    } else if (!run.placement.has_copy_on(shard)) {
+      std::erase_if(retained.unfinished,
+                    [&](const UnfinishedWrite& write) { return run.range.contains(write.record.key); });
+    }
   }
+}
+
+// A backup takes a page's writes in order, so the survivor has the earlier ones too.
+void RetainedCopies::adopt(Retained& retained, const Run& run) {
+  if (run.placement.lineage.adopted_writes.empty()) return;
+  absl::btree_set<PageKey> pages;
+  for (UnfinishedWrite& write : std::views::reverse(retained.unfinished)) {
+    const PageKey key = write.record.key;
+    if (run.range.contains(key) && run.placement.lineage.adopts(write.id)) pages.insert(key);
+    if (pages.contains(key)) write.adopted = true;
+  }
+  store_adopted(retained);
+}
+
+void RetainedCopies::store_adopted(Retained& retained) {
+  absl::btree_set<PageKey> held_up;
+  std::erase_if(retained.unfinished, [&](const UnfinishedWrite& write) {
+    if (!write.adopted || held_up.contains(write.record.key)) return false;
+    if (store_write(*retained.copies, write)) return true;
+    held_up.insert(write.record.key);
+    return false;
+  });
+}
+
+bool RetainedCopies::catch_up(ShardId shard, Range range, bool is_current) {
+  const auto it = retained_.find(shard);
+  if (it == retained_.end()) return true;
+  store_adopted(it->second);
+  return std::ranges::none_of(it->second.unfinished, [&](const UnfinishedWrite& write) {
+    return range.contains(write.record.key) && (write.adopted || !is_current);
+  });
 }
 
 void RetainedCopies::keep_only(const absl::btree_map<ShardId, Member>& listed) {

@@ -10,6 +10,17 @@
 
 namespace pagepool {
 
+/// A write that a shard had ordered as primary when it was evicted.
+struct UnfinishedWrite {
+  uint64_t id = 0;
+  WriteRecord record;
+  PageStamp stamp;
+  Version base;
+  bool is_whole = false;
+  std::vector<std::byte> bytes;  ///< The page if `is_whole`, and otherwise patches to `base`.
+  bool adopted = false;
+};
+
 /// The copies that a shard held under its earlier ids, each of which was evicted. They serve no access, but a
 /// run may be rebuilt from them, and a returning shard takes from them the pages that have not changed.
 ///
@@ -25,13 +36,17 @@ class RetainedCopies {
     Instant usable_at{};  ///< When the last read lease that its shard granted runs out.
   };
 
-  /// `runs` are as the shard last knew them.
-  void retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at);
-  /// Frees the run's pages in each copy that its placement no longer names.
+  /// `runs` are as the shard last knew them. `unfinished` are in order, and count only if they are adopted.
+  void retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at,
+              std::vector<UnfinishedWrite> unfinished = {});
+  /// Frees the run's pages in each copy that its placement no longer names, and stores the adopted writes.
   void follow(const Run& run);
   /// Frees the copies of the shards that the table has forgotten.
   void keep_only(const absl::btree_map<ShardId, Member>& listed);
 
+  /// Whether the copy has every write in `range` that may have been adopted. `is_current` if follow() has been
+  /// told of all adoptions.
+  [[nodiscard]] bool catch_up(ShardId shard, Range range, bool is_current);
   /// For a merge. If `shard` is wanted as a partial backup, `former` is the former replica of that lineage.
   [[nodiscard]] std::optional<Loan> lend(ShardId shard, Range range, ShardId former);
   /// `wanted` are another replica's versions in `range`. Moves into `own` the pages that are here at exactly
@@ -50,8 +65,12 @@ class RetainedCopies {
     std::shared_ptr<Copies> copies;
     RangeMap<Placement> runs;
     Instant usable_at{};
+    std::vector<UnfinishedWrite> unfinished;
   };
 
+  static void adopt(Retained& retained, const Run& run);
+  /// Those for which there is no memory stay.
+  static void store_adopted(Retained& retained);
   /// The copy, left with only what it may vouch for in `range`. `former` is as for lend().
   static const std::shared_ptr<Copies>& vouched_for(Retained& retained, Range range, ShardId former);
 
