@@ -28,6 +28,12 @@
 #ifndef DEATHS
 #define DEATHS 0                /* A former replica may be known to be dead. */
 #endif
+#ifndef WITNESSES
+#define WITNESSES 0             /* A survivor with no backup may be given a witness. */
+#endif
+#ifndef ADOPTIONS
+#define ADOPTIONS 0             /* It may adopt the former's last write. No backup hears that a write is finished. */
+#endif
 #ifndef SWAPS
 #define SWAPS 0                 /* How often a primary may move to its own backup. */
 #endif
@@ -35,7 +41,7 @@
 typedef Placement {
   unsigned epoch : 4; unsigned primary_since : 4; unsigned since : 4;
   unsigned primary : 3; unsigned backup : 3; unsigned incoming : 3; unsigned target : 3;
-  unsigned former : 3; unsigned survivor : 3;
+  unsigned former : 3; unsigned survivor : 3; unsigned witness : 3; unsigned adopted : 3;
   bit merging; bit solo;
   byte partial_backups;
   byte survivor_successors;
@@ -47,6 +53,7 @@ typedef Shard {
   unsigned assigned : 4;        /* The epoch that assigned its unfinished copy. */
   unsigned content : 3; unsigned records : 3; unsigned write : 3;
   bit dirty;                    /* Holds a write that the primary may not have finished. */
+  unsigned taken : 3;           /* Which one. */
   bit waiting;                  /* Promoted, and its old grants may still run. */
   bit frozen; bit gave_up; bit copied; bit asked;
   bit retained_copy; bit freed;
