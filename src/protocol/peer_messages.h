@@ -172,6 +172,7 @@ struct Pull {
   ShardId former{};  ///< If `origin` is pulled as a partial backup, the former replica of that lineage.
   bool compares =
       false;  ///< The sender may have most of the pages, so it wants their versions first. Level 3.
+  Version version;  ///< For a mend from a retained copy, which may have it only as an unfinished write.
 };
 
 /// A move's source asks whether the target serves `range` yet. The target echoes it once it does.

@@ -149,6 +149,10 @@ void MovePlanner::decide(ShardId sender, const Filled& filled) {
       term_.outbox.note("filled_ignored");
       continue;
     }
+    // The partial backups would be dropped. The primary reports again once it has checked its pages.
+    if (filled.unchecked && placement.backup == kNoShard && placement.condition == Condition::kServed &&
+        term_.fates()(placement.lineage.former) == Fate::kDead)
+      continue;
     ++endings_;
     if (filled.failed) {
       term_.outbox.note("fill_failed");

@@ -217,6 +217,11 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
   if (is_small && before && !is_sound(*before, call.payload, placement))
     return stop_if_damaged(call).value_or(Progress::kMustWait);
 
+  // Only a write that replaces the page may join those that wait for its mend, which bounds their number.
+  if (parts_.replicator.held().contains(access.key) &&
+      effect_of(access, before.value_or(StoredPage{}).stamp.version.count).conflict)
+    return stop_if_damaged(call).value_or(Progress::kMustWait);
+
   auto write = parts_.replicator.blank();
   write->record.key = access.key;
   write->record.client = call.writer();

@@ -45,7 +45,7 @@ void Intake::on_versions(LinkId link, ShardId from, const Versions& chunk) {
     return run.epoch == chunk.epoch && (merges || (run.primary == from && run.incoming == context_.self));
   };
   if (context_.table.all_of(chunk.range, is_wanted) && may_reuse(chunk.range)) {
-    reuse(chunk.range, *wanted);
+    reuse(chunk.range, *wanted, false);
     answer.receipt = Receipt::kStored;
     answer.lacking = lacking_of(copies_.pages, chunk.range, *wanted);
     if (answer.lacking.size() < wanted->size()) context_.network.note("pages_reused");
@@ -78,19 +78,16 @@ bool Intake::may_reuse(Range range) const {
       range, [&](const Placement& run) { return run.lineage.is_partial_backup(context_.self); });
 }
 
-void Intake::reuse(Range range, std::span<const PageVersion> wanted) {
+void Intake::reuse(Range range, std::span<const PageVersion> wanted, bool are_stored) {
   // The range has one epoch, and so one placement.
   const Placement& run = *context_.table.placement_of(range.first);
-  context_.retained_copies.reuse(range, run, run.primary == context_.self, wanted, copies_);
+  context_.retained_copies.reuse(range, run, run.primary == context_.self, wanted, copies_, are_stored);
 }
 
 Receipt Intake::store(const Pages& chunk, Bytes payload) {
   PageStore& pages = copies_.pages;
   if (chunk.purpose == Purpose::kMend) {
-    // A backup's records may be of writes that are not finished, so a mend takes none.
-    if (chunk.pages.empty()) mender_.on_answer(chunk.origin, chunk.range.first, nullptr, {});
-    for (size_t index = 0; const PageHeader& page : chunk.pages)
-      mender_.on_answer(chunk.origin, page.key, &page, page_at(payload, index++));
+    if (chunk.range.size() == 1 && chunk.pages.size() <= 1) mender_.on_answer(chunk, payload);
     return Receipt::kStored;
   }
   const bool reuses = context_.retained_copies.size() > 0 && may_reuse(chunk.range);
@@ -110,7 +107,7 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
   if (reuses) {
     std::vector<PageVersion> stored;
     for (const PageHeader& page : chunk.pages) stored.push_back({page.key, page.version});
-    reuse(chunk.range, stored);
+    reuse(chunk.range, stored, true);
   }
   context_.counters.pages_received += chunk.pages.size();
   return Receipt::kStored;

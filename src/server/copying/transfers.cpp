@@ -59,10 +59,12 @@ void Transfers::on_pull(ShardId from, const Pull& pull) {
   } else {
     const bool is_current = context_.table.horizon >= pull.epoch;
     if (is_merge && !context_.retained_copies.catch_up(pull.origin, pull.range, is_current)) return;
-    // A mend takes only a version that its shard has already, so any copy can vouch for that.
+    // Outside a merge, a mend takes only a version that its shard has ordered or stored, so any copy can vouch.
     const auto loan = context_.retained_copies.lend(pull.origin, pull.range, pull.former);
     if (!loan) return;
-    plan.retained = loan->copies;
+    if (pull.version != Version{})
+      plan.draft = context_.retained_copies.draft(pull.origin, pull.range.first, pull.version, context_.frames);
+    plan.retained = plan.draft ? plan.draft : loan->copies;
     if (is_merge) plan.not_before = loan->usable_at;
   }
   plan.compares = is_merge && pull.compares;
@@ -250,6 +252,10 @@ bool Transfers::may_send_damaged(Transfer& transfer, PageKey key) {
   const TransferPlan& plan = transfer.plan_;
   if (plan.purpose != Purpose::kMove && plan.purpose != Purpose::kFill) return true;
   const Health health = mender_.probe(key);
+  if (health == Health::kBeyondRepair && mender_.take_later_version(key)) {
+    context_.turn_by(context_.now);
+    return false;
+  }
   if (health != Health::kOutOfReach) return health != Health::kMending;
   if (is_elective(plan.priority)) return false;
   // Each stretch becomes a run of its own, so their number is bounded.

@@ -31,11 +31,10 @@ void RetainedCopies::retain(ShardId shard, Copies copies, RangeMap<Placement> ru
 
 void RetainedCopies::follow(const Run& run) {
   for (auto& [shard, retained] : retained_) {
-    if (!run.placement.has_copy_on(shard) && !run.placement.lineage.names(shard))
-      retained.copies->erase(run.range);
     if (run.placement.lineage.former == shard) {
       adopt(retained, run);
-    } else if (!run.placement.has_copy_on(shard)) {
+    } else if (!run.placement.has_copy_on(shard) && !run.placement.lineage.names(shard)) {
+      retained.copies->erase(run.range);
       std::erase_if(retained.unfinished,
                     [&](const UnfinishedWrite& write) { return run.range.contains(write.record.key); });
     }
@@ -92,21 +91,42 @@ std::optional<RetainedCopies::Loan> RetainedCopies::lend(ShardId shard, Range ra
   return Loan{vouched_for(it->second, range, former), it->second.usable_at};
 }
 
+std::shared_ptr<const Copies> RetainedCopies::draft(ShardId shard, PageKey key, Version version, FramePool& frames) const {
+  const auto it = retained_.find(shard);
+  if (it == retained_.end()) return nullptr;
+  auto draft = std::make_shared<Copies>(Copies{PageStore(frames)});
+  const auto stored = it->second.copies->pages.find(key);
+  if (stored && !draft->pages.put(key, stored->stamp, stored->data)) return nullptr;
+  for (const UnfinishedWrite& write : it->second.unfinished) {
+    if (write.record.key != key || write.record.conflict) continue;
+    if (!store_write(*draft, write)) return nullptr;
+    if (write.stamp.version == version) return draft;
+  }
+  return nullptr;
+}
+
 void RetainedCopies::reuse(Range range, const Placement& run, bool is_primary,
-                           std::span<const PageVersion> wanted, Copies& own) {
+                           std::span<const PageVersion> wanted, Copies& own, bool are_stored) {
   const Lineage& lineage = run.lineage;
   // The backup of a merge must end with no record that its primary lacks, so it uses only what that has
-  // pulled.
+  // pulled. The rest only makes room.
   const bool only_sources = run.condition == Condition::kMerging && !is_primary;
   for (auto& [shard, retained] : retained_) {
-    if (only_sources ? std::ranges::count(run.sources, shard) == 0 : !lineage.names(shard)) continue;
+    const bool is_usable = !only_sources || std::ranges::count(run.sources, shard) > 0;
+    if (!lineage.names(shard) || (!is_usable && !are_stored)) continue;
     Copies& old = *vouched_for(retained, range, lineage.was_whole(shard) ? kNoShard : lineage.former);
     own.pages.take_matching(old.pages, wanted);
     // A record stays with its page. A merge may stop half way, and must not then have one without the other.
     std::vector<WriteRecord> records;
     old.records.append_to(records, range);
     old.records.erase(range);
-    for (const WriteRecord& record : records) (old.pages.find(record.key) ? old : own).records.keep(record);
+    for (const WriteRecord& record : records) {
+      if (old.pages.find(record.key)) {
+        old.records.keep(record);
+      } else if (is_usable) {
+        own.records.keep(record);
+      }
+    }
   }
 }
 

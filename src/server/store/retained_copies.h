@@ -49,11 +49,14 @@ class RetainedCopies {
   [[nodiscard]] bool catch_up(ShardId shard, Range range, bool is_current);
   /// For a merge. If `shard` is wanted as a partial backup, `former` is the former replica of that lineage.
   [[nodiscard]] std::optional<Loan> lend(ShardId shard, Range range, ShardId former);
+  /// For a mend: the page alone, as the unfinished write that has `version` would have left it, if there is one.
+  [[nodiscard]] std::shared_ptr<const Copies> draft(ShardId shard, PageKey key, Version version, FramePool& frames) const;
   /// `wanted` are another replica's versions in `range`. Moves into `own` the pages that are here at exactly
   /// those versions, and frees those that `own` has at a version as new. `run` must list the owner of
-  /// `own` as a partial backup, so that a merge which needs these copies pulls `own` too.
+  /// `own` as a partial backup, so that a merge which needs these copies pulls `own` too. `are_stored` if
+  /// `own` has just been sent those pages, with the range's write records.
   void reuse(Range range, const Placement& run, bool is_primary, std::span<const PageVersion> wanted,
-             Copies& own);
+             Copies& own, bool are_stored = false);
 
   /// The copies of a page that take up memory here, whether or not they may be used.
   [[nodiscard]] std::vector<StoredPage> find(PageKey key) const;

@@ -13,10 +13,7 @@ bool SoundCopies::has_any_crashed() const {
 }
 
 bool SoundCopies::may_have_none(PageKey key) const {
-  const Page& page = pages_.at(key);
-  const auto was_never_sound = [&](Version version) { return std::ranges::count(page.sound, version) == 0; };
-  return page.flipped_again || has_any_crashed() || !page.overwritten.empty() ||
-         std::ranges::any_of(page.damaged, was_never_sound);
+  return pages_.at(key).flipped_again || has_any_crashed();
 }
 
 void SoundCopies::on_shard_step(ShardProcess& shard) {
@@ -41,24 +38,20 @@ void SoundCopies::look_at(const ShardProcess& shard, PageKey key, Page& page) co
   }
 }
 
-void SoundCopies::check_kept(PageKey key, Page& page) const {
+void SoundCopies::check_kept(PageKey key, const Page& page) const {
   const ShardProcess* primary = pool_.shard(table_.placement(key).primary);
   if (primary == nullptr) return;
   const StoredPage held = primary->find(key);
   if (held.data.empty() || std::ranges::count(page.damaged, held.stamp.version) == 0 ||
       std::ranges::count(page.sound, held.stamp.version) == 0)
     return;
-  const Version version = held.stamp.version;
-  const auto any_copy = [&](auto test) {
-    return std::ranges::any_of(pool_.shards(), [&](const ShardProcess& shard) {
-      return std::ranges::any_of(shard.copies_of(key), test);
+  // A write that has reached only a backup has replaced that version there, and the pool may still finish it.
+  const auto has_sound_copy = [&](const ShardProcess& shard) {
+    return std::ranges::any_of(shard.copies_of(key), [&](const StoredPage& copy) {
+      return copy.stamp.version >= held.stamp.version && copy.intact();
     });
   };
-  if (any_copy([&](const StoredPage& copy) { return copy.stamp.version == version && copy.intact(); }))
-    return;
-  if (any_copy([&](const StoredPage& copy) { return copy.stamp.version > version; }))
-    page.overwritten.insert(version);
-  POOL_CHECK(page.overwritten.contains(version),
+  POOL_CHECK(std::ranges::any_of(pool_.shards(), has_sound_copy),
              "P2: the last sound copy of version {} of page {} was freed, and {} has it damaged",
              held.stamp.version.count, describe_page(key), primary->name());
 }
