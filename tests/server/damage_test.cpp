@@ -202,6 +202,41 @@ TEST_F(Damage, ARetainedCopyIsLentForAMend) {
   EXPECT_EQ(network_.take_one<Pages>(bulk(kSecond)).pages.at(0).version, kStored);
 }
 
+TEST_F(Damage, AMendThatGetsNoAnswerAsksForItThroughAThirdServer) {
+  View view{.self = kSelf, .position = {1, 1}, .horizon = Epoch{1}, .newest = kSuccessor};
+  view.format_level = kLevelOfDetours;
+  view.members = {{.id = kThird, .address = address_of(kThird), .process = 3}, {kSuccessor, address_of(kSuccessor)}};
+  tell(directory(), view);
+  std::vector<ShardId> ways;
+  for (const Instant end = now_ + 10 * kStageSettings.grace(); now_ < end && ways.size() < 5;) {
+    pass(kStageSettings.heartbeat);
+    grant_leases(kSecond);
+    for (const auto& [pull, none] : network_.take<Pull>(partner(kSecond))) ways.push_back(pull.through);
+  }
+  EXPECT_THAT(ways, ElementsAre(kNoShard, kNoShard, kThird, kNoShard, kThird));
+}
+
+TEST_F(Damage, AnAnswerGoesThroughTheShardThatWasNamed) {
+  flip_bit();
+  tell(connect_peer(kSecond), Pull{.purpose = Purpose::kMend, .epoch = Epoch{1}, .origin = kSelf, .range = only(kPage), .through = kThird});
+  give_credit(kThird);
+  EXPECT_EQ(network_.take_one<Pages>(bulk(kThird)).destination, kSecond);
+}
+
+TEST_F(Damage, AShardPassesOnAMendOfAPageThatItDoesNotHold) {
+  const PageKey key = kRun.end;
+  Pages answer{7, Purpose::kMend, Epoch{5}, kSecond, only(key), {{key, kStored, page_checksum(key, filled(1))}}};
+  answer.destination = kThird;
+  const LinkId holder = connect_peer(kSecond);
+  tell(holder, answer, filled(1));
+  EXPECT_EQ(network_.take_one<PagesReceived>(holder).receipt, Receipt::kStored);
+  const auto passed = network_.take<Pages>(bulk(kThird));
+  ASSERT_EQ(passed.size(), 1);
+  EXPECT_EQ(passed[0].message.destination, kNoShard);
+  EXPECT_EQ(passed[0].message.origin, kSecond);
+  EXPECT_EQ(passed[0].payload, filled(1));
+}
+
 TEST_F(Damage, AReturnedServerAsksForAPageThatItHasKeptDamaged) {
   Placement placement = pair(kSecond, kNoShard, 2);
   placement.incoming = kSuccessor;

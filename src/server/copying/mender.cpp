@@ -28,7 +28,7 @@ Health Mender::probe(PageKey key) {
   std::erase_if(attempt.awaited, [&](ShardId origin) { return table.is_dead(origin); });
   if (attempt.awaited.empty()) return conclude(key);
   const auto is_away = [&](ShardId origin) { return table.holder_of(origin) == kNoShard; };
-  return attempt.overdue || std::ranges::all_of(attempt.awaited, is_away) ? Health::kOutOfReach
+  return attempt.repeats > 0 || std::ranges::all_of(attempt.awaited, is_away) ? Health::kOutOfReach
                                                                           : Health::kMending;
 }
 
@@ -74,8 +74,32 @@ void Mender::ask(PageKey key, const Attempt& attempt, ShardId only_holder) {
     if (holder != origin) pull.version = attempt.version;
     // A merge may take a later version, for which not every retained copy can vouch.
     if (run.condition == Condition::kMerging && !run.lineage.was_whole(origin)) pull.former = run.lineage.former;
+    pull.through = detour(holder, attempt.repeats);
     partners_.send(holder, pull);
   }
+}
+
+// A path may pass requests and lose pages, and no other copy will do. So every second repeat tries another way.
+ShardId Mender::detour(ShardId holder, uint32_t repeats) const {
+  const LocalTable& table = context_.table;
+  if (repeats == 0 || repeats % 2 != 0 || table.format_level < kLevelOfDetours) return kNoShard;
+  const auto is_beside = [&](const Member& member, ShardId end) {
+    const auto other = table.members.find(end);
+    return other != table.members.end() && other->second.process == member.process;
+  };
+  std::vector<ShardId> others;
+  for (const auto& [id, member] : table.members) {
+    if (!member.evicted && !is_beside(member, holder) && !is_beside(member, context_.self)) others.push_back(id);
+  }
+  return others.empty() ? kNoShard : others[(repeats / 2 - 1) % others.size()];
+}
+
+void Mender::pass_on(Pages answer, Bytes data) {
+  const LinkId link = partners_.bulk_link(std::exchange(answer.destination, kNoShard));
+  if (link == kNoLink) return;
+  context_.network.note("mend_passed_on");
+  answer.transfer = 0;  // Its receipt must not be taken for that of one of this shard's transfers.
+  context_.network.send(link, answer, data);
 }
 
 bool Mender::crossed_a_write(ShardId origin, Version theirs, PageKey key, const Attempt& attempt) const {
@@ -166,7 +190,7 @@ void Mender::on_heartbeat() {
       it = attempts_.erase(it);
     } else {
       attempt.asked = context_.now;
-      attempt.overdue = true;
+      ++attempt.repeats;
       ask(key, attempt);
       ++it;
     }

@@ -28,6 +28,8 @@ class Mender {
   [[nodiscard]] Health probe(PageKey key);
   /// What another copy has of one page.
   void on_answer(const Pages& answer, Bytes data);
+  /// Sends another shard's answer on to its destination.
+  void pass_on(Pages answer, Bytes data);
   /// Replaces a page of a merge that is beyond repair with the latest sound version that was offered, if any.
   /// Only the merge's fill may call this, and must then send the page.
   [[nodiscard]] bool take_later_version(PageKey key);
@@ -51,7 +53,7 @@ class Mender {
     Epoch epoch{};                 ///< Of the placement that named the copies.
     std::vector<ShardId> awaited;  ///< The copies that have yet to answer.
     bool rewritten = false;        ///< A write has finished at that epoch, so the backups have this version.
-    bool overdue = false;
+    uint32_t repeats = 0;
     std::unique_ptr<LaterVersion> later;
   };
 
@@ -63,6 +65,8 @@ class Mender {
   void on_later_version(const Pages& answer, Bytes data, Attempt& attempt);
   /// Every copy has answered, and none has that version sound.
   [[nodiscard]] Health conclude(PageKey key);
+  /// Whom `holder` is to send its answer through, if anybody.
+  [[nodiscard]] ShardId detour(ShardId holder, uint32_t repeats) const;
   /// Asks for the awaited copies: all, or only those that `only_holder` has.
   void ask(PageKey key, const Attempt& attempt, ShardId only_holder = kNoShard);
 

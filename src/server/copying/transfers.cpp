@@ -44,9 +44,10 @@ const Copies* Transfers::source_of(const TransferPlan& plan) const {
 void Transfers::on_pull(ShardId from, const Pull& pull) {
   const bool is_merge = pull.purpose == Purpose::kMerge;
   TransferPlan plan{pull.purpose, Priority::kAwaited, from, pull.epoch, pull.origin, pull.range};
+  if (pull.purpose == Purpose::kMend && pull.through != kNoShard) plan.destination = std::exchange(plan.to, pull.through);
   const bool in_hand = std::ranges::any_of(pulled_, [&](const auto& transfer) {
     const TransferPlan& other = transfer->plan_;
-    return other.to == from && other.epoch == plan.epoch && other.origin == plan.origin &&
+    return other.to == plan.to && other.destination == plan.destination && other.epoch == plan.epoch && other.origin == plan.origin &&
            other.range.end == plan.range.end;
   });
   if (in_hand || plan.range.empty()) return;
@@ -235,6 +236,7 @@ bool Transfers::send_chunk(Transfer& transfer) {
   chunk_.epoch = plan.epoch;
   chunk_.origin = plan.origin;
   chunk_.range = range;
+  chunk_.destination = plan.destination;
   // Answers that wait in a pack were given before the freeze, so they leave before the copy does.
   if (plan.purpose == Purpose::kMove) context_.network.send_packs();
   const MutableBytes payload = context_.network.start(link, chunk_, chunk_data_.size() * kPageSize);
