@@ -8,7 +8,7 @@ namespace {
 /// A version takes three to eight bytes, so this many are no more than a page.
 constexpr uint64_t kVersionsPerPage = 512;
 /// The receiver checks each page that it has, and must not be long about a chunk.
-constexpr uint64_t kVersionsPerCredit = 64;
+constexpr uint64_t kVersionsPerCredit = 128;
 constexpr uint64_t kMostKeysPerChunk = 32768;
 
 }  // namespace
