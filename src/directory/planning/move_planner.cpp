@@ -151,7 +151,7 @@ void MovePlanner::decide(ShardId sender, const Filled& filled) {
     }
     // The partial backups would be dropped. The primary reports again once it has checked its pages.
     if (filled.unchecked && placement.backup == kNoShard && placement.condition == Condition::kServed &&
-        term_.fates()(placement.lineage.former) == Fate::kDead)
+        term_.fates()(placement.lineage.former) == transition::Fate::kDead)
       continue;
     ++endings_;
     if (filled.failed) {
