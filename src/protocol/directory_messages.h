@@ -203,7 +203,7 @@ struct Filled {
   Epoch epoch{};
   bool failed = false;
   bool sender_is_full = false;  ///< With `failed`: it is the primary that has no room for a merge's pages.
-  bool unchecked = false;  ///< With `failed`: a partial backup may have the only sound copy of a page.
+  bool unchecked = false;       ///< With `failed`: a partial backup may have the only sound copy of a page.
 };
 
 /// A survivor with no backup asks for `writes` to become the `adopted_writes` of `range`. Level 3.

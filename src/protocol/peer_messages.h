@@ -175,8 +175,8 @@ struct Pull {
   Range range;
   ShardId former{};  ///< If `origin` is pulled as a partial backup, the former replica of that lineage.
   bool compares =
-      false;  ///< The sender may have most of the pages, so it wants their versions first. Level 3.
-  Version version;  ///< For a mend from a retained copy, which may have it only as an unfinished write.
+      false;          ///< The sender may have most of the pages, so it wants their versions first. Level 3.
+  Version version;    ///< For a mend from a retained copy, which may have it only as an unfinished write.
   ShardId through{};  ///< For a mend, a member to send it through. Level 3.
 };
 

@@ -205,7 +205,8 @@ TEST_F(Damage, ARetainedCopyIsLentForAMend) {
 TEST_F(Damage, AMendThatGetsNoAnswerAsksForItThroughAThirdServer) {
   View view{.self = kSelf, .position = {1, 1}, .horizon = Epoch{1}, .newest = kSuccessor};
   view.format_level = kLevelOfDetours;
-  view.members = {{.id = kThird, .address = address_of(kThird), .process = 3}, {kSuccessor, address_of(kSuccessor)}};
+  view.members = {{.id = kThird, .address = address_of(kThird), .process = 3},
+                  {kSuccessor, address_of(kSuccessor)}};
   tell(directory(), view);
   std::vector<ShardId> ways;
   for (const Instant end = now_ + 10 * kStageSettings.grace(); now_ < end && ways.size() < 5;) {
@@ -218,14 +219,19 @@ TEST_F(Damage, AMendThatGetsNoAnswerAsksForItThroughAThirdServer) {
 
 TEST_F(Damage, AnAnswerGoesThroughTheShardThatWasNamed) {
   flip_bit();
-  tell(connect_peer(kSecond), Pull{.purpose = Purpose::kMend, .epoch = Epoch{1}, .origin = kSelf, .range = only(kPage), .through = kThird});
+  tell(connect_peer(kSecond), Pull{.purpose = Purpose::kMend,
+                                   .epoch = Epoch{1},
+                                   .origin = kSelf,
+                                   .range = only(kPage),
+                                   .through = kThird});
   give_credit(kThird);
   EXPECT_EQ(network_.take_one<Pages>(bulk(kThird)).destination, kSecond);
 }
 
 TEST_F(Damage, AShardPassesOnAMendOfAPageThatItDoesNotHold) {
   const PageKey key = kRun.end;
-  Pages answer{7, Purpose::kMend, Epoch{5}, kSecond, only(key), {{key, kStored, page_checksum(key, filled(1))}}};
+  Pages answer{7,       Purpose::kMend, Epoch{5},
+               kSecond, only(key),      {{key, kStored, page_checksum(key, filled(1))}}};
   answer.destination = kThird;
   const LinkId holder = connect_peer(kSecond);
   tell(holder, answer, filled(1));
@@ -286,14 +292,19 @@ class DamageInAMerge : public Damage {
     merge.sources = {kSurvivor};
     tell_view({{kSurvivor, address_of(kSecond), true, kSecond}, {kFormer, address_of(kThird), true, kThird}},
               {{kRun, merge}});
-    tell(connect_peer(kSecond), Pages{1, Purpose::kMerge, Epoch{2}, kSurvivor, kRun, {{kPage, kStored, 0, true}}},
-         filled(1));
+    tell(connect_peer(kSecond),
+         Pages{1, Purpose::kMerge, Epoch{2}, kSurvivor, kRun, {{kPage, kStored, 0, true}}}, filled(1));
     ASSERT_THAT(fill(), IsEmpty());
   }
 
   void offer_write_in_doubt() {
     tell(connect_peer(kThird),
-         Pages{1, Purpose::kMend, Epoch{2}, kFormer, only(kPage), {{kPage, kInDoubt, page_checksum(kPage, filled(2))}},
+         Pages{1,
+               Purpose::kMend,
+               Epoch{2},
+               kFormer,
+               only(kPage),
+               {{kPage, kInDoubt, page_checksum(kPage, filled(2))}},
                {{kPage, ClientId{2}, 2, kInDoubt.count}}},
          filled(2));
   }
@@ -354,8 +365,10 @@ class DamageUnderSmallWrites : public Damage {
   }
   void bring_back(int additions) {
     tell_view({{kSecond, address_of(kSecond), true, kSuccessor}, {kSuccessor, address_of(kSuccessor)}});
-    const PageHeader page{kPage, {Epoch{1}, kStored.count + additions}, page_checksum(kPage, after(additions))};
-    tell(connect_peer(kSuccessor), Pages{1, Purpose::kMend, Epoch{2}, kSecond, only(kPage), {page}}, after(additions));
+    const PageHeader page{
+        kPage, {Epoch{1}, kStored.count + additions}, page_checksum(kPage, after(additions))};
+    tell(connect_peer(kSuccessor), Pages{1, Purpose::kMend, Epoch{2}, kSecond, only(kPage), {page}},
+         after(additions));
   }
   void expect_both_to_land() {
     confirm_writes(kThird);
@@ -401,7 +414,11 @@ TEST_F(DamageUnderSmallWrites, AWriteOfTheWholePageEndsTheirWait) {
 
 TEST_F(DamageUnderSmallWrites, AnEvictedPrimaryMendsTheVersionThatOnlyItsBackupHasStored) {
   const LinkId survivor = come_back({});
-  tell(survivor, Pull{.purpose = Purpose::kMend, .epoch = Epoch{2}, .origin = kSelf, .range = only(kPage), .version = {Epoch{1}, 3}});
+  tell(survivor, Pull{.purpose = Purpose::kMend,
+                      .epoch = Epoch{2},
+                      .origin = kSelf,
+                      .range = only(kPage),
+                      .version = {Epoch{1}, 3}});
   give_credit(kSecond);
   const auto chunks = network_.take<Pages>(bulk(kSecond));
   ASSERT_EQ(chunks.size(), 1);

@@ -27,8 +27,9 @@ void Intake::on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes paylo
   if (chunk.purpose == Purpose::kMend && chunk.destination != kNoShard) {
     mender_.pass_on(chunk, payload);
     receipt = Receipt::kStored;
-  } else if (context_.table.all_of(
-          chunk.range, [&](const Placement& placement) { return is_expected(from, chunk, placement); })) {
+  } else if (context_.table.all_of(chunk.range, [&](const Placement& placement) {
+               return is_expected(from, chunk, placement);
+             })) {
     receipt = store(chunk, payload);
   }
   if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMerge)

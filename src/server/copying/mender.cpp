@@ -29,7 +29,7 @@ Health Mender::probe(PageKey key) {
   if (attempt.awaited.empty()) return conclude(key);
   const auto is_away = [&](ShardId origin) { return table.holder_of(origin) == kNoShard; };
   return attempt.repeats > 0 || std::ranges::all_of(attempt.awaited, is_away) ? Health::kOutOfReach
-                                                                          : Health::kMending;
+                                                                              : Health::kMending;
 }
 
 Health Mender::conclude(PageKey key) {
@@ -73,13 +73,15 @@ void Mender::ask(PageKey key, const Attempt& attempt, ShardId only_holder) {
     Pull pull{.purpose = Purpose::kMend, .epoch = attempt.epoch, .origin = origin, .range = only(key)};
     if (holder != origin) pull.version = attempt.version;
     // A merge may take a later version, for which not every retained copy can vouch.
-    if (run.condition == Condition::kMerging && !run.lineage.was_whole(origin)) pull.former = run.lineage.former;
+    if (run.condition == Condition::kMerging && !run.lineage.was_whole(origin))
+      pull.former = run.lineage.former;
     pull.through = detour(holder, attempt.repeats);
     partners_.send(holder, pull);
   }
 }
 
-// A path may pass requests and lose pages, and no other copy will do. So every second repeat tries another way.
+// A path may pass requests and lose pages, and no other copy will do. So every second repeat tries another
+// way.
 ShardId Mender::detour(ShardId holder, uint32_t repeats) const {
   const LocalTable& table = context_.table;
   if (repeats == 0 || repeats % 2 != 0 || table.format_level < kLevelOfDetours) return kNoShard;
@@ -89,7 +91,8 @@ ShardId Mender::detour(ShardId holder, uint32_t repeats) const {
   };
   std::vector<ShardId> others;
   for (const auto& [id, member] : table.members) {
-    if (!member.evicted && !is_beside(member, holder) && !is_beside(member, context_.self)) others.push_back(id);
+    if (!member.evicted && !is_beside(member, holder) && !is_beside(member, context_.self))
+      others.push_back(id);
   }
   return others.empty() ? kNoShard : others[(repeats / 2 - 1) % others.size()];
 }

@@ -22,7 +22,11 @@ enum class Health : uint8_t {
 class Mender {
  public:
   Mender(ShardContext& context, Copies& copies, Partners& partners, Replicator& replicator)
-      : context_(context), pages_(copies.pages), records_(copies.records), partners_(partners), replicator_(replicator) {}
+      : context_(context),
+        pages_(copies.pages),
+        records_(copies.records),
+        partners_(partners),
+        replicator_(replicator) {}
 
   /// Checks a page, and starts mending it if need be. Parked accesses are woken when that ends.
   [[nodiscard]] Health probe(PageKey key);
@@ -61,7 +65,8 @@ class Mender {
   [[nodiscard]] bool is_current(PageKey key, const Attempt& attempt) const;
   /// Whether an answer with another version is due to a write, and so does not show that `origin` lacks this
   /// one.
-  [[nodiscard]] bool crossed_a_write(ShardId origin, Version theirs, PageKey key, const Attempt& attempt) const;
+  [[nodiscard]] bool crossed_a_write(ShardId origin, Version theirs, PageKey key,
+                                     const Attempt& attempt) const;
   void on_later_version(const Pages& answer, Bytes data, Attempt& attempt);
   /// Every copy has answered, and none has that version sound.
   [[nodiscard]] Health conclude(PageKey key);

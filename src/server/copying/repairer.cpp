@@ -168,9 +168,11 @@ void Repairer::on_setback(Job& job) {
 // Once the former replica is dead, the partial backups are dropped to make room.
 void Repairer::check_own_pages(Job& job) {
   const Placement* run = context_.table.placement_of(job.range.first);
-  if (job.checked_to == job.range.end || run == nullptr || !context_.table.is_dead(run->lineage.former)) return;
+  if (job.checked_to == job.range.end || run == nullptr || !context_.table.is_dead(run->lineage.former))
+    return;
   for (int count = 0; count < kPagesCheckedInTurn; ++count) {
-    const auto page = context_.copies.pages.first_in({std::max(job.checked_to, job.range.first), job.range.end});
+    const auto page =
+        context_.copies.pages.first_in({std::max(job.checked_to, job.range.first), job.range.end});
     const Health health = page ? mender_.probe(page->key) : Health::kIntact;
     if (health == Health::kMending || health == Health::kOutOfReach) return;
     job.checked_to = page ? page->key + 1 : job.range.end;

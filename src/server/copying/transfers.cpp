@@ -44,11 +44,12 @@ const Copies* Transfers::source_of(const TransferPlan& plan) const {
 void Transfers::on_pull(ShardId from, const Pull& pull) {
   const bool is_merge = pull.purpose == Purpose::kMerge;
   TransferPlan plan{pull.purpose, Priority::kAwaited, from, pull.epoch, pull.origin, pull.range};
-  if (pull.purpose == Purpose::kMend && pull.through != kNoShard) plan.destination = std::exchange(plan.to, pull.through);
+  if (pull.purpose == Purpose::kMend && pull.through != kNoShard)
+    plan.destination = std::exchange(plan.to, pull.through);
   const bool in_hand = std::ranges::any_of(pulled_, [&](const auto& transfer) {
     const TransferPlan& other = transfer->plan_;
-    return other.to == plan.to && other.destination == plan.destination && other.epoch == plan.epoch && other.origin == plan.origin &&
-           other.range.end == plan.range.end;
+    return other.to == plan.to && other.destination == plan.destination && other.epoch == plan.epoch &&
+           other.origin == plan.origin && other.range.end == plan.range.end;
   });
   if (in_hand || plan.range.empty()) return;
   // Whoever reads under a lease from a merge's source must have stopped before the merged pages change.
@@ -60,11 +61,13 @@ void Transfers::on_pull(ShardId from, const Pull& pull) {
   } else {
     const bool is_current = context_.table.horizon >= pull.epoch;
     if (is_merge && !context_.retained_copies.catch_up(pull.origin, pull.range, is_current)) return;
-    // Outside a merge, a mend takes only a version that its shard has ordered or stored, so any copy can vouch.
+    // Outside a merge, a mend takes only a version that its shard has ordered or stored, so any copy can
+    // vouch.
     const auto loan = context_.retained_copies.lend(pull.origin, pull.range, pull.former);
     if (!loan) return;
     if (pull.version != Version{})
-      plan.draft = context_.retained_copies.draft(pull.origin, pull.range.first, pull.version, context_.frames);
+      plan.draft =
+          context_.retained_copies.draft(pull.origin, pull.range.first, pull.version, context_.frames);
     plan.retained = plan.draft ? plan.draft : loan->copies;
     if (is_merge) plan.not_before = loan->usable_at;
   }

@@ -242,8 +242,12 @@ std::vector<UnfinishedWrite> Replicator::unfinished() const {
   std::vector<UnfinishedWrite> writes;
   for (const Write& write : in_order_) {
     const Bytes bytes = write.page ? Bytes(*write.page) : Bytes(write.patches);
-    writes.push_back(
-        {write.id, write.record, write.stamp, write.base, write.page != nullptr, {bytes.begin(), bytes.end()}});
+    writes.push_back({write.id,
+                      write.record,
+                      write.stamp,
+                      write.base,
+                      write.page != nullptr,
+                      {bytes.begin(), bytes.end()}});
   }
   return writes;
 }

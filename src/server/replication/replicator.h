@@ -82,8 +82,8 @@ class Replicator {
   /// Tries again to finish the writes for which there was no memory.
   void on_heartbeat();
 
-  /// The damaged pages whose unfinished writes are sent to nobody, because the only sound copy may be away, and
-  /// could not mend a later version.
+  /// The damaged pages whose unfinished writes are sent to nobody, because the only sound copy may be away,
+  /// and could not mend a later version.
   [[nodiscard]] const absl::btree_set<PageKey>& held() const { return held_; }
   /// Sends the page's writes, if they are held.
   void release(PageKey key);

@@ -91,7 +91,8 @@ std::optional<RetainedCopies::Loan> RetainedCopies::lend(ShardId shard, Range ra
   return Loan{vouched_for(it->second, range, former), it->second.usable_at};
 }
 
-std::shared_ptr<const Copies> RetainedCopies::draft(ShardId shard, PageKey key, Version version, FramePool& frames) const {
+std::shared_ptr<const Copies> RetainedCopies::draft(ShardId shard, PageKey key, Version version,
+                                                    FramePool& frames) const {
   const auto it = retained_.find(shard);
   if (it == retained_.end()) return nullptr;
   auto draft = std::make_shared<Copies>(Copies{PageStore(frames)});

@@ -44,13 +44,15 @@ class RetainedCopies {
   /// Frees the copies of the shards that the table has forgotten.
   void keep_only(const absl::btree_map<ShardId, Member>& listed);
 
-  /// Whether the copy has every write in `range` that may have been adopted. `is_current` if follow() has been
-  /// told of all adoptions.
+  /// Whether the copy has every write in `range` that may have been adopted. `is_current` if follow() has
+  /// been told of all adoptions.
   [[nodiscard]] bool catch_up(ShardId shard, Range range, bool is_current);
   /// For a merge. If `shard` is wanted as a partial backup, `former` is the former replica of that lineage.
   [[nodiscard]] std::optional<Loan> lend(ShardId shard, Range range, ShardId former);
-  /// For a mend: the page alone, as the unfinished write that has `version` would have left it, if there is one.
-  [[nodiscard]] std::shared_ptr<const Copies> draft(ShardId shard, PageKey key, Version version, FramePool& frames) const;
+  /// For a mend: the page alone, as the unfinished write that has `version` would have left it, if there is
+  /// one.
+  [[nodiscard]] std::shared_ptr<const Copies> draft(ShardId shard, PageKey key, Version version,
+                                                    FramePool& frames) const;
   /// `wanted` are another replica's versions in `range`. Moves into `own` the pages that are here at exactly
   /// those versions, and frees those that `own` has at a version as new. `run` must list the owner of
   /// `own` as a partial backup, so that a merge which needs these copies pulls `own` too. `are_stored` if

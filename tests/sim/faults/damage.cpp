@@ -45,7 +45,8 @@ void await_unfinished_write(Pool& pool, Referee& referee, Faults& faults, PageKe
   const ShardProcess* primary = pool.shard(referee.table().placement(key).primary);
   if (primary == nullptr || primary->shard().stats().unfinished_writes > 0 || pool.world().now() >= deadline)
     return flip_and_stall(pool, referee, faults, key, 60);
-  pool.world().after(50us, [&, key, deadline] { await_unfinished_write(pool, referee, faults, key, deadline); });
+  pool.world().after(50us,
+                     [&, key, deadline] { await_unfinished_write(pool, referee, faults, key, deadline); });
 }
 
 }  // namespace
