@@ -14,6 +14,7 @@ bit whole[WRITES + 1];
 byte ordered, confirmed;
 bit flipped, evicted[2], survivor;
 bit copied; /* The fill has sent the page. */
+bit has_copy; /* A partial backup has it sound, as follows. */
 byte copy_version, copy_records;
 byte i;
 bit result;
@@ -43,7 +44,8 @@ inline flip() {
 #define FORMER (1 - survivor)
 #define MERGING (evicted[A] && evicted[B])
 #define UNFINISHED (!evicted[A] && version[A] < ordered)
-#define CAN_MEND (!sound[survivor] && sound[FORMER] && version[FORMER] == version[survivor])
+#define FORMER_HAS_IT (sound[FORMER] && version[FORMER] == version[survivor])
+#define CAN_MEND (!sound[survivor] && (FORMER_HAS_IT || (has_copy && copy_version == version[survivor])))
 #define IS_LATER (MERGING && !sound[survivor] && sound[FORMER] && version[FORMER] > version[survivor])
 
 #ifdef WITHOUT_HOLDING
@@ -87,7 +89,6 @@ active proctype pool() {
 
   do
   :: !evicted[survivor] -> evicted[survivor] = true; copied = false
-  /* The new backup has a copy of its own to fall back on. */
   :: !flipped && copied -> flip()
   :: d_step { UNFINISHED ->
        draft(ordered);
@@ -105,7 +106,7 @@ active proctype pool() {
 #endif
      }
   :: d_step { sound[survivor] && !UNFINISHED ->
-       copied = true; copy_version = version[survivor]; copy_records = records[survivor] }
+       copied = true; has_copy = true; copy_version = version[survivor]; copy_records = records[survivor] }
   /* Every copy has answered. */
   :: d_step { !copied && !sound[survivor] && !CAN_MEND && !CAN_COMPLETE && !CAN_TAKE ->
        if
