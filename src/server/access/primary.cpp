@@ -103,6 +103,8 @@ Primary::Progress Primary::read(const Call& call, const Placement& placement) {
   const bool incoming_agrees = placement.incoming == kNoShard || placement.incoming == call.attester ||
                                parts_.repairer.is_moving_backup(access.key) ||
                                holds_lease(call, placement.incoming);
+  if (placement.incoming == kNoShard && !holds_lease(call, placement.lineage.witness))
+    return Progress::kMustWait;
   if (!backup_agrees || !incoming_agrees) return Progress::kMustWait;
   if (access.operation == Operation::scan) return scan(call);
   if (access.operation == Operation::read_range) return read_range(call);
@@ -213,6 +215,11 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
   const bool is_small = is_small_write(access.operation);
   // What a step finds would be the damage, and what it stores would be made from that.
   if (is_small && before && !is_sound(*before, call.payload, placement))
+    return stop_if_damaged(call).value_or(Progress::kMustWait);
+
+  // Only a write that replaces the page may join those that wait for its mend, which bounds their number.
+  if (parts_.replicator.held().contains(access.key) &&
+      effect_of(access, before.value_or(StoredPage{}).stamp.version.count).conflict)
     return stop_if_damaged(call).value_or(Progress::kMustWait);
 
   auto write = parts_.replicator.blank();

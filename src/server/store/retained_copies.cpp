@@ -1,16 +1,75 @@
 #include "server/store/retained_copies.h"
 
-namespace pagepool {
+#include <absl/container/btree_set.h>
 
-void RetainedCopies::retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at) {
-  retained_[shard] = {std::make_shared<Copies>(std::move(copies)), std::move(runs), usable_at};
+#include <ranges>
+
+namespace pagepool {
+namespace {
+
+/// False only if the system has no memory.
+bool store_write(Copies& copies, const UnfinishedWrite& write) {
+  const PageKey key = write.record.key;
+  if (write.is_whole) {
+    if (!copies.pages.put(key, write.stamp, write.bytes)) return false;
+  } else if (!write.record.conflict) {
+    // The page has been freed, because a successor has the survivor's, and that has this write.
+    if (copies.pages.find(key).value_or(StoredPage{}).stamp.version != write.base) return true;
+    if (!copies.pages.patch(key, write.base, write.stamp, write.bytes)) return false;
+  }
+  copies.records.keep(write.record);
+  return true;
+}
+
+}  // namespace
+
+void RetainedCopies::retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at,
+                            std::vector<UnfinishedWrite> unfinished) {
+  retained_[shard] = {std::make_shared<Copies>(std::move(copies)), std::move(runs), usable_at,
+                      std::move(unfinished)};
 }
 
 void RetainedCopies::follow(const Run& run) {
   for (auto& [shard, retained] : retained_) {
-    if (!run.placement.has_copy_on(shard) && !run.placement.lineage.names(shard))
+    if (run.placement.lineage.former == shard) {
+      adopt(retained, run);
+    } else if (!run.placement.has_copy_on(shard) && !run.placement.lineage.names(shard)) {
       retained.copies->erase(run.range);
+      std::erase_if(retained.unfinished,
+                    [&](const UnfinishedWrite& write) { return run.range.contains(write.record.key); });
+    }
   }
+}
+
+// A backup takes a page's writes in order, so the survivor has the earlier ones too.
+void RetainedCopies::adopt(Retained& retained, const Run& run) {
+  if (run.placement.lineage.adopted_writes.empty()) return;
+  absl::btree_set<PageKey> pages;
+  for (UnfinishedWrite& write : std::views::reverse(retained.unfinished)) {
+    const PageKey key = write.record.key;
+    if (run.range.contains(key) && run.placement.lineage.adopts(write.id)) pages.insert(key);
+    if (pages.contains(key)) write.adopted = true;
+  }
+  store_adopted(retained);
+}
+
+void RetainedCopies::store_adopted(Retained& retained) {
+  absl::btree_set<PageKey> held_up;
+  std::erase_if(retained.unfinished, [&](const UnfinishedWrite& write) {
+    if (!write.adopted || held_up.contains(write.record.key)) return false;
+    if (store_write(*retained.copies, write)) return true;
+    held_up.insert(write.record.key);
+    return false;
+  });
+}
+
+bool RetainedCopies::catch_up(ShardId shard, Range range, bool is_current) {
+  const auto it = retained_.find(shard);
+  if (it == retained_.end()) return true;
+  store_adopted(it->second);
+  return std::ranges::none_of(it->second.unfinished, [&](const UnfinishedWrite& write) {
+    return range.contains(write.record.key) && (write.adopted || !is_current);
+  });
 }
 
 void RetainedCopies::keep_only(const absl::btree_map<ShardId, Member>& listed) {
@@ -32,21 +91,43 @@ std::optional<RetainedCopies::Loan> RetainedCopies::lend(ShardId shard, Range ra
   return Loan{vouched_for(it->second, range, former), it->second.usable_at};
 }
 
+std::shared_ptr<const Copies> RetainedCopies::draft(ShardId shard, PageKey key, Version version,
+                                                    FramePool& frames) const {
+  const auto it = retained_.find(shard);
+  if (it == retained_.end()) return nullptr;
+  auto draft = std::make_shared<Copies>(Copies{PageStore(frames)});
+  const auto stored = it->second.copies->pages.find(key);
+  if (stored && !draft->pages.put(key, stored->stamp, stored->data)) return nullptr;
+  for (const UnfinishedWrite& write : it->second.unfinished) {
+    if (write.record.key != key || write.record.conflict) continue;
+    if (!store_write(*draft, write)) return nullptr;
+    if (write.stamp.version == version) return draft;
+  }
+  return nullptr;
+}
+
 void RetainedCopies::reuse(Range range, const Placement& run, bool is_primary,
-                           std::span<const PageVersion> wanted, Copies& own) {
+                           std::span<const PageVersion> wanted, Copies& own, bool are_stored) {
   const Lineage& lineage = run.lineage;
   // The backup of a merge must end with no record that its primary lacks, so it uses only what that has
-  // pulled.
+  // pulled. The rest only makes room.
   const bool only_sources = run.condition == Condition::kMerging && !is_primary;
   for (auto& [shard, retained] : retained_) {
-    if (only_sources ? std::ranges::count(run.sources, shard) == 0 : !lineage.names(shard)) continue;
+    const bool is_usable = !only_sources || std::ranges::count(run.sources, shard) > 0;
+    if (!lineage.names(shard) || (!is_usable && !are_stored)) continue;
     Copies& old = *vouched_for(retained, range, lineage.was_whole(shard) ? kNoShard : lineage.former);
     own.pages.take_matching(old.pages, wanted);
     // A record stays with its page. A merge may stop half way, and must not then have one without the other.
     std::vector<WriteRecord> records;
     old.records.append_to(records, range);
     old.records.erase(range);
-    for (const WriteRecord& record : records) (old.pages.find(record.key) ? old : own).records.keep(record);
+    for (const WriteRecord& record : records) {
+      if (old.pages.find(record.key)) {
+        old.records.keep(record);
+      } else if (is_usable) {
+        own.records.keep(record);
+      }
+    }
   }
 }
 
