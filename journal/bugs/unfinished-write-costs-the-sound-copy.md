@@ -15,10 +15,12 @@ that writes in place before its backup has the write. It does not: the backup st
 
 The check excused the last two as "a small write on top of the damage". It now excuses only a crash or a second flip, and requires a sound copy at the primary's version or a later one.
 
+At first a write of the whole page ended the hold. The model showed that the small write ahead of it then finishes damaged, and an eviction can come before the whole one does.
+
 **Rejected.** A backup that keeps the overwritten bytes copies 4 KiB for every write. Checking the whole page at every small write undoes the sector sums, and still misses a flip during the write.
 Patching a damaged page from another version, sector by sector until the checksum fits, gives a wrong page if sectors end in their own CRC32C.
 
-**Cost.** Nothing is copied or checked on the path of an ordinary write. A held write stays in doubt until the former backup is back or dead, or the page is written whole, and fences wait for it if its client is retired.
+**Cost.** Nothing is copied or checked on the path of an ordinary write. A held write stays in doubt until the former backup is back or dead. Its page takes no other write meanwhile, and fences wait for it if its client is retired.
 `Pull` has a new field, which an older server ignores.
 
 **Test.** `DamageInAMerge.*`, `DamageUnderSmallWrites.*` and `Reuse.ASoundPageIsNotFreedForALaterOneThatIsDamaged`. The model is `damaged_writes.pml`.

@@ -18,6 +18,7 @@ bit has_copy; /* A partial backup has it sound, as follows. */
 byte copy_version, copy_records;
 byte i;
 bit result;
+bit released; /* The mend has found the version of a held write. */
 
 /* Whether A's page would be sound after its unfinished writes up to `last`. */
 inline draft(last) {
@@ -51,13 +52,13 @@ inline flip() {
 #ifdef WITHOUT_HOLDING
 #define MAY_SEND true
 #else
-#define MAY_SEND result
+#define MAY_SEND (result || released)
 #endif
 
 #ifdef WITHOUT_COMPLETING
 #define CAN_COMPLETE false
 #else
-#define CAN_COMPLETE (UNFINISHED && sound[B] && version[B] > version[A] && !whole[version[B]])
+#define CAN_COMPLETE (UNFINISHED && sound[B] && version[B] > version[A] && !released)
 #endif
 
 #ifdef WITHOUT_DRAFTS
@@ -91,13 +92,13 @@ active proctype pool() {
   :: !evicted[survivor] -> evicted[survivor] = true; copied = false
   :: !flipped && copied -> flip()
   :: d_step { UNFINISHED ->
-       draft(ordered);
+       draft(version[A] + 1);
        if
        :: MAY_SEND -> finish(); copied = false
        :: else
        fi }
   :: d_step { CAN_MEND -> sound[survivor] = true }
-  :: d_step { CAN_COMPLETE -> whole[version[B]] = true }
+  :: d_step { CAN_COMPLETE -> whole[version[B]] = true; released = true }
   :: d_step { HAS_DRAFT -> draft(version[B]); sound[B] = result }
   :: d_step { CAN_TAKE ->
        version[survivor] = version[FORMER]; sound[survivor] = true;
@@ -110,7 +111,7 @@ active proctype pool() {
   /* Every copy has answered. */
   :: d_step { !copied && !sound[survivor] && !CAN_MEND && !CAN_COMPLETE && !CAN_TAKE ->
        if
-       :: UNFINISHED -> draft(ordered)
+       :: UNFINISHED -> draft(version[A] + 1); result = result || released
        :: HAS_DRAFT -> draft(version[B])
        :: else -> result = false
        fi;

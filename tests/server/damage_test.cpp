@@ -399,16 +399,22 @@ TEST_F(DamageUnderSmallWrites, TheyFinishOnceThatBackupIsDead) {
   lose_backup();
   tell_view({{.id = kSecond, .evicted = true, .dead = true}});
   pass(kStageSettings.heartbeat);
+  const Replicate first = network_.take<Replicate>(partner(kThird)).at(0).message;
+  tell(partner(kThird), Replicated{first.id, kPage, first.epoch, true});
   confirm_writes(kThird);
   EXPECT_EQ(answer(client_).version, 3);
   EXPECT_FALSE(stored().intact());
 }
 
-TEST_F(DamageUnderSmallWrites, AWriteOfTheWholePageEndsTheirWait) {
+TEST_F(DamageUnderSmallWrites, AWriteOfTheWholePageDoesNotEndTheirWait) {
+  const LinkId other = connect_client(3);
+  write(other, 1, 1, 9);
   lose_backup();
-  write(connect_client(3), 2, 1, 9);
+  write(other, 2, 2, 8);
+  EXPECT_EQ(answer(other).verdict, Verdict::kUnavailable);
+  tell_view({{.id = kSecond, .evicted = true, .dead = true}});
+  pass(kStageSettings.heartbeat);
   confirm_writes(kThird);
-  EXPECT_EQ(answer(client_).version, 3);
   EXPECT_TRUE(std::ranges::equal(stored().data, filled(9)));
 }
 

@@ -183,6 +183,8 @@ Primary::Progress Primary::write(const Call& call, const Placement& placement) {
     if (shard != kNoShard && !parts_.partners.takes_writes(shard)) return refuse(call, Verdict::kBusy);
   }
   if (!parts_.replicator.has_room()) return refuse(call, Verdict::kBusy);
+  // It could not finish before those that wait for the page's mend.
+  if (parts_.replicator.held().contains(call.access.key)) return refuse(call, Verdict::kUnavailable);
   return order(call, placement);
 }
 
@@ -215,11 +217,6 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
   const bool is_small = is_small_write(access.operation);
   // What a step finds would be the damage, and what it stores would be made from that.
   if (is_small && before && !is_sound(*before, call.payload, placement))
-    return stop_if_damaged(call).value_or(Progress::kMustWait);
-
-  // Only a write that replaces the page may join those that wait for its mend, which bounds their number.
-  if (parts_.replicator.held().contains(access.key) &&
-      effect_of(access, before.value_or(StoredPage{}).stamp.version.count).conflict)
     return stop_if_damaged(call).value_or(Progress::kMustWait);
 
   auto write = parts_.replicator.blank();

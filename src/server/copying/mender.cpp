@@ -33,9 +33,9 @@ Health Mender::probe(PageKey key) {
 }
 
 Health Mender::conclude(PageKey key) {
+  replicator_.release(key);
   // Until a write that replaces the page has finished, a copy that is about to be freed may be its only one.
   if (replicator_.latest(key).value_or(StoredPage::unwritten(key)).intact()) return Health::kMending;
-  replicator_.release(key);
   give_up(key);
   return Health::kBeyondRepair;
 }

@@ -67,18 +67,22 @@ void Replicator::start(std::unique_ptr<Write> write, Bytes page, const Placement
   added.id = next_id_++;
   in_order_.push_back(added);
   ++count_;
-  if (held_.contains(added.record.key) && added.page) return release(added.record.key);
   send(added, placement);
 }
 
 // A whole backup has a copy of its own to apply patches to.
 bool Replicator::must_hold(PageKey key, const Placement& placement) {
-  const Write* last_change = by_page_.at(key).last_change;
-  return placement.backup == kNoShard && last_change != nullptr && !page_after(*last_change).intact();
+  const Queue& queue = by_page_.at(key);
+  if (placement.backup != kNoShard || queue.released_at == placement.epoch) return false;
+  const Write* change = queue.first.get();
+  while (change != nullptr && change->record.conflict) change = change->next.get();
+  return change != nullptr && !page_after(*change).intact();
 }
 
 void Replicator::release(PageKey key) {
-  if (held_.erase(key) > 0) send_all_to(key);
+  if (held_.erase(key) == 0) return;
+  by_page_.at(key).released_at = context_.table.placement_of(key)->epoch;
+  send_all_to(key);
 }
 
 void Replicator::complete(const PageHeader& header, Bytes data) {
@@ -167,7 +171,7 @@ void Replicator::finish_acknowledged(Queues::iterator queue) {
 }
 
 bool Replicator::pop(Queues::iterator queue) {
-  auto& [first, last, last_change] = queue->second;
+  auto& [first, last, last_change, released_at] = queue->second;
   std::unique_ptr<Write> write = std::move(first);
   first = std::move(write->next);
   if (last_change == write.get()) last_change = nullptr;

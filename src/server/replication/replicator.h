@@ -104,6 +104,7 @@ class Replicator {
     std::unique_ptr<Write> first;
     Write* last = nullptr;
     const Write* last_change = nullptr;  ///< The last that is not a conflict.
+    Epoch released_at{};                 ///< It is held at most once in an epoch.
   };
 
   using Queues = absl::flat_hash_map<PageKey, Queue>;
