@@ -49,6 +49,7 @@ void Membership::on_view(const View& view) {
     for (const Run& run : view.runs) listed.assign(run.range, true);
     for (const Range gap : listed.gaps(kEverything)) {
       for (const auto& gone : table.runs.entries(gap)) learn_run(gone.range, {});
+      context_.retained_copies.free_unlisted(gap, table.members, context_.self);
     }
   }
   for (const Run& run : view.runs) {

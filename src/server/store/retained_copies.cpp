@@ -34,11 +34,23 @@ void RetainedCopies::follow(const Run& run) {
     if (run.placement.lineage.former == shard) {
       adopt(retained, run);
     } else if (!run.placement.has_copy_on(shard) && !run.placement.lineage.names(shard)) {
-      retained.copies->erase(run.range);
-      std::erase_if(retained.unfinished,
-                    [&](const UnfinishedWrite& write) { return run.range.contains(write.record.key); });
+      free(retained, run.range);
     }
   }
+}
+
+void RetainedCopies::free_unlisted(Range range, const absl::btree_map<ShardId, Member>& members,
+                                   ShardId reader) {
+  for (auto& [shard, retained] : retained_) {
+    const auto member = members.find(shard);
+    if (member != members.end() && member->second.successor == reader) free(retained, range);
+  }
+}
+
+void RetainedCopies::free(Retained& retained, Range range) {
+  retained.copies->erase(range);
+  std::erase_if(retained.unfinished,
+                [&](const UnfinishedWrite& write) { return range.contains(write.record.key); });
 }
 
 // A backup takes a page's writes in order, so the survivor has the earlier ones too.

@@ -41,6 +41,8 @@ class RetainedCopies {
               std::vector<UnfinishedWrite> unfinished = {});
   /// Frees the run's pages in each copy that its placement no longer names, and stores the adopted writes.
   void follow(const Run& run);
+  /// A complete View for `reader` has no run in `range`, so none there names a shard that `reader` succeeds.
+  void free_unlisted(Range range, const absl::btree_map<ShardId, Member>& members, ShardId reader);
   /// Frees the copies of the shards that the table has forgotten.
   void keep_only(const absl::btree_map<ShardId, Member>& listed);
 
@@ -73,6 +75,7 @@ class RetainedCopies {
     std::vector<UnfinishedWrite> unfinished;
   };
 
+  static void free(Retained& retained, Range range);
   static void adopt(Retained& retained, const Run& run);
   /// Those for which there is no memory stay.
   static void store_adopted(Retained& retained);
