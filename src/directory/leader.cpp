@@ -94,7 +94,7 @@ Instant Leader::on_turn(Instant now) {
   settings_.run();
   traffic_.run();
   term_.views.send_complete();
-  if (term_.views.is_behind()) due = now;
+  if (term_.views.has_more_to_send()) due = now;
 
   // What is decided now rides on the commit that is about to start.
   LogWriter& log = log_.writer();
@@ -170,8 +170,10 @@ bool Leader::from_shard(ShardId shard, const Frame& frame) {
   const auto on_adopt = [&](const Adopt& request) {
     if (!request.range.empty()) planner_.repairer.adopt(shard, request);
   };
-  return dispatch<Report>(frame, on_report) || dispatch<Echoed>(frame, on_echoed) ||
-         dispatch<Publish, Abandon, Filled>(frame, on_request) || dispatch<Adopt>(frame, on_adopt);
+  const auto on_awaiting = [&](const AwaitingView& /*awaiting*/) { term_.watch.on_heard(shard); };
+  return dispatch<Report>(frame, on_report) || dispatch<AwaitingView>(frame, on_awaiting) ||
+         dispatch<Echoed>(frame, on_echoed) || dispatch<Publish, Abandon, Filled>(frame, on_request) ||
+         dispatch<Adopt>(frame, on_adopt);
 }
 
 bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {

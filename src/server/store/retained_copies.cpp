@@ -39,11 +39,12 @@ void RetainedCopies::follow(const Run& run) {
   }
 }
 
-void RetainedCopies::free_unlisted(Range range, const absl::btree_map<ShardId, Member>& members,
-                                   ShardId reader) {
+void RetainedCopies::free_unlisted(const RangeMap<bool>& ranges,
+                                   const absl::btree_map<ShardId, Member>& members, ShardId reader) {
   for (auto& [shard, retained] : retained_) {
     const auto member = members.find(shard);
-    if (member != members.end() && member->second.successor == reader) free(retained, range);
+    if (member == members.end() || member->second.successor != reader) continue;
+    ranges.for_each(kEverything, [&](Range range, bool /*in*/) { free(retained, range); });
   }
 }
 

@@ -41,8 +41,9 @@ class RetainedCopies {
               std::vector<UnfinishedWrite> unfinished = {});
   /// Frees the run's pages in each copy that its placement no longer names, and stores the adopted writes.
   void follow(const Run& run);
-  /// A complete View for `reader` has no run in `range`, so none there names a shard that `reader` succeeds.
-  void free_unlisted(Range range, const absl::btree_map<ShardId, Member>& members, ShardId reader);
+  /// A complete View for `reader` has no run in `ranges`, so none there names a shard that it succeeds.
+  void free_unlisted(const RangeMap<bool>& ranges, const absl::btree_map<ShardId, Member>& members,
+                     ShardId reader);
   /// Frees the copies of the shards that the table has forgotten.
   void keep_only(const absl::btree_map<ShardId, Member>& listed);
 
