@@ -30,8 +30,12 @@ void SoundCopies::look_at(const ShardProcess& shard, PageKey key, Page& page) co
   const Placement& run = table_.placement(key);
   const bool counts = shard.has_been(run.primary) || shard.has_been(run.backup) ||
                       shard.has_been(run.lineage.former) || shard.has_been(run.lineage.survivor);
+  const ShardProcess* primary = pool_.shard(run.primary);
+  const Version stored = primary != nullptr ? primary->find(key).stamp.version : Version{};
   for (const StoredPage& copy : shard.copies_of(key)) {
     const bool intact = copy.intact();
+    // Until the primary stores a version, its unfinished write is a sound copy that no store shows.
+    if (intact && copy.stamp.version > stored) continue;
     std::vector<Version>& seen = intact ? page.sound : page.damaged;
     if ((counts || !intact) && std::ranges::count(seen, copy.stamp.version) == 0)
       seen.push_back(copy.stamp.version);
