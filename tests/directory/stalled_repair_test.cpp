@@ -54,6 +54,13 @@ TEST_F(StalledRepair, AFullPartialBackupStaysUntilThePrimaryHasCheckedItsPages) 
   EXPECT_FALSE(run().lineage.is_partial_backup(before.incoming));
 }
 
+TEST_F(StalledRepair, AReceiverThatIsGivenUpKeepsItsPagesThoughTheFormerReplicaIsDead) {
+  const Placement before = lose_former_for_good();
+  report_stall(name_of(before.primary), before.incoming);
+  EXPECT_NE(run().incoming, before.incoming);
+  EXPECT_TRUE(run().lineage.is_partial_backup(before.incoming));
+}
+
 TEST_F(StalledRepair, AMergeGetsAnotherPrimary) {
   const std::string former = name_of(run().primary);
   const std::string survivor = name_of(run().backup);

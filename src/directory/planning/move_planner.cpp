@@ -149,14 +149,10 @@ void MovePlanner::decide(ShardId sender, const Filled& filled) {
       term_.outbox.note("filled_ignored");
       continue;
     }
-    // The partial backups would be dropped. The primary reports again once it has checked its pages.
-    if (filled.unchecked && placement.backup == kNoShard && placement.condition == Condition::kServed &&
-        term_.fates()(placement.lineage.former) == transition::Fate::kDead)
-      continue;
     ++endings_;
     if (filled.failed) {
       term_.outbox.note("fill_failed");
-      repairer_.replace(range, placement, filled.sender_is_full);
+      repairer_.replace(range, placement, filled.sender_is_full, !filled.unchecked);
     } else {
       term_.put_run(range, transition::filled(placement, term_.table.next_epoch()));
     }

@@ -48,15 +48,18 @@ void RepairPlanner::fill_vacancies(uint64_t endings) {
   }
 }
 
-void RepairPlanner::replace(Range range, const Placement& placement, bool primary_is_full) {
+void RepairPlanner::replace(Range range, const Placement& placement, bool primary_is_full, bool is_checked) {
   term_.watch.avoid(primary_is_full ? placement.primary : placement.incoming,
                     term_.settings.grace() * kRestWhenFull);
   // Another shard that is full would be no relief.
   const auto recruit_with_room = [&](ShardId beside) {
     return recruit(range.size(), beside, false, placement.lineage);
   };
-  const auto change = primary_is_full ? transition::merge_failed : transition::fill_failed;
-  auto replaced = change(placement, term_.fates(), recruit_with_room, term_.table.next_epoch());
+  const Epoch next = term_.table.next_epoch();
+  auto replaced =
+      primary_is_full
+          ? transition::merge_failed(placement, term_.fates(), recruit_with_room, next)
+          : transition::fill_failed(placement, term_.fates(), recruit_with_room, next, is_checked);
   if (!replaced) return;
   if (placement.backup == kNoShard) term_.outbox.note(primary_is_full ? "merge_replaced" : "fill_replaced");
   if (has_vacancy(*replaced)) wanting_.assign(range, {});

@@ -20,8 +20,9 @@ class RepairPlanner {
   [[nodiscard]] bool has_followed_evictions() const {
     return evicted_.empty() && shard_changes_ == term_.shard_changes();
   }
-  /// The run's incoming backup, or the primary of its merge, turned out to be full.
-  void replace(Range range, const Placement& placement, bool primary_is_full);
+  /// The run's incoming backup, or the primary of its merge, turned out to be full or out of reach.
+  /// `is_checked` is as for transition::fill_failed().
+  void replace(Range range, const Placement& placement, bool primary_is_full, bool is_checked);
   void adopt(ShardId sender, const Adopt& request);
 
  private:

@@ -165,7 +165,8 @@ Placement filled(Placement run, Epoch next) {
   return run;
 }
 
-std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next) {
+std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next,
+                                     bool is_checked) {
   if (run.backup != kNoShard) return cancel(std::move(run), next);
   const ShardId relief = recruit(run.primary);
   if (run.condition == Condition::kMerging) {
@@ -174,7 +175,7 @@ std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Rec
   } else {
     // Without the former replica nothing can be rebuilt from the partial backups, so they may free what they
     // hold.
-    const bool partial_backups_matter = fate(run.lineage.former) != Fate::kDead;
+    const bool partial_backups_matter = !is_checked || fate(run.lineage.former) != Fate::kDead;
     if (partial_backups_matter && relief == kNoShard) return std::nullopt;
     if (!partial_backups_matter) run.lineage.partial_backups.clear();
     appoint_partial_backup(run, relief);

@@ -39,9 +39,10 @@ using Recruit = std::function<ShardId(ShardId beside)>;
 /// Whether `sender` may speak for the fill of `run` that was assigned at `epoch`.
 [[nodiscard]] bool is_filling(const Placement& run, Epoch epoch, ShardId sender, const Fates& fate);
 [[nodiscard]] Placement filled(Placement run, Epoch next);
-/// Empty if the incoming backup must stay, full though it is.
+/// Empty if the incoming backup must stay, full though it is. `is_checked` if the primary has seen that no
+/// partial backup has the only sound copy of a page.
 [[nodiscard]] std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit,
-                                                   Epoch next);
+                                                   Epoch next, bool is_checked = true);
 /// The former replica's server is back, and `successor` takes over the fill. Empty if the run is past that,
 /// or has had enough.
 [[nodiscard]] std::optional<Placement> take_back(Placement run, ShardId successor, const Fates& fate,
