@@ -14,6 +14,7 @@ that writes in place before its backup has the write. It does not: the backup st
 | B | B applies a small write and takes over. A has dropped that write | A's retained copy keeps its unfinished writes, and makes the version that a mend asks for. Reuse keeps the sound page that this needs |
 
 The check excused the last two as "a small write on top of the damage". It now excuses only a crash or a second flip, and requires a sound copy at the primary's version or a later one.
+It cannot see an unfinished write, so it follows a version only once a primary has stored it. Half of the seeds with damage now strike while the primary has an unfinished write.
 
 At first a write of the whole page ended the hold. The model showed that the small write ahead of it then finishes damaged, and an eviction can come before the whole one does.
 
@@ -24,3 +25,4 @@ Patching a damaged page from another version, sector by sector until the checksu
 `Pull` has a new field, which an older server ignores.
 
 **Test.** `DamageInAMerge.*`, `DamageUnderSmallWrites.*` and `Reuse.ASoundPageIsNotFreedForALaterOneThatIsDamaged`. The model is `damaged_writes.pml`.
+The mutants are `merge-keeps-damaged-version`, `finish-small-write-on-damage` and `mend-without-unfinished-writes`.

@@ -253,26 +253,25 @@ TEST_F(Damage, AReturnedServerAsksForAPageThatItHasKeptDamaged) {
 }
 
 TEST_F(Damage, AFullPartialBackupIsNotGivenUpBeforeItHasMendedThePrimary) {
-  // The fill does not get as far as the damage.
-  promote({.id = kSecond, .evicted = true, .dead = true});
-  flip_bit();
-  const auto is_unchecked = [&] {
+  const auto next_chunk = [&] {
     pass(kStageSettings.heartbeat);
     give_credit(kThird);
-    const Pages chunk = network_.take_one<Pages>(bulk(kThird));
-    tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 1, Receipt::kFull});
-    return network_.take_one<Filled>(directory()).unchecked;
+    return network_.take_one<Pages>(bulk(kThird));
   };
-  pass(kStageSettings.heartbeat);
-  give_credit(kThird);
-  const Pages chunk = network_.take_one<Pages>(bulk(kThird));
+  const auto report_after_refusing = [&](const Pages& chunk) {
+    tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 1, Receipt::kFull});
+    return network_.take_one<Filled>(directory());
+  };
+  promote({.id = kSecond, .evicted = true, .dead = true});
+  // The page is sound while the fill reads it.
   flip_bit();
-  tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 1, Receipt::kFull});
-  EXPECT_TRUE(network_.take_one<Filled>(directory()).unchecked);
+  const Pages chunk = next_chunk();
+  flip_bit();
+  EXPECT_TRUE(report_after_refusing(chunk).unchecked);
   EXPECT_THAT(asked_of(kThird), ElementsAre(kThird));
   offer(kThird, kThird, kStored);
   EXPECT_TRUE(stored().intact());
-  EXPECT_FALSE(is_unchecked());
+  EXPECT_FALSE(report_after_refusing(next_chunk()).unchecked);
 }
 
 /// The shard rebuilds the run from the survivor, whose page is damaged. The former replica was its backup.
@@ -370,12 +369,6 @@ class DamageUnderSmallWrites : public Damage {
     tell(connect_peer(kSuccessor), Pages{1, Purpose::kMend, Epoch{2}, kSecond, only(kPage), {page}},
          after(additions));
   }
-  void expect_both_to_land() {
-    confirm_writes(kThird);
-    EXPECT_EQ(answer(client_).version, 3);
-    EXPECT_TRUE(std::ranges::equal(stored().data, after(2)));
-    EXPECT_TRUE(stored().intact());
-  }
 
   static constexpr uint32_t kWord = 1024;
   LinkId client_{};
@@ -384,7 +377,10 @@ class DamageUnderSmallWrites : public Damage {
 TEST_F(DamageUnderSmallWrites, TheyWaitForABackupThatHasNeither) {
   lose_backup();
   bring_back(0);
-  expect_both_to_land();
+  confirm_writes(kThird);
+  EXPECT_EQ(answer(client_).version, 3);
+  EXPECT_TRUE(std::ranges::equal(stored().data, after(2)));
+  EXPECT_TRUE(stored().intact());
 }
 
 TEST_F(DamageUnderSmallWrites, ABackupThatHasOnlyTheFirstWillDo) {
