@@ -12,6 +12,7 @@
 #define BIT(n) ((1 << (n)) >> 1)
 #define HAS(set, n) (((set) & BIT(n)) != 0)
 #define COVERS(a, b) (((a) & (b)) == (b))
+#define COUNT(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1))
 #define EVERYONE 127
 #ifndef RELIEFS
 #define RELIEFS 0               /* How often a member may be replaced because it is full. */

@@ -278,6 +278,17 @@ inline become_retained_copy() {
   drop_missed_pages()
 }
 
+/* A write may be a patch, and its page may have passed to a successor. */
+inline store_adopted() {
+  if
+#ifndef WITHOUT_BASE_OF_ADOPTED
+  :: COUNT(ME.content) + 1 != ME.write_version % 4
+#endif
+  :: else -> store(n, ME.write_version, ME.content | ME.write, ME.write)
+  fi;
+  drop_write()
+}
+
 inline replicate(k) {
   store(k, ME.write_version, ME.content | ME.write, ME.write);
   shard[k].dirty = true; shard[k].taken = (ADOPTIONS -> ME.write : 0);
@@ -417,7 +428,6 @@ inline receive_pages() {
 /* What a finished merge is about to serve. Checking it now spares the bounds one change and one shard. */
 #define NOTHING_EXTRA(k) (THEIRS(k).epoch != MINE.epoch || COVERS(ME.records, shard[k].records))
 #define SOUND (COVERS(ME.content, shown) && ME.records == ME.content && NOTHING_EXTRA(MINE.incoming))
-#define COUNT(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1))
 #define TRY_HEAR(i) d_step { CAN_HEAR(i) -> hear(i) }
 #define TRY_PULL(k) d_step { CAN_PULL(k) && (ME.comparing == NONE || ME.comparing == k) -> \
   if \
@@ -454,8 +464,7 @@ end:
 #endif
      }
   :: d_step { RUNS(n) && HAS(evicted, n) -> become_retained_copy() }
-  :: d_step { ME.retained_copy && IS_ADOPTED(NOW, n) ->
-       store(n, ME.write_version, ME.content | ME.write, ME.write); drop_write() }
+  :: d_step { ME.retained_copy && IS_ADOPTED(NOW, n) -> store_adopted() }
   :: d_step { ME.retained_copy && !ME.freed && !NEEDED -> discard(); ME.freed = true }
   :: TRY_PULL(1) :: TRY_PULL(2) :: TRY_PULL(3) :: TRY_PULL(4) :: TRY_PULL(5)
 
