@@ -41,6 +41,11 @@ class Damage : public ShardStage {
     placement.lineage = {.former = kSecond, .survivor = kSelf, .partial_backups = {kThird}};
     return placement;
   }
+  static Placement without_self() {
+    Placement placement = pair(kSecond, kNoShard, 2);
+    placement.lineage = {.former = kSelf, .survivor = kSecond};
+    return placement;
+  }
   void promote(const Member& former) { tell_view({former}, {{kRun, without_second()}}); }
 
   /// The shard is evicted and rejoins as kSuccessor. Returns a link from kSecond.
@@ -196,7 +201,7 @@ TEST_F(Damage, TheDirectoryHearsOfAPageWithNoSoundCopyForAsLongAsThatIsSo) {
 
 TEST_F(Damage, ARetainedCopyIsLentForAMend) {
   flip_bit();
-  const LinkId survivor = come_back({});
+  const LinkId survivor = come_back({{kRun, without_self()}});
   tell(survivor, Pull{Purpose::kMend, Epoch{2}, kSelf, only(kPage)});
   give_credit(kSecond);
   EXPECT_EQ(network_.take_one<Pages>(bulk(kSecond)).pages.at(0).version, kStored);
@@ -415,7 +420,7 @@ TEST_F(DamageUnderSmallWrites, AWriteOfTheWholePageDoesNotEndTheirWait) {
 }
 
 TEST_F(DamageUnderSmallWrites, AnEvictedPrimaryMendsTheVersionThatOnlyItsBackupHasStored) {
-  const LinkId survivor = come_back({});
+  const LinkId survivor = come_back({{kRun, without_self()}});
   tell(survivor, Pull{.purpose = Purpose::kMend,
                       .epoch = Epoch{2},
                       .origin = kSelf,
