@@ -40,7 +40,9 @@ struct Lineage {
   /// each, and the earlier ones to its page, as if it had finished them. Level 3.
   std::vector<uint64_t> adopted_writes;
 
-  [[nodiscard]] bool adopts(uint64_t write) const { return std::ranges::binary_search(adopted_writes, write); }
+  [[nodiscard]] bool adopts(uint64_t write) const {
+    return std::ranges::binary_search(adopted_writes, write);
+  }
   [[nodiscard]] bool succeeds_survivor(ShardId shard) const {
     return std::ranges::find(survivor_successors, shard) != survivor_successors.end();
   }

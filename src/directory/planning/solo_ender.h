@@ -5,9 +5,10 @@
 
 namespace pagepool::directory {
 
-/// Follows the survivors that have had no backup, since a run can be merged without its survivor only once that
-/// can no longer read. It takes `solo` and the witness off a run whose survivor knows that it has a backup
-/// again, and the witness off a merge when its grants have run out, or off a survivor that it holds up.
+/// Follows the survivors that have had no backup, since a run can be merged without its survivor only once
+/// that can no longer read. It takes `solo` and the witness off a run whose survivor knows that it has a
+/// backup again, and the witness off a merge when its grants have run out, or off a survivor that it holds
+/// up.
 class SoloEnder {
  public:
   explicit SoloEnder(Term& term) : term_(term) {}
