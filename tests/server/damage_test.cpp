@@ -43,15 +43,18 @@ class Damage : public ShardStage {
   }
   void promote(const Member& former) { tell_view({former}, {{kRun, without_second()}}); }
 
-  /// The shard is evicted and rejoins as kSuccessor. Returns a link from kSecond.
-  LinkId come_back(std::vector<pagepool::Run> runs) {
+  /// The shard is evicted and rejoins as kSuccessor, for kSecond to fill. Returns a link from that.
+  LinkId come_back() {
+    Placement placement = pair(kSecond, kNoShard, 2);
+    placement.incoming = kSuccessor;
+    placement.lineage = {.former = kSelf, .survivor = kSecond, .partial_backups = {kSuccessor}};
     tell(directory(), Evicted{});
     pass(1s);
     View view{.complete = true, .self = kSuccessor, .position = {1, 1}, .newest = kSuccessor};
     view.members = {{kSelf, address_of(kSelf), true, kSuccessor},
                     {kSecond, address_of(kSecond)},
                     {kSuccessor, address_of(kSelf)}};
-    view.runs = std::move(runs);
+    view.runs = {{kRun, placement}};
     tell(directory(), view);
     const LinkId survivor = connect(Role::kServer);
     tell(survivor, PeerHello{kSecond, kSuccessor});
@@ -196,7 +199,7 @@ TEST_F(Damage, TheDirectoryHearsOfAPageWithNoSoundCopyForAsLongAsThatIsSo) {
 
 TEST_F(Damage, ARetainedCopyIsLentForAMend) {
   flip_bit();
-  const LinkId survivor = come_back({});
+  const LinkId survivor = come_back();
   tell(survivor, Pull{Purpose::kMend, Epoch{2}, kSelf, only(kPage)});
   give_credit(kSecond);
   EXPECT_EQ(network_.take_one<Pages>(bulk(kSecond)).pages.at(0).version, kStored);
@@ -244,10 +247,7 @@ TEST_F(Damage, AShardPassesOnAMendOfAPageThatItDoesNotHold) {
 }
 
 TEST_F(Damage, AReturnedServerAsksForAPageThatItHasKeptDamaged) {
-  Placement placement = pair(kSecond, kNoShard, 2);
-  placement.incoming = kSuccessor;
-  placement.lineage = {.former = kSelf, .survivor = kSecond, .partial_backups = {kSuccessor}};
-  const LinkId survivor = come_back({{kRun, placement}});
+  const LinkId survivor = come_back();
   tell(survivor, Versions{1, Epoch{2}, kRun, {kPage - kRun.first}, {raw(kStored.epoch)}, {kStored.count}});
   EXPECT_THAT(network_.take_one<PagesReceived>(survivor).lacking, ElementsAre(kPage - kRun.first));
 }
@@ -415,7 +415,7 @@ TEST_F(DamageUnderSmallWrites, AWriteOfTheWholePageDoesNotEndTheirWait) {
 }
 
 TEST_F(DamageUnderSmallWrites, AnEvictedPrimaryMendsTheVersionThatOnlyItsBackupHasStored) {
-  const LinkId survivor = come_back({});
+  const LinkId survivor = come_back();
   tell(survivor, Pull{.purpose = Purpose::kMend,
                       .epoch = Epoch{2},
                       .origin = kSelf,

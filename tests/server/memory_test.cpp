@@ -75,6 +75,9 @@ TEST_F(FullSuccessor, CountsThePagesThatItsRetainedCopyPins) {
   view.members = {{kSelf, address_of(kSelf), true, kSuccessor},
                   {kSecond, address_of(kSecond)},
                   {kSuccessor, address_of(kSelf)}};
+  Placement pinning = pair(kSecond, kNoShard, 2);
+  pinning.lineage = {.former = kSelf, .survivor = kSecond};
+  view.runs = {{kLarge, pinning}};
   tell(directory(), view);
   const LinkId link = connect(Role::kServer);
   tell(link, PeerHello{kSecond, kSuccessor});
