@@ -26,6 +26,9 @@
 #ifndef FULL
 #define FULL 0                  /* No server has room for a copy that it does not hold. */
 #endif
+#ifndef LATE_ROOM
+#define LATE_ROOM 0             /* Or none has until there is a merge. */
+#endif
 #ifndef DEATHS
 #define DEATHS 0                /* A former replica may be known to be dead. */
 #endif

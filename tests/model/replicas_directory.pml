@@ -5,7 +5,7 @@
 #define INTACT ((COPIES(NOW) & evicted) == 0)
 #define IS_ALONE (!NOW.merging && NOW.backup == NONE && NOW.incoming == NONE)
 #define WAS_ALONE (NOW.solo || NOW.witness != NONE)
-#define FREE(n) (!FULL && n <= SHARDS && n <= used + 1 && !HAS(evicted | COPIES(NOW), n))
+#define FREE(n) (!FULL && (!LATE_ROOM || NOW.merging) && n <= SHARDS && n <= used + 1 && !HAS(evicted | COPIES(NOW), n))
 #define ANY_FREE (FREE(1) || FREE(2) || FREE(3) || FREE(4) || FREE(5))
 
 #ifdef WITHOUT_INTACT_REQUEST
