@@ -89,7 +89,7 @@ class Membership {
   HeatSampler heat_;
   Primary primary_{context_,
                    {sessions_, partners_, holders_, replicator_, confirmed_, forwarding_, mover_, repairer_,
-                    takeover_, mender_, heat_}};
+                    takeover_, mender_, heat_, directory_}};
 
   std::vector<std::pair<LinkId, Handover>> handovers_;  ///< Sources that wait for this shard to serve.
   absl::btree_set<ShardId> named_;                      ///< The other shards in this one's placements.

@@ -29,6 +29,11 @@ class Takeover {
   [[nodiscard]] bool withholds(PageKey key) const {
     return is_contested(key) || (!unsettled_.empty() && unsettled_.contains(key));
   }
+  /// Whether it is withheld, and has no backup to be copied to.
+  [[nodiscard]] bool is_stranded(PageKey key) const {
+    const auto found = unsettled_.find(key);
+    return found != unsettled_.end() && !found->second.copy;
+  }
   /// The start of `range`, up to its first withheld page.
   [[nodiscard]] Range until_withheld(Range range) const {
     if (const auto* contested = contested_.first_from(range.first))
@@ -37,7 +42,7 @@ class Takeover {
       range.end = std::min(range.end, unsettled->first);
     return range;
   }
-  /// By region, those that have no backup to be copied to.
+  /// By region, those that are stranded.
   [[nodiscard]] std::vector<WithheldPages> stranded() const;
 
  private:
