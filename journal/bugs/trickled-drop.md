@@ -8,9 +8,11 @@ and the drop was carried out 10.1 s after the pause.
 **Fix.** `Enrolled` and each echo carry the leader's clock. A keep-alive names a time that this clock has surely reached, and shows only that its sender ran then. An agent gives its guests its own reckoning of that clock,
 and passes theirs on unchanged.
 
+The tester also read that a queued drop could outlive a lease that was lost by a cut from the servers alone. A keep-alive that tells of a lapse now ends the link's calls too.
+
 **Rejected.** Crediting each keep-alive with one interval needs no new field, but a client that misses a beat never catches up, and a larger credit lets a slow trickle through.
 Judging a guest by its agent's link would bar it for as long as that link lasts.
 
 **Cost.** Two fields at level 3. A program or agent of 0.2.0 sends no stamp, and is judged as before. Such a program does not look at its lease before a drop in any case.
 
-**Tests.** `Drops.KeepAlivesThatTrickleInAheadOfOneDoNotMakeItFresh`, `KeepAlives.NameATimeThatTheLeadersClockHasSurelyReached`, `Relaying.AGuestLearnsTheLeadersTimeAndItsPresenceKeepsItsAge`, and `STAMPED_KEEP_ALIVES` in `region_call.pml`.
+**Tests.** `QueuedDrops.EndWhenTheirCallerSaysThatItsLeaseHasLapsed`, `Drops.KeepAlivesThatTrickleInAheadOfOneDoNotMakeItFresh`, `KeepAlives.NameATimeThatTheLeadersClockHasSurelyReached`, `Relaying.AGuestLearnsTheLeadersTimeAndItsPresenceKeepsItsAge`, and `STAMPED_KEEP_ALIVES` in `region_call.pml`.

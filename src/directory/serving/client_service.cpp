@@ -123,7 +123,7 @@ ClientId ClientService::admit(LinkId link, const Enrol& enrol, const ClientRecor
 
 void ClientService::on_presence(ClientId client, const Presence& presence) {
   Attendance& attendance = attendance_.at(client);
-  attendance.was_silent = may_be_late(client);
+  attendance.was_silent = may_be_late(client) || presence.expired;
   attendance.heard = term_.now();
   // It may have waited on the way, with a call behind it, so its arrival counts only for want of a stamp.
   const Instant sent = presence.stamp == Instant{} ? term_.now() : std::min(presence.stamp, term_.now());

@@ -34,7 +34,7 @@ class ClientService {
     /// had no way to be heard then either.
     Instant cut_off{};
     bool expired = false;
-    bool was_silent = false;  ///< For longer than a lease, at some time on `link`.
+    bool was_silent = false;  ///< For longer than a lease, or has said that it lapsed, on `link`.
   };
 
   ClientService(Term& term, CachePermits& caches);
