@@ -35,7 +35,7 @@ struct ClientHello {
   LifeId life{};            ///< The life that handed out both ids.
   uint64_t process = 0;     ///< From the Member that `shard` names.
   uint64_t nonce = 0;       ///< As in Enrol. It proves `client`.
-  bool has_lease = false;   ///< So a link that is welcomed with kNew will need vouching for.
+  bool has_lease = false;   ///< It or its guests may, and will need vouching for after kNew.
 };
 
 enum class Standing : uint8_t {

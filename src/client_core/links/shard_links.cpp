@@ -77,8 +77,8 @@ void ShardLinks::dial(ShardLink& link, Instant now) {
   by_link_.emplace(link.id, &link);
   ask(link, now);
   link.generation = order_;
-  network_.send(
-      link.id, ClientHello{client_, link.shard, link.generation, life_, link.process, nonce_, lease_.held()});
+  network_.send(link.id, ClientHello{client_, link.shard, link.generation, life_, link.process, nonce_,
+                                     lease_.held() || succeeds_an_agent_});
 }
 
 void ShardLinks::close(ShardLink& link) {

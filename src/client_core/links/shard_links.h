@@ -72,6 +72,7 @@ class ShardLinks {
         nonce_(profile.nonce),
         lease_(lease),
         user_(user),
+        succeeds_an_agent_(profile.starts > 0),
         order_(profile.starts << kOrderBits) {}
 
   /// Null unless it is a member, or its current link. Valid until the next update(), or another link's
@@ -163,6 +164,7 @@ class ShardLinks {
   uint64_t nonce_;
   Lease& lease_;
   const ConnectionUser& user_;
+  bool succeeds_an_agent_;  ///< Whose guests bring their leases along.
   LifeId life_{};
   ClientId client_{};
   std::map<ShardId, ShardLink> links_;
