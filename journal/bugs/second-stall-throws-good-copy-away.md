@@ -22,7 +22,7 @@ A tester had also found that `status` forgot a corrupt page after a stall. That 
 |---|---|---|---|
 | A small write checks only the sectors that it uses, so its version could exist only on the damaged copy | See [unfinished writes](unfinished-write-costs-the-sound-copy.md) | | |
 | The receiver of a comparison did not read its pages | It does, and asks for the damaged ones | A return reads the pages at both ends. One page of credit pays for 128 versions, not 512 | `Damage.AReturnedServerAsksForAPageThatItHasKeptDamaged` |
-| With the former replica dead, a full partial backup was dropped without a look at the survivor's pages | The survivor checks and mends them first. Until then its `Filled` says `unchecked`, and the leader waits | One pass over the run. A damaged page whose other copy is away holds the run's fill where it is | `Damage.AFullPartialBackupIsNotGivenUpBeforeItHasMendedThePrimary`, `StalledRepair.AFullPartialBackupStaysUntilThePrimaryHasCheckedItsPages` |
+| With the former replica dead, a full partial backup was dropped without a look at the survivor's pages | The survivor checks and mends them first. Until then its `Filled` says `unchecked`, and the leader drops no partial backup. Nor does it when it only parts two servers | One pass over the run. The limit of four partial backups for a parted fill now holds with a dead former replica too | `Damage.AFullPartialBackupIsNotGivenUpBeforeItHasMendedThePrimary`, `StalledRepair.AFullPartialBackupStaysUntilThePrimaryHasCheckedItsPages` |
 
 The first report had a lead: once in eight runs the page turned `corrupt` after A was back. That run was not traced. A merge that waits for A goes on when A returns, and can then
 compare with a partial backup that was sent the damaged page, which would be the same cause.
