@@ -51,7 +51,11 @@ TEST_F(GuestLease, VouchersCarryALeaseToANewLinkOnlyWhileItRuns) {
 class GuestBehindACut : public AgentStory {
  protected:
   void SetUp() override {
-    for (const ShardId shard : {kA, kB}) agent.on_close(link(shard), CloseReason::kBroken, now);
+    for (const ShardId shard : {kA, kB}) {
+      const LinkId broken = link(shard);
+      network.close(broken);
+      agent.on_close(broken, CloseReason::kBroken, now);
+    }
     for (const Instant end = now + 2 * settings.host_lease; now < end; pass(1s)) last = renew(guest).value();
   }
 
