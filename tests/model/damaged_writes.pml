@@ -18,11 +18,12 @@ bit has_copy; /* A partial backup has it sound, as follows. */
 byte copy_version, copy_records;
 byte i;
 bit result;
+bit base_kept = 1; /* A's retained copy has its page, though A's successor has merged B's over it. */
 bit released; /* The mend has found the version of a held write. */
 
 /* Whether A's page would be sound after its unfinished writes up to `last`. */
 inline draft(last) {
-  result = sound[A];
+  result = sound[A] && base_kept;
   for (i : version[A] + 1 .. last) { result = result || whole[i] }
   i = 0
 }
@@ -97,6 +98,9 @@ active proctype pool() {
        :: MAY_SEND -> finish(); copied = false
        :: else
        fi }
+#ifdef WITHOUT_TAKING_BACK
+  :: d_step { MERGING && survivor == B && version[B] > version[A] -> base_kept = false }
+#endif
   :: d_step { CAN_MEND -> sound[survivor] = true }
   :: d_step { CAN_COMPLETE -> whole[version[B]] = true; released = true }
   :: d_step { HAS_DRAFT -> draft(version[B]); sound[B] = result }

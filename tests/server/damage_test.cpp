@@ -433,6 +433,23 @@ TEST_F(DamageUnderSmallWrites, AnEvictedPrimaryMendsTheVersionThatOnlyItsBackupH
   EXPECT_EQ(chunks[0].payload, after(1));
 }
 
+TEST_F(DamageUnderSmallWrites, ItStillDoesOnceItsMergeHasReplacedTheSoundPageWithADamagedOne) {
+  Placement merge = pair(kSuccessor, kNoShard, 2);
+  merge.condition = Condition::kMerging;
+  merge.lineage = {.former = kSelf, .survivor = kThird, .partial_backups = {kSecond, kSuccessor}};
+  const LinkId source = come_back({{kRun, merge}});
+  tell(source, Versions{1, Epoch{2}, kRun, {kPage - kRun.first}, {1}, {kStored.count}});
+  ASSERT_EQ(stored().stamp.version, kStored);
+  const Version later{Epoch{1}, kStored.count + 1};
+  tell(source, Pages{2, Purpose::kMerge, Epoch{2}, kSecond, kRun, {{kPage, later, 0, true}}}, filled(9));
+  ASSERT_EQ(stored().stamp.version, later);
+
+  const auto draft = shard_.context()->retained_copies.draft(kSelf, kPage, later, shard_.context()->frames);
+  ASSERT_NE(draft, nullptr);
+  const StoredPage page = draft->pages.find(kPage).value_or(StoredPage{});
+  EXPECT_TRUE(std::ranges::equal(page.data, after(1)));
+}
+
 TEST(Reuse, ASoundPageIsNotFreedForALaterOneThatIsDamaged) {
   const std::vector<std::byte> bytes(kPageSize, std::byte{1});
   HeapBlocks blocks;

@@ -124,6 +124,17 @@ std::shared_ptr<const Copies> RetainedCopies::draft(ShardId shard, PageKey key, 
   return nullptr;
 }
 
+bool RetainedCopies::take_back(PageKey key, const StoredPage& page) {
+  for (auto& [shard, retained] : retained_) {
+    const auto writes = retained.unfinished.find(key);
+    PageStore& pages = retained.copies->pages;
+    if (writes == retained.unfinished.end() || pages.find(key) || !page.intact()) continue;
+    const bool is_base = std::ranges::count(writes->second, page.stamp.version, &UnfinishedWrite::base) > 0;
+    if (is_base && !pages.put(key, page.stamp, page.data)) return false;
+  }
+  return true;
+}
+
 void RetainedCopies::reuse(Range range, const Placement& run, bool is_primary,
                            std::span<const PageVersion> wanted, Copies& own, bool are_stored) {
   const Lineage& lineage = run.lineage;

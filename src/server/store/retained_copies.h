@@ -56,6 +56,9 @@ class RetainedCopies {
   /// one.
   [[nodiscard]] std::shared_ptr<const Copies> draft(ShardId shard, PageKey key, Version version,
                                                     FramePool& frames) const;
+  /// `page` is about to give way to a damaged one. Each copy that lacks it, and has an unfinished write that
+  /// starts from it, gets it again for draft(). False only if the system has no memory.
+  [[nodiscard]] bool take_back(PageKey key, const StoredPage& page);
   /// `wanted` are another replica's versions in `range`. Moves into `own` the pages that are here at exactly
   /// those versions, and frees those that `own` has at a version as new. `run` must list the owner of
   /// `own` as a partial backup, so that a merge which needs these copies pulls `own` too. `are_stored` if
