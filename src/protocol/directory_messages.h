@@ -172,8 +172,9 @@ struct Report {
   bool queued = false;            ///< All its heartbeats since the last Report have waited in a queue.
   /// Like `settled`, but it does not wait for retired clients' writes. Zero if that makes no difference.
   uint64_t followed = 0;
-  std::vector<PageKey> corrupt;   ///< The first few of its pages of which it knows that no copy is sound.
-  std::vector<PacedPages> paced;  ///< What it has sent for the jobs of View::paces since its last Report.
+  std::vector<PageKey> corrupt;  ///< The first few of its pages of which it knows that no copy is sound.
+  /// What it has sent since its last Report for the jobs of View::paces, and as job zero, for repairs.
+  std::vector<PacedPages> paced;
   std::vector<WithheldPages> withheld;
 };
 
