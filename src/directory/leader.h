@@ -30,6 +30,7 @@ class Leader {
   void close_links() { term_.outbox.close_all(); }
   void begin_stop() { planner_.begin_stop(); }
   [[nodiscard]] std::string status() const;
+  [[nodiscard]] size_t servers_missed() const { return term_.watch.servers_missed(term_.table); }
 
  private:
   /// Each is false if the peer has no business sending the frame.

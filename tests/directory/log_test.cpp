@@ -40,7 +40,11 @@ TEST_F(Logs, OneLeadsAndTheOtherClosesLinks) {
   start(2);
   EXPECT_TRUE(processes[0].directory.leads());
   EXPECT_FALSE(processes[1].directory.leads());
-  EXPECT_FALSE(processes[1].network.is_open(processes[1].connect(Role::kClient, now)));
+  EXPECT_FALSE(processes[1].network.is_open(processes[1].connect(Role::kOperator, now)));
+  const LinkId client = processes[1].connect(Role::kClient, now);
+  deliver(processes[1].directory, client, Enrol{"task", 1}, now);
+  EXPECT_FALSE(processes[1].network.is_open(client));
+  EXPECT_TRUE(processes[1].network.take<Enrolled>(client).empty());
   run_for(10s);
   EXPECT_EQ(processes[0].directory.counters().terms, 1);
   EXPECT_EQ(processes[1].directory.counters().terms, 0);

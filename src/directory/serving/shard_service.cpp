@@ -75,7 +75,7 @@ void ShardService::on_join(LinkId link, const Join& join) {
     return refuse(link, fmt::format("{} cannot join: {}", join.profile.server, *conflict));
   if (term_.table.shards().size() >= kMostShardsInPool) return refuse(link, "the pool has too many shards");
   const ServerEntry* server = claim_name(link, join);
-  if (server == nullptr) return term_.outbox.close(link);
+  if (server == nullptr || term_.watch.is_kept_out(*server)) return term_.outbox.close(link);
   if (server->record.profile.shards != join.profile.shards)
     return refuse(link, "its shards disagree on their number");
   bury_predecessors(*server, join);
