@@ -35,6 +35,8 @@ constexpr uint64_t kRetuningInterval = 13;
 constexpr uint64_t kDamageInterval = 11;
 /// And one in this many to a pool in which a survivor has no backup, and fails in its turn.
 constexpr uint64_t kLoneSurvivorInterval = 17;
+/// And one in this many to a full pool with a lasting cut, or with a pause and a crash.
+constexpr uint64_t kHealingInterval = 97;
 
 class Trial {
  public:
@@ -280,6 +282,7 @@ TrialResult run_trial(uint64_t seed, bool tracing) {
   if (story % kRetuningInterval == 0) play(~seed, planned_by(draw_plan_with_retuning, ~story));
   if (story % kDamageInterval == 0) play(~seed, planned_by(draw_plan_with_damage, ~story));
   if (story % kLoneSurvivorInterval == 0) play(~seed, planned_by(draw_plan_with_lone_survivor, ~story));
+  if (story % kHealingInterval == 0) play(~seed, run_healing_trial);
   return result;
 }
 

@@ -52,8 +52,15 @@ def crash_after_full_backups_are_replaced(trial: Trial) -> None:
     def senders() -> list[str]:
         return [move["from"] for move in pool.status()["moves"] if move["to"] == spare]
 
-    pool[wait_for("a repair to the new server", senders, 0)[0]].kill()
-    wait_for("a merge", lambda: int(pool.status()["pages_unavailable"]), 0)
+    survivor = wait_for("a repair to the new server", senders, 0)[0]
+    pool[survivor].kill()
+
+    def merge_waits() -> bool:
+        """Pages that a promoted backup withholds are unavailable too, but wait for one server only."""
+        status = pool.status()
+        return status["pages_unavailable"] > 0 and {"s0", survivor} <= set(status["awaited_servers"])
+
+    wait_for("a merge", merge_waits, 0)
     pool["s0"].resume()
     trial.network.limit(pool.servers)
     pool.add_server()

@@ -9,6 +9,7 @@ Copies::Copies(Pool& pool, CommittedTable& table, const Arrivals& arrivals)
     const bool is_gone = !after.exists() || after.condition == Condition::kLost;
     if (!is_gone && after.backup == kNoShard) return;
     dropped_.erase(range);
+    left_alone_.erase(range);
     partial_writes_.erase(partial_writes_.lower_bound(range.first), partial_writes_.lower_bound(range.end));
     if (is_gone) shown_.erase(shown_.lower_bound(range.first), shown_.lower_bound(range.end));
   });
@@ -72,8 +73,20 @@ void Copies::on_shard_sent(ShardProcess& shard, Socket& socket, const Frame& fra
   });
 }
 
-// The old primary stores a write last. Once it is dead, whether it had done so makes no difference.
+void Copies::note_left_alone(const ShardProcess& shard) {
+  const ShardContext* context = shard.shard().context();
+  if (context == nullptr) return;
+  context->table.runs.for_each(kEverything, [&](Range range, const Placement& run) {
+    const bool is_alone = run.primary == shard.id() && run.backup == kNoShard && run.incoming == kNoShard;
+    if (is_alone && context->table.is_dead(run.lineage.former)) left_alone_.assign(range, shard.id());
+  });
+}
+
+// The old primary stores a write last. Once it is dead, whether it had done so makes no difference. But a
+// survivor that has had a place for a second copy ever since must make one first.
 bool Copies::is_left_by_the_dead(const ShardProcess& shard, PageKey key, uint64_t version) const {
+  const auto* alone = left_alone_.find(key);
+  if (alone == nullptr || alone->value != shard.id()) return false;
   const Placement& run = table_.placement(key);
   const Placement* believed = shard.placement(key);
   const Version stored = shard.find(key).stamp.version;
@@ -86,6 +99,7 @@ void Copies::on_shown(const ShardProcess& shard, PageKey key, uint64_t version) 
   if (version == 0 || !placement.exists() || placement.condition == Condition::kLost) return;
   if (version <= shown_[key]) return;
   shown_[key] = version;
+  if (has_news_) note_left_alone(shard);
   if (is_left_by_the_dead(shard, key, version))
     partial_writes_[key] = std::max(partial_writes_[key], version);
   POOL_CHECK(copies_of(key, version) >= copies_due(key, version),
@@ -108,12 +122,14 @@ void Copies::on_shard_given(ShardProcess& shard, Socket& /*socket*/, const Frame
   if_holds<Handover>(frame, [&](const Handover& handover) { changed_.push_back(handover.range); });
   if_holds<View>(frame, [&](const View& view) {
     note_partial_write(shard);
+    has_news_ = has_news_ || view.complete || !view.runs.empty() || !view.members.empty();
     if (view.complete) changed_.push_back(kEverything);
     for (const Run& run : view.runs) changed_.push_back(run.range);
   });
 }
 
-void Copies::on_shard_step(ShardProcess& /*shard*/) {
+void Copies::on_shard_step(ShardProcess& shard) {
+  if (std::exchange(has_news_, false)) note_left_alone(shard);
   for (const Range range : changed_) audit(range);
   changed_.clear();
 }

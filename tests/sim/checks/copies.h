@@ -31,6 +31,7 @@ class Copies final : public ShardObserver {
   /// Called before `shard` reads a View, which may make it discard what it holds.
   void note_partial_write(const ShardProcess& shard);
   void on_shown(const ShardProcess& shard, PageKey key, uint64_t version);
+  void note_left_alone(const ShardProcess& shard);
   [[nodiscard]] bool is_left_by_the_dead(const ShardProcess& shard, PageKey key, uint64_t version) const;
   void audit(Range range) const;
   [[nodiscard]] bool drops_useless_partial_backup(const Placement& before, const Placement& after) const;
@@ -52,6 +53,9 @@ class Copies final : public ShardObserver {
   /// The newest version of each page that one of those held, or that a dead primary may have left unfinished.
   std::map<PageKey, uint64_t> partial_writes_;
   std::map<std::pair<ShardId, uint64_t>, SentWrite> sent_;  ///< By primary and id.
+  /// Survivors that have known themselves to have no backup, and the former replica to be dead.
+  RangeMap<ShardId> left_alone_;
+  bool has_news_ = false;       ///< The shard that is running has been told of runs or members.
   std::vector<Range> changed_;  ///< What the shard that is running has been told of, and so may discard.
 };
 

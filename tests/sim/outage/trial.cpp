@@ -26,7 +26,7 @@ class OutageTrial final : public Observer {
       : world_(world), random_(world.random()), pool_(world, draw_shape(random_)), referee_(pool_, true) {}
 
   void run() {
-    start();
+    start(random_.percent(4) ? 64 : random_.one_of({5U, 7U, 12U, 25U}));
     pool_.wire().watch(*this);
     const std::vector<Server*> absent = choose_absent();
     Time healed = cut_off(absent, random_.one_of({0ms, 600ms}));
@@ -45,7 +45,63 @@ class OutageTrial final : public Observer {
     pool_.wire().unwatch(*this);
   }
 
+  /// The cut is never mended.
+  void run_lasting_cut() {
+    start(random_.one_of({5U, 7U, 12U, 25U}));
+    const std::vector<Server*> pair = choose_absent();
+    const Computer& one = *pair[0]->computer;
+    const Computer& other = *pair[1]->computer;
+    const Computer& leader = pool_.leader()->computer();
+    const bool is_one_way = random_.percent(30);
+    const auto cut = [&](const Computer& from, const Computer& to) {
+      pool_.wire().cut(from, to, world_.now() + 1h);
+      if (!is_one_way) pool_.wire().cut(to, from, world_.now() + 1h);
+    };
+    const uint64_t choice = random_.below(5);
+    if (choice == 0) cut(one, other);
+    if (choice == 1 || choice == 2) cut(leader, one);
+    if (choice == 2) cut(leader, other);
+    if (choice == 3) {
+      for (const DirectoryProcess* directory : pool_.directories()) cut(directory->computer(), one);
+    }
+    if (choice == 4) {
+      for (const Server* server : pool_.running_servers()) cut(leader, *server->computer);
+    }
+    world_.run_for(5s);
+    // A member that follows no change to the table would hold up every fence, drop and failover.
+    const auto follows = [&](const ShardProcess& shard) {
+      return shard.id() == kNoShard || referee_.table().is_evicted(shard.id()) ||
+             shard.shard().stats().joined;
+    };
+    await([&] { return std::ranges::all_of(pool_.shards(), follows); }, "a member stays without a leader");
+    expect_healing(20s);
+    world_.count("sim_lasting_cut_healed");
+  }
+
+  /// The crashed server is restarted while its partner is still away.
+  void run_pause_and_crash() {
+    start(random_.one_of({5U, 12U, 25U}));
+    const std::vector<Server*> pair = choose_absent();
+    cut_until_ = world_.now() + 5s;
+    pair[0]->computer->paused_until = cut_until_;
+    world_.run_for(random_.spread(1ms, 1500ms));
+    pool_.stop(*pair[1], Server::State::kCrashed);
+    world_.run_for(random_.up_to(2s));
+    pool_.restart(*pair[1]);
+    await_heal();
+    expect_healing(20s);
+    world_.count("sim_full_pool_healed_after_pause_and_crash");
+  }
+
  private:
+  void expect_healing(Duration limit) {
+    const auto harm = [&] { return unrepaired(pool_, referee_.table()); };
+    POOL_CHECK(world_.run_until([&] { return harm().empty(); }, limit, kLook), "{}", harm());
+    access_all(Operation::read, world_.now() + limit);
+    access_all(Operation::write, world_.now() + limit);
+    referee_.audit();
+  }
+
   [[nodiscard]] const Table& table() const { return referee_.table().table(); }
 
   void await(const std::function<bool()>& done, std::string_view failure) {
@@ -54,9 +110,8 @@ class OutageTrial final : public Observer {
 
   void await_heal() { world_.run_for(std::max<Duration>(cut_until_ - world_.now(), 0s)); }
 
-  void start() {
-    // One server's worth of room must stay free, so 25 servers are 96% full.
-    const uint32_t servers = random_.percent(4) ? 64 : random_.one_of({5U, 7U, 12U, 25U});
+  /// One server's worth of room must stay free, so 25 servers are 96% full.
+  void start(uint32_t servers) {
     for (uint32_t index = 0; index < servers; ++index) pool_.add_server();
     programs_.emplace_back(pool_, referee_, load_, pool_.add_computer("h0"));
     programs_.emplace_back(pool_, referee_, load_, pool_.add_computer("h1"));
@@ -197,5 +252,11 @@ class OutageTrial final : public Observer {
 }  // namespace
 
 void run_outage_trial(World& world) { OutageTrial(world).run(); }
+
+void run_healing_trial(World& world) {
+  const bool cuts = world.random().percent(60);
+  OutageTrial trial(world);
+  cuts ? trial.run_lasting_cut() : trial.run_pause_and_crash();
+}
 
 }  // namespace pagepool::sim
