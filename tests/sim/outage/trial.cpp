@@ -13,17 +13,20 @@ constexpr Duration kLook = 20ms;
 constexpr Duration kOutage = 3500ms;
 constexpr Duration kMostWait = 2s;
 
-PoolShape draw_shape(Random& random) {
+PoolShape draw_shape(Random& random, Duration return_wait) {
   Settings settings;
-  settings.return_wait = 1min;  // Or the outage would be long enough for repairs to begin.
+  settings.return_wait = return_wait;
   return {
       .settings = settings, .etcd_latency = random.one_of({1ms, 8ms}), .shard_capacity_pages = kShardPages};
 }
 
 class OutageTrial final : public Observer {
  public:
-  explicit OutageTrial(World& world)
-      : world_(world), random_(world.random()), pool_(world, draw_shape(random_)), referee_(pool_, true) {}
+  OutageTrial(World& world, Duration return_wait)
+      : world_(world),
+        random_(world.random()),
+        pool_(world, draw_shape(random_, return_wait)),
+        referee_(pool_, true) {}
 
   void run() {
     start(random_.percent(4) ? 64 : random_.one_of({5U, 7U, 12U, 25U}));
@@ -251,11 +254,12 @@ class OutageTrial final : public Observer {
 
 }  // namespace
 
-void run_outage_trial(World& world) { OutageTrial(world).run(); }
+// With a shorter wait, the outage would be long enough for repairs to begin.
+void run_outage_trial(World& world) { OutageTrial(world, 1min).run(); }
 
 void run_healing_trial(World& world) {
   const bool cuts = world.random().percent(60);
-  OutageTrial trial(world);
+  OutageTrial trial(world, Settings{}.return_wait);
   cuts ? trial.run_lasting_cut() : trial.run_pause_and_crash();
 }
 
