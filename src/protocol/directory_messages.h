@@ -206,7 +206,7 @@ struct Filled {
   bool unchecked = false;       ///< With `failed`: a partial backup may have the only sound copy of a page.
 };
 
-/// A survivor with no backup asks for `writes` to become the `adopted_writes` of `range`. Level 3.
+/// A survivor with nowhere to copy them asks for `writes` to become the `adopted_writes` of `range`. Level 3.
 struct Adopt {
   static constexpr MessageType kType{58};
   Range range;

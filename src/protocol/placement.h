@@ -43,6 +43,8 @@ struct Lineage {
   [[nodiscard]] bool adopts(uint64_t write) const {
     return std::ranges::binary_search(adopted_writes, write);
   }
+  /// The survivor has had no backup, and may not know that it has one again.
+  [[nodiscard]] bool was_alone() const { return solo || witness != kNoShard; }
   [[nodiscard]] bool succeeds_survivor(ShardId shard) const {
     return std::ranges::find(survivor_successors, shard) != survivor_successors.end();
   }

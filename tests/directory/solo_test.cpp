@@ -63,6 +63,22 @@ TEST_F(Solo, LastsUntilTheSurvivorHasHeardOfThatBackup) {
   run_until([&] { return !run().lineage.solo; });
 }
 
+TEST_F(Solo, BeginsAgainWhileTheOnlyPlaceForABackupIsOutOfReach) {
+  add_backup();
+  const ShardId unreached = run().incoming;
+  ASSERT_FALSE(run().lineage.solo);
+  shard("s1").cannot_hear.insert("s2");
+  run_until([&] { return run().incoming == kNoShard; }, 2s);
+  EXPECT_TRUE(run().lineage.solo);
+  EXPECT_TRUE(run().lineage.is_partial_backup(unreached));
+  const Epoch dismissed = run().epoch;
+  run_for(1min);
+  EXPECT_EQ(run().epoch, dismissed);
+  shard("s1").cannot_hear.clear();
+  copying = true;
+  run_until([&] { return run().backup != kNoShard; });
+}
+
 TEST_F(Solo, OnlyTheSurvivorAdoptsWritesAndOnlyOnce) {
   const auto adopt = [&](Epoch epoch, std::vector<uint64_t> writes) {
     const Adopt request{all_runs().front().range, epoch, std::move(writes)};

@@ -35,6 +35,9 @@
 #ifndef WITNESSES
 #define WITNESSES 0             /* A survivor with no backup may be given a witness. */
 #endif
+#ifndef DISMISSALS
+#define DISMISSALS 0            /* It may go on without an incoming backup that is still a member. */
+#endif
 #ifndef ADOPTIONS
 #define ADOPTIONS 0             /* It may adopt the former's last write. No backup hears that a write is finished. */
 #endif

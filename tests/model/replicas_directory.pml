@@ -207,6 +207,14 @@ inline dismiss_witness() {
 #endif
 }
 
+/* The survivor cannot reach it. It stays a member, and a partial backup. */
+inline dismiss_incoming() {
+  append(); NOW.incoming = NONE;
+#ifndef WITHOUT_SOLO_AFTER_INCOMING
+  NOW.solo = NOW.solo || NOW.witness == NONE
+#endif
+}
+
 /* It has reported that it knows of every eviction, and that its grants to those shards have run out. */
 inline release_witness() {
 #ifndef WITHOUT_WITNESS_REPORT
@@ -251,9 +259,11 @@ end:
   :: d_step { ROOM && INTACT && !NOW.merging && WAS_ALONE && NOW.incoming != NONE && SURVIVOR_HAS_HEARD ->
        append(); NOW.solo = false; NOW.witness = NONE }
   :: d_step { EVICTABLE(NOW.witness) -> evict(NOW.witness) }
+  :: d_step { ROOM && DISMISSALS && INTACT && !NOW.merging && NOW.backup == NONE && NOW.incoming != NONE ->
+       dismiss_incoming() }
   :: d_step { ROOM && IS_ALONE && NOW.witness != NONE -> dismiss_witness() }
   :: d_step { ROOM && NOW.merging && NOW.witness != NONE && !HAS(evicted, NOW.witness) -> release_witness() }
-  :: d_step { ROOM && ADOPTIONS && INTACT && IS_ALONE && NOW.adopted == 0 && shard[NOW.primary].view == top &&
+  :: d_step { ROOM && ADOPTIONS && INTACT && !NOW.merging && NOW.backup == NONE && NOW.adopted == 0 && shard[NOW.primary].view == top &&
               shard[NOW.primary].dirty -> append(); NOW.adopted = shard[NOW.primary].taken }
   :: d_step { NOW.merging && WAS_ALONE && !HAS(dead, NOW.survivor) -> dead = dead | BIT(NOW.survivor) }
   :: d_step { DEATHS && NOW.former != NONE && mourners == 0 ->

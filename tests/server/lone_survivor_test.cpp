@@ -97,6 +97,33 @@ TEST_F(LoneSurvivor, ShowsAnUnfinishedWriteOnceItIsAdopted) {
   EXPECT_EQ(answer(client).version, 6U);
 }
 
+TEST_F(LoneSurvivor, AdoptsAWriteForWhichItsNewBackupHasNoRoom) {
+  start(pair(kSecond, kSelf, 1));
+  const WriteRecord record{kPage, ClientId{1}, 1, 1};
+  tell(connect_peer(kSecond),
+       Replicate{5, 1, Epoch{1}, {Epoch{1}, 1}, page_checksum(kPage, filled(1)), record}, filled(1));
+  Placement filling = alone(kSecond, kSelf, 2);
+  filling.incoming = kThird;
+  filling.lineage.partial_backups = {kThird};
+  change(kRun, filling, kSecond);
+  tell_view(kSelf, {}, Epoch{2});
+  give_credit(kThird);
+  EXPECT_TRUE(network_.take<Adopt>(directory()).empty());
+  for (const auto& [chunk, pages] : network_.take<Pages>(bulk(kThird)))
+    tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 0, Receipt::kFull});
+  pass(kStageSettings.heartbeat);
+  EXPECT_EQ(network_.take_one<Adopt>(directory()).writes, std::vector<uint64_t>{5});
+  EXPECT_EQ(network_.take<Report>(directory()).back().message.withheld.size(), 1);
+}
+
+TEST_F(LoneSurvivor, GoesOnWatchingADismissedBackup) {
+  Placement dismissed = alone(ShardId{9}, kSelf, 2);
+  dismissed.lineage.partial_backups = {kThird};
+  start(dismissed);
+  for (int beat = 0; beat < 60; ++beat) pass(kStageSettings.heartbeat);
+  EXPECT_EQ(network_.take<Report>(directory()).back().message.suspects, std::vector{kThird});
+}
+
 TEST_F(LoneSurvivor, TheFormerReplicaGivesAMergeTheAdoptedWritesAndNoLaterOne) {
   be_evicted_with_unfinished_writes();
   tell_view(kReturned, {{kRun, alone(kSelf, kSecond, 3, {2})}}, Epoch{3}, true);

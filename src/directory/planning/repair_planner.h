@@ -23,6 +23,8 @@ class RepairPlanner {
   /// The run's incoming backup, or the primary of its merge, turned out to be full or out of reach.
   /// `is_checked` is as for transition::fill_failed().
   void replace(Range range, const Placement& placement, bool primary_is_full, bool is_checked);
+  /// The run has lost its incoming backup, and gets another when one can be had.
+  void seek_backup(Range range) { wanting_.assign(range, {}); }
   void adopt(ShardId sender, const Adopt& request);
 
  private:

@@ -235,8 +235,7 @@ std::optional<Placement> resume(Placement run, ShardId retained, ShardId success
 }
 
 std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch next) {
-  const bool was_alone = run.lineage.solo || run.lineage.witness != kNoShard;
-  if (!was_alone || run.condition != Condition::kServed || run.incoming == kNoShard ||
+  if (!run.lineage.was_alone() || run.condition != Condition::kServed || run.incoming == kNoShard ||
       has_evicted_copy(run, fate))
     return std::nullopt;
   Placement after = run;
@@ -244,6 +243,14 @@ std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch
   after.lineage.witness = kNoShard;
   after.epoch = next;
   return after;
+}
+
+Placement dismiss_incoming(Placement run, Epoch next) {
+  POOL_CHECK(run.condition == Condition::kServed && run.backup == kNoShard, "extent {} has no survivor",
+             run.extent);
+  appoint_partial_backup(run, kNoShard);
+  run.epoch = next;
+  return run;
 }
 
 Placement dismiss_witness(Placement run, Epoch next) {
@@ -263,10 +270,8 @@ Placement release_witness(Placement run, const Fates& fate, Epoch next) {
 
 std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId sender, const Fates& fate,
                                Epoch next) {
-  const bool is_alone =
-      run.condition == Condition::kServed && run.backup == kNoShard && run.incoming == kNoShard;
-  if (!is_alone || run.epoch != request.epoch || run.primary != sender || has_evicted_copy(run, fate) ||
-      !run.lineage.adopted_writes.empty())
+  if (run.condition != Condition::kServed || run.backup != kNoShard || run.epoch != request.epoch ||
+      run.primary != sender || has_evicted_copy(run, fate) || !run.lineage.adopted_writes.empty())
     return std::nullopt;
   run.lineage.adopted_writes = request.writes;
   run.epoch = next;

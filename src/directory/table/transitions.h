@@ -56,11 +56,13 @@ using Recruit = std::function<ShardId(ShardId beside)>;
 /// For a survivor that is known to have heard of `run`. Empty unless that gives it a backup after it had
 /// none.
 [[nodiscard]] std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch next);
+/// The survivor goes on without its incoming backup, which stays a partial backup.
+[[nodiscard]] Placement dismiss_incoming(Placement run, Epoch next);
 /// The survivor goes on without its witness, and so solo.
 [[nodiscard]] Placement dismiss_witness(Placement run, Epoch next);
 /// In a merge, the witness has said that its grants to the survivor have run out.
 [[nodiscard]] Placement release_witness(Placement run, const Fates& fate, Epoch next);
-/// Empty unless `sender` is the survivor, with no backup, and has adopted nothing yet.
+/// Empty unless `sender` is the survivor, with no whole backup, and has adopted nothing yet.
 [[nodiscard]] std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId sender,
                                              const Fates& fate, Epoch next);
 /// The primary of a merge is full. Empty if it must stay.

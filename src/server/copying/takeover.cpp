@@ -29,6 +29,7 @@ void Takeover::on_change(Range range) {
                             .range = only(it->first),
                             .insistent = true};
     it->second.copy = plan.to != kNoShard ? transfers_.start(plan) : nullptr;
+    it->second.is_refused = false;
     ++it;
   }
 }
@@ -36,7 +37,7 @@ void Takeover::on_change(Range range) {
 std::vector<WithheldPages> Takeover::stranded() const {
   std::vector<WithheldPages> counts;
   for (const auto& [key, page] : unsettled_) {
-    if (page.copy) continue;
+    if (!page.is_stranded()) continue;
     if (counts.empty() || counts.back().region != region_of(key)) counts.push_back({region_of(key)});
     ++counts.back().pages;
   }
@@ -60,12 +61,14 @@ void Takeover::ask_to_adopt() {
   for (auto it = unsettled_.begin(); it != unsettled_.end();) {
     const auto& [range, run] = *context_.table.runs.find(it->first);
     Adopt request{range, run.epoch};
+    bool is_stranded = false;
     for (; it != unsettled_.end() && it->first < range.end; ++it) {
+      is_stranded = is_stranded || it->second.is_stranded();
       if (it->second.write != 0 && request.writes.size() < kMostAdoptedWrites)
         request.writes.push_back(it->second.write);
     }
     std::ranges::sort(request.writes);
-    if (run.incoming == kNoShard && run.lineage.adopted_writes.empty() && !request.writes.empty())
+    if (is_stranded && run.lineage.adopted_writes.empty() && !request.writes.empty())
       directory_.send(request);
   }
 }
@@ -75,8 +78,9 @@ void Takeover::on_turn() {
     contested_ = {};
     context_.wake_parked();
   }
-  absl::erase_if(unsettled_, [&](const auto& entry) {
-    const auto& [key, page] = entry;
+  absl::erase_if(unsettled_, [&](auto& entry) {
+    auto& [key, page] = entry;
+    if (page.copy && page.copy->take_setback()) page.is_refused = true;
     if (is_adopted(key, page)) {
       context_.network.note("unfinished_write_adopted");
       context_.wake_parked();

@@ -29,10 +29,10 @@ class Takeover {
   [[nodiscard]] bool withholds(PageKey key) const {
     return is_contested(key) || (!unsettled_.empty() && unsettled_.contains(key));
   }
-  /// Whether it is withheld, and has no backup to be copied to.
+  /// Whether it is withheld, and has no backup with room for it.
   [[nodiscard]] bool is_stranded(PageKey key) const {
     const auto found = unsettled_.find(key);
-    return found != unsettled_.end() && !found->second.copy;
+    return found != unsettled_.end() && found->second.is_stranded();
   }
   /// The start of `range`, up to its first withheld page.
   [[nodiscard]] Range until_withheld(Range range) const {
@@ -50,6 +50,9 @@ class Takeover {
   struct Unsettled {
     uint64_t write = 0;              ///< Its id, or zero if it is not the former replica's.
     std::shared_ptr<Transfer> copy;  ///< To the incoming backup.
+    bool is_refused = false;         ///< That backup is full.
+
+    [[nodiscard]] bool is_stranded() const { return !copy || is_refused; }
   };
 
   /// Whether the page can no longer be rebuilt without this shard's copy, and so cannot go back.
