@@ -1,11 +1,14 @@
 #include "server/store/retained_copies.h"
 
-#include <absl/container/btree_set.h>
-
 #include <ranges>
 
 namespace pagepool {
 namespace {
+
+template <typename ByPage>
+auto pages_in(ByPage& pages, Range range) {
+  return std::ranges::subrange(pages.lower_bound(range.first), pages.lower_bound(range.end));
+}
 
 /// False only if the system has no memory.
 bool store_write(Copies& copies, const UnfinishedWrite& write) {
@@ -25,8 +28,9 @@ bool store_write(Copies& copies, const UnfinishedWrite& write) {
 
 void RetainedCopies::retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at,
                             std::vector<UnfinishedWrite> unfinished) {
-  retained_[shard] = {std::make_shared<Copies>(std::move(copies)), std::move(runs), usable_at,
-                      std::move(unfinished)};
+  Retained& retained =
+      retained_[shard] = {std::make_shared<Copies>(std::move(copies)), std::move(runs), usable_at};
+  for (UnfinishedWrite& write : unfinished) retained.unfinished[write.record.key].push_back(std::move(write));
 }
 
 void RetainedCopies::follow(const Run& run) {
@@ -50,38 +54,37 @@ void RetainedCopies::free_unlisted(const RangeMap<bool>& ranges,
 
 void RetainedCopies::free(Retained& retained, Range range) {
   retained.copies->erase(range);
-  std::erase_if(retained.unfinished,
-                [&](const UnfinishedWrite& write) { return range.contains(write.record.key); });
+  const auto writes = pages_in(retained.unfinished, range);
+  retained.unfinished.erase(writes.begin(), writes.end());
 }
 
 // A backup takes a page's writes in order, so the survivor has the earlier ones too.
 void RetainedCopies::adopt(Retained& retained, const Run& run) {
   if (run.placement.lineage.adopted_writes.empty()) return;
-  absl::btree_set<PageKey> pages;
-  for (UnfinishedWrite& write : std::views::reverse(retained.unfinished)) {
-    const PageKey key = write.record.key;
-    if (run.range.contains(key) && run.placement.lineage.adopts(write.id)) pages.insert(key);
-    if (pages.contains(key)) write.adopted = true;
+  for (auto& [key, writes] : pages_in(retained.unfinished, run.range)) {
+    bool is_adopted = false;
+    for (UnfinishedWrite& write : std::views::reverse(writes)) {
+      is_adopted = is_adopted || run.placement.lineage.adopts(write.id);
+      if (is_adopted) write.adopted = true;
+    }
   }
-  store_adopted(retained);
+  store_adopted(retained, run.range);
 }
 
-void RetainedCopies::store_adopted(Retained& retained) {
-  absl::btree_set<PageKey> held_up;
-  std::erase_if(retained.unfinished, [&](const UnfinishedWrite& write) {
-    if (!write.adopted || held_up.contains(write.record.key)) return false;
-    if (store_write(*retained.copies, write)) return true;
-    held_up.insert(write.record.key);
-    return false;
-  });
+void RetainedCopies::store_adopted(Retained& retained, Range range) {
+  for (auto& [key, writes] : pages_in(retained.unfinished, range)) {
+    auto left = writes.begin();
+    while (left != writes.end() && left->adopted && store_write(*retained.copies, *left)) ++left;
+    writes.erase(writes.begin(), left);
+  }
 }
 
 bool RetainedCopies::catch_up(ShardId shard, Range range, bool is_current) {
   const auto it = retained_.find(shard);
   if (it == retained_.end()) return true;
-  store_adopted(it->second);
-  return std::ranges::none_of(it->second.unfinished, [&](const UnfinishedWrite& write) {
-    return range.contains(write.record.key) && (write.adopted || !is_current);
+  store_adopted(it->second, range);
+  return std::ranges::all_of(pages_in(it->second.unfinished, range), [&](const auto& page) {
+    return page.second.empty() || (is_current && !page.second.front().adopted);
   });
 }
 
@@ -111,8 +114,10 @@ std::shared_ptr<const Copies> RetainedCopies::draft(ShardId shard, PageKey key, 
   auto draft = std::make_shared<Copies>(Copies{PageStore(frames)});
   const auto stored = it->second.copies->pages.find(key);
   if (stored && !draft->pages.put(key, stored->stamp, stored->data)) return nullptr;
-  for (const UnfinishedWrite& write : it->second.unfinished) {
-    if (write.record.key != key || write.record.conflict) continue;
+  const auto writes = it->second.unfinished.find(key);
+  if (writes == it->second.unfinished.end()) return nullptr;
+  for (const UnfinishedWrite& write : writes->second) {
+    if (write.record.conflict) continue;
     if (!store_write(*draft, write)) return nullptr;
     if (write.stamp.version == version) return draft;
   }

@@ -73,13 +73,13 @@ class RetainedCopies {
     std::shared_ptr<Copies> copies;
     RangeMap<Placement> runs;
     Instant usable_at{};
-    std::vector<UnfinishedWrite> unfinished;
+    absl::btree_map<PageKey, std::vector<UnfinishedWrite>> unfinished;  ///< Each page's, in order.
   };
 
   static void free(Retained& retained, Range range);
   static void adopt(Retained& retained, const Run& run);
   /// Those for which there is no memory stay.
-  static void store_adopted(Retained& retained);
+  static void store_adopted(Retained& retained, Range range);
   /// The copy, left with only what it may vouch for in `range`. `former` is as for lend().
   static const std::shared_ptr<Copies>& vouched_for(Retained& retained, Range range, ShardId former);
 
