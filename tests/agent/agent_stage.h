@@ -49,8 +49,7 @@ struct AgentStage {
       now += 50ms;
       agent.on_turn(now);
       answer_renewals();
-      if (directory() != kNoLink && !network.take<Presence>(directory()).empty())
-        tell(directory(), Presence{});
+      if (!network.take<Presence>(directory()).empty()) tell(directory(), Presence{});
     }
   }
 
