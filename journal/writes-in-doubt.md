@@ -71,7 +71,7 @@ doubts one by one, and then went round its loop on `run`, had made "new work" of
 |---|---|---|
 | When may `run` send an `ok` write again? | Never: it is exact and simple, but breaks every loop on `run` and every program that reuses a batch | Once the kind of call that began the batch has succeeded on all of it. A receipt holds that kind |
 | Where does a write in doubt keep its batch? | In the padding of `Request`: programs do not copy it. In the client: it cannot know when a program has dropped a batch | In `previous`, which means nothing until it has an outcome |
-| Receipts for submitted writes that land? | A hash of the bytes, for every page that is written | A hash of the fields alone. A change of only the bytes is then refused, and not taken for new work |
+| Receipts for submitted writes that land? | A hash of the fields alone, which is cheaper: it [dropped a write with new bytes](bugs/submit-refuses-new-bytes.md) | A hash of the bytes too |
 | How do a call's reads keep their place? | Hold requests back above the core: a later `submit` would overtake a write that is held | A read of a page that its batch writes joins the page's queue |
 | More doubts than the client remembers? | A larger table: an agent drops a guest that lists over 16,384 | A call stakes at most 4,096 |
 

@@ -14,7 +14,14 @@ constexpr std::chrono::milliseconds kWaitForDirectory{500};
 constexpr const char* kLapsed =
     "this device's lease lapsed while the connection was open, so another machine may have taken the disk "
     "over. If none has, connect again to write";
-constexpr const char* kHungUp = "the connection is closed or silent, and another has written or flushed";
+constexpr const char* kHungUp = "the connection is closed, and another has written or flushed";
+constexpr const char* kWayOut =
+    ". Over TCP, nbdkit cannot tell a live client from the late requests of one that has closed. Connect "
+    "again, and give each writer its own nbdkit or a Unix socket";
+
+[[noreturn]] void refuse_remote(const std::string& cause) {
+  throw Error(Status::unavailable, cause + kWayOut);
+}
 
 /// Cuts `bytes` at the boundaries of pages, and returns a request for each piece.
 template <typename Byte, typename OfPage, typename OfRange>
@@ -55,8 +62,8 @@ class BlockDevice::TimeLimit {
   InterruptCheck check_{[this] { return std::chrono::steady_clock::now() >= end_; }};
 };
 
-BlockDevice::Connection::Connection(BlockDevice& device, std::function<bool()> has_hung_up)
-    : device_(device), has_hung_up_(std::move(has_hung_up)) {
+BlockDevice::Connection::Connection(BlockDevice& device, std::function<bool()> has_hung_up, Peer peer)
+    : device_(device), has_hung_up_(std::move(has_hung_up)), peer_(peer) {
   const auto lease = device_.hold_lease(TimeLimit(device_.timeout_));
   const std::scoped_lock hold(device_.mutex_);
   device_.connections_.push_back(this);
@@ -86,21 +93,20 @@ void BlockDevice::read(uint64_t offset, std::span<std::byte> into) {
 void BlockDevice::write(Connection& connection, uint64_t offset, std::span<const std::byte> from) {
   if (from.empty()) return;
   const TimeLimit limit(timeout_);
-  count_call(connection);
+  std::unique_lock hold(mutex_);
+  admit_write(connection, offset, offset + from.size());
+  // Under the same lock, so that whatever is admitted later is behind it in the line.
   const WriteLine::Place place(line_, offset / kPageSize, (offset + from.size() - 1) / kPageSize);
-  // Only with its place taken: whatever follows a later hang-up is then behind it in the line.
-  if (is_superseded(connection)) throw Error(Status::unavailable, kHungUp);
-  if (std::unique_lock hold(mutex_); doubtful_.size() >= kMostDoubtful) {
-    hold.unlock();
-    settle_doubts(limit);
-  }
+  const bool has_many_doubts = doubtful_.size() >= kMostDoubtful;
+  hold.unlock();
+  if (has_many_doubts) settle_doubts(limit);
   TimeLimit::require_in_time(place.await_turn(limit.end()), "an earlier write to the same page");
   std::vector<Request> writes = split(region_, offset, from, &Request::write, &Request::write_range);
   const std::shared_lock sending(sending_);
   if (connection.saw_lapse_) throw Error(Status::lease_expired, kLapsed);
   if (client_.run_unfinished(writes)) return;
 
-  std::unique_lock hold(mutex_);
+  hold.lock();
   for (const Request& write : writes) {
     if (write.in_doubt) doubtful_[write.page] = ++doubts_;
   }
@@ -111,26 +117,47 @@ void BlockDevice::write(Connection& connection, uint64_t offset, std::span<const
 
 void BlockDevice::flush(Connection& asker) {
   const TimeLimit limit(timeout_);
-  count_call(asker);
+  std::unique_lock hold(mutex_);
+  admit_flush(asker);
+  hold.unlock();
   TimeLimit::require_in_time(line_.await_all(limit.end()), "earlier writes");
   settle_doubts(limit);
 }
 
-void BlockDevice::count_call(Connection& caller) {
-  const std::scoped_lock hold(mutex_);
-  ++calls_;
-  ++caller.calls_;
+void BlockDevice::admit_write(Connection& writer, uint64_t begin, uint64_t end) {
+  if (writer.saw_lapse_) throw Error(Status::lease_expired, kLapsed);
+  require_current(writer);
+  if (writer.others_wrote_.overlaps(begin, end))
+    refuse_remote("another connection has written at this place since this one opened");
+  writer.has_written_ = true;
+  for (Connection* other : connections_) {
+    if (other == &writer) continue;
+    other->others_called_ = true;
+    if (other->is_remote()) other->others_wrote_.add(begin, end);
+  }
 }
 
-bool BlockDevice::is_superseded(Connection& connection) {
-  std::unique_lock hold(mutex_);
-  const uint64_t others = calls_ - connection.calls_;
-  if (others == connection.others_before_hang_up_) return false;
-  hold.unlock();
-  if (connection.has_hung_up_()) return true;
-  hold.lock();
-  connection.others_before_hang_up_ = std::max(connection.others_before_hang_up_, others);
-  return false;
+void BlockDevice::admit_flush(Connection& asker) {
+  if (asker.is_remote()) {
+    require_current(asker);
+    // A late flush from before a client connected again must not shut out its new connection.
+    const auto is_writing = [](const Connection* newer) {
+      return newer->has_written_ && !newer->others_flushed_ && !newer->saw_lapse_;
+    };
+    if (std::any_of(std::next(std::ranges::find(connections_, &asker)), connections_.end(), is_writing))
+      refuse_remote("a newer connection is writing, and this flush would shut it out");
+  }
+  for (Connection* other : connections_) {
+    if (other == &asker) continue;
+    other->others_called_ = true;
+    other->others_flushed_ = other->is_remote();
+  }
+}
+
+void BlockDevice::require_current(Connection& connection) {
+  if (connection.others_called_ && connection.has_hung_up_()) throw Error(Status::unavailable, kHungUp);
+  connection.others_called_ = false;
+  if (connection.others_flushed_) refuse_remote("another connection has flushed since this one opened");
 }
 
 // A client's write to a page shuts out its earlier ones. One that must conflict does so and changes nothing.

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "byte_ranges.h"
 #include "pagepool/pagepool.hpp"
 #include "write_line.h"
 
@@ -26,20 +27,28 @@ class BlockDevice {
   /// One source of writes, for as long as it lives.
   class Connection {
    public:
-    /// `has_hung_up` says whether its user has gone, even if some of its writes have yet to be read. It is
-    /// called on the thread of a write.
+    /// A local peer's hang-up shows at once. A remote one's can be any time behind its writes, so all that
+    /// is known of it is that it was there when the connection opened.
+    enum class Peer : uint8_t { local, remote };
+
+    /// `has_hung_up` says whether its user is known to have gone, even if some of its writes have yet to be
+    /// read. It is called on the thread of a write or a flush, and must not wait.
     explicit Connection(
-        BlockDevice& device, std::function<bool()> has_hung_up = [] { return false; });
+        BlockDevice& device, std::function<bool()> has_hung_up = [] { return false; },
+        Peer peer = Peer::local);
     ~Connection();
     Connection(const Connection&) = delete;
     Connection& operator=(const Connection&) = delete;
 
+    [[nodiscard]] bool is_remote() const { return peer_ == Peer::remote; }
     /// Changes only these bytes, whoever else writes to the rest of their pages. Writes that share a page
     /// take effect in the order of the calls. After a hang-up it throws if another connection may have
-    /// written or flushed since.
+    /// written or flushed since. For a remote peer it also throws if another has flushed, or written any of
+    /// these bytes, since this one opened.
     void write(uint64_t offset, std::span<const std::byte> from) { device_.write(*this, offset, from); }
     /// Once this returns, every earlier write to the device has landed or never will. That includes those
-    /// that threw, and any that a connection which has hung up is still to bring.
+    /// that threw, and any that a connection which has hung up is still to bring. So it shuts out every
+    /// other remote connection. A remote one throws instead if it is shut out, or a newer one is writing.
     void flush() { device_.flush(*this); }
 
    private:
@@ -47,9 +56,13 @@ class BlockDevice {
 
     BlockDevice& device_;
     std::function<bool()> has_hung_up_;
+    Peer peer_;
     std::atomic<bool> saw_lapse_ = false;
-    uint64_t calls_ = 0;                  ///< Its share of the device's, and under the device's mutex.
-    uint64_t others_before_hang_up_ = 0;  ///< So many calls of other connections are known to be that early.
+    // The device's mutex guards the rest.
+    bool has_written_ = false;
+    bool others_called_ = false;   ///< Since it was last seen open.
+    bool others_flushed_ = false;  ///< Since it opened, if it is remote. Likewise the next.
+    ByteRanges others_wrote_;
   };
 
   BlockDevice(const Options& options, std::string_view region)
@@ -65,9 +78,11 @@ class BlockDevice {
 
   void write(Connection& connection, uint64_t offset, std::span<const std::byte> from);
   void flush(Connection& asker);
-  void count_call(Connection& caller);
-  /// Whether it has hung up, and another connection may have written or flushed since.
-  bool is_superseded(Connection& connection);
+  /// These two throw, or tell the other connections of the call. They need `mutex_`.
+  void admit_write(Connection& writer, uint64_t begin, uint64_t end);
+  void admit_flush(Connection& asker);
+  /// Throws if a call of another connection may have followed its hang-up, and that bars all its writes.
+  static void require_current(Connection& connection);
   void settle_doubts(const TimeLimit& limit);
   /// For requests that change nothing. It makes them again after each lapse, until all are `settled`.
   void run_through_lapses(const std::function<std::vector<Request>()>& make, bool (*settled)(const Request&),
@@ -83,8 +98,7 @@ class BlockDevice {
   std::timed_mutex renewing_;
   std::shared_mutex sending_;  ///< Shared by each write from its look at `saw_lapse_` until it has ended.
   std::mutex mutex_;           ///< Guards the rest.
-  std::list<Connection*> connections_;
-  uint64_t calls_ = 0;  ///< Writes and flushes. Each is counted before it comes to the line.
+  std::list<Connection*> connections_;  ///< Oldest first.
   uint64_t doubts_ = 0;
   std::map<uint64_t, uint64_t> doubtful_;  ///< The pages whose write threw in doubt, and `doubts_` then.
 };

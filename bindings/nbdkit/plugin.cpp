@@ -4,8 +4,8 @@
 #include <nbdkit-plugin.h>
 
 #include <sys/mman.h>
+#include <sys/socket.h>
 
-#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
@@ -14,7 +14,6 @@
 #include <string>
 
 #include "block_device.h"
-#include "tcp_peer.h"
 
 namespace pagepool {
 namespace {
@@ -24,7 +23,6 @@ struct Plugin {
   Options options{.timeout = std::chrono::minutes(1)};
   std::string region;
   std::unique_ptr<BlockDevice> device;
-  std::atomic<uint64_t> connections_opened = 0;
 };
 
 Plugin& plugin() {
@@ -32,37 +30,18 @@ Plugin& plugin() {
   return instance;
 }
 
-/// nbdkit's handle. It is made and used on the connection's own threads, by which nbdkit knows which is
-/// meant.
-struct Handle {
-  static TcpPeer find_peer() {
-    sockaddr_storage address{};
-    socklen_t size = sizeof address;
-    if (nbdkit_peer_name(reinterpret_cast<sockaddr*>(&address), &size) != 0) size = 0;
-    return TcpPeer(std::as_bytes(std::span(&address, 1)).first(size));
-  }
+using Connection = BlockDevice::Connection;
 
-  [[nodiscard]] bool may_have_hung_up() {
-    using Clock = std::chrono::steady_clock;
-    constexpr unsigned kMillisecond = 1'000'000;
-    const Clock::time_point began = Clock::now();
-    // The peer may have connected again after a cut. This write is then sent again late, ahead of the
-    // hang-up.
-    const uint64_t opened = plugin().connections_opened;
-    const Clock::time_point earliest = opened == connections_outlived ? began : began + peer.time_to_answer();
-    while (Clock::now() < earliest || peer.is_awaited()) {
-      if (nbdkit_nanosleep(0, kMillisecond) != 0 || Clock::now() - began >= plugin().options.timeout)
-        return true;
-    }
-    connections_outlived = opened;
-    // nbdkit refuses even an empty sleep once a hang-up has arrived, however many bytes before it are unread.
-    return nbdkit_nanosleep(0, 0) != 0;
-  }
+// nbdkit knows which connection these two mean by the thread that calls them.
+Connection::Peer find_peer() {
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  const bool is_known = nbdkit_peer_name(reinterpret_cast<sockaddr*>(&address), &size) == 0;
+  return is_known && address.ss_family == AF_UNIX ? Connection::Peer::local : Connection::Peer::remote;
+}
 
-  std::atomic<uint64_t> connections_outlived = ++plugin().connections_opened;
-  TcpPeer peer = find_peer();
-  BlockDevice::Connection connection{*plugin().device, [this] { return may_have_hung_up(); }};
-};
+/// nbdkit refuses even an empty sleep once a hang-up has arrived, however many bytes before it are unread.
+bool has_hung_up() { return nbdkit_nanosleep(0, 0) != 0; }
 
 template <typename Call>
 int guarded(const Call& call) noexcept {
@@ -128,8 +107,8 @@ int after_fork() {
 }
 
 void* open_connection(int /*read_only*/) {
-  std::unique_ptr<Handle> handle;
-  guarded([&] { handle = std::make_unique<Handle>(); });
+  std::unique_ptr<Connection> handle;
+  guarded([&] { handle = std::make_unique<Connection>(*plugin().device, has_hung_up, find_peer()); });
   return handle.release();
 }
 
@@ -139,12 +118,12 @@ int read_bytes(void* /*handle*/, void* buffer, uint32_t count, uint64_t offset, 
 
 int write_bytes(void* handle, const void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
   return guarded([&] {
-    static_cast<Handle*>(handle)->connection.write(offset, {static_cast<const std::byte*>(buffer), count});
+    static_cast<Connection*>(handle)->write(offset, {static_cast<const std::byte*>(buffer), count});
   });
 }
 
 int flush(void* handle, uint32_t /*flags*/) {
-  return guarded([&] { static_cast<Handle*>(handle)->connection.flush(); });
+  return guarded([&] { static_cast<Connection*>(handle)->flush(); });
 }
 
 int block_size(void* /*handle*/, uint32_t* minimum, uint32_t* preferred, uint32_t* maximum) {
@@ -167,7 +146,9 @@ nbdkit_plugin describe() noexcept {
   callbacks.after_fork = after_fork;
   callbacks.cleanup = [] { plugin().device.reset(); };
   callbacks.open = open_connection;
-  callbacks.close = [](void* handle) { std::unique_ptr<Handle>(static_cast<Handle*>(handle)).reset(); };
+  callbacks.close = [](void* handle) {
+    std::unique_ptr<Connection>(static_cast<Connection*>(handle)).reset();
+  };
   callbacks.get_size = [](void* /*handle*/) { return static_cast<int64_t>(plugin().device->size()); };
   callbacks.can_write = [](void* /*handle*/) { return plugin().device->is_sealed() ? 0 : 1; };
   callbacks.block_size = block_size;
@@ -176,7 +157,10 @@ nbdkit_plugin describe() noexcept {
   callbacks.flush = flush;
   // Nothing is cached: a write is on two servers when it returns, and every connection sees it.
   callbacks.can_fua = [](void* /*handle*/) { return NBDKIT_FUA_NATIVE; };
-  callbacks.can_multi_conn = [](void* /*handle*/) { return 1; };
+  // A client that spreads its writes over remote connections would have them shut each other out.
+  callbacks.can_multi_conn = [](void* handle) {
+    return static_cast<Connection*>(handle)->is_remote() ? 0 : 1;
+  };
   return callbacks;
 }
 

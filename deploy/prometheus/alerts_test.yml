@@ -90,14 +90,28 @@ tests:
           - {labels: '{alertname="PagepoolAgentFull"}', value: 1}
           - {labels: '{alertname="PagepoolAgentCutOff"}', value: 1}
 
+  - name: a server that is fuller than the rest is nearly full only past nine tenths
+    interval: 1m
+    input_series:
+      - {series: 'pagepool_server_reserved_bytes{server="s0"}', values: 91+0x20}
+      - {series: 'pagepool_server_capacity_bytes{server="s0"}', values: 100+0x20}
+      - {series: 'pagepool_server_reserved_bytes{server="s1"}', values: 89+0x20}
+      - {series: 'pagepool_server_capacity_bytes{server="s1"}', values: 100+0x20}
+      - {series: 'pagepool_server_reserved_bytes{server="s2"}', values: 10+0x20}
+      - {series: 'pagepool_server_capacity_bytes{server="s2"}', values: 100+0x20}
+    promql_expr_test:
+      - expr: sum by (server) (ALERTS{alertname="PagepoolServerNearlyFull",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{server="s0"}', value: 1}]
+
   - name: an overcommitted server is nearly full by what is written
     interval: 1m
     input_series:
       - {series: 'pagepool_server_reserved_bytes{server="s0"}', values: 300+0x20}
-      - {series: 'pagepool_server_written_bytes{server="s0"}', values: 95+0x20}
+      - {series: 'pagepool_server_written_bytes{server="s0"}', values: 91+0x20}
       - {series: 'pagepool_server_capacity_bytes{server="s0"}', values: 100+0x20}
       - {series: 'pagepool_server_reserved_bytes{server="s1"}', values: 300+0x20}
-      - {series: 'pagepool_server_written_bytes{server="s1"}', values: 50+0x20}
+      - {series: 'pagepool_server_written_bytes{server="s1"}', values: 89+0x20}
       - {series: 'pagepool_server_capacity_bytes{server="s1"}', values: 100+0x20}
     promql_expr_test:
       - expr: sum by (server) (ALERTS{alertname="PagepoolServerNearlyFull",alertstate="firing"})

@@ -233,12 +233,15 @@ class Client {
   /// That includes whatever on this machine keeps the client from connecting, such as a lack of descriptors.
   [[nodiscard]] std::string explain(const Request& request) const;
 
-  /// Starts as many of the first requests as `max_in_flight` allows and returns that number, without waiting.
-  /// `done`, which may be empty, runs exactly once for each of them, and never inside this call.
-  /// It stops before a request that is still in flight, and once it has writes to 4,096 pages.
+  /// Starts as many of the first requests as `max_in_flight` allows and returns that number, without waiting
+  /// for a server. `done`, which may be empty, runs exactly once for each of them, and never inside this
+  /// call. It stops before a request whose Completion has yet to begin, and once it has writes to 4,096
+  /// pages. If one's Completion is running on another thread, it waits about a second at most, and then stops
+  /// there too.
   ///
-  /// All of `requests` are one batch. A call that begins where this one stopped carries it on, up to its end,
-  /// and each page keeps its order across the cut. Those that are left no longer say `ok`.
+  /// All of `requests` are one batch. A call that begins where this one stopped carries it on, and adds to it
+  /// whatever more it is given. Each page keeps its order across the cut, so a batch of reads that gains a
+  /// write goes on only once they are done. Those that are left no longer say `ok`.
   ///
   /// A batch that is all `ok` runs anew, so after a failure submit only those that failed. An unchanged write
   /// that landed gives `ambiguous` instead if it is beside any request that is not `ok`, even a new one, or

@@ -8,8 +8,8 @@ The judge now evicts a server that it alone has missed for 16 graces, about 9 s.
 partners must have been in touch throughout, it must hold no only copy, and the rest must have room for its copies. Counting only the server's own silence
 would have evicted the last of several to come back from a long cut.
 
-The cost: a repair, where the pool used to ride out such a cut. What is left: until the link is mended, the waits stay in a pool with no room, when two partners
-have both lost the directory, and when a partner crashes within those 9 s. No eviction would help there.
+The cost: a repair, where the pool used to ride out such a cut. What is left: until the link is mended, the waits stay when two partners
+have both lost [every directory](leader-misses-a-rack.md), and when a partner crashes within those 9 s. No eviction would help there.
 
 `Failures.AServerThatOnlyLostTheDirectoryStaysForAWhileAndThenHoldsUpNothing` shows it. It replaces a test that demanded that the server stay for 30 s, which
 `AServerThatOnlyLostTheDirectoryStaysIfItsCopiesHaveNowhereToGo` still does.

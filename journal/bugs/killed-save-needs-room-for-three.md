@@ -6,8 +6,7 @@
 
 **Fix.** Each part begins by removing the old checkpoints inside any commit folder. No manifest can name those.
 
-**What is left.** A kill in the short time between the renames to `.pages` and the move of the old subfolder leaves two
-subfolders, and only the manifest tells which is the leftover.
+A kill a moment earlier is [a bug of its own](killed-commit-needs-room-for-three.md).
 
 **What failed.** A part that found the disk full took the right to commit, waited for twice its timeout, and removed the subfolders
 that the manifest did not name. That was written and given up: on a mount that shows an old manifest for longer, it

@@ -8,6 +8,6 @@ standbys have the evidence: servers keep dialling them. `Seekers` notes whose `J
 servers have kept coming for eight times `takeover`. It does so at most once until they stop. The commit's guard deposes the old leader as it does a paused one,
 so no rule of safety changes, and no format.
 
-The cost: a standby keeps a server's link until its first message. What is left: a leader that servers reach, and only clients do not, stays.
+The cost: a standby keeps a server's link until its first message. The rule was [widened later](leader-misses-a-rack.md).
 
 The tests of `Seeking` show it.

@@ -13,6 +13,9 @@ does not skip it. A request that `submit` finishes for a blocking call keeps tha
 **Not chosen.** Remembering which submitted batches failed would also refuse a part with no failure in it. But it would refuse the documented loop too: submit, submit
 the failures, and submit the whole as the next round.
 
+Such a part holds only what is `ok`, so it has nothing to finish and cannot be a rerun. The guide of 0.2.0 calls it new work, and completions that submit their
+own request again rely on that. `Reruns.SubmittingOnlyWhatLandedIsNewWorkAndLandsOnce` holds it to one write for each `submit`.
+
 **Cost.** A program that submits unchanged writes that landed beside newly made requests gets `ambiguous`, and must make those writes anew too. The first
 `submit` of a long batch reads all its requests, outside the lock.
 

@@ -1,20 +1,27 @@
 # Over TCP, a hang-up came too late to stop an old write
 
-Found by a tester of the block device, in two forms. In both, a closed connection's write replaced one that another had flushed.
+**Found by** a tester of the block device, in two forms. In both, a closed connection's write replaced one that another had flushed.
 
 1. A client was killed with more writes queued than nbdkit's socket holds, during a stall of 0.15 s. Its FIN waited behind them.
 2. A client closed during a cut of 2 s, and connected again. Its kernel then sent the old write again, a round trip ahead of the FIN.
 
-A write that follows another connection's call now waits for such a hang-up to show. A closed socket answers any reply with a reset, so the
-write waits while a peer that has been silent for 10 ms has a reply to acknowledge. And after each new connection, it waits once for TCP's
-retransmission timeout. That costs about 0.2 s for each older connection that writes, and up to 40 ms after a stall.
+**Cause.** A write was refused only once its connection's hang-up had arrived. Over TCP that can be any time later.
 
-**This narrows the bug and does not end it.** If a cut has held back more than nbdkit's socket holds, the first of those writes arrive with
-no sign of a hang-up. They look exactly like a live client's, and so do those of a client that has closed only its sending half behind a
-full socket. What was rejected:
+**Fix.** All that is certain of a TCP peer is that it sent nothing before its connection opened. So it may not write bytes that another connection
+has written since then, nor any after another's flush. That holds whichever is the newer, and through any proxy. A flush fails rather than shut out a newer
+connection that is writing, since it may itself be late. No clock and no state of the socket is used.
 
-- Barring older connections when a new one writes is exact only for clients that connect again, and fails every second client of one nbdkit.
+**What failed.** The first fix waited for the hang-up to show: for TCP's retransmission timeout after each new connection, and while a silent peer had a
+reply to acknowledge. A cut that held back more than the socket holds got past it. Also rejected:
+
+- Letting only the newest writer write. If the closed connection is the newer one, its first write still lands late. It also fails writers that share no byte.
+- Taking an acknowledged reply as a sign of life. A proxy acknowledges, and so does a peer that has closed only its sending half. An idle one has no reply to acknowledge.
 - A flush that waits until the other sockets are empty starves behind a busy client, and a cut leaves them empty.
-- An urgent byte would draw the reset, but a second one, or a proxy, puts it into a live client's stream.
+- An urgent byte would draw a reset, but a second one, or a proxy, puts it into a live client's stream.
 
-Tests: `test_a_write_is_refused_if_its_tcp_peer_stays_silent` and `test_a_write_gives_a_hang_up_time_to_follow_it_after_a_new_connection`.
+**Cost.** Availability over TCP. Live connections of one nbdkit that write the same bytes, or of which one flushes, get I/O errors, and multi-conn is no longer
+offered there. If an old connection's late write or flush arrives first, the new one is refused instead, until it connects again. Each TCP connection
+keeps up to 4 MiB of the others' ranges. The waits of the first fix are gone, and Unix sockets are as before.
+
+**Tests.** `test_over_tcp_a_write_that_may_be_from_before_a_hang_up_is_refused`, `test_only_a_unix_socket_invites_several_connections`, and in `BlockDevice`,
+`ARemoteConnectionWritesNoByteThatAnotherHasWrittenSinceItOpened` and the two after it.

@@ -6,6 +6,6 @@
 
 **Fix.** The conversions of pages, numbers and buffers look up attributes, call methods, index, iterate and describe through functions that park the thread.
 
-**What is left.** A `__del__`, or the `__len__` of a subclass of a list or an array, that is running just then. Neither has been seen to crash.
+It missed `__del__` and `__len__`, and was [replaced](python-exit-frees-a-buffer.md).
 
 **Test.** `test_a_program_exits_cleanly_while_a_daemon_thread_converts_an_argument`. Only its `__array__` case was seen to fail without the fix.

@@ -1,16 +1,21 @@
-# All parts of a restore succeed if its region is dropped between them
+# All parts of a restore succeeded though its region was dropped between them
 
-**Open. Found by** reading, in the independent check of a7e4860. Part 1 of 2 ends, the region is dropped, and part 2 makes it
-again. Both exit with 0. Neither says `complete`, and opening the region gives `unavailable`, so nobody reads a wrong page.
+**Found by** reading, in the independent check of a7e4860. Part 1 of 2 ended, the region was dropped, and part 2 made it
+again. Both exited with 0, and the region could not be opened.
 
-**Cause.** Parts may run in any order, and only read the folder. The drop leaves no trace, so part 2 sees exactly what it would
-as the first of a new restore, where it must succeed.
+**Cause.** Parts may run in any order, and only read the folder. The drop left no trace, so part 2 saw exactly what it would
+as the first of a new restore.
 
-| Option, none of them built | Why not |
+**Fix.** The table remembers the name and checkpoint of a restore that is dropped unfinished, until it is finished. A part that finds that does its share, waits
+while others add pages, and then restores what is missing. So it succeeds only with the region open.
+
+| Not chosen | Why not |
 |---|---|
 | Part N waits for the others or fails, as in a save | It breaks programs that run the parts in another order, as release 0.2.0 allows |
-| Part N restores whatever is missing after a wait | The same programs would wait, and see `complete` before their last part |
-| The table remembers the drop, and the next part fails | It needs a new stored record, and also fails the usual way to begin again: drop the region and run every part |
-| The same, but the next part restores every share | It is exact, but needs that record too, and one late part would undo an operator's drop in full |
+| The next part fails | That also fails the usual way to begin again: drop the region and run every part |
+| The table remembers which parts were done | It takes a commit for each part of every restore, and the next run may have another N |
 
-**Test.** The open bug's case.
+**Cost.** A stored change at format level 3, so a pool at level 2 behaves as before. The table keeps 1,024 of them. Each part that ends before the whole makes one more call. After a drop, parts
+that run one after another wait 2 s, and the first then does all the work. So one late part undoes a drop in full.
+
+**Test.** `Restores.APartThatFollowsADropRestoresWhatTheDropTook`, the test after it, and `Logs.ADroppedRestoreIsRememberedUntilItIsFinished`.

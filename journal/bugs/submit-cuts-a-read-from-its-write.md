@@ -10,7 +10,9 @@ went on after an earlier one to its page had failed, a write before the cut coul
 **Not chosen.** Cutting only between pages fails when one page has more requests than there are places, or when its requests are far apart. Queueing every read behind
 the client's writes would mend only the reads, and make them wait for other threads' stalled writes.
 
-**Limit.** A rest is known by its address. A program that copies it elsewhere has split the batch itself.
+**Limit.** A rest is known by its address. A program that copies it elsewhere has split the batch itself: each write still lands once, but the copy
+does not wait behind a failure or a write of the first part. Order has only ever been promised within a call and its rest in place, and the guide says so.
+`Reruns.ACopyOfARestIsABatchOfItsOwn` shows it. A mark that a copy would carry has no field that every request leaves free.
 
 **Cost.** Each read of a batch that is cut and has writes joins its page's queue. A rest that is given up keeps a small record until its address is used again.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The directory credits a shard's pages to the job for which it sends. One that sends for several reports the pages of its [paces](slow-drain-slows-another.md) apart.
 
-**Cost.** One field in the Report, empty with one job. A repair that a shard sends within a grace of a drain's move still counts for that drain.
+**Cost.** One field in the Report, empty with one job.
 
 **Test.** `Orders.EachDrainCountsOnlyItsOwnPages`, and `TwoJobs`. The case then showed 0.96 of the true speed.

@@ -9,7 +9,7 @@
 namespace pagepool {
 namespace {
 
-/// How often the agent looks for regions that have been dropped, so that their layouts do not pile up.
+/// How often the agent looks for regions that have been dropped, in a pool whose level has no LayoutNews.
 constexpr Duration kListInterval = 1min;
 /// The same while some are sealed, since their pages take memory too.
 constexpr Duration kCachingListInterval = 5s;
@@ -34,10 +34,12 @@ void Agent::resume(const agent::SavedState& saved, Instant now) {
   leases_.follow_settings(now);
   routes_.shards.update(routes_.directory.life(), connection_.id(), saved.members, now);
   for (const RegionReply& region : saved.regions) tunnel_.learn(region);
+  guests_due_by_ = now + settings_.host_lease;
 }
 
 std::optional<agent::SavedState> Agent::state() const {
-  if (!routes_.shards.knows_members() || end()) return std::nullopt;
+  if (!routes_.shards.knows_members() || connection_.lease().state() == Lease::State::kRetired)
+    return std::nullopt;
   return agent::SavedState{nonce_,
                            starts_,
                            routes_.directory.enrolment(),
@@ -59,7 +61,8 @@ Agent::Stats Agent::stats() const {
           .most_guests = most_guests(),
           .end = end(),
           .is_disowned = routes_.directory.disowned().has_value(),
-          .can_relay = guests_.size() > 0 && connection_.lease().state() != Lease::State::kRetired};
+          .can_relay = (guests_.size() > 0 || guests_due_by_) &&
+                       connection_.lease().state() != Lease::State::kRetired};
 }
 
 std::optional<std::string> Agent::end_of_all(std::span<const Stats> threads) {
@@ -110,6 +113,9 @@ void Agent::from_directory(LinkId link, const Frame& frame, Instant now) {
     if (std::exchange(refusal_, refused.reason) != refused.reason) network_.log("cannot join: " + refusal_);
   });
   connection_.on_frame(link, frame, now);
+  if (link == routes_.directory.enrolled_link())
+    std::ignore =
+        dispatch<LayoutNews>(frame, [&](const LayoutNews& news) { tunnel_.pass_on_drops(news.dropped); });
   if (frame.type == Enrolled::kType) {
     guests_.for_each([&](const agent::Guest& guest) {
       if (is_of_another_life(guest.life)) guests_.drop(guest.link);
@@ -227,17 +233,25 @@ void Agent::tend_connection(Instant now) {
   if (connection_.lease().state() == Lease::State::kExpired) std::ignore = connection_.renew(now);
   if (now >= listed_at_ + (routes_.mappings.sealed().empty() ? kListInterval : kCachingListInterval)) {
     listed_at_ = now;
-    if (tunnel_.has_regions()) listing_ = connection_.call({.verb = RegionVerb::kList}, now);
+    if (format_level() < kLevelOfLayoutNews && !routes_.mappings.empty())
+      listing_ = connection_.call({.verb = RegionVerb::kList}, now);
   }
   for (const CallResult& result : connection_.take_results()) {
     if (result.call == listing_ && result.status == Status::ok) tunnel_.keep_only(result.regions);
   }
 }
 
+void Agent::await_guests(Instant now) {
+  const bool has_guests = guests_.size() > 0;
+  if (std::exchange(had_guests_, has_guests) || has_guests) guests_due_by_ = now + settings_.host_lease;
+  if (guests_due_by_ && now >= *guests_due_by_) guests_due_by_.reset();
+}
+
 Instant Agent::on_turn(Instant now) {
   for (; !newcomers_.empty() && now >= newcomers_.begin()->second.deadline;
        newcomers_.erase(newcomers_.begin()))
     network_.close(newcomers_.begin()->first);
+  await_guests(now);
   tend_connection(now);
   const Instant leases = leases_.on_turn(now);
   const Instant relay = std::min(relay_.on_turn(now), relay_.tend_cache(now));

@@ -30,7 +30,7 @@ class Agent final : public Machine {
     size_t most_guests = 0;
     std::optional<std::string> end;
     bool is_disowned = false;
-    bool can_relay = false;  ///< It has guests, and may still get a lease for them.
+    bool can_relay = false;  ///< It has guests or awaits their return, and may still get a lease for them.
   };
 
   /// Guests dial it at `address`. `handshakes` must outlive it.
@@ -47,7 +47,7 @@ class Agent final : public Machine {
   }
   /// Before its first turn. Its profile has the nonce of `saved`, and more starts than any earlier agent had.
   void resume(const agent::SavedState& saved, Instant now);
-  /// Empty until it has joined the pool.
+  /// Empty until it has joined the pool, and once it is retired.
   [[nodiscard]] std::optional<agent::SavedState> state() const;
   /// Retires the agent's own id, and not its guests'. They go on with the next agent.
   void leave(Instant now) { connection_.leave(now); }
@@ -80,6 +80,7 @@ class Agent final : public Machine {
   void from_shard(ShardLink& link, const Frame& frame, Instant now);
   void from_directory(LinkId link, const Frame& frame, Instant now);
   void tend_connection(Instant now);
+  void await_guests(Instant now);
   [[nodiscard]] bool is_of_another_life(LifeId life) const;
   [[nodiscard]] size_t most_guests() const;
 
@@ -97,6 +98,9 @@ class Agent final : public Machine {
   agent::Confirmer confirmer_{network_, guests_, routes_.shards};
   agent::Relay relay_{settings_, routes_, guests_, leases_};
   agent::Tunnel tunnel_;
+  bool had_guests_ = false;  ///< At its last turn.
+  /// A restart or a stall ends the guests' links, and each dials again within a lease. Empty after that.
+  std::optional<Instant> guests_due_by_;
   size_t descriptors_ = SIZE_MAX;
   uint64_t links_closed_ = 0;
   CallId listing_{};

@@ -54,6 +54,7 @@ void Tunnel::start(LinkId link) {
 
 void Tunnel::from_guest(LinkId link, const Frame& frame, Instant now) {
   Channel& channel = by_link_.at(link);
+  if (channel.enrolled && frame.type == FollowLayouts::kType) return;  // The agent follows them for all.
   if (!channel.enrolled || frame.fields.size() > kLargestMessage || ++channel.unanswered > kMostUnanswered ||
       network_.backlog(directory_) > kMostBacklog) {
     network_.note("guest_refused");
@@ -120,16 +121,19 @@ void Tunnel::pass_on_settings(const std::vector<SettingValue>& values) {
   if (std::exchange(pool_settings_, values) != values) has_new_settings_ = true;
 }
 
-bool Tunnel::learn(const RegionReply& reply) {
-  if (reply.regions.size() != 1 || !MappingCache::is_valid(reply.regions[0])) return false;
-  const Region& region = reply.regions.front();
-  routes_.directory.on_told(reply.position);
-  routes_.mappings.open(region);
-  if (reply.sealed) routes_.mappings.seal(region.id);
-  regions_.insert(region.id);
-  for (const LocatedRun& run : reply.layout) {
-    if (MappingCache::is_valid(run.range, run.location)) routes_.mappings.learn(run.range, run.location);
+void Tunnel::pass_on_drops(const std::vector<uint32_t>& regions) {
+  if (regions.empty()) return;
+  for (const auto& [link, channel] : by_link_) {
+    if (channel.enrolled) network_.send(link, LayoutNews{.dropped = regions});
   }
+}
+
+bool Tunnel::learn(const RegionReply& reply) {
+  if (reply.regions.size() != 1 || !MappingCache::is_valid(reply.regions[0]) ||
+      !MappingCache::is_valid(reply.layout))
+    return false;
+  routes_.directory.on_told(reply.position);
+  routes_.mappings.open(reply);
   return true;
 }
 
@@ -190,12 +194,10 @@ void Tunnel::follow_pool() {
 }
 
 void Tunnel::keep_only(const std::vector<Region>& regions) {
-  absl::btree_set<uint32_t> gone = regions_;
+  absl::btree_set<uint32_t> gone;
+  for (const auto& [opening, known] : routes_.mappings.opened_after(0)) gone.insert(known.region);
   for (const Region& region : regions) gone.erase(region.id);
-  for (const uint32_t id : gone) {
-    routes_.mappings.forget(id);
-    regions_.erase(id);
-  }
+  for (const uint32_t id : gone) routes_.mappings.forget(id);
 }
 
 }  // namespace pagepool::agent

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <random>
 
@@ -28,6 +27,7 @@ class Tunnel {
   void watch_processes(Departures::HasEnded has_ended) { departures_.watch_with(std::move(has_ended)); }
   /// Tells the guests, if they are new.
   void pass_on_settings(const std::vector<SettingValue>& values);
+  void pass_on_drops(const std::vector<uint32_t>& regions);
   /// Follows the agent's own link to the directory, whether the pool has servers, and its seals.
   [[nodiscard]] Instant on_turn(Instant now);
 
@@ -35,7 +35,6 @@ class Tunnel {
   bool learn(const RegionReply& reply);
   /// Forgets the layouts of all other regions.
   void keep_only(const std::vector<Region>& regions);
-  [[nodiscard]] bool has_regions() const { return !regions_.empty(); }
   [[nodiscard]] size_t size() const { return by_link_.size(); }
 
  private:
@@ -77,7 +76,6 @@ class Tunnel {
   absl::btree_map<LinkId, Channel> by_link_;
   absl::btree_map<uint64_t, LinkId> by_number_;
   uint64_t last_number_ = 0;
-  absl::btree_set<uint32_t> regions_;
 };
 
 }  // namespace pagepool::agent

@@ -5,8 +5,8 @@
 #include <numbers>
 #include <numeric>
 
+#include "base/mix.h"
 #include "bench/clock.h"
-#include "bench/contents.h"
 
 namespace pagepool::bench {
 namespace {
@@ -21,7 +21,7 @@ uint64_t golden_step(uint64_t pages) {
 
 Chooser::Chooser(const LoadOptions& options, uint32_t stream)
     : options_(options),
-      random_(scramble(options.seed) + stream),
+      random_(mix_bits(options.seed) + stream),
       step_(golden_step(options.pages)),
       least_area_(area_to(1.5) - 1),
       most_area_(area_to(static_cast<double>(options.pages) + 0.5)) {}

@@ -2,12 +2,14 @@
 
 #include <array>
 
+#include "base/mix.h"
+
 namespace pagepool::bench {
 namespace {
 
 constexpr auto kNoise = [] {
   std::array<uint64_t, Contents::kFillerWords> noise{};
-  for (size_t i = 0; i < noise.size(); ++i) noise[i] = scramble(i + 1);
+  for (size_t i = 0; i < noise.size(); ++i) noise[i] = mix_bits(i + 1);
   return noise;
 }();
 
@@ -15,7 +17,7 @@ constexpr auto kNoise = [] {
 class Filler {
  public:
   Filler(uint64_t page, ValueId value)
-      : addend_(scramble(scramble(page) + value)), mask_(scramble(addend_)) {}
+      : addend_(mix_bits(mix_bits(page) + value)), mask_(mix_bits(addend_)) {}
   uint64_t operator[](size_t word) const { return (kNoise[word] + addend_) ^ mask_; }
 
  private:

@@ -18,13 +18,6 @@ inline constexpr ValueId kGarbage = UINT64_MAX;
 [[nodiscard]] constexpr uint32_t writer_of(ValueId value) { return static_cast<uint32_t>(value >> 32U); }
 [[nodiscard]] constexpr uint32_t number_of(ValueId value) { return static_cast<uint32_t>(value); }
 
-/// SplitMix64's finalizer: a bijection in which every bit of the result depends on every bit of `word`.
-[[nodiscard]] constexpr uint64_t scramble(uint64_t word) {
-  word = (word ^ word >> 30U) * 0xbf58476d1ce4e5b9;
-  word = (word ^ word >> 27U) * 0x94d049bb133111eb;
-  return word ^ word >> 31U;
-}
-
 struct alignas(64) Contents {
   static constexpr size_t kFillerWords = kPageSize / 8 - 2;
   /// What a small read takes, from the start.

@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "service/etcd/member_guard.h"
+#include "service/etcd/member_process.h"
 #include "service/log_queue.h"
 #include "service/log_relay.h"
 
@@ -25,6 +26,7 @@ void declare_etcd(const Command& program) {
       .run([options](const Invocation& call) -> Exit {
         ignore_stray_signals();
         const Config config = call.config();
+        become_owner_of_disk(config.directory(options->name));
         try {
           const LogRelay relay;
           run_etcd_member(EtcdCluster(config, daemon_log("etcd " + options->name, relay)),

@@ -215,7 +215,7 @@ void declare_put_and_get(const Command& program) {
   };
   declare("put", "Copy a file into a region, from page 0",
           "The file, or - for stdin. Zeros fill its last page")
-      .option("--tail", options->tail, "If the region has data past the file's end: keep it, or zero it")
+      .option("--tail", options->tail, "If there is data past the file's last page: keep it, or zero it")
       .run([options](const Invocation& call) { return put(call, *options); });
   declare("get", "Copy a region into a file",
           "The file, which appears only once it is whole, or - for stdout")

@@ -17,6 +17,8 @@ constexpr size_t kStartsInTurn = 4096;
 constexpr size_t kMostRefill = 1024;
 
 constexpr Duration kLookAtCompletion = 100us;
+/// About a second's worth. They are counted, so that a pause of the whole process uses up only one.
+constexpr int kMostLooksInSubmit = 5000;
 
 }  // namespace
 
@@ -49,6 +51,10 @@ void Client::Impl::Job::complete(Request& request) noexcept {
 
 void Client::Impl::Job::after_completion() {
   if (--unfinished > 0) return;
+  for (size_t index = 0; index < lent.size(); ++index) {
+    const auto entry = client.lent_.find(&requests()[index]);
+    if (entry != client.lent_.end() && entry->second == &lent[index]) client.lent_.erase(entry);
+  }
   std::exchange(submitter, nullptr)->on_finished();
   client.spare_jobs_.splice(client.spare_jobs_.begin(), client.jobs_, self);
   client.has_jobs_.store(!client.jobs_.empty(), std::memory_order_release);
@@ -67,6 +73,24 @@ size_t Client::Impl::Job::first_held(std::span<const Request> batch) {
 size_t Client::Impl::first_held(std::span<const Request> batch) {
   for (Job& job : jobs_) batch = batch.first(job.first_held(batch));
   return batch.size();
+}
+
+bool Client::Impl::is_busy(const Request& request) {
+  const auto entry = lent_.find(&request);
+  if (entry == lent_.end()) return false;
+  return std::atomic_ref(*entry->second).load(std::memory_order_acquire) ||
+         (!Context::Impl::in_completion() && driver_.is_completing_any_of({&request, 1}));
+}
+
+// It gives up in the end, since the completion may be waiting for this thread.
+void Client::Impl::await_completion(Lock& lock, std::span<const Request> requests) {
+  if (Context::Impl::in_completion()) return;
+  for (int looks = 0; looks < kMostLooksInSubmit && driver_.is_completing_any_of(requests); ++looks) {
+    lock.unlock();
+    std::this_thread::sleep_for(kLookAtCompletion);
+    lock.lock();
+    driver_.give_turn(lock);  // The completion may be holding up the thread that renews the lease.
+  }
 }
 
 void Client::Impl::fail_submitted() {
@@ -106,27 +130,28 @@ bool Client::Impl::run(std::span<Request> batch, Origin origin, bool (*prepare)(
   if (!take_back(batch)) return false;
   BatchRun run(batch, origin);
   if (!prepare(run)) return false;
-  run_unfinished(batch);
+  if (run_unfinished(batch)) run.join_submitted();
   return run.conclude();
 }
 
-void Client::Impl::run_unfinished(std::span<Request> batch) {
+bool Client::Impl::run_unfinished(std::span<Request> batch) {
   if (guard().forked() || Context::Impl::in_completion()) {
     for (Request& request : batch) {
       if (request.finished()) continue;
       request.status = Status::invalid;
       Doubts::give_up(request);
     }
-    return;
+    return false;
   }
-  if (!has_failed() && read_cached(batch)) return;
+  if (!has_failed() && read_cached(batch)) return false;
   // Nothing will be sent, so a loop on resolvable() must end.
   if (Context::Impl::is_interrupted()) std::ranges::for_each(batch, Doubts::give_up);
   Batch running(*this);
   // A batch's write never goes as one with another thread's, so an interruption ends only its own.
   running.line_up(batch, batch.size() == 1 && !Context::Impl::is_interruptible());
   Lock held = driver_.lock();
-  if (const Rests::Rest* rest = rests_.find(batch)) running.carry_on(rest->course);
+  const bool is_rest = rests_.find(batch) != nullptr;
+  if (is_rest) running.carry_on(rests_.find(batch)->course);
   rests_.pass(batch);
   // A thread may always have one request in flight, so it never waits for a place that others keep taking.
   const auto can_start = [&] {
@@ -154,10 +179,12 @@ void Client::Impl::run_unfinished(std::span<Request> batch) {
   }
   wait_for(0);
   for (size_t index = 0; has_failed() && index < batch.size(); ++index) running.abandon(index);
+  return is_rest;
 }
 
 size_t Client::Impl::room_for(std::span<const Request> requests) {
   const Rests::Rest* rest = rests_.find(requests);
+  if (rest != nullptr && !has_failed() && rest->course->awaits_reads()) return 0;
   const size_t places =
       closing_ ? 0 : std::min({free_places(), requests.size(), rest != nullptr ? rest->size : SIZE_MAX});
   const size_t most_written =
@@ -165,7 +192,7 @@ size_t Client::Impl::room_for(std::span<const Request> requests) {
   std::set<PageKey> written;  // A page has one doubt at most.
   for (size_t count = 0; count < places; ++count) {
     const Request& request = requests[count];
-    if (request.status == Status::in_flight && holds_any_of({&request, 1})) return count;
+    if (is_busy(request)) return count;
     if (places <= most_written || !is_write(request.operation)) continue;
     written.insert(page_key(request.region, request.page));
     if (written.size() > most_written) return count;
@@ -176,22 +203,31 @@ size_t Client::Impl::room_for(std::span<const Request> requests) {
 size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
   size_t count = room_for(requests);
   if (count == 0) return 0;
-  if (const Rests::Rest* rest = rests_.find(requests)) {
-    if (std::ranges::none_of(requests.first(count), &Request::ok)) return count;
-    rests_.pass({requests.data(), rest->size});  // Another batch has its address now.
+  const Rests::Rest* rest = rests_.find(requests);
+  if (rest != nullptr && std::ranges::any_of(requests.first(count), &Request::ok)) {
+    rests_.pass({requests.data(), std::exchange(rest, nullptr)->size});  // Another batch has its address now.
     count = room_for(requests);
   }
-  if (count == requests.size()) {
-    judge_submitted(requests, false);
+  if (rest == nullptr && count == requests.size()) {
+    judge_submitted(requests, {});
     return count;
   }
-  const std::span<Request> batch = requests.first(first_held(requests));
-  if (batch.empty()) return 0;
+  const size_t judged = rest != nullptr ? rest->size : 0;
+  if (judged >= requests.size()) return count;
+  std::span<Request> batch = requests.first(first_held(requests));
+  if (driver_.is_completing_any_of(batch))
+    batch = {batch.begin(), std::ranges::find_if(batch, [&](const Request& each) { return is_busy(each); })};
+  if (batch.size() <= judged) return count;
+  const std::shared_ptr<Course> course = rest != nullptr ? rest->course : std::make_shared<Course>();
+  RerunSigns signs = course->signs;
+  signs.has_open = signs.has_open || batch.size() < requests.size();
   lock.unlock();  // It may be of any length, and the lease must be renewed meanwhile.
-  auto course = std::make_shared<Course>(batch);
-  judge_submitted(batch, batch.size() < requests.size());
+  const Course more(batch.subspan(judged));
+  signs = judge_submitted(batch.subspan(judged), signs);
   lock.lock();
-  rests_.add(batch, std::move(course));
+  course->append(more);
+  course->signs = signs;
+  rests_.add(batch, course);
   return room_for(requests);
 }
 
@@ -201,8 +237,10 @@ size_t Client::Impl::submit(std::span<Request> requests, Completion done) {
   const std::shared_ptr<Submitter>& submitter = Submitter::current();
   if (submitter->is_ending()) return 0;
   Lock held = driver_.lock();
+  await_completion(held, requests);
   const size_t count = admit(held, requests);
   if (count == 0) return 0;
+  lent_.reserve(lent_.size() + count);
   if (spare_jobs_.empty()) spare_jobs_.emplace_back(*this);
   Job& job = spare_jobs_.front();
   job.lent.assign(count, true);
@@ -214,6 +252,7 @@ size_t Client::Impl::submit(std::span<Request> requests, Completion done) {
   jobs_.splice(jobs_.end(), spare_jobs_, spare_jobs_.begin());
   has_jobs_.store(true, std::memory_order_release);
   job.self = std::prev(jobs_.end());
+  for (size_t index = 0; index < count; ++index) lent_[&requests[index]] = &job.lent[index];
   job.done = std::move(done);
   job.submitter = submitter;
   submitter->on_started();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/reruns.h"
 #include "protocol/operations.h"
 
 namespace pagepool {
@@ -25,6 +24,11 @@ Course::Course(std::span<const Request> batch) : has_writes(std::ranges::any_of(
   }
 }
 
+void Course::append(const Course& more) {
+  for (const auto& [page, count] : more.unsettled) unsettled[page] += count;
+  has_writes = has_writes || more.has_writes;
+}
+
 bool Course::has_most_doubts() const { return doubts + unsettled.size() >= kMostDoubts; }
 
 size_t Course::room_for_writes() const {
@@ -40,6 +44,7 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   requests_ = requests;
   thread_ = std::this_thread::get_id();
   is_alone_ = is_alone;
+  is_unordered_ = false;
   unstarted_ = next_ = own_.writes = own_.doubts = 0;
   starting_ = State::kUnstarted;
   bool has_reads = false;
@@ -62,6 +67,7 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
 void Lineup::carry_on(std::shared_ptr<Course> course) {
   shared_ = std::move(course);
   shared_->has_writes = shared_->has_writes || std::ranges::any_of(requests_, is_a_write);
+  is_unordered_ = !shared_->has_writes;
 }
 
 void Lineup::find_next() {
@@ -98,12 +104,13 @@ void Lineup::start_next(ClientCore& core, Instant now) {
   const bool is_unsent = yields_to_doubt(request) || request.status == Status::ambiguous;
   if (writes && starting_ == State::kUnstarted && course().has_most_doubts())
     course().failed.insert(key_of(request));
-  const bool keeps_order = shared_  ? shared_->has_writes
+  const bool keeps_order = shared_  ? !is_unordered_
                            : writes ? !is_alone_
                                     : std::ranges::binary_search(written_, key_of(request));
   states_[next_] = State::kStarted;
   --unstarted_;
   course().writes += writes ? 1 : 0;
+  course().unordered_reads += is_unordered_ ? 1 : 0;
   find_next();
   if (is_unsent) return on_completed(request);
   core.submit(request, now, std::bit_cast<uint64_t>(this), keeps_order ? &course().failed : nullptr);
@@ -113,6 +120,7 @@ void Lineup::on_completed(Request& request) {
   on_finished(request);
   states_[&request - requests_.data()] = State::kNotOurs;
   course().writes -= is_a_write(request) ? 1 : 0;
+  course().unordered_reads -= is_unordered_ ? 1 : 0;
   if (request.in_doubt && (request.resolvable() || request.status != Status::in_doubt)) ++course().doubts;
 }
 

@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/reruns.h"
 #include "client_core/client_core.h"
 
 namespace pagepool {
@@ -18,6 +19,10 @@ struct Course {
   /// For a batch that will be taken in parts.
   explicit Course(std::span<const Request> batch);
 
+  /// Adds requests at its end, of which none has started.
+  void append(const Course& more);
+  /// Whether it has gained its first writes while reads that keep no order are under way.
+  [[nodiscard]] bool awaits_reads() const { return has_writes && unordered_reads > 0; }
   /// Whether its other writes end unsent.
   [[nodiscard]] bool has_most_doubts() const;
   /// How many more writes it may start before some of those under way have ended.
@@ -28,7 +33,9 @@ struct Course {
   size_t doubts = 0;  ///< Whose outcomes can still be had.
 
   // Only for one that is taken in parts.
+  RerunSigns signs;
   bool has_writes = false;
+  size_t unordered_reads = 0;                      ///< Under way, from when it had no writes.
   absl::flat_hash_map<PageKey, size_t> unsettled;  ///< How many writes in doubt have yet to start.
   FailedPages yielded;  ///< A write to each has ended unsent, so as not to abandon one of those.
 };
@@ -79,6 +86,7 @@ class Lineup {
   std::thread::id thread_;
   absl::InlinedVector<State, 64> states_;
   bool is_alone_ = false;
+  bool is_unordered_ = false;  ///< It is a part of a batch that has only reads so far.
   size_t unstarted_ = 0;
   State starting_ = State::kInDoubt;  ///< Whose turn it is.
   size_t next_ = 0;

@@ -44,9 +44,6 @@ uint64_t fingerprint_of(Request request) {
                                                                   : fingerprint_of_fields(request);
 }
 
-/// For a request that is `ok` and has no digest. It is the common case, so the bytes are not hashed.
-uint64_t receipt_for_fields(const Request& request) { return fingerprint_of_fields(request) & kOwnBits; }
-
 uint32_t digest_in(const Request& request) {
   return (request.in_doubt ? request.previous : request.ticket) & kDigestBits;
 }
@@ -81,11 +78,8 @@ Past past_of(const Request& request) {
   if (request.in_doubt)
     return ((request.ticket ^ fingerprint_of(request)) & Doubts::kFingerprintBits) == 0 ? Past::kInDoubt
                                                                                         : Past::kNone;
-  const bool landed = looks_landed(request);
-  const uint64_t fingerprint =
-      landed && digest_in(request) == 0 ? receipt_for_fields(request) : fingerprint_of(request);
-  if (((request.ticket ^ fingerprint) & kOwnBits) != 0) return Past::kNone;
-  return landed ? Past::kLanded : Past::kNoEffect;
+  if (((request.ticket ^ fingerprint_of(request)) & kOwnBits) != 0) return Past::kNone;
+  return looks_landed(request) ? Past::kLanded : Past::kNoEffect;
 }
 
 /// Whether it is unchanged, and in a batch on which a blocking call has failed and not yet succeeded.
@@ -97,7 +91,7 @@ void refuse(Request& request) {
   if (request.in_doubt) {
     Doubts::give_up(request);
   } else if (looks_landed(request)) {
-    if (request.ticket == 0) request.ticket = receipt_for_fields(request);
+    if (request.ticket == 0) request.ticket = fingerprint_of(request) & kOwnBits;
   } else if (request.finished() && request.ticket != 0) {
     request.ticket |= kHidesOutcome;
   } else if (request.status != Status::ambiguous) {
@@ -238,21 +232,23 @@ bool BatchRun::conclude() {
   return succeeded;
 }
 
-void judge_submitted(std::span<Request> batch, bool has_more) {
-  const bool has_open = has_more || std::ranges::any_of(batch, [](const Request& each) {
-                          return each.ok() ? is_open_in_a_run(each) : each.ticket != 0;
-                        });
-  // A new request may stand in for a failure, or be one that submit() never reached.
-  const bool may_be_rerun = has_open || !std::ranges::all_of(batch, &Request::ok);
+RerunSigns judge_submitted(std::span<Request> batch, RerunSigns signs) {
+  const auto is_open = [](const Request& each) {
+    return each.ok() ? is_open_in_a_run(each) : each.ticket != 0;
+  };
+  signs.has_open = signs.has_open || std::ranges::any_of(batch, is_open);
+  signs.has_unfinished = signs.has_unfinished || !std::ranges::all_of(batch, &Request::ok);
+  const bool may_be_rerun = signs.has_open || signs.has_unfinished;
   for (Request& request : batch) {
     if (!request.ok()) continue;
     const Past past = may_be_rerun && looks_landed(request) ? past_of(request) : Past::kNone;
-    if (past == Past::kLanded || (past == Past::kSucceeded && has_open)) {
+    if (past == Past::kLanded || (past == Past::kSucceeded && signs.has_open)) {
       refuse(request);
     } else {
       reset(request);
     }
   }
+  return signs;
 }
 
 uint32_t reopen_submitted(Request& request) {
@@ -264,10 +260,7 @@ uint32_t reopen_submitted(Request& request) {
 }
 
 void conclude_submitted(Request& request, uint32_t digest) {
-  if (request.ticket == 0) {
-    request.ticket =
-        request.ok() && digest == 0 ? receipt_for_fields(request) : fingerprint_of(request) & kOwnBits;
-  }
+  if (request.ticket == 0) request.ticket = fingerprint_of(request) & kOwnBits;
   if (digest != 0) set_digest(request, digest);
 }
 

@@ -33,6 +33,8 @@ class BatchRun {
   /// For run_anew(). Leaves no trace of earlier runs.
   void forget();
 
+  /// The batch was the rest of one that submit() began, so this call's success does not end it.
+  void join_submitted() { continues_ = true; }
   /// Returns whether every request is `ok`. It gives out receipts, or takes them back if the batch is over.
   bool conclude();
 
@@ -45,10 +47,17 @@ class BatchRun {
   std::vector<uint32_t> digests_;  ///< The one that each request had. Empty if none had any.
 };
 
+/// What shows that a batch which submit() is given may have run before and failed.
+struct RerunSigns {
+  bool has_open = false;  ///< A request that has failed, is in flight, or is open in a blocking call.
+  bool has_unfinished =
+      false;  ///< A new request may stand in for a failure, or be one that was never reached.
+};
+
 /// Comes before submit() takes any of `batch`, and leaves none of it `ok`. A write that has landed is new
 /// work only if all that submit() was given has succeeded, and no blocking call has it open. Otherwise it
-/// gets `ambiguous`. `has_more` means that it was also given a request that is still in flight.
-void judge_submitted(std::span<Request> batch, bool has_more);
+/// gets `ambiguous`. `signs` are those of whatever else it was given, and are returned with those of `batch`.
+RerunSigns judge_submitted(std::span<Request> batch, RerunSigns signs);
 
 /// Comes as submit() takes a request. Returns the digest of the blocking call that has it open, or zero.
 [[nodiscard]] uint32_t reopen_submitted(Request& request);

@@ -103,14 +103,19 @@ class Client::Impl final : private Machine, private Interruptible {
   /// How many of these requests come before the first that submit() still has.
   [[nodiscard]] size_t first_held(std::span<const Request> batch);
   [[nodiscard]] bool holds_any_of(std::span<const Request> batch) { return first_held(batch) < batch.size(); }
+  /// Whether submit() still has it, or its Completion runs on another thread. It does not read the request.
+  [[nodiscard]] bool is_busy(const Request& request);
+  /// Gives a Completion of one of them, which may have handed it to this thread, a moment to return.
+  void await_completion(Context::Impl::Lock& lock, std::span<const Request> requests);
   /// Waits until it has none. False if it is interrupted, or inside a Completion, which cannot wait.
   [[nodiscard]] bool take_back(std::span<const Request> batch);
   /// An interruption ends only this thread's requests. False if it leaves others.
   [[nodiscard]] bool flush_unless_interrupted(Context::Impl::Lock& lock);
-  void run_unfinished(std::span<Request> batch);
+  /// Returns whether they were the rest of a batch that submit() began.
+  bool run_unfinished(std::span<Request> batch);
   /// How many of the first requests one submit() may start.
   [[nodiscard]] size_t room_for(std::span<const Request> requests);
-  /// Judges all of `requests`, unless they are the rest of a batch, and returns room_for() them. It may let
+  /// Judges those of `requests` that are not the rest of a batch, and returns room_for() them all. It may let
   /// go of the lock.
   [[nodiscard]] size_t admit(Context::Impl::Lock& lock, std::span<Request> requests);
 
@@ -143,7 +148,8 @@ class Client::Impl final : private Machine, private Interruptible {
   size_t taken_ = 0;
   bool closing_ = false;
   uint64_t jobs_started_ = 0;
-  std::list<Job> jobs_;  ///< In the order of submission.
+  std::list<Job> jobs_;                              ///< In the order of submission.
+  absl::flat_hash_map<const Request*, bool*> lent_;  ///< Leads to each one's flag in its latest job.
   std::atomic<bool> has_jobs_ = false;
   std::list<Job> spare_jobs_;
   Rests rests_;

@@ -15,9 +15,7 @@ bool is_valid(const RegionReply& reply) {
   return reply.tag != 0 && reply.status <= Status::sealed &&
          std::ranges::all_of(reply.regions,
                              [](const Region& region) { return MappingCache::is_valid(region); }) &&
-         std::ranges::all_of(reply.layout, [](const LocatedRun& run) {
-           return MappingCache::is_valid(run.range, run.location);
-         });
+         MappingCache::is_valid(reply.layout);
 }
 
 std::string list_of(const std::vector<Address>& addresses) {
@@ -205,7 +203,7 @@ bool PoolConnection::on_directory_frame(const Frame& frame, Instant now) {
   if (directory_.enrolled_link() == kNoLink && frame.type != Enrolled::kType) return false;
   if (frame.type == Permit::kType || frame.type == Recall::kType) return user_.on_cache_message(frame);
   bool accepted = false;
-  return dispatch<Enrolled, Members, Presence, ProbeRequest, RegionReply>(
+  return dispatch<Enrolled, Members, Presence, ProbeRequest, RegionReply, LayoutNews>(
              frame, [&](auto& message) { accepted = receive(message, now); }) &&
          accepted;
 }
@@ -249,6 +247,12 @@ bool PoolConnection::receive(RegionReply& reply, Instant now) {
   return calls_.on_reply(reply);
 }
 
+bool PoolConnection::receive(const LayoutNews& news, Instant now) {
+  if (!follower_.on_news(news)) return false;
+  if (!news.runs.empty() || !news.dropped.empty()) user_.on_routes_changed(now);
+  return true;
+}
+
 void PoolConnection::on_close(LinkId link, CloseReason reason, Instant now) {
   check_lease(now);
   if (ShardLink* shard = shards_.find(link)) {
@@ -275,6 +279,8 @@ Instant PoolConnection::begin_turn(Instant now) {
   }
   const Instant directory = directory_.on_turn(now);
   const Instant calls = calls_.on_turn(now);
+  follower_.on_turn();
+  for (const Range range : mappings_.take_forgotten()) shards_.forget_grants(range);
   (void)shards_.on_turn(now);
   if (shards_.take_changed()) user_.on_routes_changed(now);
   return std::min({directory, calls, settle_renewals(now)});

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "client_core/common/connection_user.h"
+#include "client_core/routing/layout_follower.h"
 #include "client_core/routing/region_calls.h"
 #include "client_core/routing/routes.h"
 #include "protocol/machine.h"
@@ -70,6 +71,7 @@ class PoolConnection {
   [[nodiscard]] bool receive(const Presence& echo, Instant now);
   [[nodiscard]] bool receive(const ProbeRequest& probe, Instant now);
   [[nodiscard]] bool receive(RegionReply& reply, Instant now);
+  [[nodiscard]] bool receive(const LayoutNews& news, Instant now);
 
   void on_lapsed(Instant now);
   void expire(Instant now);
@@ -91,6 +93,7 @@ class PoolConnection {
   DirectorySession directory_;
   RegionCalls calls_;
   Locator locator_;
+  LayoutFollower follower_{network_, directory_, mappings_};
   std::vector<Renewal> renewals_;
   uint64_t calls_made_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include "directory/leader.h"
 #include "directory/log/replicated_log.h"
+#include "directory/serving/shard_service.h"
 #include "directory/tunnels.h"
 
 namespace pagepool {
@@ -17,7 +18,7 @@ Directory::Directory(Network& network, Store& store, const Settings& settings, s
 Directory::~Directory() = default;
 
 void Directory::on_accept(LinkId link, Role role, Instant now) {
-  if (!leader_ && role == Role::kServer) {
+  if (!leader_ && role != Role::kOperator) {
     seeker_links_.insert(link);
     return;
   }
@@ -28,7 +29,10 @@ void Directory::on_accept(LinkId link, Role role, Instant now) {
 
 void Directory::on_frame(LinkId link, const Frame& frame, Instant now) {
   if (seeker_links_.erase(link) > 0) {
-    std::ignore = dispatch<Join>(frame, [&](const Join& join) { log_->on_seeker(join.profile.server, now); });
+    std::ignore = dispatch<Join>(frame, [&](const Join& join) {
+      if (!directory::is_shut_out(table(), join)) log_->seekers().on_join(join, now);
+    });
+    std::ignore = dispatch<Enrol>(frame, [&](const Enrol& enrol) { log_->seekers().on_enrol(enrol, now); });
     return network_.close(link);
   }
   if (!leader_) return;
@@ -58,6 +62,7 @@ void Directory::on_store(const StoreAnswer& answer, Instant now) {
 
 void Directory::follow_role(Instant now) {
   if (leader_ && !log_->leads()) {
+    log_->seekers().on_own_term_over(leader_->servers_missed(), now);
     leader_->close_links();
     leader_.reset();
   } else if (!leader_ && log_->leads()) {

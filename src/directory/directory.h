@@ -75,8 +75,7 @@ class Directory final : public Machine {
   std::unique_ptr<ReplicatedLog> log_;
   std::unique_ptr<directory::Tunnels> tunnels_;  ///< The leader's network.
   std::unique_ptr<directory::Leader> leader_;    ///< Only while leading.
-  std::set<LinkId>
-      seeker_links_;  ///< Servers' links that a standby closes once they have said whose they are.
+  std::set<LinkId> seeker_links_;  ///< A standby closes them once they have said whose they are.
   uint64_t messages_ = 0;
   bool stopping_ = false;
 };

@@ -94,7 +94,7 @@ Instant Leader::on_turn(Instant now) {
   settings_.run();
   traffic_.run();
   term_.views.send_complete();
-  if (term_.views.is_behind()) due = now;
+  if (term_.views.has_more_to_send()) due = now;
 
   // What is decided now rides on the commit that is about to start.
   LogWriter& log = log_.writer();
@@ -110,6 +110,7 @@ Instant Leader::on_turn(Instant now) {
   events_.run();
   if (regions_.send_layouts()) due = now;
   if (regions_.has_layouts_waiting()) due = std::min(due, now + term_.watch.tick() / 16);
+  due = std::min(due, feed_.run());
   term_.outbox.release();
   return due;
 }
@@ -146,8 +147,7 @@ void Leader::on_join(LinkId link, const Join& join) {
   if (term_.table.extends(join.position)) return shards_.on_join(link, join);
   // A server left over from another life must not stop a pool that has servers of its own. Until it has one,
   // etcd may have been wiped by mistake, and an empty pool that looks healthy would hide that.
-  const bool has_begun = term_.table.totals().newest_shard != kNoShard;
-  if (has_begun && join.life != term_.table.life() && disowns(link, {join.life, join.position})) return;
+  if (is_shut_out(term_.table, join) && disowns(link, {join.life, join.position})) return;
   const std::string reporter = is_valid_name(join.profile.server) ? join.profile.server : "a server";
   doubt_ = {term_.prove_leadership(), describe_lost_history(reporter, join.position, term_.table.position())};
 }
@@ -166,8 +166,9 @@ bool Leader::from_shard(ShardId shard, const Frame& frame) {
     if (!request.range.empty()) planner_.mover.on_request(shard, request);
   };
   const auto on_echoed = [&](const Echoed& echoed) { planner_.health.on_echoed(echoed.shard, false); };
-  return dispatch<Report>(frame, on_report) || dispatch<Echoed>(frame, on_echoed) ||
-         dispatch<Publish, Abandon, Filled>(frame, on_request);
+  const auto on_awaiting = [&](const AwaitingView& /*awaiting*/) { term_.watch.on_heard(shard); };
+  return dispatch<Report>(frame, on_report) || dispatch<AwaitingView>(frame, on_awaiting) ||
+         dispatch<Echoed>(frame, on_echoed) || dispatch<Publish, Abandon, Filled>(frame, on_request);
 }
 
 bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {
@@ -175,6 +176,7 @@ bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {
   if (!term_.table.clients().contains(client)) return true;  // It is retired, and has yet to hear that.
   bool accepted = true;
   const auto on_ask = [&](AskPermit& ask) { accepted = caches_.on_ask(link, client, std::move(ask)); };
+  const auto on_follow = [&](const FollowLayouts& follow) { accepted = feed_.on_follow(link, follow); };
   const auto on_presence = [&](const Presence& presence) {
     clients_.on_presence(client, presence);
     traffic_.on_presence(term_.outbox.peer(link)->job, presence);
@@ -184,6 +186,7 @@ bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {
          dispatch<Echoed>(frame,
                           [&](const Echoed& echoed) { planner_.health.on_echoed(echoed.shard, true); }) ||
          (dispatch<AskPermit>(frame, on_ask) && accepted) ||
+         (dispatch<FollowLayouts>(frame, on_follow) && accepted) ||
          dispatch<Recall>(frame, [&](const Recall& recall) { caches_.on_recalled(client, recall); }) ||
          call_region(link, client, frame);
 }

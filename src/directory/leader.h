@@ -2,6 +2,7 @@
 
 #include "directory/admin/admin.h"
 #include "directory/log/replicated_log.h"
+#include "directory/serving/layout_feed.h"
 #include "directory/serving/region_service.h"
 #include "directory/serving/shard_service.h"
 #include "directory/serving/table_events.h"
@@ -29,6 +30,7 @@ class Leader {
   void close_links() { term_.outbox.close_all(); }
   void begin_stop() { planner_.begin_stop(); }
   [[nodiscard]] std::string status() const;
+  [[nodiscard]] size_t servers_missed() const { return term_.watch.servers_missed(term_.table); }
 
  private:
   /// Each is false if the peer has no business sending the frame.
@@ -52,6 +54,7 @@ class Leader {
   ClientService clients_;
   RegionTimes times_;
   RegionService regions_;
+  LayoutFeed feed_{term_};
   Traffic traffic_;
   CorruptPages corrupt_{term_};
   TableEvents events_;

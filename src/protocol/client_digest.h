@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/mix.h"
 #include "protocol/ids.h"
 
 namespace pagepool {
@@ -19,20 +20,13 @@ class ClientDigest {
  public:
   /// Each of these adds the entry, or takes it out again.
   void flip_live(ClientId client, uint64_t nonce) {
-    parts_[part_of(client)] ^= mix(mix(raw(client)) ^ nonce);
+    parts_[part_of(client)] ^= mix_bits(mix_bits(raw(client)) ^ nonce);
   }
-  void flip_timed_out(ClientId client) { parts_[part_of(client)] ^= mix(~raw(client)); }
+  void flip_timed_out(ClientId client) { parts_[part_of(client)] ^= mix_bits(~raw(client)); }
 
   [[nodiscard]] const std::vector<uint64_t>& parts() const { return parts_; }
 
  private:
-  /// The finisher of SplitMix64.
-  [[nodiscard]] static constexpr uint64_t mix(uint64_t bits) {
-    bits = (bits ^ (bits >> 30U)) * 0xbf58476d1ce4e5b9;
-    bits = (bits ^ (bits >> 27U)) * 0x94d049bb133111eb;
-    return bits ^ (bits >> 31U);
-  }
-
   std::vector<uint64_t> parts_ = std::vector<uint64_t>(kClientParts);
 };
 

@@ -326,6 +326,7 @@ struct RegionFacts {
   uint64_t expires_in_s = 0;
   bool sealed = false;
   bool restoring = false;
+  bool begun_again = false;  ///< An unfinished restore of the same checkpoint under its name was dropped.
 };
 
 struct RegionReply {

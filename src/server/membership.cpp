@@ -199,7 +199,7 @@ void Membership::heartbeat() {
   mender_.on_heartbeat();
   repairer_.on_heartbeat();
   scrubber_.on_heartbeat();
-  forwarding_.age(context_.now);
+  forwarding_.age(context_.now, directory_.joined());
   handovers_.clear();  // Their sources ask again at each heartbeat.
   report();
 

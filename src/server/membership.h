@@ -10,6 +10,7 @@
 #include "server/copying/scrubber.h"
 #include "server/links/partner_stalls.h"
 #include "server/links/prober.h"
+#include "server/missed_runs.h"
 #include "server/replication/backup.h"
 
 namespace pagepool {
@@ -26,7 +27,8 @@ class Membership {
     if (now - std::max(context_.now, next_heartbeat_) > context_.settings.heartbeat / 2) was_stopped_ = true;
     context_.now = now;
   }
-  void on_view(const View& view);
+  /// For a complete View, `missed` stands in for its runs.
+  void on_view(const View& view, const MissedRuns& missed);
   void on_probe_request(const ProbeRequest& probe) { prober_.on_probe_request(probe); }
   void on_accept(LinkId link, Role role) { callers_.accept(link, role); }
   void on_frame(LinkId link, const Frame& frame);
@@ -56,6 +58,7 @@ class Membership {
   void echo_handovers();
 
   void heartbeat();
+  void count_run(Range range, const Placement& placement, bool is_in);
   void survey_table();
   void report();
 
@@ -90,7 +93,10 @@ class Membership {
 
   std::vector<std::pair<LinkId, Handover>> handovers_;  ///< Sources that wait for this shard to serve.
   absl::btree_set<ShardId> named_;                      ///< The other shards in this one's placements.
-  absl::btree_set<PageKey> primary_extents_;
+  // Each counts the pages of the runs that name it, so that no change needs a scan of the table.
+  absl::btree_map<ShardId, uint64_t> replicas_;
+  absl::btree_map<ShardId, uint64_t> sources_;
+  absl::btree_map<PageKey, uint64_t> primary_extents_;
   bool survey_is_stale_ = true;
   bool was_stopped_ = false;  ///< Since the last heartbeat.
   bool queued_ = false;       ///< As of the last heartbeat.

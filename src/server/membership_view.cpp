@@ -1,5 +1,6 @@
 // Applies the directory's changes to a shard. Views can be missed, so each change is judged only by the
 // placement before it and the placement after.
+#include "base/tally.h"
 #include "server/membership.h"
 
 namespace pagepool {
@@ -24,7 +25,7 @@ Epoch unfinished_since(const Placement& placement, ShardId shard) {
 
 }  // namespace
 
-void Membership::on_view(const View& view) {
+void Membership::on_view(const View& view, const MissedRuns& missed) {
   LocalTable& table = table_;
   table.applied = view.position.index;
   table.horizon = view.horizon;
@@ -44,17 +45,18 @@ void Membership::on_view(const View& view) {
   table.roster.follow(view);
   if (view.complete || !view.retired.empty()) sessions_.prune();
 
-  if (view.complete) {
-    RangeMap<bool> listed;
-    for (const Run& run : view.runs) listed.assign(run.range, true);
-    for (const Range gap : listed.gaps(kEverything)) {
-      for (const auto& gone : table.runs.entries(gap)) learn_run(gone.range, {});
-    }
-  }
-  for (const Run& run : view.runs) {
+  const auto follow = [&](const Run& run) {
     learn_run(run.range, run.placement);
     if (!run.placement.exists()) table.sealed_regions.erase(region_of(run.range.first));
     context_.retained_copies.follow(run);
+  };
+  if (view.complete) {
+    missed.gone().for_each(kEverything, [&](Range range, bool /*in*/) {
+      for (const auto& gone : table.runs.entries(range)) learn_run(gone.range, {});
+    });
+    missed.changed().for_each(kEverything, [&](Range range, const Placement& run) { follow({range, run}); });
+  } else {
+    std::ranges::for_each(view.runs, follow);
   }
 
   context_.frames.expect(view.likely_pages);
@@ -88,10 +90,12 @@ void Membership::learn_run(Range range, const Placement& placement) {
   RangeMap<Placement>& runs = table_.runs;
   if (context_.table.all_of(range, [&](const Placement& known) { return known == placement; })) return;
   auto before = runs.entries(range);
+  for (const auto& [part, old] : before) count_run(part, old, false);
   for (const Range gap : runs.gaps(range)) before.push_back({gap, {}});
 
   if (placement.has_copy_on(context_.self) || is_replaced(placement, context_.self)) {
     runs.assign(range, placement);
+    count_run(range, placement, true);
   } else {
     runs.erase(range);
     if (placement.exists()) forwarding_.remember(range, location_of(placement));
@@ -142,16 +146,19 @@ void Membership::echo_handovers() {
   });
 }
 
+void Membership::count_run(Range range, const Placement& placement, bool is_in) {
+  if (is_replaced(placement, context_.self)) return;
+  for (const ShardId shard : {placement.primary, placement.backup, placement.incoming, placement.target})
+    tally(is_in, replicas_, shard, range);
+  if (placement.primary != context_.self) return;
+  tally(is_in, primary_extents_, placement.extent, range);
+  for (const ShardId source : placement.sources) tally(is_in, sources_, source, range);
+}
+
 void Membership::survey_table() {
   named_.clear();
-  primary_extents_.clear();
-  context_.table.runs.for_each(kEverything, [&](Range /*range*/, const Placement& placement) {
-    if (is_replaced(placement, context_.self)) return;
-    named_.insert({placement.primary, placement.backup, placement.incoming, placement.target});
-    if (placement.primary != context_.self) return;
-    primary_extents_.insert(placement.extent);
-    for (const ShardId source : placement.sources) named_.insert(context_.table.holder_of(source));
-  });
+  for (const auto& [shard, pages] : replicas_) named_.insert(shard);
+  for (const auto& [source, pages] : sources_) named_.insert(context_.table.holder_of(source));
   named_.erase(kNoShard);
   named_.erase(context_.self);
 }

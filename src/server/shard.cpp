@@ -36,6 +36,10 @@ void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
   }
   const Overloaded handle{
       [&](const View& view) { on_view(view, now); },
+      [&](ViewPart& part) {
+        directory_.on_part(now);
+        missed_.take(std::move(part), known_runs());
+      },
       [&](const ProbeRequest& probe) {
         if (Membership* shard = membership_at(now)) shard->on_probe_request(probe);
       },
@@ -43,7 +47,8 @@ void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
       [&](const Refused& refused) { refusal_ = refused.reason; },
       [&](const Disowned& disowned) { on_disowned(disowned, now); },
   };
-  if (!dispatch<View, ProbeRequest, Evicted, Refused, Disowned>(frame, handle)) directory_.drop(now);
+  if (!dispatch<View, ViewPart, ProbeRequest, Evicted, Refused, Disowned>(frame, handle))
+    directory_.drop(now);
 }
 
 void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
@@ -72,6 +77,7 @@ Instant Shard::on_turn(Instant now) {
 }
 
 void Shard::join() {
+  missed_ = {};
   Join join{config_.profile,
             config_.process,
             membership_ ? membership_->context().self : kNoShard,
@@ -82,6 +88,11 @@ void Shard::join() {
             {network_.host_key_prints(), pool_values(config_.settings)}};
   if (membership_) join.client_digest = membership_->context().table.roster.digest().parts();
   network_.send(directory_.link(), join);
+}
+
+const RangeMap<Placement>& Shard::known_runs() const {
+  static const RangeMap<Placement> none;
+  return membership_ ? membership_->context().table.runs : none;
 }
 
 void Shard::on_view(const View& view, Instant now) {
@@ -105,7 +116,8 @@ void Shard::on_view(const View& view, Instant now) {
                                    retained_copies_, counters_, *config_.budget};
     membership_ = std::make_unique<Membership>(resources, view.self, directory_);
   }
-  membership_at(now)->on_view(view);
+  if (view.complete) missed_.take(view, known_runs());
+  membership_at(now)->on_view(view, std::exchange(missed_, {}));
   network_.send_packs();
 }
 

@@ -7,6 +7,7 @@
 
 #include "protocol/directory_messages.h"
 #include "server/links/directory_link.h"
+#include "server/missed_runs.h"
 #include "server/shard_context.h"
 
 namespace pagepool {
@@ -60,6 +61,7 @@ class Shard final : public Machine {
 
  private:
   void join();
+  [[nodiscard]] const RangeMap<Placement>& known_runs() const;
   void on_view(const View& view, Instant now);
   void on_evicted(Instant now);
   void on_disowned(const Disowned& disowned, Instant now);
@@ -73,6 +75,7 @@ class Shard final : public Machine {
   ShardCounters counters_;
   Meter& meter_ = config_.budget->add_meter();
   DirectoryLink directory_;
+  MissedRuns missed_;  ///< From a Join until its complete View.
   std::unique_ptr<Membership> membership_;
   ShardId predecessor_{};
   Position position_;

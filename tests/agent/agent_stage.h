@@ -49,7 +49,8 @@ struct AgentStage {
       now += 50ms;
       agent.on_turn(now);
       answer_renewals();
-      if (!network.take<Presence>(directory()).empty()) tell(directory(), Presence{});
+      if (directory() != kNoLink && !network.take<Presence>(directory()).empty())
+        tell(directory(), Presence{});
     }
   }
 

@@ -107,7 +107,45 @@ TEST_F(TakingGuests, ADisownedAgentServesItsGuestsWhileServersDoAndTakesNoMore) 
 
   network.close(guest);
   agent.on_close(guest, CloseReason::kBroken, now);
+  pass(settings.host_lease + 100ms);
   EXPECT_NE(Agent::end_of_all(std::array{idle_thread, agent.stats()}), std::nullopt);
+}
+
+TEST_F(TakingGuests, ADisownedAgentThatHadNoGuestEndsAtOnce) {
+  tell(directory(), Disowned{"etcd was restored"});
+  EXPECT_NE(Agent::end_of_all(std::array{agent.stats()}), std::nullopt);
+}
+
+TEST_F(TakingGuests, ADisownedAgentWaitsForAGuestWhoseLinkHasBroken) {
+  const LinkId guest = join(7);
+  tell(directory(), Disowned{"etcd was wiped"});
+  network.close(guest);
+  agent.on_close(guest, CloseReason::kBroken, now);
+  EXPECT_EQ(Agent::end_of_all(std::array{agent.stats()}), std::nullopt);
+  pass(settings.host_lease - 100ms);
+  EXPECT_EQ(Agent::end_of_all(std::array{agent.stats()}), std::nullopt);
+  tell(join(7), read(1));
+  EXPECT_EQ(network.take<Access>(link(kA)).size(), 1);
+}
+
+TEST_F(TakingGuests, TheAgentAfterADisownedOneWaitsForItsGuests) {
+  join(7);
+  tell(directory(), Disowned{"etcd was wiped"});
+  const agent::SavedState saved = agent.state().value_or(agent::SavedState{});
+  ASSERT_NE(saved.enrolled.client, ClientId{});
+
+  FakeNetwork links;
+  Agent next(links, settings,
+             {.directories = {{"directory", 1}}, .name = "agent", .nonce = saved.nonce, .starts = 1},
+             {"@agent"}, handshakes);
+  next.resume(saved, now);
+  next.on_turn(now);
+  deliver(next, links.link_to({"directory", 1}), Disowned{"etcd was wiped"}, now);
+  next.on_turn(now);
+  ASSERT_TRUE(next.stats().is_disowned);
+  EXPECT_EQ(Agent::end_of_all(std::array{next.stats()}), std::nullopt);
+  next.on_turn(now + settings.host_lease);
+  EXPECT_NE(Agent::end_of_all(std::array{next.stats()}), std::nullopt);
 }
 
 }  // namespace

@@ -71,7 +71,7 @@ TEST(SharedCache, ARegionsPagesStayUntilNoThreadKnowsItAsSealed) {
     return cache.pages();
   };
   const auto seal = [&](size_t thread, uint32_t region) {
-    mappings[thread].open({.id = region, .pages = 1});
+    mappings[thread].open({.regions = {{.id = region, .pages = 1}}});
     mappings[thread].seal(region);
   };
 

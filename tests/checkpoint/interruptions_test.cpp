@@ -223,10 +223,10 @@ TEST_F(Interruptions, EverythingIsSyncedBeforeTheManifestNamesItAndThatBeforeThe
   const Words command{"checkpoint", "table", folder};
   expect_order(command, {"mkdir.*/saved\"", "fsync.*/my job>", "mkdir.*/pagepool-", "fsync.*/saved>"});
   change(0);
-  expect_order(command, {"fsync.*/1.saved.partial", "rename.*/1.saved\"", "rename.*/1.pages\"",
-                         "fsync.*/pagepool-[0-9a-f]+>", "fsync.*manifest.partial",
-                         "rename.*/saved/pagepool-manifest\"", "fsync.*/saved>",
-                         "rename.*/saved/pagepool-[0-9a-f]+\"", "unlinkat.*1.pages"});
+  expect_order(command,
+               {"fsync.*/1.saved.partial", "rename.*/1.saved\"", "fsync.*manifest.partial",
+                "rename.*/1.pages\"", "fsync.*/pagepool-[0-9a-f]+>", "rename.*/saved/pagepool-manifest\"",
+                "fsync.*/saved>", "rename.*/saved/pagepool-[0-9a-f]+\"", "unlinkat.*1.pages"});
   expect_order({"get", "table", folder + "/raw"},
                {"fsync.*/raw.partial", "rename.*/raw\"", "fsync.*/saved>"});
 }
@@ -263,6 +263,53 @@ TEST_F(Interruptions, ASaveFirstRemovesTheOldFilesThatAKilledOneWasRemoving) {
   change(0);
   EXPECT_TRUE(client.checkpoint("table", folder, after(1, [&] { EXPECT_EQ(copies(), 1); })).complete);
   EXPECT_EQ(restored(), contents_of("table"));
+}
+
+TEST_F(Interruptions, AfterAKillAtAnyRenameTheNextSaveNeedsRoomOnlyForTwo) {
+  save();
+  change(0);
+  const auto copies = [&] { return std::ranges::count(files(), "1.pages", &fs::path::filename); };
+  strike_each("/^rename", "signal=KILL", {"checkpoint", "table", folder}, [&](const Finished& /*result*/) {
+    const Contents kept = restored();
+    change(0);
+    EXPECT_THROW(client.checkpoint("table", folder, after(1, [] { throw Interruption{}; })), Interruption);
+    EXPECT_EQ(copies(), 1);
+    EXPECT_EQ(restored(), kept);
+    save();
+    change(0);
+  });
+}
+
+TEST_F(Interruptions, AnOldManifestInACacheCostsNoPagesAfterAKillAtAnyRename) {
+  save();
+  change(0);
+  const std::string manifest = folder + "/pagepool-manifest";
+  std::string cached = file_contents(manifest);
+  strike_each("/^rename", "signal=KILL", {"checkpoint", "table", folder}, [&](const Finished& /*result*/) {
+    const Contents kept = restored();
+    const std::string real = file_contents(manifest);
+    write_text(manifest, cached);
+    change(0);
+    save(1, 2);
+    write_text(manifest, real);
+    EXPECT_EQ(restored(), kept);
+    save();
+    cached = file_contents(manifest);
+    change(0);
+  });
+}
+
+TEST_F(Interruptions, ADamagedFileMakesRoomForItsNewCopy) {
+  save(1, 2);
+  const fs::path damaged = files().front();
+  flip_bit(damaged, 5000);
+  bool was_gone = false;
+  const auto look = [&](uint64_t /*done*/, uint64_t /*total*/) {
+    was_gone = was_gone || !fs::exists(damaged);
+  };
+  EXPECT_TRUE(client.checkpoint("table", folder, {.part = 2, .parts = 2, .progress = look}).complete);
+  EXPECT_TRUE(was_gone);
+  EXPECT_EQ(restored(), original);
 }
 
 TEST_F(Interruptions, GetLeavesNoPartialFileOnASignal) {

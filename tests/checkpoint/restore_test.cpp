@@ -54,7 +54,7 @@ TEST_F(Restores, EveryFlippedBitOfTheManifestIsRefused) {
   const std::string text = file_contents(file);
   for (size_t bit = 0; bit < 8 * text.size(); ++bit) {
     std::ofstream(file) << flipped(text, bit / 8, bit % 8);
-    ASSERT_NE(thrown_by([&] { verify_checkpoint(folder); }), Status::ok) << "bit " << bit;
+    ASSERT_EQ(thrown_by([&] { verify_checkpoint(folder); }), Status::corrupt) << "bit " << bit;
   }
 }
 
@@ -125,6 +125,19 @@ TEST_F(Restores, ANewerFormatIsNeitherReadNorReplaced) {
   EXPECT_TRUE(throws(Status::invalid, "is in format 2", [&] { save(); }));
 }
 
+TEST_F(Restores, AManifestWhoseFormatIsDamagedCanBeReplaced) {
+  const fs::path file = files().back();
+  const std::string text = file_contents(file);
+  write_text(file, flipped(text, text.find('1'), 1));
+  change(0);
+  EXPECT_TRUE(save().complete);
+  EXPECT_EQ(restored(), contents_of("table"));
+
+  write_text(file, "pagepool-checkpoint 3\nand more damage\n");
+  EXPECT_TRUE(client.replace_checkpoint("table", folder).complete);
+  EXPECT_EQ(restored(), contents_of("table"));
+}
+
 TEST_F(Restores, DamageInOnePartKeepsTheRegionClosedUntilASoundFileIsThere) {
   const fs::path file = files().at(1);
   const std::string sound = file_contents(file);
@@ -155,6 +168,37 @@ TEST_F(Restores, AnUnfinishedOneHoldsItsNameUntilItIsDropped) {
   EXPECT_TRUE(fails_with(pool.run({"get", "copy", scratch / "raw"}), Exit::kUnavailable, "being restored"));
   pool.json({"region", "drop", "copy"});
   EXPECT_EQ(restored(), contents_of("table"));
+}
+
+TEST_F(Restores, APartThatFollowsADropRestoresWhatTheDropTook) {
+  for (const uint32_t late : {1U, 3U}) {
+    EXPECT_FALSE(client.restore(folder, "copy", {2, 3}).complete);
+    EXPECT_FALSE(client.restore(folder, "copy", {4 - late, 3}).complete);
+    pool.json({"region", "drop", "copy"});
+    EXPECT_FALSE(client.restore(folder, fmt::format("other{}", late), {late, 3}).complete);
+    const CheckpointResult result = client.restore(folder, "copy", {late, 3});
+    ASSERT_TRUE(result.complete);
+    EXPECT_EQ(result.copied, result.written);
+    EXPECT_EQ(contents_of("copy"), original);
+    client.drop_region("copy");
+  }
+}
+
+TEST_F(Restores, AfterADropAPartLeavesTheirSharesToPartsThatRun) {
+  client.restore(folder, "copy", {1, 2});
+  pool.json({"region", "drop", "copy"});
+  uint64_t own = 0;
+  const auto run_other = [&](uint64_t done, uint64_t total) {
+    // The second report of the whole share comes as it waits.
+    if (done < total || std::exchange(own, total) == 0) return;
+    EXPECT_TRUE(client.restore(folder, "copy", {2, 2}).complete);
+  };
+  const CheckpointResult result =
+      client.restore(folder, "copy", {.part = 1, .parts = 2, .progress = run_other});
+  EXPECT_TRUE(result.complete);
+  EXPECT_EQ(result.copied, own);
+  EXPECT_LT(own, result.written);
+  EXPECT_EQ(contents_of("copy"), original);
 }
 
 TEST_F(Restores, OneThatIsReplacedWhileItIsReadIsNotCalledCorrupt) {

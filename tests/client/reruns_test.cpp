@@ -229,6 +229,80 @@ TEST_F(Reruns, ALongBatchThatSucceededIsNewWorkAndItsRestIsUnfinished) {
   EXPECT_THAT(versions(1), ElementsAre(150));
 }
 
+TEST_F(Reruns, ASubmittedWriteWithNewBytesIsNewWork) {
+  std::array batch{Request::write(region, 0, buffer), add(1)};
+  submit_all(client, batch);
+  buffer = page_of_words(2);
+  batch[1] = add(1);
+  submit_all(client, batch);
+  EXPECT_EQ(batch[0].status, Status::ok);
+  Page found;
+  EXPECT_EQ(client.read(region, 0, found).version, 2);
+  EXPECT_EQ(found, buffer);
+}
+
+// Nothing that it is given could be the reason for a rerun.
+TEST_F(Reruns, SubmittingOnlyWhatLandedIsNewWorkAndLandsOnce) {
+  std::array batch{add(0), held(1)};
+  submit_all(client, batch);
+  submit_all(client, std::span(batch).first(1));
+  EXPECT_EQ(batch[0].status, Status::ok);
+  EXPECT_EQ(batch[0].version, 2);
+  EXPECT_THAT(versions(2), ElementsAre(2, 0));
+}
+
+TEST_F(Reruns, ACopyOfARestIsABatchOfItsOwn) {
+  std::vector batch(17, add(0));
+  batch[0].timeout = -1s;
+  ASSERT_EQ(client.submit(batch, {}), 16);
+  client.flush();
+  Request copy = batch.back();
+  submit_all(client, {&copy, 1});
+  EXPECT_TRUE(copy.ok());
+  batch.back() = copy;
+  batch[0].timeout = {};
+  EXPECT_TRUE(client.run_unfinished(batch));
+  EXPECT_GT(batch[0].version, copy.version);
+  EXPECT_THAT(versions(1), ElementsAre(17));
+}
+
+TEST_F(Reruns, ARestThatABlockingCallFinishedIsStillAPartOfItsBatch) {
+  uint64_t added = 0;
+  for (const auto finish : {&Client::run_unfinished, &Client::run_anew}) {
+    std::vector batch(50, add(0));
+    batch[0] = held(1);
+    ASSERT_EQ(client.submit(batch, {}), 16);
+    client.flush();
+    ASSERT_TRUE((client.*finish)(std::span(batch).subspan(16)));
+    batch[0] = add(2);
+    submit_all(client, batch);
+    EXPECT_EQ(std::ranges::count(batch, Status::ambiguous, &Request::status), 49);
+    EXPECT_THAT(versions(1), ElementsAre(added += 49));
+  }
+}
+
+/// Gives submit() the next `width` each time, which is more than it has room for.
+void submit_by_windows(Client& client, std::span<Request> rest, size_t width) {
+  for (; !rest.empty(); client.flush())
+    rest = rest.subspan(client.submit(rest.first(std::min(width, rest.size())), {}));
+}
+
+TEST_F(Reruns, AWindowThatSlidesOverABatchKeepsItOne) {
+  std::vector batch(100, add(0));
+  batch[0].timeout = -1s;
+  submit_by_windows(client, batch, 21);
+  EXPECT_THAT(batch, Each(Property(&Request::ok, false)));
+
+  batch.assign(100, add(2));
+  batch[0] = held(1);
+  for (int round = 0; round < 2; ++round) submit_by_windows(client, batch, 21);
+  EXPECT_THAT(versions(3), ElementsAre(0, 0, 99));
+
+  batch.assign(100, add(3));
+  for (int round = 0; round < 2; ++round) submit_by_windows(client, batch, 21);
+  EXPECT_THAT(versions(4), ElementsAre(0, 0, 99, 200));
+}
+
 TEST_F(Reruns, SubmitRefusesAWriteThatLandedInAnyBatchThatMayBeUnfinished) {
   using Batch = std::vector<Request>;
   const auto submit_fails = [&](Batch& batch) { submit_all(client, batch); };
@@ -478,6 +552,30 @@ TEST_F(Doubts, AReadBeyondTheCutFollowsTheWritesBeforeIt) {
   signal_servers(SIGCONT);
   client.flush();
   EXPECT_EQ(batch.back().version, 15);
+}
+
+TEST_F(Doubts, AWriteThatJoinsABatchOfReadsWaitsForThem) {
+  std::vector<Page> found(18);
+  std::vector<Request> batch;
+  for (Page& page : found) batch.push_back(Request::read(region, 0, page));
+  batch.front().timeout = -1s;  // It fails at once, and frees a place.
+  batch.push_back(Request::fetch_add(region, 0, 0, 1));
+  std::promise<void> has_place;
+  signal_servers(SIGSTOP);
+  ASSERT_EQ(client.submit(std::span(batch).first(18),
+                          [&](Request& read) {
+                            if (&read == batch.data()) has_place.set_value();
+                          }),
+            16);
+  has_place.get_future().wait();
+  const size_t started = client.submit(std::span(batch).subspan(16), {});
+  signal_servers(SIGCONT);
+  client.flush();
+  EXPECT_EQ(started, 0);
+  submit_all(client, std::span(batch).subspan(16 + started));
+  EXPECT_THAT(std::span(batch).subspan(1, 17),
+              Each(AllOf(Property(&Request::ok, true), Field(&Request::version, 0))));
+  EXPECT_EQ(batch.back().version, 1);
 }
 
 TEST_F(Doubts, ABatchThatIsSubmittedInPartsKeepsEveryOutcome) {

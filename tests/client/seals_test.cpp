@@ -43,6 +43,14 @@ class Seals : public Connected {
   void warm_up(Client& reader, uint64_t page) {
     while (!is_surely_cached(reader, region, page)) ASSERT_TRUE(reader.read(region, page, buffer).ok());
   }
+
+  /// A reader's permit can run out for a moment. While it waits for the next, no server can supply the page.
+  [[nodiscard]] bool finds_cached(Client& reader, uint64_t page) {
+    for (const char* server : {"s0", "s1", "s2", "s3"}) pool.signal(server, SIGSTOP);
+    const bool found = eventually([&] { return is_cached(reader, region, page); });
+    for (const char* server : {"s0", "s1", "s2", "s3"}) pool.signal(server, SIGCONT);
+    return found;
+  }
 };
 
 TEST_F(Seals, EveryKindOfWriteIsRefusedForEveryClient) {
@@ -133,14 +141,14 @@ TEST_F(Seals, AnAgentsGuestsShareOneCacheThatNoneCanWriteAndGoOnWithTheNextAgent
   warm_up(second, 0);
   EXPECT_FALSE(is_surely_cached(second, region, 7));
   warm_up(first, 7);
-  EXPECT_TRUE(is_cached(second, region, 7));
+  EXPECT_TRUE(finds_cached(second, 7));
   ASSERT_EQ(caches_of_agents().size(), 2);
   EXPECT_NE(mprotect(caches_of_agents().front(), kPageSize, PROT_READ | PROT_WRITE), 0);
 
   start_agent();
   warm_up(first, 8);
   warm_up(second, 9);
-  EXPECT_TRUE(is_cached(first, region, 9));
+  EXPECT_TRUE(finds_cached(first, 9));
   EXPECT_EQ(caches_of_agents().size(), 2) << "the last agent's memory is given back";
 
   client.drop_region(region.name);

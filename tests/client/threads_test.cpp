@@ -138,6 +138,55 @@ TEST_F(Threads, ARerunWaitsForACompletionThatMaySubmitAgain) {
   EXPECT_EQ(total(), 1);
 }
 
+// Completions run one at a time, so the second request is answered and still the library's.
+TEST_F(Threads, SubmitStopsBeforeARequestWhoseCompletionHasYetToRun) {
+  std::vector<Request> adds = additions(2);
+  for (Request& add : adds) add.timeout = -1s;  // Both fail at once.
+  std::vector<size_t> started;
+  ASSERT_EQ(client.submit(adds,
+                          [&](Request& /*request*/) {
+                            if (started.empty()) started.push_back(client.submit({&adds[1], 1}, {}));
+                          }),
+            2);
+  for (int round = 0; round < 2; ++round) client.flush();
+  EXPECT_THAT(started, testing::ElementsAre(0));
+}
+
+TEST_F(Threads, SubmitLeavesARequestAloneWhileItsCompletionRunsOnAnotherThread) {
+  Request add = Request::fetch_add(region, 0, 0, 1);
+  std::promise<void> has_begun;
+  std::promise<void> has_tried;
+  const auto look = [&](Request& done) {
+    has_begun.set_value();
+    has_tried.get_future().wait();
+    EXPECT_EQ(done.status, Status::ok);
+    EXPECT_EQ(done.previous, 0);
+  };
+  ASSERT_EQ(client.submit({&add, 1}, look), 1);
+  has_begun.get_future().wait();
+  EXPECT_EQ(client.submit({&add, 1}, {}), 0);
+  has_tried.set_value();
+  client.flush();
+  EXPECT_EQ(total(), 1);
+}
+
+TEST_F(Threads, SubmitTakesARequestThatItsCompletionHasHandedOver) {
+  Request add = Request::fetch_add(region, 0, 0, 1);
+  std::atomic<uint64_t> done = 0;
+  for (uint64_t round = 0; round < 200; ++round) {
+    ASSERT_EQ(client.submit({&add, 1},
+                            [&](Request& /*request*/) {
+                              ++done;
+                              done.notify_one();
+                              std::this_thread::sleep_for(1ms);
+                            }),
+              1);
+    done.wait(round);
+  }
+  client.flush();
+  EXPECT_EQ(total(), 200);
+}
+
 TEST_F(Threads, DestroyingAClientWaitsForItsRequests) {
   std::vector<Request> adds = additions(16);
   size_t done = 0;

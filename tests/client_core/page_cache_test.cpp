@@ -75,6 +75,25 @@ TEST_F(PageCache, ARegionThatFitsStaysWholeUntilLaterPagesPushOutTheOldest) {
   for (uint64_t page = 0; page < kPlaces; ++page) EXPECT_EQ(holds(page_key(1, page)), page >= kSets) << page;
 }
 
+TEST(PageCacheStrides, PagesAtAnyStrideAreKeptWhileThereIsRoom) {
+  constexpr size_t kSets = 1024;
+  constexpr uint64_t kPages = kSets * PageCacheLayout::kWays / 8;
+  std::vector<PageCacheLayout::Set> memory(kSets * PageCacheLayout::kLeastBytes /
+                                           sizeof(PageCacheLayout::Set));
+  PageCacheWriter writer(std::as_writable_bytes(std::span(memory)));
+  const PageCacheReader reader(std::as_bytes(std::span(memory)));
+  // The cache is empty for the first few, and then full of older pages.
+  uint32_t region = 0;
+  for (const uint64_t stride : {1, 16, 127, 128, 129, 512, 1024, 3072, 4096, 1 << 18, 1 << 20, 128, 1024}) {
+    ++region;
+    for (uint64_t page = 0; page < kPages; ++page) writer.put(page_key(region, page * stride), 1, {});
+    uint64_t kept = 0;
+    for (uint64_t page = 0; page < kPages; ++page)
+      kept += reader.read(page_key(region, page * stride), 0, {}).value_or(0);
+    EXPECT_GE(kept, kPages * 98 / 100) << "stride " << stride;
+  }
+}
+
 TEST_F(PageCache, AReaderNeverGetsPartsOfTwoPages) {
   constexpr uint64_t kPages = 3 * kPlaces;
   std::vector<Page> pages;

@@ -18,6 +18,24 @@ class Failures : public Stage {
   void cut_from_directory(const std::set<std::string>& names) {
     for (FakeShard& one : shards) one.reaches_directory = !names.contains(one.join.profile.server);
   }
+  /// Only small packets reach the shards of `name`, so they never get a View, and join again and again.
+  void run_without_views(const std::string& name, Duration span) {
+    cut_from_directory({name});
+    for (const Instant end = now + span; now < end; run_for(settings.takeover)) {
+      for (FakeShard& one : shards) {
+        if (one.reaches_directory) continue;
+        if (one.join.shard != kNoShard && table().member(one.join.shard) == nullptr)
+          one.join.predecessor = std::exchange(one.join.shard, kNoShard);
+        deliver(leader().directory, leader().connect(Role::kServer, now), one.join, now);
+      }
+    }
+  }
+  ClientId enrol(uint64_t nonce) {
+    return ask<Enrolled>(leader().connect(Role::kClient, now), Enrol{"task", nonce}).client;
+  }
+  bool fences(ClientId client) {
+    return admin({{"command", "fence"}, {"host", raw(client)}})["done"] == true;
+  }
   bool is_down(const std::string& name) { return server(name).members.empty(); }
   uint64_t pages_shared(const std::string& one, const std::string& other) {
     return server(one).partners.at(server(other).record.id);
@@ -142,6 +160,38 @@ TEST_F(Failures, AServerThatOnlyLostTheDirectoryStaysIfItsCopiesHaveNowhereToGo)
   run_for(30s);
   EXPECT_EQ(evictions(), 0);
   EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s0"}})["code"], "refused");
+}
+
+TEST_F(Failures, AServerThatOnlyLostTheDirectoryHoldsUpNoFenceInAPoolWithNoRoom) {
+  start_with_region(2);
+  const ClientId client = enrol(1);
+  cut_from_directory({"s0"});
+  run_for(30s);
+  run_until([&] { return fences(client); }, 2s);
+  EXPECT_TRUE(is_down("s0"));
+}
+
+TEST_F(Failures, AServerThatOnlyLostTheDirectoryHoldsUpNoDropInAPoolWithNoRoom) {
+  start_with_region(2);
+  cut_from_directory({"s0"});
+  run_for(30s);
+  EXPECT_EQ(
+      ask<RegionReply>(leader().connect(Role::kOperator, now), RegionCall{1, RegionVerb::kDrop, "r"}).status,
+      Status::ok);
+}
+
+TEST_F(Failures, AServerThatJoinsButGetsNoViewIsEvictedAndHoldsUpNoFence) {
+  start_with_region(4);
+  run_without_views("s0", 12s);
+  EXPECT_EQ(server("s0").usage.copies, 0);
+  for (uint64_t nonce = 1; nonce <= 10; ++nonce) {
+    const ClientId client = enrol(nonce);
+    for (const Instant end = now + 4s; !fences(client); run_without_views("s0", settings.takeover))
+      ASSERT_LT(now, end);
+    run_without_views("s0", 1s);
+  }
+  cut_from_directory({});
+  run_until([&] { return status_of("s0")["state"] == "up"; }, 10s);
 }
 
 TEST_F(Failures, AServerThatOnlyLostTheDirectoryStaysIfItHasAnOnlyCopy) {

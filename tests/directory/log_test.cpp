@@ -40,10 +40,38 @@ TEST_F(Logs, OneLeadsAndTheOtherClosesLinks) {
   start(2);
   EXPECT_TRUE(processes[0].directory.leads());
   EXPECT_FALSE(processes[1].directory.leads());
-  EXPECT_FALSE(processes[1].network.is_open(processes[1].connect(Role::kClient, now)));
+  EXPECT_FALSE(processes[1].network.is_open(processes[1].connect(Role::kOperator, now)));
+  const LinkId client = processes[1].connect(Role::kClient, now);
+  deliver(processes[1].directory, client, Enrol{"task", 1}, now);
+  EXPECT_FALSE(processes[1].network.is_open(client));
+  EXPECT_TRUE(processes[1].network.take<Enrolled>(client).empty());
   run_for(10s);
   EXPECT_EQ(processes[0].directory.counters().terms, 1);
   EXPECT_EQ(processes[1].directory.counters().terms, 0);
+}
+
+TEST_F(Logs, ADroppedRestoreIsRememberedUntilItIsFinished) {
+  start(2);
+  const auto call = [&](RegionVerb verb, uint64_t checkpoint, PageKey key = 0) {
+    return ask<RegionReply>(leader().connect(Role::kOperator, now),
+                            RegionCall{1, verb, "r", 10, key, checkpoint});
+  };
+  const auto is_begun_again = [&](uint64_t checkpoint, bool finishes) {
+    const uint32_t id = call(RegionVerb::kRestore, checkpoint).regions.at(0).id;
+    Table snapshot;
+    table().describe([&](const Change& change) { snapshot.restore(change); });
+    const bool answer = call(RegionVerb::kDescribe, 0).facts.at(0).begun_again;
+    EXPECT_EQ(snapshot.is_begun_again(snapshot.regions().at(id)), answer);
+    if (finishes) call(RegionVerb::kFinishRestore, 0, page_key(id, 0));
+    EXPECT_EQ(call(RegionVerb::kDrop, 0).status, Status::ok);
+    return answer;
+  };
+  EXPECT_FALSE(is_begun_again(7, false));
+  EXPECT_FALSE(is_begun_again(8, true));
+  expect_standbys_agree();
+  kill_leader();
+  EXPECT_TRUE(is_begun_again(7, true));
+  EXPECT_FALSE(is_begun_again(7, true));
 }
 
 TEST_F(Logs, NobodyHearsOfAChangeBeforeItIsCommitted) {

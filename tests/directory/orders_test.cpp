@@ -431,6 +431,42 @@ TEST_F(Orders, AShardThatSendsForTwoDrainsGetsARateForEach) {
   EXPECT_GT(shared, 0);
 }
 
+TEST_F(Orders, ADrainDoesNotWaitForASlowerOneToMoveTheOtherCopy) {
+  start_with({"a", "b", "c", "d", "e", "f"}, 8192);
+  copying = false;
+  drain("a", {{"rate", kPageSize}});
+  run_for(100ms);
+  const auto [range, move] = table().moves().entries(kEverything).at(0);
+  const Placement run = table().runs().find(range.first)->value;
+  const std::string mate = name_of(move.of_primary() ? run.backup : run.primary);
+  // Only the faster drain's moves come to an end.
+  const auto finish_moves_from_mate = [&] {
+    for (const auto& [part, each] : table().moves().entries(kEverything)) {
+      if (name_of(each.from) != mate) continue;
+      const FakeShard& sender = shard(name_of(each.sender));
+      if (each.of_primary()) {
+        deliver(leader().directory, sender.link, Publish{part, each.id}, now);
+      } else {
+        deliver(leader().directory, sender.link, Filled{part, each.id}, now);
+      }
+    }
+  };
+  drain(mate, {{"rate", kPageSize}});
+  run_until([&] {
+    finish_moves_from_mate();
+    return server(mate).usage.leaving == 0 && status_of(mate)["drain"]["blocked"].is_string();
+  });
+  run_for(1s);
+  EXPECT_THAT(status_of(mate)["drain"]["blocked"].dump(), HasSubstr("the other copy of its pages"));
+
+  drain(mate, {{"rate", 0}});
+  run_until([&] {
+    finish_moves_from_mate();
+    return server(mate).usage.copies == 0;
+  });
+  EXPECT_GT(server("a").usage.leaving, 0);
+}
+
 TEST_F(Orders, EachDrainCountsOnlyItsOwnPages) {
   start_with({"a", "b", "c", "d", "e", "f"}, 8192);
   copying = false;

@@ -69,11 +69,91 @@ TEST_F(Seeking, TheFirstServersOfAPoolGetALeaderThatTheyReach) {
   EXPECT_NE(table().server_named("s0"), nullptr);
 }
 
-TEST_F(Seeking, ServersThatReachNoDirectoryOrAreFewChangeNoLeader) {
+TEST_F(Seeking, ServersThatReachNoDirectoryChangeNoLeader) {
   begin(4);
   run_with([](const std::string& /*server*/, size_t /*index*/) { return false; }, 1min);
-  run_with([](const std::string& server, size_t index) { return server != "s0" || index != 0; }, 1min);
   EXPECT_EQ(terms(), 1);
+}
+
+TEST_F(Seeking, ALeaderThatMissesAnyServersIsReplacedBeforeTheyAreEvicted) {
+  begin(6);
+  for (const char* last_missed : {"s0", "s1"}) {
+    const FakeProcess* unreached = &leader();
+    run_with([&](const std::string& server,
+                 size_t at) { return server > last_missed || &processes[at] != unreached; },
+             1min);
+    EXPECT_NE(&leader(), unreached);
+  }
+  EXPECT_EQ(terms(), 3);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(Seeking, TheLeadComesToRestWhereTheFewestAreMissed) {
+  begin(6);
+  const auto routes = [](const std::string& server, size_t index) {
+    return (server == "s0") != (index == 0);
+  };
+  run_with(routes, 1min);
+  const uint64_t settled = terms();
+  run_with(routes, 5min);
+  EXPECT_EQ(terms(), settled);
+  EXPECT_TRUE(processes[0].directory.leads());
+}
+
+TEST_F(Seeking, AServerThatFindsTheLeaderBetweenItsVisitsChangesNoLeader) {
+  begin(4);
+  for (int visit = 0; visit < 20; ++visit) {
+    create("r" + std::to_string(visit), 1);
+    run_for(settings.takeover);
+    seek(shard("s0"), processes[1]);
+  }
+  EXPECT_EQ(terms(), 1);
+}
+
+TEST_F(Seeking, ALeaderThatOnlyAClientMissesIsReplacedButNotForEver) {
+  begin(4);
+  uint64_t nonce = 0;
+  const auto run_with_clients = [&](Duration span, bool are_new) {
+    for (const Instant end = now + span; now < end; run_for(settings.link_timeout)) {
+      nonce += are_new ? 1 : 0;
+      for (FakeProcess& process : processes) {
+        if (!process.directory.leads())
+          deliver(process.directory, process.connect(Role::kClient, now), Enrol{"task", nonce}, now);
+      }
+    }
+  };
+  run_with_clients(1min, true);
+  EXPECT_EQ(terms(), 1);
+  run_with_clients(7s, false);
+  EXPECT_EQ(terms(), 2);
+  run_with_clients(5min, false);
+  EXPECT_LE(terms(), 1 + processes.size());
+}
+
+TEST_F(Seeking, ServersThatNoLeaderWouldHaveChangeNoLeader) {
+  begin(4);
+  std::vector<FakeShard> disowned(2, shard("s0"));
+  for (FakeShard& one : disowned) {
+    one.join.life = LifeId{2};
+    one.join.position.term = 2;
+  }
+  disowned[1].join.profile.server = "old";
+  std::vector<FakeShard> namesakes;
+  for (const char* name : {"s2", "s3"}) {
+    ShardProfile profile = shard(name).join.profile;
+    profile.address.hostname = "elsewhere";
+    namesakes.push_back({.join = {profile, 1234}});
+  }
+  for (const std::vector<FakeShard>* shut_out : {&disowned, &namesakes}) {
+    for (const Instant end = now + 15s; now < end; run_for(settings.takeover)) {
+      for (const FakeShard& one : *shut_out) {
+        for (FakeProcess& process : processes) {
+          if (!process.directory.leads()) seek(one, process);
+        }
+      }
+    }
+    EXPECT_EQ(terms(), 1);
+  }
 }
 
 TEST_F(Seeking, DirectoriesThatEachMissHalfDoNotTakeTurnsForEver) {

@@ -1,5 +1,7 @@
 #include "tests/directory/stage.h"
 
+#include "protocol/view_part.h"
+
 namespace pagepool {
 
 void FakeProcess::step(MemoryStore& store, Instant now) {
@@ -143,6 +145,7 @@ void Stage::step(FakeShard& shard) {
     shard.link = shard.process->connect(Role::kServer, now);
     deliver(shard.process->directory, shard.link, shard.join, now);
     shard.next_report = kNever;
+    shard.runs_in_parts = {};
   }
   if (shard.next_report == kNever) return;
   report(shard);
@@ -151,9 +154,19 @@ void Stage::step(FakeShard& shard) {
 
 void Stage::listen(FakeShard& shard) {
   FakeNetwork& network = shard.process->network;
+  for (const auto& [part, payload] : network.take<ViewPart>(shard.link)) {
+    shard.most_runs_at_once = std::max(shard.most_runs_at_once, part.runs.size());
+    deliver(shard.process->directory, shard.link, AwaitingView{}, now);
+    shard.runs_in_parts.erase(part.keys);
+    for (const pagepool::Run& run : part.runs) {
+      if (run.placement.has_copy_on(part.self)) shard.runs_in_parts.assign(run.range, run.placement);
+    }
+  }
   for (const auto& [view, payload] : network.take<View>(shard.link)) {
     if (view.complete) {
-      shard.runs = {};
+      shard.most_runs_at_once = std::max(shard.most_runs_at_once, view.runs.size());
+      shard.has_work = shard.has_work || !shard.runs_in_parts.empty();
+      shard.runs = std::exchange(shard.runs_in_parts, {});
       shard.next_report = now;
       owners_[view.self] = &shard;
     }
@@ -172,7 +185,9 @@ void Stage::listen(FakeShard& shard) {
   }
   for (const auto& [probe, payload] : network.take<ProbeRequest>(shard.link)) {
     for (const ShardId probed : probe.shards) {
-      if (!suspects(shard, probed)) deliver(shard.process->directory, shard.link, Echoed{probed}, now);
+      // A shard takes no link until it has had its first View.
+      if (owners_.contains(probed) && !suspects(shard, probed))
+        deliver(shard.process->directory, shard.link, Echoed{probed}, now);
     }
   }
   for (const auto& [refused, payload] : network.take<Refused>(shard.link)) shard.refusal = refused.reason;

@@ -58,6 +58,8 @@ struct FakeShard {
   FakeProcess* process = nullptr;
   LinkId link{};
   RangeMap<Placement> runs;
+  RangeMap<Placement> runs_in_parts;  ///< Of the complete View that it waits for.
+  size_t most_runs_at_once = 0;       ///< In a complete View, or a part of one.
   Report report;
   Instant next_report{};
   Instant next_sample{};

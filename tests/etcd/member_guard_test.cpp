@@ -301,6 +301,29 @@ TEST_F(MemberGuard, AfterTwoDisksAreLostOnlyAnOperatorRestartsTheCluster) {
   EXPECT_EQ(get("key"), "kept");
 }
 
+TEST_F(MemberGuard, RootLeavesOnlyFilesOfTheUserWhoOwnsTheDisk) {
+  if (geteuid() != 0) GTEST_SKIP() << "it needs root";
+  put("key", "kept");
+  ASSERT_TRUE(all_serve());
+  for (size_t member = 0; member < 3; ++member) kill(member);
+  permissions(folder(), std::filesystem::perms::others_exec, std::filesystem::perm_options::add);
+  ASSERT_EQ(Child({"chown", "-R", "65534:65534", disk(2)}).wait().code, 0);
+  remove_all(disk(0));
+  remove_all(disk(1));
+  start(0);
+  start(1);
+  // The etcd under test may be in a folder that is closed to that user, who would then find another.
+  ASSERT_EQ(Child({"sh", "-c", R"sh(install -m 755 "$(command -v etcd)" "$0")sh", folder()}).wait().code, 0);
+  const TemporaryFolder roots_home;
+  Words alone{"env", "-C", roots_home.path()};
+  std::ranges::copy(with_etcd_in(folder(), 2), std::back_inserter(alone));
+  alone.emplace_back("--alone");
+  const Child member(alone);
+  ASSERT_TRUE(all_serve()) << member.err();
+  EXPECT_EQ(get("key"), "kept");
+  EXPECT_EQ(Child({"find", disk(2), "!", "-uid", "65534"}).wait().out, "");
+}
+
 TEST_F(MemberGuard, AloneIsRefusedWhileOthersRun) {
   kill(0);
   start(0, {"--alone"});

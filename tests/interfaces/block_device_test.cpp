@@ -121,6 +121,62 @@ TEST(BlockDevice, OnlyWhatMayFollowAHangUpShutsItsConnectionOut) {
   EXPECT_EQ(read(device, 0, 1), Data(1, std::byte{4}));
 }
 
+/// Its hang-up never shows.
+Connection remote_connection(BlockDevice& device) {
+  return Connection(
+      device, [] { return false; }, Connection::Peer::remote);
+}
+
+TEST(BlockDevice, ARemoteConnectionWritesNoByteThatAnotherHasWrittenSinceItOpened) {
+  const LocalPool pool;
+  BlockDevice device(create_disk(pool), "disk");
+  Connection older = remote_connection(device);
+  Connection newer = remote_connection(device);
+  older.write(0, Data(2, std::byte{1}));
+  newer.write(2, Data(2, std::byte{2}));
+  Connection(device).write(4, Data(1, std::byte{3}));
+  EXPECT_THROW(newer.write(1, Data(2, std::byte{9})), Error);
+  EXPECT_THROW(older.write(1, Data(2, std::byte{9})), Error);
+  EXPECT_THROW(older.write(4, Data(1, std::byte{9})), Error);
+  // A write that was refused takes no bytes from their writer.
+  older.write(1, Data(1, std::byte{4}));
+  newer.write(2, Data(1, std::byte{5}));
+  EXPECT_EQ(read(device, 0, 5), (Data{std::byte{1}, std::byte{4}, std::byte{5}, std::byte{2}, std::byte{3}}));
+
+  remote_connection(device).write(0, Data(5, std::byte{6}));
+  EXPECT_THROW(older.write(0, Data(1, std::byte{9})), Error);
+  EXPECT_EQ(read(device, 0, 5), Data(5, std::byte{6}));
+}
+
+TEST(BlockDevice, AFlushShutsOutTheOtherRemoteConnectionsWhateverTheirAge) {
+  const LocalPool pool;
+  BlockDevice device(create_disk(pool), "disk");
+  Connection older = remote_connection(device);
+  Connection flushing = remote_connection(device);
+  Connection newer = remote_connection(device);
+  flushing.flush();
+  for (Connection* other : {&older, &newer}) {
+    EXPECT_THROW(other->write(1, Data(1, std::byte{9})), Error);
+    EXPECT_THROW(other->flush(), Error);
+  }
+  flushing.write(0, Data(1, std::byte{1}));
+  flushing.flush();
+  EXPECT_EQ(read(device, 0, 2), (Data{std::byte{1}, std::byte{0}}));
+}
+
+TEST(BlockDevice, ALateFlushDoesNotShutOutAClientThatHasConnectedAgain) {
+  const LocalPool pool;
+  BlockDevice device(create_disk(pool), "disk");
+  Connection before = remote_connection(device);
+  before.write(0, Data(1, std::byte{1}));
+  Connection again = remote_connection(device);
+  again.write(0, Data(1, std::byte{2}));
+  EXPECT_THROW(before.flush(), Error);
+  again.write(0, Data(1, std::byte{3}));
+  again.flush();
+  EXPECT_EQ(read(device, 0, 1), Data(1, std::byte{3}));
+}
+
 TEST(BlockDevice, AFlushSettlesADoubtAboutASealedPage) {
   const LocalPool pool(
       {"--servers", "2", "--memory", "64MiB", "--set", "host_lease=60s", "--set", "silence=30s"});
@@ -146,6 +202,33 @@ TEST(BlockDevice, ALargeRequestHasOneTimeout) {
   EXPECT_THROW(read(device, 0, device.size()), Error);
   EXPECT_LT(std::chrono::steady_clock::now() - began, 10s) << "a timeout for each page is 51 s";
   for (const char* server : {"s0", "s1"}) pool.signal(server, SIGCONT);
+}
+
+TEST(ByteRanges, HoldsExactlyWhatWasAdded) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 200; ++round) {
+    ByteRanges ranges;
+    std::array<bool, 64> model{};
+    for (int step = 0; step < 30; ++step) {
+      const size_t begin = random() % 56;
+      const std::span part = std::span(model).subspan(begin, 1 + random() % 8);
+      ASSERT_EQ(ranges.overlaps(begin, begin + part.size()), std::ranges::count(part, true) > 0);
+      if (step % 3 != 0) continue;
+      ranges.add(begin, begin + part.size());
+      std::ranges::fill(part, true);
+    }
+  }
+}
+
+TEST(ByteRanges, GivesUpOnlyItsNarrowestGaps) {
+  constexpr uint64_t kFar = uint64_t{1} << 40;
+  ByteRanges ranges;
+  ranges.add(kFar, kFar + 1);
+  for (uint64_t i = 0; i < ByteRanges::kMostRanges; ++i) ranges.add(i * 10, i * 10 + 1);
+  for (uint64_t i = 0; i < ByteRanges::kMostRanges; ++i) ASSERT_TRUE(ranges.overlaps(i * 10, i * 10 + 1));
+  EXPECT_TRUE(ranges.overlaps(kFar, kFar + 1));
+  EXPECT_TRUE(ranges.overlaps(1, 10));
+  EXPECT_FALSE(ranges.overlaps(ByteRanges::kMostRanges * 10, kFar));
 }
 
 TEST(WriteLine, NoWriteOvertakesOneThatWaits) {

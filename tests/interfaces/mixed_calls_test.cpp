@@ -2,6 +2,7 @@
 // out: a page's versions must be those of its batch's order, whatever has happened.
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <csignal>
 #include <map>
 #include <random>
@@ -22,8 +23,12 @@ constexpr uint64_t kPagesInRound = 3;
 /// Values of `max_in_flight`: one with room for every batch, and one that cuts most.
 constexpr std::array<size_t, 2> kPlaces{1024, 3};
 
+/// Of submitted requests. A completion in C has no context.
+std::atomic<size_t> completions_begun = 0;
+
 /// The calls of one language.
 struct Language {
+  size_t places = 0;
   std::function<bool(Requests)> run;
   std::function<bool(Requests)> run_unfinished;
   std::function<void(Request&)> run_one;
@@ -130,8 +135,13 @@ class MixedRound {
   void submit(Requests rest, bool leaves_in_flight) {
     const bool flushes = below(2) == 0 && !leaves_in_flight;
     const size_t left = below(4) == 0 ? below(rest.size()) : 0;
+    const size_t whole = rest.size();
+    completions_begun = 0;
     while (rest.size() > left) {
+      const size_t most_in_flight = whole - rest.size() - completions_begun;
       const size_t started = calls_.submit(rest);
+      ASSERT_GE(started + most_in_flight, std::min(rest.size() + most_in_flight, calls_.places))
+          << "it left a place free";
       cuts += started > 0 && started < rest.size() ? 1 : 0;
       rest = rest.subspan(started);
       flushes ? calls_.flush() : std::this_thread::yield();
@@ -186,9 +196,10 @@ class MixedCalls : public testing::TestWithParam<size_t> {
 TEST_P(MixedCalls, EachWriteLandsOnceAndInOrderInCpp) {
   Client client({.config = pool.config(), .max_in_flight = GetParam()});
   client.open_region("table");
-  play({[&](Requests batch) { return client.run(batch); },
+  play({GetParam(), [&](Requests batch) { return client.run(batch); },
         [&](Requests batch) { return client.run_unfinished(batch); }, [&](Request& one) { client.run(one); },
-        [&](Requests batch) { return client.submit(batch, {}); }, [&] { client.flush(); }});
+        [&](Requests batch) { return client.submit(batch, [](Request& /*done*/) { ++completions_begun; }); },
+        [&] { client.flush(); }});
 }
 
 TEST_P(MixedCalls, EachWriteLandsOnceAndInOrderInC) {
@@ -200,7 +211,8 @@ TEST_P(MixedCalls, EachWriteLandsOnceAndInOrderInC) {
   pagepool_region opened{};
   ASSERT_EQ(pagepool_open_region(client, "table", &opened), PAGEPOOL_OK);
   const auto in_c = [](Request* first) { return reinterpret_cast<pagepool_request*>(first); };
-  play({[&](Requests batch) {
+  play({GetParam(),
+        [&](Requests batch) {
           return pagepool_run_batch(client, in_c(batch.data()), batch.size()) == PAGEPOOL_OK;
         },
         [&](Requests batch) {
@@ -210,7 +222,8 @@ TEST_P(MixedCalls, EachWriteLandsOnceAndInOrderInC) {
         [&](Requests batch) {
           size_t started = 0;
           pagepool_submit(
-              client, in_c(batch.data()), batch.size(), [](pagepool_request* /*done*/) {}, &started);
+              client, in_c(batch.data()), batch.size(),
+              [](pagepool_request* /*done*/) { ++completions_begun; }, &started);
           return started;
         },
         [&] { pagepool_flush(client); }});

@@ -1,15 +1,12 @@
 """The nbdkit plugin, driven by fio."""
 
 import ctypes
-import fcntl
 import os
 import signal
 import socket
 import struct
-import termios
 import time
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 
 import pytest
 
@@ -77,6 +74,7 @@ class Link:
     """Speaks NBD itself, so that it can leave replies unread."""
 
     READ, WRITE, FLUSH = 0, 1, 3
+    CAN_MULTI_CONN = 1 << 8
 
     def __init__(self, address, family=socket.AF_UNIX):
         self.socket = socket.socket(family)
@@ -85,7 +83,7 @@ class Link:
 
     def open(self):
         self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
-        self.take(10)
+        _, self.flags = struct.unpack(">QH", self.take(10))
 
     def take(self, size):
         return self.socket.recv(size, socket.MSG_WAITALL)
@@ -125,37 +123,19 @@ def test_a_write_that_is_unread_at_a_hang_up_never_lands_late(
         assert new.call(Link.READ, size=3) == expected
 
 
-def stop(pool, server):
-    """Returns once every thread has stopped."""
-    pool.signal(server, signal.SIGSTOP)
-    pid = int((pool.folder / f"{server}.pid").read_text())
-    wait_until(lambda: all("T (stopped)" in status.read_text() for status
-                           in Path(f"/proc/{pid}/task").glob("*/status")))
-
-
-def go_silent(link):
-    """Once its bytes have arrived, it hears and acknowledges nothing more."""
-    wait_until(lambda: not any(fcntl.ioctl(link, termios.TIOCOUTQ, bytes(4))))
-    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
-    attach_filter = 26
-    link.setsockopt(socket.SOL_SOCKET, attach_filter,
-                    struct.pack("HP", 1, ctypes.addressof(drop_all)))
-
-
 @contextmanager
-def two_tcp_links(workshop, pool, folder):
-    """To an nbdkit that has one thread for each, and logs in `folder`."""
+def two_tcp_links(workshop, pool, folder, name):
+    """The older comes first."""
     with socket.socket() as port, ExitStack() as links:
         # nbdkit can listen on it, and the kernel gives it to nobody else.
         port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         port.bind(("127.0.0.1", 0))
         address = port.getsockname()
-        pool.run("region", "create", "tcp", "--size", "1MiB")
+        pool.run("region", "create", name, "--size", "1MiB")
         # It does not end while it has a connection, so those are closed first.
         links.enter_context(started(*nbdkit(
             workshop, "-f", "-i", address[0], "-p", address[1], "--threads=1",
-            "-P", folder / "pid", "--filter=log", f"logfile={folder}/log",
-            f"config={pool.config}", "region=tcp", "timeout=5")))
+            "-P", folder / "pid", f"config={pool.config}", f"region={name}")))
         wait_until((folder / "pid").exists)
         pair = [Link(address, socket.AF_INET) for _ in range(2)]
         for link in pair:
@@ -164,28 +144,35 @@ def two_tcp_links(workshop, pool, folder):
         yield pair
 
 
-def test_a_write_gives_a_hang_up_time_to_follow_it_after_a_new_connection(
+@pytest.mark.parametrize("late_one", [0, 1])
+@pytest.mark.parametrize("command, data, expected", [
+    (Link.FLUSH, b"", bytes(3)),
+    (Link.WRITE, b"new", b"new"),
+])
+def test_over_tcp_a_write_that_may_be_from_before_a_hang_up_is_refused(
+        workshop, pool, tmp_path, late_one, command, data, expected):
+    name = f"tcp-{late_one}-{command}"
+    with two_tcp_links(workshop, pool, tmp_path, name) as links:
+        late, other = links[late_one], links[1 - late_one]
+        assert other.call(command, data) is not None
+        # This is all that nbdkit sees of a write whose hang-up is held up.
+        assert late.call(Link.WRITE, b"old") is None
+        assert other.call(Link.READ, size=3) == expected
+        assert other.call(Link.WRITE, b"own") is not None
+
+
+def test_only_a_unix_socket_invites_several_connections(
         workshop, pool, tmp_path):
-    with two_tcp_links(workshop, pool, tmp_path) as (old, new):
-        assert new.call(Link.FLUSH) is not None
-        began = time.monotonic()
-        assert old.call(Link.WRITE, b"old") is not None
-        assert time.monotonic() - began >= 0.2
-
-
-def test_a_write_is_refused_if_its_tcp_peer_stays_silent(workshop, tmp_path):
-    with Pool(workshop, 2, ["silence=30s"]) as pool, \
-            two_tcp_links(workshop, pool, tmp_path) as (old, new):
-        for server in ("s0", "s1"):
-            stop(pool, server)
-        old.send(Link.READ, size=3)
-        old.send(Link.WRITE, b"old")
-        go_silent(old.socket)
-        assert new.call(Link.FLUSH) is not None
-        for server in ("s0", "s1"):
-            pool.signal(server, signal.SIGCONT)
-        wait_until(lambda: "...Write" in (tmp_path / "log").read_text())
-        assert new.call(Link.READ, size=3) == bytes(3)
+    with two_tcp_links(workshop, pool, tmp_path, "single") as (link, _):
+        assert not link.flags & Link.CAN_MULTI_CONN
+    with disk(workshop, pool, "several"):
+        links = [Link(str(workshop.scratch / "several")) for _ in range(2)]
+        for link in links:
+            link.open()
+            assert link.flags & Link.CAN_MULTI_CONN
+        for link in links * 2:
+            assert link.call(Link.WRITE, b"any") is not None
+            assert link.call(Link.FLUSH) is not None
 
 
 def is_read_only(path):

@@ -275,6 +275,33 @@ inside.wait()
     assert done.returncode == 0
 
 
+@pytest.mark.parametrize("call", ["region.fetch_add_many((Number() for _ in range(2)), 0, 0)",
+                                  "region.write_many([0], Buffer(pagepool.PAGE_SIZE))",
+                                  "region.read_many([0], Buffer(pagepool.PAGE_SIZE))"])
+def test_a_program_exits_cleanly_while_a_daemon_thread_frees_an_argument(pool, region, call):
+    program = f"""
+import sys, threading, time, pagepool
+region = pagepool.Client(sys.argv[1], timeout=30).open_region(sys.argv[2])
+inside = threading.Event()
+def linger(_):
+    inside.set()
+    while True:
+        time.sleep(0.001)
+class Number(int):
+    __del__ = linger
+class Buffer(bytearray):
+    __del__ = linger
+class Slow:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.2)
+threading.Thread(target=lambda: {call}, daemon=True).start()
+inside.wait()
+sys.modules["slow"] = Slow()  # So the thread asks for the GIL while the interpreter is exiting.
+"""
+    done = subprocess.run([sys.executable, "-c", program, pool.config, region.name], timeout=60)
+    assert done.returncode == 0
+
+
 NO_MEMORY = """
 #include <pthread.h>
 #include <stddef.h>

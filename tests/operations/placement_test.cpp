@@ -81,18 +81,34 @@ TEST(Capacity, ADrainThatIsToldToUseTheReserveSaysSoUntilThereIsRoom) {
   EXPECT_THAT(pool.run({"status"}).out, testing::Not(HasSubstr("reserve is")));
 }
 
-TEST(Zones, TheLastServerOfASecondZoneLeavesOnlyOnRequestAndThePoolSaysSo) {
-  const LocalPool pool({"--servers", "1", "--set", "rebalance_delay=100ms"});
-  PortReservation ports(1);
-  const Child neighbour(
+/// It has been sent SIGTERM, and its drain has been refused.
+class TheLastServerOfASecondZone : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(eventually([&] { return server_in(pool, "neighbour") != nullptr; }));
+    pool.json({"bench", "--region", "data", "--size", "4MiB", "--fill-only"});
+    EXPECT_THAT(pool.run({"drain", apart}), FailsWith(1, "--allow-same-zone"));
+    pool.signal(apart, SIGTERM);
+    ASSERT_TRUE(logs(pool, apart, "--allow-same-zone"));
+  }
+
+  const LocalPool pool{{"--servers", "1", "--set", "rebalance_delay=100ms"}};
+  PortReservation ports{1};
+  const Child neighbour{
       pool.command({"server", "--name", "neighbour", "--zone", server_in(pool, "s0").at("zone"), "--memory",
-                    "128MiB", "--shards", "1", "--listen", next_address(ports)}));
+                    "128MiB", "--shards", "1", "--listen", next_address(ports)})};
   const std::string apart = pool.add_server();
-  ASSERT_TRUE(eventually([&] { return server_in(pool, "neighbour") != nullptr; }));
-  pool.json({"bench", "--region", "data", "--size", "4MiB", "--fill-only"});
-  EXPECT_THAT(pool.run({"drain", apart}), FailsWith(1, "--allow-same-zone"));
-  pool.signal(apart, SIGTERM);
-  EXPECT_TRUE(logs(pool, apart, "--allow-same-zone"));
+};
+
+TEST_F(TheLastServerOfASecondZone, StopsOnceItsDrainIsAllowed) {
+  pool.json({"drain", apart, "--allow-same-zone"});
+  EXPECT_TRUE(exits(pool, apart));
+  EXPECT_TRUE(
+      pool.run({"status"}).out.starts_with("WARNING: 1024 pages (4 MiB) have both copies in one zone"));
+  pool.json({"bench", "--region", "data", "--filled", "--duration", "300ms"});
+}
+
+TEST_F(TheLastServerOfASecondZone, LeavesOnlyOnRequestAndThePoolSaysSo) {
   // Or it would exit once it is empty, and could not be filled again.
   pool.json({"drain", apart, "--cancel"});
   ASSERT_TRUE(logs(pool, apart, "was cancelled"));

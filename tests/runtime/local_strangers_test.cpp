@@ -20,6 +20,16 @@ struct LocalStrangers : LoopFixture {
     return connect_to(look_up(where, Lookup::kNumeric).value_or(SocketAddress{}));
   }
 
+  /// None unless the test runs as root.
+  static Descriptor listen_as_another_user(const Address& where) {
+    Descriptor listener;
+    std::thread([&] {
+      // Unlike the library's call, this changes only one thread.
+      if (syscall(SYS_setresuid, -1, 65'534, -1) == 0 && getuid() != geteuid()) listener = listen_on(where);
+    }).join();
+    return listener;
+  }
+
   static void pass_bytes(const Descriptor& from, const Descriptor& to) {
     std::array<std::byte, 512> bytes{};
     if (const ssize_t count = recv(from.get(), bytes.data(), bytes.size(), MSG_DONTWAIT); count > 0)
@@ -56,6 +66,7 @@ struct LocalStrangers : LoopFixture {
   Descriptor unread = listen_on({kLoopback, 0});
 };
 
+// A listener of our own user is dialled, as an agent of 0.2.0 must be, so only the proof stops this one.
 TEST_F(LocalStrangers, AHandshakeThatIsPassedOnProvesNothing) {
   const Descriptor squatter = listen_on(squatted);
   std::ignore = program.endpoint.dial(squatted);
@@ -68,6 +79,21 @@ TEST_F(LocalStrangers, AHandshakeThatIsPassedOnProvesNothing) {
   }));
   EXPECT_THAT(program.closed, testing::ElementsAre(CloseReason::kDenied));
   EXPECT_THAT(agent.accepted, testing::IsEmpty());
+}
+
+TEST_F(LocalStrangers, AListenerOfAnotherUserIsSentNothingToPassOn) {
+  const Descriptor squatter = listen_as_another_user(squatted);
+  if (!squatter) GTEST_SKIP() << "it needs root";
+  std::ignore = program.endpoint.dial(squatted);
+  pollfd called{.fd = squatter.get(), .events = POLLIN};
+  ASSERT_TRUE(run_until([&] { return poll(&called, 1, 0) == 1; }));
+  const Descriptor to_program(accept(squatter.get(), nullptr, nullptr));
+  ssize_t received = -1;
+  char byte = 0;
+  ASSERT_TRUE(run_until([&] { return (received = recv(to_program.get(), &byte, 1, MSG_DONTWAIT)) >= 0; }));
+  ASSERT_EQ(received, 0);
+  ASSERT_TRUE(run_until([&] { return !program.closed.empty(); }));
+  EXPECT_THAT(program.closed, testing::ElementsAre(CloseReason::kBroken));
 }
 
 TEST_F(LocalStrangers, ProofsOfTheLastReleaseCountOnlyInAPoolOfItsLevel) {
@@ -97,11 +123,7 @@ TEST_F(LocalStrangers, ADescriptorWhoseCloseBlocksDoesNotStopTheLoop) {
 }
 
 TEST_F(LocalStrangers, ASilentListenerOfAnotherUserHoldsUpNeitherClientsNorAnAgent) {
-  Descriptor squatter;
-  std::thread([&] {
-    // Unlike the library's call, this changes only one thread.
-    if (syscall(SYS_setresuid, -1, 65'534, -1) == 0 && getuid() != geteuid()) squatter = listen_on(squatted);
-  }).join();
+  const Descriptor squatter = listen_as_another_user(squatted);
   if (!squatter) GTEST_SKIP() << "it needs root";
   EXPECT_EQ(holder_of(squatted, clients.credentials), Holder::kStranger);
   EXPECT_FALSE(connect_locally(squatted, clients.credentials));
@@ -130,6 +152,21 @@ TEST_F(LocalStrangers, ASignedNameCountsOnlyOnItsOwnSocketForItsOwnAddressAndKey
   listeners.clear();
   const Descriptor copy = listen_on({own->name});
   EXPECT_EQ(holder_of(squatted, rotating), Holder::kNobody);
+  EXPECT_FALSE(connect_locally(squatted, rotating));
+}
+
+TEST(SocketListings, ASocketThatOneSkipsOrRepeatsIsFoundOnce) {
+  const ListeningSocket agent{"@agent", {1, 1}};
+  const std::vector<SocketListing> listings{{{}, 10}, {{agent, agent}, 11}, {{}, 12}, {{}, 12}};
+  size_t taken = 0;
+  EXPECT_EQ(combine_listings([&] { return listings.at(taken++); }).size(), 1);
+  EXPECT_EQ(taken, listings.size());
+}
+
+TEST(SocketListings, EndlessChangesDoNotHoldUpADial) {
+  uint64_t taken = 0;
+  std::ignore = combine_listings([&] { return SocketListing{.digest = ++taken}; });
+  EXPECT_LT(taken, 10);
 }
 
 }  // namespace

@@ -51,6 +51,38 @@ TEST_F(ShardLeases, ATurnFreesAsManyReadsAsItsRoundParked) {
   EXPECT_GE(network_.take<Answer>(client_).size(), kReads);
 }
 
+TEST_F(ShardLeases, ASlowShardFreesNoMoreReadsInATurnThanItServesInAHeartbeat) {
+  constexpr size_t kInHeartbeat = 200;
+  const auto bring_reads = [&](size_t reads) {
+    for (size_t count = 0; count < reads; ++count) deliver(shard_, client_, access(Operation::read, 1), now_);
+  };
+  const auto grant = [&] {
+    for (const auto& [ping, none] : network_.take<Ping>(partner(kSecond)))
+      deliver(shard_, partner(kSecond), Pong{ping.number, ping.asked, ping.lease}, now_);
+  };
+  const auto answers_of_turn = [&] {
+    std::ignore = shard_.on_turn(now_);
+    return network_.take<Answer>(client_).size();
+  };
+  grant_leases(kSecond);
+  now_ += 2 * Settings{}.read_lease;
+  bring_reads(kInHeartbeat);
+  ASSERT_EQ(answers_of_turn(), 0);
+  bring_reads(kInHeartbeat);
+  grant();
+  const size_t served = answers_of_turn();
+  ASSERT_GE(served, kInHeartbeat);
+
+  now_ += Settings{}.heartbeat * static_cast<int64_t>(served / kInHeartbeat);
+  bring_reads(5 * kInHeartbeat);
+  ASSERT_EQ(answers_of_turn(), 0);
+  bring_reads(5 * kInHeartbeat);
+  grant();
+  EXPECT_EQ(answers_of_turn(), kInHeartbeat);
+  pass(1us);
+  EXPECT_GE(network_.take<Answer>(client_).size(), 4 * kInHeartbeat) << "the next turns free the rest";
+}
+
 TEST_F(ShardLeases, WritesThatTrickleInDoNotExtendALease) {
   EXPECT_TRUE(takes_write_at(welcomed_ + kTerm - 1s));
   EXPECT_FALSE(takes_write_at(welcomed_ + kTerm));

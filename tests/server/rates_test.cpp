@@ -11,7 +11,7 @@ class TwoJobs : public ShardStage {
   static constexpr Range kPartners{kOwn.end, kRun.end};
   static constexpr uint32_t kJob = 9;
 
-  void begin(uint64_t own_rate, uint64_t partners_rate) {
+  void begin(uint64_t own_rate, uint64_t partners_rate, bool repairs = false) {
     start(pair(kSelf, kSecond, 1));
     const LinkId client = connect_client(1);
     for (const Range range : {kOwn, kPartners}) {
@@ -28,6 +28,7 @@ class TwoJobs : public ShardStage {
     moving.slice = 256;
     Placement filling = pair(kSelf, kSecond, 3);
     filling.incoming = kThird;
+    if (repairs) filling.backup = kNoShard;
     View view{.self = kSelf, .position = {1, 1}, .horizon = Epoch{3}, .newest = kThird};
     view.runs = {{kOwn, moving}, {kPartners, filling}};
     view.newest_client = kNewestClient;
@@ -38,11 +39,11 @@ class TwoJobs : public ShardStage {
     pass(1ms);
     confirm_pages(kThird);
   }
-  uint64_t reported_for_job() {
+  uint64_t reported_for_job(uint32_t job = kJob) {
     pass(kStageSettings.heartbeat);
     uint64_t pages = 0;
     for (const auto& [report, none] : network_.take<Report>(directory())) {
-      for (const PacedPages& paced : report.paced) pages += paced.job == kJob ? paced.pages : 0;
+      for (const PacedPages& paced : report.paced) pages += paced.job == job ? paced.pages : 0;
     }
     return pages;
   }
@@ -60,6 +61,12 @@ TEST_F(TwoJobs, AJobWithAPaceKeepsToIt) {
   EXPECT_TRUE(network_.take<Filled>(directory()).empty());
   EXPECT_EQ(shard_.stats().counters.pages_sent, 1);
   EXPECT_EQ(reported_for_job(), 0);
+}
+
+TEST_F(TwoJobs, ARepairIsReportedApartFromBoth) {
+  begin(1, 1, true);
+  EXPECT_EQ(shard_.stats().counters.pages_sent, 1);
+  EXPECT_EQ(reported_for_job(0), 1);
 }
 
 }  // namespace

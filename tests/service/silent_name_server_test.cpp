@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <poll.h>
 
+#include "runtime/links/resolver.h"
 #include "runtime/links/sockets.h"
 #include "service/etcd/gateway.h"
 #include "tests/runtime/loop_fixture.h"
@@ -21,12 +22,13 @@ class MockNameServer {
       throw_errno("cannot serve names");
   }
 
-  /// Answers until it has been asked about `label`, for both kinds of address. False if nobody asks.
-  bool answer_until_asked(const std::string& label) {
+  /// Answers until it has been asked about `label`, for both kinds of address, `times` in all. False if
+  /// nobody asks.
+  bool answer_until_asked(const std::string& label, int times = 1) {
     const auto is_about = [&](const std::string& question) {
       return question.find(label) != std::string::npos;
     };
-    while (std::ranges::count_if(questions_, is_about) < 2) {
+    while (std::ranges::count_if(questions_, is_about) < 2L * times) {
       pollfd state{socket_.get(), POLLIN};
       if (poll(&state, 1, 20'000) != 1) return false;
       answer();
@@ -99,6 +101,18 @@ TEST_F(SilentNameServer, DoesNotKeepAServerFromAStandbyThatItHasNotDialledYet) {
   std::ignore = shard.endpoint.dial(named);
   ASSERT_TRUE(run_until([&] { return server.accepted.size() + shard.closed.size() > 0; }));
   EXPECT_EQ(server.accepted.size(), 1U);
+}
+
+TEST_F(SilentNameServer, AnAnswerThatWaitedLongToBeCollectedIsAskedForAgain) {
+  if (has_run_in_namespaces()) return;
+  MockNameServer names;
+  const Address named{"standby.test", 7000};
+  Resolver resolver;
+  ASSERT_TRUE(resolver.resolve(named, clock_now()).pending);
+  ASSERT_TRUE(names.answer_until_asked("standby"));
+  const Instant failover = clock_now() + 1h;
+  ASSERT_TRUE(eventually([&] { return resolver.resolve(named, failover).address.has_value(); }));
+  EXPECT_TRUE(names.answer_until_asked("standby", 2));
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <string>
 
 #include "pagepool/pagepool.hpp"
-#include "program_code.h"
 
 namespace pagepool::python {
 namespace {
@@ -24,11 +23,11 @@ bool holds_objects(std::string_view format) {
 /// NumPy lends no buffer of dates or durations, but does of the same items as raw bytes. None for anything
 /// else.
 py::object raw_view_of(py::handle object) {
-  if (!has_attribute(object, "__array_interface__") || !has_attribute(object, "view")) return py::none();
-  const py::object type = attribute_of(object, "dtype");
+  if (!py::hasattr(object, "__array_interface__") || !py::hasattr(object, "view")) return py::none();
+  const py::object type = object.attr("dtype");
   if (py::bool_(type.attr("hasobject"))) return py::none();
-  return call_method(call_numpy("asarray", object), "view",
-                     py::str("V" + std::string(py::str(type.attr("itemsize")))));
+  return py::module_::import("numpy").attr("asarray")(object).attr("view")(
+      "V" + std::string(py::str(type.attr("itemsize"))));
 }
 
 }  // namespace
@@ -39,10 +38,9 @@ bool is_all_zeros(std::span<const std::byte> bytes) {
 
 void refuse_masked(py::handle object) {
   // Not `mask`, which in a record array may be a field.
-  if (!has_attribute(object, "_mask")) return;
-  const py::object mask = attribute_of(object, "_mask");
-  if (mask.is_none() || !has_attribute(mask, "tobytes")) return;
-  const std::string hidden = py::bytes(call_method(mask, "tobytes"));
+  const py::object mask = py::getattr(object, "_mask", py::none());
+  if (mask.is_none() || !py::hasattr(mask, "tobytes")) return;
+  const std::string hidden = py::bytes(mask.attr("tobytes")());
   if (is_all_zeros(std::as_bytes(std::span(hidden)))) return;
   throw Error(Status::invalid,
               "the array has masked elements: leave them out with compressed(), give them a value with "
@@ -51,7 +49,7 @@ void refuse_masked(py::handle object) {
 
 Buffer::Buffer(py::handle object, Use use) : use_(use) {
   const int flags = use == Use::kTarget ? PyBUF_RECORDS : PyBUF_RECORDS_RO;
-  if (or_sleep_at_exit(PyObject_GetBuffer, object.ptr(), view_.get(), flags) != 0) {
+  if (PyObject_GetBuffer(object.ptr(), view_.get(), flags) != 0) {
     const std::string cause = py::str(py::error_already_set().value());
     const py::object raw = raw_view_of(object);
     if (raw.is_none() || PyObject_GetBuffer(raw.ptr(), view_.get(), flags) != 0) {

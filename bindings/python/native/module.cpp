@@ -39,7 +39,8 @@ void raise_as_python(std::exception_ptr thrown) {
     if (PyErr_Occurred() != nullptr) return;  // A signal's handler raised that, and so ended the call.
     const py::object type =
         py::module_::import("pagepool._errors").attr("BY_STATUS")[to_string(error.status())];
-    PyErr_Format(type.ptr(), "%s", error.what());
+    const auto message = py::reinterpret_steal<py::object>(PyUnicode_FromFormat("%s", error.what()));
+    if (message) PyErr_SetObject(type.ptr(), message.ptr());
   }
 }
 
@@ -123,11 +124,7 @@ CheckpointOptions make_checkpoint_options(py::handle part, py::handle parts, int
     due = now + std::chrono::milliseconds(100);
     const WithGil held(thread);
     if (PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0) throw py::error_already_set();
-    if (progress.is_none()) return;
-    const py::tuple arguments = py::make_tuple(done, total);
-    if (!py::reinterpret_steal<py::object>(
-            or_sleep_at_exit(PyObject_CallObject, progress.ptr(), arguments.ptr())))
-      throw py::error_already_set();
+    if (!progress.is_none()) progress(done, total);
   };
   return {narrowed(part), narrowed(parts), std::chrono::microseconds(timeout_us), report};
 }

@@ -7,7 +7,6 @@
 
 #include "buffer.h"
 #include "pagepool/pagepool.hpp"
-#include "program_code.h"
 
 namespace pagepool::python {
 namespace {
@@ -24,7 +23,7 @@ bool is_plain(py::handle values) {
 std::optional<py::buffer_info> array_of(py::handle values) {
   if (PyObject_CheckBuffer(values.ptr()) == 0) return std::nullopt;
   auto view = std::make_unique<Py_buffer>();
-  if (or_sleep_at_exit(PyObject_GetBuffer, values.ptr(), view.get(), PyBUF_RECORDS_RO) == 0)
+  if (PyObject_GetBuffer(values.ptr(), view.get(), PyBUF_RECORDS_RO) == 0)
     return py::buffer_info(view.release());
   PyErr_Clear();
   return std::nullopt;
@@ -47,9 +46,9 @@ py::object sequence_of(const py::object& values) {
     refuse("bytes do not say how wide their numbers are: give numpy.frombuffer() or list() of them");
   py::object sequence = values;
   if (PyObject_CheckBuffer(values.ptr()) == 0) {
-    if (has_attribute(values, "__array__") || has_attribute(values, "__array_interface__")) {
-      sequence = call_numpy("asanyarray", values);
-    } else if (has_attribute(values, "keys")) {
+    if (py::hasattr(values, "__array__") || py::hasattr(values, "__array_interface__")) {
+      sequence = py::module_::import("numpy").attr("asanyarray")(values);
+    } else if (py::hasattr(values, "keys")) {
       refuse("a mapping could mean its keys() or its values(): give one of those");
     }
   }
@@ -89,12 +88,9 @@ std::vector<uint64_t> whole_numbers(const py::object& sequence, Meaning meaning,
       return numbers;
   }
   numbers.clear();
-  const Py_ssize_t hint = or_sleep_at_exit(PyObject_LengthHint, sequence.ptr(), 0);
-  if (hint < 0) PyErr_Clear();
-  numbers.reserve(
-      std::min<size_t>(std::max<Py_ssize_t>(hint, 0), most));  // So an absurd range fails at once.
-  const py::object values = result_of(PyObject_GetIter, sequence.ptr());
-  while (const auto value = py::reinterpret_steal<py::object>(or_sleep_at_exit(PyIter_Next, values.ptr()))) {
+  numbers.reserve(std::min(py::len_hint(sequence), most));  // So an absurd range fails at once.
+  const py::iterator values = py::iter(sequence);
+  while (const auto value = py::reinterpret_steal<py::object>(PyIter_Next(values.ptr()))) {
     numbers.push_back(whole_number(value, meaning));
     if (numbers.size() > most) break;
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
@@ -131,7 +127,7 @@ uint64_t whole_number(py::handle value, Meaning meaning) {
     if (meaning != Meaning::kPlace) return PyObject_IsTrue(value.ptr());
     refuse("a boolean is not a page number, an offset or a version");
   }
-  const auto index = py::reinterpret_steal<py::object>(or_sleep_at_exit(PyNumber_Index, value.ptr()));
+  const auto index = py::reinterpret_steal<py::object>(PyNumber_Index(value.ptr()));
   const auto convert =
       meaning == Meaning::kAddend ? PyLong_AsUnsignedLongLongMask : PyLong_AsUnsignedLongLong;
   const uint64_t number = index ? convert(index.ptr()) : 0;
@@ -140,19 +136,20 @@ uint64_t whole_number(py::handle value, Meaning meaning) {
   const char* rule = meaning == Meaning::kAddend
                          ? "addends are whole numbers"
                          : "pages, versions, offsets and words are whole numbers from 0";
-  refuse(rule + (", not " + repr_of(value)));
+  refuse(rule + (", not " + std::string(py::repr(value))));
 }
 
 std::vector<uint64_t> page_numbers(const py::object& values, uint64_t region_pages) {
   const py::object sequence = sequence_of(values);
-  if (!is_iterable(sequence)) refuse("a batch takes a sequence of pages, not " + repr_of(values));
+  if (!py::isinstance<py::iterable>(sequence))
+    refuse("a batch takes a sequence of pages, not " + std::string(py::repr(values)));
   if (auto selected = selected_by(sequence, region_pages)) return *std::move(selected);
   return whole_numbers(sequence, Meaning::kPlace, SIZE_MAX);
 }
 
 std::vector<uint64_t> one_or_each(const py::object& values, size_t count, Meaning meaning) {
   const py::object sequence = sequence_of(values);
-  if (is_iterable(sequence)) return whole_numbers(sequence, meaning, count);
+  if (py::isinstance<py::iterable>(sequence)) return whole_numbers(sequence, meaning, count);
   std::vector<uint64_t> same(count, whole_number(sequence, meaning));
   return same;
 }

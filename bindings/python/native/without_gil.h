@@ -1,7 +1,6 @@
 #pragma once
 
 #include <pybind11/pybind11.h>
-#include <unistd.h>
 
 #include <exception>
 #include <optional>
@@ -10,25 +9,11 @@
 
 namespace pagepool::python {
 
-/// Once the interpreter is exiting, it ends a daemon thread that asks for the GIL by unwinding its stack.
-/// That would abort the process from a destructor, and free objects without the GIL further up, so the thread
-/// sleeps until the process is gone. `call` is a function of Python's C interface that may wait for the GIL.
-template <typename Call, typename... Arguments>
-auto or_sleep_at_exit(Call call, Arguments... arguments) {
-  try {
-    return call(arguments...);
-  } catch (...) {
-    for (;;) pause();
-  }
-}
-
-inline void take_gil(PyThreadState* state) { or_sleep_at_exit(PyEval_RestoreThread, state); }
-
 /// Releases the GIL for as long as it lives.
 class WithoutGil {
  public:
   WithoutGil() = default;
-  ~WithoutGil() { take_gil(state_); }
+  ~WithoutGil() { PyEval_RestoreThread(state_); }
   WithoutGil(const WithoutGil&) = delete;
   WithoutGil& operator=(const WithoutGil&) = delete;
 
@@ -39,7 +24,7 @@ class WithoutGil {
 /// Takes it back for a while, inside a WithoutGil. `state` is the calling thread's.
 class WithGil {
  public:
-  explicit WithGil(PyThreadState* state) { take_gil(state); }
+  explicit WithGil(PyThreadState* state) { PyEval_RestoreThread(state); }
   ~WithGil() { PyEval_SaveThread(); }
   WithGil(const WithGil&) = delete;
   WithGil& operator=(const WithGil&) = delete;

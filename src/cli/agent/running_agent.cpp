@@ -69,7 +69,7 @@ AgentState RunningAgent::stop() {
   for (AgentThread& thread : threads_) thread.stop();
   for (AgentThread& thread : threads_) {
     const Agent::Stats stats = thread.agent().stats();
-    needed = needed || stats.guests > 0 || !stats.in_touch;
+    needed = needed || (stats.is_disowned ? stats.can_relay : stats.guests > 0 || !stats.in_touch);
     if (auto state = thread.agent().state()) all.threads.push_back(std::move(*state));
   }
   return needed ? all : AgentState{};

@@ -1,6 +1,7 @@
 #include "client/checkpoint/attempt.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <charconv>
 
@@ -13,6 +14,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kCommitPrefix = "pagepool-commit-";
+// In a commit folder: a subfolder that names the checkpoint which it adds, and a manifest that was taken
+// back.
+constexpr std::string_view kAdds = "adds";
+constexpr std::string_view kWithdrawn = "withdrawn";
 constexpr std::string_view kHowToReplace =
     "To discard it, give --replace, or in a program call replace_checkpoint (Python: replace=True)";
 constexpr Duration kLongestPause = 200ms;
@@ -27,14 +32,48 @@ void remove_uncommitted(const Path& files) {
   ::rmdir(files.c_str());
 }
 
-/// Removes the old checkpoints that killed saves had put aside. It takes nobody's right to commit.
-void remove_replaced(const Path& folder) {
+/// Puts aside what a commit that was killed has left: the checkpoints before its own if it got as far as to
+/// publish that, and otherwise its own. They go into its folder, so nothing moves once a later one has begun.
+/// `last` is the folder's checkpoint, which a mount may show late, and `own` the one that is being saved.
+void put_leftovers_aside(const Path& commit, uint64_t last, uint64_t own) {
+  const Path folder = commit.parent_path();
+  const std::vector<Path> adds = other_checkpoints(commit / kAdds, 0);
+  if (adds.empty()) return;
+  const Path added = folder / adds.front().filename();
+  std::vector<Path> leftovers;
+  if (added == files_folder(folder, last)) {
+    const std::set<std::string> names = names_in(commit);
+    if (names.contains(manifest_path(commit).filename()) || names.contains(std::string(kWithdrawn)) ||
+        !names.contains(std::string(kAdds)))
+      return;
+    sync_folder(folder);
+    leftovers = other_checkpoints(folder, last);
+  } else if (added != files_folder(folder, own)) {
+    // Of this rename and the one that publishes, only one can succeed.
+    if (::rename(manifest_path(commit).c_str(), (commit / kWithdrawn).c_str()) == 0 ||
+        names_in(commit).contains(std::string(kWithdrawn)))
+      leftovers = {added};
+  }
+  std::erase(leftovers, files_folder(folder, own));
+  for (const Path& files : leftovers)
+    std::ignore = ::rename(files.c_str(), (commit / files.filename()).c_str());
+}
+
+/// Frees the room that killed commits hold. One of checkpoint `own` keeps its right to commit.
+void remove_leftovers(const Path& folder, uint64_t last, uint64_t own) {
   for (const std::string& commit : names_in(folder)) {
     if (!commit.starts_with(kCommitPrefix)) continue;
+    put_leftovers_aside(folder / commit, last, own);
     for (const Path& files : other_checkpoints(folder / commit, 0)) {
       for (const std::string& name : names_in(files)) ::unlink((files / name).c_str());
     }
   }
+}
+
+/// In this order, or what is left of it could look as if it had published its manifest.
+void remove_commit(const Path& commit, std::error_code& error) {
+  fs::remove_all(commit / kAdds, error);
+  if (!error) fs::remove_all(commit, error);
 }
 
 void rename_file(const Path& from, const Path& to) {
@@ -53,17 +92,23 @@ class CommitFolder {
       if (name.starts_with(kCommitPrefix) && folder / name != path_) take_over_from(folder / name);
     }
   }
-  ~CommitFolder() { fs::remove_all(path_, error_); }
+  ~CommitFolder() { remove_commit(path_, error_); }
   CommitFolder(const CommitFolder&) = delete;
   CommitFolder& operator=(const CommitFolder&) = delete;
 
   [[nodiscard]] const Path& path() const { return path_; }
+  /// For put_leftovers_aside(). It must come after the manifest, and never makes the commit folder again.
+  void note_added(uint64_t id) const {
+    for (const Path& path : {path_ / kAdds, files_folder(path_ / kAdds, id)}) {
+      if (::mkdir(path.c_str(), 0777) != 0) throw_errno("cannot make " + path.string());
+    }
+  }
 
  private:
   /// While any of it is left, its owner could still publish.
   void take_over_from(const Path& other) {
     std::error_code failure;
-    fs::remove_all(other, failure);
+    remove_commit(other, failure);
     if (!failure || is_absent(other)) return;
     fs::remove_all(path_, error_);
     throw Error(Status::conflict, fmt::format("another save may be finishing, since {} cannot be removed: "
@@ -87,9 +132,10 @@ Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool 
       checks_later_(options.part == options.parts),
       meanwhile_(std::move(meanwhile)) {
   make_folder(folder_);
-  repeats_ = check_last().value_or(Manifest{}).id == plan_.manifest.id;
+  const uint64_t last = check_last().value_or(Manifest{}).id;
+  repeats_ = last == plan_.manifest.id;
   std::ranges::for_each(other_checkpoints(folder_, plan_.manifest.id), remove_uncommitted);
-  remove_replaced(folder_);
+  remove_leftovers(folder_, last, plan_.manifest.id);
   make_folder(files_);
   names_ = names_in(files_);
   for (const std::string& name : names_) {
@@ -118,7 +164,7 @@ std::optional<Manifest> Attempt::check_last() const {
   try {
     last = parse_manifest(path, text);
   } catch (const Error& error) {
-    if (error.status() != Status::corrupt) throw;
+    if (error.status() != Status::corrupt && !replaces_) throw;
     return std::nullopt;
   }
   const std::string_view reason = why_not_descended(plan_.manifest, last);
@@ -148,6 +194,8 @@ void Attempt::save_file(uint32_t number, const std::function<void(PagesWriter&)>
   const std::optional<Path> earlier = find_file(number);
   const Path path = earlier.value_or(
       file_path(folder_, plan_.manifest.id, number).replace_extension(repeats_ ? "pages" : "saved"));
+  // It is damaged, no manifest names it, and the disk may have no room for both.
+  if (earlier && earlier->extension() == ".saved") ::unlink(earlier->c_str());
   const DraftFile draft(path, 0666);
   PagesWriter file(draft.draft_path(), plan_.manifest.id, number, planned.written);
   fill(file);
@@ -229,20 +277,28 @@ void Attempt::commit(const std::function<PageSums()>& sum_region) {
   if (sum_region() != plan_.manifest.sums) fail_as_written();
 
   uint64_t saved = 0;
+  std::vector<Path> paths;
   for (uint32_t number = 1; number <= plan_.jobs.size(); ++number) {
     const std::optional<Path> found = find_file(number);
     if (!found || is_absent(own.path())) fail_as_overtaken();
     FileFacts& facts = plan_.manifest.files[number - 1];
     facts = PagesReader(*found, plan_.manifest, number).read_facts();
     saved += facts.written;
-    if (found->extension() != ".pages") rename_file(*found, file_path(folder_, plan_.manifest.id, number));
+    paths.push_back(*found);
   }
   POOL_CHECK(saved == plan_.manifest.sums.written, "the files of a checkpoint hold {} pages of {}", saved,
              plan_.manifest.sums.written);
   POOL_CHECK(std::ranges::count(older, files_) == 0, "{} would be removed once it is published",
              files_.string());
-  sync_folder(files_);
   write_manifest(manifest_path(own.path()), plan_.manifest);
+  // With such a file it may have been published before, whatever manifest this mount shows.
+  if (std::ranges::none_of(names_in(files_),
+                           [](const std::string& name) { return name.ends_with(".pages"); }))
+    own.note_added(plan_.manifest.id);
+  for (const Path& path : paths) {
+    if (path.extension() != ".pages") rename_file(path, Path(path).replace_extension("pages"));
+  }
+  sync_folder(files_);
   rename_file(manifest_path(own.path()), manifest_path(folder_));
   sync_folder(folder_);
   for (const Path& old : older) std::ignore = ::rename(old.c_str(), (own.path() / old.filename()).c_str());

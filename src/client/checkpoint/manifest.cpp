@@ -72,9 +72,6 @@ Manifest parse_manifest(const Path& path, const std::string& text) {
   std::string label;
   uint64_t format = 0;
   in >> label >> format;
-  require(format <= kFormat,
-          fmt::format("{} is in format {}, and this pagepool reads up to {}: use a newer one", path.string(),
-                      format, kFormat));
   Manifest manifest;
   in >> label >> std::hex >> manifest.id >> std::dec >> label;
   std::getline(in.ignore(), manifest.region);
@@ -84,8 +81,13 @@ Manifest parse_manifest(const Path& path, const std::string& text) {
     FileFacts& file = manifest.files.emplace_back();
     in >> file.written >> file.versions >> file.end >> std::hex >> file.checksum >> std::dec;
   }
+  const std::string sound = to_text(manifest);
+  // The checksum covers the first line too, so it tells a newer format from a damaged digit.
+  require(format <= kFormat || text.ends_with(sound.substr(sound.find('\n'))),
+          fmt::format("{} is in format {}, and this pagepool reads up to {}: use a newer one", path.string(),
+                      format, kFormat));
   // This checks every label, number and space at once, and the checksum.
-  if (to_text(manifest) != text || manifest.id == 0 || manifest.files.empty()) {
+  if (sound != text || manifest.id == 0 || manifest.files.empty()) {
     refuse_file(path, "is damaged or cut short");
   }
   if (!is_consistent(manifest)) refuse_file(path, "has numbers that do not add up");

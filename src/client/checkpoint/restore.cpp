@@ -17,12 +17,19 @@ class ShareReader {
   ShareReader(Path folder, const CheckpointOptions& options) : folder_(std::move(folder)), options_(options) {
     check_arguments(folder_, options);
     manifest_ = read_manifest(manifest_path(folder_));
+    for (uint32_t number = 1; number <= manifest_.files.size(); ++number)
+      visit_file(number, [](PagesReader& /*checked*/) {});
+    take_on(options.part);
+  }
+
+  /// Turns to the share of that part, which adds to the pages that it has to do.
+  void take_on(uint32_t part) {
     uint64_t blocks = 0;
     for (const FileFacts& file : manifest_.files) blocks += blocks_for(file.written);
-    const Range share = share_of({0, blocks}, options.part - 1, options.parts);
+    const Range share = share_of({0, blocks}, part - 1, options_.parts);
     uint64_t before = 0;
+    blocks_.clear();
     for (const FileFacts& file : manifest_.files) {
-      visit_file(blocks_.size() + 1, [](PagesReader& /*checked*/) {});
       const Range own = share.clipped_to({before, before + blocks_for(file.written)});
       blocks_.push_back(own.empty() ? Range{} : Range{own.first - before, own.end - before});
       total_ +=
@@ -45,6 +52,9 @@ class ShareReader {
 
   void report_done(const Block& block) {
     done_ += block.count;
+    report();
+  }
+  void report() const {
     if (options_.progress) options_.progress(done_, total_);
   }
   /// No success is reported unless each block of the share has been dealt with once.
@@ -126,6 +136,36 @@ uint64_t copy_in(ShareReader& share, const Bulk& bulk) {
   conveyor.finish();
   share.check_all_done();
   return copied;
+}
+
+/// Restores whatever the other parts leave missing, once they have stopped adding pages. Returns how many it
+/// sent.
+uint64_t copy_other_shares(ShareReader& share, const Bulk& bulk, const CheckpointOptions& options) {
+  constexpr Duration kQuiet = 2s;
+  for (std::optional<uint64_t> before;; Context::Impl::sleep_for(kQuiet)) {
+    const uint64_t written = sum_pages(bulk, bulk.all()).written;
+    if (written >= share.manifest().sums.written) return 0;  // It has more once a job is using it.
+    if (std::exchange(before, written) == written) break;
+    share.report();
+  }
+  uint64_t copied = 0;
+  for (uint32_t step = 0; step + 1 < options.parts; ++step) {
+    share.take_on((options.part + step) % options.parts + 1);
+    copied += copy_in(share, bulk);
+  }
+  return copied;
+}
+
+/// Whether parts of this restore may have succeeded on a region that was then dropped.
+bool is_begun_again(Client::Impl& client, const Region& region) {
+  try {
+    const CallResult all = client.describe_regions();
+    const auto found = std::ranges::find(all.regions, region.id, &Region::id);
+    return found != all.regions.end() && all.facts[found - all.regions.begin()].begun_again;
+  } catch (const Error& error) {
+    if (error.status() != Status::invalid) throw;
+    return false;  // Below format level 3 the directory keeps no trace.
+  }
 }
 
 // Pages' checksums depend on the region's id, so they cannot be compared.
@@ -214,9 +254,14 @@ CheckpointResult Client::restore(const std::string& folder, std::string_view nam
   }
   // Each part looks after its own pages are in, so the last to look sees them all.
   if (!holds_exactly(bulk, manifest)) {
+    // Asked first, so that a drop which hides the answer is noticed next.
+    const bool leaves_the_rest = options.parts > 1 && !is_begun_again(*impl_, region);
     if (is_finished()) return share.result(true, copied);
-    if (options.parts > 1) return share.result(false, copied);
-    refuse_file(manifest_path(folder), "does not describe the pages that were restored");
+    if (leaves_the_rest) return share.result(false, copied);
+    // The parts that ran before the drop will not run again.
+    if (options.parts > 1) copied += copy_other_shares(share, bulk, options);
+    if (!holds_exactly(bulk, manifest) && !is_finished())
+      refuse_file(manifest_path(folder), "does not describe the pages that were restored");
   }
   call.verb = RegionVerb::kFinishRestore;
   call.key = page_key(bulk.region.id, 0);

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/mix.h"
 
 namespace pagepool {
 namespace {
@@ -52,8 +53,16 @@ PageCacheLayout::Place PageCacheLayout::home_of(PageKey key) const {
   return {place % labels_.size(), place / labels_.size() % kWays};
 }
 
+PageCacheLayout::Place PageCacheLayout::spare_of(PageKey key) const {
+  return {mix_bits(key) % labels_.size(), 0};
+}
+
 std::optional<PageCacheLayout::Place> PageCacheLayout::find(PageKey key) const {
-  Place place = home_of(key);
+  const std::optional<Place> at_home = find_from(home_of(key), key);
+  return at_home ? at_home : find_from(spare_of(key), key);
+}
+
+std::optional<PageCacheLayout::Place> PageCacheLayout::find_from(Place place, PageKey key) const {
   for (size_t tried = 0; tried < kWays; ++tried, place.way = (place.way + 1) % kWays) {
     if (labels_[place.set][place.way].key.load(std::memory_order_relaxed) == key) return place;
   }
@@ -76,17 +85,33 @@ void PageCacheReader::prefetch(PageKey key, size_t offset) const {
     __builtin_prefetch(&layout_.page(*place)[offset % kPageSize / kWord]);
 }
 
+uint64_t PageCacheWriter::serial_at(PageCacheLayout::Place place) const {
+  return layout_.labels(place.set)[place.way].serial;
+}
+
+PageCacheLayout::Place PageCacheWriter::oldest_beside(PageCacheLayout::Place place) const {
+  for (size_t way = 0; way < PageCacheLayout::kWays; ++way) {
+    if (serial_at({place.set, way}) < serial_at(place)) place.way = way;
+  }
+  return place;
+}
+
+// A set is crowded if even its oldest page has had less than half of its time.
+PageCacheLayout::Place PageCacheWriter::place_for(PageKey key) const {
+  const PageCacheLayout::Place home = oldest_beside(layout_.home_of(key));
+  if (serial_at(home) == 0 || serial_ - serial_at(home) >= layout_.sets() * PageCacheLayout::kWays / 2)
+    return home;
+  const PageCacheLayout::Place spare = oldest_beside(layout_.spare_of(key));
+  return serial_at(spare) < serial_at(home) ? spare : home;
+}
+
 void PageCacheWriter::put(PageKey key, uint64_t version, Bytes page) {
   static constexpr std::array<std::byte, kPageSize> kUnwritten{};
   if (layout_.find(key)) return;
-  PageCacheLayout::Place place = layout_.home_of(key);
-  const PageCacheLayout::Set& labels = layout_.labels(place.set);
-  for (size_t way = 0; way < labels.size(); ++way) {
-    if (labels[way].serial < labels[place.way].serial) place.way = way;
-  }
+  const PageCacheLayout::Place place = place_for(key);
 
   // Each store releases, so a reader that sees any of them also sees that the serial has changed.
-  Label& label = writable(labels[place.way]);
+  Label& label = writable(layout_.labels(place.set)[place.way]);
   vacate(place);
   ++pages_[region_of(key)];
   label.key.store(key, std::memory_order_release);

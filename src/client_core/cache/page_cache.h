@@ -22,6 +22,9 @@ namespace pagepool {
 /// that fits does not push its own pages out, and a small one touches little of the memory. Each page also
 /// has a way that it takes if it can, so that the processor guesses right and fetches label and bytes at
 /// once.
+///
+/// Pages at a stride can all have the same few sets. So each has a spare set too, chosen by a hash, for when
+/// its own is crowded.
 class PageCacheLayout {
  public:
   static constexpr size_t kWays = 4;
@@ -52,6 +55,8 @@ class PageCacheLayout {
 
   /// Where the page would like to be.
   [[nodiscard]] Place home_of(PageKey key) const;
+  /// Where else it may be.
+  [[nodiscard]] Place spare_of(PageKey key) const;
   /// The place whose label names the page, which the writer may be changing.
   [[nodiscard]] std::optional<Place> find(PageKey key) const;
   [[nodiscard]] size_t sets() const { return labels_.size(); }
@@ -59,6 +64,8 @@ class PageCacheLayout {
   [[nodiscard]] const Page& page(Place place) const { return pages_[place.way * labels_.size() + place.set]; }
 
  private:
+  [[nodiscard]] std::optional<Place> find_from(Place place, PageKey key) const;
+
   std::span<const Page> pages_;
   std::span<const Set> labels_;
 };
@@ -85,7 +92,7 @@ class PageCacheWriter {
   explicit PageCacheWriter(MutableBytes zeros, Release release = {})
       : layout_(zeros), release_(std::move(release)) {}
 
-  /// Replaces the oldest page of its set. Readers leave no trace, so nobody knows which was used last.
+  /// Replaces the oldest page of a set. Readers leave no trace, so nobody knows which was used last.
   /// `page` is whole, or empty for one that was never written.
   void put(PageKey key, uint64_t version, Bytes page);
   /// Removes the pages of all regions but `sealed`, a few at each call, and releases their memory.
@@ -93,6 +100,10 @@ class PageCacheWriter {
   [[nodiscard]] uint64_t pages() const;
 
  private:
+  [[nodiscard]] uint64_t serial_at(PageCacheLayout::Place place) const;
+  /// In the set of `place`, which wins a tie.
+  [[nodiscard]] PageCacheLayout::Place oldest_beside(PageCacheLayout::Place place) const;
+  [[nodiscard]] PageCacheLayout::Place place_for(PageKey key) const;
   void vacate(PageCacheLayout::Place place);
   void sweep(const absl::btree_set<uint32_t>& sealed, size_t way, size_t end);
 

@@ -79,6 +79,9 @@ class ShardLinks {
   [[nodiscard]] ShardLink* find(LinkId link) const { return find_in(by_link_, link); }
 
   void update(LifeId life, ClientId client, const Members& members, Instant now);
+  void forget_grants(Range range) {
+    for (auto& [shard, link] : links_) link.grants.erase(range);
+  }
   /// `host_lease` may be shorter now.
   void on_settings(Instant now);
   [[nodiscard]] bool on_welcome(ShardLink& link, const ClientWelcome& welcome, Instant now);

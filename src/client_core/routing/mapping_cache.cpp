@@ -10,6 +10,34 @@ bool MappingCache::is_valid(Range range, const Location& location) {
   return !range.empty() && location.epoch != Epoch{} && location.condition <= Condition::kLost;
 }
 
+bool MappingCache::is_valid(const std::vector<LocatedRun>& runs) {
+  return std::ranges::all_of(runs, [](const LocatedRun& run) { return is_valid(run.range, run.location); });
+}
+
+void MappingCache::open(const RegionReply& reply) {
+  const Region& region = reply.regions.front();
+  Opened& opened = regions_[region.id];
+  opened.region = region;
+  if (opened.opening == 0) opened.opening = ++openings_;
+  if (!reply.layout.empty()) opened.known = reply.position;
+  if (reply.sealed) seal(region.id);
+  for (const LocatedRun& run : reply.layout) learn(run.range, run.location);
+}
+
+absl::btree_map<uint64_t, KnownLayout> MappingCache::opened_after(uint64_t opening) const {
+  absl::btree_map<uint64_t, KnownLayout> layouts;
+  for (const auto& [id, opened] : regions_) {
+    if (opened.opening > opening) layouts[opened.opening] = {id, opened.known.index};
+  }
+  return layouts;
+}
+
+void MappingCache::on_caught_up(uint64_t opening, Position position) {
+  for (auto& [id, opened] : regions_) {
+    if (opened.opening <= opening) opened.known = position;
+  }
+}
+
 void MappingCache::seal(uint32_t region) {
   if (regions_.contains(region) && sealed_.insert(region).second) ++seals_;
 }
@@ -17,13 +45,14 @@ void MappingCache::seal(uint32_t region) {
 void MappingCache::forget(uint32_t region) {
   ++changes_;
   sealed_.erase(region);
-  if (const auto held = regions_.extract(region)) locations_.erase(keys_of(held.mapped()));
+  if (const auto held = regions_.extract(region))
+    locations_.erase(forgotten_.emplace_back(keys_of(held.mapped().region)));
 }
 
 void MappingCache::forget(std::string_view name) {
   std::vector<uint32_t> named;
-  for (const auto& [id, region] : regions_) {
-    if (region.name == name) named.push_back(id);
+  for (const auto& [id, opened] : regions_) {
+    if (opened.region.name == name) named.push_back(id);
   }
   for (const uint32_t id : named) forget(id);
 }
@@ -31,7 +60,7 @@ void MappingCache::forget(std::string_view name) {
 bool MappingCache::learn(Range range, const Location& location) {
   const auto region = regions_.find(region_of(range.first));
   if (region == regions_.end()) return false;
-  range = range.clipped_to(keys_of(region->second));
+  range = range.clipped_to(keys_of(region->second.region));
   std::vector<Range> outdated = locations_.gaps(range);
   locations_.for_each(range, [&](Range part, const Location& known) {
     if (known.epoch < location.epoch) outdated.push_back(part);
@@ -43,9 +72,10 @@ bool MappingCache::learn(Range range, const Location& location) {
 
 std::vector<RegionReply> MappingCache::layouts() const {
   std::vector<RegionReply> replies;
-  for (const auto& [id, region] : regions_) {
-    RegionReply& reply = replies.emplace_back(RegionReply{.regions = {region}, .sealed = is_sealed(id)});
-    locations_.for_each(keys_of(region), [&](Range range, const Location& location) {
+  for (const auto& [id, opened] : regions_) {
+    RegionReply& reply = replies.emplace_back(
+        RegionReply{.regions = {opened.region}, .position = opened.known, .sealed = is_sealed(id)});
+    locations_.for_each(keys_of(opened.region), [&](Range range, const Location& location) {
       reply.layout.push_back({range, location});
     });
   }
@@ -55,7 +85,7 @@ std::vector<RegionReply> MappingCache::layouts() const {
 Status MappingCache::check(uint32_t region, uint64_t page) const {
   const auto found = regions_.find(region);
   if (found == regions_.end()) return Status::no_region;
-  return page < found->second.pages ? Status::ok : Status::out_of_range;
+  return page < found->second.region.pages ? Status::ok : Status::out_of_range;
 }
 
 }  // namespace pagepool

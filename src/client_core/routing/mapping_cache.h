@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/range_map.h"
-#include "protocol/directory_messages.h"
+#include "protocol/layout_messages.h"
 
 namespace pagepool {
 
@@ -18,10 +18,19 @@ class MappingCache {
 
   [[nodiscard]] static bool is_valid(const Region& region);
   [[nodiscard]] static bool is_valid(Range range, const Location& location);
+  [[nodiscard]] static bool is_valid(const std::vector<LocatedRun>& runs);
 
-  void open(const Region& region) { regions_.insert_or_assign(region.id, region); }
+  /// Takes the one region of `reply`, and its layout, which is whole or empty. The caller has checked both.
+  void open(const RegionReply& reply);
+  /// Regions are numbered from 1 as they are first opened. This is the last number.
+  [[nodiscard]] uint64_t openings() const { return openings_; }
+  /// The open regions with higher numbers, by number.
+  [[nodiscard]] absl::btree_map<uint64_t, KnownLayout> opened_after(uint64_t opening) const;
+  /// The regions with numbers up to `opening` have had every change up to `position`.
+  void on_caught_up(uint64_t opening, Position position);
+  [[nodiscard]] bool empty() const { return regions_.empty(); }
   /// The region must be open.
-  [[nodiscard]] uint64_t pages_of(uint32_t region) const { return regions_.at(region).pages; }
+  [[nodiscard]] uint64_t pages_of(uint32_t region) const { return regions_.at(region).region.pages; }
   /// Does nothing unless the region is open.
   void seal(uint32_t region);
   [[nodiscard]] bool is_sealed(uint32_t region) const { return sealed_.contains(region); }
@@ -31,6 +40,8 @@ class MappingCache {
   /// The region has been dropped.
   void forget(uint32_t region);
   void forget(std::string_view name);
+  /// The pages of the regions that it has forgotten since the last call.
+  [[nodiscard]] std::vector<Range> take_forgotten() { return std::exchange(forgotten_, {}); }
 
   /// Keeps `location` for each page of an open region in `range` unless it has one as recent.
   /// Returns whether any page changed.
@@ -59,7 +70,15 @@ class MappingCache {
   [[nodiscard]] uint64_t revision() const { return changes_ + seals_; }
 
  private:
-  absl::btree_map<uint32_t, Region> regions_;
+  struct Opened {
+    Region region;
+    uint64_t opening = 0;
+    Position known;  ///< Its mappings have every change up to here.
+  };
+
+  absl::btree_map<uint32_t, Opened> regions_;
+  uint64_t openings_ = 0;
+  std::vector<Range> forgotten_;
   absl::btree_set<uint32_t> sealed_;
   uint64_t seals_ = 0;
   uint64_t changes_ = 0;

@@ -38,9 +38,7 @@ bool RegionCalls::on_reply(RegionReply& reply) {
               "again or its etcd was restored. Start the program again to use it");
       return true;
     }
-    mappings_.open(reply.regions.front());
-    if (reply.sealed) mappings_.seal(reply.regions.front().id);
-    for (const LocatedRun& run : reply.layout) mappings_.learn(run.range, run.location);
+    mappings_.open(reply);
   }
   if (call.verb == RegionVerb::kDescribe && reply.facts.size() != reply.regions.size()) return false;
   const bool dropped = reply.status == Status::ok && call.verb == RegionVerb::kDrop;

@@ -22,30 +22,10 @@ double primary_share(const ServerEntry& server) {
          static_cast<double>(server.usage.planned_copies() + 2);
 }
 
-/// Whether `range` is in an extent whose runs are being brought together. Moving one of them would have the
-/// others sent after it, or itself sent back, and then it would be moved again, for ever.
-bool is_being_gathered(const Round& round, Range range) {
-  const Table& table = round.term.table;
-  const Range extent = table.extent_of(range.first);
-  if (range == extent) return false;
-  const Placement home = round.home_of(extent);
-  const auto runs = table.runs().entries(extent);
-  const auto is_due_home = [&](const auto& entry) {
-    const auto& [part, run] = entry;
-    if (run.primary == home.primary && run.backup == home.backup) return false;
-    const bool is_hot_page =
-        part.size() == 1 && run.primary != kNoShard && is_hot(round, table.shard(run.primary), part.first);
-    return part == range || (!round.is_held(part) && !is_hot_page);
-  };
-  const auto fold = [](const auto& left, const auto& right) {
-    return transition::can_fold(left.value, right.value);
-  };
-  return std::ranges::any_of(runs, is_due_home) || std::ranges::adjacent_find(runs, fold) != runs.end();
-}
-
 }  // namespace
 
 bool Fullness::run() {
+  split_extents_.clear();
   if (move_rest()) return true;
   rest_ = {};
 
@@ -72,6 +52,7 @@ bool Fullness::run() {
 }
 
 void Fullness::start(const Replica& replica, const ShardEntry& to) {
+  split_extents_.erase(round_.term.table.extent_of(replica.range.first).first);
   rest_ = {round_.start(replica, to), replica.holder->id(), to.id()};
 }
 
@@ -141,8 +122,7 @@ std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& give
   std::tuple<bool, Drawbacks, int64_t, uint64_t> best_rank;
   const bool primary_wanted = wants_primary(giver, taker);
   const auto may_move = [&](Range range) {
-    return !round_.is_held(range) && improves(giver, taker, range.size()) &&
-           !is_being_gathered(round_, range);
+    return !round_.is_held(range) && improves(giver, taker, range.size()) && !is_being_gathered(range);
   };
   const auto consider = [&](const Replica& replica) {
     const auto offer = round_.offer(taker, replica);
@@ -164,6 +144,31 @@ std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& give
       std::ranges::for_each(round_.mover.replicas_on(*shard, !primary_wanted, may_move), consider);
   }
   return best;
+}
+
+bool Fullness::is_being_gathered(Range range) {
+  const Table& table = round_.term.table;
+  const Range extent = table.extent_of(range.first);
+  if (range == extent) return false;
+  const auto [found, is_new] = split_extents_.try_emplace(extent.first);
+  if (is_new) found->second = survey(extent);
+  return found->second.has_strays || !found->second.is_home(table.runs().find(range.first)->value);
+}
+
+Fullness::SplitExtent Fullness::survey(Range extent) const {
+  const Table& table = round_.term.table;
+  round_.term.outbox.note("split_extent_surveyed");
+  SplitExtent split{round_.home_of(extent)};
+  const Placement* before = nullptr;
+  table.runs().for_each(extent, [&](Range part, const Placement& run) {
+    const bool is_hot_page =
+        part.size() == 1 && run.primary != kNoShard && is_hot(round_, table.shard(run.primary), part.first);
+    const bool is_due_home = !split.is_home(run) && !round_.is_held(part) && !is_hot_page;
+    split.has_strays =
+        split.has_strays || is_due_home || (before != nullptr && transition::can_fold(*before, run));
+    before = &run;
+  });
+  return split;
 }
 
 bool Fullness::has_mate_for(const ServerEntry& giver, const ServerEntry& taker) const {

@@ -26,6 +26,15 @@ class Fullness {
     ShardId to{};
   };
 
+  struct SplitExtent {
+    Placement home;
+    bool has_strays = false;  ///< Some run is about to be sent home, or folded into its neighbour.
+
+    [[nodiscard]] bool is_home(const Placement& run) const {
+      return run.primary == home.primary && run.backup == home.backup;
+    }
+  };
+
   enum class Search : uint8_t {
     kBest,
     kWide,        ///< Also among servers within the band, and for either kind of copy.
@@ -38,6 +47,10 @@ class Fullness {
   [[nodiscard]] std::optional<Choice> choose(Search search);
   [[nodiscard]] std::optional<Choice> choose_between(const ServerEntry& giver, const ServerEntry& taker,
                                                      Search search);
+  /// Whether the run `range` is in an extent whose runs are being brought together. Moving one of them would
+  /// have the others sent after it, or itself sent back, and then it would be moved again, for ever.
+  [[nodiscard]] bool is_being_gathered(Range range);
+  [[nodiscard]] SplitExtent survey(Range extent) const;
   [[nodiscard]] bool has_mate_for(const ServerEntry& giver, const ServerEntry& taker) const;
   [[nodiscard]] bool wants_primary(const ServerEntry& giver, const ServerEntry& taker) const;
   [[nodiscard]] bool improves(const ServerEntry& giver, const ServerEntry& taker, uint64_t pages) const;
@@ -46,6 +59,8 @@ class Fullness {
 
   Round& round_;
   Rest rest_;
+  /// Those surveyed in this run(). One may have thousands of runs, and each of them asks.
+  absl::btree_map<PageKey, SplitExtent> split_extents_;
   double mean_ = 0;
   size_t turn_ = 0;       ///< Which taker is tried first.
   bool delayed_ = false;  ///< A good move was found, and had to wait.

@@ -156,7 +156,11 @@ void History::observe_servers(const Reports& reports) {
     if (history.process != server.record.process)
       history = {.process = server.record.process, .heard = now, .known_to_clients = server.usage.copies > 0};
     Instant heard = history.heard;
-    for (const ShardEntry* shard : server.members) heard = std::max(heard, watch.contact(shard->id()).heard);
+    for (const ShardEntry* shard : server.members) {
+      // The pauses of a server that keeps joining in vain say nothing of the pool.
+      const Contact& contact = watch.contact(shard->id());
+      if (contact.idle_joins == 0) heard = std::max(heard, contact.heard);
+    }
     slowness.add(now, heard - std::exchange(history.heard, heard) - settings.heartbeat);
     history.missed_alone_since =
         reports.is_missed_alone(server) ? std::min(history.missed_alone_since, now) : kNever;

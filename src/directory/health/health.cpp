@@ -65,7 +65,11 @@ void Health::hold_round() {
     const Contact& contact = term_.watch.contact(shard->id());
     return contact.seen && term_.now() - contact.heard <= health_round_of(term_.settings);
   };
+  const auto is_taking_parts = [&](const ShardEntry* shard) {
+    return term_.views.is_taking_parts(shard->id());
+  };
   for (const auto& [id, server] : term_.table.servers()) {
+    if (std::ranges::any_of(server.members, is_taking_parts)) continue;
     // One that has stopped altogether is judged by its silence.
     if (server.is_complete() && std::ranges::any_of(server.members, was_heard)) check(server, reasons[id]);
   }

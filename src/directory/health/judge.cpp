@@ -85,10 +85,11 @@ class Judge : Reports {
   }
 
   /// For a server that still serves, but follows no change to the table, so that fences, moves and failovers
-  /// wait for it. Its eviction must leave each of its pages in service, and room for a second copy.
+  /// wait for it. Its eviction must leave each of its pages in service, and unless somebody is waiting, room
+  /// for a second copy.
   [[nodiscard]] bool can_do_without(const ServerEntry& server) const {
-    return server.usage.copies > 0 && table.copies_on_evicted_shards() == 0 && has_room_without(server) &&
-           !holds_only_copy(table, server);
+    return server.usage.copies > 0 && table.copies_on_evicted_shards() == 0 &&
+           (watch.has_waiter() || has_room_without(server)) && !holds_only_copy(table, server);
   }
 
   [[nodiscard]] bool has_room_without(const ServerEntry& server) const {

@@ -3,6 +3,16 @@
 namespace pagepool {
 namespace {
 
+/// A much larger answer keeps etcd from the leader's commits.
+constexpr size_t kBytesPerRead = size_t{2} << 20U;
+
+/// How many more keys of about the sizes of these one read may ask for.
+size_t keys_like(const std::vector<KeyValue>& found) {
+  size_t bytes = 1;
+  for (const KeyValue& stored : found) bytes += stored.value.size();
+  return std::max<size_t>(kBytesPerRead * std::max<size_t>(found.size(), 1) / bytes, 2);
+}
+
 bool is_same(Position left, Position right) { return left.term == right.term && left.index == right.index; }
 
 }  // namespace
@@ -25,7 +35,8 @@ LogReader::Progress LogReader::on_answer(const StoreAnswer& answer) {
     limit_ = std::max(limit_ / 4, 2U);
     return Progress::kBehind;
   }
-  limit_ = std::min(limit_ * 2, kMostLogKeys);
+  limit_ =
+      static_cast<uint32_t>(std::min<size_t>(std::min(limit_ * 2, kMostLogKeys), keys_like(answer.found)));
   if (stage_ == Stage::kHead) return on_head(answer);
   return stage_ == Stage::kSnapshot ? on_chunks(answer) : on_log(answer);
 }

@@ -46,7 +46,7 @@ class LogReader {
   Head head_;
   std::optional<std::string> stored_head_;
   uint32_t chunks_read_ = 0;
-  uint32_t limit_ = kMostLogKeys;    ///< Shrinks while reads time out.
+  uint32_t limit_ = kMostLogKeys;    ///< Shrinks while reads time out, or keys are large.
   std::optional<uint64_t> loading_;  ///< The snapshot that this load began from, until it has caught up.
   std::string problem_;
 };

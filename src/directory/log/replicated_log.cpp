@@ -104,7 +104,7 @@ void ReplicatedLog::on_read(const StoreAnswer& answer, Instant now) {
   if (!table_.extends(known_))
     return halt(describe_lost_history("this directory", known_, table_.position()));
   if (known_.index != table_.position().index) changed_at_ = now;
-  if (known_.term != table_.position().term) seekers_.on_new_leader();
+  if (known_.term != table_.position().term) seekers_.on_new_leader(now);
   known_ = table_.position();
   leader_name_ = reader_.head().leader;
   caught_up_ = now;
@@ -130,7 +130,7 @@ void ReplicatedLog::consider_takeover(Instant now) {
   }
   if (!vacant) {
     network_.note("unreached_leader_challenged");
-    network_.log(fmt::format("half of the servers cannot reach {}: trying to take over", head.leader));
+    network_.log(fmt::format("servers or clients cannot reach {}: trying to take over", head.leader));
   }
   head.leader = name_;
   own_term_ = terms_() | 1U;
@@ -178,7 +178,6 @@ void ReplicatedLog::step_down(std::string_view reason, Instant now) {
   if (leads()) {
     network_.note("directory_stepped_down");
     network_.log(fmt::format("no longer leading: {}", reason));
-    seekers_.on_own_term_over(now);
   }
   if (!is_settled()) reader_.start_over();
   writer_.reset();

@@ -16,8 +16,7 @@ class ReplicatedLog {
                 const Handshakes& handshakes, Levels levels);
 
   void on_answer(const StoreAnswer& answer, Instant now);
-  /// `server` has tried to join this process, which does not lead.
-  void on_seeker(const std::string& server, Instant now) { seekers_.on_join(server, now); }
+  [[nodiscard]] Seekers& seekers() { return seekers_; }
   /// Sends the next request, if it is time.
   Instant on_turn(Instant now);
 
@@ -55,7 +54,7 @@ class ReplicatedLog {
   StoreKeys keys_;
   Table table_;
   LogReader reader_;
-  Seekers seekers_{table_, settings_};
+  Seekers seekers_{settings_};
   std::optional<LogWriter> writer_;  ///< From the attempt to take over until the term ends.
 
   uint64_t requests_ = 0;

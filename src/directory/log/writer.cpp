@@ -23,6 +23,9 @@ void LogWriter::record(const Change& change) {
   if (queue_.empty() || queue_.back().changes.size() >= kBatchBytes)
     queue_.push_back({.after = table_.position()});
   queue_.back().changes += encode_change(change);
+  if (const auto* run = std::get_if<Run>(&change)) save_runs(run->range);
+  if (const auto* drop = std::get_if<DropRegion>(&change))
+    save_runs(keys_of(table_.regions().at(drop->id).region));
   table_.apply(change);
   queue_.back().until = table_.position();
 }
@@ -86,17 +89,32 @@ void LogWriter::add_batch(StoreTransaction& transaction) {
 
 void LogWriter::cut_snapshot(StoreTransaction& transaction) {
   snapshot_ = {.index = head_.position.index};
-  table_.describe([&](const Change& change) {
-    if (chunks_.empty() || chunks_.back().size() >= kChunkBytes) chunks_.emplace_back();
-    chunks_.back() += encode_change(change);
-  });
+  table_.describe_records([&](const Change& change) { save(change); });
+  unsaved_.assign(kEverything, {});
   logged_before_snapshot_ = head_.logged_bytes;
   // Earlier leaders may have left snapshots unfinished.
   transaction.deletes.push_back(
       {keys_.chunk(head_.snapshot.index + 1, 0), keys_.chunk(snapshot_.index + 1, 0)});
 }
 
+void LogWriter::save(const Change& change) {
+  if (chunks_.empty() || chunks_.back().size() >= kChunkBytes) chunks_.emplace_back();
+  chunks_.back() += encode_change(change);
+}
+
+void LogWriter::save_runs(Range keys) {
+  unsaved_.for_each(keys, [&](Range due, std::monostate /*in*/) {
+    table_.runs().for_each(due, [&](Range range, const Placement& run) { save(Run{range, run}); });
+  });
+  unsaved_.erase(keys);
+}
+
 void LogWriter::add_chunk(StoreTransaction& transaction) {
+  while (chunks_.size() == 1 && !unsaved_.empty()) {
+    const PageKey next = unsaved_.first_from(0)->range.first;
+    const auto* run = table_.runs().first_from(next);
+    save_runs({next, run != nullptr ? run->range.end : kEverything.end});
+  }
   transaction.puts.push_back({keys_.chunk(snapshot_.index, snapshot_.chunks++),
                               encode_entry({head_.position.term, snapshot_.index}, chunks_.front())});
   snapshot_.bytes += chunks_.front().size();

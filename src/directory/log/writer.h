@@ -54,6 +54,8 @@ class LogWriter {
 
   void add_batch(StoreTransaction& transaction);
   void cut_snapshot(StoreTransaction& transaction);
+  void save(const Change& change);
+  void save_runs(Range keys);
   void add_chunk(StoreTransaction& transaction);
 
   StoreKeys keys_;
@@ -71,6 +73,8 @@ class LogWriter {
 
   SnapshotName snapshot_;  ///< The one being written, if `chunks_` are left.
   std::deque<std::string> chunks_;
+  /// The keys whose runs it has yet to take. It takes them a chunk at a time, and any before they change.
+  RangeSet unsaved_;
   uint64_t logged_before_snapshot_ = 0;
 };
 

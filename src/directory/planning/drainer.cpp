@@ -52,6 +52,19 @@ bool wants_another_move(const ShardEntry& shard, bool primary) {
   return (pages < kPagesAhead && moves < most) || moves < (primary ? 2 : backups_at_once(shard));
 }
 
+/// A rate of zero is no limit.
+bool is_slower(const DrainOrder& one, const DrainOrder& other) {
+  return one.bytes_per_second > 0 &&
+         (other.bytes_per_second == 0 || one.bytes_per_second < other.bytes_per_second);
+}
+
+/// The copy that stays where it is while `move` takes the other.
+Replica left_behind(const Table& table, Range range, const Move& move) {
+  const Placement& run = table.runs().find(range.first)->value;
+  const ShardId holder = move.of_primary() ? run.backup : run.primary;
+  return {range, &table.shard(holder), &table.shard(move.from), !move.of_primary()};
+}
+
 }  // namespace
 
 uint64_t copies_left_on(const ServerEntry& server) {
@@ -102,6 +115,7 @@ void Drainer::advance(const ServerEntry& server, Drain& drain) {
   blocked = server.usage.copies > 0 ? broken_condition(server) : "";
   if (blocked.empty()) {
     start_moves(server, drain);
+    if (server.usage.leaving == 0 && overtake_slower_drain(server, drain)) start_moves(server, drain);
   } else if (server.usage.leaving > 0) {
     // Those that make room for a repair go on.
     mover_.cancel_if([&](Range /*range*/, const Move& move) {
@@ -146,6 +160,24 @@ void Drainer::start_moves(const ServerEntry& server, Drain& drain) {
   }
 }
 
+// A page moves one copy at a time, and a limited move can take hours.
+bool Drainer::overtake_slower_drain(const ServerEntry& server, Drain& drain) {
+  bool found = false;
+  mover_.cancel_if([&](Range range, const Move& move) {
+    const Replica own = left_behind(term_.table, range, move);
+    const ServerEntry& other = *own.mate->server;
+    if (found || own.holder->server != &server || !other.is_draining() ||
+        !is_slower(other.record.drain, server.record.drain))
+      return false;
+    // Unless its own move can begin, the other would only start again, and never get to the end.
+    if (!mover_.can_send(own) || (!own.is_primary && !gives_up_backups(server))) return false;
+    const ShardEntry* target = choose_target(own, drain);
+    found = target != nullptr && MovePlanner::can_receive(*target);
+    return found;
+  });
+  return found;
+}
+
 std::string_view Drainer::why_nothing_moves(const ServerEntry& server, const Drain& drain) const {
   const ServerEntry* replacement = server.usage.copies > 0 ? replacement_of(server) : nullptr;
   if (replacement != nullptr) {
@@ -156,6 +188,11 @@ std::string_view Drainer::why_nothing_moves(const ServerEntry& server, const Dra
   if (term_.table.damaged_pages() > 0) return "waiting for pages that are short of copies to be repaired";
   if (replacement != nullptr && shortfall_of_replacement(term_, server, *replacement))
     return "the replacement is full: name another, or cancel the drain";
+  const auto is_in_the_way = [&](const auto& move) {
+    return left_behind(term_.table, move.range, move.value).holder->server == &server;
+  };
+  if (std::ranges::any_of(term_.table.moves().entries(kEverything), is_in_the_way))
+    return "waiting for the other copy of its pages to finish moving";
   return "waiting for a server that is in touch and has room";
 }
 

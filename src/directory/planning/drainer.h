@@ -33,6 +33,8 @@ class Drainer {
   };
 
   void advance(const ServerEntry& server, Drain& drain);
+  /// Cancels one move of a slower drain that keeps a copy on `server` from leaving. False if there is none.
+  [[nodiscard]] bool overtake_slower_drain(const ServerEntry& server, Drain& drain);
   /// The condition of the server's order that no longer holds, or nothing.
   [[nodiscard]] std::string_view broken_condition(const ServerEntry& server) const;
   [[nodiscard]] std::string_view trouble_with_replacement(const ServerEntry& server) const;

@@ -8,6 +8,7 @@ constexpr size_t kRunsPerTurn = 1024;
 }  // namespace
 
 void Returns::run() {
+  if (term_.views.is_behind()) return;
   const Table& table = term_.table;
   if (returned_.empty() && table.damaged_pages() > 0 &&
       trigger_.fires(term_.now(), term_.settings.grace(), term_.watch.revision())) {

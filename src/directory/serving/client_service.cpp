@@ -227,6 +227,7 @@ void ClientService::answer_takeovers() {
     term_.outbox.send(link, RegionReply{.tag = takeover.tag});
     return true;
   });
+  if (!takeovers_.empty()) term_.watch.on_waiting();
 }
 
 void ClientService::run() {
@@ -264,6 +265,7 @@ void ClientService::shut_out(ClientId client, std::string_view why, LinkId asker
 }
 
 bool ClientService::fence(ClientId client) {
+  term_.watch.on_waiting();
   shut_out(client);
   if (fences_.size() >= kMostFences) fences_.clear();
   const uint64_t index = fences_.try_emplace(client, term_.table.totals().index).first->second;
@@ -286,6 +288,7 @@ std::vector<ClientId> ClientService::clients_of(const Job& job) const {
 }
 
 bool ClientService::fence(const Job& job) {
+  term_.watch.on_waiting();
   if (job_fences_.size() >= kMostFences) job_fences_.clear();
   if (!job_fences_.contains(job)) {
     const std::vector<ClientId> left = clients_of(job);

@@ -23,6 +23,7 @@ RegionCloser::RegionCloser(Term& term, CachePermits& caches, Region region, bool
 }
 
 bool RegionCloser::is_closed() {
+  term_.watch.on_waiting();
   const Table& table = term_.table;
   if (std::exchange(shard_changes_, term_.shard_changes()) != term_.shard_changes())
     shards_changed_ = term_.now();

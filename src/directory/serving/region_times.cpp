@@ -37,8 +37,13 @@ uint64_t RegionTimes::last_use(const RegionRecord& record) const {
 
 RegionFacts RegionTimes::facts(const RegionRecord& record) const {
   const uint64_t left = std::max(record.expires_s, seconds_led() + 1) - seconds_led();
-  return {record.maker,  record.made_unix_s, last_use(record), record.expires_s == 0 ? 0 : left,
-          record.sealed, record.restoring};
+  return {record.maker,
+          record.made_unix_s,
+          last_use(record),
+          record.expires_s == 0 ? 0 : left,
+          record.sealed,
+          record.restoring,
+          term_.table.is_begun_again(record)};
 }
 
 void RegionTimes::count_time() {

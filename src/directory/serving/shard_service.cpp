@@ -47,7 +47,21 @@ bool is_at_address_of(const ServerEntry& server, const Join& join) {
          std::ranges::any_of(server.members, matches) || std::ranges::any_of(server.evicted, matches);
 }
 
+/// The process that has the name may come back with the only copy of some pages, which it can offer only
+/// under that name.
+bool keeps_its_name(const ServerEntry& server) {
+  return !server.record.declared_dead && copies_left_on(server) > 0;
+}
+
 }  // namespace
+
+bool is_shut_out(const Table& table, const Join& join) {
+  if (!table.extends(join.position))
+    return table.totals().newest_shard != kNoShard && join.life != table.life();
+  const ServerEntry* named = table.server_named(join.profile.server);
+  return named != nullptr && named->record.process != join.process && !is_at_address_of(*named, join) &&
+         keeps_its_name(*named);
+}
 
 void ShardService::on_join(LinkId link, const Join& join) {
   if (!FormatGate(term_).admits(link)) return;
@@ -61,7 +75,7 @@ void ShardService::on_join(LinkId link, const Join& join) {
     return refuse(link, fmt::format("{} cannot join: {}", join.profile.server, *conflict));
   if (term_.table.shards().size() >= kMostShardsInPool) return refuse(link, "the pool has too many shards");
   const ServerEntry* server = claim_name(link, join);
-  if (server == nullptr) return term_.outbox.close(link);
+  if (server == nullptr || term_.watch.is_kept_out(*server)) return term_.outbox.close(link);
   if (server->record.profile.shards != join.profile.shards)
     return refuse(link, "its shards disagree on their number");
   bury_predecessors(*server, join);
@@ -126,8 +140,7 @@ bool ShardService::may_displace(LinkId link, const ServerEntry& server, const Jo
   if (!term_.watch.is_in_touch(server)) {
     if (server.record.declared_dead) return true;
     if (term_.watch.silence_of(server) <= term_.watch.long_silence()) return false;
-    // It may come back with the only copy of some pages, which it can offer only under its name.
-    if (copies_left_on(server) == 0) return true;
+    if (!keeps_its_name(server)) return true;
     explain_wait(server, join);
     return false;
   }

@@ -4,6 +4,9 @@
 
 namespace pagepool::directory {
 
+/// Whether no leader would have this server, so that its search for one says nothing of the present one.
+[[nodiscard]] bool is_shut_out(const Table& table, const Join& join);
+
 /// Answers Joins: takes members back, admits new ones, and settles who has a server's name.
 class ShardService {
  public:

@@ -126,6 +126,7 @@ struct FinishRegion {
 struct DropRegion {
   uint32_t id = 0;
   RequestId caller;
+  bool leaves_trace = false;  ///< A DroppedRestore. From format level 3.
 };
 
 struct ForgetShard {
@@ -193,9 +194,17 @@ struct SettingsRecord {
   std::vector<SettingValue> former;  ///< Values that the pool has had, and that files may still have.
 };
 
+/// A region that was dropped in the middle of its restore, until that restore is done. From format level 3.
+struct DroppedRestore {
+  std::string name;
+  uint64_t checkpoint = 0;
+
+  bool operator==(const DroppedRestore&) const = default;
+};
+
 /// A record replaces the one with its id.
 using Change = std::variant<Run, ServerRecord, ShardRecord, ClientRecord, RegionRecord, RebalanceOrder,
                             FinishRegion, DropRegion, ForgetShard, ForgetServer, RetireClient, Pin, BeginTerm,
-                            Totals, EventRecord, TimeLed, SettingsRecord>;
+                            Totals, EventRecord, TimeLed, SettingsRecord, DroppedRestore>;
 
 }  // namespace pagepool

@@ -1,19 +1,9 @@
 // Keeps the table's indexes and counters in step with its runs.
+#include "base/tally.h"
 #include "directory/table/table.h"
 
 namespace pagepool {
 namespace {
-
-void tally(bool in, uint64_t& total, Range range) {
-  total = in ? total + range.size() : total - range.size();
-}
-
-template <typename Key>
-void tally(bool in, absl::btree_map<Key, uint64_t>& totals, Key key, Range range) {
-  uint64_t& total = totals[key];
-  tally(in, total, range);
-  if (total == 0) totals.erase(key);
-}
 
 template <typename Value>
 void mark(bool in, RangeMap<Value>& map, Range range, const Value& value = {}) {

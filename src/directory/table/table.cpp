@@ -6,11 +6,15 @@ namespace {
 /// More than the creates and drops that one client can have under way.
 constexpr size_t kRememberedCalls = 64;
 constexpr size_t kEventsOfEachKind = 200;
+constexpr size_t kRememberedRestores = 1024;
+
+DroppedRestore trace_of(const RegionRecord& record) { return {record.region.name, record.checkpoint}; }
 
 }  // namespace
 
 void Table::apply(const Change& change) {
   ++totals_.index;
+  if (const Run* run = std::get_if<Run>(&change)) note_layout_change(*run);
   restore(change);
 }
 
@@ -19,6 +23,11 @@ void Table::restore(const Change& change) {
 }
 
 void Table::describe(const std::function<void(const Change&)>& yield) const {
+  describe_records(yield);
+  runs_.for_each(kEverything, [&](Range range, const Placement& placement) { yield(Run{range, placement}); });
+}
+
+void Table::describe_records(const std::function<void(const Change&)>& yield) const {
   yield(totals_);
   yield(rebalance_);
   for (const Position start : terms_) yield(BeginTerm{start});
@@ -27,11 +36,11 @@ void Table::describe(const std::function<void(const Change&)>& yield) const {
   for (const auto& [id, client] : clients_) yield(client);
   for (const auto& [id, client] : timed_out_) yield(client);
   for (const auto& [id, region] : regions_) yield(region);
+  std::ranges::for_each(dropped_restores_, std::cref(yield));
   for (const PageKey key : pins_) yield(Pin{key, true});
   for (const auto& [kind, events] : events_) std::ranges::for_each(events, std::cref(yield));
   if (time_led_.seconds > 0) yield(time_led_);
   if (!settings_.values.empty()) yield(settings_);
-  runs_.for_each(kEverything, [&](Range range, const Placement& placement) { yield(Run{range, placement}); });
 }
 
 bool Table::extends(Position position) const {
@@ -73,6 +82,22 @@ const Region* Table::region_named(const std::string& name) const {
   return found != region_ids_.end() ? &regions_.at(found->second).region : nullptr;
 }
 
+// A new epoch alone is of no use to a client, and accesses that named it would wait until the primary had it.
+void Table::note_layout_change(const Run& run) {
+  const auto region = regions_.find(region_of(run.range.first));
+  if (region == regions_.end() || !region->second.ready) return;
+  bool differs = false;
+  runs_.for_each(run.range, [&](Range /*range*/, Placement old) {
+    old.epoch = run.placement.epoch;
+    differs = differs || location_of(old) != location_of(run.placement);
+  });
+  if (differs) layout_changes_.add(totals_.index, run.range);
+}
+
+bool Table::is_begun_again(const RegionRecord& record) const {
+  return record.restoring && std::ranges::count(dropped_restores_, trace_of(record)) > 0;
+}
+
 void Table::take(const Run& run) {
   runs_.for_each(run.range, [&](Range range, const Placement& old) { index(Way::kOut, range, old); });
   if (!run.placement.exists()) {
@@ -82,6 +107,11 @@ void Table::take(const Run& run) {
   runs_.assign(run.range, run.placement);
   index(Way::kIn, run.range, run.placement);
   totals_.horizon = std::max({totals_.horizon, run.placement.epoch, run.placement.since});
+}
+
+void Table::take(const Totals& totals) {
+  totals_ = totals;
+  layout_changes_.begin_at(totals.index);
 }
 
 void Table::take(const ServerRecord& record) {
@@ -143,6 +173,7 @@ void Table::take(const EventRecord& event) {
 void Table::take(const RegionRecord& record) {
   regions_[record.region.id] = record;
   if (record.ready) region_ids_[record.region.name] = record.region.id;
+  if (record.checkpoint != 0 && !record.restoring) std::erase(dropped_restores_, trace_of(record));
   totals_.newest_region = std::max(totals_.newest_region, record.region.id);
 }
 
@@ -157,10 +188,18 @@ void Table::take(const DropRegion& drop) {
   const RegionRecord record = regions_.at(drop.id);
   const Range keys = keys_of(record.region);
   take(Run{keys, {}});
+  if (record.ready) layout_changes_.add(totals_.index, keys);
   pins_.erase(pins_.lower_bound(keys.first), pins_.lower_bound(keys.end));
   if (record.ready) region_ids_.erase(record.region.name);
   regions_.erase(drop.id);
   remember(drop.caller, record.region);
+  if (drop.leaves_trace) take(trace_of(record));
+}
+
+void Table::take(const DroppedRestore& dropped) {
+  std::erase(dropped_restores_, dropped);
+  if (dropped_restores_.size() == kRememberedRestores) dropped_restores_.erase(dropped_restores_.begin());
+  dropped_restores_.push_back(dropped);
 }
 
 void Table::take(const ForgetShard& forget) {

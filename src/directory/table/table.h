@@ -8,6 +8,7 @@
 #include <map>
 
 #include "directory/table/changes.h"
+#include "directory/table/layout_changes.h"
 
 namespace pagepool {
 
@@ -110,6 +111,8 @@ class Table {
   void restore(const Change& change);
   /// Yields the changes that restore an empty table to this one.
   void describe(const std::function<void(const Change&)>& yield) const;
+  /// The same without the runs, which may follow in any order.
+  void describe_records(const std::function<void(const Change&)>& yield) const;
 
   [[nodiscard]] Position position() const { return {terms_.empty() ? 0 : terms_.back().term, totals_.index}; }
   [[nodiscard]] LifeId life() const { return LifeId{terms_.empty() ? 0 : terms_.front().term}; }
@@ -135,6 +138,8 @@ class Table {
   }
   /// Zero, but for the few commits between an eviction and the changes that follow from it.
   [[nodiscard]] uint64_t copies_on_evicted_shards() const;
+  /// Of the regions that are ready, and since they have been.
+  [[nodiscard]] const LayoutChanges& layout_changes() const { return layout_changes_; }
   /// The extent that holds `key`, whose region must exist.
   [[nodiscard]] Range extent_of(PageKey key) const;
 
@@ -155,6 +160,8 @@ class Table {
   [[nodiscard]] std::vector<const ClientRecord*> clients_named(const std::string& name) const;
   /// The latest of each kind, so that a flood of one kind pushes out no other.
   [[nodiscard]] const std::map<std::string, std::deque<EventRecord>>& events() const { return events_; }
+  /// Whether it is being restored again after a drop, which took what earlier parts had restored.
+  [[nodiscard]] bool is_begun_again(const RegionRecord& record) const;
   [[nodiscard]] TimeLed time_led() const { return time_led_; }
   /// Has no values below format level 3.
   [[nodiscard]] const SettingsRecord& settings() const { return settings_; }
@@ -165,6 +172,7 @@ class Table {
   /// Whether a run is being added to the indexes or taken from them.
   enum class Way : bool { kOut, kIn };
 
+  void note_layout_change(const Run& run);
   void take(const Run& run);
   void take(const ServerRecord& record);
   void take(const ShardRecord& record);
@@ -173,12 +181,13 @@ class Table {
   void take(const RebalanceOrder& order) { rebalance_ = order; }
   void take(const FinishRegion& finish);
   void take(const DropRegion& drop);
+  void take(const DroppedRestore& dropped);
   void take(const ForgetShard& forget);
   void take(const ForgetServer& forget) { servers_.erase(forget.id); }
   void take(const RetireClient& retire);
   void take(const Pin& pin);
   void take(const BeginTerm& begin) { terms_.push_back(begin.start); }
-  void take(const Totals& totals) { totals_ = totals; }
+  void take(const Totals& totals);
   void take(const EventRecord& event);
   void take(const TimeLed& time) { time_led_ = time; }
   void take(const SettingsRecord& record) { settings_ = record; }
@@ -202,6 +211,7 @@ class Table {
   RebalanceOrder rebalance_;
   absl::btree_set<PageKey> pins_;
   std::map<std::string, std::deque<EventRecord>> events_;
+  std::vector<DroppedRestore> dropped_restores_;  ///< The latest, oldest first.
   TimeLed time_led_;
   SettingsRecord settings_;
 
@@ -209,6 +219,7 @@ class Table {
   std::map<std::string, uint32_t> region_ids_;
   RangeSet damaged_;
   RangeMap<Move> moves_;
+  LayoutChanges layout_changes_;
   uint64_t pages_ = 0;
   uint64_t damaged_pages_ = 0;
   absl::btree_map<uint32_t, uint64_t> merging_;

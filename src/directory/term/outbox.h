@@ -6,6 +6,7 @@
 #include "directory/log/writer.h"
 #include "directory/term/forwarding_network.h"
 #include "protocol/levels.h"
+#include "protocol/view_part.h"
 
 namespace pagepool::directory {
 
@@ -51,6 +52,8 @@ class Outbox final : public ForwardingNetwork {
   /// Ends the term: closes every link, and drops what is held.
   void close_all();
   [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
+  /// A part counts for nothing until its View comes, and that does wait.
+  void send_at_once(LinkId link, const ViewPart& part) { network_.send(link, part); }
 
   [[nodiscard]] LinkId dial(const Address& address) override;
   void close(LinkId link) override;

@@ -72,8 +72,11 @@ void Term::forget_shard(ShardId shard) {
 }
 
 void Term::drop_region(uint32_t region, RequestId caller) {
-  views.on_dropped(keys_of(table.regions().at(region).region));
-  log_.record(DropRegion{region, caller});
+  constexpr uint32_t kLevelOfDroppedRestores = 3;
+  const RegionRecord& record = table.regions().at(region);
+  views.on_dropped(keys_of(record.region));
+  const bool leaves_trace = record.ready && record.restoring && format_level() >= kLevelOfDroppedRestores;
+  log_.record(DropRegion{region, caller, leaves_trace});
 }
 
 void Term::seal_region(uint32_t region) {

@@ -5,9 +5,13 @@
 namespace pagepool::directory {
 namespace {
 
-/// Runs and members. A View is never split, so a turn may go over this by one View.
+/// Runs and members. A turn may go over this by one part.
 constexpr size_t kEntriesPerTurn = 16384;
 constexpr size_t kIdsPerEntry = 16;
+constexpr size_t kRunsPerPart = 4096;
+/// A shard gets no further part while its link has this much unsent. The directory does not read from a link
+/// that has much more, and would miss the shard's Reports.
+constexpr size_t kMostPartsBacklog = size_t{256} << 10U;
 
 Member member_of(const ShardRecord& record) {
   Member member = record.member;
@@ -59,7 +63,21 @@ void Views::on_run(const Run& run) {
   for_each_named(run.placement, add_reader);
   table_.runs().for_each(run.range,
                          [&](Range /*range*/, const Placement& old) { for_each_named(old, add_reader); });
-  for (const ShardId reader : readers) runs_[reader].push_back(run);
+  for (const ShardId reader : readers) {
+    runs_[reader].push_back(run);
+    if (const auto waiting = joined_.find(reader); waiting != joined_.end())
+      waiting->second.on_change(run.range);
+  }
+}
+
+void Views::on_dropped(Range keys) {
+  common_.runs.push_back({keys, {}});
+  for (auto& [shard, newcomer] : joined_) newcomer.on_change(keys);
+}
+
+void Views::on_join(ShardId shard, const std::vector<uint64_t>& client_digest) {
+  if (joined_.empty()) next_reassurance_ = watch_.now() + watch_.tick();
+  joined_[shard] = {client_digest};
 }
 
 void Views::set_orders(absl::btree_map<ShardId, CopyOrders> orders) {
@@ -106,36 +124,92 @@ void Views::flush() {
 }
 
 void Views::send_complete() {
+  has_more_to_send_ = false;
   if (joined_.empty()) return;
   flush();  // Or they would be told again, in the next View, what this one already holds.
-  for (size_t entries = 0; !joined_.empty() && entries < kEntriesPerTurn;) {
-    const auto joined = joined_.extract(joined_.begin());
-    const ShardId shard = joined.key();
-    if (table_.member(shard) == nullptr) continue;
-    View view = complete_view(shard);
-    if (!client_parts_) client_parts_.emplace(table_);
-    client_parts_->add_to(view, joined.mapped());
-    entries += view.runs.size() + view.members.size() +
-               (view.enrolled.size() + view.timed_out.size()) / kIdsPerEntry;
-    send(shard, std::move(view));
+  std::erase_if(joined_, [&](const auto& waiting) {
+    return table_.member(waiting.first) == nullptr || watch_.contact(waiting.first).link == kNoLink;
+  });
+  for (auto& [shard, newcomer] : joined_) {
+    const LinkId link = watch_.contact(shard).link;
+    if (outbox_.backlog(link) < kMostPartsBacklog) newcomer.had_room = watch_.now();
+    // Like any change these go at once, or they could keep a shard from ever getting to the end.
+    for (const auto& [keys, in] : std::exchange(newcomer.changed, {}).entries(kEverything))
+      outbox_.send_at_once(link, part_for(shard, keys, SIZE_MAX));
   }
+  size_t entries = 0;
+  for (auto waiting = joined_.begin(); waiting != joined_.end() && entries < kEntriesPerTurn;) {
+    const ShardId shard = (waiting++)->first;
+    while (entries < kEntriesPerTurn && is_due_part(shard)) entries += send_next_part(shard);
+  }
+  if (format_level_ >= kLevelOfViewParts && watch_.now() >= next_reassurance_) {
+    next_reassurance_ = watch_.now() + watch_.tick();
+    for (const auto& [shard, newcomer] : joined_) outbox_.send_at_once(watch_.contact(shard).link, {});
+  }
+  has_more_to_send_ = !joined_.empty() && entries >= kEntriesPerTurn;
 }
 
-View Views::complete_view(ShardId shard) const {
+bool Views::is_behind() const {
+  // A shard that has just been admitted holds nothing, and one with a slow link must not hold up the rest.
+  return has_more_to_send_ || std::ranges::any_of(joined_, [&](const auto& waiting) {
+           const auto& [shard, newcomer] = waiting;
+           return table_.member(shard) != nullptr && watch_.contact(shard).proven &&
+                  watch_.now() < newcomer.had_room + 4 * watch_.tick();
+         });
+}
+
+bool Views::is_taking_parts(ShardId shard) const {
+  const auto waiting = joined_.find(shard);
+  return waiting != joined_.end() && waiting->second.sent_to > 0;
+}
+
+bool Views::is_due_part(ShardId shard) const {
+  return joined_.contains(shard) &&
+         (!is_taking_parts(shard) || outbox_.backlog(watch_.contact(shard).link) < kMostPartsBacklog);
+}
+
+size_t Views::send_next_part(ShardId shard) {
+  Newcomer& newcomer = joined_.at(shard);
+  ViewPart part = part_for(shard, {newcomer.sent_to, kEverything.end},
+                           format_level_ >= kLevelOfViewParts ? kRunsPerPart : SIZE_MAX);
+  size_t entries = 1 + part.runs.size();
+  const bool is_all = part.keys == kEverything;
+  if (!is_all) outbox_.send_at_once(watch_.contact(shard).link, part);
+  newcomer.sent_to = part.keys.end;
+  if (newcomer.sent_to != kEverything.end) return entries;
+
   View view{
       .complete = true, .sealed_regions = sealed_regions_of(table_), .settings = table_.settings().values};
-  RangeSet concerns;
+  if (is_all) view.runs = std::move(part.runs);
+  for (const auto& [id, listed] : table_.shards()) view.members.push_back(member_of(listed.record));
+  if (!client_parts_) client_parts_.emplace(table_);
+  client_parts_->add_to(view, newcomer.client_digest);
+  entries += view.members.size() + (view.enrolled.size() + view.timed_out.size()) / kIdsPerEntry;
+  joined_.erase(shard);
+  send(shard, std::move(view));
+  return entries;
+}
+
+ViewPart Views::part_for(ShardId shard, Range keys, size_t most_runs) const {
+  std::vector<const RangeSet*> concerns;
   for (const auto& [id, listed] : table_.shards()) {
-    view.members.push_back(member_of(listed.record));
-    if (reader_of(id) != shard) continue;
-    listed.runs.for_each(kEverything, [&](Range range, std::monostate in) { concerns.assign(range, in); });
+    if (reader_of(id) == shard) concerns.push_back(&listed.runs);
   }
-  concerns.for_each(kEverything, [&](Range concern, std::monostate /*in*/) {
-    table_.runs().for_each(concern, [&](Range range, const Placement& run) {
-      view.runs.push_back({range, run});
-    });
-  });
-  return view;
+  ViewPart part{.keys = keys, .self = shard};
+  for (PageKey next = keys.first;; next = part.runs.back().range.end) {
+    PageKey first = keys.end;
+    for (const RangeSet* runs : concerns) {
+      if (const auto* found = runs->first_from(next))
+        first = std::min(first, std::max(next, found->range.first));
+    }
+    if (first == keys.end) return part;
+    if (part.runs.size() == most_runs) {
+      part.keys.end = first;
+      return part;
+    }
+    const auto& [range, placement] = *table_.runs().find(first);
+    part.runs.push_back({range.clipped_to({first, keys.end}), placement});
+  }
 }
 
 void Views::subscribe(LinkId client_link) {

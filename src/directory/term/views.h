@@ -6,6 +6,7 @@
 #include "directory/term/outbox.h"
 #include "directory/term/trigger.h"
 #include "directory/term/watch.h"
+#include "protocol/view_part.h"
 
 namespace pagepool::directory {
 
@@ -32,7 +33,7 @@ class Views {
   void on_enrolled(LiveClient client);
   void on_retired(ClientId client);
   void on_timed_out(ClientId client);
-  void on_dropped(Range keys) { common_.runs.push_back({keys, {}}); }
+  void on_dropped(Range keys);
   void on_sealed(uint32_t region) { common_.sealed_regions.push_back(region); }
   /// Called once the table has taken the change.
   void on_settings() { common_.settings = table_.settings().values; }
@@ -49,18 +50,35 @@ class Views {
 
   void flush();
   /// The shard has a new link, on which its first View must be a complete one.
-  void on_join(ShardId shard, const std::vector<uint64_t>& client_digest) { joined_[shard] = client_digest; }
+  void on_join(ShardId shard, const std::vector<uint64_t>& client_digest);
   /// Sends some of those. A new leader owes one to every shard, and together they hold the table twice over.
   void send_complete();
-  [[nodiscard]] bool is_behind() const { return !joined_.empty(); }
+  [[nodiscard]] bool has_more_to_send() const { return has_more_to_send_; }
+  /// Repairs wait while this holds, since a shard applies in one turn all that has changed during its wait.
+  [[nodiscard]] bool is_behind() const;
+  /// It has had some of its parts. One that has just been admitted takes no link until it has them all.
+  [[nodiscard]] bool is_taking_parts(ShardId shard) const;
   /// Sends the members, and from now on their changes.
   void subscribe(LinkId client_link);
   void unsubscribe(LinkId client_link) { client_links_.erase(client_link); }
 
  private:
+  /// A shard that waits for its complete View.
+  struct Newcomer {
+    std::vector<uint64_t> client_digest;
+    PageKey sent_to = 0;  ///< Parts have covered the keys below this.
+    RangeSet changed;     ///< Those of them that have changed since.
+    Instant had_room{};   ///< When its link was last seen to take more.
+
+    void on_change(Range keys) { changed.assign(keys.clipped_to({0, sent_to}), {}); }
+  };
+
   [[nodiscard]] ShardId reader_of(ShardId named) const;
   [[nodiscard]] uint64_t likely_pages(const ShardEntry& shard);
-  [[nodiscard]] View complete_view(ShardId shard) const;
+  [[nodiscard]] ViewPart part_for(ShardId shard, Range keys, size_t most_runs) const;
+  [[nodiscard]] bool is_due_part(ShardId shard) const;
+  /// Returns how many entries it sent. The shard leaves `joined_` with its View.
+  size_t send_next_part(ShardId shard);
   void send(ShardId shard, View view);
 
   const Table& table_;
@@ -74,8 +92,10 @@ class Views {
   bool format_level_is_news_ = false;
   uint32_t closed_region_ = 0;
   bool closed_to_seal_ = false;
-  std::map<ShardId, std::vector<uint64_t>> joined_;  ///< With their digests.
-  std::optional<ClientParts> client_parts_;          ///< Until a client comes or goes.
+  std::map<ShardId, Newcomer> joined_;
+  bool has_more_to_send_ = false;
+  Instant next_reassurance_ = kNever;
+  std::optional<ClientParts> client_parts_;  ///< Until a client comes or goes.
   absl::btree_set<LinkId> client_links_;
   Instant at_rest_from_{};
   Instant whole_from_{};

@@ -10,6 +10,10 @@ constexpr int kLongestCutLink = 32;
 constexpr int kHealing = 16;
 /// Of a shard's latest Reports. Senders back off together when a queue overflows, so it is not always full.
 constexpr size_t kQueuedToBeBusy = 8;
+/// So many Joins with no answer to a View show a path that passes only small packets, or only one way.
+constexpr uint32_t kJoinsInVain = 2;
+/// In multiples of Settings::grace().
+constexpr int kKeptOut = 8;
 
 }  // namespace
 
@@ -32,7 +36,7 @@ void Watch::on_join(ShardId shard, LinkId link, bool proven, const FileTerms& te
   Contact& contact = contacts_.at(shard);
   if (!contact.seen) --unseen_;
   contact.link = link;
-  contact.heard = now_;
+  if (++contact.idle_joins < kJoinsInVain) contact.heard = now_;
   contact.seen = true;
   contact.proven = proven;
   contact.file = terms.settings;
@@ -40,11 +44,17 @@ void Watch::on_join(ShardId shard, LinkId link, bool proven, const FileTerms& te
   ++revision_;
 }
 
+void Watch::on_heard(ShardId shard) {
+  if (!is_in_touch(shard)) ++revision_;
+  Contact& contact = contacts_.at(shard);
+  contact.heard = now_;
+  contact.idle_joins = 0;
+}
+
 void Watch::on_report(ShardId shard, const Report& report) {
   Contact& contact = contacts_.at(shard);
-  if (!contact.proven || !is_in_touch(shard)) ++revision_;
-  contact.heard = now_;
-  contact.proven = true;
+  on_heard(shard);
+  if (!std::exchange(contact.proven, true)) ++revision_;
   contact.settled = std::max(report.followed, report.settled);
   contact.finished = report.settled;
   pages_held_ += report.pages_held - std::exchange(contact.pages_held, report.pages_held);
@@ -91,11 +101,19 @@ void Watch::on_eviction(const ShardEntry& evicted) {
   const ShardId shard = evicted.id();
   Instant& heard = heard_before_eviction_[evicted.record.server];
   heard = std::max(heard, contact(shard).heard);
+  absl::erase_if(kept_out_until_, [&](const auto& kept_out) { return now_ >= kept_out.second; });
+  if (contact(shard).idle_joins >= kJoinsInVain)
+    kept_out_until_[evicted.record.process] = now_ + kKeptOut * settings_.grace();
   pages_held_ -= contact(shard).pages_held;
   on_close(shard);
   if (!contacts_.at(shard).seen) --unseen_;
   contacts_.erase(shard);
   accused_.erase(shard);
+}
+
+bool Watch::is_kept_out(const ServerEntry& server) const {
+  const auto found = kept_out_until_.find(server.record.process);
+  return found != kept_out_until_.end() && now_ < found->second;
 }
 
 void Watch::on_probed(const ServerEntry& server) {
@@ -130,6 +148,15 @@ bool Watch::is_in_touch(ShardId shard) const {
 bool Watch::is_in_touch(const ServerEntry& server) const {
   return std::ranges::any_of(server.members,
                              [&](const ShardEntry* shard) { return is_in_touch(shard->id()); });
+}
+
+size_t Watch::servers_missed(const Table& table) const {
+  const auto is_heard = [&](const ShardEntry* shard) { return is_in_touch(shard->id()); };
+  return std::ranges::count_if(table.servers(), [&](const auto& listed) {
+    const ServerEntry& server = listed.second;
+    return !server.record.declared_dead &&
+           !(server.is_complete() && std::ranges::all_of(server.members, is_heard));
+  });
 }
 
 bool Watch::has_lost_touch(ShardId shard) const {

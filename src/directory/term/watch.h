@@ -15,8 +15,9 @@ struct Contact {
   bool seen = false;    ///< It has joined in this term.
   bool proven = false;  ///< It has shown that it knows its id, so it will answer for copies that it is given.
   bool probed = false;  ///< Pages have gone to it and come back, or it held copies when this term began.
-  uint64_t settled = 0;   ///< Report::followed.
-  uint64_t finished = 0;  ///< Report::settled, which also waits for the writes of retired clients.
+  uint32_t idle_joins = 0;  ///< Since it last showed that what the leader sends it arrives.
+  uint64_t settled = 0;     ///< Report::followed.
+  uint64_t finished = 0;    ///< Report::settled, which also waits for the writes of retired clients.
   uint64_t pages_held = 0;
   std::optional<uint64_t> pages_sent;
   ServerId job{};  ///< The drain for which it sends, unless a Report says otherwise.
@@ -56,15 +57,24 @@ class Watch {
 
   void on_admission(ShardId shard);
   void on_join(ShardId shard, LinkId link, bool proven, const FileTerms& terms);
+  void on_heard(ShardId shard);
   void on_report(ShardId shard, const Report& report);
   void on_close(ShardId shard);
   void on_eviction(const ShardEntry& evicted);
   void on_probed(const ServerEntry& server);
 
+  /// A fence, a takeover of a name, a drop or a seal is waiting for every member.
+  void on_waiting() { waited_ = now_; }
+  [[nodiscard]] bool has_waiter() const { return now_ < waited_ + settings_.grace(); }
+  /// It was evicted a moment ago, having kept joining in vain. As a member it would hold up the pool again.
+  [[nodiscard]] bool is_kept_out(const ServerEntry& server) const;
+
   /// `shard` must be a member.
   [[nodiscard]] const Contact& contact(ShardId shard) const { return contacts_.at(shard); }
   [[nodiscard]] bool is_in_touch(ShardId shard) const;
   [[nodiscard]] bool is_in_touch(const ServerEntry& server) const;
+  /// Those with a shard that is out of touch or evicted, unless they are declared dead.
+  [[nodiscard]] size_t servers_missed(const Table& table) const;
   [[nodiscard]] bool is_probed(const ServerEntry& server) const;
   /// Its link broke, or it is silent. A shard that has yet to find a new leader is neither this nor in touch.
   [[nodiscard]] bool has_lost_touch(ShardId shard) const;
@@ -111,12 +121,14 @@ class Watch {
   Instant now_;
   Instant began_;
   Instant fresh_start_;
+  Instant waited_ = Instant::min();
   uint64_t revision_ = 1;
   size_t unseen_ = 0;
   absl::btree_map<ServerId, uint64_t> pages_sent_;
   uint64_t pages_held_ = 0;
   std::map<ShardId, Contact> contacts_;
   absl::btree_map<ServerId, Instant> heard_before_eviction_;
+  absl::btree_map<uint64_t, Instant> kept_out_until_;  ///< By process.
   absl::btree_map<ShardId, Accusers> accused_;
   absl::btree_map<std::pair<ServerId, ServerId>, CutLinkRecord> cut_links_;
 };

@@ -13,6 +13,7 @@ std::future<Resolver::Answer> look_up_elsewhere(const Address& address, std::str
   auto task = std::make_shared<std::packaged_task<Resolver::Answer()>>([address] {
     Resolver::Answer answer;
     answer.address = look_up(address, Lookup::kByName, &answer.why_not);
+    answer.found_at = clock_now();
     return answer;
   });
   auto result = task->get_future();
@@ -34,7 +35,7 @@ Resolver::Answer Resolver::resolve(const Address& address, Instant now) {
     Answer found = entry.lookup.get();
     if (found.address) entry.address = found.address;
     entry.why_not = std::move(found.why_not);
-    entry.stale_at = now + kFreshFor;
+    entry.stale_at = found.found_at + kFreshFor;
   }
   if (!entry.lookup.valid() && now >= entry.stale_at)
     entry.lookup = look_up_elsewhere(address, entry.why_not);

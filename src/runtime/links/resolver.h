@@ -15,6 +15,7 @@ class Resolver {
     bool pending = false;  ///< Ask again soon.
     std::optional<SocketAddress> address;
     std::string why_not;  ///< If there is no address, and none is pending.
+    Instant found_at{};   ///< Of a lookup, whose answer may wait long to be collected.
   };
 
   [[nodiscard]] Answer resolve(const Address& address, Instant now);

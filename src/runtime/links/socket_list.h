@@ -1,6 +1,8 @@
 // What the kernel says of the Unix sockets in this network namespace.
 #pragma once
 
+#include <functional>
+
 #include "runtime/system.h"
 
 namespace pagepool {
@@ -20,5 +22,15 @@ struct ListeningSocket {
 
 /// Those with an abstract name that starts with `prefix`, '@' included. None if the kernel will not say.
 [[nodiscard]] std::vector<ListeningSocket> listening_sockets(std::string_view prefix);
+
+struct SocketListing {
+  std::vector<ListeningSocket> sockets;
+  uint64_t digest = 0;  ///< Of all the listening sockets that were listed, whatever their names.
+};
+
+/// The kernel lists sockets in parts, and goes on by counting. So while others come and go, it may skip one
+/// or repeat one. This takes listings until two agree, or a few have not, and gives each of their sockets
+/// once.
+[[nodiscard]] std::vector<ListeningSocket> combine_listings(const std::function<SocketListing()>& list);
 
 }  // namespace pagepool

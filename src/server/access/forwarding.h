@@ -5,8 +5,8 @@
 
 namespace pagepool {
 
-/// Where pages went when they left this shard. It is only a hint, kept for long enough to redirect busy
-/// clients.
+/// Where pages went when they left this shard. It is only a hint, kept until clients have had a minute to
+/// hear it from the directory.
 class Forwarding {
  public:
   void remember(Range range, const Location& location) { recent_.assign(range, location); }
@@ -16,7 +16,8 @@ class Forwarding {
     return entry != nullptr ? entry : older_.find(key);
   }
 
-  void age(Instant now) {
+  void age(Instant now, bool has_directory) {
+    if (!has_directory) turnover_ = now + kGeneration;
     if (now < turnover_) return;
     older_ = std::exchange(recent_, {});
     turnover_ = now + kGeneration;

@@ -317,11 +317,15 @@ void Primary::park(const Call& call) {
 void Primary::on_turn() {
   const bool try_again = std::exchange(context_.unpark, false);
   const size_t most = kUnparkedInTurn + 2 * std::exchange(newly_parked_, 0);
+  const auto work_done = [&] { return context_.counters.reads + context_.counters.writes; };
+  const uint64_t before = work_done();
+  const uint64_t affordable = pace_.begin_turn(before, context_.now, context_.settings.heartbeat);
   if (!context_.reached(first_deadline_) && !try_again) return;
   first_deadline_ = kNever;
   size_t unparked = 0;
+  const auto is_full = [&] { return unparked >= most || work_done() - before >= affordable; };
   std::erase_if(parked_, [&](Parked& parked) {
-    if (keeps_waiting(parked, try_again && unparked < most)) {
+    if (keeps_waiting(parked, try_again && !is_full())) {
       first_deadline_ = std::min(first_deadline_, parked.deadline);
       return false;
     }
@@ -329,7 +333,7 @@ void Primary::on_turn() {
     ++unparked;
     return true;
   });
-  if (try_again && unparked >= most) context_.wake_parked();
+  if (try_again && is_full()) context_.wake_parked();
   context_.turn_by(first_deadline_);
 }
 

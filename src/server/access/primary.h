@@ -13,6 +13,7 @@
 #include "server/copying/takeover.h"
 #include "server/links/holders.h"
 #include "server/replication/replicator.h"
+#include "server/scheduling/turn_pace.h"
 
 namespace pagepool {
 
@@ -95,6 +96,7 @@ class Primary {
   Parts parts_;
   std::vector<Parked> parked_;
   size_t newly_parked_ = 0;  ///< Since the last turn.
+  TurnPace pace_;
   Instant first_deadline_ = kNever;
   Recycler<std::vector<std::byte>> buffers_;
 };

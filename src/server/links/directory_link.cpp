@@ -16,6 +16,15 @@ bool DirectoryLink::redial_if_due(Instant now) {
 void DirectoryLink::on_view(const View& view, Instant now) {
   if (view.beat != Instant{}) beat_ = view.beat;
   joined_ = true;
+  on_heard(now);
+}
+
+void DirectoryLink::on_part(Instant now) {
+  network_.send(link_, AwaitingView{});
+  on_heard(now);
+}
+
+void DirectoryLink::on_heard(Instant now) {
   failures_ = 0;
   // An idle directory speaks only to answer a Report.
   due_ = now + std::max(settings_.takeover, 3 * settings_.heartbeat);

@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "protocol/directory_messages.h"
 #include "protocol/machine.h"
 #include "protocol/settings.h"
+#include "protocol/view_part.h"
 
 namespace pagepool {
 
@@ -18,6 +18,7 @@ class DirectoryLink {
   /// Join.
   [[nodiscard]] bool redial_if_due(Instant now);
   void on_view(const View& view, Instant now);
+  void on_part(Instant now);
   /// Closes the link, and tries the next directory soon.
   void drop(Instant now);
 
@@ -34,6 +35,8 @@ class DirectoryLink {
   [[nodiscard]] Instant due() const { return due_; }
 
  private:
+  void on_heard(Instant now);
+
   Network& network_;
   const Settings& settings_;
   std::vector<Address> directories_;

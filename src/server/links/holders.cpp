@@ -135,7 +135,7 @@ void Holders::bar(LinkId link) {
   context_.network.send(link, Revoke{session->barred_by, kEverything});
 }
 
-void Holders::keep_only(const absl::btree_set<PageKey>& extents) {
+void Holders::keep_only(const absl::btree_map<PageKey, uint64_t>& extents) {
   if (!context_.table.revokes_ahead) revoked_ahead_ = {};
   absl::erase_if(by_extent_, [&](const auto& entry) { return !extents.contains(entry.first); });
   const auto next = by_extent_.lower_bound(pruned_to_);

@@ -40,7 +40,7 @@ class Holders {
   void on_revoked(Session& session, const Revoked& revoked);
   void on_turn();
   /// Forgets all other extents, and some of the holders whose sessions have ended.
-  void keep_only(const absl::btree_set<PageKey>& extents);
+  void keep_only(const absl::btree_map<PageKey, uint64_t>& extents);
 
  private:
   struct Broadcast {

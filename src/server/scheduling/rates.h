@@ -35,11 +35,14 @@ class Rates {
     });
   }
 
+  /// The directory credits what is not counted here to the job that has no Pace. So a repair's pages count
+  /// for job zero, which is no drain's.
   void count_sent(ShardId leaving, uint64_t pages) {
     const Pace* pace = pace_of(leaving);
-    if (pace == nullptr) return;
-    auto count = std::ranges::find(paced_, pace->job, &PacedPages::job);
-    if (count == paced_.end()) count = paced_.insert(count, {.job = pace->job});
+    if (pace == nullptr && leaving != kNoShard) return;
+    const uint32_t job = pace != nullptr ? pace->job : 0;
+    auto count = std::ranges::find(paced_, job, &PacedPages::job);
+    if (count == paced_.end()) count = paced_.insert(count, {.job = job});
     count->pages += pages;
   }
   [[nodiscard]] std::vector<PacedPages> take_paced() { return std::exchange(paced_, {}); }

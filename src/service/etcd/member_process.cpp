@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <grp.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -122,6 +124,14 @@ Arguments voter_command(const EtcdCluster& cluster, const DirectoryEntry& own) {
       {"--data-dir=" + MemberFolders(own.etcd_data).voter.string(), "--initial-cluster=" + everyone});
 }
 
+void become_owner_of_disk(const DirectoryEntry& own) {
+  struct stat disk {};
+  if (geteuid() != 0 || stat(MemberFolders(own.etcd_data).voter.c_str(), &disk) != 0 || disk.st_uid == 0)
+    return;
+  if (setgroups(0, nullptr) != 0 || setgid(disk.st_gid) != 0 || setuid(disk.st_uid) != 0)
+    throw_errno("cannot become the user who owns " + own.etcd_data.string());
+}
+
 void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const Arguments& more_flags) {
   Arguments arguments = voter_command(cluster, own);
   arguments.insert(arguments.end(), more_flags.begin(), more_flags.end());
@@ -167,7 +177,7 @@ std::string output_of(Arguments command) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot start etcd");
   const Descriptor reading(ends[0]);
-  const pid_t child = start_child(std::move(command), ".", Descriptor(ends[1]));
+  const pid_t child = start_child(std::move(command), "/", Descriptor(ends[1]));
   std::string text(4096, '\0');
   text.resize(read_fully(reading, std::as_writable_bytes(std::span(text)), "etcd's output"));
   kill(child, SIGKILL);

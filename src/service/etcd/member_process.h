@@ -34,6 +34,10 @@ struct MemberFolders {
   std::filesystem::path trial;  ///< For disk_check.h, while it runs.
 };
 
+/// If root runs a member whose disk is another user's, this process becomes that user. So it leaves no file
+/// that the member's unit cannot open.
+void become_owner_of_disk(const DirectoryEntry& own);
+
 [[nodiscard]] std::vector<std::string> voter_command(const EtcdCluster& cluster, const DirectoryEntry& own);
 /// etcd in `folder`. With an empty folder, it joins `initial_cluster` if `joins`, and otherwise founds it.
 [[nodiscard]] std::vector<std::string> child_command(const EtcdCluster& cluster, const DirectoryEntry& own,

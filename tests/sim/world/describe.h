@@ -5,7 +5,9 @@
 #include "protocol/agent_messages.h"
 #include "protocol/cache_messages.h"
 #include "protocol/directory_messages.h"
+#include "protocol/layout_messages.h"
 #include "protocol/peer_messages.h"
+#include "protocol/view_part.h"
 
 namespace pagepool::sim {
 
@@ -15,7 +17,8 @@ using AnyMessage =
                  PagesReceived, Versions, Pull, Handover, Join, View, Evicted, Refused, Report, Publish,
                  Abandon, Filled, Enrol, Enrolled, Members, Presence, Leave, RegionCall, RegionReply,
                  AdminCall, AdminReply, Disowned, Bounced, GuestConfirmations, GuestRetired, Carried,
-                 AskPermit, Permit, Recall, ProbeRequest, Probe, Echoed>;
+                 FollowLayouts, LayoutNews, AskPermit, Permit, Recall, ProbeRequest, Probe, Echoed, ViewPart,
+                 AwaitingView>;
 
 /// Calls `handle(message)` with whichever message of the protocol `frame` holds. False if it holds none.
 template <typename Handle>

@@ -8,7 +8,7 @@
 #include <iostream>
 #include <vector>
 
-#include "bench/contents.h"
+#include "base/mix.h"
 #include "pagepool/pagepool.hpp"
 
 namespace pagepool {
@@ -53,7 +53,7 @@ class Load {
       batch_.clear();
       for (uint64_t i = 0; i < count; ++i) batch_.push_back(request_for(first + i, i));
       run_all(client_, batch_);
-      for (uint64_t i = 0; i < count; ++i) digest += bench::scramble(first + i + batch_[i].previous);
+      for (uint64_t i = 0; i < count; ++i) digest += mix_bits(first + i + batch_[i].previous);
     }
     return digest;
   }
@@ -69,7 +69,7 @@ class Load {
         while (words[word] != 0 && words[word] != added.key) word += 2;
         words[word++] = added.key;
       }
-      digest -= bench::scramble(number + words[word]);
+      digest -= mix_bits(number + words[word]);
       if (!inserts_) {
         words[word] += addend_for(number);
       } else if (words[word] == 0) {
@@ -91,15 +91,15 @@ class Load {
 
  private:
   [[nodiscard]] uint64_t word_for(uint64_t number) const {
-    const uint64_t word = bench::scramble(number) % (plan_.pages * kPageWords);
+    const uint64_t word = mix_bits(number) % (plan_.pages * kPageWords);
     return inserts_ ? word / 2 * 2 : word;
   }
   [[nodiscard]] static uint64_t addend_for(uint64_t number) { return 1 + number % 7; }
-  [[nodiscard]] static Record record_for(uint64_t number) { return {bench::scramble(~number) | 1U, number}; }
+  [[nodiscard]] static Record record_for(uint64_t number) { return {mix_bits(~number) | 1U, number}; }
 
   /// There is a key for every two slots, and as many in each range.
   [[nodiscard]] Tally tally_for(uint64_t number) const {
-    return {1 + bench::scramble(number) % (plan_.pages * kPageWords / 4), addend_for(number)};
+    return {1 + mix_bits(number) % (plan_.pages * kPageWords / 4), addend_for(number)};
   }
   [[nodiscard]] uint64_t first_word_for(uint64_t key) const {
     return key % (plan_.pages * kPageWords / (2 * kSlotsInRange)) * 2 * kSlotsInRange;

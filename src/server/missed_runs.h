@@ -1,0 +1,29 @@
+#pragma once
+
+#include <span>
+
+#include "protocol/view_part.h"
+
+namespace pagepool {
+
+/// How the runs of a complete View differ from those that a shard knows. It is worked out as the View's parts
+/// come, so the turn that applies it is short however large the table is.
+class MissedRuns {
+ public:
+  void take(ViewPart part, const RangeMap<Placement>& known);
+  void take(const View& complete, const RangeMap<Placement>& known);
+
+  /// Known, and no longer listed.
+  [[nodiscard]] const RangeMap<bool>& gone() const { return gone_; }
+  [[nodiscard]] const RangeMap<Placement>& changed() const { return changed_; }
+
+ private:
+  /// `runs` are all that the directory has for the shard in `keys`.
+  void compare(Range keys, std::span<const Run> runs, const RangeMap<Placement>& known);
+
+  bool has_parts_ = false;
+  RangeMap<bool> gone_;
+  RangeMap<Placement> changed_;
+};
+
+}  // namespace pagepool
