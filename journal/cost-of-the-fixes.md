@@ -13,3 +13,16 @@ The pool was `pagepool up --servers 4 --shards 2 --memory 1GiB`, and each load w
 | `--hosts 8 --threads 4 --depth 16` | 472, 498, 508 | 501, 529, 517 | 4% quicker |
 
 The runs of one commit differ by more than that, but the blocking calls and the batches were slower in each of the three pairs. Guests, small operations and the block device were not timed.
+
+## Later fixes
+
+`submit` now hashes each write, and clients follow their layouts. 8bf6182 has neither, and e96c747 has both. The method is the same.
+
+| Load, in thousands of accesses a second | Before | After | Medians |
+|---|---|---|---|
+| `--blocking` | 9.6, 9.0, 8.8 | 9.7, 8.9, 9.4 | 4% quicker |
+| `--depth 16` | 145, 137, 115 | 149, 133, 136 | 1% slower |
+| `--batch 256` | 330, 353, 351 | 335, 333, 308 | 5% slower |
+| `--hosts 8 --threads 4 --depth 16` | 505, 483, 444 | 525, 453, 485 | The same |
+
+Each difference is within the spread of one commit's runs.

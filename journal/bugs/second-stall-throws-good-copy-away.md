@@ -16,10 +16,13 @@ A tester had also found that `status` forgot a corrupt page after a stall. That 
 
 **Cost.** A return or a resume reads the primary's pages once, where it read only their versions. It sends no more than before, but for damaged pages.
 
-**What is left.** Each of these needs damage that nobody has found yet.
-- A small write checks only the sectors that it uses. If the backup stalls before it has that write, the new version exists only on the damaged copy.
-- The receiver of a comparison does not read its pages. If its copy is damaged, the run has one sound copy until the scrubber comes by, as it had before the stall.
-- With the former replica dead, a full partial backup is dropped without a look at the survivor's pages.
+**Three more cases** needed damage that nobody had found yet. They were found by reading, and fixed later.
+
+| Case | Fix | Cost | Test |
+|---|---|---|---|
+| A small write checks only the sectors that it uses, so its version could exist only on the damaged copy | See [unfinished writes](unfinished-write-costs-the-sound-copy.md) | | |
+| The receiver of a comparison did not read its pages | It does, and asks for the damaged ones | A return reads the pages at both ends. One page of credit pays for 128 versions, not 512 | `Damage.AReturnedServerAsksForAPageThatItHasKeptDamaged` |
+| With the former replica dead, a full partial backup was dropped without a look at the survivor's pages | The survivor checks and mends them first. Until then its `Filled` says `unchecked`, and the leader drops no partial backup. Nor does it when it only parts two servers | One pass over the run. The limit of four partial backups for a parted fill now holds with a dead former replica too | `Damage.AFullPartialBackupIsNotGivenUpBeforeItHasMendedThePrimary`, `StalledRepair.AFullPartialBackupStaysUntilThePrimaryHasCheckedItsPages` |
 
 The first report had a lead: once in eight runs the page turned `corrupt` after A was back. That run was not traced. A merge that waits for A goes on when A returns, and can then
 compare with a partial backup that was sent the damaged page, which would be the same cause.

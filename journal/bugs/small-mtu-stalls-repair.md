@@ -13,6 +13,10 @@ stop writes and could evict a server that is only overloaded. A wait for credit 
 **Cost.** Such a repair loses two `link_timeout`s. A link that delivers no chunk for so long because it is overloaded is parted too, and its fills start again elsewhere.
 There is no new field, and a directory of 0.3.0 ignores the report.
 
-**What is left.** A mend can only ask the servers that have the page, so over such a link the page stays `unavailable`. A run that lists four partial backups is not given another.
+**A mend** can only ask the servers that have the page, so over such a link the page stayed `unavailable`. Now every second repeat of a request names a third server, in turn, which passes the answer on.
+`Pull` and `Pages` each have a new field, of level 3. Smaller segments on a link that has stalled would have slowed every copy after any pause. The tests are
+`Damage.AMendThatGetsNoAnswerAsksForItThroughAThirdServer` and the two after it, and the scenario `mend_over_a_path_that_loses_pages`.
+
+**What is left.** A server from which no path carries a page cannot mend one. A run that lists four partial backups is not given another.
 
 **Test.** `Repairs.APartnerThatAnswersHeartbeatsAndLosesPagesIsReported`, and `tests/directory/stalled_repair_test.cpp`.

@@ -11,5 +11,5 @@ with no writes keep no order, so its first write is not taken until they are don
 
 **Test.** `Reruns.AWindowThatSlidesOverABatchKeepsItOne` and `Doubts.AWriteThatJoinsABatchOfReadsWaitsForThem`. `MixedCalls` now fails if `submit` leaves a place free.
 
-**What is left.** A tester of this fix found two faults, which are open. A batch that keeps growing never ends, so a page that failed once gives `retry` for as long as
-failures are appended to its rest. And a read that failed while the batch had no writes does not hold back a write that joins later, nor does a blocking call wait for such reads.
+**What is left.** A tester of this fix found two faults. A batch that keeps growing never ends, so a page that failed once gives `retry` for as long as
+failures are appended to its rest. [The other](grown-reads-lose-their-order.md) is fixed.

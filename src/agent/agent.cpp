@@ -214,7 +214,8 @@ void Agent::from_shard(ShardLink& link, const Frame& frame, Instant now) {
   connection_.on_frame(id, frame, now);
   if (link.id != id) return;  // The connection has refused it.
   if (link.ready() && link.lease_length != leases_.length()) leases_.follow_settings(now);
-  if (frame.type == ClientWelcome::kType) leases_.on_stamp(link.shard, link.stamp, now);
+  std::ignore = dispatch<ClientWelcome>(
+      frame, [&](const ClientWelcome& welcome) { leases_.on_welcome(link.shard, welcome, now); });
   if (frame.type != Renewed::kType) return;
   leases_.on_renewed(link.shard, asked, link.stamp, now);
   confirmer_.tell(link,

@@ -44,6 +44,12 @@ bool GuestLeases::on_renew(Guest& guest, Renew request, Instant now) {
   return true;
 }
 
+// Where the machine's lease has lapsed, so has each guest's, until another shard has vouched for it.
+void GuestLeases::on_welcome(ShardId shard, const ClientWelcome& welcome, Instant now) {
+  if (welcome.standing == Standing::kNew) clocks_.forget_if([&](ShardId read) { return read == shard; });
+  clocks_.observe(shard, welcome.stamp, now);
+}
+
 void GuestLeases::on_renewed(ShardId shard, uint64_t asked, Instant stamp, Instant now) {
   clocks_.observe(shard, stamp, now);
   std::erase(answered_, shard);
@@ -142,6 +148,8 @@ void GuestLeases::grant(Guest& guest, const Guest::Renewal& renewal, Instant now
   guest.dropped_at = std::max(guest.dropped_at, lease.end);
   Renewed renewed{renewal.request.sent, now};
   for (const ShardId shard : answered_) {
+    // The next agent would not know that the lease has lapsed there meanwhile.
+    if (const ShardLink* link = shards_.find(shard); link == nullptr || !link->ready()) continue;
     if (const auto end = clocks_.end_at(shard, lease)) renewed.vouchers.push_back({shard, *end});
   }
   network_.send(guest.link, renewed);

@@ -23,7 +23,7 @@ class GuestLeases {
   /// False if no working guest would send it.
   [[nodiscard]] bool on_renew(Guest& guest, Renew request, Instant now);
   /// A shard has welcomed the agent.
-  void on_stamp(ShardId shard, Instant stamp, Instant now) { clocks_.observe(shard, stamp, now); }
+  void on_welcome(ShardId shard, const ClientWelcome& welcome, Instant now);
   /// A shard has answered the agent's question number `asked`.
   void on_renewed(ShardId shard, uint64_t asked, Instant stamp, Instant now);
 

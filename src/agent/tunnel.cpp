@@ -73,6 +73,7 @@ void Tunnel::hold_presence(LinkId link, Channel& channel, const Frame& frame, In
   // A guest has no links to servers, so it has no say in which are sick.
   Presence said = codec::decode<Presence>(frame.fields).value_or(Presence{});
   Presence passed{said.expired, std::move(said.waits)};
+  passed.stamp = said.stamp;
   // The directory looks each sample up, so their number must go by machines and not by processes.
   const size_t one_in = (by_link_.size() + kGuestsSampled - 1) / kGuestsSampled;
   if (!said.samples.empty() && dice_() % one_in == 0) {
@@ -82,7 +83,7 @@ void Tunnel::hold_presence(LinkId link, Channel& channel, const Frame& frame, In
   channel.presence = framed(network_.pool(), passed);
   presences_due_ =
       std::min(presences_due_, now + std::min(settings_.host_lease, settings_.host_retirement) / 5);
-  network_.send(link, Presence{});
+  network_.send(link, Presence{.stamp = routes_.directory.leaders_time(now)});
 }
 
 void Tunnel::send_presences() {

@@ -80,7 +80,7 @@ void Lineup::find_next() {
 }
 
 bool Lineup::can_start() const {
-  return has_unstarted() &&
+  return has_unstarted() && (is_unordered_ || !course().awaits_reads()) &&
          (course().room_for_writes() > 0 || starting_ == State::kInDoubt || !is_a_write(requests_[next_]));
 }
 
@@ -121,6 +121,9 @@ void Lineup::on_completed(Request& request) {
   states_[&request - requests_.data()] = State::kNotOurs;
   course().writes -= is_a_write(request) ? 1 : 0;
   course().unordered_reads -= is_unordered_ ? 1 : 0;
+  // A write may yet join the batch.
+  if (is_unordered_ && !request.finished() && has_valid_fields(request))
+    course().failed.insert(key_of(request));
   if (request.in_doubt && (request.resolvable() || request.status != Status::in_doubt)) ++course().doubts;
 }
 

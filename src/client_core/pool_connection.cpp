@@ -227,11 +227,12 @@ bool PoolConnection::receive(const Members& members, Instant now) {
   take_settings(members.settings, now);
   for (const uint32_t region : members.sealed_regions) mappings_.seal(region);
   shards_.update(directory_.life(), id(), members, now);
+  calls_.on_members();
   return true;
 }
 
-bool PoolConnection::receive(const Presence& /*echo*/, Instant /*now*/) {
-  directory_.on_echo();
+bool PoolConnection::receive(const Presence& echo, Instant now) {
+  directory_.on_echo(echo.stamp, now);
   return true;
 }
 

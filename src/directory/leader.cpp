@@ -166,9 +166,13 @@ bool Leader::from_shard(ShardId shard, const Frame& frame) {
     if (!request.range.empty()) planner_.mover.on_request(shard, request);
   };
   const auto on_echoed = [&](const Echoed& echoed) { planner_.health.on_echoed(echoed.shard, false); };
+  const auto on_adopt = [&](const Adopt& request) {
+    if (!request.range.empty()) planner_.repairer.adopt(shard, request);
+  };
   const auto on_awaiting = [&](const AwaitingView& /*awaiting*/) { term_.watch.on_heard(shard); };
   return dispatch<Report>(frame, on_report) || dispatch<AwaitingView>(frame, on_awaiting) ||
-         dispatch<Echoed>(frame, on_echoed) || dispatch<Publish, Abandon, Filled>(frame, on_request);
+         dispatch<Echoed>(frame, on_echoed) || dispatch<Publish, Abandon, Filled>(frame, on_request) ||
+         dispatch<Adopt>(frame, on_adopt);
 }
 
 bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {

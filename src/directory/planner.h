@@ -29,7 +29,6 @@ class Planner {
   bool stopping_ = false;
   Instant moves_end_by_ = kNever;
   Folder folder_{term_};
-  SoloEnder solo_ender_{term_};
 
  public:
   Chooser chooser{term_};
@@ -41,6 +40,9 @@ class Planner {
   Drainer drainer{term_, chooser, mover};
   Loads loads{term_};
   Balancer balancer{term_, chooser, mover, loads, folder_};
+
+ private:
+  SoloEnder solo_ender_{term_, repairer};
 };
 
 }  // namespace pagepool::directory

@@ -35,6 +35,7 @@ struct ClientHello {
   LifeId life{};            ///< The life that handed out both ids.
   uint64_t process = 0;     ///< From the Member that `shard` names.
   uint64_t nonce = 0;       ///< As in Enrol. It proves `client`.
+  bool has_lease = false;   ///< It or its guests may, and will need vouching for after kNew.
 };
 
 enum class Standing : uint8_t {
@@ -51,6 +52,9 @@ struct ClientWelcome {
   Instant
       stamp{};  ///< The shard's clock. The client counts the leases that it asks for from the latest stamp.
   Allowance allowance{};
+  /// For a link that needs vouching for: of the shards up to `newest`, all but these are evicted. They rise.
+  std::vector<ShardId> members;
+  ShardId newest{};
 };
 
 /// When a guest's lease ends, on one shard's clock. An agent gives its guest a few with each renewal, and

@@ -177,7 +177,7 @@ struct Report {
   std::vector<WithheldPages> withheld;
 };
 
-// The three requests below are answered only by the change that they cause, and are sent again on a new link.
+// The four requests below are answered only by the change that they cause, and are sent again on a new link.
 // The directory ignores one that names an intent or epoch that is no longer the run's.
 
 /// The source has frozen `range`, which starts at the intent's cursor, and the target has confirmed all of
@@ -203,6 +203,15 @@ struct Filled {
   Epoch epoch{};
   bool failed = false;
   bool sender_is_full = false;  ///< With `failed`: it is the primary that has no room for a merge's pages.
+  bool unchecked = false;       ///< With `failed`: a partial backup may have the only sound copy of a page.
+};
+
+/// A survivor with nowhere to copy them asks for `writes` to become the `adopted_writes` of `range`. Level 3.
+struct Adopt {
+  static constexpr MessageType kType{58};
+  Range range;
+  Epoch epoch{};
+  std::vector<uint64_t> writes;
 };
 
 // Clients
@@ -229,6 +238,7 @@ struct Enrolled {
   /// If the client has timed out, `client` is a new id. This is then its first, which programs and operators
   /// use.
   ClientId first{};
+  Instant stamp{};  ///< The leader's clock. From level 3.
 };
 
 /// If `complete`, these are all the shards that are not evicted.
@@ -256,6 +266,8 @@ struct Presence {
   std::vector<PageKey> samples;
   /// An agent passes on the samples of only some guests. Each then stands for this many.
   uint32_t sample_weight = 1;
+  /// The leader's clock had reached this when the message was sent. Zero if either end is of 0.2.0.
+  Instant stamp{};
 };
 
 /// Retires the sender.

@@ -18,6 +18,10 @@ enum class Condition : uint8_t {
 
 /// From this format level on, the servers of a merge's whole copies resume in place when they come back.
 inline constexpr uint32_t kLevelOfResumes = 3;
+/// From this one on, a survivor with no backup has a witness, and adopts the former's unfinished writes.
+inline constexpr uint32_t kLevelOfLoneSurvivors = 3;
+/// For one run. A primary has no more unfinished writes than this.
+inline constexpr size_t kMostAdoptedWrites = 16384;
 
 /// Who may hold acknowledged writes, from the eviction that left one whole copy until there are two again.
 /// A run can be rebuilt from `survivor` alone, or from `former` together with every partial backup. So a
@@ -30,7 +34,17 @@ struct Lineage {
   /// The partial backups that are the survivor's own server, come back to a merge. Pages pass to them from
   /// the survivor's retained copy, so they count as part of that. They took no write. Level 3.
   std::vector<ShardId> survivor_successors;
+  /// A member under whose grants the survivor reads while it has no backup. It holds nothing. Level 3.
+  ShardId witness{};
+  /// The ids of writes that `former` ordered and the survivor has, in order. The former's retained copy takes
+  /// each, and the earlier ones to its page, as if it had finished them. Level 3.
+  std::vector<uint64_t> adopted_writes;
 
+  [[nodiscard]] bool adopts(uint64_t write) const {
+    return std::ranges::binary_search(adopted_writes, write);
+  }
+  /// The survivor has had no backup, and may not know that it has one again.
+  [[nodiscard]] bool was_alone() const { return solo || witness != kNoShard; }
   [[nodiscard]] bool succeeds_survivor(ShardId shard) const {
     return std::ranges::find(survivor_successors, shard) != survivor_successors.end();
   }

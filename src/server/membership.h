@@ -38,7 +38,7 @@ class Membership {
   /// Turns its copies into retained ones. It must be destroyed next.
   void retain_copies() {
     context_.retained_copies.retain(context_.self, std::move(copies_), std::move(table_.runs),
-                                    callers_.all_leases_end());
+                                    callers_.all_leases_end(), replicator_.unfinished());
   }
 
   [[nodiscard]] const ShardContext& context() const { return context_; }
@@ -76,12 +76,12 @@ class Membership {
   Replicator replicator_{context_, copies_, partners_};
   Backup backup_{context_, copies_, callers_};
   Foresight foresight_{copies_.pages, replicator_};
-  Mender mender_{context_, copies_.pages, partners_};
+  Mender mender_{context_, copies_, partners_, replicator_};
   Scrubber scrubber_{context_, mender_};
   Transfers transfers_{context_, callers_, partners_, replicator_, mender_};
   Creditor creditor_{context_, callers_};
   LinkTrial trial_{context_, partners_};
-  Takeover takeover_{context_, callers_, backup_, transfers_};
+  Takeover takeover_{context_, directory_, callers_, backup_, transfers_};
   Repairer repairer_{context_, directory_, partners_, transfers_, takeover_, mender_};
   Intake intake_{context_, copies_, callers_, mender_, repairer_};
   Mover mover_{context_, {directory_, partners_, holders_, replicator_, transfers_}};
@@ -89,7 +89,7 @@ class Membership {
   HeatSampler heat_;
   Primary primary_{context_,
                    {sessions_, partners_, holders_, replicator_, confirmed_, forwarding_, mover_, repairer_,
-                    takeover_, mender_, heat_}};
+                    takeover_, mender_, heat_, directory_}};
 
   std::vector<std::pair<LinkId, Handover>> handovers_;  ///< Sources that wait for this shard to serve.
   absl::btree_set<ShardId> named_;                      ///< The other shards in this one's placements.

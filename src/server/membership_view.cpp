@@ -54,6 +54,7 @@ void Membership::on_view(const View& view, const MissedRuns& missed) {
     missed.gone().for_each(kEverything, [&](Range range, bool /*in*/) {
       for (const auto& gone : table.runs.entries(range)) learn_run(gone.range, {});
     });
+    context_.retained_copies.free_unlisted(missed.unlisted(), table.members, context_.self);
     missed.changed().for_each(kEverything, [&](Range range, const Placement& run) { follow({range, run}); });
   } else {
     std::ranges::for_each(view.runs, follow);
@@ -151,6 +152,11 @@ void Membership::count_run(Range range, const Placement& placement, bool is_in) 
   for (const ShardId shard : {placement.primary, placement.backup, placement.incoming, placement.target})
     tally(is_in, replicas_, shard, range);
   if (placement.primary != context_.self) return;
+  if (placement.condition == Condition::kServed && placement.lineage.was_alone()) {
+    tally(is_in, replicas_, placement.lineage.witness, range);
+    // While it suspects one that was dismissed, the directory does not appoint that again.
+    for (const ShardId shard : placement.lineage.partial_backups) tally(is_in, replicas_, shard, range);
+  }
   tally(is_in, primary_extents_, placement.extent, range);
   for (const ShardId source : placement.sources) tally(is_in, sources_, source, range);
 }

@@ -15,13 +15,17 @@ class MissedRuns {
 
   /// Known, and no longer listed.
   [[nodiscard]] const RangeMap<bool>& gone() const { return gone_; }
+  /// No run there names the shard, under any of its ids.
+  [[nodiscard]] const RangeMap<bool>& unlisted() const { return unlisted_; }
   [[nodiscard]] const RangeMap<Placement>& changed() const { return changed_; }
 
  private:
   /// `runs` are all that the directory has for the shard in `keys`.
+  void list(Range keys, std::span<const Run> runs);
   void compare(Range keys, std::span<const Run> runs, const RangeMap<Placement>& known);
 
   bool has_parts_ = false;
+  RangeMap<bool> unlisted_;
   RangeMap<bool> gone_;
   RangeMap<Placement> changed_;
 };

@@ -39,6 +39,7 @@ struct AgentStage {
 
   void answer_renewals() {
     for (const ShardId shard : {kA, kB, kC}) {
+      if (link(shard) == kNoLink) continue;
       for (const auto& renew : network.take<Renew>(link(shard)))
         tell(link(shard), Renewed{renew.message.sent, shard_clock()});
     }

@@ -47,6 +47,51 @@ TEST_F(GuestLease, VouchersCarryALeaseToANewLinkOnlyWhileItRuns) {
   EXPECT_TRUE(network.take<Access>(link(kA)).empty());
 }
 
+/// The machine is cut off with kC, on whose word the guest goes on renewing.
+class GuestBehindACut : public AgentStory {
+ protected:
+  void SetUp() override {
+    for (const ShardId shard : {kA, kB}) {
+      const LinkId broken = link(shard);
+      network.close(broken);
+      agent.on_close(broken, CloseReason::kBroken, now);
+    }
+    for (const Instant end = now + 2 * settings.host_lease; now < end; pass(1s)) last = renew(guest).value();
+  }
+
+  void welcome_again(const std::vector<ShardId>& members) {
+    for (const ShardId shard : {kA, kB}) {
+      while (link(shard) == kNoLink) pass(50ms);
+      ClientWelcome welcome{Standing::kNew, settings.host_lease, shard_clock(), {}, members};
+      if (!members.empty()) welcome.newest = kC;
+      tell(link(shard), welcome);
+    }
+  }
+
+  LinkId guest = join(7);
+  Renewed last;
+};
+
+TEST_F(GuestBehindACut, GetsNoVoucherOfAShardThatIsOutOfReach) {
+  ASSERT_EQ(last.vouchers.size(), 1);
+  EXPECT_EQ(last.vouchers[0].shard, kC);
+}
+
+TEST_F(GuestBehindACut, LosesItsLeaseIfThatShardWasEvicted) {
+  welcome_again({kA, kB});
+  pass(100ms);
+  welcome_again({});
+  pass(100ms);
+  EXPECT_FALSE(renew(guest));
+  EXPECT_TRUE(renew(greet(8), {.anew = true}));
+}
+
+TEST_F(GuestBehindACut, KeepsItOtherwise) {
+  welcome_again({kA, kB, kC});
+  for (int round = 0; round < 3; ++round) last = renew(guest).value();
+  EXPECT_EQ(last.vouchers.size(), 3);
+}
+
 TEST_F(GuestLease, AGuestIsWelcomedAnewWhenThePoolsLeaseChanges) {
   const LinkId guest = join(7);
   const std::vector<Voucher> vouchers = renew(guest).value_or(Renewed{}).vouchers;

@@ -163,6 +163,20 @@ TEST_F(Relaying, ConfirmationsGoToTheShardsThatHaveTheRecords) {
   EXPECT_EQ(guests_told(kA), 1);
 }
 
+TEST_F(Relaying, AGuestLearnsTheLeadersTimeAndItsPresenceKeepsItsAge) {
+  const LinkId guest = accept();
+  tell(guest, Enrol{"guest", raw(guest)});
+  tell(directory(), network.take_one<Carried>(directory()), framed(network.pool(), Enrolled{ClientId{7}}));
+  const Presence old{.stamp = now + 1h};
+  tell(directory(), Presence{.stamp = now + 2h});
+  tell(guest, old);
+  EXPECT_EQ(network.take_one<Presence>(guest).stamp, now + 2h);
+  pass(settings.host_lease / 5);
+  const auto carried = network.take<Carried>(directory());
+  ASSERT_EQ(carried.size(), 1);
+  EXPECT_EQ(carried[0].payload, framed(network.pool(), old));
+}
+
 TEST_F(Relaying, PresencesAreAnsweredAtOnceAndGoToTheDirectoryTogether) {
   const std::array guests{accept(), accept()};
   for (const LinkId guest : guests) {

@@ -578,6 +578,23 @@ TEST_F(Doubts, AWriteThatJoinsABatchOfReadsWaitsForThem) {
   EXPECT_EQ(batch.back().version, 1);
 }
 
+TEST_F(Doubts, AReadThatFailedHoldsBackAWriteThatJoinsItsBatch) {
+  std::vector<Page> found(17);
+  std::vector<Request> batch;
+  for (Page& page : found) batch.push_back(Request::read(region, 0, page));
+  for (Request& read : std::span(batch).first(16)) read.timeout = 20ms;
+  batch.push_back(Request::fetch_add(region, 0, 0, 1));
+  signal_servers(SIGSTOP);
+  ASSERT_EQ(client.submit(std::span(batch).first(17), {}), 16);
+  client.flush();
+  signal_servers(SIGCONT);
+  submit_all(client, std::span(batch).subspan(16));
+  EXPECT_EQ(batch.back().status, Status::retry);
+  for (Request& request : batch) request.timeout = {};
+  ASSERT_TRUE(client.run_unfinished(batch));
+  EXPECT_THAT(std::span(batch).first(17), Each(Field(&Request::version, 0)));
+}
+
 TEST_F(Doubts, ABatchThatIsSubmittedInPartsKeepsEveryOutcome) {
   constexpr uint64_t kWrites = 6000;  // More than a client remembers.
   Client wide({.config = pool.config(), .timeout = 30s});

@@ -15,7 +15,7 @@ TEST_F(DirectoryCalls, ACreateIsRepeatedUnchangedAtTheNextLeader) {
   const auto first = network.take_one<RegionCall>(directory());
   cut(directory());
   EXPECT_EQ(network.take_one<Enrol>(network.link_to(directory_address(1))).client, kSelf);
-  tell(directory(), Enrolled{kSelf});
+  enrol({member(kA), member(kB), member(kC)});
   answer_renewals(kA);
   EXPECT_EQ(network.take_one<RegionCall>(directory()).tag, first.tag);
 

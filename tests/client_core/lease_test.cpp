@@ -149,6 +149,26 @@ TEST_F(Leases, ALeaseEndsWithTheEvictionOfTheLastShardThatHadIt) {
   EXPECT_EQ(read_outcome(), "lease_expired");
 }
 
+TEST_F(Leases, AShardThatOthersKnowToBeEvictedCannotVouch) {
+  join();
+  for (const ShardId shard : {kA, kB}) cut(link(shard));
+  EXPECT_TRUE(network.take_one<ClientHello>(link(kA)).has_lease);
+  for (const ShardId shard : {kA, kB}) {
+    tell(link(shard),
+         ClientWelcome{Standing::kNew, settings.host_lease, now + kShardsAhead, {}, {kA, kB}, kC});
+    answer_renewals(kC);
+  }
+  EXPECT_EQ(read_outcome(), "lease_expired");
+}
+
+TEST_F(Leases, OneThatIsNewerThanTheyKnowOfCan) {
+  join();
+  cut(link(kA));
+  tell(link(kA), ClientWelcome{Standing::kNew, settings.host_lease, now + kShardsAhead, {}, {kA, kB}, kB});
+  answer_renewals(kC);
+  EXPECT_EQ(network.noted("host_link_vouched_for"), 1);
+}
+
 TEST_F(Leases, InAnEmptyPoolTheLeaseBeginsWithTheFirstServer) {
   renew();
   enrol({});
@@ -202,6 +222,20 @@ TEST_F(Leases, RetirementIsForGood) {
   EXPECT_EQ(wake, kNever);
 }
 
+using KeepAlives = Joined;
+
+TEST_F(KeepAlives, NameATimeThatTheLeadersClockHasSurelyReached) {
+  const Instant told = now;
+  tell(directory(), Presence{.stamp = told + 1h});
+  std::vector<Instant> named;
+  for (; named.empty(); pass(1ms, false)) {
+    for (const auto& sent : network.take<Presence>(directory())) named.push_back(sent.message.stamp);
+  }
+  const Duration passed = now - told;
+  EXPECT_LT(named[0], told + 1h + passed - settings.drift_over(passed));
+  EXPECT_GE(named[0], told + 1h + passed - settings.drift_over(passed) - 3ms);
+}
+
 /// The client's clock has stood still, and the directory has closed the link on which it heard nothing.
 class AfterAHiddenPause : public Joined {
  protected:
@@ -226,6 +260,15 @@ TEST_F(AfterAHiddenPause, ADropIsNotRepeatedIfNoShardRenewsTheLease) {
   EXPECT_TRUE(network.take<RegionCall>(directory()).empty());
   ASSERT_EQ(results.size(), 1);
   EXPECT_EQ(results[0].status, Status::unavailable);
+}
+
+TEST_F(AfterAHiddenPause, NorIsItOnTheWordOfAShardThatMayBeEvicted) {
+  cut(directory());
+  while (directory() == kNoLink) pass(1ms, false);
+  tell(directory(), Enrolled{kSelf});
+  for (int round = 0; round < 3; ++round) answer_renewals(kC);
+  tell(directory(), Members{true, {member(kA), member(kB)}});
+  EXPECT_TRUE(network.take<RegionCall>(directory()).empty());
 }
 
 TEST_F(AfterAHiddenPause, ItIsRepeatedAtOnceIfOneDoes) {

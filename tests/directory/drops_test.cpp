@@ -124,6 +124,22 @@ TEST_F(Drops, OneThatWasHeldUpForALeaseCountsOnlyIfItIsSentAgain) {
   EXPECT_EQ(ask<RegionReply>(fresh, call).status, Status::ok);
 }
 
+TEST_F(Drops, KeepAlivesThatTrickleInAheadOfOneDoNotMakeItFresh) {
+  const RegionCall call{.tag = 1, .verb = RegionVerb::kDrop, .name = "r", .key = all_runs()[0].range.first};
+  for (const bool is_paused : {true, false}) {
+    const LinkId link = leader().connect(Role::kClient, now);
+    Instant stamp = ask<Enrolled>(link, Enrol{"task", is_paused ? 7U : 8U}).stamp;
+    for (int beat = 0; beat < 4; ++beat) {
+      run_for(settings.host_lease / 2);
+      if (!is_paused) stamp += settings.host_lease / 2;
+      deliver(leader().directory, link, Presence{.stamp = stamp}, now);
+    }
+    deliver(leader().directory, link, call, now);
+    run_for(2s);
+    ASSERT_EQ(table().region_named("r") != nullptr, is_paused);
+  }
+}
+
 TEST_F(Drops, AnExpiryGivesWayOnlyToCallsOnItsOwnRegion) {
   const Region kept = create("kept", 1).regions.at(0);
   const LinkId link = leader().connect(Role::kOperator, now);

@@ -67,8 +67,16 @@ TEST_F(Readmission, AFenceByNameAlsoReachesNamesakesThatTimedOut) {
   EXPECT_TRUE(enrol(kFirst).retired);
 }
 
+TEST_F(Readmission, AFenceHoldsForAClientThatNeverHeardItsId) {
+  enrol({}, 11, "j/0");
+  fence("j/0");
+  EXPECT_TRUE(enrol({}, 11, "j/0").retired);
+  EXPECT_FALSE(enrol({}, 12, "j/0").retired) << "its successor";
+}
+
 TEST_F(Readmission, ALateCopyOfTheFirstEnrolDoesNotUndoAFence) {
   fence(1);
+  kill_leader();
   enrol(ClientId{});
   EXPECT_TRUE(enrol(kFirst).retired);
   time_out();

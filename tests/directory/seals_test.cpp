@@ -154,6 +154,13 @@ TEST_F(QueuedDrops, EndWithTheirCallersLease) {
   EXPECT_TRUE(is_work_left());
 }
 
+TEST_F(QueuedDrops, EndWhenTheirCallerSaysThatItsLeaseHasLapsed) {
+  const LinkId link = queue_drop();
+  for (const bool expired : {true, false}) deliver(leader().directory, link, Presence{expired}, now);
+  answer_recall(link);
+  EXPECT_TRUE(is_work_left());
+}
+
 TEST_F(QueuedDrops, EndWithAFenceOfTheirCaller) {
   create("work", 100);
   const LinkId link = cache();

@@ -222,6 +222,10 @@ void Stage::report(FakeShard& shard) {
   std::set<ShardId> partners;
   shard.runs.for_each(kEverything, [&](Range range, const Placement& run) {
     partners.insert({run.primary, run.backup, run.incoming, run.target});
+    if (run.primary == shard.join.shard && run.lineage.was_alone()) {
+      partners.insert(run.lineage.witness);
+      partners.insert(run.lineage.partial_backups.begin(), run.lineage.partial_backups.end());
+    }
     report.pages_held += written_in(range);
   });
   std::ranges::copy_if(partners, std::back_inserter(report.suspects),

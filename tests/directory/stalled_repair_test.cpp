@@ -14,6 +14,14 @@ class StalledRepair : public Stage {
   }
 
   Placement run() { return all_runs().front().value; }
+  Placement lose_former_for_good() {
+    const std::string former = name_of(run().primary);
+    kill(former);
+    run_until([&] { return run().incoming != kNoShard; });
+    EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", former}})["ok"], true);
+    run_for(100ms);
+    return run();
+  }
   void report_stall(const std::string& sender, ShardId receiver) {
     Report report = shard(sender).report;
     report.troubles = {{.shard = receiver, .unreachable = true}};
@@ -31,6 +39,26 @@ TEST_F(StalledRepair, AFillGetsAnotherReceiverAndNobodyIsEvicted) {
   EXPECT_NE(run().incoming, kNoShard);
   EXPECT_TRUE(run().lineage.is_partial_backup(before.incoming));
   EXPECT_EQ(evictions(), 1);
+}
+
+TEST_F(StalledRepair, AFullPartialBackupStaysUntilThePrimaryHasCheckedItsPages) {
+  const Placement before = lose_former_for_good();
+  const auto report_full = [&](bool unchecked) {
+    const Filled report{all_runs().front().range, run().epoch, true, false, unchecked};
+    deliver(leader().directory, shard(name_of(before.primary)).link, report, now);
+    run_for(100ms);
+  };
+  report_full(true);
+  EXPECT_TRUE(run().lineage.is_partial_backup(before.incoming));
+  report_full(false);
+  EXPECT_FALSE(run().lineage.is_partial_backup(before.incoming));
+}
+
+TEST_F(StalledRepair, AReceiverThatIsGivenUpKeepsItsPagesThoughTheFormerReplicaIsDead) {
+  const Placement before = lose_former_for_good();
+  report_stall(name_of(before.primary), before.incoming);
+  EXPECT_NE(run().incoming, before.incoming);
+  EXPECT_TRUE(run().lineage.is_partial_backup(before.incoming));
 }
 
 TEST_F(StalledRepair, AMergeGetsAnotherPrimary) {

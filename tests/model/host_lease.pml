@@ -3,12 +3,12 @@
  * Time passes in ticks, and the shards' clocks show it. The client's clock may miss any number of ticks, and may
  * gain DRIFT. The client goes on sending whatever its own clock says, so safety rests on the shards. What it sent
  * stays on the way while it is stopped, as in a kernel. Writes go to shard 0, which may park one. The program
- * never renews.
+ * never renews. With EVICTION, shard 1 may be evicted, which shard 0 hears and it does not.
  */
 
 #define NONE 255
 
-mtype = { down, dialled, unvouched, ready, hello, renew, write, continued, fresh, renewed };
+mtype = { down, dialled, unvouched, ready, hello, renew, write, continued, fresh, fresh_and_alone, renewed, removed };
 
 byte now, client_clock, gained;
 byte dials, renewals, writes;
@@ -26,7 +26,8 @@ bit asking[SHARDS], asked_after_welcome[SHARDS];
 byte session_end[SHARDS] = LEASE;    /* Zero without a session. */
 byte lease_end[SHARDS] = LEASE;      /* Outlives the session. */
 byte parked_end = NONE, parked_true_end;
-bit lapsed;                         /* There was a moment when no shard had a session or a lease. */
+bit lapsed;                         /* There was a moment when no member had a session or a lease. */
+bit evicted;
 
 #define LAST (SHARDS - 1)
 #define OTHER(n) (LAST - n)
@@ -67,11 +68,14 @@ end:
   do
   :: atomic { now < TICKS ->
        now++;
-       lapsed = lapsed || (GONE(0) && GONE(LAST));
+       lapsed = lapsed || (GONE(0) && (GONE(LAST) || evicted));
        if
        :: client_clock++
        :: skip
        fi }
+#ifdef EVICTION
+  :: d_step { !evicted -> evicted = true }
+#endif
   :: d_step { gained < DRIFT -> gained++; client_clock++ }
   od
 }
@@ -85,7 +89,7 @@ end:
   :: d_step { n == 0 && link[n] == ready && writes < WRITES && len(up[n]) < 2 ->
        writes++; up[n]!write, asked_end[n], true_end[n] }
   /* A new link ends the old one. What the old one still held is lost, or it came first in another run. */
-  :: d_step { dials < DIALS ->
+  :: d_step { dials < DIALS && link[n] != removed ->
        dials++; link[n] = dialled; asking[n] = false;
        do
        :: len(up[n]) > 0 -> up[n]?_, _, _
@@ -93,12 +97,15 @@ end:
        :: else -> break
        od;
        up[n]!hello, 0, now + LEASE }
-  :: d_step { len(back[n]) > 0 && len(up[n]) < 2 && len(up[OTHER(n)]) < 2 ->
+  :: d_step { link[n] != removed && len(back[n]) > 0 && len(up[n]) < 2 && len(up[OTHER(n)]) < 2 ->
        back[n]?kind, read;
        stamp[n] = read; stamp_read[n] = client_clock;
        if
        :: kind == continued -> link[n] = ready; ask(n)
-       :: kind == fresh ->
+       :: kind == fresh || kind == fresh_and_alone ->
+#ifndef WITHOUT_MEMBERS_IN_WELCOME
+          link[LAST] = (kind == fresh_and_alone -> removed : link[LAST]);
+#endif
 #ifdef WITHOUT_VOUCHER
           link[n] = ready; ask(n)
 #else
@@ -131,7 +138,8 @@ end:
           extend(n, now + LEASE);
 #endif
           session_end[n] = lease_end[n]; back[n]!continued, now
-       :: kind == hello && now >= lease_end[n] -> session_end[n] = now + LEASE; back[n]!fresh, now
+       :: kind == hello && now >= lease_end[n] ->
+          session_end[n] = now + LEASE; back[n]!(n == 0 && evicted -> fresh_and_alone : fresh), now
        :: kind != hello && now >= session_end[n] -> session_end[n] = 0
        :: kind == renew && now < session_end[n] ->
 #ifdef WITHOUT_COUNTING_FROM_SENDING

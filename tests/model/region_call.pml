@@ -1,5 +1,6 @@
 /* A client drops a region. At any moment it may be paused for longer than its lease, with its clock stopped, so that it
- * does not know. Its link to the directory breaks, answers wait on the way, and the call waits in the directory's queue.
+ * does not know. Its link to the directory breaks, answers wait on the way, keep-alives trickle in ahead of the call,
+ * and the call waits in the directory's queue.
  *
  * The drop is never carried out after such a pause, since another client may have taken the work over.
  */
@@ -8,12 +9,13 @@ bit lapsed;
 
 /* The directory. Links are numbered from 1, and 0 is none. */
 byte open_link, queued_from;
-bit was_silent;  /* It has heard nothing on `open_link` for a whole lease. */
+bit was_silent;  /* For a whole lease, nothing on `open_link` has shown that the client ran. */
 chan calls = [2] of { byte };
 
 /* The client. Its questions to a shard are numbered too. */
 byte link, sent_on, asked, asked_at_enrolment, renewed;
 byte question, answer;
+bit keep_alive;  /* One is on its way, on `open_link`. */
 
 #ifdef WITHOUT_VOUCHED_CALLS
 #define MAY_SEND true
@@ -23,6 +25,13 @@ byte question, answer;
 #else
 #define MAY_SEND (renewed > asked_at_enrolment)
 #endif
+#endif
+
+/* A keep-alive from before the pause can arrive in the middle of it. Only its stamp shows its age. */
+#ifdef WITHOUT_STAMPED_KEEP_ALIVES
+#define HIDES_THE_PAUSE keep_alive
+#else
+#define HIDES_THE_PAUSE false
 #endif
 
 #ifdef WITHOUT_CLOSING_SILENT_LINK
@@ -41,9 +50,10 @@ active proctype world() {
   byte from;
 end:
   do
-  :: atomic { !lapsed -> lapsed = true; was_silent = true }
+  :: atomic { !lapsed -> lapsed = true; was_silent = !HIDES_THE_PAUSE }
+  :: atomic { open_link != 0 -> keep_alive = !keep_alive }
   :: atomic { open_link == 0 && link < LINKS -> link++; open_link = link; was_silent = false; asked_at_enrolment = asked }
-  :: atomic { open_link != 0 -> open_link = 0 }
+  :: atomic { open_link != 0 -> open_link = 0; keep_alive = false }
   :: atomic { question == 0 && answer == 0 && asked < RENEWALS -> asked++; question = asked }
   /* A shard renews only a lease that has not lapsed. */
   :: atomic { question != 0 -> answer = (lapsed -> 0 : question); question = 0 }

@@ -12,6 +12,7 @@
 #define BIT(n) ((1 << (n)) >> 1)
 #define HAS(set, n) (((set) & BIT(n)) != 0)
 #define COVERS(a, b) (((a) & (b)) == (b))
+#define COUNT(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1))
 #define EVERYONE 127
 #ifndef RELIEFS
 #define RELIEFS 0               /* How often a member may be replaced because it is full. */
@@ -25,8 +26,20 @@
 #ifndef FULL
 #define FULL 0                  /* No server has room for a copy that it does not hold. */
 #endif
+#ifndef LATE_ROOM
+#define LATE_ROOM 0             /* Or none has until there is a merge. */
+#endif
 #ifndef DEATHS
 #define DEATHS 0                /* A former replica may be known to be dead. */
+#endif
+#ifndef WITNESSES
+#define WITNESSES 0             /* A survivor with no backup may be given a witness. */
+#endif
+#ifndef DISMISSALS
+#define DISMISSALS 0            /* It may go on without an incoming backup that is still a member. */
+#endif
+#ifndef ADOPTIONS
+#define ADOPTIONS 0             /* It may adopt the former's last write. No backup hears that a write is finished. */
 #endif
 #ifndef SWAPS
 #define SWAPS 0                 /* How often a primary may move to its own backup. */
@@ -35,7 +48,7 @@
 typedef Placement {
   unsigned epoch : 4; unsigned primary_since : 4; unsigned since : 4;
   unsigned primary : 3; unsigned backup : 3; unsigned incoming : 3; unsigned target : 3;
-  unsigned former : 3; unsigned survivor : 3;
+  unsigned former : 3; unsigned survivor : 3; unsigned witness : 3; unsigned adopted : 3;
   bit merging; bit solo;
   byte partial_backups;
   byte survivor_successors;
@@ -47,6 +60,7 @@ typedef Shard {
   unsigned assigned : 4;        /* The epoch that assigned its unfinished copy. */
   unsigned content : 3; unsigned records : 3; unsigned write : 3;
   bit dirty;                    /* Holds a write that the primary may not have finished. */
+  unsigned taken : 3;           /* Which one. */
   bit waiting;                  /* Promoted, and its old grants may still run. */
   bit frozen; bit gave_up; bit copied; bit asked;
   bit retained_copy; bit freed;

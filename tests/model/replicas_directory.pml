@@ -3,7 +3,9 @@
 #define ROOM (top <= CHANGES)
 #define QUIET (!NOW.merging && NOW.backup != NONE && NOW.incoming == NONE && NOW.target == NONE)
 #define INTACT ((COPIES(NOW) & evicted) == 0)
-#define FREE(n) (!FULL && n <= SHARDS && n <= used + 1 && !HAS(evicted | COPIES(NOW), n))
+#define IS_ALONE (!NOW.merging && NOW.backup == NONE && NOW.incoming == NONE)
+#define WAS_ALONE (NOW.solo || NOW.witness != NONE)
+#define FREE(n) (!FULL && (!LATE_ROOM || NOW.merging) && n <= SHARDS && n <= used + 1 && !HAS(evicted | COPIES(NOW), n))
 #define ANY_FREE (FREE(1) || FREE(2) || FREE(3) || FREE(4) || FREE(5))
 
 #ifdef WITHOUT_INTACT_REQUEST
@@ -32,6 +34,7 @@ inline append() {
     NOW.primary = table[top - 1].primary; NOW.backup = table[top - 1].backup;
     NOW.incoming = table[top - 1].incoming; NOW.target = table[top - 1].target;
     NOW.former = table[top - 1].former; NOW.survivor = table[top - 1].survivor;
+    NOW.witness = table[top - 1].witness; NOW.adopted = table[top - 1].adopted;
     NOW.merging = table[top - 1].merging; NOW.solo = table[top - 1].solo;
     NOW.partial_backups = table[top - 1].partial_backups;
     NOW.survivor_successors = table[top - 1].survivor_successors;
@@ -62,12 +65,13 @@ inline name_partial_backup() {
   if
   :: pick(NOW.incoming)
   :: SOLO
+  :: WITNESSES && !NOW.solo && NOW.witness == NONE -> pick(NOW.witness)
   fi;
 #ifdef WITHOUT_EARLIER_PARTIAL_BACKUPS
   NOW.partial_backups = 0;
 #endif
   NOW.partial_backups = NOW.partial_backups | BIT(NOW.incoming);
-  NOW.solo = NOW.solo || NOW.incoming == NONE
+  NOW.solo = NOW.solo || (NOW.incoming == NONE && NOW.witness == NONE)
 }
 
 /* The partial backup is full. Any other member takes its place, even an earlier partial backup. */
@@ -190,10 +194,33 @@ inline grant_request() {
   :: else ->
     NOW.backup = NOW.incoming; NOW.merging = false;
     NOW.former = NONE; NOW.survivor = NONE; NOW.partial_backups = 0; NOW.solo = false;
-    NOW.survivor_successors = 0
+    NOW.survivor_successors = 0; NOW.witness = NONE; NOW.adopted = 0
   fi;
   cancel();
   drop_request()
+}
+
+inline dismiss_witness() {
+  append(); NOW.witness = NONE;
+#ifndef WITHOUT_SOLO_AFTER_WITNESS
+  NOW.solo = true
+#endif
+}
+
+/* The survivor cannot reach it. It stays a member, and a partial backup. */
+inline dismiss_incoming() {
+  append(); NOW.incoming = NONE;
+#ifndef WITHOUT_SOLO_AFTER_INCOMING
+  NOW.solo = NOW.solo || NOW.witness == NONE
+#endif
+}
+
+/* It has reported that it knows of every eviction, and that its grants to those shards have run out. */
+inline release_witness() {
+#ifndef WITHOUT_WITNESS_REPORT
+  shard[NOW.witness].expired = shard[NOW.witness].expired | evicted;
+#endif
+  append(); NOW.witness = NONE
 }
 
 inline evict(role) {
@@ -229,9 +256,16 @@ end:
   :: atomic { ROOM && !INTACT -> follow_eviction() }
   :: atomic { ROOM && INTACT && !NOW.merging && NOW.backup == NONE && NOW.incoming == NONE && ANY_FREE ->
        append(); name_partial_backup() }
-  :: d_step { ROOM && INTACT && !NOW.merging && NOW.solo && NOW.incoming != NONE && SURVIVOR_HAS_HEARD ->
-       append(); NOW.solo = false }
-  :: d_step { NOW.merging && NOW.solo && !HAS(dead, NOW.survivor) -> dead = dead | BIT(NOW.survivor) }
+  :: d_step { ROOM && INTACT && !NOW.merging && WAS_ALONE && NOW.incoming != NONE && SURVIVOR_HAS_HEARD ->
+       append(); NOW.solo = false; NOW.witness = NONE }
+  :: d_step { EVICTABLE(NOW.witness) -> evict(NOW.witness) }
+  :: d_step { ROOM && DISMISSALS && INTACT && !NOW.merging && NOW.backup == NONE && NOW.incoming != NONE ->
+       dismiss_incoming() }
+  :: d_step { ROOM && IS_ALONE && NOW.witness != NONE -> dismiss_witness() }
+  :: d_step { ROOM && NOW.merging && NOW.witness != NONE && !HAS(evicted, NOW.witness) -> release_witness() }
+  :: d_step { ROOM && ADOPTIONS && INTACT && !NOW.merging && NOW.backup == NONE && NOW.adopted == 0 && shard[NOW.primary].view == top &&
+              shard[NOW.primary].dirty -> append(); NOW.adopted = shard[NOW.primary].taken }
+  :: d_step { NOW.merging && WAS_ALONE && !HAS(dead, NOW.survivor) -> dead = dead | BIT(NOW.survivor) }
   :: d_step { DEATHS && NOW.former != NONE && mourners == 0 ->
        dead = dead | BIT(NOW.former); mourners = EVERYONE & ~evicted }
   od

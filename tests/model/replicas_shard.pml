@@ -17,7 +17,7 @@
 #elif defined(WITHOUT_DEAD_FORMER)
 #define CLEAN (!ME.dirty || MINE.incoming == NONE)
 #else
-#define CLEAN (!ME.dirty || (HAS(dead, MINE.former) && HAS(mourners, n)))
+#define CLEAN (!ME.dirty || (HAS(dead, MINE.former) && HAS(mourners, n)) || (ADOPTIONS && MINE.adopted == ME.taken))
 #endif
 #ifdef WITHOUT_PROMOTION_WAIT
 #define WAITED true
@@ -50,12 +50,17 @@
 #else
 #define OTHER_GRANTOR (MINE.backup == NONE || ME.asked -> MINE.incoming : NONE)
 #endif
+#ifdef WITHOUT_LEASE_FROM_WITNESS
+#define WITNESSED true
+#else
+#define WITNESSED (MINE.incoming != NONE || LEASE_FROM(MINE.witness))
+#endif
 #if defined(WITHOUT_READ_LEASE)
 #define LEASED true
 #elif defined(WITHOUT_LEASE_FROM_INCOMING)
 #define LEASED LEASE_FROM(MINE.backup)
 #else
-#define LEASED (LEASE_FROM(MINE.backup) && LEASE_FROM(OTHER_GRANTOR))
+#define LEASED (LEASE_FROM(MINE.backup) && LEASE_FROM(OTHER_GRANTOR) && WITNESSED)
 #endif
 
 #if defined(WITHOUT_SECOND_COPY)
@@ -89,7 +94,7 @@
 #ifdef WITHOUT_SOLO
 #define SURVIVOR_CANNOT_READ true
 #else
-#define SURVIVOR_CANNOT_READ (!MINE.solo || HAS(dead, MINE.survivor))
+#define SURVIVOR_CANNOT_READ ((!MINE.solo && MINE.witness == NONE) || HAS(dead, MINE.survivor))
 #endif
 #ifdef WITHOUT_FORMER
 #define OTHER_SOURCES MINE.partial_backups
@@ -109,8 +114,18 @@
 #else
 #define HANDS_OVER(k) (shard[k].retained_copy || (IS_REPLACED(k) && KNOWS_OF_MERGE(k)))
 #endif
+#ifdef WITHOUT_ADOPTED_ID
+#define IS_ADOPTED(p, k) (shard[k].write != 0 && p.former == k && p.adopted != 0)
+#else
+#define IS_ADOPTED(p, k) (shard[k].write != 0 && p.former == k && p.adopted == shard[k].write)
+#endif
+#ifdef WITHOUT_CATCHING_UP
+#define HAS_CAUGHT_UP(k) true
+#else
+#define HAS_CAUGHT_UP(k) !IS_ADOPTED(MINE, k)
+#endif
 #define CAN_PULL(k) (k <= SHARDS && LEADS && MINE.merging && !MERGED && k != n && HAS(LINEAGE(MINE), k) \
-                     && !HAS(ME.pulled | dead, k) && HANDS_OVER(k))
+                     && !HAS(ME.pulled | dead, k) && HANDS_OVER(k) && HAS_CAUGHT_UP(k))
 
 #ifdef WITHOUT_DRAINING_WRITES
 #define DRAINED true
@@ -163,7 +178,7 @@ inline store(k, new_version, new_content, new_records) {
 }
 
 inline discard() {
-  ME.content = 0; ME.records = 0; ME.version = 0; ME.dirty = false
+  ME.content = 0; ME.records = 0; ME.version = 0; ME.dirty = false; ME.taken = 0
 }
 
 inline forget_operation() {
@@ -255,20 +270,34 @@ inline become_retained_copy() {
 #ifndef WITHOUT_SUCCESSOR_WAIT
   ME.expired = EVERYONE;
 #endif
-  drop_write(); forget_operation();
+#if !ADOPTIONS || defined(WITHOUT_KEEPING_UNFINISHED)
+  drop_write();
+#endif
+  forget_operation();
   ME.retained_copy = true; ME.waiting = false; ME.dirty = false; ME.assigned = 0;
   drop_missed_pages()
 }
 
+/* A write may be a patch, and its page may have passed to a successor. */
+inline store_adopted() {
+  if
+#ifndef WITHOUT_BASE_OF_ADOPTED
+  :: COUNT(ME.content) + 1 != ME.write_version % 4
+#endif
+  :: else -> store(n, ME.write_version, ME.content | ME.write, ME.write)
+  fi;
+  drop_write()
+}
+
 inline replicate(k) {
   store(k, ME.write_version, ME.content | ME.write, ME.write);
-  shard[k].dirty = true;
+  shard[k].dirty = true; shard[k].taken = (ADOPTIONS -> ME.write : 0);
   ME.confirmed = ME.confirmed | BIT(k)
 }
 
 /* Backups learn at once that the write is finished, which is the most that they may ever assume. */
 inline settle(k) {
-  shard[k].dirty = shard[k].dirty && !(HAS(ME.confirmed, k) && THEIRS(k).epoch == MINE.epoch)
+  shard[k].dirty = shard[k].dirty && !(!ADOPTIONS && HAS(ME.confirmed, k) && THEIRS(k).epoch == MINE.epoch)
 }
 
 inline finish_write() {
@@ -399,7 +428,6 @@ inline receive_pages() {
 /* What a finished merge is about to serve. Checking it now spares the bounds one change and one shard. */
 #define NOTHING_EXTRA(k) (THEIRS(k).epoch != MINE.epoch || COVERS(ME.records, shard[k].records))
 #define SOUND (COVERS(ME.content, shown) && ME.records == ME.content && NOTHING_EXTRA(MINE.incoming))
-#define COUNT(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1))
 #define TRY_HEAR(i) d_step { CAN_HEAR(i) -> hear(i) }
 #define TRY_PULL(k) d_step { CAN_PULL(k) && (ME.comparing == NONE || ME.comparing == k) -> \
   if \
@@ -436,6 +464,7 @@ end:
 #endif
      }
   :: d_step { RUNS(n) && HAS(evicted, n) -> become_retained_copy() }
+  :: d_step { ME.retained_copy && IS_ADOPTED(NOW, n) -> store_adopted() }
   :: d_step { ME.retained_copy && !ME.freed && !NEEDED -> discard(); ME.freed = true }
   :: TRY_PULL(1) :: TRY_PULL(2) :: TRY_PULL(3) :: TRY_PULL(4) :: TRY_PULL(5)
 

@@ -159,17 +159,38 @@ TEST_F(Accesses, TheLastServerShowsAnUnfinishedWriteOnceTheOldPrimaryIsDead) {
   alone.lineage = {.former = kSecond, .survivor = kSelf, .solo = true};
   change(kRun, alone, kSecond);
   const LinkId client = connect_client(2);
-  read(client, 2);
   pass(kStageSettings.read_lease);
-  EXPECT_TRUE(is_unanswered(client));
+  read(client, 2);
+  EXPECT_EQ(answer(client).verdict, Verdict::kUnavailable);
   EXPECT_EQ(network_.take<Report>(directory()).back().message.withheld.at(0).pages, 1U);
 
   View view{.self = kSelf, .position = {1, 2}, .horizon = alone.epoch, .newest = kThird};
   view.members = {{.id = kSecond, .evicted = true, .dead = true}};
   view.newest_client = kNewestClient;
   tell(directory(), view);
-  pass(1ms);
+  read(client, 2);
   EXPECT_EQ(answer(client).version, 1U);
+}
+
+TEST_F(Accesses, AReadDoesNotWaitForABackupThatIsSuspected) {
+  start(pair(kSelf, kSecond, 1));
+  const LinkId client = connect_client(1);
+  read(client, 1);
+  ASSERT_TRUE(is_unanswered(client));
+  shard_.on_close(partner(kSecond), CloseReason::kBroken, now_);
+  shard_.on_close(network_.link_to(address_of(kSecond)), CloseReason::kBroken, now_);
+  pass(1us);
+  EXPECT_EQ(answer(client).verdict, Verdict::kBusy);
+  read(client, 1);
+  EXPECT_EQ(answer(client).verdict, Verdict::kBusy);
+}
+
+TEST_F(Accesses, OneFromALaterEpochDoesNotWaitForADirectoryThatIsGone) {
+  start(pair(kSelf, kSecond, 1));
+  const LinkId client = connect_client(1);
+  shard_.on_close(directory(), CloseReason::kBroken, now_);
+  read(client, 2);
+  EXPECT_EQ(answer(client).verdict, Verdict::kBusy);
 }
 
 }  // namespace

@@ -41,7 +41,27 @@ class Damage : public ShardStage {
     placement.lineage = {.former = kSecond, .survivor = kSelf, .partial_backups = {kThird}};
     return placement;
   }
+  static Placement without_self() {
+    Placement placement = pair(kSecond, kNoShard, 2);
+    placement.lineage = {.former = kSelf, .survivor = kSecond};
+    return placement;
+  }
   void promote(const Member& former) { tell_view({former}, {{kRun, without_second()}}); }
+
+  /// The shard is evicted and rejoins as kSuccessor. Returns a link from kSecond.
+  LinkId come_back(std::vector<pagepool::Run> runs) {
+    tell(directory(), Evicted{});
+    pass(1s);
+    View view{.complete = true, .self = kSuccessor, .position = {1, 1}, .newest = kSuccessor};
+    view.members = {{kSelf, address_of(kSelf), true, kSuccessor},
+                    {kSecond, address_of(kSecond)},
+                    {kSuccessor, address_of(kSelf)}};
+    view.runs = std::move(runs);
+    tell(directory(), view);
+    const LinkId survivor = connect(Role::kServer);
+    tell(survivor, PeerHello{kSecond, kSuccessor});
+    return survivor;
+  }
 
   /// The copies that `holder` has been asked for since the last call.
   std::vector<ShardId> asked_of(ShardId holder) {
@@ -181,18 +201,265 @@ TEST_F(Damage, TheDirectoryHearsOfAPageWithNoSoundCopyForAsLongAsThatIsSo) {
 
 TEST_F(Damage, ARetainedCopyIsLentForAMend) {
   flip_bit();
-  tell(directory(), Evicted{});
-  pass(1s);
-  View view{.complete = true, .self = kSuccessor, .position = {1, 1}, .newest = kSuccessor};
-  view.members = {{kSelf, address_of(kSelf), true, kSuccessor},
-                  {kSecond, address_of(kSecond)},
-                  {kSuccessor, address_of(kSelf)}};
-  tell(directory(), view);
-  const LinkId survivor = connect(Role::kServer);
-  tell(survivor, PeerHello{kSecond, kSuccessor});
+  const LinkId survivor = come_back({{kRun, without_self()}});
   tell(survivor, Pull{Purpose::kMend, Epoch{2}, kSelf, only(kPage)});
   give_credit(kSecond);
   EXPECT_EQ(network_.take_one<Pages>(bulk(kSecond)).pages.at(0).version, kStored);
+}
+
+TEST_F(Damage, AMendThatGetsNoAnswerAsksForItThroughAThirdServer) {
+  View view{.self = kSelf, .position = {1, 1}, .horizon = Epoch{1}, .newest = kSuccessor};
+  view.format_level = kLevelOfDetours;
+  view.members = {{.id = kThird, .address = address_of(kThird), .process = 3},
+                  {kSuccessor, address_of(kSuccessor)}};
+  tell(directory(), view);
+  std::vector<ShardId> ways;
+  for (const Instant end = now_ + 10 * kStageSettings.grace(); now_ < end && ways.size() < 5;) {
+    pass(kStageSettings.heartbeat);
+    grant_leases(kSecond);
+    for (const auto& [pull, none] : network_.take<Pull>(partner(kSecond))) ways.push_back(pull.through);
+  }
+  EXPECT_THAT(ways, ElementsAre(kNoShard, kNoShard, kThird, kNoShard, kThird));
+}
+
+TEST_F(Damage, AnAnswerGoesThroughTheShardThatWasNamed) {
+  flip_bit();
+  tell(connect_peer(kSecond), Pull{.purpose = Purpose::kMend,
+                                   .epoch = Epoch{1},
+                                   .origin = kSelf,
+                                   .range = only(kPage),
+                                   .through = kThird});
+  give_credit(kThird);
+  EXPECT_EQ(network_.take_one<Pages>(bulk(kThird)).destination, kSecond);
+}
+
+TEST_F(Damage, AShardPassesOnAMendOfAPageThatItDoesNotHold) {
+  const PageKey key = kRun.end;
+  Pages answer{7,       Purpose::kMend, Epoch{5},
+               kSecond, only(key),      {{key, kStored, page_checksum(key, filled(1))}}};
+  answer.destination = kThird;
+  const LinkId holder = connect_peer(kSecond);
+  tell(holder, answer, filled(1));
+  EXPECT_EQ(network_.take_one<PagesReceived>(holder).receipt, Receipt::kStored);
+  const auto passed = network_.take<Pages>(bulk(kThird));
+  ASSERT_EQ(passed.size(), 1);
+  EXPECT_EQ(passed[0].message.destination, kNoShard);
+  EXPECT_EQ(passed[0].message.origin, kSecond);
+  EXPECT_EQ(passed[0].payload, filled(1));
+}
+
+TEST_F(Damage, AReturnedServerAsksForAPageThatItHasKeptDamaged) {
+  Placement placement = pair(kSecond, kNoShard, 2);
+  placement.incoming = kSuccessor;
+  placement.lineage = {.former = kSelf, .survivor = kSecond, .partial_backups = {kSuccessor}};
+  const LinkId survivor = come_back({{kRun, placement}});
+  tell(survivor, Versions{1, Epoch{2}, kRun, {kPage - kRun.first}, {raw(kStored.epoch)}, {kStored.count}});
+  EXPECT_THAT(network_.take_one<PagesReceived>(survivor).lacking, ElementsAre(kPage - kRun.first));
+}
+
+TEST_F(Damage, AFullPartialBackupIsNotGivenUpBeforeItHasMendedThePrimary) {
+  const auto next_chunk = [&] {
+    pass(kStageSettings.heartbeat);
+    give_credit(kThird);
+    return network_.take_one<Pages>(bulk(kThird));
+  };
+  const auto report_after_refusing = [&](const Pages& chunk) {
+    tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 1, Receipt::kFull});
+    return network_.take_one<Filled>(directory());
+  };
+  promote({.id = kSecond, .evicted = true, .dead = true});
+  // The page is sound while the fill reads it.
+  flip_bit();
+  const Pages chunk = next_chunk();
+  flip_bit();
+  EXPECT_TRUE(report_after_refusing(chunk).unchecked);
+  EXPECT_THAT(asked_of(kThird), ElementsAre(kThird));
+  offer(kThird, kThird, kStored);
+  EXPECT_TRUE(stored().intact());
+  EXPECT_FALSE(report_after_refusing(next_chunk()).unchecked);
+}
+
+/// The shard rebuilds the run from the survivor, whose page is damaged. The former replica was its backup.
+class DamageInAMerge : public Damage {
+ protected:
+  static constexpr ShardId kSurvivor{5};
+  static constexpr ShardId kFormer{6};
+  static constexpr Version kInDoubt{Epoch{1}, 3};
+
+  void SetUp() override {
+    Damage::SetUp();
+    Placement merge = pair(kSelf, kNoShard, 2);
+    merge.condition = Condition::kMerging;
+    merge.since = Epoch{2};
+    merge.incoming = kThird;
+    merge.lineage = {.former = kFormer, .survivor = kSurvivor};
+    merge.sources = {kSurvivor};
+    tell_view({{kSurvivor, address_of(kSecond), true, kSecond}, {kFormer, address_of(kThird), true, kThird}},
+              {{kRun, merge}});
+    tell(connect_peer(kSecond),
+         Pages{1, Purpose::kMerge, Epoch{2}, kSurvivor, kRun, {{kPage, kStored, 0, true}}}, filled(1));
+    ASSERT_THAT(fill(), IsEmpty());
+  }
+
+  void offer_write_in_doubt() {
+    tell(connect_peer(kThird),
+         Pages{1,
+               Purpose::kMend,
+               Epoch{2},
+               kFormer,
+               only(kPage),
+               {{kPage, kInDoubt, page_checksum(kPage, filled(2))}},
+               {{kPage, ClientId{2}, 2, kInDoubt.count}}},
+         filled(2));
+  }
+};
+
+TEST_F(DamageInAMerge, AWriteInDoubtThatReplacedTheSoundCopyLandsWithItsRecord) {
+  offer_write_in_doubt();
+  offer(kThird, kThird, std::nullopt);
+  offer(kSecond, kSurvivor, std::nullopt);
+  give_credit(kThird);
+  const Pages chunk = network_.take_one<Pages>(bulk(kThird));
+  EXPECT_EQ(chunk.pages.at(0).version, kInDoubt);
+  EXPECT_FALSE(chunk.pages.at(0).damaged);
+  EXPECT_EQ(chunk.records.at(0).sequence, 2);
+}
+
+TEST_F(DamageInAMerge, ASoundCopyOfItsOwnVersionGoesFirst) {
+  offer_write_in_doubt();
+  offer(kSecond, kSurvivor, kStored);
+  EXPECT_THAT(fill(), ElementsAre(kRun));
+  EXPECT_EQ(stored().stamp.version, kStored);
+  EXPECT_EQ(shard_.context()->copies.records.size(), 0);
+}
+
+/// The shard is primary, and has ordered two additions that kSecond has not acknowledged.
+class DamageUnderSmallWrites : public Damage {
+ protected:
+  void SetUp() override {
+    start(pair(kSelf, kSecond, 1));
+    client_ = connect_client(1);
+    write(client_, 1, 1, 0);
+    write(client_, 1, 2, 1);
+    confirm_writes(kSecond);
+    add(client_, 3);
+    add(connect_client(2), 1);
+    ASSERT_EQ(network_.take<Answer>(client_).size(), 2);
+  }
+
+  void add(LinkId client, uint64_t sequence) {
+    Access message = access(Operation::fetch_add, 1);
+    message.sequence = sequence;
+    const uint64_t one = 1;
+    std::vector<std::byte> steps;
+    Step{Operation::fetch_add, kWord, std::as_bytes(std::span(&one, 1))}.append_to(steps);
+    tell(client, message, steps);
+  }
+  static std::vector<std::byte> after(int additions) {
+    std::vector<std::byte> page = filled(1);
+    page[kWord] = static_cast<std::byte>(1 + additions);
+    return page;
+  }
+  void lose_backup() {
+    flip_bit();
+    promote({.id = kSecond, .evicted = true});
+    ASSERT_THAT(fill(), IsEmpty());
+    offer(kThird, kThird, std::nullopt);
+    ASSERT_THAT(network_.take<Replicate>(partner(kThird)), IsEmpty());
+  }
+  void bring_back(int additions) {
+    tell_view({{kSecond, address_of(kSecond), true, kSuccessor}, {kSuccessor, address_of(kSuccessor)}});
+    const PageHeader page{
+        kPage, {Epoch{1}, kStored.count + additions}, page_checksum(kPage, after(additions))};
+    tell(connect_peer(kSuccessor), Pages{1, Purpose::kMend, Epoch{2}, kSecond, only(kPage), {page}},
+         after(additions));
+  }
+
+  static constexpr uint32_t kWord = 1024;
+  LinkId client_{};
+};
+
+TEST_F(DamageUnderSmallWrites, TheyWaitForABackupThatHasNeither) {
+  lose_backup();
+  bring_back(0);
+  confirm_writes(kThird);
+  EXPECT_EQ(answer(client_).version, 3);
+  EXPECT_TRUE(std::ranges::equal(stored().data, after(2)));
+  EXPECT_TRUE(stored().intact());
+}
+
+TEST_F(DamageUnderSmallWrites, ABackupThatHasOnlyTheFirstWillDo) {
+  lose_backup();
+  bring_back(1);
+  EXPECT_NE(checked_read(), Verdict::kCorrupt);
+  confirm_writes(kThird);
+  EXPECT_TRUE(std::ranges::equal(stored().data, after(2)));
+}
+
+TEST_F(DamageUnderSmallWrites, TheyFinishOnceThatBackupIsDead) {
+  lose_backup();
+  tell_view({{.id = kSecond, .evicted = true, .dead = true}});
+  pass(kStageSettings.heartbeat);
+  const Replicate first = network_.take<Replicate>(partner(kThird)).at(0).message;
+  tell(partner(kThird), Replicated{first.id, kPage, first.epoch, true});
+  confirm_writes(kThird);
+  EXPECT_EQ(answer(client_).version, 3);
+  EXPECT_FALSE(stored().intact());
+}
+
+TEST_F(DamageUnderSmallWrites, AWriteOfTheWholePageDoesNotEndTheirWait) {
+  const LinkId other = connect_client(3);
+  write(other, 1, 1, 9);
+  lose_backup();
+  write(other, 2, 2, 8);
+  EXPECT_EQ(answer(other).verdict, Verdict::kUnavailable);
+  tell_view({{.id = kSecond, .evicted = true, .dead = true}});
+  pass(kStageSettings.heartbeat);
+  confirm_writes(kThird);
+  EXPECT_TRUE(std::ranges::equal(stored().data, filled(9)));
+}
+
+TEST_F(DamageUnderSmallWrites, AnEvictedPrimaryMendsTheVersionThatOnlyItsBackupHasStored) {
+  const LinkId survivor = come_back({{kRun, without_self()}});
+  tell(survivor, Pull{.purpose = Purpose::kMend,
+                      .epoch = Epoch{2},
+                      .origin = kSelf,
+                      .range = only(kPage),
+                      .version = {Epoch{1}, 3}});
+  give_credit(kSecond);
+  const auto chunks = network_.take<Pages>(bulk(kSecond));
+  ASSERT_EQ(chunks.size(), 1);
+  EXPECT_EQ(chunks[0].message.pages.at(0).version.count, 3);
+  EXPECT_EQ(chunks[0].payload, after(1));
+}
+
+TEST_F(DamageUnderSmallWrites, ItStillDoesOnceItsMergeHasReplacedTheSoundPageWithADamagedOne) {
+  Placement merge = pair(kSuccessor, kNoShard, 2);
+  merge.condition = Condition::kMerging;
+  merge.lineage = {.former = kSelf, .survivor = kThird, .partial_backups = {kSecond, kSuccessor}};
+  const LinkId source = come_back({{kRun, merge}});
+  tell(source, Versions{1, Epoch{2}, kRun, {kPage - kRun.first}, {1}, {kStored.count}});
+  ASSERT_EQ(stored().stamp.version, kStored);
+  const Version later{Epoch{1}, kStored.count + 1};
+  tell(source, Pages{2, Purpose::kMerge, Epoch{2}, kSecond, kRun, {{kPage, later, 0, true}}}, filled(9));
+  ASSERT_EQ(stored().stamp.version, later);
+
+  const auto draft = shard_.context()->retained_copies.draft(kSelf, kPage, later, shard_.context()->frames);
+  ASSERT_NE(draft, nullptr);
+  const StoredPage page = draft->pages.find(kPage).value_or(StoredPage{});
+  EXPECT_TRUE(std::ranges::equal(page.data, after(1)));
+}
+
+TEST(Reuse, ASoundPageIsNotFreedForALaterOneThatIsDamaged) {
+  const std::vector<std::byte> bytes(kPageSize, std::byte{1});
+  HeapBlocks blocks;
+  FramePool frames(blocks, 10);
+  PageStore own(frames);
+  PageStore retained(frames);
+  ASSERT_TRUE(own.put(1, {{Epoch{1}, 3}, 0}, bytes));
+  ASSERT_TRUE(retained.put(1, {kStored, page_checksum(1, bytes)}, bytes));
+  own.take_matching(retained, own.versions_in(kEverything));
+  EXPECT_TRUE(retained.find(1));
 }
 
 TEST(Reuse, OfTwoCopiesOfOneVersionTheSoundOneStays) {

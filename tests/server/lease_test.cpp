@@ -135,6 +135,18 @@ TEST_F(ShardLeases, AHelloDoesNotExtendALease) {
   EXPECT_FALSE(takes_write_at(welcomed_ + kTerm));
 }
 
+TEST_F(ShardLeases, AWelcomeThatNeedsVouchingForNamesTheMembers) {
+  change(kRun, pair(kSelf, kSecond, 1), kThird);
+  now_ += 2 * kTerm;
+  client_ = connect(Role::kClient);
+  tell(client_, ClientHello{.client = ClientId{1}, .shard = kSelf, .generation = 2, .has_lease = true});
+  const auto welcome = network_.take_one<ClientWelcome>(client_);
+  EXPECT_EQ(welcome.standing, Standing::kNew);
+  EXPECT_GE(welcome.newest, kThird);
+  EXPECT_EQ(std::ranges::count(welcome.members, kSecond), 1);
+  EXPECT_EQ(std::ranges::count(welcome.members, kThird), 0);
+}
+
 TEST_F(ShardLeases, AParkedAccessEndsWithTheLeaseThatItWasSentUnder) {
   Access early = access(Operation::write, 2);
   early.checksum = page_checksum(kPage, filled(1));

@@ -57,7 +57,7 @@ TEST_F(FullIncoming, BesideAWholeBackupOnlyMakesTheWriteWait) {
 
 using FullSuccessor = ShardStage;
 
-TEST_F(FullSuccessor, CountsThePagesThatItsRetainedCopyPins) {
+TEST_F(FullSuccessor, CountsThePagesThatItsRetainedCopyPinsWhileARunNamesIt) {
   constexpr ShardId kSuccessor{4};
   constexpr Range kLarge{kRun.first, kRun.first + 10'000};
   start(pair(kSecond, kSelf, 1));
@@ -75,11 +75,23 @@ TEST_F(FullSuccessor, CountsThePagesThatItsRetainedCopyPins) {
   view.members = {{kSelf, address_of(kSelf), true, kSuccessor},
                   {kSecond, address_of(kSecond)},
                   {kSuccessor, address_of(kSelf)}};
+  Placement short_of_it = pair(kSecond, kNoShard, 2);
+  short_of_it.lineage = {.former = kSelf, .survivor = kSecond};
+  view.runs = {{kLarge, short_of_it}};
   tell(directory(), view);
   const LinkId link = connect(Role::kServer);
   tell(link, PeerHello{kSecond, kSuccessor});
   tell(link, Ping{1, now_});
   EXPECT_TRUE(network_.take_one<Pong>(link).full);
+
+  // The rest was repaired while the shard was out of touch, so no View says so.
+  view.runs = {{kRun, short_of_it}};
+  tell(directory(), view);
+  tell(link, Ping{2, now_});
+  EXPECT_FALSE(network_.take_one<Pong>(link).full);
+  const auto& retained = shard_.context()->retained_copies;
+  EXPECT_EQ(retained.find(kRun.end - 1).size(), 1);
+  EXPECT_TRUE(retained.find(kRun.end).empty());
 }
 
 }  // namespace

@@ -140,6 +140,16 @@ TEST_F(Resume, ASourceSendsItsVersionsAndThenOnlyWhatThePrimaryLacks) {
   EXPECT_EQ(chunk.records.size(), 2);
 }
 
+TEST_F(Resume, ACopyThatTheBackupMayNotReuseStillMakesRoom) {
+  start_as_backup({kPage});
+  const LinkId primary = come_back(merge(kSecond, kSuccessor, {kThird, kSuccessor}));
+  const PageHeader page{kPage, {Epoch{1}, 1}, page_checksum(kPage, filled(1))};
+  tell(primary, Pages{1, Purpose::kFill, Epoch{3}, kSecond, kRun, {page}}, filled(1));
+  EXPECT_EQ(network_.take_one<PagesReceived>(primary).receipt, Receipt::kStored);
+  EXPECT_EQ(shard_.stats().pages_held, 1);
+  EXPECT_EQ(own().records.size() + old().records.size(), 0);
+}
+
 TEST_F(Resume, TheBackupReusesOnlyACopyThatItsPrimaryHasPulled) {
   start_as_backup({kPage});
   const LinkId primary = come_back(merge(kSecond, kSuccessor, {kThird, kSuccessor}));
@@ -297,7 +307,7 @@ TEST(Comparison, AWrittenExtentCostsAThousandthOfItsSizeOnTheWire) {
   };
   EXPECT_TRUE(std::ranges::equal(unpack_versions(message).value_or(std::vector<PageVersion>{}),
                                  store.versions_in(kKeys), same));
-  EXPECT_EQ(prefix_to_compare(store, {0, kEverything.end}, 2).range.end, kKeys.first + 1024);
+  EXPECT_EQ(prefix_to_compare(store, {0, kEverything.end}, 2).range.end, kKeys.first + 256);
 }
 
 }  // namespace

@@ -53,7 +53,8 @@ class Scrub : public testing::Test {
   ShardContext context_{
       {network_, settings_, frames_, retained_copies_, counters_, budget_}, ShardId{1}, table_, copies_};
   Partners partners_{context_, {}};
-  Mender mender_{context_, copies_.pages, partners_};
+  Replicator replicator_{context_, copies_, partners_};
+  Mender mender_{context_, copies_, partners_, replicator_};
   Scrubber hurried_{context_, mender_, kShortPeriod};
   Instant next_heartbeat_{};
   int64_t turns_ = 0;

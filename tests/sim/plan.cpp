@@ -110,6 +110,19 @@ Plan draw_plan_with_retuning(Random& random) {
   return plan;
 }
 
+Plan draw_plan_with_lone_survivor(Random& random) {
+  Plan plan = draw_any_plan(random);
+  plan.cascades = true;
+  plan.course = Course::kPauseAndCrashWithNoRoom;
+  plan.servers = 2;
+  plan.restores_etcd = false;
+  if (random.percent(30)) return plan;
+  plan.faults.clear();
+  plan.returns = false;
+  plan.admin_actions = plan.restarts = 0;
+  return plan;
+}
+
 Plan draw_plan_with_damage(Random& random) {
   Plan plan = draw_any_plan(random);
   plan.damages = true;

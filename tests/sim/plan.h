@@ -32,5 +32,7 @@ struct Plan {
 [[nodiscard]] Plan draw_plan_with_retuning(Random& random);
 /// Damage and stalls, with no fault that would excuse the loss of a page.
 [[nodiscard]] Plan draw_plan_with_damage(Random& random);
+/// A pause and a crash, in a pool with no place for a new backup.
+[[nodiscard]] Plan draw_plan_with_lone_survivor(Random& random);
 
 }  // namespace pagepool::sim

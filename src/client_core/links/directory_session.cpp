@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "client_core/common/pacing.h"
+#include "protocol/client_messages.h"
 
 namespace pagepool {
 
@@ -33,9 +34,20 @@ bool DirectorySession::on_enrolled(const Enrolled& enrolled, Instant now) {
   enrolled_ = true;
   denied_ = false;
   failures_ = 0;
-  answer_due_ = kNever;
+  on_echo(enrolled.stamp, now);
   plan_presence(now);
   return true;
+}
+
+void DirectorySession::on_echo(Instant stamp, Instant now) {
+  answer_due_ = kNever;
+  stamp_ = is_plausible(stamp) ? stamp : Instant{};
+  stamp_read_ = now;
+}
+
+Instant DirectorySession::leaders_time(Instant now) const {
+  const Duration passed = now - stamp_read_;
+  return stamp_ == Instant{} ? stamp_ : stamp_ + passed - settings_.drift_over(passed);
 }
 
 void DirectorySession::resume(const Enrolled& enrolled) {
@@ -91,6 +103,7 @@ Instant DirectorySession::on_turn(Instant now) {
                       profile_.is_guest() ? MachineId{} : profile_.machine,
                       shards_.take_troubles(now),
                       shards_.take_busy()};
+    presence.stamp = leaders_time(now);
     user_.report_waits(presence);
     network_.send(link_, presence);
     plan_presence(now);

@@ -50,7 +50,9 @@ class DirectorySession {
   void on_told(Position position);
   /// It dials no directory again.
   void on_disowned(const Disowned& disowned);
-  void on_echo() { answer_due_ = kNever; }
+  void on_echo(Instant stamp, Instant now);
+  /// A time that the leader's clock has surely reached, or zero if it has told none.
+  [[nodiscard]] Instant leaders_time(Instant now) const;
   /// Closes the link and moves on to the next directory. True if that ends a round in which none
   /// answered and one refused the key.
   bool fail(CloseReason reason, Instant now);
@@ -79,6 +81,8 @@ class DirectorySession {
   uint64_t last_tag_ = 0;
   Instant due_ = Instant::min();  ///< When to dial, or to send Presence.
   Instant answer_due_ = kNever;
+  Instant stamp_{};       ///< The latest reading of its clock that the leader has sent.
+  Instant stamp_read_{};  ///< When we read that, on our clock.
 };
 
 }  // namespace pagepool

@@ -58,13 +58,27 @@ void ShardLinks::remove(ShardId shard) {
   links_.erase(shard);
 }
 
+// One that was cut off together with this client does not know that it is evicted, and would vouch for it.
+void ShardLinks::remove_evicted(ShardId teller, const ClientWelcome& welcome) {
+  std::vector<ShardId> evicted;
+  for (const auto& [shard, link] : links_) {
+    if (shard != teller && shard <= welcome.newest && !std::ranges::binary_search(welcome.members, shard))
+      evicted.push_back(shard);
+  }
+  for (const ShardId shard : evicted) {
+    network_.note("host_heard_of_eviction_from_shard");
+    remove(shard);
+  }
+}
+
 void ShardLinks::dial(ShardLink& link, Instant now) {
   link.id = network_.dial(link.address);
   link.state = State::kDialled;
   by_link_.emplace(link.id, &link);
   ask(link, now);
   link.generation = order_;
-  network_.send(link.id, ClientHello{client_, link.shard, link.generation, life_, link.process, nonce_});
+  network_.send(link.id, ClientHello{client_, link.shard, link.generation, life_, link.process, nonce_,
+                                     lease_.held() || succeeds_an_agent_});
 }
 
 void ShardLinks::close(ShardLink& link) {
@@ -150,7 +164,8 @@ void ShardLinks::make_ready(ShardLink& link, Instant now) {
 
 bool ShardLinks::on_welcome(ShardLink& link, const ClientWelcome& welcome, Instant now) {
   if (link.state != State::kDialled || welcome.standing > Standing::kNew || welcome.lease <= Duration{} ||
-      welcome.lease > kLongestTimeout || !is_plausible(welcome.stamp)) {
+      welcome.lease > kLongestTimeout || !is_plausible(welcome.stamp) ||
+      !std::ranges::is_sorted(welcome.members)) {
     return false;
   }
   link.lease_length = welcome.lease;
@@ -163,6 +178,7 @@ bool ShardLinks::on_welcome(ShardLink& link, const ClientWelcome& welcome, Insta
     make_ready(link, now);
     return true;
   }
+  remove_evicted(link.shard, welcome);
   link.state = State::kUnvouched;
   link.welcomed = ++order_;
   ++unvouched_;

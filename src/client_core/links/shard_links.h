@@ -72,9 +72,11 @@ class ShardLinks {
         nonce_(profile.nonce),
         lease_(lease),
         user_(user),
+        succeeds_an_agent_(profile.starts > 0),
         order_(profile.starts << kOrderBits) {}
 
-  /// Null unless it is a member, or its current link. Valid until the next update().
+  /// Null unless it is a member, or its current link. Valid until the next update(), or another link's
+  /// welcome.
   [[nodiscard]] ShardLink* find(ShardId shard) const { return find_in(by_shard_, shard); }
   [[nodiscard]] ShardLink* find(LinkId link) const { return find_in(by_link_, link); }
 
@@ -144,6 +146,7 @@ class ShardLinks {
 
   void add(const Member& member, Instant now);
   void remove(ShardId shard);
+  void remove_evicted(ShardId teller, const ClientWelcome& welcome);
   void dial(ShardLink& link, Instant now);
   void close(ShardLink& link);
   void ask(ShardLink& link, Instant now);
@@ -161,6 +164,7 @@ class ShardLinks {
   uint64_t nonce_;
   Lease& lease_;
   const ConnectionUser& user_;
+  bool succeeds_an_agent_;  ///< Whose guests bring their leases along.
   LifeId life_{};
   ClientId client_{};
   std::map<ShardId, ShardLink> links_;

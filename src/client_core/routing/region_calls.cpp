@@ -96,7 +96,9 @@ Instant RegionCalls::advance(Instant now) {
 // The directory notices a pause only on a link that was open through it, and this client's clock may have
 // stood still. So a shard must show that the lease has lasted until the link opened.
 bool RegionCalls::is_vouched_for() {
-  if (!lease_.held() || shards_.has_renewed_since(enrolled_at_)) return true;
+  if (!lease_.held()) return true;
+  if (!enrolled_at_) return false;
+  if (shards_.has_renewed_since(*enrolled_at_)) return true;
   if (std::exchange(sought_for_, directory_.enrolled_link()) != directory_.enrolled_link())
     shards_.want_vouchers();
   return false;

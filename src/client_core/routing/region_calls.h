@@ -24,7 +24,8 @@ class RegionCalls {
         results_(results) {}
 
   void start(CallId id, RegionCall message, Instant deadline);
-  void on_enrolled() { enrolled_at_ = shards_.order(); }
+  void on_enrolled() { enrolled_at_.reset(); }
+  void on_members() { enrolled_at_ = enrolled_at_.value_or(shards_.order()); }
   /// Ignores a reply that is not to the current call. False if it is, and makes no sense.
   [[nodiscard]] bool on_reply(RegionReply& reply);
   /// No call that changes the pool, and was made before now, is sent from now on.
@@ -53,8 +54,9 @@ class RegionCalls {
   const Lease& lease_;
   MappingCache& mappings_;
   std::vector<CallResult>& results_;
-  std::deque<Call> calls_;    ///< Bounded by the program's threads, each of which waits for its own.
-  uint64_t enrolled_at_ = 0;  ///< ShardLinks::order() when the link to the directory opened.
+  std::deque<Call> calls_;  ///< Bounded by the program's threads, each of which waits for its own.
+  /// ShardLinks::order() when the directory first said, on its link, which shards are not evicted.
+  std::optional<uint64_t> enrolled_at_;
   LinkId sought_for_{};
 };
 

@@ -45,7 +45,7 @@ Json awaited_servers(const Term& term) {
       add_if_away(lineage.survivor);
       add_if_away(lineage.former);
       std::ranges::for_each(lineage.partial_backups, add_if_away);
-    } else if (run.condition == Condition::kServed && run.incoming == kNoShard &&
+    } else if (run.condition == Condition::kServed && run.backup == kNoShard &&
                fate(run.primary) == transition::Fate::kMember &&
                !term.watch.contact(run.primary).withheld.empty()) {
       add_if_away(lineage.former);

@@ -74,7 +74,7 @@ void Health::separate(const ServerEntry& one, const ServerEntry& other) {
   if (!repairer_.has_followed_evictions()) return;
   for (const auto& [ranges, is_primary] : repairs.entries(kEverything)) {
     for (const auto& [range, run] : term_.table.runs().entries(ranges))
-      repairer_.replace(range, run, is_primary);
+      repairer_.replace(range, run, is_primary, false);
   }
 }
 

@@ -152,7 +152,7 @@ void MovePlanner::decide(ShardId sender, const Filled& filled) {
     ++endings_;
     if (filled.failed) {
       term_.outbox.note("fill_failed");
-      repairer_.replace(range, placement, filled.sender_is_full);
+      repairer_.replace(range, placement, filled.sender_is_full, !filled.unchecked);
     } else {
       term_.put_run(range, transition::filled(placement, term_.table.next_epoch()));
     }

@@ -48,19 +48,36 @@ void RepairPlanner::fill_vacancies(uint64_t endings) {
   }
 }
 
-void RepairPlanner::replace(Range range, const Placement& placement, bool primary_is_full) {
+void RepairPlanner::replace(Range range, const Placement& placement, bool primary_is_full, bool is_checked) {
   term_.watch.avoid(primary_is_full ? placement.primary : placement.incoming,
                     term_.settings.grace() * kRestWhenFull);
   // Another shard that is full would be no relief.
   const auto recruit_with_room = [&](ShardId beside) {
     return recruit(range.size(), beside, false, placement.lineage);
   };
-  const auto change = primary_is_full ? transition::merge_failed : transition::fill_failed;
-  auto replaced = change(placement, term_.fates(), recruit_with_room, term_.table.next_epoch());
+  const Epoch next = term_.table.next_epoch();
+  auto replaced =
+      primary_is_full
+          ? transition::merge_failed(placement, term_.fates(), recruit_with_room, next)
+          : transition::fill_failed(placement, term_.fates(), recruit_with_room, next, is_checked);
   if (!replaced) return;
   if (placement.backup == kNoShard) term_.outbox.note(primary_is_full ? "merge_replaced" : "fill_replaced");
   if (has_vacancy(*replaced)) wanting_.assign(range, {});
   term_.put_run(range, std::move(*replaced));
+}
+
+void RepairPlanner::adopt(ShardId sender, const Adopt& request) {
+  const auto* first = term_.table.runs().find(request.range.first);
+  if (first == nullptr || term_.format_level() < kLevelOfLoneSurvivors || request.writes.empty() ||
+      request.writes.size() > kMostAdoptedWrites || !std::ranges::is_sorted(request.writes))
+    return;
+  const Range within = request.range.clipped_to(term_.table.extent_of(request.range.first));
+  for (const auto& [range, run] : term_.table.runs().entries(within)) {
+    auto after = transition::adopt(run, request, sender, term_.fates(), term_.table.next_epoch());
+    if (!after) continue;
+    term_.outbox.note("writes_adopted");
+    term_.put_run(range, std::move(*after));
+  }
 }
 
 PageKey RepairPlanner::repair_first(Range range) {
@@ -74,7 +91,8 @@ PageKey RepairPlanner::repair_first(Range range) {
   const auto recruit_for_range = [&](ShardId beside) { return recruit(range.size(), beside, true, lineage); };
   std::optional<Placement> repaired;
   while (true) {
-    repaired = transition::repair(placement, term_.fates(), recruit_for_range, term_.table.next_epoch());
+    repaired = transition::repair(placement, term_.fates(), recruit_for_range, term_.table.next_epoch(),
+                                  [&](ShardId survivor) { return find_witness(survivor); });
     const Placement& after = repaired ? *repaired : placement;
     if (!has_vacancy(after)) break;
     // The last free pages of a pool may lie in pieces of any size, and all of them may be needed.
@@ -91,6 +109,7 @@ PageKey RepairPlanner::repair_first(Range range) {
     term_.outbox.note(repaired->condition == Condition::kLost ? "run_lost" : "merge_begun");
   }
   if (repaired->lineage.solo && !placement.lineage.solo) term_.outbox.note("run_went_solo");
+  if (repaired->lineage.witness != placement.lineage.witness) term_.outbox.note("witness_named");
   term_.put_run(range, std::move(*repaired));
   return range.end;
 }
@@ -102,6 +121,23 @@ ShardId RepairPlanner::recruit(uint64_t pages, ShardId beside, bool urgent, cons
                                               .repairs = true,
                                               .lineage = &lineage});
   return chosen != nullptr ? chosen->id() : kNoShard;
+}
+
+// It needs no room. It is of use only if it outlives the survivor, and reads wait for it if it stalls.
+ShardId RepairPlanner::find_witness(ShardId survivor) {
+  if (term_.format_level() < kLevelOfLoneSurvivors) return kNoShard;
+  const ServerEntry& own = *term_.table.shard(survivor).server;
+  const auto drawbacks = [&](const ServerEntry& server) {
+    return std::pair(server.zone() == own.zone(), server.is_draining());
+  };
+  const ServerEntry* best = nullptr;
+  for (const ServerEntry* server : chooser_.ready_servers()) {
+    if (server == &own || server->members.empty() || server->is_sick() ||
+        term_.watch.cut_link(own.record.id, server->record.id) != Watch::CutLink::kNone)
+      continue;
+    if (best == nullptr || drawbacks(*server) < drawbacks(*best)) best = server;
+  }
+  return best != nullptr ? best->members[raw(survivor) % best->members.size()]->id() : kNoShard;
 }
 
 void RepairPlanner::forget_unnamed() {

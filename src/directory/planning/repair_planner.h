@@ -20,8 +20,12 @@ class RepairPlanner {
   [[nodiscard]] bool has_followed_evictions() const {
     return evicted_.empty() && shard_changes_ == term_.shard_changes();
   }
-  /// The run's incoming backup, or the primary of its merge, turned out to be full.
-  void replace(Range range, const Placement& placement, bool primary_is_full);
+  /// The run's incoming backup, or the primary of its merge, turned out to be full or out of reach.
+  /// `is_checked` is as for transition::fill_failed().
+  void replace(Range range, const Placement& placement, bool primary_is_full, bool is_checked);
+  /// The run has lost its incoming backup, and gets another when one can be had.
+  void seek_backup(Range range) { wanting_.assign(range, {}); }
+  void adopt(ShardId sender, const Adopt& request);
 
  private:
   void follow_evictions();
@@ -29,6 +33,7 @@ class RepairPlanner {
   /// Repairs the front of the first run in `range`, and returns the key after it.
   [[nodiscard]] PageKey repair_first(Range range);
   [[nodiscard]] ShardId recruit(uint64_t pages, ShardId beside, bool urgent, const Lineage& lineage);
+  [[nodiscard]] ShardId find_witness(ShardId survivor);
   void forget_unnamed();
 
   Term& term_;

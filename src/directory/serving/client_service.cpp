@@ -36,7 +36,7 @@ void label(Peer& peer, const Enrol& enrol) {
 ClientService::ClientService(Term& term, CachePermits& caches)
     : term_(term), caches_(caches), index_(term.table), retirements_(term) {
   for (const auto& [id, client] : term_.table.clients()) {
-    attendance_[id] = {.nonce = client.nonce, .heard = term_.now()};
+    attendance_[id] = {.nonce = client.nonce, .heard = term_.now(), .running = term_.now()};
     by_nonce_[client.nonce] = id;
   }
 }
@@ -51,9 +51,10 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
   const bool is_live = by_nonce_.contains(enrol.nonce);
   const ClientRecord* record =
       is_live ? &live.at(by_nonce_[enrol.nonce]) : index_.timed_out_with(enrol.nonce);
-  // A late copy of a fenced client's first Enrol makes a new record with its nonce, which must not let it
-  // back.
-  if (enrol.client != ClientId{} && (record == nullptr || client_id(*record) > enrol.client)) {
+  // At a later leader, a late copy of a fenced client's first Enrol makes a new record with its nonce, which
+  // must not let it back.
+  if (enrol.client == ClientId{} ? fenced_nonces_.contains(enrol.nonce)
+                                 : record == nullptr || client_id(*record) > enrol.client) {
     outbox.send(link, Enrolled{enrol.client, true});
     return outbox.close(link);
   }
@@ -67,7 +68,7 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
   hang_up(attendance);
   attendance.link = link;
   attendance.was_silent = false;
-  attendance.heard = term_.now();
+  attendance.heard = attendance.running = term_.now();
   outbox.peer(link)->client = client;
   label(*outbox.peer(link), enrol);
   const ClientId agent = outbox.peer(link)->agent;
@@ -80,7 +81,10 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
     changed.name = enrol.name;
     term_.record(changed);
   }
-  outbox.send(link, Enrolled{.client = client, .at = term_.table.bookmark(), .first = live.at(client).first});
+  outbox.send(link, Enrolled{.client = client,
+                             .at = term_.table.bookmark(),
+                             .first = live.at(client).first,
+                             .stamp = term_.now()});
   if (agent == ClientId{}) term_.views.subscribe(link);
 }
 
@@ -119,16 +123,19 @@ ClientId ClientService::admit(LinkId link, const Enrol& enrol, const ClientRecor
 
 void ClientService::on_presence(ClientId client, const Presence& presence) {
   Attendance& attendance = attendance_.at(client);
-  attendance.was_silent = may_be_late(client);
+  attendance.was_silent = may_be_late(client) || presence.expired;
   attendance.heard = term_.now();
+  // It may have waited on the way, with a call behind it, so its arrival counts only for want of a stamp.
+  const Instant sent = presence.stamp == Instant{} ? term_.now() : std::min(presence.stamp, term_.now());
+  attendance.running = std::max(attendance.running, sent);
   attendance.expired = presence.expired;
   waits_.add(presence.waits, term_.now());
-  term_.outbox.send(attendance.link, Presence{presence.expired});
+  term_.outbox.send(attendance.link, Presence{.expired = presence.expired, .stamp = term_.now()});
 }
 
 bool ClientService::may_be_late(ClientId client) const {
   const Attendance& attendance = attendance_.at(client);
-  return attendance.was_silent || term_.now() - attendance.heard > term_.settings.host_lease;
+  return attendance.was_silent || term_.now() - attendance.running > term_.settings.host_lease;
 }
 
 void ClientService::on_report(const Report& report) {
@@ -147,7 +154,7 @@ void ClientService::on_close(ClientId client) {
 
 void ClientService::on_leave(ClientId client) {
   caches_.on_left(client);
-  if (attendance_.contains(client)) retire(client);
+  if (attendance_.contains(client)) retire(client, false);
 }
 
 void ClientService::hang_up(Attendance& attendance) {
@@ -169,8 +176,9 @@ void ClientService::erase(ClientId id) {
   retirements_.add(name);
 }
 
-void ClientService::retire(ClientId client) {
+void ClientService::retire(ClientId client, bool is_fenced) {
   for (const ClientId id : index_.ids_of_client(client)) {
+    if (is_fenced) fenced_nonces_.add(index_.record(id).nonce);
     erase(id);
     const auto present = attendance_.find(id);
     if (present == attendance_.end()) continue;
@@ -258,7 +266,7 @@ void ClientService::shut_out(ClientId client, std::string_view why, LinkId asker
   const ClientRecord& record = index_.record(ids[0]);
   term_.add_event("host_fenced",
                   fmt::format("client {} ({}) is fenced{}", raw(client_id(record)), record.name, why), asker);
-  retire(client);
+  retire(client, true);
   for (const ClientId id : ids)
     POOL_CHECK(!term_.table.clients().contains(id) && !term_.table.timed_out().contains(id),
                "fenced client {} keeps the id {}", raw(client), raw(id));
@@ -295,7 +303,7 @@ bool ClientService::fence(const Job& job) {
     const size_t count = std::min(left.size(), kMostAtOnce);
     if (count > 0)
       term_.add_event("host_fenced", fmt::format("{} clients of job {} are fenced", count, job.name));
-    for (const ClientId client : std::span(left).first(count)) retire(client);
+    for (const ClientId client : std::span(left).first(count)) retire(client, true);
     if (count < left.size()) return false;
     job_fences_[job] = term_.table.totals().index;
   }

@@ -2,6 +2,7 @@
 
 #include "directory/serving/cache_permits.h"
 #include "directory/serving/client_index.h"
+#include "directory/serving/fenced_nonces.h"
 #include "directory/serving/retirements.h"
 #include "directory/serving/wait_series.h"
 #include "directory/term/term.h"
@@ -27,12 +28,13 @@ class ClientService {
     uint64_t nonce = 0;
     LinkId link{};
     Instant heard{};
-    Instant leased{};  ///< When a shard last said that the client has a lease there.
+    Instant running{};  ///< The client is known to have sent something on `link` at this time or later.
+    Instant leased{};   ///< When a shard last said that the client has a lease there.
     /// When one last said so while the client was not being heard here. Its guests, whom shards do not list,
     /// had no way to be heard then either.
     Instant cut_off{};
     bool expired = false;
-    bool was_silent = false;  ///< For longer than a lease, at some time on `link`.
+    bool was_silent = false;  ///< For longer than a lease, or has said that it lapsed, on `link`.
   };
 
   ClientService(Term& term, CachePermits& caches);
@@ -71,7 +73,7 @@ class ClientService {
 
   void answer_takeovers();
   void turn_away(LinkId link);
-  void retire(ClientId client);
+  void retire(ClientId client, bool is_fenced);
   /// Takes one id out of the table.
   void erase(ClientId id);
   [[nodiscard]] Instant last_in_touch(ClientId client) const;
@@ -85,6 +87,7 @@ class ClientService {
   CachePermits& caches_;
   ClientIndex index_;
   Retirements retirements_;
+  FencedNonces fenced_nonces_;
   std::map<ClientId, Attendance> attendance_;
   absl::btree_map<uint64_t, ClientId> by_nonce_;
   /// For each fence under way, an index at or after the client's retirement.

@@ -36,10 +36,15 @@ void lose_whole_copy(Placement& run, const Fates& fate, Epoch next) {
 void appoint_partial_backup(Placement& run, ShardId partial_backup) {
   run.incoming = partial_backup;
   if (run.incoming == kNoShard) {
-    run.lineage.solo = true;
+    if (run.lineage.witness == kNoShard) run.lineage.solo = true;
   } else if (!run.lineage.names(run.incoming)) {
     run.lineage.partial_backups.push_back(run.incoming);
   }
+}
+
+/// Without the former replica there can be no merge that would have to stop the survivor's reads.
+bool wants_witness(const Lineage& lineage, const Fates& fate) {
+  return !lineage.solo && lineage.witness == kNoShard && fate(lineage.former) != Fate::kDead;
 }
 
 /// The survivor is evicted. Its last partial backup keeps the writes that it has, and collects the rest.
@@ -72,6 +77,7 @@ std::vector<ShardId> sources_of(const Placement& run, const Fates& fate) {
   } else {
     // A survivor that read without a lease may still be doing so, and nobody's grant bounds that.
     if (lineage.solo && fate(lineage.survivor) != Fate::kDead) return {};
+    if (lineage.witness != kNoShard && fate(lineage.survivor) != Fate::kDead) return {};
     sources = stand_ins(lineage);
   }
   std::erase(sources, run.primary);
@@ -159,7 +165,8 @@ Placement filled(Placement run, Epoch next) {
   return run;
 }
 
-std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next) {
+std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next,
+                                     bool is_checked) {
   if (run.backup != kNoShard) return cancel(std::move(run), next);
   const ShardId relief = recruit(run.primary);
   if (run.condition == Condition::kMerging) {
@@ -168,7 +175,7 @@ std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Rec
   } else {
     // Without the former replica nothing can be rebuilt from the partial backups, so they may free what they
     // hold.
-    const bool partial_backups_matter = fate(run.lineage.former) != Fate::kDead;
+    const bool partial_backups_matter = !is_checked || fate(run.lineage.former) != Fate::kDead;
     if (partial_backups_matter && relief == kNoShard) return std::nullopt;
     if (!partial_backups_matter) run.lineage.partial_backups.clear();
     appoint_partial_backup(run, relief);
@@ -228,13 +235,47 @@ std::optional<Placement> resume(Placement run, ShardId retained, ShardId success
 }
 
 std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch next) {
-  if (!run.lineage.solo || run.condition != Condition::kServed || run.incoming == kNoShard ||
+  if (!run.lineage.was_alone() || run.condition != Condition::kServed || run.incoming == kNoShard ||
       has_evicted_copy(run, fate))
     return std::nullopt;
   Placement after = run;
   after.lineage.solo = false;
+  after.lineage.witness = kNoShard;
   after.epoch = next;
   return after;
+}
+
+Placement dismiss_incoming(Placement run, Epoch next) {
+  POOL_CHECK(run.condition == Condition::kServed && run.backup == kNoShard, "extent {} has no survivor",
+             run.extent);
+  appoint_partial_backup(run, kNoShard);
+  run.epoch = next;
+  return run;
+}
+
+Placement dismiss_witness(Placement run, Epoch next) {
+  run.lineage.witness = kNoShard;
+  run.lineage.solo = true;
+  run.epoch = next;
+  return run;
+}
+
+Placement release_witness(Placement run, const Fates& fate, Epoch next) {
+  POOL_CHECK(run.condition == Condition::kMerging, "the survivor of extent {} still reads", run.extent);
+  run.lineage.witness = kNoShard;
+  run.sources = sources_of(run, fate);
+  run.epoch = next;
+  return run;
+}
+
+std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId sender, const Fates& fate,
+                               Epoch next) {
+  if (run.condition != Condition::kServed || run.backup != kNoShard || run.epoch != request.epoch ||
+      run.primary != sender || has_evicted_copy(run, fate) || !run.lineage.adopted_writes.empty())
+    return std::nullopt;
+  run.lineage.adopted_writes = request.writes;
+  run.epoch = next;
+  return run;
 }
 
 std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next) {
@@ -259,7 +300,8 @@ Placement fold(Placement left, const Placement& right, Epoch next) {
   return left;
 }
 
-std::optional<Placement> repair(const Placement& run, const Fates& fate, const Recruit& recruit, Epoch next) {
+std::optional<Placement> repair(const Placement& run, const Fates& fate, const Recruit& recruit, Epoch next,
+                                const Recruit& find_witness) {
   if (run.condition == Condition::kLost) return std::nullopt;
   Placement after = run;
   if (after.backup != kNoShard) {
@@ -270,8 +312,12 @@ std::optional<Placement> repair(const Placement& run, const Fates& fate, const R
   if (after.condition == Condition::kServed && is_evicted(after.primary, fate)) begin_merge(after, next);
 
   if (after.condition == Condition::kServed) {
-    if (after.incoming == kNoShard || is_evicted(after.incoming, fate))
-      appoint_partial_backup(after, recruit(after.primary));
+    if (after.incoming == kNoShard || is_evicted(after.incoming, fate)) {
+      const ShardId partial_backup = recruit(after.primary);
+      if (partial_backup == kNoShard && find_witness && wants_witness(after.lineage, fate))
+        after.lineage.witness = find_witness(after.primary);
+      appoint_partial_backup(after, partial_backup);
+    }
   } else if (is_lost(after.lineage, fate)) {
     after = {.extent = run.extent, .condition = Condition::kLost};
   } else {

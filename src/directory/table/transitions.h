@@ -39,9 +39,10 @@ using Recruit = std::function<ShardId(ShardId beside)>;
 /// Whether `sender` may speak for the fill of `run` that was assigned at `epoch`.
 [[nodiscard]] bool is_filling(const Placement& run, Epoch epoch, ShardId sender, const Fates& fate);
 [[nodiscard]] Placement filled(Placement run, Epoch next);
-/// Empty if the incoming backup must stay, full though it is.
+/// Empty if the incoming backup must stay, full though it is. `is_checked` if the primary has seen that no
+/// partial backup has the only sound copy of a page.
 [[nodiscard]] std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit,
-                                                   Epoch next);
+                                                   Epoch next, bool is_checked = true);
 /// The former replica's server is back, and `successor` takes over the fill. Empty if the run is past that,
 /// or has had enough.
 [[nodiscard]] std::optional<Placement> take_back(Placement run, ShardId successor, const Fates& fate,
@@ -52,9 +53,18 @@ using Recruit = std::function<ShardId(ShardId beside)>;
 [[nodiscard]] std::optional<Placement> resume(Placement run, ShardId retained, ShardId successor,
                                               ShardId mate, const std::function<bool(ShardId)>& may_pair,
                                               const Fates& fate, Epoch next);
-/// For a survivor that is known to have heard of `run`. Empty unless that gives it a backup after it went
-/// solo.
+/// For a survivor that is known to have heard of `run`. Empty unless that gives it a backup after it had
+/// none.
 [[nodiscard]] std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch next);
+/// The survivor goes on without its incoming backup, which stays a partial backup.
+[[nodiscard]] Placement dismiss_incoming(Placement run, Epoch next);
+/// The survivor goes on without its witness, and so solo.
+[[nodiscard]] Placement dismiss_witness(Placement run, Epoch next);
+/// In a merge, the witness has said that its grants to the survivor have run out.
+[[nodiscard]] Placement release_witness(Placement run, const Fates& fate, Epoch next);
+/// Empty unless `sender` is the survivor, with no whole backup, and has adopted nothing yet.
+[[nodiscard]] std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId sender,
+                                             const Fates& fate, Epoch next);
 /// The primary of a merge is full. Empty if it must stay.
 [[nodiscard]] std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit,
                                                     Epoch next);
@@ -63,8 +73,8 @@ using Recruit = std::function<ShardId(ShardId beside)>;
 [[nodiscard]] Placement fold(Placement left, const Placement& right, Epoch next);
 
 /// Takes evicted shards out of their roles, fills the vacant ones, and brings a merge's sources up to date.
-/// Empty if there is nothing to change.
+/// Empty if there is nothing to change. `find_witness` is for a survivor that is left with no backup.
 [[nodiscard]] std::optional<Placement> repair(const Placement& run, const Fates& fate, const Recruit& recruit,
-                                              Epoch next);
+                                              Epoch next, const Recruit& find_witness = {});
 
 }  // namespace pagepool::transition

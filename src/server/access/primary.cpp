@@ -69,16 +69,15 @@ Primary::Progress Primary::attempt(const Call& call) {
 
   const auto* run = context_.table.runs.find(access.key);
   if (context_.table.is_behind(run != nullptr ? &run->value : nullptr, access.epoch))
-    return Progress::kMustWait;
+    return wait(call, !parts_.directory.joined(), Verdict::kBusy);
   if (run == nullptr || run->value.primary != context_.self) return redirect(call, run);
   const Placement& placement = run->value;
   if (placement.condition != Condition::kServed) return refuse(call, Verdict::kUnavailable);
   if (context_.table.is_closed_to(access.key, is_write(access.operation)))
     return refuse(call, Verdict::kUnavailable);
-  if (parts_.takeover.withholds(access.key)) return Progress::kMustWait;
-  // Whatever waits here uses its link's allowance, which the machine's accesses to other pages need too.
+  if (parts_.takeover.withholds(access.key)) return wait(call, parts_.takeover.is_stranded(access.key));
   if (waits_for_thaw(access) && parts_.mover.is_frozen(access.key))
-    return parts_.mover.is_stranded(access.key) ? refuse(call, Verdict::kUnavailable) : Progress::kMustWait;
+    return wait(call, parts_.mover.is_stranded(access.key));
 
   // A write from before this primary_since may have been applied elsewhere, confirmed, and its record
   // dropped.
@@ -94,7 +93,14 @@ Primary::Progress Primary::read(const Call& call, const Placement& placement) {
   // After the decision, a write needs the target or the backup, whichever else has been evicted.
   if (parts_.mover.awaits_decision(access.key)) {
     const bool target_agrees = has_heard_no_more(call, placement.target);
-    if (!has_heard_no_more(call, placement.backup) || !target_agrees) return Progress::kMustWait;
+    if (!has_heard_no_more(call, placement.backup) || !target_agrees) {
+      const auto cannot_agree = [&](ShardId holder) {
+        return parts_.partners.is_suspected(holder) ||
+               parts_.partners.grant_from(holder).applied > context_.table.applied;
+      };
+      return wait(call, parts_.mover.is_stranded(access.key) &&
+                            (cannot_agree(placement.target) || cannot_agree(placement.backup)));
+    }
     context_.network.note("read_before_decision");
   }
   // By passing the read on, the attester has said what its grant would.
@@ -103,7 +109,10 @@ Primary::Progress Primary::read(const Call& call, const Placement& placement) {
   const bool incoming_agrees = placement.incoming == kNoShard || placement.incoming == call.attester ||
                                parts_.repairer.is_moving_backup(access.key) ||
                                holds_lease(call, placement.incoming);
-  if (!backup_agrees || !incoming_agrees) return Progress::kMustWait;
+  if (placement.incoming == kNoShard && !holds_lease(call, placement.lineage.witness))
+    return await_grant(call, placement.lineage.witness);
+  if (!backup_agrees || !incoming_agrees)
+    return await_grant(call, backup_agrees ? placement.incoming : placement.backup);
   if (access.operation == Operation::scan) return scan(call);
   if (access.operation == Operation::read_range) return read_range(call);
   if (const auto stopped = access.verify ? stop_if_damaged(call) : std::nullopt) return *stopped;
@@ -181,6 +190,8 @@ Primary::Progress Primary::write(const Call& call, const Placement& placement) {
     if (shard != kNoShard && !parts_.partners.takes_writes(shard)) return refuse(call, Verdict::kBusy);
   }
   if (!parts_.replicator.has_room()) return refuse(call, Verdict::kBusy);
+  // It could not finish before those that wait for the page's mend.
+  if (parts_.replicator.held().contains(call.access.key)) return refuse(call, Verdict::kUnavailable);
   return order(call, placement);
 }
 
@@ -291,6 +302,14 @@ Primary::Progress Primary::refuse(const Call& call, Verdict verdict) {
   call.reply_to().send(context_.network, verdict);
   ++context_.counters.refusals;
   return Progress::kAnswered;
+}
+
+Primary::Progress Primary::wait(const Call& call, bool is_stranded, Verdict verdict) {
+  return is_stranded ? refuse(call, verdict) : Progress::kMustWait;
+}
+
+Primary::Progress Primary::await_grant(const Call& call, ShardId grantor) {
+  return wait(call, parts_.partners.is_suspected(grantor), Verdict::kBusy);
 }
 
 void Primary::park(const Call& call) {

@@ -32,6 +32,7 @@ class Primary {
     const Takeover& takeover;
     Mender& mender;
     HeatSampler& heat;
+    const DirectoryLink& directory;
   };
 
   Primary(ShardContext& context, Parts parts) : context_(context), parts_(parts) {}
@@ -89,6 +90,10 @@ class Primary {
   [[nodiscard]] Progress redirect(const Call& call, const RangeMap<Placement>::Entry* run);
   [[nodiscard]] Progress refuse_guest(const Call& call);
   Progress refuse(const Call& call, Verdict verdict);
+  /// A parked access uses its link's allowance, which the machine's accesses to other pages need too. So one
+  /// that `is_stranded`, with no end of its wait in sight, is refused and waits in its client.
+  [[nodiscard]] Progress wait(const Call& call, bool is_stranded, Verdict verdict = Verdict::kUnavailable);
+  [[nodiscard]] Progress await_grant(const Call& call, ShardId grantor);
   void park(const Call& call);
   [[nodiscard]] bool keeps_waiting(const Parked& parked, bool try_again);
 

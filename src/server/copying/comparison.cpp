@@ -6,7 +6,9 @@ namespace pagepool {
 namespace {
 
 /// A version takes three to eight bytes, so this many are no more than a page.
-constexpr uint64_t kVersionsPerCredit = 512;
+constexpr uint64_t kVersionsPerPage = 512;
+/// The receiver checks each page that it has, and must not be long about a chunk.
+constexpr uint64_t kVersionsPerCredit = 128;
 constexpr uint64_t kMostKeysPerChunk = 32768;
 
 }  // namespace
@@ -52,7 +54,7 @@ std::optional<std::vector<PageVersion>> unpack_versions(const Versions& message)
 }
 
 uint32_t pages_worth(const Versions& message) {
-  return static_cast<uint32_t>((message.gaps.size() + kVersionsPerCredit - 1) / kVersionsPerCredit);
+  return static_cast<uint32_t>((message.gaps.size() + kVersionsPerPage - 1) / kVersionsPerPage);
 }
 
 std::vector<uint32_t> lacking_of(const PageStore& store, Range range, std::span<const PageVersion> wanted) {
@@ -61,7 +63,8 @@ std::vector<uint32_t> lacking_of(const PageStore& store, Range range, std::span<
   auto own = held.begin();
   for (const auto& [key, version] : wanted) {
     while (own != held.end() && own->key < key) ++own;
-    if (own == held.end() || own->key != key || own->version < version)
+    if (own == held.end() || own->key != key || own->version < version ||
+        !store.find(key).value_or(StoredPage::unwritten(key)).intact())
       offsets.push_back(static_cast<uint32_t>(key - range.first));
   }
   return offsets;

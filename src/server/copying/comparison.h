@@ -20,7 +20,7 @@ namespace pagepool {
 /// How many pages would take as long on a link.
 [[nodiscard]] uint32_t pages_worth(const Versions& message);
 
-/// The offsets in `range` of the `wanted` pages that `store` has at no version as new.
+/// The offsets in `range` of the `wanted` pages that `store` does not have sound, at a version as new.
 [[nodiscard]] std::vector<uint32_t> lacking_of(const PageStore& store, Range range,
                                                std::span<const PageVersion> wanted);
 

@@ -24,8 +24,12 @@ void Intake::on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes paylo
     return callers_.close(link);
   }
   Receipt receipt = Receipt::kWrongEpoch;
-  if (context_.table.all_of(
-          chunk.range, [&](const Placement& placement) { return is_expected(from, chunk, placement); })) {
+  if (chunk.purpose == Purpose::kMend && chunk.destination != kNoShard) {
+    mender_.pass_on(chunk, payload);
+    receipt = Receipt::kStored;
+  } else if (context_.table.all_of(chunk.range, [&](const Placement& placement) {
+               return is_expected(from, chunk, placement);
+             })) {
     receipt = store(chunk, payload);
   }
   if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMerge)
@@ -45,7 +49,7 @@ void Intake::on_versions(LinkId link, ShardId from, const Versions& chunk) {
     return run.epoch == chunk.epoch && (merges || (run.primary == from && run.incoming == context_.self));
   };
   if (context_.table.all_of(chunk.range, is_wanted) && may_reuse(chunk.range)) {
-    reuse(chunk.range, *wanted);
+    reuse(chunk.range, *wanted, false);
     answer.receipt = Receipt::kStored;
     answer.lacking = lacking_of(copies_.pages, chunk.range, *wanted);
     if (answer.lacking.size() < wanted->size()) context_.network.note("pages_reused");
@@ -78,19 +82,16 @@ bool Intake::may_reuse(Range range) const {
       range, [&](const Placement& run) { return run.lineage.is_partial_backup(context_.self); });
 }
 
-void Intake::reuse(Range range, std::span<const PageVersion> wanted) {
+void Intake::reuse(Range range, std::span<const PageVersion> wanted, bool are_stored) {
   // The range has one epoch, and so one placement.
   const Placement& run = *context_.table.placement_of(range.first);
-  context_.retained_copies.reuse(range, run, run.primary == context_.self, wanted, copies_);
+  context_.retained_copies.reuse(range, run, run.primary == context_.self, wanted, copies_, are_stored);
 }
 
 Receipt Intake::store(const Pages& chunk, Bytes payload) {
   PageStore& pages = copies_.pages;
   if (chunk.purpose == Purpose::kMend) {
-    // A backup's records may be of writes that are not finished, so a mend takes none.
-    if (chunk.pages.empty()) mender_.on_answer(chunk.origin, chunk.range.first, nullptr, {});
-    for (size_t index = 0; const PageHeader& page : chunk.pages)
-      mender_.on_answer(chunk.origin, page.key, &page, page_at(payload, index++));
+    if (chunk.range.size() == 1 && chunk.pages.size() <= 1) mender_.on_answer(chunk, payload);
     return Receipt::kStored;
   }
   const bool reuses = context_.retained_copies.size() > 0 && may_reuse(chunk.range);
@@ -103,14 +104,17 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
     const Bytes data = page_at(payload, index++);
     // Only in a merge can another sender still have it sound.
     if (page.damaged && chunk.purpose != Purpose::kMerge) mender_.give_up(page.key);
-    if (page.damaged && pages.find(page.key).value_or(StoredPage{}).stamp.version == page.version) continue;
+    if (const auto own = page.damaged ? pages.find(page.key) : std::nullopt) {
+      if (own->stamp.version == page.version) continue;
+      if (!context_.retained_copies.take_back(page.key, *own)) return Receipt::kFull;
+    }
     if (!pages.put(page.key, {page.version, page.checksum}, data)) return Receipt::kFull;
   }
   for (const WriteRecord& record : chunk.records) copies_.records.keep(record);
   if (reuses) {
     std::vector<PageVersion> stored;
     for (const PageHeader& page : chunk.pages) stored.push_back({page.key, page.version});
-    reuse(chunk.range, stored);
+    reuse(chunk.range, stored, true);
   }
   context_.counters.pages_received += chunk.pages.size();
   return Receipt::kStored;

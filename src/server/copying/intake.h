@@ -21,7 +21,7 @@ class Intake {
   [[nodiscard]] Receipt store(const Pages& chunk, Bytes payload);
   /// Whether this shard is listed in the lineage, which makes it keep what it gets.
   [[nodiscard]] bool may_reuse(Range range) const;
-  void reuse(Range range, std::span<const PageVersion> wanted);
+  void reuse(Range range, std::span<const PageVersion> wanted, bool are_stored);
 
   ShardContext& context_;
   Copies& copies_;

@@ -26,13 +26,18 @@ Health Mender::probe(PageKey key) {
     ask(key, attempt);
   }
   std::erase_if(attempt.awaited, [&](ShardId origin) { return table.is_dead(origin); });
-  if (attempt.awaited.empty()) {
-    give_up(key);
-    return Health::kBeyondRepair;
-  }
+  if (attempt.awaited.empty()) return conclude(key);
   const auto is_away = [&](ShardId origin) { return table.holder_of(origin) == kNoShard; };
-  return attempt.overdue || std::ranges::all_of(attempt.awaited, is_away) ? Health::kOutOfReach
-                                                                          : Health::kMending;
+  return attempt.repeats > 0 || std::ranges::all_of(attempt.awaited, is_away) ? Health::kOutOfReach
+                                                                              : Health::kMending;
+}
+
+Health Mender::conclude(PageKey key) {
+  replicator_.release(key);
+  // Until a write that replaces the page has finished, a copy that is about to be freed may be its only one.
+  if (replicator_.latest(key).value_or(StoredPage::unwritten(key)).intact()) return Health::kMending;
+  give_up(key);
+  return Health::kBeyondRepair;
 }
 
 std::vector<ShardId> Mender::other_copies(const Placement& placement) const {
@@ -58,23 +63,59 @@ bool Mender::is_current(PageKey key, const Attempt& attempt) const {
 
 void Mender::ask(PageKey key, const Attempt& attempt, ShardId only_holder) {
   const LocalTable& table = context_.table;
+  const Placement& run = *table.placement_of(key);
   for (const ShardId origin : attempt.awaited) {
     const ShardId holder = table.holder_of(origin);
     if (holder == kNoShard || (only_holder != kNoShard && holder != only_holder)) continue;
     // Pages pass from a retained copy to its successor, which so must answer last.
     const auto precedes = [&](ShardId other) { return other != origin && table.holder_of(other) == origin; };
-    if (std::ranges::none_of(attempt.awaited, precedes))
-      partners_.send(holder, Pull{Purpose::kMend, attempt.epoch, origin, only(key)});
+    if (std::ranges::any_of(attempt.awaited, precedes)) continue;
+    Pull pull{.purpose = Purpose::kMend, .epoch = attempt.epoch, .origin = origin, .range = only(key)};
+    if (holder != origin) pull.version = attempt.version;
+    // A merge may take a later version, for which not every retained copy can vouch.
+    if (run.condition == Condition::kMerging && !run.lineage.was_whole(origin))
+      pull.former = run.lineage.former;
+    pull.through = detour(holder, attempt.repeats);
+    partners_.send(holder, pull);
   }
 }
 
-bool Mender::crossed_a_write(ShardId origin, Version theirs, const Attempt& attempt,
-                             const Placement& placement) const {
+// A path may pass requests and lose pages, and no other copy will do. So every second repeat tries another
+// way.
+ShardId Mender::detour(ShardId holder, uint32_t repeats) const {
+  const LocalTable& table = context_.table;
+  if (repeats == 0 || repeats % 2 != 0 || table.format_level < kLevelOfDetours) return kNoShard;
+  const auto is_beside = [&](const Member& member, ShardId end) {
+    const auto other = table.members.find(end);
+    return other != table.members.end() && other->second.process == member.process;
+  };
+  std::vector<ShardId> others;
+  for (const auto& [id, member] : table.members) {
+    if (!member.evicted && !is_beside(member, holder) && !is_beside(member, context_.self))
+      others.push_back(id);
+  }
+  return others.empty() ? kNoShard : others[(repeats / 2 - 1) % others.size()];
+}
+
+void Mender::pass_on(Pages answer, Bytes data) {
+  const LinkId link = partners_.bulk_link(std::exchange(answer.destination, kNoShard));
+  if (link == kNoLink) return;
+  context_.network.note("mend_passed_on");
+  answer.transfer = 0;  // Its receipt must not be taken for that of one of this shard's transfers.
+  context_.network.send(link, answer, data);
+}
+
+bool Mender::crossed_a_write(ShardId origin, Version theirs, PageKey key, const Attempt& attempt) const {
+  if (replicator_.held().contains(key)) return false;
+  const Placement& placement = *context_.table.placement_of(key);
   if (placement.primary != context_.self || origin == placement.backup) return true;
   return origin == placement.incoming && (attempt.rewritten || theirs > attempt.version);
 }
 
-void Mender::on_answer(ShardId origin, PageKey key, const PageHeader* header, Bytes data) {
+void Mender::on_answer(const Pages& answer, Bytes data) {
+  const ShardId origin = answer.origin;
+  const PageKey key = answer.range.first;
+  const PageHeader* header = answer.pages.empty() ? nullptr : answer.pages.data();
   const auto found = attempts_.find(key);
   if (found == attempts_.end() || !is_current(key, found->second)) return;
   Attempt& attempt = found->second;
@@ -83,14 +124,39 @@ void Mender::on_answer(ShardId origin, PageKey key, const PageHeader* header, By
     if (!pages_.put(key, {header->version, header->checksum}, data)) return;
     context_.network.note("damaged_page_mended");
     attempts_.erase(found);
+    replicator_.release(key);
     return context_.wake_parked();
   }
   const Version theirs = header != nullptr ? header->version : Version{};
-  if (!matches && crossed_a_write(origin, theirs, attempt, *context_.table.placement_of(key))) return;
+  if (!matches && crossed_a_write(origin, theirs, key, attempt)) return;
   if (std::erase(attempt.awaited, origin) == 0) return;
-  if (attempt.awaited.empty()) give_up(key);
+  if (theirs > attempt.version && !header->damaged) on_later_version(answer, data, attempt);
+  if (attempt.awaited.empty()) std::ignore = conclude(key);
   if (const ShardId holder = context_.table.holder_of(origin); holder != origin) ask(key, attempt, holder);
   context_.wake_parked();
+}
+
+void Mender::on_later_version(const Pages& answer, Bytes data, Attempt& attempt) {
+  const PageHeader& header = answer.pages.front();
+  replicator_.complete(header, data);
+  if (context_.table.placement_of(header.key)->condition != Condition::kMerging ||
+      (attempt.later && attempt.later->stamp.version >= header.version))
+    return;
+  attempt.later = std::make_unique<LaterVersion>(
+      LaterVersion{{header.version, header.checksum}, {data.begin(), data.end()}, answer.records});
+}
+
+// Nobody has seen the page since its primary was evicted, and nobody will until the fill has been committed.
+bool Mender::take_later_version(PageKey key) {
+  const auto found = attempts_.find(key);
+  if (found == attempts_.end() || !found->second.later) return false;
+  const LaterVersion& later = *found->second.later;
+  // It has a frame already.
+  std::ignore = pages_.put(key, later.stamp, later.data);
+  for (const WriteRecord& record : later.records) records_.keep(record);
+  context_.network.note("later_version_taken_for_damaged");
+  attempts_.erase(found);
+  return true;
 }
 
 void Mender::give_up(PageKey key) {
@@ -115,6 +181,9 @@ std::vector<PageKey> Mender::beyond_repair() {
 }
 
 void Mender::on_heartbeat() {
+  for (const PageKey key : absl::btree_set<PageKey>(replicator_.held())) {
+    if (probe(key) == Health::kIntact) replicator_.release(key);
+  }
   for (auto it = attempts_.begin(); it != attempts_.end();) {
     auto& [key, attempt] = *it;
     if (context_.now - attempt.asked <= context_.settings.grace()) {
@@ -124,7 +193,7 @@ void Mender::on_heartbeat() {
       it = attempts_.erase(it);
     } else {
       attempt.asked = context_.now;
-      attempt.overdue = true;
+      ++attempt.repeats;
       ask(key, attempt);
       ++it;
     }

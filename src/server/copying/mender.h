@@ -3,9 +3,10 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <memory>
 #include <vector>
 
-#include "server/links/partners.h"
+#include "server/replication/replicator.h"
 
 namespace pagepool {
 
@@ -20,13 +21,22 @@ enum class Health : uint8_t {
 /// same version.
 class Mender {
  public:
-  Mender(ShardContext& context, PageStore& pages, Partners& partners)
-      : context_(context), pages_(pages), partners_(partners) {}
+  Mender(ShardContext& context, Copies& copies, Partners& partners, Replicator& replicator)
+      : context_(context),
+        pages_(copies.pages),
+        records_(copies.records),
+        partners_(partners),
+        replicator_(replicator) {}
 
   /// Checks a page, and starts mending it if need be. Parked accesses are woken when that ends.
   [[nodiscard]] Health probe(PageKey key);
-  /// What `origin` has of the page. It has none if `header` is null.
-  void on_answer(ShardId origin, PageKey key, const PageHeader* header, Bytes data);
+  /// What another copy has of one page.
+  void on_answer(const Pages& answer, Bytes data);
+  /// Sends another shard's answer on to its destination.
+  void pass_on(Pages answer, Bytes data);
+  /// Replaces a page of a merge that is beyond repair with the latest sound version that was offered, if any.
+  /// Only the merge's fill may call this, and must then send the page.
+  [[nodiscard]] bool take_later_version(PageKey key);
   void on_heartbeat();
   /// Notes that no copy of the page is sound.
   void give_up(PageKey key);
@@ -35,27 +45,41 @@ class Mender {
   [[nodiscard]] size_t under_way() const { return attempts_.size(); }
 
  private:
+  /// The work of writes that never finished, and are still in doubt.
+  struct LaterVersion {
+    PageStamp stamp;
+    std::vector<std::byte> data;
+    std::vector<WriteRecord> records;
+  };
   struct Attempt {
     Instant asked{};
     Version version;               ///< Of the damaged page.
     Epoch epoch{};                 ///< Of the placement that named the copies.
     std::vector<ShardId> awaited;  ///< The copies that have yet to answer.
     bool rewritten = false;        ///< A write has finished at that epoch, so the backups have this version.
-    bool overdue = false;
+    uint32_t repeats = 0;
+    std::unique_ptr<LaterVersion> later;
   };
 
   [[nodiscard]] std::vector<ShardId> other_copies(const Placement& placement) const;
   [[nodiscard]] bool is_current(PageKey key, const Attempt& attempt) const;
   /// Whether an answer with another version is due to a write, and so does not show that `origin` lacks this
   /// one.
-  [[nodiscard]] bool crossed_a_write(ShardId origin, Version theirs, const Attempt& attempt,
-                                     const Placement& placement) const;
+  [[nodiscard]] bool crossed_a_write(ShardId origin, Version theirs, PageKey key,
+                                     const Attempt& attempt) const;
+  void on_later_version(const Pages& answer, Bytes data, Attempt& attempt);
+  /// Every copy has answered, and none has that version sound.
+  [[nodiscard]] Health conclude(PageKey key);
+  /// Whom `holder` is to send its answer through, if anybody.
+  [[nodiscard]] ShardId detour(ShardId holder, uint32_t repeats) const;
   /// Asks for the awaited copies: all, or only those that `only_holder` has.
   void ask(PageKey key, const Attempt& attempt, ShardId only_holder = kNoShard);
 
   ShardContext& context_;
   PageStore& pages_;
+  WriteRecords& records_;
   Partners& partners_;
+  Replicator& replicator_;
   absl::btree_map<PageKey, Attempt> attempts_;
   absl::btree_set<PageKey> given_up_;
 };

@@ -6,6 +6,7 @@ namespace {
 /// Enough to keep the link busy while one receiver is slow. More would leave each run with one copy for
 /// longer.
 constexpr int kRepairsAtOnce = 4;
+constexpr int kPagesCheckedInTurn = 128;
 
 }  // namespace
 
@@ -117,6 +118,7 @@ void Repairer::admit(Line& line) {
 
 bool Repairer::advance(Job& job) {
   if (job.fill && job.fill->take_setback()) on_setback(job);
+  if (job.setbacks > 0 && job.sources.empty()) check_own_pages(job);
   if (job.fill) return job.fill->state() == Transfer::State::kRunning;
   // A whole backup could take over in its turn, and it knows nothing of the leases that this shard granted.
   if (pull_sources(job) && !takeover_.is_contested(job.range.first)) start_fill(job);
@@ -160,7 +162,22 @@ void Repairer::on_setback(Job& job) {
     report_copied(job, {job.range.first, copied_to});
     job.range.first = copied_to;
   }
-  directory_.send(Filled{job.range, job.epoch, true});
+  directory_.send(Filled{job.range, job.epoch, true, false, job.checked_to < job.range.end});
+}
+
+// Once the former replica is dead, the partial backups are dropped to make room.
+void Repairer::check_own_pages(Job& job) {
+  const Placement* run = context_.table.placement_of(job.range.first);
+  if (job.checked_to == job.range.end || run == nullptr || !context_.table.is_dead(run->lineage.former))
+    return;
+  for (int count = 0; count < kPagesCheckedInTurn; ++count) {
+    const auto page =
+        context_.copies.pages.first_in({std::max(job.checked_to, job.range.first), job.range.end});
+    const Health health = page ? mender_.probe(page->key) : Health::kIntact;
+    if (health == Health::kMending || health == Health::kOutOfReach) return;
+    job.checked_to = page ? page->key + 1 : job.range.end;
+  }
+  context_.turn_by(context_.now);
 }
 
 // A page that went damaged keeps its lineage, and so the retained copy that may have it sound.

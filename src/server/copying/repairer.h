@@ -54,10 +54,11 @@ class Repairer {
     Priority priority{};
     std::vector<Source> sources;
     std::shared_ptr<Transfer> fill;
-    uint32_t setbacks = 0;  ///< The times that it has found a shard full since it was admitted.
-    ShardId absentee{};     ///< It has the pages, and may be worth waiting for.
-    bool compares = false;  ///< `incoming` may have most of the pages already.
-    bool resumes = false;   ///< So may this shard, in a merge.
+    uint32_t setbacks = 0;   ///< The times that it has found a shard full since it was admitted.
+    ShardId absentee{};      ///< It has the pages, and may be worth waiting for.
+    bool compares = false;   ///< `incoming` may have most of the pages already.
+    bool resumes = false;    ///< So may this shard, in a merge.
+    PageKey checked_to = 0;  ///< No partial backup has the only sound copy of a page before this.
 
     [[nodiscard]] bool copies_little() const {
       return absentee == kNoShard && compares && (sources.empty() || resumes);
@@ -79,6 +80,7 @@ class Repairer {
   void start_fill(Job& job);
   [[nodiscard]] bool pull_sources(Job& job);
   void on_setback(Job& job);
+  void check_own_pages(Job& job);
   void report_copied(const Job& job, Range copied);
   void report(const Filled& filled);
 

@@ -9,7 +9,8 @@ void Takeover::begin(Range range, bool was_backup) {
     contested_.assign(range, true);
   }
   if (!was_backup) return;
-  for (const PageKey key : backup_.unfinished_in(range)) unsettled_[key] = nullptr;
+  const ShardId former = context_.table.placement_of(range.first)->lineage.former;
+  for (const auto& [key, write] : backup_.unfinished_in(range, former)) unsettled_[key] = {write};
 }
 
 void Takeover::on_change(Range range) {
@@ -27,15 +28,16 @@ void Takeover::on_change(Range range) {
                             .origin = context_.self,
                             .range = only(it->first),
                             .insistent = true};
-    it->second = plan.to != kNoShard ? transfers_.start(plan) : nullptr;
+    it->second.copy = plan.to != kNoShard ? transfers_.start(plan) : nullptr;
+    it->second.is_refused = false;
     ++it;
   }
 }
 
 std::vector<WithheldPages> Takeover::stranded() const {
   std::vector<WithheldPages> counts;
-  for (const auto& [key, copy] : unsettled_) {
-    if (copy) continue;
+  for (const auto& [key, page] : unsettled_) {
+    if (!page.is_stranded()) continue;
     if (counts.empty() || counts.back().region != region_of(key)) counts.push_back({region_of(key)});
     ++counts.back().pages;
   }
@@ -48,18 +50,51 @@ bool Takeover::is_indispensable(PageKey key) const {
          context_.table.is_dead(placement->lineage.former);
 }
 
+bool Takeover::is_adopted(PageKey key, const Unsettled& page) const {
+  const Placement* placement = context_.table.placement_of(key);
+  return placement != nullptr && placement->lineage.adopts(page.write);
+}
+
+// The former replica has the bytes of each write, and lacks only the word that this shard has them too.
+void Takeover::ask_to_adopt() {
+  ask_at_ = context_.now + context_.settings.heartbeat;
+  for (auto it = unsettled_.begin(); it != unsettled_.end();) {
+    const auto& [range, run] = *context_.table.runs.find(it->first);
+    Adopt request{range, run.epoch};
+    bool is_stranded = false;
+    for (; it != unsettled_.end() && it->first < range.end; ++it) {
+      is_stranded = is_stranded || it->second.is_stranded();
+      if (it->second.write != 0 && request.writes.size() < kMostAdoptedWrites)
+        request.writes.push_back(it->second.write);
+    }
+    std::ranges::sort(request.writes);
+    if (is_stranded && run.lineage.adopted_writes.empty() && !request.writes.empty())
+      directory_.send(request);
+  }
+}
+
 void Takeover::on_turn() {
   if (!contested_.empty() && context_.reached(contested_until_)) {
     contested_ = {};
     context_.wake_parked();
   }
-  absl::erase_if(unsettled_, [&](const auto& entry) {
-    const auto& [key, copy] = entry;
+  absl::erase_if(unsettled_, [&](auto& entry) {
+    auto& [key, page] = entry;
+    if (page.copy && page.copy->take_setback()) page.is_refused = true;
+    if (is_adopted(key, page)) {
+      context_.network.note("unfinished_write_adopted");
+      context_.wake_parked();
+      return true;
+    }
+    const std::shared_ptr<Transfer>& copy = page.copy;
     if (copy ? copy->state() != Transfer::State::kDone : !is_indispensable(key)) return false;
     context_.network.note(copy ? "unfinished_write_settled" : "unfinished_write_outlived_its_primary");
     context_.wake_parked();
     return true;
   });
+  if (!unsettled_.empty() && context_.table.format_level >= kLevelOfLoneSurvivors &&
+      context_.reached(ask_at_))
+    ask_to_adopt();
 }
 
 }  // namespace pagepool

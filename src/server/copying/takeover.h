@@ -4,6 +4,7 @@
 
 #include "protocol/directory_messages.h"
 #include "server/copying/transfers.h"
+#include "server/links/directory_link.h"
 #include "server/replication/backup.h"
 
 namespace pagepool {
@@ -11,8 +12,9 @@ namespace pagepool {
 /// What a shard must wait for, after it becomes a run's primary, before it shows the pages to anybody.
 class Takeover {
  public:
-  Takeover(ShardContext& context, const Callers& callers, const Backup& backup, Transfers& transfers)
-      : context_(context), callers_(callers), backup_(backup), transfers_(transfers) {}
+  Takeover(ShardContext& context, DirectoryLink& directory, const Callers& callers, const Backup& backup,
+           Transfers& transfers)
+      : context_(context), directory_(directory), callers_(callers), backup_(backup), transfers_(transfers) {}
 
   /// This shard has become primary of `range`. `was_backup` if it took the old primary's writes there.
   void begin(Range range, bool was_backup);
@@ -27,6 +29,11 @@ class Takeover {
   [[nodiscard]] bool withholds(PageKey key) const {
     return is_contested(key) || (!unsettled_.empty() && unsettled_.contains(key));
   }
+  /// Whether it is withheld, and has no backup with room for it.
+  [[nodiscard]] bool is_stranded(PageKey key) const {
+    const auto found = unsettled_.find(key);
+    return found != unsettled_.end() && found->second.is_stranded();
+  }
   /// The start of `range`, up to its first withheld page.
   [[nodiscard]] Range until_withheld(Range range) const {
     if (const auto* contested = contested_.first_from(range.first))
@@ -35,21 +42,33 @@ class Takeover {
       range.end = std::min(range.end, unsettled->first);
     return range;
   }
-  /// By region, those that only another server or the death of the old primary can release.
+  /// By region, those that are stranded.
   [[nodiscard]] std::vector<WithheldPages> stranded() const;
 
  private:
+  /// A page with a write that may be on this shard alone.
+  struct Unsettled {
+    uint64_t write = 0;              ///< Its id, or zero if it is not the former replica's.
+    std::shared_ptr<Transfer> copy;  ///< To the incoming backup.
+    bool is_refused = false;         ///< That backup is full.
+
+    [[nodiscard]] bool is_stranded() const { return !copy || is_refused; }
+  };
+
   /// Whether the page can no longer be rebuilt without this shard's copy, and so cannot go back.
   [[nodiscard]] bool is_indispensable(PageKey key) const;
+  [[nodiscard]] bool is_adopted(PageKey key, const Unsettled& page) const;
+  void ask_to_adopt();
 
   ShardContext& context_;
+  DirectoryLink& directory_;
   const Callers& callers_;
   const Backup& backup_;
   Transfers& transfers_;
   RangeMap<bool> contested_;
   Instant contested_until_{};
-  /// Pages with a write that may be on this shard alone, each with its copy to the incoming backup.
-  absl::btree_map<PageKey, std::shared_ptr<Transfer>> unsettled_;
+  absl::btree_map<PageKey, Unsettled> unsettled_;
+  Instant ask_at_{};
 };
 
 }  // namespace pagepool

@@ -44,10 +44,12 @@ const Copies* Transfers::source_of(const TransferPlan& plan) const {
 void Transfers::on_pull(ShardId from, const Pull& pull) {
   const bool is_merge = pull.purpose == Purpose::kMerge;
   TransferPlan plan{pull.purpose, Priority::kAwaited, from, pull.epoch, pull.origin, pull.range};
+  if (pull.purpose == Purpose::kMend && pull.through != kNoShard)
+    plan.destination = std::exchange(plan.to, pull.through);
   const bool in_hand = std::ranges::any_of(pulled_, [&](const auto& transfer) {
     const TransferPlan& other = transfer->plan_;
-    return other.to == from && other.epoch == plan.epoch && other.origin == plan.origin &&
-           other.range.end == plan.range.end;
+    return other.to == plan.to && other.destination == plan.destination && other.epoch == plan.epoch &&
+           other.origin == plan.origin && other.range.end == plan.range.end;
   });
   if (in_hand || plan.range.empty()) return;
   // Whoever reads under a lease from a merge's source must have stopped before the merged pages change.
@@ -57,10 +59,16 @@ void Transfers::on_pull(ShardId from, const Pull& pull) {
     if (is_merge) context_.network.note("member_pulled_for_merge");
     if (is_merge) plan.not_before = callers_.evicted_leases_end();
   } else {
-    // A mend takes only a version that its shard has already, so any copy can vouch for that.
+    const bool is_current = context_.table.horizon >= pull.epoch;
+    if (is_merge && !context_.retained_copies.catch_up(pull.origin, pull.range, is_current)) return;
+    // Outside a merge, a mend takes only a version that its shard has ordered or stored, so any copy can
+    // vouch.
     const auto loan = context_.retained_copies.lend(pull.origin, pull.range, pull.former);
     if (!loan) return;
-    plan.retained = loan->copies;
+    if (pull.version != Version{})
+      plan.draft =
+          context_.retained_copies.draft(pull.origin, pull.range.first, pull.version, context_.frames);
+    plan.retained = plan.draft ? plan.draft : loan->copies;
     if (is_merge) plan.not_before = loan->usable_at;
   }
   plan.compares = is_merge && pull.compares;
@@ -231,6 +239,7 @@ bool Transfers::send_chunk(Transfer& transfer) {
   chunk_.epoch = plan.epoch;
   chunk_.origin = plan.origin;
   chunk_.range = range;
+  chunk_.destination = plan.destination;
   // Answers that wait in a pack were given before the freeze, so they leave before the copy does.
   if (plan.purpose == Purpose::kMove) context_.network.send_packs();
   const MutableBytes payload = context_.network.start(link, chunk_, chunk_data_.size() * kPageSize);
@@ -248,6 +257,10 @@ bool Transfers::may_send_damaged(Transfer& transfer, PageKey key) {
   const TransferPlan& plan = transfer.plan_;
   if (plan.purpose != Purpose::kMove && plan.purpose != Purpose::kFill) return true;
   const Health health = mender_.probe(key);
+  if (health == Health::kBeyondRepair && mender_.take_later_version(key)) {
+    context_.turn_by(context_.now);
+    return false;
+  }
   if (health != Health::kOutOfReach) return health != Health::kMending;
   if (is_elective(plan.priority)) return false;
   // Each stretch becomes a run of its own, so their number is bounded.

@@ -27,6 +27,8 @@ struct TransferPlan {
   std::shared_ptr<Differences> differences;
   bool compares = false;                 ///< It runs a comparison beside itself, to find its differences.
   std::weak_ptr<const Copies> retained;  ///< What it reads, unless `origin` is this shard.
+  std::shared_ptr<const Copies> draft;   ///< Keeps `retained` alive, if that was made for this transfer.
+  ShardId destination{};                 ///< As in Pages.
 
   /// The longest start of `part` that credit for `pages` pays for.
   [[nodiscard]] PageStore::Prefix prefix(const PageStore& store, Range part, uint32_t pages) const {

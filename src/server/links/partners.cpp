@@ -186,7 +186,7 @@ bool Partners::is_cut(const Partner& partner) const {
 void Partners::suspect(Partner& partner) {
   if (std::exchange(partner.suspected, true)) return;
   news_ = true;
-  context_.turn_by(context_.now);
+  context_.wake_parked();
 }
 
 void Partners::on_heartbeat(const absl::btree_set<ShardId>& named) {

@@ -57,6 +57,10 @@ class Partners {
 
   /// Whether a write sent now has a fair chance of being acknowledged.
   [[nodiscard]] bool takes_writes(ShardId shard);
+  [[nodiscard]] bool is_suspected(ShardId shard) const {
+    const auto it = partners_.find(shard);
+    return it != partners_.end() && it->second->suspected;
+  }
   [[nodiscard]] bool is_full(ShardId shard);
   /// The shard's latest grant. Asks for the next one in good time.
   [[nodiscard]] Grant grant_from(ShardId shard);

@@ -31,8 +31,15 @@ void Sessions::open(LinkId link, const ClientHello& hello) {
                      .lease_end = lease_end,
                      .lease_length = length,
                      .leased = continued};
-  network.send(link, ClientWelcome{continued ? Standing::kContinued : Standing::kNew, length, context_.now,
-                                   review_allowance(sessions_[link])});
+  ClientWelcome welcome{continued ? Standing::kContinued : Standing::kNew, length, context_.now,
+                        review_allowance(sessions_[link])};
+  if (!continued && hello.has_lease) {
+    welcome.newest = context_.table.newest;
+    for (const auto& [shard, member] : context_.table.members) {
+      if (!member.evicted) welcome.members.push_back(shard);
+    }
+  }
+  network.send(link, welcome);
 }
 
 Allowance Sessions::review_allowance(Session& session) {

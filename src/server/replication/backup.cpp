@@ -123,14 +123,16 @@ void Backup::keep_only(const absl::btree_set<ShardId>& named) {
   }
 }
 
-std::vector<PageKey> Backup::unfinished_in(Range range) const {
-  std::vector<PageKey> keys;
+absl::btree_map<PageKey, uint64_t> Backup::unfinished_in(Range range, ShardId former) const {
+  absl::btree_map<PageKey, uint64_t> pages;
   for (const auto& [shard, primary] : primaries_) {
     for (const Applied& write : primary.unfinished) {
-      if (range.contains(write.key)) keys.push_back(write.key);
+      if (!range.contains(write.key)) continue;
+      uint64_t& last = pages[write.key];
+      if (shard == former) last = std::max(last, write.id);
     }
   }
-  return keys;
+  return pages;
 }
 
 }  // namespace pagepool

@@ -25,8 +25,9 @@ class Backup {
   /// Forgets the writes of shards that share no run with this one any more.
   void keep_only(const absl::btree_set<ShardId>& named);
 
-  /// The pages in `range` with a write that its primary may not have finished, and so may not have kept.
-  [[nodiscard]] std::vector<PageKey> unfinished_in(Range range) const;
+  /// The pages in `range` with a write that its primary may not have finished, and so may not have kept. With
+  /// each is the id of the last that came from `former`, or zero.
+  [[nodiscard]] absl::btree_map<PageKey, uint64_t> unfinished_in(Range range, ShardId former) const;
 
  private:
   static constexpr size_t kMaxEarly = 16384;

@@ -70,8 +70,47 @@ void Replicator::start(std::unique_ptr<Write> write, Bytes page, const Placement
   send(added, placement);
 }
 
+// A whole backup has a copy of its own to apply patches to.
+bool Replicator::must_hold(PageKey key, const Placement& placement) {
+  const Queue& queue = by_page_.at(key);
+  if (placement.backup != kNoShard || queue.released_at == placement.epoch) return false;
+  const Write* change = queue.first.get();
+  while (change != nullptr && change->record.conflict) change = change->next.get();
+  return change != nullptr && !page_after(*change).intact();
+}
+
+void Replicator::release(PageKey key) {
+  if (held_.erase(key) == 0) return;
+  by_page_.at(key).released_at = context_.table.placement_of(key)->epoch;
+  send_all_to(key);
+}
+
+void Replicator::complete(const PageHeader& header, Bytes data) {
+  if (!held_.contains(header.key)) return;
+  Write* write = by_page_.at(header.key).first.get();
+  while (write != nullptr && (write->record.conflict || write->stamp.version != header.version))
+    write = write->next.get();
+  if (write == nullptr) return;
+  context_.network.note("held_write_completed");
+  if (!write->page) write->page = pages_.take();
+  copy_bytes(*write->page, data);
+  write->patches.clear();
+  release(header.key);
+}
+
+void Replicator::send_all_to(PageKey key) {
+  const Placement& placement = *context_.table.placement_of(key);
+  for (Write* write = by_page_.at(key).first.get(); write != nullptr; write = write->next.get())
+    send(*write, placement);
+}
+
 void Replicator::send(Write& write, const Placement& placement) {
   write.epoch = placement.epoch;
+  if (held_.contains(write.record.key)) {
+    context_.network.note("write_held_for_mend");
+    write.sent_to = write.awaited = kNobody;
+    return;
+  }
   write.sent_to = write.awaited = {placement.backup, placement.incoming};
   for (const ShardId shard : write.sent_to) {
     if (shard != kNoShard) send_to(shard, write);
@@ -96,7 +135,7 @@ void Replicator::send_to(ShardId shard, const Write& write) {
 }
 
 // The stored page may have been damaged since the write was ordered. Waiting for a mend could be for ever,
-// since the other copy may already be a version ahead, and this one cannot follow until the write finishes.
+// since a whole backup may already be a version ahead, and this copy cannot follow until the write finishes.
 void Replicator::send_whole(ShardId shard, const Write& write) {
   const StoredPage page = page_after(write);
   partners_.send(shard, message_of(write, page.intact() ? Form::kPage : Form::kDamagedPage), page.data);
@@ -109,6 +148,10 @@ void Replicator::on_replicated(ShardId from, const Replicated& confirmation) {
   if (write == nullptr) return;
   if (confirmation.epoch != write->epoch) return context_.network.note("old_epoch_acknowledgement_ignored");
   if (confirmation.needs_page) {
+    if (must_hold(confirmation.key, *context_.table.placement_of(confirmation.key))) {
+      held_.insert(confirmation.key);
+      return send_all_to(confirmation.key);
+    }
     send_whole(from, *write);
     while ((write = write->next.get()) != nullptr) send_to(from, *write);
     return;
@@ -128,12 +171,15 @@ void Replicator::finish_acknowledged(Queues::iterator queue) {
 }
 
 bool Replicator::pop(Queues::iterator queue) {
-  auto& [first, last, last_change] = queue->second;
+  auto& [first, last, last_change, released_at] = queue->second;
   std::unique_ptr<Write> write = std::move(first);
   first = std::move(write->next);
   if (last_change == write.get()) last_change = nullptr;
   const bool goes_on = first != nullptr;
-  if (!goes_on) by_page_.erase(queue);
+  if (!goes_on) {
+    by_page_.erase(queue);
+    held_.erase(write->record.key);
+  }
   if (goes_on) {
     const auto queued = last_queued_.find({first->record.key, first->record.client});
     if (queued->second == first.get()) last_queued_.erase(queued);
@@ -166,6 +212,10 @@ void Replicator::on_change(Range range) {
       POOL_CHECK(placement->primary == context_.self, "page {} left with a write unfinished",
                  write.record.key);
       context_.network.note("write_resent_at_new_epoch");
+      if (const PageKey key = write.record.key; &write == first_to(key)) {
+        held_.erase(key);
+        if (must_hold(key, *placement)) held_.insert(key);
+      }
       send(write, *placement);
     }
   }
@@ -190,6 +240,20 @@ bool Replicator::any_from_retired_client() const {
   return std::any_of(in_order_.begin(), in_order_.end(), [&](const Write& write) {
     return context_.table.roster.is_retired(write.record.client);
   });
+}
+
+std::vector<UnfinishedWrite> Replicator::unfinished() const {
+  std::vector<UnfinishedWrite> writes;
+  for (const Write& write : in_order_) {
+    const Bytes bytes = write.page ? Bytes(*write.page) : Bytes(write.patches);
+    writes.push_back({write.id,
+                      write.record,
+                      write.stamp,
+                      write.base,
+                      write.page != nullptr,
+                      {bytes.begin(), bytes.end()}});
+  }
+  return writes;
 }
 
 uint64_t Replicator::finished_below(ShardId partner) const {

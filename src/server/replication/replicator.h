@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
@@ -81,9 +82,19 @@ class Replicator {
   /// Tries again to finish the writes for which there was no memory.
   void on_heartbeat();
 
+  /// The damaged pages whose unfinished writes are sent to nobody, because the only sound copy may be away,
+  /// and could not mend a later version.
+  [[nodiscard]] const absl::btree_set<PageKey>& held() const { return held_; }
+  /// Sends the page's writes, if they are held.
+  void release(PageKey key);
+  /// If a held write leads to this sound page, it becomes a write of that page, and all are released.
+  void complete(const PageHeader& header, Bytes data);
+
   [[nodiscard]] bool any_in(Range range) const;
   [[nodiscard]] bool any_from_retired_client() const;
   [[nodiscard]] uint64_t finished_below(ShardId partner) const;
+  /// In the order of their ids.
+  [[nodiscard]] std::vector<UnfinishedWrite> unfinished() const;
   [[nodiscard]] size_t size() const { return count_; }
 
  private:
@@ -93,10 +104,13 @@ class Replicator {
     std::unique_ptr<Write> first;
     Write* last = nullptr;
     const Write* last_change = nullptr;  ///< The last that is not a conflict.
+    Epoch released_at{};                 ///< It is held at most once in an epoch.
   };
 
   using Queues = absl::flat_hash_map<PageKey, Queue>;
 
+  [[nodiscard]] bool must_hold(PageKey key, const Placement& placement);
+  void send_all_to(PageKey key);
   void send(Write& write, const Placement& placement);
   void send_to(ShardId shard, const Write& write);
   void send_whole(ShardId shard, const Write& write);
@@ -111,6 +125,7 @@ class Replicator {
   Partners& partners_;
   boost::intrusive::list<Write, boost::intrusive::constant_time_size<false>> in_order_;
   Queues by_page_;
+  absl::btree_set<PageKey> held_;
   /// Each client's last write to each page, unless that is the first in its queue.
   absl::flat_hash_map<std::pair<PageKey, ClientId>, Write*> last_queued_;
   Recycler<Write, kMaxUnfinished / 4> blanks_;

@@ -60,9 +60,13 @@ void PageStore::take_matching(PageStore& old, std::span<const PageVersion> wante
       std::optional<Entry>& other = theirs[key];
       if (!other) continue;
       // A newer version than the primary's is of a write that it has not finished, and may never finish.
-      if (other->version == version && (!own || own->version < version)) std::swap(own, other);
+      const bool is_taken = other->version == version && (!own || own->version < version);
+      if (is_taken) std::swap(own, other);
       if (!other || !own || other->version > own->version) continue;
-      if (other->version == own->version && !view(key, *own).intact()) std::swap(own, other);
+      const bool is_damaged = !is_taken && !view(key, *own).intact();
+      // An unfinished write may make a sound page of the older one.
+      if (is_damaged && other->version < own->version && view(key, *other).intact()) continue;
+      if (is_damaged && other->version == own->version) std::swap(own, other);
       freed.push_back(*other);
       other.reset();
     }

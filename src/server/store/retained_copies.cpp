@@ -1,16 +1,91 @@
 #include "server/store/retained_copies.h"
 
-namespace pagepool {
+#include <ranges>
 
-void RetainedCopies::retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at) {
-  retained_[shard] = {std::make_shared<Copies>(std::move(copies)), std::move(runs), usable_at};
+namespace pagepool {
+namespace {
+
+template <typename ByPage>
+auto pages_in(ByPage& pages, Range range) {
+  return std::ranges::subrange(pages.lower_bound(range.first), pages.lower_bound(range.end));
+}
+
+/// False only if the system has no memory.
+bool store_write(Copies& copies, const UnfinishedWrite& write) {
+  const PageKey key = write.record.key;
+  if (write.is_whole) {
+    if (!copies.pages.put(key, write.stamp, write.bytes)) return false;
+  } else if (!write.record.conflict) {
+    // The page has been freed, because a successor has the survivor's, and that has this write.
+    if (copies.pages.find(key).value_or(StoredPage{}).stamp.version != write.base) return true;
+    if (!copies.pages.patch(key, write.base, write.stamp, write.bytes)) return false;
+  }
+  copies.records.keep(write.record);
+  return true;
+}
+
+}  // namespace
+
+void RetainedCopies::retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at,
+                            std::vector<UnfinishedWrite> unfinished) {
+  Retained& retained =
+      retained_[shard] = {std::make_shared<Copies>(std::move(copies)), std::move(runs), usable_at};
+  for (UnfinishedWrite& write : unfinished) retained.unfinished[write.record.key].push_back(std::move(write));
 }
 
 void RetainedCopies::follow(const Run& run) {
   for (auto& [shard, retained] : retained_) {
-    if (!run.placement.has_copy_on(shard) && !run.placement.lineage.names(shard))
-      retained.copies->erase(run.range);
+    if (run.placement.lineage.former == shard) {
+      adopt(retained, run);
+    } else if (!run.placement.has_copy_on(shard) && !run.placement.lineage.names(shard)) {
+      free(retained, run.range);
+    }
   }
+}
+
+void RetainedCopies::free_unlisted(const RangeMap<bool>& ranges,
+                                   const absl::btree_map<ShardId, Member>& members, ShardId reader) {
+  for (auto& [shard, retained] : retained_) {
+    const auto member = members.find(shard);
+    if (member == members.end() || member->second.successor != reader) continue;
+    ranges.for_each(kEverything, [&](Range range, bool /*in*/) { free(retained, range); });
+  }
+}
+
+void RetainedCopies::free(Retained& retained, Range range) {
+  retained.copies->erase(range);
+  const auto writes = pages_in(retained.unfinished, range);
+  retained.unfinished.erase(writes.begin(), writes.end());
+}
+
+// A backup takes a page's writes in order, so the survivor has the earlier ones too.
+void RetainedCopies::adopt(Retained& retained, const Run& run) {
+  if (run.placement.lineage.adopted_writes.empty()) return;
+  for (auto& [key, writes] : pages_in(retained.unfinished, run.range)) {
+    bool is_adopted = false;
+    for (UnfinishedWrite& write : std::views::reverse(writes)) {
+      is_adopted = is_adopted || run.placement.lineage.adopts(write.id);
+      if (is_adopted) write.adopted = true;
+    }
+  }
+  store_adopted(retained, run.range);
+}
+
+void RetainedCopies::store_adopted(Retained& retained, Range range) {
+  for (auto& [key, writes] : pages_in(retained.unfinished, range)) {
+    auto left = writes.begin();
+    while (left != writes.end() && left->adopted && store_write(*retained.copies, *left)) ++left;
+    writes.erase(writes.begin(), left);
+  }
+}
+
+bool RetainedCopies::catch_up(ShardId shard, Range range, bool is_current) {
+  const auto it = retained_.find(shard);
+  if (it == retained_.end()) return true;
+  store_adopted(it->second, range);
+  return std::ranges::all_of(pages_in(it->second.unfinished, range), [&](const auto& page) {
+    return page.second.empty() || (is_current && !page.second.front().adopted);
+  });
 }
 
 void RetainedCopies::keep_only(const absl::btree_map<ShardId, Member>& listed) {
@@ -32,21 +107,56 @@ std::optional<RetainedCopies::Loan> RetainedCopies::lend(ShardId shard, Range ra
   return Loan{vouched_for(it->second, range, former), it->second.usable_at};
 }
 
+std::shared_ptr<const Copies> RetainedCopies::draft(ShardId shard, PageKey key, Version version,
+                                                    FramePool& frames) const {
+  const auto it = retained_.find(shard);
+  if (it == retained_.end()) return nullptr;
+  auto draft = std::make_shared<Copies>(Copies{PageStore(frames)});
+  const auto stored = it->second.copies->pages.find(key);
+  if (stored && !draft->pages.put(key, stored->stamp, stored->data)) return nullptr;
+  const auto writes = it->second.unfinished.find(key);
+  if (writes == it->second.unfinished.end()) return nullptr;
+  for (const UnfinishedWrite& write : writes->second) {
+    if (write.record.conflict) continue;
+    if (!store_write(*draft, write)) return nullptr;
+    if (write.stamp.version == version) return draft;
+  }
+  return nullptr;
+}
+
+bool RetainedCopies::take_back(PageKey key, const StoredPage& page) {
+  for (auto& [shard, retained] : retained_) {
+    const auto writes = retained.unfinished.find(key);
+    PageStore& pages = retained.copies->pages;
+    if (writes == retained.unfinished.end() || pages.find(key) || !page.intact()) continue;
+    const bool is_base = std::ranges::count(writes->second, page.stamp.version, &UnfinishedWrite::base) > 0;
+    if (is_base && !pages.put(key, page.stamp, page.data)) return false;
+  }
+  return true;
+}
+
 void RetainedCopies::reuse(Range range, const Placement& run, bool is_primary,
-                           std::span<const PageVersion> wanted, Copies& own) {
+                           std::span<const PageVersion> wanted, Copies& own, bool are_stored) {
   const Lineage& lineage = run.lineage;
   // The backup of a merge must end with no record that its primary lacks, so it uses only what that has
-  // pulled.
+  // pulled. The rest only makes room.
   const bool only_sources = run.condition == Condition::kMerging && !is_primary;
   for (auto& [shard, retained] : retained_) {
-    if (only_sources ? std::ranges::count(run.sources, shard) == 0 : !lineage.names(shard)) continue;
+    const bool is_usable = !only_sources || std::ranges::count(run.sources, shard) > 0;
+    if (!lineage.names(shard) || (!is_usable && !are_stored)) continue;
     Copies& old = *vouched_for(retained, range, lineage.was_whole(shard) ? kNoShard : lineage.former);
     own.pages.take_matching(old.pages, wanted);
     // A record stays with its page. A merge may stop half way, and must not then have one without the other.
     std::vector<WriteRecord> records;
     old.records.append_to(records, range);
     old.records.erase(range);
-    for (const WriteRecord& record : records) (old.pages.find(record.key) ? old : own).records.keep(record);
+    for (const WriteRecord& record : records) {
+      if (old.pages.find(record.key)) {
+        old.records.keep(record);
+      } else if (is_usable) {
+        own.records.keep(record);
+      }
+    }
   }
 }
 

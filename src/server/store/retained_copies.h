@@ -10,6 +10,17 @@
 
 namespace pagepool {
 
+/// A write that a shard had ordered as primary when it was evicted.
+struct UnfinishedWrite {
+  uint64_t id = 0;
+  WriteRecord record;
+  PageStamp stamp;
+  Version base;
+  bool is_whole = false;
+  std::vector<std::byte> bytes;  ///< The page if `is_whole`, and otherwise patches to `base`.
+  bool adopted = false;
+};
+
 /// The copies that a shard held under its earlier ids, each of which was evicted. They serve no access, but a
 /// run may be rebuilt from them, and a returning shard takes from them the pages that have not changed.
 ///
@@ -25,20 +36,35 @@ class RetainedCopies {
     Instant usable_at{};  ///< When the last read lease that its shard granted runs out.
   };
 
-  /// `runs` are as the shard last knew them.
-  void retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at);
-  /// Frees the run's pages in each copy that its placement no longer names.
+  /// `runs` are as the shard last knew them. `unfinished` are in order, and count only if they are adopted.
+  void retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at,
+              std::vector<UnfinishedWrite> unfinished = {});
+  /// Frees the run's pages in each copy that its placement no longer names, and stores the adopted writes.
   void follow(const Run& run);
+  /// A complete View for `reader` has no run in `ranges`, so none there names a shard that it succeeds.
+  void free_unlisted(const RangeMap<bool>& ranges, const absl::btree_map<ShardId, Member>& members,
+                     ShardId reader);
   /// Frees the copies of the shards that the table has forgotten.
   void keep_only(const absl::btree_map<ShardId, Member>& listed);
 
+  /// Whether the copy has every write in `range` that may have been adopted. `is_current` if follow() has
+  /// been told of all adoptions.
+  [[nodiscard]] bool catch_up(ShardId shard, Range range, bool is_current);
   /// For a merge. If `shard` is wanted as a partial backup, `former` is the former replica of that lineage.
   [[nodiscard]] std::optional<Loan> lend(ShardId shard, Range range, ShardId former);
+  /// For a mend: the page alone, as the unfinished write that has `version` would have left it, if there is
+  /// one.
+  [[nodiscard]] std::shared_ptr<const Copies> draft(ShardId shard, PageKey key, Version version,
+                                                    FramePool& frames) const;
+  /// `page` is about to give way to a damaged one. Each copy that lacks it, and has an unfinished write that
+  /// starts from it, gets it again for draft(). False only if the system has no memory.
+  [[nodiscard]] bool take_back(PageKey key, const StoredPage& page);
   /// `wanted` are another replica's versions in `range`. Moves into `own` the pages that are here at exactly
   /// those versions, and frees those that `own` has at a version as new. `run` must list the owner of
-  /// `own` as a partial backup, so that a merge which needs these copies pulls `own` too.
+  /// `own` as a partial backup, so that a merge which needs these copies pulls `own` too. `are_stored` if
+  /// `own` has just been sent those pages, with the range's write records.
   void reuse(Range range, const Placement& run, bool is_primary, std::span<const PageVersion> wanted,
-             Copies& own);
+             Copies& own, bool are_stored = false);
 
   /// The copies of a page that take up memory here, whether or not they may be used.
   [[nodiscard]] std::vector<StoredPage> find(PageKey key) const;
@@ -50,8 +76,13 @@ class RetainedCopies {
     std::shared_ptr<Copies> copies;
     RangeMap<Placement> runs;
     Instant usable_at{};
+    absl::btree_map<PageKey, std::vector<UnfinishedWrite>> unfinished;  ///< Each page's, in order.
   };
 
+  static void free(Retained& retained, Range range);
+  static void adopt(Retained& retained, const Run& run);
+  /// Those for which there is no memory stay.
+  static void store_adopted(Retained& retained, Range range);
   /// The copy, left with only what it may vouch for in `range`. `former` is as for lend().
   static const std::shared_ptr<Copies>& vouched_for(Retained& retained, Range range, ShardId former);
 

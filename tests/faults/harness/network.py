@@ -16,10 +16,12 @@ RULES = """
 table ip faults {
   set cut { type ipv4_addr . ipv4_addr; }
   set choked { type ipv4_addr; }
+  set narrow { type ipv4_addr . ipv4_addr; }
   chain route {
     type filter hook forward priority 0;
     ip saddr . ip daddr @cut drop;
     ip saddr @choked meta length > 1000 drop;
+    ip saddr . ip daddr @narrow meta length > 1000 drop;
   }
   chain divert { type nat hook prerouting priority -100; }
 }
@@ -96,8 +98,13 @@ class Network:
         run("nft", f"add element ip faults choked {{ {', '.join(map(address_of, senders))} }}")
         log(f"holding the pages that {' '.join(senders)} send")
 
+    def narrow(self, sender: str, receiver: str) -> None:
+        """The same on one path, as when its MTU is too small."""
+        run("nft", f"add element ip faults narrow {{ {address_of(sender)} . {address_of(receiver)} }}")
+        log(f"dropping the large packets of {sender}>{receiver}")
+
     def heal(self) -> None:
-        run("nft", "flush set ip faults cut; flush set ip faults choked")
+        run("nft", "flush set ip faults cut; flush set ip faults choked; flush set ip faults narrow")
         log("network healed")
 
     def divert(self, dialler: str, listener: str, port: int) -> None:

@@ -87,6 +87,7 @@ PLAIN: list[Scenario] = [
     volume.doubts_left_by_idle_clients,
     late_doubts.doubts_land_late_from_paused_servers,
     damage.bits_flipped_in_memory,
+    damage.mend_over_a_path_that_loses_pages,
     damage.bits_flipped_on_the_wire,
     damage.restored_page_goes_bad,
     damage.full_target,

@@ -53,6 +53,18 @@ def bits_flipped_in_memory(trial: Trial) -> None:
     trial.finish()
 
 
+def mend_over_a_path_that_loses_pages(trial: Trial) -> None:
+    """Nobody writes, so the two servers stay on good terms."""
+    pool = trial.start(Shape(pages=16384))
+    written = trial.sweep()
+    copies = pool.locate(1)
+    pool.network.narrow(copies["backup"], copies["primary"])
+    flip_copies(pool, 1, written[1].value, "primary")
+    wait_for("the mend", lambda: trial.sweep(timeout_ms=2000, all_ok=False)[1].status == "ok")
+    pool.network.heal()
+    trial.finish()
+
+
 def restored_page_goes_bad(trial: Trial) -> None:
     """A second restore must not take the region for its own finished work."""
     def restore_anew() -> None:

@@ -39,9 +39,21 @@ size_t Copies::copies_due(PageKey key, uint64_t version) const {
   return found != partial_writes_.end() && version <= found->second ? 1 : 2;
 }
 
+// The former replica has the bytes of each write that it has sent, whether or not it has stored them yet.
+bool Copies::holds_adopted(const ShardProcess& shard, PageKey key, uint64_t version) const {
+  const Lineage& lineage = table_.placement(key).lineage;
+  if (!shard.has_been(lineage.former)) return false;
+  return std::ranges::any_of(lineage.adopted_writes, [&](uint64_t id) {
+    const auto sent = sent_.find({lineage.former, id});
+    return sent != sent_.end() && sent->second.key == key && sent->second.version >= version;
+  });
+}
+
 // A crashed server's memory stays as it was, so a copy that was lost to a crash still counts.
 size_t Copies::copies_of(PageKey key, uint64_t version, Time running_at) const {
-  const auto holds = [&](const ShardProcess* shard) { return shard->newest_count(key) >= version; };
+  const auto holds = [&](const ShardProcess* shard) {
+    return shard->newest_count(key) >= version || holds_adopted(*shard, key, version);
+  };
   return std::ranges::count_if(pool_.servers(), [&](const Server& server) {
     return server.state != Server::State::kSwitchedOff && server.stopped_at >= running_at &&
            std::ranges::any_of(server.shards, holds);
@@ -49,6 +61,9 @@ size_t Copies::copies_of(PageKey key, uint64_t version, Time running_at) const {
 }
 
 void Copies::on_shard_sent(ShardProcess& shard, Socket& socket, const Frame& frame) {
+  if_holds<Replicate>(frame, [&](const Replicate& write) {
+    sent_[{shard.id(), write.id}] = {write.record.key, write.record.version};
+  });
   arrivals_.if_served(socket, frame, [&](const Arrivals::Arrival& arrival, const Answer& answer) {
     if (arrival.access.operation != Operation::scan)
       return on_shown(shard, arrival.access.key, answer.version);

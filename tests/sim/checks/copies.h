@@ -20,6 +20,11 @@ class Copies final : public ShardObserver {
   void audit_since(Time asked) const;
 
  private:
+  struct SentWrite {
+    PageKey key = 0;
+    uint64_t version = 0;
+  };
+
   void on_shard_sent(ShardProcess& shard, Socket& socket, const Frame& frame) override;
   void on_shard_given(ShardProcess& shard, Socket& socket, const Frame& frame) override;
   void on_shard_step(ShardProcess& shard) override;
@@ -34,6 +39,7 @@ class Copies final : public ShardObserver {
   /// Two, or one if a useless partial backup held the second, even while its confirmation was still on its
   /// way.
   [[nodiscard]] size_t copies_due(PageKey key, uint64_t version) const;
+  [[nodiscard]] bool holds_adopted(const ShardProcess& shard, PageKey key, uint64_t version) const;
   [[nodiscard]] size_t copies_of(PageKey key, uint64_t version, Time running_at = {}) const;
 
   Pool& pool_;
@@ -45,6 +51,7 @@ class Copies final : public ShardObserver {
   RangeMap<std::vector<ShardId>> dropped_;
   /// The newest version of each page that one of those held, or that a dead primary may have left unfinished.
   std::map<PageKey, uint64_t> partial_writes_;
+  std::map<std::pair<ShardId, uint64_t>, SentWrite> sent_;  ///< By primary and id.
   std::vector<Range> changed_;  ///< What the shard that is running has been told of, and so may discard.
 };
 

@@ -13,10 +13,7 @@ bool SoundCopies::has_any_crashed() const {
 }
 
 bool SoundCopies::may_have_none(PageKey key) const {
-  const Page& page = pages_.at(key);
-  const auto was_never_sound = [&](Version version) { return std::ranges::count(page.sound, version) == 0; };
-  return page.flipped_again || has_any_crashed() || !page.overwritten.empty() ||
-         std::ranges::any_of(page.damaged, was_never_sound);
+  return pages_.at(key).flipped_again || has_any_crashed();
 }
 
 void SoundCopies::on_shard_step(ShardProcess& shard) {
@@ -33,32 +30,32 @@ void SoundCopies::look_at(const ShardProcess& shard, PageKey key, Page& page) co
   const Placement& run = table_.placement(key);
   const bool counts = shard.has_been(run.primary) || shard.has_been(run.backup) ||
                       shard.has_been(run.lineage.former) || shard.has_been(run.lineage.survivor);
+  const ShardProcess* primary = pool_.shard(run.primary);
+  const Version stored = primary != nullptr ? primary->find(key).stamp.version : Version{};
   for (const StoredPage& copy : shard.copies_of(key)) {
     const bool intact = copy.intact();
+    // Until the primary stores a version, its unfinished write is a sound copy that no store shows.
+    if (intact && copy.stamp.version > stored) continue;
     std::vector<Version>& seen = intact ? page.sound : page.damaged;
     if ((counts || !intact) && std::ranges::count(seen, copy.stamp.version) == 0)
       seen.push_back(copy.stamp.version);
   }
 }
 
-void SoundCopies::check_kept(PageKey key, Page& page) const {
+void SoundCopies::check_kept(PageKey key, const Page& page) const {
   const ShardProcess* primary = pool_.shard(table_.placement(key).primary);
   if (primary == nullptr) return;
   const StoredPage held = primary->find(key);
   if (held.data.empty() || std::ranges::count(page.damaged, held.stamp.version) == 0 ||
       std::ranges::count(page.sound, held.stamp.version) == 0)
     return;
-  const Version version = held.stamp.version;
-  const auto any_copy = [&](auto test) {
-    return std::ranges::any_of(pool_.shards(), [&](const ShardProcess& shard) {
-      return std::ranges::any_of(shard.copies_of(key), test);
+  // A write that has reached only a backup has replaced that version there, and the pool may still finish it.
+  const auto has_sound_copy = [&](const ShardProcess& shard) {
+    return std::ranges::any_of(shard.copies_of(key), [&](const StoredPage& copy) {
+      return copy.stamp.version >= held.stamp.version && copy.intact();
     });
   };
-  if (any_copy([&](const StoredPage& copy) { return copy.stamp.version == version && copy.intact(); }))
-    return;
-  if (any_copy([&](const StoredPage& copy) { return copy.stamp.version > version; }))
-    page.overwritten.insert(version);
-  POOL_CHECK(page.overwritten.contains(version),
+  POOL_CHECK(std::ranges::any_of(pool_.shards(), has_sound_copy),
              "P2: the last sound copy of version {} of page {} was freed, and {} has it damaged",
              held.stamp.version.count, describe_page(key), primary->name());
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "checks/arrivals.h"
 #include "checks/committed_table.h"
@@ -16,7 +15,7 @@ class SoundCopies final : public ShardObserver {
 
   /// A bit has just flipped in one copy of the page.
   void on_flip(PageKey key);
-  /// Whether a crash, a second flip or a small write on top of the damage may have left no sound copy.
+  /// Whether a crash or a second flip may have left no sound copy.
   [[nodiscard]] bool may_have_none(PageKey key) const;
 
  private:
@@ -24,15 +23,12 @@ class SoundCopies final : public ShardObserver {
   struct Page {
     std::vector<Version> sound;  ///< On a shard that the placement counts on.
     std::vector<Version> damaged;
-    /// Its last sound copy was not freed, but replaced by a write that may never finish. That is the open bug
-    /// unfinished-write-costs-the-sound-copy.
-    std::set<Version> overwritten;
     bool flipped_again = false;
   };
 
   void on_shard_step(ShardProcess& shard) override;
   void look_at(const ShardProcess& shard, PageKey key, Page& page) const;
-  void check_kept(PageKey key, Page& page) const;
+  void check_kept(PageKey key, const Page& page) const;
   [[nodiscard]] bool has_any_crashed() const;
 
   Pool& pool_;

@@ -12,7 +12,8 @@ enum class Course : uint8_t {
   kDrainedBackup,
   kUnheardAppointment,
   kReaderAcrossTheCut,
-  kOutdatedAttester
+  kOutdatedAttester,
+  kPauseAndCrashWithNoRoom
 };
 
 /// Follows one page through several failovers. Each time that its placement changes, another of its servers
@@ -38,6 +39,9 @@ class Cascade {
   void direct(Course course);
   void keep_reading();
   void strand_solo_survivor(const ShardProcess& survivor);
+  void pause_and_crash_with_no_room();
+  void lose_acknowledgements_and_primary();
+  void lose_lone_survivor(const Placement& run);
   void replace_twice(const ShardProcess& primary);
   void sleep_through_failover(const ShardProcess& primary);
   void drain_behind_primary(const ShardProcess& primary);

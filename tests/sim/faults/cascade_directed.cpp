@@ -14,6 +14,7 @@ void Cascade::direct(Course course) {
   if (course == Course::kUnheardAppointment) move_backup_under_a_write();
   if (course == Course::kReaderAcrossTheCut) depose_between_reader_and_backup(*primary);
   if (course == Course::kOutdatedAttester) outdate_attester(*primary);
+  if (course == Course::kPauseAndCrashWithNoRoom) pause_and_crash_with_no_room();
 }
 
 void Cascade::keep_reading() {
@@ -37,6 +38,55 @@ void Cascade::strand_solo_survivor(const ShardProcess& survivor) {
            if (pool_.running_servers().size() < 3) add_spare();
          });
        });
+}
+
+// A pool of two, most often beside a drained server, which takes no copy but can be a witness.
+void Cascade::pause_and_crash_with_no_room() {
+  ends_ = faults_.until(16 * pool_.settings().grace());
+  if (random_.percent(75)) {
+    add_spare();
+    world_.after(100ms, [this, name = pool_.servers().back().name()] { admin_.take_out(name); });
+  }
+  world_.after(500ms, [this] { lose_acknowledgements_and_primary(); });
+}
+
+// The backup has writes that the primary has not finished, and then misses some more.
+void Cascade::lose_acknowledgements_and_primary() {
+  const Placement& run = table_.placement(key_);
+  const ShardProcess* primary = pool_.shard(run.primary);
+  const ShardProcess* backup = pool_.shard(run.backup);
+  if (primary == nullptr || backup == nullptr) return;
+  const Time back = faults_.until(random_.between(3, 7) * pool_.settings().grace());
+  pool_.wire().cut(backup->computer(), primary->computer(), back);
+  world_.after(random_.up_to(30ms), [=, this] {
+    pool_.wire().cut(primary->computer(), backup->computer(), back);
+    world_.after(random_.up_to(20ms),
+                 [=, this] { faults_.cut(primary->computer(), faults_.computers(), back, false); });
+  });
+  once([](const Placement& now) { return now.lineage.solo || now.lineage.witness != kNoShard; },
+       [this](const Placement& /*now*/) {
+         world_.after(random_.spread(1ms, 800ms), [this] { lose_lone_survivor(table_.placement(key_)); });
+       });
+}
+
+// It crashes, or is cut off with a reader. Then it may still reach its witness, which may lose the directory.
+void Cascade::lose_lone_survivor(const Placement& run) {
+  const ShardProcess* survivor = pool_.shard(run.primary);
+  const ShardProcess* witness = pool_.shard(run.lineage.witness);
+  if (survivor == nullptr || world_.now() >= ends_) return;
+  world_.count("sim_lone_survivor_lost");
+  world_.after(random_.up_to(2s), [this] { add_spare(); });
+  if (random_.percent(15)) admin_.fence(programs_.back());
+  if (random_.percent(30)) return faults_.strike(Fault::kKill, survivor->computer());
+  if (witness == nullptr || random_.percent(40)) return maroon({&survivor->computer()}, ends_);
+  Computer& reader = programs_.front().client().computer();
+  std::vector<Computer*> others = faults_.computers();
+  std::erase_if(others, [&](Computer* other) { return other == &reader || other == &witness->computer(); });
+  faults_.cut(survivor->computer(), others, ends_, false);
+  faults_.cut(survivor->computer(), {&witness->computer()}, soon(), false);
+  faults_.cut(reader, others, ends_, false);
+  if (random_.percent(50))
+    world_.after(random_.up_to(3s), [=, this] { cut_from_directories({&witness->computer()}); });
 }
 
 // The first primary's read lease outlasts two changes of primary, and the third primary never granted it.

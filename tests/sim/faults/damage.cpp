@@ -11,14 +11,16 @@ void flip_stored_bit(World& world, Referee& referee, const ShardProcess& shard, 
   referee.damage(key);
 }
 
-void stall_around_damage(Pool& pool, Referee& referee, Faults& faults, PageKey key) {
+namespace {
+
+void flip_and_stall(Pool& pool, Referee& referee, Faults& faults, PageKey key, uint32_t percent_on_primary) {
   World& world = pool.world();
   Random& random = world.random();
   const Placement& run = referee.table().placement(key);
   ShardProcess* sound = pool.shard(run.primary);
   ShardProcess* damaged = pool.shard(run.backup);
   if (sound == nullptr || damaged == nullptr) return;
-  if (random.percent(30)) std::swap(sound, damaged);
+  if (random.percent(percent_on_primary)) std::swap(sound, damaged);
   referee.table().for_each_followed(kEverything, [&](PageKey other) {
     if (random.percent(60)) flip_stored_bit(world, referee, *damaged, other);
   });
@@ -37,6 +39,21 @@ void stall_around_damage(Pool& pool, Referee& referee, Faults& faults, PageKey k
     stall(*random.one_of<const ShardProcess*>({sound, damaged, &any}), random.up_to(10 * grace),
           grace + random.up_to(2 * grace));
   }
+}
+
+void await_unfinished_write(Pool& pool, Referee& referee, Faults& faults, PageKey key, Time deadline) {
+  const ShardProcess* primary = pool.shard(referee.table().placement(key).primary);
+  if (primary == nullptr || primary->shard().stats().unfinished_writes > 0 || pool.world().now() >= deadline)
+    return flip_and_stall(pool, referee, faults, key, 60);
+  pool.world().after(50us,
+                     [&, key, deadline] { await_unfinished_write(pool, referee, faults, key, deadline); });
+}
+
+}  // namespace
+
+void stall_around_damage(Pool& pool, Referee& referee, Faults& faults, PageKey key) {
+  if (pool.world().random().percent(50)) return flip_and_stall(pool, referee, faults, key, 30);
+  await_unfinished_write(pool, referee, faults, key, pool.world().now() + 100ms);
 }
 
 }  // namespace pagepool::sim

@@ -15,7 +15,7 @@ using AnyMessage =
     std::variant<ClientHello, ClientWelcome, Renew, Renewed, Access, Answer, Mapping, Revoke, Revoked,
                  PeerHello, Replicate, Replicated, Ping, Pong, Confirmations, Ask, Credit, Pages,
                  PagesReceived, Versions, Pull, Handover, Join, View, Evicted, Refused, Report, Publish,
-                 Abandon, Filled, Enrol, Enrolled, Members, Presence, Leave, RegionCall, RegionReply,
+                 Abandon, Filled, Adopt, Enrol, Enrolled, Members, Presence, Leave, RegionCall, RegionReply,
                  AdminCall, AdminReply, Disowned, Bounced, GuestConfirmations, GuestRetired, Carried,
                  FollowLayouts, LayoutNews, AskPermit, Permit, Recall, ProbeRequest, Probe, Echoed, ViewPart,
                  AwaitingView>;
