@@ -1,6 +1,6 @@
 # What 0.3.0 promises beyond 0.2.0
 
-This lists what the documents of 0.3.0 promise and the promises of 0.2.0 do not. Times are at the default settings. Pages are in
+This lists what the documents of 0.3.0 promised at f07aab1, and those of 0.2.0 do not. The [changelog](../CHANGELOG.md) has what came later. Times are at the default settings. Pages are in
 `docs/`, but for `CHANGELOG.md`. The last table has the older promises that 0.3.0 changes. Measured speeds are left out.
 
 | Id | Promise | Where |
@@ -70,14 +70,14 @@ This lists what the documents of 0.3.0 promise and the promises of 0.2.0 do not.
 
 ## Promises of 0.2.0 that have changed
 
-| Was | Is now | Where |
-|---|---|---|
-| K22, K52 | A move publishes up to 1,024 pages at a time, and with no directory up to 2,048 on a shard cannot be written. | configuration.md; promises.md |
-| K26 | Servers that fall silent together are evicted after 2.2 s, and none is while the directory hears fewer than half. | health.md |
-| K51 | A server that lost the directory before a client connected is `unavailable` to that client. | promises.md |
-| C26, C27, C46 | `run` refuses a failed batch in parts or with changes (N18). | programming.md |
-| C48 | Running out of memory inside the library gives `fenced` (N24). | programming.md |
-| C64 | A small read that misses fetches its page only where that is likely to pay. | sealing.md |
-| C76 | The agent must be back within half a lease, not a whole one. | agent.md |
-| O10 | A rate may be doubled briefly (N7). | copies.md |
-| O48 | Part N of a save must start last, or beside the others. | checkpoints.md |
+| Is now | Where |
+|---|---|
+| A move publishes up to 1,024 pages at a time, and with no directory up to 2,048 on a shard cannot be written. | configuration.md; promises.md |
+| Servers that fall silent together are evicted after 2.2 s, and none is while the directory hears fewer than half. | health.md |
+| A server that lost the directory before a client connected is `unavailable` to that client. | promises.md |
+| `run` refuses a failed batch in parts or with changes (N18). | programming.md |
+| Running out of memory inside the library gives `fenced` (N24). | programming.md |
+| A small read that misses fetches its page only where that is likely to pay. | sealing.md |
+| The agent must be back within half a lease, not a whole one. | agent.md |
+| A rate may be doubled briefly (N7). | copies.md |
+| Part N of a save must start last, or beside the others. | checkpoints.md |

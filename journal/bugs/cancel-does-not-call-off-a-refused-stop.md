@@ -1,6 +1,6 @@
 # A cancel did not call off a stop whose drain was refused
 
-**Found by** a tester of this round's fixes. It came with the fix that made a server remember SIGTERM: hours after `drain --cancel`, new room made the server drain itself and exit.
+**Found by** a tester of the fixes for 0.3.0. It came with the fix that made a server remember SIGTERM: hours after `drain --cancel`, new room made the server drain itself and exit.
 
 **Cause.** A refused drain is not in the table, so a cancel changed nothing that the server could see. A second SIGTERM also stayed pending through the drain, and began a new stop after the cancel.
 

@@ -6,7 +6,7 @@
 |---|---|---|
 | `no_space` had no effect, or see the flag | An earlier attempt may have landed. Python raises `Unfinished` then | The header |
 | A rerun after `renew` gives the outcome, or nothing | Nothing after a timeout | The header |
-| Region ids are never reused, or may recur | | See `region-handle-after-etcd-restore` |
+| Region ids are never reused, or may recur | An id may recur in a pool that is made again or restored | See [region-handle-after-etcd-restore](region-handle-after-etcd-restore.md) |
 | The block device renews by itself | Its old connections refuse writes | Fixed earlier |
 | No cache is read after a drop, or a stopped clock may | It may read the right bytes for one lease, as the promises say | None |
 | Eviction within a second | The table of times in health.md | Fixed earlier |
@@ -15,7 +15,7 @@
 | Any command can be run again | All but `init`, which must never overwrite keys | operations.md |
 | An old program fails in a pool that is made again | Unless its old servers run too | operations.md |
 | A minute's timeout hides failovers | It needs a directory, and overload ends a call at half its time | programming.md |
-| Repairs keep a third | Not on saturated shards | Open, as `overloaded-pools` |
+| Repairs keep a third | Not on saturated shards | See [repair-on-busy-shards](repair-on-busy-shards.md) |
 | Accesses meet no queue | They meet a short one | operations.md |
 | 66 or 512 shards have run | 512, under a light load | Fixed earlier |
 | 65% or 70% of a link | 65% | sizing.md |

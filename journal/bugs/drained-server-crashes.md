@@ -8,4 +8,4 @@
 
 **Cost.** Putting a drained server back takes `drain --cancel`. Two stored fields, so it holds from format level 3.
 
-**Test.** `Orders.ADrainOutlivesACrashInItsMiddleAndOneAfterItsEnd` and `UnlessAnOperatorHasOrderedItBeforeOrSince`. `Drains.ADrainedServerStaysEmptyUntilItRestarts` asserted the bug, and now requires the cancellation.
+**Test.** `Orders.ADrainOutlivesACrashInItsMiddleAndOneAfterItsEnd` and `UnlessAnOperatorHasOrderedItBeforeOrSince`. `Drains.ADrainedServerStaysEmptyUntilItsDrainIsCancelled` replaces a test that asserted the bug.

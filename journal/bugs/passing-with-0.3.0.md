@@ -8,5 +8,5 @@ none was traced to the change that cured it, so a bug that shows only now and th
 | `bulk-writes-evict-servers`, `hot-spot-evicts-servers`, `directories-in-the-minority`, `new-server-evicts-the-others`, `lossy-server-evicts-partners`, `cut-during-repair-never-heals` | [One judge](../one-judge.md) |
 | `two-stalls-copy-everything`, `two-long-stalls`, `full-pool-cut-never-heals`, `full-pool-long-cut` | [Resuming in place](../resuming-in-place.md) |
 | `default-timeout-collapse`, `agents-flood-a-hot-server`, `one-silent-server-stops-a-guest`, `bulk-guests-fail-their-neighbour` | [Allowances](../allowance.md) |
-| `agent-cache-too-large`, `agent-on-linux-4-18`, `agent-restart-without-directory`, `old-agents-cache-stays`, `guest-core-dump`, `killed-jobs-lock-the-pool` | [The agent](../agent-at-scale.md) |
-| `completions-starve-loop`, `out-of-descriptors`, `python-ctrl-c`, `name-with-final-dot-never-leads`, `sparse-move-freezes-too-much` | Not looked for |
+| `agent-on-linux-4-18`, `agent-restart-without-directory`, `old-agents-cache-stays` | [The agent](../agent-at-scale.md) |
+| `out-of-descriptors`, `name-with-final-dot-never-leads`, `sparse-move-freezes-too-much` | Not looked for |

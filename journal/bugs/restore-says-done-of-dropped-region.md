@@ -6,8 +6,7 @@
 either.
 
 **Fix.** It says `complete` only if the region's id is among those that can be opened, and otherwise gives `no_region`.
-A region that is dropped between two parts, while none runs, is begun again by the next. No part then says `complete`,
-and the region cannot be opened.
+A region that is dropped between two parts, while none runs, was [a bug of its own](restore-parts-all-exit-zero.md).
 
 **What failed.** The first tests stopped the command under strace after each send in turn. They passed without the fix,
 for a reason that was not traced, and gave way to a relay that holds the very call.

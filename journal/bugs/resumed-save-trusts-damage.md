@@ -11,8 +11,8 @@ before it commits. It saves a damaged one again itself, since any part can make 
 
 Having each part check its own old files is not enough: when all are run again together, the last can commit before
 another has looked. Having the last part read everything is simpler, but then a save in 64 parts takes as long as one
-machine needs to read all of it. So another part's file that goes bad while the last part is running is not seen, just
-as one that goes bad after the commit.
+machine needs to read all of it. So this fix missed another part's file that goes bad while the last part is running.
+[A later one](file-goes-bad-while-the-last-part-waits.md) has the last part read everything after all.
 
 **What failed.** The first version called `progress` after each block that it read. A test of the Python package writes
 a page in that function and counts versions, so it is now called only between blocks.

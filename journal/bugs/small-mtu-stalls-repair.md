@@ -11,7 +11,7 @@ unreachable. The leader then parts the two as it does for a cut. The sender repo
 stop writes and could evict a server that is only overloaded. A wait for credit does not count, for the same reason.
 
 **Cost.** Such a repair loses two `link_timeout`s. A link that delivers no chunk for so long because it is overloaded is parted too, and its fills start again elsewhere.
-There is no new field, and a directory of 0.3.0 ignores the report.
+There is no new field, and a directory without this fix ignores the report.
 
 **A mend** can only ask the servers that have the page, so over such a link the page stayed `unavailable`. Now every second repeat of a request names a third server, in turn, which passes the answer on.
 `Pull` and `Pages` each have a new field, of level 3. Smaller segments on a link that has stalled would have slowed every copy after any pause. The tests are
