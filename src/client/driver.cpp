@@ -105,10 +105,10 @@ void Context::Impl::lead(Lock& lock, Waiter& waiter, Instant until) {
   // The background thread never polls, since it would take a core from the program's own.
   const bool awaits_answer =
       waiter.kind == Waiter::Kind::kCall || (waiter.kind != Waiter::Kind::kBackground && asynchronous_ > 0);
-  poller_.wait(lock, until, awaits_answer, events_);
+  if (!events_.are_left()) poller_.wait(lock, until, awaits_answer, events_);
   leader_ = nullptr;
   if (waiter.kind == Waiter::Kind::kPoll) polled_at_ = clock_now();
-  attempt([&] { loop_->dispatch(events_); });
+  attempt([&] { loop_->dispatch(events_, Loop::LongRound::kBreaksOff); });
   settle();
 }
 

@@ -14,6 +14,7 @@ namespace {
 /// silence.
 constexpr Duration kLongRound = 25ms;
 constexpr size_t kEventsBetweenLooks = 8;
+constexpr Duration kBreakOffAfter = 10ms;
 
 void run_posted(Loop::Parts& parts) {
   // The bell is cleared first, so work that is posted from now on rings it again.
@@ -42,14 +43,16 @@ Loop::~Loop() = default;
 
 void Loop::wait(Duration timeout, Events& events) const {
   events.count = parts_->queue.wait(timeout, events.ready);
+  events.served = 0;
 }
 
-void Loop::dispatch(const Events& events) {
+void Loop::dispatch(Events& events, LongRound long_round) {
   const Instant began = clock_now();
-  size_t served = 0;
-  for (const epoll_event& event : std::span(events.ready).first(events.count)) {
-    if (++served % kEventsBetweenLooks == 0 && clock_now() - began > kLongRound) parts_->links.flush();
-    if (served < events.count) parts_->links.prefetch(LinkId{events.ready[served].data.u64});
+  for (size_t turn = 1; events.are_left(); ++turn) {
+    if (long_round == LongRound::kBreaksOff && turn > 1 && clock_now() - began > kBreakOffAfter) break;
+    if (turn % kEventsBetweenLooks == 0 && clock_now() - began > kLongRound) parts_->links.flush();
+    const epoll_event& event = events.ready[events.served++];
+    if (events.are_left()) parts_->links.prefetch(LinkId{events.ready[events.served].data.u64});
     const LinkId id{event.data.u64};
     if (id == kNoLink) {
       run_posted(*parts_);

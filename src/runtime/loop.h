@@ -30,6 +30,15 @@ class Loop {
   struct Events {
     std::array<epoll_event, 256> ready;
     size_t count = 0;
+    size_t served = 0;
+
+    [[nodiscard]] bool are_left() const { return served < count; }
+  };
+  /// What dispatch() does when its events take long.
+  enum class LongRound : uint8_t {
+    kGoesOn,
+    /// Deadlines cannot wait for the rest, which is left in the events. Dispatch it before the next wait().
+    kBreaksOff
   };
 
   /// Throws Error if the process is out of descriptors. A loop must outlive its endpoints.
@@ -42,7 +51,7 @@ class Loop {
   /// zero or less.
   void wait(Duration timeout, Events& events) const;
   /// Reads sockets and hands frames to machines. Runs posted functions.
-  void dispatch(const Events& events);
+  void dispatch(Events& events, LongRound long_round = LongRound::kGoesOn);
   /// Gives a turn to each machine that had events, was touched or is due, and then sends what is queued.
   /// Returns when to settle next if nothing happens before: a time that has passed, a later one or kNever.
   Instant settle();

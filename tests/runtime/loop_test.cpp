@@ -65,6 +65,25 @@ TEST_F(Turns, EventsThatOutliveTheirEndpointReachNobody) {
   EXPECT_TRUE(second.closed.empty());
 }
 
+TEST_F(Turns, ALongRoundBreaksOffForDeadlinesAndLosesNoEvent) {
+  constexpr size_t kLinks = 40;
+  Listener client(loop, config, Role::kClient);
+  for (size_t i = 0; i < kLinks; ++i) client.endpoint.send(client.endpoint.dial(address), Numbered{});
+  ASSERT_TRUE(run_until([&] { return server.heard.size() == kLinks; }));
+  for (const LinkId link : server.accepted) server.endpoint.send(link, Numbered{});
+  loop.settle();
+  Loop::Events events;
+  for (const Instant end = clock_now() + 60s; events.count < kLinks && clock_now() < end;)
+    loop.wait(1s, events);
+  ASSERT_EQ(events.count, kLinks);
+
+  client.react = [](LinkId /*link*/) { std::this_thread::sleep_for(10ms); };
+  loop.dispatch(events, Loop::LongRound::kBreaksOff);
+  EXPECT_LT(client.heard.size(), kLinks);
+  while (events.are_left()) loop.dispatch(events, Loop::LongRound::kBreaksOff);
+  EXPECT_EQ(client.heard.size(), kLinks);
+}
+
 TEST_F(Turns, PostedWorkRunsOnTheLoopsThreadInOrder) {
   std::thread runner([&] { loop.run(); });
   std::vector<int> done;
