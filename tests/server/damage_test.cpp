@@ -433,6 +433,25 @@ TEST_F(DamageUnderSmallWrites, AnEvictedPrimaryMendsTheVersionThatOnlyItsBackupH
   EXPECT_EQ(chunks[0].payload, after(1));
 }
 
+TEST_F(DamageUnderSmallWrites, WithNoMemoryToMakeThatVersionItDoesNotSayThatItLacksIt) {
+  const LinkId survivor = come_back({{kRun, without_self()}});
+  const Pull pull{.purpose = Purpose::kMend,
+                  .epoch = Epoch{2},
+                  .origin = kSelf,
+                  .range = only(kPage),
+                  .version = {Epoch{1}, 3}};
+  blocks_.is_exhausted = true;
+  while (shard_.context()->frames.take()) {
+  }
+  tell(survivor, pull);
+  pass(10ms);
+
+  blocks_.is_exhausted = false;
+  tell(survivor, pull);
+  give_credit(kSecond);
+  EXPECT_EQ(network_.take_one<Pages>(bulk(kSecond)).pages.at(0).version.count, 3);
+}
+
 TEST_F(DamageUnderSmallWrites, ItStillDoesOnceItsMergeHasReplacedTheSoundPageWithADamagedOne) {
   Placement merge = pair(kSuccessor, kNoShard, 2);
   merge.condition = Condition::kMerging;
@@ -444,7 +463,9 @@ TEST_F(DamageUnderSmallWrites, ItStillDoesOnceItsMergeHasReplacedTheSoundPageWit
   tell(source, Pages{2, Purpose::kMerge, Epoch{2}, kSecond, kRun, {{kPage, later, 0, true}}}, filled(9));
   ASSERT_EQ(stored().stamp.version, later);
 
-  const auto draft = shard_.context()->retained_copies.draft(kSelf, kPage, later, shard_.context()->frames);
+  const auto draft = shard_.context()
+                         ->retained_copies.draft(kSelf, kPage, later, shard_.context()->frames)
+                         .value_or(nullptr);
   ASSERT_NE(draft, nullptr);
   const StoredPage page = draft->pages.find(kPage).value_or(StoredPage{});
   EXPECT_TRUE(std::ranges::equal(page.data, after(1)));

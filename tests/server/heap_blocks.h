@@ -10,6 +10,7 @@ namespace pagepool {
 class HeapBlocks final : public BlockSource {
  public:
   std::byte* acquire() override {
+    if (is_exhausted) return nullptr;
     ++held;
     return new std::byte[kBlockSize];
   }
@@ -22,6 +23,7 @@ class HeapBlocks final : public BlockSource {
     discarded_pages += pages.size() / kPageSize;
   }
 
+  bool is_exhausted = false;
   size_t held = 0;
   size_t discarded_pages = 0;
 };

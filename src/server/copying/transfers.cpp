@@ -65,9 +65,13 @@ void Transfers::on_pull(ShardId from, const Pull& pull) {
     // vouch.
     const auto loan = context_.retained_copies.lend(pull.origin, pull.range, pull.former);
     if (!loan) return;
-    if (pull.version != Version{})
-      plan.draft =
+    if (pull.version != Version{}) {
+      const auto draft =
           context_.retained_copies.draft(pull.origin, pull.range.first, pull.version, context_.frames);
+      // An answer without that version would be taken to mean that this copy lacks it.
+      if (!draft) return;
+      plan.draft = *draft;
+    }
     plan.retained = plan.draft ? plan.draft : loan->copies;
     if (is_merge) plan.not_before = loan->usable_at;
   }

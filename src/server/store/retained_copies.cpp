@@ -107,18 +107,18 @@ std::optional<RetainedCopies::Loan> RetainedCopies::lend(ShardId shard, Range ra
   return Loan{vouched_for(it->second, range, former), it->second.usable_at};
 }
 
-std::shared_ptr<const Copies> RetainedCopies::draft(ShardId shard, PageKey key, Version version,
-                                                    FramePool& frames) const {
+std::optional<std::shared_ptr<const Copies>> RetainedCopies::draft(ShardId shard, PageKey key,
+                                                                   Version version, FramePool& frames) const {
   const auto it = retained_.find(shard);
   if (it == retained_.end()) return nullptr;
-  auto draft = std::make_shared<Copies>(Copies{PageStore(frames)});
-  const auto stored = it->second.copies->pages.find(key);
-  if (stored && !draft->pages.put(key, stored->stamp, stored->data)) return nullptr;
   const auto writes = it->second.unfinished.find(key);
   if (writes == it->second.unfinished.end()) return nullptr;
+  auto draft = std::make_shared<Copies>(Copies{PageStore(frames)});
+  const auto stored = it->second.copies->pages.find(key);
+  if (stored && !draft->pages.put(key, stored->stamp, stored->data)) return std::nullopt;
   for (const UnfinishedWrite& write : writes->second) {
     if (write.record.conflict) continue;
-    if (!store_write(*draft, write)) return nullptr;
+    if (!store_write(*draft, write)) return std::nullopt;
     if (write.stamp.version == version) return draft;
   }
   return nullptr;

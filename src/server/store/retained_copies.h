@@ -52,10 +52,10 @@ class RetainedCopies {
   [[nodiscard]] bool catch_up(ShardId shard, Range range, bool is_current);
   /// For a merge. If `shard` is wanted as a partial backup, `former` is the former replica of that lineage.
   [[nodiscard]] std::optional<Loan> lend(ShardId shard, Range range, ShardId former);
-  /// For a mend: the page alone, as the unfinished write that has `version` would have left it, if there is
-  /// one.
-  [[nodiscard]] std::shared_ptr<const Copies> draft(ShardId shard, PageKey key, Version version,
-                                                    FramePool& frames) const;
+  /// For a mend: the page alone, as the unfinished write that has `version` would have left it, or null if
+  /// there is none. Empty only if the system has no memory.
+  [[nodiscard]] std::optional<std::shared_ptr<const Copies>> draft(ShardId shard, PageKey key,
+                                                                   Version version, FramePool& frames) const;
   /// `page` is about to give way to a damaged one. Each copy that lacks it, and has an unfinished write that
   /// starts from it, gets it again for draft(). False only if the system has no memory.
   [[nodiscard]] bool take_back(PageKey key, const StoredPage& page);
