@@ -4,6 +4,8 @@
 
 **Cause.** Only the directory dismisses a witness, and it did so for 1,024 runs at each heartbeat.
 
-**Fix.** It goes on in the next turn for as long as it is changing runs. No test measures that.
+**Fix.** It goes on in the next turn for as long as it is changing runs.
+
+**Test.** `WitnessOfManyRuns.IsDismissedFromAllOfThemAtOnce`.
 
 **What is left.** With no directory the reads wait, as they do for a backup that stops. A survivor cannot dismiss its own witness, since it may be the one that is cut off.

@@ -6,4 +6,4 @@
 
 **Fix.** It keeps them by page, and looks only at those in the run. There is no cost.
 
-**Test.** `LoneSurvivor` covers what the writes are kept for. No test measures the time.
+**Test.** `UnfinishedWrites.DoNotSlowTheFreeingOfOtherRuns`. `LoneSurvivor` covers what the writes are kept for.

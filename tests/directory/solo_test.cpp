@@ -146,5 +146,24 @@ TEST_F(Witness, GoesOnceTheSurvivorHasHeardOfANewBackup) {
   EXPECT_FALSE(run().lineage.solo);
 }
 
+using WitnessOfManyRuns = Stage;
+
+TEST_F(WitnessOfManyRuns, IsDismissedFromAllOfThemAtOnce) {
+  const auto witnessed = [&] {
+    return std::ranges::count_if(all_runs(),
+                                 [](const auto& run) { return run.value.lineage.witness != kNoShard; });
+  };
+  start(3, {.overcommit = true});
+  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s2"}})["ok"], true);
+  ASSERT_EQ(create("r", uint64_t{1} << 31U).status, Status::ok);
+  const ptrdiff_t runs = std::ssize(all_runs());
+  ASSERT_GE(runs, 8192);
+  kill("s0");
+  run_until([&] { return witnessed() == runs; });
+  kill("s2");
+  run_until([&] { return witnessed() < runs; });
+  EXPECT_LT(run_until([&] { return witnessed() == 0; }), 2 * settings.heartbeat);
+}
+
 }  // namespace
 }  // namespace pagepool

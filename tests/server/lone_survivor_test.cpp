@@ -1,3 +1,5 @@
+#include <ctime>
+
 #include "protocol/view_part.h"
 #include "tests/server/shard_stage.h"
 
@@ -144,6 +146,32 @@ TEST_F(LoneSurvivor, ItSendsNothingToAMergeThatKnowsOfLaterChanges) {
   ASSERT_EQ(bulk(kThird), kNoLink);
   tell_view(kReturned, {{kRun, alone(kSelf, kSecond, 3, {2})}}, Epoch{3});
   expect_merge_to_get_two_writes();
+}
+
+/// The CPU time that a retained copy takes to follow a large table, whose last run has its unfinished writes.
+std::clock_t time_to_follow_many_runs(uint64_t writes) {
+  constexpr ShardId kEvicted{1};
+  constexpr PageKey kRuns = 100'000;
+  std::vector<UnfinishedWrite> unfinished;
+  for (uint64_t id = 1; id <= writes; ++id) unfinished.push_back({.id = id, .record = {kRuns + id}});
+  HeapBlocks blocks;
+  FramePool frames(blocks, 1);
+  RetainedCopies retained;
+  retained.retain(kEvicted, Copies{PageStore(frames)}, {}, {}, std::move(unfinished));
+
+  const std::clock_t began = std::clock();
+  for (PageKey key = 0; key < kRuns; ++key) retained.follow({only(key), {}});
+  const std::clock_t taken = std::clock() - began;
+  EXPECT_FALSE(retained.catch_up(kEvicted, kEverything, false)) << "the writes are kept";
+  retained.follow({{kRuns, kEverything.end}, {}});
+  EXPECT_TRUE(retained.catch_up(kEvicted, kEverything, false));
+  return taken;
+}
+
+// A search of them all for each run would take a thousand times as long as with one.
+TEST(UnfinishedWrites, DoNotSlowTheFreeingOfOtherRuns) {
+  EXPECT_LT(time_to_follow_many_runs(kMostAdoptedWrites),
+            (20 * time_to_follow_many_runs(1)) + (CLOCKS_PER_SEC / 4));
 }
 
 }  // namespace
