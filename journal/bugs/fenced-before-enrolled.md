@@ -4,8 +4,10 @@
 
 **Cause.** A client with no id is known only by its nonce, and a fence forgot that.
 
-**Fix.** The leader remembers the last 262,144 nonces that it has fenced, and refuses them.
+**First fix, too narrow.** The leader remembered the nonces that it had fenced, in memory. The next tester of the core restarted the directory before the constructor dialled again, and its write replaced its successor's, in 2 runs of 2.
 
-**What is left.** They are not stored. If the leader also changes before that constructor dials again, the client joins as a new one, as it would if its first message had been lost. It has read and written nothing until then.
+**Fix.** The table keeps the last 262,144 such nonces, and the leader refuses them. A client that has sent this leader a `Presence` knows its id, and is refused by that, so an ordinary fence stores nothing more.
 
-**Test.** `Readmission.AFenceHoldsForAClientThatNeverHeardItsId`. `ALateCopyOfTheFirstEnrolDoesNotUndoAFence` now changes the leader, so that the late copy still makes its record.
+**Cost.** A new kind of change in the store, from format level 3, and at most about 4 MiB of a snapshot. A pool at level 2 keeps no nonce.
+
+**Test.** `Readmission.AFenceHoldsForAClientThatNeverHeardItsId` and `ItHoldsAtALaterLeaderAndInASnapshot`. The model is `readmission.pml`, whose client now starts with no id.

@@ -74,7 +74,31 @@ TEST_F(Readmission, AFenceHoldsForAClientThatNeverHeardItsId) {
   EXPECT_FALSE(enrol({}, 12, "j/0").retired) << "its successor";
 }
 
+TEST_F(Readmission, ItHoldsAtALaterLeaderAndInASnapshot) {
+  enrol({}, 11, "j/0");
+  enrol({}, 12, "j/1");
+  fence("j/0");
+  kill_leader();
+  fence("j/1");
+  kill_leader();
+  Table snapshot;
+  table().describe([&](const Change& change) { snapshot.restore(change); });
+  for (const uint64_t nonce : {11, 12}) {
+    EXPECT_TRUE(enrol({}, nonce, "j/0").retired);
+    EXPECT_TRUE(snapshot.fenced_nonces().contains(nonce));
+  }
+}
+
 TEST_F(Readmission, ALateCopyOfTheFirstEnrolDoesNotUndoAFence) {
+  const LinkId link = leader().connect(Role::kClient, now);
+  const ClientId id = ask<Enrolled>(link, Enrol{"other", 11}).client;
+  ask<Presence>(link, Presence{});
+  fence("other");
+  ASSERT_FALSE(enrol(ClientId{}, 11).retired) << "it had shown that it knew its id, so its nonce is not kept";
+  EXPECT_TRUE(enrol(id, 11).retired);
+  time_out();
+  EXPECT_TRUE(enrol(id, 11).retired);
+
   fence(1);
   kill_leader();
   enrol(ClientId{});

@@ -1,7 +1,7 @@
 /* A client times out and comes back under new ids, while an operator may fence it by its first.
  *
  * One shard hears of the table late. An attempt that has been sent may arrive at any time and more than once,
- * and so may the client's first Enrol. The directory's answers come late or never.
+ * and so may the client's first Enrol. The directory's answers come late or never, the first one too.
  */
 
 #define NONE 0
@@ -12,6 +12,8 @@
 /* The table. Every record has this client's nonce. */
 byte state[IDS + 1], first[IDS + 1], newest = 1;
 bit fencing, fenced;
+bit kept;   /* The nonce is among those that the table keeps. */
+bit shown;  /* The leader has seen that the client knows an id. */
 
 /* The shard. */
 byte heard[IDS + 1], record[IDS + 1];
@@ -19,7 +21,7 @@ bit settled;
 byte landed;   /* The number of the last write to land. */
 
 /* The client, and what is on its way. `sent` has a bit for each write that was sent under an id. */
-byte id = 1, written, sent[IDS + 1], answer;
+byte id, written, sent[IDS + 1], answer = 1;
 bit in_doubt;
 
 byte i, found;
@@ -50,7 +52,7 @@ inline enrol(named) {
     fi
   }
   if
-  :: found != 0 && !IS_OWN(found, named) -> found = 0
+  :: (named == 0 && kept) || (found != 0 && !IS_OWN(found, named)) -> found = 0
   :: else ->
      if
      :: state[found] != LIVE && (found != 0 || named == 0) ->
@@ -68,7 +70,11 @@ end:
   :: d_step { newest > 0 && newest < IDS && state[1] != NONE -> enrol(id); assert(found != 0 || fencing);
        answer = found; found = 0; i = 0 }
   :: d_step { newest < IDS -> enrol(0); found = 0; i = 0 }
+  :: d_step { id != 0 -> shown = !shown }   /* A new leader has not seen it. */
   :: d_step { !fencing -> fencing = true; settled = false;
+#ifndef WITHOUT_KEEPING_NONCES
+       kept = !shown;
+#endif
        for (i : 1 .. IDS) {
          if
          :: IS_STRUCK(i) -> state[i] = RETIRED

@@ -12,6 +12,7 @@ namespace {
 /// The most clients that one turn times out or fences, so that it ends soon.
 constexpr size_t kMostAtOnce = 4096;
 constexpr size_t kMostFences = 4096;
+constexpr uint32_t kLevelOfFencedNonces = 3;
 
 /// A job's processes differ in the number at the end of their names. One that has not chosen a name has
 /// "hostname:pid", which says nothing of its job.
@@ -51,9 +52,9 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
   const bool is_live = by_nonce_.contains(enrol.nonce);
   const ClientRecord* record =
       is_live ? &live.at(by_nonce_[enrol.nonce]) : index_.timed_out_with(enrol.nonce);
-  // At a later leader, a late copy of a fenced client's first Enrol makes a new record with its nonce, which
-  // must not let it back.
-  if (enrol.client == ClientId{} ? fenced_nonces_.contains(enrol.nonce)
+  // A late copy of a fenced client's first Enrol can make a new record with its nonce, which must not let it
+  // back.
+  if (enrol.client == ClientId{} ? term_.table.fenced_nonces().contains(enrol.nonce)
                                  : record == nullptr || client_id(*record) > enrol.client) {
     outbox.send(link, Enrolled{enrol.client, true});
     return outbox.close(link);
@@ -125,6 +126,7 @@ void ClientService::on_presence(ClientId client, const Presence& presence) {
   Attendance& attendance = attendance_.at(client);
   attendance.was_silent = may_be_late(client) || presence.expired;
   attendance.heard = term_.now();
+  attendance.knows_id = true;
   // It may have waited on the way, with a call behind it, so its arrival counts only for want of a stamp.
   const Instant sent = presence.stamp == Instant{} ? term_.now() : std::min(presence.stamp, term_.now());
   attendance.running = std::max(attendance.running, sent);
@@ -178,9 +180,11 @@ void ClientService::erase(ClientId id) {
 
 void ClientService::retire(ClientId client, bool is_fenced) {
   for (const ClientId id : index_.ids_of_client(client)) {
-    if (is_fenced) fenced_nonces_.add(index_.record(id).nonce);
-    erase(id);
     const auto present = attendance_.find(id);
+    const bool knows_id = present != attendance_.end() && present->second.knows_id;
+    if (is_fenced && !knows_id && term_.format_level() >= kLevelOfFencedNonces)
+      term_.record(FencedNonce{index_.record(id).nonce});
+    erase(id);
     if (present == attendance_.end()) continue;
     LinkId& link = present->second.link;
     if (link != kNoLink) term_.outbox.send(link, Enrolled{id, true});

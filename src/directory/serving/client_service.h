@@ -2,7 +2,6 @@
 
 #include "directory/serving/cache_permits.h"
 #include "directory/serving/client_index.h"
-#include "directory/serving/fenced_nonces.h"
 #include "directory/serving/retirements.h"
 #include "directory/serving/wait_series.h"
 #include "directory/term/term.h"
@@ -33,6 +32,7 @@ class ClientService {
     /// When one last said so while the client was not being heard here. Its guests, whom shards do not list,
     /// had no way to be heard then either.
     Instant cut_off{};
+    bool knows_id = false;  ///< It has shown that to this leader.
     bool expired = false;
     bool was_silent = false;  ///< For longer than a lease, or has said that it lapsed, on `link`.
   };
@@ -87,7 +87,6 @@ class ClientService {
   CachePermits& caches_;
   ClientIndex index_;
   Retirements retirements_;
-  FencedNonces fenced_nonces_;
   std::map<ClientId, Attendance> attendance_;
   absl::btree_map<uint64_t, ClientId> by_nonce_;
   /// For each fence under way, an index at or after the client's retirement.

@@ -202,9 +202,14 @@ struct DroppedRestore {
   bool operator==(const DroppedRestore&) const = default;
 };
 
+/// Of a client that was fenced before it had shown that it knew its id. From format level 3.
+struct FencedNonce {
+  uint64_t nonce = 0;
+};
+
 /// A record replaces the one with its id.
 using Change = std::variant<Run, ServerRecord, ShardRecord, ClientRecord, RegionRecord, RebalanceOrder,
                             FinishRegion, DropRegion, ForgetShard, ForgetServer, RetireClient, Pin, BeginTerm,
-                            Totals, EventRecord, TimeLed, SettingsRecord, DroppedRestore>;
+                            Totals, EventRecord, TimeLed, SettingsRecord, DroppedRestore, FencedNonce>;
 
 }  // namespace pagepool

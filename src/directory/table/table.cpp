@@ -35,6 +35,7 @@ void Table::describe_records(const std::function<void(const Change&)>& yield) co
   for (const auto& [id, shard] : shards_) yield(shard.record);
   for (const auto& [id, client] : clients_) yield(client);
   for (const auto& [id, client] : timed_out_) yield(client);
+  for (const uint64_t nonce : fenced_nonces_.in_order()) yield(FencedNonce{nonce});
   for (const auto& [id, region] : regions_) yield(region);
   std::ranges::for_each(dropped_restores_, std::cref(yield));
   for (const PageKey key : pins_) yield(Pin{key, true});

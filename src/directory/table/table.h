@@ -8,6 +8,7 @@
 #include <map>
 
 #include "directory/table/changes.h"
+#include "directory/table/fenced_nonces.h"
 #include "directory/table/layout_changes.h"
 
 namespace pagepool {
@@ -156,6 +157,7 @@ class Table {
   [[nodiscard]] const std::map<ClientId, ClientRecord>& clients() const { return clients_; }
   /// Clients that were retired for silence, and have not been fenced since. Their clients may come back.
   [[nodiscard]] const std::map<ClientId, ClientRecord>& timed_out() const { return timed_out_; }
+  [[nodiscard]] const FencedNonces& fenced_nonces() const { return fenced_nonces_; }
   /// The ids, live or timed out, that are listed under this name.
   [[nodiscard]] std::vector<const ClientRecord*> clients_named(const std::string& name) const;
   /// The latest of each kind, so that a flood of one kind pushes out no other.
@@ -182,6 +184,7 @@ class Table {
   void take(const FinishRegion& finish);
   void take(const DropRegion& drop);
   void take(const DroppedRestore& dropped);
+  void take(const FencedNonce& fenced) { fenced_nonces_.add(fenced.nonce); }
   void take(const ForgetShard& forget);
   void take(const ForgetServer& forget) { servers_.erase(forget.id); }
   void take(const RetireClient& retire);
@@ -212,6 +215,7 @@ class Table {
   absl::btree_set<PageKey> pins_;
   std::map<std::string, std::deque<EventRecord>> events_;
   std::vector<DroppedRestore> dropped_restores_;  ///< The latest, oldest first.
+  FencedNonces fenced_nonces_;
   TimeLed time_led_;
   SettingsRecord settings_;
 

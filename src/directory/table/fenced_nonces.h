@@ -5,9 +5,9 @@
 #include <cstdint>
 #include <deque>
 
-namespace pagepool::directory {
+namespace pagepool {
 
-/// The nonces of the last clients that this leader has fenced. One that never heard its id names only that.
+/// The nonces of the last fenced clients that may never have heard their ids. Such a client names only that.
 class FencedNonces {
  public:
   void add(uint64_t nonce) {
@@ -15,6 +15,7 @@ class FencedNonces {
     for (; in_order_.size() > kMost; in_order_.pop_front()) all_.erase(in_order_.front());
   }
   [[nodiscard]] bool contains(uint64_t nonce) const { return all_.contains(nonce); }
+  [[nodiscard]] const std::deque<uint64_t>& in_order() const { return in_order_; }
 
  private:
   static constexpr size_t kMost = 262144;
@@ -23,4 +24,4 @@ class FencedNonces {
   std::deque<uint64_t> in_order_;
 };
 
-}  // namespace pagepool::directory
+}  // namespace pagepool
