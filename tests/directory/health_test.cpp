@@ -227,6 +227,18 @@ TEST_F(Sickness, ABusyServerIsNotSickHoweverItStalls) {
   EXPECT_LE(health_rounds_until("s0", "sick"), 7);
 }
 
+TEST_F(Sickness, BusyExcusesAServerThatClientsMissOnlyWhileItServesSome) {
+  begin(4);
+  shard("s0").busy = true;
+  tell_all_clients(&FakeClient::unreachable, {"s0"});
+  for (int round = 0; round < 12; ++round) {
+    ++shard("s0").report.accesses;
+    health_rounds(1);
+  }
+  EXPECT_EQ(sick(), Json::array());
+  EXPECT_LE(health_rounds_until("s0", "sick"), 8);
+}
+
 TEST_F(Sickness, StallsThatFollowThePagesStopTheEvictionsAndRaiseAnAlert) {
   begin(6);
   for (const char* name : {"s0", "s1", "s2"}) {

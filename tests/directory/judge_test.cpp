@@ -48,7 +48,8 @@ TEST_F(Judging, ADirectoryInTheMinorityEvictsNobodyAndSaysWhy) {
 class LostZone : public Judging {
  protected:
   /// Five of eight servers fall silent, and the leader goes on hearing `heard` of three clients for `span`.
-  void lose_zone(size_t heard, Duration span) {
+  /// The clients lose `lost` of those five.
+  void lose_zone(size_t heard, Duration span, size_t lost = 5) {
     begin(8);
     std::vector<LinkId> links;
     for (uint64_t nonce = 1; nonce <= 3; ++nonce) {
@@ -56,9 +57,13 @@ class LostZone : public Judging {
       std::ignore = ask<Enrolled>(links.back(), Enrol{.nonce = nonce});
     }
     links.resize(heard);
-    for (const char* name : {"s0", "s1", "s2", "s3", "s4"}) set_state(name, State::kPaused);
+    Presence presence;
+    for (const char* name : {"s0", "s1", "s2", "s3", "s4"}) {
+      set_state(name, State::kPaused);
+      if (presence.troubles.size() < lost) presence.troubles.push_back({shard(name).join.shard, {}, true});
+    }
     for (const Instant end = now + span; now < end; run_for(settings.host_lease / 5)) {
-      for (const LinkId link : links) deliver(leader().directory, link, Presence{}, now);
+      for (const LinkId link : links) deliver(leader().directory, link, presence, now);
     }
   }
 };
@@ -70,6 +75,11 @@ TEST_F(LostZone, FailsOverIfTheDirectoryHearsMostClients) {
 
 TEST_F(LostZone, IsTakenForACutIfItHearsFew) {
   lose_zone(1, 20s);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(LostZone, OrIfTheyStillReachMostOfIt) {
+  lose_zone(3, 20s, 1);
   EXPECT_EQ(evictions(), 0);
 }
 

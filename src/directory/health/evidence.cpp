@@ -29,6 +29,20 @@ Duration longest_silence(const Watch& watch, const ServerEntry& server) {
   return longest;
 }
 
+/// At least half of the shards with copies that the leader misses.
+bool misses_the_same(const Reports& reports, const Presence& presence) {
+  const auto is_missed = [&](const ShardEntry* shard) {
+    return shard != nullptr && shard->server->usage.copies > 0 && !reports.watch.is_in_touch(shard->id());
+  };
+  int64_t missed = 0;
+  for (const auto& [id, server] : reports.table.servers())
+    missed += std::ranges::count_if(server.members, is_missed);
+  const int64_t unreachable = std::ranges::count_if(presence.troubles, [&](const Trouble& trouble) {
+    return trouble.unreachable && is_missed(reports.table.member(trouble.shard));
+  });
+  return 2 * unreachable >= missed;
+}
+
 }  // namespace
 
 bool Reports::hears_half() const {
@@ -112,8 +126,10 @@ Minority::Minority(const Reports& reports)
       clients_(std::ranges::count(reports.table.clients(), ClientId{},
                                   [](const auto& client) { return client.second.agent; })) {}
 
-void Minority::on_presence(const ClientRecord& client, Instant now) {
-  if (client.agent == ClientId{} && now > proof_from_) heard_.insert(client.id);
+void Minority::on_presence(const Reports& reports, const ClientRecord& client, const Presence& presence) {
+  if (client.agent != ClientId{} || reports.watch.now() <= proof_from_) return;
+  // Without a lease it has no links to speak of.
+  if (presence.expired || misses_the_same(reports, presence)) heard_.insert(client.id);
 }
 
 void History::observe(const Reports& reports) {

@@ -93,7 +93,8 @@ class Minority {
  public:
   explicit Minority(const Reports& reports);
 
-  void on_presence(const ClientRecord& client, Instant now);
+  /// A client that still reaches the servers which the leader misses shows that the fault is the leader's.
+  void on_presence(const Reports& reports, const ClientRecord& client, const Presence& presence);
   [[nodiscard]] bool hears_most_clients() const { return 2 * heard_.size() > clients_; }
 
  private:

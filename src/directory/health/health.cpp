@@ -31,7 +31,7 @@ void Health::on_presence(LinkId link, ClientId client, const Presence& presence)
   complaints_.on_presence(client, presence);
   const auto record = term_.table.clients().find(client);
   if (history_.minority && record != term_.table.clients().end())
-    history_.minority->on_presence(record->second, term_.now());
+    history_.minority->on_presence(reports(), record->second, presence);
 }
 
 Instant Health::run() {
@@ -106,8 +106,15 @@ void Health::check(const ServerEntry& server, SickReason complaint) {
   std::erase_if(history.returns, [&](uint64_t age) { return history.age - age > kReturnsRemembered; });
   if (has_returned && !server.is_sick()) history.returns.push_back(history.age);
 
-  // Busy is not broken: a full port drops packets, however well the server works.
-  history.reason = term_.watch.is_busy(server) ? SickReason::kNone : diagnose(server, complaint);
+  // Busy is not broken: a full port drops packets, however well the server works. But one that no access
+  // reaches is not busy with accesses. Its heartbeats wait at its partners' ports, which get the retries.
+  const bool is_cut_off =
+      (complaint == SickReason::kCutFromHosts || complaint == SickReason::kCutFromOnlyHost) &&
+      std::ranges::none_of(server.members, [&](const ShardEntry* shard) {
+        return term_.watch.contact(shard->id()).served > term_.now() - health_round_of(term_.settings);
+      });
+  history.reason =
+      term_.watch.is_busy(server) && !is_cut_off ? SickReason::kNone : diagnose(server, complaint);
   history.failed <<= 1;
   history.failed[0] = history.reason != SickReason::kNone;
   if (history.failed[0] || has_returned) {

@@ -58,6 +58,7 @@ void Watch::on_report(ShardId shard, const Report& report) {
   contact.settled = std::max(report.followed, report.settled);
   contact.finished = report.settled;
   pages_held_ += report.pages_held - std::exchange(contact.pages_held, report.pages_held);
+  if (std::exchange(contact.accesses, report.accesses) != report.accesses) contact.served = now_;
   count_pages_sent(contact, report);
   contact.withheld = report.withheld;
   contact.sending = report.sending;

@@ -19,6 +19,8 @@ struct Contact {
   uint64_t settled = 0;     ///< Report::followed.
   uint64_t finished = 0;    ///< Report::settled, which also waits for the writes of retired clients.
   uint64_t pages_held = 0;
+  uint64_t accesses = 0;
+  Instant served = Instant::min();  ///< When that count was last seen to rise.
   std::optional<uint64_t> pages_sent;
   ServerId job{};  ///< The drain for which it sends, unless a Report says otherwise.
   Instant job_until{};
