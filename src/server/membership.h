@@ -44,7 +44,7 @@ class Membership {
   [[nodiscard]] const ShardContext& context() const { return context_; }
   [[nodiscard]] size_t clients() const { return sessions_.size(); }
   [[nodiscard]] size_t parked_accesses() const { return primary_.parked(); }
-  [[nodiscard]] size_t unfinished_writes() const { return replicator_.size(); }
+  [[nodiscard]] const Replicator& replicator() const { return replicator_; }
 
  private:
   [[nodiscard]] bool from_client(Session& session, const Frame& frame);

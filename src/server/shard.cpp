@@ -144,6 +144,8 @@ void Shard::on_disowned(const Disowned& disowned, Instant now) {
 
 const ShardContext* Shard::context() const { return membership_ ? &membership_->context() : nullptr; }
 
+const Replicator* Shard::replicator() const { return membership_ ? &membership_->replicator() : nullptr; }
+
 ShardStats Shard::stats() const {
   ShardStats stats{.counters = counters_,
                    .joined = directory_.joined(),
@@ -156,7 +158,7 @@ ShardStats Shard::stats() const {
   stats.runs = membership_->context().table.runs.size();
   stats.clients = membership_->clients();
   stats.parked_accesses = membership_->parked_accesses();
-  stats.unfinished_writes = membership_->unfinished_writes();
+  stats.unfinished_writes = membership_->replicator().size();
   stats.write_records = membership_->context().copies.records.size();
   return stats;
 }

@@ -13,6 +13,7 @@
 namespace pagepool {
 
 class Membership;
+class Replicator;
 
 struct ShardConfig {
   Settings settings;
@@ -57,6 +58,8 @@ class Shard final : public Machine {
   [[nodiscard]] ShardStats stats() const;
   /// The present member's id, table and copies, or null between memberships.
   [[nodiscard]] const ShardContext* context() const;
+  /// And its unfinished writes, or null.
+  [[nodiscard]] const Replicator* replicator() const;
   [[nodiscard]] const RetainedCopies& retained_copies() const { return retained_copies_; }
 
  private:

@@ -31,7 +31,8 @@ constexpr uint64_t kSicknessInterval = 61;
 constexpr uint64_t kOutageInterval = 23;
 /// And one in this many to a pool whose settings are changed amid the faults.
 constexpr uint64_t kRetuningInterval = 13;
-/// And one in this many to a pool in which servers stall while a page has one sound copy.
+/// And two in this many to a pool in which servers stall while a page has one sound copy. In half of those
+/// the damage waits for an unfinished write.
 constexpr uint64_t kDamageInterval = 11;
 /// And one in this many to a pool in which a survivor has no backup, and fails in its turn.
 constexpr uint64_t kLoneSurvivorInterval = 17;
@@ -278,7 +279,7 @@ TrialResult run_trial(uint64_t seed, bool tracing) {
   if (story % kOutageInterval == 0) play(~seed, run_outage_trial);
   if (story % kAgentsInterval == 1) play(~seed, planned_by(draw_plan_with_agents, ~story));
   if (story % kRetuningInterval == 0) play(~seed, planned_by(draw_plan_with_retuning, ~story));
-  if (story % kDamageInterval == 0) play(~seed, planned_by(draw_plan_with_damage, ~story));
+  if (story % kDamageInterval < 2) play(~seed, planned_by(draw_plan_with_damage, ~story));
   if (story % kLoneSurvivorInterval == 0) play(~seed, planned_by(draw_plan_with_lone_survivor, ~story));
   return result;
 }

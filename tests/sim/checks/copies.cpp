@@ -1,5 +1,7 @@
 #include "checks/copies.h"
 
+#include <ranges>
+
 namespace pagepool::sim {
 
 Copies::Copies(Pool& pool, CommittedTable& table, const Arrivals& arrivals)
@@ -39,14 +41,18 @@ size_t Copies::copies_due(PageKey key, uint64_t version) const {
   return found != partial_writes_.end() && version <= found->second ? 1 : 2;
 }
 
-// The former replica has the bytes of each write that it has sent, whether or not it has stored them yet.
+// With a write, the earlier ones to its page are adopted. The former replica need not have stored them yet.
 bool Copies::holds_adopted(const ShardProcess& shard, PageKey key, uint64_t version) const {
   const Lineage& lineage = table_.placement(key).lineage;
-  if (!shard.has_been(lineage.former)) return false;
-  return std::ranges::any_of(lineage.adopted_writes, [&](uint64_t id) {
-    const auto sent = sent_.find({lineage.former, id});
-    return sent != sent_.end() && sent->second.key == key && sent->second.version >= version;
-  });
+  if (lineage.adopted_writes.empty() || !shard.has_been(lineage.former)) return false;
+  const auto sent = sent_.find({lineage.former, key});
+  if (sent == sent_.end()) return false;
+  bool is_adopted = false;
+  for (const auto& [id, made] : std::views::reverse(sent->second)) {
+    is_adopted = is_adopted || lineage.adopts(id);
+    if (is_adopted && made.count >= version && shard.can_finish(lineage.former, key, made)) return true;
+  }
+  return false;
 }
 
 // A crashed server's memory stays as it was, so a copy that was lost to a crash still counts.
@@ -62,7 +68,7 @@ size_t Copies::copies_of(PageKey key, uint64_t version, Time running_at) const {
 
 void Copies::on_shard_sent(ShardProcess& shard, Socket& socket, const Frame& frame) {
   if_holds<Replicate>(frame, [&](const Replicate& write) {
-    sent_[{shard.id(), write.id}] = {write.record.key, write.record.version};
+    sent_[{shard.id(), write.record.key}][write.id] = write.record.conflict ? Version{} : write.version;
   });
   arrivals_.if_served(socket, frame, [&](const Arrivals::Arrival& arrival, const Answer& answer) {
     if (arrival.access.operation != Operation::scan)

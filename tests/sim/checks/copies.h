@@ -20,11 +20,6 @@ class Copies final : public ShardObserver {
   void audit_since(Time asked) const;
 
  private:
-  struct SentWrite {
-    PageKey key = 0;
-    uint64_t version = 0;
-  };
-
   void on_shard_sent(ShardProcess& shard, Socket& socket, const Frame& frame) override;
   void on_shard_given(ShardProcess& shard, Socket& socket, const Frame& frame) override;
   void on_shard_step(ShardProcess& shard) override;
@@ -51,7 +46,8 @@ class Copies final : public ShardObserver {
   RangeMap<std::vector<ShardId>> dropped_;
   /// The newest version of each page that one of those held, or that a dead primary may have left unfinished.
   std::map<PageKey, uint64_t> partial_writes_;
-  std::map<std::pair<ShardId, uint64_t>, SentWrite> sent_;  ///< By primary and id.
+  /// The version that each write makes, if any, by its primary, its page and its id.
+  std::map<std::pair<ShardId, PageKey>, std::map<uint64_t, Version>> sent_;
   std::vector<Range> changed_;  ///< What the shard that is running has been told of, and so may discard.
 };
 

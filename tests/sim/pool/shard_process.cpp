@@ -1,6 +1,7 @@
 #include "pool/shard_process.h"
 
 #include "base/check.h"
+#include "server/replication/replicator.h"
 
 namespace pagepool::sim {
 namespace {
@@ -70,6 +71,20 @@ uint64_t ShardProcess::newest_count(PageKey key) const {
   for (const StoredPage& old : shard_.retained_copies().find(key))
     count = std::max(count, old.stamp.version.count);
   return count;
+}
+
+bool ShardProcess::can_finish(ShardId primary, PageKey key, Version version) const {
+  if (id() == primary) {
+    for (const auto* write = shard_.replicator()->first_to(key); write != nullptr;
+         write = write->next.get()) {
+      if (!write->record.conflict && write->stamp.version == version) return true;
+    }
+    return false;
+  }
+  Blocks blocks;
+  FramePool frames(blocks, 1);
+  const auto draft = shard_.retained_copies().draft(primary, key, version, frames).value_or(nullptr);
+  return draft && draft->pages.find(key).value_or(StoredPage{}).stamp.version == version;
 }
 
 }  // namespace pagepool::sim

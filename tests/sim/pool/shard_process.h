@@ -33,6 +33,8 @@ class ShardProcess final : public Actor {
   [[nodiscard]] std::vector<StoredPage> copies_of(PageKey key) const;
   /// The highest version that it has of the page, retained copies included.
   [[nodiscard]] uint64_t newest_count(PageKey key) const;
+  /// Whether it still has all that it needs to make `version` from the writes that it ordered as `primary`.
+  [[nodiscard]] bool can_finish(ShardId primary, PageKey key, Version version) const;
 
  private:
   void on_step() override;
