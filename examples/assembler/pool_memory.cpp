@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <exception>
 
 #include "interruption.h"
 #include "job.h"
@@ -13,9 +14,11 @@ namespace {
 /// A smaller table takes only its own size, and a larger one is walked more slowly.
 constexpr size_t kCacheBytes = size_t{2} << 30U;
 
+constexpr std::chrono::minutes kPatience{1};
+
 /// The library retries inside a call's timeout, so a long one is all that a drain or a failover needs.
 Options patient(const std::string& config) {
-  return {.config = config, .timeout = std::chrono::minutes(1), .max_in_flight = 16384};
+  return {.config = config, .timeout = kPatience, .max_in_flight = 16384};
 }
 
 std::string or_new(const std::string& name, const Client& client) {
@@ -74,11 +77,19 @@ PoolMemory::PoolMemory(const std::string& config, const std::string& name)
 }
 
 PoolMemory::~PoolMemory() {
-  try {
-    if (owned_) through_pauses(client_, [&] { client_.drop(region_); });
-  } catch (const Error& error) {
-    if (error.status() == Status::no_region) return;
-    fmt::print(stderr, "assemble: region {} is left behind: {}\n", region_.name, error.what());
+  // A drop names the region's id, so it is safe to repeat. A job that has failed does not wait.
+  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  while (owned_) {
+    try {
+      through_pauses(client_, [&] { client_.drop(region_); });
+      return;
+    } catch (const Error& error) {
+      if (error.status() == Status::no_region) return;
+      owned_ = error.status() == Status::unavailable && std::uncaught_exceptions() == 0 &&
+               std::chrono::steady_clock::now() < deadline;
+      fmt::print(stderr, "assemble: region {} is {}: {}\n", region_.name,
+                 owned_ ? "not dropped yet" : "left behind", error.what());
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 import gzip
 import os
 import signal
+import threading
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -145,6 +146,24 @@ def test_a_job_under_nohup_outlives_a_hangup(workshop, pool, reads):
         assert any("is process" in line for line in job.stderr)
         job.send_signal(signal.SIGHUP)
         assert output_of(job) == assemble(workshop, pool, reads, "--local")
+
+
+def test_a_job_drops_its_region_once_the_directory_is_back(workshop, reads):
+    with Pool(workshop, 3, ["silence=30s", "host_lease=30s"]) as pool:
+        # The counts do not fit in the pipe, so the job waits before its drop.
+        with started(workshop.build / "assemble", reads, "-o", os.devnull,
+                     "--counts", "-", "--config", pool.config) as job:
+            assert any("assembled in" in line for line in job.stderr)
+            for directory in ("d0", "d1", "d2"):
+                pool.signal(directory, signal.SIGSTOP)
+            reader = threading.Thread(target=job.stdout.read)
+            reader.start()
+            job.stderr.readline()
+            for directory in ("d0", "d1", "d2"):
+                pool.signal(directory, signal.SIGCONT)
+            reader.join()
+            assert job.wait() == 0
+        assert pool.run("status")["regions"] == 0
 
 
 @contextmanager
