@@ -29,11 +29,11 @@ void Course::append(const Course& more) {
   has_writes = has_writes || more.has_writes;
 }
 
-bool Course::has_most_doubts() const { return doubts + unsettled.size() >= kMostDoubts; }
+bool Course::has_most_doubts() const { return all_doubts() >= kMostDoubts; }
 
 size_t Course::room_for_writes() const {
   if (has_most_doubts()) return Lineup::kMostAtStake;
-  return Lineup::kMostAtStake - std::min(Lineup::kMostAtStake, writes + doubts + unsettled.size());
+  return Lineup::kMostAtStake - std::min(Lineup::kMostAtStake, writes + all_doubts());
 }
 
 void Lineup::line_up(std::span<Request> requests, bool is_alone) {
@@ -68,6 +68,15 @@ void Lineup::carry_on(std::shared_ptr<Course> course) {
   shared_ = std::move(course);
   shared_->has_writes = shared_->has_writes || std::ranges::any_of(requests_, is_a_write);
   is_unordered_ = !shared_->has_writes;
+  laps_.assign(requests_.size(), 0);
+  for (size_t index = 0; index < requests_.size(); ++index) {
+    if (states_[index] != State::kNotOurs && requests_[index].status != Status::ambiguous)
+      laps_[index] = shared_->laps.enter(requests_[index]);
+  }
+}
+
+FailedPages& Lineup::failed_for(const Request& request) {
+  return shared_ ? shared_->laps[laps_[index_of(request)]].failed : own_.failed;
 }
 
 void Lineup::find_next() {
@@ -93,8 +102,9 @@ bool Lineup::yields_to_doubt(const Request& request) {
     return false;
   }
   if (request.status == Status::ambiguous) return false;
-  if (has_doubt && is_a_write(request)) shared_->yielded.insert(key_of(request));
-  return shared_->yielded.contains(key_of(request));
+  FailedPages& yielded = shared_->laps[laps_[index_of(request)]].yielded;
+  if (has_doubt && is_a_write(request)) yielded.insert(key_of(request));
+  return yielded.contains(key_of(request));
 }
 
 void Lineup::start_next(ClientCore& core, Instant now) {
@@ -103,7 +113,7 @@ void Lineup::start_next(ClientCore& core, Instant now) {
   const bool writes = is_a_write(request);
   const bool is_unsent = yields_to_doubt(request) || request.status == Status::ambiguous;
   if (writes && starting_ == State::kUnstarted && course().has_most_doubts())
-    course().failed.insert(key_of(request));
+    failed_for(request).insert(key_of(request));
   const bool keeps_order = shared_  ? !is_unordered_
                            : writes ? !is_alone_
                                     : std::ranges::binary_search(written_, key_of(request));
@@ -113,18 +123,23 @@ void Lineup::start_next(ClientCore& core, Instant now) {
   course().unordered_reads += is_unordered_ ? 1 : 0;
   find_next();
   if (is_unsent) return on_completed(request);
-  core.submit(request, now, std::bit_cast<uint64_t>(this), keeps_order ? &course().failed : nullptr);
+  core.submit(request, now, std::bit_cast<uint64_t>(this), keeps_order ? &failed_for(request) : nullptr);
 }
 
 void Lineup::on_completed(Request& request) {
   on_finished(request);
-  states_[&request - requests_.data()] = State::kNotOurs;
+  states_[index_of(request)] = State::kNotOurs;
   course().writes -= is_a_write(request) ? 1 : 0;
   course().unordered_reads -= is_unordered_ ? 1 : 0;
   // A write may yet join the batch.
   if (is_unordered_ && !request.finished() && has_valid_fields(request))
-    course().failed.insert(key_of(request));
-  if (request.in_doubt && (request.resolvable() || request.status != Status::in_doubt)) ++course().doubts;
+    failed_for(request).insert(key_of(request));
+  const bool is_doubt = request.in_doubt && (request.resolvable() || request.status != Status::in_doubt);
+  if (!shared_) {
+    own_.doubts += is_doubt ? 1 : 0;
+  } else if (!request.finished() && request.status != Status::ambiguous) {
+    shared_->laps.on_failed(request, laps_[index_of(request)], is_doubt);
+  }
 }
 
 bool Lineup::abandon(size_t index) {

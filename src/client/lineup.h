@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/laps.h"
 #include "client/reruns.h"
 #include "client_core/client_core.h"
 
@@ -23,21 +24,25 @@ struct Course {
   void append(const Course& more);
   /// Whether it has gained its first writes while reads that keep no order are under way.
   [[nodiscard]] bool awaits_reads() const { return has_writes && unordered_reads > 0; }
+  /// How many of its writes have been left in doubt, or have yet to be settled.
+  [[nodiscard]] size_t all_doubts() const { return doubts + laps.doubts() + unsettled.size(); }
   /// Whether its other writes end unsent.
   [[nodiscard]] bool has_most_doubts() const;
   /// How many more writes it may start before some of those under way have ended.
   [[nodiscard]] size_t room_for_writes() const;
 
-  FailedPages failed;
   size_t writes = 0;  ///< Under way.
+
+  // Only for one that is taken whole.
+  FailedPages failed;
   size_t doubts = 0;  ///< Whose outcomes can still be had.
 
   // Only for one that is taken in parts.
+  Laps laps;
   RerunSigns signs;
   bool has_writes = false;
   size_t unordered_reads = 0;                      ///< Under way, from when it had no writes.
   absl::flat_hash_map<PageKey, size_t> unsettled;  ///< How many writes in doubt have yet to start.
-  FailedPages yielded;  ///< A write to each has ended unsent, so as not to abandon one of those.
 };
 
 /// The requests of one call, on their way through the core. It is whom their cookies name.
@@ -78,6 +83,9 @@ class Lineup {
 
   [[nodiscard]] Course& course() { return shared_ ? *shared_ : own_; }
   [[nodiscard]] const Course& course() const { return shared_ ? *shared_ : own_; }
+  [[nodiscard]] size_t index_of(const Request& request) const { return &request - requests_.data(); }
+  /// The pages that hold `request` back, and that its failure joins.
+  [[nodiscard]] FailedPages& failed_for(const Request& request);
   void find_next();
   /// Whether the next request must end unsent, because a later part has a write in doubt on its page.
   [[nodiscard]] bool yields_to_doubt(const Request& request);
@@ -92,6 +100,7 @@ class Lineup {
   size_t next_ = 0;
   Course own_;
   std::shared_ptr<Course> shared_;
+  std::vector<size_t> laps_;      ///< Each request's, if they are a part of a longer batch.
   std::vector<PageKey> written_;  ///< In order. Empty unless the call has reads too.
 };
 

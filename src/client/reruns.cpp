@@ -1,6 +1,8 @@
 #include "client/reruns.h"
 
 #include <algorithm>
+#include <atomic>
+#include <bit>
 #include <set>
 
 #include "client_core/writes/doubts.h"
@@ -13,6 +15,8 @@ namespace {
 // fingerprints, and its Origin. What was submitted has a digest of zero, which matches no batch.
 constexpr uint32_t kDigestBits = (uint32_t{1} << 28U) - 1;
 constexpr uint32_t kOriginBits = 7;
+/// A failure's mark lies in `previous`, above the place of a digest.
+constexpr uint32_t kMarkShift = std::bit_width(kDigestBits);
 constexpr uint64_t kOwnBits = ~(Request::kResolvable | kDigestBits);
 /// A refusal has hidden a conflict, or a read's `ok`. Only a write in doubt has another use for this bit.
 constexpr uint64_t kHidesOutcome = Request::kResolvable;
@@ -52,7 +56,7 @@ Origin origin_in(uint32_t digest) { return Origin{static_cast<uint8_t>(digest & 
 
 void set_digest(Request& request, uint32_t digest) {
   if (request.in_doubt) {
-    request.previous = digest;
+    request.previous = mark_in(request) << kMarkShift | digest;
   } else {
     request.ticket = (request.ticket & kOwnBits) | digest;
   }
@@ -113,6 +117,8 @@ void recover(Request& request) {
 
 /// Makes the request unfinished. A write in doubt keeps what it needs to be sent as the same write.
 void reset(Request& request) {
+  // What a word held must not pass for a mark.
+  if (!request.in_doubt && (request.finished() || request.status == Status::ambiguous)) request.previous = 0;
   request.status = request.in_doubt ? Status::in_doubt : Status::retry;
   if (!request.in_doubt) request.ticket = request.version = 0;
 }
@@ -263,6 +269,15 @@ void conclude_submitted(Request& request, uint32_t digest) {
   if (request.ticket == 0) request.ticket = fingerprint_of(request) & kOwnBits;
   if (digest != 0) set_digest(request, digest);
 }
+
+uint64_t give_mark(Request& request) {
+  static std::atomic<uint64_t> given = 0;
+  const uint64_t mark = given++ % (UINT64_MAX >> kMarkShift) + 1;
+  request.previous = mark << kMarkShift | (request.previous & kDigestBits);
+  return mark;
+}
+
+uint64_t mark_in(const Request& request) { return request.previous >> kMarkShift; }
 
 void lose_track_of(Request& request) {
   request.in_doubt = is_write(request.operation) && has_valid_fields(request);

@@ -66,6 +66,11 @@ RerunSigns judge_submitted(std::span<Request> batch, RerunSigns signs);
 /// whole has succeeded.
 void conclude_submitted(Request& request, uint32_t digest);
 
+/// Gives a request that has failed a number that no other failure has, and that its copies carry.
+[[nodiscard]] uint64_t give_mark(Request& request);
+/// That number, for one that is about to run. Zero if it has none.
+[[nodiscard]] uint64_t mark_in(const Request& request);
+
 /// Ends a request of which nobody can tell any more whether it was sent.
 void lose_track_of(Request& request);
 

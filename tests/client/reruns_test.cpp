@@ -1,4 +1,5 @@
 #include <csignal>
+#include <functional>
 #include <future>
 #include <map>
 #include <thread>
@@ -301,6 +302,45 @@ TEST_F(Reruns, AWindowThatSlidesOverABatchKeepsItOne) {
   batch.assign(100, add(3));
   for (int round = 0; round < 2; ++round) submit_by_windows(client, batch, 21);
   EXPECT_THAT(versions(4), ElementsAre(0, 0, 99, 200));
+}
+
+TEST_F(Reruns, WhatFailedInAnEarlierRoundStaysBehindAFailureInThisOne) {
+  std::vector batch(100, add(0));
+  batch[0].timeout = -1s;
+  for (int round = 0; round < 2; ++round) submit_by_windows(client, batch, 21);
+  EXPECT_THAT(versions(1), ElementsAre(0));
+}
+
+/// Submits `queue` in parts, and puts a copy of each failure at its end. `before_part` is given what is left.
+/// Returns those that landed, in the order of the array.
+std::vector<Request> work_off(Client& client, std::vector<Request> queue,
+                              const std::function<void(int, std::span<Request>)>& before_part) {
+  const size_t most = 10 * queue.size();
+  queue.reserve(2 * most);
+  std::vector<Request> landed;
+  size_t next = 0;
+  for (int part = 0; next < queue.size() && queue.size() < most; ++part) {
+    before_part(part, std::span(queue).subspan(next));
+    const size_t end = next + client.submit(std::span(queue).subspan(next), {});
+    client.flush();
+    for (; next < end; ++next) {
+      queue[next].timeout = {};
+      (queue[next].ok() ? landed : queue).push_back(queue[next]);
+    }
+  }
+  return landed;
+}
+
+TEST_F(Reruns, AQueueThatPutsItsFailuresAtItsEndRecoversInOrder) {
+  std::vector<Request> queue;
+  for (uint64_t index = 0; index < 200; ++index)
+    queue.push_back(Request::fetch_add(region, index % 2, 0, index / 2 + 1));
+  // The later ones hit a page that is held back, and one that has just gone on.
+  const std::vector landed = work_off(client, queue, [](int part, std::span<Request> rest) {
+    if (part == 1 || part == 5 || part == 14) rest[0].timeout = rest[1].timeout = -1s;
+  });
+  EXPECT_EQ(landed.size(), queue.size());
+  for (const Request& request : landed) EXPECT_EQ(request.version, request.operand);
 }
 
 TEST_F(Reruns, SubmitRefusesAWriteThatLandedInAnyBatchThatMayBeUnfinished) {
@@ -609,6 +649,22 @@ TEST_F(Doubts, ABatchThatIsSubmittedInPartsKeepsEveryOutcome) {
   for (Request& request : batch) request.timeout = {};
   EXPECT_TRUE(wide.run_unfinished(batch));
   EXPECT_THAT(batch, Each(Field(&Request::version, 2)));
+}
+
+TEST_F(Doubts, AQueueThatPutsItsDoubtsAtItsEndSettlesThemAndGoesOn) {
+  constexpr uint64_t kMany = 3000;
+  Client wide({.config = pool.config(), .timeout = 30s, .max_in_flight = 2500});
+  const Region many = wide.create_region("many", kMany);
+  std::vector<Request> queue;
+  for (uint64_t index = 0; index < 3 * kMany; ++index)
+    queue.push_back(Request::fetch_add(many, index % kMany, 0, index / kMany + 1));
+  const std::vector landed = work_off(wide, queue, [&](int part, std::span<Request> rest) {
+    signal_servers(part == 1 ? SIGSTOP : SIGCONT);
+    if (part != 1) return;
+    for (Request& request : rest.first(2500)) request.timeout = 200ms;
+  });
+  EXPECT_EQ(landed.size(), queue.size());
+  EXPECT_TRUE(std::ranges::all_of(landed, [](const Request& each) { return each.version == each.operand; }));
 }
 
 TEST_F(Doubts, UnderACheckThatHasStoppedARerunStaysInDoubtAndItsLoopEnds) {
