@@ -18,6 +18,15 @@ inline constexpr ValueId kGarbage = UINT64_MAX;
 [[nodiscard]] constexpr uint32_t writer_of(ValueId value) { return static_cast<uint32_t>(value >> 32U); }
 [[nodiscard]] constexpr uint32_t number_of(ValueId value) { return static_cast<uint32_t>(value); }
 
+/// What the load's fetch_add adds. It is odd, so additions can be counted, and it tells them from a
+/// program's.
+inline constexpr uint64_t kAddend = 0x6d1c47a3b25e98f5;
+inline constexpr uint64_t kMostAdditions = UINT32_MAX;
+
+/// How many of the load's additions make `counter`. Any other change gives far more than kMostAdditions.
+[[nodiscard]] constexpr uint64_t additions_in(uint64_t counter) { return counter * 0x261a5b48fcff535d; }
+static_assert(additions_in(kAddend) == 1);
+
 struct alignas(64) Contents {
   static constexpr size_t kFillerWords = kPageSize / 8 - 2;
   /// What a small read takes, from the start.

@@ -163,7 +163,7 @@ void Generator::begin_call(Access& access) {
     if (access.operation == Operation::write_if) request.operand = access.floor.version;
   } else if (access.operation == Operation::fetch_add) {
     request.offset = offsetof(Contents, counter);
-    request.operand = 1;
+    request.operand = kAddend;
     if (workload_.sums) workload_.sums->begin_addition(access.index);
   } else {
     // The buffer may still hold this very page, which would pass for an answer that filled in nothing.
@@ -251,12 +251,12 @@ Finding Generator::judge(Access& access) {
                                   : access.contents.identify(request.page);
     last_word_ = access.contents.filler[0];
     const Finding finding =
-        verifier.judge_read(access.index, access.floor, access.value, access.contents.counter);
+        verifier.judge_read(access.index, access.floor, access.value, additions_in(access.contents.counter));
     if (finding != Finding::kRight && !options_.foreign) return finding;
   }
   if (workload_.sums && !options_.foreign && !carries_page(access.operation)) {
     const bool adds = access.operation == Operation::fetch_add;
-    const uint64_t found = adds ? request.previous : access.contents.counter;
+    const uint64_t found = additions_in(adds ? request.previous : access.contents.counter);
     if (!workload_.sums->is_right(access.index, found, found + (adds ? 1 : 0), request.version))
       return Finding::kGarbled;
   }

@@ -40,7 +40,7 @@ void History::record_return(const Access& access, uint64_t client, Time returned
   const Request& request = access.request;
   const bool read_page = access.operation == Operation::read && request.ok();
   append(fmt::format("return {} {} {} {} {:d} {} {}\n", describe(access, client),
-                     read_page ? access.contents.counter : request.previous, request.version,
+                     additions_in(read_page ? access.contents.counter : request.previous), request.version,
                      to_string(request.status), request.in_doubt, nanoseconds_of(access.invoked),
                      nanoseconds_of(returned)),
          false);

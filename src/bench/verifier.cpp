@@ -45,8 +45,7 @@ void Verifier::end_write(uint64_t index, Write write, bool landed) {
 }
 
 Finding Verifier::judge_read(uint64_t index, Floor floor, ValueId value, uint64_t counter) const {
-  constexpr uint64_t kMostAdds = UINT32_MAX;
-  if (value == kGarbage || counter > (rules_.adds ? kMostAdds : 0)) return Finding::kGarbled;
+  if (value == kGarbage || counter > (rules_.adds ? kMostAdditions : 0)) return Finding::kGarbled;
   const bool overwritten = floor.number > 0;
   if (value == kZeros) {
     const bool written = rules_.filled || overwritten || (floor.version > 0 && counter == 0);

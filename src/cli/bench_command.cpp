@@ -39,7 +39,8 @@ Region claim_region(BenchOptions& options) {
   Region region = open_or_create(client, options);
   bench::LoadOptions& load = options.command.load;
   const bool writes = load.fill || load.fill_only || (load.reads < 1 && !load.dependent);
-  if (writes && !holds_only_own_pages({client, region})) {
+  const bool joins_loads = load.filled && !load.fill && !load.fill_only;
+  if (writes && !holds_only_own_pages({client, region}, joins_loads)) {
     throw std::runtime_error(fmt::format(
         "region {} holds data that bench did not write, and would overwrite. Name a new region, with --size",
         region.name));

@@ -11,6 +11,33 @@ namespace {
 
 using bench::Contents;
 
+/// The load leaves no page all zeros, and changes a counter only by its own additions.
+bool is_own(bench::ValueId value, uint64_t counter) {
+  return value != bench::kGarbage && (value != bench::kZeros || counter != 0) &&
+         bench::additions_in(counter) <= bench::kMostAdditions;
+}
+
+void read_all(const Bulk& bulk, std::span<Request> reads) {
+  for (Request& read : reads) read.timeout = bulk.timeout;
+  if (!bulk.client.run(reads)) bulk.fail(*std::ranges::find_if_not(reads, &Request::ok));
+}
+
+bool are_own_when_read_whole(const Bulk& bulk, std::span<const uint64_t> pages) {
+  std::vector<Contents> found(Options{}.max_in_flight);
+  while (!pages.empty()) {
+    std::vector<Request> reads;
+    for (size_t i = 0; i < std::min(pages.size(), found.size()); ++i)
+      reads.push_back(
+          Request::read(bulk.region, pages[i], std::as_writable_bytes(std::span<Contents, 1>(&found[i], 1))));
+    read_all(bulk, reads);
+    for (size_t i = 0; i < reads.size(); ++i) {
+      if (!is_own(found[i].identify(pages[i]), found[i].counter)) return false;
+    }
+    pages = pages.subspan(reads.size());
+  }
+  return true;
+}
+
 /// Reads only the start of each page, which says what the load would have put in the rest.
 class StartReader {
  public:
@@ -21,8 +48,8 @@ class StartReader {
     std::vector<std::array<std::byte, Contents::kSmallSize>> starts(pages.size());
     std::vector<Request> reads;
     for (size_t i = 0; i < pages.size(); ++i)
-      reads.emplace_back(Request::read_range(bulk_.region, pages[i], 0, starts[i])).timeout = bulk_.timeout;
-    if (!bulk_.client.run(reads)) bulk_.fail(*std::ranges::find_if_not(reads, &Request::ok));
+      reads.push_back(Request::read_range(bulk_.region, pages[i], 0, starts[i]));
+    read_all(bulk_, reads);
 
     PageSums sums{.written = pages.size()};
     for (size_t i = 0; i < pages.size(); ++i) {
@@ -30,7 +57,7 @@ class StartReader {
       std::memcpy(&contents, starts[i].data(), starts[i].size());
       const uint64_t counter = contents.counter;
       const bench::ValueId value = contents.identify_start(pages[i]);
-      if (value == bench::kGarbage) {
+      if (!is_own(value, counter)) {
         any_foreign = true;
       } else if (value != bench::kZeros) {
         any_own = true;
@@ -53,27 +80,29 @@ class StartReader {
 
 }  // namespace
 
-bool holds_only_own_pages(const Bulk& bulk) {
+bool holds_only_own_pages(const Bulk& bulk, bool joins_loads) {
   constexpr size_t kPagesAtOnce = 65536;
   StartReader reader(bulk);
   std::vector<uint64_t> pages;
   const auto check = [&] {
     const PageSums expected = reader.read(pages);
     const PageSums found = sum_pages(bulk, {pages.front(), pages.back() + 1});
-    // Checksums cannot be compared if a page was written in between, as by another load.
-    reader.any_foreign |= found.versions == expected.versions && found != expected;
+    if (found.versions == expected.versions) {
+      reader.any_foreign |= found != expected;
+    } else if (!joins_loads && !reader.any_foreign) {
+      // Checksums cannot be compared, since a page was written in between.
+      reader.any_foreign = !are_own_when_read_whole(bulk, pages);
+    }
     pages.clear();
   };
-  bool any_written = false;
   for_each_written(bulk, bulk.all(), [&](Range stretch) {
-    any_written = true;
     for (uint64_t page = stretch.first; page < stretch.end && !reader.any_foreign; ++page) {
       pages.push_back(page);
       if (pages.size() == kPagesAtOnce) check();
     }
   });
   if (!pages.empty()) check();
-  return !any_written || (reader.any_own && !reader.any_foreign);
+  return !reader.any_foreign;
 }
 
 bool shows_own_pages(const Bulk& bulk) {

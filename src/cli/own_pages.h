@@ -5,9 +5,9 @@
 
 namespace pagepool {
 
-/// Whether every written page is the load's. Zeros prove nothing, since the load adds to unwritten pages and
-/// so do programs, so it is false if there are only those.
-[[nodiscard]] bool holds_only_own_pages(const Bulk& bulk);
+/// Whether every written page is the load's. Where something is writing it reads whole pages, unless the
+/// caller `joins_loads` on pages that the user says are theirs: those loads may leave it no room for that.
+[[nodiscard]] bool holds_only_own_pages(const Bulk& bulk, bool joins_loads);
 
 /// Whether a sample from all over the region has a page that is the load's.
 [[nodiscard]] bool shows_own_pages(const Bulk& bulk);

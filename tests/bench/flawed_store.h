@@ -105,7 +105,7 @@ class FlawedStore final : public Backend {
       write(request);
     }
     if (flaw == Flaw::kAddsTwice) write(request);
-    if (flaw == Flaw::kLosesAddition) --pages_[request.page].now.counter;
+    if (flaw == Flaw::kLosesAddition) pages_[request.page].now.counter -= request.operand;
     request.in_doubt = flaw == Flaw::kLandsLate || (flaw == Flaw::kDoubtsSome && request.ok());
     if (request.in_doubt) request.status = Status::in_doubt;
     request.ticket = flaw == Flaw::kDoubtsSome ? UINT64_MAX : 0;
@@ -123,7 +123,7 @@ class FlawedStore final : public Backend {
     if (request.operation == Operation::write_if && request.operand != page.version) {
       request.status = Status::conflict;
     } else if (request.operation == Operation::fetch_add) {
-      request.previous = page.now.counter++;
+      request.previous = std::exchange(page.now.counter, page.now.counter + request.operand);
       ++page.version;
     } else {
       page.before = page.now;
