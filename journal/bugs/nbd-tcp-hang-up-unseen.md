@@ -23,5 +23,6 @@ reply to acknowledge. A cut that held back more than the socket holds got past i
 offered there. If an old connection's late write or flush arrives first, the new one is refused instead, until it connects again. Each TCP connection
 keeps up to 4 MiB of the others' ranges. The waits of the first fix are gone, and Unix sockets are as before.
 
-**Tests.** `test_over_tcp_a_write_that_may_be_from_before_a_hang_up_is_refused`, `test_only_a_unix_socket_invites_several_connections`, and in `BlockDevice`,
+**Tests.** `test_over_tcp_a_write_that_is_unread_at_a_hang_up_never_lands_late`, whose hang-up is real,
+`test_over_tcp_a_write_that_may_be_from_before_a_hang_up_is_refused`, `test_only_a_unix_socket_invites_several_connections`, and in `BlockDevice`,
 `ARemoteConnectionWritesNoByteThatAnotherHasWrittenSinceItOpened` and the two after it.

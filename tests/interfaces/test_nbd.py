@@ -124,14 +124,14 @@ def test_a_write_that_is_unread_at_a_hang_up_never_lands_late(
 
 
 @contextmanager
-def two_tcp_links(workshop, pool, folder, name):
+def two_tcp_links(workshop, pool, folder, name, size="1MiB"):
     """The older comes first."""
     with socket.socket() as port, ExitStack() as links:
         # nbdkit can listen on it, and the kernel gives it to nobody else.
         port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         port.bind(("127.0.0.1", 0))
         address = port.getsockname()
-        pool.run("region", "create", name, "--size", "1MiB")
+        pool.run("region", "create", name, "--size", size)
         # It does not end while it has a connection, so those are closed first.
         links.enter_context(started(*nbdkit(
             workshop, "-f", "-i", address[0], "-p", address[1], "--threads=1",
@@ -159,6 +159,30 @@ def test_over_tcp_a_write_that_may_be_from_before_a_hang_up_is_refused(
         assert late.call(Link.WRITE, b"old") is None
         assert other.call(Link.READ, size=3) == expected
         assert other.call(Link.WRITE, b"own") is not None
+
+
+@pytest.mark.parametrize("is_held_up", [False, True])
+@pytest.mark.parametrize("command, data, expected", [
+    (Link.FLUSH, b"", bytes(3)),
+    (Link.WRITE, b"new", b"new"),
+])
+def test_over_tcp_a_write_that_is_unread_at_a_hang_up_never_lands_late(
+        workshop, pool, tmp_path, is_held_up, command, data, expected):
+    name = f"hang-up-{is_held_up:d}-{command}"
+    with two_tcp_links(workshop, pool, tmp_path, name, "16MiB") as (old, new):
+        # Its only thread is stuck until this reply is taken.
+        old.send(Link.READ, size=16 << 20)
+        old.send(Link.WRITE, b"old")
+        if is_held_up:
+            # The hang-up waits behind what nbdkit's socket has no room for.
+            old.send(Link.WRITE, size=16 << 20)
+            old.socket.send(bytes(15 << 20), socket.MSG_DONTWAIT)
+        old.socket.shutdown(socket.SHUT_WR)
+        assert new.call(command, data) is not None
+        assert old.reply(16 << 20)
+        assert old.reply() is None
+        assert new.call(Link.READ, size=3) == expected
+    pool.run("region", "drop", name, "--yes")
 
 
 def test_only_a_unix_socket_invites_several_connections(
