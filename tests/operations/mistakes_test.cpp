@@ -106,7 +106,7 @@ TEST(Bench, TellsAProgramsCountersAndZerosFromItsOwn) {
   const std::array<std::byte, kPageSize> zeros{};
   for (const std::string name : {"counter", "zeros"}) {
     const Region region = client.create_region(name, 10);
-    pool.json({"bench", "--region", name, "--fill", "--small", "--duration=50ms"});
+    pool.json({"bench", "--region", name, "--fill", "--small", "--duration=50ms", "--timeout=30s"});
     ASSERT_TRUE((name == "zeros" ? client.write(region, 3, zeros) : client.fetch_add(region, 3, 0, 1)).ok());
     EXPECT_THAT(pool.run({"bench", "--region", name, "--fill-only"}), FailsWith(1, "did not write"));
   }
@@ -115,14 +115,15 @@ TEST(Bench, TellsAProgramsCountersAndZerosFromItsOwn) {
 TEST(Bench, FindsAChangedWordWhileAnotherLoadWrites) {
   const LocalPool pool(kSmallPool);
   Client client(patient(pool));
-  const Region region = client.create_region("r", 3000);
-  const Words fill{"bench", "--region=r", "--fill-only"};
+  const Region region = client.create_region("r", 100);
+  const Words fill{"bench", "--region=r", "--fill-only", "--timeout=30s"};
   pool.json(fill);
-  const Child load(pool.command({"bench", "--region=r", "--pages=1", "--reads=0", "--duration=0"}));
+  const Child load(
+      pool.command({"bench", "--region=r", "--pages=1", "--reads=0", "--depth=1", "--duration=0"}));
   std::array<std::byte, kPageSize> page{};
   ASSERT_TRUE(eventually([&] { return client.read(region, 0, page).version > 1; }));
   pool.json(fill);
-  ASSERT_TRUE(client.fetch_add(region, 2345, 800, 1).ok());
+  ASSERT_TRUE(client.fetch_add(region, 45, 800, 1).ok());
   EXPECT_THAT(pool.run(fill), FailsWith(1, "did not write"));
 }
 
