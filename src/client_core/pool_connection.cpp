@@ -94,6 +94,7 @@ void PoolConnection::retire(Instant now, bool leaves) {
   if ((leaves || user_.may_have_permit()) && directory_.enrolled_link() != kNoLink)
     network_.send(directory_.id(), Leave{});
   shards_.close_all(now);
+  bare_prober_.close_all();
   directory_.close();
 }
 
@@ -141,6 +142,7 @@ void PoolConnection::on_frame(LinkId link, const Frame& frame, Instant now) {
     if (on_directory_frame(frame, now)) return;
     directory_.fail(CloseReason::kBroken, now);
   } else {
+    if (const auto echoed = bare_prober_.on_frame(link, frame)) report_echo(*echoed);
     return;
   }
   network_.note("host_refused_frame");
@@ -156,12 +158,15 @@ bool PoolConnection::on_shard_frame(ShardLink& link, const Frame& frame, Instant
   const auto on_probe = [&](const Probe& probe) {
     const ProbeTrain::Echo echo = shards_.on_echo(link, probe, frame.payload, now);
     accepted = echo != ProbeTrain::Echo::kWrong;
-    if (echo == ProbeTrain::Echo::kFirst && directory_.enrolled_link() != kNoLink)
-      network_.send(directory_.id(), Echoed{link.shard});
+    if (echo == ProbeTrain::Echo::kFirst) report_echo(link.shard);
   };
   return (dispatch<Probe>(frame, on_probe) ||
           dispatch<ClientWelcome, Renewed, Mapping, Revoke>(frame, on_other)) &&
          accepted;
+}
+
+void PoolConnection::report_echo(ShardId shard) {
+  if (directory_.enrolled_link() != kNoLink) network_.send(directory_.id(), Echoed{shard});
 }
 
 bool PoolConnection::receive(ShardLink& link, const ClientWelcome& welcome, Instant now) {
@@ -237,7 +242,13 @@ bool PoolConnection::receive(const Presence& echo, Instant now) {
 }
 
 bool PoolConnection::receive(const ProbeRequest& probe, Instant now) {
-  shards_.probe(probe, now);
+  if (!probe.bare) {
+    shards_.probe(probe, now);
+    return true;
+  }
+  for (const ShardId shard : probe.shards) {
+    if (const ShardLink* link = shards_.find(shard)) bare_prober_.probe(shard, link->address);
+  }
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "client_core/common/connection_user.h"
+#include "client_core/links/bare_prober.h"
 #include "client_core/routing/layout_follower.h"
 #include "client_core/routing/region_calls.h"
 #include "client_core/routing/routes.h"
@@ -73,6 +74,7 @@ class PoolConnection {
   [[nodiscard]] bool receive(RegionReply& reply, Instant now);
   [[nodiscard]] bool receive(const LayoutNews& news, Instant now);
 
+  void report_echo(ShardId shard);
   void on_lapsed(Instant now);
   void expire(Instant now);
   void come_back(Instant now);
@@ -90,6 +92,7 @@ class PoolConnection {
   MappingCache mappings_;
   std::vector<CallResult> results_;
   ShardLinks shards_;
+  BareProber bare_prober_{network_};
   DirectorySession directory_;
   RegionCalls calls_;
   Locator locator_;

@@ -25,6 +25,8 @@ struct ProbeRequest {
   static constexpr MessageType kType{140};
   std::vector<ShardId> shards;
   uint32_t probes = 0;
+  /// To a client whose lease has lapsed: send one, on a new link with no hello.
+  bool bare = false;
 };
 
 /// Its payload is a page, which the shard sends back in the same message.

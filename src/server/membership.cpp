@@ -59,6 +59,7 @@ void Membership::on_close(LinkId link) {
 bool Membership::from_stranger(LinkId link, Role role, const Frame& frame) {
   if (role == Role::kServer)
     return dispatch<PeerHello>(frame, [&](const PeerHello& hello) { callers_.on_hello(link, hello); });
+  if (frame.type == Probe::kType) return echo_probe(context_.network, link, frame);
   return dispatch<ClientHello>(frame, [&](const ClientHello& hello) {
     if (callers_.hand_over(link, hello)) sessions_.open(link, hello);
   });

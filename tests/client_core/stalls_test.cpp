@@ -61,5 +61,26 @@ TEST_F(Stalls, OnlyAPageThatComesBackIntactCounts) {
   EXPECT_EQ(network.take_one<Echoed>(directory()).shard, kA);
 }
 
+TEST_F(Stalls, AClientWithoutALeaseProbesOnLinksThatAskForNone) {
+  for (const Instant end = now + 2 * settings.host_lease; now < end;) std::ignore = next_troubles({});
+  ASSERT_EQ(link(kA), kNoLink);
+  const ProbeRequest request{.shards = {kA, kB, kC}, .probes = 1, .bare = true};
+  tell(directory(), request);
+  const LinkId unanswered = link(kC);
+  ASSERT_NE(unanswered, kNoLink);
+  EXPECT_TRUE(network.take<ClientHello>(link(kA)).empty());
+  const auto sent = network.take<Probe>(link(kA)).at(0);
+  tell(link(kA), sent.message, sent.payload);
+  tell(link(kB), network.take<Probe>(link(kB)).at(0).message, page_of_bytes(9));
+  EXPECT_EQ(network.take_one<Echoed>(directory()).shard, kA);
+  EXPECT_EQ(link(kA), kNoLink);
+  EXPECT_EQ(link(kB), kNoLink);
+
+  tell(directory(), request);
+  EXPECT_FALSE(network.is_open(unanswered));
+  submit(read);
+  EXPECT_EQ(outcome(read), "lease_expired");
+}
+
 }  // namespace
 }  // namespace pagepool

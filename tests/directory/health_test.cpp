@@ -13,6 +13,7 @@ class Sickness : public Stage {
     MachineId machine{};
     Names unreachable;
     Names stalling;
+    bool lapsed = false;
     Enrol enrol;
     FakeProcess* process = nullptr;
     LinkId link{};
@@ -59,7 +60,7 @@ class Sickness : public Stage {
       client.link = leader().connect(Role::kClient, now);
       client.enrol.client = ask<Enrolled>(client.link, client.enrol).client;
     }
-    Presence presence{.machine = client.machine, .busy = true};
+    Presence presence{.expired = client.lapsed, .machine = client.machine, .busy = !client.lapsed};
     for (const auto& [id, shard] : table().shards()) {
       if (client.unreachable.contains(name_of(id)))
         presence.troubles.push_back({.shard = id, .unreachable = true});
@@ -70,6 +71,7 @@ class Sickness : public Stage {
 
   void answer_probe_runs(const FakeClient& client) {
     for (const auto& [probe, payload] : leader().network.take<ProbeRequest>(client.link)) {
+      if (client.lapsed && !probe.bare) continue;
       for (const ShardId shard : probe.shards) {
         if (table().member(shard) != nullptr && !client.unreachable.contains(name_of(shard)))
           deliver(leader().directory, client.link, Echoed{shard}, now);
@@ -110,6 +112,30 @@ TEST_F(Sickness, AServerThatClientsCannotReachIsEmptiedAndStaysSickUnderTheNextL
   EXPECT_EQ(sick(), Json::array({"s1"}));
   EXPECT_EQ(status_of("s1")["copies"], 0);
   EXPECT_EQ(evictions(), 1);
+}
+
+TEST_F(Sickness, AClientWithoutALeaseCanShowThatAServerIsWellAgain) {
+  begin(4);
+  tell_all_clients(&FakeClient::unreachable, {"s1"});
+  EXPECT_LE(health_rounds_until("s1", "sick"), 5);
+  clients.resize(1);
+  clients[0].lapsed = true;
+  health_rounds(30);
+  EXPECT_EQ(sick(), Json::array({"s1"})) << "it is still closed to the client";
+
+  clients[0].unreachable = {};
+  EXPECT_NEAR(health_rounds_until("s1", "up"), 10, 2);
+}
+
+TEST_F(Sickness, AClientWithoutALeaseAccusesNobody) {
+  begin(3);
+  for (FakeClient& client : clients) client.lapsed = true;
+  tell_all_clients(&FakeClient::unreachable, {"s1", "new"});
+  health_rounds(2);
+  add_server("new", {.capacity_pages = 2048});
+  health_rounds(10);
+  EXPECT_EQ(sick(), Json::array());
+  EXPECT_EQ(status_of("new")["state"], "up");
 }
 
 TEST_F(Sickness, ThreeBadHealthRoundsAreForgiven) {

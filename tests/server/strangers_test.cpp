@@ -20,6 +20,16 @@ TEST_F(Strangers, AClientIdThatWasNeverIssuedIsRefused) {
   EXPECT_FALSE(network_.is_open(connect_client(raw(kNewestClient) + 1)));
 }
 
+TEST_F(Strangers, AProbeComesBackWithoutAHelloButAnAccessIsRefused) {
+  const LinkId link = connect(Role::kClient);
+  const std::vector<std::byte> page(kPageSize, std::byte{7});
+  tell(link, Probe{1}, page);
+  EXPECT_EQ(network_.take<Probe>(link).at(0).payload, page);
+  write(link, 1, 1, 'a');
+  EXPECT_TRUE(is_unanswered(link));
+  EXPECT_FALSE(network_.is_open(link));
+}
+
 TEST_F(Strangers, ASecondClientWithTheSameIdIsNotAnsweredFromTheFirstOnesRecord) {
   const LinkId first = connect_client(1);
   write(first, 1, 1, 'a');

@@ -18,9 +18,19 @@ void ProbeRuns::on_presence(LinkId link, const Presence& presence) {
   if (presence.machine == MachineId{}) return;
   if (!presence.expired) {
     volunteers_[presence.machine] = {link, term_.now()};
-  } else if (const auto found = volunteers_.find(presence.machine);
-             found != volunteers_.end() && found->second.link == link) {
-    volunteers_.erase(found);
+    return;
+  }
+  const auto found = volunteers_.find(presence.machine);
+  if (found != volunteers_.end() && found->second.link == link) volunteers_.erase(found);
+  ask_lapsed(link);
+}
+
+// It is not listed among the probers, so its silence counts for nothing: one of 0.2.0 cannot do this.
+void ProbeRuns::ask_lapsed(LinkId link) {
+  for (auto& [server, probe_run] : probe_runs_) {
+    if (probe_run.lapsed_wanted == 0) continue;
+    --probe_run.lapsed_wanted;
+    term_.outbox.send(link, ProbeRequest{.shards = probe_run.shards, .probes = 1, .bare = true});
   }
 }
 
@@ -52,6 +62,8 @@ void ProbeRuns::begin(const ServerEntry& server, uint32_t probes) {
     probe_run.clients.emplace(next->first, next->second.link);
     probe_run.links.push_back(next->second.link);
   }
+  // Only a client can show that such a server is well again.
+  if (probe_run.clients.empty() && server.is_cut_from_clients()) probe_run.lapsed_wanted = kProbers;
   send(probe_run);
 }
 

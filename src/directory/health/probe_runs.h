@@ -15,6 +15,7 @@ class ProbeRuns {
     absl::btree_map<MachineId, LinkId> clients;
     std::vector<LinkId> links;  ///< To probers of both kinds.
     uint32_t probes = 0;
+    size_t lapsed_wanted = 0;  ///< How many more clients that have lost their leases are to be asked.
     absl::btree_set<ShardId> reached_by_servers;
     absl::btree_set<ShardId> reached_by_clients;
   };
@@ -50,6 +51,7 @@ class ProbeRuns {
   };
 
   [[nodiscard]] std::vector<const ServerEntry*> choose_servers(const ServerEntry& probed);
+  void ask_lapsed(LinkId link);
   void send(const ProbeRun& probe_run);
   [[nodiscard]] bool is_linked(LinkId link) const { return term_.outbox.peer(link) != nullptr; }
 
