@@ -6,6 +6,8 @@ namespace {
 /// The scrubber finds any others again.
 constexpr size_t kMostGivenUp = 65536;
 constexpr size_t kMostReported = 64;
+/// From this format level on, every server answers a mend from its retained copies.
+constexpr uint32_t kLevelOfRetainedMends = 3;
 
 }  // namespace
 
@@ -61,15 +63,21 @@ bool Mender::is_current(PageKey key, const Attempt& attempt) const {
          placement->epoch == attempt.epoch;
 }
 
+bool Mender::awaits_predecessor(const Attempt& attempt, ShardId origin) const {
+  return std::ranges::any_of(attempt.awaited, [&](ShardId other) {
+    return other != origin && context_.table.holder_of(other) == origin;
+  });
+}
+
 void Mender::ask(PageKey key, const Attempt& attempt, ShardId only_holder) {
   const LocalTable& table = context_.table;
   const Placement& run = *table.placement_of(key);
   for (const ShardId origin : attempt.awaited) {
     const ShardId holder = table.holder_of(origin);
     if (holder == kNoShard || (only_holder != kNoShard && holder != only_holder)) continue;
-    // Pages pass from a retained copy to its successor, which so must answer last.
-    const auto precedes = [&](ShardId other) { return other != origin && table.holder_of(other) == origin; };
-    if (std::ranges::any_of(attempt.awaited, precedes)) continue;
+    // A server of 0.2.0 never answers for its retained copy, but its successor may have the page by now.
+    const bool tries_early = attempt.repeats > 0 && table.format_level < kLevelOfRetainedMends;
+    if (awaits_predecessor(attempt, origin) && !tries_early) continue;
     Pull pull{.purpose = Purpose::kMend, .epoch = attempt.epoch, .origin = origin, .range = only(key)};
     if (holder != origin) pull.version = attempt.version;
     // A merge may take a later version, for which not every retained copy can vouch.
@@ -129,7 +137,7 @@ void Mender::on_answer(const Pages& answer, Bytes data) {
   }
   const Version theirs = header != nullptr ? header->version : Version{};
   if (!matches && crossed_a_write(origin, theirs, key, attempt)) return;
-  if (std::erase(attempt.awaited, origin) == 0) return;
+  if (awaits_predecessor(attempt, origin) || std::erase(attempt.awaited, origin) == 0) return;
   if (theirs > attempt.version && !header->damaged) on_later_version(answer, data, attempt);
   if (attempt.awaited.empty()) std::ignore = conclude(key);
   if (const ShardId holder = context_.table.holder_of(origin); holder != origin) ask(key, attempt, holder);

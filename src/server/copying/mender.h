@@ -63,6 +63,9 @@ class Mender {
 
   [[nodiscard]] std::vector<ShardId> other_copies(const Placement& placement) const;
   [[nodiscard]] bool is_current(PageKey key, const Attempt& attempt) const;
+  /// Pages pass from a retained copy to its successor. So that `origin` lacks one counts only after the
+  /// retained copies that it holds have answered.
+  [[nodiscard]] bool awaits_predecessor(const Attempt& attempt, ShardId origin) const;
   /// Whether an answer with another version is due to a write, and so does not show that `origin` lacks this
   /// one.
   [[nodiscard]] bool crossed_a_write(ShardId origin, Version theirs, PageKey key,
