@@ -143,10 +143,11 @@ struct Heat {
   uint64_t accesses = 0;
 };
 
-/// Pages whose last write may be unfinished, and which have no backup to be copied to.
+/// Pages whose last write may be unfinished, and which have no backup to be copied to. Or damaged ones.
 struct WithheldPages {
   uint32_t region = 0;
   uint64_t pages = 0;
+  std::vector<ShardId> awaited;  ///< If they are damaged: the copies, all out of reach, that may be sound.
 };
 
 /// Sent at each heartbeat, and at once when `suspects` grows or a retirement or a region's closing takes

@@ -234,6 +234,7 @@ void Membership::report() {
   report.paced = transfers_.take_paced();
   report.queued = queued_;
   report.withheld = takeover_.stranded();
+  mender_.report_to(report.withheld);
   report.corrupt = mender_.beyond_repair();
   if (followed_ > settled_) report.followed = followed_;
   report.troubles = stalls_.take();

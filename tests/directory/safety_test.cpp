@@ -201,5 +201,22 @@ TEST_F(Safety, ADryRunForetellsWhatDeclaringAServerDeadLoses) {
   EXPECT_EQ(status()["pages_lost"], shared);
 }
 
+TEST_F(Safety, DamagedPagesThatOnlyAnAbsentServerHasSoundAreUnavailableAndWouldBeLost) {
+  start_with({"a0", "b0", "c0", "d0"}, 1024);
+  copying = false;
+  const ShardId absent = server("a0").members.front()->id();
+  set_state("a0", FakeShard::State::kPaused);
+  run_until([&] { return server("a0").members.empty(); });
+  const auto lost_while_awaiting = [&](std::vector<ShardId> awaited) {
+    shard("b0").withheld = {{region_of(all_runs().front().range.first), 7, std::move(awaited)}};
+    run_for(1s);
+    return admin({{"command", "declare_dead"}, {"server", "a0"}, {"dry_run", true}})["lost"];
+  };
+  EXPECT_EQ(lost_while_awaiting({}), Json::object()) << "those only lack a backup";
+  EXPECT_EQ(lost_while_awaiting({absent, ShardId{999}}), (Json{{"r", 7}}));
+  EXPECT_EQ(status()["pages_unavailable"], 7);
+  EXPECT_EQ(status()["awaited_servers"], Json::array({"a0"}));
+}
+
 }  // namespace
 }  // namespace pagepool

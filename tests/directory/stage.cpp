@@ -217,6 +217,7 @@ void Stage::report(FakeShard& shard) {
             .pages_sent = shard.pages_sent};
   if (followed > report.settled) report.followed = followed;
   report.queued = shard.busy;
+  report.withheld = shard.withheld;
   report.sending = shard.sending;
   report.receiving = shard.receiving;
   std::set<ShardId> partners;

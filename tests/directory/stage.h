@@ -60,6 +60,7 @@ struct FakeShard {
   RangeMap<Placement> runs;
   RangeMap<Placement> runs_in_parts;  ///< Of the complete View that it waits for.
   size_t most_runs_at_once = 0;       ///< In a complete View, or a part of one.
+  std::vector<WithheldPages> withheld;
   Report report;
   Instant next_report{};
   Instant next_sample{};

@@ -117,6 +117,25 @@ TEST_F(Damage, APageKeepsItsLineageUntilTheFormerReplicaIsBackToMendIt) {
   EXPECT_EQ(checked_read(), Verdict::kDone);
 }
 
+TEST_F(Damage, TheDirectoryHearsOfAPageThatWaitsForAServerThatIsAway) {
+  const auto reported = [&] {
+    std::ignore = fill();
+    return network_.take<Report>(directory()).back().message.withheld;
+  };
+  promote({.id = kSecond, .evicted = true});
+  std::ignore = fill();
+  offer(kThird, kThird, std::nullopt);
+  const std::vector<WithheldPages> withheld = reported();
+  ASSERT_EQ(withheld.size(), 1);
+  EXPECT_EQ(withheld[0].region, region_of(kPage));
+  EXPECT_EQ(withheld[0].pages, 1);
+  EXPECT_THAT(withheld[0].awaited, ElementsAre(kSecond));
+
+  tell_view({{kSecond, address_of(kSecond), true, kSuccessor}, {kSuccessor, address_of(kSuccessor)}});
+  offer(kSuccessor, kSecond, kStored);
+  EXPECT_TRUE(reported().empty());
+}
+
 TEST_F(Damage, AFillThatComparesDoesNotPassOverIt) {
   const ShardId stalled{5};
   Placement placement = without_second();

@@ -145,24 +145,39 @@ Json Admin::declare_dead(const Fields& fields) {
 // It asks the repair rule itself what it would make of each run, so that the two cannot disagree.
 Json Admin::describe_losses(std::span<const ShardEntry* const> doomed) const {
   const Table& table = term_.table;
+  const auto is_doomed = [&](ShardId id) { return std::ranges::count(doomed, id, &ShardEntry::id) > 0; };
   const transition::Fates fates = [&, present = term_.fates()](ShardId id) {
-    return std::ranges::count(doomed, id, &ShardEntry::id) > 0 ? transition::Fate::kDead : present(id);
+    return is_doomed(id) ? transition::Fate::kDead : present(id);
   };
   RangeSet concerned;
   for (const ShardEntry* shard : doomed) {
     shard->runs.for_each(kEverything, [&](Range range, std::monostate in) { concerned.assign(range, in); });
   }
   Json reply{{"lost", Json::object()}, {"waiting", Json::object()}};
+  const auto add = [&](bool waits, uint32_t region, uint64_t more) {
+    Json& pages = reply[waits ? "waiting" : "lost"][table.regions().at(region).region.name];
+    pages = (pages.is_null() ? 0 : pages.get<uint64_t>()) + more;
+  };
   const auto nobody = [](ShardId /*beside*/) { return kNoShard; };
   const auto count = [&](Range range, const Placement& run) {
     const Placement after = transition::repair(run, fates, nobody, table.next_epoch()).value_or(run);
     const bool waits = after.condition == Condition::kMerging && after.sources.empty();
-    if (!waits && after.condition != Condition::kLost) return;
-    Json& pages = reply[waits ? "waiting" : "lost"][table.regions().at(region_of(range.first)).region.name];
-    pages = (pages.is_null() ? 0 : pages.get<uint64_t>()) + range.size();
+    if (waits || after.condition == Condition::kLost) add(waits, region_of(range.first), range.size());
   };
   concerned.for_each(kEverything,
                      [&](Range range, std::monostate /*in*/) { table.runs().for_each(range, count); });
+
+  // The table does not show that a primary's copy of a page is damaged.
+  const auto is_away = [&](ShardId id) {
+    return table.shards().contains(id) && fates(id) == transition::Fate::kAway;
+  };
+  for (const auto& [id, shard] : table.shards()) {
+    if (shard.evicted() || is_doomed(id)) continue;
+    for (const WithheldPages& some : term_.watch.contact(id).withheld) {
+      if (table.regions().contains(some.region) && std::ranges::any_of(some.awaited, is_doomed))
+        add(std::ranges::any_of(some.awaited, is_away), some.region, some.pages);
+    }
+  }
   return reply;
 }
 

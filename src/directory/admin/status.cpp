@@ -25,8 +25,8 @@ absl::btree_map<uint32_t, uint64_t> unavailable_by_region(const Term& term) {
   absl::btree_map<uint32_t, uint64_t> counts = term.table.merging_by_region();
   for (const auto& [id, shard] : term.table.shards()) {
     if (shard.evicted()) continue;
-    for (const auto& [region, pages] : term.watch.contact(id).withheld) {
-      if (term.table.regions().contains(region)) counts[region] += pages;
+    for (const WithheldPages& some : term.watch.contact(id).withheld) {
+      if (term.table.regions().contains(some.region)) counts[some.region] += some.pages;
     }
   }
   return counts;
@@ -37,8 +37,17 @@ Json awaited_servers(const Term& term) {
   const transition::Fates fate = term.fates();
   absl::btree_set<std::string> names;
   const auto add_if_away = [&](ShardId shard) {
-    if (fate(shard) == transition::Fate::kAway) names.insert(term.table.shard(shard).server->name());
+    if (term.table.shards().contains(shard) && fate(shard) == transition::Fate::kAway)
+      names.insert(term.table.shard(shard).server->name());
   };
+  absl::btree_set<ShardId> short_of_backups;
+  for (const auto& [id, shard] : term.table.shards()) {
+    if (shard.evicted()) continue;
+    for (const WithheldPages& some : term.watch.contact(id).withheld) {
+      if (some.awaited.empty()) short_of_backups.insert(id);
+      std::ranges::for_each(some.awaited, add_if_away);
+    }
+  }
   term.table.for_each_damaged([&](Range /*range*/, const Placement& run) {
     const Lineage& lineage = run.lineage;
     if (run.condition == Condition::kMerging && run.sources.empty()) {
@@ -46,8 +55,7 @@ Json awaited_servers(const Term& term) {
       add_if_away(lineage.former);
       std::ranges::for_each(lineage.partial_backups, add_if_away);
     } else if (run.condition == Condition::kServed && run.backup == kNoShard &&
-               fate(run.primary) == transition::Fate::kMember &&
-               !term.watch.contact(run.primary).withheld.empty()) {
+               short_of_backups.contains(run.primary)) {
       add_if_away(lineage.former);
     }
   });

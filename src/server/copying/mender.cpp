@@ -29,9 +29,23 @@ Health Mender::probe(PageKey key) {
   }
   std::erase_if(attempt.awaited, [&](ShardId origin) { return table.is_dead(origin); });
   if (attempt.awaited.empty()) return conclude(key);
-  const auto is_away = [&](ShardId origin) { return table.holder_of(origin) == kNoShard; };
-  return attempt.repeats > 0 || std::ranges::all_of(attempt.awaited, is_away) ? Health::kOutOfReach
-                                                                              : Health::kMending;
+  return is_out_of_reach(attempt) ? Health::kOutOfReach : Health::kMending;
+}
+
+bool Mender::is_out_of_reach(const Attempt& attempt) const {
+  const auto is_away = [&](ShardId origin) { return context_.table.holder_of(origin) == kNoShard; };
+  return !attempt.awaited.empty() && (attempt.repeats > 0 || std::ranges::all_of(attempt.awaited, is_away));
+}
+
+void Mender::report_to(std::vector<WithheldPages>& withheld) const {
+  absl::btree_map<std::pair<uint32_t, std::vector<ShardId>>, uint64_t> counts;
+  for (const auto& [key, attempt] : attempts_) {
+    if (!is_out_of_reach(attempt) || !is_current(key, attempt)) continue;
+    const Placement& run = *context_.table.placement_of(key);
+    if (run.primary == context_.self && run.condition == Condition::kServed)
+      ++counts[{region_of(key), attempt.awaited}];
+  }
+  for (const auto& [kind, pages] : counts) withheld.push_back({kind.first, pages, kind.second});
 }
 
 Health Mender::conclude(PageKey key) {

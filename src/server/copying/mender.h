@@ -42,6 +42,8 @@ class Mender {
   void give_up(PageKey key);
   /// The first few such pages that are still here, and have not been written since.
   [[nodiscard]] std::vector<PageKey> beyond_repair();
+  /// Adds the damaged pages that this shard would serve, and that wait for copies which are out of reach.
+  void report_to(std::vector<WithheldPages>& withheld) const;
   [[nodiscard]] size_t under_way() const { return attempts_.size(); }
 
  private:
@@ -63,6 +65,7 @@ class Mender {
 
   [[nodiscard]] std::vector<ShardId> other_copies(const Placement& placement) const;
   [[nodiscard]] bool is_current(PageKey key, const Attempt& attempt) const;
+  [[nodiscard]] bool is_out_of_reach(const Attempt& attempt) const;
   /// Pages pass from a retained copy to its successor. So that `origin` lacks one counts only after the
   /// retained copies that it holds have answered.
   [[nodiscard]] bool awaits_predecessor(const Attempt& attempt, ShardId origin) const;
