@@ -1,6 +1,8 @@
 // Saves whose files go bad before the checkpoint is complete, and what tells one region's files from
 // another's.
 #include "client/checkpoint/plan.h"
+#include "client/issuers.h"
+#include "runtime/config.h"
 #include "tests/checkpoint/saved.h"
 
 namespace pagepool {
@@ -79,13 +81,30 @@ TEST_F(DamagedSaves, TheLastPartOfARepeatMendsThePublishedFilesOfTheOthers) {
 // Pages' checksums are linear, so their sums can be the same for any bytes.
 TEST(Plans, RegionsWithTheSameSumsShareNoFiles) {
   const std::vector<PageSums> sums{{.written = 8, .versions = 8, .checksums = 5}};
-  const auto id_for = [&](LifeId life, uint32_t region) {
+  const auto id_for = [&](uint64_t issuer, uint32_t region) {
     // They are of one family, as after a restore.
-    return checkpoints::make_plan(life, {.id = region, .pages = 8, .name = "r"}, 2, sums, 1).manifest.id;
+    return checkpoints::make_plan(issuer, {.id = region, .pages = 8, .name = "r"}, 2, sums, 1).manifest.id;
   };
-  EXPECT_EQ(id_for(LifeId{1}, 7), id_for(LifeId{1}, 7));
-  EXPECT_NE(id_for(LifeId{1}, 7), id_for(LifeId{1}, 8));
-  EXPECT_NE(id_for(LifeId{1}, 7), id_for(LifeId{2}, 7));
+  EXPECT_EQ(id_for(1, 7), id_for(1, 7));
+  EXPECT_NE(id_for(1, 7), id_for(1, 8));
+  EXPECT_NE(id_for(1, 7), id_for(2, 7));
+}
+
+using PlansInAPool = Saved;
+
+// An etcd that is restored from an old copy keeps its pool's life, and may give out a region's id again.
+TEST_F(PlansInAPool, AreNamedAfterTheTermThatMadeTheRegion) {
+  pool.signal("d0", SIGKILL);
+  ASSERT_TRUE(eventually([&] { return pool.run({"up", "--dir", pool.dir(), "--restart", "d0"}).code == 0; }));
+  const Region later = client.create_region("later", 8);
+  client.checkpoint(later.name, folder);
+
+  const PoolId id = load_config(pool.config()).credentials.pool;
+  const uint64_t term = first_issuer(id, later.id, 0);
+  ASSERT_NE(term, first_issuer(id, region.id, 0));
+  const std::vector<PageSums> unwritten(checkpoints::shares_to_sum(later, 1));
+  EXPECT_EQ(checkpoints::read_manifest(fs::path(folder) / "pagepool-manifest").id,
+            checkpoints::make_plan(term, later, 0, unwritten, 1).manifest.id);
 }
 
 }  // namespace

@@ -24,10 +24,10 @@ uint64_t family_of(uint64_t id) { return id >> kFamilyShift; }
 /// Release 0.2.0 drew odd ids at random, which say nothing of the region that was saved.
 bool names_a_family(uint64_t id) { return id % 2 == 0; }
 
-/// Sums tell apart only the states of one region, and a region's id means nothing outside its pool's life.
-uint64_t make_id(LifeId life, const Region& region, uint64_t restored_from, std::span<const PageSums> shares,
-                 uint32_t parts) {
-  std::vector<uint64_t> facts{raw(life), region.id, region.pages, parts};
+/// Sums tell apart only the states of one region, and a region's id means nothing without its issuer.
+uint64_t make_id(uint64_t issuer, const Region& region, uint64_t restored_from,
+                 std::span<const PageSums> shares, uint32_t parts) {
+  std::vector<uint64_t> facts{issuer, region.id, region.pages, parts};
   for (const PageSums& sums : shares)
     facts.insert(facts.end(), {sums.written, sums.versions, sums.checksums});
   const Sha256 digest = sha256({std::as_bytes(std::span(facts))});
@@ -42,9 +42,9 @@ uint64_t shares_to_sum(const Region& region, uint32_t parts) {
   return std::max(kSharesPerPart * parts, std::min(region.pages / kLargeFilePages, kMostFullFiles));
 }
 
-Plan make_plan(LifeId life, const Region& region, uint64_t restored_from, std::span<const PageSums> shares,
-               uint32_t parts) {
-  Plan plan{.manifest = {make_id(life, region, restored_from, shares, parts), region.name, region.pages},
+Plan make_plan(uint64_t issuer, const Region& region, uint64_t restored_from,
+               std::span<const PageSums> shares, uint32_t parts) {
+  Plan plan{.manifest = {make_id(issuer, region, restored_from, shares, parts), region.name, region.pages},
             .parts = parts};
   for (const PageSums& sums : shares) plan.manifest.sums += sums;
   const uint64_t written = plan.manifest.sums.written;

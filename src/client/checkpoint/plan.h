@@ -24,8 +24,9 @@ struct Plan {
 /// In how many shares to sum the region for make_plan(). A file takes whole shares.
 [[nodiscard]] uint64_t shares_to_sum(const Region& region, uint32_t parts);
 
-/// `restored_from` is the id of the checkpoint that the region was made from, or zero.
-[[nodiscard]] Plan make_plan(LifeId life, const Region& region, uint64_t restored_from,
+/// `issuer` gave out the region's id. `restored_from` is the id of the checkpoint that the region was made
+/// from, or zero.
+[[nodiscard]] Plan make_plan(uint64_t issuer, const Region& region, uint64_t restored_from,
                              std::span<const PageSums> shares, uint32_t parts);
 
 /// Empty if `next` descends from `last`: it is of the same job, and at least as far on.

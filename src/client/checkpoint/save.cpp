@@ -47,11 +47,11 @@ CheckpointResult Client::Impl::save(Client& client, std::string_view name, const
   check_arguments(folder, options);
   const Opened opened = open_to_save(name);
   const Bulk bulk{client, opened.region, options.timeout, places(), context()};
-  const LifeId life = [&] {
+  const uint64_t issuer = [&] {
     const Context::Impl::Lock held = driver_.lock();
-    return core_->life();
+    return core_->issuer_of(opened.region.id);
   }();
-  const Plan plan = make_plan(life, bulk.region, opened.checkpoint.value_or(0),
+  const Plan plan = make_plan(issuer, bulk.region, opened.checkpoint.value_or(0),
                               sum_to_plan(bulk, options.parts), options.parts);
   CheckpointResult result{.pages = plan.manifest.pages, .written = plan.manifest.sums.written};
   uint64_t skipped = 0;
