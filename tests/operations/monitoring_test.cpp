@@ -132,6 +132,11 @@ TEST(Deploy, AlertsFireOnTheirSymptomsAndOnNothingElse) {
   expect_success({"promtool", "test", "rules", kDeploy / "prometheus/alerts_test.yml"});
 }
 
+TEST(Deploy, TheEtcdUnitClosesNoFolderThatMayHoldItsData) {
+  EXPECT_THAT(file_contents(kDeploy / "systemd/pagepool-etcd@.service"),
+              Not(ContainsRegex("\n(ProtectSystem|ProtectHome|PrivateTmp|DynamicUser|\\w+Paths)=")));
+}
+
 TEST(Deploy, SystemdAcceptsTheUnits) {
   const TemporaryFolder folder;
   Words words{"systemd-analyze", "verify", "--man=no"};
