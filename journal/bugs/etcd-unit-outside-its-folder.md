@@ -1,7 +1,11 @@
-# The etcd unit cannot use a data folder outside `/var/lib/pagepool` (open)
+# The etcd unit could not use a data folder outside `/var/lib/pagepool`
 
-**Found by** the independent check of a7e4860. The unit starts again and again.
+**Found by** the independent check of a7e4860. The unit started again and again.
 
-**Cause.** It may write only its state folder, and `init --etcd-data` takes any.
+**Cause.** systemd let it write only its state folder, and `init --etcd-data` takes any.
 
-**Why it is open.** No fix was tried. The manual says how to let the unit write elsewhere.
+**Fix.** The unit no longer has `ProtectSystem` or `ProtectHome`. It is one file for all pools, so it cannot name the folder. Having `init` refuse other folders would break those who run the member without systemd.
+
+**Cost.** Only file permissions confine an etcd member. It still runs as `pagepool`, and can gain no privileges.
+
+**Test.** `Deploy.TheEtcdUnitClosesNoFolderThatMayHoldItsData` reads the unit. Nothing has run it under systemd.

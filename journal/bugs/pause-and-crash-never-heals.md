@@ -16,7 +16,7 @@ renews at B. A merge that only reads is wrong too: if A was the backup, it may h
 a client are cut off from it. B sees the same in both, and must answer reads in the first. The directory sees the same in the second as if B had crashed. So a write after a merge would make
 B's reads old. The model shows that without `SOLO`. Such a pool needs an operator anyway, since a merge needs a second server.
 
-**What is left.** The same wait follows if the witness fails before B does, or is away during the merge. A witness is not replaced, since a survivor that reaches none would then never read.
+**What is left.** The same wait follows if the witness fails before B does, or is away during the merge. A witness is [not replaced](witness-is-not-replaced.md), since a survivor that reaches none would then never read.
 
 **Cost.** A run with no backup now reads as one with a backup does: it waits for a grant, and if the witness fails, until the directory has dismissed it. That includes a drained witness that
 is switched off. `Lineage` has a new field, at format level 3.

@@ -7,11 +7,10 @@ next save verified and restored with 4,335 of the old pages in it.
 checksums whatever their bytes.
 
 **Fix.** The checkpoint's id, which names the folder of its files, is a hash that covers the region's id. That left a
-pool that is made again and draws the same id, so it now covers the pool's life too. An etcd that is restored from an
-old copy keeps its life and can repeat an id, with the odds in [pool-identity.md](../pool-identity.md). The sums would
-have to match as well.
+pool that is made again and draws the same id, and an etcd that is restored from an old copy and repeats one. So it also covers the id's
+[issuer](region-handle-after-etcd-restore.md), which for a region from before format level 3 is only the pool's life. Those two were found by reading.
 
 **Cost.** None. The format is unchanged.
 
-**Test.** `Plans.RegionsWithTheSameSumsShareNoFiles`, and `Histories`. The first script waited for a file that no longer
+**Test.** `Plans.RegionsWithTheSameSumsShareNoFiles`, `PlansInAPool.AreNamedAfterTheTermThatMadeTheRegion` and `Histories`. The first script waited for a file that no longer
 exists, and passes once it waits for `1.saved`.

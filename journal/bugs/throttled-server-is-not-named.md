@@ -1,5 +1,9 @@
-# A server on a tenth of a core was never named (open)
+# A server on a tenth of a core was never named
 
 **Found by** a trial of a7e4860 under outages. It raised the pool's p99 fivefold, and was not called sick.
 
-**Why it is open.** No fix was aimed at it, and the trial was not repeated. [The judge](../one-judge.md#telling-busy-from-broken) names a server that falls silent for 50 ms at a time, and never one that is busy. `pagepool top` shows the waits of each server.
+**Today.** A server of four was stopped for 90 ms in every 100, as a CPU quota of a tenth does, under 2,000 accesses a second. It was called sick after 4 s, in 2 runs of 2. Which change cured that was not traced.
+
+**What is left.** Stopped for 9 ms in every 10, it was not named in 25 s. That breaks no promise, since [a stall](../../docs/health.md#how-sickness-is-found) is a silence of 50 ms. `pagepool top` shows the waits of each server.
+
+**Test.** The scenario `server_stutters` has longer stalls. None has this very pace.
