@@ -1,7 +1,7 @@
 # Cases of 0.2.0 that pass with the work on 0.3.0
 
 The independent check of a7e4860 left a script for each of these. The work on 0.3.0 had been done without them. Each passed once on that work, on a busy machine, and
-none was traced to the change that cured it, so a bug that shows only now and then may remain. The entries named are those of the mechanisms concerned.
+again on 489be83, some only at a second try after the machine had been overloaded. None was traced to the change that cured it, so a bug that shows only now and then may remain. The entries named are those of the mechanisms concerned.
 
 | Cases | Mechanism |
 |---|---|
