@@ -110,6 +110,28 @@ TEST_F(BadDisks, ALongerLogOfADiscardedPoolCountsAsEmpty) {
   EXPECT_EQ(get(kKey), "of the new pool");
 }
 
+TEST_F(BadDisks, ACopyOfAnotherMembersDiskCountsAsDamaged) {
+  kill(2);
+  put(kKey, "kept");
+  kill(0);
+  kill(1);
+  remove_all(voter(0));
+  copy(voter(1), voter(0), std::filesystem::copy_options::recursive);
+  start_all();
+  ASSERT_TRUE(says(0, "this disk is a copy of d1's"));
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(kKey), "kept");
+}
+
+// Root may have tried it, and the member's unit could not open root's files.
+TEST_F(BadDisks, AloneOnAnEmptyDiskIsRefusedAndLeavesNoFile) {
+  kill(0);
+  remove_all(disk(0));
+  start(0, {"--alone"});
+  EXPECT_THAT(process(0).wait().err, testing::HasSubstr("there is no etcd log"));
+  EXPECT_FALSE(exists(disk(0)));
+}
+
 TEST_F(BadDisks, AMemberWhoseRemovalWasCommittedGivesUpItsDiskWithNoQuorum) {
   put(kKey, "kept");
   const auto status = gateway(2).post("/v3/maintenance/status", nlohmann::json::object()).value();

@@ -6,6 +6,7 @@
 
 #include "runtime/system.h"
 #include "service/etcd/gateway.h"
+#include "service/etcd/log_end.h"
 #include "service/etcd/member_process.h"
 
 namespace pagepool {
@@ -53,13 +54,28 @@ class Trial {
     // It then applies the log, and without a quorum does not say when it is done. That too takes longer for a
     // larger store or on a busier machine.
     std::this_thread::sleep_for(cluster_.patience + (clock_now() - start));
+    listed_ = peer_port.get("/members").value_or(nlohmann::json::array());
     return etcd.alive();
+  }
+
+  /// The other member that the disk of the last run knows by `id`, if any.
+  [[nodiscard]] const DirectoryEntry* other_member_with(uint64_t id) const {
+    for (const nlohmann::json& listed : listed_) {
+      // By name too, since members may have changed addresses.
+      if (listed.at("id") != id || listed.value("name", "") == stand_in_.name) continue;
+      for (const DirectoryEntry& member : cluster_.members) {
+        if (member.name != stand_in_.name && listed.at("peerURLs").at(0) == url_of(member.etcd_peer))
+          return &member;
+      }
+    }
+    return nullptr;
   }
 
  private:
   const EtcdCluster& cluster_;
   DirectoryEntry stand_in_;
   EtcdCertificate certificate_;
+  nlohmann::json listed_;
 };
 
 }  // namespace
@@ -75,7 +91,11 @@ bool is_disk_damaged(const EtcdCluster& cluster, const DirectoryEntry& own, Dura
   try {
     if (exists(database)) patience += std::chrono::seconds(file_size(database) / kSlowestReadPerSecond);
     // The later runs rule out a cause that is not the disk's, whether it lasts or passes.
-    return !trial.runs_on(disk, patience) && trial.runs_on({}, patience) && !trial.runs_on(disk, patience);
+    if (!trial.runs_on(disk, patience) && trial.runs_on({}, patience) && !trial.runs_on(disk, patience))
+      return true;
+    const DirectoryEntry* owner = trial.other_member_with(read_stored_log(disk).member);
+    if (owner != nullptr) cluster.log(fmt::format("this disk is a copy of {}'s", owner->name));
+    return owner != nullptr;
   } catch (const std::system_error& problem) {
     cluster.log(fmt::format("cannot check the disk: {}", problem.what()));
     return problem.code() == std::errc::io_error;

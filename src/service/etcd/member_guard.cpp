@@ -37,11 +37,11 @@ class Guard {
                 [this](SSL_CTX& context) { certificate_.require_on(context); }) {
     // Found out later, a port in use would already have cost the member its identity.
     std::ignore = listen_on(own.etcd_peer);
-    certificate_.write_to(folders_.tls);
   }
 
   /// Returns the token to start etcd with.
   std::string wait_until_safe() {
+    certificate_.write_to(folders_.tls);
     for (;; std::this_thread::sleep_for(cluster_.patience / 10)) {
       const std::vector<MemberSighting> seen = survey();
       if (removed_.exchange(false)) {
@@ -61,7 +61,8 @@ class Guard {
     return cluster_.token + nonce_;
   }
 
-  void check_may_start_alone() {
+  /// A refusal leaves no file, which might be root's.
+  void prepare_to_start_alone() {
     if (own_log().end.empty())
       throw Error(Status::invalid, "there is no etcd log in " + folders_.voter.string());
     for (const MemberSighting& member : survey()) {
@@ -73,6 +74,7 @@ class Guard {
         throw Error(Status::invalid, fmt::format("{} has a newer log: use --alone there", member.name));
       }
     }
+    certificate_.write_to(folders_.tls);
   }
 
  private:
@@ -264,7 +266,7 @@ void run_etcd_member(const EtcdCluster& cluster, const DirectoryEntry& own, bool
   if (own.etcd_data.empty())
     throw Error(Status::invalid, fmt::format("directory {} needs etcd_data", own.name));
   if (alone) {
-    Guard(cluster, own).check_may_start_alone();
+    Guard(cluster, own).prepare_to_start_alone();
     commit_whole_log(MemberFolders(own.etcd_data).voter);
     become_voter(cluster, own, {"--force-new-cluster=true"});
   }
