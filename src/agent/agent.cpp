@@ -37,6 +37,11 @@ void Agent::resume(const agent::SavedState& saved, Instant now) {
   guests_due_by_ = now + settings_.host_lease;
 }
 
+void Agent::keep_up_with(Position position) {
+  // Another leader's may be of another history, and would make a directory take this thread for its own.
+  if (position.term == routes_.directory.enrolment().at.position.term) routes_.directory.on_told(position);
+}
+
 std::optional<agent::SavedState> Agent::state() const {
   if (!routes_.shards.knows_members() || connection_.lease().state() == Lease::State::kRetired)
     return std::nullopt;
@@ -61,8 +66,9 @@ Agent::Stats Agent::stats() const {
           .most_guests = most_guests(),
           .end = end(),
           .is_disowned = routes_.directory.disowned().has_value(),
-          .can_relay = (guests_.size() > 0 || guests_due_by_) &&
-                       connection_.lease().state() != Lease::State::kRetired};
+          .can_relay =
+              (guests_.size() > 0 || guests_due_by_) && connection_.lease().state() != Lease::State::kRetired,
+          .seen = routes_.directory.enrolment().at.position};
 }
 
 std::optional<std::string> Agent::end_of_all(std::span<const Stats> threads) {

@@ -31,6 +31,7 @@ class Agent final : public Machine {
     std::optional<std::string> end;
     bool is_disowned = false;
     bool can_relay = false;  ///< It has guests or awaits their return, and may still get a lease for them.
+    Position seen;
   };
 
   /// Guests dial it at `address`. `handshakes` must outlive it.
@@ -47,6 +48,9 @@ class Agent final : public Machine {
   }
   /// Before its first turn. Its profile has the nonce of `saved`, and more starts than any earlier agent had.
   void resume(const agent::SavedState& saved, Instant now);
+  /// Another thread has seen the pool's history as far as `position`. A directory that has lost that part
+  /// must disown both, or this one would learn layouts that are wrong for the other's guests.
+  void keep_up_with(Position position);
   /// Empty until it has joined the pool, and once it is retired.
   [[nodiscard]] std::optional<agent::SavedState> state() const;
   /// Retires the agent's own id, and not its guests'. They go on with the next agent.

@@ -35,6 +35,10 @@ class AgentThread {
   auto ask(Question question) {
     return loop_.ask([&] { return question(agent_); }).get();
   }
+  template <typename Change>
+  void tell(Change change) {
+    loop_.post([this, change] { change(agent_); });
+  }
   // These two throw if the thread is stuck.
   [[nodiscard]] Metrics metrics(const Metrics::Labels& labels);
   [[nodiscard]] bool has_lease();

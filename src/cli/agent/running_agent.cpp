@@ -18,6 +18,8 @@ RunningAgent::RunningAgent(const Config& config, const Address& address, Size si
     if (index < saved.threads.size()) own.emplace(saved.threads[index]).regions = regions;
     threads_.emplace_back(config, index, address, log, own ? &*own : nullptr);
     threads_.back().agent().limit_descriptors(descriptors.rlim_cur / size.threads);
+    for (const agent::SavedState& other : saved.threads)
+      threads_.back().agent().keep_up_with(other.enrolled.at.position);
   }
   if (size.cache_bytes >= PageCacheLayout::kLeastBytes) share_cache(size.cache_bytes);
   Endpoint& first = threads_.front().endpoint();
@@ -50,8 +52,18 @@ RunningAgent::Condition RunningAgent::condition() {
     all.runs += stats.runs;
     all.revision += stats.revision;
   }
+  share_positions(each);
   all.end = Agent::end_of_all(each);
   return all;
+}
+
+void RunningAgent::share_positions(std::span<const Agent::Stats> each) {
+  for (size_t index = 0; index < each.size(); ++index) {
+    for (const Agent::Stats& other : each) {
+      if (other.seen.index > each[index].seen.index)
+        threads_[index].tell([seen = other.seen](Agent& agent) { agent.keep_up_with(seen); });
+    }
+  }
 }
 
 AgentState RunningAgent::state() {

@@ -46,6 +46,7 @@ class RunningAgent {
 
  private:
   void share_cache(size_t bytes);
+  void share_positions(std::span<const Agent::Stats> each);
 
   std::optional<LentCache> memory_;
   std::optional<agent::SharedCache> cache_;

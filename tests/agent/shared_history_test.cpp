@@ -1,0 +1,36 @@
+// A directory judges each thread of an agent by the place in history that it gives when it enrols.
+#include <gtest/gtest.h>
+
+#include "tests/agent/agent_stage.h"
+
+namespace pagepool {
+namespace {
+
+class SharedHistory : public testing::Test, protected AgentStage {
+ protected:
+  Position given_at_next_enrolment() {
+    const LinkId old = directory();
+    network.close(old);
+    agent.on_close(old, CloseReason::kBroken, now);
+    now += settings.link_timeout;
+    agent.on_turn(now);
+    return network.take<Enrol>(directory()).at(0).message.seen.position;
+  }
+};
+
+TEST_F(SharedHistory, AThreadGivesTheLatestPlaceThatAnyHasSeen) {
+  agent.keep_up_with({1, 9});
+  agent.keep_up_with({1, 5});
+  EXPECT_EQ(agent.stats().seen.index, 9);
+  EXPECT_EQ(given_at_next_enrolment().index, 9);
+}
+
+TEST_F(SharedHistory, APlaceUnderAnotherLeaderIsNotTaken) {
+  agent.keep_up_with({2, 9});
+  const Position given = given_at_next_enrolment();
+  EXPECT_EQ(given.term, 1);
+  EXPECT_EQ(given.index, 1);
+}
+
+}  // namespace
+}  // namespace pagepool
