@@ -148,5 +148,19 @@ TEST_F(TakingGuests, TheAgentAfterADisownedOneWaitsForItsGuests) {
   EXPECT_NE(Agent::end_of_all(std::array{next.stats()}), std::nullopt);
 }
 
+TEST_F(TakingGuests, ALaterAgentAsksWhoIsEvictedSinceItsGuestsBringLeases) {
+  for (const uint32_t starts : {0U, 1U}) {
+    FakeNetwork links;
+    Agent next(links, settings, {.directories = {{"directory", 1}}, .name = "agent", .starts = starts},
+               {"@agent"}, handshakes);
+    next.on_turn(now);
+    const LinkId leader = links.link_to({"directory", 1});
+    deliver(next, leader, Enrolled{ClientId{1}}, now);
+    deliver(next, leader, Members{true, {{kA, address_of(kA)}}}, now);
+    next.on_turn(now);
+    EXPECT_EQ(links.take_one<ClientHello>(links.link_to(address_of(kA))).has_lease, starts > 0);
+  }
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -121,6 +121,7 @@ TEST_F(Witness, LetsAPauseAndACrashHealOnceItsGrantsHaveRunOut) {
   shard("s2").follows_to = table().position().index;
   lose_survivor();
   run_for(10s);
+  EXPECT_EQ(run().condition, Condition::kMerging);
   EXPECT_TRUE(run().sources.empty());
   shard("s2").follows_to = UINT64_MAX;
   run_until([&] { return run().backup != kNoShard; }, 2s);
