@@ -25,4 +25,4 @@ Patching a damaged page from another version, sector by sector until the checksu
 `Pull` has a new field, which an older server ignores.
 
 **Test.** `DamageInAMerge.*`, `DamageUnderSmallWrites.*` and `Reuse.ASoundPageIsNotFreedForALaterOneThatIsDamaged`. The model is `damaged_writes.pml`.
-The mutants are `merge-keeps-damaged-version`, `finish-small-write-on-damage` and `mend-without-unfinished-writes`.
+The mutants are `merge-keeps-damaged-version`, `finish-small-write-on-damage` and `server/mend-without-unfinished-writes`.

@@ -26,10 +26,12 @@ LINKS_SIMULATOR = "pagepool-sim-links"
 OVERLOAD_SIMULATOR = "pagepool-sim-overload"
 # For those in FOLDER/judging, which evict servers that have not failed.
 JUDGING_SIMULATOR = "pagepool-sim-judging"
+# For those in FOLDER/server, which a seed shows only by luck.
+SERVER_TESTS = "server_test"
 PROGRAMS = {"scale": LARGE_SIMULATOR, "links": LINKS_SIMULATOR, "overload": OVERLOAD_SIMULATOR,
-            "judging": JUDGING_SIMULATOR}
+            "judging": JUDGING_SIMULATOR, "server": SERVER_TESTS}
 # Those of the quick tests, which the true code is known to pass.
-QUICK_SEEDS = {JUDGING_SIMULATOR: 3, LINKS_SIMULATOR: 15, OVERLOAD_SIMULATOR: 9}
+QUICK_SEEDS = {JUDGING_SIMULATOR: 3, LINKS_SIMULATOR: 18, OVERLOAD_SIMULATOR: 9}
 # The rarest bug shows in one seed of a few thousand, and any change to a message draws them all anew.
 MOST_SEEDS = 1_000_000
 # How many other seeds with the plan of the known one are tried, before any seed is.
@@ -64,6 +66,19 @@ def is_caught_growing(name: str, mutated: Path) -> bool:
     return failure is not None
 
 
+def is_caught_by_a_test(name: str, mutated: Path, true: Path) -> bool:
+    output = subprocess.run([mutated, "--gtest_fail_fast"], capture_output=True, errors="replace").stdout
+    failure = re.search(r"(?m)^\[  FAILED  \] ([\w./]+)", output)
+    if not failure:
+        print(f"MISSED {name}", flush=True)
+        return False
+    if subprocess.run([true, f"--gtest_filter={failure[1]}"], capture_output=True).returncode:
+        print(f"MISSED {name}: {failure[1]} fails with no bug planted", flush=True)
+        return False
+    print(f"caught {name} by {failure[1]}", flush=True)
+    return True
+
+
 class Hunt:
     """Finds a seed that shows each mutant."""
 
@@ -83,6 +98,8 @@ class Hunt:
     def catches(self, name: str, mutated: Path) -> bool:
         if mutated.name == LARGE_SIMULATOR:
             return is_caught_growing(name, mutated)
+        if mutated.name == SERVER_TESTS:
+            return is_caught_by_a_test(name, mutated, self.arguments.build / SERVER_TESTS)
         failure = self.with_known_plan(name, mutated)
         how = "its known plan's seed" if failure else "seed"
         seeds = QUICK_SEEDS.get(mutated.name, self.arguments.seeds)
