@@ -26,3 +26,16 @@ The runs of one commit differ by more than that, but the blocking calls and the 
 | `--hosts 8 --threads 4 --depth 16` | 505, 483, 444 | 525, 453, 485 | The same |
 
 Each difference is within the spread of one commit's runs.
+
+## The last fixes
+
+905761b adds the new safety rules and the client's look at the clock to e96c747. The loads are the same, but these are median waits. Each run's pool was not shut down, so idle ones may have run beside later runs.
+
+| Median read, in microseconds | Before | After | Medians |
+|---|---|---|---|
+| `--blocking` | 97, 86, 83 | 89, 91, 93 | 6% slower |
+| `--depth 16` | 102, 97, 102 | 89, 89, 93 | 13% quicker |
+| `--batch 256` | 614, 664, 631 | 664, 590, 672 | 5% slower |
+| `--hosts 8 --threads 4 --depth 16` | 236, 225, 248 | 225, 217, 209 | 8% quicker |
+
+The two slower ones are within the spread. In the last load the longest read rose in each pair, from 4 to 6 ms to 11 to 16 ms, while p99.9 did not. That was not traced.
