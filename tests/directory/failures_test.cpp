@@ -21,13 +21,14 @@ class Failures : public Stage {
   /// Only small packets reach the shards of `name`, so they never get a View, and join again and again.
   void run_without_views(const std::string& name, Duration span) {
     cut_from_directory({name});
-    for (const Instant end = now + span; now < end; run_for(settings.takeover)) {
-      for (FakeShard& one : shards) {
-        if (one.reaches_directory) continue;
-        if (one.join.shard != kNoShard && table().member(one.join.shard) == nullptr)
-          one.join.predecessor = std::exchange(one.join.shard, kNoShard);
-        deliver(leader().directory, leader().connect(Role::kServer, now), one.join, now);
-      }
+    for (const Instant end = now + span; now < end; run_for(settings.takeover)) join_without_views();
+  }
+  void join_without_views() {
+    for (FakeShard& one : shards) {
+      if (one.reaches_directory) continue;
+      if (one.join.shard != kNoShard && table().member(one.join.shard) == nullptr)
+        one.join.predecessor = std::exchange(one.join.shard, kNoShard);
+      deliver(leader().directory, leader().connect(Role::kServer, now), one.join, now);
     }
   }
   ClientId enrol(uint64_t nonce) {
@@ -178,6 +179,40 @@ TEST_F(Failures, AServerThatOnlyLostTheDirectoryHoldsUpNoDropInAPoolWithNoRoom) 
   EXPECT_EQ(
       ask<RegionReply>(leader().connect(Role::kOperator, now), RegionCall{1, RegionVerb::kDrop, "r"}).status,
       Status::ok);
+}
+
+TEST_F(Failures, AServerThatOnlyLostTheDirectoryHoldsUpNoFenceOfAJobInAPoolWithNoRoom) {
+  start_with_region(2);
+  const Enrolled task = ask<Enrolled>(leader().connect(Role::kClient, now), Enrol{"j/task", 1});
+  cut_from_directory({"s0"});
+  run_for(30s);
+  const Json fence{{"command", "fence"}, {"job", "j"}, {"newest", raw(task.client)}};
+  run_until([&] { return admin(fence)["done"] == true; }, 2s);
+  EXPECT_TRUE(is_down("s0"));
+}
+
+TEST_F(Failures, AServerThatOnlyLostTheDirectoryHoldsUpNoTakeoverInAPoolWithNoRoom) {
+  start_with_region(2);
+  std::ignore = enrol(1);
+  cut_from_directory({"s0"});
+  run_for(30s);
+  const LinkId link = leader().connect(Role::kClient, now);
+  ask<Enrolled>(link, Enrol{"task", 2});
+  EXPECT_EQ(ask<RegionReply>(link, RegionCall{1, RegionVerb::kTakeOver}).status, Status::ok);
+  EXPECT_TRUE(is_down("s0"));
+}
+
+TEST_F(Failures, AServerThatJoinsButGetsNoViewIsKeptOutMostOfTheTime) {
+  start_with_region(4);
+  run_without_views("s0", 12s);
+  int refused = 0;
+  for (int round = 0; round < 100; ++round) {
+    // Looks between its Joins and the judge's next turn.
+    join_without_views();
+    refused += is_down("s0") ? 1 : 0;
+    run_for(settings.takeover);
+  }
+  EXPECT_GT(refused, 50);
 }
 
 TEST_F(Failures, AServerThatJoinsButGetsNoViewIsEvictedAndHoldsUpNoFence) {

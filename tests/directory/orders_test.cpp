@@ -488,6 +488,15 @@ TEST_F(Orders, EachDrainCountsOnlyItsOwnPages) {
   run_for(1s);
   EXPECT_EQ(status_of("a")["drain"]["copies_sent"], 100);
   EXPECT_EQ(status_of("b")["drain"]["copies_sent"], 0);
+
+  // Of the next hundred, 30 are for the other drain and 60 for a repair.
+  Report report = sender->report;
+  report.pages_sent = sender->pages_sent += 100;
+  report.paced = {{raw(server("b").record.id), 30}, {0, 60}};
+  deliver(leader().directory, sender->link, report, now);
+  run_for(1s);
+  EXPECT_EQ(status_of("a")["drain"]["copies_sent"], 110);
+  EXPECT_EQ(status_of("b")["drain"]["copies_sent"], 30);
 }
 
 }  // namespace

@@ -56,6 +56,15 @@ TEST_F(ViewParts, ALaterOneReplacesAnEarlierAndWhatIsUnchangedStays) {
   EXPECT_EQ(known(kOther), own_);
 }
 
+TEST_F(ViewParts, ALaterOneTakesBackWhatAnEarlierDroppedOrChanged) {
+  tell(directory(), ViewPart{kLow});
+  tell(directory(), ViewPart{kHigh, {{kOther, newer_}}, kSelf});
+  tell(directory(), ViewPart{kEverything, {{kRun, own_}, {kOther, own_}}, kSelf});
+  finish();
+  EXPECT_EQ(known(kRun), own_);
+  EXPECT_EQ(known(kOther), own_);
+}
+
 TEST_F(ViewParts, LeaveToTheLastTurnOnlyWhatHasChangedForTheShard) {
   const Range own{page_key(3, 0), page_key(3, 100)};
   const Range foreign{page_key(4, 0), page_key(4, 100)};
