@@ -2,4 +2,26 @@
 
 **Found by** `make bench-failover`: 6 to 11% of its speed with no load, where a third of a shard's time is promised. The case of this name in `tests/open_bugs` took 3.8 s against 0.7.
 
-[After a failover](../after-a-failover.md#timing-the-copies) has the two causes, and a fix that was taken out because accesses then waited four times as long.
+**Cause.** A repair's floor is a third of the link's capacity, and a search takes any lasting queue for the end of that capacity. On saturated shards the queue is for threads. A trace of
+the budget's rounds in the case showed a capacity of about 24,000 pages a second, a floor of 11,000, and credit for 20 to 30 pages. The repair made 7,500. The shard's account would have allowed
+100,000, but it is only a ceiling.
+
+**Attempts.** Each figure is one run, on four cores of a machine that was busy with other work. With no load the case's repair took 0.7 and 0.9 s. The last column is
+`repair_keeps_its_share`, whose ports are full: the repair's speed as a share of that with no load, which should be about a third.
+
+| The floor | The case's repair, s | Accesses a second in its runs, thousands | Behind full ports |
+|---|---|---|---|
+| As it is | 5.7, 5.9, 6.2, 8.8 | 32 to 40 | 35% |
+| As it is, with credit for the whole wait for threads | 5.4 | 28 | |
+| A third of the most that any search has found, while threads wait | 1.9, 6.7 | 29, 37 | |
+| The same at all times | 5.9, 9.5 | 31, 36 | |
+| At least the account's 100,000 | 1.4, 1.6, 1.6 | 21 to 36 | 78% |
+| The same, only while threads wait 0.5 ms or more | 1.6, 1.7, 1.7 | 18 to 20 | 87% |
+
+The last two pass the case, and with them no call of that scenario or of `crash_under_overload` returned late. But they take most of a slow link from the accesses, since a wait for threads
+does not show that the port has room. On a busy machine even the first searches find too little, so remembering those does not help. None was kept.
+[Timing the copies](../after-a-failover.md#timing-the-copies) was tried earlier, and made accesses wait four times as long.
+
+**What a fix needs.** A measure of the queue at the port that waits for threads do not disturb. The floor could then rise to the account's for as long as that queue stays short.
+
+**Test.** The case of this name in `tests/open_bugs`.
