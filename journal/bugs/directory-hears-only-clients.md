@@ -8,6 +8,6 @@
 
 **Fix.** A client counts only once it says that it cannot reach half of the shards that the leader misses, or has lost its lease.
 
-**Cost.** A client with over 1,024 links in trouble lists none, and so does not count. Losing a zone of that many shards needs `declare-dead`.
+**Cost.** It caused [cut-between-zones](cut-between-zones.md). A client with over 1,024 links in trouble lists none, and so does not count. Losing a zone of that many shards needs `declare-dead`.
 
 **Test.** `LostZone.OrIfTheyStillReachMostOfIt`. The clients of the other `LostZone` tests now report the lost servers, as real ones do.

@@ -28,4 +28,5 @@ The first report had a lead: once in eight runs the page turned `corrupt` after 
 compare with a partial backup that was sent the damaged page, which would be the same cause.
 
 **Test.** `Damage.AFillThatComparesDoesNotPassOverIt` and `Damage.APartialBackupDoesNotCallItCorrupt`. One simulated seed in eleven now stalls servers around damage, and `SoundCopies` checks that one
-flipped bit with no crash never costs a page. Ten of the first 900 seeds failed without the fix. The model is `damage.pml`, and the mutant `fill-trusts-equal-versions`.
+flipped bit with no crash never costs a page. Ten of the first 900 seeds failed without the fix. The model is `damage.pml`, and the mutant `server/fill-trusts-equal-versions`.
+Since the receiver reads its pages too, the simulator no longer caught that in 79,000 seeds, so the unit test must.
