@@ -44,6 +44,7 @@ struct SettingValue {
 struct FileTerms {
   std::vector<uint64_t> host_key_prints;
   std::vector<SettingValue> settings;
+  bool bare_metal = false;  ///< Its operator has declared that its clock never stops. Level 4.
 };
 
 /// The first message on a link. The answer is a complete View, Evicted, Refused or Disowned.
@@ -228,6 +229,7 @@ struct Enrol {
   std::string user;   ///< Such as "alice@login1". Like `program`, it is only a label.
   std::string program;
   std::vector<Address> directories;  ///< From a guest, for its agent: those that the guest's own file names.
+  std::string job;                   ///< The job that `name` belongs to, if any. Level 4.
 };
 
 /// Also sent unasked when the client is retired for good.

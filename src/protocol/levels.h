@@ -25,7 +25,12 @@ struct Levels {
 ///   1  release 0.1.0: fields by position
 ///   2  release 0.2.0: numbered fields
 ///   3  release 0.3.0
-inline constexpr Levels kLevels{.oldest = 2, .newest = 3};
+///   4  release 0.4.0
+inline constexpr Levels kLevels{.oldest = 2, .newest = 4};
+
+/// What release 0.4.0 adds is sent or stored only once the pool has reached this level.
+inline constexpr uint32_t kLevel4 = 4;
+inline constexpr const char* kNeedsLevel4 = "this needs format level 4: run 'pagepool upgrade'";
 
 inline constexpr const char* kNeedsLevel3 = "this needs format level 3: run 'pagepool upgrade'";
 

@@ -87,6 +87,7 @@ struct ClientRecord {
   ClientId agent{};           ///< Through which it last enrolled, if any.
   ClientId first{};           ///< The client's first id, if it has timed out and come back under this one.
   uint64_t timed_out_at = 0;  ///< The index at which it was retired for silence, if it was.
+  std::string job;            ///< As in Enrol. From format level 4.
 };
 
 /// The id by which programs and operators know a client, which never changes.
