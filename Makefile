@@ -1,7 +1,7 @@
 # make            build build/pagepool, the libraries and the nbdkit plugin
 # make all        build those, and the examples and tests too
 # make test       build and run every test
-# make lint       check the format and lint of all C++, Python and shell
+# make lint       check the format and lint of all C++, Python and shell; or SINCE=REVISION, of what has changed
 # make sanitize   run the tests under ASan with UBSan, and under TSan
 # Each first installs those Debian packages in packages/ that it needs. More targets are in tools/make/.
 
@@ -61,7 +61,7 @@ sanitize: test-asan test-tsan
 
 lint: packages-build packages-lint
 	cmake -S . -B $(BUILD)/lint -G Ninja $(CMAKE_FLAGS) $(CLANG) -DPAGEPOOL_JOIN=ON --log-level=WARNING
-	tools/scripts/lint $(BUILD)/lint $(JOBS)
+	tools/scripts/lint $(BUILD)/lint $(JOBS) $(SINCE)
 
 format: packages-lint
 	git ls-files -z '*.cpp' '*.hpp' '*.h' '*.c' | xargs -0 clang-format -i
