@@ -136,7 +136,7 @@ struct Pages {
   Range range;
   std::vector<PageHeader> pages;
   std::vector<WriteRecord> records;
-  ShardId destination{};  ///< Of a mend that the receiver is only to pass on. Level 3.
+  ShardId destination{};  ///< Of a mend that the receiver is only to pass on.
 };
 
 /// A chunk of a comparison: the version of every page that the sender has in `range`. The lists have an
@@ -163,9 +163,6 @@ struct PagesReceived {
   std::vector<uint32_t> lacking;  ///< In answer to Versions: the pages to send, as offsets in `range`.
 };
 
-/// From this format level on, a mend may go through a third shard.
-inline constexpr uint32_t kLevelOfDetours = 3;
-
 /// Asks for a transfer of `origin`'s copy of `range`, to merge or mend. It is repeated until the pages come.
 struct Pull {
   static constexpr MessageType kType{38};
@@ -173,11 +170,10 @@ struct Pull {
   Epoch epoch{};
   ShardId origin{};
   Range range;
-  ShardId former{};  ///< If `origin` is pulled as a partial backup, the former replica of that lineage.
-  bool compares =
-      false;          ///< The sender may have most of the pages, so it wants their versions first. Level 3.
-  Version version;    ///< For a mend from a retained copy, which may have it only as an unfinished write.
-  ShardId through{};  ///< For a mend, a member to send it through. Level 3.
+  ShardId former{};       ///< If `origin` is pulled as a partial backup, the former replica of that lineage.
+  bool compares = false;  ///< The sender may have most of the pages, so it wants their versions first.
+  Version version;        ///< For a mend from a retained copy, which may have it only as an unfinished write.
+  ShardId through{};      ///< For a mend, a member to send it through.
 };
 
 /// A move's source asks whether the target serves `range` yet. The target echoes it once it does.

@@ -16,10 +16,6 @@ enum class Condition : uint8_t {
   kLost,
 };
 
-/// From this format level on, the servers of a merge's whole copies resume in place when they come back.
-inline constexpr uint32_t kLevelOfResumes = 3;
-/// From this one on, a survivor with no backup has a witness, and adopts the former's unfinished writes.
-inline constexpr uint32_t kLevelOfLoneSurvivors = 3;
 /// For one run. A primary has no more unfinished writes than this.
 inline constexpr size_t kMostAdoptedWrites = 16384;
 
@@ -32,12 +28,12 @@ struct Lineage {
   std::vector<ShardId> partial_backups;  ///< Each unfinished backup since, and each shard that resumed.
   bool solo = false;  ///< The survivor has had no backup, and may still be reading without a lease.
   /// The partial backups that are the survivor's own server, come back to a merge. Pages pass to them from
-  /// the survivor's retained copy, so they count as part of that. They took no write. Level 3.
+  /// the survivor's retained copy, so they count as part of that. They took no write.
   std::vector<ShardId> survivor_successors;
-  /// A member under whose grants the survivor reads while it has no backup. It holds nothing. Level 3.
+  /// A member under whose grants the survivor reads while it has no backup. It holds nothing.
   ShardId witness{};
   /// The ids of writes that `former` ordered and the survivor has, in order. The former's retained copy takes
-  /// each, and the earlier ones to its page, as if it had finished them. Level 3.
+  /// each, and the earlier ones to its page, as if it had finished them.
   std::vector<uint64_t> adopted_writes;
 
   [[nodiscard]] bool adopts(uint64_t write) const {

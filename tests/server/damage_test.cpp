@@ -249,7 +249,6 @@ TEST_F(Damage, ARetainedCopyIsLentForAMend) {
 
 TEST_F(Damage, AMendThatGetsNoAnswerAsksForItThroughAThirdServer) {
   View view{.self = kSelf, .position = {1, 1}, .horizon = Epoch{1}, .newest = kSuccessor};
-  view.format_level = kLevelOfDetours;
   view.members = {{.id = kThird, .address = address_of(kThird), .process = 3},
                   {kSuccessor, address_of(kSuccessor)}};
   tell(directory(), view);

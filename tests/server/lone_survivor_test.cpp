@@ -22,7 +22,6 @@ class LoneSurvivor : public ShardStage {
   void tell_view(ShardId self, std::vector<pagepool::Run> runs, Epoch horizon, bool complete = false) {
     View view{
         .complete = complete, .self = self, .position = {1, 1}, .horizon = horizon, .newest = kReturned};
-    view.format_level = kLevelOfLoneSurvivors;
     view.newest_client = kNewestClient;
     view.runs = std::move(runs);
     if (complete) {

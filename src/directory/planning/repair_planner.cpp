@@ -68,8 +68,8 @@ void RepairPlanner::replace(Range range, const Placement& placement, bool primar
 
 void RepairPlanner::adopt(ShardId sender, const Adopt& request) {
   const auto* first = term_.table.runs().find(request.range.first);
-  if (first == nullptr || term_.format_level() < kLevelOfLoneSurvivors || request.writes.empty() ||
-      request.writes.size() > kMostAdoptedWrites || !std::ranges::is_sorted(request.writes))
+  if (first == nullptr || request.writes.empty() || request.writes.size() > kMostAdoptedWrites ||
+      !std::ranges::is_sorted(request.writes))
     return;
   const Range within = request.range.clipped_to(term_.table.extent_of(request.range.first));
   for (const auto& [range, run] : term_.table.runs().entries(within)) {
@@ -125,7 +125,6 @@ ShardId RepairPlanner::recruit(uint64_t pages, ShardId beside, bool urgent, cons
 
 // It needs no room. It is of use only if it outlives the survivor, and reads wait for it if it stalls.
 ShardId RepairPlanner::find_witness(ShardId survivor) {
-  if (term_.format_level() < kLevelOfLoneSurvivors) return kNoShard;
   const ServerEntry& own = *term_.table.shard(survivor).server;
   const auto drawbacks = [&](const ServerEntry& server) {
     return std::pair(server.zone() == own.zone(), server.is_draining());

@@ -44,7 +44,6 @@ void Returns::take_back(const ShardEntry& successor, Range range, const Placemen
 
 // Nobody can use the pages until the merge ends, so even a server that is sick or draining is the best place.
 void Returns::resume(ShardId retained, const ShardEntry& successor, Range range, const Placement& run) {
-  if (term_.format_level() < kLevelOfResumes) return;
   const auto may_pair = [&](ShardId other) {
     return chooser_.offer(*term_.table.shard(other).server, {.beside = &successor, .urgent = true})
         .has_value();

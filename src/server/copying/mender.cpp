@@ -6,8 +6,6 @@ namespace {
 /// The scrubber finds any others again.
 constexpr size_t kMostGivenUp = 65536;
 constexpr size_t kMostReported = 64;
-/// From this format level on, every server answers a mend from its retained copies.
-constexpr uint32_t kLevelOfRetainedMends = 3;
 
 }  // namespace
 
@@ -89,9 +87,7 @@ void Mender::ask(PageKey key, const Attempt& attempt, ShardId only_holder) {
   for (const ShardId origin : attempt.awaited) {
     const ShardId holder = table.holder_of(origin);
     if (holder == kNoShard || (only_holder != kNoShard && holder != only_holder)) continue;
-    // A server of 0.2.0 never answers for its retained copy, but its successor may have the page by now.
-    const bool tries_early = attempt.repeats > 0 && table.format_level < kLevelOfRetainedMends;
-    if (awaits_predecessor(attempt, origin) && !tries_early) continue;
+    if (awaits_predecessor(attempt, origin)) continue;
     Pull pull{.purpose = Purpose::kMend, .epoch = attempt.epoch, .origin = origin, .range = only(key)};
     if (holder != origin) pull.version = attempt.version;
     // A merge may take a later version, for which not every retained copy can vouch.
@@ -106,7 +102,7 @@ void Mender::ask(PageKey key, const Attempt& attempt, ShardId only_holder) {
 // way.
 ShardId Mender::detour(ShardId holder, uint32_t repeats) const {
   const LocalTable& table = context_.table;
-  if (repeats == 0 || repeats % 2 != 0 || table.format_level < kLevelOfDetours) return kNoShard;
+  if (repeats == 0 || repeats % 2 != 0) return kNoShard;
   const auto is_beside = [&](const Member& member, ShardId end) {
     const auto other = table.members.find(end);
     return other != table.members.end() && other->second.process == member.process;

@@ -50,7 +50,6 @@ void Repairer::plan_merge(Job& job, const Placement& placement) const {
     const ShardId former = lineage.was_whole(origin) ? kNoShard : lineage.former;
     job.sources.push_back({origin, former, job.range.first, context_.now});
   }
-  if (context_.table.format_level < kLevelOfResumes) return;
   job.compares = lineage.is_partial_backup(job.incoming);
   job.resumes = lineage.is_partial_backup(context_.self);
   for (const ShardId whole : {lineage.survivor, lineage.former}) {

@@ -92,9 +92,7 @@ void Takeover::on_turn() {
     context_.wake_parked();
     return true;
   });
-  if (!unsettled_.empty() && context_.table.format_level >= kLevelOfLoneSurvivors &&
-      context_.reached(ask_at_))
-    ask_to_adopt();
+  if (!unsettled_.empty() && context_.reached(ask_at_)) ask_to_adopt();
 }
 
 }  // namespace pagepool
