@@ -46,7 +46,8 @@ class LocalPool {
   nlohmann::json start(Words options) const;
   void check_logs() const;
 
-  TemporaryFolder folder_;
+  /// In memory, because etcd syncs each commit, and a disk that compilers are filling can take seconds.
+  TemporaryFolder folder_{"/dev/shm"};
   mutable std::vector<Descriptor> port_locks_;
 };
 

@@ -16,8 +16,8 @@
 
 namespace pagepool {
 
-TemporaryFolder::TemporaryFolder() {
-  std::string name = std::filesystem::temp_directory_path() / "pagepool-test-XXXXXX";
+TemporaryFolder::TemporaryFolder(const std::filesystem::path& parent) {
+  std::string name = parent / "pagepool-test-XXXXXX";
   if (mkdtemp(name.data()) == nullptr) throw_errno("cannot make " + name);
   path_ = name;
 }
