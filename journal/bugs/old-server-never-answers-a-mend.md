@@ -10,4 +10,4 @@
 
 **Cost.** Such a mend takes one repeat longer than between new servers.
 
-**Test.** `Damage.ASuccessorOfTheLastReleaseMendsItThoughItsRetainedCopyNeverAnswers`.
+**Test.** It went in 0.4.0 together with the fix, since no server of 0.2.0 can be in a pool any more.

@@ -192,27 +192,6 @@ TEST_F(Damage, ASuccessorIsAskedAfterTheRetainedCopyFromWhichThePageMayPassToIt)
   EXPECT_THAT(asked_of(kSuccessor), ElementsAre(kSuccessor));
 }
 
-TEST_F(Damage, ASuccessorOfTheLastReleaseMendsItThoughItsRetainedCopyNeverAnswers) {
-  Placement placement = without_second();
-  placement.incoming = kSuccessor;
-  placement.lineage.partial_backups = {kSuccessor};
-  tell_view({{kSecond, address_of(kSecond), true, kSuccessor}, {kSuccessor, address_of(kSuccessor)}},
-            {{kRun, placement}});
-  const auto is_asked_again = [&] {
-    for (const Instant end = now_ + 2 * kStageSettings.grace(); now_ < end;) {
-      pass(kStageSettings.heartbeat);
-      grant_leases(kSuccessor);
-      if (std::ranges::count(asked_of(kSuccessor), kSuccessor) > 0) return true;
-    }
-    return false;
-  };
-  ASSERT_TRUE(is_asked_again());
-  offer(kSuccessor, kSuccessor, std::nullopt);
-  ASSERT_TRUE(is_asked_again()) << "the page may yet pass to it";
-  offer(kSuccessor, kSuccessor, kStored);
-  EXPECT_TRUE(stored().intact());
-}
-
 TEST_F(Damage, ABackupDoesNotMoveWhileItMayHaveTheOnlySoundCopy) {
   Placement moving = pair(kSelf, kSecond, 2);
   moving.incoming = kThird;

@@ -85,8 +85,6 @@ TEST_F(LoneSurvivor, ShowsAnUnfinishedWriteOnceItIsAdopted) {
          filled(1));
   }
   change(kRun, alone(kSecond, kSelf, 2), kSecond);
-  EXPECT_TRUE(network_.take<Adopt>(directory()).empty()) << "the pool's format level is too old";
-  tell_view(kSelf, {}, Epoch{2});
   EXPECT_EQ(network_.take_one<Adopt>(directory()).writes, std::vector<uint64_t>{6});
   pass(kStageSettings.heartbeat);
   EXPECT_EQ(network_.take_one<Adopt>(directory()).epoch, Epoch{2});
