@@ -13,10 +13,14 @@ constexpr uint32_t kMostDefaultJobs = 16;
 /// One seed in this many is run twice, to show that it replays.
 constexpr uint64_t kReplayInterval = 25;
 
-Tally run_seed(uint64_t seed) {
+Tally run_seed(uint64_t seed, bool prints_digest) {
   const TrialResult result = run_trial(seed, false);
   if (seed % kReplayInterval == 0) {
     POOL_CHECK(run_trial(seed, false).digest == result.digest, "the seed does not replay exactly");
+  }
+  if (prints_digest) {
+    fmt::print("seed {} has digest {:016x}\n", seed, result.digest);
+    std::ignore = std::fflush(stdout);
   }
   return result.tally;
 }
@@ -39,6 +43,7 @@ int run(int argc, char** argv) {
   Batch batch{.jobs = std::clamp(std::thread::hardware_concurrency(), 1U, kMostDefaultJobs)};
   bool trace = false;
   bool counts = false;
+  bool digests = false;
   std::string branches;
   app.add_option("--first", batch.first, "The first seed")->capture_default_str();
   app.add_option("--seeds", batch.seeds, "How many seeds")->check(CLI::PositiveNumber)->capture_default_str();
@@ -51,6 +56,7 @@ int run(int argc, char** argv) {
   app.add_flag_callback(
       "--retell", [&] { batch.stride = kStories; }, "Take only seeds that have the first one's plan");
   app.add_flag("--counts", counts, "Print how often each rare branch was reached");
+  app.add_flag("--digests", digests, "Print each history's digest, to show that a change alters none");
   app.add_flag("--trace", trace,
                "Run the first seed alone, and print every message, commit, fault and result");
   CLI11_PARSE(app, argc, argv);
@@ -59,7 +65,7 @@ int run(int argc, char** argv) {
     fmt::print("passed with digest {:016x}\n", run_trial(batch.first, true).digest);
     return 0;
   }
-  const BatchResult result = run_batch(batch, run_seed);
+  const BatchResult result = run_batch(batch, [&](uint64_t seed) { return run_seed(seed, digests); });
   if (counts) {
     for (const auto& [event, times] : result.tally) fmt::print("{:>12} {}\n", times, event);
   }
