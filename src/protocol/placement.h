@@ -52,6 +52,16 @@ struct Lineage {
   bool operator==(const Lineage&) const = default;
 };
 
+/// Where a run stands. It follows from the roles, and is never stored. docs/protocol/recovery.md.
+enum class Phase : uint8_t {
+  kWhole,    ///< `primary` and `backup` have every page, and nothing is under way.
+  kMoving,   ///< So they have, and one of the two is being moved to `target` or `incoming`.
+  kFilling,  ///< Only `primary` has every page. It serves, and sends them to `incoming`.
+  kAlone,    ///< Only `primary` has every page, and it has nobody to send them to. It takes no write.
+  kMerging,  ///< No member has every page, and none serves.
+  kLost,
+};
+
 /// The table's entry for a run of pages. An epoch of zero means that the pages no longer exist.
 struct Placement {
   PageKey extent = 0;  ///< First key of the extent that holds the run. Runs never span extents.
@@ -70,6 +80,17 @@ struct Placement {
   std::vector<ShardId> sources;  ///< When merging, the shards to pull from. Empty while one is away.
 
   [[nodiscard]] bool exists() const { return epoch != Epoch{}; }
+  /// Of pages that exist.
+  [[nodiscard]] Phase phase() const {
+    if (condition == Condition::kLost) return Phase::kLost;
+    if (condition == Condition::kMerging) return Phase::kMerging;
+    if (backup == kNoShard) return incoming == kNoShard ? Phase::kAlone : Phase::kFilling;
+    return target == kNoShard && incoming == kNoShard ? Phase::kWhole : Phase::kMoving;
+  }
+  [[nodiscard]] bool has_two_copies() const { return phase() == Phase::kWhole || phase() == Phase::kMoving; }
+  [[nodiscard]] bool has_one_copy() const { return phase() == Phase::kFilling || phase() == Phase::kAlone; }
+  /// It is merging, and cannot begin until a shard is back, is declared dead or has stopped reading.
+  [[nodiscard]] bool awaits_sources() const { return phase() == Phase::kMerging && sources.empty(); }
   /// The intent is for the primary and the backup to change places, so no page needs to be copied.
   [[nodiscard]] bool swaps() const { return target != kNoShard && target == backup; }
   /// With `target`, the backup of the slices that are published.

@@ -19,7 +19,7 @@ bool stays_partial_backup(const Placement& before, const Placement& after, Shard
 /// The epoch that assigned `shard` a copy that is not yet whole, or zero if it has no such copy.
 Epoch unfinished_since(const Placement& placement, ShardId shard) {
   if (placement.incoming == shard || is_replaced(placement, shard)) return placement.epoch;
-  const bool merges = placement.primary == shard && placement.condition == Condition::kMerging;
+  const bool merges = placement.primary == shard && placement.phase() == Phase::kMerging;
   return merges || (placement.target == shard && !placement.swaps()) ? placement.since : Epoch{};
 }
 
@@ -102,19 +102,18 @@ void Membership::learn_run(Range range, const Placement& placement) {
     if (placement.exists()) forwarding_.remember(range, location_of(placement));
   }
   table_.moving.erase(range);
-  const bool moves =
-      placement.target != kNoShard || (placement.incoming != kNoShard && placement.backup != kNoShard);
-  if (moves && placement.has_copy_on(context_.self)) table_.moving.assign(range, true);
+  if (placement.phase() == Phase::kMoving && placement.has_copy_on(context_.self))
+    table_.moving.assign(range, true);
   survey_is_stale_ = true;
 
   mover_.on_change(range, placement);
   for (const auto& [part, old] : before) change_copy(part, old, placement);
   // A read that goes through the old backup costs this shard a round trip to the new one.
   const auto had_other_backup = [&](const auto& old) {
-    return old.value.primary == context_.self && old.value.backup != kNoShard &&
+    return old.value.primary == context_.self && old.value.has_two_copies() &&
            old.value.backup != placement.backup;
   };
-  if (placement.primary == context_.self && placement.backup != kNoShard &&
+  if (placement.primary == context_.self && placement.has_two_copies() &&
       std::ranges::any_of(before, had_other_backup))
     holders_.announce({range, location_of(placement)});
   replicator_.on_change(range);
@@ -152,7 +151,7 @@ void Membership::count_run(Range range, const Placement& placement, bool is_in) 
   for (const ShardId shard : {placement.primary, placement.backup, placement.incoming, placement.target})
     tally(is_in, replicas_, shard, range);
   if (placement.primary != context_.self) return;
-  if (placement.condition == Condition::kServed && placement.lineage.was_alone()) {
+  if (placement.has_one_copy() && placement.lineage.was_alone()) {
     tally(is_in, replicas_, placement.lineage.witness, range);
     // While it suspects one that was dismissed, the directory does not appoint that again.
     for (const ShardId shard : placement.lineage.partial_backups) tally(is_in, replicas_, shard, range);

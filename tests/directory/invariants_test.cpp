@@ -54,6 +54,54 @@ TEST_F(TableInvariants, OneShardIsNotTwoCopies) {
   EXPECT_DEATH(check(), "two roles");
 }
 
+class RecoveryInvariants : public TableInvariants {
+ protected:
+  /// Commits the eviction of the backup, and leaves `run_` as the start of the next change.
+  void lose_backup(ShardId incoming) {
+    const auto fate = [](ShardId shard) {
+      return shard == kBackup ? transition::Fate::kAway : transition::Fate::kMember;
+    };
+    run_ = transition::repair(
+               run_, fate, [&](ShardId /*beside*/) { return incoming; }, Epoch{6})
+               .value_or(run_);
+    check();
+    table_.apply(pagepool::Run{kPages, run_});
+    run_.epoch = Epoch{7};
+  }
+};
+
+TEST_F(RecoveryInvariants, WhoeverTakesWritesIsRemembered) {
+  lose_backup(kSpare);
+  ASSERT_EQ(run_.phase(), Phase::kFilling);
+  run_.lineage.partial_backups.clear();
+  EXPECT_DEATH(check(), "do not fit phase");
+}
+
+TEST_F(RecoveryInvariants, ASurvivorWithNoBackupHasAWitnessOrIsMarked) {
+  lose_backup(kNoShard);
+  ASSERT_EQ(run_.phase(), Phase::kAlone);
+  run_.lineage.solo = false;
+  EXPECT_DEATH(check(), "do not fit phase");
+}
+
+TEST_F(RecoveryInvariants, TheLastWholePairIsKeptUntilTheRunIsWhole) {
+  lose_backup(kSpare);
+  run_.lineage.former = kSpare;
+  EXPECT_DEATH(check(), "forget their last whole pair");
+}
+
+TEST_F(RecoveryInvariants, AWholeRunHasNoLineage) {
+  lose_backup(kSpare);
+  run_.backup = std::exchange(run_.incoming, kNoShard);
+  EXPECT_DEATH(check(), "do not fit phase");
+}
+
+TEST_F(RecoveryInvariants, ARunIsWholeBeforeItMoves) {
+  lose_backup(kSpare);
+  run_ = transition::move_primary(transition::filled(run_, Epoch{7}), kSpare, 1, Epoch{8});
+  EXPECT_DEATH(check(), "go from phase");
+}
+
 TEST_F(TableInvariants, AnEvictedShardStaysEvicted) {
   table_.apply(ShardRecord{{.id = kSpare, .evicted = true}, ServerId{1}});
   EXPECT_DEATH(check_shard_change(table_, {{kSpare}, ServerId{1}}), "comes back");

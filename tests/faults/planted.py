@@ -54,7 +54,7 @@ BUGS = [
     Bug("check_trusts_the_table", "server_dies_with_the_directories", "src/directory/admin/status.cpp",
         "return shard->usage.copies == 0 ||", "return true ||", "the check passed"),
     Bug("check_trusts_recent_word", "check_with_servers_paused", "src/directory/admin/status.cpp",
-        ".settled >= roll_call", ".settled + roll_call >= roll_call", "the check passed"),
+        ".followed >= roll_call", ".followed + roll_call >= roll_call", "the check passed"),
     Bug("accepts_a_lapsed_client", "client_cut_past_its_lease", "src/server/links/sessions.cpp",
         "context_.now < lease_end", "true", "landed after it was shut out"),
     Bug("revives_a_lapsed_guest", "guest_paused_and_guest_fenced", "src/agent/guest_leases.cpp",

@@ -82,7 +82,7 @@ inline replace_partial_backup() {
 }
 
 /* The server of evicted shard k is back as a new shard, which takes over from the partial backup. */
-inline take_back(k) {
+inline readmit(k) {
   returns++; append(); used++;
   shard[used].predecessor = k;
 #ifdef WITHOUT_PARTIAL_BACKUPS_IN_RETURN
@@ -94,7 +94,7 @@ inline take_back(k) {
 #define HAS_SUCCESSOR(k) (shard[3].predecessor == k || shard[SHARDS - 1].predecessor == k || shard[SHARDS].predecessor == k)
 #define MAY_RETURN(k) (k <= SHARDS && ROOM && INTACT && !NOW.merging && NOW.backup == NONE && returns < RETURNS \
                        && used < SHARDS && HAS(LINEAGE(NOW), k) && shard[k].retained_copy && !HAS_SUCCESSOR(k))
-#define TRY_RETURN(k) d_step { MAY_RETURN(k) -> take_back(k) }
+#define TRY_RETURN(k) d_step { MAY_RETURN(k) -> readmit(k) }
 
 /* The same, during a merge. The former replica's server is its primary, and the survivor's its backup. */
 inline resume(k) {

@@ -161,7 +161,7 @@ Json Admin::describe_losses(std::span<const ShardEntry* const> doomed) const {
   const auto nobody = [](ShardId /*beside*/) { return kNoShard; };
   const auto count = [&](Range range, const Placement& run) {
     const Placement after = transition::repair(run, fates, nobody, table.next_epoch()).value_or(run);
-    const bool waits = after.condition == Condition::kMerging && after.sources.empty();
+    const bool waits = after.awaits_sources();
     if (waits || after.condition == Condition::kLost) add(waits, region_of(range.first), range.size());
   };
   concerned.for_each(kEverything,

@@ -50,12 +50,11 @@ Json awaited_servers(const Term& term) {
   }
   term.table.for_each_damaged([&](Range /*range*/, const Placement& run) {
     const Lineage& lineage = run.lineage;
-    if (run.condition == Condition::kMerging && run.sources.empty()) {
+    if (run.awaits_sources()) {
       add_if_away(lineage.survivor);
       add_if_away(lineage.former);
       std::ranges::for_each(lineage.partial_backups, add_if_away);
-    } else if (run.condition == Condition::kServed && run.backup == kNoShard &&
-               short_of_backups.contains(run.primary)) {
+    } else if (run.has_one_copy() && short_of_backups.contains(run.primary)) {
       add_if_away(lineage.former);
     }
   });
@@ -63,8 +62,8 @@ Json awaited_servers(const Term& term) {
 }
 
 const char* kind_of_move(const Placement& run) {
-  if (run.condition == Condition::kMerging) return "merge";
-  if (run.backup == kNoShard) return "repair";
+  if (run.phase() == Phase::kMerging) return "merge";
+  if (run.has_one_copy()) return "repair";
   return run.target != kNoShard ? "primary" : "backup";
 }
 
@@ -138,7 +137,7 @@ Json Admin::unconfirmed_servers(uint64_t roll_call) const {
   const auto is_confirmed = [&](const ShardEntry* shard) {
     const ShardId id = shard->id();
     return shard->usage.copies == 0 ||
-           (term_.watch.is_ready(id) && term_.watch.contact(id).settled >= roll_call);
+           (term_.watch.is_ready(id) && term_.watch.contact(id).followed >= roll_call);
   };
   Json names = Json::array();
   for (const auto& [id, server] : term_.table.servers()) {
@@ -166,7 +165,7 @@ void Admin::add_moves(Json& status) const {
   Json& moves = status["moves"] = Json::array();
   const auto add = [&](Range range, const Placement& run) {
     const ShardId to = run.target != kNoShard ? run.target : run.incoming;
-    const bool waits = to == kNoShard || (run.condition == Condition::kMerging && run.sources.empty());
+    const bool waits = to == kNoShard || run.awaits_sources();
     if (waits || ++count > kMostMovesListed) return;
     const auto move = move_of(run);
     moves.push_back({{"kind", kind_of_move(run)},

@@ -63,7 +63,7 @@ void Health::separate(const ServerEntry& one, const ServerEntry& other) {
   RangeMap<bool> repairs;  // Whether it is the primary of a merge that must change.
   for_each_copying(term_.table, [&](Range range, const Placement& run, const auto& from, const auto& to) {
     if (pair_of(from, to) != pair_of(one, other)) return;
-    if (run.backup != kNoShard) {
+    if (run.has_two_copies()) {
       moves.assign(range, {});
     } else if (run.lineage.partial_backups.size() < kMostPartialBackups) {
       repairs.assign(range, term_.table.shard(run.primary).server == &to);

@@ -136,7 +136,7 @@ class Judge : Reports {
       if (watch.cut_link(from.record.id, to.record.id) == Watch::CutLink::kFresh) return;
       if (!is_plain(cut->second) && cut->second.age < settings.grace() * kCutInSlowPool) return;
       // A repair whose sender is at fault would fare no better with another receiver.
-      if (run.backup != kNoShard || bad_links_of(from).first <= std::max<int64_t>(bad_links_of(to).first, 2))
+      if (run.has_two_copies() || bad_links_of(from).first <= std::max<int64_t>(bad_links_of(to).first, 2))
         action = {Kind::kSeparate, &to, &from};
     });
     return action;

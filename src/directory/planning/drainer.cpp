@@ -279,7 +279,7 @@ bool Drainer::is_safe_to_switch_off(const ServerEntry& server) const {
   return std::ranges::all_of(term_.table.shards(), [&](const auto& listed) {
     const auto& [id, shard] = listed;
     if (shard.evicted() || term_.watch.has_lost_touch(id)) return true;
-    return term_.watch.contact(id).settled >= std::min(emptied_at, shard.changed_at);
+    return term_.watch.contact(id).followed >= std::min(emptied_at, shard.changed_at);
   });
 }
 

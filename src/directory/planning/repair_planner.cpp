@@ -61,7 +61,7 @@ void RepairPlanner::replace(Range range, const Placement& placement, bool primar
           ? transition::merge_failed(placement, term_.fates(), recruit_with_room, next)
           : transition::fill_failed(placement, term_.fates(), recruit_with_room, next, is_checked);
   if (!replaced) return;
-  if (placement.backup == kNoShard) term_.outbox.note(primary_is_full ? "merge_replaced" : "fill_replaced");
+  if (!placement.has_two_copies()) term_.outbox.note(primary_is_full ? "merge_replaced" : "fill_replaced");
   if (has_vacancy(*replaced)) wanting_.assign(range, {});
   term_.put_run(range, std::move(*replaced));
 }

@@ -27,16 +27,16 @@ void Returns::run() {
     }
     const auto [range, run] = *table.runs().find(std::max(cursor_, next->range.first));
     cursor_ = range.end;
-    if (run.condition == Condition::kMerging) {
+    if (run.phase() == Phase::kMerging) {
       resume(former->first, *successor, range, run);
     } else if (run.lineage.former == former->first) {
-      take_back(*successor, range, run);
+      readmit(*successor, range, run);
     }
   }
 }
 
-void Returns::take_back(const ShardEntry& successor, Range range, const Placement& run) {
-  auto after = transition::take_back(run, successor.id(), term_.fates(), term_.table.next_epoch());
+void Returns::readmit(const ShardEntry& successor, Range range, const Placement& run) {
+  auto after = transition::readmit(run, successor.id(), term_.fates(), term_.table.next_epoch());
   if (!after || !suits(successor, range, run)) return;
   term_.outbox.note("run_taken_back");
   term_.put_run(range, std::move(*after));

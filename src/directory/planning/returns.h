@@ -19,7 +19,7 @@ class Returns {
   /// The successor of the other whole copy, if `successor` can work with it.
   [[nodiscard]] ShardId mate_of(ShardId retained, const ShardEntry& successor, const Lineage& lineage) const;
   [[nodiscard]] const ShardEntry* ready_successor(const ShardEntry& former);
-  void take_back(const ShardEntry& successor, Range range, const Placement& run);
+  void readmit(const ShardEntry& successor, Range range, const Placement& run);
   void resume(ShardId retained, const ShardEntry& successor, Range range, const Placement& run);
   [[nodiscard]] bool suits(const ShardEntry& successor, Range range, const Placement& run) const;
 

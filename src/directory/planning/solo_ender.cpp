@@ -53,7 +53,7 @@ void SoloEnder::run() {
 bool SoloEnder::is_incoming_a_burden(const Placement& run) const {
   const Watch& watch = term_.watch;
   const auto accusers = watch.accused().find(run.incoming);
-  if (run.condition != Condition::kServed || run.backup != kNoShard || accusers == watch.accused().end() ||
+  if (run.phase() != Phase::kFilling || accusers == watch.accused().end() ||
       !watch.is_in_touch(run.primary) || !watch.is_in_touch(run.incoming))
     return false;
   const auto accusation = accusers->second.find(run.primary);
@@ -68,8 +68,7 @@ bool SoloEnder::is_incoming_a_burden(const Placement& run) const {
 // It gets no successor in the role: a survivor that reaches none of them would never read.
 bool SoloEnder::is_witness_a_burden(const Placement& run) const {
   const ShardId witness = run.lineage.witness;
-  if (witness == kNoShard || run.condition != Condition::kServed || run.incoming != kNoShard ||
-      !term_.watch.is_in_touch(run.primary))
+  if (witness == kNoShard || run.phase() != Phase::kAlone || !term_.watch.is_in_touch(run.primary))
     return false;
   return term_.table.member(witness) == nullptr || term_.table.shard(run.lineage.former).record.dead ||
          std::ranges::binary_search(term_.watch.contact(run.primary).suspects, witness);
@@ -77,9 +76,8 @@ bool SoloEnder::is_witness_a_burden(const Placement& run) const {
 
 bool SoloEnder::has_witness_stopped(const Placement& run) const {
   const ShardId witness = run.lineage.witness;
-  return run.condition == Condition::kMerging && run.sources.empty() &&
-         term_.table.member(witness) != nullptr &&
-         term_.watch.contact(witness).settled >= term_.table.totals().last_eviction;
+  return run.awaits_sources() && term_.table.member(witness) != nullptr &&
+         term_.watch.contact(witness).followed >= term_.table.totals().last_eviction;
 }
 
 // The mark holds still until it is reached, since a shard that is busy with repairs is always a little
@@ -87,7 +85,7 @@ bool SoloEnder::has_witness_stopped(const Placement& run) const {
 bool SoloEnder::is_known_to_survivor(const Placement& run) {
   const Mark latest{term_.table.totals().horizon, term_.table.shard(run.primary).changed_at};
   Mark& mark = marks_.try_emplace(run.primary, latest).first->second;
-  if (term_.watch.contact(run.primary).settled < mark.index) return false;
+  if (term_.watch.contact(run.primary).followed < mark.index) return false;
   if (run.epoch <= mark.horizon) return true;
   mark = latest;
   return false;

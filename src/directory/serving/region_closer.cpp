@@ -46,7 +46,7 @@ void RegionCloser::end() {
 bool RegionCloser::awaits_evicted_shards() const {
   bool awaits = false;
   term_.table.runs().for_each(keys_of(region_), [&](Range /*range*/, const Placement& run) {
-    awaits = awaits || (run.condition == Condition::kMerging && run.sources.empty());
+    awaits = awaits || run.awaits_sources();
   });
   return awaits;
 }

@@ -17,27 +17,25 @@ void mark(bool in, RangeMap<Value>& map, Range range, const Value& value = {}) {
 }  // namespace
 
 std::optional<Move> move_of(const Placement& placement) {
+  if (placement.phase() != Phase::kMoving) return std::nullopt;
   if (placement.target != kNoShard) {
     return Move{placement.since, placement.primary, placement.primary, placement.target, placement.swaps()};
   }
-  if (placement.backup != kNoShard && placement.incoming != kNoShard) {
-    return Move{placement.epoch, placement.primary, placement.backup, placement.incoming};
-  }
-  return std::nullopt;
+  return Move{placement.epoch, placement.primary, placement.backup, placement.incoming};
 }
 
 void Table::index(Way way, Range range, const Placement& placement) {
   const bool in = way == Way::kIn;
-  if (placement.condition == Condition::kLost) {
+  if (placement.phase() == Phase::kLost) {
     tally(in, lost_, region_of(range.first), range);
     return;
   }
   tally(in, pages_, range);
-  if (placement.condition == Condition::kMerging) tally(in, merging_, region_of(range.first), range);
+  if (placement.phase() == Phase::kMerging) tally(in, merging_, region_of(range.first), range);
   index_shards(way, range, placement);
   index_pairs(way, range, placement);
 
-  if (placement.backup == kNoShard) {
+  if (!placement.has_two_copies()) {
     tally(in, damaged_pages_, range);
     mark(in, damaged_, range);
   } else if (const auto move = move_of(placement)) {
@@ -52,8 +50,8 @@ void Table::index(Way way, Range range, const Placement& placement) {
 
 void Table::index_shards(Way way, Range range, const Placement& placement) {
   const bool in = way == Way::kIn;
-  const bool repairing = placement.backup == kNoShard && placement.incoming != kNoShard &&
-                         (placement.condition == Condition::kServed || !placement.sources.empty());
+  const bool repairing =
+      !placement.has_two_copies() && placement.incoming != kNoShard && !placement.awaits_sources();
   for_each_named(placement, [&](ShardId id) {
     ShardEntry& shard = shards_.at(id);
     shard.changed_at = totals_.index;
@@ -66,7 +64,7 @@ void Table::index_shards(Way way, Range range, const Placement& placement) {
     if (id == placement.primary) count(way, id, &Usage::primaries, range);
     if (has_vacancy(placement)) count(way, id, &Usage::unpaired, range);
     if (repairing) tally(in, shard.repairing, range);
-    if (placement.backup != kNoShard) return;
+    if (placement.has_two_copies()) return;
     for_each_named(placement, [&](ShardId other) {
       const ShardRecord& earlier = shards_.at(other).record;
       if (other < id && earlier.process == shard.record.process &&

@@ -31,7 +31,7 @@ struct Move {
 
 /// The run lacks a copy, and no shard is to make it.
 [[nodiscard]] inline bool has_vacancy(const Placement& run) {
-  return run.condition != Condition::kLost && run.backup == kNoShard && run.incoming == kNoShard;
+  return run.phase() == Phase::kAlone || (run.phase() == Phase::kMerging && run.incoming == kNoShard);
 }
 
 /// Pages, as the runs add up.

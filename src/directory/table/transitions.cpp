@@ -107,10 +107,7 @@ Placement create(PageKey extent, ShardId primary, ShardId backup, Epoch next) {
   return {.extent = extent, .epoch = next, .primary_since = next, .primary = primary, .backup = backup};
 }
 
-bool is_idle(const Placement& run) {
-  return run.condition == Condition::kServed && run.backup != kNoShard && run.target == kNoShard &&
-         run.incoming == kNoShard;
-}
+bool is_idle(const Placement& run) { return run.phase() == Phase::kWhole; }
 
 Placement move_primary(Placement run, ShardId target, uint32_t slice, Epoch next) {
   POOL_CHECK(is_idle(run) && target != run.primary, "extent {} cannot move", run.extent);
@@ -128,7 +125,7 @@ Placement move_backup(Placement run, ShardId incoming, Epoch next) {
 }
 
 Placement cancel(Placement run, Epoch next) {
-  POOL_CHECK(run.backup != kNoShard, "the repair of extent {} cannot be cancelled", run.extent);
+  POOL_CHECK(run.has_two_copies(), "the repair of extent {} cannot be cancelled", run.extent);
   drop_operation(run);
   run.epoch = next;
   return run;
@@ -152,7 +149,7 @@ std::optional<Placement> publish(const Run& remainder, const Publish& request, S
 
 bool is_filling(const Placement& run, Epoch epoch, ShardId sender, const Fates& fate) {
   return run.incoming != kNoShard && run.epoch == epoch && run.primary == sender &&
-         !has_evicted_copy(run, fate) && (run.condition == Condition::kServed || !run.sources.empty());
+         !has_evicted_copy(run, fate) && !run.awaits_sources();
 }
 
 Placement filled(Placement run, Epoch next) {
@@ -167,9 +164,9 @@ Placement filled(Placement run, Epoch next) {
 
 std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next,
                                      bool is_checked) {
-  if (run.backup != kNoShard) return cancel(std::move(run), next);
+  if (run.phase() == Phase::kMoving) return cancel(std::move(run), next);
   const ShardId relief = recruit(run.primary);
-  if (run.condition == Condition::kMerging) {
+  if (run.phase() == Phase::kMerging) {
     run.incoming = relief;
     run.sources = sources_of(run, fate);
   } else {
@@ -184,12 +181,12 @@ std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Rec
   return run;
 }
 
-std::optional<Placement> take_back(Placement run, ShardId successor, const Fates& fate, Epoch next) {
+std::optional<Placement> readmit(Placement run, ShardId successor, const Fates& fate, Epoch next) {
   // Each return starts the fill again, so a server that keeps coming and going must not be asked for ever.
   constexpr size_t kMostPartialBackups = 6;
   const Lineage& lineage = run.lineage;
-  if (run.condition != Condition::kServed || run.backup != kNoShard || has_evicted_copy(run, fate) ||
-      lineage.is_partial_backup(successor) || lineage.partial_backups.size() >= kMostPartialBackups)
+  if (!run.has_one_copy() || has_evicted_copy(run, fate) || lineage.is_partial_backup(successor) ||
+      lineage.partial_backups.size() >= kMostPartialBackups)
     return std::nullopt;
   appoint_partial_backup(run, successor);
   run.epoch = next;
@@ -201,7 +198,7 @@ std::optional<Placement> resume(Placement run, ShardId retained, ShardId success
   // Each return lists one more shard, and a merge that so many have interrupted may as well go elsewhere.
   constexpr size_t kMostListed = 32;
   Lineage& lineage = run.lineage;
-  if (run.condition != Condition::kMerging || !lineage.was_whole(retained) || has_evicted_copy(run, fate) ||
+  if (run.phase() != Phase::kMerging || !lineage.was_whole(retained) || has_evicted_copy(run, fate) ||
       lineage.is_partial_backup(successor) || lineage.partial_backups.size() >= kMostListed)
     return std::nullopt;
 
@@ -235,8 +232,7 @@ std::optional<Placement> resume(Placement run, ShardId retained, ShardId success
 }
 
 std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch next) {
-  if (!run.lineage.was_alone() || run.condition != Condition::kServed || run.incoming == kNoShard ||
-      has_evicted_copy(run, fate))
+  if (!run.lineage.was_alone() || run.phase() != Phase::kFilling || has_evicted_copy(run, fate))
     return std::nullopt;
   Placement after = run;
   after.lineage.solo = false;
@@ -246,8 +242,7 @@ std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch
 }
 
 Placement dismiss_incoming(Placement run, Epoch next) {
-  POOL_CHECK(run.condition == Condition::kServed && run.backup == kNoShard, "extent {} has no survivor",
-             run.extent);
+  POOL_CHECK(run.has_one_copy(), "extent {} has no survivor", run.extent);
   appoint_partial_backup(run, kNoShard);
   run.epoch = next;
   return run;
@@ -261,7 +256,7 @@ Placement dismiss_witness(Placement run, Epoch next) {
 }
 
 Placement release_witness(Placement run, const Fates& fate, Epoch next) {
-  POOL_CHECK(run.condition == Condition::kMerging, "the survivor of extent {} still reads", run.extent);
+  POOL_CHECK(run.phase() == Phase::kMerging, "the survivor of extent {} still reads", run.extent);
   run.lineage.witness = kNoShard;
   run.sources = sources_of(run, fate);
   run.epoch = next;
@@ -270,8 +265,8 @@ Placement release_witness(Placement run, const Fates& fate, Epoch next) {
 
 std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId sender, const Fates& fate,
                                Epoch next) {
-  if (run.condition != Condition::kServed || run.backup != kNoShard || run.epoch != request.epoch ||
-      run.primary != sender || has_evicted_copy(run, fate) || !run.lineage.adopted_writes.empty())
+  if (!run.has_one_copy() || run.epoch != request.epoch || run.primary != sender ||
+      has_evicted_copy(run, fate) || !run.lineage.adopted_writes.empty())
     return std::nullopt;
   run.lineage.adopted_writes = request.writes;
   run.epoch = next;
@@ -279,7 +274,7 @@ std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId send
 }
 
 std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next) {
-  if (run.condition != Condition::kMerging) return std::nullopt;
+  if (run.phase() != Phase::kMerging) return std::nullopt;
   run.primary = recruit(kNoShard);
   if (run.primary == kNoShard) return std::nullopt;
   run.incoming = kNoShard;
@@ -302,16 +297,16 @@ Placement fold(Placement left, const Placement& right, Epoch next) {
 
 std::optional<Placement> repair(const Placement& run, const Fates& fate, const Recruit& recruit, Epoch next,
                                 const Recruit& find_witness) {
-  if (run.condition == Condition::kLost) return std::nullopt;
+  if (run.phase() == Phase::kLost) return std::nullopt;
   Placement after = run;
-  if (after.backup != kNoShard) {
+  if (after.has_two_copies()) {
     if (!has_evicted_copy(after, fate)) return std::nullopt;
     if (!is_evicted(after.primary, fate) && !is_evicted(after.backup, fate)) return cancel(after, next);
     lose_whole_copy(after, fate, next);
   }
-  if (after.condition == Condition::kServed && is_evicted(after.primary, fate)) begin_merge(after, next);
+  if (after.has_one_copy() && is_evicted(after.primary, fate)) begin_merge(after, next);
 
-  if (after.condition == Condition::kServed) {
+  if (after.has_one_copy()) {
     if (after.incoming == kNoShard || is_evicted(after.incoming, fate)) {
       const ShardId partial_backup = recruit(after.primary);
       if (partial_backup == kNoShard && find_witness && wants_witness(after.lineage, fate))

@@ -45,8 +45,8 @@ using Recruit = std::function<ShardId(ShardId beside)>;
                                                    Epoch next, bool is_checked = true);
 /// The former replica's server is back, and `successor` takes over the fill. Empty if the run is past that,
 /// or has had enough.
-[[nodiscard]] std::optional<Placement> take_back(Placement run, ShardId successor, const Fates& fate,
-                                                 Epoch next);
+[[nodiscard]] std::optional<Placement> readmit(Placement run, ShardId successor, const Fates& fate,
+                                               Epoch next);
 /// The server of one of a merge's whole copies is back, as `successor`, and takes a role in it where it is.
 /// `mate` is the other whole copy's successor, if it can work with that. `may_pair` says the same of any
 /// other member. Empty if it has resumed already, or cannot.

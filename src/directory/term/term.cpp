@@ -138,11 +138,11 @@ bool Term::have_all_reported(uint64_t Contact::*progress, uint64_t index) const 
          });
 }
 
-bool Term::has_settled(uint64_t index) const { return have_all_reported(&Contact::settled, index); }
+bool Term::has_settled(uint64_t index) const { return have_all_reported(&Contact::followed, index); }
 
 bool Term::has_reached_all(uint64_t index) const {
   // Evicted shards that have not heard of it may still be serving, and a merge takes up what they hold.
-  return table.merging_by_region().empty() && have_all_reported(&Contact::finished, index);
+  return table.merging_by_region().empty() && have_all_reported(&Contact::settled, index);
 }
 
 transition::Fates Term::fates() const {

@@ -55,8 +55,8 @@ void Watch::on_report(ShardId shard, const Report& report) {
   Contact& contact = contacts_.at(shard);
   on_heard(shard);
   if (!std::exchange(contact.proven, true)) ++revision_;
-  contact.settled = std::max(report.followed, report.settled);
-  contact.finished = report.settled;
+  contact.followed = std::max(report.followed, report.settled);
+  contact.settled = report.settled;
   pages_held_ += report.pages_held - std::exchange(contact.pages_held, report.pages_held);
   if (std::exchange(contact.accesses, report.accesses) != report.accesses) contact.served = now_;
   count_pages_sent(contact, report);

@@ -16,8 +16,8 @@ struct Contact {
   bool proven = false;  ///< It has shown that it knows its id, so it will answer for copies that it is given.
   bool probed = false;  ///< Pages have gone to it and come back, or it held copies when this term began.
   uint32_t idle_joins = 0;  ///< Since it last showed that what the leader sends it arrives.
-  uint64_t settled = 0;     ///< Report::followed.
-  uint64_t finished = 0;    ///< Report::settled, which also waits for the writes of retired clients.
+  uint64_t followed = 0;    ///< The index up to which it has acted on the table: Report::followed.
+  uint64_t settled = 0;     ///< That, and finished the writes of clients retired by then: Report::settled.
   uint64_t pages_held = 0;
   uint64_t accesses = 0;
   Instant served = Instant::min();  ///< When that count was last seen to rise.

@@ -109,7 +109,7 @@ Primary::Progress Primary::read(const Call& call, const Placement& placement) {
   const bool incoming_agrees = placement.incoming == kNoShard || placement.incoming == call.attester ||
                                parts_.repairer.is_moving_backup(access.key) ||
                                holds_lease(call, placement.incoming);
-  if (placement.incoming == kNoShard && !holds_lease(call, placement.lineage.witness))
+  if (placement.phase() == Phase::kAlone && !holds_lease(call, placement.lineage.witness))
     return await_grant(call, placement.lineage.witness);
   if (!backup_agrees || !incoming_agrees)
     return await_grant(call, backup_agrees ? placement.incoming : placement.backup);
@@ -182,7 +182,7 @@ Primary::Progress Primary::write(const Call& call, const Placement& placement) {
   // Only now, so that a write which landed before the seal gets its outcome when it is sent again.
   if (context_.table.sealed_regions.contains(region_of(call.access.key)))
     return refuse(call, Verdict::kSealed);
-  if (placement.backup == kNoShard && placement.incoming == kNoShard) {
+  if (placement.phase() == Phase::kAlone) {
     context_.network.note("write_refused_without_backup");
     return refuse(call, Verdict::kBusy);
   }
@@ -255,7 +255,7 @@ std::optional<Verdict> Primary::lack_of_room(const std::optional<StoredPage>& pa
   if (!may_lack || !parts_.partners.is_full(placement.incoming)) return std::nullopt;
   context_.network.note("write_refused_for_full_incoming");
   // A backup's move to a full shard is soon called off.
-  return placement.backup != kNoShard ? Verdict::kBusy : Verdict::kFull;
+  return placement.phase() == Phase::kMoving ? Verdict::kBusy : Verdict::kFull;
 }
 
 bool Primary::is_sound(const StoredPage& page, Bytes steps, const Placement& placement) {

@@ -16,7 +16,7 @@ Creditor::~Creditor() {
 
 void Creditor::on_ask(LinkId link, const Ask& ask) {
   if (raw(ask.priority) >= kPriorities || ask.pages == 0) return callers_.close(link);
-  take_back(link, ask.transfer);
+  reclaim(link, ask.transfer);
   std::deque<Applicant>& line = lines_.at(raw(ask.priority));
   const auto known = std::ranges::find_if(
       line, [&](const Applicant& other) { return other.link == link && other.transfer == ask.transfer; });
@@ -32,7 +32,7 @@ void Creditor::on_ask(LinkId link, const Ask& ask) {
 }
 
 void Creditor::on_chunk(LinkId link, uint64_t transfer) {
-  take_back(link, transfer);
+  reclaim(link, transfer);
   const auto used = std::ranges::find_if(outstanding_, [&](const Outstanding& credit) {
     return credit.link == link && credit.transfer == transfer;
   });
@@ -70,7 +70,7 @@ void Creditor::set_aside(const Outstanding& unused) {
   }
 }
 
-void Creditor::take_back(LinkId link, uint64_t transfer) {
+void Creditor::reclaim(LinkId link, uint64_t transfer) {
   const auto found = std::ranges::find_if(silent_, [&](const Silent& silent) {
     return silent.applicant.link == link && silent.applicant.transfer == transfer;
   });

@@ -46,7 +46,7 @@ class Creditor {
   };
 
   void set_aside(const Outstanding& unused);
-  void take_back(LinkId link, uint64_t transfer);
+  void reclaim(LinkId link, uint64_t transfer);
   [[nodiscard]] bool give_one(std::deque<Applicant>& line, Priority priority);
   [[nodiscard]] bool has_memory();
 

@@ -23,12 +23,12 @@ void Repairer::on_change(Range range, const Placement& placement) {
   std::erase_if(reported_, outdated);
 
   if (placement.primary != context_.self || placement.incoming == kNoShard) return;
-  Job job{range, placement.epoch, placement.incoming, placement.backup != kNoShard};
+  Job job{range, placement.epoch, placement.incoming, placement.phase() == Phase::kMoving};
   job.priority = job.elective ? context_.table.elective_priority : Priority::kRepair;
-  if (placement.condition == Condition::kMerging) {
+  if (placement.phase() == Phase::kMerging) {
     if (placement.sources.empty()) return;
     plan_merge(job, placement);
-  } else if (!job.elective) {
+  } else if (placement.phase() == Phase::kFilling) {
     job.compares = context_.table.holder_of(placement.lineage.former) == job.incoming;
     if (!job.compares) job.absentee = placement.lineage.former;
   }

@@ -17,7 +17,7 @@ void Takeover::on_change(Range range) {
   for (auto it = unsettled_.lower_bound(range.first); it != unsettled_.end() && it->first < range.end;) {
     const Placement* placement = context_.table.placement_of(it->first);
     // A merge serves nothing until all of it is on two servers.
-    if (placement == nullptr || placement->backup != kNoShard || placement->condition != Condition::kServed) {
+    if (placement == nullptr || !placement->has_one_copy()) {
       it = unsettled_.erase(it);
       continue;
     }

@@ -73,7 +73,7 @@ void Replicator::start(std::unique_ptr<Write> write, Bytes page, const Placement
 // A whole backup has a copy of its own to apply patches to.
 bool Replicator::must_hold(PageKey key, const Placement& placement) {
   const Queue& queue = by_page_.at(key);
-  if (placement.backup != kNoShard || queue.released_at == placement.epoch) return false;
+  if (placement.has_two_copies() || queue.released_at == placement.epoch) return false;
   const Write* change = queue.first.get();
   while (change != nullptr && change->record.conflict) change = change->next.get();
   return change != nullptr && !page_after(*change).intact();
