@@ -60,7 +60,7 @@ test-timed: all $(addprefix packages-,test python demo ecoli faults interfaces p
 sanitize: test-asan test-tsan
 
 lint: packages-build packages-lint
-	cmake -S . -B $(BUILD)/lint -G Ninja $(CMAKE_FLAGS) $(CLANG) -DPAGEPOOL_JOIN=ON --log-level=WARNING
+	cmake -S . -B $(BUILD)/lint -G Ninja $(CMAKE_FLAGS) $(CLANG) --log-level=WARNING
 	tools/scripts/lint $(BUILD)/lint $(JOBS) $(SINCE)
 
 format: packages-lint

@@ -3,6 +3,7 @@ find_package(ZLIB REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS assembler/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(assembler STATIC ${sources})
+pagepool_join_sources(assembler ${sources})
 target_link_libraries(assembler PUBLIC pagepool::pagepool absl::flat_hash_map absl::flat_hash_set absl::strings
                                        fmt::fmt Threads::Threads ZLIB::ZLIB)
 

@@ -6,8 +6,9 @@ find_package(pybind11 REQUIRED)
 
 # The package can be imported from the build's python/ folder. setup.py installs the component "python".
 set(package ${PROJECT_BINARY_DIR}/python/pagepool)
-pybind11_add_module(pagepool_python NO_EXTRAS
-  native/batch.cpp native/buffer.cpp native/module.cpp native/numbers.cpp native/sleep_at_exit.cpp)
+set(sources native/batch.cpp native/buffer.cpp native/module.cpp native/numbers.cpp)
+pybind11_add_module(pagepool_python NO_EXTRAS ${sources} native/sleep_at_exit.cpp)
+pagepool_join_sources(pagepool_python ${sources})
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS native/sleep_at_exit.cpp)
 file(STRINGS native/sleep_at_exit.cpp wrapped REGEX "^WRAP")
 list(TRANSFORM wrapped REPLACE "^[A-Z_]+\\(([A-Za-z_]+),.*" "LINKER:--wrap=\\1")

@@ -1,6 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS world/*.cpp pool/*.cpp checks/*.cpp load/*.cpp faults/*.cpp scale/*.cpp
      judging/*.cpp links/*.cpp outage/*.cpp overload/*.cpp remade/*.cpp sick/*.cpp)
-add_library(pagepool_simulator STATIC ${sources} plan.cpp runner.cpp trial.cpp)
+list(APPEND sources plan.cpp runner.cpp trial.cpp)
+add_library(pagepool_simulator STATIC ${sources})
 pagepool_join_sources(pagepool_simulator ${sources})
 target_include_directories(pagepool_simulator PUBLIC . ${PROJECT_SOURCE_DIR})
 target_link_libraries(pagepool_simulator PUBLIC pagepool_server pagepool_agent pagepool_directory

@@ -4,7 +4,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 
 set(PAGEPOOL_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
-option(PAGEPOOL_JOIN "Compile sources in groups, as sanitized builds always do" OFF)
+set(PAGEPOOL_ALONE "" CACHE STRING "A regular expression for the sources to compile alone, which keeps their edits cheap")
 
 if(PROJECT_IS_TOP_LEVEL)
   if(NOT CMAKE_BUILD_TYPE)
@@ -15,6 +15,8 @@ if(PROJECT_IS_TOP_LEVEL)
   set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
   set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
   add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror)
+  # A group includes its sources by their full paths. With those in __FILE__, ccache could not serve another clone.
+  add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
   # Messages name a source from the repository's root, so ccache can share objects between checkouts.
   add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 endif()

@@ -1,6 +1,5 @@
-# Sanitized builds and the linter take a target's sources in groups, each as one file. Most of a file's time goes on
-# the headers and templates that it shares with its neighbours. Other builds compile each file alone, which keeps an
-# edit cheap and shows a missing include. journal/ci.md has the figures.
+# A target's sources are compiled in groups, each as one file. Most of a file's time goes on the headers and
+# templates that it shares with its neighbours. journal/build-time.md has the figures.
 
 # Sets `out` to the names that `file` declares outside any class or function. It relies on clang-format's layout.
 function(pagepool_declared_names file out)
@@ -17,27 +16,64 @@ function(pagepool_declared_names file out)
   set(${out} ${declarations} PARENT_SCOPE)
 endfunction()
 
-# Puts each of the sources that follow in the first group that has room, and in which no file declares one of its
-# names. So two files may go on using one name for things of their own.
-function(pagepool_join_sources target)
-  if(NOT PAGEPOOL_SANITIZE AND NOT PAGEPOOL_JOIN)
+# Appends the groups of the sorted paths that follow to `groups`, and notes each path's group in a property.
+# A long list is cut before that path of its middle third which has the least hash. So neighbours stay together, and a
+# new file seldom moves a cut, which would make ccache miss.
+function(pagepool_cut_into_groups name)
+  set(most_files 18)
+  list(LENGTH ARGN count)
+  if(count LESS_EQUAL most_files)
+    foreach(path ${ARGN})
+      set_property(DIRECTORY PROPERTY home_${path} ${name})
+    endforeach()
+    set(groups ${groups} ${name} PARENT_SCOPE)
     return()
   endif()
-  set(most_files 12)
+  math(EXPR first "${count} / 3")
+  math(EXPR last "${count} - ${first}")
+  set(least "g")
+  foreach(index RANGE ${first} ${last})
+    list(GET ARGN ${index} path)
+    string(MD5 hash ${path})
+    if(hash STRLESS least)
+      set(least ${hash})
+      set(cut ${index})
+    endif()
+  endforeach()
+  list(SUBLIST ARGN 0 ${cut} before)
+  list(SUBLIST ARGN ${cut} -1 after)
+  pagepool_cut_into_groups(${name}0 ${before})
+  pagepool_cut_into_groups(${name}1 ${after})
+  set(groups ${groups} PARENT_SCOPE)
+endfunction()
+
+# Puts each of the sources that follow in its own group, or else in the first in which no file declares one of its
+# names. So two files may go on using one name for things of their own.
+function(pagepool_join_sources target)
   set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
   # GCC takes an included source for a header, in which an unnamed namespace would be a mistake.
   target_compile_options(${target} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
-  list(LENGTH ARGN most_groups)
+  get_target_property(folder ${target} SOURCE_DIR)
+  set(paths "")
   foreach(source ${ARGN})
-    pagepool_declared_names(${source} names)
-    foreach(group RANGE ${most_groups})
+    cmake_path(ABSOLUTE_PATH source BASE_DIRECTORY ${folder})
+    cmake_path(RELATIVE_PATH source BASE_DIRECTORY ${folder})
+    list(APPEND paths ${source})
+  endforeach()
+  list(SORT paths)
+  set(groups "")
+  pagepool_cut_into_groups(g ${paths})
+  foreach(path ${paths})
+    pagepool_declared_names(${folder}/${path} names)
+    get_property(home DIRECTORY PROPERTY home_${path})
+    foreach(group ${home} ${groups} spare)
       set(others ${names_${group}})
       list(REMOVE_ITEM others "" ${names})
-      list(LENGTH files_${group} files)
-      if(files LESS most_files AND "${others}" STREQUAL "${names_${group}}")
-        list(APPEND files_${group} ${source})
+      if("${others}" STREQUAL "${names_${group}}")
         list(APPEND names_${group} ${names})
-        set_source_files_properties(${source} TARGET_DIRECTORY ${target} PROPERTIES UNITY_GROUP ${group})
+        if(NOT PAGEPOOL_ALONE OR NOT "${folder}/${path}" MATCHES "${PAGEPOOL_ALONE}")
+          set_source_files_properties(${folder}/${path} TARGET_DIRECTORY ${target} PROPERTIES UNITY_GROUP ${group})
+        endif()
         break()
       endif()
     endforeach()

@@ -14,7 +14,7 @@ namespace {
 using nlohmann::json;
 
 /// What drains and rebalancing both take.
-struct Pace {
+struct PaceOptions {
   std::optional<uint64_t> rate;
   bool pause = false;
   bool resume = false;
@@ -44,7 +44,7 @@ struct DrainOptions {
   std::optional<std::string> zone;
   std::optional<std::string> replacement;
   std::optional<uint32_t> batch;
-  Pace pace;
+  PaceOptions pace;
   bool cancel = false;
   bool dry_run = false;
   bool use_reserve = false;
@@ -52,7 +52,7 @@ struct DrainOptions {
 };
 
 json drain_request(const DrainOptions& options) {
-  const Pace& pace = options.pace;
+  const PaceOptions& pace = options.pace;
   json request = {{"command", options.cancel ? "cancel_drain" : "drain"}};
   require(options.servers.empty() == options.zone.has_value(), "name the servers to drain, or give --zone");
   if (options.zone) request["zone"] = *options.zone;
@@ -147,7 +147,7 @@ void declare_drain_options(const Command& command, const std::shared_ptr<DrainOp
 }
 
 struct RebalanceOptions {
-  Pace pace;
+  PaceOptions pace;
   bool now = false;
   bool on = false;
   bool off = false;
