@@ -55,8 +55,14 @@ void ignore_stray_signals() {
   for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) ignore(number);
 }
 
+static const char* notify_socket() {
+  return std::getenv("NOTIFY_SOCKET");  // NOLINT(concurrency-mt-unsafe): we never set it.
+}
+
+bool is_a_unit() { return notify_socket() != nullptr; }
+
 void report_ready() {
-  const char* variable = std::getenv("NOTIFY_SOCKET");  // NOLINT(concurrency-mt-unsafe): we never set it.
+  const char* variable = notify_socket();
   if (variable == nullptr) return;
   sockaddr_un address{.sun_family = AF_UNIX};
   const size_t size = std::string_view(variable).copy(address.sun_path, sizeof address.sun_path);

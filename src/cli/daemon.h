@@ -19,7 +19,9 @@ class LogRelay;
 /// closed terminal or of a log rotation. A program that it execs ignores them too.
 void ignore_stray_signals();
 
-/// Tells systemd, if that started the process as a unit of Type=notify.
+/// Whether systemd started the process, as a unit of Type=notify.
+[[nodiscard]] bool is_a_unit();
+/// Tells systemd, if so.
 void report_ready();
 
 /// Holds back SIGTERM and SIGINT for wait(). Make it before any thread, since threads inherit the mask.

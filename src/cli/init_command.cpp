@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/operator/text.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/system.h"
 
@@ -13,10 +14,12 @@ struct InitOptions {
   std::string dir;
   std::vector<Address> directories;
   std::string etcd_data = "/var/lib/pagepool";
+  bool bare_metal = false;
 };
 
 Config new_config(const InitOptions& options) {
   Config config{generate_credentials()};
+  config.settings.bare_metal = options.bare_metal;
   for (const Address& address : options.directories) {
     if (address.port > UINT16_MAX - kDirectoryPorts)
       throw Error(Status::invalid, "--directory: the port is too high");
@@ -47,8 +50,9 @@ Exit init(const Invocation& call, const InitOptions& options) {
   create_directories(dir);
   for (const auto& [path, contents] : files) write_text(path, format_config(contents));
   call.report({{"pool", files[0].first}, {"operator", files[1].first}, {"host", files[2].first}},
-              fmt::format("Wrote {} for servers and directories, {} for operators and {} for programs.",
-                          files[0].first.string(), files[1].first.string(), files[2].first.string()));
+              fmt::format("Wrote {} for servers and directories, {} for operators and {} for programs.\n{}",
+                          files[0].first.string(), files[1].first.string(), files[2].first.string(),
+                          describe_bare_metal(options.bare_metal)));
   return Exit::kOk;
 }
 
@@ -61,6 +65,8 @@ void declare_init(const Command& program) {
       .required("--directory", options->directories,
                 "A directory's address; give three. It also takes the next three ports, for HTTP and etcd")
       .option("--etcd-data", options->etcd_data, "The folder for etcd's data on the directories' machines")
+      .flag("--bare-metal", options->bare_metal,
+            "Declare that no hypervisor hides under the pool's machines. Reads then save a hop")
       .footer("Example:\n  pagepool init --dir keys --directory a:7100 --directory b:7100 --directory c:7100")
       .run([options](const Invocation& call) { return init(call, *options); });
 }

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/key_check.h"
 #include "runtime/require.h"
 #include "runtime/system.h"
 
@@ -13,6 +14,7 @@ namespace {
 struct KeyOptions {
   std::string dir;
   std::vector<std::string> roles;
+  bool force = false;
 };
 
 constexpr const char* kHandOut =
@@ -41,18 +43,27 @@ void switch_over(Credentials& credentials) {
   credentials.spares_are_previous = true;
 }
 
-void finish(Credentials& credentials) {
+void finish(Config& pool, bool force) {
+  Credentials& credentials = pool.credentials;
   require(credentials.spare_keys != Keys{}, "no rotation is under way");
   require(credentials.spares_are_previous, "the keys are not switched yet: run 'pagepool keys switch' first");
+  try {
+    if (!force) require_keys_everywhere(pool);
+  } catch (const std::runtime_error& problem) {
+    throw std::runtime_error(
+        fmt::format("the old keys are kept, because {}. Whatever has only those would be cut off. Hand out "
+                    "the files of the last step, or give --force",
+                    problem.what()));
+  }
   credentials.spare_keys = {};
 }
 
 Exit rewrite(const Invocation& call, const std::filesystem::path& dir,
-             const std::function<void(Credentials&)>& step, std::string_view next) {
+             const std::function<void(Config&)>& step, std::string_view next) {
   Config pool = load_config(dir / "pool.toml");
   for (const Role role : kRoles)
     require(pool.credentials.key(role).has_value(), fmt::format("pool.toml lacks the {} key", name_of(role)));
-  step(pool.credentials);
+  step(pool);
   // pool.toml goes last, so that a step which was cut short can be run again.
   std::vector<std::pair<std::string, Config>> files;
   for (const auto& [name, role] :
@@ -84,17 +95,21 @@ void declare_keys(const Command& program) {
       .option("--key", options->roles, "host, operator or server [all three]")
       .run([options](const Invocation& call) {
         return rewrite(
-            call, options->dir, [&](Credentials& credentials) { add(credentials, options->roles); },
+            call, options->dir, [&](Config& pool) { add(pool.credentials, options->roles); },
             "Then run 'pagepool keys switch'.");
       });
   step("switch", "Second: use the new keys, and still accept the old").run([options](const Invocation& call) {
     return rewrite(
-        call, options->dir, switch_over,
+        call, options->dir, [](Config& pool) { switch_over(pool.credentials); },
         "Once the programs that have only the old host key have ended, run 'pagepool keys finish'.");
   });
-  step("finish", "Third: forget the old keys").run([options](const Invocation& call) {
-    return rewrite(call, options->dir, finish, "The old keys then open no link.");
-  });
+  step("finish", "Third: forget the old keys, once every server has the new")
+      .flag("--force", options->force, "Do not ask the pool")
+      .run([options](const Invocation& call) {
+        return rewrite(
+            call, options->dir, [&](Config& pool) { finish(pool, options->force); },
+            "The old keys then open no link.");
+      });
 }
 
 }  // namespace pagepool

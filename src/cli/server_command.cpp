@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/key_check.h"
 #include "cli/memory_holder.h"
 #include "cli/operator/waiting.h"
 #include "cli/server_process.h"
@@ -17,7 +18,7 @@ namespace {
 
 struct ServerOptions {
   std::string name = own_hostname();
-  std::string zone = own_hostname();
+  std::optional<std::string> zone;
   Address listen{kLoopback, 7000};
   std::string advertise;
   std::optional<Address> http;
@@ -44,7 +45,7 @@ ShardProfile profile_of(const ServerOptions& options, const Resources& resources
     throw Error(Status::invalid, "--listen: each shard takes a port, and the last would be past 65535");
   }
   return {.server = parse_name(options.name),
-          .zone = parse_name(options.zone),
+          .zone = parse_name(options.zone.value_or(own_hostname())),
           .shards = shards,
           .address = advertised_address(options),
           .capacity_pages = options.memory.bytes / kPageSize,
@@ -78,6 +79,8 @@ Bookmark seen_by(const ServerProcess& server) {
 }
 
 /// A signal to stop, which holds until the server has exited or an operator has cancelled its drain.
+/// Under systemd no cancel ends it: the unit would stay "deactivating", and take neither a restart nor a
+/// reload.
 class Stop {
  public:
   Stop(const Config& config, const ServerProcess& server, const std::string& name, const StopSignals& signals,
@@ -88,6 +91,7 @@ class Stop {
   bool is_done() {
     if (std::exchange(signalled_, false) || signals_.wait(asked_ ? 1s : 250ms)) {
       asked_ = true;
+      server_.set_stopping(is_a_unit() ? Stopping::kForGood : Stopping::kUnlessCancelled);
       obstacle_.clear();
       cancels_.reset();
     }
@@ -103,8 +107,12 @@ class Stop {
       log_("drained");
       return true;
     } catch (const DrainCancelled& problem) {
-      log_(fmt::format("still serving, because {}. Signal it again to retry", problem.what()));
-      asked_ = false;
+      cancels_.reset();
+      asked_ = is_a_unit();
+      if (!asked_) server_.set_stopping(Stopping::kNo);
+      log_(fmt::format(
+          "still serving, because {}. {}", problem.what(),
+          asked_ ? "It drains again, since systemd cannot take a stop back" : "Signal it again to retry"));
     } catch (const std::exception& problem) {
       if (every_shard(server_, is_empty)) {
         log_(fmt::format("stops without a drain, since it holds nothing: {}", problem.what()));
@@ -145,20 +153,37 @@ class Stop {
   std::optional<uint64_t> cancels_;  ///< The directory's count when this stop first reached it.
 };
 
+/// Keys that follow none of the server's own would cut it off, unless it is the server that has been left
+/// behind.
+void check_skipped_steps(Config config, const Credentials& next) {
+  const auto* skipped = std::ranges::find_if(kRoles, [&](Role role) {
+    const std::vector<Key> keys = next.all_keys(role);
+    return std::ranges::find_first_of(keys, config.credentials.all_keys(role)) == keys.end();
+  });
+  if (skipped == kRoles.end()) return;
+  config.credentials = next;
+  try {
+    require_keys_at_leader(config);
+  } catch (const std::runtime_error& problem) {
+    throw Error(Status::invalid,
+                fmt::format("the file has no {} key that is in use here, so a step of the rotation was "
+                            "skipped, and the pool does not confirm its keys: {}",
+                            name_of(*skipped), problem.what()));
+  }
+}
+
 /// A restart would take a drain, so a server is the one process that takes new keys while it runs.
-void reload_keys(const Invocation& call, Credentials& credentials, const ServerProcess& server,
+void reload_keys(const Invocation& call, Config& config, const ServerProcess& server,
                  const Endpoint::Log& log) {
   try {
     const Credentials read = call.config().credentials;
-    require(read.pool == credentials.pool, "the file is another pool's");
+    require(read.pool == config.credentials.pool, "the file is another pool's");
     for (const Role role : kRoles) {
-      const std::vector<Key> keys = read.all_keys(role);
-      require(std::ranges::find_first_of(keys, credentials.all_keys(role)) != keys.end(),
-              fmt::format("the file has no {} key that is in use here, so a step of the rotation was skipped",
-                          name_of(role)));
+      require(read.key(role).has_value(), fmt::format("the file has no {} key", name_of(role)));
     }
-    credentials = read;
-    server.set_credentials(credentials);
+    check_skipped_steps(config, read);
+    config.credentials = read;
+    server.set_credentials(read);
     log("has read its keys again");
   } catch (const Error& problem) {
     log(fmt::format("keeps its keys: {}", problem.what()));
@@ -177,10 +202,10 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   }
   start_memory_holder();
   std::optional<ServerProcess> running;
-  const StopSignals signals([&] { reload_keys(call, config.credentials, *running, log); });
+  const StopSignals signals([&] { reload_keys(call, config, *running, log); });
   // A port in use must fail the start before any shard has joined.
   if (options.http) std::ignore = listen_on(*options.http);
-  const ServerProcess& server = running.emplace(config, profile, options.listen.hostname);
+  const ServerProcess& server = running.emplace(config, profile, !options.zone, options.listen.hostname);
   std::optional<HttpServer> http;
   if (options.http) http.emplace(*options.http, pages_of(server));
   log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
@@ -209,7 +234,9 @@ void declare_server(const Command& program) {
       .option("--http", options->http, "Where it serves metrics and its health check")
       .option("--shards", options->shards,
               "Threads, each with its share of the memory [half the cores or CPU quota, from 1 to 4]")
-      .option("--zone", options->zone, "A page's two copies go to different zones where they can")
+      .option(
+          "--zone", options->zone,
+          "A page's two copies go to different zones where they can [one for the servers of each machine]")
       .flag("--overcommit", options->overcommit,
             "Let regions reserve more than --memory. Writes then can fail")
       .footer(

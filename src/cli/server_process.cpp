@@ -4,6 +4,7 @@
 
 #include "cli/daemon.h"
 #include "pagepool/pagepool.hpp"
+#include "runtime/own_clock.h"
 #include "server/store/frame_limit.h"
 
 namespace pagepool {
@@ -29,12 +30,14 @@ ShardThread::~ShardThread() {
   if (thread.joinable()) thread.join();
 }
 
-ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile,
+ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
                              const std::string& listen_hostname)
     : blocks_(profile.shards,
               profile.capacity_pages / profile.shards / kBlockPages * config.settings.resident_percent / 100,
               frame_limit(profile.capacity_pages / profile.shards, profile.overcommit) / kBlockPages + 1) {
   ShardConfig shard_config{config.settings, profile, config.directory_addresses(), id_};
+  shard_config.boot = own_boot();
+  shard_config.zone_is_default = zone_is_default;
   shard_config.budget->plan_trial();
   ShardProfile& own = shard_config.profile;
   own.capacity_pages /= profile.shards;
@@ -54,6 +57,10 @@ ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile,
 
 void ServerProcess::set_credentials(const Credentials& credentials) const {
   for (const auto& each : shards_) each->loop.ask([&] { each->endpoint.set_credentials(credentials); }).get();
+}
+
+void ServerProcess::set_stopping(Stopping stopping) const {
+  for (const auto& each : shards_) each->loop.ask([&] { each->shard.set_stopping(stopping); }).get();
 }
 
 void ServerProcess::check_accepted() const {

@@ -30,12 +30,14 @@ class ServerProcess {
   /// `profile` is the whole server's: the shards divide its capacity, and take ports from that of its
   /// address. Throws Error, before any shard has joined the pool, if one of them cannot listen on
   /// `listen_hostname`, or if the memory cannot be mapped.
-  ServerProcess(const Config& config, const ShardProfile& profile, const std::string& listen_hostname);
+  ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
+                const std::string& listen_hostname);
 
   [[nodiscard]] const std::vector<std::unique_ptr<ShardThread>>& shards() const { return shards_; }
   /// The random number by which the directory tells this process from others of its name.
   [[nodiscard]] uint64_t id() const { return id_; }
   void set_credentials(const Credentials& credentials) const;
+  void set_stopping(Stopping stopping) const;
   /// Throws if the pool will not have this server: Error(denied) if that is for its key.
   void check_accepted() const;
 

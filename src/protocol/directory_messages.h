@@ -44,7 +44,6 @@ struct SettingValue {
 struct FileTerms {
   std::vector<uint64_t> host_key_prints;
   std::vector<SettingValue> settings;
-  bool bare_metal = false;  ///< Its operator has declared that its clock never stops. Level 4.
 };
 
 /// The first message on a link. The answer is a complete View, Evicted, Refused or Disowned.
@@ -60,6 +59,8 @@ struct Join {
   LifeId life{};                         ///< Likewise.
   FileTerms terms;
   std::vector<uint64_t> client_digest;  ///< Of the clients that it knows, as in client_digest.h, or empty.
+  uint64_t boot = 0;  ///< Names the kernel that it runs on, which containers share. Zero if unknown.
+  bool zone_is_default = false;  ///< Nobody chose `profile.zone`.
 };
 
 /// A client that is not retired, and the nonce of the client that was given its id.
@@ -151,6 +152,13 @@ struct WithheldPages {
   std::vector<ShardId> awaited;  ///< If they are damaged: the copies, all out of reach, that may be sound.
 };
 
+/// Whether a server has been told to stop.
+enum class Stopping : uint8_t {
+  kNo,
+  kUnlessCancelled,  ///< Cancelling its drain calls the stop off.
+  kForGood,          ///< By systemd, which cannot take a stop back.
+};
+
 /// Sent at each heartbeat, and at once when `suspects` grows or a retirement or a region's closing takes
 /// hold.
 struct Report {
@@ -177,6 +185,8 @@ struct Report {
   std::vector<PageKey> corrupt;   ///< The first few of its pages of which it knows that no copy is sound.
   std::vector<PacedPages> paced;  ///< What it has sent for the jobs of View::paces since its last Report.
   std::vector<WithheldPages> withheld;
+  std::vector<uint64_t> key_prints;  ///< Of every key that it accepts. A server of release 0.3.0 sends none.
+  Stopping stopping{};
 };
 
 // The four requests below are answered only by the change that they cause, and are sent again on a new link.

@@ -1,6 +1,7 @@
 // The seam between protocol logic and the world. The runtime and the simulator both implement Network.
 #pragma once
 
+#include <array>
 #include <string_view>
 
 #include "base/time.h"
@@ -17,6 +18,7 @@ inline constexpr LinkId kNoLink{};
 
 /// Which key the dialling end of a link has proved.
 enum class Role : uint8_t { kClient, kOperator, kServer };
+inline constexpr std::array kRoles{Role::kClient, Role::kOperator, Role::kServer};
 
 enum class CloseReason : uint8_t {
   kBroken,  ///< Refused, reset, ended, garbled, or dropped because the peer stopped reading.
@@ -44,9 +46,9 @@ class Network {
   [[nodiscard]] virtual ClockId clock_id(Instant now) = 0;
   /// The date, as time since 1970. It may jump, so it is only for showing to people.
   [[nodiscard]] virtual Duration date(Instant now) const { return now.time_since_epoch(); }
-  /// For each host key that this process accepts, a number that tells it from others and does not give it
-  /// away.
-  [[nodiscard]] virtual std::vector<uint64_t> host_key_prints() const { return {}; }
+  /// For each key of a role that this process accepts, a number that tells it from others and does not give
+  /// it away. The one in use comes first.
+  [[nodiscard]] virtual std::vector<uint64_t> key_prints(Role /*role*/) const { return {}; }
   /// Counts a rare branch. `event` is a string literal in snake_case.
   virtual void note(std::string_view event) = 0;
   /// Tells the operator something.

@@ -19,6 +19,7 @@ constexpr auto kEntries = std::to_array<SettingEntry>({
     {"host_lease", &Settings::host_lease, kPool, kMillisecond, kDay},
     {"host_retirement", &Settings::host_retirement, kPool, kMillisecond, 365 * kDay},
     {"read_lease", &Settings::read_lease, kPool, 0, kDay},
+    {"bare_metal", &Settings::bare_metal, kPool, 0, 1},
     {"clock_drift_percent", &Settings::clock_drift_percent, kPool, 0, 40},
     {"heartbeat", &Settings::heartbeat, kPool, kMillisecond, kDay},
     {"silence", &Settings::silence, kPool, kMillisecond, kDay},
@@ -42,17 +43,20 @@ constexpr auto kEntries = std::to_array<SettingEntry>({
 
 uint64_t SettingEntry::get(const Settings& settings) const {
   const Overloaded read{[&](Duration Settings::*field) -> uint64_t { return (settings.*field).count(); },
-                        [&](uint32_t Settings::*field) -> uint64_t { return settings.*field; }};
+                        [&](uint32_t Settings::*field) -> uint64_t { return settings.*field; },
+                        [&](bool Settings::*field) -> uint64_t { return settings.*field ? 1 : 0; }};
   return std::visit(read, member);
 }
 
 void SettingEntry::put(Settings& settings, uint64_t value) const {
   const Overloaded write{[&](Duration Settings::*field) { settings.*field = Duration(value); },
-                         [&](uint32_t Settings::*field) { settings.*field = static_cast<uint32_t>(value); }};
+                         [&](uint32_t Settings::*field) { settings.*field = static_cast<uint32_t>(value); },
+                         [&](bool Settings::*field) { settings.*field = value != 0; }};
   std::visit(write, member);
 }
 
 std::string SettingEntry::text(uint64_t value) const {
+  if (is_flag()) return value != 0 ? "true" : "false";
   return is_duration() ? format_duration(Duration(value)) : std::to_string(value);
 }
 
@@ -80,6 +84,8 @@ std::vector<SettingValue> pool_values(const Settings& settings) {
 }
 
 void adopt(Settings& settings, std::span<const SettingValue> values) {
+  // A pool that release 0.3.0 made has stored no such value, and a file must not stand in for it.
+  if (!values.empty()) settings.bare_metal = false;
   for (const auto& [name, value] : values) {
     const SettingEntry* entry = setting_named(name);
     if (entry != nullptr && entry->is_pool_wide() && entry->allows(value)) entry->put(settings, value);

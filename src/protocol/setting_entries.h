@@ -24,13 +24,14 @@ struct SettingEntry {
   };
 
   std::string_view name;
-  std::variant<Duration Settings::*, uint32_t Settings::*> member;
+  std::variant<Duration Settings::*, uint32_t Settings::*, bool Settings::*> member;
   Scope scope{};
-  /// Here and below, a duration is a number of nanoseconds.
+  /// Here and below, a duration is a number of nanoseconds, and a flag is 0 or 1.
   uint64_t least = 1;
   uint64_t most = UINT32_MAX;
 
   [[nodiscard]] bool is_duration() const { return member.index() == 0; }
+  [[nodiscard]] bool is_flag() const { return member.index() == 2; }
   [[nodiscard]] bool is_pool_wide() const { return scope == Scope::kPool; }
   [[nodiscard]] bool allows(uint64_t value) const { return least <= value && value <= most; }
   [[nodiscard]] uint64_t get(const Settings& settings) const;

@@ -52,6 +52,10 @@ struct Settings {
   uint32_t move_slice_pages = 1024;
   /// The least that the directory logs between two snapshots.
   uint32_t snapshot_log_bytes = 128U << 10U;
+  /// The operator's word that no hypervisor hides under a process of the pool. Reads on bare metal then use
+  /// read leases, and save their hop through the backup. It is off because no process can check it, and a
+  /// wrong word lets old pages be read. See journal/bugs/hidden-hypervisor.md.
+  bool bare_metal = false;
 
   /// How long the pool waits where the signs of a failure are unclear, and the unit of its slower timers.
   /// The extra time lets TCP send a lost packet again, which takes it 200 ms or more.

@@ -216,6 +216,7 @@ class ConfigReader {
 
   static std::string setting_text(const SettingEntry& entry, const toml::node& node) {
     if (node.is_integer()) return std::to_string(node.as_integer()->get());
+    if (node.is_boolean() && entry.is_flag()) return entry.text(node.as_boolean()->get() ? 1 : 0);
     if (node.is_string() && entry.is_duration()) return node.as_string()->get();
     const std::string example = entry.text(Settings{});
     throw Error(Status::invalid,

@@ -12,8 +12,6 @@ namespace pagepool {
 
 using Key = std::array<uint8_t, 32>;
 
-inline constexpr std::array kRoles{Role::kClient, Role::kOperator, Role::kServer};
-
 using Keys = std::array<std::optional<Key>, kRoles.size()>;
 
 /// The pool that a process belongs to, and those of its keys that the process has.

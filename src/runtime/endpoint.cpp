@@ -63,9 +63,10 @@ void Endpoint::mark_bulk(LinkId link) { links_.mark_bulk(*this, link); }
 
 MutableBytes Endpoint::append(LinkId link, size_t size) { return links_.append(*this, link, size); }
 
-std::vector<uint64_t> Endpoint::host_key_prints() const {
-  std::vector<uint64_t> prints;
-  for (const Key& key : credentials_.all_keys(Role::kClient)) prints.push_back(fingerprint(key));
+std::vector<uint64_t> Endpoint::key_prints(Role role) const {
+  std::vector<uint64_t>& prints = prints_.at(raw(role));
+  if (!prints.empty()) return prints;
+  for (const Key& key : credentials_.all_keys(role)) prints.push_back(fingerprint(key));
   return prints;
 }
 

@@ -45,7 +45,10 @@ class Endpoint final : public Network {
   void touch();
 
   /// For the links that open from now on. It must have a key for each role that the old one had.
-  void set_credentials(const Credentials& credentials) { credentials_ = credentials; }
+  void set_credentials(const Credentials& credentials) {
+    credentials_ = credentials;
+    prints_ = {};
+  }
 
   /// From now on its local listener only accepts. `taker` gets each socket, and the id of the process that
   /// dialled if that is known, and must bring it to some endpoint's take_local().
@@ -79,7 +82,7 @@ class Endpoint final : public Network {
   [[nodiscard]] Duration date(Instant /*now*/) const override {
     return std::chrono::system_clock::now().time_since_epoch();
   }
-  [[nodiscard]] std::vector<uint64_t> host_key_prints() const override;
+  [[nodiscard]] std::vector<uint64_t> key_prints(Role role) const override;
   void note(std::string_view event) override { ++notes_[event]; }
   void log(std::string_view line) override;
   [[nodiscard]] MutableBytes append(LinkId link, size_t size) override;
@@ -90,6 +93,7 @@ class Endpoint final : public Network {
   LinkTable& links_;
   Schedule& schedule_;
   Credentials credentials_;
+  mutable std::array<std::vector<uint64_t>, kRoles.size()> prints_;  ///< Worked out at the first use.
   Role role_;
   Duration handshake_timeout_;
   Log log_;

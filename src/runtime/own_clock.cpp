@@ -61,9 +61,9 @@ ClockId stoppable(uint64_t name) { return ClockId{name | 1U}; }
 
 ClockId identify(const std::string& origin) {
   if (origin.empty()) return stoppable(random_value<uint64_t>());
-  if (!may_be_virtual() && reads_kernel_clock(kOwnNamespaces)) return kSteadyClock;
   // Clones of one snapshot have one boot id, so the client's name counts too.
-  return stoppable(std::hash<std::string>{}(origin + own_hostname() + own_namespace("net")));
+  const uint64_t name = std::hash<std::string>{}(origin + own_hostname() + own_namespace("net"));
+  return may_be_virtual() || !reads_kernel_clock(kOwnNamespaces) ? stoppable(name) : ClockId{name << 1U};
 }
 
 }  // namespace
@@ -79,6 +79,11 @@ bool reads_kernel_clock(const std::filesystem::path& namespaces) {
 }
 
 std::string own_network() { return boot_id() + own_namespace("net", "/proc/thread-self/ns"); }
+
+uint64_t own_boot() {
+  const std::string boot = boot_id();
+  return boot.empty() ? 0 : std::hash<std::string>{}(boot);
+}
 
 MachineId own_machine() {
   return MachineId{std::hash<std::string>{}(boot_id() + own_hostname() + own_namespace("net")) | 1U};

@@ -32,6 +32,8 @@ class OwnClock {
 /// Whether the process whose /proc/PID/ns is `namespaces` surely reads the kernel's clock with no offset.
 [[nodiscard]] bool reads_kernel_clock(const std::filesystem::path& namespaces);
 
+/// The same for all processes on this kernel, in whichever container, until it restarts. Zero if unknown.
+[[nodiscard]] uint64_t own_boot();
 /// The same for all processes that share this one's network interfaces.
 [[nodiscard]] MachineId own_machine();
 /// Names this thread's network namespace among all that exist, on any machine.

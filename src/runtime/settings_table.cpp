@@ -38,6 +38,10 @@ const SettingEntry& find_setting(std::string_view name) {
 }
 
 uint64_t parse_setting(const SettingEntry& entry, std::string_view text) {
+  if (entry.is_flag()) {
+    require(text == "true" || text == "false", fmt::format("'{}' is not true or false", text));
+    return text == "true" ? 1 : 0;
+  }
   const uint64_t value = entry.is_duration() ? parse_duration(text).count() : parse_count(text, entry.most);
   require(entry.allows(value),
           fmt::format("'{}' is not from {} to {}", text, entry.text(entry.least), entry.text(entry.most)));

@@ -240,6 +240,9 @@ void Membership::report() {
   report.troubles = stalls_.take();
   prober_.report_to(report.troubles);
   transfers_.report_to(report.troubles);
+  for (const Role role : kRoles)
+    std::ranges::copy(context_.network.key_prints(role), std::back_inserter(report.key_prints));
+  report.stopping = directory_.stopping();
   heat_.fill(report, context_.now);
   directory_.send(report);
   reported_ = context_.now;

@@ -85,7 +85,9 @@ void Shard::join() {
             retained_copies_.shards(),
             position_,
             life_,
-            {network_.host_key_prints(), pool_values(config_.settings)}};
+            {network_.key_prints(Role::kClient), pool_values(config_.settings)}};
+  join.boot = config_.boot;
+  join.zone_is_default = config_.zone_is_default;
   if (membership_) join.client_digest = membership_->context().table.roster.digest().parts();
   network_.send(directory_.link(), join);
 }

@@ -22,6 +22,8 @@ struct ShardConfig {
   uint64_t process = 0;  ///< Drawn at random by each start of a server.
   /// One for all shards of a server.
   std::shared_ptr<CopyBudget> budget = std::make_shared<CopyBudget>();
+  uint64_t boot = 0;  ///< As in Join.
+  bool zone_is_default = false;
 };
 
 struct ShardStats {
@@ -50,6 +52,9 @@ class Shard final : public Machine {
   void prefetch(std::span<const Frame> frames) const override;
   void on_close(LinkId link, CloseReason reason, Instant now) override;
   Instant on_turn(Instant now) override;
+
+  /// For the directory, which hears of it at the next heartbeat.
+  void set_stopping(Stopping stopping) { directory_.set_stopping(stopping); }
 
   /// If not empty, why the pool will not have this shard. It has stopped trying.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }

@@ -93,7 +93,13 @@ TEST_F(AttestedRead, ItIsSentStraightAtOnceWhenTheLinkToTheBackupBreaks) {
   EXPECT_EQ(access_at(kA).primary, kNoShard);
 }
 
+TEST_F(AttestedRead, OneIsSentBetweenClocksThatSeemSteadyUnlessBareMetalIsDeclared) {
+  hear_renewals(true, ClockId{2}, ClockId{4});
+  EXPECT_TRUE(reads_by(kB));
+}
+
 TEST_F(AttestedRead, NoneIsSentWhereALeaseServesOrShardsDoNotAttest) {
+  tell(directory(), Members{.settings = {{"bare_metal", 1}}});
   hear_renewals(true, kSteadyClock, ClockId{2});
   EXPECT_TRUE(reads_by(kA));
   hear_renewals(true, ClockId{2}, ClockId{2});

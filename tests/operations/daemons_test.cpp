@@ -173,8 +173,8 @@ TEST(Sigterm, DoesNotDrainTheProcessThatHasTakenOverTheName) {
   ASSERT_TRUE(eventually([&] { return server_in(pool, "s0").at("state") == "down"; }));
   PortReservation ports(1);
   const std::string address = next_address(ports);
-  successor.emplace(
-      pool.command({"server", "--name", "s0", "--memory", "64MiB", "--shards", "1", "--listen", address}));
+  successor.emplace(pool.command(
+      {"server", "--name", "s0", "--zone", "s0", "--memory", "64MiB", "--shards", "1", "--listen", address}));
   ASSERT_TRUE(eventually([&] {
     const nlohmann::json named = server_in(pool, "s0");
     return named.at("address") == address && named.at("state") == "up";
@@ -209,8 +209,8 @@ TEST(Strangers, TakeAQuarterOfAServersDescriptorsAndStallNoMove) {
   PortReservation ports(2);
   const uint16_t port = ports.take(2);
   Words words{"prlimit", "--nofile=" + std::to_string(kDescriptors)};
-  std::ranges::copy(pool.command({"server", "--name", "small", "--memory", "128MiB", "--shards", "2",
-                                  "--listen", format_address({kLoopback, port})}),
+  std::ranges::copy(pool.command({"server", "--name", "small", "--zone", "small", "--memory", "128MiB",
+                                  "--shards", "2", "--listen", format_address({kLoopback, port})}),
                     std::back_inserter(words));
   pool.json({"rebalance", "--off"});
   server.emplace(words);

@@ -11,14 +11,15 @@ size_t times_logged(const LocalPool& pool, const std::string& process, const std
   return count;
 }
 
-/// Takes one step of a rotation, and gives its file to every daemon as the manual says.
-void take_step(const LocalPool& pool, const std::string& step) {
-  pool.json({"keys", step, "--dir", pool.dir()});
-  for (const char* server : {"s0", "s1", "s2"}) {
+void reload(const LocalPool& pool, const Words& servers) {
+  for (const std::string& server : servers) {
     const size_t before = times_logged(pool, server, "read its keys again");
     pool.signal(server, SIGHUP);
     ASSERT_TRUE(eventually([&] { return times_logged(pool, server, "read its keys again") > before; }));
   }
+}
+
+void restart_directory_machines(const LocalPool& pool) {
   for (const std::string number : {"0", "1", "2"}) {
     for (const std::string& process : {"d" + number, "etcd" + number}) {
       pool.signal(process, SIGTERM);
@@ -29,6 +30,31 @@ void take_step(const LocalPool& pool, const std::string& step) {
     for (const char* directory : {"d0", "d1", "d2"})
       ASSERT_TRUE(eventually([&] { return fetch(pool, directory, "/health/etcd").code == 0; }));
   }
+}
+
+/// Takes one step of a rotation, and gives its file to the daemons as the manual says.
+void take_step(const LocalPool& pool, const std::string& step, const Words& servers = {"s0", "s1", "s2"}) {
+  pool.json({"keys", step, "--dir", pool.dir()});
+  reload(pool, servers);
+  restart_directory_machines(pool);
+}
+
+TEST(Keys, ServersThatMissARotationHoldUpItsEndAndCanStillFollowIt) {
+  const LocalPool pool({"--servers", "3"});
+  pool.json({"bench", "--region", "data", "--size", "8MiB", "--fill-only"});
+  take_step(pool, "add", {"s0"});
+  take_step(pool, "switch", {"s0"});
+  ASSERT_TRUE(eventually([&] { return pool.status().at("servers_with_old_keys").size() == 2; }));
+  EXPECT_EQ(pool.run({"status", "--check"}).code, 1);
+  EXPECT_THAT(pool.run({"keys", "finish", "--dir", pool.dir()}),
+              FailsWith(1, "the new keys have not been loaded on"));
+
+  pool.json({"keys", "finish", "--force", "--dir", pool.dir()});
+  restart_directory_machines(pool);
+  ASSERT_TRUE(eventually([&] { return pool.run({"status"}).code == 0; }));
+  reload(pool, {"s0", "s1", "s2"});
+  EXPECT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
+  EXPECT_EQ(pool.run({"get", "data", pool.dir() / "data"}).code, 0);
 }
 
 TEST(Keys, AreAllReplacedWithNoFailedAccess) {
@@ -55,7 +81,10 @@ TEST(Keys, AreAllReplacedWithNoFailedAccess) {
 TEST(Keys, AServerKeepsItsOwnIfTheFileWouldCutItOff) {
   const LocalPool pool;
   const std::string good = file_contents(pool.config());
-  for (const char* step : {"add", "switch", "finish"}) pool.json({"keys", step, "--dir", pool.dir()});
+  for (const char* step : {"add", "switch"}) pool.json({"keys", step, "--dir", pool.dir()});
+  EXPECT_THAT(pool.run({"keys", "finish", "--dir", pool.dir()}),
+              FailsWith(1, "directory lacks the new keys"));
+  pool.json({"keys", "finish", "--force", "--dir", pool.dir()});
   pool.signal("s0", SIGHUP);
   EXPECT_TRUE(logs(pool, "s0", "a step of the rotation was skipped"));
   write_text(pool.config(), good.substr(0, 40));

@@ -11,8 +11,8 @@ class AServerWithAnotherFile : public testing::Test {
     change(config);
     const std::string file = pool.dir() / "other.toml";
     write_text(file, format_config(config));
-    return pagepool_command({"server", "--config", file, "--name", "odd", "--memory", "128MiB", "--shards",
-                             "1", "--listen", next_address(ports)});
+    return pagepool_command({"server", "--config", file, "--name", "odd", "--zone", "odd", "--memory",
+                             "128MiB", "--shards", "1", "--listen", next_address(ports)});
   }
   Finished start(const std::function<void(Config&)>& change) { return Child(command(change)).wait(); }
 

@@ -123,6 +123,15 @@ TEST_F(TheLastServerOfASecondZone, LeavesOnlyOnRequestAndThePoolSaysSo) {
   pool.json({"bench", "--region", "data", "--filled", "--duration", "300ms"});
 }
 
+TEST(Zones, OneThatIsNotChosenIsThatOfTheMachinesOtherServers) {
+  const LocalPool pool({"--directories", "1", "--servers", "2"});
+  PortReservation ports(1);
+  const Child server(pool.command(
+      {"server", "--name", "guest", "--memory", "16MiB", "--shards", "1", "--listen", next_address(ports)}));
+  ASSERT_TRUE(eventually([&] { return server_in(pool, "guest") != nullptr; }));
+  EXPECT_THAT(server_in(pool, "guest").at("zone").get<std::string>(), testing::AnyOf("s0", "s1"));
+}
+
 TEST(Zones, KeepAPagesCopiesApartThroughADrain) {
   const LocalPool pool({"--servers", "1"});
   PortReservation ports(5);

@@ -62,7 +62,7 @@ TEST(Sigterm, LeavesAServerServingUntilItCanBeDrained) {
   const BusyPool pool(2);
   pool.signal("s0", SIGTERM);
   ASSERT_TRUE(logs(pool, "s0", "still serving"));
-  EXPECT_EQ(server_in(pool, "s0").at("state"), "up");
+  EXPECT_TRUE(eventually([&] { return server_in(pool, "s0").at("state") == "stopping"; }));
   pool.add_server();
   EXPECT_TRUE(exits(pool, "s0"));
   const Finished check = pool.run({"status", "--check"});
@@ -79,9 +79,31 @@ TEST(Sigterm, IsCalledOffByACancelWhileItsDrainIsRefused) {
   pool.json({"drain", "s0", "--cancel"});
   pool.add_server();
   ASSERT_TRUE(logs(pool, "s0", "because the drain of s0 was cancelled"));
-  EXPECT_EQ(server_in(pool, "s0").at("state"), "up");
+  EXPECT_TRUE(eventually([&] { return server_in(pool, "s0").at("state") == "up"; }));
   pool.signal("s0", SIGTERM);
   EXPECT_TRUE(exits(pool, "s0"));
+}
+
+TEST(Sigterm, UnderSystemdIsCalledOffByNoCancel) {
+  const LocalPool pool({"--directories", "1", "--servers", "1"});
+  PortReservation ports(1);
+  Words words = pool.command({"server", "--name", "unit", "--zone", "unit", "--memory", "64MiB", "--shards",
+                              "1", "--listen", next_address(ports)});
+  words.insert(words.begin(), {"env", "NOTIFY_SOCKET=" + (pool.dir() / "notify").string()});
+  Child unit(words);
+  const auto comes_to_be = [&](const char* state) {
+    return eventually([&] {
+      const nlohmann::json server = server_in(pool, "unit");
+      return server != nullptr && server.at("state") == state;
+    });
+  };
+  ASSERT_TRUE(comes_to_be("up"));
+  pool.json({"bench", "--region", "data", "--size", "1MiB", "--fill-only"});
+  unit.signal(SIGTERM);
+  ASSERT_TRUE(comes_to_be("stopping"));
+  EXPECT_THAT(pool.run({"drain", "unit", "--cancel"}), FailsWith(1, "systemd is stopping unit"));
+  pool.add_server();
+  EXPECT_EQ(unit.wait().code, 0);
 }
 
 TEST(Sigterm, EndsAServerThatWasEvictedInAStall) {

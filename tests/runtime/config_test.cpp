@@ -52,8 +52,10 @@ TEST_F(ConfigFile, WhatIsWrittenIsReadBack) {
   config.settings.read_lease = 0s;
   config.settings.heartbeat = 1500us;
   config.settings.move_slice_pages = 1;
+  config.settings.bare_metal = true;
   const Config read = load(format_config(config));
   EXPECT_EQ(read.credentials.keys, config.credentials.keys);
+  EXPECT_TRUE(read.settings.bare_metal);
   EXPECT_EQ(read.directory("d0").etcd_data, "/a \"b\"\\é/etcd0");
   EXPECT_EQ(read.directory("d1").etcd_data, folder / "etcd1");
   config.directories[1].etcd_data = folder / "etcd1";

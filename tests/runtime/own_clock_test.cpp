@@ -75,7 +75,7 @@ TEST(OwnClock, IsOneThatCanStopAndThatNobodySharesAfterARestore) {
     if (!hide_a_second()) return kNoNamespace;
     return in_child([&] {
       const ClockId after = clock.id(clock_now());
-      const bool noticed = after != before && after != kSteadyClock && after != OwnClock().id(clock_now());
+      const bool noticed = after != before && !seems_steady(after) && after != OwnClock().id(clock_now());
       return noticed && clock.id(clock_now()) == after ? kNoticed : kUnnoticed;
     });
   });

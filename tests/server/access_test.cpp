@@ -115,14 +115,21 @@ TEST_F(Accesses, APrimaryWhoseClockStoodStillAsksItsBackupAgain) {
 
 TEST(ReadLease, NeedsAClockThatRunsWhileTheGrantorsDoes) {
   const ClockId one{1};
-  const ClockId two{2};
   const ClockId three{3};
-  EXPECT_FALSE(can_time_lease(one, two, three));
-  EXPECT_FALSE(can_time_lease(one, one, kSteadyClock));
-  EXPECT_TRUE(can_time_lease(one, kSteadyClock, three));
-  EXPECT_TRUE(can_time_lease(kSteadyClock, two, three));
-  EXPECT_TRUE(can_time_lease(one, two, one));
-  EXPECT_TRUE(can_time_lease(one, two, two));
+  const ClockId five{5};
+  for (const bool declared : {false, true}) {
+    for (const ClockId steady : {kSteadyClock, ClockId{2}}) {
+      EXPECT_FALSE(can_time_lease(one, one, steady, declared));
+      EXPECT_EQ(can_time_lease(one, steady, five, declared), declared);
+      EXPECT_EQ(can_time_lease(steady, three, five, declared), declared);
+    }
+    EXPECT_FALSE(can_time_lease(one, three, five, declared));
+    EXPECT_TRUE(can_time_lease(one, three, one, declared));
+    EXPECT_TRUE(can_time_lease(one, three, three, declared));
+    EXPECT_TRUE(can_time_lease(ClockId{2}, three, ClockId{2}, declared));
+    EXPECT_EQ(can_time_lease(kSteadyClock, kSteadyClock, kSteadyClock, declared), declared)
+        << "it names no one clock";
+  }
 }
 
 TEST_F(Accesses, APromotedBackupWaitsForItsGrantAndForASecondCopyOfUnfinishedWrites) {

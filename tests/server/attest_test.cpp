@@ -92,7 +92,7 @@ TEST_F(Attesting, ABackupNamesTheReaderItselfAndStopsWhenItHearsOfTheEviction) {
 TEST_F(Attesting, AWordCoversNoReadThatCameAfterItWasAskedFor) {
   join(pair(kSelf, kSecond, 1));
   client_clock_ = ClockId{101};
-  network_.set_clock_id(ClockId{102});
+  network_.set_clock_id(ClockId{103});
   read_through(kSecond);
   ASSERT_EQ(answer(client_).verdict, Verdict::kDone);
   read(client_, 1);

@@ -160,6 +160,23 @@ TEST_F(ShardLeases, AParkedAccessEndsWithTheLeaseThatItWasSentUnder) {
   EXPECT_EQ(shard_.stats().counters.writes, 0U);
 }
 
+TEST_F(ShardLeases, AClockThatSeemsSteadyIsTrustedOnlyWhileThePoolDeclaresBareMetal) {
+  ASSERT_FALSE(reads_alone());
+  ASSERT_TRUE(reads_alone());
+  const auto hear_of = [&](const SettingValue& value) {
+    tell(directory(), View{.self = kSelf,
+                           .position = {1, 1},
+                           .horizon = Epoch{1},
+                           .newest = kThird,
+                           .newest_client = kNewestClient,
+                           .settings = {value}});
+  };
+  hear_of({"clock_drift_percent", 10});
+  EXPECT_FALSE(reads_alone());
+  hear_of({"bare_metal", 1});
+  EXPECT_TRUE(reads_alone());
+}
+
 TEST_F(ShardLeases, AReadLeaseIsNotTrustedOnceBothClocksHaveBeenRestored) {
   ASSERT_FALSE(reads_alone());
   ASSERT_TRUE(reads_alone());

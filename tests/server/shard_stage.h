@@ -10,7 +10,8 @@
 namespace pagepool {
 
 /// Partners on the stage answer only when a story tells them to, and the stories count on this lease.
-inline constexpr Settings kStageSettings{.read_lease = 100ms, .silence = 550ms, .takeover = 1h};
+inline constexpr Settings kStageSettings{
+    .read_lease = 100ms, .silence = 550ms, .takeover = 1h, .bare_metal = true};
 
 class ShardStage : public testing::Test {
  protected:

@@ -24,7 +24,8 @@ Exit status(const Invocation& call, bool check) {
   const json reply = check ? confirmed_status(admin, config.settings) : admin.status();
   call.report(reply, describe_status(reply) + '\n' + describe_format(reply.at("format")));
   const bool is_well = reply.at("every_page_has_two_copies") && reply.value("sick_servers", json()).empty() &&
-                       reply.value("missing_servers", json()).empty();
+                       reply.value("missing_servers", json()).empty() &&
+                       reply.value("servers_with_old_keys", json()).empty();
   return check && !is_well ? Exit::kFailed : Exit::kOk;
 }
 
@@ -65,8 +66,8 @@ void declare_status(const Command& program) {
   auto check = std::make_shared<bool>(false);
   program.subcommand("status", "Show whether every page has two copies, the servers, and what is moving")
       .flag("--check", *check,
-            "Ask every server afresh, and exit with 1 unless every page has two copies and no server is sick "
-            "or missing")
+            "Ask every server afresh, and exit with 1 unless every page has two copies and no server is "
+            "sick, missing or on old keys")
       .run([check](const Invocation& call) { return status(call, *check); });
 
   auto page = std::make_shared<PageName>();

@@ -25,12 +25,6 @@ std::string pace_of(const json& drain) {
                      seconds % 60);
 }
 
-std::string names_in(const json& list) {
-  TextRow names(list.size());
-  std::ranges::transform(list, names.begin(), printable);
-  return fmt::format("{}", fmt::join(names, ", "));
-}
-
 bool is_silent(const json& server) {
   return !server.at("in_touch").get<bool>() && server.at("state") != "down";
 }
@@ -63,6 +57,10 @@ TextRow health_lines(const json& status) {
     lines.push_back(
         fmt::format("MISSING: {}. Start each, or run 'pagepool declare-dead' if it is gone for good.",
                     names_in(missing)));
+  }
+  if (const json stale = status.value("servers_with_old_keys", json()); !stale.empty()) {
+    lines.push_back(
+        fmt::format("OLD KEYS: on {}. Give each the current pool.toml, and reload it.", names_in(stale)));
   }
   if (const uint64_t lost = count(status, "pages_lost"); lost > 0) {
     lines.push_back(fmt::format("LOST: {} pages, in {}.", lost, names_in(status.at("lost_regions"))));
@@ -155,6 +153,12 @@ std::string printable(const json& value) {
   return value.is_string() ? escaped.substr(1, escaped.size() - 2) : escaped;
 }
 
+std::string names_in(const json& list) {
+  TextRow names(list.size());
+  std::ranges::transform(list, names.begin(), printable);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
 std::string format_pages(uint64_t pages) { return format_size(pages * kPageSize); }
 
 std::string format_time(std::chrono::system_clock::time_point time) {
@@ -169,11 +173,19 @@ std::string format_rate(double rate) {
 std::string describe_status(const json& status) {
   const json& p99 = status.at("p99");
   const bool recent = !p99.empty() && p99.back().at("age_s") < 5;
+  TextRow closing = movement_lines(status);
+  if (status.contains("bare_metal")) closing.push_back(describe_bare_metal(status.at("bare_metal")));
   return fmt::format("{}\nLeader {}. Regions: {} ({}). Clients: {}.{}\n\n{}\n\n{}",
                      fmt::join(health_lines(status), "\n"), printable(status.at("leader")),
                      count(status, "regions"), format_pages(status.at("pages")), count(status, "hosts"),
                      recent ? fmt::format(" p99: {} us.", count(p99.back(), "p99_us")) : "",
-                     server_table(status.at("servers")), fmt::join(movement_lines(status), "\n"));
+                     server_table(status.at("servers")), fmt::join(closing, "\n"));
+}
+
+std::string describe_bare_metal(bool declared) {
+  if (declared) return "Bare metal is declared, so a read on bare metal takes one round trip.";
+  return "Bare metal is not declared, so a read between machines takes an extra hop, through the backup.\n"
+         "If no hypervisor runs them, 'pagepool settings --set bare_metal=true' saves that hop.";
 }
 
 std::string describe_drain(const json& drain) {

@@ -14,6 +14,8 @@ using TextRow = std::vector<std::string>;
 [[nodiscard]] std::string format_table(const std::vector<TextRow>& rows);
 /// A value for a terminal: "-" for null, and no control characters, since clients choose their own names.
 [[nodiscard]] std::string printable(const nlohmann::json& value);
+/// The items of a list, printable and with commas between them.
+[[nodiscard]] std::string names_in(const nlohmann::json& list);
 [[nodiscard]] std::string format_pages(uint64_t pages);
 /// In the local time zone, to the second.
 [[nodiscard]] std::string format_time(std::chrono::system_clock::time_point time);
@@ -21,6 +23,8 @@ using TextRow = std::vector<std::string>;
 [[nodiscard]] std::string format_rate(double rate);
 
 [[nodiscard]] std::string describe_status(const nlohmann::json& status);
+/// What the setting `bare_metal` means for reads.
+[[nodiscard]] std::string describe_bare_metal(bool declared);
 [[nodiscard]] std::string describe_drain(const nlohmann::json& drain);
 [[nodiscard]] std::string describe_rebalance(const nlohmann::json& rebalance);
 

@@ -14,7 +14,9 @@ constexpr Duration kAvoidance = 1s;
 bool AttestedReads::is_worth_attesting(const Access& access, const ShardLink& primary,
                                        const ShardLink& backup, Instant now) const {
   if (&primary == &backup || !primary.attests || !backup.attests) return false;
-  if (settings_.read_lease > 0s && can_time_lease(primary.clock, access.clock, backup.clock)) return false;
+  if (settings_.read_lease > 0s &&
+      can_time_lease(primary.clock, access.clock, backup.clock, settings_.bare_metal))
+    return false;
   const auto avoided = avoided_.find({primary.id, backup.id});
   return reads_.size() < kMostReads && (avoided == avoided_.end() || now >= avoided->second);
 }

@@ -45,6 +45,7 @@ class Admin {
   [[nodiscard]] Json fence(const Fields& fields);
   [[nodiscard]] Json events(const Fields& fields) const;
   [[nodiscard]] Json settings(const Fields& fields);
+  [[nodiscard]] Json keys(const Fields& fields) const;
   [[nodiscard]] Json upgrade(const Fields& fields);
   [[nodiscard]] Json declare_dead(const Fields& fields);
 
@@ -68,10 +69,13 @@ class Admin {
   [[nodiscard]] Json describe_losses(std::span<const ShardEntry* const> doomed) const;
   [[nodiscard]] Json describe(Range range, const Placement& run) const;
   [[nodiscard]] Json describe_sickness(const ServerEntry& server) const;
+  /// Those that have said which keys they accept, and lack one that this directory uses.
+  [[nodiscard]] Json servers_with_old_keys() const;
   [[nodiscard]] Json hot_pages() const;
   [[nodiscard]] Json describe_format() const;
   [[nodiscard]] Json describe_rebalancing() const;
   [[nodiscard]] std::string_view state_of(const ServerEntry& server, bool confirmed = true) const;
+  [[nodiscard]] Stopping stopping_of(const ServerEntry& server) const;
   /// It is not in service, and no operator has said that it need not be.
   [[nodiscard]] bool is_missing(const ServerEntry& server) const;
   /// Also between an eviction and its return.

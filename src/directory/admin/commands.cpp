@@ -62,6 +62,7 @@ Json Admin::run(const Fields& fields) {
     return top();
   }
   if (command == "settings") return settings(fields);
+  if (command == "keys") return keys(fields);
   if (command == "upgrade") return upgrade(fields);
   if (command != "status") throw Rejection("invalid", fmt::format("there is no command \"{}\"", command));
   fields.allow({"roll_call"});

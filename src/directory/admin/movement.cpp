@@ -203,7 +203,16 @@ void Admin::check_zones_without(const Servers& leaving) const {
 
 Json Admin::cancel_drain(const Fields& fields) {
   fields.allow({"server", "servers", "zone"});
-  for (const ServerEntry* server : find_servers(fields)) {
+  const Servers servers = find_servers(fields);
+  for (const ServerEntry* server : servers) {
+    if (stopping_of(*server) == Stopping::kForGood && term_.watch.is_in_touch(*server)) {
+      throw Rejection("refused",
+                      fmt::format("systemd is stopping {}, and cannot take that back. Start it again once it "
+                                  "has ended. Meanwhile its drain can be slowed or paused",
+                                  server->name()));
+    }
+  }
+  for (const ServerEntry* server : servers) {
     // A server that has been told to stop may still be asking for a drain, and learns from this to give up.
     if (term_.keeps_orders()) {
       ServerRecord record = server->record;

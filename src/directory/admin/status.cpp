@@ -92,6 +92,8 @@ Json Admin::status(uint64_t roll_call) const {
               {"unconfirmed_servers", unconfirmed},
               {"sick_servers", Json::array()},
               {"missing_servers", Json::array()},
+              {"servers_with_old_keys", servers_with_old_keys()},
+              {"bare_metal", term_.settings.bare_metal},
               {"evictions_stopped", alert.empty() ? Json() : Json(alert)},
               {"regions", table.regions().size()},
               {"hosts", table.clients().size()},
@@ -191,7 +193,12 @@ std::string_view Admin::state_of(const ServerEntry& server, bool confirmed) cons
     const Contact& contact = term_.watch.contact(shard->id());
     return contact.proven || !contact.seen;
   };
-  return server.is_complete() && std::ranges::all_of(server.members, has_joined) ? "up" : "joining";
+  if (!server.is_complete() || !std::ranges::all_of(server.members, has_joined)) return "joining";
+  return stopping_of(server) == Stopping::kNo ? "up" : "stopping";
+}
+
+Stopping Admin::stopping_of(const ServerEntry& server) const {
+  return server.members.empty() ? Stopping::kNo : term_.watch.contact(server.members.front()->id()).stopping;
 }
 
 Json Admin::describe(const ServerEntry& server, bool confirmed) const {

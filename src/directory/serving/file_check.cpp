@@ -74,7 +74,8 @@ Settings wariest_settings(const Term& term) {
 std::optional<std::string> find_conflict(const FileTerms& own, const Term& term) {
   if (own.settings.empty()) return std::nullopt;
   const auto& prints = own.host_key_prints;
-  if (!prints.empty() && std::ranges::find_first_of(prints, term.outbox.host_key_prints()) == prints.end())
+  if (!prints.empty() &&
+      std::ranges::find_first_of(prints, term.outbox.key_prints(Role::kClient)) == prints.end())
     return "its host key is not the directory's, so no client could read its pages";
   const Settings file = settings_in(own, term);
   return term.keeps_settings() ? find_overruled(file, term) : find_unsafe(file, term.settings);

@@ -211,6 +211,7 @@ void ShardService::welcome(LinkId link, const Join& join, ShardId shard, bool pr
     return outbox.close(link);
   outbox.close(earlier);
   outbox.peer(link)->shard = shard;
+  zones_.on_join(term_.table.shard(shard).server->record.id, join);
   term_.watch.on_join(shard, link, proven, join.terms);
   term_.views.on_join(shard, join.client_digest);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "directory/serving/machine_zones.h"
 #include "directory/term/term.h"
 
 namespace pagepool::directory {
@@ -27,6 +28,7 @@ class ShardService {
   void refuse(LinkId link, std::string reason);
 
   Term& term_;
+  MachineZones zones_{term_};
   /// How many links had been accepted when a server's process took its name.
   absl::btree_map<ServerId, Arrival> named_at_;
   /// The process that was last said to wait for each name.

@@ -61,6 +61,8 @@ void Watch::on_report(ShardId shard, const Report& report) {
   if (std::exchange(contact.accesses, report.accesses) != report.accesses) contact.served = now_;
   count_pages_sent(contact, report);
   contact.withheld = report.withheld;
+  contact.key_prints = report.key_prints;
+  contact.stopping = report.stopping;
   contact.sending = report.sending;
   contact.receiving = report.receiving;
   contact.queued <<= 1;

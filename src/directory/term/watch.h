@@ -30,6 +30,8 @@ struct Contact {
   std::vector<WithheldPages> withheld;
   std::bitset<32> queued;  ///< What its latest Reports said of that.
   Instant avoided_until{};
+  std::vector<uint64_t> key_prints;
+  Stopping stopping{};
   std::vector<SettingValue> file;  ///< The settings in its server's file.
 
   [[nodiscard]] bool has_hung_up() const { return seen && link == kNoLink; }

@@ -33,6 +33,9 @@ class DirectoryLink {
   /// As in the last View that had one.
   [[nodiscard]] Instant beat() const { return beat_; }
   [[nodiscard]] Instant due() const { return due_; }
+  /// What each Report is to say of the server, whichever member sends it.
+  [[nodiscard]] Stopping stopping() const { return stopping_; }
+  void set_stopping(Stopping stopping) { stopping_ = stopping; }
 
  private:
   void on_heard(Instant now);
@@ -44,6 +47,7 @@ class DirectoryLink {
   size_t failures_ = 0;
   LinkId link_ = kNoLink;
   bool joined_ = false;
+  Stopping stopping_{};
   Instant beat_{};
   Instant due_{};
 };

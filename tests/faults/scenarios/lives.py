@@ -124,7 +124,7 @@ def old_server_beside_a_new_pool(trial: Trial) -> None:
         await_cause(process)
     require(waiting.finish(terminate=False) == 1, "the old command took the new pool's word")
 
-    pool.launch("namesake", "s3", trial.site.program, "server", "--name", "s3", "--listen",
+    pool.launch("namesake", "s3", trial.site.program, "server", "--name", "s3", "--zone", "s3", "--listen",
                 f"{address_of('s3')}:7200", "--memory", "512MiB")
     pool.servers.append("s3")
     pool.await_health()

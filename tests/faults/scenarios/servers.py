@@ -5,7 +5,6 @@ import random
 import time
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 
 from tests.faults.harness.pool import DIRECTORIES, REGION, Pool, Shape
 from tests.faults.harness.trial import Trial
@@ -62,9 +61,7 @@ def primary_paused(trial: Trial, stopping_clocks: bool) -> None:
 
 def primary_and_reader_clocks_stop(trial: Trial) -> None:
     """No clock is left to tell that a lease is over, so none may be trusted."""
-    # On bare metal the pool rightly trusts clocks not to stop, so only the setting can say otherwise.
-    virtual = "hypervisor" in Path("/proc/cpuinfo").read_text()
-    trial.start(Shape(stopping_clocks=True, settings={} if virtual else {"read_lease": "0s"}))
+    trial.start(Shape(stopping_clocks=True))
     trial.load("h2")
     depose_beside_a_reader(trial, pause=True, pause_reader=True)
     trial.finish()

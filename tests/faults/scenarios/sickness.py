@@ -129,7 +129,7 @@ def replacement_without_an_address(trial: Trial) -> None:
     trial.usual_load()
     copies = pool.server("s0")["copies"]
     unreachable = pool.launch("loopback", "s5", pool.site.program, "server", "--name", "s5", "--shards", 2,
-                              "--memory", "512MiB")
+                              "--zone", "s5", "--memory", "512MiB")
     wait_for("it to join", lambda: pool.state_of("s5") != "absent", 0)
     require(pool.attempt("replace", "s0", "s5", "--wait") is None, "the replacement was called done")
     await_sickness(pool, "s5", "cut_from_servers")

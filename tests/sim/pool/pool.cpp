@@ -10,6 +10,7 @@ constexpr uint16_t kFirstShardPort = 7100;
 
 Pool::Pool(World& world, const PoolShape& shape)
     : shape_(shape), wire_(world, shape.wire), etcd_(world, shape.etcd_latency, shape.settings.takeover / 2) {
+  shape_.settings.bare_metal = shape.virtual_percent < 100;
   for (int index = 0; index < kDirectories; ++index) {
     Computer& computer = add_computer(fmt::format("d{}", index));
     addresses_.push_back({computer.name, kDirectoryPort});
@@ -22,8 +23,9 @@ Computer& Pool::add_computer(const std::string& name) {
   Random& random = world().random();
   const uint32_t bound = settings().clock_drift_percent * 10;
   Computer& computer = wire_.add_computer(name, random.one_of({0U, bound, random.between(0, bound)}));
+  // Where bare metal is not declared, half of the hypervisors hide, and so their clocks have even ids.
   if (shape_.virtual_percent > 0 && random.percent(shape_.virtual_percent))
-    computer.clock_id = ClockId{random.next() | 1U};
+    computer.clock_id = ClockId{random.next() | (settings().bare_metal ? 1U : 2U)};
   return computer;
 }
 

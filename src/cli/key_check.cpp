@@ -1,0 +1,49 @@
+#include "cli/key_check.h"
+
+#include <fmt/format.h>
+
+#include "cli/operator/text.h"
+#include "cli/operator/waiting.h"
+#include "runtime/links/handshake.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::json;
+
+json question_for(const Credentials& credentials) {
+  json request{{"command", "keys"}};
+  for (const Role role : kRoles) {
+    if (const auto& key = credentials.key(role)) request["prints"][name_of(role)] = fingerprint(*key);
+  }
+  return request;
+}
+
+void check_leader(const json& reply) {
+  if (!reply.at("leader_has_them")) throw std::runtime_error("the leading directory lacks the new keys");
+}
+
+}  // namespace
+
+void require_keys_everywhere(const Config& config) {
+  AdminClient admin(config);
+  const json request = question_for(config.credentials);
+  check_leader(admin.call(request));
+  // A server that has just been reloaded, or has a new leader, says so at its next heartbeat.
+  const Instant deadline = clock_now() + AdminClient::kPatience;
+  const json reply = poll_until(admin, request, [&](const json& state) {
+    return (state.at("lacking").empty() && state.at("unknown").empty()) || clock_now() > deadline;
+  });
+  if (const json& lacking = reply.at("lacking"); !lacking.empty())
+    throw std::runtime_error(fmt::format("the new keys have not been loaded on {}", names_in(lacking)));
+  if (const json& unknown = reply.at("unknown"); !unknown.empty()) {
+    throw std::runtime_error(
+        fmt::format("there is no word from {}, which may be down or of release 0.3.0", names_in(unknown)));
+  }
+}
+
+void require_keys_at_leader(const Config& config) {
+  check_leader(AdminClient(config).call(question_for(config.credentials)));
+}
+
+}  // namespace pagepool

@@ -1,0 +1,50 @@
+// Servers in containers have hostnames of their own, and fail with their machine all the same.
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+class Containers : public Stage {
+ protected:
+  void SetUp() override { start(0); }
+
+  /// With no `zone` it names its hostname, as a server does.
+  void add(const std::string& name, uint64_t boot, const std::string& zone = "") {
+    add_server(name, {.zone = zone.empty() ? name : zone});
+    shard(name).join.boot = boot;
+    shard(name).join.zone_is_default = zone.empty();
+    run_for(1s);
+  }
+};
+
+TEST_F(Containers, OfOneMachineNeverHoldBothCopiesOfAPage) {
+  for (const char* name : {"a0", "a1"}) add(name, 1);
+  add("b0", 2);
+  kill_leader();
+  add("b1", 2);
+  kill("a0");
+  add("a0", 1);
+  run_for(5s);
+  ASSERT_EQ(create("r", 1U << 16U).status, Status::ok);
+  for (const auto& [range, run] : all_runs()) EXPECT_NE(name_of(run.primary)[0], name_of(run.backup)[0]);
+  EXPECT_EQ(server("a1").zone(), "a0");
+  EXPECT_EQ(server("b1").zone(), "b0");
+}
+
+TEST_F(Containers, KeepAChosenZoneAndOtherwiseTakeOneWhicheverCameFirst) {
+  add("early", 1);
+  add("told", 1, "rack1");
+  add("apart", 1, "rack2");
+  add("late", 1);
+  EXPECT_EQ(server("early").zone(), "rack1");
+  EXPECT_EQ(server("late").zone(), "rack1");
+  EXPECT_EQ(server("apart").zone(), "rack2");
+}
+
+TEST_F(Containers, ThatDoNotKnowTheirMachineKeepTheirZones) {
+  for (const char* name : {"a", "b"}) add(name, 0);
+  EXPECT_EQ(server("b").zone(), "b");
+}
+
+}  // namespace
+}  // namespace pagepool
