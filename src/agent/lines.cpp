@@ -9,20 +9,22 @@ LinkId Lines::next_after(LinkId link) const {
   return next != lines_.end() ? next->first : kNoLink;
 }
 
-uint64_t Lines::add(LinkId link, const Access& access, Bytes payload) {
+uint64_t Lines::add(LinkId link, const Access& access, Bytes payload, Instant now) {
   Line& line = lines_[link];
   Share& share = line.shares[access.guest];
-  share.last_turn = std::max(share.last_turn, line.turn) + 1;
+  const uint64_t next = std::max(share.last_turn, line.turn) + 1;
+  const uint64_t turn = std::min(kept_.take({access.guest, access.key}, now).value_or(next), next);
+  share.last_turn = std::max(share.last_turn, turn);
   ++share.attempts;
-  line.attempts[{share.last_turn, access.tag}] = {access, {payload.begin(), payload.end()}};
+  line.attempts[{turn, access.tag}] = {access, {payload.begin(), payload.end()}};
   bytes_ += size_of(payload);
-  return share.last_turn;
+  return turn;
 }
 
 Lines::Attempt Lines::take_first(LinkId link) {
   Line& line = lines_.at(link);
   const Place first = line.attempts.begin()->first;
-  line.turn = first.first;
+  line.turn = std::max(line.turn, first.first);
   return take(link, first);
 }
 

@@ -4,13 +4,15 @@
 
 #include <vector>
 
+#include "client_core/common/kept_places.h"
 #include "protocol/client_messages.h"
 #include "protocol/machine.h"
 
 namespace pagepool::agent {
 
 /// The attempts that wait for room on each link to a shard. Guests take turns, so one with many attempts does
-/// not delay one with few, and each guest's keep their order.
+/// not delay one with few, and each guest's keep their order, but for one that repeats an attempt which ran
+/// out of time.
 class Lines {
  public:
   struct Attempt {
@@ -24,12 +26,18 @@ class Lines {
   [[nodiscard]] LinkId next_after(LinkId link) const;
 
   /// Returns the turn that the attempt has been given, which is never zero.
-  [[nodiscard]] uint64_t add(LinkId link, const Access& access, Bytes payload);
+  [[nodiscard]] uint64_t add(LinkId link, const Access& access, Bytes payload, Instant now);
   /// The link must have a line.
   [[nodiscard]] Attempt take_first(LinkId link);
   void remove(LinkId link, uint64_t turn, uint64_t tag);
+  /// An attempt has run out of time or been refused, with that turn or zero if it had been sent. The guest's
+  /// next attempt for the page comes no later.
+  void keep_turn(ClientId guest, PageKey key, uint64_t turn, Instant now) {
+    kept_.keep({guest, key}, std::max(turn, kFront), now);
+  }
 
  private:
+  static constexpr uint64_t kFront = 1;
   static constexpr size_t kMostBytes = size_t{64} << 20U;
 
   using Place = std::pair<uint64_t, uint64_t>;  ///< A turn and a tag.
@@ -38,7 +46,7 @@ class Lines {
     uint32_t attempts = 0;
   };
   struct Line {
-    uint64_t turn = 0;  ///< Of the last attempt that left from the front.
+    uint64_t turn = kFront;  ///< The latest of any attempt that left from the front.
     absl::btree_map<Place, Attempt> attempts;
     absl::btree_map<ClientId, Share> shares;  ///< Of the guests that have attempts here.
   };
@@ -47,6 +55,7 @@ class Lines {
   Attempt take(LinkId link, Place place);
 
   absl::btree_map<LinkId, Line> lines_;
+  KeptPlaces<std::pair<ClientId, PageKey>> kept_;
   size_t bytes_ = 0;
 };
 

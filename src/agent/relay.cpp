@@ -7,6 +7,9 @@ namespace {
 
 using Cause = Bounced::Cause;
 
+/// A guest's call ends a moment before the agent gives up its attempt, and may be made again at once.
+constexpr Duration kNotice = 3ms;
+
 bool has_sound_page(PageKey key, const Answer& answer, Bytes payload) {
   if (answer.verdict != Verdict::kDone) return false;
   if (answer.version == 0) return payload.empty();
@@ -53,7 +56,7 @@ void Relay::on_access(Guest& guest, Access access, Bytes payload, Instant now) {
                       .epoch = location.epoch,
                       .backup = location.backup,
                       .deadline = deadline,
-                      .due = waits ? now + span / 2 : deadline,
+                      .due = waits ? now + span / 2 : deadline - kNotice,
                       .fills_cache = fills_cache});
   access.epoch = location.epoch;
   access.lease_end = std::min(link->lease_end, *lease_end);
@@ -63,7 +66,7 @@ void Relay::on_access(Guest& guest, Access access, Bytes payload, Instant now) {
   if (writes) Confirmer::on_write(guest, location, access.sequence);
   if (!waits) return send(*link, access, payload, now);
   routes_.network.note("attempt_waited_at_agent");
-  passages_[Passages::slot_of(access.tag)].turn = lines_.add(link->id, access, payload);
+  passages_[Passages::slot_of(access.tag)].turn = lines_.add(link->id, access, payload, now);
 }
 
 void Relay::send(ShardLink& link, Access& access, Bytes payload, Instant now) {
@@ -73,7 +76,7 @@ void Relay::send(ShardLink& link, Access& access, Bytes payload, Instant now) {
   POOL_CHECK(access.guest != ClientId{}, "attempt {} would pass for the agent's own", access.tag);
   POOL_CHECK(access.epoch == passage.epoch, "attempt {} came under epoch {} and goes under {}", access.tag,
              raw(passage.epoch), raw(access.epoch));
-  passage.due = passage.deadline;
+  passage.due = passage.deadline - kNotice;
   passage.ticket = sender_.send(link, passage.backup, access, payload, now);
 }
 
@@ -86,6 +89,7 @@ bool Relay::send_from_lines(Instant now) {
       Passage& passage = passages_[slot];
       POOL_CHECK(passage.tag == access.tag && passage.turn != 0,
                  "attempt {} has ended or gone, yet is in line", access.tag);
+      if (now >= passage.due) keep_turn(passage, now);
       passage.turn = 0;
       // Nothing from a guest's old link may come after what it says on a new one.
       if (now >= passage.due || guests_.find(passage.guest) == nullptr) {
@@ -132,6 +136,7 @@ bool Relay::on_answer(ShardLink& link, Answer answer, Bytes payload, bool packed
   link.allowance.on_answered(passage.ticket, now);
   if (passage.fills_cache && has_sound_page(passage.key, answer, payload))
     cache_->put(passage.key, answer.version, payload);
+  if (answer.verdict == Verdict::kBusy || answer.verdict == Verdict::kUnavailable) keep_turn(passage, now);
   if (end(slot) == nullptr) return true;
   if (answer.verdict == Verdict::kNotHere) {
     on_not_here(passage, named.contains(passage.key), now);
@@ -149,6 +154,11 @@ void Relay::on_not_here(const Passage& passage, bool named, Instant now) {
   if (std::exchange(futile_at_, now) < now - kTrustingTime) futile_since_ = now;
   routes_.on_futile_redirection(passage.key, named, now - futile_since_, now);
   refuse(passage.guest, passage.guest_tag, Verdict::kBusy);
+}
+
+void Relay::keep_turn(const Passage& passage, Instant now) {
+  if (const Guest* guest = guests_.find(passage.guest))
+    lines_.keep_turn(guest->client, passage.key, passage.turn, now);
 }
 
 void Relay::give_up(Slot slot) {
@@ -178,8 +188,12 @@ Instant Relay::on_turn(Instant now) {
 
 Instant Relay::give_up_overdue(Instant now) {
   const bool swept = passages_.sweep_block(now, [&](Slot slot) {
-    const Passage& passage = passages_[slot];
-    if (passage.tag != 0 && now >= passage.due) give_up(slot);
+    Passage& passage = passages_[slot];
+    if (passage.tag != 0 && now >= passage.due) {
+      if (passage.due != passage.deadline) keep_turn(passage, now);
+      passage.due = passage.deadline;
+      if (passage.turn != 0 || now >= passage.deadline) give_up(slot);
+    }
     return passage.tag != 0 ? passage.due : kNever;
   });
   return swept ? now : passages_.wake();

@@ -52,8 +52,8 @@ class Relay {
     ShardId backup{};
     LinkAllowance::Ticket ticket;
     Instant deadline{};
-    Instant due{};             ///< When it is given up: halfway to its deadline while it is in line.
-    uint64_t turn = 0;         ///< In its line, or zero once it has been sent.
+    Instant due{};      ///< Halfway to its deadline while it is in line. Then just before that, and at it.
+    uint64_t turn = 0;  ///< In its line, or zero once it has been sent.
     bool fills_cache = false;  ///< It reads a whole page, and was sent after the agent heard of the seal.
   };
   using Passages = Slots<Passage, uint64_t{1} << 24U>;
@@ -65,6 +65,7 @@ class Relay {
   [[nodiscard]] uint64_t begin(const Passage& passage);
   /// Frees the slot, and returns the guest if it is still here.
   Guest* end(Slot slot);
+  void keep_turn(const Passage& passage, Instant now);
   void give_up(Slot slot);
   void on_not_here(const Passage& passage, bool named, Instant now);
   void refuse(LinkId guest, uint64_t tag, Verdict verdict) const;

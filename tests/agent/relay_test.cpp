@@ -22,6 +22,12 @@ class Sharing : public AgentStory {
     tell(link(kA), Answer{.tag = access.tag, .allowance = Allowance{kPartsOfAttempt}});
   }
 
+  [[nodiscard]] Access read_of_another_page(uint64_t tag) const {
+    Access access = read(tag);
+    ++access.key;
+    return access;
+  }
+
   LinkId first{};
   LinkId second{};
   Access under_way;
@@ -112,6 +118,26 @@ TEST_F(Sharing, AnAttemptThatGetsNoTurnInHalfItsTimeIsNeverSent) {
   EXPECT_EQ(network.take_one<Bounced>(second).cause, Bounced::Cause::kNoRoom);
   answer(under_way);
   EXPECT_TRUE(network.take<Access>(link(kA)).empty());
+}
+
+TEST_F(Sharing, AnAttemptThatIsRepeatedAfterItsTimeInLineKeepsItsTurn) {
+  tell(second, read(1));
+  agent.on_turn(now += 20ms);
+  tell(second, read_of_another_page(2));
+  agent.on_turn(now += 30ms);
+  ASSERT_EQ(network.take_one<Bounced>(second).tag, 1);
+  tell(second, read(3));
+  answer(under_way);
+  EXPECT_EQ(network.take_one<Access>(link(kA)).key, read(3).key);
+}
+
+TEST_F(Sharing, AnUnansweredAttemptThatIsRepeatedAsItsCallEndsGoesFirst) {
+  agent.on_turn(now += 90ms);
+  tell(first, read_of_another_page(3));
+  agent.on_turn(now += 10ms);
+  tell(first, read(4));
+  answer(under_way);
+  EXPECT_EQ(network.take_one<Access>(link(kA)).key, read(4).key);
 }
 
 TEST_F(Sharing, AnAttemptInLineKeepsTheEpochThatItCameUnder) {

@@ -35,6 +35,20 @@ TEST_F(Overload, CallsThatAreHeldBackGetThePlacesInTurn) {
   }
 }
 
+TEST_F(Overload, ACallThatIsRepeatedAfterItsTimeRanOutKeepsItsPlace) {
+  learn(attempts(1));
+  submit(reads[0]);
+  const Access under_way = access_at(kA);
+  submit(reads[1]);
+  pass(30ms, false);
+  submit(reads[2]);
+  pass(20ms, false);
+  ASSERT_EQ(outcome(reads[1]), "retry");
+  submit(reads[1]);
+  grant(under_way, attempts(1));
+  EXPECT_EQ(access_at(kA).key, key(1));
+}
+
 TEST_F(Overload, AWriteInDoubtWaitsForAPlaceUntilItsDeadline) {
   const Page sent = buffer;
   Request write = Request::write(region, 1, sent);

@@ -32,7 +32,7 @@ void Attempts::attempt(Slot slot, Instant now) {
   ShardLink* link = routes.choose(flight.key, location, now);
   if (link == nullptr || link->shard != location.primary) flight.failure = Status::unavailable;
   if (link == nullptr || (flight.writes() && writes.must_wait(slot))) return waits.pause(slot, now);
-  if (!routes.has_room(*link, flight.writes())) return waits.wait_for_room(slot, link->shard);
+  if (!routes.has_room(*link, flight.writes())) return waits.wait_for_room(slot, link->shard, now);
   if (!link->allowance.is_used_up(now)) return send(slot, *link, location, now);
   if (!waits.wait_for_allowance(slot, link->shard, now)) endings.time_out(slot, now);
 }
@@ -46,6 +46,7 @@ void Attempts::send(Slot slot, ShardLink& link, const Location& location, Instan
   flight.backoff.on_sent();
   Flight::Attempt& attempt = flight.attempt;
   attempt.tag = parts_.flights.next_tag(slot);
+  if (flight.place == 0) flight.place = attempt.tag;
   attempt.link = link.id;
   attempt.epoch = location.epoch;
   attempt.fills_cache = parts_.sealed.wants_page_of(request, parts_.flights.in_use());

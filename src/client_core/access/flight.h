@@ -69,8 +69,9 @@ struct Flight {
   PageKey key = 0;
   Instant submitted{};
   Instant deadline{};
-  Instant due{};    ///< When its pause ends, and otherwise the deadline.
-  Attempt attempt;  ///< The latest.
+  Instant due{};       ///< When its pause ends, and otherwise the deadline.
+  Attempt attempt;     ///< The latest.
+  uint64_t place = 0;  ///< Orders it in any line. Zero until it has been in one, or been sent.
   Backoff backoff;
   State state = State::kFree;
   Status failure = Status::retry;  ///< What the deadline would end it with.

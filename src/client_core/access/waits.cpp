@@ -18,18 +18,19 @@ void Waits::pause(Slot slot, Instant now) {
 }
 
 // In line and with no timer, because a batch may be far larger than what its links can hold.
-void Waits::wait_for_room(Slot slot, ShardId shard) {
+void Waits::wait_for_room(Slot slot, ShardId shard, Instant now) {
   Flight& flight = flights_[slot];
   flight.state = Flight::State::kWaiting;
   flight.due = flight.deadline;
   if (slot >= places_.size()) places_.resize(slot + 1);
-  places_[slot] = {shard, flights_.next_tag(slot)};
+  if (flight.place == 0) flight.place = kept_.take(flight.key, now).value_or(flights_.next_tag(slot));
+  places_[slot] = {shard, flight.place, slot};
   lines_.insert(places_[slot]);
 }
 
 // In line, or a program that makes a new call for each answer would always take the place first.
 bool Waits::wait_for_allowance(Slot slot, ShardId shard, Instant now) {
-  wait_for_room(slot, shard);
+  wait_for_room(slot, shard, now);
   if (flights_[slot].doubt) return true;  // Ending it early would not spare it the doubt.
   const Instant end = flights_[slot].backoff.hold(now, flights_[slot].deadline);
   if (now >= end) return false;
@@ -55,16 +56,15 @@ void Waits::leave_line(Slot slot) {
 bool Waits::admit_from_lines(Instant now, absl::FunctionRef<void(Slot)> attempt) {
   Slot attempts = 0;
   for (auto first = lines_.begin(); first != lines_.end();) {
-    const auto [shard, tag] = *first;
-    const Slot slot = Flights::slot_of(tag);
+    const auto [shard, place, slot] = *first;
     const ShardLink* link = routes_.shards.find(shard);
     if (link != nullptr && link->ready() && !routes_.may_send(*link, flights_[slot].writes(), now)) {
-      first = lines_.upper_bound({shard, UINT64_MAX});
+      first = lines_.upper_bound({shard, UINT64_MAX, kNoSlot});
       continue;
     }
     if (++attempts > kAttemptsInTurn) return false;
     attempt(slot);
-    first = lines_.upper_bound({shard, tag});
+    first = lines_.upper_bound({shard, place, slot});
   }
   return true;
 }

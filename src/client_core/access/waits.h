@@ -3,9 +3,11 @@
 #include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <tuple>
 #include <vector>
 
 #include "client_core/access/flights.h"
+#include "client_core/common/kept_places.h"
 #include "client_core/routing/routes.h"
 
 namespace pagepool {
@@ -19,11 +21,15 @@ class Waits {
   Waits(const Routes& routes, Flights& flights) : routes_(routes), flights_(flights) {}
 
   void pause(Slot slot, Instant now);
-  void wait_for_room(Slot slot, ShardId shard);
+  void wait_for_room(Slot slot, ShardId shard, Instant now);
   // These two return false if the access has too little time left for that, and should end.
   [[nodiscard]] bool wait_for_allowance(Slot slot, ShardId shard, Instant now);
   [[nodiscard]] bool wait_for_agent(Slot slot, Instant now);
 
+  /// It has run out of time. The next call for its page is as old as it was.
+  void keep_place(Slot slot, Instant now) {
+    if (const Flight& flight = flights_[slot]; flight.place != 0) kept_.keep(flight.key, flight.place, now);
+  }
   /// Takes it out of its line, if it is in one.
   void stop_waiting(Slot slot) {
     if (flights_[slot].state == Flight::State::kWaiting) leave_line(slot);
@@ -36,8 +42,8 @@ class Waits {
   [[nodiscard]] Instant next_look(Instant now) const { return lines_.empty() ? kNever : now + kLookForRoom; }
 
  private:
-  /// A shard, and a tag that gives the order of arrival.
-  using Place = std::pair<ShardId, uint64_t>;
+  /// A shard, an access's place, and its slot.
+  using Place = std::tuple<ShardId, uint64_t, Slot>;
 
   void leave_line(Slot slot);
   [[nodiscard]] bool admit_from_lines(Instant now, absl::FunctionRef<void(Slot)> attempt);
@@ -46,6 +52,7 @@ class Waits {
   Flights& flights_;
   absl::btree_set<Place> lines_;
   std::vector<Place> places_;  ///< By slot, for those that are kWaiting.
+  KeptPlaces<PageKey> kept_;
 };
 
 }  // namespace pagepool

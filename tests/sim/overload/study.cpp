@@ -182,7 +182,6 @@ std::string broken_promises(const Story& story, const Findings& found) {
   if (story.fault == Fault::kCrash)
     require(found.longest() <= story.timeout, "a crash makes an access wait long", seconds(found.longest()));
   if (story.pauses > 0s) {
-    // A call that a pause makes fail loses its place in line, whatever the pool does.
     require(growth(found.during) <= 2.5, "a short timeout makes waits longer", growth(found.during));
   } else {
     require(found.after.p99 <= found.before.p99 + 10ms, "waits stay long after the load",
