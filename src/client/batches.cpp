@@ -20,6 +20,8 @@ constexpr Duration kLookAtCompletion = 100us;
 /// About a second's worth. They are counted, so that a pause of the whole process uses up only one.
 constexpr int kMostLooksInSubmit = 5000;
 
+bool has_run_and_failed(const Request& request) { return request.ticket != 0 && !request.finished(); }
+
 }  // namespace
 
 /// The requests of one run(), on its caller's stack.
@@ -149,9 +151,14 @@ bool Client::Impl::run_unfinished(std::span<Request> batch) {
   Batch running(*this);
   // A batch's write never goes as one with another thread's, so an interruption ends only its own.
   running.line_up(batch, batch.size() == 1 && !Context::Impl::is_interruptible());
+  const std::vector<Marked> overtaken = find_overtaken(batch);
   Lock held = driver_.lock();
   const bool is_rest = rests_.find(batch) != nullptr;
-  if (is_rest) running.carry_on(rests_.find(batch)->course);
+  if (is_rest || !overtaken.empty()) {
+    std::shared_ptr<Course> course = is_rest ? rests_.course_before(batch) : std::make_shared<Course>();
+    course->laps.await(overtaken);
+    running.carry_on(std::move(course));
+  }
   rests_.pass(batch);
   // A thread may always have one request in flight, so it never waits for a place that others keep taking.
   const auto can_start = [&] {
@@ -205,10 +212,12 @@ size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
   if (count == 0) return 0;
   const Rests::Rest* rest = rests_.find(requests);
   if (rest != nullptr && std::ranges::any_of(requests.first(count), &Request::ok)) {
-    rests_.pass({requests.data(), std::exchange(rest, nullptr)->size});  // Another batch has its address now.
+    rest = nullptr;
+    rests_.drop(requests);
     count = room_for(requests);
   }
-  if (rest == nullptr && count == requests.size()) {
+  const bool has_failures = rest == nullptr && std::ranges::any_of(requests, has_run_and_failed);
+  if (rest == nullptr && count == requests.size() && !has_failures) {
     judge_submitted(requests, {});
     return count;
   }
@@ -218,7 +227,9 @@ size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
   if (driver_.is_completing_any_of(batch))
     batch = {batch.begin(), std::ranges::find_if(batch, [&](const Request& each) { return is_busy(each); })};
   if (batch.size() <= judged) return count;
-  const std::shared_ptr<Course> course = rest != nullptr ? rest->course : std::make_shared<Course>();
+  const bool is_queue = has_failures && std::ranges::none_of(batch, &Request::ok);
+  std::shared_ptr<Course> course = rest != nullptr || is_queue ? rests_.course_before(requests) : nullptr;
+  if (!course) course = std::make_shared<Course>();
   RerunSigns signs = course->signs;
   signs.has_open = signs.has_open || batch.size() < requests.size();
   lock.unlock();  // It may be of any length, and the lease must be renewed meanwhile.
@@ -226,6 +237,7 @@ size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
   signs = judge_submitted(batch.subspan(judged), signs);
   lock.lock();
   course->append(more);
+  course->has_writes = course->has_writes || is_queue;  // So that a write which joins it need not wait.
   course->signs = signs;
   rests_.add(batch, course);
   return room_for(requests);

@@ -1,26 +1,71 @@
 #include "client/laps.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "client/reruns.h"
 
 namespace pagepool {
+namespace {
+
+/// A mark is its batch's name times this, plus its lap. Both wrap round.
+constexpr uint64_t kLapsInMark = 256;
+
+uint64_t new_name() {
+  static std::atomic<uint64_t> given = 0;
+  return given++ % (kLargestMark / kLapsInMark) + 1;
+}
+
+bool is_of_next_lap(uint64_t mark, uint64_t before) {
+  return mark / kLapsInMark == before / kLapsInMark && (mark - before) % kLapsInMark == 1;
+}
+
+}  // namespace
+
+std::vector<Marked> find_overtaken(std::span<const Request> batch) {
+  std::vector<Marked> overtaken;
+  absl::flat_hash_map<PageKey, uint64_t> latest;
+  for (const Request& request : batch) {
+    const uint64_t mark = mark_in(request);
+    if (mark == 0 || request.finished()) continue;
+    const PageKey page = page_key(request.region, request.page);
+    if (is_of_next_lap(mark, std::exchange(latest[page], mark))) overtaken.emplace_back(page, mark);
+  }
+  return overtaken;
+}
+
+void Laps::await(std::span<const Marked> overtaken) {
+  for (const Marked& failure : overtaken) {
+    if (failures_.contains(failure)) continue;
+    const size_t lap = current_lap(failure.first);
+    laps_[lap].failed.insert(failure.first);
+    failures_.emplace(failure, Failure{lap});
+  }
+}
+
+size_t Laps::current_lap(PageKey page) const {
+  const auto current = current_.find(page);
+  return current == current_.end() ? 0 : current->second;
+}
 
 size_t Laps::enter(const Request& request) {
   const PageKey page = page_key(request.region, request.page);
-  const auto failure = failures_.find(mark_in(request));
-  if (failure != failures_.end() && failure->second.page == page) {
+  const Marked marked{page, mark_in(request)};
+  const auto failure = failures_.lower_bound(marked);
+  if (failure != failures_.end() && failure->first == marked) {
     size_t& lap = current_[page];
     lap = std::max(lap, failure->second.lap + 1);
     doubts_.erase(doubts_.begin(), doubts_.upper_bound(failure->second.turn));
     failures_.erase(failure);
   }
-  const auto current = current_.find(page);
-  return current == current_.end() ? 0 : current->second;
+  return current_lap(page);
 }
 
 void Laps::on_failed(Request& request, size_t lap, bool is_doubt) {
-  failures_[give_mark(request)] = {page_key(request.region, request.page), lap, ++turns_};
+  if (name_ == 0) name_ = new_name();
+  const uint64_t mark = name_ * kLapsInMark + lap % kLapsInMark;
+  set_mark(request, mark);
+  failures_.emplace(Marked{page_key(request.region, request.page), mark}, Failure{lap, ++turns_});
   if (is_doubt) doubts_.insert(turns_);
 }
 

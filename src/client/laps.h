@@ -1,13 +1,19 @@
-// Lets a page go on when a batch that is still growing is given one of that page's failures again.
+// Keeps each page's order in a queue: a batch that is given copies of its own failures at its end.
 //
 // A page's requests run in *laps*. A failure holds back the rest of its lap, and a copy of it that joins the
-// batch later begins the next. A receipt cannot tell that copy from an equal request that failed in an
-// earlier round, so each failure gets a mark of its own.
+// batch later begins the next. If that copy fails too, its own copy comes after those of the first lap, which
+// it must precede. So each failure gets a *mark*, which names its batch and its lap. Any batch can then tell
+// that it has been given a page's failures out of their first order.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
+
+#include <span>
+#include <utility>
+#include <vector>
 
 #include "client_core/outcomes.h"
 
@@ -18,8 +24,16 @@ struct Lap {
   FailedPages yielded;  ///< A write to each has ended unsent, so as not to abandon a doubt in a later part.
 };
 
+/// A failure's page and its mark.
+using Marked = std::pair<PageKey, uint64_t>;
+
+/// The failures that lie behind one to their page which they must precede.
+[[nodiscard]] std::vector<Marked> find_overtaken(std::span<const Request> batch);
+
 class Laps {
  public:
+  /// Holds back the page of each until it comes, unless it failed in this batch, which then does so already.
+  void await(std::span<const Marked> overtaken);
   /// The lap of the batch's next request. It is asked once for each, in the order of the array.
   [[nodiscard]] size_t enter(const Request& request);
   [[nodiscard]] Lap& operator[](size_t lap) { return laps_[lap]; }
@@ -32,14 +46,16 @@ class Laps {
 
  private:
   struct Failure {
-    PageKey page = 0;
     size_t lap = 0;
     uint64_t turn = 0;
   };
 
-  absl::node_hash_map<size_t, Lap> laps_;            ///< The core points into them.
-  absl::flat_hash_map<PageKey, size_t> current_;     ///< Of the pages that have left the first.
-  absl::flat_hash_map<uint64_t, Failure> failures_;  ///< By mark, until they come back.
+  [[nodiscard]] size_t current_lap(PageKey page) const;
+
+  uint64_t name_ = 0;                               ///< The batch's part of a mark, from its first failure.
+  absl::node_hash_map<size_t, Lap> laps_;           ///< The core points into them.
+  absl::flat_hash_map<PageKey, size_t> current_;    ///< Of the pages that have left the first.
+  absl::btree_multimap<Marked, Failure> failures_;  ///< Until they come back.
   uint64_t turns_ = 0;
   absl::btree_set<uint64_t> doubts_;  ///< Their turns.
 };

@@ -18,7 +18,8 @@ bool is_a_write(const Request& request) { return is_write(request.operation); }
 
 }  // namespace
 
-Course::Course(std::span<const Request> batch) : has_writes(std::ranges::any_of(batch, is_a_write)) {
+Course::Course(std::span<const Request> batch)
+    : overtaken(find_overtaken(batch)), has_writes(std::ranges::any_of(batch, is_a_write)) {
   for (const Request& request : batch) {
     if (is_rerun(request)) ++unsettled[key_of(request)];
   }
@@ -26,6 +27,7 @@ Course::Course(std::span<const Request> batch) : has_writes(std::ranges::any_of(
 
 void Course::append(const Course& more) {
   for (const auto& [page, count] : more.unsettled) unsettled[page] += count;
+  laps.await(more.overtaken);
   has_writes = has_writes || more.has_writes;
 }
 

@@ -39,6 +39,7 @@ struct Course {
 
   // Only for one that is taken in parts.
   Laps laps;
+  std::vector<Marked> overtaken;  ///< Only until it is appended to another.
   RerunSigns signs;
   bool has_writes = false;
   size_t unordered_reads = 0;                      ///< Under way, from when it had no writes.

@@ -1,7 +1,6 @@
 #include "client/reruns.h"
 
 #include <algorithm>
-#include <atomic>
 #include <bit>
 #include <set>
 
@@ -99,6 +98,7 @@ void refuse(Request& request) {
   } else if (request.finished() && request.ticket != 0) {
     request.ticket |= kHidesOutcome;
   } else if (request.status != Status::ambiguous) {
+    if (request.finished()) request.previous = 0;
     request.version = 0;
   }
   request.status = Status::ambiguous;
@@ -115,10 +115,15 @@ void recover(Request& request) {
   request.status = is_write(request.operation) ? Status::conflict : Status::ok;
 }
 
+/// Whether it is finished, or was before a refusal.
+bool has_outcome(const Request& request) {
+  const bool is_hidden = looks_landed(request) || (request.ticket & kHidesOutcome) != 0;
+  return !request.in_doubt && (request.finished() || (request.status == Status::ambiguous && is_hidden));
+}
+
 /// Makes the request unfinished. A write in doubt keeps what it needs to be sent as the same write.
 void reset(Request& request) {
-  // What a word held must not pass for a mark.
-  if (!request.in_doubt && (request.finished() || request.status == Status::ambiguous)) request.previous = 0;
+  if (has_outcome(request)) request.previous = 0;  // What a word held must not pass for a mark.
   request.status = request.in_doubt ? Status::in_doubt : Status::retry;
   if (!request.in_doubt) request.ticket = request.version = 0;
 }
@@ -152,14 +157,14 @@ Meaning meaning_of(std::span<const Request> batch, std::span<const Past> pasts) 
 bool BatchRun::reopen() {
   std::ranges::for_each(batch_, recover);
   if (std::ranges::all_of(batch_, [](const Request& each) { return each.ticket == 0 && !each.in_doubt; })) {
-    forget();
+    reset_all();
     return true;
   }
   std::vector<Past> pasts(batch_.size());
   std::ranges::transform(batch_, pasts.begin(), past_of);
   const Meaning meaning = meaning_of(batch_, pasts);
   if (meaning == Meaning::kEither) std::ranges::for_each(batch_, refuse);
-  if (meaning == Meaning::kNewWork) forget();
+  if (meaning == Meaning::kNewWork) reset_all();
   if (meaning != Meaning::kRerun) return meaning == Meaning::kNewWork;
 
   // A read or a conflict runs again unless that would put it after a later write to its page.
@@ -190,6 +195,11 @@ void BatchRun::resume() {
 }
 
 void BatchRun::forget() {
+  for (Request& request : batch_) request.previous = 0;
+  reset_all();
+}
+
+void BatchRun::reset_all() {
   for (Request& request : batch_) {
     request.in_doubt = false;
     reset(request);
@@ -270,11 +280,9 @@ void conclude_submitted(Request& request, uint32_t digest) {
   if (digest != 0) set_digest(request, digest);
 }
 
-uint64_t give_mark(Request& request) {
-  static std::atomic<uint64_t> given = 0;
-  const uint64_t mark = given++ % (UINT64_MAX >> kMarkShift) + 1;
+void set_mark(Request& request, uint64_t mark) {
+  static_assert(kLargestMark == UINT64_MAX >> kMarkShift);
   request.previous = mark << kMarkShift | (request.previous & kDigestBits);
-  return mark;
 }
 
 uint64_t mark_in(const Request& request) { return request.previous >> kMarkShift; }

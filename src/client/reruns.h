@@ -39,6 +39,7 @@ class BatchRun {
   bool conclude();
 
  private:
+  void reset_all();
   void take_digests();
 
   std::span<Request> batch_;
@@ -66,8 +67,9 @@ RerunSigns judge_submitted(std::span<Request> batch, RerunSigns signs);
 /// whole has succeeded.
 void conclude_submitted(Request& request, uint32_t digest);
 
-/// Gives a request that has failed a number that no other failure has, and that its copies carry.
-[[nodiscard]] uint64_t give_mark(Request& request);
+/// A request that has failed has room for a number up to this, which its copies carry. Laps says what for.
+constexpr uint64_t kLargestMark = (uint64_t{1} << 36U) - 1;
+void set_mark(Request& request, uint64_t mark);
 /// That number, for one that is about to run. Zero if it has none.
 [[nodiscard]] uint64_t mark_in(const Request& request);
 

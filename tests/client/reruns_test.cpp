@@ -343,6 +343,118 @@ TEST_F(Reruns, AQueueThatPutsItsFailuresAtItsEndRecoversInOrder) {
   for (const Request& request : landed) EXPECT_EQ(request.version, request.operand);
 }
 
+/// A queue whose additions to `page` must land in the order of their operands.
+class Queues : public Reruns {
+ protected:
+  /// The first fails, and the second lies beyond the cut. Then a call takes all that is left, which is the
+  /// second and a copy of the first, and both fail. Returns where their copies are, which is in that order.
+  std::span<Request> drain_with_the_first_behind() {
+    queue.assign(17, add(0));
+    queue.reserve(100);
+    queue.front() = numbered(1);
+    queue.back() = numbered(2);
+    next = 0;
+    for (const size_t count : {17, 2}) {
+      queue[count == 2 ? 17 : 0].timeout = -1s;
+      take(count);
+    }
+    EXPECT_EQ(queue.size(), next + 2);
+    EXPECT_EQ(queue[next].operand, 2);
+    return std::span(queue).subspan(next);
+  }
+
+  /// Submits the next `count`, and puts a copy of each failure at the end.
+  void take(size_t count) {
+    const size_t end = next + client.submit(std::span(queue).subspan(next, count), {});
+    client.flush();
+    for (; next < end; ++next) {
+      queue[next].timeout = {};
+      if (!queue[next].ok()) queue.push_back(queue[next]);
+    }
+  }
+
+  void expect_order(std::span<const Request> requests, size_t additions) {
+    const auto has_landed = [&](const Request& each) { return each.ok() && each.page == page; };
+    EXPECT_EQ(std::ranges::count_if(requests, has_landed), additions);
+    for (const Request& request : requests)
+      EXPECT_TRUE(!has_landed(request) || request.version == request.operand) << request.operand;
+    ++page;
+  }
+
+  [[nodiscard]] Request numbered(uint64_t number) const {
+    return Request::fetch_add(region, page, 0, number);
+  }
+
+  uint64_t page = 1;
+  std::vector<Request> queue;
+  size_t next = 0;
+};
+
+TEST_F(Queues, OneThatHasRunDryKeepsItsOrderHoweverItIsCut) {
+  for (const size_t most : {1, 16}) {
+    drain_with_the_first_behind();
+    while (next < queue.size() && queue.size() < 50) take(std::min(most, queue.size() - next));
+    expect_order(queue, 2);
+  }
+}
+
+TEST_F(Queues, ItsFailuresKeepTheirFirstOrderInAnyArrayAndAnyCall) {
+  const std::map<std::string, std::function<void(std::span<Request>)>> calls{
+      {"run", [&](std::span<Request> batch) { client.run(batch); }},
+      {"run_unfinished", [&](std::span<Request> batch) { client.run_unfinished(batch); }},
+      {"submit",
+       [&](std::span<Request> batch) {
+         submit_all(client, {batch.begin(), std::ranges::find_if(batch, &Request::ok)});
+       }},
+      {"run_unfinished after a refusal",
+       [&](std::span<Request> batch) {
+         std::vector<Request> mixed{batch[0], batch[1], client.fetch_add(region, 0, 0, 1)};
+         client.run(mixed);
+         EXPECT_EQ(mixed[0].status, Status::ambiguous);
+         client.run_unfinished(mixed);
+         std::ranges::copy_n(mixed.begin(), 2, batch.begin());
+       }},
+  };
+  for (const auto& [name, call] : calls) {
+    SCOPED_TRACE(name);
+    const std::span<Request> copies = drain_with_the_first_behind();
+    std::vector moved(copies.begin(), copies.end());
+    moved.back().timeout = -1s;
+    for (int round = 0; round < 2; ++round) call(moved);
+    EXPECT_FALSE(moved.front().ok());
+    moved.back().timeout = {};
+    for (int round = 0; round < 2 && !moved.front().ok(); ++round) call(moved);
+    expect_order(moved, 2);
+  }
+}
+
+TEST_F(Queues, RunAnewForgetsTheFirstOrder) {
+  const std::span<Request> copies = drain_with_the_first_behind();
+  std::vector moved(copies.begin(), copies.end());
+  EXPECT_TRUE(client.run_anew(moved));
+  EXPECT_EQ(moved.front().version, 1);
+}
+
+TEST_F(Queues, CopiesThatAreSubmittedOneByOneStayBehindEachOther) {
+  queue = {numbered(1), numbered(2)};
+  queue.reserve(100);
+  queue[0].timeout = -1s;
+  take(2);
+  queue[2].timeout = -1s;
+  take(1);
+  queue.insert(queue.begin() + 3, add(0));  // New work comes between them.
+  while (next < queue.size() && queue.size() < 50) take(1);
+  expect_order(queue, 2);
+}
+
+TEST_F(Queues, NewWorkAtItsEndIsNotHeldBackByAFailureThatWasGivenUp) {
+  drain_with_the_first_behind();
+  queue.resize(next);
+  queue.push_back(numbered(1));
+  take(1);
+  expect_order(queue, 1);
+}
+
 TEST_F(Reruns, SubmitRefusesAWriteThatLandedInAnyBatchThatMayBeUnfinished) {
   using Batch = std::vector<Request>;
   const auto submit_fails = [&](Batch& batch) { submit_all(client, batch); };
