@@ -8,6 +8,7 @@ import itertools
 import numpy
 import pytest
 from numpy import ma
+from numpy.lib.recfunctions import repack_fields
 
 import pagepool
 
@@ -147,6 +148,7 @@ def test_what_is_no_sequence_of_numbers_is_refused_in_every_place(region, number
     (lambda r: r.write_many([0, 1, 2], numpy.ones((3, 512), "u8").T), r"shape is \(512, 3\)"),
     (lambda r: r.write_many([0, 1], WORDS.T), r"shape is \(512, 2\)"),
     (lambda r: r.write(0, Column(WORDS[0])), "bytes-like"),
+    (lambda r: r.write_range(0, 0, records("u8 u8 O")[["a", "b"]][0]), "repack_fields"),
     (lambda r: r.write(0, [1] * 4096), "bytes-like"),
     (lambda r: r.read(0, numpy.broadcast_to(0, 512)), "read-only"),
     (lambda r: r.read(0, numpy.lib.stride_tricks.as_strided(numpy.zeros(1), (512,), (0,))), "broadcast view"),
@@ -160,3 +162,35 @@ def test_what_could_be_misread_is_refused_and_changes_nothing(region, call, caus
     with pytest.raises(pagepool.Invalid, match=cause):
         call(region)
     assert not contents(region).any()
+
+
+def records(fields, align=False):
+    return numpy.zeros(1, numpy.dtype(list(zip("abc", fields.split())), align=align))
+
+
+@pytest.mark.parametrize("some_fields", [
+    records("u8 u8 u8")[["a", "b"]], records("u8 u8 u8")[["b", "c"]], records("u8 u8 u8")[["c", "a"]],
+    records("u8 u8 O")[["a", "b"]], records("M8[s] u8")[["a"]],
+    memoryview(records("u8 u8")[["a"]]), records("u8 u8")[["a"]].view(numpy.recarray),
+    numpy.zeros(1, [("inner", records("u8 u8")[["a"]].dtype, 2)]),
+    # What these leave out lies where alignment would leave a gap.
+    records("u4 u4 u8")[["a", "c"]], records("u4 u4 u8", align=True)[["a", "c"]],
+    records("g O", align=True)[["a"]], numpy.zeros(16, "u1").view("u4,u4,u8")[["f0", "f2"]],
+    numpy.zeros(1, [("n", "u8"), ("inner", records("u8 u4 u4", align=True).dtype)])["inner"][["a", "b"]],
+], ids=itertools.count())
+def test_a_view_of_some_fields_is_refused(region, some_fields):
+    for call in (region.read_range_many, region.write_range_many):
+        with pytest.raises(pagepool.Invalid, match="repack_fields"):
+            call([0], 0, some_fields)
+
+
+@pytest.mark.parametrize("whole", [
+    records("u1 u8 u2"), records("u1 u8 u2", align=True), records("u1 M8[s]", align=True),
+    records("u8 u8")[["b", "a"]], records("u8 u8")["b"], repack_fields(records("u8 u8 u8")[["a", "c"]]),
+    numpy.zeros(1, numpy.dtype([("n", "u1"), ("inner", "u8,u1", 2)], align=True)),
+    numpy.zeros(1, numpy.dtype([("n", "u1"), ("m", "u8")], align=True)).view(numpy.recarray),
+], ids=itertools.count())
+def test_whole_records_are_taken_with_their_alignment(region, whole):
+    region.write_range(0, 0, bytes(range(1, 65)))
+    region.read_range(0, 0, whole)
+    assert whole.view(f"V{whole.itemsize}").tobytes() == bytes(range(1, 1 + whole.nbytes))

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "pagepool/pagepool.hpp"
+#include "records.h"
 
 namespace pagepool::python {
 namespace {
@@ -58,6 +59,7 @@ Buffer::Buffer(py::handle object, Use use) : use_(use) {
     }
   }
   if (holds_objects(format())) throw Error(Status::invalid, "the buffer holds Python objects, not data");
+  if (format().find_first_of("Tx") != std::string_view::npos) refuse_hidden_fields(object);
   refuse_masked(object);
   bytes_ = {static_cast<std::byte*>(view_->buf), static_cast<size_t>(view_->len)};
   if (bytes_.empty() || PyBuffer_IsContiguous(view_.get(), 'C') != 0) return;

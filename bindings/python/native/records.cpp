@@ -1,0 +1,79 @@
+#include "records.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "pagepool/pagepool.hpp"
+
+namespace pagepool::python {
+namespace {
+
+namespace py = pybind11;
+
+struct RecordField {
+  size_t offset = 0;
+  py::object type;
+};
+
+size_t item_size(py::handle type) { return type.attr("itemsize").cast<size_t>(); }
+
+/// In the order of their offsets. A dtype that is no record has none, and an array of records has theirs.
+std::vector<RecordField> fields_of(py::handle type) {
+  const py::object record = type.attr("base");
+  std::vector<RecordField> fields;
+  if (record.attr("names").is_none()) return fields;
+  for (const py::handle name : record.attr("names")) {
+    const py::tuple field = record.attr("fields")[name];
+    fields.push_back({field[1].cast<size_t>(), field[0]});
+  }
+  std::ranges::sort(fields, {}, &RecordField::offset);
+  return fields;
+}
+
+/// Whether `whole`, or a record within it, is as large as `record` and has more fields.
+bool has_fuller_record(py::handle whole,
+                       py::handle record) {  // NOLINT(misc-no-recursion): as deep as the dtype
+  const std::vector<RecordField> fields = fields_of(whole);
+  bool has_one =
+      item_size(whole.attr("base")) == item_size(record) && fields.size() > fields_of(record).size();
+  for (const RecordField& field : fields) has_one = has_one || has_fuller_record(field.type, record);
+  return has_one;
+}
+
+/// `whole` is the dtype of the array that owns the memory.
+bool hides_fields(py::handle type, py::handle whole) {  // NOLINT(misc-no-recursion): as deep as the dtype
+  const py::object record = type.attr("base");
+  if (record.attr("names").is_none()) return false;
+  const auto is_hiding = [&](size_t from, size_t to, size_t alignment) {
+    if (to <= from) return false;
+    // A small field that was left out of an aligned record leaves just such a gap as alignment does.
+    return !py::bool_(record.attr("isalignedstruct")) || to - from >= alignment ||
+           has_fuller_record(whole, record);
+  };
+  size_t end = 0;
+  size_t strictest = 1;
+  for (const RecordField& field : fields_of(record)) {
+    const auto alignment = field.type.attr("alignment").cast<size_t>();
+    if (is_hiding(end, field.offset, alignment) || hides_fields(field.type, whole)) return true;
+    end = std::max(end, field.offset + item_size(field.type));
+    strictest = std::max(strictest, alignment);
+  }
+  return is_hiding(end, item_size(record), strictest);
+}
+
+}  // namespace
+
+void refuse_hidden_fields(py::handle object) {
+  py::object array =
+      PyMemoryView_Check(object.ptr()) ? object.attr("obj") : py::reinterpret_borrow<py::object>(object);
+  if (!py::hasattr(array, "__array_interface__") || !py::hasattr(array, "dtype")) return;
+  const py::object type = array.attr("dtype");
+  while (py::hasattr(py::getattr(array, "base", py::none()), "dtype")) array = array.attr("base");
+  if (!hides_fields(type, array.attr("dtype"))) return;
+  throw Error(
+      Status::invalid,
+      "the array's records have gaps that may be other fields, which would be sent or overwritten too: "
+      "pass whole records, or a copy from numpy.lib.recfunctions.repack_fields");
+}
+
+}  // namespace pagepool::python
