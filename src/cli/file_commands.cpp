@@ -20,7 +20,8 @@ namespace fs = std::filesystem;
 
 constexpr std::array<std::byte, 16 * kPageSize> kZeros{};
 
-bool is_zeros(Bytes page) { return std::memcmp(page.data(), kZeros.data(), kPageSize) == 0; }
+/// For a page at most.
+bool is_zeros(Bytes bytes) { return std::memcmp(bytes.data(), kZeros.data(), bytes.size()) == 0; }
 
 struct FileOptions {
   std::string region;
@@ -50,7 +51,7 @@ void report(const Invocation& call, const FileOptions& options, uint64_t bytes, 
       fmt::format("Copied {} from {} to {}.", format_size(bytes), from, to));
 }
 
-/// Calls `visit` for each page past the first `bytes` that holds anything but zeros.
+/// Calls `visit` for each whole page past the first `bytes` that holds anything but zeros.
 void for_each_in_tail(const Bulk& bulk, uint64_t bytes, const std::function<void(uint64_t page)>& visit) {
   read_written(bulk, {pages_for(bytes), bulk.region.pages}, [&](const BlockPointer& filled) {
     Block& block = *filled;
@@ -60,13 +61,31 @@ void for_each_in_tail(const Bulk& bulk, uint64_t bytes, const std::function<void
   });
 }
 
+void run_or_fail(const Bulk& bulk, Request request) {
+  request.timeout = bulk.timeout;
+  if (bulk.client.run(request) != Status::ok) bulk.fail(request);
+}
+
 void refuse_tail(const Bulk& bulk, uint64_t bytes, std::string_view outcome) {
-  for_each_in_tail(bulk, bytes, [&](uint64_t page) {
+  const auto refuse = [&](uint64_t page) {
     throw Error(Status::conflict,
                 fmt::format("region {} has data past the file's {} bytes, from page {} on. {}. Say `--tail "
                             "keep` or `--tail zero`",
                             bulk.region.name, bytes, page, outcome));
-  });
+  };
+  if (const uint32_t used = bytes % kPageSize; used != 0) {
+    std::array<std::byte, kPageSize> rest{};
+    run_or_fail(bulk,
+                Request::read_range(bulk.region, bytes / kPageSize, used, std::span(rest).subspan(used)));
+    if (!is_zeros(rest)) refuse(bytes / kPageSize);
+  }
+  for_each_in_tail(bulk, bytes, refuse);
+}
+
+/// Leaves the rest of the page as it is. As in list_pages(), zeros do not make it a written one.
+void write_start_of_page(const Bulk& bulk, uint64_t page, Bytes start) {
+  if (is_zeros(start) && sample_written(bulk, {page, page + 1}).empty()) return;
+  run_or_fail(bulk, Request::write_range(bulk.region, page, 0, start));
 }
 
 /// Lists the `count` pages in `block` as those from `first` on. Zeros for an unwritten page are left out,
@@ -105,8 +124,13 @@ Exit put(const Invocation& call, const FileOptions& options) {
     Block& block = *conveyor.next();
     const size_t count = read_fully(file, block.contents(), path);
     require_room(bulk.region, done + count, options.file);
-    std::ranges::fill(block.contents().first(pages_for(count) * kPageSize).subspan(count), std::byte{});
-    list_pages(bulk, block, done / kPageSize, pages_for(count));
+    const size_t pages = options.tail == "zero" ? pages_for(count) : count / kPageSize;
+    if (const size_t whole = pages * kPageSize; whole >= count) {
+      std::ranges::fill(block.contents().first(whole).subspan(count), std::byte{});
+    } else {
+      write_start_of_page(bulk, (done + whole) / kPageSize, block.contents().first(count).subspan(whole));
+    }
+    list_pages(bulk, block, done / kPageSize, pages);
     done += count;
     more = count == block.contents().size();
   }
@@ -117,7 +141,7 @@ Exit put(const Invocation& call, const FileOptions& options) {
     });
   }
   conveyor.finish();
-  if (!options.tail && foreseen != done) refuse_tail(bulk, done, "The file was copied over the pages before");
+  if (!options.tail && foreseen != done) refuse_tail(bulk, done, "The file was copied over the bytes before");
   report(call, options, done, options.file, options.region);
   return Exit::kOk;
 }
@@ -213,9 +237,8 @@ void declare_put_and_get(const Command& program) {
         .option("--timeout", options->timeout, "How long to keep trying a page")
         .footer("The file is raw pages, with no versions or checksums. To save a job, see `checkpoint`.");
   };
-  declare("put", "Copy a file into a region, from page 0",
-          "The file, or - for stdin. Zeros fill its last page")
-      .option("--tail", options->tail, "If there is data past the file's last page: keep it, or zero it")
+  declare("put", "Copy a file into a region, from page 0", "The file, or - for stdin")
+      .option("--tail", options->tail, "If there is data past the file's end: keep it, or zero it")
       .run([options](const Invocation& call) { return put(call, *options); });
   declare("get", "Copy a region into a file",
           "The file, which appears only once it is whole, or - for stdout")

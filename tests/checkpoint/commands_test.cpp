@@ -137,19 +137,32 @@ TEST(WholeTransfers, WaitForAPipeThatDoesNotBlock) {
 TEST_F(Commands, PutOfAShortFileAsksWhatIsToBecomeOfTheTail) {
   const std::string before = raw();
   const std::string text = random_text(kPageSize + 1);
-  const std::string head = text + std::string(kPageSize - 1, '\0');
   write_text(file, text);
   EXPECT_TRUE(
-      fails_with(pool.run({"put", "table", file}), Exit::kFailed, "from page 3 on. Nothing was copied"));
+      fails_with(pool.run({"put", "table", file}), Exit::kFailed, "from page 1 on. Nothing was copied"));
   EXPECT_EQ(contents_of("table"), original);
   // The length of a stream is known only at its end.
   EXPECT_TRUE(fails_with(pool.run({"put", "table", "-"}), Exit::kFailed, "--tail"));
 
   pool.json({"put", "table", file, "--tail", "keep"});
-  EXPECT_TRUE(raw() == head + before.substr(head.size()));
+  EXPECT_TRUE(raw() == text + before.substr(text.size()));
   pool.json({"put", "table", file, "--tail", "zero"});
-  EXPECT_TRUE(raw() == head + std::string(before.size() - head.size(), '\0'));
+  EXPECT_TRUE(raw() == text + std::string(before.size() - text.size(), '\0'));
   pool.json({"put", "table", file});
+}
+
+TEST_F(Commands, TheRestOfTheLastPageIsAPartOfTheTail) {
+  const Region one = client.create_region("one", 1);
+  const auto bytes = [&] { return pool.run({"get", "one", "-"}).out; };
+  write_text(file, std::string(5, '\0'));
+  pool.json({"put", "one", file, "--tail", "keep"});
+  EXPECT_EQ(client.count_written(one), 0);
+
+  ASSERT_TRUE(client.write(one, 0, page_of_words(UINT64_MAX)).ok());
+  EXPECT_TRUE(fails_with(pool.run({"put", "one", file}), Exit::kFailed, "Nothing was copied"));
+  EXPECT_TRUE(bytes() == std::string(kPageSize, '\xff'));
+  EXPECT_TRUE(fails_with(in_shell(R"(cat "$0" | "$@")", {"put", "one", "-"}), Exit::kFailed, "--tail"));
+  EXPECT_TRUE(bytes() == std::string(5, '\0') + std::string(kPageSize - 5, '\xff'));
 }
 
 }  // namespace
