@@ -16,8 +16,8 @@ constexpr const char* kLapsed =
     "over. If none has, connect again to write";
 constexpr const char* kHungUp = "the connection is closed, and another has written or flushed";
 constexpr const char* kWayOut =
-    ". Over TCP, nbdkit cannot tell a live client from the late requests of one that has closed. Connect "
-    "again, and give each writer its own nbdkit or a Unix socket";
+    ". Over TCP or a tunnel, nbdkit cannot tell a live client from the late requests of one that has closed. "
+    "Connect again, and give each writer its own nbdkit, or use a Unix socket with no tunnel and direct=true";
 
 [[noreturn]] void refuse_remote(const std::string& cause) {
   throw Error(Status::unavailable, cause + kWayOut);

@@ -27,8 +27,8 @@ class BlockDevice {
   /// One source of writes, for as long as it lives.
   class Connection {
    public:
-    /// A local peer's hang-up shows at once. A remote one's can be any time behind its writes, so all that
-    /// is known of it is that it was there when the connection opened.
+    /// A local peer's hang-up shows at once. A remote one's, which comes by TCP or a tunnel, can be any time
+    /// behind its writes, so all that is known of it is that it was there when the connection opened.
     enum class Peer : uint8_t { local, remote };
 
     /// `has_hung_up` says whether its user is known to have gone, even if some of its writes have yet to be

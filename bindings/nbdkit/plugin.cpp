@@ -3,6 +3,7 @@
 #define THREAD_MODEL NBDKIT_THREAD_MODEL_PARALLEL
 #include <nbdkit-plugin.h>
 
+#include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 
@@ -22,6 +23,11 @@ struct Plugin {
   /// Disks do not ask to be tried again, so the library must wait out any drain or failover.
   Options options{.timeout = std::chrono::minutes(1)};
   std::string region;
+  /// Lets several connections to a Unix socket write and flush, as multi-conn needs. It is off because a
+  /// tunnel to that socket would hide a hang-up. Turn it on if there is none:
+  /// journal/bugs/nbd-tunnel-hides-a-hang-up.md.
+  bool is_direct = false;
+  bool serves_other_machines = false;  ///< NBD has no keys, so whoever reaches the port has the region.
   std::unique_ptr<BlockDevice> device;
 };
 
@@ -32,12 +38,25 @@ Plugin& plugin() {
 
 using Connection = BlockDevice::Connection;
 
-// nbdkit knows which connection these two mean by the thread that calls them.
-Connection::Peer find_peer() {
+/// nbdkit knows which connection is meant by the thread that asks. The family is AF_UNSPEC if it cannot tell.
+sockaddr_storage peer_address() {
   sockaddr_storage address{};
   socklen_t size = sizeof address;
-  const bool is_known = nbdkit_peer_name(reinterpret_cast<sockaddr*>(&address), &size) == 0;
-  return is_known && address.ss_family == AF_UNIX ? Connection::Peer::local : Connection::Peer::remote;
+  return nbdkit_peer_name(reinterpret_cast<sockaddr*>(&address), &size) == 0 ? address : sockaddr_storage{};
+}
+
+Connection::Peer find_peer() {
+  const bool is_direct = plugin().is_direct && peer_address().ss_family == AF_UNIX;
+  return is_direct ? Connection::Peer::local : Connection::Peer::remote;
+}
+
+bool is_on_this_machine(const sockaddr_storage& address) {
+  if (address.ss_family == AF_INET)
+    return ntohl(reinterpret_cast<const sockaddr_in&>(address).sin_addr.s_addr) >> IN_CLASSA_NSHIFT ==
+           IN_LOOPBACKNET;
+  if (address.ss_family == AF_INET6)
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(address).sin6_addr);
+  return address.ss_family == AF_UNIX;
 }
 
 /// nbdkit refuses even an empty sleep once a hang-up has arrived, however many bytes before it are unread.
@@ -58,6 +77,12 @@ int guarded(const Call& call) noexcept {
   }
 }
 
+bool parse_switch(const std::string& name, const char* value) {
+  const int is_on = nbdkit_parse_bool(value);
+  if (is_on < 0) throw Error(Status::invalid, name + "= takes true or false");
+  return is_on != 0;
+}
+
 int configure(const char* key, const char* value) {
   return guarded([&, name = std::string(key)] {
     if (name == "config") {
@@ -71,8 +96,13 @@ int configure(const char* key, const char* value) {
         throw Error(Status::invalid, "timeout= takes a whole number of seconds, at least 1");
       }
       plugin().options.timeout = std::chrono::seconds(seconds);
+    } else if (name == "direct") {
+      plugin().is_direct = parse_switch(name, value);
+    } else if (name == "other_machines") {
+      plugin().serves_other_machines = parse_switch(name, value);
     } else {
-      throw Error(Status::invalid, "unknown parameter " + name + "; give config=, region= or timeout=");
+      throw Error(Status::invalid, "unknown parameter " + name +
+                                       "; give config=, region=, timeout=, direct= or other_machines=");
     }
   });
 }
@@ -104,6 +134,15 @@ int after_fork() {
   // From here on that bounds the renewal of a lease, which is part of an access.
   plugin().options.directory_timeout = std::chrono::ceil<std::chrono::milliseconds>(plugin().options.timeout);
   return guarded([] { plugin().device = std::make_unique<BlockDevice>(plugin().options, plugin().region); });
+}
+
+int admit_peer(int /*read_only*/) {
+  return guarded([] {
+    if (plugin().serves_other_machines || is_on_this_machine(peer_address())) return;
+    throw Error(Status::denied,
+                "refused a client that came by neither a Unix socket nor a loopback address. To serve the "
+                "region to anyone who can reach nbdkit, give other_machines=true");
+  });
 }
 
 void* open_connection(int /*read_only*/) {
@@ -138,13 +177,16 @@ nbdkit_plugin describe() noexcept {
   callbacks.name = "pagepool";
   callbacks.version = PAGEPOOL_VERSION;
   callbacks.config_help =
-      "region=NAME      The region to serve (required).\n"
-      "config=FILE      The pool's TOML file (default: $PAGEPOOL_CONFIG).\n"
-      "timeout=SECONDS  How long a request may wait before it is an I/O error (default: 60).";
+      "region=NAME          The region to serve (required).\n"
+      "config=FILE          The pool's TOML file (default: $PAGEPOOL_CONFIG).\n"
+      "timeout=SECONDS      How long a request may wait before it is an I/O error (default: 60).\n"
+      "direct=true          No tunnel leads to the Unix socket, so several connections may write.\n"
+      "other_machines=true  Serve anyone who can reach nbdkit, with no key.";
   callbacks.config = configure;
   callbacks.get_ready = get_ready;
   callbacks.after_fork = after_fork;
   callbacks.cleanup = [] { plugin().device.reset(); };
+  callbacks.preconnect = admit_peer;
   callbacks.open = open_connection;
   callbacks.close = [](void* handle) {
     std::unique_ptr<Connection>(static_cast<Connection*>(handle)).reset();

@@ -1,4 +1,4 @@
-# Behind a tunnel to a Unix socket, an old write replaces a flushed one (open)
+# Behind a tunnel to a Unix socket, an old write replaced a flushed one
 
 **Found by** a review of the guide, which only warned of it. A tunnel stalls, and its client closes, connects again, writes and flushes. The tunnel then delivers
 the closed connection's write ahead of its hang-up, and it lands.
@@ -11,6 +11,8 @@ goes. The guide of 0.2.0 recommends a Unix socket for any client, and its plugin
 No rule can keep both. Two live writers show nbdkit the same events as the tunnel does: one writes and flushes, and then the other writes.
 The peer's credentials name a process, but not whether it relays.
 
-**To try.** In a release that may break such programs, use the TCP rule everywhere, with a parameter by which the user says that no tunnel is in the way.
+**Fix,** in 0.4.0. The rule for TCP holds on every connection. With `direct=true` the user says that no tunnel leads to the Unix socket, and gets multi-conn and several writers back.
 
-**Test.** The case of this name in `tests/open_bugs`.
+**Cost.** Programs with several writers on one nbdkit get I/O errors until they give that parameter. The error names it.
+
+**Test.** `test_a_write_that_a_tunnel_may_have_held_up_is_refused`.

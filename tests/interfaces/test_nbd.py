@@ -2,9 +2,11 @@
 
 import ctypes
 import os
+import shlex
 import signal
 import socket
 import struct
+import sys
 import time
 from contextlib import ExitStack, contextmanager
 
@@ -108,7 +110,7 @@ class Link:
 ])
 def test_a_write_that_is_unread_at_a_hang_up_never_lands_late(
         workshop, pool, name, command, data, expected):
-    with disk(workshop, pool, name, "--threads=1"):
+    with disk(workshop, pool, name, "--threads=1", "direct=true"):
         # Nothing tells apart the sockets of peers that connect together.
         old, new = (Link(str(workshop.scratch / name)) for _ in range(2))
         old.open()
@@ -120,6 +122,22 @@ def test_a_write_that_is_unread_at_a_hang_up_never_lands_late(
         assert new.call(command, data) is not None
         assert old.reply(16 << 20)
         assert old.reply() is None
+        assert new.call(Link.READ, size=3) == expected
+
+
+@pytest.mark.parametrize("command, data, expected", [
+    (Link.FLUSH, b"", bytes(3)),
+    (Link.WRITE, b"new", b"new"),
+])
+def test_a_write_that_a_tunnel_may_have_held_up_is_refused(workshop, pool, command, data, expected):
+    name = f"tunnel-{command}"
+    with disk(workshop, pool, name):
+        tunnel, new = (Link(str(workshop.scratch / name)) for _ in range(2))
+        tunnel.open()
+        new.open()
+        assert new.call(command, data) is not None
+        # The tunnel is still connected, though its client has gone.
+        assert tunnel.call(Link.WRITE, b"old") is None
         assert new.call(Link.READ, size=3) == expected
 
 
@@ -135,7 +153,7 @@ def two_tcp_links(workshop, pool, folder, name, size="1MiB"):
         # It does not end while it has a connection, so those are closed first.
         links.enter_context(started(*nbdkit(
             workshop, "-f", "-i", address[0], "-p", address[1], "--threads=1",
-            "-P", folder / "pid", f"config={pool.config}", f"region={name}")))
+            "-P", folder / "pid", f"config={pool.config}", f"region={name}", "direct=true")))
         wait_until((folder / "pid").exists)
         pair = [Link(address, socket.AF_INET) for _ in range(2)]
         for link in pair:
@@ -185,11 +203,15 @@ def test_over_tcp_a_write_that_is_unread_at_a_hang_up_never_lands_late(
     pool.run("region", "drop", name, "--yes")
 
 
-def test_only_a_unix_socket_invites_several_connections(
+def test_only_a_direct_unix_socket_invites_several_connections(
         workshop, pool, tmp_path):
     with two_tcp_links(workshop, pool, tmp_path, "single") as (link, _):
         assert not link.flags & Link.CAN_MULTI_CONN
-    with disk(workshop, pool, "several"):
+    with disk(workshop, pool, "relayed"):
+        link = Link(str(workshop.scratch / "relayed"))
+        link.open()
+        assert not link.flags & Link.CAN_MULTI_CONN
+    with disk(workshop, pool, "several", "direct=true"):
         links = [Link(str(workshop.scratch / "several")) for _ in range(2)]
         for link in links:
             link.open()
@@ -197,6 +219,27 @@ def test_only_a_unix_socket_invites_several_connections(
         for link in links * 2:
             assert link.call(Link.WRITE, b"any") is not None
             assert link.call(Link.FLUSH) is not None
+
+
+@pytest.mark.parametrize("source, options, is_served", [
+    ("127.0.0.1", [], True), ("127.0.0.2", [], True),
+    ("192.0.2.1", [], False), ("192.0.2.1", ["other_machines=true"], True),
+])
+def test_another_machine_is_served_only_if_that_is_asked_for(workshop, tmp_path, source, options, is_served):
+    """All of it runs in a network that has nothing but its own loopback device."""
+    script = """
+        ip link set lo up && ip address add 192.0.2.1 dev lo || exit
+        trap '"$0" down --dir pool >&2' EXIT
+        "$0" up --dir pool --servers 2 --directories 1 --memory 64MiB >&2 || exit
+        "$0" region create disk --size 1MiB >&2 && "$@"
+    """
+    ends = f"({source!r}, 10809), source_address=({source!r}, 0)"
+    greet = f"import socket; print(socket.create_connection({ends}).recv(8))"
+    greeting = run("env", "PAGEPOOL_CONFIG=pool/pool.toml", "unshare", "--map-root-user", "--net",
+                   "sh", "-c", script, workshop.build / "pagepool", *nbdkit(
+                       workshop, "region=disk", *options, "--run", shlex.join([sys.executable, "-c", greet])),
+                   cwd=tmp_path)
+    assert greeting.strip() == repr(b"NBDMAGIC" if is_served else b"")
 
 
 def is_read_only(path):
@@ -235,6 +278,7 @@ def test_it_serves_as_a_user_who_cannot_read_the_pools_file(workshop, pool):
     ("region=absent", "absent"),
     ("regoin=disk", "unknown parameter regoin"),
     ("timeout=soon", "timeout="),
+    ("direct=perhaps", "direct="),
     ("timeout=5", "region=NAME"),
 ])
 def test_a_bad_parameter_is_named(workshop, pool, parameter, cause):

@@ -17,7 +17,8 @@ OLD = b"O"
 
 def serve_disk(trial: Trial, gateway: str, timeout: int = 60) -> Disk:
     trial.pool.launch(gateway, gateway, "nbdkit", "-f", "-i", address_of(gateway),
-                      trial.site.build / "nbdkit-pagepool-plugin.so", "region=disk", f"timeout={timeout}")
+                      trial.site.build / "nbdkit-pagepool-plugin.so", "region=disk", f"timeout={timeout}",
+                      "other_machines=true")
     return Disk(gateway)
 
 

@@ -58,7 +58,8 @@ def other_interfaces(trial: Trial) -> None:
     for region in ("counters", "disk"):
         pool.command("region", "create", region, "--size", "256KiB")
     plugin = trial.site.build / "nbdkit-pagepool-plugin.so"
-    gateways = [pool.launch(name, name, "nbdkit", "-f", "-i", address_of(name), plugin, "region=disk")
+    gateways = [pool.launch(name, name, "nbdkit", "-f", "-i", address_of(name), plugin, "region=disk",
+                            "other_machines=true")
                 for name in GATEWAYS]
     trial.load("h1", hot=HOT_PAGES)
     programs = [record_through(trial, "h2", "c"), record_through(trial, "h3", "python")]

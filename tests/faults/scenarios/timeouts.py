@@ -29,7 +29,8 @@ def client_back_from_a_timeout(trial: Trial) -> None:
     for region in ("counters", "disk"):
         pool.command("region", "create", region, "--size", "256KiB")
     plugin = trial.site.build / "nbdkit-pagepool-plugin.so"
-    gateways = [pool.launch(name, name, "nbdkit", "-f", "-i", address_of(name), plugin, "region=disk")
+    gateways = [pool.launch(name, name, "nbdkit", "-f", "-i", address_of(name), plugin, "region=disk",
+                            "other_machines=true")
                 for name in GATEWAYS]
     returner, zombie = (trial.load("h1", "--hosts", 1, "--renew", hot=HOT_PAGES) for _ in range(2))
     returner_name, zombie_name = (f"h{trial.clients.index(client) + 1}.0" for client in (returner, zombie))
