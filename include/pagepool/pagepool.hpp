@@ -220,7 +220,8 @@ class Client {
   /// gives `ambiguous`. The two calls below say which is meant.
   ///
   /// A call's requests to one page take effect in order. When one fails, the later ones give `retry`.
-  /// If submit() still has any of the requests, these calls first flush(). They also wait for a Completion of
+  /// Reads with no write between them are the exception: they have no order, and may fail by themselves. If
+  /// submit() still has any of the requests, these calls first flush(). They also wait for a Completion of
   /// one that is running.
   bool run(std::span<Request> batch);
   /// A rerun, of any mix of requests. It leaves alone each that is `finished`, changed or not, so assign a
@@ -241,7 +242,9 @@ class Client {
   ///
   /// All of `requests` are one batch. A call that begins where this one stopped carries it on, and adds to it
   /// whatever more it is given. Each page keeps its order across the cut, so a batch of reads that gains a
-  /// write goes on only once they are done. Those that are left no longer say `ok`.
+  /// write goes on only once they are done. Those that are left no longer say `ok`. Once all are taken, only
+  /// a call that brings failures carries it on. Those of a page keep their first order: one that comes too
+  /// early gives `retry`.
   ///
   /// A batch that is all `ok` runs anew, so after a failure submit only those that failed. An unchanged write
   /// that landed gives `ambiguous` instead if it is beside any request that is not `ok`, even a new one, or
