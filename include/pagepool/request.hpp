@@ -192,7 +192,7 @@ struct [[nodiscard]] Request {
 
   /// Searches the `slots` slots from `offset`, a multiple of 8, for the first that has `added.key` or is
   /// empty. Gives it that key, adds `added.count` modulo 2^64, and sets `previous` to the count that it had.
-  /// If other keys fill them all, it gives `conflict`. It needs format level 3.
+  /// If other keys fill them all, it gives `conflict`.
   static Request tally(const Region& region, std::uint64_t page, std::uint32_t offset, std::uint32_t slots,
                        const Tally& added) {
     return {.operation = Operation::tally,

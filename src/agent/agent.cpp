@@ -7,14 +7,6 @@
 #include "protocol/access_rules.h"
 
 namespace pagepool {
-namespace {
-
-/// How often the agent looks for regions that have been dropped, in a pool whose level has no LayoutNews.
-constexpr Duration kListInterval = 1min;
-/// The same while some are sealed, since their pages take memory too.
-constexpr Duration kCachingListInterval = 5s;
-
-}  // namespace
 
 Agent::Agent(Network& network, const Settings& settings, ClientProfile profile, const Address& address,
              const Handshakes& handshakes)
@@ -238,14 +230,7 @@ void Agent::on_close(LinkId link, CloseReason reason, Instant now) {
 void Agent::tend_connection(Instant now) {
   // Nothing needs checking first, as it would for a program: guests have their own leases.
   if (connection_.lease().state() == Lease::State::kExpired) std::ignore = connection_.renew(now);
-  if (now >= listed_at_ + (routes_.mappings.sealed().empty() ? kListInterval : kCachingListInterval)) {
-    listed_at_ = now;
-    if (format_level() < kLevelOfLayoutNews && !routes_.mappings.empty())
-      listing_ = connection_.call({.verb = RegionVerb::kList}, now);
-  }
-  for (const CallResult& result : connection_.take_results()) {
-    if (result.call == listing_ && result.status == Status::ok) tunnel_.keep_only(result.regions);
-  }
+  std::ignore = connection_.take_results();  // Only those of renewals.
 }
 
 void Agent::await_guests(Instant now) {

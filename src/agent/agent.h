@@ -62,8 +62,6 @@ class Agent final : public Machine {
   /// disowned them still give leases, their guests can save their data, so they go on.
   [[nodiscard]] static std::optional<std::string> end_of_all(std::span<const Stats> threads);
   [[nodiscard]] Stats stats() const;
-  /// The pool's, or zero until it knows.
-  [[nodiscard]] uint32_t format_level() const { return routes_.directory.format_level(); }
 
   void on_accept(LinkId link, Role role, Instant now) override;
   void on_frame(LinkId link, const Frame& frame, Instant now) override;
@@ -107,8 +105,6 @@ class Agent final : public Machine {
   std::optional<Instant> guests_due_by_;
   size_t descriptors_ = SIZE_MAX;
   uint64_t links_closed_ = 0;
-  CallId listing_{};
-  Instant listed_at_{};
   uint64_t memberships_ = 0;  ///< How often it has been told of members.
   std::string refusal_;       ///< Why the directory will not enrol it, if that is so.
 };

@@ -194,11 +194,4 @@ void Tunnel::follow_pool() {
   }
 }
 
-void Tunnel::keep_only(const std::vector<Region>& regions) {
-  absl::btree_set<uint32_t> gone;
-  for (const auto& [opening, known] : routes_.mappings.opened_after(0)) gone.insert(known.region);
-  for (const Region& region : regions) gone.erase(region.id);
-  for (const uint32_t id : gone) routes_.mappings.forget(id);
-}
-
 }  // namespace pagepool::agent

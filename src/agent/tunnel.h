@@ -33,8 +33,6 @@ class Tunnel {
 
   /// Keeps the layout of a region that has been opened. False if `reply` has none.
   bool learn(const RegionReply& reply);
-  /// Forgets the layouts of all other regions.
-  void keep_only(const std::vector<Region>& regions);
   [[nodiscard]] size_t size() const { return by_link_.size(); }
 
  private:

@@ -27,8 +27,7 @@ void check(const Options& options) {
 
 const char* why_agent_failed(Holder holder, bool answered) {
   if (holder == Holder::kNobody) return "is not running, and the pool's file has require_agent";
-  if (holder == Holder::kStranger)
-    return "is another user's process, with no sign of the host key. If it is an agent of 0.2.0, restart it";
+  if (holder == Holder::kStranger) return "has another host key than this program";
   return answered ? "is running, but cannot reach the pool. Its log says why"
                   : "does not answer. It may be stopped";
 }

@@ -40,8 +40,6 @@ std::string Client::explain(const Request& request) const {
         "requests";
   } else if (request.status == Status::invalid) {
     cause = impl_->guard().forked() ? "a client does not survive fork" : misfit_of(request);
-    if (cause.empty() && request.operation == Operation::tally && has_valid_fields(request))
-      cause = kNeedsLevel3;
   } else if (request.status == Status::fenced && impl_->has_failed()) {
     cause = kOutOfMemory;
   } else if (is_unanswered(request.status) && !impl_->guard().forked()) {

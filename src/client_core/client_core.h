@@ -52,7 +52,7 @@ class ClientCore final : public Machine, private ConnectionUser {
   [[nodiscard]] std::vector<CallResult> take_results() { return connection_.take_results(); }
   [[nodiscard]] ClientId id() const { return connection_.id(); }
   [[nodiscard]] ClientId first_id() const { return connection_.first_id(); }
-  /// As in RegionReply::issuers. A directory or agent of 0.2.0 names none, and then it is the pool's life.
+  /// As in RegionReply::issuers. Where the program keeps no record of that, it is the pool's life.
   [[nodiscard]] uint64_t issuer_of(uint32_t region) const {
     const auto& first_issuer = connection_.profile().first_issuer;
     const uint64_t issuer = first_issuer ? first_issuer(region, 0) : 0;

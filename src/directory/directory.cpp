@@ -19,6 +19,7 @@ Directory::~Directory() = default;
 
 void Directory::on_accept(LinkId link, Role role, Instant now) {
   if (!leader_ && role != Role::kOperator) {
+    if (role == Role::kServer) log_->on_server_call(handshakes_.caller, now);
     seeker_links_.insert(link);
     return;
   }

@@ -75,9 +75,6 @@ struct Renew {
   std::vector<Voucher> vouchers;  ///< To an agent: those of the last Renewed.
 };
 
-/// Reads may go through a backup from this format level on.
-inline constexpr uint32_t kLevelOfAttestedReads = 3;
-
 struct Renewed {
   static constexpr MessageType kType{13};
   Instant sent{};
@@ -137,7 +134,7 @@ enum class Verdict : uint8_t {
   kCorrupt,
   kFull,
   kSealed,       ///< No attempt at this write has landed, and none will.
-  kNotAttested,  ///< From a backup that cannot pass a read on. The attempt goes on. Level 3.
+  kNotAttested,  ///< From a backup that cannot pass a read on. The attempt goes on.
 };
 
 /// A read that is done carries the page or the range as its payload, unless `version` is 0. A small write

@@ -40,7 +40,7 @@ struct SettingValue {
   bool operator==(const SettingValue&) const = default;
 };
 
-/// What a server's file says of the pool. A server of release 0.2.0 sends none.
+/// What a server's file says of the pool.
 struct FileTerms {
   std::vector<uint64_t> host_key_prints;
   std::vector<SettingValue> settings;
@@ -120,7 +120,7 @@ struct View {
   /// After a Publish, and on the shard's clock: one that it sends then, or whole beats later, arrives on a
   /// beat.
   Instant beat{};
-  /// The pool-wide ones, if `complete` or any has changed. Below format level 3 there are none.
+  /// The pool-wide ones, if `complete` or any has changed.
   std::vector<SettingValue> settings;
   /// If `complete`: a bit for each part of Join::client_digest that is right. The shard keeps those clients,
   /// and `enrolled` and `timed_out` leave them out.
@@ -218,7 +218,7 @@ struct Filled {
   bool unchecked = false;       ///< With `failed`: a partial backup may have the only sound copy of a page.
 };
 
-/// A survivor with nowhere to copy them asks for `writes` to become the `adopted_writes` of `range`. Level 3.
+/// A survivor with nowhere to copy them asks for `writes` to become the `adopted_writes` of `range`.
 struct Adopt {
   static constexpr MessageType kType{58};
   Range range;
@@ -251,7 +251,7 @@ struct Enrolled {
   /// If the client has timed out, `client` is a new id. This is then its first, which programs and operators
   /// use.
   ClientId first{};
-  Instant stamp{};  ///< The leader's clock. From level 3.
+  Instant stamp{};  ///< The leader's clock.
 };
 
 /// If `complete`, these are all the shards that are not evicted.
@@ -279,7 +279,7 @@ struct Presence {
   std::vector<PageKey> samples;
   /// An agent passes on the samples of only some guests. Each then stands for this many.
   uint32_t sample_weight = 1;
-  /// The leader's clock had reached this when the message was sent. Zero if either end is of 0.2.0.
+  /// The leader's clock had reached this when the message was sent.
   Instant stamp{};
 };
 
@@ -291,7 +291,7 @@ struct Leave {
 enum class RegionVerb : uint8_t {
   kCreate,
   kOpen,
-  kDrop,  ///< `key` is as for kFinishRestore. Programs of 0.2.0 send none, and so drop whatever has the name.
+  kDrop,  ///< `key` is as for kFinishRestore.
   kList,
   kLocate,
   kRestore,        ///< Creates a region that nobody can open yet, or joins the one from the same checkpoint.
@@ -299,7 +299,6 @@ enum class RegionVerb : uint8_t {
   kListRestores,   ///< The regions that kList leaves out.
   kSeal,           ///< `key` is as for kFinishRestore.
   kListSealed,
-  // From format level 3.
   kDescribe,   ///< Every region, with its facts.
   kSetExpiry,  ///< `key` is as for kFinishRestore.
   /// Fences the earlier clients with the caller's name, and is answered once no write of theirs can land.

@@ -1,4 +1,4 @@
-// Between the directory and a client that has its own links to shards. From format level 3.
+// Between the directory and a client that has its own links to shards.
 //
 // Shards correct only the mappings that a client uses. These keep the others current, so that an idle client
 // needs no directory, and no server that has gone, when it comes back to a region.
@@ -9,8 +9,6 @@
 #include "protocol/directory_messages.h"
 
 namespace pagepool {
-
-inline constexpr uint32_t kLevelOfLayoutNews = 3;
 
 struct KnownLayout {
   uint32_t region = 0;

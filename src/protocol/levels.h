@@ -26,13 +26,11 @@ struct Levels {
 ///   2  release 0.2.0: numbered fields
 ///   3  release 0.3.0
 ///   4  release 0.4.0
-inline constexpr Levels kLevels{.oldest = 2, .newest = 4};
+inline constexpr Levels kLevels{.oldest = 3, .newest = 4};
 
 /// What release 0.4.0 adds is sent or stored only once the pool has reached this level.
 inline constexpr uint32_t kLevel4 = 4;
 inline constexpr const char* kNeedsLevel4 = "this needs format level 4: run 'pagepool upgrade'";
-
-inline constexpr const char* kNeedsLevel3 = "this needs format level 3: run 'pagepool upgrade'";
 
 /// What the latest handshakes have shown of other programs. The runtime keeps it up to date.
 struct Handshakes {
@@ -55,12 +53,14 @@ struct Handshakes {
   return fmt::format("format levels {} to {}", levels.oldest, levels.newest);
 }
 
+/// What the operator of a running pool must do if this program no longer has the pool's level.
+inline constexpr const char* kUpgradeInBetween = "run 'pagepool upgrade' with release 0.3.0 first";
+
 /// Tells a program with `levels`, which lack `level`, why it cannot be part of a pool at that level.
 [[nodiscard]] inline std::string why_not_at(uint32_t level, Levels levels) {
-  return fmt::format(
-      "the pool is at format level {}, and this program has only {}: {}", level, format_levels(levels),
-      levels.newest < level ? "upgrade the program"
-                            : "upgrade the pool to a release in between, and run 'pagepool upgrade'");
+  return fmt::format("the pool is at format level {}, and this program has only {}: {}", level,
+                     format_levels(levels),
+                     levels.newest < level ? "upgrade the program" : kUpgradeInBetween);
 }
 
 }  // namespace pagepool

@@ -9,8 +9,6 @@
 namespace pagepool {
 
 inline constexpr uint32_t kWordSize = sizeof(uint64_t);
-/// An older shard would close the link that brought it a tally.
-inline constexpr uint32_t kLevelOfTallies = 3;
 
 [[nodiscard]] constexpr bool is_known(Operation operation) { return operation <= Operation::tally; }
 

@@ -13,10 +13,6 @@
 
 namespace pagepool {
 
-/// The directory keeps the pool-wide settings from this format level on. Below it, every process goes by its
-/// file.
-inline constexpr uint32_t kLevelOfPoolSettings = 3;
-
 struct SettingEntry {
   enum class Scope : uint8_t {
     kPool,     ///< Everyone takes it from the directory. A file only says what a new pool begins with.

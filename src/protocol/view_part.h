@@ -6,8 +6,6 @@
 
 namespace pagepool {
 
-inline constexpr uint32_t kLevelOfViewParts = 3;
-
 /// Comes ahead of a complete View whose runs are too many for one turn, and has the shard's runs in `keys`.
 /// It replaces what earlier parts said of those. The parts cover every key, the View then has no runs, and
 /// nothing counts until it comes. A part with no keys only says that the shard's turn will come.

@@ -56,9 +56,6 @@ class Endpoint final : public Network {
   /// Serves a local connection as if its own listener had accepted it. `takers` is how many endpoints share
   /// the process's descriptors in this way.
   void take_local(Descriptor socket, size_t takers);
-  /// The local proofs of release 0.2.0 can be passed on by a process with no key. From now on they count only
-  /// while the pool is known to be at that release's level. `pool_level` gives zero while that is unknown.
-  void follow_level(std::function<uint32_t()> pool_level) { pool_level_ = std::move(pool_level); }
   /// Gives `file`, which must outlive this, to each process of this machine that dials and proves its key.
   void lend(const Descriptor& file) { lent_ = &file; }
   /// The link to the last such listener, until take_borrowed() has given what it lent, which may be nothing.
@@ -106,7 +103,6 @@ class Endpoint final : public Network {
   Handshakes handshakes_;
   LocalFault local_fault_;
   Taker taker_;
-  std::function<uint32_t()> pool_level_;
   const Descriptor* lent_ = nullptr;
   LinkId lender_ = kNoLink;
   Descriptor borrowed_;

@@ -5,10 +5,7 @@
 namespace pagepool {
 namespace {
 
-class FollowingLayouts : public AgentStory {
- protected:
-  void SetUp() override { tell(directory(), Members{.format_level = kLevelOfLayoutNews}); }
-};
+using FollowingLayouts = AgentStory;
 
 TEST_F(FollowingLayouts, AGuestsFirstAccessGoesToTheNewPlaceWhichIsAlsoSaved) {
   const LinkId guest = join(7);

@@ -134,19 +134,5 @@ TEST_F(Combining, AWriteFromOutsideTheBatchIsNotCarriedWithIt) {
   EXPECT_EQ(access_at(kA).operand, 0);
 }
 
-using Tallies = Joined;
-
-TEST_F(Tallies, NoneIsSentUntilEveryShardKnowsThem) {
-  const Tally added{7, 1};
-  Request tally = Request::tally(region, 5, 0, 4, added);
-  submit(tally);
-  EXPECT_EQ(outcome(tally), "invalid");
-  EXPECT_TRUE(quiet(kA));
-
-  tell(directory(), Members{.format_level = kLevelOfTallies});
-  submit(tally);
-  EXPECT_EQ(access_at(kA).operation, Operation::tally);
-}
-
 }  // namespace
 }  // namespace pagepool

@@ -104,7 +104,6 @@ TEST_F(DirectoryCalls, LeavingTellsTheDirectoryAndClosesEveryLink) {
 
 TEST_F(DirectoryCalls, AClientPastItsLeaseChangesNothingUntilItRenews) {
   join();
-  tell(directory(), Members{.format_level = 3});
   now = client.lease().end();
   for (const RegionVerb verb :
        {RegionVerb::kCreate, RegionVerb::kDrop, RegionVerb::kRestore, RegionVerb::kFinishRestore,

@@ -8,12 +8,12 @@ namespace {
 class IdleRegion : public Joined {
  protected:
   void SetUp() override {
-    join();
+    enrol({member(kA), member(kB), member(kC)});
+    for (const ShardId shard : {kA, kB, kC}) welcome(shard, Standing::kNew);
+    answer_keep_alives();
     client.call(RegionVerb::kOpen, region.name, 0, now);
     turn();
     reply({.regions = {region}, .layout = {{keys_of(region), kOnA}}, .position = {1, 20}});
-    EXPECT_TRUE(network.take<FollowLayouts>(directory()).empty()) << "a pool of level 2 has no such message";
-    tell(directory(), Members{.format_level = kLevelOfLayoutNews});
   }
 
   /// From where the client awaits news of the region.
@@ -29,7 +29,7 @@ class IdleRegion : public Joined {
 
 TEST_F(IdleRegion, IsReadWithNoDirectoryAfterBothItsServersHaveGone) {
   EXPECT_EQ(awaited(), 20);
-  tell(directory(), Members{.complete = true, .members = {member(kC)}, .format_level = kLevelOfLayoutNews});
+  tell(directory(), Members{.complete = true, .members = {member(kC)}});
   tell(directory(), LayoutNews{{1, 30}, 1, {{keys_of(region), {Epoch{12}, kC}}}});
   cut(directory());
   submit(read);

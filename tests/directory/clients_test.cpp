@@ -41,8 +41,8 @@ TEST_F(Clients, EnrolsOnceAndHearsOfMembers) {
 
 TEST_F(Clients, ACreateAndADropGetTheirFirstOutcomeFromTheNextLeader) {
   const RegionCall make{1, RegionVerb::kCreate, "r", 100};
-  const RegionCall drop{2, RegionVerb::kDrop, "r"};
   ask<RegionReply>(enrol({"a", 7}), make);
+  const RegionCall drop = drop_of("r", 2);
   kill_leader();
   const LinkId link = enrol({"a", 7, enrolled.client});
   EXPECT_FALSE(ask<RegionReply>(link, make).layout.empty());

@@ -11,7 +11,7 @@ class Drops : public Stage {
   }
 
   Status drop() {
-    const RegionCall call{1, RegionVerb::kDrop, "r"};
+    const RegionCall call = drop_of("r");
     return ask<RegionReply>(leader().connect(Role::kOperator, now), call).status;
   }
 
@@ -82,6 +82,12 @@ TEST_F(Drops, LostPagesAreDroppedOnceTheirReadLeasesHaveRunOut) {
   const Instant declared = now;
   EXPECT_EQ(drop(), Status::ok);
   EXPECT_GT(now - declared, settings.read_lease);
+}
+
+TEST_F(Drops, OneThatNamesNoIdIsRefused) {
+  const RegionCall by_name{1, RegionVerb::kDrop, "r"};
+  EXPECT_EQ(ask<RegionReply>(leader().connect(Role::kOperator, now), by_name).status, Status::no_region);
+  EXPECT_NE(table().region_named("r"), nullptr);
 }
 
 TEST_F(Drops, ALateDropLeavesALaterRegionOfThatName) {

@@ -149,9 +149,7 @@ TEST_F(Failures, AServerThatOnlyLostTheDirectoryStaysForAWhileAndThenHoldsUpNoth
   EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s0"}})["code"], "refused");
   run_until([&] { return is_down("s0"); }, 2s);
   run_until_whole();
-  EXPECT_EQ(
-      ask<RegionReply>(leader().connect(Role::kOperator, now), RegionCall{1, RegionVerb::kDrop, "r"}).status,
-      Status::ok);
+  EXPECT_EQ(ask<RegionReply>(leader().connect(Role::kOperator, now), drop_of("r")).status, Status::ok);
   EXPECT_EQ(evictions(), 1);
 }
 
@@ -176,9 +174,7 @@ TEST_F(Failures, AServerThatOnlyLostTheDirectoryHoldsUpNoDropInAPoolWithNoRoom) 
   start_with_region(2);
   cut_from_directory({"s0"});
   run_for(30s);
-  EXPECT_EQ(
-      ask<RegionReply>(leader().connect(Role::kOperator, now), RegionCall{1, RegionVerb::kDrop, "r"}).status,
-      Status::ok);
+  EXPECT_EQ(ask<RegionReply>(leader().connect(Role::kOperator, now), drop_of("r")).status, Status::ok);
 }
 
 TEST_F(Failures, AServerThatOnlyLostTheDirectoryHoldsUpNoFenceOfAJobInAPoolWithNoRoom) {

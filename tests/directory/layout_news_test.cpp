@@ -106,7 +106,7 @@ TEST_F(LayoutFeeds, ADropIsNews) {
   follow(link);
   run_for(2s);
   std::ignore = leader().network.take<LayoutNews>(link);
-  ASSERT_EQ(ask<RegionReply>(enrol(), RegionCall{1, RegionVerb::kDrop, "r"}).status, Status::ok);
+  ASSERT_EQ(ask<RegionReply>(enrol(), drop_of("r")).status, Status::ok);
   run_for(2s);
   EXPECT_THAT(leader().network.take_one<LayoutNews>(link).dropped, testing::ElementsAre(known.region));
   EXPECT_THAT(ask<LayoutNews>(enrol(), FollowLayouts{1, {known}}).dropped,
@@ -132,7 +132,7 @@ TEST_F(LayoutFeeds, ChangesToOtherRegionsCostAClientOnlyAnOccasionalPosition) {
   follow(link);
   run_for(2s);
   std::ignore = leader().network.take<LayoutNews>(link);
-  ASSERT_EQ(ask<RegionReply>(enrol(), RegionCall{1, RegionVerb::kDrop, "other"}).status, Status::ok);
+  ASSERT_EQ(ask<RegionReply>(enrol(), drop_of("other")).status, Status::ok);
   const uint64_t index = table().totals().index;
   for (int second = 0; second < 60; ++second) {
     deliver(leader().directory, link, Presence{}, now);

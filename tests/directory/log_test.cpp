@@ -63,7 +63,7 @@ TEST_F(Logs, ADroppedRestoreIsRememberedUntilItIsFinished) {
     const bool answer = call(RegionVerb::kDescribe, 0).facts.at(0).begun_again;
     EXPECT_EQ(snapshot.is_begun_again(snapshot.regions().at(id)), answer);
     if (finishes) call(RegionVerb::kFinishRestore, 0, page_key(id, 0));
-    EXPECT_EQ(call(RegionVerb::kDrop, 0).status, Status::ok);
+    EXPECT_EQ(call(RegionVerb::kDrop, 0, page_key(id, 0)).status, Status::ok);
     return answer;
   };
   EXPECT_FALSE(is_begun_again(7, false));
@@ -180,7 +180,7 @@ TEST_F(Logs, SnapshotsBoundEtcdAndServeALateStandby) {
   size_t most = 0;
   for (int round = 0; round < 100; ++round) {
     create("brief", 4096);
-    ask<RegionReply>(leader().connect(Role::kOperator, now), RegionCall{1, RegionVerb::kDrop, "brief"});
+    ask<RegionReply>(leader().connect(Role::kOperator, now), drop_of("brief"));
     size_t stored = 0;
     for (const auto& [key, value] : etcd.keys) stored += value.size();
     most = std::max(most, stored);

@@ -117,20 +117,6 @@ TEST_F(Orders, UnlessAnOperatorHasOrderedItBeforeOrSince) {
   }
 }
 
-TEST_F(Orders, BelowLevelThreeNoNewTermIsStored) {
-  add_directory_with({2, 2});
-  start_with(four, 4096);
-  drain("a0", {{"use_reserve", true}});
-  drain_self("b0");
-  admin({{"command", "rebalance"}, {"now", true}});
-  EXPECT_FALSE(server("a0").record.drain.use_reserve || server("b0").record.drain.until_restart ||
-               table().rebalance().now);
-  EXPECT_EQ(status_of("a0")["drain"]["until_restart"], true);
-  run_until_safe("b0");
-  restart("b0");
-  run_until_filled("b0");
-}
-
 TEST_F(Orders, AServerThatIsDownIsMissingUnlessAnOperatorHasDrainedItOrGivenItUp) {
   settings.host_retirement = 12s;
   start_with(five, 1024);
@@ -346,38 +332,6 @@ TEST_F(Orders, AJoinThatWasHeldUpWithItsHandshakeDoesNotBuryItsSuccessor) {
   deliver(leader().directory, late, first, now);
   run_for(1s);
   EXPECT_EQ(server("a0").record.process, successor);
-}
-
-TEST_F(Orders, AnUpgradeWaitsForAServerWhoseSettingsItCannotSee) {
-  add_directory_with({2, 2});
-  start_with(four, 4096);
-  add_directory_with(kLevels);
-  kill_leader();
-  run_for(1s);
-  const Json upgrade{{"command", "upgrade"}, {"level", 3}};
-  set_state("a0", State::kPaused);
-  run_for(1s);
-  EXPECT_THAT(admin(upgrade).dump(), HasSubstr("a0 is missing"));
-  set_state("a0", State::kRunning);
-  run_for(1s);
-  EXPECT_EQ(admin(upgrade)["ok"], true);
-}
-
-TEST_F(Orders, AnUpgradeWaitsForADrainWhoseTermsWereNotStored) {
-  add_directory_with({2, 2});
-  start_with(four, 4096);
-  add_directory_with(kLevels);
-  kill_leader();
-  run_for(1s);
-  copying = false;
-  drain_self("a0");
-  const Json upgrade{{"command", "upgrade"}, {"level", 3}};
-  EXPECT_THAT(admin(upgrade).dump(), HasSubstr("a0 is draining"));
-  copying = true;
-  run_until_safe("a0");
-  restart("a0");
-  EXPECT_EQ(admin(upgrade)["ok"], true);
-  run_until_filled("a0");
 }
 
 TEST_F(Orders, AYesCoversOnlyTheLossThatWasShown) {

@@ -38,8 +38,7 @@ class Seals : public Stage {
   }
 
   void begin_drop() {
-    deliver(leader().directory, leader().connect(Role::kOperator, now), RegionCall{1, RegionVerb::kDrop, "r"},
-            now);
+    deliver(leader().directory, leader().connect(Role::kOperator, now), drop_of("r"), now);
   }
   bool is_dropped() { return table().region_named("r") == nullptr; }
   bool fence() { return admin({{"command", "fence"}, {"host", raw(client)}}).at("done"); }
@@ -70,14 +69,14 @@ TEST_F(Seals, ASealHappensWhollyOrNotAtAllAndOutlastsItsLeader) {
 }
 
 TEST_F(Seals, ALateSealLeavesANewRegionOfThatNameAlone) {
-  EXPECT_EQ(call(RegionVerb::kDrop, 0), Status::ok);
+  EXPECT_EQ(call(RegionVerb::kDrop, region), Status::ok);
   create("r", 1);
   EXPECT_EQ(seal(), Status::no_region);
   EXPECT_FALSE(table().regions().begin()->second.sealed);
 }
 
 TEST_F(Seals, ARegionIsNotSealedUntilItsRestoreIsFinished) {
-  EXPECT_EQ(call(RegionVerb::kDrop, 0), Status::ok);
+  EXPECT_EQ(call(RegionVerb::kDrop, region), Status::ok);
   const RegionCall restore{
       .tag = 1, .verb = RegionVerb::kRestore, .name = "r", .pages = 100, .checkpoint = 2};
   region = ask<RegionReply>(leader().connect(Role::kOperator, now), restore).regions.at(0).id;
@@ -89,7 +88,7 @@ TEST_F(Seals, ARegionIsNotSealedUntilItsRestoreIsFinished) {
 TEST_F(Seals, OneLeaderDropsOneSealedRegionAfterAnother) {
   for (int round = 0; round < 2; ++round) {
     EXPECT_EQ(seal(), Status::ok);
-    EXPECT_EQ(call(RegionVerb::kDrop, 0), Status::ok);
+    EXPECT_EQ(call(RegionVerb::kDrop, region), Status::ok);
     EXPECT_TRUE(is_dropped());
     region = create("r", 100).regions.at(0).id;
   }
@@ -111,7 +110,7 @@ TEST_F(Seals, ADropEndsAsSoonAsTheCacheAnswersItsRecall) {
 
 TEST_F(Seals, ADropWaitsOutThePermitOfASilentClient) {
   cache();
-  EXPECT_EQ(call(RegionVerb::kDrop, 0), Status::ok);
+  EXPECT_EQ(call(RegionVerb::kDrop, region), Status::ok);
   EXPECT_GE(now - permitted, settings.host_lease - 2 * kStep);
 }
 
@@ -130,7 +129,7 @@ class QueuedDrops : public Seals {
     create("work", 100);
     const LinkId link = cache();
     begin_drop();
-    deliver(leader().directory, link, RegionCall{1, RegionVerb::kDrop, "work"}, now);
+    deliver(leader().directory, link, drop_of("work"), now);
     run_for(1s);
     return link;
   }
@@ -165,7 +164,7 @@ TEST_F(QueuedDrops, EndWithAFenceOfTheirCaller) {
   create("work", 100);
   const LinkId link = cache();
   shard("s0").reaches_directory = false;
-  deliver(leader().directory, link, RegionCall{1, RegionVerb::kDrop, "work"}, now);
+  deliver(leader().directory, link, drop_of("work"), now);
   run_for(100ms);
   fence();
   ASSERT_TRUE(leader().network.is_open(link));

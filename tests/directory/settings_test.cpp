@@ -30,8 +30,7 @@ class PoolWideSettings : public MixedStage {
     return ask<RegionReply>(leader().connect(Role::kOperator, now), message);
   }
   Duration time_drop() {
-    deliver(leader().directory, leader().connect(Role::kOperator, now), RegionCall{1, RegionVerb::kDrop, "r"},
-            now);
+    deliver(leader().directory, leader().connect(Role::kOperator, now), drop_of("r"), now);
     return run_until([&] { return table().region_named("r") == nullptr; });
   }
 
@@ -162,28 +161,6 @@ TEST_F(PoolWideSettings, AServerIsRefusedIfItsFileAsksForAnotherLeaseOrDrift) {
   EXPECT_EQ(refusal_of(settings), "") << "it is only out of date";
   EXPECT_EQ(refusal_of({.silence = 1s}), "");
   EXPECT_THAT(events(), HasSubstr("is joining; its file has silence 1s where the pool's is 200ms"));
-}
-
-TEST_F(PoolWideSettings, ComeFromFilesUntilTheUpgradeStoresTheLeaders) {
-  settings.host_lease = 3s;
-  add_directory_with({2, 2});
-  run_until([&] { return find_leader() != nullptr; });
-  EXPECT_TRUE(table().settings().values.empty()) << "an older directory could not read them";
-  add_directory_with(kLevels);
-  kill_leader();
-  EXPECT_THAT(set("host_lease", 4s)["error"], HasSubstr("pagepool upgrade"));
-  EXPECT_THAT(refusal_of({}), HasSubstr("host_lease 5s where the pool's is 3s, and it must not be longer"));
-  EXPECT_THAT(refusal_of({.host_lease = 3s, .read_lease = 1s}), HasSubstr("read_lease 1s"));
-  EXPECT_THAT(refusal_of({.host_lease = 3s, .clock_drift_percent = 1}), HasSubstr("must not be less"));
-  EXPECT_THAT(refusal_of({.host_lease = 3s, .heartbeat = 1s, .silence = 2s}), HasSubstr("either silence"));
-  EXPECT_EQ(refusal_of({.host_lease = 2s, .read_lease = 0s}), "");
-  EXPECT_EQ(refusal_of({.host_lease = 3s, .clock_drift_percent = 30}), "");
-
-  ASSERT_EQ(admin({{"command", "upgrade"}, {"level", 3}}).at("ok"), true);
-  EXPECT_EQ(get("host_lease"), 3s);
-  EXPECT_EQ(get("read_lease"), 0s) << "one server's file relies on that";
-  EXPECT_EQ(set(Json::object()).at("settings").at("clock_drift_percent"), 30);
-  EXPECT_FALSE(table().settings().values.empty());
 }
 
 }  // namespace

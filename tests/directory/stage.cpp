@@ -123,6 +123,11 @@ RegionReply Stage::create(const std::string& name, uint64_t pages) {
                           RegionCall{1, RegionVerb::kCreate, name, pages});
 }
 
+RegionCall Stage::drop_of(const std::string& name, uint64_t tag) {
+  return {
+      .tag = tag, .verb = RegionVerb::kDrop, .name = name, .key = keys_of(*table().region_named(name)).first};
+}
+
 void Stage::expect_views_agree() {
   run_for(100ms);
   for (const FakeShard& one : shards) {

@@ -126,6 +126,8 @@ class Stage : public testing::Test {
   Json status() { return admin({{"command", "status"}}); }
   Json status_of(const std::string& server);
   RegionReply create(const std::string& name, uint64_t pages);
+  /// The call that drops the region which has `name` now.
+  RegionCall drop_of(const std::string& name, uint64_t tag = 1);
   /// Fails the test unless every running shard knows exactly the runs that have a copy on it.
   void expect_views_agree();
 

@@ -70,6 +70,52 @@ TEST_F(StoreOfFirstRelease, IsLeftAloneWhileItsProgramsStillDial) {
   run_until([&] { return process.directory.leads(); }, 5s);
 }
 
+/// Store version 2 was written at level 2.
+class StoreAtLevelTwo : public MixedStage {
+ protected:
+  void SetUp() override {
+    for (const auto& [key, value] : read_values("stored", 2)) etcd.keys[key] = value;
+    ASSERT_EQ(decode_head(etcd.keys[head_key]).value_or(Head{}).level, 2);
+  }
+
+  void dial_for(Duration time, FakeProcess& process, Role role, Levels levels) {
+    handshakes.caller = levels;
+    for (const Instant end = now + time; now < end; run_for(1s)) std::ignore = process.connect(role, now);
+  }
+
+  const std::string head_key = StoreKeys(PoolId{1}).head();
+};
+
+TEST_F(StoreAtLevelTwo, IsLeftAloneWhileServersThatAlsoHaveLevelThreeStillDial) {
+  const auto before = etcd.keys;
+  FakeProcess& process = add_directory_with(kLevels);
+  dial_for(20s, process, Role::kServer, {2, 3});
+  EXPECT_EQ(etcd.keys, before);
+  EXPECT_THAT(process.network.lines(),
+              testing::ElementsAre(HasSubstr("'pagepool upgrade' with release 0.3.0")));
+}
+
+TEST_F(StoreAtLevelTwo, IsLeftToItsLeader) {
+  FakeProcess& old = add_directory_with({2, 3});
+  run_until([&] { return old.directory.leads(); });
+  FakeProcess& process = add_directory_with(kLevels);
+  run_for(20s);
+  EXPECT_TRUE(old.directory.leads());
+  EXPECT_EQ(decode_head(etcd.keys[head_key]).value_or(Head{}).level, 2);
+  EXPECT_THAT(process.network.lines(), testing::Contains(HasSubstr("'pagepool upgrade' with release 0.3.0")));
+}
+
+TEST_F(StoreAtLevelTwo, OpensOnceOnlyNewServersAndOldClientsDial) {
+  FakeProcess& process = add_directory_with(kLevels);
+  for (int round = 0; round < 10; ++round) {
+    dial_for(1s, process, Role::kServer, kLevels);
+    dial_for(1s, process, Role::kClient, {2, 3});
+  }
+  ASSERT_TRUE(process.directory.leads());
+  EXPECT_EQ(status()["format"]["level"], kLevels.oldest);
+  EXPECT_FALSE(table().settings().values.empty());
+}
+
 TEST(StoredValues, AreStillWrittenAsTheProgramOfThisVersionReadsThem) {
   const auto values = read_values("every_field", kFormatVersion);
   const LogEntry entry = entry_of_every_change();

@@ -65,8 +65,9 @@ TEST_F(LocalLink, LastWordsComeBeforeTheEnd) {
 TEST_F(LocalLink, AProcessWithAnotherKeyGetsNoMemory) {
   Config other = clients;
   other.credentials.keys[0] = random_value<Key>();
-  Listener stranger(loop, other, Role::kClient);
+  Listener stranger(loop, clients, Role::kClient);
   stranger.endpoint.send(stranger.endpoint.dial(local), Numbered{1});
+  stranger.endpoint.set_credentials(other.credentials);  // Anyone can connect, but dial() needs the key to.
   ASSERT_TRUE(run_until([&] { return !stranger.closed.empty(); }));
   EXPECT_THAT(stranger.closed, ElementsAre(CloseReason::kDenied));
   EXPECT_THAT(agent.accepted, IsEmpty());

@@ -1,7 +1,6 @@
 // What a process with no key can do at a local address.
 #include <netinet/in.h>
 #include <poll.h>
-#include <sys/syscall.h>
 
 #include <cstring>
 
@@ -20,14 +19,8 @@ struct LocalStrangers : LoopFixture {
     return connect_to(look_up(where, Lookup::kNumeric).value_or(SocketAddress{}));
   }
 
-  /// None unless the test runs as root.
-  static Descriptor listen_as_another_user(const Address& where) {
-    Descriptor listener;
-    std::thread([&] {
-      // Unlike the library's call, this changes only one thread.
-      if (syscall(SYS_setresuid, -1, 65'534, -1) == 0 && getuid() != geteuid()) listener = listen_on(where);
-    }).join();
-    return listener;
+  [[nodiscard]] Descriptor listen_with_another_key(const Address& where) const {
+    return listen_locally(where, {.pool = clients.credentials.pool, .keys = {random_value<Key>()}});
   }
 
   static void pass_bytes(const Descriptor& from, const Descriptor& to) {
@@ -66,12 +59,12 @@ struct LocalStrangers : LoopFixture {
   Descriptor unread = listen_on({kLoopback, 0});
 };
 
-// A listener of our own user is dialled, as an agent of 0.2.0 must be, so only the proof stops this one.
+// This one has somehow come by a socket with a signed name, so only the proof stops it.
 TEST_F(LocalStrangers, AHandshakeThatIsPassedOnProvesNothing) {
-  const Descriptor squatter = listen_on(squatted);
+  const Descriptor squatter = listen_locally(squatted, clients.credentials);
   std::ignore = program.endpoint.dial(squatted);
   const Descriptor to_program(accept(squatter.get(), nullptr, nullptr));
-  const Descriptor to_agent = connect_at(local);
+  const Descriptor to_agent = connect_locally(local, clients.credentials);
   ASSERT_TRUE(run_until([&] {
     pass_bytes(to_program, to_agent);
     pass_bytes(to_agent, to_program);
@@ -81,33 +74,24 @@ TEST_F(LocalStrangers, AHandshakeThatIsPassedOnProvesNothing) {
   EXPECT_THAT(agent.accepted, testing::IsEmpty());
 }
 
-TEST_F(LocalStrangers, AListenerOfAnotherUserIsSentNothingToPassOn) {
-  const Descriptor squatter = listen_as_another_user(squatted);
-  if (!squatter) GTEST_SKIP() << "it needs root";
+TEST_F(LocalStrangers, AListenerWithoutTheKeyIsNeverDialled) {
+  const std::array squatters{listen_on(squatted), listen_with_another_key(squatted)};
   std::ignore = program.endpoint.dial(squatted);
-  pollfd called{.fd = squatter.get(), .events = POLLIN};
-  ASSERT_TRUE(run_until([&] { return poll(&called, 1, 0) == 1; }));
-  const Descriptor to_program(accept(squatter.get(), nullptr, nullptr));
-  ssize_t received = -1;
-  char byte = 0;
-  ASSERT_TRUE(run_until([&] { return (received = recv(to_program.get(), &byte, 1, MSG_DONTWAIT)) >= 0; }));
-  ASSERT_EQ(received, 0);
   ASSERT_TRUE(run_until([&] { return !program.closed.empty(); }));
   EXPECT_THAT(program.closed, testing::ElementsAre(CloseReason::kBroken));
+  for (const Descriptor& squatter : squatters) {
+    pollfd called{.fd = squatter.get(), .events = POLLIN};
+    EXPECT_EQ(poll(&called, 1, 0), 0);
+  }
 }
 
-TEST_F(LocalStrangers, ProofsOfTheLastReleaseCountOnlyInAPoolOfItsLevel) {
+TEST_F(LocalStrangers, AProgramWhoseProofsNameNoConnectionIsRefused) {
   Config earlier = clients;
   earlier.credentials.levels = {2, 2};
   Listener old_program(loop, earlier, Role::kClient);
-  for (const uint32_t level : {0, 3, 2}) {
-    agent.endpoint.follow_level([level] { return level; });
-    std::ignore = old_program.endpoint.dial(local);
-    const size_t before = old_program.closed.size();
-    ASSERT_TRUE(run_until([&] { return old_program.closed.size() > before || !agent.accepted.empty(); }));
-    EXPECT_EQ(agent.accepted.size(), level == 2 ? 1 : 0);
-  }
-  EXPECT_THAT(old_program.closed, testing::ElementsAre(CloseReason::kBroken, CloseReason::kDenied));
+  std::ignore = old_program.endpoint.dial(local);
+  ASSERT_TRUE(run_until([&] { return !old_program.closed.empty() || !agent.accepted.empty(); }));
+  EXPECT_THAT(old_program.closed, testing::ElementsAre(CloseReason::kDenied));
 }
 
 // A pair of sockets takes descriptors on any kernel, as a listener's do before Linux 6.16.
@@ -122,9 +106,8 @@ TEST_F(LocalStrangers, ADescriptorWhoseCloseBlocksDoesNotStopTheLoop) {
   EXPECT_LT(clock_now() - began, 50s);
 }
 
-TEST_F(LocalStrangers, ASilentListenerOfAnotherUserHoldsUpNeitherClientsNorAnAgent) {
-  const Descriptor squatter = listen_as_another_user(squatted);
-  if (!squatter) GTEST_SKIP() << "it needs root";
+TEST_F(LocalStrangers, ASilentListenerWithoutTheKeyHoldsUpNeitherClientsNorAnAgent) {
+  const Descriptor squatter = listen_with_another_key(squatted);
   EXPECT_EQ(holder_of(squatted, clients.credentials), Holder::kStranger);
   EXPECT_FALSE(connect_locally(squatted, clients.credentials));
   agent.endpoint.listen(squatted);
@@ -134,24 +117,22 @@ TEST_F(LocalStrangers, ASilentListenerOfAnotherUserHoldsUpNeitherClientsNorAnAge
 }
 
 TEST_F(LocalStrangers, ASignedNameCountsOnlyOnItsOwnSocketForItsOwnAddressAndKeys) {
-  const Descriptor squatter = bind_to(squatted);
   Credentials rotating = clients.credentials;
   rotating.spare_keys[0] = random_value<Key>();
-  std::vector<Descriptor> listeners = listen_locally(squatted, rotating);
-  ASSERT_EQ(listeners.size(), 1);
+  Descriptor listener = listen_locally(squatted, rotating);
   EXPECT_THROW(std::ignore = listen_locally(squatted, rotating), std::runtime_error);
   EXPECT_EQ(holder_of(squatted, clients.credentials), Holder::kAgent);
   EXPECT_EQ(holder_of(squatted, {.pool = rotating.pool, .keys = rotating.spare_keys}), Holder::kAgent);
-  EXPECT_EQ(holder_of(squatted, {.pool = rotating.pool, .keys = {random_value<Key>()}}), Holder::kNobody);
+  EXPECT_EQ(holder_of(squatted, {.pool = rotating.pool, .keys = {random_value<Key>()}}), Holder::kStranger);
   EXPECT_EQ(holder_of({squatted.hostname + "2"}, rotating), Holder::kNobody);
 
   const std::vector<ListeningSocket> all = listening_sockets("@");
-  const auto own = std::ranges::find(all, id_of_socket(listeners[0]).cookie,
+  const auto own = std::ranges::find(all, id_of_socket(listener).cookie,
                                      [](const ListeningSocket& socket) { return socket.id.cookie; });
   ASSERT_NE(own, all.end());
-  listeners.clear();
+  listener = {};
   const Descriptor copy = listen_on({own->name});
-  EXPECT_EQ(holder_of(squatted, rotating), Holder::kNobody);
+  EXPECT_EQ(holder_of(squatted, rotating), Holder::kStranger);
   EXPECT_FALSE(connect_locally(squatted, rotating));
 }
 

@@ -17,11 +17,6 @@ class Attesting : public ShardStage {
     return read;
   }
   void read_through(ShardId attester) { tell(connect_peer(attester), read_for(kSelf)); }
-  bool offers_at_level(uint32_t level) {
-    tell(directory(), View{.self = kSelf, .position = {1, 1}, .newest = kThird, .format_level = level});
-    tell(client_, Renew{.sent = now_, .lease_end = now_ + 1s});
-    return network_.take_one<Renewed>(client_).attests;
-  }
 
   LinkId client_{};
 };
@@ -135,10 +130,10 @@ TEST_F(Attesting, AWriteIsNeverPassedOn) {
   EXPECT_FALSE(network_.is_open(client_));
 }
 
-TEST_F(Attesting, IsOfferedOnlyAtItsFormatLevel) {
+TEST_F(Attesting, IsOfferedWithEachRenewal) {
   join(pair(kSecond, kSelf, 1));
-  EXPECT_FALSE(offers_at_level(kLevelOfAttestedReads - 1));
-  EXPECT_TRUE(offers_at_level(kLevelOfAttestedReads));
+  tell(client_, Renew{.sent = now_, .lease_end = now_ + 1s});
+  EXPECT_TRUE(network_.take_one<Renewed>(client_).attests);
 }
 
 }  // namespace

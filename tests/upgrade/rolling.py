@@ -47,7 +47,7 @@ def with_no_failed_access(trial: Trial, new: Path) -> None:
     """Old and new programs run side by side, directly and through old and new agents."""
     old = trial.site.build
     pool = trial.start()
-    agents = [start_agent(trial, machine, threads=None) for machine in ("h1", "h2")]
+    agents = [start_agent(trial, machine) for machine in ("h1", "h2")]
 
     def start_programs() -> list[Client]:
         return [guest(trial, "h1", *TIMEOUT), guest(trial, "h2", "--small-batch", 16, *TIMEOUT),

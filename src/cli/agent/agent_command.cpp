@@ -7,7 +7,6 @@
 #include "cli/commands.h"
 #include "cli/daemon.h"
 #include "runtime/agent_address.h"
-#include "runtime/links/local_listeners.h"
 #include "runtime/require.h"
 #include "runtime/units.h"
 #include "service/server_size.h"
@@ -75,9 +74,6 @@ Exit serve(const Invocation& call, const AgentOptions& options) {
   const RunningAgent::Size size{thread_count(options, resources), cache_size(options, resources)};
   const Address address = agent_address(config);
   const Endpoint::Log log = daemon_log("agent");
-  if (holder_of(address, config.credentials) == Holder::kStranger)
-    log(fmt::format("another user's process has {}, so programs of 0.2.0 will not find this agent",
-                    format_address(address)));
   const StopSignals signals;
   AgentStateFile file(options.state_dir, address, log);
   for (AgentState saved = file.load();; saved = {}) {

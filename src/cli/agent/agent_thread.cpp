@@ -28,7 +28,6 @@ AgentThread::AgentThread(const Config& config, size_t index, const Address& addr
     : endpoint_(loop_, config, Role::kClient, log),
       agent_(endpoint_, config.settings, profile_of(config, index, saved), address, endpoint_.handshakes()) {
   agent_.watch_processes(has_ended);
-  endpoint_.follow_level([this] { return agent_.format_level(); });
   if (saved != nullptr) agent_.resume(*saved, clock_now());
   endpoint_.attach(agent_);
 }

@@ -115,7 +115,7 @@ Exit drain(const Invocation& call, const DrainOptions& options) {
     if (options.pace.wait) {
       drain = await_drain(admin, server);
     } else if (drain.at("safe_to_switch_off")) {
-      if (!confirmed) confirmed = confirmed_status(admin, config.settings);
+      if (!confirmed) confirmed = confirmed_status(admin);
       drain = drain_of(*confirmed, server);
     }
     lines.push_back(fmt::format("Drain of {}: {}.", server, describe_drain(drain)));

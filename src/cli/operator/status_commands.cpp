@@ -13,6 +13,8 @@ using nlohmann::json;
 
 std::string describe_format(const json& format) {
   std::string text = fmt::format("Format level {}.", printable(format.at("level")));
+  if (format.at("level") < kLevels.oldest)
+    return fmt::format("{} Before any process gets this release, {}.", text, kUpgradeInBetween);
   if (format.at("level") == format.at("newest")) return text;
   return fmt::format("{} 'pagepool upgrade' raises it to {}, once every process has that level.", text,
                      printable(format.at("newest")));
@@ -21,7 +23,7 @@ std::string describe_format(const json& format) {
 Exit status(const Invocation& call, bool check) {
   const Config config = call.config();
   AdminClient admin(config);
-  const json reply = check ? confirmed_status(admin, config.settings) : admin.status();
+  const json reply = check ? confirmed_status(admin) : admin.status();
   call.report(reply, describe_status(reply) + '\n' + describe_format(reply.at("format")));
   const bool is_well = reply.at("every_page_has_two_copies") && reply.value("sick_servers", json()).empty() &&
                        reply.value("missing_servers", json()).empty() &&

@@ -28,8 +28,9 @@ void require_directories_at(uint32_t level, const Config& config) {
 Exit upgrade(const Invocation& call, bool abandons) {
   const Config config = call.config();
   AdminClient admin(config);
-  if (admin.status().at("format").at("level") < kLevels.newest)
-    require_directories_at(kLevels.newest, config);
+  const uint32_t level = admin.status().at("format").at("level");
+  if (level < kLevels.oldest) throw std::runtime_error(why_not_at(level, kLevels));
+  if (level < kLevels.newest) require_directories_at(kLevels.newest, config);
   nlohmann::json request{{"command", "upgrade"}, {"level", kLevels.newest}};
   if (abandons) request["abandon_timed_out"] = true;
   const nlohmann::json reply = admin.call(request);

@@ -49,12 +49,11 @@ json poll_until(AdminClient& admin, const json& request, const std::function<boo
   return poll_after(admin.call(request), admin, request, finished);
 }
 
-json confirmed_status(AdminClient& admin, const Settings& file) {
+json confirmed_status(AdminClient& admin) {
   std::optional<Instant> deadline;
   return call_roll(admin, AdminClient::kPatience, [&](const json& status) {
-    if (!deadline) deadline = clock_now() + 2ms * status.value("grace_ms", file.grace() / 1ms);
-    const bool has_all =
-        status.at("unconfirmed_servers").empty() && status.value("missing_servers", json()).empty();
+    if (!deadline) deadline = clock_now() + 2ms * status.at("grace_ms").get<int64_t>();
+    const bool has_all = status.at("unconfirmed_servers").empty() && status.at("missing_servers").empty();
     return has_all || clock_now() >= *deadline;
   });
 }

@@ -18,8 +18,8 @@ nlohmann::json poll_until(AdminClient& admin, const nlohmann::json& request,
                           const std::function<bool(const nlohmann::json&)>& finished);
 
 /// The status, once every server that holds copies has been heard from since this call and none is missing,
-/// or after two graces. Those are the pool's, or the file's if the directory is of release 0.2.0.
-nlohmann::json confirmed_status(AdminClient& admin, const Settings& file);
+/// or after two graces.
+nlohmann::json confirmed_status(AdminClient& admin);
 
 class DrainCancelled : public std::runtime_error {
  public:

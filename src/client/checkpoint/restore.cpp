@@ -158,14 +158,9 @@ uint64_t copy_other_shares(ShareReader& share, const Bulk& bulk, const Checkpoin
 
 /// Whether parts of this restore may have succeeded on a region that was then dropped.
 bool is_begun_again(Client::Impl& client, const Region& region) {
-  try {
-    const CallResult all = client.describe_regions();
-    const auto found = std::ranges::find(all.regions, region.id, &Region::id);
-    return found != all.regions.end() && all.facts[found - all.regions.begin()].begun_again;
-  } catch (const Error& error) {
-    if (error.status() != Status::invalid) throw;
-    return false;  // Below format level 3 the directory keeps no trace.
-  }
+  const CallResult all = client.describe_regions();
+  const auto found = std::ranges::find(all.regions, region.id, &Region::id);
+  return found != all.regions.end() && all.facts[found - all.regions.begin()].begun_again;
 }
 
 // Pages' checksums depend on the region's id, so they cannot be compared.
@@ -242,8 +237,7 @@ CheckpointResult Client::restore(const std::string& folder, std::string_view nam
     // With several parts, what the others have done is worth keeping for a sound copy of the file.
     const bool is_hopeless = error.status() == Status::corrupt || error.status() == Status::conflict;
     try {
-      // It asks first, since a directory of release 0.2.0 would drop the region in any state.
-      if (is_hopeless && options.parts == 1 && is_unfinished()) drop_unfinished_restore(region);
+      if (is_hopeless && options.parts == 1) drop_unfinished_restore(region);
     } catch (const Error& failure) {
       const bool is_settled = failure.status() == Status::conflict || failure.status() == Status::no_region;
       if (!is_settled)

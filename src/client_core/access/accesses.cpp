@@ -16,8 +16,6 @@ bool has_key(const Request& request) {
 
 Status Accesses::check(const Request& request) const {
   if (!has_valid_fields(request)) return Status::invalid;
-  if (request.operation == Operation::tally && routes_.directory.format_level() < kLevelOfTallies)
-    return Status::invalid;
   // Any other page has a key of its own, and its first attempt finds out that it has no mapping.
   if (!has_key(request)) return routes_.mappings.check(request.region, request.page);
   return Status::ok;

@@ -11,8 +11,7 @@ constexpr size_t kMostLayoutsInMessage = 512;
 void LayoutFollower::on_turn() {
   const LinkId link = directory_.enrolled_link();
   if (std::exchange(link_, link) != link) openings_ = 0;
-  if (openings_ == mappings_.openings() || link == kNoLink || directory_.format_level() < kLevelOfLayoutNews)
-    return;
+  if (openings_ == mappings_.openings() || link == kNoLink) return;
   const auto opened = mappings_.opened_after(std::exchange(openings_, mappings_.openings()));
   FollowLayouts follow;
   for (const auto& [opening, layout] : opened) {

@@ -69,10 +69,6 @@ void RegionCalls::fail_all(Status status, const std::string& message) {
 Instant RegionCalls::advance(Instant now) {
   while (!calls_.empty()) {
     const RegionCall& call = calls_.front().message;
-    if (call.verb >= RegionVerb::kDescribe && directory_.format_level() < 3) {
-      finish(Status::invalid, kNeedsLevel3);
-      continue;
-    }
     if (calls_.front().has_lapsed && calls_.front().sent_on != directory_.enrolled_link()) {
       finish(Status::unavailable,
              "this client's lease lapsed before the directory answered, which may have carried out the call");

@@ -5,7 +5,6 @@ namespace pagepool::directory {
 
 Json Admin::events(const Fields& fields) const {
   fields.allow({"after"});
-  if (!term_.keeps_events()) throw Rejection("refused", kNeedsLevel3);
   const uint64_t after = fields.number_or("after", 0);
   std::vector<const EventRecord*> later;
   for (const auto& [kind, events] : term_.table.events()) {

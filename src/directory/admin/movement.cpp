@@ -147,8 +147,7 @@ Json Admin::drain(const Fields& fields) {
     plan.emplace_back(server, order_for(*server, fields));
   const bool dry_run = fields.flag_or("dry_run", false);
   check_plan(plan, dry_run && !fields.has("process"));
-  for (auto& [server, order] : plan) {
-    if (!term_.keeps_orders()) order.use_reserve = order.until_restart = false;
+  for (const auto& [server, order] : plan) {
     if (dry_run || order == server->record.drain) continue;
     term_.add_event(server->is_draining() ? "drain_changed" : "drain_started",
                     describe_order(*server, order));
@@ -214,11 +213,9 @@ Json Admin::cancel_drain(const Fields& fields) {
   }
   for (const ServerEntry* server : servers) {
     // A server that has been told to stop may still be asking for a drain, and learns from this to give up.
-    if (term_.keeps_orders()) {
-      ServerRecord record = server->record;
-      ++record.drain_cancels;
-      term_.record(record);
-    }
+    ServerRecord record = server->record;
+    ++record.drain_cancels;
+    term_.record(record);
     if (!server->is_draining()) continue;
     term_.add_event("drain_cancelled", fmt::format("{} takes copies again", server->name()));
     planner_.drainer.set_order(*server, {});

@@ -26,7 +26,6 @@ void assign(Settings& settings, const std::string& name, uint64_t value) {
 
 Json Admin::settings(const Fields& fields) {
   fields.allow({"set"});
-  if (term_.format_level() < kLevelOfPoolSettings) throw Rejection("refused", kNeedsLevel3);
   Settings next = term_.settings;
   for (const auto& [name, value] : fields.numbers("set")) assign(next, name, value);
   if (const auto why_not = settings_.change(next)) throw Rejection("refused", *why_not);

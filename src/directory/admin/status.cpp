@@ -257,7 +257,7 @@ Json Admin::describe(const ServerEntry& server, const DrainOrder& order, bool co
           {"paused", order.paused},
           {"allow_same_zone", order.allow_same_zone},
           {"use_reserve", order.use_reserve},
-          {"until_restart", order.until_restart || !term_.keeps_orders()},
+          {"until_restart", order.until_restart},
           {"replacement", text_or_null(order.replacement)},
           {"safe_to_switch_off", confirmed && planner_.drainer.is_safe_to_switch_off(server)},
           {"blocked", text_or_null(progress.blocked)}};

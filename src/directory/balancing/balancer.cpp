@@ -24,7 +24,7 @@ void Balancer::run_now() {
 void Balancer::set_asked(bool asked) {
   asked_ = asked;
   RebalanceOrder order = term_.table.rebalance();
-  if (term_.keeps_orders() && std::exchange(order.now, asked) != asked) term_.record(order);
+  if (std::exchange(order.now, asked) != asked) term_.record(order);
 }
 
 void Balancer::run(bool draining) {

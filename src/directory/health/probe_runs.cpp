@@ -25,7 +25,7 @@ void ProbeRuns::on_presence(LinkId link, const Presence& presence) {
   ask_lapsed(link);
 }
 
-// It is not listed among the probers, so its silence counts for nothing: one of 0.2.0 cannot do this.
+// It is not listed among the probers, so its silence counts for nothing.
 void ProbeRuns::ask_lapsed(LinkId link) {
   for (auto& [server, probe_run] : probe_runs_) {
     if (probe_run.lapsed_wanted == 0) continue;

@@ -113,6 +113,7 @@ void ReplicatedLog::on_read(const StoreAnswer& answer, Instant now) {
 
 void ReplicatedLog::consider_takeover(Instant now) {
   if (watched_head_ != reader_.stored_head()) {
+    if (watched_head_) outdated_seen_ = now;
     watched_head_ = reader_.stored_head();
     watched_since_ = now;
   }
@@ -139,18 +140,25 @@ void ReplicatedLog::consider_takeover(Instant now) {
   writer_->raise_level(watched_head_ ? levels_.oldest : levels_.newest);
 }
 
-// To lead a pool whose level this program no longer has, it must raise that level. Servers of the old level
-// could then never be reached again, and their pages with them.
+// Only the levels that it has say whether a server is left from before the pool was stopped.
+void ReplicatedLog::on_server_call(Levels levels, Instant now) {
+  if (levels.oldest < levels_.oldest) outdated_seen_ = now;
+}
+
+// To lead a pool whose level this program no longer has, it must raise that level, with none of the checks of
+// `pagepool upgrade`. Servers that lack the new one could never be reached again, and their pages with them.
+// So it waits until the pool has stopped: no other directory leads, and nothing of an older release dials.
 bool ReplicatedLog::waits_for_outdated_programs(Instant now) {
-  if (!watched_head_ || reader_.head().level >= levels_.oldest) return false;
-  const Instant dialled = handshakes_.outdated_caller;
-  if (dialled > watched_since_ && !std::exchange(told_of_outdated_, true)) {
+  const uint32_t level = reader_.head().level;
+  if (!watched_head_ || level >= levels_.oldest) return false;
+  const Instant seen = std::max(outdated_seen_, handshakes_.outdated_caller);
+  if (seen >= watched_since_ && !std::exchange(told_of_outdated_, true)) {
     network_.log(fmt::format(
-        "not leading while programs of format level {} still run, which are too old for this one. Go back to "
-        "their release to save their pages, or stop them all",
-        reader_.head().level));
+        "not leading while the pool runs at format level {}, which is too old for this program. {}", level,
+        level + 1 == levels_.oldest ? fmt::format("Go back, and {}", kUpgradeInBetween)
+                                    : "Go back to its release to save its pages, or stop it all"));
   }
-  return now < std::max(watched_since_, dialled) + kTakeoversToBeDialled * settings_.takeover;
+  return now < std::max(watched_since_, seen) + kTakeoversToBeDialled * settings_.takeover;
 }
 
 void ReplicatedLog::on_commit(const StoreAnswer& answer, Instant now) {

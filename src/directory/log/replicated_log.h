@@ -32,6 +32,8 @@ class ReplicatedLog {
 
   /// From now on it only follows, once any term that it has is over.
   void stand_aside() { ambitious_ = false; }
+  /// A server with `levels` has dialled this directory, which does not lead.
+  void on_server_call(Levels levels, Instant now);
   void halt(std::string reason);
   [[nodiscard]] const std::optional<std::string>& halted() const { return halted_; }
 
@@ -72,6 +74,8 @@ class ReplicatedLog {
   Instant watched_since_{};
   std::optional<Instant> caught_up_;
   bool ambitious_ = true;
+  Instant outdated_seen_ =
+      Instant::min();  ///< The last sign that the pool runs, should its level be too old.
   bool told_of_outdated_ = false;
   std::optional<std::string> halted_;
   DirectoryCounters counters_;

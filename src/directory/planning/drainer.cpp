@@ -135,7 +135,7 @@ std::string_view Drainer::broken_condition(const ServerEntry& server) const {
   if (server.is_sick()) return {};
   if (const auto trouble = trouble_with_replacement(server); !trouble.empty()) return trouble;
   const auto shortfall = shortfall_without(term_, {});
-  if (!forbids(shortfall, server.record.drain.use_reserve || !term_.keeps_orders())) return {};
+  if (!forbids(shortfall, server.record.drain.use_reserve)) return {};
   return shortfall->only_of_reserve
              ? "waiting for room outside the reserve, or for --use-reserve"
              : "waiting for room: the other servers cannot hold two copies of every page";

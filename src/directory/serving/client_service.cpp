@@ -12,7 +12,6 @@ namespace {
 /// The most clients that one turn times out or fences, so that it ends soon.
 constexpr size_t kMostAtOnce = 4096;
 constexpr size_t kMostFences = 4096;
-constexpr uint32_t kLevelOfFencedNonces = 3;
 
 /// A job's processes differ in the number at the end of their names. One that has not chosen a name has
 /// "hostname:pid", which says nothing of its job.
@@ -182,8 +181,7 @@ void ClientService::retire(ClientId client, bool is_fenced) {
   for (const ClientId id : index_.ids_of_client(client)) {
     const auto present = attendance_.find(id);
     const bool knows_id = present != attendance_.end() && present->second.knows_id;
-    if (is_fenced && !knows_id && term_.format_level() >= kLevelOfFencedNonces)
-      term_.record(FencedNonce{index_.record(id).nonce});
+    if (is_fenced && !knows_id) term_.record(FencedNonce{index_.record(id).nonce});
     erase(id);
     if (present == attendance_.end()) continue;
     LinkId& link = present->second.link;

@@ -16,8 +16,7 @@ std::string contrast(std::string_view name, const Settings& file, const Settings
 
 /// A file that has the default may simply not name the setting.
 bool asks_for_another(const SettingEntry& entry, const Settings& file, const Term& term) {
-  return entry.get(file) != entry.get(term.settings) &&
-         (!term.keeps_settings() || entry.get(file) != entry.get(Settings{}));
+  return entry.get(file) != entry.get(term.settings) && entry.get(file) != entry.get(Settings{});
 }
 
 /// The server will go by the pool's settings. Whoever wrote another lease or drift for it relies on that,
@@ -35,22 +34,6 @@ std::optional<std::string> find_overruled(const Settings& file, const Term& term
   return std::nullopt;
 }
 
-/// The server will go by its file. Only the unsafe direction is refused, so that a pool can change a setting
-/// one process at a time.
-std::optional<std::string> find_unsafe(const Settings& file, const Settings& pool) {
-  if (file.host_lease > pool.host_lease)
-    return contrast("host_lease", file, pool) + ", and it must not be longer";
-  if (file.read_lease > pool.read_lease)
-    return contrast("read_lease", file, pool) + ", and it must not be longer";
-  if (file.clock_drift_percent < pool.clock_drift_percent)
-    return contrast("clock_drift_percent", file, pool) + ", and it must not be less";
-  if (file.heartbeat >= pool.silence || pool.heartbeat >= file.silence) {
-    return fmt::format("{}, and {}: a heartbeat must be shorter than either silence",
-                       contrast("heartbeat", file, pool), contrast("silence", file, pool));
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 Settings settings_in(const FileTerms& terms, const Term& term) {
@@ -59,26 +42,13 @@ Settings settings_in(const FileTerms& terms, const Term& term) {
   return file;
 }
 
-Settings wariest_settings(const Term& term) {
-  Settings wariest = term.settings;
-  for (const auto& [id, server] : term.table.servers()) {
-    for (const ShardEntry* shard : server.members) {
-      const Settings file = settings_in({.settings = term.watch.contact(shard->id()).file}, term);
-      wariest.read_lease = std::min(wariest.read_lease, file.read_lease);
-      wariest.clock_drift_percent = std::max(wariest.clock_drift_percent, file.clock_drift_percent);
-    }
-  }
-  return wariest;
-}
-
 std::optional<std::string> find_conflict(const FileTerms& own, const Term& term) {
   if (own.settings.empty()) return std::nullopt;
   const auto& prints = own.host_key_prints;
   if (!prints.empty() &&
       std::ranges::find_first_of(prints, term.outbox.key_prints(Role::kClient)) == prints.end())
     return "its host key is not the directory's, so no client could read its pages";
-  const Settings file = settings_in(own, term);
-  return term.keeps_settings() ? find_overruled(file, term) : find_unsafe(file, term.settings);
+  return find_overruled(settings_in(own, term), term);
 }
 
 std::string describe_differences(const Settings& file, const Term& term) {

@@ -12,8 +12,6 @@ namespace pagepool::directory {
 [[nodiscard]] std::optional<std::string> find_conflict(const FileTerms& own, const Term& term);
 /// Such as "; its file has read_lease 10ms where the pool's is 25ms". Empty if no setting differs.
 [[nodiscard]] std::string describe_differences(const Settings& file, const Term& term);
-/// The pool's settings, but trusting clocks no more than any member's file does.
-[[nodiscard]] Settings wariest_settings(const Term& term);
 [[nodiscard]] Settings settings_in(const FileTerms& terms, const Term& term);
 
 }  // namespace pagepool::directory

@@ -20,7 +20,7 @@ constexpr size_t kMostUnreadNews = 1 << 20;
 }  // namespace
 
 bool LayoutFeed::on_follow(LinkId link, const FollowLayouts& follow) {
-  if (term_.format_level() < kLevelOfLayoutNews || term_.outbox.peer(link)->carrier != kNoLink) return false;
+  if (term_.outbox.peer(link)->carrier != kNoLink) return false;
   Follower& follower = followers_[link];
   follower.mark = follow.mark;
   for (const auto& [region, index] : follow.layouts) follower.added[region] = index;

@@ -10,7 +10,6 @@ namespace pagepool::directory {
 namespace {
 
 constexpr size_t kMostWaitingCalls = 65536;
-constexpr uint32_t kLevelOfIssuers = 3;
 constexpr size_t kMostRegions = 16384;
 constexpr size_t kMostRuns = 2'000'000;
 constexpr uint64_t kLongestExpirySeconds = uint64_t{3650} * 24 * 3600;
@@ -105,7 +104,6 @@ void RegionService::set_expiry(const Call& call) {
   const std::string& name = call.request.name;
   const uint64_t seconds = call.request.expiry_s;
   const RegionRecord* record = record_named(name);
-  if (!times_.are_kept()) return refuse(call, Status::invalid, kNeedsLevel3);
   if (seconds > kLongestExpirySeconds) return refuse(call, Status::invalid, "an expiry is ten years at most");
   if (record == nullptr || record->region.id != region_of(call.request.key))
     return refuse(call, Status::no_region, fmt::format("the region {} has been dropped", name));
@@ -202,7 +200,8 @@ void RegionService::begin_drop(const Call& call) {
   const RegionCall& request = call.request;
   const RegionRecord* record = record_named(request.name);
   if (record == nullptr) return refuse(call, Status::no_region, no_such_region(request.name));
-  if (request.key != 0 && record->region.id != region_of(request.key)) {
+  const bool is_expiry = call.link == kNoLink;
+  if (!is_expiry && record->region.id != region_of(request.key)) {
     return refuse(call, Status::no_region,
                   fmt::format("the region {} has been dropped already. Another has its name now, and is left "
                               "alone: to drop that one, open it first",
@@ -300,7 +299,7 @@ bool RegionService::begin_create(const Call& call) {
     POOL_CHECK(id > table.totals().newest_region && id <= kMaxRegionId, "region id {} cannot follow {}", id,
                table.totals().newest_region);
     RegionRecord record{.region = {id, request.pages, request.name}, .checkpoint = request.checkpoint};
-    if (term_.format_level() >= kLevelOfIssuers) record.term = table.position().term;
+    record.term = table.position().term;
     times_.stamp_new(record, term_.outbox.peer(call.link)->caller);
     maker_.emplace(term_, chooser_, std::move(record), call.caller);
   }

@@ -14,7 +14,6 @@ constexpr Duration kLongestStep = 2s;
 }  // namespace
 
 void RegionTimes::stamp_new(RegionRecord& record, std::string maker) const {
-  if (!are_kept()) return;
   record.maker = std::move(maker);
   record.made_unix_s = record.used_unix_s = date_s();
 }
@@ -56,7 +55,6 @@ std::vector<std::string> RegionTimes::run() {
   count_time();
   const auto& regions = term_.table.regions();
   absl::erase_if(used_, [&](const auto& used) { return !regions.contains(used.first); });
-  if (!are_kept()) return {};
   std::vector<std::string> expired;
   bool any_expires = false;
   for (const auto& [id, record] : regions) {

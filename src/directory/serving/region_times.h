@@ -14,7 +14,6 @@ class RegionTimes {
   explicit RegionTimes(Term& term)
       : term_(term), led_(term.table.time_led().seconds * 1s), counted_to_(term.now()) {}
 
-  [[nodiscard]] bool are_kept() const { return term_.format_level() >= 3; }
   void stamp_new(RegionRecord& record, std::string maker) const;
   void on_use(uint32_t region) { used_[region] = term_.now(); }
   /// With zero `seconds`, it never expires.

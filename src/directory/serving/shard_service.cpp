@@ -212,7 +212,7 @@ void ShardService::welcome(LinkId link, const Join& join, ShardId shard, bool pr
   outbox.close(earlier);
   outbox.peer(link)->shard = shard;
   zones_.on_join(term_.table.shard(shard).server->record.id, join);
-  term_.watch.on_join(shard, link, proven, join.terms);
+  term_.watch.on_join(shard, link, proven);
   term_.views.on_join(shard, join.client_digest);
 }
 

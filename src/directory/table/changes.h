@@ -22,7 +22,6 @@ struct DrainOrder {
   std::string replacement;
   uint64_t copies = 0;           ///< On the server when the drain began.
   bool allow_same_zone = false;  ///< A copy may join the other in its zone, if no other zone has room.
-  // From format level 3.
   bool use_reserve = false;
   bool until_restart = false;  ///< The server began it in order to stop, and no operator has given it since.
 
@@ -52,7 +51,7 @@ struct ServerRecord {
   bool declared_dead = false;
   DrainOrder drain;
   HealthRecord health;
-  /// How often an operator has cancelled its drain, whether or not one had begun. From format level 3.
+  /// How often an operator has cancelled its drain, whether or not one had begun.
   uint64_t drain_cancels = 0;
 };
 
@@ -102,7 +101,7 @@ struct RegionRecord {
   uint64_t checkpoint = 0;  ///< The id of the one that it is made from, if any.
   bool restoring = false;   ///< Pages of that may be missing, so nobody can open it.
   bool sealed = false;
-  // From format level 3. Zero is unknown, or never.
+  // Zero is unknown, or never.
   std::string maker;
   uint64_t made_unix_s = 0;
   uint64_t used_unix_s = 0;  ///< Stored only now and then.
@@ -114,7 +113,7 @@ struct RebalanceOrder {
   bool enabled = true;
   bool paused = false;
   uint64_t bytes_per_second = 0;
-  bool now = false;  ///< Until the pool is even. From format level 3.
+  bool now = false;  ///< Until the pool is even.
 
   bool operator==(const RebalanceOrder&) const = default;
 };
@@ -127,7 +126,7 @@ struct FinishRegion {
 struct DropRegion {
   uint32_t id = 0;
   RequestId caller;
-  bool leaves_trace = false;  ///< A DroppedRestore. From format level 3.
+  bool leaves_trace = false;  ///< A DroppedRestore.
 };
 
 struct ForgetShard {
@@ -165,7 +164,7 @@ struct Totals {
   uint64_t last_eviction = 0;  ///< Its index.
 };
 
-/// Something that an operator may want to know of later. From format level 3.
+/// Something that an operator may want to know of later.
 struct EventRecord {
   uint64_t number = 0;  ///< Its index in the log.
   uint64_t unix_ms = 0;
@@ -174,7 +173,7 @@ struct EventRecord {
   std::string caller;  ///< Empty if the pool acted by itself.
 };
 
-/// How long leaders have led, all together, as far as that was stored. From format level 3.
+/// How long leaders have led, all together, as far as that was stored.
 struct TimeLed {
   uint64_t seconds = 0;
 };
@@ -188,14 +187,13 @@ struct LeaseLengths {
   bool operator==(const LeaseLengths&) const = default;
 };
 
-/// From format level 3.
 struct SettingsRecord {
   std::vector<SettingValue> values;
   LeaseLengths earlier;  ///< The longest from before a change, while anyone may still go by them. Then zero.
   std::vector<SettingValue> former;  ///< Values that the pool has had, and that files may still have.
 };
 
-/// A region that was dropped in the middle of its restore, until that restore is done. From format level 3.
+/// A region that was dropped in the middle of its restore, until that restore is done.
 struct DroppedRestore {
   std::string name;
   uint64_t checkpoint = 0;
@@ -203,7 +201,7 @@ struct DroppedRestore {
   bool operator==(const DroppedRestore&) const = default;
 };
 
-/// Of a client that was fenced before it had shown that it knew its id. From format level 3.
+/// Of a client that was fenced before it had shown that it knew its id.
 struct FencedNonce {
   uint64_t nonce = 0;
 };

@@ -165,7 +165,6 @@ class Table {
   /// Whether it is being restored again after a drop, which took what earlier parts had restored.
   [[nodiscard]] bool is_begun_again(const RegionRecord& record) const;
   [[nodiscard]] TimeLed time_led() const { return time_led_; }
-  /// Has no values below format level 3.
   [[nodiscard]] const SettingsRecord& settings() const { return settings_; }
   [[nodiscard]] const RebalanceOrder& rebalance() const { return rebalance_; }
   [[nodiscard]] const absl::btree_set<PageKey>& pins() const { return pins_; }

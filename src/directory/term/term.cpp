@@ -15,13 +15,13 @@ Term::Term(Network& network, const Table& log_table, LogWriter& log, const Setti
       views(table, watch, outbox),
       log_(log) {
   adopt(settings_, table.settings().values);
-  raise_format_level(format_level());
+  views.set_format_level(format_level());
+  if (table.settings().values.empty()) put_settings({pool_values(settings)});
 }
 
 void Term::raise_format_level(uint32_t level) {
   log_.raise_level(level);
   views.set_format_level(format_level());
-  if (format_level() >= kLevelOfPoolSettings && !keeps_settings()) put_settings({pool_values(settings)});
 }
 
 void Term::put_settings(const SettingsRecord& record) {
@@ -46,7 +46,6 @@ void Term::add_event(std::string_view kind, std::string text, LinkId asker) {
   const Peer* peer = outbox.peer(asker != kNoLink ? asker : commander);
   std::string caller = peer != nullptr ? peer->caller : "";
   outbox.log(caller.empty() ? text : fmt::format("{}, by {}", text, caller));
-  if (!keeps_events()) return;
   record(EventRecord{table.totals().index + 1, static_cast<uint64_t>(outbox.date(now()) / 1ms),
                      std::string(kind), std::move(text), std::move(caller)});
 }
@@ -72,10 +71,9 @@ void Term::forget_shard(ShardId shard) {
 }
 
 void Term::drop_region(uint32_t region, RequestId caller) {
-  constexpr uint32_t kLevelOfDroppedRestores = 3;
   const RegionRecord& record = table.regions().at(region);
   views.on_dropped(keys_of(record.region));
-  const bool leaves_trace = record.ready && record.restoring && format_level() >= kLevelOfDroppedRestores;
+  const bool leaves_trace = record.ready && record.restoring;
   log_.record(DropRegion{region, caller, leaves_trace});
 }
 

@@ -38,18 +38,14 @@ class Term {
   /// Logs `text`, and keeps it for `pagepool events`. `kind` is a string literal in snake_case, which
   /// docs/events.md lists. `asker` is the link of whoever asked for what happened, if anyone did.
   void add_event(std::string_view kind, std::string text, LinkId asker = kNoLink);
-  [[nodiscard]] bool keeps_events() const { return format_level() >= 3; }
   /// The operator whose command is being run, who is then the asker of every event.
   LinkId commander{};
 
-  /// Whether orders are stored with all their terms. If not, a drain ends with the server's process.
-  [[nodiscard]] bool keeps_orders() const { return format_level() >= 3; }
   /// Whether it is drained until an operator says otherwise.
   [[nodiscard]] bool stays_drained(const ServerEntry& server) const {
-    return keeps_orders() && server.is_draining() && !server.record.drain.until_restart;
+    return server.is_draining() && !server.record.drain.until_restart;
   }
 
-  [[nodiscard]] bool keeps_settings() const { return !table.settings().values.empty(); }
   /// What to wait for: the settings, or longer ones that someone may still go by.
   [[nodiscard]] LeaseLengths longest() const;
 

@@ -142,7 +142,7 @@ void Views::send_complete() {
     const ShardId shard = (waiting++)->first;
     while (entries < kEntriesPerTurn && is_due_part(shard)) entries += send_next_part(shard);
   }
-  if (format_level_ >= kLevelOfViewParts && watch_.now() >= next_reassurance_) {
+  if (watch_.now() >= next_reassurance_) {
     next_reassurance_ = watch_.now() + watch_.tick();
     for (const auto& [shard, newcomer] : joined_) outbox_.send_at_once(watch_.contact(shard).link, {});
   }
@@ -170,8 +170,7 @@ bool Views::is_due_part(ShardId shard) const {
 
 size_t Views::send_next_part(ShardId shard) {
   Newcomer& newcomer = joined_.at(shard);
-  ViewPart part = part_for(shard, {newcomer.sent_to, kEverything.end},
-                           format_level_ >= kLevelOfViewParts ? kRunsPerPart : SIZE_MAX);
+  ViewPart part = part_for(shard, {newcomer.sent_to, kEverything.end}, kRunsPerPart);
   size_t entries = 1 + part.runs.size();
   const bool is_all = part.keys == kEverything;
   if (!is_all) outbox_.send_at_once(watch_.contact(shard).link, part);

@@ -32,14 +32,13 @@ void Watch::observe(Instant now) {
 
 void Watch::on_admission(ShardId shard) { contacts_[shard] = {.heard = now_, .seen = true}; }
 
-void Watch::on_join(ShardId shard, LinkId link, bool proven, const FileTerms& terms) {
+void Watch::on_join(ShardId shard, LinkId link, bool proven) {
   Contact& contact = contacts_.at(shard);
   if (!contact.seen) --unseen_;
   contact.link = link;
   if (++contact.idle_joins < kJoinsInVain) contact.heard = now_;
   contact.seen = true;
   contact.proven = proven;
-  contact.file = terms.settings;
   set_suspects(shard, contact, {});
   ++revision_;
 }

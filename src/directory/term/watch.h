@@ -32,7 +32,6 @@ struct Contact {
   Instant avoided_until{};
   std::vector<uint64_t> key_prints;
   Stopping stopping{};
-  std::vector<SettingValue> file;  ///< The settings in its server's file.
 
   [[nodiscard]] bool has_hung_up() const { return seen && link == kNoLink; }
 };
@@ -60,7 +59,7 @@ class Watch {
   [[nodiscard]] uint64_t revision() const { return revision_; }
 
   void on_admission(ShardId shard);
-  void on_join(ShardId shard, LinkId link, bool proven, const FileTerms& terms);
+  void on_join(ShardId shard, LinkId link, bool proven);
   void on_heard(ShardId shard);
   void on_report(ShardId shard, const Report& report);
   void on_close(ShardId shard);

@@ -69,15 +69,6 @@ Handshake::Handshake(const Credentials& credentials, std::optional<Role> diallin
   (dials_ ? dialler_levels_ : listener_levels_) = credentials.levels;
 }
 
-void Handshake::refuse_levels_below(uint32_t level) {
-  listener_levels_.oldest = std::clamp(level, listener_levels_.oldest, listener_levels_.newest);
-}
-
-// The proofs cover both ends' levels, so nobody in between can turn this off.
-bool Handshake::names_connection() const {
-  return std::min(dialler_levels_.newest, listener_levels_.newest) >= 3;
-}
-
 std::vector<std::byte> Handshake::greeting() const {
   return framed(credentials_.pool, Greeting{role_, dialler_nonce_, dialler_levels_});
 }
@@ -133,9 +124,9 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
 }
 
 Token Handshake::proof(const Key& key, const char* side) const {
-  const std::string text = codec::encode(Transcript{
-      side, credentials_.pool, kProtocolVersion, role_, dialler_nonce_, listener_nonce_, dialler_levels_,
-      listener_levels_, connection_.has_value(), names_connection() ? connection_.value_or("") : ""});
+  const std::string text = codec::encode(
+      Transcript{side, credentials_.pool, kProtocolVersion, role_, dialler_nonce_, listener_nonce_,
+                 dialler_levels_, listener_levels_, connection_.has_value(), connection_.value_or("")});
   return sign(key, text);
 }
 

@@ -38,17 +38,13 @@ class Handshake {
   Handshake(const Credentials& credentials, std::optional<Role> dialling_as,
             std::optional<std::string> connection = {});
 
-  /// For a listener, before the Greeting.
-  void refuse_levels_below(uint32_t level);
-  /// False if one end is of release 0.2.0, whose proofs say only that the link is local.
-  [[nodiscard]] bool names_connection() const;
   [[nodiscard]] std::vector<std::byte> greeting() const;
   [[nodiscard]] Step on_frame(const Frame& frame);
   /// Tells a peer of another pool or version why the link ends. It needs to read only the header.
   [[nodiscard]] std::vector<std::byte> denial() const;
   [[nodiscard]] Role role() const { return role_; }
-  /// The other end's, once it has spoken.
   [[nodiscard]] Levels own_levels() const { return dials_ ? dialler_levels_ : listener_levels_; }
+  /// The other end's, once it has spoken.
   [[nodiscard]] Levels peer_levels() const { return dials_ ? listener_levels_ : dialler_levels_; }
 
  private:

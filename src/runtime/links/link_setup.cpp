@@ -58,7 +58,7 @@ uint16_t LinkTable::listen(Endpoint& owner, const Address& address, size_t ports
     return listener;
   };
   if (!is_local(address)) return local_port(watch_listener(listen_on(address)).socket);
-  for (Descriptor& socket : listen_locally(address, owner.credentials_)) watch_listener(std::move(socket));
+  watch_listener(listen_locally(address, owner.credentials_));
   return 0;
 }
 
@@ -102,7 +102,6 @@ void LinkTable::await_proof(Endpoint& owner, Descriptor socket, bool local) {
     connection = own_network() + dialler_name(socket, false);
   }
   link.handshake = std::make_unique<Handshake>(owner.credentials_, std::nullopt, std::move(connection));
-  if (local && owner.pool_level_) link.handshake->refuse_levels_below(owner.pool_level_());
   if (adopt(link, std::move(socket), EPOLLIN)) {
     strangers_.add(link.id, peer_hostname(link.socket), clock_now() + owner.handshake_timeout_);
   } else {
@@ -182,9 +181,6 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
     case Handshake::Outcome::kPending:
       return;
     case Handshake::Outcome::kProved:
-      if (link.local && link.accepted && !link.handshake->names_connection() && link.owner->pool_level_ &&
-          link.owner->pool_level_() != link.handshake->peer_levels().newest)
-        return fail(link, CloseReason::kBroken);
       if (link.accepted && !link.local && link.handshake->role() == Role::kClient &&
           is_in_reserve(link.socket, link.owner->ports_)) {
         complain(

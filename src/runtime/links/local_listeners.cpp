@@ -4,7 +4,6 @@
 
 #include <cerrno>
 
-#include "pagepool/pagepool.hpp"
 #include "runtime/links/socket_list.h"
 #include "runtime/links/sockets.h"
 #include "runtime/links/unproved.h"
@@ -25,67 +24,70 @@ std::string signature_of(const SocketId& socket, const Address& local, const std
   return fmt::format("{:016x}{:016x}", words[0], words[1]);
 }
 
-std::vector<Address> signed_names(const Address& local, const Credentials& credentials) {
+/// Ends a signed name. It proves nothing, but lets a program with another key say what is wrong.
+std::string tag_of(const Address& local) {
+  const Sha256 hash = sha256({std::as_bytes(std::span(local.hostname))});
+  return fmt::format("/{:08x}", std::bit_cast<std::array<uint32_t, 8>>(hash)[0]);
+}
+
+struct Listeners {
+  std::vector<Address> signed_names;
+  bool has_stranger = false;
+};
+
+Listeners listeners_at(const Address& local, const Credentials& credentials) {
   const std::string network = own_network();
-  std::vector<Address> names;
+  Listeners found;
   for (const ListeningSocket& socket : listening_sockets(start_of_signed_names(credentials.pool))) {
     const auto has_signed = [&](const Key& key) {
       return socket.name.find(signature_of(socket.id, local, network, key)) != std::string::npos;
     };
-    if (std::ranges::any_of(credentials.all_keys(Role::kClient), has_signed)) names.push_back({socket.name});
+    if (std::ranges::any_of(credentials.all_keys(Role::kClient), has_signed)) {
+      found.signed_names.push_back({socket.name});
+    } else if (socket.name.ends_with(tag_of(local))) {
+      found.has_stranger = true;
+    }
   }
-  return names;
-}
-
-Descriptor connect_by_name(const Address& name) {
-  Descriptor socket = connect_to(look_up(name, Lookup::kNumeric).value_or(SocketAddress{}));
-  if (socket) watch_unproved(socket);
-  return socket;
-}
-
-bool can_read_the_key(std::optional<uid_t> user) { return user == 0U || user == geteuid(); }
-
-Holder holder_of_address(const Address& local) {
-  Descriptor socket = connect_by_name(local);
-  if (!socket) return errno == EAGAIN ? Holder::kStranger : Holder::kNobody;
-  const bool is_agent = can_read_the_key(peer_user(socket));
-  close_unproved(std::move(socket));
-  return is_agent ? Holder::kAgent : Holder::kStranger;
+  return found;
 }
 
 }  // namespace
 
 Holder holder_of(const Address& local, const Credentials& credentials) {
-  return signed_names(local, credentials).empty() ? holder_of_address(local) : Holder::kAgent;
+  const Listeners found = listeners_at(local, credentials);
+  if (!found.signed_names.empty()) return Holder::kAgent;
+  return found.has_stranger ? Holder::kStranger : Holder::kNobody;
 }
 
-std::vector<Descriptor> listen_locally(const Address& local, const Credentials& credentials) {
+Descriptor listen_locally(const Address& local, const Credentials& credentials) {
   constexpr const char* kTaken = "this machine already has an agent for the pool";
-  std::vector<Descriptor> sockets;
-  try {
-    sockets.push_back(listen_on(local));
-  } catch (const Error&) {
-    if (holder_of(local, credentials) == Holder::kAgent) throw std::runtime_error(kTaken);
-  }
-  sockets.push_back(listen_under([&](const Descriptor& socket) {
+  // First, so that no guest dials a socket that is about to close.
+  if (holder_of(local, credentials) == Holder::kAgent) throw std::runtime_error(kTaken);
+  Descriptor listener = listen_under([&](const Descriptor& socket) {
     Address name{start_of_signed_names(credentials.pool)};
     for (const Key& key : credentials.all_keys(Role::kClient))
       name.hostname += signature_of(id_of_socket(socket), local, own_network(), key);
+    name.hostname += tag_of(local);
     return name;
-  }));
-  // Only now, so that two which start together cannot both miss the other.
-  if (signed_names(local, credentials).size() > 1) throw std::runtime_error(kTaken);
-  return sockets;
+  });
+  // Again, so that two which start together cannot both miss the other.
+  const size_t agents = listeners_at(local, credentials).signed_names.size();
+  if (agents > 1) throw std::runtime_error(kTaken);
+  if (agents == 0)
+    throw std::runtime_error(
+        "no program could find this agent: it needs AF_NETLINK and the kernel's unix_diag");
+  return listener;
 }
 
 Descriptor connect_locally(const Address& local, const Credentials& credentials) {
-  if (const auto names = signed_names(local, credentials); !names.empty())
-    return connect_by_name(names.front());
-  Descriptor socket = connect_by_name(local);
-  if (!socket || can_read_the_key(peer_user(socket))) return socket;
-  close_unproved(std::move(socket));
-  errno = ECONNREFUSED;
-  return {};
+  const std::vector<Address> names = listeners_at(local, credentials).signed_names;
+  if (names.empty()) {
+    errno = ECONNREFUSED;
+    return {};
+  }
+  Descriptor socket = connect_to(look_up(names.front(), Lookup::kNumeric).value_or(SocketAddress{}));
+  if (socket) watch_unproved(socket);
+  return socket;
 }
 
 }  // namespace pagepool

@@ -93,8 +93,6 @@ SharedRings::SharedRings(Memory* memory, int socket, bool listens)
 
 SharedRings::~SharedRings() { munmap(memory_, sizeof(Memory)); }
 
-// It has a message of its own, which a dialler of release 0.2.0 takes for a bell.
-//
 // The dialler shares the eventfd's flags and count, so it could make a write block. A read from a semaphore
 // blocks only at zero, and nobody can take more than one from it at a time.
 void SharedRings::offer_event_bell() {

@@ -30,7 +30,7 @@ class SharedRings {
     alignas(64) std::atomic<uint64_t> read;
     alignas(64) std::atomic<uint32_t> reader_is_awake;
     std::atomic<uint32_t> writer_wants_bell;
-    std::atomic<uint32_t> reader_watches_event_bell;  ///< One of release 0.2.0 never does.
+    std::atomic<uint32_t> reader_watches_event_bell;  ///< Until then its bells go by the socket.
     alignas(64) std::byte bytes[kCapacity];
   };
   struct Memory {

@@ -73,7 +73,7 @@ void Sessions::renew(Session& session, const Renew& request) {
                                               .stamp = context_.now,
                                               .allowance = review_allowance(session),
                                               .clock = context_.network.clock_id(context_.now),
-                                              .attests = context_.table.format_level >= kLevelOfAttestedReads,
+                                              .attests = true,
                                               .lease = session.lease_length});
 }
 

@@ -14,10 +14,8 @@ from tests.faults.harness.waiting import require, wait_for
 from tests.faults.scenarios.clients import PAST_THE_LEASE_SECONDS, require_shut_out, versions
 
 
-def start_agent(trial: Trial, machine: str, threads: int | None = 1) -> Process:
-    """With None it is given no `--threads`, which release 0.2.0 lacks."""
-    options = ("--threads", threads) if threads else ()
-    agent = trial.pool.launch(f"agent-{machine}", machine, trial.site.program, "agent", *options)
+def start_agent(trial: Trial, machine: str, threads: int = 1) -> Process:
+    agent = trial.pool.launch(f"agent-{machine}", machine, trial.site.program, "agent", "--threads", threads)
     wait_for("the agent to join", lambda: "joined" in agent.log_path.read_text())
     return agent
 

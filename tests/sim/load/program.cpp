@@ -130,7 +130,11 @@ void Program::seal_region(const Region& region) {
 
 void Program::drop_region(const std::string& name) {
   client_->post([this, name] {
-    client_->call(RegionVerb::kDrop, name, 0, [this](const CallResult& result) {
+    // As if it had just opened the region.
+    const Region* region = referee_.table().table().region_named(name);
+    if (region == nullptr) return;
+    const PageKey key = keys_of(*region).first;
+    client_->call({.verb = RegionVerb::kDrop, .name = name, .key = key}, [this](const CallResult& result) {
       if (result.status == Status::ok) referee_.dropped(result.regions.at(0));
     });
   });
