@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/progress_line.h"
 #include "client/bulk/conveyor.h"
+#include "client/checkpoint/manifest.h"
 #include "runtime/require.h"
 #include "runtime/system.h"
 #include "runtime/units.h"
@@ -61,14 +62,14 @@ CheckpointResult run_part(const Arguments& arguments, const Work& work) {
 }
 
 Exit report(const Invocation& call, const Arguments& arguments, const CheckpointResult& result,
-            std::string_view whole, std::string_view partial) {
+            std::string_view whole, std::string_view partial, std::string_view remarks = {}) {
   call.report({{"complete", result.complete},
                {"pages", result.pages},
                {"written", result.written},
                {"copied", result.copied}},
               result.complete
-                  ? fmt::format("{}: {} written of {}.", whole, format_size(result.written * kPageSize),
-                                format_size(result.pages * kPageSize))
+                  ? fmt::format("{}: {} written of {}.{}", whole, format_size(result.written * kPageSize),
+                                format_size(result.pages * kPageSize), remarks)
                   : fmt::format("Part {} is {}.", arguments.part, partial));
   return Exit::kOk;
 }
@@ -81,6 +82,17 @@ Exit verify(const Invocation& call, const Arguments& arguments) {
                 "whole");
 }
 
+/// Such as a checkpoint that belongs to another user.
+std::string describe_leftovers(const std::string& folder) {
+  std::string text;
+  for (const auto& files : checkpoints::other_checkpoints(folder, checkpoints::find_manifest(folder).id))
+    text += fmt::format(
+        "\nWARNING: {} could not be removed. Its owner can, while no save runs and the manifest has another "
+        "id.",
+        files.string());
+  return text;
+}
+
 Exit checkpoint(const Invocation& call, const Arguments& arguments) {
   require(!arguments.folder.empty(), "give the region's NAME and a DIR. See `pagepool checkpoint --help`.");
   const CheckpointResult result = run_part(arguments, [&](const auto& options) {
@@ -91,16 +103,22 @@ Exit checkpoint(const Invocation& call, const Arguments& arguments) {
   });
   return report(
       call, arguments, result, fmt::format("Saved {} to {}", arguments.region, arguments.folder),
-      "saved. The checkpoint is not complete until the last part succeeds, so keep the writers paused");
+      "saved. The checkpoint is not complete until the last part succeeds, so keep the writers paused",
+      result.complete ? describe_leftovers(arguments.folder) : "");
 }
 
 Exit restore(const Invocation& call, const Arguments& arguments) {
+  std::string expiry;
   const CheckpointResult result = run_part(arguments, [&](const auto& options) {
+    checkpoints::check_arguments(arguments.folder, options);
+    if (const uint64_t left = checkpoints::find_manifest(arguments.folder).expires_in_s; left != 0)
+      expiry = fmt::format(
+          "\nIt expires in {} s, which is what it had left. 'pagepool region expire' changes that.", left);
     return connect(call).restore(arguments.folder, arguments.region, options);
   });
   return report(call, arguments, result,
                 fmt::format("Restored {} from {}", arguments.region, arguments.folder),
-                "restored. The region cannot be opened until every part is");
+                "restored. The region cannot be opened until every part is", expiry);
 }
 
 }  // namespace
@@ -121,7 +139,7 @@ void declare_checkpoints(const Command& program) {
       .option("NAME", arguments->region, "The region")
       .option("DIR", arguments->folder, "The checkpoint's folder, which is made if need be")
       .flag("--replace", arguments->replace,
-            "Discard a checkpoint in DIR that the region does not descend from")
+            "Discard a checkpoint in DIR that cannot be read, or that the region does not descend from")
       .option("--verify", {"DIR", "", [arguments](const auto& text) { arguments->verify = text; }},
               "Instead, check every byte of a checkpoint. It needs no pool")
       .run([arguments](const Invocation& call) {

@@ -332,7 +332,7 @@ struct RegionCall {
   uint64_t pages = 0;           ///< To create.
   PageKey key = 0;              ///< To locate: the layout of its whole extent comes back.
   uint64_t checkpoint = 0;      ///< To restore: its id, which is never zero.
-  uint64_t expiry_s = 0;        ///< To set the expiry: from now, or zero for never.
+  uint64_t expiry_s = 0;        ///< To set the expiry or finish a restore: from now, or zero for never.
   bool only_restoring = false;  ///< To drop: not if its restore has finished.
   uint64_t issuer = 0;          ///< Of the id in `key`, as the caller first heard, or zero.
 };

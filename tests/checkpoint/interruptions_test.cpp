@@ -129,6 +129,11 @@ TEST_F(Interruptions, AManifestWithABadSectorIsReplacedOnlyOnPurpose) {
   save();
   change(0);
   const fs::path manifest = files().back();
+  EXPECT_EQ(with_bad_sectors(manifest, {"restore", folder, "by-spare"}).code, 0);
+  EXPECT_EQ(contents_of("by-spare"), original);
+  for (const auto& entry : fs::directory_iterator(folder)) {
+    if (entry.is_directory()) fs::remove(spare_in(entry));
+  }
   EXPECT_TRUE(
       fails_with(with_bad_sectors(manifest, {"checkpoint", "table", folder}), Exit::kUsage, "--replace"));
   EXPECT_EQ(restored(), original);
@@ -178,7 +183,7 @@ TEST_F(Interruptions, AManifestThatSeemsToBeMissingCostsNoPages) {
 
 TEST_F(Interruptions, ASaveThatIsPausedAtAnyRenameCannotUndoALaterOne) {
   save();
-  for (int step = 1; step <= 4; ++step) {
+  for (int step = 1; step <= 6; ++step) {
     change(0);
     fs::remove(trace);
     const Words options{"-e", "/^rename", "-e", fmt::format("inject=/^rename:signal=STOP:when={}", step),
@@ -223,10 +228,10 @@ TEST_F(Interruptions, EverythingIsSyncedBeforeTheManifestNamesItAndThatBeforeThe
   const Words command{"checkpoint", "table", folder};
   expect_order(command, {"mkdir.*/saved\"", "fsync.*/my job>", "mkdir.*/pagepool-", "fsync.*/saved>"});
   change(0);
-  expect_order(command,
-               {"fsync.*/1.saved.partial", "rename.*/1.saved\"", "fsync.*manifest.partial",
-                "rename.*/1.pages\"", "fsync.*/pagepool-[0-9a-f]+>", "rename.*/saved/pagepool-manifest\"",
-                "fsync.*/saved>", "rename.*/saved/pagepool-[0-9a-f]+\"", "unlinkat.*1.pages"});
+  expect_order(command, {"fsync.*/1.saved.partial", "rename.*/1.saved\"", "fsync.*manifest.partial",
+                         "rename.*/1.pages\"", "rename.*/manifest\"", "fsync.*/pagepool-[0-9a-f]+>",
+                         "rename.*/saved/pagepool-manifest\"", "fsync.*/saved>",
+                         "rename.*/saved/pagepool-[0-9a-f]+\"", "unlinkat.*1.pages"});
   expect_order({"get", "table", folder + "/raw"},
                {"fsync.*/raw.partial", "rename.*/raw\"", "fsync.*/saved>"});
 }

@@ -29,6 +29,7 @@ struct Restores : Saved {
 };
 
 TEST_F(Restores, ACutOrLengthenedFileIsRefused) {
+  fs::remove(spare());
   for (const fs::path& file : files()) {
     const std::string text = file_contents(file);
     for (const size_t size : {size_t{0}, text.size() / 2, text.size() - 1})
@@ -62,6 +63,7 @@ TEST_F(Restores, AManifestThatMisdescribesItsFilesIsRefusedThoughItsChecksumIsRi
   using checkpoints::Manifest;
   const fs::path file = files().back();
   const Manifest sound = checkpoints::read_manifest(file);
+  fs::remove(spare());
   const std::vector<void (*)(Manifest&)> edits{
       [](Manifest& wrong) { wrong.pages = 0; },
       [](Manifest& wrong) { wrong.pages = wrong.files.back().end - 1; },
@@ -119,13 +121,13 @@ TEST_F(Restores, BlocksThatChangePlacesAreRefused) {
 
 TEST_F(Restores, ANewerFormatIsNeitherReadNorReplaced) {
   const fs::path file = files().back();
-  write_text(file, "pagepool-checkpoint 2\nof which nothing is known\n");
+  write_text(file, "pagepool-checkpoint 3\nof which nothing is known\n");
   EXPECT_TRUE(
-      throws(Status::invalid, file.string() + " is in format 2", [&] { client.restore(folder, "copy"); }));
-  EXPECT_TRUE(throws(Status::invalid, "is in format 2", [&] { save(); }));
+      throws(Status::invalid, file.string() + " is in format 3", [&] { client.restore(folder, "copy"); }));
+  EXPECT_TRUE(throws(Status::invalid, "is in format 3", [&] { save(); }));
 }
 
-TEST_F(Restores, AManifestWhoseFormatIsDamagedCanBeReplaced) {
+TEST_F(Restores, AManifestWhoseFormatIsDamagedIsNotTakenForANewerOne) {
   const fs::path file = files().back();
   const std::string text = file_contents(file);
   write_text(file, flipped(text, text.find('1'), 1));

@@ -92,12 +92,12 @@ class Saved : public testing::Test {
     client.restore(folder, "table");
     region = client.open_region("table");
   }
-  /// The same region as this fixture makes, in two parts, as release 0.2.0 saved it.
-  void unpack_golden() {
+  /// The same region as this fixture makes, in two parts. Release 0.2.0 saved format 1, and 0.4.0 format 2.
+  void unpack_golden(const std::string& name = "format-1") {
     const Finished unpacked =
-        Child({"tar", "-xzf", fs::path(GOLDEN_FOLDER) / "format-1.tar.gz", "-C", scratch.path()}).wait();
+        Child({"tar", "-xzf", fs::path(GOLDEN_FOLDER) / (name + ".tar.gz"), "-C", scratch.path()}).wait();
     ASSERT_EQ(unpacked.code, 0) << unpacked.err;
-    folder = scratch / "format-1";
+    folder = scratch / name;
   }
   [[nodiscard]] bool can_open(const std::string& name) {
     return thrown_by([&] { client.open_region(name); }) == Status::ok;
@@ -110,15 +110,20 @@ class Saved : public testing::Test {
     }};
   }
 
-  /// Those with any bytes, by their paths.
+  /// Those with any bytes, by their paths, but for the manifest's second copy.
   [[nodiscard]] std::vector<fs::path> files() const {
     std::vector<fs::path> found;
     for (const auto& entry : fs::recursive_directory_iterator(folder)) {
-      if (entry.is_regular_file() && entry.file_size() > 0) found.push_back(entry);
+      if (entry.is_regular_file() && entry.file_size() > 0 && entry != spare_in(entry.path().parent_path()))
+        found.push_back(entry);
     }
     std::ranges::sort(found);
     return found;
   }
+
+  static fs::path spare_in(const fs::path& files) { return files / "manifest"; }
+  /// If the folder has the files of only one checkpoint.
+  [[nodiscard]] fs::path spare() const { return spare_in(files().front().parent_path()); }
 
   LocalPool pool;
   Client client{{.config = pool.config(), .timeout = 30s}};

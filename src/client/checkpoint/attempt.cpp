@@ -1,11 +1,11 @@
 #include "client/checkpoint/attempt.h"
 
 #include <fmt/core.h>
-#include <sys/stat.h>
 
 #include <charconv>
 
 #include "base/check.h"
+#include "client/checkpoint/pulse.h"
 #include "client/driver.h"
 
 namespace pagepool::checkpoints {
@@ -14,9 +14,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kCommitPrefix = "pagepool-commit-";
-// In a commit folder: a subfolder that names the checkpoint which it adds, and a manifest that was taken
-// back.
+// In a commit folder: a subfolder that names the checkpoint which it adds, the manifest's second copy, and a
+// manifest that was taken back.
 constexpr std::string_view kAdds = "adds";
+constexpr std::string_view kSpare = "spare";
 constexpr std::string_view kWithdrawn = "withdrawn";
 constexpr std::string_view kHowToReplace =
     "To discard it, give --replace, or in a program call replace_checkpoint (Python: replace=True)";
@@ -26,6 +27,7 @@ bool is_draft(const std::string& name) { return name.find(".partial-") != std::s
 
 /// Whatever cannot be removed only wastes space, and the next save tries again.
 void remove_uncommitted(const Path& files) {
+  if (::access(files.c_str(), R_OK | W_OK) != 0) return;
   for (const std::string& name : names_in(files)) {
     if (is_draft(name) || name.ends_with(".saved")) ::unlink((files / name).c_str());
   }
@@ -85,9 +87,9 @@ void rename_file(const Path& from, const Path& to) {
 /// holds up nobody, and can neither publish nor remove anything when it wakes.
 class CommitFolder {
  public:
-  explicit CommitFolder(const Path& folder)
-      : path_(folder / fmt::format("{}{:016x}", kCommitPrefix, random_value<uint64_t>())) {
-    if (!fs::create_directory(path_, error_)) throw_errno("cannot make " + path_.string());
+  CommitFolder(const Path& folder, const Sharing& sharing)
+      : sharing_(sharing), path_(folder / fmt::format("{}{:016x}", kCommitPrefix, random_value<uint64_t>())) {
+    sharing_.make_subfolder(path_);
     for (const std::string& name : names_in(folder)) {
       if (name.starts_with(kCommitPrefix) && folder / name != path_) take_over_from(folder / name);
     }
@@ -99,9 +101,7 @@ class CommitFolder {
   [[nodiscard]] const Path& path() const { return path_; }
   /// For put_leftovers_aside(). It must come after the manifest, and never makes the commit folder again.
   void note_added(uint64_t id) const {
-    for (const Path& path : {path_ / kAdds, files_folder(path_ / kAdds, id)}) {
-      if (::mkdir(path.c_str(), 0777) != 0) throw_errno("cannot make " + path.string());
-    }
+    for (const Path& path : {path_ / kAdds, files_folder(path_ / kAdds, id)}) sharing_.make_subfolder(path);
   }
 
  private:
@@ -116,14 +116,21 @@ class CommitFolder {
                                               other.string(), failure.message()));
   }
 
+  const Sharing& sharing_;
   Path path_;
   std::error_code error_;
 };
 
+Path made(Path folder) {
+  make_folder(folder);
+  return folder;
+}
+
 }  // namespace
 
 Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool replaces, Meanwhile meanwhile)
-    : folder_(std::move(folder)),
+    : folder_(made(std::move(folder))),
+      sharing_(folder_),
       plan_(std::move(plan)),
       files_(files_folder(folder_, plan_.manifest.id)),
       // Another part may itself be waiting a whole timeout for a page.
@@ -131,12 +138,12 @@ Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool 
       replaces_(replaces),
       checks_later_(options.part == options.parts),
       meanwhile_(std::move(meanwhile)) {
-  make_folder(folder_);
   const uint64_t last = check_last().value_or(Manifest{}).id;
   repeats_ = last == plan_.manifest.id;
   std::ranges::for_each(other_checkpoints(folder_, plan_.manifest.id), remove_uncommitted);
   remove_leftovers(folder_, last, plan_.manifest.id);
-  make_folder(files_);
+  sharing_.make_subfolder(files_);
+  sync_folder(folder_);
   names_ = names_in(files_);
   for (const std::string& name : names_) {
     size_t number = 0;
@@ -152,20 +159,13 @@ std::optional<Manifest> Attempt::check_last() const {
   for (const Instant end = clock_now() + patience_; is_absent(path) && clock_now() < end;) {
     Context::Impl::sleep_for(kLongestPause);
   }
-  std::string text;
-  try {
-    text = read_text(path);
-  } catch (const Error& error) {
-    // The fault may pass, and the checkpoint may be another job's.
-    if (replaces_) return std::nullopt;
-    throw Error(error.status(), fmt::format("{}. {}", error.what(), kHowToReplace));
-  }
   Manifest last;
   try {
-    last = parse_manifest(path, text);
+    last = find_manifest(folder_);
   } catch (const Error& error) {
-    if (error.status() != Status::corrupt && !replaces_) throw;
-    return std::nullopt;
+    // The fault may pass or be mended, and the checkpoint may be another job's.
+    if (replaces_) return std::nullopt;
+    throw Error(error.status(), fmt::format("{}. {}", error.what(), kHowToReplace));
   }
   const std::string_view reason = why_not_descended(plan_.manifest, last);
   if (replaces_ || reason.empty()) return last;
@@ -196,7 +196,7 @@ void Attempt::save_file(uint32_t number, const std::function<void(PagesWriter&)>
       file_path(folder_, plan_.manifest.id, number).replace_extension(repeats_ ? "pages" : "saved"));
   // It is damaged, no manifest names it, and the disk may have no room for both.
   if (earlier && earlier->extension() == ".saved") ::unlink(earlier->c_str());
-  const DraftFile draft(path, 0666);
+  const DraftFile draft(path, sharing_.file_mode());
   PagesWriter file(draft.draft_path(), plan_.manifest.id, number, planned.written);
   fill(file);
   // Versions only rise, so the same sum means the same pages.
@@ -205,6 +205,7 @@ void Attempt::save_file(uint32_t number, const std::function<void(PagesWriter&)>
   try {
     // The last part reads its own as late as it can, unless they are to take the place of others.
     if (!checks_later_ || earlier) {
+      const Pulse pulse(draft.file());
       sync_file(draft.file(), path);
       PagesReader(draft.draft_path(), plan_.manifest, number).check_against_plan(meanwhile_);
     }
@@ -270,8 +271,9 @@ std::vector<uint32_t> Attempt::find_damaged() {
   return damaged;
 }
 
-void Attempt::commit(const std::function<PageSums()>& sum_region) {
-  const CommitFolder own(folder_);
+void Attempt::commit(uint64_t expires_in_s, const std::function<PageSums()>& sum_region) {
+  plan_.manifest.expires_in_s = expires_in_s;
+  const CommitFolder own(folder_, sharing_);
   check_last();
   const std::vector<Path> older = other_checkpoints(folder_, plan_.manifest.id);
   if (sum_region() != plan_.manifest.sums) fail_as_written();
@@ -290,14 +292,14 @@ void Attempt::commit(const std::function<PageSums()>& sum_region) {
              plan_.manifest.sums.written);
   POOL_CHECK(std::ranges::count(older, files_) == 0, "{} would be removed once it is published",
              files_.string());
-  write_manifest(manifest_path(own.path()), plan_.manifest);
+  for (const Path& copy : {own.path() / kSpare, manifest_path(own.path())})
+    write_manifest(copy, plan_.manifest, sharing_.file_mode());
   // With such a file it may have been published before, whatever manifest this mount shows.
-  if (std::ranges::none_of(names_in(files_),
-                           [](const std::string& name) { return name.ends_with(".pages"); }))
-    own.note_added(plan_.manifest.id);
+  if (!has_published_names(files_)) own.note_added(plan_.manifest.id);
   for (const Path& path : paths) {
     if (path.extension() != ".pages") rename_file(path, Path(path).replace_extension("pages"));
   }
+  rename_file(own.path() / kSpare, spare_manifest_path(folder_, plan_.manifest.id));
   sync_folder(files_);
   rename_file(manifest_path(own.path()), manifest_path(folder_));
   sync_folder(folder_);

@@ -5,6 +5,7 @@
 
 #include "client/checkpoint/pages_file.h"
 #include "client/checkpoint/plan.h"
+#include "client/checkpoint/sharing.h"
 
 namespace pagepool::checkpoints {
 
@@ -23,8 +24,9 @@ class Attempt {
  public:
   using Meanwhile = std::function<void()>;
 
-  /// Throws `exists` if the folder has a checkpoint that this one does not descend from, unless `replaces`.
-  /// `meanwhile` is called now and then while it waits or reads.
+  /// Throws `exists` if the folder has a checkpoint that this one does not descend from, and otherwise if it
+  /// has one that cannot be read, unless `replaces`. `meanwhile` is called now and then while it waits or
+  /// reads.
   Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool replaces, Meanwhile meanwhile);
 
   /// Whether file `number`, from 1, is left from an earlier try.
@@ -38,7 +40,7 @@ class Attempt {
   /// Reads every file back. Those that it returns must be saved again before commit().
   [[nodiscard]] std::vector<uint32_t> find_damaged();
   /// Makes this the folder's checkpoint. Throws `conflict` if `sum_region()` shows a write.
-  void commit(const std::function<PageSums()>& sum_region);
+  void commit(uint64_t expires_in_s, const std::function<PageSums()>& sum_region);
 
  private:
   /// The folder's checkpoint, if it has one and this one may replace it without being told to.
@@ -49,6 +51,7 @@ class Attempt {
   [[noreturn]] void fail_as_overtaken() const;
 
   Path folder_;
+  Sharing sharing_;
   Plan plan_;
   Path files_;
   Duration patience_;

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <charconv>
+#include <functional>
+#include <optional>
 #include <sstream>
 
 #include "runtime/require.h"
@@ -12,9 +14,11 @@ namespace pagepool::checkpoints {
 namespace {
 
 std::string to_text(const Manifest& manifest) {
-  std::string text = fmt::format("pagepool-checkpoint {}\nid {:016x}\nregion {}\npages {}\nsums {} {} {}\n",
-                                 kFormat, manifest.id, manifest.region, manifest.pages, manifest.sums.written,
-                                 manifest.sums.versions, manifest.sums.checksums);
+  std::string text =
+      fmt::format("pagepool-checkpoint {}\nid {:016x}\nregion {}\npages {}\nsums {} {} {}\n",
+                  manifest.expires_in_s != 0 ? 2 : 1, manifest.id, manifest.region, manifest.pages,
+                  manifest.sums.written, manifest.sums.versions, manifest.sums.checksums);
+  if (manifest.expires_in_s != 0) text += fmt::format("expires-in {}\n", manifest.expires_in_s);
   for (const FileFacts& file : manifest.files) {
     text += fmt::format("part {} {} {} {:08x}\n", file.written, file.versions, file.end, file.checksum);
   }
@@ -31,6 +35,55 @@ bool is_consistent(const Manifest& manifest) {
   }
   return manifest.pages > 0 && manifest.pages <= kMaxRegionPages && written == manifest.sums.written &&
          versions == manifest.sums.versions;
+}
+
+Manifest parse_manifest(const Path& path, const std::string& text) {
+  std::istringstream in(text);
+  in.imbue(std::locale::classic());
+  std::string label;
+  uint64_t format = 0;
+  in >> label >> format;
+  Manifest manifest;
+  in >> label >> std::hex >> manifest.id >> std::dec >> label;
+  std::getline(in.ignore(), manifest.region);
+  in >> label >> manifest.pages;
+  in >> label >> manifest.sums.written >> manifest.sums.versions >> manifest.sums.checksums;
+  if (in >> label && label == "expires-in") in >> manifest.expires_in_s >> label;
+  for (; in && label == "part"; in >> label) {
+    FileFacts& file = manifest.files.emplace_back();
+    in >> file.written >> file.versions >> file.end >> std::hex >> file.checksum >> std::dec;
+  }
+  const std::string sound = to_text(manifest);
+  // The checksum covers the first line too, so it tells a newer format from a damaged digit.
+  require(format <= kFormat || text.ends_with(sound.substr(sound.find('\n'))),
+          fmt::format("{} is in format {}, and this pagepool reads up to {}: use a newer one", path.string(),
+                      format, kFormat));
+  // This checks every label, number and space at once, and the checksum.
+  if (sound != text || manifest.id == 0 || manifest.files.empty()) {
+    refuse_file(path, "is damaged or cut short");
+  }
+  if (!is_consistent(manifest)) refuse_file(path, "has numbers that do not add up");
+  return manifest;
+}
+
+/// A killed save may have left other checkpoints' files. So a spare counts only if what is `left` of the
+/// first copy points to it, or if no other checkpoint has ever been ready to publish.
+std::optional<Manifest> find_spare(const Path& folder, const std::string& left) {
+  std::vector<Path> candidates = other_checkpoints(folder, 0);
+  std::erase_if(candidates, std::not_fn(has_published_names));
+  for (const Path& files : candidates) {
+    try {
+      Manifest spare = read_manifest(files / spare_manifest_path(folder, 0).filename());
+      const std::string text = to_text(spare);
+      const bool is_meant = candidates.size() == 1 ||
+                            left.find(fmt::format("{:016x}", spare.id)) != std::string::npos ||
+                            left.ends_with(text.substr(text.rfind("checksum ")));
+      if (is_meant && files == files_folder(folder, spare.id)) return spare;
+    } catch (const Error&) {
+      continue;  // The caller reports the first copy's fault.
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -54,6 +107,11 @@ std::set<std::string> names_in(const Path& folder) {
   return names;
 }
 
+bool has_published_names(const Path& files) {
+  return std::ranges::any_of(names_in(files),
+                             [](const std::string& name) { return name.ends_with(".pages"); });
+}
+
 std::vector<Path> other_checkpoints(const Path& folder, uint64_t id) {
   std::vector<Path> found;
   for (const std::string& name : names_in(folder)) {
@@ -66,35 +124,37 @@ std::vector<Path> other_checkpoints(const Path& folder, uint64_t id) {
 
 Manifest read_manifest(const Path& path) { return parse_manifest(path, read_text(path)); }
 
-Manifest parse_manifest(const Path& path, const std::string& text) {
-  std::istringstream in(text);
-  in.imbue(std::locale::classic());
-  std::string label;
-  uint64_t format = 0;
-  in >> label >> format;
-  Manifest manifest;
-  in >> label >> std::hex >> manifest.id >> std::dec >> label;
-  std::getline(in.ignore(), manifest.region);
-  in >> label >> manifest.pages;
-  in >> label >> manifest.sums.written >> manifest.sums.versions >> manifest.sums.checksums;
-  while (in >> label && label == "part") {
-    FileFacts& file = manifest.files.emplace_back();
-    in >> file.written >> file.versions >> file.end >> std::hex >> file.checksum >> std::dec;
+Manifest find_manifest(const Path& folder) {
+  const Path path = manifest_path(folder);
+  std::optional<std::string> text;
+  try {
+    return parse_manifest(path, text.emplace(read_text(path)));
+  } catch (const Error& error) {
+    const bool is_harmed = text ? error.status() == Status::corrupt : !is_absent(path);
+    std::optional<Manifest> spare = is_harmed ? find_spare(folder, text.value_or("")) : std::nullopt;
+    if (!spare) throw;
+    return std::move(*spare);
   }
-  const std::string sound = to_text(manifest);
-  // The checksum covers the first line too, so it tells a newer format from a damaged digit.
-  require(format <= kFormat || text.ends_with(sound.substr(sound.find('\n'))),
-          fmt::format("{} is in format {}, and this pagepool reads up to {}: use a newer one", path.string(),
-                      format, kFormat));
-  // This checks every label, number and space at once, and the checksum.
-  if (sound != text || manifest.id == 0 || manifest.files.empty()) {
-    refuse_file(path, "is damaged or cut short");
-  }
-  if (!is_consistent(manifest)) refuse_file(path, "has numbers that do not add up");
-  return manifest;
 }
 
-void write_manifest(const Path& path, const Manifest& manifest) { write_text(path, to_text(manifest), 0666); }
+void check_both_manifests(const Path& folder, const Manifest& found) {
+  const Path spare = spare_manifest_path(folder, found.id);
+  for (const auto& [path, other] :
+       {std::pair(manifest_path(folder), spare), {spare, manifest_path(folder)}}) {
+    try {
+      std::ignore = read_manifest(path);
+    } catch (const Error& error) {
+      if (is_absent(path)) continue;
+      throw Error(Status::corrupt,
+                  fmt::format("{}. The checkpoint can still be restored by way of {}. Copy that over it",
+                              error.what(), other.string()));
+    }
+  }
+}
+
+void write_manifest(const Path& path, const Manifest& manifest, mode_t mode) {
+  write_text(path, to_text(manifest), mode);
+}
 
 void refuse_file(const Path& path, std::string_view fault) {
   throw Error(Status::corrupt, fmt::format("{} {}", path.string(), fault));

@@ -1,6 +1,8 @@
 // The text file that says what a checkpoint consists of. docs/checkpoints.md gives the format.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <set>
 #include <string>
@@ -13,7 +15,8 @@ namespace pagepool::checkpoints {
 
 using Path = std::filesystem::path;
 
-inline constexpr uint64_t kFormat = 1;
+/// The newest. A manifest is written in the oldest format that can hold it.
+inline constexpr uint64_t kFormat = 2;
 inline constexpr uint32_t kMostParts = 4096;
 
 /// What one file of pages holds.
@@ -30,11 +33,16 @@ struct Manifest {
   uint64_t pages = 0;
   PageSums sums;
   std::vector<FileFacts> files;
+  uint64_t expires_in_s = 0;  ///< What the region had left, or zero for no expiry. It needs format 2.
 };
 
 [[nodiscard]] inline Path manifest_path(const Path& folder) { return folder / "pagepool-manifest"; }
 /// Each checkpoint has its own, so that saving one never touches the files of the last.
 [[nodiscard]] Path files_folder(const Path& folder, uint64_t id);
+/// The second copy of the manifest. Releases before 0.4.0 wrote none.
+[[nodiscard]] inline Path spare_manifest_path(const Path& folder, uint64_t id) {
+  return files_folder(folder, id) / "manifest";
+}
 /// `number` counts from 1.
 [[nodiscard]] Path file_path(const Path& folder, uint64_t id, size_t number);
 
@@ -42,15 +50,20 @@ struct Manifest {
 [[nodiscard]] bool is_absent(const Path& path);
 /// Empty if the folder has gone.
 [[nodiscard]] std::set<std::string> names_in(const Path& folder);
+/// Whether a save has got as far as to give one of these files the name that a manifest uses.
+[[nodiscard]] bool has_published_names(const Path& files);
 /// The folders of files of every checkpoint but `id`, finished or not.
 [[nodiscard]] std::vector<Path> other_checkpoints(const Path& folder, uint64_t id);
 
 /// Throws `corrupt`, or `invalid` if the file cannot be read or is of a newer format.
 [[nodiscard]] Manifest read_manifest(const Path& path);
-/// The same, of the `text` that has been read from there.
-[[nodiscard]] Manifest parse_manifest(const Path& path, const std::string& text);
+/// The folder's manifest, from its second copy if the first is damaged or cannot be read. Throws as
+/// read_manifest() does of the first.
+[[nodiscard]] Manifest find_manifest(const Path& folder);
+/// Throws `corrupt` unless both copies of `found` are sound.
+void check_both_manifests(const Path& folder, const Manifest& found);
 /// Replaces the file in one step, and syncs it and its folder.
-void write_manifest(const Path& path, const Manifest& manifest);
+void write_manifest(const Path& path, const Manifest& manifest, mode_t mode = 0600);
 
 /// Throws Error(corrupt) that names the file.
 [[noreturn]] void refuse_file(const Path& path, std::string_view fault);

@@ -16,7 +16,7 @@ class ShareReader {
   /// Checks all that can be checked without reading the pages, of every file.
   ShareReader(Path folder, const CheckpointOptions& options) : folder_(std::move(folder)), options_(options) {
     check_arguments(folder_, options);
-    manifest_ = read_manifest(manifest_path(folder_));
+    manifest_ = find_manifest(folder_);
     for (uint32_t number = 1; number <= manifest_.files.size(); ++number)
       visit_file(number, [](PagesReader& /*checked*/) {});
     take_on(options.part);
@@ -66,7 +66,7 @@ class ShareReader {
   /// A mount that caches names may show the manifest from before the last save, or hide a file that it lists.
   [[nodiscard]] bool looks_outdated(uint32_t number) const {
     const Path file = file_path(folder_, manifest_.id, number);
-    if (!is_absent(file) || read_manifest(manifest_path(folder_)).id != manifest_.id) return false;
+    if (!is_absent(file) || find_manifest(folder_).id != manifest_.id) return false;
     if (names_in(folder_).contains(file.parent_path().filename()))
       return is_absent(file.parent_path()) || names_in(file.parent_path()).contains(file.filename());
     return !other_checkpoints(folder_, manifest_.id).empty();
@@ -84,7 +84,7 @@ class ShareReader {
                                 folder_.string()));
       }
       // A save removes the last checkpoint's files, which is no damage.
-      if (read_manifest(manifest_path(folder_)).id == manifest_.id) throw;
+      if (find_manifest(folder_).id == manifest_.id) throw;
       throw Error(Status::conflict, fmt::format("the checkpoint in {} was replaced by a new one while it was "
                                                 "being read",
                                                 folder_.string()));
@@ -198,6 +198,7 @@ CheckpointResult verify_checkpoint(const std::string& folder, const CheckpointOp
     });
   });
   share.check_all_done();
+  check_both_manifests(folder, share.manifest());
   return share.result(options.parts == 1, checked);
 }
 
@@ -259,6 +260,7 @@ CheckpointResult Client::restore(const std::string& folder, std::string_view nam
   }
   call.verb = RegionVerb::kFinishRestore;
   call.key = page_key(bulk.region.id, 0);
+  call.expiry_s = manifest.expires_in_s;
   impl_->call(call);
   return share.result(true, copied);
 }

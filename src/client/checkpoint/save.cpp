@@ -23,6 +23,19 @@ std::vector<PageSums> sum_to_plan(const Bulk& bulk, uint32_t parts) {
   }
 }
 
+/// Zero if it has no expiry. Also if no directory answers: pages must be saved even then, and a guess could
+/// end a restored region too soon.
+uint64_t seconds_left(Client& client, const Region& region) {
+  try {
+    for (const RegionInfo& info : client.describe_regions()) {
+      if (info.region.id == region.id && info.expires_in) return info.expires_in->count();
+    }
+  } catch (const Error& error) {
+    if (error.status() != Status::unavailable) throw;
+  }
+  return 0;
+}
+
 }  // namespace
 
 Client::Impl::Opened Client::Impl::open_to_save(std::string_view name) {
@@ -86,7 +99,7 @@ CheckpointResult Client::Impl::save(Client& client, std::string_view name, const
 
   attempt.await_files();
   std::ranges::for_each(attempt.find_damaged(), save_file);
-  attempt.commit([&] { return sum_pages(bulk, bulk.all()); });
+  attempt.commit(seconds_left(client, bulk.region), [&] { return sum_pages(bulk, bulk.all()); });
   result.complete = true;
   return result;
 }

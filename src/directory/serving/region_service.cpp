@@ -146,7 +146,11 @@ void RegionService::finish_restore(const Call& call) {
     return refuse(call, Status::no_region,
                   fmt::format("{} was dropped during its restore", call.request.name));
   }
-  if (RegionRecord finished = *record; std::exchange(finished.restoring, false)) term_.record(finished);
+  // Only the first to finish sets the expiry, since the job may have changed it by the time of the next.
+  if (RegionRecord finished = *record; std::exchange(finished.restoring, false)) {
+    const uint64_t seconds = std::min(call.request.expiry_s, kLongestExpirySeconds);
+    seconds == 0 ? term_.record(finished) : times_.set_expiry(finished, seconds);
+  }
   term_.prove_leadership();
   term_.outbox.send(call.link, RegionReply{.tag = call.caller.tag});
 }
