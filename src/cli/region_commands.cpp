@@ -18,6 +18,7 @@ struct RegionOptions {
   std::string name;
   Size size;
   std::chrono::seconds expiry{};
+  bool if_missing = false;
   Consent consent;
 };
 
@@ -35,10 +36,30 @@ Command::Target expiry_target(std::chrono::seconds& expiry) {
           }};
 }
 
+/// Empty if it has made none because of --if-missing.
+std::optional<Region> make_region(Client& client, const RegionOptions& options) {
+  try {
+    return client.create_region(options.name, pages_for(options.size.bytes));
+  } catch (const Error& error) {
+    if (!options.if_missing || error.status() != Status::exists) throw;
+    return std::nullopt;
+  }
+}
+
+Exit keep(const Invocation& call, const Region& region, const RegionOptions& options) {
+  if (region.pages != pages_for(options.size.bytes))
+    throw Error(Status::exists,
+                fmt::format("{} exists, with another size: {}", region.name, format_pages(region.pages)));
+  call.report(describe(region), fmt::format("{} exists, and is left as it is.", region.name));
+  return Exit::kOk;
+}
+
 Exit create(const Invocation& call, const RegionOptions& options) {
   if (options.size.bytes == 0) throw Error(Status::invalid, "--size: a region needs at least one page");
   Client client({call.config_path});
-  const Region region = client.create_region(options.name, pages_for(options.size.bytes));
+  const std::optional<Region> made = make_region(client, options);
+  if (!made) return keep(call, client.open_region(options.name), options);
+  const Region& region = *made;
   try {
     if (options.expiry > 0s) client.set_expiry(region, options.expiry);
   } catch (const Error& error) {
@@ -161,6 +182,7 @@ void declare_region(const Command& program) {
       .required("NAME", options->name, "The region's name")
       .required("--size", options->size, "Such as 1GiB. It is rounded up to whole 4 KiB pages")
       .option("--expire", expiry_target(options->expiry), "Have the pool drop it after so long, such as 7d")
+      .flag("--if-missing", options->if_missing, "If it exists with this size, leave it as it is and succeed")
       .run([options](const Invocation& call) { return create(call, *options); });
   region.subcommand("list", "List the regions, with who made each and when it was last used").run(list);
   region.subcommand("expire", "Have the pool drop a region after a time, even if it is in use then")
