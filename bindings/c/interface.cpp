@@ -217,10 +217,16 @@ bool pagepool_resolvable(const pagepool_request* request) {
 }
 
 pagepool_status pagepool_connect(const pagepool_options* options, pagepool_client** client) {
+  return pagepool_connect_in_job(options, nullptr, client);
+}
+
+pagepool_status pagepool_connect_in_job(const pagepool_options* options, const char* job,
+                                        pagepool_client** client) {
   return guarded([&] {
     *required(client, "client") = nullptr;
-    *client = std::make_unique<pagepool_client>(from_c(options != nullptr ? *options : pagepool_options{}))
-                  .release();
+    pagepool::Options converted = from_c(options != nullptr ? *options : pagepool_options{});
+    if (job != nullptr) converted.job = job;
+    *client = std::make_unique<pagepool_client>(converted).release();
   });
 }
 

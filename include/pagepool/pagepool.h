@@ -59,7 +59,7 @@ typedef struct pagepool_client pagepool_client;
 /* Zero or NULL in any field means its default. */
 typedef struct pagepool_options {
   const char* config;           /* The pool's TOML file; $PAGEPOOL_CONFIG. */
-  const char* name;             /* Shown by `pagepool hosts`; "[$PAGEPOOL_JOB/]hostname:pid". */
+  const char* name;             /* Shown by `pagepool hosts`; "[job/]hostname:pid". */
   int64_t timeout_us;           /* For an access that sets none; 100 ms. */
   int64_t directory_timeout_ms; /* For connecting, renewing and the calls on regions; 10 s. */
   size_t max_in_flight;         /* Requests submitted and not complete; 1024. */
@@ -127,6 +127,9 @@ bool pagepool_resolvable(const pagepool_request* request);
 
 /* Joins the pool. `options` may be NULL. After a failure `*client` is NULL. */
 pagepool_status pagepool_connect(const pagepool_options* options, pagepool_client** client);
+/* The same as a client of `job`, in place of $PAGEPOOL_JOB, unless that is NULL or empty. */
+pagepool_status pagepool_connect_in_job(const pagepool_options* options, const char* job,
+                                        pagepool_client** client);
 /* Waits for requests in flight, leaves the pool and frees the client, which may be NULL. */
 void pagepool_close(pagepool_client* client);
 /* Takes a new lease after PAGEPOOL_LEASE_EXPIRED. Writes in doubt can then be run again. */

@@ -82,11 +82,13 @@ class InterruptCheck {
 
 struct Options {
   std::string config;  ///< Path of the pool's TOML file. Empty means $PAGEPOOL_CONFIG.
-  std::string name;    ///< Shown by `pagepool hosts`. Empty means "[$PAGEPOOL_JOB/]hostname:pid".
+  std::string name;    ///< Shown by `pagepool hosts`. Empty means "[job/]hostname:pid".
   std::chrono::microseconds timeout{100'000};           ///< For an access that sets none.
   std::chrono::milliseconds directory_timeout{10'000};  ///< For connecting, renew() and the calls on regions.
   std::size_t max_in_flight = 1024;                     ///< Requests submitted and not complete.
   std::shared_ptr<Context> context;  ///< Empty means one of the client's own, with its own thread.
+  std::string
+      job;  ///< What `name` belongs to, and `pagepool fence --job` goes by. Empty means $PAGEPOOL_JOB.
 };
 
 /// What the pool knows of a region. One that was made before format level 3 has no maker or time of making.
@@ -123,8 +125,9 @@ class Client {
   Client& operator=(const Client&) = delete;
 
   /// Fences every client that joined earlier under this one's name, and returns once none of their writes can
-  /// land. A restarted task calls it before its first access. Throws `unavailable`, and may then be called
-  /// again, or `fenced` if a later client has taken the name over.
+  /// land. If this one has a job, it spares clients of other jobs. A restarted task calls it before its first
+  /// access. Throws `unavailable`, and may then be called again, or `fenced` if a later client has taken the
+  /// name over.
   void take_over_name();
 
   /// Reserves room for two copies of `pages` pages, all zeros, and opens the region.

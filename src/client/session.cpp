@@ -15,17 +15,25 @@ namespace {
 
 using Lock = Context::Impl::Lock;
 
-std::string default_name() {
-  std::string name = fmt::format("{}:{}", own_hostname(), getpid());
-  const char* job = std::getenv("PAGEPOOL_JOB");  // NOLINT(concurrency-mt-unsafe): we never set it.
-  if (job != nullptr && *job != '\0') name = fmt::format("{}/{}", job, name);
+std::string job_of(const Options& options) {
+  const char* inherited = std::getenv("PAGEPOOL_JOB");  // NOLINT(concurrency-mt-unsafe): we never set it.
+  std::string job = options.job.empty() && inherited != nullptr ? inherited : options.job;
+  require(job.empty() || is_valid_name(job), fmt::format("a job's name, as in PAGEPOOL_JOB, {}", kNameRule));
+  require(is_utf8(job), "a job's name, as in PAGEPOOL_JOB, must be UTF-8");
+  return job;
+}
+
+/// It begins with the job, so that a pool below format level 4 knows that too.
+std::string default_name(const std::string& job) {
+  std::string name = fmt::format("{}{}{}:{}", job, job.empty() ? "" : "/", own_hostname(), getpid());
   require(is_valid_name(name), fmt::format("with PAGEPOOL_JOB in front, a client's name {}", kNameRule));
   return name;
 }
 
 ClientProfile profile_of(const Options& options, const Config& config) {
-  std::string name = options.name.empty() ? default_name() : options.name;
-  require(is_utf8(name), "a client's name, with any PAGEPOOL_JOB in front, must be UTF-8");
+  std::string job = job_of(options);
+  std::string name = options.name.empty() ? default_name(job) : options.name;
+  require(is_utf8(name), "a client's name must be UTF-8");
   return {
       .directories = config.directory_addresses(),
       .name = std::move(name),
@@ -34,7 +42,8 @@ ClientProfile profile_of(const Options& options, const Config& config) {
       .directory_timeout = std::min<std::chrono::milliseconds>(options.directory_timeout, kLongestTimeout),
       .machine = own_machine(),
       .user = own_user(),
-      .program = own_program()};
+      .program = own_program(),
+      .job = std::move(job)};
 }
 
 }  // namespace

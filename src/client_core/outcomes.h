@@ -35,6 +35,7 @@ struct ClientProfile {
   uint64_t starts = 0;  ///< How many processes have had this nonce before. Only agents hand one on.
   std::string user;     ///< As in Enrol.
   std::string program;
+  std::string job;
   std::vector<Address> behind_agent;  ///< Of a guest: the directories that its own file names.
   /// Who issued a region's id, as the program first heard through any client, or zero. An id that is new to
   /// it becomes `issuer`'s. Without it, the program is taken to keep no Region from another client.

@@ -30,7 +30,7 @@ class Readmission : public Stage {
 };
 
 TEST_F(Readmission, AClientComesBackAtAnotherLeaderAndIsListedByItsFirstId) {
-  EXPECT_EQ(listed("timed_out"), Json::parse(R"([{"id": 1, "name": "task"}])"));
+  EXPECT_EQ(listed("timed_out"), Json::parse(R"([{"id": 1, "name": "task", "job": ""}])"));
   kill_leader();
   const Enrolled back = enrol(kFirst);
   EXPECT_FALSE(back.retired);

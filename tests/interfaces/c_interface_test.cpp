@@ -29,6 +29,16 @@ struct CInterface : testing::Test {
   pagepool_region region{};
 };
 
+TEST_F(CInterface, AClientJoinsInTheJobThatItNames) {
+  const std::string config = pool.config();
+  const pagepool_options options{.config = config.c_str(), .name = "task"};
+  pagepool_client* task = nullptr;
+  EXPECT_EQ(pagepool_connect_in_job(&options, "1\n7", &task), PAGEPOOL_INVALID);
+  ASSERT_EQ(pagepool_connect_in_job(&options, "17", &task), PAGEPOOL_OK) << pagepool_last_error();
+  EXPECT_EQ(pool.json({"hosts"}).at("hosts").back().at("job"), "17");
+  pagepool_close(task);
+}
+
 TEST_F(CInterface, ABatchGivesEachRequestItsOwnResult) {
   const Page written{"hello"};
   std::array batch{pagepool_write_request(&region, 0, written.data()),

@@ -79,6 +79,14 @@ def settle(error):
             error = again
 
 
+def test_a_client_has_its_own_job_or_the_environments(pool, monkeypatch):
+    monkeypatch.setenv("PAGEPOOL_JOB", "17")
+    with pagepool.Client(pool.config, name="task") as first, \
+            pagepool.Client(pool.config, name="task", job="18") as second:
+        jobs = {host["id"]: host["job"] for host in pool.run("hosts")["hosts"]}
+        assert (jobs[first.id], jobs[second.id]) == ("17", "18")
+
+
 def test_every_status_has_a_class():
     header = (CHECKOUT / "include/pagepool/request.hpp").read_text()
     statuses = set(re.findall(r"case Status::(\w+):", header))

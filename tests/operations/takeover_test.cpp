@@ -48,6 +48,45 @@ TEST(Takeover, WaitsForAServerThatMayStillTakeThePredecessorsWrites) {
   }));
 }
 
+TEST(Takeover, AndAFenceGoByTheJobsOfGuests) {
+  const LocalPool pool;
+  const Child agent(pool.command({"agent", "--cache", "1MiB"}));
+  ASSERT_TRUE(eventually([&] { return agent.err().find("joined the pool") != std::string::npos; }));
+  const auto in_job = [&](const std::string& job) {
+    Options options = task(pool);
+    options.job = job;
+    return options;
+  };
+  const Client first(in_job("17"));
+  Client second(in_job("18"));
+  second.take_over_name();
+  EXPECT_EQ(pool.json({"fence", "--job", "17"}).at("hosts"), 1);
+  EXPECT_THAT(pool.run({"fence", "--job", "17"}), FailsWith(1, "no clients"));
+  EXPECT_EQ(pool.json({"fence", "task", "--job", "18"}).at("host"), second.id());
+}
+
+TEST(Fence, OfANameThatHasGoneWaitsForAServerThatMayStillTakeItsWrites) {
+  const LocalPool pool({"--servers", "3", "--memory", "256MiB", "--set", "silence=1min"});
+  std::optional<Client> gone(std::in_place, task(pool));
+  pool.signal("s1", SIGSTOP);
+  gone.reset();
+  ASSERT_TRUE(eventually([&] { return pool.json({"hosts"}).at("hosts").empty(); }));
+  Words limited = pool.command({"fence", "task"});
+  limited.insert(limited.begin(), {"timeout", "1"});
+  EXPECT_EQ(Child(limited).wait().code, 124);
+  pool.signal("s1", SIGCONT);
+  EXPECT_THAT(pool.run({"fence", "task"}), FailsWith(2, "no write of one that has gone can land"));
+}
+
+TEST(RequeuedJob, KeepsItsRegionUnlessThatHasAnotherSize) {
+  const LocalPool pool;
+  const Words create{"region", "create", "r", "--if-missing", "--size", "1MiB"};
+  const nlohmann::json made = pool.json(create);
+  EXPECT_EQ(pool.json(create), made);
+  EXPECT_THAT(pool.run({"region", "create", "r", "--if-missing", "--size", "2MiB"}),
+              FailsWith(1, "another size"));
+}
+
 TEST(Takeover, AndSamplesOfWaitsPassThroughAnAgent) {
   const LocalPool pool;
   const Child agent(pool.command({"agent", "--cache", "1MiB"}));

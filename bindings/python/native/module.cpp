@@ -22,14 +22,15 @@ struct CloseWithoutGil {
 using ClientHolder = std::unique_ptr<Client, CloseWithoutGil>;
 
 ClientHolder connect(std::string config, std::string name, int64_t timeout_us, int64_t directory_timeout_us,
-                     size_t max_in_flight) {
+                     size_t max_in_flight, std::string job) {
   const Waiting waiting;
   return ClientHolder(new Client({.config = std::move(config),
                                   .name = std::move(name),
                                   .timeout = std::chrono::microseconds(timeout_us),
                                   .directory_timeout = std::chrono::ceil<std::chrono::milliseconds>(
                                       std::chrono::microseconds(directory_timeout_us)),
-                                  .max_in_flight = max_in_flight}));
+                                  .max_in_flight = max_in_flight,
+                                  .job = std::move(job)}));
 }
 
 void raise_as_python(std::exception_ptr thrown) {

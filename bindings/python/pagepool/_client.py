@@ -126,16 +126,18 @@ class Client:
     `config` is the pool's TOML file, by default $PAGEPOOL_CONFIG. An access
     ends within `timeout` seconds, inside which the library retries.
     `directory_timeout` is for connecting, renew() and the calls on regions.
+    `name` belongs to `job`, which is by default $PAGEPOOL_JOB.
     """
 
     def __init__(
         self, config: str | os.PathLike[str] = "", *, name: str = "",
         timeout: float = 0.1, directory_timeout: float = 10,
-        max_in_flight: int = 1024,
+        max_in_flight: int = 1024, job: str = "",
     ) -> None:
         self._open: _native.Client | None = _native.Client(
             os.fsencode(config), _encoded(name), _microseconds(timeout),
-            _microseconds(directory_timeout), max(max_in_flight, 0))
+            _microseconds(directory_timeout), max(max_in_flight, 0),
+            _encoded(job))
 
     def __enter__(self) -> Client:
         return self
@@ -169,8 +171,9 @@ class Client:
     def take_over_name(self) -> None:
         """Fences the clients that joined earlier under this one's name.
 
-        Returns once none of their writes can land. A restarted task calls
-        it before its first access.
+        Returns once none of their writes can land. If this one has a job, it
+        spares clients of other jobs. A restarted task calls it before its
+        first access.
         """
         self._connection().take_over_name()
 

@@ -27,28 +27,56 @@ Exit fence_job(const Invocation& call, const std::string& job) {
   // Even with none: one that has just left may still have a write under way.
   json reply =
       poll_until(admin, {{"command", "fence"}, {"job", job}, {"newest", found.at("newest")}}, is_done);
-  if (found.at("hosts") == 0)
-    throw std::runtime_error(
-        fmt::format("no client's name begins with {}/, and no write of one that has gone can land", job));
-  reply["hosts"] = found.at("hosts");
-  call.report(reply, fmt::format("Job {} is fenced: no write of its {} clients can land.",
-                                 printable(json(job)), printable(found.at("hosts"))));
+  const json& count = reply["hosts"] = found.at("hosts");
+  if (const json doubtful = reply.value("doubtful", json{{"count", 0}}); doubtful.at("count") != 0) {
+    throw std::runtime_error(fmt::format(
+        "{} clients of job {} are fenced, but {} others may belong to it, such as {}. They chose their names "
+        "and joined below format level 4, so their jobs are not known. Fence any that do by name. 'pagepool "
+        "hosts --all' lists them",
+        printable(count), printable(json(job)), printable(doubtful.at("count")),
+        printable(doubtful.at("names").at(0))));
+  }
+  // A directory of release 0.3.0 knows no client's job, and does not say so.
+  const std::string caveat =
+      reply.value("untold", 1) == 0
+          ? ""
+          : fmt::format(". Some clients' jobs are not known: those count only if their names begin with {}/",
+                        printable(json(job)));
+  if (count == 0) {
+    throw std::runtime_error(fmt::format(
+        "job {} has no clients, and no write of one that has gone can land{}", printable(json(job)), caveat));
+  }
+  call.report(reply, fmt::format("Job {} is fenced: no write of its {} clients can land{}.",
+                                 printable(json(job)), printable(count), caveat));
   return Exit::kOk;
 }
 
+/// If there is no such client, it throws only once no write can land from one that has gone.
+json find_client(AdminClient& admin, const json& lookup) {
+  try {
+    return admin.call(lookup);
+  } catch (const Error& error) {
+    if (error.status() != Status::invalid) throw;
+    const json latest = admin.call({{"command", "fence"}, {"retired_by", UINT64_MAX}});
+    poll_until(admin, {{"command", "fence"}, {"retired_by", latest.at("retired_by")}}, is_done);
+    throw Error(Status::invalid, fmt::format("{}, and no write of one that has gone can land", error.what()));
+  }
+}
+
 Exit fence(const Invocation& call, const ClientChoice& client) {
-  const std::array given{client.either.has_value(), client.id.has_value(), client.name.has_value(),
-                         client.job.has_value()};
-  require(std::ranges::count(given, true) == 1,
-          "name the client once: as HOST, with --id or with --name, or a job with --job");
-  if (client.job) return fence_job(call, *client.job);
+  const std::array ways{client.either.has_value(), client.id.has_value(), client.name.has_value()};
+  const auto given = std::ranges::count(ways, true);
+  if (given == 0 && client.job) return fence_job(call, *client.job);
+  require(given == 1, "name the client once: as HOST, with --id or with --name, or a job with --job");
+  require(!client.id || !client.job, "--id needs no --job");
   // Calls may be repeated, and a restarted task may take the same name, so only an id is ever fenced.
   json lookup = {{"command", "fence"}, {"dry_run", true}};
   if (client.either) lookup["host"] = *client.either;
   if (client.id) lookup["host"] = *client.id;
   if (client.name) lookup["name"] = *client.name;
+  if (client.job) lookup["job"] = *client.job;
   AdminClient admin(call.config());
-  const json found = admin.call(lookup);
+  const json found = client.id ? admin.call(lookup) : find_client(admin, lookup);
   const json& id = found.at("host");
   for (const json& other : found.value("namesakes", json::array())) {
     poll_until(admin, {{"command", "fence"}, {"host", other}}, is_done);
@@ -103,7 +131,8 @@ void declare_failures(const Command& program) {
       .option("HOST", client->either, "An id or a name from 'pagepool hosts'. Refused if it could be either")
       .option("--id", client->id, "The client's id")
       .option("--name", client->name, "The client's name, even if that is a number")
-      .option("--job", client->job, "Every client whose name begins with this and a slash. See PAGEPOOL_JOB")
+      .option("--job", client->job, "Every client of this job, or the one with that name. See PAGEPOOL_JOB")
+      .footer("If no client has the name, it fails, but only once no write can land from one that has gone.")
       .run([client](const Invocation& call) { return fence(call, *client); });
 
   auto server = std::make_shared<std::string>();

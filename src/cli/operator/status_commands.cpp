@@ -50,14 +50,19 @@ Exit locate(const Invocation& call, const PageName& name) {
 
 Exit clients(const Invocation& call, bool all) {
   const json reply = AdminClient(call.config()).call({{"command", "hosts"}});
-  std::vector<TextRow> rows{{"ID", "NAME", "LEASE", "LAST HEARD", "AGENT"}};
+  const auto job_of = [](const json& client) {
+    const json job = client.value("job", json());
+    return job.is_null() ? "?" : printable(job);
+  };
+  std::vector<TextRow> rows{{"ID", "NAME", "LEASE", "LAST HEARD", "AGENT", "JOB"}};
   for (const json& client : reply.at("hosts")) {
     rows.push_back({printable(client.at("id")), printable(client.at("name")), printable(client.at("state")),
                     fmt::format("{:.1f} s ago", client.at("silent_ms").get<double>() / 1000),
-                    client.contains("agent") ? printable(client.at("agent")) : ""});
+                    client.contains("agent") ? printable(client.at("agent")) : "", job_of(client)});
   }
   for (const json& client : all ? reply.value("timed_out", json::array()) : json::array())
-    rows.push_back({printable(client.at("id")), printable(client.at("name")), "timed out", "", ""});
+    rows.push_back(
+        {printable(client.at("id")), printable(client.at("name")), "timed out", "", "", job_of(client)});
   call.report(reply, format_table(rows));
   return Exit::kOk;
 }

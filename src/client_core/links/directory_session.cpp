@@ -94,7 +94,7 @@ Instant DirectorySession::on_turn(Instant now) {
   if (link_ == kNoLink) {
     link_ = network_.dial(profile_.directories[next_]);
     network_.send(link_, Enrol{profile_.name, profile_.nonce, client_, seen_, profile_.user, profile_.program,
-                               profile_.behind_agent});
+                               profile_.behind_agent, profile_.job});
     due_ = kNever;
   } else {
     // A guest has no links to shards, so its agent speaks for the machine.

@@ -24,25 +24,43 @@ std::map<ClientId, const ClientRecord*> absent_clients(const Table& table) {
 }
 
 /// The live client with this name, if any, and then every other that could come back with it.
-std::vector<ClientId> clients_named(const Table& table, const std::string& name) {
-  std::vector<ClientId> named;
-  for (const auto& [id, client] : table.clients()) {
-    if (client.name == name && !name.empty()) named.push_back(client_id(client));
+std::vector<ClientId> clients_named(const ClientService& clients, const Table& table, const Fields& fields,
+                                    const std::string& name) {
+  const std::string job = fields.has("job") ? fields.text("job") : "";
+  std::vector<ClientId> live;
+  absl::btree_set<ClientId> absent;
+  absl::btree_set<std::string_view> jobs;
+  for (const ClientRecord* client : table.clients_named(name)) {
+    if (name.empty() || client != &clients.record(client->id)) continue;
+    const std::string* own = clients.jobs().job_of(*client);
+    if (!job.empty() && own != nullptr && !clients.jobs().is_in(*client, job)) continue;
+    if (own != nullptr && !own->empty()) jobs.insert(*own);
+    if (client->timed_out_at == 0) {
+      live.push_back(client_id(*client));
+    } else {
+      absent.insert(client_id(*client));
+    }
   }
-  if (named.size() > 1)
-    throw Rejection("refused", fmt::format("{} clients are named {}: give an id", named.size(), name));
-  for (const auto& [id, client] : absent_clients(table)) {
-    if (client->name == name && !name.empty()) named.push_back(id);
+  if (jobs.size() > 1) {
+    throw Rejection("refused", fmt::format("clients of {} jobs are named {}: give the job too, or an id",
+                                           jobs.size(), name));
   }
-  if (named.empty()) throw Rejection("not_found", fmt::format("there is no client {}", name));
-  return named;
+  if (live.size() > 1)
+    throw Rejection("refused", fmt::format("{} clients are named {}: give an id", live.size(), name));
+  live.insert(live.end(), absent.begin(), absent.end());
+  if (live.empty()) {
+    throw Rejection("not_found",
+                    fmt::format("there is no client {}{}", name, job.empty() ? "" : " in job " + job));
+  }
+  return live;
 }
 
-/// `word` is an id or a name.
-std::vector<ClientId> clients_called(const Table& table, const std::string& word) {
+/// "host" is an id or a name.
+std::vector<ClientId> clients_called(const ClientService& clients, const Table& table, const Fields& fields) {
+  const std::string word = fields.text("host");
   uint64_t id = 0;
   if (is_numeral(word)) std::from_chars(word.data(), word.data() + word.size(), id);
-  if (!was_issued(table, id)) return clients_named(table, word);
+  if (fields.has("job") || !was_issued(table, id)) return clients_named(clients, table, fields, word);
   // Any number among the names is enough for doubt: the client that had this one may have just left.
   const auto is_numbered = [](const auto& listed) { return is_numeral(listed.second.name); };
   const auto has_this_name = [&](const auto& listed) { return listed.second.name == word; };
@@ -50,21 +68,46 @@ std::vector<ClientId> clients_called(const Table& table, const std::string& word
       std::ranges::none_of(table.timed_out(), has_this_name))
     return {ClientId{id}};
   const auto listed = table.clients().find(ClientId{id});
-  if (listed != table.clients().end() && listed->second.name == word) return clients_named(table, word);
+  if (listed != table.clients().end() && listed->second.name == word)
+    return clients_named(clients, table, fields, word);
   throw Rejection("refused",
                   fmt::format("{0} may be an id or a name, because some clients have numbers for names: "
                               "say which with --id {0} or --name {0}",
                               word));
 }
 
-std::vector<ClientId> find_clients(const Table& table, const Fields& fields) {
+std::vector<ClientId> find_clients(const ClientService& clients, const Table& table, const Fields& fields) {
   if (fields.has("name") && fields.has("host"))
     throw Rejection("invalid", R"(give "host" or "name", not both)");
-  if (fields.has("name")) return clients_named(table, fields.text("name"));
-  if (!fields.has_number("host")) return clients_called(table, fields.text("host"));
+  if (fields.has("name")) return clients_named(clients, table, fields, fields.text("name"));
+  if (!fields.has_number("host")) return clients_called(clients, table, fields);
+  if (fields.has("job")) throw Rejection("invalid", R"(an id needs no "job")");
   const uint64_t id = fields.number("host");
   if (!was_issued(table, id)) throw Rejection("not_found", fmt::format("there is no client with id {}", id));
   return {ClientId{id}};
+}
+
+/// A name that the library gives begins with the job, if any, and ends in a process id. An agent's may have
+/// a thread's number after that.
+bool is_chosen(std::string_view name) {
+  const size_t stem = name.find_last_not_of("0123456789.");
+  return stem == std::string_view::npos || stem + 1 == name.size() || name[stem] != ':';
+}
+
+/// Those of `untold` that may well be in any job.
+Json describe_doubtful(const ClientService& clients, std::vector<ClientId> untold) {
+  constexpr size_t kMostNamed = 8;
+  std::erase_if(untold, [&](ClientId id) { return !is_chosen(clients.record(id).name); });
+  Json names = Json::array();
+  for (const ClientId id : std::span(untold).first(std::min(untold.size(), kMostNamed)))
+    names.push_back(clients.record(id).name);
+  return {{"count", untold.size()}, {"names", std::move(names)}};
+}
+
+Json await_retired(ClientService& clients, const Table& table, const Fields& fields) {
+  fields.allow({"retired_by"});
+  const uint64_t index = std::min(fields.number("retired_by"), table.totals().index);
+  return {{"retired_by", index}, {"done", clients.have_stopped(index)}};
 }
 
 Json fence_job(ClientService& clients, const Table& table, const Fields& fields) {
@@ -74,9 +117,12 @@ Json fence_job(ClientService& clients, const Table& table, const Fields& fields)
                                std::min(ClientId{fields.number_or("newest", raw(newest))}, newest)};
   Json reply{{"job", job.name}, {"newest", raw(job.newest)}, {"done", false}};
   if (fields.flag_or("dry_run", false)) {
-    reply["hosts"] = clients.clients_of(job).size();
+    reply["hosts"] = clients.roll_of(job).members.size();
   } else {
-    reply["done"] = clients.fence(job);
+    const ClientService::JobFence fence = clients.fence(job);
+    reply["done"] = fence.done;
+    reply["untold"] = fence.untold.size();
+    reply["doubtful"] = describe_doubtful(clients, fence.untold);
   }
   return reply;
 }
@@ -85,15 +131,19 @@ Json fence_job(ClientService& clients, const Table& table, const Fields& fields)
 
 Json Admin::clients(const Fields& fields) const {
   fields.allow({});
+  const auto describe = [&](const ClientRecord& client) {
+    const std::string* job = clients_.jobs().job_of(client);
+    return Json{
+        {"id", raw(client_id(client))}, {"name", client.name}, {"job", job != nullptr ? Json(*job) : Json()}};
+  };
   Json clients = Json::array();
   for (const auto& [id, client] : term_.table.clients()) {
     const ClientService::Attendance& attendance = clients_.attendance(id);
     const Duration silence = term_.now() - attendance.heard;
     const char* const state = attendance.expired ? "expired" : "live";
-    clients.push_back(
-        {{"id", raw(client_id(client))},
-         {"name", client.name},
-         {"state", attendance.link == kNoLink || silence > term_.settings.host_lease ? "silent" : state},
+    clients.push_back(describe(client));
+    clients.back().update(
+        {{"state", attendance.link == kNoLink || silence > term_.settings.host_lease ? "silent" : state},
          {"silent_ms", silence / 1ms}});
     if (client.agent == ClientId{}) continue;
     const auto agent = term_.table.clients().find(client.agent);
@@ -101,15 +151,16 @@ Json Admin::clients(const Fields& fields) const {
         raw(agent != term_.table.clients().end() ? client_id(agent->second) : client.agent);
   }
   Json timed_out = Json::array();
-  for (const auto& [id, client] : absent_clients(term_.table))
-    timed_out.push_back({{"id", raw(id)}, {"name", client->name}});
+  for (const auto& [id, client] : absent_clients(term_.table)) timed_out.push_back(describe(*client));
   return {{"hosts", std::move(clients)}, {"timed_out", std::move(timed_out)}};
 }
 
 Json Admin::fence(const Fields& fields) {
-  if (fields.has("job")) return fence_job(clients_, term_.table, fields);
-  fields.allow({"host", "name", "dry_run"});
-  const std::vector<ClientId> found = find_clients(term_.table, fields);
+  if (fields.has("retired_by")) return await_retired(clients_, term_.table, fields);
+  if (fields.has("job") && !fields.has("host") && !fields.has("name"))
+    return fence_job(clients_, term_.table, fields);
+  fields.allow({"host", "name", "job", "dry_run"});
+  const std::vector<ClientId> found = find_clients(clients_, term_.table, fields);
   Json namesakes = Json::array();
   for (const ClientId other : std::span(found).subspan(1)) namesakes.push_back(raw(other));
   const bool acts = !fields.flag_or("dry_run", false);

@@ -13,9 +13,10 @@ namespace {
 constexpr size_t kMostAtOnce = 4096;
 constexpr size_t kMostFences = 4096;
 
-/// A job's processes differ in the number at the end of their names. One that has not chosen a name has
-/// "hostname:pid", which says nothing of its job.
-std::string job_of(const Enrol& enrol) {
+/// Processes with no job go together if they differ only in the number at the end of their names. One that
+/// has not chosen a name has "hostname:pid", and goes by its program.
+std::string row_in_top(const Enrol& enrol) {
+  if (!enrol.job.empty()) return enrol.job;
   const size_t stem = enrol.name.find_last_not_of("0123456789") + 1;
   const bool is_numbered = stem < enrol.name.size();
   if ((stem == 0 || (is_numbered && enrol.name[stem - 1] == ':')) && is_valid_name(enrol.program))
@@ -25,7 +26,7 @@ std::string job_of(const Enrol& enrol) {
 }
 
 void label(Peer& peer, const Enrol& enrol) {
-  peer.job = job_of(enrol);
+  peer.job = row_in_top(enrol);
   peer.caller = enrol.name;
   if (is_valid_name(enrol.user) && is_valid_name(enrol.program))
     peer.caller = fmt::format("{} ({}, {})", enrol.user, enrol.program, enrol.name);
@@ -34,7 +35,7 @@ void label(Peer& peer, const Enrol& enrol) {
 }  // namespace
 
 ClientService::ClientService(Term& term, CachePermits& caches)
-    : term_(term), caches_(caches), index_(term.table), retirements_(term) {
+    : term_(term), caches_(caches), index_(term.table), jobs_(term, index_), retirements_(term) {
   for (const auto& [id, client] : term_.table.clients()) {
     attendance_[id] = {.nonce = client.nonce, .heard = term_.now(), .running = term_.now()};
     by_nonce_[client.nonce] = id;
@@ -45,7 +46,8 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
   if (!FormatGate(term_).admits(link)) return;
   Outbox& outbox = term_.outbox;
   const ClientId newest = term_.table.totals().newest_client;
-  if ((!enrol.name.empty() && !is_valid_name(enrol.name)) || enrol.client > newest) return outbox.close(link);
+  const auto is_bad = [](const std::string& name) { return !name.empty() && !is_valid_name(name); };
+  if (is_bad(enrol.name) || is_bad(enrol.job) || enrol.client > newest) return outbox.close(link);
   const auto& live = term_.table.clients();
   if (live.contains(enrol.client) && live.at(enrol.client).nonce != enrol.nonce) return outbox.close(link);
   const bool is_live = by_nonce_.contains(enrol.nonce);
@@ -74,13 +76,12 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
   const ClientId agent = outbox.peer(link)->agent;
   // An agent hands its id on to the next, which may be of another release.
   const Levels levels = outbox.peer(link)->levels;
-  if (ClientRecord changed = live.at(client);
-      changed.agent != agent || changed.levels != levels || changed.name != enrol.name) {
-    changed.agent = agent;
-    changed.levels = levels;
-    changed.name = enrol.name;
-    term_.record(changed);
-  }
+  ClientRecord changed = live.at(client);
+  const bool differs = changed.agent != agent || changed.levels != levels || changed.name != enrol.name;
+  changed.agent = agent;
+  changed.levels = levels;
+  changed.name = enrol.name;
+  if (jobs_.on_enrol(changed, enrol.job) || differs) term_.record(changed);
   outbox.send(link, Enrolled{.client = client,
                              .at = term_.table.bookmark(),
                              .first = live.at(client).first,
@@ -112,6 +113,7 @@ ClientId ClientService::admit(LinkId link, const Enrol& enrol, const ClientRecor
     term_.outbox.note("host_readmitted");
     term_.add_event("host_back", fmt::format("client {} is back, as {}", raw(record.first), record.name));
   }
+  jobs_.on_enrol(record, enrol.job);
   const bool is_alone = by_nonce_.emplace(enrol.nonce, record.id).second;
   POOL_CHECK(is_alone, "client {} would have two live ids", record.name);
   attendance_[record.id].nonce = enrol.nonce;
@@ -173,6 +175,7 @@ void ClientService::dismiss(ClientId client) {
 void ClientService::erase(ClientId id) {
   const std::string name = index_.record(id).name;
   index_.remove(index_.record(id));
+  jobs_.on_retired(id);
   term_.retire_client(id);
   retirements_.add(name);
 }
@@ -219,7 +222,8 @@ void ClientService::on_take_over(LinkId link, ClientId client, uint64_t tag) {
   const ClientRecord& own = term_.table.clients().at(client);
   absl::btree_set<ClientId> earlier;
   for (const ClientRecord* namesake : term_.table.clients_named(own.name)) {
-    if (client_id(*namesake) < client_id(own)) earlier.insert(namesake->id);
+    if (client_id(*namesake) < client_id(own) && !jobs_.are_apart(*namesake, own))
+      earlier.insert(namesake->id);
   }
   for (const ClientId id : earlier) shut_out(id, ", because its name is taken over", link);
   // It may wait even if there is none: one that has just left or been fenced may still have a write under
@@ -242,6 +246,7 @@ void ClientService::answer_takeovers() {
 
 void ClientService::run() {
   if (takeover_trigger_.fires(term_.now(), term_.watch.tick())) {
+    jobs_.run();
     retirements_.run();
     answer_takeovers();
   }
@@ -283,33 +288,45 @@ bool ClientService::fence(ClientId client) {
   return term_.has_reached_all(index);
 }
 
-std::vector<ClientId> ClientService::clients_of(const Job& job) const {
-  const std::string prefix = job.name + "/";
-  std::vector<ClientId> found;
+ClientService::Roll ClientService::roll_of(const Job& job) const {
+  Roll roll;
   for (const auto* records : {&term_.table.clients(), &term_.table.timed_out()}) {
     for (const auto& [id, record] : *records) {
-      if (client_id(record) <= job.newest && record.name.starts_with(prefix))
-        found.push_back(client_id(record));
+      if (client_id(record) > job.newest) continue;
+      if (jobs_.is_in(record, job.name)) {
+        roll.members.push_back(client_id(record));
+      } else if (jobs_.job_of(record) == nullptr && record.levels.include(term_.format_level())) {
+        roll.untold.push_back(client_id(record));
+      }
     }
   }
-  std::ranges::sort(found);
-  found.erase(std::unique(found.begin(), found.end()), found.end());
-  return found;
+  for (std::vector<ClientId>* ids : {&roll.members, &roll.untold}) {
+    std::ranges::sort(*ids);
+    ids->erase(std::unique(ids->begin(), ids->end()), ids->end());
+  }
+  return roll;
 }
 
-bool ClientService::fence(const Job& job) {
-  term_.watch.on_waiting();
+ClientService::JobFence ClientService::fence(const Job& job) {
   if (job_fences_.size() >= kMostFences) job_fences_.clear();
-  if (!job_fences_.contains(job)) {
-    const std::vector<ClientId> left = clients_of(job);
-    const size_t count = std::min(left.size(), kMostAtOnce);
-    if (count > 0)
-      term_.add_event("host_fenced", fmt::format("{} clients of job {} are fenced", count, job.name));
-    for (const ClientId client : std::span(left).first(count)) retire(client, true);
-    if (count < left.size()) return false;
-    job_fences_[job] = term_.table.totals().index;
-  }
-  return caches_.have_retired_stopped() && term_.has_reached_all(job_fences_.at(job));
+  const auto earlier = job_fences_.find(job);
+  if (earlier != job_fences_.end() && earlier->second.untold == 0)
+    return {have_stopped(earlier->second.index)};
+  Roll roll = roll_of(job);
+  const size_t count = std::min(roll.members.size(), kMostAtOnce);
+  if (count > 0)
+    term_.add_event("host_fenced", fmt::format("{} clients of job {} are fenced", count, job.name));
+  for (const ClientId client : std::span(roll.members).first(count)) retire(client, true);
+  if (count < roll.members.size()) return {};
+  // One whose job was untold may since have turned out to be a member, or have left.
+  if (earlier == job_fences_.end() || count > 0 || earlier->second.untold != roll.untold.size())
+    job_fences_[job] = {term_.table.totals().index, roll.untold.size()};
+  return {have_stopped(job_fences_.at(job).index), std::move(roll.untold)};
+}
+
+bool ClientService::have_stopped(uint64_t index) {
+  term_.watch.on_waiting();
+  return caches_.have_retired_stopped() && term_.has_reached_all(index);
 }
 
 }  // namespace pagepool::directory

@@ -2,6 +2,7 @@
 
 #include "directory/serving/cache_permits.h"
 #include "directory/serving/client_index.h"
+#include "directory/serving/client_jobs.h"
 #include "directory/serving/retirements.h"
 #include "directory/serving/wait_series.h"
 #include "directory/term/term.h"
@@ -15,12 +16,23 @@ class ClientService {
   /// Beyond this, the client that timed out first can no longer come back.
   static constexpr size_t kMostTimedOut = 131072;
 
-  /// The clients whose names begin with `name` and a slash, and that first joined no later than `newest` did.
-  /// So a fence that is repeated never catches the job's next run.
+  /// The clients of that job that first joined no later than `newest` did. So a fence that is repeated never
+  /// catches the job's next run.
   struct Job {
     std::string name;
     ClientId newest{};
     auto operator<=>(const Job&) const = default;
+  };
+
+  /// Each client is here by its first id, whether it is live or has timed out.
+  struct Roll {
+    std::vector<ClientId> members;
+    std::vector<ClientId> untold;  ///< Others, whose job is untold, and that are or may come back.
+  };
+
+  struct JobFence {
+    bool done = false;  ///< Of its members.
+    std::vector<ClientId> untold;
   };
 
   struct Attendance {
@@ -49,18 +61,24 @@ class ClientService {
   void on_leave(ClientId client);
   /// Retires for good the client that has or had this id, whether it is live or has timed out.
   void shut_out(ClientId client, std::string_view why = {}, LinkId asker = kNoLink);
-  /// Fences every earlier client with this one's name, and answers the call once none of their writes can
-  /// land, and they read no cache.
+  /// Fences every earlier client with this one's name, but for those of other jobs. Answers the call once
+  /// none of their writes can land, and they read no cache.
   void on_take_over(LinkId link, ClientId client, uint64_t tag);
   /// Retires the clients that neither this leader nor any shard has heard for too long. They may come back.
   void run();
   /// Retires `client` unless it is retired already. True once no write of it can land, and it reads no cache.
   [[nodiscard]] bool fence(ClientId client);
   /// Likewise. Each call retires some more of its clients.
-  [[nodiscard]] bool fence(const Job& job);
-  /// Their first ids, whether they are live or have timed out.
-  [[nodiscard]] std::vector<ClientId> clients_of(const Job& job) const;
+  [[nodiscard]] JobFence fence(const Job& job);
+  /// The same of every client that was retired by `index`. It retires nobody.
+  [[nodiscard]] bool have_stopped(uint64_t index);
+  [[nodiscard]] Roll roll_of(const Job& job) const;
 
+  [[nodiscard]] const ClientJobs& jobs() const { return jobs_; }
+  /// The latest record of the client that has or had this id. It must be live or have timed out.
+  [[nodiscard]] const ClientRecord& record(ClientId client) const {
+    return index_.record(index_.ids_of_client(client).back());
+  }
   [[nodiscard]] const Attendance& attendance(ClientId client) const { return attendance_.at(client); }
   [[nodiscard]] const WaitSeries& waits() const { return waits_; }
 
@@ -69,6 +87,11 @@ class ClientService {
     uint64_t tag = 0;
     std::string name;
     uint64_t index = 0;  ///< From Retirements::index_for().
+  };
+
+  struct FencedJob {
+    uint64_t index = 0;  ///< At or after the retirement of its members.
+    size_t untold = 0;
   };
 
   void answer_takeovers();
@@ -86,12 +109,13 @@ class ClientService {
   Term& term_;
   CachePermits& caches_;
   ClientIndex index_;
+  ClientJobs jobs_;
   Retirements retirements_;
   std::map<ClientId, Attendance> attendance_;
   absl::btree_map<uint64_t, ClientId> by_nonce_;
   /// For each fence under way, an index at or after the client's retirement.
   absl::btree_map<ClientId, uint64_t> fences_;
-  std::map<Job, uint64_t> job_fences_;
+  std::map<Job, FencedJob> job_fences_;
   absl::btree_map<LinkId, Takeover> takeovers_;
   WaitSeries waits_;
   Trigger trigger_;

@@ -87,6 +87,7 @@ struct ClientRecord {
   ClientId first{};           ///< The client's first id, if it has timed out and come back under this one.
   uint64_t timed_out_at = 0;  ///< The index at which it was retired for silence, if it was.
   std::string job;            ///< As in Enrol. From format level 4.
+  bool has_told_job = false;  ///< If not, it may have any. From format level 4.
 };
 
 /// The id by which programs and operators know a client, which never changes.
