@@ -37,8 +37,9 @@ class Membership {
 
   /// Turns its copies into retained ones. It must be destroyed next.
   void retain_copies() {
+    auto unfinished = replicator_.unfinished();  // It reads the copies.
     context_.retained_copies.retain(context_.self, std::move(copies_), std::move(table_.runs),
-                                    callers_.all_leases_end(), replicator_.unfinished());
+                                    callers_.all_leases_end(), std::move(unfinished));
   }
 
   [[nodiscard]] const ShardContext& context() const { return context_; }
@@ -74,15 +75,15 @@ class Membership {
   Holders holders_{context_, sessions_};
   ConfirmedWrites confirmed_{context_, copies_.records};
   Replicator replicator_{context_, copies_, partners_};
-  Backup backup_{context_, copies_, callers_};
   Foresight foresight_{copies_.pages, replicator_};
   Mender mender_{context_, copies_, partners_, replicator_};
+  Backup backup_{context_, copies_, callers_, [this](PageKey key) { return mender_.suspects(key); }};
   Scrubber scrubber_{context_, mender_};
   Transfers transfers_{context_, callers_, partners_, replicator_, mender_};
   Creditor creditor_{context_, callers_};
   LinkTrial trial_{context_, partners_};
   Takeover takeover_{context_, directory_, callers_, backup_, transfers_};
-  Repairer repairer_{context_, directory_, partners_, transfers_, takeover_, mender_};
+  Repairer repairer_{context_, directory_, partners_, replicator_, transfers_, takeover_, mender_};
   Intake intake_{context_, copies_, callers_, mender_, repairer_};
   Mover mover_{context_, {directory_, partners_, holders_, replicator_, transfers_}};
   Forwarding forwarding_;

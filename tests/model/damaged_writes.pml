@@ -18,7 +18,7 @@ bit has_copy; /* A partial backup has it sound, as follows. */
 byte copy_version, copy_records;
 byte i;
 bit result;
-bit base_kept = 1; /* A's retained copy has its page, though A's successor has merged B's over it. */
+bit base_kept = 1; /* A's retained copy can make its drafts, though A's successor has merged B's page over its own. */
 bit released; /* The mend has found the version of a held write. */
 
 /* Whether A's page would be sound after its unfinished writes up to `last`. */
@@ -98,7 +98,7 @@ active proctype pool() {
        :: MAY_SEND -> finish(); copied = false
        :: else
        fi }
-#ifdef WITHOUT_TAKING_BACK
+#ifdef WITHOUT_WHOLE_DRAFTS
   :: d_step { MERGING && survivor == B && version[B] > version[A] -> base_kept = false }
 #endif
   :: d_step { CAN_MEND -> sound[survivor] = true }

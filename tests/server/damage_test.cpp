@@ -378,9 +378,18 @@ class DamageUnderSmallWrites : public Damage {
     page[kWord] = static_cast<std::byte>(1 + additions);
     return page;
   }
+  /// kThird lacks the page, so it asks for that of the first write, and drops the others.
+  void ask_for_the_page() {
+    const auto writes = network_.take<Replicate>(partner(kThird));
+    if (writes.empty()) return;
+    const Replicate& first = writes.at(0).message;
+    ASSERT_EQ(first.form, Form::kPatches);
+    tell(partner(kThird), Replicated{first.id, kPage, first.epoch, true});
+  }
   void lose_backup() {
     flip_bit();
     promote({.id = kSecond, .evicted = true});
+    ask_for_the_page();
     ASSERT_THAT(fill(), IsEmpty());
     offer(kThird, kThird, std::nullopt);
     ASSERT_THAT(network_.take<Replicate>(partner(kThird)), IsEmpty());
@@ -393,12 +402,35 @@ class DamageUnderSmallWrites : public Damage {
          after(additions));
   }
 
+  /// The backup moves to kThird. The bit flips when the fill's chunk has left, and kThird has yet to get
+  /// that.
+  Pages move_backup_and_flip() {
+    Placement moving = pair(kSelf, kSecond, 2);
+    moving.incoming = kThird;
+    change(kRun, moving);
+    give_credit(kThird);
+    const Pages chunk = network_.take_one<Pages>(bulk(kThird));
+    flip_bit();
+    return chunk;
+  }
+  /// What the next Ping tells `shard`.
+  uint64_t finished_below(ShardId shard) {
+    grant_leases(shard);
+    std::vector<Sent<Ping>> pings;
+    for (int beat = 0; beat < 20 && pings.empty(); ++beat) {
+      pass(kStageSettings.heartbeat);
+      pings = network_.take<Ping>(partner(shard));
+    }
+    return pings.at(0).message.finished_below;
+  }
+
+  static constexpr uint64_t kFirstAddition = 3;  ///< Its id.
   static constexpr uint32_t kWord = 1024;
   LinkId client_{};
 };
 
 TEST_F(DamageUnderSmallWrites, TheyWaitForABackupThatHasNeither) {
-  lose_backup();
+  ASSERT_NO_FATAL_FAILURE(lose_backup());
   bring_back(0);
   confirm_writes(kThird);
   EXPECT_EQ(answer(client_).version, 3);
@@ -407,7 +439,7 @@ TEST_F(DamageUnderSmallWrites, TheyWaitForABackupThatHasNeither) {
 }
 
 TEST_F(DamageUnderSmallWrites, ABackupThatHasOnlyTheFirstWillDo) {
-  lose_backup();
+  ASSERT_NO_FATAL_FAILURE(lose_backup());
   bring_back(1);
   EXPECT_NE(checked_read(), Verdict::kCorrupt);
   confirm_writes(kThird);
@@ -415,7 +447,7 @@ TEST_F(DamageUnderSmallWrites, ABackupThatHasOnlyTheFirstWillDo) {
 }
 
 TEST_F(DamageUnderSmallWrites, TheyFinishOnceThatBackupIsDead) {
-  lose_backup();
+  ASSERT_NO_FATAL_FAILURE(lose_backup());
   tell_view({{.id = kSecond, .evicted = true, .dead = true}});
   pass(kStageSettings.heartbeat);
   const Replicate first = network_.take<Replicate>(partner(kThird)).at(0).message;
@@ -428,13 +460,60 @@ TEST_F(DamageUnderSmallWrites, TheyFinishOnceThatBackupIsDead) {
 TEST_F(DamageUnderSmallWrites, AWriteOfTheWholePageDoesNotEndTheirWait) {
   const LinkId other = connect_client(3);
   write(other, 1, 1, 9);
-  lose_backup();
+  ASSERT_NO_FATAL_FAILURE(lose_backup());
   write(other, 2, 2, 8);
   EXPECT_EQ(answer(other).verdict, Verdict::kUnavailable);
   tell_view({{.id = kSecond, .evicted = true, .dead = true}});
   pass(kStageSettings.heartbeat);
   confirm_writes(kThird);
   EXPECT_TRUE(std::ranges::equal(stored().data, filled(9)));
+}
+
+TEST_F(DamageUnderSmallWrites, TheyWaitAgainIfTheMendedPageIsDamagedAgain) {
+  ASSERT_NO_FATAL_FAILURE(lose_backup());
+  bring_back(0);
+  flip_bit();
+  ask_for_the_page();
+  EXPECT_THAT(network_.take<Replicate>(partner(kThird)), IsEmpty());
+}
+
+TEST_F(DamageUnderSmallWrites, AMovingBackupIsSentNoDamageWhileTheOldOneHasThePageSound) {
+  std::ignore = move_backup_and_flip();
+  confirm_writes(kSecond);
+  ask_for_the_page();
+  EXPECT_THAT(network_.take<Replicate>(partner(kThird)), IsEmpty());
+}
+
+TEST_F(DamageUnderSmallWrites, ABackupThatHasAHeldWriteIsNotToldThatItHasFinished) {
+  std::ignore = move_backup_and_flip();
+  confirm_writes(kSecond);
+  ask_for_the_page();
+  EXPECT_EQ(finished_below(kSecond), kFirstAddition);
+  EXPECT_GT(finished_below(kThird), kFirstAddition) << "or its list of unfinished writes would grow and grow";
+}
+
+TEST_F(DamageUnderSmallWrites, AFillDoesNotEndBetweenADamagedWriteAndTheSoundOneThatFollows) {
+  const Pages chunk = move_backup_and_flip();
+  ask_for_the_page();
+  pass(kStageSettings.heartbeat);
+  const PageHeader page{kPage, {Epoch{1}, kStored.count + 2}, page_checksum(kPage, after(2))};
+  tell(connect_peer(kSecond), Pages{1, Purpose::kMend, Epoch{2}, kSecond, only(kPage), {page}}, after(2));
+  ask_for_the_page();
+  tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 1, Receipt::kStored});
+  EXPECT_THAT(fill(50ms), IsEmpty());
+  confirm_writes(kSecond);
+  confirm_writes(kThird);
+  EXPECT_THAT(fill(50ms), ElementsAre(kRun));
+  EXPECT_TRUE(std::ranges::equal(stored().data, after(2)));
+}
+
+TEST_F(DamageUnderSmallWrites, ALaterVersionThatComesBeforeTheyAreHeldStillCounts) {
+  promote({.id = kSecond, .evicted = true});
+  flip_bit();
+  pass(kStageSettings.heartbeat);
+  offer(kThird, kThird, std::nullopt);
+  bring_back(2);
+  EXPECT_THAT(fill(50ms), IsEmpty()) << "the former replica has the only sound copy";
 }
 
 TEST_F(DamageUnderSmallWrites, AnEvictedPrimaryMendsTheVersionThatOnlyItsBackupHasStored) {
@@ -487,6 +566,23 @@ TEST_F(DamageUnderSmallWrites, ItStillDoesOnceItsMergeHasReplacedTheSoundPageWit
   ASSERT_NE(draft, nullptr);
   const StoredPage page = draft->pages.find(kPage).value_or(StoredPage{});
   EXPECT_TRUE(std::ranges::equal(page.data, after(1)));
+}
+
+TEST_F(DamageUnderSmallWrites, ItStillDoesOnceThePageHasPassedToItsSuccessor) {
+  Placement merge = pair(kSuccessor, kNoShard, 2);
+  merge.condition = Condition::kMerging;
+  merge.lineage = {.former = kSelf, .survivor = kThird, .partial_backups = {kSecond, kSuccessor}};
+  const LinkId source = come_back({{kRun, merge}});
+  tell(source, Versions{1, Epoch{2}, kRun, {kPage - kRun.first}, {1}, {kStored.count}});
+  ASSERT_EQ(stored().stamp.version, kStored);
+
+  tell(source, Pull{.purpose = Purpose::kMend,
+                    .epoch = Epoch{2},
+                    .origin = kSelf,
+                    .range = only(kPage),
+                    .version = {Epoch{1}, kStored.count + 2}});
+  give_credit(kSecond);
+  EXPECT_EQ(network_.take<Pages>(bulk(kSecond)).at(0).payload, after(2));
 }
 
 TEST(Reuse, ASoundPageIsNotFreedForALaterOneThatIsDamaged) {

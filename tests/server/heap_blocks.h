@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <new>
 
 #include "server/block_source.h"
 
@@ -12,11 +13,13 @@ class HeapBlocks final : public BlockSource {
   std::byte* acquire() override {
     if (is_exhausted) return nullptr;
     ++held;
-    return new std::byte[kBlockSize];
+    if (offset == 0) return new std::byte[kBlockSize];
+    return static_cast<std::byte*>(operator new (offset + kBlockSize, std::align_val_t{kPageSize})) + offset;
   }
   void release(std::byte* block) override {
     --held;
-    delete[] block;
+    if (offset == 0) return delete[] block;
+    operator delete (block - offset, std::align_val_t{kPageSize});
   }
   void discard(MutableBytes pages) override {
     std::ranges::fill(pages, std::byte{0xdd});
@@ -24,6 +27,7 @@ class HeapBlocks final : public BlockSource {
   }
 
   bool is_exhausted = false;
+  size_t offset = 0;  ///< Unless it is zero, blocks start this far past a multiple of the page size.
   size_t held = 0;
   size_t discarded_pages = 0;
 };

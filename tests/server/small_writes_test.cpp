@@ -1,4 +1,8 @@
 #include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
 
 #include "tests/server/shard_stage.h"
 
@@ -21,6 +25,36 @@ std::vector<std::byte> patched(std::vector<std::byte> page, Bytes patches) {
   apply_patches(patches, page);
   return page;
 }
+
+/// Flips a bit near the start of a frame, as a reader reaches the next of the system's pages.
+class FlipBehindReader {
+ public:
+  static constexpr size_t kBoundary = 448;  ///< Where in the frame that page must begin.
+
+  FlipBehindReader(Bytes frame, size_t offset) {
+    victim = const_cast<std::byte*>(&frame[offset]);
+    trap = const_cast<std::byte*>(&frame[kBoundary]);
+    struct sigaction action {};
+    action.sa_handler = [](int /*signal*/) {
+      mprotect(trap, kPageSize, PROT_READ | PROT_WRITE);
+      *victim ^= std::byte{1};
+    };
+    sigaction(SIGSEGV, &action, &before_);
+    POOL_CHECK(mprotect(trap, kPageSize, PROT_NONE) == 0,
+               "the frame does not straddle two of the system's pages");
+  }
+  ~FlipBehindReader() {
+    mprotect(trap, kPageSize, PROT_READ | PROT_WRITE);
+    sigaction(SIGSEGV, &before_, nullptr);
+  }
+  FlipBehindReader(const FlipBehindReader&) = delete;
+  FlipBehindReader& operator=(const FlipBehindReader&) = delete;
+
+ private:
+  static inline std::byte* victim = nullptr;
+  static inline std::byte* trap = nullptr;
+  struct sigaction before_ {};
+};
 
 class SmallWrites : public ShardStage {
  protected:
@@ -142,6 +176,55 @@ TEST_F(SmallWritesAtPrimary, DamageBetweenTheOrderAndTheFinishStaysVisible) {
   EXPECT_FALSE(stored().intact());
 }
 
+/// The parameter says whether the page has the checksums of its sectors already.
+class FlipDuringTheCheck : public SmallWritesAtPrimary, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    if (static_cast<size_t>(getpagesize()) != kPageSize) GTEST_SKIP() << "the trap needs pages of 4 KiB";
+    blocks_.offset = kPageSize - FlipBehindReader::kBoundary;
+    SmallWritesAtPrimary::SetUp();
+    read(client_, 1);
+    grant_leases(kSecond);
+    if (GetParam()) read_word();
+    ASSERT_EQ(network_.take<Answer>(client_).size(), GetParam() ? 2 : 1);
+  }
+
+  void read_word() {
+    Access message = access(Operation::read_range, 1);
+    message.offset = 8;
+    message.operand = kWordSize;
+    tell(client_, message);
+  }
+  void mend() {
+    ASSERT_FALSE(stored().intact());
+    const PageHeader good{kPage, kFirst, page_checksum(kPage, filled(0))};
+    tell(connect_peer(kSecond), Pages{1, Purpose::kMend, Epoch{1}, kSecond, only(kPage), {good}}, filled(0));
+  }
+};
+
+TEST_P(FlipDuringTheCheck, DoesNotReachAReadOfARange) {
+  {
+    const FlipBehindReader flip(stored().data, 8);
+    read_word();
+  }
+  mend();
+  EXPECT_THAT(found(client_), ElementsAre(std::pair(1, 0)));
+}
+
+TEST_P(FlipDuringTheCheck, DoesNotReachAnAdditionsResultOrItsPage) {
+  {
+    const FlipBehindReader flip(stored().data, 8);
+    add(client_, 2, 4);
+  }
+  mend();
+  confirm_writes(kSecond);
+  EXPECT_THAT(found(client_), ElementsAre(std::pair(2, 0)));
+  EXPECT_TRUE(stored().intact());
+  EXPECT_EQ(stored().data[8], std::byte{4});
+}
+
+INSTANTIATE_TEST_SUITE_P(Sectors, FlipDuringTheCheck, testing::Bool());
+
 class SmallWritesAtBackup : public SmallWrites {
  protected:
   void SetUp() override {
@@ -156,7 +239,7 @@ class SmallWritesAtBackup : public SmallWrites {
     const std::vector<std::byte> page = patched(filled(1), patch);
     const Replicate message{count,
                             1,
-                            Epoch{1},
+                            epoch_,
                             {Epoch{1}, count},
                             page_checksum(kPage, page),
                             {kPage, ClientId{count}, 1, count},
@@ -169,6 +252,7 @@ class SmallWritesAtBackup : public SmallWrites {
   }
 
   LinkId primary_{};
+  Epoch epoch_{1};
 };
 
 TEST_F(SmallWritesAtBackup, NoWriteOvertakesOneWhosePatchesDidNotFit) {
@@ -212,6 +296,26 @@ TEST_F(SmallWritesAtBackup, DamageUnderAPatchMakesItAskForThePage) {
   EXPECT_EQ(replicate(1, Form::kPage), "acknowledged");
   flip_bit(9);
   EXPECT_EQ(replicate(2, Form::kPatches), "needs page");
+}
+
+TEST_F(SmallWritesAtBackup, DamageElsewhereThatItKnowsOfMakesItAskForThePage) {
+  EXPECT_EQ(replicate(1, Form::kPage), "acknowledged");
+  flip_bit(3000);
+  pass(kStageSettings.heartbeat);
+  ASSERT_EQ(network_.noted("damaged_page_found"), 1);
+  EXPECT_EQ(replicate(2, Form::kPatches), "needs page");
+}
+
+TEST_F(SmallWritesAtBackup, APartialBackupPatchesNoDamagedPage) {
+  Placement filling = pair(kSecond, kNoShard, 2);
+  filling.incoming = kSelf;
+  filling.lineage = {.former = kThird, .survivor = kSecond, .partial_backups = {kSelf}};
+  change(kRun, filling, kThird);
+  epoch_ = Epoch{2};
+  EXPECT_EQ(replicate(1, Form::kPage), "acknowledged");
+  EXPECT_EQ(replicate(2, Form::kPatches), "acknowledged");
+  flip_bit(3000);
+  EXPECT_EQ(replicate(3, Form::kPatches), "needs page");
 }
 
 TEST_F(SmallWritesAtBackup, DamageElsewhereInABusyPageIsFoundBeforeLong) {

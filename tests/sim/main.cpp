@@ -13,10 +13,10 @@ constexpr uint32_t kMostDefaultJobs = 16;
 /// One seed in this many is run twice, to show that it replays.
 constexpr uint64_t kReplayInterval = 25;
 
-Tally run_seed(uint64_t seed, bool prints_digest) {
-  const TrialResult result = run_trial(seed, false);
+Tally run_seed(uint64_t seed, std::string_view kind, bool prints_digest) {
+  const TrialResult result = run_trial(seed, false, kind);
   if (seed % kReplayInterval == 0) {
-    POOL_CHECK(run_trial(seed, false).digest == result.digest, "the seed does not replay exactly");
+    POOL_CHECK(run_trial(seed, false, kind).digest == result.digest, "the seed does not replay exactly");
   }
   if (prints_digest) {
     fmt::print("seed {} has digest {:016x}\n", seed, result.digest);
@@ -45,6 +45,7 @@ int run(int argc, char** argv) {
   bool counts = false;
   bool digests = false;
   std::string branches;
+  std::string kind;
   app.add_option("--first", batch.first, "The first seed")->capture_default_str();
   app.add_option("--seeds", batch.seeds, "How many seeds")->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--jobs", batch.jobs, "How many at a time")
@@ -53,6 +54,8 @@ int run(int argc, char** argv) {
   app.add_option("--most-failures", batch.most_failures, "Stop after this many")->capture_default_str();
   app.add_option("--branches", branches, "Fail unless each branch in this file is reached")
       ->check(CLI::ExistingFile);
+  app.add_option("--kind", kind, "Run this kind of trial alone, with every seed")
+      ->check(CLI::IsMember(kinds_of_trial()));
   app.add_flag_callback(
       "--retell", [&] { batch.stride = kStories; }, "Take only seeds that have the first one's plan");
   app.add_flag("--counts", counts, "Print how often each rare branch was reached");
@@ -62,16 +65,17 @@ int run(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   if (trace) {
-    fmt::print("passed with digest {:016x}\n", run_trial(batch.first, true).digest);
+    fmt::print("passed with digest {:016x}\n", run_trial(batch.first, true, kind).digest);
     return 0;
   }
-  const BatchResult result = run_batch(batch, [&](uint64_t seed) { return run_seed(seed, digests); });
+  const BatchResult result = run_batch(batch, [&](uint64_t seed) { return run_seed(seed, kind, digests); });
   if (counts) {
     for (const auto& [event, times] : result.tally) fmt::print("{:>12} {}\n", times, event);
   }
   fmt::print("{} seeds passed, {} failed\n", result.passed, result.failed.size());
   if (!result.failed.empty()) {
-    fmt::print("To see one: {} --trace --first {}\n", argv[0], result.failed.front());
+    fmt::print("To see one: {} --trace --first {}{}\n", argv[0], result.failed.front(),
+               kind.empty() ? "" : " --kind " + kind);
     return 1;
   }
   return branches.empty() || reached_all(branches, result.tally) ? 0 : 1;

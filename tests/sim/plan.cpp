@@ -134,4 +134,14 @@ Plan draw_plan_with_damage(Random& random) {
   return plan;
 }
 
+Plan draw_plan_with_bad_memory(Random& random) {
+  Plan plan = draw_plan_with_damage(random);
+  plan.damages = false;
+  plan.has_bad_memory = true;
+  plan.storm = 300ms;
+  plan.load.read_percent = random.one_of({20U, 50U});
+  plan.load.small_percent = random.one_of({60U, 90U, 100U});
+  return plan;
+}
+
 }  // namespace pagepool::sim

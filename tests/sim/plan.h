@@ -20,9 +20,10 @@ struct Plan {
   bool restores_etcd = false;  ///< The trial ends with etcd restored from an old snapshot.
   uint32_t restarts = 0;       ///< The most servers that an operator restarts because the check has passed.
   bool returns = false;
-  bool damages = false;       ///< One copy of some pages is damaged, and both servers stall.
-  uint32_t agent_faults = 0;  ///< With any, the clients are guests of agents.
-  uint32_t retunings = 0;     ///< How often an operator changes the pool-wide settings.
+  bool damages = false;         ///< One copy of some pages is damaged, and both servers stall.
+  bool has_bad_memory = false;  ///< See BadMemory.
+  uint32_t agent_faults = 0;    ///< With any, the clients are guests of agents.
+  uint32_t retunings = 0;       ///< How often an operator changes the pool-wide settings.
 };
 
 [[nodiscard]] Plan draw_plan(Random& random);
@@ -32,6 +33,8 @@ struct Plan {
 [[nodiscard]] Plan draw_plan_with_retuning(Random& random);
 /// Damage and stalls, with no fault that would excuse the loss of a page.
 [[nodiscard]] Plan draw_plan_with_damage(Random& random);
+/// One server whose memory is bad, under small writes, which leave damage as it is.
+[[nodiscard]] Plan draw_plan_with_bad_memory(Random& random);
 /// A pause and a crash, in a pool with no place for a new backup.
 [[nodiscard]] Plan draw_plan_with_lone_survivor(Random& random);
 

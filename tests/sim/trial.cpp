@@ -4,6 +4,7 @@
 #include "checks/guest_leases.h"
 #include "faults/agent_faults.h"
 #include "faults/ambush.h"
+#include "faults/bad_memory.h"
 #include "faults/cascade.h"
 #include "faults/damage.h"
 #include "faults/gray_failures.h"
@@ -20,22 +21,7 @@ namespace {
 /// How long a pool without faults gets for any one thing.
 constexpr Duration kPatience = 60s;
 constexpr Duration kTendingInterval = 250ms;
-/// One seed in this many goes on to a second pool, which is made again.
-constexpr uint64_t kRemakingInterval = 4;
-/// One in this many goes on to a second pool, whose clients have agents.
-constexpr uint64_t kAgentsInterval = 8;
 constexpr uint32_t kGrayPercent = 5;
-/// And one in this many to a pool with one lasting gray failure.
-constexpr uint64_t kSicknessInterval = 61;
-/// And one in this many to a full pool in which some pages lose both replicas for a time.
-constexpr uint64_t kOutageInterval = 23;
-/// And one in this many to a pool whose settings are changed amid the faults.
-constexpr uint64_t kRetuningInterval = 13;
-/// And two in this many to a pool in which servers stall while a page has one sound copy. In half of those
-/// the damage waits for an unfinished write.
-constexpr uint64_t kDamageInterval = 11;
-/// And one in this many to a pool in which a survivor has no backup, and fails in its turn.
-constexpr uint64_t kLoneSurvivorInterval = 17;
 
 class Trial {
  public:
@@ -129,6 +115,10 @@ class Trial {
         stall_around_damage(pool_, referee_, faults_, key);
       });
     }
+    if (plan_.has_bad_memory && !programs_.front().pages().empty()) {
+      world_.after(random_.up_to(plan_.storm),
+                   [this, key = programs_.front().pages().front()] { bad_memory_.start(key); });
+    }
     if (!plan_.faults.empty() && random_.percent(kGrayPercent)) degrade(faults_.choose_victim());
     const Time last_strike = world_.now() + plan_.storm + (plan_.cascades || plan_.returns ? 3s : 1s);
     while (world_.now() < last_strike) tend();
@@ -156,10 +146,10 @@ class Trial {
   }
 
   /// Whether the servers that stay could hold two copies of everything, however the first copies lie.
-  [[nodiscard]] bool has_room() const {
+  [[nodiscard]] bool has_room(size_t unusable = 0) const {
     const uint64_t capacity = plan_.shape.shard_capacity_pages;
     const uint64_t servers_for_one_copy = (referee_.table().table().pages() + capacity - 1) / capacity;
-    return admin_.staying_servers() >= 2 * std::max<uint64_t>(servers_for_one_copy, 1);
+    return admin_.staying_servers() >= unusable + 2 * std::max<uint64_t>(servers_for_one_copy, 1);
   }
 
   void heal() {
@@ -174,9 +164,16 @@ class Trial {
           if (std::string harm = unrepaired(pool_, referee_.table()); !harm.empty()) return harm;
           const Json status = pool_.admin().ask({{"command", "status"}});
           const auto stopped = std::ranges::count_if(pool_.servers(), std::not_fn(&Server::running));
-          const bool had_faults = !plan_.faults.empty() || plan_.cascades || plan_.returns || plan_.damages;
+          const bool had_faults = !plan_.faults.empty() || plan_.cascades || plan_.returns || plan_.damages ||
+                                  plan_.has_bad_memory;
           POOL_CHECK(had_faults || status.at("evictions") <= stopped, "a server was evicted with no fault");
-          return admin_.tend_drains(status) ? "" : "a drain has not finished: " + status.at("servers").dump();
+          if (admin_.tend_drains(status)) return "";
+          // A slow port may drop the probes of a sick server, which then stays sick and takes no copies.
+          const auto is_sick = [](const Json& server) { return server.at("state") == "sick"; };
+          if (plan_.shape.wire.port.bits_per_second != 0 &&
+              !has_room(std::ranges::count_if(status.at("servers"), is_sick)))
+            pool_.add_server();
+          return "a drain has not finished: " + status.at("servers").dump();
         },
         kTendingInterval);
   }
@@ -249,38 +246,63 @@ class Trial {
   Ambush ambush_;
   Cascade cascade_;
   Returns returns_{pool_, referee_, faults_, programs_};
+  BadMemory bad_memory_{pool_, referee_, faults_, admin_, programs_};
   std::optional<GuestLeases> guest_leases_;
   std::optional<AgentFaults> agent_faults_;
   RollCalls roll_calls_{pool_, referee_, admin_, plan_.restarts};
 };
 
+/// A seed has this kind if its story, divided by `interval`, leaves one of the remainders from `first` to
+/// `last`.
+struct Kind {
+  std::string_view name;
+  Plan (*draw)(Random&) = nullptr;
+  void (*run)(World&) = nullptr;  ///< If there is no plan to draw.
+  uint64_t interval = 1;
+  uint64_t first = 0;
+  uint64_t last = first;
+};
+
+constexpr std::array kKinds{
+    Kind{.name = "plain", .draw = draw_plan},
+    Kind{.name = "remade", .run = run_remade_trial, .interval = 4},
+    Kind{.name = "sickness", .run = run_sickness_trial, .interval = 61},
+    Kind{.name = "outage", .run = run_outage_trial, .interval = 23},
+    Kind{.name = "agents", .draw = draw_plan_with_agents, .interval = 8, .first = 1},
+    Kind{.name = "retuning", .draw = draw_plan_with_retuning, .interval = 13},
+    Kind{.name = "damage", .draw = draw_plan_with_damage, .interval = 11, .last = 1},
+    Kind{.name = "lone-survivor", .draw = draw_plan_with_lone_survivor, .interval = 17},
+    Kind{.name = "bad-memory", .draw = draw_plan_with_bad_memory, .interval = 19},
+};
+
 }  // namespace
 
-TrialResult run_trial(uint64_t seed, bool tracing) {
+std::vector<std::string> kinds_of_trial() {
+  std::vector<std::string> names;
+  for (const Kind& kind : kKinds) names.emplace_back(kind.name);
+  return names;
+}
+
+TrialResult run_trial(uint64_t seed, bool tracing, std::string_view only_kind) {
   const uint64_t story = seed % kStories;
   TrialResult result;
-  const auto play = [&](uint64_t chance, const std::function<void(World&)>& run_in) {
-    World world(chance, tracing);
-    run_in(world);
-    result.digest ^= world.digest();
-    for (const auto& [event, times] : world.tally()) result.tally[event] += times;
-  };
-  const auto planned_by = [&](Plan (*draw)(Random&), uint64_t plan_seed) {
-    return [=](World& world) {
-      Random random(plan_seed);
-      Plan plan = draw(random);
+  for (const Kind& kind : kKinds) {
+    const uint64_t remainder = story % kind.interval;
+    if (only_kind.empty() ? remainder < kind.first || remainder > kind.last : kind.name != only_kind)
+      continue;
+    const bool is_first = &kind == kKinds.data();
+    World world(is_first ? seed : ~seed, tracing);
+    if (kind.draw != nullptr) {
+      Random random(is_first ? story : ~story);
+      Plan plan = kind.draw(random);
       if (seed == story) world.random() = random;  // Or its first draws would repeat the plan's.
       Trial(world, std::move(plan)).run();
-    };
-  };
-  play(seed, planned_by(draw_plan, story));
-  if (story % kRemakingInterval == 0) play(~seed, run_remade_trial);
-  if (story % kSicknessInterval == 0) play(~seed, run_sickness_trial);
-  if (story % kOutageInterval == 0) play(~seed, run_outage_trial);
-  if (story % kAgentsInterval == 1) play(~seed, planned_by(draw_plan_with_agents, ~story));
-  if (story % kRetuningInterval == 0) play(~seed, planned_by(draw_plan_with_retuning, ~story));
-  if (story % kDamageInterval < 2) play(~seed, planned_by(draw_plan_with_damage, ~story));
-  if (story % kLoneSurvivorInterval == 0) play(~seed, planned_by(draw_plan_with_lone_survivor, ~story));
+    } else {
+      kind.run(world);
+    }
+    result.digest ^= world.digest();
+    for (const auto& [event, times] : world.tally()) result.tally[event] += times;
+  }
   return result;
 }
 

@@ -12,7 +12,11 @@ struct TrialResult {
   Tally tally;
 };
 
-/// Builds a pool from `seed`, puts it through faults under load, and lets it heal. Aborts if a check fails.
-[[nodiscard]] TrialResult run_trial(uint64_t seed, bool tracing);
+/// The names of the kinds of trial. Every seed has the first, and some seeds have each of the others.
+[[nodiscard]] std::vector<std::string> kinds_of_trial();
+
+/// For each kind that `seed` has, builds a pool, puts it through faults under load, and lets it heal. Aborts
+/// if a check fails. With `only_kind` it runs that one alone, whatever the seed.
+[[nodiscard]] TrialResult run_trial(uint64_t seed, bool tracing, std::string_view only_kind = {});
 
 }  // namespace pagepool::sim

@@ -37,6 +37,11 @@ Effect effect_of(Bytes steps, const StoredPage& page, Replicator::Write& write) 
   return {false, page.stamp.version.count + changes, page.checksum_after(write.patches)};
 }
 
+Range bytes_to_check(Bytes steps, const Placement& placement) {
+  // A backup that is being filled may ask for the whole page.
+  return placement.incoming != kNoShard ? Range{0, kPageSize} : reach_of(steps);
+}
+
 }  // namespace
 
 void Primary::on_access(Session& session, const Access& access, Bytes payload, ShardId attester) {
@@ -129,8 +134,8 @@ Primary::Progress Primary::read(const Call& call, const Placement& placement) {
 // The client cannot check part of a page against the page's checksum.
 Primary::Progress Primary::read_range(const Call& call) {
   const Access& access = call.access;
-  const auto page = context_.copies.pages.find(access.key);
-  if (page && !context_.copies.pages.is_sound(*page, {access.offset, access.offset + access.operand}))
+  auto page = context_.copies.pages.find(access.key);
+  if (page && !take_if_sound(*page, {access.offset, access.offset + access.operand}))
     return stop_if_damaged(call).value_or(Progress::kMustWait);
   call.reply_to().send(context_.network, Verdict::kDone, page ? page->stamp.version.count : 0,
                        page ? page->data.subspan(access.offset, access.operand) : Bytes{});
@@ -224,7 +229,7 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
   if (const auto refusal = lack_of_room(before, placement)) return refuse(call, *refusal);
   const bool is_small = is_small_write(access.operation);
   // What a step finds would be the damage, and what it stores would be made from that.
-  if (is_small && before && !is_sound(*before, call.payload, placement))
+  if (is_small && before && !take_if_sound(*before, bytes_to_check(call.payload, placement)))
     return stop_if_damaged(call).value_or(Progress::kMustWait);
 
   auto write = parts_.replicator.blank();
@@ -259,10 +264,10 @@ std::optional<Verdict> Primary::lack_of_room(const std::optional<StoredPage>& pa
   return placement.phase() == Phase::kMoving ? Verdict::kBusy : Verdict::kFull;
 }
 
-bool Primary::is_sound(const StoredPage& page, Bytes steps, const Placement& placement) {
-  // A backup that is being filled may ask for the whole page.
-  return placement.incoming != kNoShard ? page.intact()
-                                        : context_.copies.pages.is_sound(page, reach_of(steps));
+bool Primary::take_if_sound(StoredPage& page, Range bytes) {
+  if (!context_.copies.pages.copy_if_sound(page, bytes, checked_)) return false;
+  page.data = checked_;
+  return true;
 }
 
 std::optional<Primary::Progress> Primary::stop_if_damaged(const Call& call) {

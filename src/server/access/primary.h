@@ -83,7 +83,8 @@ class Primary {
   /// Why a write to `page` must be refused, if it could take a shard past its memory.
   [[nodiscard]] std::optional<Verdict> lack_of_room(const std::optional<StoredPage>& page,
                                                     const Placement& placement);
-  [[nodiscard]] bool is_sound(const StoredPage& page, Bytes steps, const Placement& placement);
+  /// Makes `page` a view of a checked copy, of which only `bytes` mean anything. False if they are damaged.
+  [[nodiscard]] bool take_if_sound(StoredPage& page, Range bytes);
   [[nodiscard]] std::optional<Progress> stop_if_damaged(const Call& call);
 
   void offer_mapping(const Call& call, const RangeMap<Placement>::Entry& run);
@@ -104,6 +105,7 @@ class Primary {
   TurnPace pace_;
   Instant first_deadline_ = kNever;
   Recycler<std::vector<std::byte>> buffers_;
+  alignas(64) PageBuffer checked_{};
 };
 
 }  // namespace pagepool

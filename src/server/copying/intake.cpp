@@ -104,10 +104,7 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
     const Bytes data = page_at(payload, index++);
     // Only in a merge can another sender still have it sound.
     if (page.damaged && chunk.purpose != Purpose::kMerge) mender_.give_up(page.key);
-    if (const auto own = page.damaged ? pages.find(page.key) : std::nullopt) {
-      if (own->stamp.version == page.version) continue;
-      if (!context_.retained_copies.take_back(page.key, *own)) return Receipt::kFull;
-    }
+    if (page.damaged && pages.find(page.key).value_or(StoredPage{}).stamp.version == page.version) continue;
     if (!pages.put(page.key, {page.version, page.checksum}, data)) return Receipt::kFull;
   }
   for (const WriteRecord& record : chunk.records) copies_.records.keep(record);

@@ -124,7 +124,9 @@ void Mender::pass_on(Pages answer, Bytes data) {
 }
 
 bool Mender::crossed_a_write(ShardId origin, Version theirs, PageKey key, const Attempt& attempt) const {
-  if (replicator_.held().contains(key)) return false;
+  // It is asked again, by when the write has finished, or is held and needs that version.
+  if (theirs > attempt.version && replicator_.first_to(key) != nullptr)
+    return !replicator_.held().contains(key);
   const Placement& placement = *context_.table.placement_of(key);
   if (placement.primary != context_.self || origin == placement.backup) return true;
   return origin == placement.incoming && (attempt.rewritten || theirs > attempt.version);
@@ -142,7 +144,7 @@ void Mender::on_answer(const Pages& answer, Bytes data) {
     if (!pages_.put(key, {header->version, header->checksum}, data)) return;
     context_.network.note("damaged_page_mended");
     attempts_.erase(found);
-    replicator_.release(key);
+    replicator_.resume(key);
     return context_.wake_parked();
   }
   const Version theirs = header != nullptr ? header->version : Version{};
@@ -200,7 +202,7 @@ std::vector<PageKey> Mender::beyond_repair() {
 
 void Mender::on_heartbeat() {
   for (const PageKey key : absl::btree_set<PageKey>(replicator_.held())) {
-    if (probe(key) == Health::kIntact) replicator_.release(key);
+    if (probe(key) == Health::kIntact) replicator_.resume(key);
   }
   for (auto it = attempts_.begin(); it != attempts_.end();) {
     auto& [key, attempt] = *it;

@@ -118,7 +118,7 @@ void Repairer::admit(Line& line) {
 bool Repairer::advance(Job& job) {
   if (job.fill && job.fill->take_setback()) on_setback(job);
   if (job.setbacks > 0 && job.sources.empty()) check_own_pages(job);
-  if (job.fill) return job.fill->state() == Transfer::State::kRunning;
+  if (job.fill) return job.fill->state() == Transfer::State::kRunning || !may_report(job.range);
   // A whole backup could take over in its turn, and it knows nothing of the leases that this shard granted.
   if (pull_sources(job) && !takeover_.is_contested(job.range.first)) start_fill(job);
   return true;
@@ -152,11 +152,16 @@ bool Repairer::pull_sources(Job& job) {
   return merged;
 }
 
+// A released write may have replaced the sound page that the fill sent, and the report frees every other
+// copy.
+bool Repairer::may_report(Range copied) const { return !replicator_.any_released_in(copied); }
+
 void Repairer::on_setback(Job& job) {
   ++job.setbacks;
   // What did fit has two whole copies. Saying so lets retained copies go, which may be what fills the partial
   // backup.
-  if (const PageKey copied_to = job.fill->acknowledged_to(); copied_to > job.range.first) {
+  if (const PageKey copied_to = job.fill->acknowledged_to();
+      copied_to > job.range.first && may_report({job.range.first, copied_to})) {
     context_.network.note("fill_ended_in_part");
     report_copied(job, {job.range.first, copied_to});
     job.range.first = copied_to;

@@ -14,11 +14,12 @@ namespace pagepool {
 /// Fills the incoming backups of this shard's runs. A run that is merging first pulls its sources.
 class Repairer {
  public:
-  Repairer(ShardContext& context, DirectoryLink& directory, Partners& partners, Transfers& transfers,
-           const Takeover& takeover, Mender& mender)
+  Repairer(ShardContext& context, DirectoryLink& directory, Partners& partners, const Replicator& replicator,
+           Transfers& transfers, const Takeover& takeover, Mender& mender)
       : context_(context),
         directory_(directory),
         partners_(partners),
+        replicator_(replicator),
         transfers_(transfers),
         takeover_(takeover),
         mender_(mender) {}
@@ -79,6 +80,7 @@ class Repairer {
   [[nodiscard]] bool advance(Job& job);
   void start_fill(Job& job);
   [[nodiscard]] bool pull_sources(Job& job);
+  [[nodiscard]] bool may_report(Range copied) const;
   void on_setback(Job& job);
   void check_own_pages(Job& job);
   void report_copied(const Job& job, Range copied);
@@ -87,6 +89,7 @@ class Repairer {
   ShardContext& context_;
   DirectoryLink& directory_;
   Partners& partners_;
+  const Replicator& replicator_;
   Transfers& transfers_;
   const Takeover& takeover_;
   Mender& mender_;

@@ -9,10 +9,7 @@ namespace {
 constexpr uint64_t kVersionsBetweenChecks = 64;
 
 bool patches_fit(const StoredPage& page, const Replicate& write, Bytes patches) {
-  const bool check_is_due =
-      write.base.count / kVersionsBetweenChecks != write.version.count / kVersionsBetweenChecks;
-  return page.stamp.version == write.base && page.checksum_after(patches) == write.checksum &&
-         (!check_is_due || page.intact());
+  return page.stamp.version == write.base && page.checksum_after(patches) == write.checksum;
 }
 
 bool arrived_whole(const Replicate& write, Bytes payload) {
@@ -51,7 +48,7 @@ bool Backup::apply(LinkId link, ShardId from, const Replicate& write, Bytes payl
     return true;
   }
   if (follows_gap(write)) return true;
-  const Stored stored = store(write, payload);
+  const Stored stored = store(write, payload, *placement);
   if (stored == Stored::kNoMemory) return false;
   if (stored == Stored::kNeedsPage) {
     context_.network.note("patches_did_not_fit");
@@ -82,7 +79,13 @@ bool Backup::follows_gap(const Replicate& write) {
   return false;
 }
 
-Backup::Stored Backup::store(const Replicate& write, Bytes payload) {
+// A fill may have brought the page damaged, and its primary may have been mended since.
+bool Backup::must_check(const Replicate& write, const Placement& placement) const {
+  return placement.incoming == context_.self || is_suspect_(write.record.key) ||
+         write.base.count / kVersionsBetweenChecks != write.version.count / kVersionsBetweenChecks;
+}
+
+Backup::Stored Backup::store(const Replicate& write, Bytes payload, const Placement& placement) {
   if (write.record.conflict) return Stored::kDone;
   const PageKey key = write.record.key;
   const PageStamp stamp{write.version, write.checksum};
@@ -93,7 +96,8 @@ Backup::Stored Backup::store(const Replicate& write, Bytes payload) {
   const StoredPage& held = found ? *found : found.emplace(StoredPage::unwritten(key));
   if (held.stamp.version >= write.version) return Stored::kDone;
   if (write.form != Form::kPatches) return pages.put(key, stamp, payload) ? Stored::kDone : Stored::kNoMemory;
-  if (!patches_fit(held, write, payload)) return Stored::kNeedsPage;
+  if (!patches_fit(held, write, payload) || (must_check(write, placement) && !held.intact()))
+    return Stored::kNeedsPage;
   return pages.patch(key, write.base, stamp, payload) ? Stored::kDone : Stored::kNoMemory;
 }
 

@@ -70,19 +70,21 @@ void Replicator::start(std::unique_ptr<Write> write, Bytes page, const Placement
   send(added, placement);
 }
 
-// A whole backup has a copy of its own to apply patches to.
-bool Replicator::must_hold(PageKey key, const Placement& placement) {
-  const Queue& queue = by_page_.at(key);
-  if (placement.has_two_copies() || queue.released_at == placement.epoch) return false;
-  const Write* change = queue.first.get();
-  while (change != nullptr && change->record.conflict) change = change->next.get();
-  return change != nullptr && !page_after(*change).intact();
+void Replicator::resume(PageKey key) {
+  if (held_.erase(key) == 0) return;
+  for (Write* write = by_page_.at(key).first.get(); write != nullptr; write = write->next.get()) {
+    if (std::exchange(write->lacked_by, kNoShard) == kNoShard) continue;
+    for (const ShardId shard : write->awaited) send_to(shard, *write);
+  }
 }
 
 void Replicator::release(PageKey key) {
-  if (held_.erase(key) == 0) return;
-  by_page_.at(key).released_at = context_.table.placement_of(key)->epoch;
-  send_all_to(key);
+  if (held_.contains(key)) release_to(*by_page_.at(key).last);
+}
+
+void Replicator::release_to(const Write& last) {
+  released_[last.record.key] = last.id;
+  resume(last.record.key);
 }
 
 void Replicator::complete(const PageHeader& header, Bytes data) {
@@ -95,26 +97,14 @@ void Replicator::complete(const PageHeader& header, Bytes data) {
   if (!write->page) write->page = pages_.take();
   copy_bytes(*write->page, data);
   write->patches.clear();
-  release(header.key);
-}
-
-void Replicator::send_all_to(PageKey key) {
-  const Placement& placement = *context_.table.placement_of(key);
-  for (Write* write = by_page_.at(key).first.get(); write != nullptr; write = write->next.get())
-    send(*write, placement);
+  release_to(*write);
 }
 
 void Replicator::send(Write& write, const Placement& placement) {
   write.epoch = placement.epoch;
-  if (held_.contains(write.record.key)) {
-    context_.network.note("write_held_for_mend");
-    write.sent_to = write.awaited = kNobody;
-    return;
-  }
+  write.lacked_by = kNoShard;
   write.sent_to = write.awaited = {placement.backup, placement.incoming};
-  for (const ShardId shard : write.sent_to) {
-    if (shard != kNoShard) send_to(shard, write);
-  }
+  for (const ShardId shard : write.sent_to) send_to(shard, write);
 }
 
 Replicate Replicator::message_of(const Write& write, Form form) const {
@@ -128,17 +118,29 @@ Replicate Replicator::message_of(const Write& write, Form form) const {
           write.base};
 }
 
-void Replicator::send_to(ShardId shard, const Write& write) {
+void Replicator::send_to(ShardId shard, Write& write) {
+  if (shard == kNoShard) return;
+  if (write.lacked_by == shard) write.lacked_by = kNoShard;
   if (write.page) return partners_.send(shard, message_of(write, Form::kPage), *write.page);
   if (const LinkId link = partners_.link_to(shard); link != kNoLink)
     context_.network.pack(link, message_of(write, Form::kPatches), write.patches);
 }
 
-// The stored page may have been damaged since the write was ordered. Waiting for a mend could be for ever,
-// since a whole backup may already be a version ahead, and this copy cannot follow until the write finishes.
-void Replicator::send_whole(ShardId shard, const Write& write) {
-  const StoredPage page = page_after(write);
-  partners_.send(shard, message_of(write, page.intact() ? Form::kPage : Form::kDamagedPage), page.data);
+// The stored page may have been damaged since the write was ordered. `shard` drops the page's later writes
+// until it has this one, so a hold need only leave it unanswered.
+void Replicator::on_needs_page(ShardId shard, Write& first) {
+  const StoredPage page = page_after(first);
+  const bool is_intact = page.intact();
+  const auto released = released_.find(page.key);
+  if (!is_intact && (released == released_.end() || released->second < first.id)) {
+    context_.network.note("write_held_for_mend");
+    held_.insert(page.key);
+    for (Write* write = &first; write != nullptr; write = write->next.get()) write->lacked_by = shard;
+    return;
+  }
+  if (first.lacked_by == shard) first.lacked_by = kNoShard;
+  partners_.send(shard, message_of(first, is_intact ? Form::kPage : Form::kDamagedPage), page.data);
+  for (Write* write = first.next.get(); write != nullptr; write = write->next.get()) send_to(shard, *write);
 }
 
 void Replicator::on_replicated(ShardId from, const Replicated& confirmation) {
@@ -147,15 +149,7 @@ void Replicator::on_replicated(ShardId from, const Replicated& confirmation) {
   while (write != nullptr && write->id != confirmation.id) write = write->next.get();
   if (write == nullptr) return;
   if (confirmation.epoch != write->epoch) return context_.network.note("old_epoch_acknowledgement_ignored");
-  if (confirmation.needs_page) {
-    if (must_hold(confirmation.key, *context_.table.placement_of(confirmation.key))) {
-      held_.insert(confirmation.key);
-      return send_all_to(confirmation.key);
-    }
-    send_whole(from, *write);
-    while ((write = write->next.get()) != nullptr) send_to(from, *write);
-    return;
-  }
+  if (confirmation.needs_page) return on_needs_page(from, *write);
   std::ranges::replace(write->awaited, from, kNoShard);
   finish_acknowledged(it);
 }
@@ -171,7 +165,7 @@ void Replicator::finish_acknowledged(Queues::iterator queue) {
 }
 
 bool Replicator::pop(Queues::iterator queue) {
-  auto& [first, last, last_change, released_at] = queue->second;
+  auto& [first, last, last_change] = queue->second;
   std::unique_ptr<Write> write = std::move(first);
   first = std::move(write->next);
   if (last_change == write.get()) last_change = nullptr;
@@ -180,6 +174,9 @@ bool Replicator::pop(Queues::iterator queue) {
     by_page_.erase(queue);
     held_.erase(write->record.key);
   }
+  if (const auto released = released_.find(write->record.key);
+      released != released_.end() && released->second == write->id)
+    released_.erase(released);
   if (goes_on) {
     const auto queued = last_queued_.find({first->record.key, first->record.client});
     if (queued->second == first.get()) last_queued_.erase(queued);
@@ -194,8 +191,8 @@ bool Replicator::pop(Queues::iterator queue) {
 }
 
 void Replicator::on_relinked(ShardId shard) {
-  for (const Write& write : in_order_) {
-    if (has(write.awaited, shard)) send_to(shard, write);
+  for (Write& write : in_order_) {
+    if (has(write.awaited, shard) && write.lacked_by != shard) send_to(shard, write);
   }
 }
 
@@ -212,10 +209,8 @@ void Replicator::on_change(Range range) {
       POOL_CHECK(placement->primary == context_.self, "page {} left with a write unfinished",
                  write.record.key);
       context_.network.note("write_resent_at_new_epoch");
-      if (const PageKey key = write.record.key; &write == first_to(key)) {
-        held_.erase(key);
-        if (must_hold(key, *placement)) held_.insert(key);
-      }
+      held_.erase(write.record.key);
+      released_.erase(write.record.key);
       send(write, *placement);
     }
   }
@@ -231,6 +226,11 @@ void Replicator::on_heartbeat() {
   }
 }
 
+bool Replicator::any_released_in(Range range) const {
+  const auto first = released_.lower_bound(range.first);
+  return first != released_.end() && first->first < range.end;
+}
+
 bool Replicator::any_in(Range range) const {
   return std::any_of(in_order_.begin(), in_order_.end(),
                      [&](const Write& write) { return range.contains(write.record.key); });
@@ -242,23 +242,29 @@ bool Replicator::any_from_retired_client() const {
   });
 }
 
+// A retained copy gives its pages away, so it could not apply patches later.
 std::vector<UnfinishedWrite> Replicator::unfinished() const {
   std::vector<UnfinishedWrite> writes;
+  absl::flat_hash_map<PageKey, size_t> last_changes;
   for (const Write& write : in_order_) {
-    const Bytes bytes = write.page ? Bytes(*write.page) : Bytes(write.patches);
-    writes.push_back({write.id,
-                      write.record,
-                      write.stamp,
-                      write.base,
-                      write.page != nullptr,
-                      {bytes.begin(), bytes.end()}});
+    const PageKey key = write.record.key;
+    UnfinishedWrite& made = writes.emplace_back(UnfinishedWrite{write.id, write.record, write.stamp});
+    if (write.record.conflict) continue;
+    Bytes before = copies_.pages.find(key).value_or(StoredPage::unwritten(key)).data;
+    if (const auto last = last_changes.find(key); last != last_changes.end())
+      before = writes[last->second].page;
+    if (write.page) before = *write.page;
+    made.page.assign(before.begin(), before.end());
+    apply_patches(write.patches, made.page);
+    last_changes[key] = writes.size() - 1;
   }
   return writes;
 }
 
+// A backup lists the writes that it has stored until it hears this, and a hold may last for hours.
 uint64_t Replicator::finished_below(ShardId partner) const {
   for (const Write& write : in_order_) {
-    if (has(write.sent_to, partner)) return write.id;
+    if (has(write.sent_to, partner) && write.lacked_by != partner) return write.id;
   }
   return next_id_;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -50,6 +51,7 @@ class Replicator {
     Epoch epoch{};  ///< At which it was last sent.
     std::array<ShardId, 2> sent_to{};
     std::array<ShardId, 2> awaited{};
+    ShardId lacked_by{};               ///< While it is held, the backup that has dropped it.
     std::unique_ptr<Write> next;       ///< The next write to the same page.
     std::unique_ptr<PageBuffer> page;  ///< What any other write stores.
   };
@@ -82,18 +84,24 @@ class Replicator {
   /// Tries again to finish the writes for which there was no memory.
   void on_heartbeat();
 
-  /// The damaged pages whose unfinished writes are sent to nobody, because the only sound copy may be away,
-  /// and could not mend a later version.
+  /// The pages that a backup has asked for, and that are damaged here. Their writes wait for a mend, since a
+  /// damaged version would outdate the sound one that another server has.
   [[nodiscard]] const absl::btree_set<PageKey>& held() const { return held_; }
-  /// Sends the page's writes, if they are held.
+  /// The page is sound again. Sends its writes, if they are held.
+  void resume(PageKey key);
+  /// No copy can mend the page. Sends its writes, damaged if need be, if they are held.
   void release(PageKey key);
-  /// If a held write leads to this sound page, it becomes a write of that page, and all are released.
+  /// If a held write leads to this sound page, it becomes a write of that page, and those before it are
+  /// released.
   void complete(const PageHeader& header, Bytes data);
+  /// Whether a backup may have a damaged version in `range` that an unfinished write is about to replace.
+  [[nodiscard]] bool any_released_in(Range range) const;
 
   [[nodiscard]] bool any_in(Range range) const;
   [[nodiscard]] bool any_from_retired_client() const;
+  /// `partner` has stored no unfinished write with a lower id.
   [[nodiscard]] uint64_t finished_below(ShardId partner) const;
-  /// In the order of their ids.
+  /// In the order of their ids, each with the whole page that it makes.
   [[nodiscard]] std::vector<UnfinishedWrite> unfinished() const;
   [[nodiscard]] size_t size() const { return count_; }
 
@@ -104,16 +112,14 @@ class Replicator {
     std::unique_ptr<Write> first;
     Write* last = nullptr;
     const Write* last_change = nullptr;  ///< The last that is not a conflict.
-    Epoch released_at{};                 ///< It is held at most once in an epoch.
   };
 
   using Queues = absl::flat_hash_map<PageKey, Queue>;
 
-  [[nodiscard]] bool must_hold(PageKey key, const Placement& placement);
-  void send_all_to(PageKey key);
+  void on_needs_page(ShardId shard, Write& first);
+  void release_to(const Write& last);
   void send(Write& write, const Placement& placement);
-  void send_to(ShardId shard, const Write& write);
-  void send_whole(ShardId shard, const Write& write);
+  void send_to(ShardId shard, Write& write);
   [[nodiscard]] Replicate message_of(const Write& write, Form form) const;
   [[nodiscard]] StoredPage page_after(const Write& write);
   void finish_acknowledged(Queues::iterator queue);
@@ -126,6 +132,8 @@ class Replicator {
   boost::intrusive::list<Write, boost::intrusive::constant_time_size<false>> in_order_;
   Queues by_page_;
   absl::btree_set<PageKey> held_;
+  /// The last write to each page that is not to be held again at this epoch.
+  absl::btree_map<PageKey, uint64_t> released_;
   /// Each client's last write to each page, unless that is the first in its queue.
   absl::flat_hash_map<std::pair<PageKey, ClientId>, Write*> last_queued_;
   Recycler<Write, kMaxUnfinished / 4> blanks_;

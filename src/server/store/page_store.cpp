@@ -46,12 +46,15 @@ std::optional<StoredPage> PageStore::find(PageKey key) const {
   return entry != nullptr ? std::optional(view(key, *entry)) : std::nullopt;
 }
 
-bool PageStore::is_sound(const StoredPage& page, Range bytes) const {
-  if (bytes.size() > kPageSize / 4) return page.intact();
-  if (page.sectors != nullptr && page.sectors->match(page.data, bytes)) return true;
-  Entry* entry = entry_of(page.key);
-  if (entry == nullptr || entry->version != page.stamp.version) return page.intact();
-  const uint32_t total = frames_.sector_sums(entry->frame).make(page.data);
+bool PageStore::copy_if_sound(const StoredPage& page, Range bytes, MutableBytes copy) const {
+  const bool is_short = bytes.size() <= kPageSize / 4;
+  if (is_short && page.sectors != nullptr && page.sectors->copy_and_match(page.data, bytes, copy))
+    return true;
+  copy_bytes(copy, page.data);
+  Entry* entry = is_short ? entry_of(page.key) : nullptr;
+  if (entry == nullptr || entry->version != page.stamp.version)
+    return page_checksum(page.key, copy) == page.stamp.checksum;
+  const uint32_t total = frames_.sector_sums(entry->frame).make(copy);
   entry->summed = (total ^ StoredPage::unwritten(page.key).stamp.checksum) == entry->checksum;
   return entry->summed;
 }

@@ -50,15 +50,16 @@ class PageStore {
   PageStore(PageStore&&) = default;
 
   [[nodiscard]] std::optional<StoredPage> find(PageKey key) const;
-  /// Whether these `bytes` of a page, as it is here or will be after unfinished writes, are free of damage.
-  /// It may cache checksums, and changes nothing else.
-  [[nodiscard]] bool is_sound(const StoredPage& page, Range bytes) const;
-  /// Makes the next is_sound() check the whole page.
+  /// Copies at least these `bytes` of a page, as it is here or will be after unfinished writes, to the same
+  /// place in `copy`. False if they are damaged there. The caller must use the copy, since a stored bit can
+  /// flip just after it was checked. This may cache checksums, and changes nothing else.
+  [[nodiscard]] bool copy_if_sound(const StoredPage& page, Range bytes, MutableBytes copy) const;
+  /// Makes the next copy_if_sound() check the whole page.
   void forget_sectors(PageKey key);
 
   enum class Use : uint8_t {
     kOther,
-    kCheck,  ///< With is_sound().
+    kCheck,  ///< With copy_if_sound().
     kReadWhole,
   };
   /// What an access will touch first.

@@ -12,14 +12,7 @@ auto pages_in(ByPage& pages, Range range) {
 
 /// False only if the system has no memory.
 bool store_write(Copies& copies, const UnfinishedWrite& write) {
-  const PageKey key = write.record.key;
-  if (write.is_whole) {
-    if (!copies.pages.put(key, write.stamp, write.bytes)) return false;
-  } else if (!write.record.conflict) {
-    // The page has been freed, because a successor has the survivor's, and that has this write.
-    if (copies.pages.find(key).value_or(StoredPage{}).stamp.version != write.base) return true;
-    if (!copies.pages.patch(key, write.base, write.stamp, write.bytes)) return false;
-  }
+  if (!write.record.conflict && !copies.pages.put(write.record.key, write.stamp, write.page)) return false;
   copies.records.keep(write.record);
   return true;
 }
@@ -113,26 +106,13 @@ std::optional<std::shared_ptr<const Copies>> RetainedCopies::draft(ShardId shard
   if (it == retained_.end()) return nullptr;
   const auto writes = it->second.unfinished.find(key);
   if (writes == it->second.unfinished.end()) return nullptr;
-  auto draft = std::make_shared<Copies>(Copies{PageStore(frames)});
-  const auto stored = it->second.copies->pages.find(key);
-  if (stored && !draft->pages.put(key, stored->stamp, stored->data)) return std::nullopt;
   for (const UnfinishedWrite& write : writes->second) {
-    if (write.record.conflict) continue;
-    if (!store_write(*draft, write)) return std::nullopt;
-    if (write.stamp.version == version) return draft;
+    if (write.record.conflict || write.stamp.version != version) continue;
+    auto draft = std::make_shared<Copies>(Copies{PageStore(frames)});
+    if (!draft->pages.put(key, write.stamp, write.page)) return std::nullopt;
+    return draft;
   }
   return nullptr;
-}
-
-bool RetainedCopies::take_back(PageKey key, const StoredPage& page) {
-  for (auto& [shard, retained] : retained_) {
-    const auto writes = retained.unfinished.find(key);
-    PageStore& pages = retained.copies->pages;
-    if (writes == retained.unfinished.end() || pages.find(key) || !page.intact()) continue;
-    const bool is_base = std::ranges::count(writes->second, page.stamp.version, &UnfinishedWrite::base) > 0;
-    if (is_base && !pages.put(key, page.stamp, page.data)) return false;
-  }
-  return true;
 }
 
 void RetainedCopies::reuse(Range range, const Placement& run, bool is_primary,

@@ -15,9 +15,7 @@ struct UnfinishedWrite {
   uint64_t id = 0;
   WriteRecord record;
   PageStamp stamp;
-  Version base;
-  bool is_whole = false;
-  std::vector<std::byte> bytes;  ///< The page if `is_whole`, and otherwise patches to `base`.
+  std::vector<std::byte> page;  ///< As the write leaves it. Empty for a conflict.
   bool adopted = false;
 };
 
@@ -56,9 +54,6 @@ class RetainedCopies {
   /// there is none. Empty only if the system has no memory.
   [[nodiscard]] std::optional<std::shared_ptr<const Copies>> draft(ShardId shard, PageKey key,
                                                                    Version version, FramePool& frames) const;
-  /// `page` is about to give way to a damaged one. Each copy that lacks it, and has an unfinished write that
-  /// starts from it, gets it again for draft(). False only if the system has no memory.
-  [[nodiscard]] bool take_back(PageKey key, const StoredPage& page);
   /// `wanted` are another replica's versions in `range`. Moves into `own` the pages that are here at exactly
   /// those versions, and frees those that `own` has at a version as new. `run` must list the owner of
   /// `own` as a partial backup, so that a merge which needs these copies pulls `own` too. `are_stored` if

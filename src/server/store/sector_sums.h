@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstring>
 
 #include "base/crc_shift.h"
 #include "base/range_map.h"
@@ -21,10 +22,11 @@ class alignas(32) SectorSums {
     return total;
   }
 
-  /// Whether the sectors that hold `bytes` are as they should be.
-  [[nodiscard]] bool match(Bytes page, Range bytes) const {
+  /// Copies the sectors that hold `bytes`, and says whether they are as they should be in `copy`.
+  [[nodiscard]] bool copy_and_match(Bytes page, Range bytes, MutableBytes copy) const {
     for (size_t sector = bytes.first / kSectorSize; sector * kSectorSize < bytes.end; ++sector) {
-      if (sums_[sector] != sum_of(page, sector)) return false;
+      std::memcpy(&copy[sector * kSectorSize], &page[sector * kSectorSize], kSectorSize);
+      if (sums_[sector] != sum_of(copy, sector)) return false;
     }
     return true;
   }

@@ -132,8 +132,8 @@ void Referee::check_status(const PageCall& call) const {
 bool Referee::may_be_corrupt(PageKey key) const {
   const auto damage = damage_.find(key);
   if (damage == damage_.end()) return false;
-  if (damage->second.size() > 1) return true;
   if (sound_copies_ && table_trusted_ && !sound_copies_->may_have_none(key)) return false;
+  if (damage->second.size() > 1) return true;
   const CommittedTable::Past& past = table_.followed().at(key);
   for (auto era = past.rbegin(); era != past.rend(); ++era) {
     if (era->placement.backup == kNoShard) return true;
@@ -160,9 +160,9 @@ void Referee::called_safe(const Server& server) const {
   });
 }
 
-void Referee::damage(PageKey key) {
+void Referee::damage(PageKey key, const Server& server) {
   damage_[key].push_back(pool_.world().now());
-  if (sound_copies_) sound_copies_->on_flip(key);
+  if (sound_copies_) sound_copies_->on_flip(key, server);
 }
 
 void Referee::audit() {

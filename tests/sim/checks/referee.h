@@ -48,8 +48,8 @@ class Referee {
   [[nodiscard]] uint64_t first_version(PageKey key) const {
     return restored_.contains(region_of(key)) ? 1000 + page_of(key) : 1;
   }
-  /// A stored copy of the page has been damaged.
-  void damage(PageKey key);
+  /// A copy of the page has been damaged on `server`.
+  void damage(PageKey key, const Server& server);
   /// Runs the checks that are too slow for every step.
   void audit();
 

@@ -2,62 +2,43 @@
 
 namespace pagepool::sim {
 
-void SoundCopies::on_flip(PageKey key) {
-  const auto [entry, is_first] = pages_.try_emplace(key);
-  entry->second.flipped_again = !is_first;
-  for (const ShardProcess& shard : pool_.shards()) look_at(shard, key, entry->second);
+void SoundCopies::on_flip(PageKey key, const Server& server) {
+  Page& page = pages_.try_emplace(key, Page{server.name()}).first->second;
+  if (page.bad_server != server.name()) page.has_two_bad_servers = true;
 }
 
-bool SoundCopies::has_any_crashed() const {
-  return !std::ranges::all_of(pool_.shards(), &ShardProcess::alive);
-}
-
-bool SoundCopies::may_have_none(PageKey key) const {
-  return pages_.at(key).flipped_again || has_any_crashed();
+bool SoundCopies::may_have_none(const Page& page) const {
+  return page.has_two_bad_servers || std::ranges::any_of(pool_.servers(), [&](const Server& server) {
+           return server.state == Server::State::kCrashed && server.name() != page.bad_server;
+         });
 }
 
 void SoundCopies::on_shard_step(ShardProcess& shard) {
-  if (pages_.empty() || has_any_crashed()) return;
   for (auto& [key, page] : pages_) {
-    if (page.flipped_again) continue;
-    look_at(shard, key, page);
-    check_kept(key, page);
+    if (!may_have_none(page)) check(key, page, shard);
   }
 }
 
-// The copy of a move that is called off may have a write that the others never finished.
-void SoundCopies::look_at(const ShardProcess& shard, PageKey key, Page& page) const {
+void SoundCopies::check(PageKey key, Page& page, const ShardProcess& stepped) {
   const Placement& run = table_.placement(key);
-  const bool counts = shard.has_been(run.primary) || shard.has_been(run.backup) ||
-                      shard.has_been(run.lineage.former) || shard.has_been(run.lineage.survivor);
   const ShardProcess* primary = pool_.shard(run.primary);
-  const Version stored = primary != nullptr ? primary->find(key).stamp.version : Version{};
-  for (const StoredPage& copy : shard.copies_of(key)) {
-    const bool intact = copy.intact();
-    // Until the primary stores a version, its unfinished write is a sound copy that no store shows.
-    if (intact && copy.stamp.version > stored) continue;
-    std::vector<Version>& seen = intact ? page.sound : page.damaged;
-    if ((counts || !intact) && std::ranges::count(seen, copy.stamp.version) == 0)
-      seen.push_back(copy.stamp.version);
-  }
-}
-
-void SoundCopies::check_kept(PageKey key, const Page& page) const {
-  const ShardProcess* primary = pool_.shard(table_.placement(key).primary);
-  if (primary == nullptr) return;
-  const StoredPage held = primary->find(key);
-  if (held.data.empty() || std::ranges::count(page.damaged, held.stamp.version) == 0 ||
-      std::ranges::count(page.sound, held.stamp.version) == 0)
+  // Until it hears of its role, it may have a write from an earlier one that the pool has dropped.
+  const Placement* believed = primary != nullptr ? primary->placement(key) : nullptr;
+  if (believed == nullptr || believed->primary != run.primary || believed->primary_since != run.primary_since)
     return;
-  // A write that has reached only a backup has replaced that version there, and the pool may still finish it.
-  const auto has_sound_copy = [&](const ShardProcess& shard) {
-    return std::ranges::any_of(shard.copies_of(key), [&](const StoredPage& copy) {
-      return copy.stamp.version >= held.stamp.version && copy.intact();
-    });
+  const Version due = primary->find(key).stamp.version;
+  if (due == Version{}) return;
+  if (page.keeper != nullptr && page.keeper != &stepped && page.keeper->alive() && page.kept == due) return;
+
+  const auto keeps_it = [&](const ShardProcess& shard) {
+    return shard.alive() && shard.server().name() != page.bad_server && shard.has_sound(key, due);
   };
-  POOL_CHECK(std::ranges::any_of(pool_.shards(), has_sound_copy),
-             "P2: the last sound copy of version {} of page {} was freed, and {} has it damaged",
-             held.stamp.version.count, describe_page(key), primary->name());
+  const auto keeper = std::ranges::find_if(pool_.shards(), keeps_it);
+  POOL_CHECK(keeper != pool_.shards().end(),
+             "P2: {} has version {} of page {}, and no sound copy is left except on {}, whose memory is bad",
+             primary->name(), due.count, describe_page(key), page.bad_server);
+  page.keeper = &*keeper;
+  page.kept = due;
 }
 
 }  // namespace pagepool::sim

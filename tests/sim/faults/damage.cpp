@@ -2,13 +2,18 @@
 
 namespace pagepool::sim {
 
+void flip_stored_bit(World& world, Referee& referee, const ShardProcess& shard, const StoredPage& copy) {
+  world.trace("== a bit flips in version {} of page {} on {}", copy.stamp.version.count,
+              describe_page(copy.key), shard.name());
+  // The bytes are in one of the simulator's own blocks. Small operations work on the first words.
+  flip_bit({const_cast<std::byte*>(copy.data.data()), world.random().one_of<size_t>({16, kPageSize})},
+           world.random());
+  referee.damage(copy.key, shard.server());
+}
+
 void flip_stored_bit(World& world, Referee& referee, const ShardProcess& shard, PageKey key) {
-  std::byte* page = shard.stored(key);
-  if (page == nullptr) return;
-  world.trace("== a bit flips in page {} on {}", describe_page(key), shard.name());
-  // Small operations work on the first words.
-  flip_bit({page, world.random().one_of<size_t>({16, kPageSize})}, world.random());
-  referee.damage(key);
+  if (const StoredPage copy = shard.find(key); !copy.data.empty())
+    flip_stored_bit(world, referee, shard, copy);
 }
 
 namespace {

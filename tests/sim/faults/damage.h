@@ -4,7 +4,9 @@
 
 namespace pagepool::sim {
 
-/// Flips a bit in the page, and tells the referee. It does nothing if `shard` has no copy.
+/// Flips a bit in one of the copies that `shard` has, and tells the referee.
+void flip_stored_bit(World& world, Referee& referee, const ShardProcess& shard, const StoredPage& copy);
+/// The same for the present member's copy. It does nothing if there is none.
 void flip_stored_bit(World& world, Referee& referee, const ShardProcess& shard, PageKey key);
 
 /// Stalls both servers of a run until they are evicted, in any order and several times, and damages one copy

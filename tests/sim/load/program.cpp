@@ -211,7 +211,9 @@ Operation Program::choose_operation(PageKey key) {
     return random_.percent(15)   ? Operation::scan
            : random_.percent(25) ? Operation::read_range
                                  : Operation::read;
-  const Operation write = random_.one_of({Operation::write, Operation::write_if, choose_small_write()});
+  const Operation write = load_.small_percent > 0 && random_.percent(load_.small_percent)
+                              ? choose_small_write()
+                              : random_.one_of({Operation::write, Operation::write_if, choose_small_write()});
   return referee_.history(key).has_room_for_addition() ? write : Operation::write;
 }
 

@@ -13,7 +13,8 @@ struct Load {
   uint32_t lanes = 2;  ///< Accesses that one program has under way.
   Duration longest_pause = 50ms;
   uint32_t read_percent = 50;
-  uint32_t hot_percent = 40;  ///< The share of accesses that go to one page.
+  uint32_t hot_percent = 40;   ///< The share of accesses that go to one page.
+  uint32_t small_percent = 0;  ///< The share of writes that are small, beyond the usual third.
   bool running = true;
 };
 

@@ -87,4 +87,10 @@ bool ShardProcess::can_finish(ShardId primary, PageKey key, Version version) con
   return draft && draft->pages.find(key).value_or(StoredPage{}).stamp.version == version;
 }
 
+bool ShardProcess::has_sound(PageKey key, Version version) const {
+  const auto will_do = [&](const StoredPage& copy) { return copy.stamp.version >= version && copy.intact(); };
+  return std::ranges::any_of(copies_of(key), will_do) ||
+         std::ranges::any_of(ids_, [&](ShardId primary) { return can_finish(primary, key, version); });
+}
+
 }  // namespace pagepool::sim

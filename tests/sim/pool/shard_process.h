@@ -35,6 +35,8 @@ class ShardProcess final : public Actor {
   [[nodiscard]] uint64_t newest_count(PageKey key) const;
   /// Whether it still has all that it needs to make `version` from the writes that it ordered as `primary`.
   [[nodiscard]] bool can_finish(ShardId primary, PageKey key, Version version) const;
+  /// Whether it has the page sound at `version` or later, or can make that version.
+  [[nodiscard]] bool has_sound(PageKey key, Version version) const;
 
  private:
   void on_step() override;
