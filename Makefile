@@ -1,6 +1,7 @@
 # make            build build/pagepool, the libraries and the nbdkit plugin
 # make all        build those, and the examples and tests too
 # make test       build and run every test
+# make check      before a merge: lint what has changed since main, and run the quicker tests
 # make lint       check the format and lint of all C++, Python and shell; or SINCE=REVISION, of what has changed
 # make sanitize   run the tests under ASan with UBSan, and under TSan
 # Each first installs those Debian packages in packages/ that it needs. More targets are in tools/make/.
@@ -19,7 +20,7 @@ UNTIMED = '^(assembler|checker|client_core|directory|protocol|server|sim)$$'
 SHARE = $(PERCENT:%=--percent %) $(SEED:%=--seed %)
 
 .DEFAULT_GOAL := product
-.PHONY: product all packages configure test test-untimed test-timed lint format sanitize clean
+.PHONY: product all packages configure check test test-untimed test-timed lint format sanitize clean
 
 packages:
 	@tools/scripts/install-packages packages/*.txt
@@ -39,6 +40,11 @@ product: configure
 
 all: configure
 	cmake --build $(BUILD) -j $(JOBS)
+
+check:
+	$(MAKE) lint SINCE=$(or $(SINCE),main)
+	$(MAKE) test-untimed
+	$(CTEST) -j $(TEST_JOBS) -L '^(client|runtime|service)$$'
 
 # In turn, even under `make -j`.
 test: test-untimed

@@ -1,5 +1,7 @@
 # The layout of CI
 
+Every build has since come to use groups: see [the time to build](build-time.md).
+
 CI took 29 minutes on 32 cores, with one stage at a time, so changes went unchecked. The goal was 15.
 
 ## Where the time went

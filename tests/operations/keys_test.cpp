@@ -61,7 +61,8 @@ TEST(Keys, AreAllReplacedWithNoFailedAccess) {
   BusyPool pool(3);
   const std::string old_file = pool.dir() / "old.toml";
   write_text(old_file, file_contents(pool.config()));
-  const Keys old_keys = load_config(old_file).credentials.keys;
+  const Config old_config = load_config(old_file);
+  const Keys& old_keys = old_config.credentials.keys;
   take_step(pool, "add");
   take_step(pool, "switch");
   EXPECT_EQ(run_pagepool({"--config", old_file, "get", "still", pool.dir() / "by_old_key"}).code, 0);

@@ -6,7 +6,9 @@ import re
 import shlex
 import shutil
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+import tempfile
+import threading
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from tests.planting.edits import ROOT
@@ -24,6 +26,10 @@ class Rebuilder:
         for entry in json.loads((build / "compile_commands.json").read_text()):
             words = shlex.split(entry["command"])
             self.compilations[words[words.index("-o") + 1]] = words
+        # True sources that share a group with a bug, by that group's object.
+        self.neighbours: dict[tuple[str, Path], Future[Path]] = {}
+        self.scratch = tempfile.TemporaryDirectory(dir=build)
+        self.lock = threading.Lock()
         # The objects that each of the project's files goes into.
         self.users: dict[Path, set[str]] = {}
         for record in self._ninja("deps").strip().split("\n\n"):
@@ -34,17 +40,40 @@ class Rebuilder:
     def _ninja(self, *tool: str) -> str:
         return subprocess.check_output(["ninja", "-t", *tool], cwd=self.build, text=True)
 
-    def _with_bug(self, source: Path, sources: dict[str, str], folder: Path) -> Path:
-        """What to compile in place of `source`, given that `folder` has the changed `sources`."""
+    def _compile(self, original: str, source: Path, output: Path, *includes: str) -> Future[Path]:
+        """With the flags of the object `original`."""
+        compiler, *flags, _, _, _, _ = self.compilations[original]
+
+        def run() -> Path:
+            output.parent.mkdir(parents=True, exist_ok=True)
+            subprocess.run([*self.launcher, compiler, *includes, *flags, "-w", "-o", output, "-c", source],
+                           cwd=self.build, check=True)
+            return output
+
+        return self.compilers.submit(run)
+
+    def _neighbour(self, original: str, source: Path) -> Future[Path]:
+        with self.lock:
+            if (original, source) not in self.neighbours:
+                output = Path(self.scratch.name) / f"{len(self.neighbours)}.o"
+                self.neighbours[original, source] = self._compile(original, source, output)
+            return self.neighbours[original, source]
+
+    def _replace(self, original: str, sources: dict[str, str], folder: Path) -> list[Future[Path]]:
+        """What to link in place of the object `original`, given that `folder` has the changed `sources`."""
+        source = Path(self.compilations[original][-1])
+        members = [source]
         if source.parent.name == "Unity":  # It includes several sources, by their full paths.
-            text = source.read_text()
-            for file in sources:
-                text = text.replace(f'"{ROOT / file}"', f'"{folder / file}"')
-            joined = folder / f"{source.parents[1].name}.{source.name}"
-            joined.write_text(text)
-            return joined
-        changed = folder / source.relative_to(ROOT)
-        return changed if changed.exists() else source
+            members = [Path(member) for member in re.findall(r'#include "(.*)"', source.read_text())]
+        changed = {ROOT / file: folder / file for file in sources}
+        includes = f"-I{folder}/src", f"-I{folder}/include"
+        if all(file.suffix == ".cpp" for file in changed):
+            # The group is taken apart, since the bugs in it can then share all but one source each.
+            return [self._compile(original, changed[member], changed[member].with_suffix(".o"), *includes)
+                    if member in changed else self._neighbour(original, member) for member in members]
+        joined = folder / f"{original.replace('/', '.')}.cpp"
+        joined.write_text("".join(f'#include "{changed.get(member, member)}"\n' for member in members))
+        return [self._compile(original, joined, joined.with_suffix(".o"), *includes)]
 
     def rebuild(self, program: str, sources: dict[str, str], folder: Path) -> Path:
         """Compiles what `sources` change, and links it ahead of the libraries that have the true code."""
@@ -54,15 +83,8 @@ class Rebuilder:
             (folder / file).write_text(text)
         affected = set().union(*(self.users[ROOT / file] for file in sources))
         affected &= set(self._ninja("inputs", program).splitlines())
-
-        def compile_one(index: int, original: str) -> Path:
-            compiler, *flags, _, _, _, source = self.compilations[original]
-            subprocess.run([*self.launcher, compiler, f"-I{folder}/src", f"-I{folder}/include", *flags, "-w",
-                            "-o", folder / f"{index}.o", "-c", self._with_bug(Path(source), sources, folder)],
-                           cwd=self.build, check=True)
-            return folder / f"{index}.o"
-
-        objects = list(self.compilers.map(compile_one, range(len(affected)), sorted(affected)))
+        started = [each for original in sorted(affected) for each in self._replace(original, sources, folder)]
+        objects = [each.result() for each in started]
 
         # CMake wraps the command as `: && COMMAND && :`.
         link = [word for word in shlex.split(self._ninja("commands", "-s", program).split("&&")[1])

@@ -16,6 +16,9 @@
 
 #include "base/check.h"
 
+// Only a build that gathers a profile has it.
+extern "C" [[gnu::weak]] int __llvm_profile_dump();  // NOLINT(readability-identifier-naming)
+
 namespace pagepool::sim {
 namespace {
 
@@ -75,6 +78,7 @@ std::string drain(int file) {
     for (const auto& [name, times] : run_seed(worker.progress->seed)) worker.progress->add(name, times);
     ++worker.progress->passed;
   }
+  if (__llvm_profile_dump != nullptr) __llvm_profile_dump();
   _exit(0);
 }
 
