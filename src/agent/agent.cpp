@@ -7,6 +7,12 @@
 #include "protocol/access_rules.h"
 
 namespace pagepool {
+namespace {
+
+/// If no server of the old pool has answered for so long, guests have nothing left to save.
+constexpr Duration kLongestWithoutServers = 1min;
+
+}  // namespace
 
 Agent::Agent(Network& network, const Settings& settings, ClientProfile profile, const Address& address,
              const Handshakes& handshakes)
@@ -27,6 +33,7 @@ void Agent::resume(const agent::SavedState& saved, Instant now) {
   routes_.shards.update(routes_.directory.life(), connection_.id(), saved.members, now);
   for (const RegionReply& region : saved.regions) tunnel_.learn(region);
   guests_due_by_ = now + settings_.host_lease;
+  for (const agent::GuestProcess& guest : saved.guests) processes_.add(guest);
 }
 
 void Agent::keep_up_with(Position position) {
@@ -44,7 +51,8 @@ std::optional<agent::SavedState> Agent::state() const {
                             .members = routes_.shards.members(),
                             .format_level = routes_.directory.format_level(),
                             .settings = connection_.pool_settings()},
-                           routes_.mappings.layouts()};
+                           routes_.mappings.layouts(),
+                           processes_.all()};
 }
 
 Agent::Stats Agent::stats() const {
@@ -54,12 +62,12 @@ Agent::Stats Agent::stats() const {
           .guests = std::max(guests_.size(), tunnel_.size()),
           .runs = routes_.mappings.runs(),
           .attempts = relay_.relayed(),
-          .revision = memberships_ + routes_.mappings.revision(),
+          .revision = memberships_ + routes_.mappings.revision() + processes_.additions(),
           .most_guests = most_guests(),
           .end = end(),
           .is_disowned = routes_.directory.disowned().has_value(),
-          .can_relay =
-              (guests_.size() > 0 || guests_due_by_) && connection_.lease().state() != Lease::State::kRetired,
+          .can_relay = (guests_.size() > 0 || guests_due_by_ || awaits_processes_) &&
+                       connection_.lease().state() != Lease::State::kRetired,
           .seen = routes_.directory.enrolment().at.position};
 }
 
@@ -90,6 +98,7 @@ void Agent::on_frame(LinkId link, const Frame& frame, Instant now) {
   } else if (agent::Guest* guest = guests_.find(link)) {
     understood = from_guest(*guest, frame, now);
   } else if (tunnel_.has(link)) {
+    if (frame.type == Leave::kType) processes_.remove(tunnel_.nonce_of(link));
     tunnel_.from_guest(link, frame, now);
   } else if (const auto caller = newcomers_.extract(link)) {
     understood = from_caller(link, caller.mapped(), frame, now);
@@ -166,6 +175,7 @@ bool Agent::from_caller(LinkId link, const Newcomer& caller, const Frame& frame,
   // An access that named no guest would be taken as the agent's own.
   if (!hello || hello->client == ClientId{} || guests_.size() >= kMostGuests) return false;
   if (is_of_another_life(hello->life)) return false;
+  processes_.add({hello->nonce, caller.process});
   leases_.on_hello(guests_.add(link, *hello), connection_.lease().held(), now);
   return true;
 }
@@ -196,6 +206,7 @@ void Agent::from_shard(ShardLink& link, const Frame& frame, Instant now) {
       [&](const GuestRetired& retired) {
         guests_.for_each([&](const agent::Guest& guest) {
           if (guest.client != retired.client) return;
+          processes_.remove(guest.nonce);
           network_.send(guest.link, ClientWelcome{retired.standing});
           guests_.drop(guest.link);
         });
@@ -237,6 +248,13 @@ void Agent::await_guests(Instant now) {
   const bool has_guests = guests_.size() > 0;
   if (std::exchange(had_guests_, has_guests) || has_guests) guests_due_by_ = now + settings_.host_lease;
   if (guests_due_by_ && now >= *guests_due_by_) guests_due_by_.reset();
+
+  if (now >= processes_checked_ + settings_.host_lease) {
+    processes_checked_ = now;
+    processes_.remove_ended();
+  }
+  unserved_since_ = connection_.lease().held() ? std::nullopt : std::optional(unserved_since_.value_or(now));
+  awaits_processes_ = !processes_.empty() && now < unserved_since_.value_or(now) + kLongestWithoutServers;
 }
 
 Instant Agent::on_turn(Instant now) {

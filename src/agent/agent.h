@@ -2,6 +2,7 @@
 
 #include "agent/confirmer.h"
 #include "agent/guest_leases.h"
+#include "agent/guest_processes.h"
 #include "agent/relay.h"
 #include "agent/saved_state.h"
 #include "agent/tunnel.h"
@@ -42,8 +43,9 @@ class Agent final : public Machine {
   void fill(agent::SharedCache& cache) { relay_.fill(cache); }
   /// It takes no more guests than fit in so many descriptors.
   void limit_descriptors(size_t count) { descriptors_ = count; }
-  /// Lets it retire the guests that have died.
+  /// Lets it retire the guests that have died, and wait for those that live. Before resume().
   void watch_processes(agent::Departures::HasEnded has_ended) {
+    processes_.watch_with(has_ended);
     tunnel_.watch_processes(std::move(has_ended));
   }
   /// Before its first turn. Its profile has the nonce of `saved`, and more starts than any earlier agent had.
@@ -103,6 +105,11 @@ class Agent final : public Machine {
   bool had_guests_ = false;  ///< At its last turn.
   /// A restart or a stall ends the guests' links, and each dials again within a lease. Empty after that.
   std::optional<Instant> guests_due_by_;
+  agent::GuestProcesses processes_;
+  Instant processes_checked_{};
+  /// The first turn at which it had no lease, while that lasts. So a stall of its own does not count.
+  std::optional<Instant> unserved_since_;
+  bool awaits_processes_ = false;
   size_t descriptors_ = SIZE_MAX;
   uint64_t links_closed_ = 0;
   uint64_t memberships_ = 0;  ///< How often it has been told of members.

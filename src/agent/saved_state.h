@@ -6,6 +6,11 @@
 
 namespace pagepool::agent {
 
+struct GuestProcess {
+  uint64_t nonce = 0;
+  uint32_t process = 0;
+};
+
 /// What an agent has had from the directory, in the directory's own words. With it, the next agent of the
 /// machine can serve its guests before any directory answers.
 ///
@@ -16,6 +21,7 @@ struct SavedState {
   Enrolled enrolled;
   Members members;
   std::vector<RegionReply> regions;
+  std::vector<GuestProcess> guests;
 };
 
 }  // namespace pagepool::agent

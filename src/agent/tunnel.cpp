@@ -25,8 +25,10 @@ void Tunnel::open(LinkId link, Levels levels, uint32_t process, const Frame& fra
   POOL_CHECK(!has(link), "link {} is carried already", raw(link));
   auto enrol = frame.fields.size() <= kLargestMessage ? codec::decode<Enrol>(frame.fields) : std::nullopt;
   if (!enrol) return network_.close(link);
-  Channel& channel = by_link_[link] = {
-      .levels = levels, .process = process, .first = std::vector<std::byte>(size_of(frame))};
+  Channel& channel = by_link_[link] = {.levels = levels,
+                                       .process = process,
+                                       .nonce = enrol->nonce,
+                                       .first = std::vector<std::byte>(size_of(frame))};
   if (enrol->client == ClientId{} || enrol->seen.life != routes_.directory.life())
     channel.directories = std::move(enrol->directories);
   put_frame(channel.first, network_.pool(), frame);

@@ -21,6 +21,7 @@ class Tunnel {
   /// Starts to carry `link`, whose first frame this is. While the agent has no directory, it waits.
   void open(LinkId link, Levels levels, uint32_t process, const Frame& frame);
   [[nodiscard]] bool has(LinkId link) const { return by_link_.contains(link); }
+  [[nodiscard]] uint64_t nonce_of(LinkId link) const { return by_link_.at(link).nonce; }
   void from_guest(LinkId link, const Frame& frame, Instant now);
   void from_directory(const Carried& carried, Bytes payload);
   void close(LinkId link, Instant now);
@@ -40,6 +41,7 @@ class Tunnel {
     uint64_t number = 0;  ///< Zero until the directory is told of it.
     Levels levels;
     uint32_t process = 0;
+    uint64_t nonce = 0;
     std::vector<Address> directories;  ///< The guest's, unless its id shows that it is of this pool.
     std::vector<std::byte> first;      ///< What waits for a number.
     std::vector<std::byte> presence;   ///< Its latest, until all go together.

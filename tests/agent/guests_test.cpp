@@ -148,6 +148,63 @@ TEST_F(TakingGuests, TheAgentAfterADisownedOneWaitsForItsGuests) {
   EXPECT_NE(Agent::end_of_all(std::array{next.stats()}), std::nullopt);
 }
 
+/// A guest's process is busy, so its lease has lapsed and it has no link.
+class AbsentGuests : public AgentStory {
+ protected:
+  AbsentGuests() {
+    agent.watch_processes([this](uint32_t /*process*/) { return has_ended; });
+    handshakes.caller_process = 100;
+    const LinkId guest = join(7);
+    network.close(guest);
+    agent.on_close(guest, CloseReason::kBroken, now);
+  }
+
+  void disown() { tell(directory(), Disowned{"etcd was wiped"}); }
+  static bool goes_on(const Agent& one) { return !Agent::end_of_all(std::array{one.stats()}); }
+
+  bool has_ended = false;
+};
+
+TEST_F(AbsentGuests, ADisownedAgentWaitsWhileTheProcessLives) {
+  disown();
+  pass(20 * settings.host_lease);
+  ASSERT_TRUE(goes_on(agent));
+  has_ended = true;
+  pass(settings.host_lease + 100ms);
+  EXPECT_FALSE(goes_on(agent));
+}
+
+TEST_F(AbsentGuests, ItDoesNotWaitForAClientThatHasLeft) {
+  const LinkId channel = accept();
+  tell(channel, Enrol{.nonce = 70});
+  tell(channel, Leave{});
+  disown();
+  pass(settings.host_lease + 100ms);
+  EXPECT_FALSE(goes_on(agent));
+}
+
+TEST_F(AbsentGuests, TheNextAgentWaitsTooUntilItHasFoundNoServerForAMinute) {
+  const agent::SavedState saved = agent.state().value_or(agent::SavedState{});
+  FakeNetwork links;
+  Agent next(links, settings, {.directories = {{"directory", 1}}, .nonce = saved.nonce, .starts = 1},
+             {"@agent"}, handshakes);
+  next.watch_processes([](uint32_t /*process*/) { return false; });
+  next.resume(saved, now);
+  next.on_turn(now);
+  deliver(next, links.link_to({"directory", 1}), Disowned{"etcd was wiped"}, now);
+  next.on_turn(now + 59s);
+  ASSERT_TRUE(next.stats().is_disowned);
+  EXPECT_TRUE(goes_on(next));
+  next.on_turn(now + 61s);
+  EXPECT_FALSE(goes_on(next));
+}
+
+TEST_F(AbsentGuests, ItsOwnStallIsNotTakenForTheServersAbsence) {
+  disown();
+  agent.on_turn(now + 1h);
+  EXPECT_TRUE(goes_on(agent));
+}
+
 TEST_F(TakingGuests, ALaterAgentAsksWhoIsEvictedSinceItsGuestsBringLeases) {
   for (const uint32_t starts : {0U, 1U}) {
     FakeNetwork links;
