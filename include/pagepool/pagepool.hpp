@@ -150,8 +150,9 @@ class Client {
   /// `no_region`, also if a later region has its name, or `unavailable`, as it does while servers that could
   /// still serve the region are out of touch.
   void drop(const Region& region);
-  /// Drops the region that this client last opened or made under `name`. If there is none, or the client has
-  /// dropped that one, it drops the region that has the name now.
+  /// Drops the region that this client last opened or made under `name`. If there is none, its first drop
+  /// means the region that has the name now. A repeat gives `no_region` until the client opens the name
+  /// again.
   void drop_region(std::string_view name);
   /// Like drop(), but it throws `conflict` and drops nothing if the region's restore has finished.
   void drop_unfinished_restore(const Region& region);

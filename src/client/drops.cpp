@@ -15,7 +15,11 @@ RegionCall drop_of(const Region& region) {
 
 }  // namespace
 
-void Client::drop(const Region& region) { impl_->call(drop_of(region)); }
+void Client::drop(const Region& region) {
+  RegionCall call = drop_of(region);
+  impl_->bind_name(region);
+  impl_->call(std::move(call));
+}
 
 void Client::drop_region(std::string_view name) { drop(impl_->region_meant_by(name)); }
 
@@ -48,7 +52,14 @@ void Client::Impl::note_outcome(RegionVerb verb, const CallResult& result) {
   }
   const auto opened = last_opened_.find(region.name);
   if (verb == RegionVerb::kDrop && opened != last_opened_.end() && opened->second.region.id == region.id)
-    last_opened_.erase(opened);
+    opened->second.checkpoint.reset();  // A save must ask, and so learn that it is gone.
+}
+
+// Before the drop is sent, since a program that loses the answer will drop the name again.
+void Client::Impl::bind_name(const Region& region) {
+  driver_.check_may_wait();
+  const Context::Impl::Lock held = driver_.lock();
+  last_opened_.try_emplace(region.name, Opened{region});
 }
 
 }  // namespace pagepool

@@ -50,8 +50,11 @@ class Client::Impl final : private Machine, private Interruptible {
   [[nodiscard]] bool has_been_answered() const;
   void limit_cache(size_t bytes);
   // drops.cpp
-  /// The one that this client last opened under `name` and has not dropped, or else the one that has it now.
+  /// The one that this client last opened under `name`, or else first dropped, or else the one that has it
+  /// now.
   [[nodiscard]] Region region_meant_by(std::string_view name);
+  /// From now on the name means that region, unless it means another already.
+  void bind_name(const Region& region);
   // checkpoint/save.cpp
   CheckpointResult save(Client& client, std::string_view name, const std::string& folder,
                         const CheckpointOptions& options, bool replaces);
@@ -154,7 +157,7 @@ class Client::Impl final : private Machine, private Interruptible {
   std::list<Job> spare_jobs_;
   Rests rests_;
   std::vector<Call*> calls_;
-  /// By name. Unlike the core's mappings, it keeps a region that another client has dropped.
+  /// By name. Unlike the core's mappings, it keeps a region that has been dropped.
   std::map<std::string, Opened, std::less<>> last_opened_;
   std::vector<Completed> completed_;
 };

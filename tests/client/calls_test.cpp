@@ -71,7 +71,26 @@ TEST_F(Calls, ADropByNameMeansTheRegionThatTheClientKnows) {
 
   client.open_region("table");
   client.drop_region("table");
-  successor.create_region("table", 1);
+  EXPECT_THAT(successor.list_regions(), testing::IsEmpty());
+}
+
+TEST_F(Calls, ASecondDropOfANameSparesALaterRegion) {
+  Client successor(patient());
+  Client never_opened(patient());
+  Client by_handle(patient());
+  const auto expect_spared_by = [&](Client& dropper) {
+    successor.create_region("table", 1);
+    EXPECT_EQ(thrown_by([&] { dropper.drop_region("table"); }), Status::no_region);
+    ASSERT_EQ(successor.list_regions().size(), 1);
+  };
+  client.drop_region("table");
+  ASSERT_NO_FATAL_FAILURE(expect_spared_by(client));
+  never_opened.drop_region("table");
+  ASSERT_NO_FATAL_FAILURE(expect_spared_by(never_opened));
+  by_handle.drop(by_handle.list_regions().at(0));
+  ASSERT_NO_FATAL_FAILURE(expect_spared_by(by_handle));
+
+  client.open_region("table");
   client.drop_region("table");
   EXPECT_THAT(successor.list_regions(), testing::IsEmpty());
 }
