@@ -76,9 +76,10 @@ pagepool_status run_with(Run run, pagepool_client* client, pagepool_request* req
     if (std::invoke(run, *required(client, "client"), batch)) return;
     // Not thrown, because a conflict is an everyday result.
     const Request& failed = failure_of(batch);
-    status = fail(failed.status, client->explain(failed));
+    status = static_cast<pagepool_status>(failed.status);  // It stands even if there is no memory for words.
+    fail(failed.status, client->explain(failed));
   });
-  return refusal != PAGEPOOL_OK ? refusal : status;
+  return status != PAGEPOOL_OK ? status : refusal;
 }
 
 pagepool::Options from_c(const pagepool_options& given) {

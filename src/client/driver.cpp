@@ -1,6 +1,7 @@
 #include "client/driver.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "client_core/outcomes.h"
 
@@ -18,12 +19,24 @@ constexpr size_t kLeastRoomForFinished = 64;
 
 thread_local const Context::Impl* completing_for = nullptr;
 
+/// glibc reserves 64 MiB of addresses for a thread at its first allocation, and hands them on when the thread
+/// ends. One that first allocates when none are left gets nothing, however much of the main heap is free.
+void take_heap() {
+  void* volatile first = std::malloc(1);  // NOLINT(cppcoreguidelines-no-malloc)
+  std::free(first);                       // NOLINT(cppcoreguidelines-no-malloc)
+}
+
 }  // namespace
 
 Context::Impl::Impl() {
   finished_.reserve(kLeastRoomForFinished);
   running_.reserve(kLeastRoomForFinished);
-  thread_ = start_quiet_thread([this] { run_in_background(); });
+  thread_ = start_quiet_thread([this] {
+    take_heap();
+    has_heap_.count_down();
+    run_in_background();
+  });
+  has_heap_.wait();
 }
 
 Context::Impl::~Impl() {
@@ -33,7 +46,6 @@ Context::Impl::~Impl() {
     rouse(background_);
   }
   thread_.join();
-  if (failed_) std::ignore = loop_.release();
 }
 
 void Context::Impl::fail() {

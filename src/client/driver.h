@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <latch>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -65,8 +66,9 @@ class Interruptible {
 /// so.
 ///
 /// If memory runs out inside the loop or a client's core, the Context has *failed*. What was interrupted may
-/// be half changed, so it is never run or destroyed again, and to the pool its clients look paused. Their
-/// calls end without it, and without taking any memory.
+/// be half changed, so it is never run again, and to the pool its clients look paused. Their calls end
+/// without it, and without taking any memory. The cores are leaked. The loop has only standard containers,
+/// which are still fit to be destroyed, so its sockets and buffers go with the Context.
 class Context::Impl {
  public:
   using Lock = std::unique_lock<std::mutex>;
@@ -184,6 +186,7 @@ class Context::Impl {
   bool parked_ = false;  ///< The background thread sleeps with no timeout.
   bool stopping_ = false;
   Waiter background_{Waiter::Kind::kBackground};
+  std::latch has_heap_{1};
   std::thread thread_;
 };
 

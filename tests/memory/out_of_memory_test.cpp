@@ -1,12 +1,12 @@
 // A program whose memory runs out at each of the library's allocations in turn. It has a test program to
 // itself, because it replaces operator new.
-#include <sys/resource.h>
-
 #include <atomic>
 #include <cstdlib>
 #include <deque>
 #include <thread>
 
+#include "pagepool/pagepool.h"
+#include "runtime/descriptors.h"
 #include "tests/client/connected.h"
 
 namespace {
@@ -29,7 +29,7 @@ void* operator new[](size_t size, const std::nothrow_t& /*tag*/) noexcept { retu
 void operator delete(void* memory, size_t /*size*/) noexcept { operator delete(memory); }
 void operator delete[](void* memory) noexcept { operator delete(memory); }
 void operator delete[](void* memory, size_t /*size*/) noexcept { operator delete(memory); }
-/// A Context that has failed is leaked on purpose.
+/// The core of a client that has failed is leaked on purpose.
 extern "C" int __lsan_is_turned_off() { return 1; }
 // NOLINTEND(cppcoreguidelines-no-malloc,bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
 
@@ -51,14 +51,6 @@ struct Shortage {
 class OutOfMemory : public testing::Test {
  protected:
   static constexpr uint64_t kWords = 200;
-
-  /// A failed client's sockets stay open.
-  OutOfMemory() {
-    rlimit limit{};
-    getrlimit(RLIMIT_NOFILE, &limit);
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
 
   [[nodiscard]] Options options() const { return {.config = pool.config(), .name = "task", .timeout = 30s}; }
 
@@ -155,6 +147,34 @@ TEST_F(OutOfMemory, AnIdleClientSaysSoAtItsNextCallAndANewOneGoesOn) {
     Client& other = others.emplace_back(options());
     EXPECT_EQ(other.fetch_add(other.open_region("r"), 0, 0, 1).previous, count);
   }
+}
+
+TEST_F(OutOfMemory, AClientThatHasEndedGivesBackItsSockets) {
+  const std::vector<int> before = extra_descriptors();
+  {
+    Client client(options());
+    const Region region = client.create_region("r", 1);
+    ASSERT_TRUE(client.fetch_add(region, 0, 0, 1).ok());
+    const Shortage shortage(0);
+    while (!Shortage::has_struck()) std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(extra_descriptors(), before);
+}
+
+TEST_F(OutOfMemory, InCACallKeepsItsStatusWithNoRoomForTheMessage) {
+  const std::string config = pool.config();
+  const pagepool_options given{.config = config.c_str()};
+  pagepool_client* client = nullptr;
+  ASSERT_EQ(pagepool_connect(&given, &client), PAGEPOOL_OK);
+  pagepool_request addition = pagepool_fetch_add_request(nullptr, 0, 0, 1);
+  pagepool_status status = PAGEPOOL_OK;
+  {
+    const Shortage shortage(0);
+    while (!Shortage::has_struck()) std::this_thread::sleep_for(1ms);
+    status = pagepool_run(client, &addition);
+  }
+  pagepool_close(client);
+  EXPECT_EQ(status, PAGEPOOL_FENCED);
 }
 
 TEST_F(OutOfMemory, NoStepFromConnectingToClosingEndsTheProgram) {
