@@ -187,6 +187,9 @@ struct Report {
   std::vector<WithheldPages> withheld;
   std::vector<uint64_t> key_prints;  ///< Of every key that it accepts. A server of release 0.3.0 sends none.
   Stopping stopping{};
+  /// With `followed`, every retired client that has an unfinished write here. Empty if they are too many to
+  /// list, or the server is of release 0.3.0.
+  std::vector<ClientId> retired_writers;
 };
 
 // The four requests below are answered only by the change that they cause, and are sent again on a new link.

@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kHeartbeatsPerSweep = 4;
 constexpr int kClientListsPerRetirement = 8;
+constexpr size_t kMostRetiredWriters = 1024;
 
 }  // namespace
 
@@ -216,10 +217,11 @@ void Membership::report() {
   const uint32_t closed = context_.table.closed_region;
   const bool delays_seal =
       context_.table.closed_to_seal && replicator_.any_in({page_key(closed, 0), page_key(closed + 1, 0)});
+  const absl::btree_set<ClientId> retired_writers = replicator_.retired_writers();
   // An evicted primary that still reads under our lease does not show the unfinished writes that we hold.
   if (!delays_seal && context_.now >= callers_.evicted_leases_end()) {
     followed_ = table_.applied;
-    if (!replicator_.any_from_retired_client()) settled_ = followed_;
+    if (retired_writers.empty()) settled_ = followed_;
   }
   const ShardCounters& counters = context_.counters;
   Report report{settled_, partners_.suspects(), context_.frames.used(), counters.reads + counters.writes,
@@ -237,6 +239,8 @@ void Membership::report() {
   mender_.report_to(report.withheld);
   report.corrupt = mender_.beyond_repair();
   if (followed_ > settled_) report.followed = followed_;
+  if (retired_writers.size() <= kMostRetiredWriters)
+    report.retired_writers.assign(retired_writers.begin(), retired_writers.end());
   report.troubles = stalls_.take();
   prober_.report_to(report.troubles);
   transfers_.report_to(report.troubles);

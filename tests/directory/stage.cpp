@@ -221,6 +221,7 @@ void Stage::report(FakeShard& shard) {
             .accesses = report.accesses,
             .pages_sent = shard.pages_sent};
   if (followed > report.settled) report.followed = followed;
+  report.retired_writers = shard.retired_writers;
   report.queued = shard.busy;
   report.withheld = shard.withheld;
   report.sending = shard.sending;

@@ -50,8 +50,9 @@ struct FakeShard {
   std::set<std::string> cannot_hear;
   bool full = false;
   bool busy = false;
-  uint64_t follows_to = UINT64_MAX;  ///< It reports no later index.
-  uint64_t settles_to = UINT64_MAX;  ///< From this index on, a retired client's write is unfinished.
+  uint64_t follows_to = UINT64_MAX;       ///< It reports no later index.
+  uint64_t settles_to = UINT64_MAX;       ///< From this index on, a retired client's write is unfinished.
+  std::vector<ClientId> retired_writers;  ///< Whose, if it says.
   Bottleneck sending{};
   Bottleneck receiving{};
 

@@ -35,6 +35,7 @@ TEST_F(ClosedRegions, AGoneClientsUnfinishedWriteHoldsUpAFenceAndItsRegionsSealB
   const Report report = network_.take<Report>(directory()).back().message;
   EXPECT_EQ(report.followed, 2U);
   EXPECT_LT(report.settled, 2U);
+  EXPECT_EQ(report.retired_writers, std::vector{ClientId{1}});
 
   view.position.index = 3;
   view.closed_to_seal = true;

@@ -58,7 +58,9 @@ json find_client(AdminClient& admin, const json& lookup) {
   } catch (const Error& error) {
     if (error.status() != Status::invalid) throw;
     const json latest = admin.call({{"command", "fence"}, {"retired_by", UINT64_MAX}});
-    poll_until(admin, {{"command", "fence"}, {"retired_by", latest.at("retired_by")}}, is_done);
+    const json name = lookup.contains("name") ? lookup.at("name") : lookup.at("host");
+    poll_until(admin, {{"command", "fence"}, {"retired_by", latest.at("retired_by")}, {"name", name}},
+               is_done);
     throw Error(Status::invalid, fmt::format("{}, and no write of one that has gone can land", error.what()));
   }
 }

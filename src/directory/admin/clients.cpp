@@ -105,9 +105,10 @@ Json describe_doubtful(const ClientService& clients, std::vector<ClientId> untol
 }
 
 Json await_retired(ClientService& clients, const Table& table, const Fields& fields) {
-  fields.allow({"retired_by"});
+  fields.allow({"retired_by", "name"});
+  const std::string name = fields.has("name") ? fields.text("name") : "";
   const uint64_t index = std::min(fields.number("retired_by"), table.totals().index);
-  return {{"retired_by", index}, {"done", clients.have_stopped(index)}};
+  return {{"retired_by", index}, {"done", clients.have_stopped(index, name)}};
 }
 
 Json fence_job(ClientService& clients, const Table& table, const Fields& fields) {

@@ -172,20 +172,25 @@ void ClientService::dismiss(ClientId client) {
   attendance_.erase(client);
 }
 
-void ClientService::erase(ClientId id) {
-  const std::string name = index_.record(id).name;
-  index_.remove(index_.record(id));
+void ClientService::erase(ClientId id, std::vector<ClientId> ids) {
+  const ClientRecord& record = index_.record(id);
+  Retirements::Retiree retiree{std::move(ids), record.name};
+  if (const std::string* job = jobs_.job_of(record)) retiree.job = *job;
+  index_.remove(record);
   jobs_.on_retired(id);
   term_.retire_client(id);
-  retirements_.add(name);
+  retirements_.add(id, std::move(retiree));
 }
 
 void ClientService::retire(ClientId client, bool is_fenced) {
-  for (const ClientId id : index_.ids_of_client(client)) {
+  const std::vector<ClientId> listed = index_.ids_of_client(client);
+  std::vector<ClientId> ids = listed;
+  if (const ClientId first = client_id(index_.record(ids.at(0))); first != ids[0]) ids.push_back(first);
+  for (const ClientId id : listed) {
     const auto present = attendance_.find(id);
     const bool knows_id = present != attendance_.end() && present->second.knows_id;
     if (is_fenced && !knows_id) term_.record(FencedNonce{index_.record(id).nonce});
-    erase(id);
+    erase(id, ids);
     if (present == attendance_.end()) continue;
     LinkId& link = present->second.link;
     if (link != kNoLink) term_.outbox.send(link, Enrolled{id, true});
@@ -208,7 +213,7 @@ void ClientService::time_out(ClientId client) {
 }
 
 void ClientService::forget_oldest_timed_out() {
-  while (term_.table.timed_out().size() > kMostTimedOut) erase(index_.first_to_time_out());
+  while (term_.table.timed_out().size() > kMostTimedOut) erase(index_.first_to_time_out(), {});
 }
 
 Instant ClientService::last_in_touch(ClientId client) const {
@@ -236,7 +241,8 @@ void ClientService::answer_takeovers() {
   const absl::btree_set<std::string_view> reading = caches_.names_of_retired_holders();
   absl::erase_if(takeovers_, [&](const auto& entry) {
     const auto& [link, takeover] = entry;
-    if (!retirements_.have_stopped(takeover.index) || reading.contains(takeover.name)) return false;
+    if (!retirements_.has_name_stopped(takeover.index, takeover.name) || reading.contains(takeover.name))
+      return false;
     term_.prove_leadership();
     term_.outbox.send(link, RegionReply{.tag = takeover.tag});
     return true;
@@ -285,7 +291,8 @@ bool ClientService::fence(ClientId client) {
   if (fences_.size() >= kMostFences) fences_.clear();
   const uint64_t index = fences_.try_emplace(client, term_.table.totals().index).first->second;
   if (!caches_.has_stopped(client)) return false;
-  return term_.has_reached_all(index);
+  return retirements_.have_stopped(
+      index, [&](const auto& writer) { return std::ranges::count(writer.ids, client) > 0; });
 }
 
 ClientService::Roll ClientService::roll_of(const Job& job) const {
@@ -311,7 +318,7 @@ ClientService::JobFence ClientService::fence(const Job& job) {
   if (job_fences_.size() >= kMostFences) job_fences_.clear();
   const auto earlier = job_fences_.find(job);
   if (earlier != job_fences_.end() && earlier->second.untold == 0)
-    return {have_stopped(earlier->second.index)};
+    return {has_stopped(job, earlier->second.index)};
   Roll roll = roll_of(job);
   const size_t count = std::min(roll.members.size(), kMostAtOnce);
   if (count > 0)
@@ -321,12 +328,22 @@ ClientService::JobFence ClientService::fence(const Job& job) {
   // One whose job was untold may since have turned out to be a member, or have left.
   if (earlier == job_fences_.end() || count > 0 || earlier->second.untold != roll.untold.size())
     job_fences_[job] = {term_.table.totals().index, roll.untold.size()};
-  return {have_stopped(job_fences_.at(job).index), std::move(roll.untold)};
+  return {has_stopped(job, job_fences_.at(job).index), std::move(roll.untold)};
 }
 
-bool ClientService::have_stopped(uint64_t index) {
+bool ClientService::has_stopped(const Job& job, uint64_t index) {
   term_.watch.on_waiting();
-  return caches_.have_retired_stopped() && term_.has_reached_all(index);
+  const auto may_be_in = [&](const Retirements::Retiree& writer) {
+    return !writer.job ||
+           jobs_.is_in({.name = writer.name, .job = *writer.job, .has_told_job = true}, job.name);
+  };
+  return caches_.have_retired_stopped() && retirements_.have_stopped(index, may_be_in);
+}
+
+bool ClientService::have_stopped(uint64_t index, const std::string& name) {
+  term_.watch.on_waiting();
+  const auto may_be_meant = [&](const auto& writer) { return name.empty() || writer.name == name; };
+  return caches_.have_retired_stopped() && retirements_.have_stopped(index, may_be_meant);
 }
 
 }  // namespace pagepool::directory

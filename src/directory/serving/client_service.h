@@ -70,8 +70,9 @@ class ClientService {
   [[nodiscard]] bool fence(ClientId client);
   /// Likewise. Each call retires some more of its clients.
   [[nodiscard]] JobFence fence(const Job& job);
-  /// The same of every client that was retired by `index`. It retires nobody.
-  [[nodiscard]] bool have_stopped(uint64_t index);
+  /// The same of every client that was retired by `index`, and had `name` unless that is empty. It retires
+  /// nobody.
+  [[nodiscard]] bool have_stopped(uint64_t index, const std::string& name);
   [[nodiscard]] Roll roll_of(const Job& job) const;
 
   [[nodiscard]] const ClientJobs& jobs() const { return jobs_; }
@@ -97,8 +98,10 @@ class ClientService {
   void answer_takeovers();
   void turn_away(LinkId link);
   void retire(ClientId client, bool is_fenced);
-  /// Takes one id out of the table.
-  void erase(ClientId id);
+  /// Takes one id out of the table. `ids` are all of its client's, or none if that may come back under
+  /// another.
+  void erase(ClientId id, std::vector<ClientId> ids);
+  [[nodiscard]] bool has_stopped(const Job& job, uint64_t index);
   [[nodiscard]] Instant last_in_touch(ClientId client) const;
   void hang_up(Attendance& attendance);
   [[nodiscard]] ClientId admit(LinkId link, const Enrol& enrol, const ClientRecord* earlier);

@@ -127,20 +127,33 @@ void Term::declare_dead(const ShardEntry& shard) {
   put_shard(record);
 }
 
-bool Term::have_all_reported(uint64_t Contact::*progress, uint64_t index) const {
+template <typename Test>
+bool Term::have_all_reported(uint64_t index, Test has_reported) const {
   // An evicted primary goes on until its backups have stopped listening to it.
   const uint64_t needed = std::max(index, table.totals().last_eviction);
   return table.copies_on_evicted_shards() == 0 &&
          std::ranges::all_of(table.shards(), [&](const auto& listed) {
-           return listed.second.evicted() || watch.contact(listed.first).*progress >= needed;
+           return listed.second.evicted() || has_reported(watch.contact(listed.first), needed);
          });
 }
 
-bool Term::has_settled(uint64_t index) const { return have_all_reported(&Contact::followed, index); }
+bool Term::has_settled(uint64_t index) const {
+  return have_all_reported(index,
+                           [](const Contact& shard, uint64_t needed) { return shard.followed >= needed; });
+}
 
 bool Term::has_reached_all(uint64_t index) const {
+  return has_reached_all(index, [](ClientId /*writer*/) { return false; });
+}
+
+bool Term::has_reached_all(uint64_t index, const std::function<bool(ClientId)>& is_exempt) const {
+  const auto has_reached = [&](const Contact& shard, uint64_t needed) {
+    const RetiredWriters& writers = shard.retired_writers;
+    return shard.settled >= needed ||
+           (writers.index >= needed && std::ranges::all_of(writers.clients, is_exempt));
+  };
   // Evicted shards that have not heard of it may still be serving, and a merge takes up what they hold.
-  return table.merging_by_region().empty() && have_all_reported(&Contact::settled, index);
+  return table.merging_by_region().empty() && have_all_reported(index, has_reached);
 }
 
 transition::Fates Term::fates() const {

@@ -65,6 +65,8 @@ class Term {
   /// The same, there are no such pages, and retired clients' writes have finished. So no write can land from
   /// a client that was retired by `index`.
   [[nodiscard]] bool has_reached_all(uint64_t index) const;
+  /// The same, but for the writes of the clients that `is_exempt`.
+  [[nodiscard]] bool has_reached_all(uint64_t index, const std::function<bool(ClientId)>& is_exempt) const;
 
   /// Counts the changes to shards.
   [[nodiscard]] uint64_t shard_changes() const { return shard_changes_; }
@@ -72,7 +74,9 @@ class Term {
   [[nodiscard]] absl::btree_set<PageKey> take_split_extents() { return std::exchange(split_extents_, {}); }
 
  private:
-  [[nodiscard]] bool have_all_reported(uint64_t Contact::*progress, uint64_t index) const;
+  /// `has_reported(contact, index)` judges one member.
+  template <typename Test>
+  [[nodiscard]] bool have_all_reported(uint64_t index, Test has_reported) const;
 
   LogWriter& log_;
   uint64_t shard_changes_ = 1;

@@ -56,6 +56,7 @@ void Watch::on_report(ShardId shard, const Report& report) {
   if (!std::exchange(contact.proven, true)) ++revision_;
   contact.followed = std::max(report.followed, report.settled);
   contact.settled = report.settled;
+  contact.retired_writers = {report.retired_writers.empty() ? 0 : report.followed, report.retired_writers};
   pages_held_ += report.pages_held - std::exchange(contact.pages_held, report.pages_held);
   if (std::exchange(contact.accesses, report.accesses) != report.accesses) contact.served = now_;
   count_pages_sent(contact, report);

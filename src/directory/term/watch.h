@@ -8,6 +8,12 @@
 
 namespace pagepool::directory {
 
+/// Of the clients that were retired by `index`, only these have an unfinished write at a shard.
+struct RetiredWriters {
+  uint64_t index = 0;
+  std::vector<ClientId> clients;
+};
+
 /// What the leader has heard from one member.
 struct Contact {
   LinkId link{};
@@ -18,6 +24,7 @@ struct Contact {
   uint32_t idle_joins = 0;  ///< Since it last showed that what the leader sends it arrives.
   uint64_t followed = 0;    ///< The index up to which it has acted on the table: Report::followed.
   uint64_t settled = 0;     ///< That, and finished the writes of clients retired by then: Report::settled.
+  RetiredWriters retired_writers;
   uint64_t pages_held = 0;
   uint64_t accesses = 0;
   Instant served = Instant::min();  ///< When that count was last seen to rise.

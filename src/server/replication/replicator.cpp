@@ -236,10 +236,12 @@ bool Replicator::any_in(Range range) const {
                      [&](const Write& write) { return range.contains(write.record.key); });
 }
 
-bool Replicator::any_from_retired_client() const {
-  return std::any_of(in_order_.begin(), in_order_.end(), [&](const Write& write) {
-    return context_.table.roster.is_retired(write.record.client);
-  });
+absl::btree_set<ClientId> Replicator::retired_writers() const {
+  absl::btree_set<ClientId> clients;
+  for (const Write& write : in_order_) {
+    if (context_.table.roster.is_retired(write.record.client)) clients.insert(write.record.client);
+  }
+  return clients;
 }
 
 // A retained copy gives its pages away, so it could not apply patches later.

@@ -98,7 +98,8 @@ class Replicator {
   [[nodiscard]] bool any_released_in(Range range) const;
 
   [[nodiscard]] bool any_in(Range range) const;
-  [[nodiscard]] bool any_from_retired_client() const;
+  /// The retired clients that have an unfinished write.
+  [[nodiscard]] absl::btree_set<ClientId> retired_writers() const;
   /// `partner` has stored no unfinished write with a lower id.
   [[nodiscard]] uint64_t finished_below(ShardId partner) const;
   /// In the order of their ids, each with the whole page that it makes.

@@ -84,13 +84,19 @@ void BadMemory::strike() {
   if (choice < 57) return faults_.strike(Fault::kKill, *bad_);
   if (choice < 67) return admin_.take_out(shard->server().name());
   if (choice < 72) return admin_.move_page(key_);
-  if (choice < 82) {
+  if (choice < 76) return fence_all();
+  if (choice < 84) {
     world_.trace("== {} runs short of memory", shard->name());
     return shard->run_short_of_memory(random_.between(0, 3),
                                       faults_.until(random_.up_to(4 * pool_.settings().grace())));
   }
   faults_.strike(random_.one_of({Fault::kReset, Fault::kDeafLink, Fault::kSlow, Fault::kCutDirectories}),
                  shard->computer());
+}
+
+// Only some of them have a write that is held.
+void BadMemory::fence_all() {
+  for (const Program& program : programs_) admin_.fence(program);
 }
 
 void BadMemory::evict_under_writes() {

@@ -20,6 +20,7 @@ class BadMemory {
   void poke();
   void stall(Computer& computer);
   void strike();
+  void fence_all();
   /// The backup's acknowledgements stop, so that writes are unfinished when one of the two is evicted.
   void evict_under_writes();
 
