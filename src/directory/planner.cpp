@@ -47,10 +47,13 @@ void Planner::share_out_rates() {
   const Table& table = term_.table;
   // A move belongs to the drain of the server that it leaves, or else to the rebalancer, which has no id.
   absl::btree_map<ServerId, absl::btree_map<ShardId, absl::btree_set<ShardId>>> leaving_by_sender;
+  absl::btree_map<ServerId, absl::btree_set<ShardId>> copying;  // A swap sends no page.
   absl::btree_set<ShardId> making_room;
   table.moves().for_each(kEverything, [&](Range /*range*/, const Move& move) {
     const ServerEntry& from = *table.shard(move.from).server;
-    leaving_by_sender[from.is_emptying() ? from.record.id : ServerId{}][move.sender].insert(move.from);
+    const ServerId job = from.is_emptying() ? from.record.id : ServerId{};
+    leaving_by_sender[job][move.sender].insert(move.from);
+    if (!move.swaps) copying[job].insert(move.sender);
     if (table.shard(move.to).server->usage.unpaired > 0) making_room.insert(move.sender);
   });
   absl::btree_map<ShardId, CopyOrders> orders;
@@ -58,7 +61,8 @@ void Planner::share_out_rates() {
     const bool drains = job != ServerId{};
     const uint64_t rate =
         drains ? table.servers().at(job).record.drain.bytes_per_second : table.rebalance().bytes_per_second;
-    const uint64_t share = rate > 0 ? std::max<uint64_t>(rate / kPageSize / senders.size(), 1) : 0;
+    const uint64_t shares = std::max<size_t>(copying[job].size(), 1);
+    const uint64_t share = rate > 0 ? std::max<uint64_t>(rate / kPageSize / shares, 1) : 0;
     for (const auto& [shard, leaving] : senders) {
       CopyOrders& own = orders[shard];
       own.drains = own.drains || drains;

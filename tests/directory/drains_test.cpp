@@ -1,3 +1,4 @@
+#include "directory/planning/move_planner.h"
 #include "protocol/beat.h"
 #include "tests/directory/stage.h"
 
@@ -24,18 +25,37 @@ class Drains : public Stage {
   }
 };
 
-TEST_F(Drains, BothKindsOfCopyLeaveEveryShardFromTheStartAndWithoutAPause) {
+TEST_F(Drains, InBatchesBothKindsOfCopyLeaveEveryShardFromTheStartAndWithoutAPause) {
   copying = false;
-  const uint64_t copies = drain()["copies"];
+  const uint64_t copies = drain({{"batch", 128}})["copies"];
   run_for(100ms);
   for (const ShardEntry* shard : server("s0").members) {
-    EXPECT_EQ(shard->usage.leaving_primaries, 4 * 128);
+    EXPECT_GE(shard->usage.leaving_primaries, 4 * 128);
     EXPECT_GT(shard->usage.leaving, shard->usage.leaving_primaries);
   }
   EXPECT_EQ(status_of("s0")["drain"]["safe_to_switch_off"], false);
   copying = true;
   while (server("s0").usage.copies > 0) {
     ASSERT_TRUE(!table().moves().empty() || !leader().directory.is_settled());
+    step();
+  }
+  run_until_drained();
+  EXPECT_EQ(copies_moved, copies);
+}
+
+TEST_F(Drains, EveryPartnerSendsAtOnceAndTheServerItselfSendsNoPage) {
+  copying = false;
+  const uint64_t copies = drain()["copies"];
+  run_for(100ms);
+  for (const ShardEntry* shard : server("s0").members) {
+    for (const auto& [partner, pages] : shard->partners)
+      EXPECT_GT(directory::moves_sent_by(table().shard(partner)), 0);
+  }
+  copying = true;
+  while (server("s0").usage.copies > 0) {
+    ASSERT_TRUE(!table().moves().empty() || !leader().directory.is_settled());
+    table().moves().for_each(
+        kEverything, [](Range /*range*/, const Move& move) { EXPECT_EQ(move.of_primary(), move.swaps); });
     step();
   }
   run_until_drained();

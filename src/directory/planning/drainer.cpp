@@ -5,7 +5,7 @@
 namespace pagepool::directory {
 namespace {
 
-/// A shard is given its next primary to move while it still copies the last, so that the beat, the commit and
+/// A sender is given its next run to move while it still copies the last, so that the beat, the commit and
 /// the revocation that come first cost no time. It gets more while they have fewer pages than this between
 /// them.
 constexpr uint64_t kPagesAhead = 1024;
@@ -13,24 +13,17 @@ constexpr size_t kMostAhead = 4;
 /// With `--batch`, moves may be so short that they spend all their time waiting for commits.
 constexpr size_t kMostBatchesAhead = 32;
 
-/// So few backups are gone in a moment, whatever the order.
-constexpr uint64_t kFewBackups = 4096;
-
-/// Each primary that leaves adds to the load of the servers that stay, and it is they that send the backups.
-/// So they send most of them first. A replacement takes that load instead, and a sick server cannot wait.
-bool holds_primaries_back(const ShardEntry& shard) {
-  const Usage& usage = shard.usage;
-  return shard.server->record.drain.replacement.empty() && !shard.server->is_sick() &&
-         usage.copies - usage.primaries > usage.primaries / 4 + kFewBackups;
+/// Only a shard itself can send its primaries, through its one link. So it swaps them with their backups, and
+/// its partners send every page. A replacement's own link is the limit anyway, and it is to take over the
+/// primaries. `--batch` asks for the steps of a move to be taken for the pages themselves.
+bool partners_send(const ServerEntry& server) {
+  return server.record.drain.replacement.empty() && server.record.drain.batch == 0;
 }
 
-/// Only the shard itself can send its primaries. Its backups, which its partners send, keep in step with
-/// them.
+/// Where the shard sends its primaries, its backups keep in step with them.
 size_t backups_at_once(const ShardEntry& shard) {
   const uint64_t primaries = shard.usage.primaries;
-  return primaries == 0                                                              ? 3
-         : holds_primaries_back(shard) || shard.usage.copies - primaries > primaries ? 2
-                                                                                     : 1;
+  return primaries == 0 ? 3 : shard.usage.copies - primaries > primaries ? 2 : 1;
 }
 
 /// A sick server's primaries go first, because every access to them waits for it. One client machine's word
@@ -40,16 +33,38 @@ bool gives_up_backups(const ServerEntry& server) {
          (server.usage.primaries == 0 && server.record.health.reason != SickReason::kCutFromOnlyHost);
 }
 
-bool wants_another_move(const ShardEntry& shard, bool primary) {
-  if (!primary && !gives_up_backups(*shard.server)) return false;
-  const bool backups_move = shard.usage.leaving > shard.usage.leaving_primaries;
-  if (primary && backups_move && holds_primaries_back(shard)) return false;
-  const size_t moves = count_moves(
-      shard, [&](const Move& move) { return move.from == shard.id() && move.of_primary() == primary; });
-  const uint64_t pages =
-      primary ? shard.usage.leaving_primaries : shard.usage.leaving - shard.usage.leaving_primaries;
-  const size_t most = primary && shard.server->record.drain.batch > 0 ? kMostBatchesAhead : kMostAhead;
-  return (pages < kPagesAhead && moves < most) || moves < (primary ? 2 : backups_at_once(shard));
+/// Whether the moves off `shard` that pass the test are fewer than `least`, or short and fewer than `most`.
+template <typename Test>
+bool are_few(const ShardEntry& shard, size_t least, size_t most, const Test& test) {
+  size_t moves = 0;
+  uint64_t pages = 0;
+  shard.moves.for_each(kEverything, [&](Range range, const Move& move) {
+    if (move.from != shard.id() || !test(move)) return;
+    ++moves;
+    pages += range.size();
+  });
+  return moves < least || (pages < kPagesAhead && moves < most);
+}
+
+bool wants_move(const Replica& replica) {
+  const ShardEntry& shard = *replica.holder;
+  if (replica.is_primary) {
+    return are_few(shard, 2, shard.server->record.drain.batch > 0 ? kMostBatchesAhead : kMostAhead,
+                   [](const Move& move) { return move.of_primary() && !move.swaps; });
+  }
+  if (partners_send(*shard.server))
+    return are_few(shard, 1, kMostAhead, [&](const Move& move) { return move.sender == replica.mate->id(); });
+  return are_few(shard, backups_at_once(shard), kMostAhead,
+                 [](const Move& move) { return !move.of_primary(); });
+}
+
+/// A swap gives a partner more accesses to serve while it sends, so it waits until that partner has nothing
+/// else left to send. A sick server cannot wait.
+bool wants_swap(const Replica& primary) {
+  const ShardEntry& partner = *primary.mate;
+  return (primary.holder->server->is_sick() || !partner.idle.contains(primary.holder->id())) &&
+         are_few(*primary.holder, 1, kMostAhead,
+                 [&](const Move& move) { return move.swaps && move.to == partner.id(); });
 }
 
 /// A rate of zero is no limit.
@@ -198,17 +213,19 @@ std::string_view Drainer::why_nothing_moves(const ServerEntry& server, const Dra
 
 bool Drainer::start_one(const ShardEntry& shard, bool primary, Drain& drain) {
   const DrainOrder& order = shard.server->record.drain;
-  if (!wants_another_move(shard, primary)) return false;
+  if (!primary && !gives_up_backups(*shard.server)) return false;
+  const bool swaps = primary && (shard.server->is_sick() || partners_send(*shard.server));
   std::vector<Replica> replicas = mover_.replicas_on(shard, primary);
   std::ranges::stable_sort(replicas, {},
                            [](const Replica& replica) { return moves_sent_by(replica.sender()); });
   for (Replica replica : replicas) {
     if (!mover_.can_send(replica)) continue;
-    // The quickest way off a sick server, and one that needs no room.
-    if (primary && shard.server->is_sick() && chooser_.accepts(*replica.mate, 0)) {
+    if (swaps && chooser_.accepts(*replica.mate, 0)) {
+      if (!wants_swap(replica)) continue;
       mover_.swap(replica);
       return true;
     }
+    if (!wants_move(replica)) continue;
     const ShardEntry* target = choose_target(replica, drain);
     if (target == nullptr) {
       // The last free pages of a pool may lie in pieces smaller than the run.
