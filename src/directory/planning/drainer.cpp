@@ -220,12 +220,12 @@ bool Drainer::start_one(const ShardEntry& shard, bool primary, Drain& drain) {
                            [](const Replica& replica) { return moves_sent_by(replica.sender()); });
   for (Replica replica : replicas) {
     if (!mover_.can_send(replica)) continue;
-    if (swaps && chooser_.accepts(*replica.mate, 0)) {
-      if (!wants_swap(replica)) continue;
+    const bool may_swap = swaps && chooser_.accepts(*replica.mate, 0);
+    if (may_swap && wants_swap(replica)) {
       mover_.swap(replica);
       return true;
     }
-    if (!wants_move(replica)) continue;
+    if ((may_swap && shard.server->is_sick()) || !wants_move(replica)) continue;
     const ShardEntry* target = choose_target(replica, drain);
     if (target == nullptr) {
       // The last free pages of a pool may lie in pieces smaller than the run.
