@@ -1,3 +1,5 @@
+#include <set>
+
 #include "directory/planning/move_planner.h"
 #include "protocol/beat.h"
 #include "tests/directory/stage.h"
@@ -25,37 +27,18 @@ class Drains : public Stage {
   }
 };
 
-TEST_F(Drains, InBatchesBothKindsOfCopyLeaveEveryShardFromTheStartAndWithoutAPause) {
+TEST_F(Drains, BothKindsOfCopyLeaveEveryShardFromTheStartAndWithoutAPause) {
   copying = false;
-  const uint64_t copies = drain({{"batch", 128}})["copies"];
+  const uint64_t copies = drain()["copies"];
   run_for(100ms);
   for (const ShardEntry* shard : server("s0").members) {
-    EXPECT_GE(shard->usage.leaving_primaries, 4 * 128);
+    EXPECT_EQ(shard->usage.leaving_primaries, 4 * 128);
     EXPECT_GT(shard->usage.leaving, shard->usage.leaving_primaries);
   }
   EXPECT_EQ(status_of("s0")["drain"]["safe_to_switch_off"], false);
   copying = true;
   while (server("s0").usage.copies > 0) {
     ASSERT_TRUE(!table().moves().empty() || !leader().directory.is_settled());
-    step();
-  }
-  run_until_drained();
-  EXPECT_EQ(copies_moved, copies);
-}
-
-TEST_F(Drains, EveryPartnerSendsAtOnceAndTheServerItselfSendsNoPage) {
-  copying = false;
-  const uint64_t copies = drain()["copies"];
-  run_for(100ms);
-  for (const ShardEntry* shard : server("s0").members) {
-    for (const auto& [partner, pages] : shard->partners)
-      EXPECT_GT(directory::moves_sent_by(table().shard(partner)), 0);
-  }
-  copying = true;
-  while (server("s0").usage.copies > 0) {
-    ASSERT_TRUE(!table().moves().empty() || !leader().directory.is_settled());
-    table().moves().for_each(
-        kEverything, [](Range /*range*/, const Move& move) { EXPECT_EQ(move.of_primary(), move.swaps); });
     step();
   }
   run_until_drained();
@@ -78,6 +61,53 @@ TEST_F(LargeDrains, MostBackupsLeaveBeforeThePrimaries) {
   run_until([&] { return usage.leaving_primaries > 0; }, 60s);
   EXPECT_LT(usage.copies - usage.primaries, (before.copies - before.primaries) / 2);
   run_until([&] { return usage.copies == 0; }, 60s);
+}
+
+class DrainsAmongMany : public Stage {
+ protected:
+  void SetUp() override {
+    start(8, {.capacity_pages = 1U << 17U, .shards = 1});
+    create("r", 1U << 18U);
+    run_for(settings.heartbeat * 2);
+  }
+
+  /// Drains s0, and returns how many pages it was told to send itself.
+  uint64_t sent_by_itself(Json command) {
+    command.update({{"command", "drain"}, {"server", "s0"}});
+    admin(command);
+    std::set<PageKey> seen;
+    uint64_t sent = 0;
+    run_until(
+        [&] {
+          for (const auto& [range, move] : table().moves().entries(kEverything)) {
+            if (move.of_primary() && !move.swaps && seen.insert(range.end).second) sent += range.size();
+          }
+          return server("s0").usage.copies == 0;
+        },
+        60s);
+    expect_views_agree();
+    return sent;
+  }
+};
+
+TEST_F(DrainsAmongMany, EveryPartnerSendsAtOnce) {
+  copying = false;
+  admin({{"command", "drain"}, {"server", "s0"}});
+  run_for(100ms);
+  const ShardEntry& shard = *server("s0").members.front();
+  ASSERT_EQ(shard.partners.size(), 7);
+  for (const auto& [partner, pages] : shard.partners)
+    EXPECT_GT(directory::moves_sent_by(table().shard(partner)), 0);
+}
+
+TEST_F(DrainsAmongMany, TheServerItselfSendsNextToNothing) {
+  const uint64_t primaries = server("s0").usage.primaries;
+  EXPECT_LT(sent_by_itself(Json::object()), primaries / 4);
+}
+
+TEST_F(DrainsAmongMany, InBatchesItSendsItsPrimaries) {
+  const uint64_t primaries = server("s0").usage.primaries;
+  EXPECT_EQ(sent_by_itself({{"batch", 4096}}), primaries);
 }
 
 TEST_F(Drains, ItIsNotSafeUntilThePrimariesHaveHeard) {

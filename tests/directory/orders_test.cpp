@@ -424,8 +424,8 @@ TEST_F(Orders, ADrainDoesNotWaitForASlowerOneToMoveTheOtherCopy) {
 TEST_F(Orders, EachDrainCountsOnlyItsOwnPages) {
   start_with({"a", "b", "c", "d", "e", "f"}, 8192);
   copying = false;
-  drain("a");
-  drain("b");
+  // In batches, or every other server would send for both.
+  for (const char* name : {"a", "b"}) admin({{"command", "drain"}, {"server", name}, {"batch", 8192}});
   run_for(1s);
   const auto sends_for_a_alone = [&](const FakeShard& each) {
     const auto moves = table().moves().entries(kEverything);

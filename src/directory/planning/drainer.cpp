@@ -13,17 +13,33 @@ constexpr size_t kMostAhead = 4;
 /// With `--batch`, moves may be so short that they spend all their time waiting for commits.
 constexpr size_t kMostBatchesAhead = 32;
 
+/// So few backups are gone in a moment, whatever the order.
+constexpr uint64_t kFewBackups = 4096;
+/// Fewer would gain so many accesses that their links had less room between them than the drained server's.
+constexpr size_t kPartnersToSendAll = 5;
+
 /// Only a shard itself can send its primaries, through its one link. So it swaps them with their backups, and
 /// its partners send every page. A replacement's own link is the limit anyway, and it is to take over the
 /// primaries. `--batch` asks for the steps of a move to be taken for the pages themselves.
 bool partners_send(const ServerEntry& server) {
-  return server.record.drain.replacement.empty() && server.record.drain.batch == 0;
+  const DrainOrder& order = server.record.drain;
+  return order.replacement.empty() && order.batch == 0 && server.partners.size() >= kPartnersToSendAll;
+}
+
+/// Each primary that leaves adds to the load of the servers that stay, and it is they that send the backups.
+/// So they send most of them first. A replacement takes that load instead, and a sick server cannot wait.
+bool holds_primaries_back(const ShardEntry& shard) {
+  const Usage& usage = shard.usage;
+  return shard.server->record.drain.replacement.empty() && !shard.server->is_sick() &&
+         usage.copies - usage.primaries > usage.primaries / 4 + kFewBackups;
 }
 
 /// Where the shard sends its primaries, its backups keep in step with them.
 size_t backups_at_once(const ShardEntry& shard) {
   const uint64_t primaries = shard.usage.primaries;
-  return primaries == 0 ? 3 : shard.usage.copies - primaries > primaries ? 2 : 1;
+  return primaries == 0                                                              ? 3
+         : holds_primaries_back(shard) || shard.usage.copies - primaries > primaries ? 2
+                                                                                     : 1;
 }
 
 /// A sick server's primaries go first, because every access to them waits for it. One client machine's word
@@ -49,6 +65,7 @@ bool are_few(const ShardEntry& shard, size_t least, size_t most, const Test& tes
 bool wants_move(const Replica& replica) {
   const ShardEntry& shard = *replica.holder;
   if (replica.is_primary) {
+    if (shard.usage.leaving > shard.usage.leaving_primaries && holds_primaries_back(shard)) return false;
     return are_few(shard, 2, shard.server->record.drain.batch > 0 ? kMostBatchesAhead : kMostAhead,
                    [](const Move& move) { return move.of_primary() && !move.swaps; });
   }
@@ -220,12 +237,12 @@ bool Drainer::start_one(const ShardEntry& shard, bool primary, Drain& drain) {
                            [](const Replica& replica) { return moves_sent_by(replica.sender()); });
   for (Replica replica : replicas) {
     if (!mover_.can_send(replica)) continue;
-    const bool may_swap = swaps && chooser_.accepts(*replica.mate, 0);
-    if (may_swap && wants_swap(replica)) {
+    if (swaps && chooser_.accepts(*replica.mate, 0)) {
+      if (!wants_swap(replica)) continue;
       mover_.swap(replica);
       return true;
     }
-    if ((may_swap && shard.server->is_sick()) || !wants_move(replica)) continue;
+    if (!wants_move(replica)) continue;
     const ShardEntry* target = choose_target(replica, drain);
     if (target == nullptr) {
       // The last free pages of a pool may lie in pieces smaller than the run.

@@ -144,10 +144,6 @@ class Pool:
             page = end
         return pairs
 
-    def drain_by_moves(self, name: str) -> None:
-        """It sends its primaries itself, as for a replacement, where a plain drain would swap them."""
-        self.command("drain", name, "--batch", str(self.shape.pages))
-
     def await_move(self, kind: str) -> Json:
         return wait_for(f"a move of kind {kind}",
                         lambda: next((move for move in self.status()["moves"] if move["kind"] == kind), None),

@@ -35,7 +35,7 @@ def publish_held(trial: Trial) -> None:
     trial.usual_load()
     for seconds in (0.15, 0.4, 0.7, 1.6, 2.2, 5.5):
         source = pool.fullest()
-        pool.drain_by_moves(source)
+        pool.command("drain", source)
         pool.await_move("primary")
         for member in MEMBERS:
             pool[member].pause()
@@ -55,7 +55,7 @@ def directories_restarted_in_turn(trial: Trial) -> None:
     for _ in range(3):
         source = pool.fullest()
         leader = pool.status()["leader"]
-        pool.drain_by_moves(source)
+        pool.command("drain", source)
         victims = [pool[leader], pool[f"etcd-{leader}"], pool[pool.await_move("primary")["to"]]]
         for victim in victims:
             victim.kill()

@@ -34,7 +34,7 @@ def hurt_in_move(trial: Trial, victim: str) -> None:
     trial.usual_load()
     for injury in INJURIES:
         source = pool.fullest()
-        pool.drain_by_moves(source)
+        pool.command("drain", source)
         hurt(trial, pool.await_move("primary"), victim, injury)
         pool.await_health()
         pool.await_drain(source)
@@ -87,7 +87,7 @@ def region_dropped_in_a_drain(trial: Trial) -> None:
     clients = trial.usual_load()
     trial.allowed.add("no_region")
     source = pool.fullest()
-    pool.drain_by_moves(source)
+    pool.command("drain", source)
     pool[pool.await_move("primary")["to"]].kill()
     pool.command("region", "drop", REGION)
     pool.command("region", "create", REGION, "--size", "16MiB")
