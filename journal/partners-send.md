@@ -2,8 +2,8 @@
 
 ## The problem
 
-A drain onto the others took as long with 63 other servers as with four. Half of the pages are primaries, which only the drained server can send, so its one link
-was the limit: `status` said so, and `pagepool-sim-links --tarnby 10` showed that link half full and all others nearly idle.
+A drain onto the others gained next to nothing from a larger pool. Half of the pages are primaries, which only the drained server can send, so its one link
+was the limit: in `pagepool-sim-links --tarnby 10`, copies took half of the busiest link, which is all that accesses leave them.
 
 ## The choice
 
