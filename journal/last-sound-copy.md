@@ -35,7 +35,8 @@ Reading against it found [a wrong answer](bugs/flip-between-check-and-use.md) an
 | | Send them damaged, and delay the fill's report | Chosen |
 
 **What failed.** The first version made the whole pages after it had moved the store away, and so from zeros. The simulator showed that in 1% of seeds. One seed in 26,000 failed for another reason: a port
-of the slowest kind dropped the probes of a sick server for good, and a drain waited for room. The simulated operator now adds a server then.
+of the slowest kind dropped the probes of a sick server for good, and a drain waited for room. That verdict is right: the port's queue could not take twelve pages at once, and a batch is often larger. So in this kind of trial
+the simulated operator adds a server then.
 
 **Limits.** Checksums cover stored pages. They do not cover the index, write records, or the bytes of a write that is under way. A whole backup still patches a page with damage that it has not found, which
 is safe because its primary is then the good server.

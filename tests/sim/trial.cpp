@@ -170,7 +170,7 @@ class Trial {
           if (admin_.tend_drains(status)) return "";
           // A slow port may drop the probes of a sick server, which then stays sick and takes no copies.
           const auto is_sick = [](const Json& server) { return server.at("state") == "sick"; };
-          if (plan_.shape.wire.port.bits_per_second != 0 &&
+          if (plan_.has_bad_memory && plan_.shape.wire.port.bits_per_second != 0 &&
               !has_room(std::ranges::count_if(status.at("servers"), is_sick)))
             pool_.add_server();
           return "a drain has not finished: " + status.at("servers").dump();
