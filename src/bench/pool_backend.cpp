@@ -10,10 +10,14 @@ namespace {
 
 class PoolClients final : public ClientGroup {
  public:
-  PoolClients(Options options, Region region, uint64_t count) : region_(std::move(region)) {
+  PoolClients(Options options, Region region, Range clients, const PoolBackend::Usher& usher)
+      : region_(std::move(region)) {
     options.context = context_;
     options.max_in_flight = kMaxDepth;
-    for (uint64_t i = 0; i < count; ++i) clients_.push_back(std::make_unique<Client>(options));
+    for (uint64_t client = clients.first; client < clients.end; ++client) {
+      if (usher) usher(client);
+      clients_.push_back(std::make_unique<Client>(options));
+    }
   }
 
   void open(uint32_t client) override { clients_[client]->open_region(region_.name); }
@@ -64,7 +68,7 @@ class PoolClients final : public ClientGroup {
 }  // namespace
 
 std::unique_ptr<ClientGroup> PoolBackend::connect(Range clients) {
-  return std::make_unique<PoolClients>(options_, region_, clients.size());
+  return std::make_unique<PoolClients>(options_, region_, clients, usher_);
 }
 
 }  // namespace pagepool::bench

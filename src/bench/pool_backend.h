@@ -12,9 +12,14 @@ class PoolBackend final : public Backend {
  public:
   /// The library does not show where pages are, so the caller supplies pages_on().
   using Locator = std::function<RangeMap<Holding>(const std::string& server)>;
+  /// Is given each client's number, just before that client connects.
+  using Usher = std::function<void(uint64_t client)>;
 
-  PoolBackend(Options options, Region region, Locator locator)
-      : options_(std::move(options)), region_(std::move(region)), locator_(std::move(locator)) {}
+  PoolBackend(Options options, Region region, Locator locator, Usher usher = {})
+      : options_(std::move(options)),
+        region_(std::move(region)),
+        locator_(std::move(locator)),
+        usher_(std::move(usher)) {}
 
   [[nodiscard]] uint64_t pages() const override { return region_.pages; }
   [[nodiscard]] bool has_versions() const override { return true; }
@@ -25,6 +30,7 @@ class PoolBackend final : public Backend {
   Options options_;
   Region region_;
   Locator locator_;
+  Usher usher_;
 };
 
 }  // namespace pagepool::bench

@@ -4,13 +4,12 @@ import argparse
 import shlex
 import signal
 import statistics
-import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 
-from harness import agents, bare_tcp, drain, load, machine, processes, program, rack, stalls
+from harness import agents, drain, load, machine, processes, program, rack, stalls
 from harness.pool import REGION, Pool, empty_pool
 from harness.program import Figures
 
@@ -67,12 +66,8 @@ def rebalance(pool: Pool, options: processes.Command) -> None:
 
 def send_bare_tcp(pool: Pool, _: processes.Command) -> None:
     """On the rack only. It takes as long as a drain would, on the cores that a replacement would have."""
-    cores = pool.cores.of_server(machine.SERVERS)
-    script = [sys.executable, bare_tcp.__file__]
-    with processes.running([*rack.entering(pool.pid("s0")), *script], cores) as receiver:
-        processes.await_line(receiver, "listening")
-        pages = pool.server("s0")["copies"]
-        processes.run([*script, rack.address_of(0), pages, machine.scaled(CONTROL_PAGES_PER_S)], cores)
+    rack.send_bare_tcp(pool, pool.server("s0")["copies"], machine.scaled(CONTROL_PAGES_PER_S),
+                       pool.cores.of_server(machine.SERVERS))
 
 
 # Each with the number of empty servers that it needs.

@@ -1,17 +1,22 @@
-# make bench-drain, bench-reads, bench-failover, bench-soak, bench-peers, bench-scale, bench-small: see docs/benchmarks.md.
+# make bench-tarnby, bench-drain, bench-reads, bench-failover, bench-soak, bench-peers, bench-scale, bench-small:
+# see docs/benchmarks.md.
 # BENCH_FLAGS goes to the script, as in: make bench-drain BENCH_FLAGS='--parts uniform hotspot'
 
 BENCH_FLAGS ?=
 VALKEY ?= $(BUILD)/valkey
 BENCH = BUILD=$(BUILD) VALKEY=$(VALKEY) PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3
 
-.PHONY: bench-program bench-drain bench-reads bench-failover bench-soak bench-peers bench-scale bench-small
+.PHONY: bench-program bench-tarnby bench-drain bench-reads bench-failover bench-soak bench-peers bench-scale bench-small
 
 bench-program: configure packages-faults
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool start-ranks one_clock
 
 bench-drain bench-reads bench-failover bench-soak bench-scale: bench-%: bench-program
 	$(BENCH) tools/benchmarks/bench_$*.py $(BENCH_FLAGS)
+
+bench-tarnby: bench-program
+	cmake --build $(BUILD) -j $(JOBS) --target peers
+	$(BENCH) tools/benchmarks/bench_tarnby.py $(BENCH_FLAGS)
 
 $(VALKEY)/bin/valkey-server:
 	micromamba create -y -q -p $(abspath $(VALKEY)) -c conda-forge 'valkey-server=9'

@@ -87,12 +87,12 @@ class Pool:
     def replace(self, old: str, new: str, options: processes.Command = ()) -> None:
         self.call("replace", old, new, "--wait", *options)
 
-    def await_repair(self) -> float:
-        """Returns when a server had been evicted and every page had two copies again."""
+    def await_repair(self, earlier_evictions: int = 0) -> float:
+        """Returns when one more server had been evicted and every page had two copies again."""
 
         def repaired() -> bool:
             status = self.status()
-            return bool(status["evictions"] > 0 and status["pages_short_of_copies"] == 0)
+            return bool(status["evictions"] > earlier_evictions and status["pages_short_of_copies"] == 0)
 
         return processes.wait_until(repaired, "the repair")
 

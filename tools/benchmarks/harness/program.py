@@ -98,7 +98,9 @@ def main(name: str, measure: Callable[[], Figures], headlines: Sequence[str],
     file.write_text(json.dumps(figures, indent=1) + "\n")
     print(f"wrote {file}")
     for key in ("wrong", "failed", *headlines):
-        if key in figures:
+        if isinstance(figures.get(key), dict):
+            show(key, figures[key])
+        elif key in figures:
             print(key, figures[key])
     if found := [key for key in ("wrong", "failed", *faults) if figures.get(key)]:
         sys.exit(f"{name}: {' and '.join(found)} must be 0")

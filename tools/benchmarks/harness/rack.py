@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 
-from harness import processes
+from harness import bare_tcp, processes
 from harness.machine import Cores
 from harness.pool import PROGRAM, Pool, keeping_logs
 
@@ -57,6 +57,14 @@ def unplug(name: str) -> float:
     return before
 
 
+def send_bare_tcp(pool: Pool, pages: int, pages_per_s: int, cores: list[int]) -> None:
+    """Into the port of server s0."""
+    script = [sys.executable, bare_tcp.__file__]
+    with processes.running([*entering(pool.pid("s0")), *script], cores) as receiver:
+        processes.await_line(receiver, "listening")
+        processes.run([*script, address_of(0), pages, pages_per_s], cores)
+
+
 @dataclass
 class Rack(Pool):
     link: Link
@@ -81,7 +89,7 @@ class Rack(Pool):
             self.start(f"d{number}", self.command("directory", "--name", f"d{number}"), self.cores.control)
 
     def plug_in(self, name: str, address: str) -> list[str]:
-        """Makes a server's namespace, and returns the start of a command that runs in it."""
+        """Makes a namespace on the switch, and returns the start of a command that runs in it."""
         holder = self.stack.enter_context(
             processes.running(["unshare", "--net", "sh", "-c", "echo ready; exec cat"], self.cores.control))
         processes.await_line(holder, "ready")
@@ -90,6 +98,11 @@ class Rack(Pool):
             f"link set {name} master switch up"])
         self.stack.callback(ip, [f"link delete {name}"])
         ip(["link set lo up", "link set eth0 up", f"address add {address}/16 dev eth0"], inside)
+        return inside
+
+    def plug_in_server(self, name: str, address: str) -> list[str]:
+        """Like plug_in(), behind a link of limited speed."""
+        inside = self.plug_in(name, address)
         limit = ["root", "tbf", "rate", self.link.rate, "burst", self.link.burst, "limit", self.link.queue]
         subprocess.run(["tc", "qdisc", "add", "dev", name, *limit], check=True)
         subprocess.run([*inside, "tc", "qdisc", "add", "dev", "eth0", *limit], check=True)
@@ -101,7 +114,8 @@ class Rack(Pool):
         server = self.command("server", "--name", name, "--zone", name, "--listen", f"{address}:7000",
                               *self.server_options)
         preload = ["env", f"LD_PRELOAD={processes.BUILD / 'libone_clock.so'}"] if self.link.leased else []
-        self.start(name, [*self.plug_in(name, address), *preload, *server], self.cores.of_server(number))
+        inside = self.plug_in_server(name, address)
+        self.start(name, [*inside, *preload, *server], self.cores.of_server(number))
 
         def has_joined() -> bool:
             return any(each["name"] == name and each["state"] == "up" for each in self.status()["servers"])
@@ -112,7 +126,7 @@ class Rack(Pool):
 @contextmanager
 def empty_rack(
     cores: Cores, servers: int, server_options: processes.Command, settings: Sequence[str], link: Link
-) -> Iterator[Pool]:
+) -> Iterator[Rack]:
     """Nothing moves in it unasked. The script must have called enter_namespaces()."""
     with processes.scratch_folder() as folder:
         rack = Rack(folder, cores, server_options, link)

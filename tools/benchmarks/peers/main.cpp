@@ -1,10 +1,14 @@
-// Puts the load of `pagepool bench` on the stores that the pool is compared with.
+// Puts the load of `pagepool bench` on the stores that the pool is compared with, or on a share of a region.
 #include <array>
+#include <cstdlib>
 
+#include "bench/pool_backend.h"
 #include "cli/load_command.h"
 #include "pagepool/pagepool.hpp"
 #include "peers/floor.h"
+#include "peers/share.h"
 #include "peers/valkey.h"
+#include "runtime/require.h"
 #include "runtime/units.h"
 
 namespace pagepool::peers {
@@ -57,11 +61,43 @@ void declare_valkey(const Command& program) {
   });
 }
 
+struct ShareOptions {
+  std::string region;
+  double from = 0;
+  double to = 1;
+  std::vector<std::string> agents;
+  LoadCommand command;
+};
+
+void declare_share(const Command& program) {
+  const auto options = std::make_shared<ShareOptions>();
+  const Command command =
+      program.subcommand("share", "Put load on a share of a pool's region, overwriting whatever it holds")
+          .required("--region", options->region, "A scratch region")
+          .option("--from", options->from, "Where the share begins, as a fraction of the region")
+          .option("--to", options->to, "Where it ends")
+          .option("--agent", options->agents,
+                  "Once for each agent that has an even part of the clients as guests");
+  options->command.declare(command);
+  command.run([options](const Invocation& call) {
+    require(options->agents.empty() || options->command.load.threads == 1, "--agent needs one thread");
+    const auto choose_agent = [&agents = options->agents](uint64_t client) {
+      // NOLINTNEXTLINE(concurrency-mt-unsafe): only a thread that connects reads it.
+      if (!agents.empty()) setenv("PAGEPOOL_AGENT", agents[client % agents.size()].c_str(), 1);
+    };
+    choose_agent(0);
+    const Options client{.config = call.config_path};
+    bench::PoolBackend whole(client, Client(client).open_region(options->region), nullptr, choose_agent);
+    Share share(whole, options->from, options->to);
+    return options->command.run(call, share);
+  });
+}
+
 }  // namespace
 }  // namespace pagepool::peers
 
 int main(int count, char** arguments) {
   using namespace pagepool::peers;
-  constexpr std::array kDeclarations{declare_floor_server, declare_floor, declare_valkey};
+  constexpr std::array kDeclarations{declare_floor_server, declare_floor, declare_valkey, declare_share};
   return pagepool::run_program(std::span(arguments, count), kDeclarations);
 }
