@@ -1,5 +1,7 @@
 # A server that comes back
 
+[A later entry](a-return-reads-no-page.md) makes the comparison cheap.
+
 A stall of one second evicted a server, and it came back empty. In release 0.1.0 that copied 253,953 pages when 57 had
 changed. At 1.25 TB a server it is 2.5 TB, there and back. Quicker takeover makes such evictions more common.
 

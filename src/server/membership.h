@@ -37,6 +37,7 @@ class Membership {
 
   /// Turns its copies into retained ones. It must be destroyed next.
   void retain_copies() {
+    context_.retained_copies.keep_scrubbers_place(scrubber_.next());
     auto unfinished = replicator_.unfinished();  // It reads the copies.
     context_.retained_copies.retain(context_.self, std::move(copies_), std::move(table_.runs),
                                     callers_.all_leases_end(), std::move(unfinished));
@@ -77,7 +78,7 @@ class Membership {
   Replicator replicator_{context_, copies_, partners_};
   Foresight foresight_{copies_.pages, replicator_};
   Mender mender_{context_, copies_, partners_, replicator_};
-  Backup backup_{context_, copies_, callers_, [this](PageKey key) { return mender_.suspects(key); }};
+  Backup backup_{context_, copies_, callers_};
   Scrubber scrubber_{context_, mender_};
   Transfers transfers_{context_, callers_, partners_, replicator_, mender_};
   Creditor creditor_{context_, callers_};

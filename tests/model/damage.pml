@@ -1,27 +1,55 @@
-/* One version of one page, of which one copy is damaged. Servers stall and come back, and none crashes.
+/* One version of one page. Servers stall and come back, and none crashes.
  *
  * Each has a member's store and a retained one. Any member may be given either role, which covers promotions, returns,
- * merges and resumes. A sound copy must always exist, and a primary must never give up on the page.
+ * merges and resumes. A primary must never give up on the page.
+ *
+ * With BAD_SERVERS = 1, that server's bits flip at any moment, and another must always have a sound copy. With 2, both
+ * whole copies are damaged unnoticed while a third server has a sound one, which must not be freed.
  */
 
 #define NONE 0
-#define DAMAGED 1
-#define SOUND 2
+#define MARKED 1 /* Damaged, and known to be. */
+#define HIDDEN 2 /* Damaged, and nobody has looked. */
+#define SOUND 3
 #define NOBODY SERVERS
 
 byte own[SERVERS], kept[SERVERS];
 bit away[SERVERS];
 byte primary = 0, incoming = NOBODY, backup = 1;
+byte bad = NOBODY;
 byte stalls;
 bit begun;
 bit copied; /* The fill may be reported. */
 bit asked_own[SERVERS], asked_kept[SERVERS];
 byte i, n;
 
-#ifdef WITHOUT_CHECKING_COMPARED
-#define MAY_SKIP true
+#ifdef WITHOUT_SENDERS_MARK
+#define SENDER_TRUSTS true
 #else
-#define MAY_SKIP (own[primary] == SOUND)
+#define SENDER_TRUSTS (own[primary] != MARKED)
+#endif
+
+#ifdef WITHOUT_RECEIVERS_MARK
+#define RECEIVER_TRUSTS true
+#else
+#define RECEIVER_TRUSTS (own[incoming] != MARKED)
+#endif
+
+/* A sender does not know of every third copy. So one bad server is checked without this rule. */
+#if BAD_SERVERS == 1 || defined(WITHOUT_CHECKING_COMPARED)
+#define READS_BYTES false
+#else
+#define HAS_THIRD(s) (s != primary && s != incoming && (own[s] != NONE || kept[s] != NONE))
+#define READS_BYTES (HAS_THIRD(0) || HAS_THIRD(1) || HAS_THIRD(2))
+#endif
+
+#define MAY_SKIP (SENDER_TRUSTS && RECEIVER_TRUSTS && (!READS_BYTES || own[primary] == SOUND))
+
+/* A page is checked as it is sent. */
+#ifdef WITHOUT_MARKING
+#define SENT(copy) (copy == SOUND -> SOUND : HIDDEN)
+#else
+#define SENT(copy) (copy == SOUND -> SOUND : MARKED)
 #endif
 
 #ifdef WITHOUT_AWAITING_ABSENT
@@ -44,31 +72,36 @@ byte i, n;
 #endif
 
 #ifdef WITHOUT_REFUSING_DAMAGE
-#define STORED(held, sent) sent
+#define STORED(held, copy) SENT(copy)
 #else
-#define STORED(held, sent) BETTER(held, sent)
+#define STORED(held, copy) (held == NONE || copy == SOUND -> SENT(copy) : held)
 #endif
 
 #define HAS_PRIMARY (primary != NOBODY)
 #define FILLS (HAS_PRIMARY && incoming != NOBODY && own[primary] != NONE)
-#define MENDS (HAS_PRIMARY && own[primary] == DAMAGED)
+#define MENDS (HAS_PRIMARY && (own[primary] == MARKED || own[primary] == HIDDEN))
 
-inline new_epoch() {
-  copied = false;
+inline forget_answers() {
   for (i : 0 .. SERVERS - 1) { asked_own[i] = false; asked_kept[i] = false }
   i = 0
 }
 
+inline new_epoch() {
+  copied = false;
+  forget_answers()
+}
+
 inline check_some_sound() {
-  for (i : 0 .. SERVERS - 1) { n = n + (own[i] == SOUND || kept[i] == SOUND) }
+  for (i : 0 .. SERVERS - 1) { n = n + (i != bad && (own[i] == SOUND || kept[i] == SOUND)) }
   assert(n > 0);
   i = 0; n = 0
 }
 
 active [SERVERS] proctype server() {
+  begun;
 end:
   do
-  :: d_step { !away[_pid] && begun && stalls < STALLS ->
+  :: d_step { !away[_pid] && stalls < STALLS ->
        stalls++; away[_pid] = true;
        kept[_pid] = BETTER(own[_pid], kept[_pid]); own[_pid] = NONE;
        if
@@ -78,6 +111,8 @@ end:
        :: else
        fi;
        new_epoch() }
+  :: d_step { _pid == bad && own[_pid] == SOUND -> own[_pid] = HIDDEN; forget_answers() }
+  :: d_step { _pid == bad && kept[_pid] == SOUND -> kept[_pid] = HIDDEN }
   :: d_step { away[_pid] -> away[_pid] = false }
   :: d_step { !away[_pid] && backup == NOBODY && primary != _pid -> primary = _pid; incoming = NOBODY; new_epoch() }
   :: d_step { !away[_pid] && backup == NOBODY && HAS_PRIMARY && primary != _pid -> incoming = _pid; new_epoch() }
@@ -106,10 +141,13 @@ end:
 
 active proctype repair() {
   atomic {
-    if
-    :: own[0] = SOUND; own[1] = DAMAGED
-    :: own[0] = DAMAGED; own[1] = SOUND
-    fi;
+#if BAD_SERVERS == 1
+    own[0] = SOUND; own[1] = SOUND;
+    select(bad : 0 .. SERVERS - 1);
+#else
+    own[0] = HIDDEN; kept[1] = HIDDEN; own[2] = SOUND;
+    backup = NOBODY;
+#endif
     begun = true
   }
 end:

@@ -266,13 +266,113 @@ TEST_F(Damage, AShardPassesOnAMendOfAPageThatItDoesNotHold) {
   EXPECT_EQ(passed[0].payload, filled(1));
 }
 
-TEST_F(Damage, AReturnedServerAsksForAPageThatItHasKeptDamaged) {
-  Placement placement = pair(kSecond, kNoShard, 2);
-  placement.incoming = kSuccessor;
-  placement.lineage = {.former = kSelf, .survivor = kSecond, .partial_backups = {kSuccessor}};
-  const LinkId survivor = come_back({{kRun, placement}});
-  tell(survivor, Versions{1, Epoch{2}, kRun, {kPage - kRun.first}, {raw(kStored.epoch)}, {kStored.count}});
-  EXPECT_THAT(network_.take_one<PagesReceived>(survivor).lacking, ElementsAre(kPage - kRun.first));
+/// The shard is the one that comes back.
+class DamageOfTheReturned : public Damage {
+ protected:
+  void rejoin() {
+    Placement placement = pair(kSecond, kNoShard, 2);
+    placement.incoming = kSuccessor;
+    placement.lineage = {.former = kSelf, .survivor = kSecond, .partial_backups = {kSuccessor}};
+    survivor_ = come_back({{kRun, placement}});
+  }
+  std::vector<uint32_t> lacking(Version version = kStored) {
+    tell(survivor_, Versions{1, Epoch{2}, kRun, {kPage - kRun.first}, {raw(version.epoch)}, {version.count}});
+    return network_.take<PagesReceived>(survivor_).back().message.lacking;
+  }
+
+  static constexpr Version kLater{Epoch{2}, 3};
+  LinkId survivor_{};
+};
+
+TEST_F(DamageOfTheReturned, ItAsksForAPageThatItHadFoundDamaged) {
+  pass(kStageSettings.heartbeat);
+  ASSERT_EQ(network_.noted("damaged_page_found"), 1);
+  rejoin();
+  EXPECT_THAT(lacking(), ElementsAre(kPage - kRun.first));
+}
+
+TEST_F(DamageOfTheReturned, ItReadsNoOtherPageAndLeavesThatToItsScrubber) {
+  rejoin();
+  EXPECT_THAT(lacking(), IsEmpty());
+  pass(kStageSettings.heartbeat);
+  EXPECT_EQ(network_.noted("damaged_page_found"), 1);
+}
+
+TEST_F(DamageOfTheReturned, ItAsksAgainForAPageThatAFillBroughtDamaged) {
+  rejoin();
+  const PageHeader header{kPage, kLater, page_checksum(kPage, filled(2)), true};
+  tell(survivor_, Pages{2, Purpose::kFill, Epoch{2}, kSecond, kRun, {header}}, filled(3));
+  EXPECT_THAT(lacking(kLater), ElementsAre(kPage - kRun.first));
+}
+
+TEST_F(DamageOfTheReturned, ItAsksAgainForAPageThatAWriteBroughtDamaged) {
+  rejoin();
+  Replicate write{
+      1, 1, Epoch{2}, kLater, page_checksum(kPage, filled(2)), {kPage, ClientId{2}, 2, kLater.count}};
+  write.form = Form::kDamagedPage;
+  tell(survivor_, write, filled(3));
+  ASSERT_EQ(stored().stamp.version, kLater);
+  EXPECT_THAT(lacking(kLater), ElementsAre(kPage - kRun.first));
+}
+
+/// The shard survives kStalled, whose server comes back as kThird. kSecond was a partial backup meanwhile.
+class DamageOfTheSurvivor : public Damage {
+ protected:
+  static constexpr ShardId kStalled{5};
+
+  void SetUp() override {
+    Damage::SetUp();
+    flip_bit();
+    run_.incoming = kSecond;
+    run_.lineage = {.former = kStalled, .survivor = kSelf, .partial_backups = {kSecond}};
+  }
+  void evict(bool is_awaited) {
+    tell_view({{.id = kStalled, .evicted = true, .stalled = is_awaited}}, {{kRun, run_}});
+    pass(kStageSettings.read_lease);
+  }
+  /// Whether the comparison notices a bit that flips now.
+  bool reads_the_page() {
+    flip_bit();
+    run_.epoch = Epoch{3};
+    run_.incoming = kThird;
+    run_.lineage.partial_backups.push_back(kThird);
+    tell_view({{kStalled, address_of(kStalled), true, kThird}}, {{kRun, run_}});
+    give_credit(kThird);
+    const auto versions = network_.take_one<Versions>(bulk(kThird));
+    tell(bulk(kThird), PagesReceived{versions.transfer, versions.range, 1, Receipt::kStored});
+    confirm_pages(kThird);
+    return network_.take<Filled>(directory()).empty();
+  }
+
+  Placement run_ = pair(kSelf, kNoShard, 2);
+};
+
+TEST_F(DamageOfTheSurvivor, ItReadsNoPageThatOnlyTheTwoHave) {
+  evict(true);
+  EXPECT_FALSE(reads_the_page());
+}
+
+TEST_F(DamageOfTheSurvivor, ItReadsAPageThatItHadBegunToCopyElsewhere) {
+  evict(false);
+  EXPECT_TRUE(reads_the_page());
+}
+
+TEST_F(DamageOfTheSurvivor, ItReadsAPageThatWasWrittenMeanwhile) {
+  const WriteRecord record{kPage, ClientId{2}, 2, 3};
+  tell_view({}, {{kRun, pair(kSecond, kSelf, 2)}});
+  const LinkId primary = connect_peer(kSecond);
+  tell(primary, Replicate{2, 2, Epoch{2}, {Epoch{2}, 3}, page_checksum(kPage, filled(1)), record}, filled(1));
+  tell(primary, Ping{2, now_, 0s, 3});
+  evict(true);
+  EXPECT_TRUE(reads_the_page());
+}
+
+TEST_F(DamageOfTheSurvivor, ItReadsAPageThatItHasFoundDamaged) {
+  flip_bit();
+  evict(true);
+  pass(kStageSettings.heartbeat);
+  flip_bit();
+  EXPECT_TRUE(reads_the_page());
 }
 
 TEST_F(Damage, AFullPartialBackupIsNotGivenUpBeforeItHasMendedThePrimary) {

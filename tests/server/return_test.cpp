@@ -307,7 +307,7 @@ TEST(Comparison, AWrittenExtentCostsAThousandthOfItsSizeOnTheWire) {
   };
   EXPECT_TRUE(std::ranges::equal(unpack_versions(message).value_or(std::vector<PageVersion>{}),
                                  store.versions_in(kKeys), same));
-  EXPECT_EQ(prefix_to_compare(store, {0, kEverything.end}, 2).range.end, kKeys.first + 256);
+  EXPECT_EQ(prefix_to_compare(store, {0, kEverything.end}, 2).range.end, kKeys.first + 2048);
 }
 
 }  // namespace

@@ -80,5 +80,23 @@ TEST_F(Scrub, ABusyShardDoesTheLeastAndThenCatchesUpByOnePassAtMost) {
   EXPECT_NEAR(run(hurried_, settings_.heartbeat / 2), kPages, 100);
 }
 
+TEST_F(Scrub, ItGoesOnFromWhereAnEvictionStoppedItOnceThePagesAreBack) {
+  Scrubber before(context_, mender_);
+  run(before, 1s);
+  const PageKey stopped_at = before.next();
+  ASSERT_GT(stopped_at, kLeastInASecond / 2);
+  const std::vector<PageVersion> versions = copies_.pages.versions_in(kEverything);
+  Copies kept{PageStore(frames_)};
+  kept.pages.take_matching(copies_.pages, versions);
+  retained_copies_.keep_scrubbers_place(stopped_at);
+  retained_copies_.retain(ShardId{1}, std::move(kept), {}, {});
+
+  Scrubber after(context_, mender_);
+  run(after, 1s);
+  retained_copies_.reuse(kEverything, {.lineage = {.former = ShardId{1}}}, false, versions, copies_);
+  const double checked = run(after, 100ms);
+  EXPECT_EQ(after.next(), stopped_at + static_cast<uint64_t>(checked));
+}
+
 }  // namespace
 }  // namespace pagepool

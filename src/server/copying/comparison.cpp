@@ -5,10 +5,11 @@
 namespace pagepool {
 namespace {
 
-/// A version takes three to eight bytes, so this many are no more than a page.
-constexpr uint64_t kVersionsPerPage = 512;
-/// The receiver checks each page that it has, and must not be long about a chunk.
-constexpr uint64_t kVersionsPerCredit = 128;
+/// A version takes about four bytes, so this many cost a link, and a credit, what a page does.
+constexpr uint64_t kVersionsPerPage = 1024;
+/// To pack or match so many takes a shard about as long as a chunk of pages. So does reading the others.
+constexpr uint64_t kMostVersionsPerChunk = 4096;
+constexpr int kMostPagesChecked = 128;
 constexpr uint64_t kMostKeysPerChunk = 32768;
 
 }  // namespace
@@ -17,19 +18,23 @@ constexpr uint64_t kMostKeysPerChunk = 32768;
 PageStore::Prefix prefix_to_compare(const PageStore& store, Range range, uint32_t credit) {
   const auto first = store.first_in(range);
   if (!first) return {range, 0};
-  const uint64_t keys = std::min(range.end - first->key, credit * kVersionsPerCredit);
+  const uint64_t keys = std::min({range.end - first->key, credit * kVersionsPerPage, kMostVersionsPerChunk});
   return {{range.first, first->key + keys},
-          static_cast<uint32_t>((keys + kVersionsPerCredit - 1) / kVersionsPerCredit)};
+          static_cast<uint32_t>((keys + kVersionsPerPage - 1) / kVersionsPerPage)};
 }
 
 Versions pack_versions(const PageStore& store, Range range) {
   Versions message{.range = range};
   PageKey next = range.first;
   Epoch epoch{};
-  for (const auto& [key, version] : store.versions_in(range)) {
-    message.gaps.push_back(static_cast<uint32_t>(key - next));
-    message.epoch_changes.push_back(raw(version.epoch) ^ raw(epoch));
-    message.counts.push_back(version.count);
+  const std::vector<PageVersion> pages = store.versions_in(range);
+  message.gaps.resize(pages.size());
+  message.epoch_changes.resize(pages.size());
+  message.counts.resize(pages.size());
+  for (size_t index = 0; const auto& [key, version] : pages) {
+    message.gaps[index] = static_cast<uint32_t>(key - next);
+    message.epoch_changes[index] = raw(version.epoch) ^ raw(epoch);
+    message.counts[index++] = version.count;
     next = key + 1;
     epoch = version.epoch;
   }
@@ -64,7 +69,7 @@ std::vector<uint32_t> lacking_of(const PageStore& store, Range range, std::span<
   for (const auto& [key, version] : wanted) {
     while (own != held.end() && own->key < key) ++own;
     if (own == held.end() || own->key != key || own->version < version ||
-        !store.find(key).value_or(StoredPage::unwritten(key)).intact())
+        (store.is_suspect(key) && !store.check(key)))
       offsets.push_back(static_cast<uint32_t>(key - range.first));
   }
   return offsets;
@@ -74,12 +79,17 @@ void Differences::add(Range compared, std::span<const uint32_t> offsets) {
   for (const uint32_t offset : offsets) keys_.push_back(compared.first + offset);
 }
 
-void Differences::add_damaged(const PageStore& store, Range compared) {
-  for (auto page = store.first_in(compared); page; page = store.first_in({page->key + 1, compared.end})) {
-    if (page->intact()) continue;
-    const auto place = std::ranges::lower_bound(keys_, page->key);
-    if (place == keys_.end() || *place != page->key) keys_.insert(place, page->key);
+PageKey Differences::add_damaged(const PageStore& store, Range compared, Epoch since) {
+  Range rest = prefix_to_compare(store, compared, UINT32_MAX).range;
+  for (int count = 0; count < kMostPagesChecked; ++count) {
+    const auto key = store.first_to_check(rest, since);
+    if (!key) return rest.end;
+    rest.first = *key + 1;
+    const auto place = std::ranges::lower_bound(keys_, *key);
+    const bool is_sent_anyway = place != keys_.end() && *place == *key;
+    if (!is_sent_anyway && !store.check(*key)) keys_.insert(place, *key);
   }
+  return rest.first;
 }
 
 PageStore::Prefix Differences::prefix(Range range, uint32_t pages) const {

@@ -20,7 +20,8 @@ namespace pagepool {
 /// How many pages would take as long on a link.
 [[nodiscard]] uint32_t pages_worth(const Versions& message);
 
-/// The offsets in `range` of the `wanted` pages that `store` does not have sound, at a version as new.
+/// The offsets in `range` of the `wanted` pages that `store` does not have at a version as new, or knows to
+/// be damaged.
 [[nodiscard]] std::vector<uint32_t> lacking_of(const PageStore& store, Range range,
                                                std::span<const PageVersion> wanted);
 
@@ -29,8 +30,9 @@ class Differences {
  public:
   /// Ranges must come in order.
   void add(Range compared, std::span<const uint32_t> offsets);
-  /// Adds the damaged pages in `compared`, of which add() must have had all.
-  void add_damaged(const PageStore& store, Range compared);
+  /// Reads the suspects in `compared`, of which add() must have had all, and the pages that were written from
+  /// epoch `since` on. Adds those that are damaged. It stops after a turn's work, and returns how far it got.
+  [[nodiscard]] PageKey add_damaged(const PageStore& store, Range compared, Epoch since);
 
   /// As PageStore::prefix(), but it may end sooner, which bounds the write records in one chunk.
   [[nodiscard]] PageStore::Prefix prefix(Range range, uint32_t pages) const;

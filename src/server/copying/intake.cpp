@@ -106,6 +106,7 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
     if (page.damaged && chunk.purpose != Purpose::kMerge) mender_.give_up(page.key);
     if (page.damaged && pages.find(page.key).value_or(StoredPage{}).stamp.version == page.version) continue;
     if (!pages.put(page.key, {page.version, page.checksum}, data)) return Receipt::kFull;
+    if (page.damaged) pages.check(page.key);
   }
   for (const WriteRecord& record : chunk.records) copies_.records.keep(record);
   if (reuses) {

@@ -11,7 +11,7 @@ constexpr size_t kMostReported = 64;
 
 Health Mender::probe(PageKey key) {
   const auto page = pages_.find(key);
-  if (!page || page->intact()) return Health::kIntact;
+  if (!page || pages_.check(key)) return Health::kIntact;
   // Small writes to its other sectors must wait too, or it may never stay at one version for long enough.
   pages_.forget_sectors(key);
   const LocalTable& table = context_.table;

@@ -30,10 +30,6 @@ class Mender {
 
   /// Checks a page, and starts mending it if need be. Parked accesses are woken when that ends.
   [[nodiscard]] Health probe(PageKey key);
-  /// Whether the page has been found damaged. It may have been written anew since.
-  [[nodiscard]] bool suspects(PageKey key) const {
-    return attempts_.contains(key) || given_up_.contains(key);
-  }
   /// What another copy has of one page.
   void on_answer(const Pages& answer, Bytes data);
   /// Sends another shard's answer on to its destination.

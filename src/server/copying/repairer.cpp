@@ -21,6 +21,7 @@ void Repairer::on_change(Range range, const Placement& placement) {
   const auto outdated = [&](const auto& item) { return item.range.overlaps(range); };
   std::erase_if(active_, outdated);
   std::erase_if(reported_, outdated);
+  follow_sharing(range, placement);
 
   if (placement.primary != context_.self || placement.incoming == kNoShard) return;
   Job job{range, placement.epoch, placement.incoming, placement.phase() == Phase::kMoving};
@@ -57,6 +58,27 @@ void Repairer::plan_merge(Job& job, const Placement& placement) const {
     const bool has_resumed = lineage.is_partial_backup(holder) && placement.has_copy_on(holder);
     if (!has_resumed && absentees_.may_return(whole)) job.absentee = whole;
   }
+}
+
+void Repairer::follow_sharing(Range range, const Placement& placement) {
+  if (placement.primary != context_.self || !placement.has_one_copy()) return shared_since_.erase(range);
+  if (placement.lineage.partial_backups.size() > 1) return;
+  for (const Range gap : shared_since_.gaps(range)) shared_since_.assign(gap, placement.epoch);
+}
+
+Epoch Repairer::third_copies_since(const Job& job) const {
+  const Placement& run = *context_.table.placement_of(job.range.first);
+  const auto is_third = [&](ShardId shard) {
+    const ShardId holder = context_.table.holder_of(shard);
+    return holder != context_.self && holder != job.incoming;
+  };
+  Epoch since{UINT64_MAX};
+  if (std::ranges::none_of(run.lineage.partial_backups, is_third) && !is_third(run.lineage.former) &&
+      !is_third(run.lineage.survivor))
+    return since;
+  if (!shared_since_.gaps(job.range).empty()) return Epoch{};
+  shared_since_.for_each(job.range, [&](Range /*part*/, Epoch epoch) { since = std::min(since, epoch); });
+  return since;
 }
 
 void Repairer::on_merged(ShardId origin, Range range) {
@@ -133,7 +155,9 @@ void Repairer::start_fill(Job& job) {
                           .origin = context_.self,
                           .range = job.range,
                           .insistent = to_partial_backup,
-                          .compares = job.compares};
+                          .compares = job.compares,
+                          .third_copies_since = job.compares ? third_copies_since(job) : Epoch{}};
+  if (to_partial_backup && !job.compares) shared_since_.assign(job.range, Epoch{});
   job.fill = transfers_.start(plan);
 }
 

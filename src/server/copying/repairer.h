@@ -72,6 +72,9 @@ class Repairer {
   };
 
   void plan_merge(Job& job, const Placement& placement) const;
+  void follow_sharing(Range range, const Placement& placement);
+  /// As in TransferPlan.
+  [[nodiscard]] Epoch third_copies_since(const Job& job) const;
   void resume_deferred();
   [[nodiscard]] Line& line_of(const Job& job) {
     return lines_.at((job.sources.empty() ? 2 : 0) + (job.copies_little() ? 0 : 1));
@@ -98,6 +101,8 @@ class Repairer {
   Absentees absentees_{context_};
   absl::btree_map<PageKey, Job> deferred_;  ///< Like a line, but their absentees are expected back.
   absl::btree_map<PageKey, Job> unmended_;  ///< Likewise, but each waits for a sound copy of its first page.
+  /// For the runs that this shard has survived: it has sent partial backups no page from before this epoch.
+  RangeMap<Epoch> shared_since_;
   std::vector<Job> active_;
   std::vector<Filled> reported_;
 };

@@ -16,6 +16,7 @@ constexpr size_t kMostMending = 256;
 }  // namespace
 
 void Scrubber::on_heartbeat() {
+  next_ = context_.retained_copies.take_scrubbers_place().value_or(next_);
   const double beat = seconds(context_.settings.heartbeat);
   const auto held = static_cast<double>(context_.frames.used());
   const double least = std::ceil(kLeastPagesPerSecond * beat);

@@ -19,6 +19,7 @@ class Scrubber {
 
   void on_heartbeat();
   void on_turn();
+  [[nodiscard]] PageKey next() const { return next_; }
 
  private:
   /// Stops early at the end of a pass.

@@ -9,8 +9,6 @@ constexpr uint32_t kMostPagesAsked = 32;
 constexpr size_t kMostUnmended = 16;
 /// The first may be the fault of one connection, or of a pause.
 constexpr uint32_t kStallsToBeUnreachable = 2;
-/// To check these takes about as long as to send a chunk.
-constexpr uint32_t kPagesCheckedPerChunk = 128;
 
 /// Nobody's data depends on it, so the operator's rate applies.
 bool is_elective(Priority priority) { return priority >= Priority::kDrain; }
@@ -196,17 +194,16 @@ void Transfers::on_stall(ShardId receiver) {
   partners_.drop_bulk_link(receiver);
 }
 
-// Equal versions do not show that either copy is sound, since one may have been made from the other. The end
-// of a fill frees all the rest, so it reads even the pages that it need not send.
+// The end of a fill frees every other copy, and equal versions do not show that either of its two is sound.
+// So it reads a page that it need not send if that is a suspect, or if a third copy may be there to mend it.
 void Transfers::follow_comparison(Transfer& transfer) {
   const TransferPlan& plan = transfer.plan_;
   const PageKey compared_to = transfer.comparison_->acknowledged_to_;
   if (plan.purpose != Purpose::kFill) return transfer.allow_to(compared_to);
   const PageStore& pages = context_.copies.pages;
   for (; transfer.allowed_to_ < compared_to && checks_left_ > 0; --checks_left_) {
-    const Range part = pages.prefix({transfer.allowed_to_, compared_to}, kPagesCheckedPerChunk).range;
-    plan.differences->add_damaged(pages, part);
-    transfer.allow_to(part.end);
+    const Range rest{transfer.allowed_to_, compared_to};
+    transfer.allow_to(plan.differences->add_damaged(pages, rest, plan.third_copies_since));
   }
   if (transfer.allowed_to_ < compared_to) context_.turn_by(context_.now);
 }

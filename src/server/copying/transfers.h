@@ -29,6 +29,8 @@ struct TransferPlan {
   std::weak_ptr<const Copies> retained;  ///< What it reads, unless `origin` is this shard.
   std::shared_ptr<const Copies> draft;   ///< Keeps `retained` alive, if that was made for this transfer.
   ShardId destination{};                 ///< As in Pages.
+  /// For a fill that compares: a third server may have the pages that were written from this epoch on.
+  Epoch third_copies_since{};
 
   /// The longest start of `part` that credit for `pages` pays for.
   [[nodiscard]] PageStore::Prefix prefix(const PageStore& store, Range part, uint32_t pages) const {

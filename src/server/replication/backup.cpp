@@ -81,7 +81,7 @@ bool Backup::follows_gap(const Replicate& write) {
 
 // A fill may have brought the page damaged, and its primary may have been mended since.
 bool Backup::must_check(const Replicate& write, const Placement& placement) const {
-  return placement.incoming == context_.self || is_suspect_(write.record.key) ||
+  return placement.incoming == context_.self || copies_.pages.is_suspect(write.record.key) ||
          write.base.count / kVersionsBetweenChecks != write.version.count / kVersionsBetweenChecks;
 }
 
@@ -95,7 +95,11 @@ Backup::Stored Backup::store(const Replicate& write, Bytes payload, const Placem
   std::optional<StoredPage> found = pages.find(key);
   const StoredPage& held = found ? *found : found.emplace(StoredPage::unwritten(key));
   if (held.stamp.version >= write.version) return Stored::kDone;
-  if (write.form != Form::kPatches) return pages.put(key, stamp, payload) ? Stored::kDone : Stored::kNoMemory;
+  if (write.form != Form::kPatches) {
+    if (!pages.put(key, stamp, payload)) return Stored::kNoMemory;
+    pages.check(key);
+    return Stored::kDone;
+  }
   if (!patches_fit(held, write, payload) || (must_check(write, placement) && !held.intact()))
     return Stored::kNeedsPage;
   return pages.patch(key, write.base, stamp, payload) ? Stored::kDone : Stored::kNoMemory;

@@ -4,7 +4,6 @@
 #include <absl/container/btree_set.h>
 
 #include <deque>
-#include <functional>
 #include <vector>
 
 #include "server/links/callers.h"
@@ -14,9 +13,8 @@ namespace pagepool {
 /// Applies the writes that primaries replicate to this shard.
 class Backup {
  public:
-  /// `is_suspect` says whether a page has been found damaged.
-  Backup(ShardContext& context, Copies& copies, Callers& callers, std::function<bool(PageKey)> is_suspect)
-      : context_(context), copies_(copies), callers_(callers), is_suspect_(std::move(is_suspect)) {}
+  Backup(ShardContext& context, Copies& copies, Callers& callers)
+      : context_(context), copies_(copies), callers_(callers) {}
 
   /// False if it has closed the link, whose later writes must then be ignored.
   [[nodiscard]] bool on_replicate(LinkId link, ShardId from, const Replicate& write, Bytes payload);
@@ -67,7 +65,6 @@ class Backup {
   ShardContext& context_;
   Copies& copies_;
   Callers& callers_;
-  std::function<bool(PageKey)> is_suspect_;
   std::vector<Early> early_;
   absl::btree_map<PageKey, Gap> gaps_;
   absl::btree_map<ShardId, Sender> primaries_;

@@ -63,6 +63,30 @@ void PageStore::forget_sectors(PageKey key) {
   if (Entry* entry = entry_of(key)) entry->summed = false;
 }
 
+bool PageStore::check(PageKey key) const {
+  const auto page = find(key);
+  const bool is_sound = !page || page->intact();
+  if (is_sound) {
+    suspects_.erase(key);
+  } else {
+    suspects_.insert(key);
+  }
+  return is_sound;
+}
+
+std::optional<PageKey> PageStore::first_to_check(Range range, Epoch since) const {
+  std::optional<PageKey> found;
+  if (const auto suspect = suspects_.lower_bound(range.first);
+      suspect != suspects_.end() && *suspect < range.end)
+    found = range.end = *suspect;
+  scan(range, [&](PageKey key, const Entry& entry) {
+    if (entry.version.epoch < since) return true;
+    found = key;
+    return false;
+  });
+  return found;
+}
+
 std::optional<StoredPage> PageStore::first_in(Range range) const {
   std::optional<StoredPage> found;
   scan(range, [&](PageKey key, const Entry& entry) {
@@ -105,6 +129,7 @@ Scan PageStore::describe(Range range) const {
 
 std::vector<PageVersion> PageStore::versions_in(Range range) const {
   std::vector<PageVersion> found;
+  found.reserve(std::min(range.size(), 8 * kChunkPages));
   scan(range, [&](PageKey key, const Entry& entry) {
     found.push_back({key, entry.version});
     return true;
@@ -155,6 +180,7 @@ bool PageStore::patch(PageKey key, Version base, PageStamp stamp, Bytes patches)
 }
 
 void PageStore::erase(Range range) {
+  if (!range.empty()) suspects_.erase(suspects_.lower_bound(range.first), suspects_.lower_bound(range.end));
   auto it = chunks_.lower_bound(range.first / kChunkPages);
   while (it != chunks_.end()) {
     const PageKey base = it->first * kChunkPages;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <memory>
@@ -56,6 +58,14 @@ class PageStore {
   [[nodiscard]] bool copy_if_sound(const StoredPage& page, Range bytes, MutableBytes copy) const;
   /// Makes the next copy_if_sound() check the whole page.
   void forget_sectors(PageKey key);
+
+  /// Whether the page is intact or absent. One that is not is a *suspect* until it passes a later check.
+  /// Whoever stores bytes that may be damaged must call this, so that a page which is no suspect can only
+  /// have been damaged by this server's own memory.
+  bool check(PageKey key) const;  // NOLINT(modernize-use-nodiscard)
+  [[nodiscard]] bool is_suspect(PageKey key) const { return !suspects_.empty() && suspects_.contains(key); }
+  /// The first key in `range` that is a suspect, or whose page was written at epoch `since` or later.
+  [[nodiscard]] std::optional<PageKey> first_to_check(Range range, Epoch since) const;
 
   enum class Use : uint8_t {
     kOther,
@@ -130,6 +140,7 @@ class PageStore {
 
   FramePool& frames_;
   ChunkIndex<Chunk> chunks_;
+  mutable absl::btree_set<PageKey> suspects_;
   /// The next is at the back. They may be stale, and are only ever prefetched.
   mutable boost::container::static_vector<const std::byte*, KeyGroup::static_capacity> next_reads_;
   mutable boost::container::static_vector<const void*, 2 * KeyGroup::static_capacity> waiting_;

@@ -45,6 +45,9 @@ class PageStore::OpenChunk {
 };
 
 void PageStore::take_matching(PageStore& old, std::span<const PageVersion> wanted) {
+  if (wanted.empty()) return;
+  suspects_.insert(old.suspects_.lower_bound(wanted.front().key),
+                   old.suspects_.upper_bound(wanted.back().key));
   while (!wanted.empty()) {
     const uint64_t number = wanted.front().key / kChunkPages;
     const auto end = std::ranges::lower_bound(wanted, (number + 1) * kChunkPages, {}, &PageVersion::key);

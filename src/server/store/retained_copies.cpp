@@ -13,6 +13,7 @@ auto pages_in(ByPage& pages, Range range) {
 /// False only if the system has no memory.
 bool store_write(Copies& copies, const UnfinishedWrite& write) {
   if (!write.record.conflict && !copies.pages.put(write.record.key, write.stamp, write.page)) return false;
+  copies.pages.check(write.record.key);
   copies.records.keep(write.record);
   return true;
 }
@@ -146,6 +147,14 @@ std::vector<StoredPage> RetainedCopies::find(PageKey key) const {
     if (const auto page = retained.copies->pages.find(key)) pages.push_back(*page);
   }
   return pages;
+}
+
+std::optional<PageKey> RetainedCopies::take_scrubbers_place() {
+  const auto has_pages = [](const auto& entry) {
+    return entry.second.copies->pages.first_in(kEverything).has_value();
+  };
+  if (!scrubbers_place_ || std::ranges::any_of(retained_, has_pages)) return std::nullopt;
+  return std::exchange(scrubbers_place_, std::nullopt);
 }
 
 std::vector<ShardId> RetainedCopies::shards() const {

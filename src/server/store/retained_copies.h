@@ -61,6 +61,11 @@ class RetainedCopies {
   void reuse(Range range, const Placement& run, bool is_primary, std::span<const PageVersion> wanted,
              Copies& own, bool are_stored = false);
 
+  /// Pages come back unread, so the scrubber must go on from where an eviction stopped it.
+  void keep_scrubbers_place(PageKey next) { scrubbers_place_ = scrubbers_place_.value_or(next); }
+  /// That place, once, when no page is left here.
+  [[nodiscard]] std::optional<PageKey> take_scrubbers_place();
+
   /// The copies of a page that take up memory here, whether or not they may be used.
   [[nodiscard]] std::vector<StoredPage> find(PageKey key) const;
   [[nodiscard]] std::vector<ShardId> shards() const;
@@ -82,6 +87,7 @@ class RetainedCopies {
   static const std::shared_ptr<Copies>& vouched_for(Retained& retained, Range range, ShardId former);
 
   absl::btree_map<ShardId, Retained> retained_;
+  std::optional<PageKey> scrubbers_place_;
 };
 
 }  // namespace pagepool
