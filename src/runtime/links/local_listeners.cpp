@@ -35,10 +35,11 @@ struct Listeners {
   bool has_stranger = false;
 };
 
-Listeners listeners_at(const Address& local, const Credentials& credentials) {
+Listeners sort_out(const std::vector<ListeningSocket>& sockets, const Address& local,
+                   const Credentials& credentials) {
   const std::string network = own_network();
   Listeners found;
-  for (const ListeningSocket& socket : listening_sockets(start_of_signed_names(credentials.pool))) {
+  for (const ListeningSocket& socket : sockets) {
     const auto has_signed = [&](const Key& key) {
       return socket.name.find(signature_of(socket.id, local, network, key)) != std::string::npos;
     };
@@ -51,10 +52,21 @@ Listeners listeners_at(const Address& local, const Credentials& credentials) {
   return found;
 }
 
+Listeners listeners_at(const Address& local, const Credentials& credentials) {
+  return sort_out(listening_sockets(start_of_signed_names(credentials.pool)), local, credentials);
+}
+
+/// Each listing walks all of the machine's Unix sockets, and one is enough to show that an agent is there.
+Listeners look_for_agent(const Address& local, const Credentials& credentials) {
+  const Listeners first =
+      sort_out(list_sockets_once(start_of_signed_names(credentials.pool)).sockets, local, credentials);
+  return first.signed_names.empty() ? listeners_at(local, credentials) : first;
+}
+
 }  // namespace
 
 Holder holder_of(const Address& local, const Credentials& credentials) {
-  const Listeners found = listeners_at(local, credentials);
+  const Listeners found = look_for_agent(local, credentials);
   if (!found.signed_names.empty()) return Holder::kAgent;
   return found.has_stranger ? Holder::kStranger : Holder::kNobody;
 }
@@ -80,7 +92,7 @@ Descriptor listen_locally(const Address& local, const Credentials& credentials) 
 }
 
 Descriptor connect_locally(const Address& local, const Credentials& credentials) {
-  const std::vector<Address> names = listeners_at(local, credentials).signed_names;
+  const std::vector<Address> names = look_for_agent(local, credentials).signed_names;
   if (names.empty()) {
     errno = ECONNREFUSED;
     return {};

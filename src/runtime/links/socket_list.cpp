@@ -27,6 +27,8 @@ struct ListedSocket {
   nlattr name;
 };
 
+}  // namespace
+
 SocketListing list_sockets_once(std::string_view prefix) {
   const struct {
     nlmsghdr header;
@@ -56,8 +58,6 @@ SocketListing list_sockets_once(std::string_view prefix) {
   }
   return found;
 }
-
-}  // namespace
 
 SocketId id_of_socket(const Descriptor& socket) {
   struct stat status {};

@@ -28,6 +28,9 @@ struct SocketListing {
   uint64_t digest = 0;  ///< Of all the listening sockets that were listed, whatever their names.
 };
 
+/// One listing of those sockets. What it has is so, but it may have skipped some.
+[[nodiscard]] SocketListing list_sockets_once(std::string_view prefix);
+
 /// The kernel lists sockets in parts, and goes on by counting. So while others come and go, it may skip one
 /// or repeat one. This takes listings until two agree, or a few have not, and gives each of their sockets
 /// once.
