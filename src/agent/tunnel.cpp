@@ -1,6 +1,8 @@
 #include "agent/tunnel.h"
 
 #include "base/check.h"
+#include "protocol/job_rows.h"
+#include "protocol/packed_layout.h"
 
 namespace pagepool::agent {
 namespace {
@@ -28,7 +30,8 @@ void Tunnel::open(LinkId link, Levels levels, uint32_t process, const Frame& fra
   Channel& channel = by_link_[link] = {.levels = levels,
                                        .process = process,
                                        .nonce = enrol->nonce,
-                                       .first = std::vector<std::byte>(size_of(frame))};
+                                       .first = std::vector<std::byte>(size_of(frame)),
+                                       .row = row_in_top(*enrol)};
   if (enrol->client == ClientId{} || enrol->seen.life != routes_.directory.life())
     channel.directories = std::move(enrol->directories);
   put_frame(channel.first, network_.pool(), frame);
@@ -71,7 +74,10 @@ void Tunnel::from_guest(LinkId link, const Frame& frame, Instant now) {
 // A packet for each process would keep the directory busy by itself. The agent can answer for it, because it
 // ends every channel when its own Presence goes unanswered.
 void Tunnel::hold_presence(LinkId link, Channel& channel, const Frame& frame, Instant now) {
-  if (!channel.presence.empty()) send_presences();
+  if (channel.presence) {
+    send_presence(channel);  // By itself, so that a guest which sends a flood runs out of answers.
+    send_presences();
+  }
   // A guest has no links to servers, so it has no say in which are sick.
   Presence said = codec::decode<Presence>(frame.fields).value_or(Presence{});
   Presence passed{said.expired, std::move(said.waits)};
@@ -82,18 +88,41 @@ void Tunnel::hold_presence(LinkId link, Channel& channel, const Frame& frame, In
     passed.samples = std::move(said.samples);
     passed.sample_weight = one_in;
   }
-  channel.presence = framed(network_.pool(), passed);
+  channel.presence = std::move(passed);
   presences_due_ =
       std::min(presences_due_, now + std::min(settings_.host_lease, settings_.host_retirement) / 5);
   network_.send(link, Presence{.stamp = routes_.directory.leaders_time(now)});
 }
 
+void Tunnel::send_presence(Channel& channel) {
+  if (!channel.presence) return;
+  network_.send(directory_, Carried{channel.number}, framed(network_.pool(), *channel.presence));
+  channel.presence.reset();
+}
+
+// The first guest of each row of `top` keeps its Presence, and reports the waits of the others too.
+void Tunnel::pack_presences() {
+  GuestsPresent pack;
+  absl::btree_map<std::string_view, std::vector<uint32_t>*> sums;
+  for (auto& [link, channel] : by_link_) {
+    if (!channel.presence || channel.presence->expired || !channel.presence->samples.empty()) continue;
+    if (std::vector<uint32_t>& waits = channel.presence->waits; !waits.empty()) {
+      std::vector<uint32_t>& sum = *sums.try_emplace(channel.row, &waits).first->second;
+      if (&sum == &waits) continue;
+      sum.resize(std::max(sum.size(), waits.size()));
+      std::transform(waits.begin(), waits.end(), sum.begin(), sum.begin(), std::plus());
+    }
+    pack.guests.push_back({channel.number, channel.presence->stamp});
+    channel.presence.reset();
+    channel.unanswered = std::max(channel.unanswered - 1, -kMostUnanswered);
+  }
+  if (!pack.guests.empty()) network_.send(directory_, pack);
+}
+
 void Tunnel::send_presences() {
   presences_due_ = kNever;
-  for (auto& [link, channel] : by_link_) {
-    if (!channel.presence.empty()) network_.send(directory_, Carried{channel.number}, channel.presence);
-    channel.presence.clear();
-  }
+  if (routes_.directory.format_level() >= kLevel4) pack_presences();
+  for (auto& [link, channel] : by_link_) send_presence(channel);
 }
 
 void Tunnel::from_directory(const Carried& carried, Bytes payload) {
@@ -141,6 +170,7 @@ bool Tunnel::learn(const RegionReply& reply) {
 }
 
 void Tunnel::pass_on(LinkId link, RegionReply& reply) {
+  std::ignore = unpack_layout(reply);  // The agent asks again for what it lacks.
   if (reply.position.index != 0 && learn(reply)) reply.layout = {{keys_of(reply.regions.front()), kAtAgent}};
   if (link != kNoLink) network_.send(link, reply);
 }

@@ -44,7 +44,8 @@ class Tunnel {
     uint64_t nonce = 0;
     std::vector<Address> directories;  ///< The guest's, unless its id shows that it is of this pool.
     std::vector<std::byte> first;      ///< What waits for a number.
-    std::vector<std::byte> presence;   ///< Its latest, until all go together.
+    std::string row;                   ///< What `top` lists its waits under.
+    std::optional<Presence> presence;  ///< Its latest, until all go together.
     int unanswered = 0;                ///< Its messages, less the directory's.
     bool enrolled = false;
   };
@@ -52,6 +53,8 @@ class Tunnel {
   /// Refuses the guest if it may mean another pool, and otherwise opens its channel if there is a directory.
   void start(LinkId link);
   void hold_presence(LinkId link, Channel& channel, const Frame& frame, Instant now);
+  void send_presence(Channel& channel);
+  void pack_presences();
   void send_presences();
   void follow_pool();
   void close_those_of_dead_guests(Instant now);

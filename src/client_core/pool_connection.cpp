@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "protocol/cache_messages.h"
+#include "protocol/packed_layout.h"
 #include "protocol/setting_entries.h"
 
 namespace pagepool {
@@ -253,7 +254,7 @@ bool PoolConnection::receive(const ProbeRequest& probe, Instant now) {
 }
 
 bool PoolConnection::receive(RegionReply& reply, Instant now) {
-  if (!is_valid(reply)) return false;
+  if (!unpack_layout(reply) || !is_valid(reply)) return false;
   directory_.on_told(reply.position);
   if (locator_.on_reply(reply, now)) user_.on_routes_changed(now);
   return calls_.on_reply(reply);

@@ -51,11 +51,18 @@ void Leader::on_guest(LinkId link, LinkId carrier, Levels levels, Instant now) {
   guest.agent = term_.outbox.peer(carrier)->client;
 }
 
+void Leader::on_guest_present(LinkId link, Instant stamp, Instant now) {
+  term_.watch.observe(now);
+  const Peer* peer = term_.outbox.peer(link);
+  if (peer != nullptr && !doubt_) clients_.on_heard(peer->client, stamp);
+}
+
 void Leader::on_frame(LinkId link, const Frame& frame, Instant now) {
   term_.watch.observe(now);
   const Peer* found = term_.outbox.peer(link);
   if (found == nullptr || doubt_) return;
-  const Peer peer = *found;
+  // The entry goes if the link is closed, and its texts would be dear to copy.
+  const Peer peer{.role = found->role, .shard = found->shard, .client = found->client};
   bool accepted = false;
   if (peer.role == Role::kOperator) {
     accepted = from_operator(link, frame);

@@ -11,6 +11,11 @@ constexpr size_t kMostChannels = 8192;
 }  // namespace
 
 bool Tunnels::on_frame(Leader& leader, LinkId link, const Frame& frame, Instant now) {
+  if (frame.type == GuestsPresent::kType) {
+    return leader.may_carry(link) && dispatch<GuestsPresent>(frame, [&](const GuestsPresent& present) {
+             pass_on(leader, link, present, now);
+           });
+  }
   const auto carried = frame.type == Carried::kType ? codec::decode<Carried>(frame.fields) : std::nullopt;
   if (!carried || !leader.may_carry(link)) return false;
   const LinkId channel = open(leader, link, *carried, now);
@@ -22,6 +27,16 @@ bool Tunnels::on_frame(Leader& leader, LinkId link, const Frame& frame, Instant 
     leader.on_close(channel, now);
   }
   return true;
+}
+
+void Tunnels::pass_on(Leader& leader, LinkId link, const GuestsPresent& present, Instant now) const {
+  const auto carrier = carriers_.find(link);
+  if (carrier == carriers_.end()) return;
+  const auto& channels = carrier->second.channels;
+  for (const PresentGuest& guest : present.guests) {
+    if (const auto open = channels.find(guest.channel); open != channels.end())
+      leader.on_guest_present(open->second, guest.stamp, now);
+  }
 }
 
 LinkId Tunnels::open(Leader& leader, LinkId link, const Carried& carried, Instant now) {

@@ -17,7 +17,7 @@ class Tunnels final : public ForwardingNetwork {
  public:
   explicit Tunnels(Network& network) : ForwardingNetwork(network) {}
 
-  /// False if `frame` is not a Carried that an agent could have sent.
+  /// False if `frame` is not a Carried or GuestsPresent that an agent could have sent.
   [[nodiscard]] bool on_frame(Leader& leader, LinkId link, const Frame& frame, Instant now);
   /// Ends the channels of a link that has closed.
   void on_close(LinkId link);
@@ -39,6 +39,7 @@ class Tunnels final : public ForwardingNetwork {
     uint64_t number = 0;
   };
 
+  void pass_on(Leader& leader, LinkId link, const GuestsPresent& present, Instant now) const;
   [[nodiscard]] LinkId open(Leader& leader, LinkId link, const Carried& carried, Instant now);
   /// Whether it is, or was, a channel.
   [[nodiscard]] bool is_ours(LinkId link) const { return raw(link) > last_id_; }

@@ -60,4 +60,16 @@ struct Carried {
   Levels levels;         ///< The guest's, when it opens.
 };
 
+struct PresentGuest {
+  uint64_t channel = 0;  ///< As in Carried.
+  Instant stamp{};       ///< As in Presence.
+};
+
+/// Agent to directory, in place of each of these guests' Presence, which has no more to say. It is not
+/// answered. Level 4.
+struct GuestsPresent {
+  static constexpr MessageType kType{119};
+  std::vector<PresentGuest> guests;
+};
+
 }  // namespace pagepool

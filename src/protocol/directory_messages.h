@@ -369,6 +369,7 @@ struct RegionReply {
   std::vector<RegionFacts> facts;  ///< For kDescribe: one for each of `regions`.
   /// For each of `regions`, the term that gave out its id. Another history may give out the same id.
   std::vector<uint64_t> issuers;
+  std::vector<uint64_t> packed_layout;  ///< In place of a long `layout`: see packed_layout.h. Level 4.
 };
 
 // Operators

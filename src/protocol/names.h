@@ -15,6 +15,10 @@ inline constexpr std::string_view kNameRule = "must have 1 to 255 bytes and no c
   return !name.empty() && name.size() <= kLongestName && std::ranges::none_of(name, is_control);
 }
 
+[[nodiscard]] inline bool is_numeral(std::string_view text) {
+  return !text.empty() && text.find_first_not_of("0123456789") == std::string_view::npos;
+}
+
 /// A new name must be, so that it can be typed and put in JSON. One that is stored already need not.
 [[nodiscard]] inline bool is_utf8(std::string_view text) {
   for (size_t at = 0; at < text.size();) {

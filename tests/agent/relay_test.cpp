@@ -1,3 +1,4 @@
+#include "protocol/packed_layout.h"
 #include "tests/agent/agent_story.h"
 
 namespace pagepool {
@@ -217,6 +218,57 @@ TEST_F(Relaying, PresencesAreAnsweredAtOnceAndGoToTheDirectoryTogether) {
   EXPECT_TRUE(network.take<Carried>(directory()).empty());
   pass(200ms);
   EXPECT_EQ(network.take<Carried>(directory()).size(), 2);
+}
+
+TEST_F(Relaying, AtLevel4PresencesGoInOneListAndEachJobsWaitsInOneSum) {
+  tell(directory(), Members{.format_level = kLevel4});
+  const std::array<std::pair<const char*, Presence>, 5> said{{{"17", {false, {1}}},
+                                                              {"17", {.waits = {2, 3}, .stamp = now + 1h}},
+                                                              {"18", {false, {4}}},
+                                                              {"17", {.stamp = now + 2h}},
+                                                              {"17", {true}}}};
+  std::vector<LinkId> guests;
+  for (const auto& [job, presence] : said) {
+    const LinkId guest = guests.emplace_back(accept());
+    tell(guest, Enrol{.name = "task", .nonce = raw(guest), .job = job});
+    tell(directory(), network.take_one<Carried>(directory()), framed(network.pool(), Enrolled{ClientId{7}}));
+    tell(guest, presence);
+  }
+  pass(settings.host_lease / 5);
+  EXPECT_EQ(codec::encode(network.take_one<GuestsPresent>(directory())),
+            codec::encode(GuestsPresent{{{2, said[1].second.stamp}, {4, said[3].second.stamp}}}));
+  const auto carried = network.take<Carried>(directory());
+  ASSERT_EQ(carried.size(), 3);
+  EXPECT_EQ(carried[0].payload, framed(network.pool(), Presence{false, {3, 3}}));
+  EXPECT_EQ(carried[1].payload, framed(network.pool(), said[2].second));
+  EXPECT_EQ(carried[2].payload, framed(network.pool(), said[4].second));
+
+  // Nothing answers a list, and yet only a flood ends a guest's link.
+  for (int round = 0; round < 200; ++round) {
+    tell(guests[3], Presence{});
+    pass(settings.host_lease / 5);
+  }
+  EXPECT_TRUE(network.is_open(guests[3]));
+  for (int round = 0; round < 200 && network.is_open(guests[3]); ++round) tell(guests[3], Presence{});
+  EXPECT_FALSE(network.is_open(guests[3]));
+}
+
+TEST_F(Relaying, APackedLayoutIsLearntAndNotPassedOn) {
+  const LinkId guest = accept();
+  tell(guest, Enrol{"guest", raw(guest)});
+  const auto channel = network.take_one<Carried>(directory());
+  const Region large{region.id + 1, 30, "large"};
+  const PageKey first = keys_of(large).first;
+  RegionReply reply{.tag = 1, .regions = {large}, .position = {1, 2}};
+  LayoutPacker packer(reply);
+  packer.add({first, first + 10}, {Epoch{11}, kA, kB});
+  packer.add({first + 10, first + 30}, {Epoch{12}, kC, kA, Condition::kMerging});
+  tell(directory(), channel, framed(network.pool(), reply));
+  EXPECT_TRUE(network.take_one<RegionReply>(guest).packed_layout.empty());
+  const std::vector<LocatedRun> learnt = agent.state().value_or(agent::SavedState{}).regions.at(1).layout;
+  ASSERT_EQ(learnt.size(), 2);
+  EXPECT_EQ(learnt[1].range, (Range{first + 10, first + 30}));
+  EXPECT_EQ(learnt[1].location, (Location{Epoch{12}, kC, kA, Condition::kMerging}));
 }
 
 TEST_F(Relaying, AGuestCannotBreakTheLinkToTheDirectory) {

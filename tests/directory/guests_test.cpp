@@ -65,6 +65,30 @@ TEST_F(Guests, ABadMessageEndsOnlyItsChannelWhichNeverOpensAgain) {
   EXPECT_EQ(clients()[1]["state"], "silent");
 }
 
+TEST_F(Guests, OnlyThoseThatTheirAgentListsArePresent) {
+  ask_through<Enrolled>(1, Enrol{"listed", 2});
+  ask_through<Enrolled>(2, Enrol{"silent", 3});
+  for (int second = 0; second < 12; ++second) {
+    deliver(leader().directory, link, GuestsPresent{{{1, now}, {77, now}}}, now);
+    ask<Presence>(link, Presence{});
+    run_for(1s);
+  }
+  ASSERT_EQ(clients().size(), 2);
+  EXPECT_EQ(clients()[1]["name"], "listed");
+  EXPECT_EQ(ask_through<RegionReply>(1, RegionCall{1, RegionVerb::kCreate, "r", 1}).status, Status::ok);
+}
+
+TEST_F(Guests, AListWithAnOldStampLetsNoCallThrough) {
+  ask_through<Enrolled>(1, Enrol{"paused", 2});
+  const Instant stamp = now;
+  for (int second = 0; second < 6; ++second) {
+    deliver(leader().directory, link, GuestsPresent{{{1, stamp}}}, now);
+    run_for(1s);
+  }
+  EXPECT_TRUE(carry(1, RegionCall{1, RegionVerb::kCreate, "r", 1}).at(0).empty());
+  EXPECT_TRUE(table().regions().empty());
+}
+
 TEST_F(Guests, AnAgentGetsALayoutOnce) {
   create("r", 1000);
   ask_through<Enrolled>(1, Enrol{"first", 2});

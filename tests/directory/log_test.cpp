@@ -192,6 +192,34 @@ TEST_F(Logs, SnapshotsBoundEtcdAndServeALateStandby) {
   expect_standbys_agree();
 }
 
+TEST_F(Logs, ASnapshotHasEachClientAsItWasAtTheCut) {
+  constexpr uint64_t kClients = 4000;
+  settings.snapshot_log_bytes = 4096;
+  start(3);
+  std::vector<LinkId> links;
+  const auto enrol = [&] {
+    links.push_back(leader().connect(Role::kClient, now));
+    deliver(leader().directory, links.back(), Enrol{std::string(200, 'n'), links.size()}, now);
+  };
+  while (links.size() < kClients) enrol();
+  // The clients that a snapshot takes last change while it is being written.
+  const uint64_t snapshots = leader().directory.counters().snapshots;
+  for (uint64_t round = 0; leader().directory.counters().snapshots == snapshots; ++round) {
+    const uint64_t last = kClients - 3 * round;
+    deliver(leader().directory, links[last - 1], Leave{}, now);
+    deliver(leader().directory, links[last - 2], RegionCall{1, RegionVerb::kCreate, std::to_string(round), 1},
+            now);
+    deliver(leader().directory, leader().connect(Role::kOperator, now),
+            AdminCall{Json{{"command", "fence"}, {"host", last - 2}}.dump()}, now);
+    enrol();
+    step();
+  }
+  EXPECT_GT(table().regions().size(), 10);
+  add_directory();
+  run_for(1s);
+  expect_standbys_agree();
+}
+
 TEST_F(Logs, ANewLeaderDropsAHalfMadeRegion) {
   start(2, {.overcommit = true});
   deliver(leader().directory, leader().connect(Role::kOperator, now),

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/packed_layout.h"
 #include "tests/directory/stage.h"
 
 namespace pagepool {
@@ -64,7 +65,14 @@ TEST_F(Placing, TwoServersFillToTheLastPageAndOneHoldsNothing) {
 
 TEST_F(Placing, FortyTerabytesOnSixtyFourServers) {
   start(64, {.overcommit = true});
-  ASSERT_EQ(create("r", 10'000'000'000).layout.size(), 38147);
+  RegionReply made = create("r", 10'000'000'000);
+  EXPECT_LT(codec::encode(made).size(), 38147 * 6);
+  ASSERT_TRUE(unpack_layout(made));
+  ASSERT_EQ(made.layout.size(), 38147);
+  for (const auto& [range, location] : made.layout) {
+    const auto* run = table().runs().find(range.first);
+    ASSERT_TRUE(run->range == range && location_of(run->value) == location) << range.first;
+  }
   for (const auto& [id, entry] : table().servers()) {
     EXPECT_THAT(entry.partners.size(), testing::AllOf(testing::Ge(8), testing::Le(16)));
     EXPECT_NEAR(static_cast<double>(entry.usage.copies) / 312'500'000, 1, 0.01);

@@ -152,6 +152,26 @@ TEST_F(Crowd, AllButTheFirstToTimeOutComeBackAndAreFencedTogether) {
   EXPECT_TRUE(table().clients().empty() && table().timed_out().empty());
 }
 
+TEST_F(Crowd, IsListedAndTimedOutAPartAtATime) {
+  constexpr size_t kClients = 5000;
+  constexpr size_t kMost = 1024;
+  enrol_all(kClients, false);
+  size_t listed = 0;
+  for (Json call{{"command", "hosts"}, {"from", 0}}; !call["from"].is_null();) {
+    Json page = admin(call);
+    EXPECT_LE(page["hosts"].size(), kMost);
+    for (const Json& client : page["hosts"]) EXPECT_EQ(client["id"], ++listed + 1);
+    call["from"] = page["next"];
+  }
+  EXPECT_EQ(listed, kClients);
+  run_until(
+      [&] {
+        EXPECT_LE(std::exchange(listed, table().clients().size()) - table().clients().size(), kMost);
+        return listed == 0;
+      },
+      2 * settings.host_retirement);
+}
+
 TEST_F(Crowd, OneTooManyIsToldSo) {
   enrol_all(directory::ClientService::kMostClients, false);
   const auto refused = ask<Refused>(leader().connect(Role::kClient, now), Enrol{"late", 1});

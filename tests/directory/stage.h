@@ -97,6 +97,7 @@ class Stage : public testing::Test {
   FakeShard& shard(const std::string& server);
 
   void step();
+  void step(FakeShard& shard);
   void run_for(Duration span);
   /// Returns how long it took. The test fails if that is over `limit`.
   Duration run_until(const std::function<bool()>& done, Duration limit = 30s);
@@ -144,7 +145,6 @@ class Stage : public testing::Test {
   std::map<PageKey, uint64_t> hot_pages;  ///< Accesses a second, beyond that.
 
  private:
-  void step(FakeShard& shard);
   void listen(FakeShard& shard);
   void report(FakeShard& shard);
   void sample(FakeShard& shard);

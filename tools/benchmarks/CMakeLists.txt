@@ -13,3 +13,9 @@ add_executable(start-ranks start_ranks.cpp)
 target_link_libraries(start-ranks PRIVATE pagepool_client)
 
 add_library(one_clock MODULE one_clock.cpp)
+
+# `make bench-crowd`.
+find_package(GTest REQUIRED)
+add_executable(leader-crowd EXCLUDE_FROM_ALL leader_crowd.cpp ${PROJECT_SOURCE_DIR}/tests/directory/stage.cpp)
+target_include_directories(leader-crowd PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(leader-crowd PRIVATE pagepool_directory GTest::gtest)

@@ -29,3 +29,8 @@ bench-peers: bench-program $(VALKEY)/bin/valkey-server
 bench-small: bench-program packages-interfaces $(VALKEY)/bin/valkey-server
 	cmake --build $(BUILD) -j $(JOBS) --target small-load pagepool_python
 	$(BENCH) tools/benchmarks/bench_small.py $(BENCH_FLAGS)
+
+.PHONY: bench-crowd
+bench-crowd: configure
+	cmake --build $(BUILD) -j $(JOBS) --target leader-crowd
+	$(BUILD)/leader-crowd $(BENCH_FLAGS)

@@ -48,8 +48,25 @@ Exit locate(const Invocation& call, const PageName& name) {
   return Exit::kOk;
 }
 
+/// The directory gives a part at a time. A client that comes back meanwhile is in two, and the later one
+/// counts.
+json list_clients(AdminClient& admin) {
+  std::map<uint64_t, std::pair<const char*, json>> by_id;
+  json part = admin.call({{"command", "hosts"}});
+  for (;; part = admin.call({{"command", "hosts"}, {"from", part.at("next")}})) {
+    for (const char* list : {"hosts", "timed_out"}) {
+      for (const json& client : std::exchange(part.at(list), json::array()))
+        by_id[client.at("id")] = {list, client};
+    }
+    if (!part.contains("next")) break;
+  }
+  for (auto& [id, listed] : by_id) part.at(listed.first).push_back(std::move(listed.second));
+  return part;
+}
+
 Exit clients(const Invocation& call, bool all) {
-  const json reply = AdminClient(call.config()).call({{"command", "hosts"}});
+  AdminClient admin(call.config());
+  const json reply = list_clients(admin);
   const auto job_of = [](const json& client) {
     const json job = client.value("job", json());
     return job.is_null() ? "?" : printable(job);

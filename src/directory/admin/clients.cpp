@@ -1,27 +1,17 @@
 // The commands that list clients and shut them out.
-#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <charconv>
 
 #include "directory/admin/admin.h"
+#include "protocol/names.h"
 
 namespace pagepool::directory {
 namespace {
 
-bool is_numeral(std::string_view text) {
-  return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
-}
+constexpr size_t kMostListedAtOnce = 1024;
 
 bool was_issued(const Table& table, uint64_t id) { return id > 0 && id <= raw(table.totals().newest_client); }
-
-/// The clients that have timed out and not come back, by their ids.
-std::map<ClientId, const ClientRecord*> absent_clients(const Table& table) {
-  std::map<ClientId, const ClientRecord*> absent;
-  for (const auto& [id, client] : table.timed_out()) absent[client_id(client)] = &client;
-  for (const auto& [id, client] : table.clients()) absent.erase(client_id(client));
-  return absent;
-}
 
 /// The live client with this name, if any, and then every other that could come back with it.
 std::vector<ClientId> clients_named(const ClientService& clients, const Table& table, const Fields& fields,
@@ -62,11 +52,7 @@ std::vector<ClientId> clients_called(const ClientService& clients, const Table& 
   if (is_numeral(word)) std::from_chars(word.data(), word.data() + word.size(), id);
   if (fields.has("job") || !was_issued(table, id)) return clients_named(clients, table, fields, word);
   // Any number among the names is enough for doubt: the client that had this one may have just left.
-  const auto is_numbered = [](const auto& listed) { return is_numeral(listed.second.name); };
-  const auto has_this_name = [&](const auto& listed) { return listed.second.name == word; };
-  if (std::ranges::none_of(table.clients(), is_numbered) &&
-      std::ranges::none_of(table.timed_out(), has_this_name))
-    return {ClientId{id}};
+  if (!table.client_lookup().has_numbered() && table.clients_named(word).empty()) return {ClientId{id}};
   const auto listed = table.clients().find(ClientId{id});
   if (listed != table.clients().end() && listed->second.name == word)
     return clients_named(clients, table, fields, word);
@@ -104,6 +90,24 @@ Json describe_doubtful(const ClientService& clients, std::vector<ClientId> untol
   return {{"count", untold.size()}, {"names", std::move(names)}};
 }
 
+Json describe_client(const ClientService& clients, const Term& term, const ClientRecord& client) {
+  Json described;
+  described["id"] = raw(client_id(client));
+  described["name"] = client.name;
+  const std::string* job = clients.jobs().job_of(client);
+  described["job"] = job != nullptr ? Json(*job) : Json();
+  if (client.timed_out_at != 0) return described;
+  const ClientService::Attendance& attendance = clients.attendance(client.id);
+  const Duration silence = term.now() - attendance.heard;
+  const char* const state = attendance.expired ? "expired" : "live";
+  described["state"] = attendance.link == kNoLink || silence > term.settings.host_lease ? "silent" : state;
+  described["silent_ms"] = silence / 1ms;
+  if (client.agent == ClientId{}) return described;
+  const auto agent = term.table.clients().find(client.agent);
+  described["agent"] = raw(agent != term.table.clients().end() ? client_id(agent->second) : client.agent);
+  return described;
+}
+
 Json await_retired(ClientService& clients, const Table& table, const Fields& fields) {
   fields.allow({"retired_by", "name"});
   const std::string name = fields.has("name") ? fields.text("name") : "";
@@ -131,29 +135,23 @@ Json fence_job(ClientService& clients, const Table& table, const Fields& fields)
 }  // namespace
 
 Json Admin::clients(const Fields& fields) const {
-  fields.allow({});
-  const auto describe = [&](const ClientRecord& client) {
-    const std::string* job = clients_.jobs().job_of(client);
-    return Json{
-        {"id", raw(client_id(client))}, {"name", client.name}, {"job", job != nullptr ? Json(*job) : Json()}};
-  };
-  Json clients = Json::array();
-  for (const auto& [id, client] : term_.table.clients()) {
-    const ClientService::Attendance& attendance = clients_.attendance(id);
-    const Duration silence = term_.now() - attendance.heard;
-    const char* const state = attendance.expired ? "expired" : "live";
-    clients.push_back(describe(client));
-    clients.back().update(
-        {{"state", attendance.link == kNoLink || silence > term_.settings.host_lease ? "silent" : state},
-         {"silent_ms", silence / 1ms}});
-    if (client.agent == ClientId{}) continue;
-    const auto agent = term_.table.clients().find(client.agent);
-    clients.back()["agent"] =
-        raw(agent != term_.table.clients().end() ? client_id(agent->second) : client.agent);
+  fields.allow({"from"});
+  const Table& table = term_.table;
+  // A program of release 0.3.0 would take a part for the whole.
+  const bool takes_parts = term_.outbox.peer(term_.commander)->levels.newest >= kLevel4;
+  Json reply{{"hosts", Json::array()}, {"timed_out", Json::array()}};
+  size_t seen = 0;
+  for (const ClientRecord* client = table.first_client_from(ClientId{fields.number_or("from", 0)});
+       client != nullptr; client = table.first_client_from(ClientId{raw(client->id) + 1})) {
+    if (takes_parts && seen++ == kMostListedAtOnce) {
+      reply["next"] = raw(client->id);
+      break;
+    }
+    if (client == &clients_.record(client->id))
+      reply[client->timed_out_at == 0 ? "hosts" : "timed_out"].push_back(
+          describe_client(clients_, term_, *client));
   }
-  Json timed_out = Json::array();
-  for (const auto& [id, client] : absent_clients(term_.table)) timed_out.push_back(describe(*client));
-  return {{"hosts", std::move(clients)}, {"timed_out", std::move(timed_out)}};
+  return reply;
 }
 
 Json Admin::fence(const Fields& fields) {

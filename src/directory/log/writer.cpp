@@ -8,6 +8,14 @@ constexpr size_t kBatchBytes = 256 << 10;
 /// A chunk rides along with a commit that a frozen slice may be waiting for.
 constexpr size_t kChunkBytes = 32 << 10;
 
+ClientId client_changed_by(const Change& change) {
+  if (const auto* record = std::get_if<ClientRecord>(&change)) return record->id;
+  if (const auto* retire = std::get_if<RetireClient>(&change)) return retire->id;
+  if (const auto* finish = std::get_if<FinishRegion>(&change)) return finish->caller.client;
+  if (const auto* drop = std::get_if<DropRegion>(&change)) return drop->caller.client;
+  return {};
+}
+
 }  // namespace
 
 LogWriter::LogWriter(StoreKeys keys, Table& table, Head head, std::optional<std::string> stored_head,
@@ -26,6 +34,7 @@ void LogWriter::record(const Change& change) {
   if (const auto* run = std::get_if<Run>(&change)) save_runs(run->range);
   if (const auto* drop = std::get_if<DropRegion>(&change))
     save_runs(keys_of(table_.regions().at(drop->id).region));
+  save_client(client_changed_by(change));
   table_.apply(change);
   queue_.back().until = table_.position();
 }
@@ -91,6 +100,8 @@ void LogWriter::cut_snapshot(StoreTransaction& transaction) {
   snapshot_ = {.index = head_.position.index};
   table_.describe_records([&](const Change& change) { save(change); });
   unsaved_.assign(kEverything, {});
+  unsaved_clients_.assign({1, raw(table_.totals().newest_client) + 1}, {});
+  unsaved_nonces_ = table_.fenced_nonces().in_order();
   logged_before_snapshot_ = head_.logged_bytes;
   // Earlier leaders may have left snapshots unfinished.
   transaction.deletes.push_back(
@@ -109,12 +120,33 @@ void LogWriter::save_runs(Range keys) {
   unsaved_.erase(keys);
 }
 
-void LogWriter::add_chunk(StoreTransaction& transaction) {
-  while (chunks_.size() == 1 && !unsaved_.empty()) {
-    const PageKey next = unsaved_.first_from(0)->range.first;
+void LogWriter::save_client(ClientId id) {
+  if (unsaved_clients_.find(raw(id)) == nullptr) return;
+  unsaved_clients_.erase({raw(id), raw(id) + 1});
+  const ClientRecord* record = table_.first_client_from(id);
+  if (record != nullptr && record->id == id) save(*record);
+}
+
+bool LogWriter::save_next() {
+  if (const auto* ids = unsaved_clients_.first_from(0)) {
+    const ClientRecord* record = table_.first_client_from(ClientId{ids->range.first});
+    unsaved_clients_.erase({0, record != nullptr ? raw(record->id) : kEverything.end});
+    if (record != nullptr) save_client(record->id);
+  } else if (!unsaved_nonces_.empty()) {
+    save(FencedNonce{unsaved_nonces_.front()});
+    unsaved_nonces_.pop_front();
+  } else if (const auto* keys = unsaved_.first_from(0)) {
+    const PageKey next = keys->range.first;
     const auto* run = table_.runs().first_from(next);
     save_runs({next, run != nullptr ? run->range.end : kEverything.end});
+  } else {
+    return false;
   }
+  return true;
+}
+
+void LogWriter::add_chunk(StoreTransaction& transaction) {
+  for (bool has_more = true; has_more && chunks_.size() == 1;) has_more = save_next();
   transaction.puts.push_back({keys_.chunk(snapshot_.index, snapshot_.chunks++),
                               encode_entry({head_.position.term, snapshot_.index}, chunks_.front())});
   snapshot_.bytes += chunks_.front().size();

@@ -56,6 +56,9 @@ class LogWriter {
   void cut_snapshot(StoreTransaction& transaction);
   void save(const Change& change);
   void save_runs(Range keys);
+  void save_client(ClientId id);
+  /// False once it has taken everything.
+  [[nodiscard]] bool save_next();
   void add_chunk(StoreTransaction& transaction);
 
   StoreKeys keys_;
@@ -75,6 +78,8 @@ class LogWriter {
   std::deque<std::string> chunks_;
   /// The keys whose runs it has yet to take. It takes them a chunk at a time, and any before they change.
   RangeSet unsaved_;
+  RangeSet unsaved_clients_;  ///< Likewise, by their ids.
+  std::deque<uint64_t> unsaved_nonces_;
   uint64_t logged_before_snapshot_ = 0;
 };
 

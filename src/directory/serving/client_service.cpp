@@ -4,26 +4,14 @@
 
 #include "base/check.h"
 #include "directory/serving/format_gate.h"
-#include "protocol/names.h"
+#include "protocol/job_rows.h"
 
 namespace pagepool::directory {
 namespace {
 
-/// The most clients that one turn times out or fences, so that it ends soon.
-constexpr size_t kMostAtOnce = 4096;
+/// The most clients that one turn looks at for silence, or fences, so that it ends soon.
+constexpr size_t kMostAtOnce = 512;
 constexpr size_t kMostFences = 4096;
-
-/// Processes with no job go together if they differ only in the number at the end of their names. One that
-/// has not chosen a name has "hostname:pid", and goes by its program.
-std::string row_in_top(const Enrol& enrol) {
-  if (!enrol.job.empty()) return enrol.job;
-  const size_t stem = enrol.name.find_last_not_of("0123456789") + 1;
-  const bool is_numbered = stem < enrol.name.size();
-  if ((stem == 0 || (is_numbered && enrol.name[stem - 1] == ':')) && is_valid_name(enrol.program))
-    return enrol.program;
-  const size_t end = enrol.name.find_last_not_of("-_./:# ", stem - 1) + 1;
-  return is_numbered && stem > 0 && end > 0 ? enrol.name.substr(0, end) : enrol.name;
-}
 
 void label(Peer& peer, const Enrol& enrol) {
   peer.job = row_in_top(enrol);
@@ -36,10 +24,17 @@ void label(Peer& peer, const Enrol& enrol) {
 
 ClientService::ClientService(Term& term, CachePermits& caches)
     : term_(term), caches_(caches), index_(term.table), jobs_(term, index_), retirements_(term) {
+  attendance_.reserve(kMostClients);  // Or some later turn would move them all.
   for (const auto& [id, client] : term_.table.clients()) {
-    attendance_[id] = {.nonce = client.nonce, .heard = term_.now(), .running = term_.now()};
+    attend(id, client.nonce);
     by_nonce_[client.nonce] = id;
   }
+}
+
+void ClientService::attend(ClientId client, uint64_t nonce) {
+  const Instant now = term_.now();
+  attendance_[client] = {.nonce = nonce, .heard = now, .in_touch = now, .running = now};
+  by_silence_.emplace_hint(by_silence_.end(), now, client);
 }
 
 void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
@@ -116,29 +111,36 @@ ClientId ClientService::admit(LinkId link, const Enrol& enrol, const ClientRecor
   jobs_.on_enrol(record, enrol.job);
   const bool is_alone = by_nonce_.emplace(enrol.nonce, record.id).second;
   POOL_CHECK(is_alone, "client {} would have two live ids", record.name);
-  attendance_[record.id].nonce = enrol.nonce;
+  attend(record.id, enrol.nonce);
   term_.record(record);
   index_.add(record);
   term_.views.on_enrolled({record.id, enrol.nonce});
   return record.id;
 }
 
-void ClientService::on_presence(ClientId client, const Presence& presence) {
-  Attendance& attendance = attendance_.at(client);
-  attendance.was_silent = may_be_late(client) || presence.expired;
+void ClientService::hear(Attendance& attendance, Instant stamp, bool expired) {
+  attendance.was_silent = attendance.may_be_late(term_.now(), term_.settings) || expired;
   attendance.heard = term_.now();
   attendance.knows_id = true;
   // It may have waited on the way, with a call behind it, so its arrival counts only for want of a stamp.
-  const Instant sent = presence.stamp == Instant{} ? term_.now() : std::min(presence.stamp, term_.now());
+  const Instant sent = stamp == Instant{} ? term_.now() : std::min(stamp, term_.now());
   attendance.running = std::max(attendance.running, sent);
-  attendance.expired = presence.expired;
+  attendance.expired = expired;
+}
+
+void ClientService::on_heard(ClientId client, Instant stamp) {
+  if (const auto live = attendance_.find(client); live != attendance_.end()) hear(live->second, stamp, false);
+}
+
+void ClientService::on_presence(ClientId client, const Presence& presence) {
+  Attendance& attendance = attendance_.at(client);
+  hear(attendance, presence.stamp, presence.expired);
   waits_.add(presence.waits, term_.now());
   term_.outbox.send(attendance.link, Presence{.expired = presence.expired, .stamp = term_.now()});
 }
 
 bool ClientService::may_be_late(ClientId client) const {
-  const Attendance& attendance = attendance_.at(client);
-  return attendance.was_silent || term_.now() - attendance.running > term_.settings.host_lease;
+  return attendance_.at(client).may_be_late(term_.now(), term_.settings);
 }
 
 void ClientService::on_report(const Report& report) {
@@ -169,6 +171,7 @@ void ClientService::hang_up(Attendance& attendance) {
 void ClientService::dismiss(ClientId client) {
   by_nonce_.erase(attendance_.at(client).nonce);
   hang_up(attendance_.at(client));
+  by_silence_.erase({attendance_.at(client).in_touch, client});
   attendance_.erase(client);
 }
 
@@ -256,21 +259,34 @@ void ClientService::run() {
     retirements_.run();
     answer_takeovers();
   }
-  const Duration limit = term_.longest().host_retirement;
-  if (!trigger_.fires(term_.now(), std::min<Duration>(limit / 8, 1s))) return;
+  const Duration period = std::min<Duration>(term_.longest().host_retirement / 8, 1s);
+  if (!trigger_.fires(term_.now(), period) && !has_more_silent_) return;
   // One that was left out would never time out, and a fence would leave its link open.
-  POOL_CHECK(attendance_.size() == term_.table.clients().size(), "{} of {} live clients are watched",
-             attendance_.size(), term_.table.clients().size());
+  POOL_CHECK(by_silence_.size() == term_.table.clients().size(), "{} of {} live clients are watched",
+             by_silence_.size(), term_.table.clients().size());
+  has_more_silent_ = time_out_silent();
+  forget_oldest_timed_out();
+}
+
+bool ClientService::time_out_silent() {
+  const Duration limit = term_.longest().host_retirement;
+  // After a stall of our own, a client gets a little time to be heard.
+  const auto is_long_ago = [&](Instant then) {
+    return term_.now() - then > limit && term_.watch.since(then) > limit / 64;
+  };
   std::vector<ClientId> absent;
-  for (const auto& [client, attendance] : attendance_) {
-    if (absent.size() == kMostAtOnce) break;
-    if (term_.now() - attendance.heard <= limit) continue;
-    const Instant heard = last_in_touch(client);
-    // After a stall of our own, a client gets a little time to be heard.
-    if (term_.now() - heard > limit && term_.watch.since(heard) > limit / 64) absent.push_back(client);
+  size_t looks = 0;
+  for (; looks < kMostAtOnce && !by_silence_.empty() && is_long_ago(by_silence_.begin()->first); ++looks) {
+    const ClientId client = by_silence_.extract(by_silence_.begin()).value().second;
+    const Instant in_touch = attendance_.at(client).in_touch = last_in_touch(client);
+    if (is_long_ago(in_touch)) {
+      absent.push_back(client);
+    } else {
+      by_silence_.emplace(in_touch, client);
+    }
   }
   for (const ClientId client : absent) time_out(client);
-  forget_oldest_timed_out();
+  return looks == kMostAtOnce;
 }
 
 void ClientService::shut_out(ClientId client, std::string_view why, LinkId asker) {
@@ -295,23 +311,20 @@ bool ClientService::fence(ClientId client) {
       index, [&](const auto& writer) { return std::ranges::count(writer.ids, client) > 0; });
 }
 
-ClientService::Roll ClientService::roll_of(const Job& job) const {
-  Roll roll;
-  for (const auto* records : {&term_.table.clients(), &term_.table.timed_out()}) {
-    for (const auto& [id, record] : *records) {
-      if (client_id(record) > job.newest) continue;
-      if (jobs_.is_in(record, job.name)) {
-        roll.members.push_back(client_id(record));
-      } else if (jobs_.job_of(record) == nullptr && record.levels.include(term_.format_level())) {
-        roll.untold.push_back(client_id(record));
-      }
+ClientService::Roll ClientService::roll_of(const Job& job, size_t most) const {
+  absl::btree_set<ClientId> members;
+  absl::btree_set<ClientId> untold;
+  term_.table.client_lookup().visit_candidates(job.name, [&](ClientId id) {
+    const ClientRecord& record = index_.record(id);
+    if (client_id(record) > job.newest) return true;
+    if (jobs_.is_in(record, job.name)) {
+      members.insert(client_id(record));
+    } else if (jobs_.job_of(record) == nullptr && record.levels.include(term_.format_level())) {
+      untold.insert(client_id(record));
     }
-  }
-  for (std::vector<ClientId>* ids : {&roll.members, &roll.untold}) {
-    std::ranges::sort(*ids);
-    ids->erase(std::unique(ids->begin(), ids->end()), ids->end());
-  }
-  return roll;
+    return members.size() < most;
+  });
+  return {{members.begin(), members.end()}, {untold.begin(), untold.end()}};
 }
 
 ClientService::JobFence ClientService::fence(const Job& job) {
@@ -319,7 +332,7 @@ ClientService::JobFence ClientService::fence(const Job& job) {
   const auto earlier = job_fences_.find(job);
   if (earlier != job_fences_.end() && earlier->second.untold == 0)
     return {has_stopped(job, earlier->second.index)};
-  Roll roll = roll_of(job);
+  Roll roll = roll_of(job, kMostAtOnce + 1);
   const size_t count = std::min(roll.members.size(), kMostAtOnce);
   if (count > 0)
     term_.add_event("host_fenced", fmt::format("{} clients of job {} are fenced", count, job.name));

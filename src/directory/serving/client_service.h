@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include "directory/serving/cache_permits.h"
 #include "directory/serving/client_index.h"
 #include "directory/serving/client_jobs.h"
@@ -39,20 +41,27 @@ class ClientService {
     uint64_t nonce = 0;
     LinkId link{};
     Instant heard{};
-    Instant running{};  ///< The client is known to have sent something on `link` at this time or later.
-    Instant leased{};   ///< When a shard last said that the client has a lease there.
+    Instant in_touch{};  ///< As of the last look at it, which comes only once that is long ago.
+    Instant running{};   ///< The client is known to have sent something on `link` at this time or later.
+    Instant leased{};    ///< When a shard last said that the client has a lease there.
     /// When one last said so while the client was not being heard here. Its guests, whom shards do not list,
     /// had no way to be heard then either.
     Instant cut_off{};
     bool knows_id = false;  ///< It has shown that to this leader.
     bool expired = false;
     bool was_silent = false;  ///< For longer than a lease, or has said that it lapsed, on `link`.
+
+    [[nodiscard]] bool may_be_late(Instant now, const Settings& settings) const {
+      return was_silent || now - running > settings.host_lease;
+    }
   };
 
   ClientService(Term& term, CachePermits& caches);
 
   void on_enrol(LinkId link, const Enrol& enrol);
   void on_presence(ClientId client, const Presence& presence);
+  /// A Presence with only a stamp, which needs no answer. The client may be retired.
+  void on_heard(ClientId client, Instant stamp);
   /// Whether what now comes on the client's link may have been sent more than a lease ago. A client that
   /// still has its lease sends its call again on a new link.
   [[nodiscard]] bool may_be_late(ClientId client) const;
@@ -73,7 +82,8 @@ class ClientService {
   /// The same of every client that was retired by `index`, and had `name` unless that is empty. It retires
   /// nobody.
   [[nodiscard]] bool have_stopped(uint64_t index, const std::string& name);
-  [[nodiscard]] Roll roll_of(const Job& job) const;
+  /// It stops at `most` members.
+  [[nodiscard]] Roll roll_of(const Job& job, size_t most = SIZE_MAX) const;
 
   [[nodiscard]] const ClientJobs& jobs() const { return jobs_; }
   /// The latest record of the client that has or had this id. It must be live or have timed out.
@@ -105,6 +115,10 @@ class ClientService {
   [[nodiscard]] Instant last_in_touch(ClientId client) const;
   void hang_up(Attendance& attendance);
   [[nodiscard]] ClientId admit(LinkId link, const Enrol& enrol, const ClientRecord* earlier);
+  void attend(ClientId client, uint64_t nonce);
+  void hear(Attendance& attendance, Instant stamp, bool expired);
+  /// Looks at some of the clients that were last known to be in touch too long ago. False if that was all.
+  [[nodiscard]] bool time_out_silent();
   void time_out(ClientId client);
   void forget_oldest_timed_out();
   void dismiss(ClientId client);
@@ -114,7 +128,10 @@ class ClientService {
   ClientIndex index_;
   ClientJobs jobs_;
   Retirements retirements_;
-  std::map<ClientId, Attendance> attendance_;
+  absl::node_hash_map<ClientId, Attendance> attendance_;  ///< Never iterated.
+  /// Each live client, by its Attendance::in_touch.
+  absl::btree_set<std::pair<Instant, ClientId>> by_silence_;
+  bool has_more_silent_ = false;
   absl::btree_map<uint64_t, ClientId> by_nonce_;
   /// For each fence under way, an index at or after the client's retirement.
   absl::btree_map<ClientId, uint64_t> fences_;

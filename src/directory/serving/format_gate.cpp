@@ -59,9 +59,10 @@ std::vector<std::string> FormatGate::lacking(uint32_t level) const {
   for (const auto& [id, shard] : term_.table.shards()) {
     if (!shard.record.dead && !shard.record.levels.include(level)) add("server " + shard.server->name());
   }
-  for (const auto& [id, client] : term_.table.clients()) {
-    if (!client.levels.include(level)) add(fmt::format("host {} ({})", raw(id), client.name));
-  }
+  term_.table.client_lookup().visit_older_than(level, [&](ClientId id) {
+    add(fmt::format("host {} ({})", raw(id), term_.table.clients().at(id).name));
+    return names.size() < kMostNamed;
+  });
   return names;
 }
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "directory/planning/capacity.h"
 #include "protocol/names.h"
+#include "protocol/packed_layout.h"
 
 namespace pagepool::directory {
 namespace {
@@ -13,7 +14,9 @@ constexpr size_t kMostWaitingCalls = 65536;
 constexpr size_t kMostRegions = 16384;
 constexpr size_t kMostRuns = 2'000'000;
 constexpr uint64_t kLongestExpirySeconds = uint64_t{3650} * 24 * 3600;
-constexpr size_t kLayoutRunsPerTurn = 50'000;
+constexpr size_t kLayoutRunsPerTurn = 32'768;
+/// A layout of fewer extents gains too little.
+constexpr uint64_t kFewestPackedExtents = 2048;
 constexpr size_t kMostUnsentBytes = 64 << 20;
 
 std::string no_such_region(const std::string& name) {
@@ -383,15 +386,20 @@ size_t RegionService::send_layout(LinkId link, uint64_t tag, const Region& regio
                     .sealed = record.sealed,
                     .checkpoint = record.checkpoint,
                     .issuers = {issuer_of(record)}};
+  const bool packs =
+      term_.format_level() >= kLevel4 && within.size() / record.extent_pages >= kFewestPackedExtents;
+  LayoutPacker packer(reply);
   uint64_t placed = 0;
+  size_t runs = 0;
   term_.table.runs().for_each(within, [&](Range range, const Placement& run) {
-    reply.layout.push_back({range, location_of(run)});
+    packs ? packer.add(range, location_of(run)) : reply.layout.push_back({range, location_of(run)});
+    ++runs;
     placed += range.size();
   });
   POOL_CHECK(record.ready && placed == within.size(), "a layout of {} places {} pages of {}", region.name,
              placed, within.size());
   term_.outbox.send(link, reply);
-  return reply.layout.size();
+  return runs;
 }
 
 size_t RegionService::unsent_bytes() {

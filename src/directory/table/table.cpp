@@ -23,19 +23,28 @@ void Table::restore(const Change& change) {
 }
 
 void Table::describe(const std::function<void(const Change&)>& yield) const {
-  describe_records(yield);
+  describe_members(yield);
+  for (const auto& [id, client] : clients_) yield(client);
+  for (const auto& [id, client] : timed_out_) yield(client);
+  for (const uint64_t nonce : fenced_nonces_.in_order()) yield(FencedNonce{nonce});
+  describe_regions(yield);
   runs_.for_each(kEverything, [&](Range range, const Placement& placement) { yield(Run{range, placement}); });
 }
 
 void Table::describe_records(const std::function<void(const Change&)>& yield) const {
+  describe_members(yield);
+  describe_regions(yield);
+}
+
+void Table::describe_members(const std::function<void(const Change&)>& yield) const {
   yield(totals_);
   yield(rebalance_);
   for (const Position start : terms_) yield(BeginTerm{start});
   for (const auto& [id, server] : servers_) yield(server.record);
   for (const auto& [id, shard] : shards_) yield(shard.record);
-  for (const auto& [id, client] : clients_) yield(client);
-  for (const auto& [id, client] : timed_out_) yield(client);
-  for (const uint64_t nonce : fenced_nonces_.in_order()) yield(FencedNonce{nonce});
+}
+
+void Table::describe_regions(const std::function<void(const Change&)>& yield) const {
   for (const auto& [id, region] : regions_) yield(region);
   std::ranges::for_each(dropped_restores_, std::cref(yield));
   for (const PageKey key : pins_) yield(Pin{key, true});
@@ -145,7 +154,7 @@ void Table::take(const ShardRecord& record) {
 
 void Table::take(const ClientRecord& record) {
   unlist(record.id);
-  client_names_.emplace(record.name, record.id);
+  client_lookup_.add(record);
   (record.timed_out_at == 0 ? clients_ : timed_out_)[record.id] = record;
   totals_.newest_client = std::max(totals_.newest_client, record.id);
 }
@@ -154,15 +163,23 @@ void Table::take(const RetireClient& retire) { unlist(retire.id); }
 
 void Table::unlist(ClientId client) {
   for (auto* clients : {&clients_, &timed_out_}) {
-    if (const auto listed = clients->extract(client)) client_names_.erase({listed.mapped().name, client});
+    if (const auto listed = clients->extract(client)) client_lookup_.remove(listed.mapped());
   }
 }
 
 std::vector<const ClientRecord*> Table::clients_named(const std::string& name) const {
   std::vector<const ClientRecord*> named;
-  for (auto at = client_names_.lower_bound({name, {}}); at != client_names_.end() && at->first == name; ++at)
-    named.push_back(&(clients_.contains(at->second) ? clients_ : timed_out_).at(at->second));
+  for (const ClientId id : client_lookup_.named(name)) named.push_back(first_client_from(id));
   return named;
+}
+
+const ClientRecord* Table::first_client_from(ClientId id) const {
+  const ClientRecord* first = nullptr;
+  for (const auto* records : {&clients_, &timed_out_}) {
+    const auto next = records->lower_bound(id);
+    if (next != records->end() && (first == nullptr || next->first < first->id)) first = &next->second;
+  }
+  return first;
 }
 
 void Table::take(const EventRecord& event) {

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "directory/table/changes.h"
+#include "directory/table/client_lookup.h"
 #include "directory/table/fenced_nonces.h"
 #include "directory/table/layout_changes.h"
 
@@ -112,7 +113,8 @@ class Table {
   void restore(const Change& change);
   /// Yields the changes that restore an empty table to this one.
   void describe(const std::function<void(const Change&)>& yield) const;
-  /// The same without the runs, which may follow in any order.
+  /// The same without the runs, the clients and the fenced nonces. Those may follow, mixed in any way that
+  /// keeps the nonces in order.
   void describe_records(const std::function<void(const Change&)>& yield) const;
 
   [[nodiscard]] Position position() const { return {terms_.empty() ? 0 : terms_.back().term, totals_.index}; }
@@ -158,6 +160,9 @@ class Table {
   /// Clients that were retired for silence, and have not been fenced since. Their clients may come back.
   [[nodiscard]] const std::map<ClientId, ClientRecord>& timed_out() const { return timed_out_; }
   [[nodiscard]] const FencedNonces& fenced_nonces() const { return fenced_nonces_; }
+  [[nodiscard]] const ClientLookup& client_lookup() const { return client_lookup_; }
+  /// The record, live or timed out, with this id or else the next higher one. Null if there is none.
+  [[nodiscard]] const ClientRecord* first_client_from(ClientId id) const;
   /// The ids, live or timed out, that are listed under this name.
   [[nodiscard]] std::vector<const ClientRecord*> clients_named(const std::string& name) const;
   /// The latest of each kind, so that a flood of one kind pushes out no other.
@@ -173,6 +178,8 @@ class Table {
   /// Whether a run is being added to the indexes or taken from them.
   enum class Way : bool { kOut, kIn };
 
+  void describe_members(const std::function<void(const Change&)>& yield) const;
+  void describe_regions(const std::function<void(const Change&)>& yield) const;
   void note_layout_change(const Run& run);
   void take(const Run& run);
   void take(const ServerRecord& record);
@@ -218,7 +225,7 @@ class Table {
   TimeLed time_led_;
   SettingsRecord settings_;
 
-  absl::btree_set<std::pair<std::string, ClientId>> client_names_;
+  ClientLookup client_lookup_;
   std::map<std::string, uint32_t> region_ids_;
   RangeSet damaged_;
   RangeMap<Move> moves_;

@@ -25,7 +25,10 @@ void Outbox::close_all() {
   for (const Held& held : std::exchange(held_, {})) {
     if (held.frame.empty()) network_.close(held.link);
   }
-  for (const auto& [link, peer] : std::exchange(peers_, {})) network_.close(link);
+  std::vector<LinkId> links;
+  for (const auto& [link, peer] : std::exchange(peers_, {})) links.push_back(link);
+  std::ranges::sort(links);  // A simulation must not depend on the order of a hash table.
+  for (const LinkId link : links) network_.close(link);
 }
 
 LinkId Outbox::dial(const Address& address) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <deque>
 #include <map>
 
@@ -36,7 +38,9 @@ struct Peer {
 /// before it are committed, so nobody can hear of a change that may yet be lost.
 class Outbox final : public ForwardingNetwork {
  public:
-  Outbox(Network& network, const LogWriter& log) : ForwardingNetwork(network), log_(log) {}
+  Outbox(Network& network, const LogWriter& log) : ForwardingNetwork(network), log_(log) {
+    peers_.reserve(kExpectedLinks);
+  }
 
   void on_accept(LinkId link, Role role, Instant connected) {
     peers_[link] = {role, {connected, ++arrivals_}};
@@ -61,6 +65,9 @@ class Outbox final : public ForwardingNetwork {
   [[nodiscard]] MutableBytes append(LinkId link, size_t size) override;
 
  private:
+  /// To make room for them later would stop the leader for 10 ms.
+  static constexpr size_t kExpectedLinks = 262144;
+
   struct Held {
     uint64_t ticket = 0;
     LinkId link{};
@@ -68,7 +75,7 @@ class Outbox final : public ForwardingNetwork {
   };
 
   const LogWriter& log_;
-  std::map<LinkId, Peer> peers_;
+  absl::node_hash_map<LinkId, Peer> peers_;
   uint64_t arrivals_ = 0;
   std::deque<Held> held_;
   size_t held_bytes_ = 0;

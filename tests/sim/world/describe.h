@@ -17,8 +17,8 @@ using AnyMessage =
                  PagesReceived, Versions, Pull, Handover, Join, View, Evicted, Refused, Report, Publish,
                  Abandon, Filled, Adopt, Enrol, Enrolled, Members, Presence, Leave, RegionCall, RegionReply,
                  AdminCall, AdminReply, Disowned, Bounced, GuestConfirmations, GuestRetired, Carried,
-                 FollowLayouts, LayoutNews, AskPermit, Permit, Recall, ProbeRequest, Probe, Echoed, ViewPart,
-                 AwaitingView>;
+                 GuestsPresent, FollowLayouts, LayoutNews, AskPermit, Permit, Recall, ProbeRequest, Probe,
+                 Echoed, ViewPart, AwaitingView>;
 
 /// Calls `handle(message)` with whichever message of the protocol `frame` holds. False if it holds none.
 template <typename Handle>
