@@ -11,6 +11,11 @@ namespace {
 constexpr int kRenewalsInLease = 5;
 constexpr uint32_t kWritesBetweenRenewals = 256;
 constexpr size_t kVouchers = 3;
+/// With more links than this, an unused one *rests*: it is renewed only after this share of its lease.
+/// Resting links take turns in so many groups that the client's own lease is extended as often as ever.
+constexpr size_t kMostLinksWithoutRest = 64;
+constexpr int kRestPercent = 61;
+constexpr uint32_t kRestingGroups = 16;
 
 using State = ShardLink::State;
 
@@ -135,8 +140,11 @@ void ShardLinks::renew(ShardLink& link, Instant now) {
 }
 
 void ShardLinks::plan_renewal(ShardLink& link, Instant now) {
-  const uint64_t phase = nonce_ + uint64_t{raw(link.shard)} * (1024 / link.kind().renewal_groups);
-  link.due = next_beat(now, std::min(link.lease_length, settings_.host_lease) / kRenewalsInLease, phase);
+  const bool rests = !link.used && links_.size() > kMostLinksWithoutRest;
+  const Duration length = std::min(link.lease_length, settings_.host_lease);
+  const uint32_t groups = rests ? kRestingGroups : link.kind().renewal_groups;
+  link.due = next_beat(now, rests ? length / 100 * kRestPercent : length / kRenewalsInLease,
+                       nonce_ + uint64_t{raw(link.shard)} * (1024 / groups));
   wake_ = std::min(wake_, link.due);
 }
 
@@ -255,6 +263,7 @@ Instant ShardLinks::tend(ShardLink& link, Instant now) {
   if (link.ready() && now >= link.due) {
     renew(link, now);
     plan_renewal(link, now);
+    link.used = false;
   }
   const Instant due = link.state == State::kDown || link.ready() ? link.due : kNever;
   return link.question ? std::min(due, link.question->sent + settings_.link_timeout) : due;

@@ -44,6 +44,7 @@ struct ShardLink {
   uint32_t failures = 0;  ///< Since a Renew was last answered.
   uint32_t writes = 0;    ///< Since the last Renew.
   bool renew_again = false;
+  bool used = true;  ///< It has opened, or carried an access, since its last planned renewal.
   Duration lease_length{};
   Instant stamp{};       ///< The latest reading of its clock that the shard has sent.
   Instant stamp_read{};  ///< When we read that, on our clock.
@@ -90,6 +91,9 @@ class ShardLinks {
   [[nodiscard]] bool on_renewed(ShardLink& link, const Renewed& renewed, Instant now);
   /// Asks for a renewal now, or as soon as the link's last question is answered.
   void renew(ShardLink& link, Instant now);
+  void on_access_sent(ShardLink& link, Instant now) {
+    if (!std::exchange(link.used, true)) hasten_renewal(link, now);
+  }
   void on_write_sent(ShardLink& link, Instant now);
   /// Closes a link that is of no more use, and plans to dial it again.
   void fail(ShardLink& link, Instant now);

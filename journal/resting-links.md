@@ -1,0 +1,16 @@
+# Renewing unused links less often
+
+400 idle agents and 512 shards exchange 205,000 renewals a second. On one machine that took 8 of an idle pool's 17 cores. Under Tarnby's load no link is unused, so this concerns idle machines only.
+
+| Option | Fewer renewals | Why, or why not |
+|---|---|---|
+| Close unused links | All | A first access then waits for a handshake and a voucher, and nobody sees a cut before it matters |
+| Let a lease lapse on an open link, and have the next `Renew` prove that the client's own lease still runs | 20 times or more | It changes what P4 rests on, at the shard and in how an agent translates its guests' leases. Not built |
+| One lease for a server | 8 times | Shards would share sessions across threads. Not built |
+| Renew an unused link later | 3 times | Chosen. `host_lease.pml` already lets a client renew at any time or never, so no rule changes |
+
+How much later is bounded by the drift margin and `link_timeout`: a renewal that is answered within the timeout must be in time. 67% of the lease was the first guess, and left 1.3 s of the 1.5 s, because a stamp loses a tenth of its age.
+61% leaves 1.6 s. Resting links take turns in 16 groups, so the client's own lease, and its guests' vouchers, come as often as before.
+
+What it costs: a client that pauses for more than 1.6 s loses some of its unused links, where it took 3.9 s before, and dials them again. An idle client sees a cut up to 2 s later.
+Pools of up to 64 shards gain too little, and keep the old pace. With that limit at 1, 1,500 seeds of the simulator passed.
