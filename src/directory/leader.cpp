@@ -112,6 +112,7 @@ Instant Leader::on_turn(Instant now) {
     if (planner_.repairer.is_behind() || planner_.returns.is_behind()) due = now;
     if (!log.is_backed_up() && regions_.make_changes()) due = now;
     term_.views.flush();
+    clients_.welcome_announced();
     if (planner_.has_stopped()) log.resign();
   }
   events_.run();
@@ -168,6 +169,11 @@ bool Leader::from_shard(ShardId shard, const Frame& frame) {
     traffic_.on_report(report);
     corrupt_.on_report(shard, report);
     term_.views.answer(shard);
+    for (const SiblingLine& line : report.siblings) {
+      if (!term_.views.on_line(shard, line)) continue;
+      term_.watch.on_line(line);
+      planner_.loads.on_count(line.shard, line.accesses);
+    }
   };
   const auto on_request = [&](const auto& request) {
     if (!request.range.empty()) planner_.mover.on_request(shard, request);

@@ -60,7 +60,9 @@ struct Join {
   FileTerms terms;
   std::vector<uint64_t> client_digest;  ///< Of the clients that it knows, as in client_digest.h, or empty.
   uint64_t boot = 0;  ///< Names the kernel that it runs on, which containers share. Zero if unknown.
-  bool zone_is_default = false;  ///< Nobody chose `profile.zone`.
+  bool zone_is_default = false;         ///< Nobody chose `profile.zone`.
+  std::vector<uint64_t> member_digest;  ///< Likewise, as in member_digest.h.
+  bool is_probed = false;  ///< As in its last View, so that a new leader need not probe it again.
 };
 
 /// A client that is not retired, and the nonce of the client that was given its id.
@@ -80,6 +82,12 @@ struct Pace {
 struct PacedPages {
   uint32_t job = 0;
   uint64_t pages = 0;
+};
+
+/// The last View that the leader has sent on a shard's own link.
+struct LastView {
+  ShardId shard{};
+  uint64_t serial = 0;
 };
 
 /// What a shard needs of the table: everything if `complete`, and otherwise what changed since the last View.
@@ -126,6 +134,14 @@ struct View {
   /// and `enrolled` and `timed_out` leave them out.
   uint64_t kept_client_parts = 0;
   std::vector<Pace> paces;
+  uint64_t kept_member_parts = 0;  ///< As `kept_client_parts`, for Join::member_digest and `members`.
+  uint64_t serial = 0;             ///< Rises with each View that this leader sends.
+  /// Nobody waits for `retired` to take hold, so the shard reports that at its next heartbeat.
+  bool is_unhurried = false;
+  /// Other shards of this server. For each whose last View is the one named here, this View's position,
+  /// horizon and clients are all that has changed. It may have had some of the clients already.
+  std::vector<LastView> siblings;
+  bool is_probed = false;  ///< Other servers have shown that pages reach the shard.
 };
 
 struct Evicted {
@@ -159,8 +175,18 @@ enum class Stopping : uint8_t {
   kForGood,          ///< By systemd, which cannot take a stop back.
 };
 
-/// Sent at each heartbeat, and at once when `suspects` grows or a retirement or a region's closing takes
-/// hold.
+/// Stands for the Report of a shard in which all else is as in its last, and nothing has happened.
+struct SiblingLine {
+  ShardId shard{};
+  uint64_t serial = 0;  ///< Of the last View on its own link.
+  Position position;    ///< Up to which it has followed the table.
+  uint64_t settled = 0;
+  uint64_t pages_held = 0;
+  uint64_t accesses = 0;
+};
+
+/// Sent at each heartbeat for which a SiblingLine will not do, and at once when `suspects` grows or a
+/// retirement or a region's closing takes hold.
 struct Report {
   static constexpr MessageType kType{54};
   /// The shard has applied the table up to this index, and has no unfinished write of a client retired by
@@ -190,6 +216,8 @@ struct Report {
   /// With `followed`, every retired client that has an unfinished write here. Empty if they are too many to
   /// list, or the server is of release 0.3.0.
   std::vector<ClientId> retired_writers;
+  /// Of the other shards of its server that have had a heartbeat since the last such list. Level 4.
+  std::vector<SiblingLine> siblings;
 };
 
 // The four requests below are answered only by the change that they cause, and are sent again on a new link.

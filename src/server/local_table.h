@@ -6,6 +6,7 @@
 #include "base/range_map.h"
 #include "protocol/client_messages.h"
 #include "protocol/directory_messages.h"
+#include "protocol/member_digest.h"
 #include "protocol/peer_messages.h"
 #include "server/client_roster.h"
 
@@ -16,6 +17,7 @@ struct LocalTable {
   RangeMap<Placement> runs;  ///< Only those with a copy on this shard, or that list it as a partial backup.
   RangeMap<bool> moving;     ///< Those of which a copy is being moved.
   absl::btree_map<ShardId, Member> members;
+  MemberDigest member_digest;
   uint64_t applied = 0;  ///< It has every change that concerns this shard, up to this index.
   LifeId life{};
   uint32_t format_level = 0;  ///< As in View.

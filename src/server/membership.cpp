@@ -203,7 +203,7 @@ void Membership::heartbeat() {
   scrubber_.on_heartbeat();
   forwarding_.age(context_.now, directory_.joined());
   handovers_.clear();  // Their sources ask again at each heartbeat.
-  report();
+  directory_.on_heartbeat(make_report(), context_.now);
 
   if (++heartbeats_ % kHeartbeatsPerSweep != 0) return;
   sessions_.prune();
@@ -213,7 +213,7 @@ void Membership::heartbeat() {
   confirmed_.start_sweep();
 }
 
-void Membership::report() {
+Report Membership::make_report() {
   const uint32_t closed = context_.table.closed_region;
   const bool delays_seal =
       context_.table.closed_to_seal && replicator_.any_in({page_key(closed, 0), page_key(closed + 1, 0)});
@@ -248,8 +248,8 @@ void Membership::report() {
     std::ranges::copy(context_.network.key_prints(role), std::back_inserter(report.key_prints));
   report.stopping = directory_.stopping();
   heat_.fill(report, context_.now);
-  directory_.send(report);
   reported_ = context_.now;
+  return report;
 }
 
 }  // namespace pagepool

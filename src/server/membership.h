@@ -29,6 +29,8 @@ class Membership {
   }
   /// For a complete View, `missed` stands in for its runs.
   void on_view(const View& view, const MissedRuns& missed);
+  /// Takes what a View says to the whole server.
+  void on_bulletin(const View& news);
   void on_probe_request(const ProbeRequest& probe) { prober_.on_probe_request(probe); }
   void on_accept(LinkId link, Role role) { callers_.accept(link, role); }
   void on_frame(LinkId link, const Frame& frame);
@@ -54,6 +56,8 @@ class Membership {
   [[nodiscard]] bool from_caller(LinkId link, ShardId from, const Frame& frame);
   [[nodiscard]] bool from_partner(LinkId link, ShardId from, const Frame& frame);
 
+  void learn_news(const View& view);
+  void resume_waiters();
   void learn_members(const View& view);
   void learn_run(Range range, const Placement& placement);
   void change_copy(Range range, const Placement& before, const Placement& after);
@@ -62,7 +66,8 @@ class Membership {
   void heartbeat();
   void count_run(Range range, const Placement& placement, bool is_in);
   void survey_table();
-  void report();
+  [[nodiscard]] Report make_report();
+  void report() { directory_.send_report(make_report()); }
 
   LocalTable table_;
   Copies copies_;

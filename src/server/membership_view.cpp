@@ -27,8 +27,6 @@ Epoch unfinished_since(const Placement& placement, ShardId shard) {
 
 void Membership::on_view(const View& view, const MissedRuns& missed) {
   LocalTable& table = table_;
-  table.applied = view.position.index;
-  table.horizon = view.horizon;
   table.life = view.life;
   table.format_level = view.format_level;
   table.newest = view.newest;
@@ -41,9 +39,7 @@ void Membership::on_view(const View& view, const MissedRuns& missed) {
   table.revokes_ahead = view.revokes_ahead;
   table.elective_priority = view.drains ? Priority::kDrain : Priority::kRebalance;
   if (view.complete || !view.members.empty() || !view.forgotten.empty()) learn_members(view);
-
-  table.roster.follow(view);
-  if (view.complete || !view.retired.empty()) sessions_.prune();
+  learn_news(view);
 
   const auto follow = [&](const Run& run) {
     learn_run(run.range, run.placement);
@@ -64,23 +60,53 @@ void Membership::on_view(const View& view, const MissedRuns& missed) {
   // `heartbeat` may be shorter now.
   next_heartbeat_ = std::min(next_heartbeat_, context_.now + context_.settings.heartbeat);
 
-  backup_.on_view();
-  echo_handovers();
-  context_.wake_parked();
+  resume_waiters();
   if (view.complete) {
     mover_.on_new_directory();
     repairer_.on_new_directory();
   }
   // Those sent while it had no directory were lost, and `host_retirement` may be shorter now.
   if (view.complete || !view.settings.empty()) next_client_list_ = context_.now;
-  if (view.complete || !view.retired.empty() || closing_changed) report();
+  if (view.complete || (!view.retired.empty() && !view.is_unhurried) || closing_changed) report();
+}
+
+void Membership::on_bulletin(const View& news) {
+  context_.network.note("bulletin_followed");
+  learn_news(news);
+  resume_waiters();
+}
+
+void Membership::learn_news(const View& view) {
+  table_.applied = view.position.index;
+  table_.horizon = view.horizon;
+  table_.roster.follow(view);
+  if (view.complete || !view.retired.empty()) sessions_.prune();
+}
+
+void Membership::resume_waiters() {
+  backup_.on_view();
+  echo_handovers();
+  context_.wake_parked();
 }
 
 void Membership::learn_members(const View& view) {
   auto& members = table_.members;
-  if (view.complete) members.clear();
-  for (const Member& member : view.members) members[member.id] = member;
-  for (const ShardId shard : view.forgotten) members.erase(shard);
+  const auto forget = [&](ShardId shard) {
+    if (const auto gone = members.extract(shard)) table_.member_digest.flip(gone.mapped());
+  };
+  if (view.complete && view.kept_member_parts != UINT64_MAX) {
+    std::vector<ShardId> replaced;
+    for (const auto& [id, member] : members) {
+      if ((view.kept_member_parts >> part_of(id) & 1U) == 0) replaced.push_back(id);
+    }
+    std::ranges::for_each(replaced, forget);
+  }
+  for (const Member& member : view.members) {
+    forget(member.id);
+    members[member.id] = member;
+    table_.member_digest.flip(member);
+  }
+  std::ranges::for_each(view.forgotten, forget);
   context_.retained_copies.keep_only(members);
   partners_.drop_evicted();
   callers_.prune();

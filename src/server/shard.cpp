@@ -13,7 +13,8 @@ Shard::Shard(Network& network, BlockSource& blocks, ShardConfig config)
     : network_(network),
       config_(std::move(config)),
       frames_(blocks, frame_limit(config_.profile.capacity_pages, config_.profile.overcommit)),
-      directory_(network, settings_, config_.directories) {}
+      directory_(network, settings_, config_.directories,
+                 config_.profile.shards > 1 ? config_.siblings.get() : nullptr) {}
 
 Shard::~Shard() = default;
 
@@ -31,6 +32,7 @@ void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
   if (frame.type != Pages::kType && frame.type != Versions::kType && frame.type != Echo::kType)
     counters_.foreground_bytes_in += sizeof(FrameHeader) + frame.fields.size() + frame.payload.size();
   if (link != directory_.link()) {
+    read_bulletin(now);  // It may name the client that this frame is from.
     if (Membership* shard = membership_at(now)) shard->on_frame(link, frame);
     return;
   }
@@ -66,6 +68,7 @@ void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
 
 Instant Shard::on_turn(Instant now) {
   if (!refusal_.empty()) return kNever;
+  read_bulletin(now);
   if (directory_.redial_if_due(now)) join();
   meter_.set({.foreground_in = counters_.foreground_bytes_in,
               .foreground_out = network_.bytes_sent() - counters_.copy_bytes_out,
@@ -88,7 +91,11 @@ void Shard::join() {
             {network_.key_prints(Role::kClient), pool_values(config_.settings)}};
   join.boot = config_.boot;
   join.zone_is_default = config_.zone_is_default;
-  if (membership_) join.client_digest = membership_->context().table.roster.digest().parts();
+  if (membership_) {
+    join.client_digest = membership_->context().table.roster.digest().parts();
+    join.member_digest = membership_->context().table.member_digest.parts();
+    join.is_probed = is_probed_;
+  }
   network_.send(directory_.link(), join);
 }
 
@@ -109,6 +116,7 @@ void Shard::on_view(const View& view, Instant now) {
 
   position_ = view.position;
   life_ = view.life;
+  is_probed_ = view.is_probed;
   disowned_ = false;
   adopt(settings_, view.settings);
   directory_.on_view(view, now);
@@ -120,6 +128,14 @@ void Shard::on_view(const View& view, Instant now) {
   }
   if (view.complete) missed_.take(view, known_runs());
   membership_at(now)->on_view(view, std::exchange(missed_, {}));
+  network_.send_packs();
+}
+
+void Shard::read_bulletin(Instant now) {
+  const auto bulletin = directory_.take_bulletin();
+  if (!bulletin) return;
+  position_ = bulletin->news.position;
+  membership_at(now)->on_bulletin(bulletin->news);
   network_.send_packs();
 }
 

@@ -22,7 +22,8 @@ struct ShardConfig {
   uint64_t process = 0;  ///< Drawn at random by each start of a server.
   /// One for all shards of a server.
   std::shared_ptr<CopyBudget> budget = std::make_shared<CopyBudget>();
-  uint64_t boot = 0;  ///< As in Join.
+  std::shared_ptr<Siblings> siblings = std::make_shared<Siblings>();  ///< Likewise.
+  uint64_t boot = 0;                                                  ///< As in Join.
   bool zone_is_default = false;
 };
 
@@ -71,6 +72,7 @@ class Shard final : public Machine {
   void join();
   [[nodiscard]] const RangeMap<Placement>& known_runs() const;
   void on_view(const View& view, Instant now);
+  void read_bulletin(Instant now);
   void on_evicted(Instant now);
   void on_disowned(const Disowned& disowned, Instant now);
   [[nodiscard]] Membership* membership_at(Instant now);
@@ -88,6 +90,7 @@ class Shard final : public Machine {
   ShardId predecessor_{};
   Position position_;
   LifeId life_{};
+  bool is_probed_ = false;
   bool disowned_ = false;
   bool denied_ = false;
   std::string refusal_;

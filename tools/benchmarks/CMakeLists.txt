@@ -19,3 +19,7 @@ find_package(GTest REQUIRED)
 add_executable(leader-crowd EXCLUDE_FROM_ALL leader_crowd.cpp ${PROJECT_SOURCE_DIR}/tests/directory/stage.cpp)
 target_include_directories(leader-crowd PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(leader-crowd PRIVATE pagepool_directory GTest::gtest)
+
+# The servers of `make bench-leader`.
+add_executable(idle-servers EXCLUDE_FROM_ALL idle_servers.cpp)
+target_link_libraries(idle-servers PRIVATE pagepool_server pagepool_runtime)

@@ -1,5 +1,5 @@
-# make bench-tarnby, bench-drain, bench-reads, bench-failover, bench-soak, bench-peers, bench-scale, bench-small:
-# see docs/benchmarks.md.
+# make bench-tarnby, bench-drain, bench-reads, bench-failover, bench-soak, bench-peers, bench-scale, bench-small,
+# bench-leader: see docs/benchmarks.md.
 # BENCH_FLAGS goes to the script, as in: make bench-drain BENCH_FLAGS='--parts uniform hotspot'
 
 BENCH_FLAGS ?=
@@ -34,3 +34,8 @@ bench-small: bench-program packages-interfaces $(VALKEY)/bin/valkey-server
 bench-crowd: configure
 	cmake --build $(BUILD) -j $(JOBS) --target leader-crowd
 	$(BUILD)/leader-crowd $(BENCH_FLAGS)
+
+.PHONY: bench-leader
+bench-leader: bench-program
+	cmake --build $(BUILD) -j $(JOBS) --target idle-servers
+	$(BENCH) tools/benchmarks/bench_leader.py $(BENCH_FLAGS)

@@ -21,16 +21,21 @@ void blend(Loads::Rates& rates, std::span<const Heat> sample, Duration sampled) 
 
 }  // namespace
 
-void Loads::on_report(ShardId shard, const Report& report) {
-  OfShard& load = shards_.try_emplace(shard, OfShard{.counted = report.accesses, .counted_at = term_.now()})
-                      .first->second;
+void Loads::on_count(ShardId shard, uint64_t accesses) {
+  OfShard& load =
+      shards_.try_emplace(shard, OfShard{.counted = accesses, .counted_at = term_.now()}).first->second;
   if (const Duration span = term_.now() - load.counted_at; span >= kPeriod) {
-    const double sample = per_second(report.accesses - std::min(load.counted, report.accesses), span);
+    const double sample = per_second(accesses - std::min(load.counted, accesses), span);
     load.rate += (load.rate < kFaded ? 1 : kWeightOfSample) * (sample - load.rate);
-    load.counted = report.accesses;
+    load.counted = accesses;
     load.counted_at = term_.now();
   }
+}
+
+void Loads::on_report(ShardId shard, const Report& report) {
+  on_count(shard, report.accesses);
   if (report.sampled <= Duration{}) return;
+  OfShard& load = shards_.at(shard);
   blend(load.extents, report.extents, report.sampled);
   blend(load.hot_pages, report.hot_pages, report.sampled);
 }

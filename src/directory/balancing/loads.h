@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "directory/term/term.h"
 
 namespace pagepool::directory {
@@ -22,6 +24,8 @@ class Loads {
 
   explicit Loads(const Term& term) : term_(term) {}
 
+  /// `accesses` is as in Report.
+  void on_count(ShardId shard, uint64_t accesses);
   void on_report(ShardId shard, const Report& report);
   /// Forgets evicted shards.
   void run();
@@ -31,7 +35,7 @@ class Loads {
 
  private:
   const Term& term_;
-  std::map<ShardId, OfShard> shards_;
+  std::unordered_map<ShardId, OfShard> shards_;
   uint64_t shard_changes_ = 0;
 };
 

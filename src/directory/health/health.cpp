@@ -14,6 +14,7 @@ constexpr uint64_t kReturnsRemembered = 60;
 }  // namespace
 
 void Health::on_report(ShardId shard, const Report& report) {
+  if (report.troubles.empty()) return;
   complaints_.on_report(shard, report);
   const ServerEntry& sender = *term_.table.shard(shard).server;
   for (const Trouble& trouble : report.troubles) {

@@ -77,11 +77,25 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
   changed.levels = levels;
   changed.name = enrol.name;
   if (jobs_.on_enrol(changed, enrol.job) || differs) term_.record(changed);
-  outbox.send(link, Enrolled{.client = client,
-                             .at = term_.table.bookmark(),
-                             .first = live.at(client).first,
-                             .stamp = term_.now()});
-  if (agent == ClientId{}) term_.views.subscribe(link);
+  if (term_.views.is_announced(client)) return welcome(link, client);
+  unannounced_[client] = link;
+}
+
+void ClientService::welcome(LinkId link, ClientId client) {
+  const ClientRecord& record = term_.table.clients().at(client);
+  term_.outbox.send(
+      link,
+      Enrolled{.client = client, .at = term_.table.bookmark(), .first = record.first, .stamp = term_.now()});
+  if (record.agent == ClientId{}) term_.views.subscribe(link);
+}
+
+void ClientService::welcome_announced() {
+  while (!unannounced_.empty() && term_.views.is_announced(unannounced_.begin()->first)) {
+    const auto [client, link] = *unannounced_.begin();
+    unannounced_.erase(client);
+    const auto present = attendance_.find(client);
+    if (present != attendance_.end() && present->second.link == link) welcome(link, client);
+  }
 }
 
 void ClientService::turn_away(LinkId link) {
@@ -186,6 +200,7 @@ void ClientService::erase(ClientId id, std::vector<ClientId> ids) {
 }
 
 void ClientService::retire(ClientId client, bool is_fenced) {
+  if (is_fenced) term_.views.hurry();
   const std::vector<ClientId> listed = index_.ids_of_client(client);
   std::vector<ClientId> ids = listed;
   if (const ClientId first = client_id(index_.record(ids.at(0))); first != ids[0]) ids.push_back(first);

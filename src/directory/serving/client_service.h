@@ -59,6 +59,8 @@ class ClientService {
   ClientService(Term& term, CachePermits& caches);
 
   void on_enrol(LinkId link, const Enrol& enrol);
+  /// Answers the new clients of which the shards have now been told.
+  void welcome_announced();
   void on_presence(ClientId client, const Presence& presence);
   /// A Presence with only a stamp, which needs no answer. The client may be retired.
   void on_heard(ClientId client, Instant stamp);
@@ -106,6 +108,7 @@ class ClientService {
   };
 
   void answer_takeovers();
+  void welcome(LinkId link, ClientId client);
   void turn_away(LinkId link);
   void retire(ClientId client, bool is_fenced);
   /// Takes one id out of the table. `ids` are all of its client's, or none if that may come back under
@@ -133,6 +136,7 @@ class ClientService {
   absl::btree_set<std::pair<Instant, ClientId>> by_silence_;
   bool has_more_silent_ = false;
   absl::btree_map<uint64_t, ClientId> by_nonce_;
+  absl::btree_map<ClientId, LinkId> unannounced_;
   /// For each fence under way, an index at or after the client's retirement.
   absl::btree_map<ClientId, uint64_t> fences_;
   std::map<Job, FencedJob> job_fences_;

@@ -213,7 +213,8 @@ void ShardService::welcome(LinkId link, const Join& join, ShardId shard, bool pr
   outbox.peer(link)->shard = shard;
   zones_.on_join(term_.table.shard(shard).server->record.id, join);
   term_.watch.on_join(shard, link, proven);
-  term_.views.on_join(shard, join.client_digest);
+  if (proven && join.is_probed) term_.watch.on_probed(shard);
+  term_.views.on_join(shard, join);
 }
 
 void ShardService::refuse(LinkId link, std::string reason) {

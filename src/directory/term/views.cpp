@@ -12,13 +12,11 @@ constexpr size_t kRunsPerPart = 4096;
 /// A shard gets no further part while its link has this much unsent. The directory does not read from a link
 /// that has much more, and would miss the shard's Reports.
 constexpr size_t kMostPartsBacklog = size_t{256} << 10U;
-
-Member member_of(const ShardRecord& record) {
-  Member member = record.member;
-  member.process = record.process;
-  member.dead = record.dead;
-  return member;
-}
+/// Up to so many shards are told of a new client at once, which spares it a heartbeat's wait.
+constexpr size_t kMostToldAtOnce = 64;
+/// News of clients is kept for at least so many heartbeats. It takes three to reach a sibling and be
+/// confirmed.
+constexpr int kHeartbeatsOfNews = 8;
 
 std::vector<uint32_t> sealed_regions_of(const Table& table) {
   std::vector<uint32_t> sealed;
@@ -30,23 +28,45 @@ std::vector<uint32_t> sealed_regions_of(const Table& table) {
 
 }  // namespace
 
-void Views::on_member(const ShardRecord& record) { common_.members.push_back(member_of(record)); }
+void Views::on_member(const ShardRecord& record) {
+  member_parts_.reset();
+  common_.members.push_back(member_of(record));
+  if (record.member.evicted) told_.erase(record.member.id);
+}
+
+void Views::on_forgotten(ShardId shard) {
+  member_parts_.reset();
+  common_.forgotten.push_back(shard);
+}
 
 void Views::on_enrolled(LiveClient client) {
   client_parts_.reset();
-  common_.enrolled.push_back(client);
+  clients_.on_enrolled(client);
+  if (table_.shards().size() > kMostToldAtOnce) return;
+  hurry();
+  announced_ = client.id;
 }
 
 void Views::on_retired(ClientId client) {
   client_parts_.reset();
-  common_.retired.push_back(client);
-  std::erase(common_.timed_out, client);
+  clients_.on_retired(client);
 }
 
 void Views::on_timed_out(ClientId client) {
   client_parts_.reset();
-  common_.retired.push_back(client);
-  common_.timed_out.push_back(client);
+  clients_.on_timed_out(client);
+  hurry();
+}
+
+bool Views::on_line(ShardId speaker, const SiblingLine& line) {
+  const auto own = told_.find(speaker);
+  const auto told = told_.find(line.shard);
+  if (own == told_.end() || told == told_.end() || line.position.term != table_.position().term ||
+      line.serial < told->second.first_serial || told->second.shard->server != own->second.shard->server)
+    return false;
+  own->second.speaks = true;
+  told->second.index = std::max(told->second.index, line.position.index);
+  return true;
 }
 
 ShardId Views::reader_of(ShardId named) const {
@@ -75,9 +95,10 @@ void Views::on_dropped(Range keys) {
   for (auto& [shard, newcomer] : joined_) newcomer.on_change(keys);
 }
 
-void Views::on_join(ShardId shard, const std::vector<uint64_t>& client_digest) {
+void Views::on_join(ShardId shard, const Join& join) {
   if (joined_.empty()) next_reassurance_ = watch_.now() + watch_.tick();
-  joined_[shard] = {client_digest};
+  joined_[shard] = {join.client_digest, join.member_digest};
+  told_.erase(shard);
 }
 
 void Views::set_orders(absl::btree_map<ShardId, CopyOrders> orders) {
@@ -107,20 +128,66 @@ void Views::flush() {
                           format_level_, common_.settings};
     for (const LinkId link : client_links_) outbox_.send(link, members);
   }
-  if (concerns_clients || !common_.forgotten.empty() || !common_.retired.empty() || !common_.runs.empty() ||
-      !common_.enrolled.empty()) {
+  clients_.close(table_.position().index, table_.totals().newest_client, watch_.now());
+  uint64_t known_to_all = 0;  // Every shard has been sent the clients up to here, by the end of this call.
+  if (is_hurried_ || concerns_clients || !common_.forgotten.empty() || !common_.runs.empty()) {
     for (const auto& [id, shard] : table_.shards()) answer(id);
+    known_to_all = table_.position().index;
+    announced_ = table_.totals().newest_client;
+  } else if (chasing_.fires(watch_.now(), watch_.tick() / 2)) {
+    known_to_all = chase_stragglers();
   }
   for (auto& [shard, runs] : runs_) {
-    if (table_.member(shard) == nullptr || joined_.contains(shard)) continue;
+    const auto told = told_.find(shard);
+    if (told == told_.end()) continue;
     View view = common_;
     // Dropped regions come last: nothing follows a drop.
     runs.insert(runs.end(), view.runs.begin(), view.runs.end());
     view.runs = std::move(runs);
+    view.is_unhurried = !is_hurried_;
+    uint64_t index = told->second.index;
+    if (std::exchange(told->second.speaks, false)) index = list_siblings(*told->second.shard, index, view);
+    clients_.add_to(view, index);
     send(shard, std::move(view));
   }
   runs_.clear();
   common_ = {};
+  is_hurried_ = false;
+  clients_.forget_through(known_to_all);
+}
+
+uint64_t Views::chase_stragglers() {
+  const auto closed_for = [&](Duration age) { return clients_.closed_by(watch_.now() - age); };
+  const auto answer_those_behind = [&](uint64_t Told::*progress, uint64_t index) {
+    for (const auto& [shard, told] : told_) {
+      if (told.*progress < index) answer(shard);
+    }
+  };
+  // After a heartbeat each server has been answered, but for those whose Reports are late.
+  const ClientNews::Batch* due = closed_for(watch_.heartbeat() * 9 / 8);
+  if (due != nullptr && due->newest > announced_) {
+    answer_those_behind(&Told::offered, due->index);
+    announced_ = due->newest;
+  }
+  if (closed_for(2 * kHeartbeatsOfNews * watch_.heartbeat()) == nullptr) return 0;
+  const uint64_t old = closed_for(kHeartbeatsOfNews * watch_.heartbeat())->index;
+  answer_those_behind(&Told::index, old);
+  return old;
+}
+
+uint64_t Views::list_siblings(const ShardEntry& speaker, uint64_t index, View& view) {
+  if (watch_.contact(speaker.id()).link == kNoLink) return index;
+  for (const ShardEntry* sibling : speaker.server->members) {
+    const auto told = told_.find(sibling->id());
+    // One that is due a View of its own must not get to this position without it.
+    if (told == told_.end() || runs_.contains(sibling->id())) continue;
+    // One that hangs would make the news longer and longer.
+    if (watch_.silence_of(*sibling) > 4 * watch_.heartbeat()) continue;
+    view.siblings.push_back({sibling->id(), told->second.serial});
+    told->second.offered = table_.position().index;
+    index = std::min(index, told->second.index);
+  }
+  return index;
 }
 
 void Views::send_complete() {
@@ -180,19 +247,22 @@ size_t Views::send_next_part(ShardId shard) {
   View view{
       .complete = true, .sealed_regions = sealed_regions_of(table_), .settings = table_.settings().values};
   if (is_all) view.runs = std::move(part.runs);
-  for (const auto& [id, listed] : table_.shards()) view.members.push_back(member_of(listed.record));
+  if (!member_parts_) member_parts_.emplace(table_);
+  member_parts_->add_to(view, newcomer.member_digest);
   if (!client_parts_) client_parts_.emplace(table_);
   client_parts_->add_to(view, newcomer.client_digest);
   entries += view.members.size() + (view.enrolled.size() + view.timed_out.size()) / kIdsPerEntry;
   joined_.erase(shard);
+  told_[shard] = {&table_.shard(shard), serial_ + 1};
   send(shard, std::move(view));
   return entries;
 }
 
 ViewPart Views::part_for(ShardId shard, Range keys, size_t most_runs) const {
-  std::vector<const RangeSet*> concerns;
-  for (const auto& [id, listed] : table_.shards()) {
-    if (reader_of(id) == shard) concerns.push_back(&listed.runs);
+  const ShardEntry& own = table_.shard(shard);
+  std::vector<const RangeSet*> concerns{&own.runs};
+  for (const ShardEntry* former : own.server->evicted) {
+    if (reader_of(former->id()) == shard) concerns.push_back(&former->runs);
   }
   ViewPart part{.keys = keys, .self = shard};
   for (PageKey next = keys.first;; next = part.runs.back().range.end) {
@@ -257,9 +327,15 @@ uint64_t Views::likely_pages(const ShardEntry& shard) {
 
 void Views::send(ShardId shard, View view) {
   if (const auto beat = beats_.extract(shard)) view.beat = beat.mapped();
-  const LinkId link = watch_.contact(shard).link;
-  if (link == kNoLink) return;
+  const Contact& contact = watch_.contact(shard);
+  const LinkId link = contact.link;
+  // It has missed this View, so no sibling's can serve it until it has had a complete one.
+  if (link == kNoLink) return void(told_.erase(shard));
+  Told& told = told_.at(shard);
+  told.serial = view.serial = ++serial_;
+  told.index = told.offered = table_.position().index;
   view.self = shard;
+  view.is_probed = contact.probed;
   view.closed_region = closed_region_;
   view.closed_to_seal = closed_to_seal_;
   view.position = table_.position();
@@ -274,7 +350,7 @@ void Views::send(ShardId shard, View view) {
     view.drains = order->second.drains;
     view.revokes_ahead = order->second.revokes_ahead;
   }
-  view.likely_pages = likely_pages(table_.shard(shard));
+  view.likely_pages = likely_pages(*told.shard);
   outbox_.send(link, view);
 }
 

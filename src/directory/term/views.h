@@ -1,8 +1,11 @@
 #pragma once
 
 #include <optional>
+#include <unordered_map>
 
+#include "directory/term/client_news.h"
 #include "directory/term/client_parts.h"
+#include "directory/term/member_parts.h"
 #include "directory/term/outbox.h"
 #include "directory/term/trigger.h"
 #include "directory/term/watch.h"
@@ -20,6 +23,9 @@ struct CopyOrders {
 };
 
 /// Collects what each shard and client has yet to hear of the table, and sends it as one message a commit.
+///
+/// News of clients is the exception, since every shard needs it and it can come thousands of times a second.
+/// Unless somebody waits for it, it rides on the answers to Reports, and so goes once to each server.
 class Views {
  public:
   Views(const Table& table, const Watch& watch, Outbox& outbox)
@@ -28,17 +34,23 @@ class Views {
   /// Called before the table takes the change.
   void on_run(const Run& run);
   void on_member(const ShardRecord& record);
-  void on_forgotten(ShardId shard) { common_.forgotten.push_back(shard); }
-  /// Shards refuse a client that they have not heard of, so they are told before it gets their addresses.
+  void on_forgotten(ShardId shard);
   void on_enrolled(LiveClient client);
   void on_retired(ClientId client);
   void on_timed_out(ClientId client);
+  /// All news of clients goes to every shard at the next flush, and they report at once.
+  void hurry() { is_hurried_ = true; }
+  /// Shards refuse a client that they have not heard of, so it must not learn its id until this holds.
+  [[nodiscard]] bool is_announced(ClientId client) const { return client <= announced_; }
   void on_dropped(Range keys);
   void on_sealed(uint32_t region) { common_.sealed_regions.push_back(region); }
   /// Called once the table has taken the change.
   void on_settings() { common_.settings = table_.settings().values; }
   /// The shard gets a View at the next flush, even an empty one.
   void answer(ShardId shard) { runs_.try_emplace(shard); }
+  /// False unless `line` is from another shard of the speaker's server, on its present link. The speaker's
+  /// next View is then for the whole server.
+  [[nodiscard]] bool on_line(ShardId speaker, const SiblingLine& line);
   /// For View::beat, in the shard's next View.
   void set_beat(ShardId shard, Instant beat) { beats_[shard] = beat; }
   /// For each shard that sends a move.
@@ -50,7 +62,7 @@ class Views {
 
   void flush();
   /// The shard has a new link, on which its first View must be a complete one.
-  void on_join(ShardId shard, const std::vector<uint64_t>& client_digest);
+  void on_join(ShardId shard, const Join& join);
   /// Sends some of those. A new leader owes one to every shard, and together they hold the table twice over.
   void send_complete();
   [[nodiscard]] bool has_more_to_send() const { return has_more_to_send_; }
@@ -66,6 +78,7 @@ class Views {
   /// A shard that waits for its complete View.
   struct Newcomer {
     std::vector<uint64_t> client_digest;
+    std::vector<uint64_t> member_digest;
     PageKey sent_to = 0;  ///< Parts have covered the keys below this.
     RangeSet changed;     ///< Those of them that have changed since.
     Instant had_room{};   ///< When its link was last seen to take more.
@@ -73,6 +86,22 @@ class Views {
     void on_change(Range keys) { changed.assign(keys.clipped_to({0, sent_to}), {}); }
   };
 
+  /// What a shard has been sent since its complete View.
+  struct Told {
+    const ShardEntry* shard = nullptr;
+    uint64_t first_serial = 0;
+    uint64_t serial = 0;
+    uint64_t index = 0;    ///< It has the table up to here, once that last View has come.
+    uint64_t offered = 0;  ///< Its server has been sent the clients up to here.
+    bool speaks = false;   ///< It has sent lines since its last View.
+  };
+
+  /// Answers the shards that news of clients has not reached in time. Returns the index up to which all then
+  /// have it, or zero.
+  [[nodiscard]] uint64_t chase_stragglers();
+  /// Fills in View::siblings. Returns the index from which they need news of clients, or `index` if that is
+  /// lower.
+  [[nodiscard]] uint64_t list_siblings(const ShardEntry& speaker, uint64_t index, View& view);
   [[nodiscard]] ShardId reader_of(ShardId named) const;
   [[nodiscard]] uint64_t likely_pages(const ShardEntry& shard);
   [[nodiscard]] ViewPart part_for(ShardId shard, Range keys, size_t most_runs) const;
@@ -84,7 +113,13 @@ class Views {
   const Table& table_;
   const Watch& watch_;
   Outbox& outbox_;
-  View common_;  ///< The part that every shard gets.
+  View common_;  ///< The part that every shard gets at the next flush.
+  ClientNews clients_;
+  bool is_hurried_ = false;
+  ClientId announced_ = table_.totals().newest_client;
+  Trigger chasing_;
+  std::unordered_map<ShardId, Told> told_;
+  uint64_t serial_ = 0;
   std::map<ShardId, std::vector<Run>> runs_;
   absl::btree_map<ShardId, CopyOrders> orders_;
   absl::btree_map<ShardId, Instant> beats_;
@@ -96,6 +131,7 @@ class Views {
   bool has_more_to_send_ = false;
   Instant next_reassurance_ = kNever;
   std::optional<ClientParts> client_parts_;  ///< Until a client comes or goes.
+  std::optional<MemberParts> member_parts_;  ///< Until a member changes.
   absl::btree_set<LinkId> client_links_;
   Instant at_rest_from_{};
   Instant whole_from_{};

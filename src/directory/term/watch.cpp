@@ -74,6 +74,20 @@ void Watch::on_report(ShardId shard, const Report& report) {
   set_suspects(shard, contact, std::move(suspects));
 }
 
+// A line comes on another link than the shard's own Reports, so a later one of those may have overtaken it.
+void Watch::on_line(const SiblingLine& line) {
+  Contact& contact = contacts_.at(line.shard);
+  if (contact.link == kNoLink) return;
+  if (since(contact.heard) > settings_.grace()) ++revision_;
+  contact.heard = now_;
+  contact.followed = std::max(contact.followed, line.settled);
+  contact.settled = std::max(contact.settled, line.settled);
+  pages_held_ += line.pages_held - std::exchange(contact.pages_held, line.pages_held);
+  if (line.accesses > contact.accesses) contact.served = now_;
+  contact.accesses = std::max(contact.accesses, line.accesses);
+  contact.queued <<= 1;
+}
+
 void Watch::count_pages_sent(Contact& contact, const Report& report) {
   uint64_t rest =
       report.pages_sent - std::min(contact.pages_sent.value_or(report.pages_sent), report.pages_sent);
@@ -120,7 +134,11 @@ bool Watch::is_kept_out(const ServerEntry& server) const {
 }
 
 void Watch::on_probed(const ServerEntry& server) {
-  for (const ShardEntry* shard : server.members) contacts_.at(shard->id()).probed = true;
+  for (const ShardEntry* shard : server.members) on_probed(shard->id());
+}
+
+void Watch::on_probed(ShardId shard) {
+  contacts_.at(shard).probed = true;
   ++revision_;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <unordered_map>
 
 #include "directory/table/table.h"
 #include "protocol/machine.h"
@@ -56,6 +57,7 @@ class Watch {
   void observe(Instant now);
   [[nodiscard]] Instant now() const { return now_; }
   [[nodiscard]] Instant began() const { return began_; }
+  [[nodiscard]] Duration heartbeat() const { return settings_.heartbeat; }
   /// The longest that the leader sleeps.
   [[nodiscard]] Duration tick() const { return std::min(settings_.heartbeat / 2, settings_.grace() / 8); }
   /// How long ago `then` was, as far as this leader has been there to see.
@@ -69,9 +71,11 @@ class Watch {
   void on_join(ShardId shard, LinkId link, bool proven);
   void on_heard(ShardId shard);
   void on_report(ShardId shard, const Report& report);
+  void on_line(const SiblingLine& line);
   void on_close(ShardId shard);
   void on_eviction(const ShardEntry& evicted);
   void on_probed(const ServerEntry& server);
+  void on_probed(ShardId shard);
 
   /// A fence, a takeover of a name, a drop or a seal is waiting for every member.
   void on_waiting() { waited_ = now_; }
@@ -136,7 +140,7 @@ class Watch {
   size_t unseen_ = 0;
   absl::btree_map<ServerId, uint64_t> pages_sent_;
   uint64_t pages_held_ = 0;
-  std::map<ShardId, Contact> contacts_;
+  std::unordered_map<ShardId, Contact> contacts_;  ///< The judge looks up each of them several times a tick.
   absl::btree_map<ServerId, Instant> heard_before_eviction_;
   absl::btree_map<uint64_t, Instant> kept_out_until_;  ///< By process.
   absl::btree_map<ShardId, Accusers> accused_;

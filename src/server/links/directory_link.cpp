@@ -1,6 +1,32 @@
 #include "server/links/directory_link.h"
 
+#include "protocol/codec.h"
+#include "protocol/levels.h"
+
 namespace pagepool {
+namespace {
+
+/// Whether it tells of something that has happened, or of a trouble that the leader must see to last.
+bool has_events(const Report& report) {
+  return report.sampled != Duration{} || report.queued || report.followed != 0 || !report.suspects.empty() ||
+         !report.troubles.empty() || !report.leased_clients.empty() || !report.paced.empty();
+}
+
+/// All but the events and what a line has. A field that is added to Report counts here unless it is taken
+/// out.
+std::string state_of(Report report) {
+  report.settled = report.pages_held = report.accesses = 0;
+  report.sampled = {};
+  report.queued = false;
+  report.extents = report.hot_pages = {};
+  report.troubles = {};
+  report.leased_clients = {};
+  report.paced = {};
+  report.siblings = {};
+  return codec::encode(report);
+}
+
+}  // namespace
 
 bool DirectoryLink::redial_if_due(Instant now) {
   if (link_ != kNoLink && now >= due_) {
@@ -16,7 +42,48 @@ bool DirectoryLink::redial_if_due(Instant now) {
 void DirectoryLink::on_view(const View& view, Instant now) {
   if (view.beat != Instant{}) beat_ = view.beat;
   joined_ = true;
+  has_level_ = view.format_level >= kLevel4;
+  last_view_ = {view.self, view.serial};
+  position_ = view.position;
+  awaits_answer_ = false;
   on_heard(now);
+  if (siblings_ != nullptr && !view.siblings.empty()) siblings_->post(view, now);
+}
+
+bool DirectoryLink::follow(const Siblings::Bulletin& bulletin) {
+  const View& news = bulletin.news;
+  const auto own = std::ranges::find(news.siblings, last_view_.shard, &LastView::shard);
+  // With another serial, either a View is on its way that must come first, or a later one has come.
+  if (!joined_ || news.position.term != position_.term || own == news.siblings.end() ||
+      own->serial != last_view_.serial)
+    return false;
+  // Only an answer shows that this shard's own link works.
+  if (!awaits_answer_ && bulletin.came > heard_) on_heard(bulletin.came);
+  if (news.position.index <= position_.index) return false;
+  position_ = news.position;
+  return true;
+}
+
+void DirectoryLink::send_report(Report report) {
+  send(report);
+  awaits_answer_ = true;
+  if (siblings_ != nullptr) last_state_ = state_of(std::move(report));
+}
+
+void DirectoryLink::on_heartbeat(Report report, Instant now) {
+  // A shard that has missed a bulletin or an answer speaks for itself, until it is answered again.
+  const Instant lately = now - 2 * settings_.heartbeat;
+  if (siblings_ == nullptr || !joined_ || !has_level_ || heard_ < lately)
+    return send_report(std::move(report));
+  if (siblings_->is_speaker(last_view_.shard, now, settings_.heartbeat)) {
+    report.siblings = siblings_->take_lines(last_view_.shard, lately);
+  } else if (!has_events(report) && state_of(report) == last_state_) {
+    network_.note("report_left_to_speaker");
+    return siblings_->leave(
+        {last_view_.shard, last_view_.serial, position_, report.settled, report.pages_held, report.accesses},
+        now);
+  }
+  send_report(std::move(report));
 }
 
 void DirectoryLink::on_part(Instant now) {
@@ -26,6 +93,7 @@ void DirectoryLink::on_part(Instant now) {
 
 void DirectoryLink::on_heard(Instant now) {
   failures_ = 0;
+  heard_ = now;
   // An idle directory speaks only to answer a Report.
   due_ = now + std::max(settings_.takeover, 3 * settings_.heartbeat);
 }

@@ -1,24 +1,34 @@
 #pragma once
 
+#include <memory>
+#include <string>
 #include <vector>
 
 #include "protocol/machine.h"
 #include "protocol/settings.h"
 #include "protocol/view_part.h"
+#include "server/links/siblings.h"
 
 namespace pagepool {
 
 /// A shard's connection to whichever directory leads.
 class DirectoryLink {
  public:
-  DirectoryLink(Network& network, const Settings& settings, std::vector<Address> directories)
-      : network_(network), settings_(settings), directories_(std::move(directories)) {}
+  /// `siblings` is null in a server with one shard.
+  DirectoryLink(Network& network, const Settings& settings, std::vector<Address> directories,
+                Siblings* siblings = nullptr)
+      : network_(network), settings_(settings), directories_(std::move(directories)), siblings_(siblings) {}
 
   /// Gives up on a silent directory, and dials the next when it is time. True if it did: the caller sends
   /// Join.
   [[nodiscard]] bool redial_if_due(Instant now);
   void on_view(const View& view, Instant now);
   void on_part(Instant now);
+  /// What another shard of this server has just been told for all, if that is news for this one.
+  [[nodiscard]] std::shared_ptr<const Siblings::Bulletin> take_bulletin() {
+    auto bulletin = siblings_ != nullptr ? siblings_->unread(bulletins_read_) : nullptr;
+    return bulletin && follow(*bulletin) ? bulletin : nullptr;
+  }
   /// Closes the link, and tries the next directory soon.
   void drop(Instant now);
 
@@ -27,6 +37,10 @@ class DirectoryLink {
   void send(const Message& message) {
     if (joined_) network_.send(link_, message);
   }
+
+  void send_report(Report report);
+  /// Sends the Report of a heartbeat, or leaves a line for the server's speaker if that says as much.
+  void on_heartbeat(Report report, Instant now);
 
   [[nodiscard]] LinkId link() const { return link_; }
   [[nodiscard]] bool joined() const { return joined_; }
@@ -39,6 +53,8 @@ class DirectoryLink {
 
  private:
   void on_heard(Instant now);
+  /// False unless it takes this shard further.
+  [[nodiscard]] bool follow(const Siblings::Bulletin& bulletin);
 
   Network& network_;
   const Settings& settings_;
@@ -50,6 +66,15 @@ class DirectoryLink {
   Stopping stopping_{};
   Instant beat_{};
   Instant due_{};
+
+  Siblings* siblings_;
+  uint64_t bulletins_read_ = 0;
+  bool has_level_ = false;  ///< The pool's level has lines.
+  LastView last_view_;
+  Position position_;
+  Instant heard_{};
+  bool awaits_answer_ = false;
+  std::string last_state_;  ///< What the last Report said that holds until the next.
 };
 
 }  // namespace pagepool

@@ -1,0 +1,49 @@
+#include "server/links/siblings.h"
+
+namespace pagepool {
+
+bool Siblings::is_speaker(ShardId shard, Instant now, Duration heartbeat) {
+  const std::lock_guard lock(mutex_);
+  if (shard != speaker_ && now <= spoke_ + heartbeat * 3 / 2) return false;
+  speaker_ = shard;
+  spoke_ = now;
+  return true;
+}
+
+void Siblings::leave(const SiblingLine& line, Instant now) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(lines_, [&](const auto& left) { return left.first.shard == line.shard; });
+  lines_.emplace_back(line, now);
+}
+
+std::vector<SiblingLine> Siblings::take_lines(ShardId speaker, Instant time) {
+  const std::lock_guard lock(mutex_);
+  std::vector<SiblingLine> taken;
+  for (const auto& [line, left] : lines_) {
+    if (line.shard != speaker && left >= time) taken.push_back(line);
+  }
+  lines_.clear();
+  return taken;
+}
+
+void Siblings::post(const View& answer, Instant now) {
+  auto bulletin = std::make_shared<const Bulletin>(View{.position = answer.position,
+                                                        .horizon = answer.horizon,
+                                                        .enrolled = answer.enrolled,
+                                                        .retired = answer.retired,
+                                                        .newest_client = answer.newest_client,
+                                                        .timed_out = answer.timed_out,
+                                                        .siblings = answer.siblings},
+                                                   now);
+  const std::lock_guard lock(mutex_);
+  bulletin_ = std::move(bulletin);
+  ++posted_;
+}
+
+std::shared_ptr<const Siblings::Bulletin> Siblings::latest(uint64_t& read) {
+  const std::lock_guard lock(mutex_);
+  read = posted_;
+  return bulletin_;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "protocol/directory_messages.h"
+
+namespace pagepool {
+
+/// Lets the shards of one server share a heartbeat to the directory. They call it from their own threads.
+///
+/// One of them is the *speaker*. Each of the others leaves a line here at its heartbeat, unless it has more
+/// to say than a line holds. The speaker sends those with its own Report, and posts the answer for all to
+/// read. A shard that hangs leaves no line, so the leader misses it. If the speaker hangs, another takes its
+/// place.
+class Siblings {
+ public:
+  /// What an answer says to the whole server.
+  struct Bulletin {
+    View news;  ///< Only its position, horizon, clients and siblings.
+    Instant came{};
+  };
+
+  /// Whether `shard` is to speak at this heartbeat.
+  [[nodiscard]] bool is_speaker(ShardId shard, Instant now, Duration heartbeat);
+  void leave(const SiblingLine& line, Instant now);
+  /// Takes all lines, and returns those that other shards have left since `time`.
+  [[nodiscard]] std::vector<SiblingLine> take_lines(ShardId speaker, Instant time);
+
+  void post(const View& answer, Instant now);
+  /// The latest bulletin, unless `read` shows that the caller has had it. That case takes no lock.
+  [[nodiscard]] std::shared_ptr<const Bulletin> unread(uint64_t& read) {
+    return posted_.load(std::memory_order_relaxed) == read ? nullptr : latest(read);
+  }
+
+ private:
+  [[nodiscard]] std::shared_ptr<const Bulletin> latest(uint64_t& read);
+
+  std::mutex mutex_;
+  ShardId speaker_{};
+  Instant spoke_ = Instant::min();
+  std::vector<std::pair<SiblingLine, Instant>> lines_;
+  std::shared_ptr<const Bulletin> bulletin_;
+  alignas(64) std::atomic<uint64_t> posted_ = 0;  ///< Every message that a shard handles reads it.
+};
+
+}  // namespace pagepool

@@ -1,0 +1,220 @@
+// How the shards of one server share a heartbeat to the directory.
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "protocol/levels.h"
+#include "server/shard.h"
+#include "tests/server/heap_blocks.h"
+#include "tests/support/fake_network.h"
+
+namespace pagepool {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// Three real shards, with the leader played by the test. Shard 0 is the first to speak.
+class OneHeartbeat : public testing::Test {
+ protected:
+  static constexpr uint32_t kShards = 3;
+  static constexpr ClientId kClient{1};
+
+  struct Thread {
+    explicit Thread(const ShardConfig& config) : shard(network, blocks, config) {}
+    LinkId link() const { return network.link_to({"directory", 1}); }
+
+    FakeNetwork network;
+    HeapBlocks blocks;
+    Shard shard;
+    uint64_t serial = 0;
+    bool hangs = false;
+    bool is_answered = true;
+  };
+
+  static ShardId id_of(uint32_t index) { return ShardId{index + 1}; }
+
+  void start(uint32_t level = kLevel4) {
+    level_ = level;
+    const ShardConfig config{settings, {.shards = kShards, .capacity_pages = 1000}, {{"directory", 1}}, 1};
+    for (uint32_t index = 0; index < kShards; ++index) {
+      std::ignore = threads.emplace_back(config).shard.on_turn(now);
+      View view{.complete = true, .enrolled = {{kClient}}};
+      for (uint32_t other = 0; other < kShards; ++other) view.members.push_back({id_of(other), {"shard", 1}});
+      tell(index, view);
+    }
+    beat(4);
+  }
+
+  View completed(uint32_t index, View view) {
+    view.self = id_of(index);
+    view.position = position;
+    view.format_level = level_;
+    view.newest_client = kClient;
+    view.serial = threads[index].serial = ++serials_;
+    return view;
+  }
+  void tell(uint32_t index, View view = {}) {
+    deliver(threads[index].shard, threads[index].link(), completed(index, std::move(view)), now);
+  }
+
+  View for_siblings_of(uint32_t speaker) {
+    View view;
+    for (uint32_t other = 0; other < kShards; ++other) {
+      if (other != speaker) view.siblings.push_back({id_of(other), threads[other].serial});
+    }
+    return view;
+  }
+
+  /// Each Report is answered at once. `reporters` and `lines` are those of the last heartbeat.
+  void beat(int count = 1) {
+    for (; count > 0; --count) {
+      now += settings.heartbeat;
+      reporters.clear();
+      lines.clear();
+      for (uint32_t index = 0; index < kShards; ++index) run(index);
+    }
+  }
+
+  uint64_t applied(uint32_t index) { return threads[index].shard.context()->table.applied; }
+
+  const Settings settings;
+  Instant now{1h};
+  Position position{1, 10};
+  std::deque<Thread> threads;
+  std::vector<uint32_t> reporters;
+  std::vector<uint32_t> lines;
+  uint64_t settled_in_line = 0;
+
+ private:
+  void run(uint32_t index) {
+    Thread& thread = threads[index];
+    if (thread.hangs) return;
+    std::ignore = thread.shard.on_turn(now);
+    if (thread.link() == kNoLink) return;
+    for (const auto& [report, none] : thread.network.take<Report>(thread.link())) {
+      reporters.push_back(index);
+      for (const SiblingLine& line : report.siblings) {
+        lines.push_back(raw(line.shard) - 1);
+        settled_in_line = line.settled;
+      }
+      if (thread.is_answered) tell(index, report.siblings.empty() ? View{} : for_siblings_of(index));
+    }
+  }
+
+  uint32_t level_ = 0;
+  uint64_t serials_ = 0;
+};
+
+TEST_F(OneHeartbeat, ServesAServerInWhichNothingHappens) {
+  start();
+  for (int count = 0; count < 10; ++count) {
+    beat();
+    EXPECT_THAT(reporters, ElementsAre(0));
+    EXPECT_THAT(lines, ElementsAre(1, 2));
+  }
+}
+
+TEST_F(OneHeartbeat, IsNotUsedAtLevelThree) {
+  start(3);
+  EXPECT_THAT(reporters, ElementsAre(0, 1, 2));
+  EXPECT_THAT(lines, IsEmpty());
+}
+
+TEST_F(OneHeartbeat, LeavesOutAShardThatHangs) {
+  start();
+  threads[2].hangs = true;
+  beat(2);
+  EXPECT_THAT(lines, ElementsAre(1));
+}
+
+TEST_F(OneHeartbeat, GoesOnWhenTheSpeakerHangs) {
+  start();
+  threads[0].hangs = true;
+  beat(2);
+  EXPECT_THAT(reporters, testing::Contains(1)) << "well within `silence`";
+  beat(3);
+  EXPECT_THAT(reporters, ElementsAre(1));
+  EXPECT_THAT(lines, ElementsAre(2));
+}
+
+TEST_F(OneHeartbeat, EndsWhenTheSpeakerIsNotAnswered) {
+  start();
+  threads[0].is_answered = false;
+  beat(3);
+  EXPECT_THAT(reporters, ElementsAre(0, 1, 2));
+}
+
+TEST_F(OneHeartbeat, DoesNotHideAShardWhoseOwnLinkIsDead) {
+  start();
+  threads[2].is_answered = false;
+  const LinkId dead = threads[2].link();
+  beat(static_cast<int>((1s + settings.takeover) / settings.heartbeat));
+  EXPECT_FALSE(threads[2].network.is_open(dead));
+  EXPECT_THAT(lines, ElementsAre(1));
+}
+
+TEST_F(OneHeartbeat, DoesNotHoldBackAChangeOfState) {
+  start();
+  threads[1].shard.set_stopping(Stopping{1});
+  beat();
+  EXPECT_THAT(reporters, ElementsAre(0, 1));
+  beat();
+  EXPECT_THAT(reporters, ElementsAre(0));
+}
+
+TEST_F(OneHeartbeat, BringsNewsOfClientsToEveryShardAndSaysThatItHas) {
+  start();
+  position.index = 11;
+  View news = for_siblings_of(0);
+  news.retired = {kClient};
+  news.is_unhurried = true;
+  tell(0, news);
+  std::ignore = threads[2].shard.on_turn(now);
+  EXPECT_TRUE(threads[2].shard.context()->table.roster.is_retired(kClient));
+  beat(2);
+  EXPECT_THAT(reporters, ElementsAre(0));
+  EXPECT_EQ(settled_in_line, 11);
+}
+
+TEST_F(OneHeartbeat, TakesNoShardPastAViewThatIsStillOnItsWay) {
+  start();
+  position.index = 11;
+  const View late = completed(1, {.closed_region = 1});
+  position.index = 12;
+  tell(0, for_siblings_of(0));
+  for (const uint32_t index : {1, 2}) std::ignore = threads[index].shard.on_turn(now);
+  EXPECT_EQ(applied(1), 10);
+  EXPECT_EQ(applied(2), 12);
+  deliver(threads[1].shard, threads[1].link(), late, now);
+  EXPECT_EQ(applied(1), 11);
+}
+
+TEST_F(OneHeartbeat, BringsNothingFromALeaderThatAShardHasNotJoined) {
+  start();
+  position = {2, 11};
+  tell(0, for_siblings_of(0));
+  std::ignore = threads[1].shard.on_turn(now);
+  EXPECT_EQ(applied(1), 10);
+}
+
+TEST_F(OneHeartbeat, AShardKeepsTheMembersThatANewLeaderLeavesOut) {
+  start();
+  Thread& thread = threads[0];
+  const ShardId far{100};
+  tell(0, {.members = {{far, {"far", 1}}}, .is_probed = true});
+  thread.network.close(thread.link());
+  thread.shard.on_close(LinkId{1}, CloseReason::kBroken, now);
+  std::ignore = thread.shard.on_turn(now += settings.heartbeat);
+  const Join join = thread.network.take_one<Join>(thread.link());
+  EXPECT_TRUE(join.is_probed);
+  EXPECT_NE(join.member_digest.at(part_of(far)), 0);
+
+  tell(0, {.complete = true, .kept_member_parts = ~(uint64_t{1} << part_of(far))});
+  const LocalTable& table = thread.shard.context()->table;
+  EXPECT_EQ(table.members.size(), kShards);
+  EXPECT_EQ(table.member_digest.parts()[part_of(far)], 0);
+}
+
+}  // namespace
+}  // namespace pagepool
