@@ -26,12 +26,13 @@ The place is kept with the retained copies, and taken up when they are empty.
 
 ## Figures
 
-Three one-shard servers with 2 million pages each, and the load, on four cores of a busy machine. Seconds from the end of a 2 s stall until `status` said two copies. Every run is listed. The changes were not timed apart.
+Three one-shard servers with 2 million pages each, and the load, on four cores of a busy machine. Seconds from the end of a 2 s stall until `status` said two copies. Every run is listed. The price of a version was not timed apart.
+The last column keeps [credit that is left over](bugs/second-stall-waits-for-the-data.md), and was timed with the machine several times as loaded.
 
-| Accesses a second | Pages sent | Before | After |
-|---|---|---|---|
-| 4,000, on 16,384 pages | 3,000 | 8.9, 5.3 | 0.20, 0.27, 0.24 |
-| 40,000, on all | 11,000 | 4.3, 5.9 | 0.77, 0.86, 0.72 in one pool, and 0.34 in another |
+| Accesses a second | Pages sent | Before | Reading no page | And keeping credit |
+|---|---|---|---|---|
+| 4,000, on 16,384 pages | 3,000 | 8.9, 5.3 | 0.20, 0.27, 0.24 | 0.39, 0.39, 0.25 |
+| 40,000, on all | 11,000 | 4.3, 5.9 | 0.77, 0.86, 0.72 in one pool, and 0.34 in another | 0.67, 0.42, 0.45 |
 
 Under load, five credits in six go to the pages that changed, so the pace of copies sets the time. In the quick run that was about 55,000 pages a second, and in the slow ones 20,000.
 

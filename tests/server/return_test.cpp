@@ -211,6 +211,27 @@ TEST_F(Return, APrimarySendsOnlyWhatTheSuccessorLacksAndEveryRecord) {
   EXPECT_FALSE(network_.take_one<Filled>(directory()).failed);
 }
 
+// A receiver takes unused credit for a sender that has paused, and gives it no more until it is heard from.
+TEST_F(Return, CreditThatIsLeftOverPaysForTheNextPages) {
+  start_as_backup({kPage});
+  tell_view(kSelf, {{kSecond, address_of(kSecond), true, kSuccessor}, {kSuccessor, address_of(kSuccessor)}},
+            {{kRun, short_of(kSecond, kSelf, kSuccessor, 2)}});
+  pass(kStageSettings.read_lease);
+  give_credit(kSuccessor);
+  const uint64_t comparison = network_.take_one<Versions>(bulk(kSuccessor)).transfer;
+  for (const PageKey key : {kRun.first, kRun.first + 1}) {
+    tell(bulk(kSuccessor), PagesReceived{comparison, only(key), 1, Receipt::kStored});
+    pass(10ms);
+  }
+  give_credit(kSuccessor);
+  ASSERT_EQ(network_.take_one<Pages>(bulk(kSuccessor)).range.end, kRun.first + 2)
+      << "of two credits, one did";
+
+  tell(bulk(kSuccessor), PagesReceived{comparison, {kRun.first + 2, kRun.end}, 1, Receipt::kStored, {5}});
+  pass(10ms);
+  EXPECT_EQ(network_.take_one<Pages>(bulk(kSuccessor)).pages.at(0).key, kPage);
+}
+
 class Absence : public Return {
  protected:
   void SetUp() override {

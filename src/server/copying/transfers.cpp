@@ -213,9 +213,13 @@ bool Transfers::send_chunk(Transfer& transfer) {
   const LinkId link = partners_.bulk_link(plan.to);
   if (link == kNoLink) return false;
   const Copies& source = *source_of(plan);
-  const Range range =
-      plan.prefix(source.pages, {transfer.sent_to_, transfer.asked_to_}, transfer.credits_[0]).range;
-  if (range.empty()) return true;
+  // Credit that is left over is kept for the next pages. The receiver would take it, unused, for a sign that
+  // this shard has paused, and hold back the credit that is still to come.
+  const bool is_left_over = transfer.sent_to_ == transfer.asked_to_;
+  const Range rest{transfer.sent_to_, is_left_over ? transfer.allowed_to_ : transfer.asked_to_};
+  if (rest.empty()) return false;
+  const Range range = plan.prefix(source.pages, rest, transfer.credits_[0]).range;
+  transfer.asked_to_ = std::max(transfer.asked_to_, range.end);
   if (plan.purpose == Purpose::kCompare) {
     send_versions(transfer, link, range);
     return true;
