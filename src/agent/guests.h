@@ -8,6 +8,7 @@
 
 #include "agent/shard_clocks.h"
 #include "base/check.h"
+#include "base/turn_work.h"
 #include "protocol/client_messages.h"
 #include "protocol/machine.h"
 
@@ -79,6 +80,7 @@ class Guests {
   /// `visit` may drop the guest that it is given.
   template <typename Visit>
   void for_each(Visit visit) {
+    count_work(by_link_.size());
     for (auto next = by_link_.begin(); next != by_link_.end();) visit((next++)->second);
   }
   [[nodiscard]] size_t size() const { return by_link_.size(); }

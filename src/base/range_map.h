@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/turn_work.h"
+
 namespace pagepool {
 
 /// The keys from `first` up to, and not including, `end`.
@@ -48,6 +50,12 @@ class RangeMap {
     return it != by_end_.end() ? &it->second : nullptr;
   }
 
+  /// The last entry that ends by `key`.
+  [[nodiscard]] const Entry* last_before(uint64_t key) const {
+    const auto it = by_end_.upper_bound(key);
+    return it != by_end_.begin() ? &std::prev(it)->second : nullptr;
+  }
+
   /// Calls `visit(range, value)` in key order for each entry, clipped to `within`. It must not change the
   /// map.
   template <typename Visit>
@@ -55,6 +63,7 @@ class RangeMap {
     if (within.empty()) return;
     for (auto it = by_end_.upper_bound(within.first);
          it != by_end_.end() && it->second.range.first < within.end; ++it) {
+      count_work();
       visit(it->second.range.clipped_to(within), it->second.value);
     }
   }

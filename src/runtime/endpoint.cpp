@@ -18,6 +18,7 @@ void require_key(const Credentials& credentials, Role role) {
 
 Endpoint::Endpoint(Loop& loop, const Config& config, Role role, Log log)
     : Network(config.credentials.pool),
+      loop_(loop),
       links_(loop.parts_->links),
       schedule_(loop.parts_->schedule),
       credentials_(config.credentials),

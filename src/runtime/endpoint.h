@@ -69,6 +69,7 @@ class Endpoint final : public Network {
   [[nodiscard]] const std::map<std::string_view, uint64_t>& notes() const { return notes_; }
   [[nodiscard]] const Handshakes& handshakes() const { return handshakes_; }
   [[nodiscard]] const LocalFault& local_fault() const { return local_fault_; }
+  [[nodiscard]] const Loop& loop() const { return loop_; }
   [[nodiscard]] size_t open_links() const { return open_links_; }
 
   [[nodiscard]] LinkId dial(const Address& address) override;
@@ -87,6 +88,7 @@ class Endpoint final : public Network {
  private:
   friend class LinkTable;
 
+  const Loop& loop_;
   LinkTable& links_;
   Schedule& schedule_;
   Credentials credentials_;

@@ -83,17 +83,22 @@ void Loop::run(Duration busy_poll, const std::function<bool()>& stays_awake) {
   Events events;
   BusyPoller poller(busy_poll);
   if (busy_poll > 0s) keep_rings_awake();
-  for (Instant until = settle(); !parts_->stopping; until = settle()) {
+  for (Instant until = settle(); !parts_->stopping;) {
     poller.wait(until, busy_poll > 0s && stays_awake && stays_awake(), [&](Duration timeout) {
       const bool has_input = has_ring_input(timeout > 0s);
       wait(has_input ? 0s : timeout, events);
       return has_input || events.count != 0;
     });
+    const Instant began = clock_now();
     dispatch(events);
+    until = settle();
+    parts_->longest_turn.add(began, clock_now());
   }
   parts_->stopping = false;
   settle();
 }
+
+Duration Loop::longest_turn() const { return parts_->longest_turn.value(); }
 
 void Loop::stop() {
   parts_->stopping = true;

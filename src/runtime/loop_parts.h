@@ -5,6 +5,7 @@
 
 #include "runtime/event_queue.h"
 #include "runtime/links/link_table.h"
+#include "runtime/longest_turn.h"
 #include "runtime/schedule.h"
 
 namespace pagepool {
@@ -15,6 +16,7 @@ struct Loop::Parts {
   Descriptor bell;  ///< An eventfd, which epoll knows as kNoLink.
   LinkTable links{queue.descriptor()};
   Schedule schedule;
+  LongestTurn longest_turn;
   std::atomic<bool> stopping = false;
   std::mutex posted_mutex;
   std::vector<std::function<void()>> posted;

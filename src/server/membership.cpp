@@ -179,6 +179,7 @@ Instant Membership::on_turn() {
   trial_.on_turn();
   confirmed_.on_turn();
   scrubber_.on_turn();
+  if (copies_.erase_some()) context_.turn_by(context_.now);
   context_.turn_by(context_.frames.tidy(context_.now));
   context_.network.send_packs();
   return context_.next_turn;
@@ -231,8 +232,9 @@ Report Membership::make_report() {
   report.receiving = creditor_.bottleneck();
   if (context_.now >= next_client_list_) {
     next_client_list_ = context_.now + context_.settings.host_retirement / kClientListsPerRetirement;
-    report.leased_clients = sessions_.leased_clients();
+    sessions_.start_list();
   }
+  report.leased_clients = sessions_.next_of_list();
   report.paced = transfers_.take_paced();
   report.queued = queued_;
   report.withheld = takeover_.stranded();

@@ -40,6 +40,7 @@ class Membership {
   /// Turns its copies into retained ones. It must be destroyed next.
   void retain_copies() {
     context_.retained_copies.keep_scrubbers_place(scrubber_.next());
+    copies_.finish_erasing(kEverything);
     auto unfinished = replicator_.unfinished();  // It reads the copies.
     context_.retained_copies.retain(context_.self, std::move(copies_), std::move(table_.runs),
                                     callers_.all_leases_end(), std::move(unfinished));

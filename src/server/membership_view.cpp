@@ -79,8 +79,10 @@ void Membership::on_bulletin(const View& news) {
 void Membership::learn_news(const View& view) {
   table_.applied = view.position.index;
   table_.horizon = view.horizon;
-  table_.roster.follow(view);
-  if (view.complete || !view.retired.empty()) sessions_.prune();
+  for (const ClientId client : table_.roster.follow(view)) {
+    sessions_.on_retired(client);
+    confirmed_.on_retired(client);
+  }
 }
 
 void Membership::resume_waiters() {
@@ -121,6 +123,7 @@ void Membership::learn_run(Range range, const Placement& placement) {
   for (const Range gap : runs.gaps(range)) before.push_back({gap, {}});
 
   if (placement.has_copy_on(context_.self) || is_replaced(placement, context_.self)) {
+    copies_.finish_erasing(range);
     runs.assign(range, placement);
     count_run(range, placement, true);
   } else {

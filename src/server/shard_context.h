@@ -50,14 +50,18 @@ class ShardContext : public ShardResources {
   /// Something that a parked access may be waiting for has happened.
   bool unpark = false;
 
-  /// Erases this shard's copy of `range`, which the table must not be counting on.
+  /// Erases this shard's copy of `range`, which the table must not be counting on. If the table no longer
+  /// lists it here, that takes as many turns as it needs.
   void discard(Range range) {
     table.runs.for_each(range, [&](Range part, const Placement& placement) {
       const bool serves = placement.primary == self && placement.condition == Condition::kServed;
       POOL_CHECK(!serves && placement.backup != self, "erasing the whole copy of pages from {} at epoch {}",
                  part.first, raw(placement.epoch));
     });
-    erasable_.erase(range);
+    const auto* listed = table.runs.first_from(range.first);
+    if (listed != nullptr && listed->range.overlaps(range)) return erasable_.erase(range);
+    erasable_.unwanted.assign(range, true);
+    turn_by(now);
   }
 
   /// Asks for a turn no later than `when`. Each turn forgets all such requests, so parts repeat theirs.

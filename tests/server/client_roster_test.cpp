@@ -28,6 +28,19 @@ TEST(ClientRoster, ACompleteViewReplacesOnlyThePartsThatItDoesNotKeep) {
   EXPECT_TRUE(roster.is_live(kLater, 3));
 }
 
+TEST(ClientRoster, ItNamesEachRetiredClientOnce) {
+  using Clients = std::vector<ClientId>;
+  ClientRoster roster;
+  roster.follow(
+      {.complete = true, .enrolled = {{kEarly, 1}, {kAbsent, 2}, {kLate, 3}}, .newest_client = kLate});
+  View view{.newest_client = kLate};
+  view.retired = {kAbsent};
+  EXPECT_EQ(roster.follow(view), Clients{kAbsent});
+  EXPECT_EQ(roster.follow(view), Clients{});
+  EXPECT_EQ(roster.follow({.complete = true, .enrolled = {{kEarly, 1}}, .newest_client = kLate}),
+            Clients{kLate});
+}
+
 TEST(ClientRoster, ItsDigestDependsOnWhatItHoldsAndNotOnHowThatCame) {
   ClientRoster gradual;
   gradual.follow({.complete = true, .enrolled = {{kEarly, 1}, {kAbsent, 2}, {kLate, 3}}});

@@ -2,6 +2,7 @@
 
 #include "checks/aftermath.h"
 #include "checks/guest_leases.h"
+#include "crowd/trial.h"
 #include "faults/agent_faults.h"
 #include "faults/ambush.h"
 #include "faults/bad_memory.h"
@@ -273,6 +274,7 @@ constexpr std::array kKinds{
     Kind{.name = "damage", .draw = draw_plan_with_damage, .interval = 11, .last = 1},
     Kind{.name = "lone-survivor", .draw = draw_plan_with_lone_survivor, .interval = 17},
     Kind{.name = "bad-memory", .draw = draw_plan_with_bad_memory, .interval = 19},
+    Kind{.name = "crowd", .run = run_crowd_trial, .interval = 4999, .first = 101},
 };
 
 }  // namespace

@@ -3,8 +3,8 @@
 namespace pagepool {
 
 bool ConfirmedWrites::contains(ClientId client, uint64_t sequence) const {
-  const auto it = by_client_.find(client);
-  return it != by_client_.end() && confirms(it->second, sequence);
+  const Confirmation* known = by_client_.find(client);
+  return known != nullptr && confirms(*known, sequence);
 }
 
 void ConfirmedWrites::learn(ClientId client, Confirmation confirmation) {
@@ -28,39 +28,71 @@ void ConfirmedWrites::learn_from_agent(LinkId agent, GuestConfirmations& news) {
 }
 
 void ConfirmedWrites::pass_on(Partners& partners, const absl::btree_set<ShardId>& shards) {
-  Confirmations news;
-  for (const ClientId client : std::exchange(news_, {})) {
-    Confirmation fresh = catch_up(passed_on_[client], by_client_[client]);
-    if (fresh.floor != 0) news.clients.push_back({client, std::move(fresh)});
-  }
-  const absl::btree_set<LinkId> told_before = std::exchange(told_, {});
+  if (news_under_way_.empty()) news_under_way_.swap(news_);
+  const auto before = std::exchange(links_, {});
   for (const ShardId shard : shards) {
     const LinkId link = partners.link_to(shard);
-    if (link == kNoLink) continue;
-    told_.insert(link);
-    Confirmations everything;
-    if (!told_before.contains(link)) {
-      for (const auto& [client, confirmation] : passed_on_)
-        everything.clients.push_back({client, confirmation});
-    }
-    const Confirmations& message = everything.clients.empty() ? news : everything;
-    if (!message.clients.empty()) context_.network.send(link, message);
+    if (link != kNoLink) links_[link] = before.contains(link) ? before.at(link) : ClientId{};
+  }
+}
+
+void ConfirmedWrites::send_some_news() {
+  Confirmations news;
+  for (size_t count = 0; count < kItemsInSlice && !news_under_way_.empty(); ++count) {
+    const ClientId client = news_under_way_.extract(news_under_way_.begin()).value();
+    const Confirmation* known = by_client_.find(client);
+    if (known == nullptr || context_.table.roster.is_retired(client)) continue;
+    Confirmation fresh = catch_up(passed_on_[client], *known);
+    if (fresh.floor != 0) news.clients.push_back({client, std::move(fresh)});
+  }
+  if (news.clients.empty()) return;
+  for (const auto& [link, lacks_from] : links_) {
+    if (lacks_from != ClientId{}) context_.network.send(link, news);
+  }
+}
+
+bool ConfirmedWrites::catch_up_a_link() {
+  const auto link = std::ranges::find_if(links_, [](const auto& entry) { return entry.second.has_value(); });
+  if (link == links_.end()) return false;
+  Confirmations part;
+  auto next = passed_on_.lower_bound(*link->second);
+  for (; next != passed_on_.end() && part.clients.size() < kItemsInSlice; ++next)
+    part.clients.push_back({next->first, next->second});
+  count_work(part.clients.size());
+  link->second = next != passed_on_.end() ? std::optional(next->first) : std::nullopt;
+  if (!part.clients.empty()) context_.network.send(link->first, part);
+  return true;
+}
+
+void ConfirmedWrites::forget_some() {
+  for (size_t count = 0; count < kItemsInSlice && !retired_.empty(); ++count, retired_.pop_front()) {
+    by_client_.erase(retired_.front());
+    passed_on_.erase(retired_.front());
+    records_.forget(retired_.front());
   }
 }
 
 void ConfirmedWrites::start_sweep() {
-  const auto is_retired = [&](const auto& entry) { return context_.table.roster.is_retired(entry.first); };
-  absl::erase_if(by_client_, is_retired);
-  absl::erase_if(passed_on_, is_retired);
+  // A partner may tell of a client after its retirement, or of one that this shard never hears was live.
+  const auto is_retired = [&](ClientId client) { return context_.table.roster.is_retired(client); };
+  by_client_.sweep(is_retired);
+  records_.sweep_clients(is_retired);
   sweeping_ = true;
 }
 
 void ConfirmedWrites::on_turn() {
-  if (!sweeping_) return;
-  sweeping_ = records_.sweep([&](const WriteRecord& record) {
-    return contains(record.client, record.sequence) || context_.table.roster.is_retired(record.client);
-  });
-  if (sweeping_) context_.turn_by(context_.now);
+  if (!retired_.empty()) {
+    forget_some();
+  } else if (!news_under_way_.empty()) {
+    send_some_news();
+  } else if (!catch_up_a_link()) {
+    if (!sweeping_) return;
+    sweeping_ = records_.sweep([&](const WriteRecord& record) {
+      return contains(record.client, record.sequence) || context_.table.roster.is_retired(record.client);
+    });
+    if (!sweeping_) return;
+  }
+  context_.turn_by(context_.now);
 }
 
 }  // namespace pagepool

@@ -2,7 +2,9 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
 
 #include "protocol/agent_messages.h"
 #include "protocol/peer_messages.h"
@@ -23,20 +25,31 @@ class ConfirmedWrites {
   void learn_from_client(ClientId client, Confirmation confirmation);
   /// An agent tells the backups itself, unless it says that it cannot. It is told which guests are retired.
   void learn_from_agent(LinkId agent, GuestConfirmations& news);
-  /// Tells `shards` what is new, and everything on a link that is new. A client may be unable to reach them.
+  /// Starts to tell `shards` what is new, and everything on a link that is new. A client may be unable to
+  /// reach them.
   void pass_on(Partners& partners, const absl::btree_set<ShardId>& shards);
 
-  /// Starts a pass over the write records, which on_turn() carries on.
+  void on_retired(ClientId client) { retired_.push_back(client); }
+  /// Starts a pass over the write records.
   void start_sweep();
+  /// Does the next slice of what those three have started.
   void on_turn();
 
  private:
+  void forget_some();
+  void send_some_news();
+  /// False if no link lacks anything.
+  bool catch_up_a_link();
+
   ShardContext& context_;
   WriteRecords& records_;
-  absl::flat_hash_map<ClientId, Confirmation> by_client_;
+  ClientMap<Confirmation> by_client_;
+  std::deque<ClientId> retired_;  ///< Those that have yet to be forgotten.
   absl::btree_set<ClientId> news_;
+  absl::btree_set<ClientId> news_under_way_;
   absl::btree_map<ClientId, Confirmation> passed_on_;
-  absl::btree_set<LinkId> told_;  ///< The links that have carried all of `passed_on_`.
+  /// For each partner's link, the client from which it has yet to be sent `passed_on_`, if there is one.
+  absl::btree_map<LinkId, std::optional<ClientId>> links_;
   bool sweeping_ = false;
 };
 

@@ -35,9 +35,14 @@ bool Holders::grant(const RangeMap<Placement>::Entry& run, const Session& sessio
 
 // A drain takes each partner's runs in the order of their keys, so the lower ones are the first to follow.
 Range Holders::with_next_to_move(Range range) const {
+  Range near = range;
+  for (size_t count = 0; count < kItemsInSlice; ++count) {
+    if (const auto* lower = context_.table.runs.last_before(near.first)) near.first = lower->range.first;
+    if (const auto* higher = context_.table.runs.first_from(near.end)) near.end = higher->range.end;
+  }
   std::vector<Range> before;
   std::vector<Range> after;
-  context_.table.runs.for_each(kEverything, [&](Range run, const Placement& placement) {
+  context_.table.runs.for_each(near, [&](Range run, const Placement& placement) {
     if (placement.primary != context_.self || run.overlaps(range) || revoked_ahead_.gaps(run).empty()) return;
     (run.first < range.first ? before : after).push_back(run);
   });
@@ -137,7 +142,10 @@ void Holders::bar(LinkId link) {
 
 void Holders::keep_only(const absl::btree_map<PageKey, uint64_t>& extents) {
   if (!context_.table.revokes_ahead) revoked_ahead_ = {};
-  absl::erase_if(by_extent_, [&](const auto& entry) { return !extents.contains(entry.first); });
+  auto held = by_extent_.lower_bound(checked_to_);
+  for (size_t count = 0; count < kItemsInSlice && held != by_extent_.end(); ++count)
+    held = extents.contains(held->first) ? std::next(held) : by_extent_.erase(held);
+  checked_to_ = held != by_extent_.end() ? held->first : 0;
   const auto next = by_extent_.lower_bound(pruned_to_);
   pruned_to_ = next != by_extent_.end() ? next->first + 1 : 0;
   if (next == by_extent_.end()) return;

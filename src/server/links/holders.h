@@ -39,7 +39,7 @@ class Holders {
 
   void on_revoked(Session& session, const Revoked& revoked);
   void on_turn();
-  /// Forgets all other extents, and some of the holders whose sessions have ended.
+  /// Forgets some of the other extents, and some of the holders whose sessions have ended.
   void keep_only(const absl::btree_map<PageKey, uint64_t>& extents);
 
  private:
@@ -72,6 +72,7 @@ class Holders {
   uint64_t announced_ = 0;
   Instant next_send_{};
   RevocationId last_id_ = 0;
+  PageKey checked_to_ = 0;
   PageKey pruned_to_ = 0;
 };
 

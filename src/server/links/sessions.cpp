@@ -50,6 +50,7 @@ Allowance Sessions::review_allowance(Session& session) {
 bool Sessions::is_running(Instant lease_end) const { return context_.now < lease_end; }
 
 Session* Sessions::find(LinkId link) {
+  count_work();
   const auto it = sessions_.find(link);
   if (it == sessions_.end()) return nullptr;
   if (is_running(it->second.lease_end)) return &it->second;
@@ -87,22 +88,33 @@ void Sessions::end(LinkId link) {
   context_.network.close(link);
 }
 
-std::vector<ClientId> Sessions::leased_clients() const {
+std::vector<ClientId> Sessions::next_of_list() {
+  // Enough for the most clients that a pool takes to be listed well within the default `host_retirement`.
+  constexpr size_t kMostInReport = 4 * kItemsInSlice;
   std::vector<ClientId> leased;
-  for (const auto& [client, known] : clients_) {
-    const auto it = sessions_.find(known.link);
+  auto known = listed_to_ ? clients_.lower_bound(*listed_to_) : clients_.end();
+  for (size_t count = 0; count < kMostInReport && known != clients_.end(); ++count, ++known) {
+    count_work();
+    const auto it = sessions_.find(known->second.link);
     if (it != sessions_.end() && it->second.leased && is_running(it->second.lease_end))
-      leased.push_back(client);
+      leased.push_back(known->first);
   }
+  listed_to_ = known != clients_.end() ? std::optional(known->first) : std::nullopt;
   return leased;
 }
 
+void Sessions::on_retired(ClientId client) {
+  const auto known = clients_.find(client);
+  if (known == clients_.end()) return;
+  end(known->second.link);
+  clients_.erase(client);
+}
+
 void Sessions::prune() {
-  for (auto it = clients_.begin(); it != clients_.end();) {
-    const bool retired = context_.table.roster.is_retired(it->first);
-    if (find(it->second.link) != nullptr && retired) end(it->second.link);
-    it = retired ? clients_.erase(it) : std::next(it);
-  }
+  auto known = clients_.lower_bound(pruned_to_);
+  for (size_t count = 0; count < kItemsInSlice && known != clients_.end(); ++count, ++known)
+    std::ignore = find(known->second.link);
+  pruned_to_ = known != clients_.end() ? known->first : ClientId{};
 }
 
 }  // namespace pagepool

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <vector>
 
 #include "protocol/client_messages.h"
@@ -45,10 +46,14 @@ class Sessions {
   [[nodiscard]] Session* find(ClientId client, uint64_t generation);
   [[nodiscard]] bool is_running(Instant lease_end) const;
   void end(LinkId link);
-  /// Ends the sessions that have lapsed, and forgets the clients that are retired.
+  /// Ends its session, if it has one.
+  void on_retired(ClientId client);
+  /// Ends those of the next few sessions that have lapsed.
   void prune();
 
-  [[nodiscard]] std::vector<ClientId> leased_clients() const;
+  /// Starts the list of the clients that hold a lease here, which comes in slices.
+  void start_list() { listed_to_ = ClientId{}; }
+  [[nodiscard]] std::vector<ClientId> next_of_list();
   [[nodiscard]] Admission& admission() { return admission_; }
   [[nodiscard]] size_t size() const { return sessions_.size(); }
 
@@ -66,6 +71,8 @@ class Sessions {
   Admission admission_;
   absl::flat_hash_map<LinkId, Session> sessions_;
   absl::btree_map<ClientId, KnownClient> clients_;
+  ClientId pruned_to_{};
+  std::optional<ClientId> listed_to_;
 };
 
 }  // namespace pagepool

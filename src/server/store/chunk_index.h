@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/turn_work.h"
+
 namespace pagepool {
 
 /// Chunks by number, in order. A table with two to four places for each chunk spares most accesses
@@ -44,6 +46,7 @@ class ChunkIndex {
   }
 
   void erase(uint64_t number) {
+    count_work();
     place_of(number) = {};
     tree_.erase(number);
   }

@@ -179,6 +179,13 @@ bool PageStore::patch(PageKey key, Version base, PageStamp stamp, Bytes patches)
   return true;
 }
 
+Range PageStore::slice_of(Range range) const {
+  constexpr size_t kChunksInSlice = 32;
+  auto it = chunks_.lower_bound(range.first / kChunkPages);
+  for (size_t count = 0; count < kChunksInSlice && it != chunks_.end(); ++count) ++it;
+  return it == chunks_.end() ? range : range.clipped_to({0, it->first * kChunkPages});
+}
+
 void PageStore::erase(Range range) {
   if (!range.empty()) suspects_.erase(suspects_.lower_bound(range.first), suspects_.lower_bound(range.end));
   auto it = chunks_.lower_bound(range.first / kChunkPages);

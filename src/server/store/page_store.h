@@ -103,6 +103,8 @@ class PageStore {
   /// Changes part of a page, which must be at `base`. False only if the system has no memory.
   [[nodiscard]] bool patch(PageKey key, Version base, PageStamp stamp, Bytes patches);
   void erase(Range range);
+  /// The start of `range` that one turn may erase.
+  [[nodiscard]] Range slice_of(Range range) const;
   /// Takes from `old`, which shares this store's frames, the `wanted` pages that it has at exactly those
   /// versions. Frees those that are here already, at a version as new, but never a sound one for a damaged
   /// one. `wanted` is in key order.

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <memory>
 #include <optional>
 #include <vector>
 
-#include "protocol/peer_messages.h"
-#include "server/store/chunk_index.h"
+#include "server/store/client_map.h"
+#include "server/store/record_bucket.h"
 
 namespace pagepool {
 
@@ -15,35 +12,45 @@ namespace pagepool {
 /// Nearly all are dropped unread, so keeping one is an append, and only a search indexes those around it.
 class WriteRecords {
  public:
-  void keep(const WriteRecord& record) { keep(record, highest_); }
+  void keep(const WriteRecord& record);
   /// For a page that this shard backs up. find_from() may miss it until the next call to on_roles_changed(),
   /// and so need not search just because the client has since sent another primary a write with a higher
   /// number.
-  void keep_as_backup(const WriteRecord& record) { keep(record, highest_as_backup_); }
+  void keep_as_backup(const WriteRecord& record);
   /// Starts to bring into the cache what keeping a record of this page will touch.
   void prefetch(PageKey key) const;
-  void on_roles_changed();
+  void on_roles_changed() { ++roles_; }
   /// The client's latest write to the page, if its number is `sequence` or higher.
   [[nodiscard]] std::optional<WriteRecord> find_from(PageKey key, ClientId client, uint64_t sequence) const;
   void append_to(std::vector<WriteRecord>& out, Range range) const;
   void erase(Range range);
+  /// The start of `range` that one turn may erase.
+  [[nodiscard]] Range slice_of(Range range) const;
 
   /// Looks at the next few records and drops those that are `spent`. False at the end of a pass.
   template <typename Spent>
   [[nodiscard]] bool sweep(Spent spent) {
-    constexpr size_t kRecordsPerSweep = 256;
+    // With those that have come since the last slice, so that the sweep of a hot bucket ends.
+    size_t left = kItemsInSlice + std::exchange(added_in_pass_, 0);
     auto it = buckets_.lower_bound(swept_to_);
-    for (size_t count = 0; count < kRecordsPerSweep && it != buckets_.end(); it = drop_from(it, spent)) {
-      count += it->second->records.size() + 1;
+    while (left > 0 && it != buckets_.end()) {
+      RecordBucket& bucket = *it->second;
+      const size_t before = bucket.size();
+      left -= bucket.sweep(left, spent);
+      size_ -= before - bucket.size();
+      if (!bucket.is_half_swept()) it = leave(it);
     }
-    swept_to_ = it == buckets_.end() ? 0 : it->first;
-    if (it != buckets_.end()) return true;
-    for (Highest* highest : {&highest_, &highest_as_backup_}) {
-      absl::erase_if(*highest, [&](const auto& entry) {
-        return spent(WriteRecord{.client = entry.first, .sequence = UINT64_MAX});
-      });
-    }
-    return false;
+    is_in_pass_ = it != buckets_.end();
+    swept_to_ = is_in_pass_ ? it->first : 0;
+    return is_in_pass_;
+  }
+
+  /// For a client that is retired. Its records go with the next pass.
+  void forget(ClientId client) { highest_.erase(client); }
+  /// The same for those of the next few clients that are `retired`.
+  template <typename Retired>
+  void sweep_clients(Retired retired) {
+    highest_.sweep(retired);
   }
 
   [[nodiscard]] size_t size() const { return size_; }
@@ -52,37 +59,28 @@ class WriteRecords {
 
  private:
   static constexpr uint64_t kBucketPages = 1024;
-  /// Where each client's latest record of each page is, among the first `covered` of a bucket.
-  struct Index {
-    absl::flat_hash_map<std::pair<PageKey, ClientId>, size_t> latest;
-    size_t covered = 0;
-  };
-  struct Bucket {
-    std::vector<WriteRecord> records;
-    mutable std::unique_ptr<Index> index;  ///< Made by the first search, and dropped when records are.
-  };
-  using Buckets = ChunkIndex<Bucket>;
-  using Highest = absl::flat_hash_map<ClientId, uint64_t>;
+  using Buckets = ChunkIndex<RecordBucket>;
+  /// No record of the client has a higher number, which spares a new write the search.
+  struct Highest {
+    uint64_t sequence = 0;
+    uint64_t as_backup = 0;  ///< It counts once `roles` is no longer the present number.
+    uint64_t roles = 0;
 
-  void keep(const WriteRecord& record, Highest& highest);
-  /// Returns the next bucket.
-  template <typename Test>
-  Buckets::Iterator drop_from(Buckets::Iterator bucket, Test test) {
-    auto& [records, index] = *bucket->second;
-    const size_t dropped = std::erase_if(records, test);
-    size_ -= dropped;
-    if (dropped > 0) index.reset();
-    if (!records.empty()) return std::next(bucket);
-    const uint64_t number = bucket->first;
-    buckets_.erase(number);
-    return buckets_.lower_bound(number);
-  }
+    [[nodiscard]] uint64_t given(uint64_t present_roles) const {
+      return roles == present_roles ? sequence : std::max(sequence, as_backup);
+    }
+  };
+
+  Highest& add(const WriteRecord& record);
+  /// Erases the bucket if it is empty, and returns the next.
+  Buckets::Iterator leave(Buckets::Iterator bucket);
 
   Buckets buckets_;
-  /// No record of the client has a higher number, which spares a new write the search.
-  Highest highest_;
-  Highest highest_as_backup_;
+  ClientMap<Highest> highest_;
+  uint64_t roles_ = 0;  ///< How often they have changed.
   uint64_t swept_to_ = 0;
+  bool is_in_pass_ = false;
+  size_t added_in_pass_ = 0;
   size_t size_ = 0;
   mutable uint64_t searched_ = 0;
 };

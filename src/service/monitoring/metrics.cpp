@@ -15,6 +15,9 @@ void Metrics::add_sample(const std::string& name, const std::string& help, doubl
 
 void Metrics::add_endpoint(const Endpoint& endpoint, const Labels& labels) {
   add("links", "Open connections.", endpoint.open_links(), labels);
+  add("longest_turn_seconds",
+      "The longest that this thread kept its connections waiting, in the last minute or two.",
+      seconds(endpoint.loop().longest_turn()), labels);
   for (const auto& [event, count] : endpoint.notes()) {
     Labels with_event = labels;
     with_event.push_back({"event", std::string(event)});

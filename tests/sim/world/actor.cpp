@@ -1,6 +1,8 @@
 #include "world/actor.h"
 
 #include "base/check.h"
+#include "base/turn_work.h"
+#include "protocol/agent_messages.h"
 #include "protocol/peer_messages.h"
 #include "world/describe.h"
 
@@ -9,6 +11,8 @@ namespace {
 
 constexpr size_t kMaxFrame = size_t{1} << 30U;
 constexpr uint32_t kMostIdleTurns = 100'000;
+/// A list may name an item in one byte, and each may be in several tables.
+constexpr uint64_t kWorkForByte = 8;
 /// As in the runtime's loop.
 constexpr size_t kSocketsInRound = 256;
 constexpr size_t kReadSize = size_t{128} << 10U;
@@ -230,6 +234,13 @@ void Actor::handle(Socket& socket, const Parcel& parcel) {
   }
 }
 
+template <typename Call>
+void Actor::count_in_turn(Call call) {
+  const uint64_t before = items_worked_on;
+  call();
+  work_in_turn_ += items_worked_on - before + outgoing_.size();
+}
+
 void Actor::deliver(Socket& socket, Bytes bytes) {
   const ParsedFrame parsed = parse_frame(bytes, kPool, kMaxFrame);
   if (!parsed.frame) {
@@ -245,7 +256,9 @@ void Actor::deliver(Socket& socket, Bytes bytes) {
   }
   idle_turns_ = 0;
   for (Observer* observer : wire_.observers()) observer->on_delivered(socket, *parsed.frame);
-  machine_->on_frame(socket.id, *parsed.frame, clock());
+  const bool holds_message = parsed.frame->type == Carried::kType;
+  work_paid_for_ += kWorkForByte * (holds_message ? bytes.size() : parsed.frame->fields.size());
+  count_in_turn([&] { machine_->on_frame(socket.id, *parsed.frame, clock()); });
 }
 
 void Actor::lose(Socket& socket) {
@@ -253,12 +266,17 @@ void Actor::lose(Socket& socket) {
   wire_.close(socket);
   if (!socket.known) return;
   world().trace("{} loses link {}", name_, raw(socket.id));
-  machine_->on_close(socket.id, CloseReason::kBroken, clock());
+  count_in_turn([&] { machine_->on_close(socket.id, CloseReason::kBroken, clock()); });
 }
 
 void Actor::turn() {
   const Instant now = clock();
-  const Instant next = machine_->on_turn(now);
+  Instant next{};
+  count_in_turn([&] { next = machine_->on_turn(now); });
+  const uint64_t work = std::exchange(work_in_turn_, 0);
+  const uint64_t allowed = kMostWorkInTurn + std::exchange(work_paid_for_, 0);
+  POOL_CHECK(work <= allowed || (job_ != Job::kShard && job_ != Job::kAgent),
+             "{} works on {} items in one turn, and may on {}", name_, work, allowed);
   finish_step();
   idle_turns_ = next <= now ? idle_turns_ + 1 : 0;
   POOL_CHECK(idle_turns_ < kMostIdleTurns, "{} spins", name_);

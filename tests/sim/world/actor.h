@@ -13,6 +13,10 @@ namespace pagepool::sim {
 
 enum class Job : uint8_t { kShard, kClient, kAgent, kDirectory, kOperator };
 
+/// How many items a shard or an agent may look up or visit from the end of one turn to the end of the next,
+/// beyond those that the messages which it is given pay for.
+inline constexpr uint64_t kMostWorkInTurn = 2000;
+
 /// How long a thread takes over each frame that it reads or sends.
 struct Work {
   Duration for_frame{};
@@ -84,6 +88,9 @@ class Actor : public Network {
   void handle(Socket& socket, const Parcel& parcel);
   void deliver(Socket& socket, Bytes bytes);
   void lose(Socket& socket);
+  /// Calls the machine, and counts its work.
+  template <typename Call>
+  void count_in_turn(Call call);
   void turn();
   void finish_step();
 
@@ -105,6 +112,8 @@ class Actor : public Network {
   Time wake_ = kEndOfTime;
   std::vector<Time> alarms_;  ///< Those in the world's queue, latest first.
   uint32_t idle_turns_ = 0;
+  uint64_t work_in_turn_ = 0;
+  uint64_t work_paid_for_ = 0;
 };
 
 }  // namespace pagepool::sim
