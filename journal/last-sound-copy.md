@@ -13,7 +13,11 @@ A new kind of trial aims at it: one bad server, mostly small writes, and flips a
 | Code | Seeds of `--kind bad-memory` | Broke the invariant or gave `corrupt` |
 |---|---|---|
 | Before the fixes | 600 | 9 |
-| After | 26,000 | 0 |
+| After | 94,000 | 0 |
+| After, with cuts, returns, agents and faults of the directory added | 20,000 | 0 |
+| With returns that read no page, both ways | 43,000 | 0 |
+
+Real processes with bits flipping on one server, under the independent checker, lost no page in 48 runs of half a minute. At 0891cfe 5 of 187 runs had lost one, so that is weak evidence by itself.
 
 Reading against it found [a wrong answer](bugs/flip-between-check-and-use.md) and [four more losses](bugs/damaged-write-outdates-sound-page.md). Which of them the real pools had met is not known.
 
