@@ -11,11 +11,11 @@ A client now tells its job in `Enrol`, and format level 4 stores it.
 | Take an empty job for "none" | Below level 4 a new leader has no jobs, so a takeover would spare a predecessor, and a fence would claim what it had not done |
 
 So a job may be *untold*, and each caller errs to its safe side. A takeover spares a namesake only if both are known to have jobs, and those differ. `fence --job` goes by
-the name of a client whose job is untold, and fails if it has spared one that chose its name. Such clients are counted in the step that fences, and not in the dry run: at level 3
+the name of a client whose job is untold, and fails if it has spared one whose name is not `job/hostname:pid`. At first `hostname:pid` was spared too, as proof of no job, until an independent test named a task `rank:3`. Such clients are counted in the step that fences, and not in the dry run: at level 3
 a change of leader between the two forgets every job.
 
 What it costs: a task that is submitted again under another job no longer fences its predecessor. That is the other side of sparing namesakes, and is in the changelog.
-A takeover still waits for retired namesakes of any job. A client that chose its name and timed out at level 3, under an earlier leader, fails each `fence --job` until it is fenced itself.
+A takeover still waits for retired namesakes of any job. Such a client that timed out at level 3, under an earlier leader, fails each `fence --job` until it is fenced itself.
 The C options could not grow, since the library's soname stays, hence `pagepool_connect_in_job`.
 
 Tests: `Jobs.*`, `Takeover.AndAFenceGoByTheJobsOfGuests`.

@@ -123,6 +123,11 @@ TEST_F(Jobs, BelowLevel4NoneIsStoredAndAFenceSaysWhomItCouldNotPlace) {
   EXPECT_TRUE(is_fenced(named));
 }
 
+TEST_F(Jobs, ANameThatOnlyLooksLikeTheLibrarysPlacesNobody) {
+  for (const char* name : {"rank:3", "node:agent:7.1", "18/node:124", "assembler/3"}) join("", name, kOld);
+  EXPECT_EQ(fence("17")["doubtful"], (Json{{"count", 2}, {"names", {"rank:3", "assembler/3"}}}));
+}
+
 TEST_F(Jobs, ThoseToldBeforeAnUpgradeAreStoredAfterIt) {
   const Task asleep = join("17", "a");
   join("", "abandoned", kOld);

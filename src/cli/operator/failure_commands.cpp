@@ -30,9 +30,9 @@ Exit fence_job(const Invocation& call, const std::string& job) {
   const json& count = reply["hosts"] = found.at("hosts");
   if (const json doubtful = reply.value("doubtful", json{{"count", 0}}); doubtful.at("count") != 0) {
     throw std::runtime_error(fmt::format(
-        "{} clients of job {} are fenced, but {} others may belong to it, such as {}. They chose their names "
-        "and joined below format level 4, so their jobs are not known. Fence any that do by name. 'pagepool "
-        "hosts --all' lists them",
+        "{} clients of job {} are fenced, but {} others may belong to it, such as {}. They joined below "
+        "format level 4, so their jobs are not known. Fence any that do by id. 'pagepool hosts --all' lists "
+        "them",
         printable(count), printable(json(job)), printable(doubtful.at("count")),
         printable(doubtful.at("names").at(0))));
   }

@@ -73,17 +73,18 @@ std::vector<ClientId> find_clients(const ClientService& clients, const Table& ta
   return {ClientId{id}};
 }
 
-/// A name that the library gives begins with the job, if any, and ends in a process id. An agent's may have
-/// a thread's number after that.
-bool is_chosen(std::string_view name) {
+/// Whether it is of the form "job/hostname:pid", or an agent's. "hostname:pid" says nothing, since a program
+/// may choose "rank:3".
+bool names_its_job(std::string_view name) {
   const size_t stem = name.find_last_not_of("0123456789.");
-  return stem == std::string_view::npos || stem + 1 == name.size() || name[stem] != ':';
+  if (stem == std::string_view::npos || stem + 1 == name.size() || name[stem] != ':') return false;
+  return name.find('/') != std::string_view::npos || name.substr(0, stem).ends_with(":agent");
 }
 
 /// Those of `untold` that may well be in any job.
 Json describe_doubtful(const ClientService& clients, std::vector<ClientId> untold) {
   constexpr size_t kMostNamed = 8;
-  std::erase_if(untold, [&](ClientId id) { return !is_chosen(clients.record(id).name); });
+  std::erase_if(untold, [&](ClientId id) { return names_its_job(clients.record(id).name); });
   Json names = Json::array();
   for (const ClientId id : std::span(untold).first(std::min(untold.size(), kMostNamed)))
     names.push_back(clients.record(id).name);
