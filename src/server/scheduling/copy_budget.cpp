@@ -212,6 +212,8 @@ void CopyBudget::end_round_if_due(Instant now) {
   // Credit is also late if one connection carries no more. Holding back would then spare no access here.
   const bool slow_elsewhere =
       is_serving(now) && gauge_.delay() + gauge_.thread_delay() <= gauge_.usual_delay() + link_tolerance();
+  // On a long route, a probe that waits behind one chunk shows no queue.
+  const Duration chunk_wait = (gauge_.calm_round_trip() + time_for(chunk_pages(0), steering_.allowed())) / 2;
   // With too few probes, copies have paused or the server has, and the round says nothing of a queue.
   const Steering::Round round{
       .end = now,
@@ -220,7 +222,7 @@ void CopyBudget::end_round_if_due(Instant now) {
       .foreground = std::max(in_.foreground, out_.foreground),
       .paced = std::max(in_.booked, out_.booked) > length * 4 / 5 && slots_lost_ < slots_used_ / 4 + 1,
       .starved = probed && !slow_elsewhere && slots_lost_ > slots_used_ / 2 + 1,
-      .queued = probed && gauge_.delay() > gauge_.usual_delay() + tolerance(),
+      .queued = probed && gauge_.delay() > gauge_.usual_delay() + std::max(tolerance(), chunk_wait),
       .serving = is_serving(now),
       .trial = is_in_trial()};
   steering_.on_round(round);
