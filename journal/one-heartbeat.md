@@ -49,7 +49,8 @@ The leader repeats a change until the siblings' lines show that they have it, so
 ## A new leader
 
 A shard's `Join` has a digest of the members, as it had of the clients. An index would have been smaller: "no member has changed since". But one eviction during the change of leader
-would then bring back the square. `Views::part_for` also looked through every shard for each one that joined.
+would then bring back the square. `Views::part_for` also looked through every shard for each one that joined. Clients send the same digest, or 2,000 agents would be
+sent another 5 million entries.
 
 **A wrong guess.** With that done, the first run never settled. A new leader probed every empty server again, which is 7,680 connections at once. The benchmark's two threads could not answer
 in time, 170 servers were found sick, and sick servers are probed 28 times as often. A shard now remembers that it has passed, and says so when it joins.

@@ -271,6 +271,8 @@ struct Enrol {
   std::string program;
   std::vector<Address> directories;  ///< From a guest, for its agent: those that the guest's own file names.
   std::string job;                   ///< The job that `name` belongs to, if any. Level 4.
+  /// Of the members that it knows, as in member_digest.h. Empty from a guest, or if it knows none.
+  std::vector<uint64_t> member_digest;
 };
 
 /// Also sent unasked when the client is retired for good.
@@ -294,6 +296,7 @@ struct Members {
   std::vector<uint32_t> sealed_regions;  ///< All if `complete`, and otherwise those that are newly so.
   uint32_t format_level = 2;             ///< As in View.
   std::vector<SettingValue> settings;    ///< Likewise.
+  uint64_t kept_parts = 0;  ///< If `complete`: as View::kept_member_parts, for Enrol::member_digest.
 };
 
 /// The client's keep-alive, which the directory echoes with no waits.

@@ -1,5 +1,5 @@
-// A shard that joins a new leader has nearly all of the members already. As with its clients, it sends a
-// digest of each part of the list, and the leader sends only the parts that differ.
+// A shard or client that joins a new leader has nearly all of the members already. So it sends a digest of
+// each part of the list, and the leader sends only the parts that differ.
 #pragma once
 
 #include <vector>
@@ -15,6 +15,10 @@ inline constexpr size_t kMemberParts = 64;
 
 /// A server's ids are mostly consecutive, so its eviction changes few parts.
 [[nodiscard]] constexpr size_t part_of(ShardId shard) { return raw(shard) / 8 % kMemberParts; }
+
+[[nodiscard]] constexpr bool is_kept(ShardId shard, uint64_t kept_parts) {
+  return (kept_parts >> part_of(shard) & 1U) != 0;
+}
 
 /// Of each part, the exclusive or of its members' hashes. So members may come and go in any order.
 class MemberDigest {

@@ -99,7 +99,7 @@ void Membership::learn_members(const View& view) {
   if (view.complete && view.kept_member_parts != UINT64_MAX) {
     std::vector<ShardId> replaced;
     for (const auto& [id, member] : members) {
-      if ((view.kept_member_parts >> part_of(id) & 1U) == 0) replaced.push_back(id);
+      if (!is_kept(id, view.kept_member_parts)) replaced.push_back(id);
     }
     std::ranges::for_each(replaced, forget);
   }

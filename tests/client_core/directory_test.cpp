@@ -102,6 +102,23 @@ TEST_F(DirectoryCalls, LeavingTellsTheDirectoryAndClosesEveryLink) {
   for (const ShardId shard : {kA, kB, kC}) EXPECT_EQ(link(shard), kNoLink);
 }
 
+TEST_F(DirectoryCalls, AClientKeepsTheMembersThatANewLeaderLeavesOut) {
+  join();
+  const Member far = member(ShardId{100});
+  tell(directory(), Members{.members = {far}});
+  MemberDigest known;
+  for (const Member& each : {member(kA), member(kB), member(kC)}) known.flip(each);
+  const std::vector<uint64_t> without_far = known.parts();
+  known.flip(far);
+  cut(directory());
+  EXPECT_EQ(network.take_one<Enrol>(directory()).member_digest, known.parts());
+
+  tell(directory(), Enrolled{kSelf});
+  tell(directory(), Members{.complete = true, .kept_parts = ~(uint64_t{1} << part_of(far.id))});
+  cut(directory());
+  EXPECT_EQ(network.take_one<Enrol>(directory()).member_digest, without_far);
+}
+
 TEST_F(DirectoryCalls, AClientPastItsLeaseChangesNothingUntilItRenews) {
   join();
   now = client.lease().end();

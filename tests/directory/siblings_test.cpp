@@ -145,6 +145,8 @@ TEST_F(NewLeader, SendsOnlyTheMembersThatDiffer) {
     member.stalled = id == ShardId{40};
     known.flip(member);
   }
+  Enrol enrol{.name = "agent", .nonce = 1, .member_digest = known.parts()};
+  enrol.client = ask<Enrolled>(leader().connect(Role::kClient, now), enrol).client;
   shards[0].reaches_directory = false;
   kill_leader();
   Join join = shards[0].join;
@@ -152,6 +154,10 @@ TEST_F(NewLeader, SendsOnlyTheMembersThatDiffer) {
   const View view = ask<View>(leader().connect(Role::kServer, now), join);
   EXPECT_EQ(view.members.size(), 8);
   EXPECT_EQ(~view.kept_member_parts, uint64_t{1} << part_of(ShardId{40}));
+
+  const auto members = ask<Members>(leader().connect(Role::kClient, now), enrol);
+  EXPECT_EQ(members.members.size(), 8);
+  EXPECT_EQ(members.kept_parts, view.kept_member_parts);
 }
 
 TEST_F(NewLeader, DoesNotProbeAnEmptyServerThatHasPassed) {

@@ -93,8 +93,10 @@ Instant DirectorySession::on_turn(Instant now) {
   if (now < due_) return std::min(due_, answer_due_);
   if (link_ == kNoLink) {
     link_ = network_.dial(profile_.directories[next_]);
-    network_.send(link_, Enrol{profile_.name, profile_.nonce, client_, seen_, profile_.user, profile_.program,
-                               profile_.behind_agent, profile_.job});
+    Enrol enrol{profile_.name,    profile_.nonce,        client_,     seen_, profile_.user,
+                profile_.program, profile_.behind_agent, profile_.job};
+    if (!profile_.is_guest() && !shards_.empty()) enrol.member_digest = shards_.digest().parts();
+    network_.send(link_, enrol);
     due_ = kNever;
   } else {
     // A guest has no links to shards, so its agent speaks for the machine.

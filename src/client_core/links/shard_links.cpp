@@ -27,7 +27,9 @@ void ShardLinks::update(LifeId life, ClientId client, const Members& members, In
   absl::btree_set<ShardId> gone;
   if (members.complete) {
     knows_members_ = true;
-    for (const auto& [shard, link] : links_) gone.insert(shard);
+    for (const auto& [shard, link] : links_) {
+      if (!is_kept(shard, members.kept_parts)) gone.insert(shard);
+    }
   }
   for (const Member& member : members.members) {
     if (member.evicted) {
@@ -43,8 +45,7 @@ void ShardLinks::update(LifeId life, ClientId client, const Members& members, In
 std::vector<Member> ShardLinks::members() const {
   std::vector<Member> members;
   members.reserve(links_.size());
-  for (const auto& [id, link] : links_)
-    members.push_back({.id = id, .address = link.address, .process = link.process});
+  for (const auto& [id, link] : links_) members.push_back(link.member());
   return members;
 }
 
@@ -53,12 +54,16 @@ void ShardLinks::add(const Member& member, Instant now) {
       member.id,
       ShardLink{.shard = member.id, .address = member.address, .process = member.process, .due = now});
   if (!added) return;
+  digest_.flip(entry->second.member());
   by_shard_.emplace(member.id, &entry->second);
   wake_ = now;
 }
 
 void ShardLinks::remove(ShardId shard) {
-  if (ShardLink* link = find(shard)) close(*link);
+  if (ShardLink* link = find(shard)) {
+    close(*link);
+    digest_.flip(link->member());
+  }
   by_shard_.erase(shard);
   links_.erase(shard);
 }

@@ -14,6 +14,7 @@
 #include "protocol/directory_messages.h"
 #include "protocol/health_timing.h"
 #include "protocol/machine.h"
+#include "protocol/member_digest.h"
 #include "protocol/probe_train.h"
 #include "protocol/settings.h"
 #include "protocol/stall_gauge.h"
@@ -31,6 +32,7 @@ struct ShardLink {
   };
 
   [[nodiscard]] const LinkKind& kind() const { return kind_of_link_to(shard); }
+  [[nodiscard]] Member member() const { return {.id = shard, .address = address, .process = process}; }
   [[nodiscard]] bool ready() const { return state == State::kReady; }
   /// On its way up for the first time, so worth waiting for.
   [[nodiscard]] bool opening() const { return !ready() && failures == 0; }
@@ -82,6 +84,7 @@ class ShardLinks {
   [[nodiscard]] ShardLink* find(LinkId link) const { return find_in(by_link_, link); }
 
   void update(LifeId life, ClientId client, const Members& members, Instant now);
+  [[nodiscard]] const MemberDigest& digest() const { return digest_; }
   void forget_grants(Range range) {
     for (auto& [shard, link] : links_) link.grants.erase(range);
   }
@@ -183,6 +186,7 @@ class ShardLinks {
   bool vouchers_wanted_ = false;
   bool changed_ = false;
   bool knows_members_ = false;
+  MemberDigest digest_;
   Instant wake_ = kNever;
   Instant next_look_ = kNever;
   bool was_busy_ = false;

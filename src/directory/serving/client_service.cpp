@@ -77,16 +77,16 @@ void ClientService::on_enrol(LinkId link, const Enrol& enrol) {
   changed.levels = levels;
   changed.name = enrol.name;
   if (jobs_.on_enrol(changed, enrol.job) || differs) term_.record(changed);
-  if (term_.views.is_announced(client)) return welcome(link, client);
+  if (term_.views.is_announced(client)) return welcome(link, client, enrol.member_digest);
   unannounced_[client] = link;
 }
 
-void ClientService::welcome(LinkId link, ClientId client) {
+void ClientService::welcome(LinkId link, ClientId client, std::span<const uint64_t> member_digest) {
   const ClientRecord& record = term_.table.clients().at(client);
   term_.outbox.send(
       link,
       Enrolled{.client = client, .at = term_.table.bookmark(), .first = record.first, .stamp = term_.now()});
-  if (record.agent == ClientId{}) term_.views.subscribe(link);
+  if (record.agent == ClientId{}) term_.views.subscribe(link, member_digest);
 }
 
 void ClientService::welcome_announced() {
@@ -94,7 +94,7 @@ void ClientService::welcome_announced() {
     const auto [client, link] = *unannounced_.begin();
     unannounced_.erase(client);
     const auto present = attendance_.find(client);
-    if (present != attendance_.end() && present->second.link == link) welcome(link, client);
+    if (present != attendance_.end() && present->second.link == link) welcome(link, client, {});
   }
 }
 

@@ -108,7 +108,7 @@ class ClientService {
   };
 
   void answer_takeovers();
-  void welcome(LinkId link, ClientId client);
+  void welcome(LinkId link, ClientId client, std::span<const uint64_t> member_digest);
   void turn_away(LinkId link);
   void retire(ClientId client, bool is_fenced);
   /// Takes one id out of the table. `ids` are all of its client's, or none if that may come back under

@@ -9,19 +9,23 @@ Member member_of(const ShardRecord& record) {
   return member;
 }
 
-MemberParts::MemberParts(const Table& table) {
-  for (const auto& [id, shard] : table.shards())
-    digest_.flip(parts_[part_of(id)].emplace_back(member_of(shard.record)));
+MemberParts::MemberParts(const Table& table, Evicted evicted) {
+  for (const auto& [id, shard] : table.shards()) {
+    if (evicted == Evicted::kListed || !shard.evicted())
+      digest_.flip(parts_[part_of(id)].emplace_back(member_of(shard.record)));
+  }
 }
 
-void MemberParts::add_to(View& view, std::span<const uint64_t> known) const {
+uint64_t MemberParts::add_to(std::vector<Member>& members, std::span<const uint64_t> known) const {
+  uint64_t kept = 0;
   for (size_t index = 0; index < kMemberParts; ++index) {
     if (known.size() == kMemberParts && known[index] == digest_.parts()[index]) {
-      view.kept_member_parts |= uint64_t{1} << index;
+      kept |= uint64_t{1} << index;
     } else {
-      view.members.insert(view.members.end(), parts_[index].begin(), parts_[index].end());
+      members.insert(members.end(), parts_[index].begin(), parts_[index].end());
     }
   }
+  return kept;
 }
 
 }  // namespace pagepool::directory

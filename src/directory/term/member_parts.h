@@ -4,7 +4,6 @@
 #include <span>
 
 #include "directory/table/table.h"
-#include "protocol/directory_messages.h"
 #include "protocol/member_digest.h"
 
 namespace pagepool::directory {
@@ -15,10 +14,13 @@ namespace pagepool::directory {
 /// The table's shards at one moment, cut up as in member_digest.h.
 class MemberParts {
  public:
-  explicit MemberParts(const Table& table);
+  enum class Evicted : bool { kLeftOut, kListed };
 
-  /// Adds to a complete `view` the parts that differ from those of the shard whose digest is `known`.
-  void add_to(View& view, std::span<const uint64_t> known) const;
+  MemberParts(const Table& table, Evicted evicted);
+
+  /// Adds to `members` the parts that differ from those of whoever has the digest `known`. Returns a bit for
+  /// each other part.
+  [[nodiscard]] uint64_t add_to(std::vector<Member>& members, std::span<const uint64_t> known) const;
 
  private:
   std::array<std::vector<Member>, kMemberParts> parts_;

@@ -30,6 +30,7 @@ std::vector<uint32_t> sealed_regions_of(const Table& table) {
 
 void Views::on_member(const ShardRecord& record) {
   member_parts_.reset();
+  live_parts_.reset();
   common_.members.push_back(member_of(record));
   if (record.member.evicted) told_.erase(record.member.id);
 }
@@ -247,8 +248,8 @@ size_t Views::send_next_part(ShardId shard) {
   View view{
       .complete = true, .sealed_regions = sealed_regions_of(table_), .settings = table_.settings().values};
   if (is_all) view.runs = std::move(part.runs);
-  if (!member_parts_) member_parts_.emplace(table_);
-  member_parts_->add_to(view, newcomer.member_digest);
+  if (!member_parts_) member_parts_.emplace(table_, MemberParts::Evicted::kListed);
+  view.kept_member_parts = member_parts_->add_to(view.members, newcomer.member_digest);
   if (!client_parts_) client_parts_.emplace(table_);
   client_parts_->add_to(view, newcomer.client_digest);
   entries += view.members.size() + (view.enrolled.size() + view.timed_out.size()) / kIdsPerEntry;
@@ -281,16 +282,15 @@ ViewPart Views::part_for(ShardId shard, Range keys, size_t most_runs) const {
   }
 }
 
-void Views::subscribe(LinkId client_link) {
+void Views::subscribe(LinkId client_link, std::span<const uint64_t> member_digest) {
   flush();
   Members members{.complete = true,
                   .position = table_.position(),
                   .sealed_regions = sealed_regions_of(table_),
                   .format_level = format_level_,
                   .settings = table_.settings().values};
-  for (const auto& [id, shard] : table_.shards()) {
-    if (!shard.evicted()) members.members.push_back(member_of(shard.record));
-  }
+  if (!live_parts_) live_parts_.emplace(table_, MemberParts::Evicted::kLeftOut);
+  members.kept_parts = live_parts_->add_to(members.members, member_digest);
   outbox_.send(client_link, members);
   client_links_.insert(client_link);
 }

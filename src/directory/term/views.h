@@ -71,7 +71,7 @@ class Views {
   /// It has had some of its parts. One that has just been admitted takes no link until it has them all.
   [[nodiscard]] bool is_taking_parts(ShardId shard) const;
   /// Sends the members, and from now on their changes.
-  void subscribe(LinkId client_link);
+  void subscribe(LinkId client_link, std::span<const uint64_t> member_digest);
   void unsubscribe(LinkId client_link) { client_links_.erase(client_link); }
 
  private:
@@ -132,6 +132,7 @@ class Views {
   Instant next_reassurance_ = kNever;
   std::optional<ClientParts> client_parts_;  ///< Until a client comes or goes.
   std::optional<MemberParts> member_parts_;  ///< Until a member changes.
+  std::optional<MemberParts> live_parts_;    ///< Likewise, for clients.
   absl::btree_set<LinkId> client_links_;
   Instant at_rest_from_{};
   Instant whole_from_{};
