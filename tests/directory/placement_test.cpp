@@ -21,6 +21,15 @@ TEST_F(Placing, CopiesAndPrimariesSpreadEvenlyOverAllShards) {
   expect_views_agree();
 }
 
+TEST_F(Placing, AServersPrimariesHaveTheirBackupsOnAllOfItsPartners) {
+  start(4);
+  ASSERT_EQ(create("r", 4096).status, Status::ok);
+  std::map<std::pair<ShardId, ShardId>, uint64_t> pages;
+  for (const auto& [range, run] : all_runs()) pages[{run.primary, run.backup}] += range.size();
+  EXPECT_EQ(pages.size(), 4 * 3);
+  for (const auto& [pair, count] : pages) EXPECT_NEAR(count, 4096.0 / 12, 100);
+}
+
 TEST_F(Placing, ReplicasShareAZoneOnlyWhileNoOtherHasRoom) {
   start(3);
   for (const char* name : {"b0", "b1", "b2"}) add_server(name, {.zone = "b"});

@@ -66,7 +66,10 @@ uint64_t RegionMaker::place(Range range) {
     const ShardEntry* backup =
         primary != nullptr ? chooser_.choose({.pages = pages, .beside = primary}) : nullptr;
     if (backup == nullptr) continue;
-    if (primary_surplus(*backup) < primary_surplus(*primary)) std::swap(primary, backup);
+    // A shard's accesses go to its backups when it fails, so each pair takes turns as far as evenness allows.
+    const int64_t lead = leads_[{primary->id(), backup->id()}] - leads_[{backup->id(), primary->id()}];
+    if (primary_surplus(*backup) < primary_surplus(*primary) + 2 * lead) std::swap(primary, backup);
+    leads_[{primary->id(), backup->id()}] += static_cast<int64_t>(pages);
     const PageKey extent = term_.table.extent_of(range.first).first;
     term_.put_run({range.first, range.first + pages},
                   transition::create(extent, primary->id(), backup->id(), term_.table.next_epoch()));

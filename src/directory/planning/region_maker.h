@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "directory/planning/chooser.h"
 
 namespace pagepool::directory {
@@ -30,6 +32,8 @@ class RegionMaker {
   RegionRecord record_;
   RequestId caller_;
   PageKey next_ = 0;
+  /// The pages that it has given each primary and backup.
+  absl::flat_hash_map<std::pair<ShardId, ShardId>, int64_t> leads_;
 };
 
 }  // namespace pagepool::directory
