@@ -42,6 +42,34 @@ void Agent::keep_up_with(Position position) {
 }
 
 std::optional<agent::SavedState> Agent::state() const {
+  return gather_state([this](const auto& look) { look(*this); });
+}
+
+// A layout is read after its position, so it has every change up to there.
+std::optional<agent::SavedState> Agent::gather_state(const Visit& visit) {
+  std::optional<agent::SavedState> state;
+  visit([&](const Agent& agent) { state = agent.state_without_layouts(); });
+  if (!state) return state;
+  std::vector<RegionReply> still_open;
+  for (RegionReply& reply : state->regions) {
+    const Region region = reply.regions.front();
+    bool is_open = true;
+    for (Range left = keys_of(region); is_open && !left.empty();) {
+      std::vector<LocatedRun> runs;
+      visit([&](const Agent& agent) {
+        is_open = agent.routes_.mappings.check(region.id, 0) != Status::no_region;
+        runs = agent.routes_.mappings.first_runs(left);
+      });
+      left.first = runs.empty() ? left.end : runs.back().range.end;
+      reply.layout.insert(reply.layout.end(), runs.begin(), runs.end());
+    }
+    if (is_open) still_open.push_back(std::move(reply));
+  }
+  state->regions = std::move(still_open);
+  return state;
+}
+
+std::optional<agent::SavedState> Agent::state_without_layouts() const {
   if (!routes_.shards.knows_members() || connection_.lease().state() == Lease::State::kRetired)
     return std::nullopt;
   return agent::SavedState{nonce_,
@@ -51,7 +79,7 @@ std::optional<agent::SavedState> Agent::state() const {
                             .members = routes_.shards.members(),
                             .format_level = routes_.directory.format_level(),
                             .settings = connection_.pool_settings()},
-                           routes_.mappings.layouts(),
+                           routes_.mappings.open_regions(),
                            processes_.all()};
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "agent/confirmer.h"
 #include "agent/guest_leases.h"
 #include "agent/guest_processes.h"
@@ -55,6 +57,10 @@ class Agent final : public Machine {
   void keep_up_with(Position position);
   /// Empty until it has joined the pool, and once it is retired.
   [[nodiscard]] std::optional<agent::SavedState> state() const;
+  /// Calls its argument with an agent, on that agent's thread, and waits.
+  using Visit = std::function<void(const std::function<void(const Agent&)>&)>;
+  /// As state(), in visits that are each short however large the layouts are.
+  [[nodiscard]] static std::optional<agent::SavedState> gather_state(const Visit& visit);
   /// Retires the agent's own id, and not its guests'. They go on with the next agent.
   void leave(Instant now) { connection_.leave(now); }
 
@@ -71,6 +77,7 @@ class Agent final : public Machine {
   Instant on_turn(Instant now) override;
 
  private:
+  [[nodiscard]] std::optional<agent::SavedState> state_without_layouts() const;
   /// A link whose first message has yet to say what it is for.
   struct Newcomer {
     Levels levels;

@@ -19,6 +19,28 @@ TEST_F(FollowingLayouts, AGuestsFirstAccessGoesToTheNewPlaceWhichIsAlsoSaved) {
   EXPECT_EQ(saved.position.index, 9);
 }
 
+TEST_F(FollowingLayouts, ALargeLayoutIsSavedInShortVisitsUnlessItIsDroppedMeanwhile) {
+  constexpr uint64_t kRuns = 5000;
+  RegionReply large{.tag = 1, .regions = {{.id = 4, .pages = kRuns, .name = "large"}}, .position = {1, 5}};
+  for (uint64_t page = 0; page < kRuns; ++page)
+    large.layout.push_back({only(page_key(4, page)), {Epoch{page + 1}, kA, kB}});
+  tell(directory(), Carried{99}, framed(network.pool(), large));
+  const auto saved_regions = [&](int drop_at) {
+    int visits = 0;
+    const auto visit = [&](const auto& look) {
+      if (++visits == drop_at) tell(directory(), LayoutNews{.position = {1, 9}, .dropped = {4}});
+      const uint64_t before = items_worked_on;
+      look(agent);
+      EXPECT_LT(items_worked_on - before, kRuns / 10);
+    };
+    return Agent::gather_state(visit).value_or(agent::SavedState{}).regions;
+  };
+  const std::vector<LocatedRun> layout = saved_regions(0).back().layout;
+  ASSERT_EQ(layout.size(), kRuns);
+  for (uint64_t page = 0; page < kRuns; ++page) EXPECT_EQ(layout[page].location.epoch, Epoch{page + 1});
+  EXPECT_EQ(saved_regions(10).size(), 1);
+}
+
 TEST_F(FollowingLayouts, ALayoutThatNeverCameIsAskedForWhole) {
   const RegionReply bare{.tag = 1, .regions = {{.id = 4, .pages = 10, .name = "bare"}}, .position = {1, 5}};
   std::ignore = network.take<FollowLayouts>(directory());

@@ -69,7 +69,7 @@ void RunningAgent::share_positions(std::span<const Agent::Stats> each) {
 AgentState RunningAgent::state() {
   AgentState all;
   for (AgentThread& thread : threads_) {
-    if (auto state = thread.ask([](const Agent& agent) { return agent.state(); }))
+    if (auto state = Agent::gather_state([&](const auto& look) { thread.ask(look); }))
       all.threads.push_back(std::move(*state));
   }
   return all;

@@ -70,16 +70,21 @@ bool MappingCache::learn(Range range, const Location& location) {
   return !outdated.empty();
 }
 
-std::vector<RegionReply> MappingCache::layouts() const {
+std::vector<RegionReply> MappingCache::open_regions() const {
   std::vector<RegionReply> replies;
-  for (const auto& [id, opened] : regions_) {
-    RegionReply& reply = replies.emplace_back(
-        RegionReply{.regions = {opened.region}, .position = opened.known, .sealed = is_sealed(id)});
-    locations_.for_each(keys_of(opened.region), [&](Range range, const Location& location) {
-      reply.layout.push_back({range, location});
-    });
-  }
+  for (const auto& [id, opened] : regions_)
+    replies.push_back({.regions = {opened.region}, .position = opened.known, .sealed = is_sealed(id)});
   return replies;
+}
+
+std::vector<LocatedRun> MappingCache::first_runs(Range range) const {
+  std::vector<LocatedRun> runs;
+  for (const Entry* run = locations_.first_from(range.first);
+       run != nullptr && run->range.overlaps(range) && runs.size() < 2 * kItemsInSlice;
+       run = locations_.first_from(run->range.end))
+    runs.push_back({run->range.clipped_to(range), run->value});
+  count_work(runs.size());
+  return runs;
 }
 
 Status MappingCache::check(uint32_t region, uint64_t page) const {

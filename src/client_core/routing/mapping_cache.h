@@ -64,9 +64,11 @@ class MappingCache {
     return mapping == nullptr || mapping->value.epoch != epoch;
   }
   [[nodiscard]] size_t runs() const { return locations_.size(); }
-  /// Each open region, as the directory would send it.
-  [[nodiscard]] std::vector<RegionReply> layouts() const;
-  /// Rises whenever that changes.
+  /// Each open region, as the directory would send it but for its layout.
+  [[nodiscard]] std::vector<RegionReply> open_regions() const;
+  /// The first runs in `range`, as many as one turn may copy.
+  [[nodiscard]] std::vector<LocatedRun> first_runs(Range range) const;
+  /// Rises whenever those change.
   [[nodiscard]] uint64_t revision() const { return changes_ + seals_; }
 
  private:
