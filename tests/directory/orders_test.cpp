@@ -304,7 +304,11 @@ TEST_F(Orders, NorDoesOneThatWasHeldUpWithItsHandshakeEvenUnderANewLeader) {
   drain("a0");
   run_until_safe("a0");
   for (const bool fails_over : {false, true}) {
-    if (fails_over) kill_leader();
+    if (fails_over) {
+      // Not kill_leader(), whose spare directory could win, and does not see `handshakes`.
+      leader().running = false;
+      run_until([&] { return find_leader() != nullptr; });
+    }
     handshakes.caller_waited = now - connected;
     const LinkId late = leader().connect(Role::kOperator, now);
     handshakes.caller_waited = {};
