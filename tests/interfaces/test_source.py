@@ -1,7 +1,9 @@
 """A project outside the checkout builds the library from a git URL."""
 
 import json
+import re
 import shutil
+from pathlib import Path
 
 from examples.demo.programs import run
 
@@ -26,9 +28,11 @@ def test_fetch_content_builds_the_library(pool, tmp_path):
 
     build = tmp_path / "build"
     for unit in json.loads((build / "compile_commands.json").read_text()):
-        ours = "pagepool-src" in unit["file"]
-        assert ("-O2" in unit["command"].split()) == ours, unit["file"]
-        assert not any(f"src/{part}/" in unit["file"] for part in ("server", "directory", "cli"))
+        file = Path(unit["file"])
+        is_group = file.parent.name == "Unity"
+        for source in re.findall(r'#include "(.*)"', file.read_text()) if is_group else [str(file)]:
+            assert ("-O2" in unit["command"].split()) == ("pagepool-src" in source), source
+            assert not any(f"src/{part}/" in source for part in ("server", "directory", "cli"))
 
     run("cmake", "--install", build, "--prefix", tmp_path / "installed")
     shutil.rmtree(build)
