@@ -42,8 +42,10 @@ def start_agents(stack: ExitStack, pool: Pool, names: Sequence[str], threads: in
                  options: processes.Command = ()) -> list[int]:
     """Returns their process ids, once each has joined."""
     pids = []
+    # In memory, as by default. On a disk the agents' files would hold up etcd.
+    state = stack.enter_context(processes.scratch_folder("/dev/shm"))
     for name in names:
-        command = pool.command("agent", "--threads", threads, "--state-dir", pool.folder, *options)
+        command = pool.command("agent", "--threads", threads, "--state-dir", state, *options)
         quiet = ["sh", "-c", 'exec "$@" 2>>"$0"', pool.folder / "agents.log", *command]
         with on_machine(name):
             agent = stack.enter_context(processes.running(quiet, pool.cores.clients))

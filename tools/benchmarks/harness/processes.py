@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from typing import Optional
 
 from harness import machine
 
@@ -59,8 +60,8 @@ def wait_until(condition: Callable[[], object], what: str, timeout_s: float = 30
 
 
 @contextmanager
-def scratch_folder() -> Iterator[Path]:
-    with tempfile.TemporaryDirectory(prefix="pagepool-bench-") as folder:
+def scratch_folder(parent: Optional[str] = None) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="pagepool-bench-", dir=parent) as folder:
         yield Path(folder)
 
 
