@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "runtime/links/link_table.h"
+#include "runtime/links/local_fault.h"
 #include "runtime/links/local_listeners.h"
 #include "runtime/links/unproved.h"
 #include "runtime/units.h"
@@ -21,10 +22,6 @@ constexpr int kAcceptsPerEvent = 8;
 constexpr size_t kMostStrangersInReserve = 32;
 constexpr Duration kAcceptPause = 50ms;
 constexpr Duration kResolverPoll = 1ms;
-
-bool is_shortage(int error) {
-  return error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM;
-}
 
 size_t descriptor_limit() {
   rlimit descriptors{};

@@ -16,6 +16,10 @@ constexpr Duration kRemembered = 10s;
 
 }  // namespace
 
+bool is_shortage(int error) {
+  return error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM;
+}
+
 std::string local_cause_of(int error) {
   switch (error) {
     case EMFILE: {

@@ -10,6 +10,8 @@ namespace pagepool {
 
 /// What this machine lacks, by the errno of a call that opens a link. Empty if the peer may be to blame.
 [[nodiscard]] std::string local_cause_of(int error);
+/// Whether it is a lack of descriptors or memory.
+[[nodiscard]] bool is_shortage(int error);
 
 /// The latest such failure of one endpoint, so that its errors need not blame the pool.
 class LocalFault {

@@ -4,6 +4,8 @@
 
 #include <cerrno>
 
+#include "pagepool/pagepool.hpp"
+#include "runtime/links/local_fault.h"
 #include "runtime/links/socket_list.h"
 #include "runtime/links/sockets.h"
 #include "runtime/links/unproved.h"
@@ -33,6 +35,7 @@ std::string tag_of(const Address& local) {
 struct Listeners {
   std::vector<Address> signed_names;
   bool has_stranger = false;
+  int shortage = 0;  ///< The errno, if this process lacks what it takes to look. An agent may be there.
 };
 
 Listeners sort_out(const std::vector<ListeningSocket>& sockets, const Address& local,
@@ -58,8 +61,9 @@ Listeners listeners_at(const Address& local, const Credentials& credentials) {
 
 /// Each listing walks all of the machine's Unix sockets, and one is enough to show that an agent is there.
 Listeners look_for_agent(const Address& local, const Credentials& credentials) {
-  const Listeners first =
-      sort_out(list_sockets_once(start_of_signed_names(credentials.pool)).sockets, local, credentials);
+  const SocketListing listing = list_sockets_once(start_of_signed_names(credentials.pool));
+  if (is_shortage(listing.error)) return {.shortage = listing.error};
+  const Listeners first = sort_out(listing.sockets, local, credentials);
   return first.signed_names.empty() ? listeners_at(local, credentials) : first;
 }
 
@@ -67,6 +71,8 @@ Listeners look_for_agent(const Address& local, const Credentials& credentials) {
 
 Holder holder_of(const Address& local, const Credentials& credentials) {
   const Listeners found = look_for_agent(local, credentials);
+  if (found.shortage != 0)
+    throw Error(Status::unavailable, local_cause_of(found.shortage) + ", so it cannot look for an agent");
   if (!found.signed_names.empty()) return Holder::kAgent;
   return found.has_stranger ? Holder::kStranger : Holder::kNobody;
 }
@@ -92,12 +98,13 @@ Descriptor listen_locally(const Address& local, const Credentials& credentials) 
 }
 
 Descriptor connect_locally(const Address& local, const Credentials& credentials) {
-  const std::vector<Address> names = look_for_agent(local, credentials).signed_names;
-  if (names.empty()) {
-    errno = ECONNREFUSED;
+  const Listeners found = look_for_agent(local, credentials);
+  if (found.signed_names.empty()) {
+    errno = found.shortage != 0 ? found.shortage : ECONNREFUSED;
     return {};
   }
-  Descriptor socket = connect_to(look_up(names.front(), Lookup::kNumeric).value_or(SocketAddress{}));
+  Descriptor socket =
+      connect_to(look_up(found.signed_names.front(), Lookup::kNumeric).value_or(SocketAddress{}));
   if (socket) watch_unproved(socket);
   return socket;
 }

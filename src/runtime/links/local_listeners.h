@@ -16,7 +16,7 @@ enum class Holder : uint8_t {
   kStranger,  ///< Somebody claims the address under a name that none of our keys has signed.
 };
 
-/// Never waits.
+/// Never waits. Throws Error(unavailable) if this process lacks the descriptors or memory to look.
 [[nodiscard]] Holder holder_of(const Address& local, const Credentials& credentials);
 
 /// Listens under a signed name. Throws std::runtime_error if an agent holds the address.

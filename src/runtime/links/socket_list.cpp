@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <cerrno>
 #include <cstring>
 #include <map>
 #include <optional>
@@ -37,7 +38,7 @@ SocketListing list_sockets_once(std::string_view prefix) {
             {.sdiag_family = AF_UNIX, .udiag_states = 1U << TCP_LISTEN, .udiag_show = UDIAG_SHOW_NAME}};
   const Descriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   SocketListing found;
-  if (!kernel || send(kernel.get(), &request, sizeof request, 0) < 0) return found;
+  if (!kernel || send(kernel.get(), &request, sizeof request, 0) < 0) return {.error = errno};
   // The kernel makes each part of its answer as the one before is read, and no larger than this.
   std::vector<char> part(size_t{32} << 10U);
   for (ssize_t size = 0; (size = recv(kernel.get(), part.data(), part.size(), 0)) > 0;) {

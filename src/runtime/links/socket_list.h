@@ -26,6 +26,7 @@ struct ListeningSocket {
 struct SocketListing {
   std::vector<ListeningSocket> sockets;
   uint64_t digest = 0;  ///< Of all the listening sockets that were listed, whatever their names.
+  int error = 0;        ///< The errno, if the kernel could not be asked.
 };
 
 /// One listing of those sockets. What it has is so, but it may have skipped some.
