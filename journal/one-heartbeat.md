@@ -9,7 +9,10 @@ that joined and left cost 30 ms. A new leader sent every shard every member, 6.6
 | 2,560 shards | Idle leader, cores | A join and leave, ms of CPU | Kill until `status --check` passes, s |
 |---|---|---|---|
 | Before | 0.66 | 32 | 11.0, with evictions |
-| After | 0.30, 0.34 | 1.2 | 1.0, 1.0 |
+| After | 0.30, 0.34, 0.29 | 1.2, 2.5 | 1.0, 1.0, 1.3 |
+
+The aims were 0.20, 0.2 ms and 2 s, so only the last is met. The cost of a join is a small difference of two large times. "Before" was taken with one joiner at a time, and "after" with eight.
+The first run after the change, with one at a time, gave 5.4 ms.
 
 ## Options for the heartbeat
 
