@@ -38,4 +38,4 @@ matters only where one machine plays hundreds. To skip names by their tags would
 
 ## Turns that still grow
 
-A new leader's first turn builds its lists of clients. Cache permits are swept, and recalled, all at once. The dry run of `fence --job` counts the job, and below format level 4 every `fence --job` walks all clients.
+A new leader's first turn builds its lists of clients. A fence looks at every retired client that still has a cache permit. The dry run of `fence --job` counts the job, and below format level 4 every `fence --job` walks all clients.

@@ -97,7 +97,7 @@ Instant Leader::on_turn(Instant now) {
   if (doubt_) return kNever;
   Instant due = planner_.health.run();
   clients_.run();
-  caches_.run();
+  if (caches_.run()) due = now;
   settings_.run();
   traffic_.run();
   term_.views.send_complete();

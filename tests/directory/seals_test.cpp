@@ -114,6 +114,55 @@ TEST_F(Seals, ADropWaitsOutThePermitOfASilentClient) {
   EXPECT_GE(now - permitted, settings.host_lease - 2 * kStep);
 }
 
+/// More clients than one turn deals with. The last has the only permit for "r", and the others for "other".
+class ManyHolders : public Seals {
+ protected:
+  static constexpr uint64_t kOthers = 20'000;  ///< A recall takes longer to pass them than a heartbeat.
+
+  void SetUp() override {
+    Seals::SetUp();
+    const uint32_t other = create("other", 100).regions.at(0).id;
+    ask<RegionReply>(
+        leader().connect(Role::kOperator, now),
+        RegionCall{.tag = 1, .verb = RegionVerb::kSeal, .name = "other", .key = page_key(other, 0)});
+    for (uint64_t nonce = 100; links.size() < kOthers; ++nonce) {
+      links.push_back(leader().connect(Role::kClient, now));
+      deliver(leader().directory, links.back(), Enrol{"other", nonce}, now);
+    }
+    run_for(100ms);
+    for (const LinkId link : links) deliver(leader().directory, link, AskPermit{{other}}, now);
+  }
+
+  std::vector<LinkId> links;
+};
+
+TEST_F(ManyHolders, AreAnsweredAPartAtATime) {
+  size_t answered = 0;
+  run_until(
+      [&] {
+        const size_t before = answered;
+        for (const LinkId link : links) answered += leader().network.take<Permit>(link).size();
+        EXPECT_LE(answered - before, kOthers / 2);
+        return answered == kOthers;
+      },
+      200ms);
+}
+
+TEST_F(ManyHolders, ADropWaitsOutThePermitOfTheLast) {
+  const LinkId link = cache();
+  begin_drop();
+  run_until([&] { return is_dropped(); });
+  EXPECT_GE(now - permitted, settings.host_lease - 2 * kStep);
+  EXPECT_EQ(leader().network.take<Recall>(link).size(), 1);
+}
+
+TEST_F(ManyHolders, AFenceWaitsOutThePermitOfTheLastAndThenClosesItsLink) {
+  const LinkId link = cache();
+  run_until([&] { return fence(); });
+  EXPECT_GE(now - permitted, settings.host_lease - 2 * kStep);
+  run_until([&] { return !leader().network.is_open(link); }, 1s);
+}
+
 TEST_F(Seals, ANewLeaderWaitsOutThePermitsOfTheLast) {
   cache();
   kill_leader();

@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "protocol/agent_messages.h"
+#include "protocol/cache_messages.h"
 #include "tests/directory/stage.h"
 
 namespace pagepool {
@@ -39,6 +40,7 @@ class Crowd final : public Stage {
     measure("1 s idle", [&] { pass(1s, agents_.size()); });
     measure("a job opens 40 TB", [&] { open(); });
     pass(1s, agents_.size());
+    measure("all ask for a cache permit", [&] { cache(); });
     measure("status", [&] { command({{"command", "status"}}); });
     measure("hosts", [&] { list(); });
     measure("fence of one", [&] { command({{"command", "fence"}, {"host", "2"}}); });
@@ -126,6 +128,16 @@ class Crowd final : public Stage {
       turn();
     }
     for (int rest = 0; rest < 100; ++rest) turn();
+  }
+
+  void cache() {
+    const Region region = *table().region_named("r");
+    const LinkId link = leader().connect(Role::kOperator, now);
+    ask<RegionReply>(
+        link, RegionCall{.tag = 1, .verb = RegionVerb::kSeal, .name = "r", .key = keys_of(region).first});
+    for (size_t agent = 0; agent < agents_.size(); ++agent)
+      carry(agent, [&](uint64_t /*channel*/) { return AskPermit{{region.id}}; });
+    pass(1s, agents_.size());
   }
 
   Json command(const Json& call) {

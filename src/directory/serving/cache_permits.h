@@ -19,11 +19,14 @@ class CachePermits {
   void on_recalled(ClientId client, const Recall& recall);
   /// The client has said that it reads its cache no more.
   void on_left(ClientId client);
-  /// Answers the clients that have asked, and forgets the permits that have run out.
-  void run();
+  /// The client has been retired, or has timed out.
+  void on_retired(ClientId client);
+  /// Answers some of the clients that have asked, goes on with a recall, and forgets some of the permits that
+  /// have run out. True if more can be done at once.
+  [[nodiscard]] bool run();
 
-  /// Takes back every permit for `region`, and gives none until end_recall(). Returns when the last of them
-  /// runs out, which is how long a client that does not answer can hold the recall up.
+  /// Takes back every permit for `region`, and gives none until end_recall(). Returns a time by which the
+  /// last of them runs out, which is how long a client that does not answer can hold the recall up.
   [[nodiscard]] Instant recall(uint32_t region);
   /// Whether no read of that region that begins from now on can come from a cache.
   [[nodiscard]] bool is_recalled() const;
@@ -50,6 +53,10 @@ class CachePermits {
     std::string name;  ///< And a takeover by this.
   };
 
+  void answer_some();
+  /// Returns when the last of their permits runs out.
+  Instant recall_some();
+  void sweep_some();
   void answer(ClientId client, Holder& holder);
   void release(ClientId client, const Holder& holder);
 
@@ -57,7 +64,12 @@ class CachePermits {
   absl::btree_set<uint32_t> inherited_;  ///< The regions that earlier leaders may have given permits for.
   Instant inherited_end_;
   std::map<ClientId, Holder> holders_;
+  absl::btree_set<ClientId> retired_;  ///< Those of them that are not live.
+  Instant last_end_ = Instant::min();  ///< Of any permit from this leader.
   absl::btree_set<ClientId> asking_;
+  bool is_answering_ = false;
+  std::optional<ClientId> swept_to_;     ///< While a sweep is under way, the holder that it looks at next.
+  std::optional<ClientId> recalled_to_;  ///< Likewise.
   uint64_t first_asks_ = 0;
   Trigger answers_;
   Trigger sweep_;

@@ -183,6 +183,7 @@ void ClientService::hang_up(Attendance& attendance) {
 }
 
 void ClientService::dismiss(ClientId client) {
+  caches_.on_retired(client);
   by_nonce_.erase(attendance_.at(client).nonce);
   hang_up(attendance_.at(client));
   by_silence_.erase({attendance_.at(client).in_touch, client});
