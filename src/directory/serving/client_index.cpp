@@ -26,6 +26,12 @@ const ClientRecord& ClientIndex::record(ClientId id) const {
   return (table_.clients().contains(id) ? table_.clients() : table_.timed_out()).at(id);
 }
 
+const ClientRecord& ClientIndex::latest(ClientId known) const {
+  const ClientId first = is_listed(known) ? client_id(record(known)) : known;
+  auto last = later_ids_.upper_bound({raw(first), ClientId{UINT64_MAX}});
+  return record(last != later_ids_.begin() && (--last)->first == raw(first) ? last->second : first);
+}
+
 const ClientRecord* ClientIndex::timed_out_with(uint64_t nonce) const {
   auto latest = timed_out_by_nonce_.upper_bound({nonce, ClientId{UINT64_MAX}});
   if (latest == timed_out_by_nonce_.begin() || (--latest)->first != nonce) return nullptr;

@@ -19,6 +19,8 @@ class ClientIndex {
 
   /// Live or timed out. The id must be listed.
   [[nodiscard]] const ClientRecord& record(ClientId id) const;
+  /// The latest record of the client that has or had this id. One of its ids must be listed.
+  [[nodiscard]] const ClientRecord& latest(ClientId known) const;
   /// The latest record with that nonce that has timed out, or null.
   [[nodiscard]] const ClientRecord* timed_out_with(uint64_t nonce) const;
   /// Some record must have timed out.

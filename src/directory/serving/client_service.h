@@ -89,9 +89,7 @@ class ClientService {
 
   [[nodiscard]] const ClientJobs& jobs() const { return jobs_; }
   /// The latest record of the client that has or had this id. It must be live or have timed out.
-  [[nodiscard]] const ClientRecord& record(ClientId client) const {
-    return index_.record(index_.ids_of_client(client).back());
-  }
+  [[nodiscard]] const ClientRecord& record(ClientId client) const { return index_.latest(client); }
   [[nodiscard]] const Attendance& attendance(ClientId client) const { return attendance_.at(client); }
   [[nodiscard]] const WaitSeries& waits() const { return waits_; }
 
