@@ -31,6 +31,17 @@ What is left is two cache misses for each guest, in hash tables that replaced tr
 A run took 34 bytes, mostly two keys of 8 that follow from the run before. It now takes 4. Only layouts of 2,048 extents or more are packed. To encode a layout once and keep it
 was not built: any move makes it old, and a job must also start quickly in a drain. Most of the 3 ms that are left is the walk over the table.
 
+## Cache permits
+
+These came later, and the benchmark then gained a step in which every guest asks for one. With only this change, the longest turn fell from 104 ms to 2 in that step, from 36 to 11 in the fence of a job,
+and from 80 to 18 as the rest timed out. Holders are answered, recalled and swept 1,024 to a turn, and a fence looks only at those that are retired. A drop must not end before the recall has passed the last holder.
+
+## A job's start, on real processes
+
+16 servers of 8 shards, 100 agents and a 40 TB region shared four busy cores, with a heartbeat of 1 s. Behind each agent, 64 guests joined and opened the region one after another. That took 16 and 18 s, and 1.1 s with
+two agents. The leader used 2.2 s of CPU, the agents 22 and the guests 29. About half of the guests' time was the listing of sockets, which a machine with one agent is spared. Agents spent much of theirs
+on saving the layout again as guests came. Separate machines were not tried.
+
 ## Finding the agent
 
 A guest looks for its agent three times, and each look listed the machine's Unix sockets at least twice, to be sure of an absence. One listing is enough to show a presence. A listing walks every socket, so this

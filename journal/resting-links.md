@@ -12,5 +12,7 @@
 How much later is bounded by the drift margin and `link_timeout`: a renewal that is answered within the timeout must be in time. 67% of the lease was the first guess, and left 1.3 s of the 1.5 s, because a stamp loses a tenth of its age.
 61% leaves 1.6 s. Resting links take turns in 16 groups, so the client's own lease, and its guests' vouchers, come as often as before.
 
+With 128 shards and 100 idle agents, the agents took 0.50 cores before and 0.27 after, in one run each on four overloaded cores. The shards' share was lost in their own heartbeats.
+
 What it costs: a client that pauses for more than 1.6 s loses some of its unused links, where it took 3.9 s before, and dials them again. An idle client sees a cut up to 2 s later.
 Pools of up to 64 shards gain too little, and keep the old pace. With that limit at 1, 1,500 seeds of the simulator passed.
