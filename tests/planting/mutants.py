@@ -26,10 +26,10 @@ LINKS_SIMULATOR = "pagepool-sim-links"
 OVERLOAD_SIMULATOR = "pagepool-sim-overload"
 # For those in FOLDER/judging, which evict servers that have not failed.
 JUDGING_SIMULATOR = "pagepool-sim-judging"
-# For those in FOLDER/server, which a seed shows only by luck.
-SERVER_TESTS = "server_test"
+# For those in FOLDER/server and FOLDER/directory, which a seed shows only by luck.
+UNIT_TESTS = {"server": "server_test", "directory": "directory_test"}
 PROGRAMS = {"scale": LARGE_SIMULATOR, "links": LINKS_SIMULATOR, "overload": OVERLOAD_SIMULATOR,
-            "judging": JUDGING_SIMULATOR, "server": SERVER_TESTS}
+            "judging": JUDGING_SIMULATOR, **UNIT_TESTS}
 # Those of the quick tests, which the true code is known to pass.
 QUICK_SEEDS = {JUDGING_SIMULATOR: 3, LINKS_SIMULATOR: 18, OVERLOAD_SIMULATOR: 9}
 # The rarest bug shows in one seed of a few thousand, and any change to a message draws them all anew.
@@ -98,8 +98,8 @@ class Hunt:
     def catches(self, name: str, mutated: Path) -> bool:
         if mutated.name == LARGE_SIMULATOR:
             return is_caught_growing(name, mutated)
-        if mutated.name == SERVER_TESTS:
-            return is_caught_by_a_test(name, mutated, self.arguments.build / SERVER_TESTS)
+        if mutated.name in UNIT_TESTS.values():
+            return is_caught_by_a_test(name, mutated, self.arguments.build / mutated.name)
         failure = self.with_known_plan(name, mutated)
         how = "its known plan's seed" if failure else "seed"
         seeds = QUICK_SEEDS.get(mutated.name, self.arguments.seeds)

@@ -157,6 +157,30 @@ TEST_F(Accesses, APromotedBackupWaitsForItsGrantAndForASecondCopyOfUnfinishedWri
   EXPECT_EQ(answer(client).version, 1U);
 }
 
+TEST_F(Accesses, AScanEndsBeforeAPageWhoseLastWriteHasOneCopy) {
+  start(pair(kSecond, kSelf, 1));
+  const WriteRecord record{kPage, ClientId{1}, 1, 1};
+  tell(connect_peer(kSecond),
+       Replicate{1, 1, Epoch{1}, {Epoch{1}, 1}, page_checksum(kPage, filled(0xaa)), record}, filled(0xaa));
+  Placement promoted = pair(kSelf, kNoShard, 2);
+  promoted.incoming = kThird;
+  change(kRun, promoted, kSecond);
+
+  const LinkId client = connect_client(2);
+  Access scan = access(Operation::scan, 2);
+  scan.key = kRun.first;
+  scan.operand = kRun.size();
+  tell(client, scan);
+  grant_leases(kThird);
+  grant_leases(kThird);
+  const auto answers = network_.take<Answer>(client);
+  ASSERT_EQ(answers.size(), 1U);
+  Scan found;
+  ASSERT_EQ(answers[0].payload.size(), sizeof found);
+  copy_bytes(std::as_writable_bytes(std::span(&found, 1)), answers[0].payload);
+  EXPECT_EQ(found.covered, kPage - kRun.first);
+}
+
 TEST_F(Accesses, TheLastServerShowsAnUnfinishedWriteOnceTheOldPrimaryIsDead) {
   start(pair(kSecond, kSelf, 1));
   const WriteRecord record{kPage, ClientId{1}, 1, 1};

@@ -697,6 +697,18 @@ TEST(Reuse, ASoundPageIsNotFreedForALaterOneThatIsDamaged) {
   EXPECT_TRUE(retained.find(1));
 }
 
+TEST(Reuse, APageThatIsNewerThanThePrimarysStaysInItsRetainedCopy) {
+  const std::vector<std::byte> bytes(kPageSize, std::byte{1});
+  HeapBlocks blocks;
+  FramePool frames(blocks, 10);
+  PageStore own(frames);
+  PageStore retained(frames);
+  ASSERT_TRUE(retained.put(1, {{Epoch{1}, kStored.count + 1}, page_checksum(1, bytes)}, bytes));
+  own.take_matching(retained, std::vector<PageVersion>{{1, kStored}});
+  EXPECT_FALSE(own.find(1));
+  EXPECT_TRUE(retained.find(1));
+}
+
 TEST(Reuse, OfTwoCopiesOfOneVersionTheSoundOneStays) {
   const std::vector<std::byte> sound(kPageSize, std::byte{1});
   const std::vector<std::byte> damaged(kPageSize, std::byte{3});
