@@ -117,10 +117,19 @@ void Membership::learn_members(const View& view) {
 
 void Membership::learn_run(Range range, const Placement& placement) {
   RangeMap<Placement>& runs = table_.runs;
-  if (context_.table.all_of(range, [&](const Placement& known) { return known == placement; })) return;
+  // A drain may have cut the range into many runs, so the table is walked only once.
   auto before = runs.entries(range);
+  std::vector<Range> gaps;
+  PageKey next = range.first;
+  for (const auto& [part, old] : before) {
+    if (next < part.first) gaps.push_back({next, part.first});
+    next = part.end;
+  }
+  if (next < range.end) gaps.push_back({next, range.end});
+  if (gaps.empty() && std::ranges::all_of(before, [&](const auto& old) { return old.value == placement; }))
+    return;
   for (const auto& [part, old] : before) count_run(part, old, false);
-  for (const Range gap : runs.gaps(range)) before.push_back({gap, {}});
+  for (const Range gap : gaps) before.push_back({gap, {}});
 
   if (placement.has_copy_on(context_.self) || is_replaced(placement, context_.self)) {
     copies_.finish_erasing(range);
