@@ -17,6 +17,16 @@ With 25,600 writers the p99 of reads was 13 times that with none, and with 64,00
 | Forgetting extents' holders, and choosing runs to revoke ahead | Runs | 128 at a time, and the nearest 128 on each side |
 | An agent's copy of its layouts, for its saved state | Runs | The saving thread fetches 256 at a time |
 
+## Figures
+
+| | Release 0.3.0 | Now |
+|---|---|---|
+| The longest turn of one shard with 128,000 writers and 25,600 records of one page, in its thread's CPU time. Three runs each, in turn, with no sockets | 58 to 70 ms | 0.08 to 0.10 ms |
+| An idle shard's share of a core with no client, and with 64,000 that have written. Real processes, on different days | 0.005 and 0.11 | 0.008 and 0.009 |
+
+The changes were not timed apart. **The aim for the p99 has not been shown.** Both runs on real processes were on a machine with a load average of 90 or more, where reads had a
+p99 of over 2 ms with no client. With 64,000 it was 0.7 times that in one run and 2.4 times in the other, and neither reached 128,000 within its time.
+
 ## Options
 
 Only the chosen ones were built.
@@ -36,6 +46,8 @@ half a second, and reaches about 900. It catches three planted bugs: a drop, a p
 
 We first counted only a message's fields, and an agent's turn reached 773 with two guests. It had been sent a layout inside another message's payload.
 
+One later seed broke the bound: a drain of one page at a time had cut a region into 1,200 runs, and its drop walked them three times. It now walks them once, but still in one turn.
+
 The count sees only loops that use those containers. It does not see the directory, or work that is posted to a thread.
 
 ## What still grows
@@ -43,7 +55,7 @@ The count sees only loops that use those containers. It does not see the directo
 | Turn | With | Why it is left |
 |---|---|---|
 | The first search of a bucket, and each chunk of a copy that touches it | The bucket's records | A hot page's records must travel in one chunk |
-| Applying a view | Its clients and runs, and the runs of a region that it drops | A shard holds a few hundred runs |
+| Applying a view | Its clients and runs, and the runs of a region that it drops | A shard holds a few hundred runs, unless moves have cut them up |
 | Freeing a retained copy | Its pages | It is large only when a shard comes back after its repair, and so serves nothing |
 | An agent's passes over its guests | Guests | A thread takes at most 2,048 |
 | An agent's taking in of a layout | The region's runs | It happens once for each region |
