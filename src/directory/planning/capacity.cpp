@@ -76,6 +76,18 @@ std::optional<Shortfall> find_shortfall_of_memory(std::span<const ServerEntry* c
   return weigh(std::move(capacities), written_pages, 0);
 }
 
+bool fits_once_servers_return(const Table& table, size_t in_touch, uint64_t new_pages) {
+  std::vector<uint64_t> capacities;
+  for (const auto& [id, server] : table.servers()) {
+    if (server.is_draining() || (server.members.empty() && server.record.declared_dead)) continue;
+    const ShardProfile& profile = server.record.profile;
+    const uint64_t capacity =
+        server.is_complete() ? server.capacity : profile.shards * profile.capacity_pages;
+    capacities.push_back(profile.overcommit ? kUnlimited : capacity);
+  }
+  return capacities.size() > in_touch && !weigh(capacities, table.pages() + new_pages, 0);
+}
+
 bool holds_only_copy(const Table& table, const ServerEntry& server) {
   const auto is_here = [&](ShardId shard) { return table.shard(shard).server == &server; };
   bool holds = false;

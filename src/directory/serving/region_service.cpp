@@ -350,8 +350,7 @@ void RegionService::refuse(const Call& call, Status status, std::string message)
 }
 
 void RegionService::refuse_for_room(const Call& call, std::string message) {
-  const std::vector<const ServerEntry*> listed = servers_that_take_copies(term_.table, nullptr);
-  if (chooser_.takers().size() == listed.size() || find_shortfall(term_.table, listed, call.request.pages))
+  if (!fits_once_servers_return(term_.table, chooser_.takers().size(), call.request.pages))
     return refuse(call, Status::no_space, std::move(message));
   refuse(call, Status::unavailable, "the servers that have room for the region are out of reach: try again");
 }
