@@ -42,5 +42,19 @@ TEST_F(Spreading, ARegionThatWouldFitWithAnEvictedServerIsUnavailable) {
   EXPECT_EQ(create("more", 1).status, Status::ok);
 }
 
+TEST_F(Spreading, AServerThatJoinsTheLargerOfTwoZonesGetsItsShareOfThatZone) {
+  start(4);
+  for (const char* name : {"b0", "b1"}) add_server(name, {.zone = "b"});
+  run_for(1s);
+  create("r", 1'000'000);
+  add_server("new");
+  run_for(1s);
+  rebalance();
+  for (const char* name : {"s0", "s1", "s2", "s3", "new"})
+    EXPECT_NEAR(server(name).usage.copies, 200'000, 10'000) << name;
+  EXPECT_LE(copies_moved, 220'000);
+  EXPECT_EQ(status()["pages_in_one_zone"], 0);
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -29,13 +29,7 @@ bool Fullness::run() {
   if (move_rest()) return true;
   rest_ = {};
 
-  uint64_t copies = 0;
-  uint64_t capacity = 0;
-  for (const ServerEntry* server : round_.servers()) {
-    copies += server->usage.planned_copies();
-    capacity += server->capacity;
-  }
-  mean_ = static_cast<double>(copies) / static_cast<double>(capacity);
+  even_ = EvenFullness(round_.servers());
 
   delayed_ = false;
   bool started = false;
@@ -73,10 +67,12 @@ bool Fullness::move_rest() {
 
 std::optional<Fullness::Choice> Fullness::choose(Search search) {
   std::vector<const ServerEntry*> takers = round_.servers();
-  std::ranges::stable_sort(takers, {}, fullness_of);
+  const auto above_even = [&](const ServerEntry* server) { return fullness_of(server) - even_.of(*server); };
+  std::ranges::stable_sort(takers, {}, above_even);
   std::vector<const ServerEntry*> givers(takers.rbegin(), takers.rend());
-  const bool any_over = excess(*givers.front()) > 0;
-  const bool any_under = excess(*takers.front()) < 0;
+  const bool any_over = std::ranges::any_of(givers, [&](const ServerEntry* one) { return excess(*one) > 0; });
+  const bool any_under =
+      std::ranges::any_of(takers, [&](const ServerEntry* one) { return excess(*one) < 0; });
   if (!any_over && !any_under) {
     turn_ = 0;
     return std::nullopt;
@@ -84,10 +80,10 @@ std::optional<Fullness::Choice> Fullness::choose(Search search) {
   // A move from above the band to below it counts twice, so those come first.
   if (search == Search::kBest) {
     std::erase_if(givers, [&](const ServerEntry* giver) {
-      return any_over ? excess(*giver) <= 0 : fullness_of(giver) < mean_;
+      return any_over ? excess(*giver) <= 0 : above_even(giver) < 0;
     });
     std::erase_if(takers, [&](const ServerEntry* taker) {
-      return any_under ? excess(*taker) >= 0 : fullness_of(taker) > mean_;
+      return any_under ? excess(*taker) >= 0 : above_even(taker) > 0;
     });
   }
   if (takers.empty()) return std::nullopt;
@@ -191,7 +187,7 @@ bool Fullness::improves(const ServerEntry& giver, const ServerEntry& taker, uint
 }
 
 double Fullness::excess(const ServerEntry& server, double change) const {
-  const double due = mean_ * static_cast<double>(server.capacity);
+  const double due = even_.copies_of(server);
   const double copies = static_cast<double>(server.usage.planned_copies()) + change;
   return copies - std::clamp(copies, due * (1 - kBand), due * (1 + kBand));
 }

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "directory/balancing/round.h"
+#include "directory/planning/zones.h"
 
 namespace pagepool::directory {
 
-/// Brings each server's fullness within 5% of the mean, and no closer. Every move lessens the pages by which
-/// servers miss that band, so it cannot oscillate.
+/// Brings each server's fullness within 5% of what is even, and no closer. Every move lessens the pages by
+/// which servers miss that band, so it cannot oscillate.
 class Fullness {
  public:
   explicit Fullness(Round& round) : round_(round) {}
@@ -61,7 +62,7 @@ class Fullness {
   Rest rest_;
   /// Those surveyed in this run(). One may have thousands of runs, and each of them asks.
   absl::btree_map<PageKey, SplitExtent> split_extents_;
-  double mean_ = 0;
+  EvenFullness even_;
   size_t turn_ = 0;       ///< Which taker is tried first.
   bool delayed_ = false;  ///< A good move was found, and had to wait.
 };

@@ -32,6 +32,32 @@ uint64_t pages_in_one_zone(const Table& table) {
   return copies / 2;
 }
 
+EvenFullness::EvenFullness(std::span<const ServerEntry* const> servers, std::optional<uint64_t> new_pages) {
+  struct Sum {
+    double capacity = 0;
+    double copies = 0;
+  };
+  std::map<std::string_view, Sum> zones;
+  Sum all;
+  for (const ServerEntry* server : servers) {
+    for (Sum* sum : {&all, &zones[server->zone()]}) {
+      sum->capacity += static_cast<double>(server->capacity);
+      sum->copies += new_pages ? 0 : static_cast<double>(server->usage.planned_copies());
+    }
+  }
+  if (zones.empty()) return;
+  all.copies += 2 * static_cast<double>(new_pages.value_or(0));
+  in_largest_ = elsewhere_ = all.copies / all.capacity;
+  for (const auto& [name, zone] : zones) {
+    if (zones.size() == 1 || 2 * zone.capacity <= all.capacity) continue;
+    // It has more than half of the copies while the other zones have no room for theirs.
+    const double copies = std::max(all.copies / 2, zone.copies);
+    largest_zone_ = name;
+    in_largest_ = copies / zone.capacity;
+    elsewhere_ = (all.copies - copies) / (all.capacity - zone.capacity);
+  }
+}
+
 Crowding crowding_after_drains(const Table& table, std::span<const ServerEntry* const> leaving) {
   struct Zone {
     uint64_t room = 0;

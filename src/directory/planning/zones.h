@@ -1,6 +1,7 @@
 // A zone is a set of servers that may fail together, such as a rack. A page's copies belong in two of them.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "directory/table/table.h"
@@ -11,6 +12,28 @@ namespace pagepool::directory {
 [[nodiscard]] uint64_t pages_in_zone_of(const Table& table, const ServerEntry& server);
 /// The pages that the loss of one zone could take both copies of.
 [[nodiscard]] uint64_t pages_in_one_zone(const Table& table);
+
+/// How full each of some servers is when copies are spread evenly over them. That is the same for all, unless
+/// one zone has most of their memory: it is due only one copy of each page, so its servers are emptier.
+class EvenFullness {
+ public:
+  EvenFullness() = default;
+  /// For both copies of `new_pages` alone, or else for the servers' own once the moves in flight have
+  /// finished.
+  explicit EvenFullness(std::span<const ServerEntry* const> servers, std::optional<uint64_t> new_pages = {});
+
+  [[nodiscard]] double of(const ServerEntry& server) const {
+    return server.zone() == largest_zone_ ? in_largest_ : elsewhere_;
+  }
+  [[nodiscard]] double copies_of(const ServerEntry& server) const {
+    return of(server) * static_cast<double>(server.capacity);
+  }
+
+ private:
+  std::string largest_zone_;
+  double in_largest_ = 0;
+  double elsewhere_ = 0;
+};
 
 /// A zone, and how many pages would end up with both copies there.
 struct Crowding {
