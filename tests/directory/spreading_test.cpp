@@ -56,5 +56,36 @@ TEST_F(Spreading, AServerThatJoinsTheLargerOfTwoZonesGetsItsShareOfThatZone) {
   EXPECT_EQ(status()["pages_in_one_zone"], 0);
 }
 
+TEST_F(Spreading, AnEmptyServerGetsLittleMoreThanItsShareOfANewRegion) {
+  start(7);
+  create("r", 65'536);
+  add_server("empty");
+  run_for(1s);
+  EXPECT_NEAR(share_of_new_region("empty", 12'288), 0.3, 0.05);
+}
+
+TEST_F(Spreading, AnEmptyServerOfTheSmallerZoneGetsItsShareOfThatZone) {
+  start(6);
+  add_server("b0", {.zone = "b"});
+  run_for(1s);
+  create("r", 65'536);
+  add_server("empty", {.zone = "b"});
+  run_for(1s);
+  EXPECT_NEAR(share_of_new_region("empty", 12'288), 0.6, 0.1);
+  EXPECT_EQ(status()["pages_in_one_zone"], 0);
+}
+
+TEST_F(Spreading, ANewRegionLeavesAReplacementTheRoomThatItNeeds) {
+  start(6, {.capacity_pages = 10'000});
+  create("r", 12'000);
+  add_server("spare", {.capacity_pages = server("s0").usage.copies + 100});
+  run_for(1s);
+  copying = false;
+  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s0"}, {"replacement", "spare"}})["ok"], true);
+  ASSERT_EQ(create("new", 6000).status, Status::ok);
+  copying = true;
+  run_until([&] { return server("s0").usage.copies == 0; });
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -140,6 +140,10 @@ std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need)
   if (drawbacks.crowded && need.urgent) offer.shard = choose_shard(server, need, false);
   if (offer.shard == nullptr) return std::nullopt;
 
+  if (need.allowances != nullptr) {
+    const auto allowance = need.allowances->find(server.record.id);
+    drawbacks.past_allowance = allowance != need.allowances->end() && allowance->second < need.pages;
+  }
   if (need.beside != nullptr) {
     const ServerEntry& mate = *need.beside->server;
     const auto shared = mate.partners.find(server.record.id);

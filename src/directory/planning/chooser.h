@@ -4,6 +4,9 @@
 
 namespace pagepool::directory {
 
+/// The pages that some servers may still be given. Others have no such limit.
+using Allowances = absl::btree_map<ServerId, uint64_t>;
+
 /// What a new copy needs of its shard.
 struct Need {
   uint64_t pages = 0;
@@ -14,6 +17,7 @@ struct Need {
   bool keep_zones_apart = false;  ///< No place is better than one in the zone of `beside`.
   const Lineage* lineage =
       nullptr;  ///< Of a run that is being repaired. Its retained copies leave room for it.
+  const Allowances* allowances = nullptr;
 };
 
 /// What is wrong with a place for a copy, the worst first. The lowest is best.
@@ -24,6 +28,7 @@ struct Drawbacks {
   bool cut_link = false;
   bool same_zone = false;
   bool new_partner = false;  ///< One of the pair has enough partners already.
+  bool past_allowance = false;
 
   auto operator<=>(const Drawbacks&) const = default;
 };

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "directory/planning/zones.h"
+
 namespace pagepool::directory {
 namespace {
 
@@ -15,14 +17,56 @@ int64_t primary_surplus(const ShardEntry& shard) {
          static_cast<int64_t>(shard.usage.planned_copies());
 }
 
+uint64_t extent_pages_of(uint64_t to_share_out, uint64_t shards) {
+  const uint64_t share = to_share_out / (kExtentsPerShard * std::max<uint64_t>(shards, 1));
+  return std::clamp<uint64_t>(std::bit_floor(share), 1, kMostExtentPages);
+}
+
 /// The first region is cut finely enough to spread over every shard. Each later one gets the part of that
 /// number of extents which is its due: by its share of the pool's pages, or as one of the pool's regions if
 /// that is more, since a small region may be a busy one. So the table grows with the logarithm of the number
 /// of regions, beyond one run for each region and each GiB.
 uint64_t extent_pages_for(const Table& table, uint64_t pages, uint64_t shards) {
   const uint64_t to_share_out = std::min(table.pages() + pages, pages * (table.regions().size() + 1));
-  const uint64_t share = to_share_out / (kExtentsPerShard * std::max<uint64_t>(shards, 1));
-  return std::clamp<uint64_t>(std::bit_floor(share), 1, kMostExtentPages);
+  return extent_pages_of(to_share_out, shards);
+}
+
+uint64_t room_of(const ServerEntry& server) {
+  uint64_t room = 0;
+  for (const ShardEntry* shard : server.members) room += free_pages(*shard);
+  return room;
+}
+
+/// Each extent goes to the emptiest servers, so one that lags behind the others would get a copy of every
+/// page. It gets little more than its share, and rebalancing fills it. A lag of `grain` pages is only
+/// rounding.
+Allowances allowances_for(const Table& table, std::span<const ServerEntry* const> servers,
+                          const RegionRecord& record, uint64_t grain) {
+  constexpr double kMostOfShare = 1.25;
+  const EvenFullness before(servers);
+  const EvenFullness shares(servers, record.region.pages);
+  // Otherwise the others would fill up, and might leave room for the rest in only one zone.
+  const bool all_have_room = std::ranges::all_of(servers, [&](const ServerEntry* server) {
+    return server->record.profile.overcommit ||
+           static_cast<double>(room_of(*server)) >= shares.copies_of(*server);
+  });
+  Allowances allowances;
+  for (const ServerEntry* server : servers) {
+    if (!all_have_room ||
+        static_cast<double>(server->usage.planned_copies() + grain) >= before.copies_of(*server))
+      continue;
+    allowances[server->record.id] =
+        static_cast<uint64_t>(kMostOfShare * shares.copies_of(*server)) + record.extent_pages;
+  }
+  // A replacement keeps the room for the copies that have yet to set out.
+  for (const auto& [id, server] : table.servers()) {
+    const ServerEntry* replacement = table.server_named(server.record.drain.replacement);
+    if (!server.is_draining() || replacement == nullptr || replacement->record.profile.overcommit) continue;
+    const uint64_t room = room_of(*replacement);
+    uint64_t& allowance = allowances.try_emplace(replacement->record.id, room).first->second;
+    allowance = std::min(allowance, room - std::min(room, server.usage.planned_copies()));
+  }
+  return allowances;
 }
 
 }  // namespace
@@ -38,8 +82,11 @@ uint32_t next_region_id(const Table& table, bool first_of_term) {
 RegionMaker::RegionMaker(Term& term, Chooser& chooser, RegionRecord record, RequestId caller)
     : term_(term), chooser_(chooser), record_(std::move(record)), caller_(caller) {
   uint64_t shards = 0;
-  for (const ServerEntry* server : chooser_.takers()) shards += server->members.size();
+  const std::vector<const ServerEntry*> servers = chooser_.takers();
+  for (const ServerEntry* server : servers) shards += server->members.size();
   record_.extent_pages = extent_pages_for(term_.table, record_.region.pages, shards);
+  const uint64_t coarsest = extent_pages_of(term_.table.pages(), shards);
+  allowances_ = allowances_for(term_.table, servers, record_, coarsest);
   record_.restoring = record_.checkpoint != 0;
   next_ = keys_of(record_.region).first;
   term_.record(record_);
@@ -62,9 +109,10 @@ RegionMaker::Progress RegionMaker::advance() {
 uint64_t RegionMaker::place(Range range) {
   // The last free pages of a pool may lie in pieces smaller than an extent.
   for (uint64_t pages = range.size(); pages > 0; pages /= 2) {
-    const ShardEntry* primary = chooser_.choose({.pages = pages});
+    const ShardEntry* primary = chooser_.choose({.pages = pages, .allowances = &allowances_});
     const ShardEntry* backup =
-        primary != nullptr ? chooser_.choose({.pages = pages, .beside = primary}) : nullptr;
+        primary != nullptr ? chooser_.choose({.pages = pages, .beside = primary, .allowances = &allowances_})
+                           : nullptr;
     if (backup == nullptr) continue;
     // A shard's accesses go to its backups when it fails, so each pair takes turns as far as evenness allows.
     const int64_t lead = leads_[{primary->id(), backup->id()}] - leads_[{backup->id(), primary->id()}];
@@ -73,6 +121,10 @@ uint64_t RegionMaker::place(Range range) {
     const PageKey extent = term_.table.extent_of(range.first).first;
     term_.put_run({range.first, range.first + pages},
                   transition::create(extent, primary->id(), backup->id(), term_.table.next_epoch()));
+    for (const ShardEntry* shard : {primary, backup}) {
+      const auto allowance = allowances_.find(shard->record.server);
+      if (allowance != allowances_.end()) allowance->second -= std::min(allowance->second, pages);
+    }
     return pages;
   }
   return 0;

@@ -31,6 +31,7 @@ class RegionMaker {
   Chooser& chooser_;
   RegionRecord record_;
   RequestId caller_;
+  Allowances allowances_;
   PageKey next_ = 0;
   /// The pages that it has given each primary and backup.
   absl::flat_hash_map<std::pair<ShardId, ShardId>, int64_t> leads_;
