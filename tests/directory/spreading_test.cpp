@@ -87,5 +87,32 @@ TEST_F(Spreading, ANewRegionLeavesAReplacementTheRoomThatItNeeds) {
   run_until([&] { return server("s0").usage.copies == 0; });
 }
 
+TEST_F(Spreading, RebalancingDoesNotFillAnOvercommittedServerWithWrittenPages) {
+  const ServerOptions options{.capacity_pages = 16'384, .overcommit = true};
+  start(4, options);
+  create("r", 131'072);
+  written = {all_runs().front().range.first, all_runs().front().range.first + 23'000};
+  add_server("new", options);
+  run_for(1s);
+  const uint64_t before = most_written();
+  rebalance();
+  EXPECT_LE(most_written(), before);
+  EXPECT_GT(shard("new").report.pages_held, before / 2);
+}
+
+TEST_F(Spreading, WrittenPagesLeaveAnOvercommittedServerThatIsNearlyFull) {
+  const ServerOptions options{.capacity_pages = 16'384, .overcommit = true};
+  start(2, options);
+  create("r", 65'536);
+  written = {all_runs().front().range.first, all_runs().front().range.first + 16'000};
+  for (const char* name : {"t0", "t1"}) add_server(name, options);
+  run_for(1s);
+  // All four have then reserved as much, and only the first two have written pages.
+  ASSERT_EQ(create("unwritten", 4'000'000).status, Status::ok);
+  rebalance();
+  for (const FakeShard& one : shards)
+    EXPECT_LE(one.report.pages_held, 0.9 * one.join.profile.capacity_pages) << one.join.profile.server;
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -8,6 +8,10 @@ namespace pagepool::directory {
 namespace {
 
 constexpr double kBand = 0.049;
+/// Of an overcommitted shard's memory. No move fills one so far, so what leaves it does not come back.
+constexpr double kNearlyFull = 0.9;
+/// The emptiest servers that are tried for its runs.
+constexpr size_t kMostRelievers = 16;
 /// Bounds the time of a search in a large pool that cannot be evened out.
 constexpr size_t kMostEffort = 8192;
 constexpr size_t kMostEffortWhileBusy = 256;
@@ -28,6 +32,7 @@ bool Fullness::run() {
   split_extents_.clear();
   if (move_rest()) return true;
   rest_ = {};
+  if (relieve()) return true;
 
   even_ = EvenFullness(round_.servers());
 
@@ -63,6 +68,58 @@ bool Fullness::move_rest() {
     return true;
   }
   return false;
+}
+
+bool Fullness::relieve() {
+  const auto written_share = [&](const ShardEntry* shard) { return round_.written_share(*shard); };
+  std::vector<const ShardEntry*> full;
+  std::vector<const ShardEntry*> takers;
+  for (const ServerEntry* server : round_.servers()) {
+    std::ranges::copy_if(server->members, std::back_inserter(full), [&](const ShardEntry* shard) {
+      return shard->usage.copies > shard->record.capacity_pages && written_share(shard) > kNearlyFull;
+    });
+    const ShardEntry* emptiest = std::ranges::min(server->members, {}, written_share);
+    if (written_share(emptiest) < kNearlyFull && round_.chooser.accepts(*emptiest, 1))
+      takers.push_back(emptiest);
+  }
+  if (full.empty() || takers.empty()) return false;
+  std::ranges::stable_sort(takers, {}, written_share);
+  takers.resize(std::min(takers.size(), kMostRelievers));
+
+  bool found = false;
+  for (const ShardEntry* shard : full) {
+    // Only its next report shows whether the last run took written pages with it.
+    if (!round_.is_counted(*shard)) {
+      found = true;
+    } else if (const auto choice = choose_relief(*shard, takers)) {
+      found = true;
+      if (round_.can_start(choice->replica, *choice->to)) start(choice->replica, *choice->to);
+      if (!rest_.range.empty()) break;
+    }
+  }
+  return found;
+}
+
+std::optional<Fullness::Choice> Fullness::choose_relief(const ShardEntry& full,
+                                                        std::span<const ShardEntry* const> takers) {
+  const auto may_move = [&](Range range) { return !round_.is_held(range) && !is_being_gathered(range); };
+  std::optional<Choice> best;
+  std::pair<Drawbacks, PageKey> best_rank;
+  for (const bool primary : {false, true}) {
+    for (const Replica& replica : round_.mover.replicas_on(full, primary, may_move)) {
+      for (const ShardEntry* to : takers) {
+        if (!round_.has_memory_for(replica, *to) || !round_.chooser.accepts(*to, replica.range.size()))
+          continue;
+        const auto offer = round_.offer(*to->server, replica);
+        if (!offer) continue;
+        if (const std::pair rank{offer->drawbacks, replica.range.first}; !best || rank < best_rank) {
+          best = {replica, to};
+          best_rank = rank;
+        }
+      }
+    }
+  }
+  return best;
 }
 
 std::optional<Fullness::Choice> Fullness::choose(Search search) {
@@ -123,6 +180,10 @@ std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& give
   const auto consider = [&](const Replica& replica) {
     const auto offer = round_.offer(taker, replica);
     if (!offer || (offer->drawbacks.new_partner && search != Search::kAnyPartner)) return;
+    if (!round_.has_memory_for(replica, *offer->shard)) {
+      delayed_ = delayed_ || round_.awaits_count(*offer->shard);
+      return;
+    }
     if (!round_.can_start(replica, *offer->shard)) {
       delayed_ = true;
       return;

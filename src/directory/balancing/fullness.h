@@ -45,6 +45,10 @@ class Fullness {
   void start(const Replica& replica, const ShardEntry& to);
   /// Sends the rest after the part that has gone. False if there is none, or it can no longer follow.
   [[nodiscard]] bool move_rest();
+  /// Moves a run off each overcommitted shard whose memory is nearly full. True if it has more to do.
+  [[nodiscard]] bool relieve();
+  [[nodiscard]] std::optional<Choice> choose_relief(const ShardEntry& full,
+                                                    std::span<const ShardEntry* const> takers);
   [[nodiscard]] std::optional<Choice> choose(Search search);
   [[nodiscard]] std::optional<Choice> choose_between(const ServerEntry& giver, const ServerEntry& taker,
                                                      Search search);

@@ -7,11 +7,19 @@ namespace {
 constexpr double kQuietShard = 100;
 /// Moves that a shard receives at a time: one to copy, and one to take its place.
 constexpr size_t kArrivals = 2;
+/// Of an overcommitted shard's memory. Moves may fill the first part in any case, and never more than the
+/// second.
+constexpr double kAmpleMemory = 0.5;
+constexpr double kMostMemory = 0.8;
 
 }  // namespace
 
 bool Round::begin() {
   servers_ = chooser.takers();
+  absl::erase_if(uncounted_, [&](const auto& listed) {
+    const ShardEntry* shard = term.table.member(listed.first);
+    return shard == nullptr || is_counted(*shard);
+  });
   double load = 0;
   double shards = 0;
   double capacity = 0;
@@ -38,6 +46,29 @@ std::optional<Offer> Round::offer(const ServerEntry& server, const Replica& repl
   return offer;
 }
 
+double Round::written_share(const ShardEntry& shard) const {
+  return static_cast<double>(term.watch.contact(shard.id()).pages_held) /
+         static_cast<double>(shard.record.capacity_pages);
+}
+
+// Shards say how many pages they hold, and not which.
+uint64_t Round::most_written_in(const Replica& replica) const {
+  return std::min(replica.range.size(), term.watch.contact(replica.holder->id()).pages_held);
+}
+
+bool Round::has_memory_for(const Replica& replica, const ShardEntry& to) const {
+  if (to.usage.copies + replica.range.size() <= to.record.capacity_pages) return true;
+  const auto uncounted = uncounted_.find(to.id());
+  const uint64_t more = most_written_in(replica) + (uncounted != uncounted_.end() ? uncounted->second : 0);
+  return more == 0 ||
+         written_share(to) + static_cast<double>(more) / static_cast<double>(to.record.capacity_pages) <=
+             std::clamp(written_share(*replica.holder), kAmpleMemory, kMostMemory);
+}
+
+bool Round::is_counted(const ShardEntry& shard) const {
+  return shard.moves.empty() && term.watch.contact(shard.id()).followed >= shard.changed_at;
+}
+
 Placement Round::home_of(Range extent) const {
   const auto runs = term.table.runs().entries(extent);
   // By the pages of each pair, since a hot page leaves its extent in two pieces.
@@ -60,6 +91,7 @@ Range Round::start(const Replica& replica, const ShardEntry& to) {
   term.outbox.note("rebalancing_move");
   const uint64_t pages = mover.start(replica, to);
   copies_moved_ += pages;
+  if (to.server->record.profile.overcommit) uncounted_[to.id()] += std::min(pages, most_written_in(replica));
   return {replica.range.first + pages, replica.range.end};
 }
 

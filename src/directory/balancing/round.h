@@ -27,6 +27,14 @@ class Round {
 
   /// A place on `server` that makes nothing worse, unless that it adds a partner.
   [[nodiscard]] std::optional<Offer> offer(const ServerEntry& server, const Replica& replica) const;
+  /// The part of its memory that written pages take.
+  [[nodiscard]] double written_share(const ShardEntry& shard) const;
+  /// Whether `to` is sure not to be left short of memory, even if `replica` is all written pages.
+  [[nodiscard]] bool has_memory_for(const Replica& replica, const ShardEntry& to) const;
+  /// Whether `shard` has yet to report how many written pages some moves have brought it.
+  [[nodiscard]] bool awaits_count(const ShardEntry& shard) const { return uncounted_.contains(shard.id()); }
+  /// No move that it has a part in is under way, or has ended since its last report.
+  [[nodiscard]] bool is_counted(const ShardEntry& shard) const;
   /// The placement of a run on the pair of shards that has most of `extent`. The rest is sent there in the
   /// end.
   [[nodiscard]] Placement home_of(Range extent) const;
@@ -46,10 +54,14 @@ class Round {
   void expire_holds();
 
  private:
+  [[nodiscard]] uint64_t most_written_in(const Replica& replica) const;
+
   std::vector<const ServerEntry*> servers_;
   double load_per_shard_ = 0;
   double load_per_page_ = 0;
   uint64_t copies_moved_ = 0;
+  /// The most written pages that moves may have brought an overcommitted shard since it was last counted.
+  absl::btree_map<ShardId, uint64_t> uncounted_;
   RangeMap<Instant> holds_;
   Trigger expiry_;
 };
