@@ -114,5 +114,25 @@ TEST_F(Spreading, WrittenPagesLeaveAnOvercommittedServerThatIsNearlyFull) {
     EXPECT_LE(one.report.pages_held, 0.9 * one.join.profile.capacity_pages) << one.join.profile.server;
 }
 
+TEST_F(Spreading, TheTimeLeftOfADrainLeavesUnwrittenPagesOutOfItsSpeed) {
+  settings.move_slice_pages = 32;
+  start(4);
+  create("r", 65'536);
+  written = {};
+  run_for(1s);
+  admin({{"command", "drain"}, {"server", "s0"}});
+  run_for(750ms);
+  // Only unwritten pages have left so far, and all the rest are written.
+  copying = false;
+  written = kEverything;
+  const ShardId sender = table().moves().entries(kEverything).at(0).value.sender;
+  for (int tenth = 0; tenth < 10; ++tenth) {
+    shard(name_of(sender)).pages_sent += 10;
+    run_for(100ms);
+  }
+  const Json told = status_of("s0");
+  EXPECT_NEAR(told["drain"]["seconds_left"].get<double>() / (told["pages_held"].get<double>() / 100), 1, 0.3);
+}
+
 }  // namespace
 }  // namespace pagepool

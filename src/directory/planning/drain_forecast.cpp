@@ -45,10 +45,36 @@ double DrainForecast::pages_per_second() const {
   return seconds() > 0 ? static_cast<double>(recent_.back().sent - recent_.front().sent) / seconds() : 0;
 }
 
+// The first copies to leave after a page was sent may be written ones, whose move has only now been
+// committed.
+DrainForecast::Unwritten DrainForecast::unwritten() const {
+  Unwritten total;
+  const Sample* last_fall = nullptr;
+  for (size_t index = 1; index < recent_.size(); ++index) {
+    const Sample& sample = recent_[index];
+    if (sample.sent != recent_[index - 1].sent) {
+      last_fall = nullptr;
+    } else if (sample.left < recent_[index - 1].left) {
+      if (last_fall != nullptr && sample.left < last_fall->left) {
+        total.seconds += pagepool::seconds(sample.time - last_fall->time);
+        total.pages += last_fall->left - sample.left;
+      }
+      last_fall = &sample;
+    }
+  }
+  return total;
+}
+
 std::optional<double> DrainForecast::seconds_left() const {
-  // Written pages take nearly all of the time, wherever they lie among the others.
-  if (const double speed = pages_per_second(); speed > 0 && written_left_ > 0)
-    return static_cast<double>(std::min(written_left_, recent_.back().left)) / speed;
+  // Each kind of page has its own speed, since either may come first.
+  if (pages_per_second() > 0 && written_left_ > 0) {
+    const Unwritten lately = unwritten();
+    const uint64_t written = std::min(written_left_, recent_.back().left);
+    const auto sent = static_cast<double>(recent_.back().sent - recent_.front().sent);
+    return static_cast<double>(written) * (seconds() - lately.seconds) / sent +
+           static_cast<double>(recent_.back().left - written) * lately.seconds /
+               static_cast<double>(std::max<uint64_t>(lately.pages, 1));
+  }
   if (recent_.empty() || recent_.back().left >= recent_.front().left) return std::nullopt;
   const uint64_t left = recent_.back().left;
   return static_cast<double>(left) / static_cast<double>(recent_.front().left - left) * seconds();

@@ -33,7 +33,14 @@ class DrainForecast {
     uint64_t sent = 0;
   };
 
+  /// The part of the recent past in which copies left and no page was sent.
+  struct Unwritten {
+    double seconds = 0;
+    uint64_t pages = 0;
+  };
+
   [[nodiscard]] double seconds() const;
+  [[nodiscard]] Unwritten unwritten() const;
 
   std::deque<Sample> recent_;
   uint64_t written_left_ = 0;
