@@ -1,142 +1,41 @@
 #include "server/scheduling/steering.h"
 
 #include <algorithm>
-#include <array>
-#include <cmath>
-#include <utility>
-
-#include "server/scheduling/traffic.h"
 
 namespace pagepool {
 namespace {
 
-/// Accesses arrive at random, so they queue behind each other well before a link is full.
-constexpr double kServingShare = 0.65;
-/// With nobody to protect, the credit window is the limit and the link stays full.
-constexpr double kIdleShare = 1.25;
-constexpr double kQuickGrowth = 1.5;
-constexpr double kCarefulGrowth = 1.15;
-constexpr double kCut = 0.7;
-/// Two searches agree if their results are within this share of each other.
-constexpr double kAgreement = 0.12;
-/// The time until the next search, by how many have agreed.
-constexpr std::array<Duration, 3> kRests{200ms, 10s, 60s};
-constexpr int kAgreementsForTrust = 2;
-constexpr int kRoundsToRecheck = 4;
-/// A queue that outlasts any stall counts whatever the port carries, since others may be filling the link.
-constexpr int kRoundsOfIdleQueue = 6;
-/// Below the known capacity, a queue must last this long after the round in which it was first seen.
-constexpr Duration kLongestJitter = 15ms;
-/// A search's result is forgotten after one or two of these, so that a link which has become slower is
-/// noticed.
-constexpr Duration kMemory = 15s;
-/// After so long without copies, the link may have been changed.
+constexpr double kShare = 0.8;
+constexpr double kCut = 0.85;
+constexpr double kFirstGrowth = 1.15;
+constexpr double kGrowth = 1.002;
+constexpr double kMostLead = 2;
+constexpr double kLeastLevel = 256;
 constexpr Duration kBreak = 1s;
-/// A search takes longer on a slow link, so this many pages cross one before the next.
-constexpr double kPagesBetweenSearches = 16'384;
-
-Duration rest_after(const Steering::Round& round, int agreements, double capacity) {
-  if (round.trial) return {};
-  if (!round.serving) return kRests.at(agreements);
-  const Duration crossing = time_for(kPagesBetweenSearches, std::max(capacity, 1.0));
-  return std::max(kRests.at(agreements), std::min(crossing, kRests[1]));
-}
-
-/// Pages that a stall held up are counted just after it, so a rise is spread over the round before it too.
-double kept_up(const Steering::Round& earlier, const Steering::Round& later) {
-  const double weight = later.queued ? seconds(later.length) / seconds(earlier.length + later.length) : 0;
-  return std::min(later.throughput, std::lerp(earlier.throughput, later.throughput, weight));
-}
-
-double share_in(const Steering::Round& round) {
-  return round.trial || round.serving ? kServingShare : kIdleShare;
-}
 
 }  // namespace
 
-bool Steering::is_rechecking(const Round& round) const {
-  return searching_ && round.serving && capacity() < known_ * (1 - kAgreement);
+double Steering::pace(Direction /*direction*/, double foreground) const {
+  return (last_.serving || last_.trial ? kShare : 1) * (level_ - foreground);
 }
 
-void Steering::start_afresh(Instant now) {
-  const double known = trusted_ || capacity() == 0 ? known_ : capacity();
-  const bool trusted = trusted_;
-  *this = {};
-  known_ = known;
-  trusted_ = trusted;
-  allowed_ = known > 0 ? std::min(kFirstPace, known * kServingShare / kQuickGrowth) : kFirstPace;
-  pushed_ = now;  // The pace is about to rise, so rounds must be short.
-}
-
+// The highest throughput serves only the floors.
 void Steering::on_round(const Round& round) {
-  const bool failed_trial = last_.trial && !round.trial && !trusts_a_capacity();
-  if (failed_trial || (known_ > 0 && round.end - last_.end > kBreak)) start_afresh(round.end);
-  // A full port carries as much as it ever has. A stall looks like a queue too, but leaves the port idle.
-  const bool carries = kept_up(last_, round) >= (searching_ ? reached_ : allowed_) * (1 - kAgreement);
-  queued_rounds_ = round.queued ? queued_rounds_ + 1 : 0;
-  starved_rounds_ = round.starved ? starved_rounds_ + 1 : 0;
-  if (std::max(queued_rounds_, starved_rounds_) <= 1) late_since_ = round.end;
-  const bool may_be_jitter = is_rechecking(round) && round.end < late_since_ + kLongestJitter;
-  const int enough = carries && !may_be_jitter ? 2 : kRoundsOfIdleQueue;
-  const bool queued = queued_rounds_ >= enough;
-  const bool starved = starved_rounds_ >= enough;
-  if (round.paced) pushed_ = round.end;
-  if (searching_) reached_ = std::max(reached_, kept_up(last_, round));
-
-  const bool calm =
-      is_rechecking(round) && allowed_ >= known_ * kServingShare && round.paced && !round.queued;
-  calm_rounds_ = calm ? calm_rounds_ + 1 : 0;
-  if (calm_rounds_ == kRoundsToRecheck) {
-    keep_result(known_, rest_after(round, trusted_ ? 1 : 0, known_), round.end);
-  } else if (searching_ && (queued || starved)) {
-    end_search(round);
+  const double carried = std::min(last_.throughput, round.throughput);
+  if (round.end - last_.end > kBreak) {
+    level_ = kFirstLevel;
+    climbing_ = true;
   }
-  if (round.paced && !round.queued && round.end >= next_search_) searching_ = true;
+  shown_ = edge_ = std::max(edge_, carried);
+  backing_off_ = round.queued && last_.queued;
+  if (backing_off_ && (round.serving || round.trial)) {
+    level_ = std::max(level_ * kCut, kLeastLevel);
+    climbing_ = false;
+  } else if (!round.queued && round.held_back) {
+    const double grown = std::max(level_, round.foreground) * (climbing_ ? kFirstGrowth : kGrowth);
+    level_ = std::min(grown, std::max(kFirstLevel, kMostLead * carried));
+  }
   last_ = round;
-  change_pace(round, queued);
-}
-
-void Steering::change_pace(const Round& round, bool queued) {
-  const double usual = std::max(capacity() * share_in(round), kFirstPace / (round.trial ? 8 : 16));
-  if (queued && (round.serving || round.trial)) {
-    allowed_ = std::max(std::min(allowed_, capacity()) * kCut, usual / (round.trial ? 1 : 8));
-    backing_off_ = true;
-    queued_rounds_ = 0;  // The next round still has the rest of this queue.
-    next_search_ = std::min(next_search_, round.end + kRests[1]);
-  } else if (!round.queued && (round.paced || backing_off_)) {
-    const bool quickly = !round.serving || (is_rechecking(round) && !backing_off_);
-    allowed_ =
-        std::max(allowed_, backing_off_ ? 0 : round.foreground) * (quickly ? kQuickGrowth : kCarefulGrowth);
-  }
-  if (allowed_ >= usual) backing_off_ = false;
-  if (!searching_) allowed_ = std::min(allowed_, usual);
-  if (is_rechecking(round)) allowed_ = std::min(allowed_, known_ * kServingShare);
-  POOL_CHECK(std::isfinite(allowed_) && allowed_ > 0, "copies would be paced at {}", allowed_);
-}
-
-// A result counts as agreeing only if this server's own pace, and not another's, had been holding copies
-// back.
-void Steering::end_search(const Round& round) {
-  const bool agrees = reached_ > capacity() * (1 - kAgreement) && reached_ <= capacity() * (1 + kAgreement) &&
-                      round.end - pushed_ < kPushing;
-  if (agrees) agreements_ = std::min(agreements_ + 1, kAgreementsForTrust);
-  if (reached_ > capacity() * (1 + kAgreement)) agreements_ = 0;
-  keep_result(reached_, rest_after(round, agrees ? agreements_ : 0, std::max(reached_, capacity())),
-              round.end);
-  if (!agrees || agreements_ < kAgreementsForTrust) return;
-  known_ = capacity();
-  trusted_ = true;
-}
-
-void Steering::keep_result(double found, Duration rest, Instant now) {
-  if (now >= turnover_) {
-    found_earlier_ = std::exchange(found_, 0);
-    turnover_ = now + kMemory;
-  }
-  found_ = std::max(found_, found);
-  reached_ = 0;
-  next_search_ = now + rest;
-  searching_ = false;
 }
 
 }  // namespace pagepool
