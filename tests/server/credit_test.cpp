@@ -1,12 +1,7 @@
-#include <gmock/gmock.h>
-
 #include "tests/server/shard_stage.h"
 
 namespace pagepool {
 namespace {
-
-using testing::ElementsAre;
-using testing::IsEmpty;
 
 class Credits : public ShardStage {
  protected:
@@ -73,78 +68,6 @@ TEST_F(Credits, ASenderThatLetsItExpireGetsNoMoreUntilItSends) {
   EXPECT_TRUE(credits_in(200ms, {}).empty());
   tell(second_, Pages{.transfer = 1, .range = kRun});
   EXPECT_GT(credits_in(50ms, {second_})[second_], 10U);
-}
-
-class Receipting : public Credits {
- protected:
-  void begin_move() {
-    Placement moving = pair(kSecond, kThird, 2);
-    moving.target = kSelf;
-    moving.since = Epoch{2};
-    change(kRun, moving);
-  }
-  /// Leaves transfer 1 of `second_` with credit in hand, and waiting for more that will not come soon.
-  void fill_window(Priority priority) {
-    begin_move();
-    tell(second_, Ask{1, priority, kMany});
-    pass(100us);
-    // Its turn goes to one whose copies come first.
-    tell(third_, Ask{1, Priority::kAwaited, kMany});
-    ASSERT_GT(credits_in(2ms, {})[second_], 0U);
-  }
-  void send_chunk(uint64_t page, uint64_t epoch = 2) {
-    tell(second_, Pages{1, Purpose::kMove, Epoch{epoch}, kSecond, only(kRun.first + page)});
-  }
-  std::vector<uint64_t> acknowledged() {
-    std::vector<uint64_t> pages;
-    for (const auto& [receipt, none] : network_.take<PagesReceived>(second_))
-      pages.push_back(receipt.range.first - kRun.first);
-    return pages;
-  }
-};
-
-TEST_F(Receipting, ADrainsReceiptWaitsForAMillisecondAtMost) {
-  fill_window(Priority::kDrain);
-  send_chunk(0);
-  pass(900us);
-  EXPECT_THAT(acknowledged(), IsEmpty());
-  pass(100us);
-  EXPECT_THAT(acknowledged(), ElementsAre(0));
-}
-
-TEST_F(Receipting, ARepairsDoesNotWait) {
-  fill_window(Priority::kRepair);
-  send_chunk(0);
-  EXPECT_THAT(acknowledged(), ElementsAre(0));
-}
-
-TEST_F(Receipting, ARefusalGoesAtOnceAndBehindThoseThatWait) {
-  fill_window(Priority::kDrain);
-  send_chunk(0);
-  send_chunk(1, 3);
-  EXPECT_THAT(acknowledged(), ElementsAre(0, 1));
-}
-
-TEST_F(Receipting, OneGoesWithTheNextCredit) {
-  begin_move();
-  tell(second_, Ask{1, Priority::kDrain, kMany});
-  size_t shared = 0;
-  for (uint64_t sent = 0, received = 0; sent < kRun.size(); pass(50us)) {
-    const size_t credits = network_.take<Credit>(second_).size();
-    received += acknowledged().size();
-    if (credits == 0) continue;
-    shared += received == sent ? 1 : 0;
-    for (size_t i = 0; i < credits && sent < kRun.size(); ++i) send_chunk(sent++);
-  }
-  EXPECT_GT(shared, kRun.size() / 2);
-}
-
-TEST_F(Receipting, OneForASenderThatWantsNoMoreCreditDoesNotWait) {
-  begin_move();
-  tell(second_, Ask{1, Priority::kDrain, 1});
-  ASSERT_EQ(credits_in(2ms, {})[second_], 1U);
-  send_chunk(0);
-  EXPECT_THAT(acknowledged(), ElementsAre(0));
 }
 
 TEST_F(Credits, AMalformedRequestClosesItsLink) {

@@ -1,7 +1,5 @@
 #include "server/copying/transfers.h"
 
-#include "base/prefetch.h"
-
 namespace pagepool {
 namespace {
 
@@ -14,13 +12,6 @@ constexpr uint32_t kStallsToBeUnreachable = 2;
 
 /// Nobody's data depends on it, so the operator's rate applies.
 bool is_elective(Priority priority) { return priority >= Priority::kDrain; }
-
-/// A page is cold when it is copied, so each is fetched while the one before is checked.
-std::optional<StoredPage> fetch_first(const TransferPlan& plan, const PageStore& store, Range range) {
-  const auto page = plan.first_in(store, range);
-  if (page) prefetch_bytes(page->data);
-  return page;
-}
 
 }  // namespace
 
@@ -239,8 +230,8 @@ bool Transfers::send_chunk(Transfer& transfer) {
 
   chunk_.pages.clear();
   chunk_data_.clear();
-  for (auto next = fetch_first(plan, source.pages, range); next;) {
-    const auto page = std::exchange(next, fetch_first(plan, source.pages, {next->key + 1, range.end}));
+  for (auto page = plan.first_in(source.pages, range); page;
+       page = plan.first_in(source.pages, {page->key + 1, range.end})) {
     const bool damaged = !page->intact();
     if (damaged && !may_send_damaged(transfer, page->key)) return false;
     chunk_.pages.push_back({page->key, page->stamp.version, page->stamp.checksum, damaged});
