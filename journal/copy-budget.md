@@ -1,7 +1,5 @@
 # One budget for a server's copies
 
-[A pace that noise cannot hold down](pace.md) supersedes the search for a capacity.
-
 [One account of a shard's time](shard-time.md) supersedes "A floor by time".
 
 ## Problem

@@ -8,9 +8,7 @@
 namespace pagepool {
 namespace {
 
-/// At the whole level, of which copies get a share.
-constexpr Duration kChunkTime = 110us;
-constexpr Duration kLeastLateness = 100us;
+constexpr Duration kChunkTime = 200us;
 constexpr Duration kShortestRound = 3ms;
 constexpr int kSteadyRounds = 5;
 constexpr size_t kProbesPerRound = 8;
@@ -22,7 +20,7 @@ constexpr double kMostElectivePace = 125'000;
 /// How long after its last access a server still counts as serving.
 constexpr Duration kQuiet = 1s;
 
-/// On a machine too noisy to be measured in this many rounds, the first copies find the edge instead.
+/// On a machine too noisy to be measured in this many rounds, the first copies search instead.
 constexpr int kRoundsOfTrial = 160;
 constexpr Duration kLongestTrial = 2s;
 
@@ -49,25 +47,25 @@ double CopyBudget::floor_of(Priority priority) const {
   const double foreground = std::max(in_.foreground, out_.foreground);
   const double share = kFloors.at(raw(priority));
   // On a server that has always been saturated, the foreground is the only measure of the capacity.
-  return std::max({kLeastPace, share * steering_.shown(), share / (1 - share) * foreground});
+  return std::max({kLeastPace, share * steering_.capacity(), share / (1 - share) * foreground});
 }
 
 bool CopyBudget::is_serving(Instant now) const { return now < last_access_ + kQuiet; }
 
 /// A shard that comes late, because it slept or had a long turn, may make up for this much and no more.
 Duration CopyBudget::lateness() const {
-  return std::max({kLeastLateness, gauge_.lasting_delay(), 2 * gauge_.thread_delay()});
+  return std::max({kChunkTime / 2, gauge_.lasting_delay(), 2 * gauge_.thread_delay()});
 }
 
 double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
-  return std::max(steering_.pace(lane.direction, lane.foreground), floor_of(priority));
+  return std::max(steering_.allowed() - lane.foreground, floor_of(priority));
 }
 
 /// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both.
 /// But each costs several packets, so on a long route it may take as long as a round trip does.
 uint32_t CopyBudget::chunk_pages(double pace) const {
   const double pages =
-      std::max(pace, steering_.level()) * seconds(std::max(kChunkTime, gauge_.calm_round_trip()));
+      std::max(pace, steering_.allowed()) * seconds(std::max(kChunkTime, gauge_.calm_round_trip()));
   return static_cast<uint32_t>(std::clamp<double>(pages, 1, kMostChunkPages));
 }
 
@@ -75,14 +73,8 @@ uint32_t CopyBudget::chunk_pages(double pace) const {
 /// long.
 Duration CopyBudget::tolerance() const { return std::max(link_tolerance(), gauge_.thread_delay()); }
 
-/// A probe that waits behind one chunk has met no queue.
-Duration CopyBudget::least_queue() const {
-  const Duration chunk = time_for(chunk_pages(0), steering_.level());
-  return std::max(tolerance(), (gauge_.calm_round_trip() + chunk) / 2);
-}
-
 Duration CopyBudget::link_tolerance() const {
-  const double capacity = std::max({steering_.level(), in_.foreground, out_.foreground});
+  const double capacity = std::max({steering_.allowed(), in_.foreground, out_.foreground});
   return std::max({kLeastQueue, gauge_.calm_round_trip() / 2, time_for(4, capacity)});
 }
 
@@ -129,9 +121,11 @@ uint32_t CopyBudget::take(Direction direction, Priority priority, uint32_t wante
   const uint32_t pages = std::min(wanted, std::exchange(booking.pages, 0));
   if (direction == Direction::kIn) {
     if (outstanding_ + pages > window_of(lane, priority)) {
+      ++slots_lost_;
       booking.wait(now + time_for(pages, pace_of(lane, priority)), Bottleneck::kLink);
       return 0;
     }
+    ++slots_used_;
     outstanding_ += pages;
   }
   if (is_serving(now)) {
@@ -169,7 +163,7 @@ bool CopyBudget::continues_trial(Instant now) {
   const auto held = lock();
   if (trial_began_ == kNever) trial_began_ = now;
   const Duration longest = std::min<Duration>(kRoundsOfTrial * shortest_round(), kLongestTrial);
-  trial_due_ = trial_due_ && !steering_.is_sure() && now < trial_began_ + longest;
+  trial_due_ = trial_due_ && !steering_.trusts_a_capacity() && now < trial_began_ + longest;
   return trial_due_;
 }
 
@@ -187,7 +181,7 @@ void CopyBudget::on_probe(Duration round_trip, Duration shortest, Duration wait)
 
 /// Long enough to see the effect of the last change, and to count a good number of pages.
 Duration CopyBudget::shortest_round() const {
-  return std::max({kShortestRound, 4 * gauge_.calm_round_trip(), time_for(32, steering_.level())});
+  return std::max({kShortestRound, 4 * gauge_.calm_round_trip(), time_for(32, steering_.allowed())});
 }
 
 /// Probes cost partners time too, so there are fewer while nothing changes.
@@ -210,25 +204,30 @@ void CopyBudget::end_round_if_due(Instant now) {
   const Duration wanted = round_length();
   // Probes from before a break would pass an old queue off as the usual delay, and stretch the next rounds.
   if (length > std::max(kQuiet, 8 * wanted)) gauge_ = {};
-  if (length < (gauge_.probes() >= kProbesPerRound / 2 ? wanted : 4 * wanted)) return;
-  const bool probed = gauge_.probes() > 0;
+  const bool probed = gauge_.probes() >= kProbesPerRound / 2;
+  if (length < wanted || (!probed && length < 4 * wanted)) return;
   const Traffic<double> rates = rates_since(round_reading_, now);
   if (probed) gauge_.end_round(now, steering_.is_backing_off());
 
-  // With no probe, copies have paused or the server has, and the round says nothing of a queue.
+  // Credit is also late if one connection carries no more. Holding back would then spare no access here.
+  const bool slow_elsewhere =
+      is_serving(now) && gauge_.delay() + gauge_.thread_delay() <= gauge_.usual_delay() + link_tolerance();
+  // On a long route, a probe that waits behind one chunk shows no queue.
+  const Duration chunk_wait = (gauge_.calm_round_trip() + time_for(chunk_pages(0), steering_.allowed())) / 2;
+  // With too few probes, copies have paused or the server has, and the round says nothing of a queue.
   const Steering::Round round{
       .end = now,
       .length = length,
-      .shortest = shortest_round(),
       .throughput = std::max(rates.foreground_in + rates.copies_in, rates.foreground_out + rates.copies_out),
       .foreground = std::max(in_.foreground, out_.foreground),
-      .held_back = std::max(in_.booked, out_.booked) > length * 4 / 5,
-      .queued = probed && gauge_.delay() > gauge_.usual_delay() + least_queue(),
-      .busy = gauge_.are_threads_behind(),
+      .paced = std::max(in_.booked, out_.booked) > length * 4 / 5 && slots_lost_ < slots_used_ / 4 + 1,
+      .starved = probed && !slow_elsewhere && slots_lost_ > slots_used_ / 2 + 1,
+      .queued = probed && gauge_.delay() > gauge_.usual_delay() + std::max(tolerance(), chunk_wait),
       .serving = is_serving(now),
       .trial = is_in_trial()};
   steering_.on_round(round);
   in_.booked = out_.booked = {};
+  slots_used_ = slots_lost_ = 0;
 }
 
 /// In pages a second. It then makes `reading` the present one.

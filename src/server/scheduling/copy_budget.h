@@ -13,6 +13,8 @@
 
 namespace pagepool {
 
+enum class Direction : uint8_t { kIn, kOut };
+
 /// The one scheduler of a server's copies: moves, fills, merges and mends, in both directions, on all shards.
 ///
 /// The shards share the server's port, so they share this object, from their own threads. It divides the time
@@ -50,7 +52,7 @@ class CopyBudget {
     trial_due_ = true;
     steering_.prepare_for_trial();
   }
-  /// False once the port's edge is known, or the time for finding it is up. The first call starts that time.
+  /// False once the capacity is known, or the time for finding it is up. The first call starts that time.
   [[nodiscard]] bool continues_trial(Instant now);
 
   /// Whether the caller is to send a probe now. Shards ask at each turn while they copy.
@@ -65,7 +67,6 @@ class CopyBudget {
 
  private:
   struct Lane {
-    Direction direction{};
     Instant free_at{};  ///< The start of the next slot.
     std::array<Instant, kPriorities> booked_until{};
     double foreground = 0;  ///< Pages a second, smoothed.
@@ -86,7 +87,6 @@ class CopyBudget {
   [[nodiscard]] uint32_t window_of(const Lane& lane, Priority priority) const;
   [[nodiscard]] uint32_t chunk_pages(double pace) const;
   [[nodiscard]] Duration tolerance() const;
-  [[nodiscard]] Duration least_queue() const;
   [[nodiscard]] Duration link_tolerance() const;
   [[nodiscard]] Duration shortest_round() const;
   [[nodiscard]] Duration round_length() const;
@@ -97,8 +97,8 @@ class CopyBudget {
 
   mutable std::mutex mutex_;
   std::deque<Meter> meters_;
-  Lane in_{Direction::kIn};
-  Lane out_{Direction::kOut};
+  Lane in_;
+  Lane out_;
   uint32_t outstanding_ = 0;
   Instant last_access_ = Instant::min();
   Instant next_probe_{};
@@ -109,6 +109,8 @@ class CopyBudget {
 
   Reading foreground_reading_;
   Reading round_reading_;  ///< At the start of this round.
+  uint32_t slots_used_ = 0;
+  uint32_t slots_lost_ = 0;  ///< To a full window.
 };
 
 }  // namespace pagepool

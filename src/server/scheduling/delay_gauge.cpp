@@ -23,10 +23,8 @@ void DelayGauge::on_probe(Duration round_trip, Duration shortest, Duration wait)
 
 Duration DelayGauge::thread_delay() const { return 2 * std::min(wait_, kLongestWait); }
 
-bool DelayGauge::are_threads_behind() const { return wait_ > kLongestWait; }
-
 Duration DelayGauge::covered_round_trip() const {
-  return are_threads_behind() ? std::min(round_trip(), shortest_ + thread_delay()) : round_trip();
+  return wait_ > kLongestWait ? std::min(round_trip(), shortest_ + thread_delay()) : round_trip();
 }
 
 void DelayGauge::end_round(Instant now, bool yielding) {

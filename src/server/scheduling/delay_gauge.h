@@ -31,8 +31,6 @@ class DelayGauge {
   /// How much of a round trip may go on waiting for threads. A message may just miss a round of the loop at
   /// each end, and then waits twice as long as the average one.
   [[nodiscard]] Duration thread_delay() const;
-  /// Whether they wait for longer than thread_delay() allows for.
-  [[nodiscard]] bool are_threads_behind() const;
   /// The round trip that a floor's credit covers: any queue at a port, but only so much of one for threads.
   [[nodiscard]] Duration covered_round_trip() const;
 

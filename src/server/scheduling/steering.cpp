@@ -3,163 +3,140 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <numeric>
 #include <utility>
 
-#include "base/check.h"
+#include "server/scheduling/traffic.h"
 
 namespace pagepool {
 namespace {
 
-/// Accesses arrive at random, so they queue behind each other well before a link is full. Chunks leave as
-/// their credit comes, which is in bunches, so the way out is never fuller than this.
-constexpr double kLeastShare = 0.65;
-/// Chunks come in as evenly as this server gives credit, and queue far less than accesses do.
-constexpr double kMostShare = 0.89;
-constexpr double kRoomForAccess = 1.55;
-/// A round with a queue takes this much off the fill. So at most one in 200 has one, unless noise does it.
-constexpr double kFillCut = 0.1;
-constexpr double kFillGrowth = kFillCut / 200;
-
-/// With nobody to protect, the window is the only limit on credit, and the link stays full.
-constexpr double kIdleLead = 1.25;
-/// Credit follows the pace, so late credit is made up for by a level this far ahead of the throughput.
-constexpr double kMostLead = 2;
+/// Accesses arrive at random, so they queue behind each other well before a link is full.
+constexpr double kServingShare = 0.65;
+/// With nobody to protect, the credit window is the limit and the link stays full.
+constexpr double kIdleShare = 1.25;
 constexpr double kQuickGrowth = 1.5;
-constexpr double kCarefulGrowth = 1.12;
+constexpr double kCarefulGrowth = 1.15;
 constexpr double kCut = 0.7;
-/// With nobody to protect, a queue shrinks so slowly that the link stays full.
-constexpr double kIdleCut = 0.95;
-constexpr double kLeastLevel = 256;
-
-/// Two climbs end at the same edge if their peaks are within this share of each other.
+/// Two searches agree if their results are within this share of each other.
 constexpr double kAgreement = 0.12;
-/// The rounds from one climb to the next, by how many have agreed.
-constexpr std::array kRests{64, 256, 1024, 4096};
-constexpr int kRestAfterNoise = 16;
-constexpr int kDoubtsToLowerEdge = 3;
-/// A doubt is forgotten after this many rounds without another.
-constexpr int kRoundsOfDoubt = 64;
-/// Another server's pace may hide this one's for a moment.
-constexpr Duration kPushing = 50ms;
+/// The time until the next search, by how many have agreed.
+constexpr std::array<Duration, 3> kRests{200ms, 10s, 60s};
+constexpr int kAgreementsForTrust = 2;
+constexpr int kRoundsToRecheck = 4;
+/// A queue that outlasts any stall counts whatever the port carries, since others may be filling the link.
+constexpr int kRoundsOfIdleQueue = 6;
+/// Below the known capacity, a queue must last this long after the round in which it was first seen.
+constexpr Duration kLongestJitter = 15ms;
+/// A search's result is forgotten after one or two of these, so that a link which has become slower is
+/// noticed.
+constexpr Duration kMemory = 15s;
 /// After so long without copies, the link may have been changed.
 constexpr Duration kBreak = 1s;
+/// A search takes longer on a slow link, so this many pages cross one before the next.
+constexpr double kPagesBetweenSearches = 16'384;
 
-double mean_throughput(const Steering::Round& earlier, const Steering::Round& later) {
-  const double weight = seconds(later.length) / seconds(earlier.length + later.length);
-  return std::lerp(earlier.throughput, later.throughput, weight);
+Duration rest_after(const Steering::Round& round, int agreements, double capacity) {
+  if (round.trial) return {};
+  if (!round.serving) return kRests.at(agreements);
+  const Duration crossing = time_for(kPagesBetweenSearches, std::max(capacity, 1.0));
+  return std::max(kRests.at(agreements), std::min(crossing, kRests[1]));
 }
 
 /// Pages that a stall held up are counted just after it, so a rise is spread over the round before it too.
 double kept_up(const Steering::Round& earlier, const Steering::Round& later) {
-  return std::min(later.throughput, later.queued ? mean_throughput(earlier, later) : earlier.throughput);
+  const double weight = later.queued ? seconds(later.length) / seconds(earlier.length + later.length) : 0;
+  return std::min(later.throughput, std::lerp(earlier.throughput, later.throughput, weight));
 }
 
-bool protects(const Steering::Round& round) { return round.serving || round.trial; }
+double share_in(const Steering::Round& round) {
+  return round.trial || round.serving ? kServingShare : kIdleShare;
+}
 
 }  // namespace
 
-double Steering::pace(Direction direction, double foreground) const {
-  const bool in = direction == Direction::kIn;
-  if (!protects(last_)) return std::max(level_, in ? kIdleLead * std::min(level_, edge_) : 0) - foreground;
-  const double least = kLeastShare * level_ - foreground;
-  const double most = kMostShare * level_ - kRoomForAccess * foreground;
-  return in ? std::lerp(least, std::max(least, most), fill_) : least;
+bool Steering::is_rechecking(const Round& round) const {
+  return searching_ && round.serving && capacity() < known_ * (1 - kAgreement);
+}
+
+void Steering::start_afresh(Instant now) {
+  const double known = trusted_ || capacity() == 0 ? known_ : capacity();
+  const bool trusted = trusted_;
+  *this = {};
+  known_ = known;
+  trusted_ = trusted;
+  allowed_ = known > 0 ? std::min(kFirstPace, known * kServingShare / kQuickGrowth) : kFirstPace;
+  pushed_ = now;  // The pace is about to rise, so rounds must be short.
 }
 
 void Steering::on_round(const Round& round) {
-  const bool after_break = round.end - last_.end > kBreak || (last_.trial && !round.trial);
-  if (after_break && std::max(edge_, peak_) > 0) return resume(round);
-  const double carried = kept_up(last_, round);
-  peak_ = std::max(peak_, carried);
-  shown_ = std::max(shown_, carried);
-  if (round.held_back) pushed_ = round.end;
-  adjust_fill(round);
+  const bool failed_trial = last_.trial && !round.trial && !trusts_a_capacity();
+  if (failed_trial || (known_ > 0 && round.end - last_.end > kBreak)) start_afresh(round.end);
+  // A full port carries as much as it ever has. A stall looks like a queue too, but leaves the port idle.
+  const bool carries = kept_up(last_, round) >= (searching_ ? reached_ : allowed_) * (1 - kAgreement);
+  queued_rounds_ = round.queued ? queued_rounds_ + 1 : 0;
+  starved_rounds_ = round.starved ? starved_rounds_ + 1 : 0;
+  if (std::max(queued_rounds_, starved_rounds_) <= 1) late_since_ = round.end;
+  const bool may_be_jitter = is_rechecking(round) && round.end < late_since_ + kLongestJitter;
+  const int enough = carries && !may_be_jitter ? 2 : kRoundsOfIdleQueue;
+  const bool queued = queued_rounds_ >= enough;
+  const bool starved = starved_rounds_ >= enough;
+  if (round.paced) pushed_ = round.end;
+  if (searching_) reached_ = std::max(reached_, kept_up(last_, round));
 
-  const double before = level_;
-  if (!round.queued) {
-    // A step back may have removed the queue, and a climb would then hover where it begins.
-    saw_queue_ = saw_queue_ && last_.queued && climbing_ && protects(round);
-    on_calm(round);
-  } else if (std::exchange(saw_queue_, !saw_queue_)) {
-    on_queue(round, mean_throughput(last_, round));
-  } else if (level_ > edge_) {
-    level_ /= kCarefulGrowth;  // A real queue outlasts this, but grows less.
+  const bool calm =
+      is_rechecking(round) && allowed_ >= known_ * kServingShare && round.paced && !round.queued;
+  calm_rounds_ = calm ? calm_rounds_ + 1 : 0;
+  if (calm_rounds_ == kRoundsToRecheck) {
+    keep_result(known_, rest_after(round, trusted_ ? 1 : 0, known_), round.end);
+  } else if (searching_ && (queued || starved)) {
+    end_search(round);
   }
-  unchanged_rounds_ = level_ == before && !round.queued ? unchanged_rounds_ + 1 : 0;
-  if (!round.queued) was_settled_ = is_steady();
+  if (round.paced && !round.queued && round.end >= next_search_) searching_ = true;
   last_ = round;
-  POOL_CHECK(std::isfinite(level_) && level_ > 0, "copies would be paced at {}", level_);
+  change_pace(round, queued);
 }
 
-void Steering::resume(const Round& round) {
-  edge_ = std::max({edge_, std::exchange(peak_, 0), kLeastLevel});
-  level_ = std::min(kFirstLevel, edge_ / kQuickGrowth);
-  shown_ = 0;
-  unchanged_rounds_ = doubts_ = 0;
-  saw_queue_ = backing_off_ = climbing_ = was_settled_ = false;
-  last_ = {.end = round.end, .serving = round.serving};
-  next_climb_ = round.end + kRests.at(std::min(agreements_, 1)) * round.shortest;
-}
-
-// A lesser share cannot cure a delay that comes while the port carries less than that anyway.
-void Steering::adjust_fill(const Round& round) {
-  if (!round.serving || climbing_ || level_ < edge_) return;
-  if (!round.queued) {
-    fill_ = std::min(1.0, fill_ + kFillGrowth * seconds(round.length) / seconds(round.shortest));
-  } else if (round.throughput > kLeastShare * edge_) {
-    fill_ = std::max(0.0, fill_ - kFillCut);
+void Steering::change_pace(const Round& round, bool queued) {
+  const double usual = std::max(capacity() * share_in(round), kFirstPace / (round.trial ? 8 : 16));
+  if (queued && (round.serving || round.trial)) {
+    allowed_ = std::max(std::min(allowed_, capacity()) * kCut, usual / (round.trial ? 1 : 8));
+    backing_off_ = true;
+    queued_rounds_ = 0;  // The next round still has the rest of this queue.
+    next_search_ = std::min(next_search_, round.end + kRests[1]);
+  } else if (!round.queued && (round.paced || backing_off_)) {
+    const bool quickly = !round.serving || (is_rechecking(round) && !backing_off_);
+    allowed_ =
+        std::max(allowed_, backing_off_ ? 0 : round.foreground) * (quickly ? kQuickGrowth : kCarefulGrowth);
   }
+  if (allowed_ >= usual) backing_off_ = false;
+  if (!searching_) allowed_ = std::min(allowed_, usual);
+  if (is_rechecking(round)) allowed_ = std::min(allowed_, known_ * kServingShare);
+  POOL_CHECK(std::isfinite(allowed_) && allowed_ > 0, "copies would be paced at {}", allowed_);
 }
 
-void Steering::on_calm(const Round& round) {
-  const double most = std::max(edge_, peak_);
-  const bool at_edge = level_ >= edge_;
-  if (at_edge) backing_off_ = false;
-  if (at_edge && round.held_back && (round.end >= next_climb_ || !round.serving)) climbing_ = true;
-  if (round.held_back || backing_off_) {
-    const bool quickly = !at_edge || (!protects(round) && peak_ >= edge_ * (1 + kAgreement));
-    level_ =
-        std::max(level_, backing_off_ ? 0 : round.foreground) * (quickly ? kQuickGrowth : kCarefulGrowth);
-  }
-  const double lead = std::max(std::max(most, round.throughput) * kMostLead, kFirstLevel);
-  level_ = std::min(level_, climbing_ && at_edge ? lead : most);
+// A result counts as agreeing only if this server's own pace, and not another's, had been holding copies
+// back.
+void Steering::end_search(const Round& round) {
+  const bool agrees = reached_ > capacity() * (1 - kAgreement) && reached_ <= capacity() * (1 + kAgreement) &&
+                      round.end - pushed_ < kPushing;
+  if (agrees) agreements_ = std::min(agreements_ + 1, kAgreementsForTrust);
+  if (reached_ > capacity() * (1 + kAgreement)) agreements_ = 0;
+  keep_result(reached_, rest_after(round, agrees ? agreements_ : 0, std::max(reached_, capacity())),
+              round.end);
+  if (!agrees || agreements_ < kAgreementsForTrust) return;
+  known_ = capacity();
+  trusted_ = true;
 }
 
-void Steering::on_queue(const Round& round, double carried) {
-  // If nothing has changed at this server, the queue says nothing of its edge unless it lasts or comes back.
-  if (climbing_ || !was_settled_) judge_edge(round, carried);
-  edge_ = std::max({edge_, std::exchange(peak_, 0), kLeastLevel});
-  climbing_ = was_settled_ = false;
-  backing_off_ = protects(round);
-  level_ = protects(round) ? std::max(std::min(level_, edge_) * kCut, edge_ / 8)
-                           : std::min(std::max(level_, carried), edge_ * kIdleCut);
-}
-
-void Steering::judge_edge(const Round& round, double carried) {
-  const auto rest = [&](int rounds) {
-    next_climb_ = round.end + (round.trial ? 0 : rounds) * round.shortest;
-  };
-  // A full port carries as much as it ever has. A stall or jitter leaves it idle.
-  const bool is_full = !round.busy && carried >= std::max(edge_, peak_) * (1 - kAgreement);
-  if (is_full || peak_ > edge_ || round.end > doubted_until_) doubts_ = 0;
-  if (peak_ > edge_ * (1 + kAgreement)) {
-    agreements_ = 0;
-    return rest(is_full ? kRests[0] : kRestAfterNoise);
+void Steering::keep_result(double found, Duration rest, Instant now) {
+  if (now >= turnover_) {
+    found_earlier_ = std::exchange(found_, 0);
+    turnover_ = now + kMemory;
   }
-  if (is_full && climbing_ && round.end - pushed_ < kPushing) {
-    agreements_ = std::min(agreements_ + 1, static_cast<int>(kRests.size()) - 1);
-    edge_ = peak_ = std::midpoint(edge_, peak_);
-    return rest(kRests.at(agreements_));
-  }
-  if (climbing_) rest(kRestAfterNoise);
-  if (is_full || round.busy) return;
-  doubted_ = std::max(doubts_++ > 0 ? doubted_ : 0, peak_);
-  doubted_until_ = round.end + kRoundsOfDoubt * round.shortest;
-  if (doubts_ < kDoubtsToLowerEdge) return;
-  edge_ = doubted_;
-  agreements_ = doubts_ = 0;
-  rest(kRestAfterNoise);
+  found_ = std::max(found_, found);
+  reached_ = 0;
+  next_search_ = now + rest;
+  searching_ = false;
 }
 
 }  // namespace pagepool
