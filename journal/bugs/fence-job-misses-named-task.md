@@ -18,4 +18,7 @@ What it costs: a task that is submitted again under another job no longer fences
 A takeover still waits for retired namesakes of any job. Such a client that timed out at level 3, under an earlier leader, fails each `fence --job` until it is fenced itself.
 The C options could not grow, since the library's soname stays, hence `pagepool_connect_in_job`.
 
+**What remains.** A client of 0.3.0 in job 17 that chose the name `x/rank:3` sends the same bytes as one of job `x`, on the machine `rank`, with the default name. No leader can tell
+them apart. To fail for both would fail every `fence --job` while any program has that library, so the command says how many it spared by name, and this is listed as a known issue.
+
 Tests: `Jobs.*`, `Takeover.AndAFenceGoByTheJobsOfGuests`.
