@@ -16,7 +16,7 @@ from pathlib import Path
 from tests.faults.harness.pool import Site
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import log
-from tests.faults.scenarios import SCENARIOS, Scenario
+from tests.faults.scenarios import ALONE, SCENARIOS, Scenario
 from tests.faults.soak import soak
 from tests.support import share
 
@@ -101,7 +101,9 @@ def main() -> int:
     names = [name for name in scenarios if any(fnmatch(name, pattern) for pattern in arguments.patterns)]
     names = share.take(names, arguments)
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        results = list(pool.map(lambda name: run_outside(name, arguments), names))
+        together = [name for name in names if name not in ALONE]
+        results = list(pool.map(lambda name: run_outside(name, arguments), together))
+    results += [run_outside(name, arguments) for name in names if name in ALONE]
     print(f"{sum(results)} of {len(results)} passed. Logs: {arguments.output}")
     return 0 if all(results) else 1
 

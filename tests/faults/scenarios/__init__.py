@@ -99,6 +99,11 @@ PLAIN: list[Scenario] = [
     operations.hot_drain_with_short_writes,
 ]
 
+# They judge a rate or a tail, which would otherwise depend on what happens to run beside them.
+ALONE = {scenario.__name__ for scenario in (overload.deep_writers_fill_the_ports,
+                                            overload.guests_fill_one_port, overload.guests_ride_out_pauses,
+                                            overload.repair_keeps_its_share)}
+
 SCENARIOS: dict[str, Scenario] = {
     **{f"{victim}_hurt_in_fill": partial(operations.hurt_in_fill, victim=victim)
        for victim in ("source", "target", "client", "leader")},
