@@ -21,8 +21,9 @@ training-simulator: packages-build packages-tuned
 
 $(TRAINING)/pagepool-sim: training-simulator ;
 
+# Objects of two profiles cannot be linked together.
 $(TRAINING)/profile: $(TRAINING)/pagepool-sim
-	rm -rf $@.raw
+	rm -rf $@.raw $(TUNED)
 	LLVM_PROFILE_FILE=$@.raw/%m $< --seeds $(TRAINING_SEEDS) --jobs $(JOBS)
 	llvm-profdata-22 merge --output $@ $@.raw
 
