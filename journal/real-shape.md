@@ -38,3 +38,31 @@ only two links busy, at 56,000 pages a second.
 
 Six servers cannot be 96% full and still drain one, or repair the loss of one. They are sized so that the four which are left at the end are that full. The load does not shrink, so
 each of those carries 1.5 times its share, where a real server would carry 1.03 times.
+
+## Measurements
+
+The first full run was of 0891cfe at the default size, 2.4 million pages a shard. The agents' files were then on etcd's disk, and the guests' lateness made it invalid by the rule of the time.
+
+| | Seconds | Copies a second | p99 before and during, ms | Longest, ms |
+|---|---|---|---|---|
+| Replace | 75 | 32,200 | 3.3, 4.7 | 29 |
+| Onto the others | 75 | 31,900 | 3.6, 3.4 | 17 |
+| Stall, from waking | 7.3 | | | 812 |
+| Kill | 56 | 51,900 | 3.5, 6.0 | 148 |
+
+[The manual](../docs/performance.md#a-slice-of-tarnbys-pool) has three alternate pairs of 0891cfe and 80f6070, under the same harness. They are at half that size, to fit six runs in the time that we had the
+machine, so their drains lasted 15 to 40 s and not a minute. **80f6070 has not run at the default size.**
+
+| Median (range) | 0891cfe | 80f6070 | Likely cause. No change was run by itself |
+|---|---|---|---|
+| p99 with no drain, ms | 2.1 (2.0-2.2) | 0.49 (0.49-0.70) | Shards sweep their clients in slices |
+| p99 in a replacement, ms | 2.2 (2.1-2.4) | 0.67 (0.57-0.88) | The same |
+| Replace, thousand copies a second | 31.4 (31.1-31.4) | 33.0 (32.9-34.4) | The pace's share of the link still bounds it |
+| Onto the others, the same | 30.8 (29.9-30.9) | 74 (64-78) | The partners send |
+| Its p99, as a multiple | 1.18 (1.07-1.30) | **2.3 (2.0-4.4)** | Every server now copies at its full pace, and sweeps no longer hide that |
+| From a stall until two copies, s | 2.2 (2.1-3.0) | 0.59 (0.57-0.64) | A return reads no page |
+
+**The multiples are noisy.** With nothing happening they ran from 0.79 to 1.36, so these runs cannot show a target of 1.1 to be met, and a replacement's 1.16 to 1.39 is barely outside that. Six seconds before is too
+short. Hot pages that move between servers are one suspect, untested. The rise onto the others is well outside the noise.
+
+One run of an earlier build lost 6% of the machine to the hypervisor. Its direct clients ran 0.6 s late, and 15,625 accesses counted as failed. It called itself invalid, as it should.
