@@ -2,14 +2,20 @@
 
 import json
 import os
+import shutil
 import signal
+import subprocess
 import tempfile
+import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 from .programs import Failure, Workshop, output_of, run, started
+
+# If process $0 is killed and leaves a pool in $2, takes that down with program $1.
+JANITOR = '''while kill -0 "$0"; do [ -f "$2/pool.toml" ] || exit; sleep 1; done; "$1" down --dir "$2"'''
 
 
 class Pool:
@@ -28,6 +34,8 @@ class Pool:
         except SystemExit:
             self.__exit__()
             raise
+        janitor = ["setsid", "--fork", "sh", "-c", JANITOR, os.getpid(), self._program, self.folder]
+        subprocess.run(list(map(str, janitor)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         return self
 
     def __exit__(self, *exception: object) -> None:
@@ -50,6 +58,11 @@ class Pool:
         run(self._program, "up", "--dir", self.folder, "--restart", name)
 
     def signal(self, server: str, number: signal.Signals) -> None:
+        """SIGKILL stands for the loss of a machine, so it takes a server's memory too."""
+        if number == signal.SIGKILL:
+            pool = tomllib.loads(self.config.read_text())["pool"]
+            for folder in Path("/dev/shm").glob(f"pagepool-{pool}-*-{server}"):
+                shutil.rmtree(folder)
         os.kill(int((self.folder / f"{server}.pid").read_text()), number)
 
     @contextmanager

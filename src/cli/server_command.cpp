@@ -23,6 +23,7 @@ struct ServerOptions {
   std::string advertise;
   std::optional<Address> http;
   Size memory;
+  std::optional<std::string> memory_dir;
   std::optional<uint32_t> shards;
   bool overcommit = false;
 };
@@ -201,11 +202,15 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     config.settings.busy_poll = {};
   }
   start_memory_holder();
+  MemoryFolder memory(options.memory_dir, folder_name_of(config.credentials.pool, profile),
+                      memory_needed({options.memory.bytes, profile.shards}));
+  if (const std::string cost = cost_of_memory_dir(memory.dir()); !cost.empty()) log(cost);
   std::optional<ServerProcess> running;
   const StopSignals signals([&] { reload_keys(call, config, *running, log); });
   // A port in use must fail the start before any shard has joined.
   if (options.http) std::ignore = listen_on(*options.http);
-  const ServerProcess& server = running.emplace(config, profile, !options.zone, options.listen.hostname);
+  const ServerProcess& server =
+      running.emplace(config, profile, !options.zone, options.listen.hostname, memory);
   std::optional<HttpServer> http;
   if (options.http) http.emplace(*options.http, pages_of(server));
   log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
@@ -214,11 +219,14 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   for (bool ready = false;;) {
     server.check_accepted();
     if (!ready && every_shard(server, is_member)) {
+      memory.set_kept(true);
       report_ready();
       ready = true;
     }
-    if (stop.is_done()) return Exit::kOk;
+    if (stop.is_done()) break;
   }
+  memory.set_kept(false);
+  return Exit::kOk;
 }
 
 }  // namespace
@@ -227,6 +235,8 @@ void declare_server(const Command& program) {
   auto options = std::make_shared<ServerOptions>();
   program.subcommand("server", "Run a memory server, which joins the pool")
       .required("--memory", options->memory, "How much it holds, backups included")
+      .option("--memory-dir", options->memory_dir,
+              "A tmpfs, best with huge=always, where its pages outlive its process, or 'none' [/dev/shm]")
       .option("--name", options->name, "Its name, unique in the pool")
       .option("--listen", options->listen, "Where it listens. Shard i takes this port plus i")
       .option("--advertise", options->advertise,

@@ -31,7 +31,7 @@ ShardThread::~ShardThread() {
 }
 
 ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
-                             const std::string& listen_hostname)
+                             const std::string& listen_hostname, MemoryFolder& /*memory*/)
     : blocks_(profile.shards,
               profile.capacity_pages / profile.shards / kBlockPages * config.settings.resident_percent / 100,
               frame_limit(profile.capacity_pages / profile.shards, profile.overcommit) / kBlockPages + 1) {

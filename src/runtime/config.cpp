@@ -297,6 +297,8 @@ std::string format_config(const Config& config) {
   return text;
 }
 
+std::string format_pool_id(PoolId pool) { return format_hex(pool); }
+
 Credentials generate_credentials() {
   return {random_value<PoolId>(), {random_value<Key>(), random_value<Key>(), random_value<Key>()}};
 }

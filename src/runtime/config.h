@@ -49,6 +49,9 @@ struct Config {
 /// The text of a file that load_config() reads back as `config`.
 [[nodiscard]] std::string format_config(const Config& config);
 
+/// As in the file.
+[[nodiscard]] std::string format_pool_id(PoolId pool);
+
 /// A new pool id and three new keys.
 [[nodiscard]] Credentials generate_credentials();
 

@@ -10,13 +10,14 @@ in_root() {
     hostname localhost
     ip link set lo up
     ip address add 127.0.0.2/8 dev lo # With only 127.0.0.1, getaddrinfo() gives Slurm no address.
-    mkdir -p "$root"/{proc,sys,dev,tmp,checks}
+    mkdir -p "$root"/{proc,sys,dev,tmp,checks,run/pagepool}
     mount -t proc proc "$root/proc"
     mount -t sysfs -o ro sysfs "$root/sys"
     mount -t tmpfs -o mode=755 dev "$root/dev"
     cp -a /dev/{null,zero,random,urandom} "$root/dev"
     ln -s /proc/self/fd "$root/dev/fd"
     install -d -m 1777 "$root/dev/shm" "$root/tmp"
+    mount -t tmpfs memory "$root/run/pagepool" # As run-pagepool.mount does.
     mount --bind -o ro tests/installed "$root/checks"
     exec chroot "$root" /usr/bin/env -i PATH=/usr/sbin:/usr/bin:/sbin:/bin HOME=/root "$@"' in_root "$@"
 }

@@ -18,7 +18,8 @@ from tests.support import share
 
 # When the case ends, the kernel ends every process in these and removes the network.
 UNSHARE = "unshare --net --mount --pid --mount-proc --kill-child".split()
-INSIDE = ["sh", "-c", 'ip link set lo up && ulimit -c 0 && "$@"; exit $?', "-"]
+OWN_MEMORY = "mount -t tmpfs -o huge=always,size=100% memory /dev/shm"
+INSIDE = ["sh", "-c", f'ip link set lo up && {OWN_MEMORY} && ulimit -c 0 && "$@"; exit $?', "-"]
 MOST_SECONDS = 300
 
 

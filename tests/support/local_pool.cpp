@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/local/ports.h"
+#include "runtime/config.h"
 #include "runtime/units.h"
 
 namespace pagepool {
@@ -42,9 +43,15 @@ LocalPool::LocalPool(const Words& options) {
 nlohmann::json LocalPool::start(Words options) const {
   options.insert(options.begin(), {"up", "--dir", dir()});
   nlohmann::json processes = json(options).at("processes");
-  // Once `up` has returned, only a listener keeps other pools off a block of ports, and tests kill those.
-  for (const auto& process : processes)
-    port_locks_.push_back(lock_block_of(parse_address(process.at("address").get<std::string>()).port));
+  const std::string pool = format_pool_id(load_config(config()).credentials.pool);
+  for (const auto& process : processes) {
+    const std::string name = process.at("name");
+    const uint16_t port = parse_address(process.at("address").get<std::string>()).port;
+    // Once `up` has returned, only a listener keeps other pools off a block of ports, and tests kill those.
+    port_locks_.push_back(lock_block_of(port));
+    if (process.at("kind") == "server")
+      memory_[name] = fmt::format("/dev/shm/pagepool-{}-{}-{}", pool, port, name);
+  }
   return processes;
 }
 
@@ -96,6 +103,7 @@ pid_t LocalPool::pid(const std::string& name) const {
 
 void LocalPool::signal(const std::string& name, int number) const {
   const pid_t process = pid(name);
+  if (number == SIGKILL && memory_.contains(name)) remove_all(memory_of(name));
   ASSERT_EQ(kill(process, number), 0) << name;
   // Its threads run on until each has taken the signal.
   for (const Instant end = clock_now() + 60s; number == SIGSTOP && has_running_thread(process);) {

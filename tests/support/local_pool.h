@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "runtime/system.h"
 #include "tests/support/program.h"
 
@@ -31,8 +33,13 @@ class LocalPool {
 
   // Names are those of the pid files: "s0", "d0", "etcd0".
   [[nodiscard]] pid_t pid(const std::string& name) const;
-  /// After SIGSTOP it returns once every thread has stopped.
+  /// After SIGSTOP it returns once every thread has stopped. SIGKILL stands for the loss of a machine, so it
+  /// takes a server's memory too.
   void signal(const std::string& name, int number) const;
+  /// The folder with the pages of a server that `up` started.
+  [[nodiscard]] std::filesystem::path memory_of(const std::string& server) const {
+    return memory_.at(server);
+  }
   [[nodiscard]] std::string log(const std::string& name) const {
     return file_contents(folder_ / (name + ".log"));
   }
@@ -49,6 +56,7 @@ class LocalPool {
   /// In memory, because etcd syncs each commit, and a disk that compilers are filling can take seconds.
   TemporaryFolder folder_{"/dev/shm"};
   mutable std::vector<Descriptor> port_locks_;
+  mutable std::map<std::string, std::filesystem::path> memory_;
 };
 
 }  // namespace pagepool

@@ -6,7 +6,9 @@
 #include <sys/stat.h>
 
 #include "cli/local/process.h"
+#include "cli/memory_folder.h"
 #include "pagepool/pagepool.hpp"
+#include "runtime/config.h"
 #include "runtime/units.h"
 
 namespace pagepool {
@@ -67,6 +69,12 @@ size_t PoolFolder::discard() const {
   const size_t stopped = stop(processes);
   for (const LocalProcess& process : processes) {
     if (process.command == "etcd") remove_all(data_folder(process));
+  }
+  try {
+    remove_memory_of(load_config(config_file()).credentials.pool);
+  } catch (const Error& problem) {
+    if (stopped > 0)
+      fmt::print(stderr, "The pool's memory stays in {}: {}\n", kDefaultMemoryDir, problem.what());
   }
   remove(config_file());
   remove(plan_file());

@@ -6,6 +6,7 @@
 #include "cli/local/ports.h"
 #include "cli/local/process.h"
 #include "cli/local/readiness.h"
+#include "cli/memory_folder.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/require.h"
 #include "runtime/settings_table.h"
@@ -66,12 +67,25 @@ uint64_t memory_needed_by(const LocalProcess& server) {
   return memory_needed({option("--memory"), static_cast<uint32_t>(option("--shards"))});
 }
 
-/// Each server checks only itself, and these share a machine. A pool that overcommits is meant to stay
-/// sparse.
-void check_total_memory(std::span<const LocalProcess> processes, const LocalServer& newest) {
+uint64_t memory_needed_by(std::span<const LocalProcess> processes) {
   uint64_t needed = 0;
   for (const LocalProcess& process : processes)
     needed += process.command == "server" ? memory_needed_by(process) : 0;
+  return needed;
+}
+
+/// The `running` servers, of which the `fresh` ones are part, share one tmpfs.
+void choose_memory_dir(std::span<const LocalProcess> running, std::span<LocalProcess> fresh) {
+  const std::string dir = default_memory_dir(memory_needed_by(running));
+  for (LocalProcess& process : fresh) {
+    if (process.command == "server") process.arguments.insert(process.arguments.end(), {"--memory-dir", dir});
+  }
+}
+
+/// Each server checks only itself, and these share a machine. A pool that overcommits is meant to stay
+/// sparse.
+void check_total_memory(std::span<const LocalProcess> processes, const LocalServer& newest) {
+  const uint64_t needed = memory_needed_by(processes);
   const Resources resources = read_resources();
   require(newest.overcommit || needed <= resources.memory,
           fmt::format("the servers need {} together, and {} allows {}: lower --memory or --servers",
@@ -149,6 +163,11 @@ void report(const Invocation& call, const PoolFolder& folder, std::span<const Lo
     text += fmt::format("{:<6} {:<10} {}{}\n", process.name, process.command, process.address,
                         process.http.empty() ? "" : fmt::format("  http://{}/", process.http));
   }
+  const std::vector<std::string>& words = started.back().arguments;
+  if (const auto dir = std::ranges::find(words, "--memory-dir"); words.end() - dir > 1) {
+    if (const std::string cost = cost_of_memory_dir(dir[1]); !cost.empty())
+      text += fmt::format("Note: {}.\n", cost);
+  }
   call.report({{"config", folder.config_file()}, {"processes", processes}},
               fmt::format("{}To use the pool, set PAGEPOOL_CONFIG={}", text, folder.config_file().string()));
 }
@@ -170,6 +189,7 @@ void start_pool(const Invocation& call, const UpOptions& options) {
   for (uint32_t i = 0; i < directories; ++i) plan_directory(plan, config, ports);
   for (uint32_t i = 0; i < servers; ++i) plan_server(plan, plan.next_server, ports);
   check_total_memory(plan.processes, plan.next_server);
+  choose_memory_dir(plan.processes, plan.processes);
 
   const PoolFolder folder(own_folder(options.dir, IfMissing::kMake));
   const StopSignals signals;
@@ -201,6 +221,7 @@ void add_server(const Invocation& call, const UpOptions& options) {
     return running_process(folder.pid_file(process)).has_value();
   });
   check_total_memory(running, server);
+  choose_memory_dir(running, added);
   folder.save(plan);
   try {
     start_and_wait(folder, added, options.timeout, signals);

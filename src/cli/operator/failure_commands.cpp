@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/consent.h"
+#include "cli/memory_folder.h"
 #include "cli/operator/text.h"
 #include "cli/operator/waiting.h"
 #include "runtime/require.h"
@@ -110,7 +111,8 @@ std::string describe_losses(const std::string& server, const json& losses) {
 }
 
 Exit declare_dead(const Invocation& call, const std::string& server, const Consent& consent) {
-  AdminClient admin(call.config());
+  const Config config = call.config();
+  AdminClient admin(config);
   json request = {{"command", "declare_dead"}, {"server", server}};
   if (consent.must_ask()) {
     const json shown = admin.call({{"command", "declare_dead"}, {"server", server}, {"dry_run", true}});
@@ -119,9 +121,11 @@ Exit declare_dead(const Invocation& call, const std::string& server, const Conse
   }
   const json reply = admin.call(request);
   const json& lost = reply.at("lost");
+  const bool was_here = remove_memory_of(config.credentials.pool, server);
   call.report(reply,
-              fmt::format("The pool no longer waits for {}.{} 'pagepool status' names any lost regions.",
-                          server, lost.empty() ? "" : fmt::format(" That has lost {}.", list_pages(lost))));
+              fmt::format("The pool no longer waits for {}{}.{} 'pagepool status' names any lost regions.",
+                          server, was_here ? ", and its memory on this machine is given back" : "",
+                          lost.empty() ? "" : fmt::format(" That has lost {}.", list_pages(lost))));
   return Exit::kOk;
 }
 

@@ -45,8 +45,8 @@ class Network:
         run("sysctl", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.arp_ignore=0",
             "net.ipv4.conf.default.arp_ignore=0")
         run("nft", "-f", "-", script=RULES)
-        # Agents that are killed leave their state there.
-        run("mount", "-t", "tmpfs", "machines", "/dev/shm")
+        # Servers keep their memory there, and agents their state.
+        run("mount", "-t", "tmpfs", "-o", "huge=always", "machines", "/dev/shm")
         self.namespaces: dict[str, int] = {}
 
     def enter(self, machine: str) -> list[str]:

@@ -3,6 +3,7 @@
 import mmap
 import os
 import re
+import shutil
 import signal
 import struct
 import subprocess
@@ -47,6 +48,18 @@ class Process:
         return self.meant_to_run and self.child.poll() is not None
 
     def kill(self) -> None:
+        """As when its machine loses power, so a server's memory goes too."""
+        self.lose_memory()
+        self.kill_process()
+        self.lose_memory()  # It may have been starting.
+
+    def lose_memory(self) -> None:
+        if "server" in self.command:
+            name, listen = (self.command[self.command.index(word) + 1] for word in ("--name", "--listen"))
+            for folder in Path("/dev/shm").glob(f"pagepool-*-{listen.split(':')[1]}-{name}"):
+                shutil.rmtree(folder, ignore_errors=True)
+
+    def kill_process(self) -> None:
         if self.child.poll() is None:
             self.meant_to_run = False
             self.paused_at = None

@@ -52,7 +52,8 @@ class Daemons(Pool):
 
     def send(self, number: int, *names: str) -> None:
         for name in names:
-            self.processes[name].send_signal(number)
+            if self.runs(name):
+                super().signal(name, number)
 
     def kill(self, *names: str, how: int = signal.SIGKILL) -> None:
         self.send(how, *names)

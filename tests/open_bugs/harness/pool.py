@@ -4,11 +4,14 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import subprocess
 import tempfile
+import tomllib
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
+from signal import SIGKILL
 from typing import Any
 
 from tests.open_bugs.harness.checks import need, require
@@ -60,6 +63,11 @@ class Pool:
         return int((self.config.parent / f"{name}.pid").read_text())
 
     def signal(self, name: str, number: int) -> None:
+        """SIGKILL stands for the loss of a machine, so it takes a server's memory too."""
+        if number == SIGKILL:
+            pool = tomllib.loads(self.config.read_text())["pool"]
+            for folder in Path("/dev/shm").glob(f"pagepool-{pool}-*-{name}"):
+                shutil.rmtree(folder)
         os.kill(self.pid(name), number)
 
     def log(self, name: str) -> str:

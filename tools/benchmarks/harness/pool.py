@@ -6,6 +6,7 @@ The demo's Pool would not do: here every process and command keeps to its own co
 import json
 import os
 import re
+import shutil
 import time
 import tomllib
 from collections.abc import Iterator, Sequence
@@ -13,6 +14,7 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from http.client import HTTPConnection
 from pathlib import Path
+from signal import SIGKILL
 from typing import Any
 
 from harness import load, machine, processes
@@ -48,7 +50,11 @@ class Pool:
         return [self.pid(name) for name in self.names(prefix)]
 
     def signal(self, name: str, number: int) -> float:
-        """Returns when it was sent."""
+        """Returns when it was sent. SIGKILL stands for the loss of a machine, so it takes the memory too."""
+        if number == SIGKILL:
+            pool = tomllib.loads((self.folder / "pool.toml").read_text())["pool"]
+            for folder in Path("/dev/shm").glob(f"pagepool-{pool}-*-{name}"):
+                shutil.rmtree(folder)
         os.kill(self.pid(name), number)
         return time.monotonic()
 
@@ -118,8 +124,10 @@ def empty_pool(
     """Nothing moves in it unasked."""
     with processes.scratch_folder() as folder:
         pool = Pool(folder / "pool", cores, server_options)
+        # If this script is killed, that takes the pool down, and so gives back its memory.
+        janitor = ["setsid", "sh", "-c", 'read -r _; "$0" down --dir "$1"', PROGRAM, pool.folder]
         try:
-            with keeping_logs(pool.folder):
+            with processes.running(janitor, cores.control), keeping_logs(pool.folder):
                 chosen = (f"--set={setting}" for setting in settings)
                 pool.up("--servers", servers, "--directories", 3, *server_options, *chosen)
                 pool.call("rebalance", "--off")

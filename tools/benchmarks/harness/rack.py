@@ -33,6 +33,7 @@ def enter_namespaces() -> None:
     if os.getpid() != 1:
         unshare = "unshare --map-root-user --net --pid --mount-proc --kill-child".split()
         os.execvp(unshare[0], [*unshare, sys.executable, *sys.argv])
+    subprocess.run("mount -t tmpfs -o huge=always,size=100% memory /dev/shm".split(), check=True)
     ip(["link set lo up", "link add switch type bridge", f"address add {SWITCH}/16 dev switch",
         "link set switch up"])
 

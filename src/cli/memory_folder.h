@@ -1,0 +1,61 @@
+// A server keeps its pages in files on a tmpfs, so that they outlive its process. docs/restarting.md.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/directory_messages.h"
+#include "runtime/system.h"
+
+namespace pagepool {
+
+inline constexpr const char* kDefaultMemoryDir = "/dev/shm";
+/// The mount that the packages make.
+inline constexpr const char* kPackagedMemoryDir = "/run/pagepool";
+/// For --memory-dir: the pages end with the process.
+inline constexpr const char* kNoMemoryDir = "none";
+
+/// kDefaultMemoryDir if that has room for `bytes`, and otherwise kNoMemoryDir.
+[[nodiscard]] std::string default_memory_dir(uint64_t bytes);
+/// What an operator loses by keeping pages in `dir`, as a clause. Empty if nothing.
+[[nodiscard]] std::string cost_of_memory_dir(const std::string& dir);
+/// Tells a server's folder from those of all others that could share its machine.
+[[nodiscard]] std::string folder_name_of(PoolId pool, const ShardProfile& profile);
+
+/// The files that hold one server's pages. Only one process at a time has them.
+class MemoryFolder {
+ public:
+  /// Takes the folder `name` in `dir`, or in the default. Throws Error if it is in use or another user's, or
+  /// if `dir` is no tmpfs with room for `bytes`.
+  MemoryFolder(const std::optional<std::string>& dir, const std::string& name, uint64_t bytes);
+  ~MemoryFolder();
+  MemoryFolder(const MemoryFolder&) = delete;
+  MemoryFolder& operator=(const MemoryFolder&) = delete;
+
+  /// For reading and writing. A new file is empty.
+  [[nodiscard]] Descriptor open(const std::string& name);
+  [[nodiscard]] const std::map<std::string, Descriptor>& files() const { return files_; }
+  void remove_files();
+
+  [[nodiscard]] const std::string& dir() const { return dir_; }
+  /// Empty if the files have no names, and so end with the process.
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  /// Whether the files stay when this object goes. At first they do only if an earlier process left them.
+  void set_kept(bool is_kept) { is_kept_ = is_kept; }
+
+ private:
+  std::string dir_;
+  std::filesystem::path path_;
+  Descriptor lock_;
+  std::map<std::string, Descriptor> files_;
+  bool is_kept_ = false;
+};
+
+/// Gives back the memory that `pool`'s servers have left on this machine.
+void remove_memory_of(PoolId pool);
+/// The same for one server, unless a process is using it. False if there was none.
+bool remove_memory_of(PoolId pool, const std::string& server);
+
+}  // namespace pagepool
