@@ -84,6 +84,11 @@ run_guides_script() {
   submit
   end_run 0 3
   expect_end FAILED 3
+  scontrol requeue "$job"
+  await is_in_state PENDING
+  scontrol update job="$job" StartTime=now+3
+  expect_end FAILED 1
+  grep 'stopped by no_region' "slurm-$job.out"
 
   submit
   scancel "$job"
