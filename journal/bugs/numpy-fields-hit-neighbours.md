@@ -7,6 +7,8 @@
 **Fix.** Records are refused if they have a gap, unless the dtype was made with `align=True` and the gap is smaller than the alignment.
 A small field that is left out of an aligned record leaves just such a gap, so the array that owns the memory must not have the same record with more fields.
 
+An independent test with random types and views got past this through `pickle.PickleBuffer` and `as_strided`, which hide the owner. Both are now seen through.
+
 **Not chosen.** Sending only the named fields would give a record another size in the page than its `itemsize` and `tobytes()` say.
 
 **Limit.** If plain bytes are viewed as aligned records, and then a field is left out that fits into the alignment, nothing shows that it was there.

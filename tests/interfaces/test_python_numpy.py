@@ -4,11 +4,13 @@ import array
 import collections
 import ctypes
 import itertools
+import pickle
 
 import numpy
 import pytest
 from numpy import ma
 from numpy.lib.recfunctions import repack_fields
+from numpy.lib.stride_tricks import as_strided
 
 import pagepool
 
@@ -173,10 +175,12 @@ def records(fields, align=False):
     records("u8 u8 O")[["a", "b"]], records("M8[s] u8")[["a"]],
     memoryview(records("u8 u8")[["a"]]), records("u8 u8")[["a"]].view(numpy.recarray),
     numpy.zeros(1, [("inner", records("u8 u8")[["a"]].dtype, 2)]),
+    pickle.PickleBuffer(records("u8 u8")[["a"]]),
     # What these leave out lies where alignment would leave a gap.
     records("u4 u4 u8")[["a", "c"]], records("u4 u4 u8", align=True)[["a", "c"]],
     records("g O", align=True)[["a"]], numpy.zeros(16, "u1").view("u4,u4,u8")[["f0", "f2"]],
     numpy.zeros(1, [("n", "u8"), ("inner", records("u8 u4 u4", align=True).dtype)])["inner"][["a", "b"]],
+    as_strided(records("u4 u4 u8", align=True)[["a", "c"]]),
 ], ids=itertools.count())
 def test_a_view_of_some_fields_is_refused(region, some_fields):
     for call in (region.read_range_many, region.write_range_many):

@@ -57,6 +57,8 @@ Buffer::Buffer(py::handle object, Use use) : use_(use) {
       PyErr_Clear();
       throw Error(Status::invalid, "cannot use this buffer: " + cause);
     }
+  } else if (view_->obj != nullptr) {
+    object = view_->obj;  // A PickleBuffer lends that of another object.
   }
   if (holds_objects(format())) throw Error(Status::invalid, "the buffer holds Python objects, not data");
   if (format().find_first_of("Tx") != std::string_view::npos) refuse_hidden_fields(object);

@@ -68,8 +68,11 @@ void refuse_hidden_fields(py::handle object) {
       PyMemoryView_Check(object.ptr()) ? object.attr("obj") : py::reinterpret_borrow<py::object>(object);
   if (!py::hasattr(array, "__array_interface__") || !py::hasattr(array, "dtype")) return;
   const py::object type = array.attr("dtype");
-  while (py::hasattr(py::getattr(array, "base", py::none()), "dtype")) array = array.attr("base");
-  if (!hides_fields(type, array.attr("dtype"))) return;
+  py::object whole = type;
+  // as_strided() puts an object with no dtype between a view and its owner.
+  for (; !array.is_none(); array = py::getattr(array, "base", py::none()))
+    whole = py::getattr(array, "dtype", whole);
+  if (!hides_fields(type, whole)) return;
   throw Error(
       Status::invalid,
       "the array's records have gaps that may be other fields, which would be sent or overwritten too: "
