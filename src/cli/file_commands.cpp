@@ -113,7 +113,8 @@ Exit put(const Invocation& call, const FileOptions& options) {
   const Bulk bulk = open_for(client, options);
   std::optional<uint64_t> foreseen;
   if (is_regular_file(path)) {
-    foreseen = file_size(path);
+    const uint64_t size = file_size(path);
+    foreseen = size - std::min<uint64_t>(size, ::lseek(file.get(), 0, SEEK_CUR));
     require_room(bulk.region, *foreseen, options.file);
     if (!options.tail) refuse_tail(bulk, *foreseen, "Nothing was copied");
   }

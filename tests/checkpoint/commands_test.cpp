@@ -165,5 +165,12 @@ TEST_F(Commands, TheRestOfTheLastPageIsAPartOfTheTail) {
   EXPECT_TRUE(bytes() == std::string(5, '\0') + std::string(kPageSize - 5, '\xff'));
 }
 
+TEST_F(Commands, PutMeasuresStandardInputFromWhereItStands) {
+  client.create_region("one", 1);
+  write_text(file, "header\n" + std::string(kPageSize, 'x'));
+  EXPECT_EQ(in_shell(R"({ read -r header; "$@"; } <"$0")", {"put", "one", "-"}).code, 0);
+  EXPECT_TRUE(pool.run({"get", "one", "-"}).out == std::string(kPageSize, 'x'));
+}
+
 }  // namespace
 }  // namespace pagepool
