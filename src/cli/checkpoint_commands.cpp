@@ -107,14 +107,24 @@ Exit checkpoint(const Invocation& call, const Arguments& arguments) {
       result.complete ? describe_leftovers(arguments.folder) : "");
 }
 
+std::string describe_expiry(Client& client, const std::string& name) {
+  for (const RegionInfo& info : client.describe_regions()) {
+    if (info.region.name == name && info.expires_in)
+      return fmt::format("\nIt expires in {} s. 'pagepool region expire' changes that.",
+                         info.expires_in->count());
+  }
+  return "";
+}
+
 Exit restore(const Invocation& call, const Arguments& arguments) {
   std::string expiry;
   const CheckpointResult result = run_part(arguments, [&](const auto& options) {
     checkpoints::check_arguments(arguments.folder, options);
-    if (const uint64_t left = checkpoints::find_manifest(arguments.folder).expires_in_s; left != 0)
-      expiry = fmt::format(
-          "\nIt expires in {} s, which is what it had left. 'pagepool region expire' changes that.", left);
-    return connect(call).restore(arguments.folder, arguments.region, options);
+    const bool had_expiry = checkpoints::find_manifest(arguments.folder).expires_in_s != 0;
+    Client client = connect(call);
+    const CheckpointResult part = client.restore(arguments.folder, arguments.region, options);
+    if (had_expiry && part.complete) expiry = describe_expiry(client, arguments.region);
+    return part;
   });
   return report(call, arguments, result,
                 fmt::format("Restored {} from {}", arguments.region, arguments.folder),

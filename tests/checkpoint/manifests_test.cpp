@@ -81,6 +81,15 @@ TEST_F(Manifests, ARestoredRegionHasTheTimeThatWasLeftAndOnlyThatNeedsFormat2) {
   client.set_expiry(client.open_region("copy"), 0s);
   client.restore(folder, "copy");
   EXPECT_EQ(expiry_of("copy"), std::nullopt) << "a repeated restore changes nothing";
+  EXPECT_THAT(pool.run({"restore", folder, "copy"}).out, testing::Not(testing::HasSubstr("expires")));
+}
+
+TEST_F(Manifests, AnExpiryThatTheEndOfARestoreWouldReplaceIsRefused) {
+  client.set_expiry(region, 10h);
+  for (const uint32_t part : {1, 2})
+    client.replace_checkpoint(region.name, scratch / "two", {.part = part, .parts = 2});
+  ASSERT_FALSE(client.restore(scratch / "two", "copy", {.part = 1, .parts = 2}).complete);
+  EXPECT_THAT(pool.run({"region", "expire", "copy", "never"}).err, testing::HasSubstr("is being restored"));
 }
 
 TEST_F(Manifests, OneOfFormat2StillRestores) {

@@ -110,6 +110,8 @@ void RegionService::set_expiry(const Call& call) {
   if (seconds > kLongestExpirySeconds) return refuse(call, Status::invalid, "an expiry is ten years at most");
   if (record == nullptr || record->region.id != region_of(call.request.key))
     return refuse(call, Status::no_region, fmt::format("the region {} has been dropped", name));
+  // The end of the restore would replace it with the checkpoint's.
+  if (record->restoring) return refuse(call, Status::unavailable, being_restored(name));
   times_.set_expiry(*record, seconds);
   term_.add_event("region_expiry_set",
                   seconds == 0 ? name + " does not expire" : fmt::format("{} expires in {} s", name, seconds),
