@@ -115,17 +115,18 @@ TEST_F(Jobs, BelowLevel4NoneIsStoredAndAFenceSaysWhomItCouldNotPlace) {
   EXPECT_TRUE(is_fenced(unnamed));
   EXPECT_FALSE(is_fenced(named));
   EXPECT_EQ(first["untold"], 2);
-  EXPECT_EQ(first["doubtful"], (Json{{"count", 1}, {"names", {"17-0"}}}));
+  EXPECT_EQ(first["untold_names"], Json::array({"17-0", "18/node:124"}));
 
   enrol(named);
   EXPECT_EQ(admin({{"command", "fence"}, {"job", "17"}})["done"], false) << "no shard has heard of it yet";
-  EXPECT_EQ(fence("17")["doubtful"]["count"], 0);
+  EXPECT_EQ(fence("17")["untold_names"], Json::array({"18/node:124"}));
   EXPECT_TRUE(is_fenced(named));
 }
 
 TEST_F(Jobs, ANameThatOnlyLooksLikeTheLibrarysPlacesNobody) {
-  for (const char* name : {"rank:3", "node:agent:7.1", "18/node:124", "assembler/3"}) join("", name, kOld);
-  EXPECT_EQ(fence("17")["doubtful"], (Json{{"count", 2}, {"names", {"rank:3", "assembler/3"}}}));
+  const std::vector<std::string> names{"rank:3", "node:agent:7.1", "x/rank:3", "assembler/3"};
+  for (const std::string& name : names) join("", name, kOld);
+  EXPECT_EQ(fence("17")["untold_names"], Json(names));
 }
 
 TEST_F(Jobs, ThoseToldBeforeAnUpgradeAreStoredAfterIt) {

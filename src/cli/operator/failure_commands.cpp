@@ -18,28 +18,32 @@ struct ClientChoice {
   std::optional<uint64_t> id;
   std::optional<std::string> name;
   std::optional<std::string> job;
+  bool trusts_names = false;
 };
 
 bool is_done(const json& polled) { return polled.at("done").get<bool>(); }
 
-Exit fence_job(const Invocation& call, const std::string& job) {
+Exit fence_job(const Invocation& call, const std::string& job, bool trusts_names) {
   AdminClient admin(call.config());
   const json found = admin.call({{"command", "fence"}, {"job", job}, {"dry_run", true}});
   // Even with none: one that has just left may still have a write under way.
   json reply =
       poll_until(admin, {{"command", "fence"}, {"job", job}, {"newest", found.at("newest")}}, is_done);
   const json& count = reply["hosts"] = found.at("hosts");
-  if (const json doubtful = reply.value("doubtful", json{{"count", 0}}); doubtful.at("count") != 0) {
-    throw std::runtime_error(fmt::format(
-        "{} clients of job {} are fenced, but {} others may belong to it, such as {}. They joined below "
-        "format level 4, so their jobs are not known. Fence any that do by id. 'pagepool hosts --all' lists "
-        "them",
-        printable(count), printable(json(job)), printable(doubtful.at("count")),
-        printable(doubtful.at("names").at(0))));
-  }
   // A directory of release 0.3.0 knows no client's job, and does not say so.
+  const bool knows_all = reply.value("untold", 1) == 0;
+  if (!knows_all && !trusts_names) {
+    const json names = reply.value("untold_names", json::array());
+    throw std::runtime_error(fmt::format(
+        "{} clients of job {} are fenced, but others may belong to it{}. The job of a client that joined "
+        "below "
+        "format level 4 is not known. 'pagepool hosts --all' lists them: fence any that belong to it by id, "
+        "or "
+        "give --trust-names if none of its tasks chose its name",
+        printable(count), printable(json(job)), names.empty() ? "" : ", such as " + printable(names.at(0))));
+  }
   const std::string caveat =
-      reply.value("untold", 1) == 0
+      knows_all
           ? ""
           : fmt::format(". Some clients' jobs are not known: those count only if their names begin with {}/",
                         printable(json(job)));
@@ -69,7 +73,7 @@ json find_client(AdminClient& admin, const json& lookup) {
 Exit fence(const Invocation& call, const ClientChoice& client) {
   const std::array ways{client.either.has_value(), client.id.has_value(), client.name.has_value()};
   const auto given = std::ranges::count(ways, true);
-  if (given == 0 && client.job) return fence_job(call, *client.job);
+  if (given == 0 && client.job) return fence_job(call, *client.job, client.trusts_names);
   require(given == 1, "name the client once: as HOST, with --id or with --name, or a job with --job");
   require(!client.id || !client.job, "--id needs no --job");
   // Calls may be repeated, and a restarted task may take the same name, so only an id is ever fenced.
@@ -138,6 +142,8 @@ void declare_failures(const Command& program) {
       .option("--id", client->id, "The client's id")
       .option("--name", client->name, "The client's name, even if that is a number")
       .option("--job", client->job, "Every client of this job, or the one with that name. See PAGEPOOL_JOB")
+      .flag("--trust-names", client->trusts_names,
+            "With --job: none of its tasks chose a name without JOB/ in front")
       .footer("If no client has the name, it fails, but only once no write can land from one that has gone.")
       .run([client](const Invocation& call) { return fence(call, *client); });
 

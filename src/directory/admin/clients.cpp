@@ -73,22 +73,12 @@ std::vector<ClientId> find_clients(const ClientService& clients, const Table& ta
   return {ClientId{id}};
 }
 
-/// Whether it is of the form "job/hostname:pid", or an agent's. "hostname:pid" says nothing, since a program
-/// may choose "rank:3".
-bool names_its_job(std::string_view name) {
-  const size_t stem = name.find_last_not_of("0123456789.");
-  if (stem == std::string_view::npos || stem + 1 == name.size() || name[stem] != ':') return false;
-  return name.find('/') != std::string_view::npos || name.substr(0, stem).ends_with(":agent");
-}
-
-/// Those of `untold` that may well be in any job.
-Json describe_doubtful(const ClientService& clients, std::vector<ClientId> untold) {
+Json first_names(const ClientService& clients, std::span<const ClientId> ids) {
   constexpr size_t kMostNamed = 8;
-  std::erase_if(untold, [&](ClientId id) { return names_its_job(clients.record(id).name); });
   Json names = Json::array();
-  for (const ClientId id : std::span(untold).first(std::min(untold.size(), kMostNamed)))
+  for (const ClientId id : ids.first(std::min(ids.size(), kMostNamed)))
     names.push_back(clients.record(id).name);
-  return {{"count", untold.size()}, {"names", std::move(names)}};
+  return names;
 }
 
 Json describe_client(const ClientService& clients, const Term& term, const ClientRecord& client) {
@@ -128,7 +118,7 @@ Json fence_job(ClientService& clients, const Table& table, const Fields& fields)
     const ClientService::JobFence fence = clients.fence(job);
     reply["done"] = fence.done;
     reply["untold"] = fence.untold.size();
-    reply["doubtful"] = describe_doubtful(clients, fence.untold);
+    reply["untold_names"] = first_names(clients, fence.untold);
   }
   return reply;
 }
