@@ -46,7 +46,9 @@ half a second, and reaches about 900. It catches three planted bugs: a drop, a p
 
 We first counted only a message's fields, and an agent's turn reached 773 with two guests. It had been sent a layout inside another message's payload.
 
-One later seed broke the bound: a drain of one page at a time had cut a region into 1,200 runs, and its drop walked them three times. It now walks them once, but still in one turn.
+One later seed broke the bound: a drain of one page at a time had cut a region into 1,200 runs, and its drop walked them three times. To walk them once only moved the limit, to
+2,600 runs. Now a drop hides its runs from every lookup at once, and they are taken out 128 to a turn. So is a drop that the shard learns of from a complete view. With 5,120 runs, the turn
+fell from 5,120 items to 258. To leave the runs in sight and only refuse accesses would have been less code, but the shard would report an index whose changes it had not made.
 
 The count sees only loops that use those containers. It does not see the directory, or work that is posted to a thread.
 
@@ -55,7 +57,7 @@ The count sees only loops that use those containers. It does not see the directo
 | Turn | With | Why it is left |
 |---|---|---|
 | The first search of a bucket, and each chunk of a copy that touches it | The bucket's records | A hot page's records must travel in one chunk |
-| Applying a view | Its clients and runs, and the runs of a region that it drops | A shard holds a few hundred runs, unless moves have cut them up |
+| Applying a view | Its clients and runs, the clients that a complete one leaves out, and the runs that a fold joins | A fold joins the runs of one extent, and comes twice a second |
 | Freeing a retained copy | Its pages | It is large only when a shard comes back after its repair, and so serves nothing |
 | An agent's passes over its guests | Guests | A thread takes at most 2,048 |
 | An agent's taking in of a layout | The region's runs | It happens once for each region |

@@ -9,13 +9,14 @@
 #include "protocol/member_digest.h"
 #include "protocol/peer_messages.h"
 #include "server/client_roster.h"
+#include "server/local_runs.h"
 
 namespace pagepool {
 
 /// The part of the directory's table that one shard has heard of.
 struct LocalTable {
-  RangeMap<Placement> runs;  ///< Only those with a copy on this shard, or that list it as a partial backup.
-  RangeMap<bool> moving;     ///< Those of which a copy is being moved.
+  LocalRuns runs;         ///< Only those with a copy on this shard, or that list it as a partial backup.
+  RangeMap<bool> moving;  ///< Those of which a copy is being moved.
   absl::btree_map<ShardId, Member> members;
   MemberDigest member_digest;
   uint64_t applied = 0;  ///< It has every change that concerns this shard, up to this index.

@@ -179,6 +179,7 @@ Instant Membership::on_turn() {
   trial_.on_turn();
   confirmed_.on_turn();
   scrubber_.on_turn();
+  let_some_go();
   if (copies_.erase_some()) context_.turn_by(context_.now);
   context_.turn_by(context_.frames.tidy(context_.now));
   context_.network.send_packs();

@@ -40,9 +40,10 @@ class Membership {
   /// Turns its copies into retained ones. It must be destroyed next.
   void retain_copies() {
     context_.retained_copies.keep_scrubbers_place(scrubber_.next());
+    let_go(table_.runs.take_forgotten(kEverything));
     copies_.finish_erasing(kEverything);
     auto unfinished = replicator_.unfinished();  // It reads the copies.
-    context_.retained_copies.retain(context_.self, std::move(copies_), std::move(table_.runs),
+    context_.retained_copies.retain(context_.self, std::move(copies_), table_.runs.take_all(),
                                     callers_.all_leases_end(), std::move(unfinished));
   }
 
@@ -61,6 +62,9 @@ class Membership {
   void resume_waiters();
   void learn_members(const View& view);
   void learn_run(Range range, const Placement& placement);
+  void forget_runs(Range range);
+  void let_go(const std::vector<LocalRuns::Entry>& forgotten);
+  void let_some_go();
   void change_copy(Range range, const Placement& before, const Placement& after);
   void echo_handovers();
 

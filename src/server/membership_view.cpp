@@ -47,14 +47,13 @@ void Membership::on_view(const View& view, const MissedRuns& missed) {
     context_.retained_copies.follow(run);
   };
   if (view.complete) {
-    missed.gone().for_each(kEverything, [&](Range range, bool /*in*/) {
-      for (const auto& gone : table.runs.entries(range)) learn_run(gone.range, {});
-    });
+    missed.gone().for_each(kEverything, [&](Range range, bool /*in*/) { forget_runs(range); });
     context_.retained_copies.free_unlisted(missed.unlisted(), table.members, context_.self);
     missed.changed().for_each(kEverything, [&](Range range, const Placement& run) { follow({range, run}); });
   } else {
     std::ranges::for_each(view.runs, follow);
   }
+  let_some_go();
 
   context_.frames.expect(view.likely_pages);
   // `heartbeat` may be shorter now.
@@ -116,8 +115,9 @@ void Membership::learn_members(const View& view) {
 }
 
 void Membership::learn_run(Range range, const Placement& placement) {
-  RangeMap<Placement>& runs = table_.runs;
-  // A drain may have cut the range into many runs, so the table is walked only once.
+  if (!placement.exists()) return forget_runs(range);
+  LocalRuns& runs = table_.runs;
+  let_go(runs.take_forgotten(range));
   auto before = runs.entries(range);
   std::vector<Range> gaps;
   PageKey next = range.first;
@@ -137,7 +137,7 @@ void Membership::learn_run(Range range, const Placement& placement) {
     count_run(range, placement, true);
   } else {
     runs.erase(range);
-    if (placement.exists()) forwarding_.remember(range, location_of(placement));
+    forwarding_.remember(range, location_of(placement));
   }
   table_.moving.erase(range);
   if (placement.phase() == Phase::kMoving && placement.has_copy_on(context_.self))
@@ -159,6 +159,30 @@ void Membership::learn_run(Range range, const Placement& placement) {
   repairer_.on_change(range, placement);
   // With a lease in hand before the first slice is published, its first reads do not wait for one.
   if (placement.target == context_.self) partners_.request_grant(placement.backup_of_target());
+}
+
+void Membership::forget_runs(Range range) {
+  if (!table_.runs.has_any_in(range)) return;
+  const auto ends = table_.runs.forget(range);
+  table_.moving.erase(range);
+  mover_.on_change(range, {});
+  let_go(ends);
+  replicator_.on_change(range);
+  takeover_.on_change(range);
+  repairer_.on_change(range, {});
+}
+
+void Membership::let_go(const std::vector<LocalRuns::Entry>& forgotten) {
+  for (const auto& [range, placement] : forgotten) {
+    count_run(range, placement, false);
+    change_copy(range, placement, {});
+    survey_is_stale_ = true;
+  }
+}
+
+void Membership::let_some_go() {
+  let_go(table_.runs.take_forgotten(kEverything, kItemsInSlice));
+  if (table_.runs.has_forgotten()) context_.turn_by(context_.now);
 }
 
 void Membership::change_copy(Range range, const Placement& before, const Placement& after) {

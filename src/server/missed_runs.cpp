@@ -2,21 +2,19 @@
 
 namespace pagepool {
 
-void MissedRuns::take(ViewPart part, const RangeMap<Placement>& known) {
+void MissedRuns::take(ViewPart part, const LocalRuns& known) {
   list(part.keys, part.runs);
   // After an eviction most runs name only the shard's earlier id. All that it would do with those is redirect
   // clients, and they can ask the directory. But its retained copy must hear of adopted writes.
   std::erase_if(part.runs, [&](const Run& run) {
-    const auto* held = known.first_from(run.range.first);
     return !run.placement.has_copy_on(part.self) && !run.placement.lineage.names(part.self) &&
-           run.placement.lineage.adopted_writes.empty() &&
-           (held == nullptr || !held->range.overlaps(run.range));
+           run.placement.lineage.adopted_writes.empty() && !known.has_any_in(run.range);
   });
   has_parts_ = has_parts_ || !part.keys.empty();
   compare(part.keys, part.runs, known);
 }
 
-void MissedRuns::take(const View& complete, const RangeMap<Placement>& known) {
+void MissedRuns::take(const View& complete, const LocalRuns& known) {
   if (has_parts_) return;
   list(kEverything, complete.runs);
   compare(kEverything, complete.runs, known);
@@ -27,7 +25,7 @@ void MissedRuns::list(Range keys, std::span<const Run> runs) {
   for (const Run& run : runs) unlisted_.erase(run.range);
 }
 
-void MissedRuns::compare(Range keys, std::span<const Run> runs, const RangeMap<Placement>& known) {
+void MissedRuns::compare(Range keys, std::span<const Run> runs, const LocalRuns& known) {
   gone_.erase(keys);
   changed_.erase(keys);
   for (const Run& run : runs) {
@@ -35,8 +33,8 @@ void MissedRuns::compare(Range keys, std::span<const Run> runs, const RangeMap<P
     if (same == nullptr || !same->range.covers(run.range) || same->value != run.placement)
       changed_.assign(run.range, run.placement);
   }
-  known.for_each(keys, [&](Range range, const Placement& /*placement*/) {
-    unlisted_.for_each(range.clipped_to(keys), [&](Range gap, bool /*in*/) { gone_.assign(gap, true); });
+  unlisted_.for_each(keys, [&](Range gap, bool /*in*/) {
+    if (known.has_any_in(gap)) gone_.assign(gap, true);
   });
 }
 

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "protocol/view_part.h"
+#include "server/local_runs.h"
 
 namespace pagepool {
 
@@ -10,10 +11,10 @@ namespace pagepool {
 /// come, so the turn that applies it is short however large the table is.
 class MissedRuns {
  public:
-  void take(ViewPart part, const RangeMap<Placement>& known);
-  void take(const View& complete, const RangeMap<Placement>& known);
+  void take(ViewPart part, const LocalRuns& known);
+  void take(const View& complete, const LocalRuns& known);
 
-  /// Known, and no longer listed.
+  /// The unlisted ranges in which it knows of a run.
   [[nodiscard]] const RangeMap<bool>& gone() const { return gone_; }
   /// No run there names the shard, under any of its ids.
   [[nodiscard]] const RangeMap<bool>& unlisted() const { return unlisted_; }
@@ -22,7 +23,7 @@ class MissedRuns {
  private:
   /// `runs` are all that the directory has for the shard in `keys`.
   void list(Range keys, std::span<const Run> runs);
-  void compare(Range keys, std::span<const Run> runs, const RangeMap<Placement>& known);
+  void compare(Range keys, std::span<const Run> runs, const LocalRuns& known);
 
   bool has_parts_ = false;
   RangeMap<bool> unlisted_;

@@ -99,8 +99,8 @@ void Shard::join() {
   network_.send(directory_.link(), join);
 }
 
-const RangeMap<Placement>& Shard::known_runs() const {
-  static const RangeMap<Placement> none;
+const LocalRuns& Shard::known_runs() const {
+  static const LocalRuns none;
   return membership_ ? membership_->context().table.runs : none;
 }
 

@@ -70,7 +70,7 @@ class Shard final : public Machine {
 
  private:
   void join();
-  [[nodiscard]] const RangeMap<Placement>& known_runs() const;
+  [[nodiscard]] const LocalRuns& known_runs() const;
   void on_view(const View& view, Instant now);
   void read_bulletin(Instant now);
   void on_evicted(Instant now);
