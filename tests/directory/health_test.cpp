@@ -80,6 +80,25 @@ class Sickness : public Stage {
   }
 };
 
+// Together their pages would overflow a short queue at its port, and the losses would pass for its stalls.
+TEST_F(Sickness, ThoseWhoWatchAServerProbeItInTurn) {
+  begin(3);
+  add_server("new", {.capacity_pages = 2048, .shards = 2});
+  health_rounds(2);
+  size_t trains = 0;
+  for (const Instant end = now + health_round_of(settings) / 2; now < end; step()) {
+    const auto is_asked = [&](const FakeClient& client) {
+      return std::ranges::any_of(leader().network.take<ProbeRequest>(client.link), [&](const auto& sent) {
+        return name_of(sent.message.shards.at(0)) == "new";
+      });
+    };
+    const auto asked = std::ranges::count_if(clients, is_asked);
+    ASSERT_LE(asked, 1);
+    trains += asked;
+  }
+  EXPECT_GE(trains, 3 * clients.size());
+}
+
 TEST_F(Sickness, ANewServerGetsNoPagesUntilAClientHasReachedEachShard) {
   begin(3);
   tell_all_clients(&FakeClient::unreachable, {"new"});

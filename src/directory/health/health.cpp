@@ -6,7 +6,6 @@ namespace {
 
 /// With 5% of the packets lost, a prober then meets a stall in nine health rounds of ten.
 constexpr uint32_t kProbesToWatch = 4;
-constexpr int kTrainsInHealthRound = 7;
 constexpr size_t kControls = 3;
 /// In health rounds.
 constexpr uint64_t kReturnsRemembered = 60;
@@ -45,9 +44,8 @@ Instant Health::run() {
     // Each action takes away its own ground, so this ends.
     while (const std::optional<Action> action = judge(reports(), history_)) carry_out(*action);
   }
-  if (trains_.fires(now, health_round_of(term_.settings) / kTrainsInHealthRound)) probe_runs_.repeat();
   if (news_.fires(now, watch.tick(), watch.revision() + probe_runs_.echoes())) pass_newcomers();
-  return now + period;
+  return std::min(now + period, probe_runs_.repeat());
 }
 
 void Health::pass_newcomers() {

@@ -47,7 +47,6 @@ class Health {
   std::string doubt_;
   Trigger judging_;
   Trigger health_round_;
-  Trigger trains_;
   Trigger news_;
 };
 

@@ -5,6 +5,8 @@ namespace {
 
 /// Of each kind. One that is itself cut off then holds nobody up.
 constexpr size_t kProbers = 3;
+/// From each prober.
+constexpr int kTrainsInHealthRound = 7;
 
 std::vector<ShardId> ids_of(const ServerEntry& server) {
   std::vector<ShardId> ids(server.members.size());
@@ -64,19 +66,31 @@ void ProbeRuns::begin(const ServerEntry& server, uint32_t probes) {
   }
   // Only a client can show that such a server is well again.
   if (probe_run.clients.empty() && server.is_cut_from_clients()) probe_run.lapsed_wanted = kProbers;
-  send(probe_run);
-}
-
-void ProbeRuns::repeat() {
-  for (const auto& [server, probe_run] : probe_runs_) {
-    if (probe_run.probes > 1) send(probe_run);
+  if (probes > 1 && !probe_run.links.empty()) {
+    next_train_ = probe_run.next_train = term_.now();
+  } else {
+    for (const LinkId link : probe_run.links) ask(link, probe_run);
   }
 }
 
-void ProbeRuns::send(const ProbeRun& probe_run) {
-  for (const LinkId link : probe_run.links) {
-    if (is_linked(link)) term_.outbox.send(link, ProbeRequest{probe_run.shards, probe_run.probes});
+Instant ProbeRuns::repeat() {
+  const Instant now = term_.now();
+  if (now < next_train_) return next_train_;
+  next_train_ = kNever;
+  for (auto& [server, probe_run] : probe_runs_) {
+    if (now >= probe_run.next_train) {
+      ask(probe_run.links[probe_run.trains++ % probe_run.links.size()], probe_run);
+      const Duration gap =
+          health_round_of(term_.settings) / kTrainsInHealthRound / std::ssize(probe_run.links);
+      probe_run.next_train = std::max(probe_run.next_train + gap, now + gap / 2);
+    }
+    next_train_ = std::min(next_train_, probe_run.next_train);
   }
+  return next_train_;
+}
+
+void ProbeRuns::ask(LinkId link, const ProbeRun& probe_run) {
+  if (is_linked(link)) term_.outbox.send(link, ProbeRequest{probe_run.shards, probe_run.probes});
 }
 
 std::vector<const ServerEntry*> ProbeRuns::choose_servers(const ServerEntry& probed) {

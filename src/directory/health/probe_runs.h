@@ -14,6 +14,8 @@ class ProbeRuns {
     std::vector<ServerId> servers;
     absl::btree_map<MachineId, LinkId> clients;
     std::vector<LinkId> links;  ///< To probers of both kinds.
+    size_t trains = 0;          ///< How many have been asked for by turns.
+    Instant next_train = kNever;
     uint32_t probes = 0;
     size_t lapsed_wanted = 0;  ///< How many more clients that have lost their leases are to be asked.
     absl::btree_set<ShardId> reached_by_servers;
@@ -35,8 +37,10 @@ class ProbeRuns {
 
   /// Does nothing if its present shards have a probe run already, or there is no other server to ask.
   void begin(const ServerEntry& server, uint32_t probes);
-  /// Asks the same probers again. One train of probes is over in a moment, and may fall between two stalls.
-  void repeat();
+  /// Asks the same probers again, since one train of probes is over in a moment, and may fall between two
+  /// stalls. They take turns: together they could overflow the queue at the server's port, and the losses
+  /// would pass for its stalls. Returns when to call it next.
+  [[nodiscard]] Instant repeat();
   /// Null unless its present shards have one.
   [[nodiscard]] const ProbeRun* find(const ServerEntry& server) const;
   [[nodiscard]] Result result(const ServerEntry& server) const;
@@ -52,7 +56,7 @@ class ProbeRuns {
 
   [[nodiscard]] std::vector<const ServerEntry*> choose_servers(const ServerEntry& probed);
   void ask_lapsed(LinkId link);
-  void send(const ProbeRun& probe_run);
+  void ask(LinkId link, const ProbeRun& probe_run);
   [[nodiscard]] bool is_linked(LinkId link) const { return term_.outbox.peer(link) != nullptr; }
 
   Term& term_;
@@ -61,6 +65,7 @@ class ProbeRuns {
   absl::btree_map<MachineId, Volunteer> volunteers_;  ///< One client of each machine.
   MachineId last_machine_{};
   size_t turn_ = 0;
+  Instant next_train_ = kNever;
   uint64_t echoes_ = 0;
 };
 
