@@ -63,6 +63,10 @@ struct Join {
   bool zone_is_default = false;         ///< Nobody chose `profile.zone`.
   std::vector<uint64_t> member_digest;  ///< Likewise, as in member_digest.h.
   bool is_probed = false;  ///< As in its last View, so that a new leader need not probe it again.
+  bool inherits = false;   ///< Some shard of its process has the copies of an earlier process. Level 4.
+  // Level 4, and only until the shard's first View.
+  uint64_t parked_for = 0;   ///< The Evicted::stop for which its server's memory is on disk.
+  bool is_unparked = false;  ///< Its server's memory has been read back from disk.
 };
 
 /// A client that is not retired, and the nonce of the client that was given its id.
@@ -142,10 +146,17 @@ struct View {
   /// horizon and clients are all that has changed. It may have had some of the clients already.
   std::vector<LastView> siblings;
   bool is_probed = false;  ///< Other servers have shown that pages reach the shard.
+  /// Of regions that have grown or are growing. All if `complete`. Level 4.
+  std::vector<PageKey> region_ends;
 };
+
+/// What a server is to do before it joins again. docs/protocol/absences.md.
+enum class Errand : uint8_t { kNone, kRestart, kPark };
 
 struct Evicted {
   static constexpr MessageType kType{52};
+  Errand errand{};    ///< Level 4.
+  uint64_t stop = 0;  ///< With kPark, a number that no other errand has.
 };
 
 /// The server exits and prints the reason.
@@ -173,6 +184,14 @@ enum class Stopping : uint8_t {
   kNo,
   kUnlessCancelled,  ///< Cancelling its drain calls the stop off.
   kForGood,          ///< By systemd, which cannot take a stop back.
+};
+
+/// What a server's pages can outlive.
+struct Keeping {
+  bool outlives_process = false;
+  uint64_t disk = 0;  ///< Names the file system that it would park them on. Zero if it has none.
+  uint64_t free_bytes = 0;
+  uint64_t needed_bytes = 0;
 };
 
 /// Stands for the Report of a shard in which all else is as in its last, and nothing has happened.
@@ -218,6 +237,9 @@ struct Report {
   std::vector<ClientId> retired_writers;
   /// Of the other shards of its server that have had a heartbeat since the last such list. Level 4.
   std::vector<SiblingLine> siblings;
+  Keeping keeping;
+  /// Partners that it has not heard for `silence`, whether or not it suspects them yet.
+  std::vector<ShardId> missed;
 };
 
 // The four requests below are answered only by the change that they cause, and are sent again on a new link.
@@ -337,6 +359,7 @@ enum class RegionVerb : uint8_t {
   kSetExpiry,  ///< `key` is as for kFinishRestore.
   /// Fences the earlier clients with the caller's name, and is answered once no write of theirs can land.
   kTakeOver,
+  kGrow,  ///< To `pages` pages, unless it has that many. `key` is as for kFinishRestore. Level 4.
 };
 
 [[nodiscard]] constexpr bool is_listing(RegionVerb verb) {

@@ -133,7 +133,8 @@ struct Member {
   uint64_t process = 0;
   /// Evicted for its silence while its links stood, so it may only have paused and may soon be back.
   bool stalled = false;
-  bool dead = false;  ///< Evicted, and its copies are gone for good. The table has it in the ShardRecord.
+  bool dead = false;     ///< Evicted, and its copies are gone for good. The table has it in the ShardRecord.
+  bool awaited = false;  ///< Evicted for a planned restart, which has yet to end or fail. Level 4.
 };
 
 }  // namespace pagepool

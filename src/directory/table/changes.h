@@ -44,6 +44,32 @@ struct HealthRecord {
   bool operator==(const HealthRecord&) const = default;
 };
 
+enum class AbsenceStep : uint8_t {
+  kNone,
+  // Of a restart.
+  kQueued,
+  kHandingOver,
+  kAway,
+  kReturning,
+  kRestarted,
+  kFailed,
+  // Of a stop of the whole pool.
+  kParking,
+  kParked,
+  kUnparked,
+  kEmptied,  ///< It has started again without its memory.
+};
+
+/// A server's part in what an operator has planned. docs/protocol/absences.md.
+struct Absence {
+  AbsenceStep step{};
+  uint64_t process = 0;  ///< The one that is to be restarted, and then the one that came back.
+  Epoch since{};         ///< The primaries that it hands over get later epochs.
+  uint64_t patience_ms = 0;
+  uint64_t deadline_unix_ms = 0;
+  uint64_t stop = 0;  ///< As in Evicted.
+};
+
 struct ServerRecord {
   ServerId id{};
   ShardProfile profile;  ///< Of the first shard of `process` to join.
@@ -53,6 +79,7 @@ struct ServerRecord {
   HealthRecord health;
   /// How often an operator has cancelled its drain, whether or not one had begun.
   uint64_t drain_cancels = 0;
+  Absence absence;  ///< From format level 4.
 };
 
 struct ShardRecord {
@@ -64,6 +91,7 @@ struct ShardRecord {
   ShardId predecessor{};  ///< From the Join that admitted it.
   bool dead = false;
   Levels levels;
+  ShardId heir_from{};  ///< The oldest shard of an earlier process whose copies it has. Level 4.
 };
 
 /// Which call of which client asked for a change. Operators have no id.
@@ -95,6 +123,11 @@ struct ClientRecord {
   return client.first != ClientId{} ? client.first : client.id;
 }
 
+struct Growth {
+  uint64_t first_page = 0;
+  uint64_t extent_pages = 0;
+};
+
 struct RegionRecord {
   Region region;
   uint64_t extent_pages = 0;
@@ -105,9 +138,11 @@ struct RegionRecord {
   // Zero is unknown, or never.
   std::string maker;
   uint64_t made_unix_s = 0;
-  uint64_t used_unix_s = 0;  ///< Stored only now and then.
-  uint64_t expires_s = 0;    ///< On the clock of TimeLed.
-  uint64_t term = 0;         ///< The one that gave it its id.
+  uint64_t used_unix_s = 0;     ///< Stored only now and then.
+  uint64_t expires_s = 0;       ///< On the clock of TimeLed.
+  uint64_t term = 0;            ///< The one that gave it its id.
+  uint64_t growing_to = 0;      ///< The size whose runs are being placed, if any. Level 4.
+  std::vector<Growth> growths;  ///< Those that brought larger extents. Level 4.
 };
 
 struct RebalanceOrder {
