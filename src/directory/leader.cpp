@@ -51,10 +51,9 @@ void Leader::on_guest(LinkId link, LinkId carrier, Levels levels, Instant now) {
   guest.agent = term_.outbox.peer(carrier)->client;
 }
 
-void Leader::on_guest_present(LinkId link, Instant stamp, Instant now) {
+void Leader::on_guests_present(std::span<const GuestStamp> stamps, Instant now) {
   term_.watch.observe(now);
-  const Peer* peer = term_.outbox.peer(link);
-  if (peer != nullptr && !doubt_) clients_.on_heard(peer->client, stamp);
+  if (!doubt_) clients_.on_heard(stamps);
 }
 
 void Leader::on_frame(LinkId link, const Frame& frame, Instant now) {

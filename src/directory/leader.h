@@ -20,7 +20,7 @@ class Leader {
   /// Whether `link` is a client's own, and so may carry the links of that client's guests.
   [[nodiscard]] bool may_carry(LinkId link);
   void on_guest(LinkId link, LinkId carrier, Levels levels, Instant now);
-  void on_guest_present(LinkId link, Instant stamp, Instant now);
+  void on_guests_present(std::span<const GuestStamp> stamps, Instant now);
   void on_frame(LinkId link, const Frame& frame, Instant now);
   void on_close(LinkId link, Instant now);
   Instant on_turn(Instant now);

@@ -33,10 +33,13 @@ void Tunnels::pass_on(Leader& leader, LinkId link, const GuestsPresent& present,
   const auto carrier = carriers_.find(link);
   if (carrier == carriers_.end()) return;
   const auto& channels = carrier->second.channels;
+  std::vector<GuestStamp> stamps;
+  stamps.reserve(present.guests.size());
   for (const PresentGuest& guest : present.guests) {
     if (const auto open = channels.find(guest.channel); open != channels.end())
-      leader.on_guest_present(open->second, guest.stamp, now);
+      stamps.push_back({open->second, guest.stamp});
   }
+  leader.on_guests_present(stamps, now);
 }
 
 LinkId Tunnels::open(Leader& leader, LinkId link, const Carried& carried, Instant now) {

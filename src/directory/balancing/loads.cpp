@@ -42,7 +42,7 @@ void Loads::on_report(ShardId shard, const Report& report) {
 
 void Loads::run() {
   if (std::exchange(shard_changes_, term_.shard_changes()) == term_.shard_changes()) return;
-  std::erase_if(shards_, [&](const auto& entry) { return term_.table.member(entry.first) == nullptr; });
+  absl::erase_if(shards_, [&](const auto& entry) { return term_.table.member(entry.first) == nullptr; });
 }
 
 const Loads::OfShard& Loads::of(ShardId shard) const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <absl/container/flat_hash_map.h>
 
 #include "directory/term/term.h"
 
@@ -15,11 +15,11 @@ class Loads {
   using Rates = absl::btree_map<PageKey, double>;
 
   struct OfShard {
+    uint64_t counted = 0;
+    Instant counted_at{};
     double rate = 0;
     Rates extents;
     Rates hot_pages;
-    uint64_t counted = 0;
-    Instant counted_at{};
   };
 
   explicit Loads(const Term& term) : term_(term) {}
@@ -35,7 +35,7 @@ class Loads {
 
  private:
   const Term& term_;
-  std::unordered_map<ShardId, OfShard> shards_;
+  absl::flat_hash_map<ShardId, OfShard> shards_;
   uint64_t shard_changes_ = 0;
 };
 

@@ -142,8 +142,19 @@ void ClientService::hear(Attendance& attendance, Instant stamp, bool expired) {
   attendance.expired = expired;
 }
 
-void ClientService::on_heard(ClientId client, Instant stamp) {
-  if (const auto live = attendance_.find(client); live != attendance_.end()) hear(live->second, stamp, false);
+// Each lookup misses the cache. In short loops of their own, the processor waits for many at once.
+void ClientService::on_heard(std::span<const GuestStamp> stamps) {
+  for (const GuestStamp& guest : stamps) term_.outbox.prefetch_peer(guest.link);
+  std::vector<std::pair<ClientId, Instant>> heard;
+  heard.reserve(stamps.size());
+  for (const auto& [link, stamp] : stamps) {
+    if (const Peer* peer = term_.outbox.peer(link)) heard.emplace_back(peer->client, stamp);
+  }
+  for (const auto& [client, stamp] : heard) attendance_.prefetch(client);
+  for (const auto& [client, stamp] : heard) {
+    if (const auto live = attendance_.find(client); live != attendance_.end())
+      hear(live->second, stamp, false);
+  }
 }
 
 void ClientService::on_presence(ClientId client, const Presence& presence) {

@@ -11,6 +11,12 @@
 
 namespace pagepool::directory {
 
+/// A Presence with only a stamp, which needs no answer.
+struct GuestStamp {
+  LinkId link{};
+  Instant stamp{};
+};
+
 /// Enrols clients, keeps track of their presence, and retires them.
 class ClientService {
  public:
@@ -62,8 +68,8 @@ class ClientService {
   /// Answers the new clients of which the shards have now been told.
   void welcome_announced();
   void on_presence(ClientId client, const Presence& presence);
-  /// A Presence with only a stamp, which needs no answer. The client may be retired.
-  void on_heard(ClientId client, Instant stamp);
+  /// The clients may be retired.
+  void on_heard(std::span<const GuestStamp> stamps);
   /// Whether what now comes on the client's link may have been sent more than a lease ago. A client that
   /// still has its lease sends its call again on a new link.
   [[nodiscard]] bool may_be_late(ClientId client) const;

@@ -65,7 +65,9 @@ bool Table::extends(Position position) const {
 
 uint64_t Table::copies_on_evicted_shards() const {
   uint64_t copies = 0;
-  for (const auto& [id, shard] : shards_) copies += shard.evicted() ? shard.usage.copies : 0;
+  for (const auto& [id, server] : servers_) {
+    for (const ShardEntry* shard : server.evicted) copies += shard->usage.copies;
+  }
   return copies;
 }
 

@@ -48,6 +48,7 @@ class Outbox final : public ForwardingNetwork {
   void on_close(LinkId link) { peers_.erase(link); }
   /// Null once the link is closed, or about to be.
   [[nodiscard]] Peer* peer(LinkId link);
+  void prefetch_peer(LinkId link) const { peers_.prefetch(link); }
   /// No earlier than that of any link so far, even of one that is still in its handshake.
   [[nodiscard]] Arrival latest_arrival(Instant now) const { return {now, arrivals_}; }
 

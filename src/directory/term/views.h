@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
-#include <unordered_map>
 
 #include "directory/term/client_news.h"
 #include "directory/term/client_parts.h"
@@ -118,7 +119,7 @@ class Views {
   bool is_hurried_ = false;
   ClientId announced_ = table_.totals().newest_client;
   Trigger chasing_;
-  std::unordered_map<ShardId, Told> told_;
+  absl::flat_hash_map<ShardId, Told> told_;  ///< Its order has no effect.
   uint64_t serial_ = 0;
   std::map<ShardId, std::vector<Run>> runs_;
   absl::btree_map<ShardId, CopyOrders> orders_;

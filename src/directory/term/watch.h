@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <bitset>
-#include <unordered_map>
 
 #include "directory/table/table.h"
 #include "protocol/machine.h"
@@ -15,7 +16,7 @@ struct RetiredWriters {
   std::vector<ClientId> clients;
 };
 
-/// What the leader has heard from one member.
+/// What the leader has heard from one member. What every heartbeat touches comes first.
 struct Contact {
   LinkId link{};
   Instant heard{};
@@ -25,10 +26,11 @@ struct Contact {
   uint32_t idle_joins = 0;  ///< Since it last showed that what the leader sends it arrives.
   uint64_t followed = 0;    ///< The index up to which it has acted on the table: Report::followed.
   uint64_t settled = 0;     ///< That, and finished the writes of clients retired by then: Report::settled.
-  RetiredWriters retired_writers;
   uint64_t pages_held = 0;
   uint64_t accesses = 0;
   Instant served = Instant::min();  ///< When that count was last seen to rise.
+  std::bitset<32> queued;           ///< What its latest Reports said of that.
+  RetiredWriters retired_writers;
   std::optional<uint64_t> pages_sent;
   ServerId job{};  ///< The drain for which it sends, unless a Report says otherwise.
   Instant job_until{};
@@ -36,7 +38,6 @@ struct Contact {
   Bottleneck receiving{};
   std::vector<ShardId> suspects;
   std::vector<WithheldPages> withheld;
-  std::bitset<32> queued;  ///< What its latest Reports said of that.
   Instant avoided_until{};
   std::vector<uint64_t> key_prints;
   Stopping stopping{};
@@ -83,7 +84,7 @@ class Watch {
   /// It was evicted a moment ago, having kept joining in vain. As a member it would hold up the pool again.
   [[nodiscard]] bool is_kept_out(const ServerEntry& server) const;
 
-  /// `shard` must be a member.
+  /// `shard` must be a member. The result lasts until the next admission.
   [[nodiscard]] const Contact& contact(ShardId shard) const { return contacts_.at(shard); }
   [[nodiscard]] bool is_in_touch(ShardId shard) const;
   [[nodiscard]] bool is_in_touch(const ServerEntry& server) const;
@@ -140,7 +141,7 @@ class Watch {
   size_t unseen_ = 0;
   absl::btree_map<ServerId, uint64_t> pages_sent_;
   uint64_t pages_held_ = 0;
-  std::unordered_map<ShardId, Contact> contacts_;  ///< The judge looks up each of them several times a tick.
+  absl::flat_hash_map<ShardId, Contact> contacts_;  ///< Never iterated.
   absl::btree_map<ServerId, Instant> heard_before_eviction_;
   absl::btree_map<uint64_t, Instant> kept_out_until_;  ///< By process.
   absl::btree_map<ShardId, Accusers> accused_;
