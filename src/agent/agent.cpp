@@ -21,7 +21,9 @@ Agent::Agent(Network& network, const Settings& settings, ClientProfile profile, 
       nonce_(profile.nonce),
       starts_(profile.starts),
       connection_(network, settings, std::move(profile), no_accesses_),
-      tunnel_(network, settings_, routes_, address) {}
+      tunnel_(network, settings_, routes_, address) {
+  on_saved(0);
+}
 
 void Agent::resume(const agent::SavedState& saved, Instant now) {
   POOL_CHECK(saved.nonce == nonce_ && starts_ > 0, "an agent must resume as a later start of the last");
@@ -77,6 +79,7 @@ std::optional<agent::SavedState> Agent::state_without_layouts() const {
                            routes_.directory.enrolment(),
                            {.complete = true,
                             .members = routes_.shards.members(),
+                            .position = {.index = routes_.directory.followed()},
                             .format_level = routes_.directory.format_level(),
                             .settings = connection_.pool_settings()},
                            routes_.mappings.open_regions(),

@@ -61,6 +61,9 @@ class Agent final : public Machine {
   using Visit = std::function<void(const std::function<void(const Agent&)>&)>;
   /// As state(), in visits that are each short however large the layouts are.
   [[nodiscard]] static std::optional<agent::SavedState> gather_state(const Visit& visit);
+  /// A state() whose members are as of `index` has been stored. Only now may the directory count on this
+  /// client to stay away from the shards that were evicted by then, since the next agent starts from that.
+  void on_saved(uint64_t index) { routes_.directory.set_remembered(index); }
   /// Retires the agent's own id, and not its guests'. They go on with the next agent.
   void leave(Instant now) { connection_.leave(now); }
 
@@ -70,6 +73,7 @@ class Agent final : public Machine {
   /// disowned them still give leases, their guests can save their data, so they go on.
   [[nodiscard]] static std::optional<std::string> end_of_all(std::span<const Stats> threads);
   [[nodiscard]] Stats stats() const;
+  [[nodiscard]] uint64_t nonce() const { return nonce_; }
 
   void on_accept(LinkId link, Role role, Instant now) override;
   void on_frame(LinkId link, const Frame& frame, Instant now) override;

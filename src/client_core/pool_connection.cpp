@@ -68,6 +68,14 @@ bool PoolConnection::holds_grant(ShardId shard, PageKey key) const {
   return link != nullptr && link->grants.find(key) != nullptr;
 }
 
+void PoolConnection::on_all_unvouched(Instant now) {
+  // Nobody can renew it any more, and the sooner the program is told, the sooner it asks for another.
+  if (!shards_.may_leader_vouch()) return on_lapsed(now);
+  if (leader_asked_at_ != 0) return;
+  leader_asked_at_ = shards_.order();
+  directory_.enrol_again(now);
+}
+
 void PoolConnection::on_lapsed(Instant now) {
   network_.note("host_lease_expired");
   expire(now);
@@ -233,12 +241,16 @@ bool PoolConnection::receive(const Members& members, Instant now) {
   take_settings(members.settings, now);
   for (const uint32_t region : members.sealed_regions) mappings_.seal(region);
   shards_.update(directory_.life(), id(), members, now);
+  directory_.on_members(members.position.index);
+  shards_.on_leaders_stamp(directory_.stamp());
+  if (leader_asked_at_ != 0) shards_.take_leaders_word(std::exchange(leader_asked_at_, 0), now);
   calls_.on_members();
   return true;
 }
 
 bool PoolConnection::receive(const Presence& echo, Instant now) {
   directory_.on_echo(echo.stamp, now);
+  shards_.on_leaders_stamp(directory_.stamp());
   return true;
 }
 
@@ -279,8 +291,7 @@ void PoolConnection::on_close(LinkId link, CloseReason reason, Instant now) {
 
 Instant PoolConnection::begin_turn(Instant now) {
   check_lease(now);
-  // Nobody can renew it any more, and the sooner the program is told, the sooner it asks for another.
-  if (lease_.held() && shards_.all_unvouched()) on_lapsed(now);
+  if (lease_.held() && shards_.all_unvouched()) on_all_unvouched(now);
   if (const auto& reason = directory_.disowned()) {
     calls_.fail_all(Status::fenced, *reason);
     // While a server of its own pool gives it a lease, the program can still save its data.

@@ -75,6 +75,7 @@ class PoolConnection {
   [[nodiscard]] bool receive(const LayoutNews& news, Instant now);
 
   void report_echo(ShardId shard);
+  void on_all_unvouched(Instant now);
   void on_lapsed(Instant now);
   void expire(Instant now);
   void come_back(Instant now);
@@ -99,6 +100,8 @@ class PoolConnection {
   LayoutFollower follower_{network_, directory_, mappings_};
   std::vector<Renewal> renewals_;
   uint64_t calls_made_ = 0;
+  uint64_t leader_asked_at_ =
+      0;  ///< ShardLinks::order() when the leader was asked to vouch, until it answers.
 };
 
 }  // namespace pagepool

@@ -105,7 +105,7 @@ Instant Leader::on_turn(Instant now) {
   // What is decided now rides on the commit that is about to start.
   LogWriter& log = log_.writer();
   if (!log.transaction()) {
-    planner_.run();
+    planner_.run(clients_.last_readers());
     if (planner_.mover.due() == kNever) answer_calls();
     due = std::min(due, planner_.mover.due());
     if (planner_.repairer.is_behind() || planner_.returns.is_behind()) due = now;
@@ -177,7 +177,10 @@ bool Leader::from_shard(ShardId shard, const Frame& frame) {
   const auto on_request = [&](const auto& request) {
     if (!request.range.empty()) planner_.mover.on_request(shard, request);
   };
-  const auto on_echoed = [&](const Echoed& echoed) { planner_.health.on_echoed(echoed.shard, false); };
+  const auto on_echoed = [&](const Echoed& echoed) {
+    planner_.health.on_echoed(echoed.shard, false);
+    planner_.repairer.witnesses().on_echoed(shard, echoed.shard);
+  };
   const auto on_adopt = [&](const Adopt& request) {
     if (!request.range.empty()) planner_.repairer.adopt(shard, request);
   };

@@ -12,12 +12,22 @@ void Planner::begin_stop() {
   if (!std::exchange(stopping_, true)) moves_end_by_ = term_.now() + kLongestStop * term_.settings.grace();
 }
 
-void Planner::run() {
+// Nothing is sent after the last commit, and a source keeps its pages frozen until it hears of their move.
+bool Planner::has_stopped() {
+  if (!stopping_ || !term_.table.moves().empty()) return false;
+  if (stops_by_ == kNever) {
+    moves_ended_at_ = term_.table.totals().index;
+    stops_by_ = term_.now() + term_.settings.grace();
+  }
+  return term_.now() >= stops_by_ || term_.watch.have_followed_runs(term_.table, moves_ended_at_);
+}
+
+void Planner::run(LastReaders& readers) {
   mover.run();
   returns.run();
   repairer.run(mover.endings());
   if (!repairer.has_followed_evictions()) return;
-  solo_ender_.run();
+  solo_ender_.run(readers);
   folder_.run();
   loads.run();
   if (!stopping_) {

@@ -15,12 +15,13 @@ class Planner {
   explicit Planner(Term& term) : term_(term) {}
 
   /// Called just before a commit, so that a move starts in the same commit in which the last one ends.
-  void run();
+  void run(LastReaders& readers);
   /// Starts to move one page's primary. False if it cannot just now.
   [[nodiscard]] bool move_by_hand(PageKey key, const ServerEntry& to);
   /// Starts no more moves, and soon cancels those that have not finished. The next leader starts them again.
   void begin_stop();
-  [[nodiscard]] bool has_stopped() const { return stopping_ && term_.table.moves().empty(); }
+  /// No move is left, and the shards have heard so or have had the time to.
+  [[nodiscard]] bool has_stopped();
 
  private:
   void share_out_rates();
@@ -28,6 +29,8 @@ class Planner {
   Term& term_;
   bool stopping_ = false;
   Instant moves_end_by_ = kNever;
+  uint64_t moves_ended_at_ = 0;
+  Instant stops_by_ = kNever;
   Folder folder_{term_};
 
  public:

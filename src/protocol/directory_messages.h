@@ -337,6 +337,8 @@ struct Presence {
   uint32_t sample_weight = 1;
   /// The leader's clock had reached this when the message was sent.
   Instant stamp{};
+  /// The client takes no answer from a shard that was evicted by this index. Level 4.
+  uint64_t followed = 0;
 };
 
 /// Retires the sender.

@@ -18,6 +18,20 @@ class SharedHistory : public testing::Test, protected AgentStage {
   }
 };
 
+TEST_F(SharedHistory, AnAgentReportsAnEvictionOnlyOnceTheNextAgentWouldKnowOfIt) {
+  const auto reported = [&] {
+    now += 1s;
+    agent.on_turn(now);
+    const uint64_t followed = network.take<Presence>(directory()).at(0).message.followed;
+    tell(directory(), Presence{});
+    return followed;
+  };
+  tell(directory(), Members{.members = {{.id = kA, .evicted = true}}, .position = {1, 9}});
+  EXPECT_EQ(reported(), 0);
+  agent.on_saved(agent.state().value_or(agent::SavedState{}).members.position.index);
+  EXPECT_EQ(reported(), 9);
+}
+
 TEST_F(SharedHistory, AThreadGivesTheLatestPlaceThatAnyHasSeen) {
   agent.keep_up_with({1, 9});
   agent.keep_up_with({1, 5});

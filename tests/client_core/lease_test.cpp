@@ -169,6 +169,62 @@ TEST_F(Leases, OneThatIsNewerThanTheyKnowOfCan) {
   EXPECT_EQ(network.noted("host_link_vouched_for"), 1);
 }
 
+/// The only shard that knew of the lease gives way to a new one.
+class NewShards : public Leases {
+ protected:
+  static constexpr Instant kJoined{500s};  // On the leader's clock.
+
+  void SetUp() override {
+    turn();
+    hear_leader(1, kJoined, kA);
+    welcome(kA, Standing::kNew);
+    answer_renewals(kA);
+  }
+  void hear_leader(uint64_t term, Instant stamp, ShardId only) {
+    network.take_one<Enrol>(directory());
+    tell(directory(), Enrolled{.client = kSelf, .at = {.position = {term, 1}}, .stamp = stamp});
+    tell(directory(), Members{true, {member(only)}});
+  }
+  void replace_shard() {
+    tell(directory(), Members{.members = {{.id = kA, .evicted = true}, member(kB)}, .position = {1, 9}});
+    welcome(kB, Standing::kNew);
+    EXPECT_THAT(network.take<Renew>(link(kB)), testing::IsEmpty());
+  }
+};
+
+TEST_F(NewShards, TheLeaderVouches) {
+  replace_shard();
+  hear_leader(1, kJoined + 2s, kB);
+  answer_renewals(kB);
+  pass(2 * settings.host_lease);
+  EXPECT_TRUE(client.lease().held());
+}
+
+TEST_F(NewShards, UnlessTheLeaseHasRunOutByItsClock) {
+  replace_shard();
+  hear_leader(1, kJoined + settings.host_lease, kB);
+  EXPECT_FALSE(client.lease().held());
+}
+
+TEST_F(NewShards, OrItIsAnotherLeader) {
+  replace_shard();
+  hear_leader(2, kJoined + 2s, kB);
+  EXPECT_FALSE(client.lease().held());
+}
+
+TEST_F(NewShards, OrAShardHasSeenTheLeaseRunOut) {
+  cut(link(kA));
+  welcome(kA, Standing::kNew);
+  EXPECT_FALSE(client.lease().held());
+}
+
+TEST_F(NewShards, TheClientTellsTheLeaderThatItHasDroppedTheOldOne) {
+  tell(directory(), Members{.members = {{.id = kA, .evicted = true}}, .position = {1, 9}});
+  EXPECT_EQ(link(kA), kNoLink);
+  pass(1s, false);
+  EXPECT_EQ(network.take_one<Presence>(directory()).followed, 9);
+}
+
 TEST_F(Leases, InAnEmptyPoolTheLeaseBeginsWithTheFirstServer) {
   renew();
   enrol({});

@@ -45,6 +45,63 @@ TEST_F(Judging, ADirectoryInTheMinorityEvictsNobodyAndSaysWhy) {
   EXPECT_EQ(status()["evictions_stopped"], nullptr);
 }
 
+TEST_F(Judging, ANewLeaderWaitsForPortsThatComeBackOneAfterAnother) {
+  begin(8);
+  for (FakeShard& one : shards) set_state(one.join.profile.server, State::kPaused);
+  kill_leader();
+  for (FakeShard& one : shards) {
+    if (one.join.profile.server >= "s4") run_for(1500ms);
+    set_state(one.join.profile.server, State::kRunning);
+  }
+  run_for(5s);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(Judging, ButNotForEverForOneThatStaysDown) {
+  begin(8);
+  for (const char* name : {"s6", "s7"}) set_state(name, State::kPaused);
+  kill_leader();
+  run_for(1s);
+  set_state("s6", State::kRunning);
+  run_until([&] { return evictions() == 1; }, 5 * settings.grace());
+  EXPECT_TRUE(has_stayed("s6"));
+}
+
+/// The leader is with zone b, and misses the larger zone a. A client reaches both.
+class SmallerZone : public Judging {
+ protected:
+  void SetUp() override {
+    start(0);
+    for (const std::string name : {"a0", "a1", "a2", "b0", "b1"})
+      add_server(name, {.zone = name.substr(0, 1)});
+    run_for(1s);
+    create("r", 8192);
+    run_for(3s);
+    client_ = leader().connect(Role::kClient, now);
+    std::ignore = ask<Enrolled>(client_, Enrol{.nonce = 1});
+    for (FakeShard& one : shards) one.reaches_directory = one.join.profile.zone == "b";
+  }
+  void go_on() {
+    for (const Instant end = now + 10s; now < end; run_for(1s))
+      deliver(leader().directory, client_, Presence{}, now);
+  }
+
+ private:
+  LinkId client_{};
+};
+
+TEST_F(SmallerZone, TakesOverIfTheZonesAreCutApart) {
+  for (const char* name : {"b0", "b1"}) shard(name).cannot_hear = {"a0", "a1", "a2"};
+  go_on();
+  EXPECT_EQ(evictions(), 3);
+  EXPECT_EQ(status()["pages_unavailable"], 0);
+}
+
+TEST_F(SmallerZone, DoesNotIfOnlyTheLeaderIsCutOff) {
+  go_on();
+  EXPECT_EQ(evictions(), 0);
+}
+
 class LostZone : public Judging {
  protected:
   /// Five of eight servers fall silent, and the leader goes on hearing `heard` of three clients for `span`.

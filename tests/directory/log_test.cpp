@@ -172,6 +172,22 @@ TEST_F(Logs, AStoppingLeaderFinishesItsMovesAndHandsOverAtOnce) {
   run_until([&] { return status_of("s0")["state"] == "drained"; });
 }
 
+TEST_F(Logs, AStoppingLeaderLeavesNoShardWaitingForTheEndOfAMove) {
+  start(4);
+  create("r", 4096);
+  for (FakeProcess& process : processes) process.running = process.directory.leads();
+  copying = false;
+  admin({{"command", "drain"}, {"server", "s0"}});
+  Directory& old = leader().directory;
+  old.begin_stop();
+  copying = true;
+  run_until([&] { return old.stopped(); });
+  run_for(1s);
+  for (const FakeShard& one : shards) {
+    for (const auto& [range, run] : one.runs.entries(kEverything)) EXPECT_EQ(run.phase(), Phase::kWhole);
+  }
+}
+
 TEST_F(Logs, SnapshotsBoundEtcdAndServeALateStandby) {
   settings.snapshot_log_bytes = 4096;
   start(4);

@@ -108,6 +108,14 @@ TEST_F(RetiredWriter, HoldsUpEverybodyIfItsShardDoesNotNameIt) {
   EXPECT_FALSE(fence_ends({{"host", raw(other.id)}}));
 }
 
+TEST_F(RetiredWriter, HoldsUpNobodyElseUnderANewLeader) {
+  const Task other = join("17", "other");
+  leave_with_a_held_write();
+  kill_leader();
+  EXPECT_TRUE(fence_ends({{"host", raw(other.id)}}));
+  EXPECT_TRUE(takes_over("other"));
+}
+
 TEST_F(RetiredWriter, StillHoldsUpItsNameUnderALeaderThatNeverKnewIt) {
   leave_with_a_held_write();
   add_directory();

@@ -60,6 +60,34 @@ TEST_F(Takeovers, OneWaitsForEvictedServersThatKnowItsPredecessor) {
   for (const char* name : {"running", "left"}) EXPECT_TRUE(takes_over(name)) << name;
 }
 
+TEST_F(Takeovers, NorDoesANewLeaderWaitForNamesThatHadStopped) {
+  leave(enrol("finished"));
+  const LinkId other = enrol("other");
+  lose_both_holders();
+  leave(other);
+  kill_leader();
+  EXPECT_TRUE(takes_over("finished"));
+  EXPECT_TRUE(takes_over("new"));
+}
+
+TEST_F(Takeovers, ANameIsStoredUntilItHasStoppedAndOutlastsASnapshot) {
+  const LinkId leaving = enrol("left");
+  lose_both_holders();
+  leave(leaving);
+  Table restored;
+  table().describe([&](const Change& change) { restored.restore(change); });
+  EXPECT_GT(restored.retirees().index_for("left"), restored.retirees().mark().stopped);
+  EXPECT_LE(restored.retirees().index_for("new"), restored.retirees().mark().stopped);
+  bring_them_back();
+  run_until([&] { return table().retirees().listed().empty(); });
+}
+
+TEST(Retirees, TooManyStandForEveryName) {
+  Retirees retirees;
+  for (uint64_t id = 1; id <= Retirees::kMost + 1; ++id) retirees.take(Retiree{ClientId{id}, id});
+  EXPECT_EQ(retirees.index_for("any"), Retirees::kMost + 1);
+}
+
 TEST_F(Takeovers, ANewLeaderWaitsForPredecessorsThatItNeverKnew) {
   const LinkId leaving = enrol("left");
   lose_both_holders();

@@ -57,7 +57,8 @@ std::optional<std::string> watch(RunningAgent& agent, size_t threads, AgentState
     RunningAgent::Condition found = agent.condition();
     if (found.end) return found.end;
     if (found.revision != last.revision) {
-      if (const AgentState state = agent.state(); !state.threads.empty()) file.save(state);
+      if (const AgentState state = agent.state(); !state.threads.empty() && file.save(state))
+        agent.on_saved(state);
     }
     if (found.ids.size() == threads && std::exchange(told, found.ids) != found.ids) {
       for (const ClientId id : told) log(fmt::format("joined the pool as client {}", raw(id)));

@@ -75,6 +75,16 @@ AgentState RunningAgent::state() {
   return all;
 }
 
+void RunningAgent::on_saved(const AgentState& state) {
+  for (const agent::SavedState& saved : state.threads) {
+    for (AgentThread& thread : threads_) {
+      thread.tell([nonce = saved.nonce, index = saved.members.position.index](Agent& agent) {
+        if (agent.nonce() == nonce) agent.on_saved(index);
+      });
+    }
+  }
+}
+
 AgentState RunningAgent::stop() {
   AgentState all;
   bool needed = false;

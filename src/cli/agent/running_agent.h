@@ -36,6 +36,7 @@ class RunningAgent {
   void start(Duration polling);
   [[nodiscard]] Condition condition();
   [[nodiscard]] AgentState state();
+  void on_saved(const AgentState& state);
   /// /metrics and /health.
   [[nodiscard]] HttpPages pages();
 

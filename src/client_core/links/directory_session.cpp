@@ -74,6 +74,11 @@ void DirectorySession::close() {
   answer_due_ = kNever;
 }
 
+void DirectorySession::enrol_again(Instant now) {
+  close();
+  if (!disowned_) due_ = now;
+}
+
 bool DirectorySession::fail(CloseReason reason, Instant now) {
   close();
   const size_t count = profile_.directories.size();
@@ -106,6 +111,7 @@ Instant DirectorySession::on_turn(Instant now) {
                       shards_.take_troubles(now),
                       shards_.take_busy()};
     presence.stamp = leaders_time(now);
+    presence.followed = std::min(followed_, remembered_);
     user_.report_waits(presence);
     network_.send(link_, presence);
     plan_presence(now);

@@ -48,11 +48,19 @@ class DirectorySession {
   void resume(const Enrolled& enrolled);
   /// The directory has named shards or regions as they were at `position`.
   void on_told(Position position);
+  /// The client has dropped the shards that were evicted by `index`.
+  void on_members(uint64_t index) { followed_ = index; }
+  [[nodiscard]] uint64_t followed() const { return followed_; }
+  /// A later process may take over this id, and know of evictions only up to `index`.
+  void set_remembered(uint64_t index) { remembered_ = index; }
   /// It dials no directory again.
   void on_disowned(const Disowned& disowned);
   void on_echo(Instant stamp, Instant now);
   /// A time that the leader's clock has surely reached, or zero if it has told none.
   [[nodiscard]] Instant leaders_time(Instant now) const;
+  [[nodiscard]] LeadersWord::Stamp stamp() const { return {seen_.position.term, stamp_}; }
+  /// A leader answers that only once it has shown that it still leads.
+  void enrol_again(Instant now);
   /// Closes the link and moves on to the next directory. True if that ends a round in which none
   /// answered and one refused the key.
   bool fail(CloseReason reason, Instant now);
@@ -79,6 +87,8 @@ class DirectorySession {
   size_t next_ = 0;  ///< Indexes the directory that is dialled, or will be.
   size_t failures_ = 0;
   uint64_t last_tag_ = 0;
+  uint64_t followed_ = 0;
+  uint64_t remembered_ = UINT64_MAX;
   Instant due_ = Instant::min();  ///< When to dial, or to send Presence.
   Instant answer_due_ = kNever;
   Instant stamp_{};       ///< The latest reading of its clock that the leader has sent.

@@ -127,7 +127,7 @@ void ShardLinks::close_all(Instant now) {
 }
 
 void ShardLinks::ask(ShardLink& link, Instant now) {
-  link.question = {now, ++order_};
+  link.question = {now, ++order_, leaders_word_.latest()};
   link.gauge.on_asked(now);
   wake_ = std::min(wake_, now + settings_.link_timeout);
 }
@@ -230,14 +230,25 @@ void ShardLinks::count_renewal(ShardLink& link, Duration left, Instant now) {
   const ShardLink::Question question = std::exchange(link.question, {}).value_or(ShardLink::Question{});
   changed_ = changed_ || !lease_.held();
   lease_.extend(question.sent + left - settings_.drift_over(left), now);
+  leaders_word_.on_renewed(link.shard, question.leaders_stamp, left - settings_.drift_over(left));
   if (left > Duration{}) renewed_ = std::max(renewed_, question.order);
   // A guest has only the latest vouchers, so what is left of a longer lease is of no more use.
   if (link.kind().relays) lease_.shorten(question.sent + link.lease_length);
-  if (unvouched_ == 0) return;
   // Only a renewal asked for after the welcome counts. An earlier one may be from before a pause that
   // stopped this client's clock, and that pause may be why the shard has no lease.
+  vouch_for_those_before(question.order, now);
+}
+
+void ShardLinks::take_leaders_word(uint64_t order, Instant now) {
+  if (!may_leader_vouch()) return;
+  network_.note("host_vouched_for_by_leader");
+  vouch_for_those_before(order, now);
+}
+
+void ShardLinks::vouch_for_those_before(uint64_t order, Instant now) {
+  if (unvouched_ == 0) return;
   for (auto& [shard, waiting] : links_) {
-    if (waiting.state != State::kUnvouched || waiting.welcomed > question.order) continue;
+    if (waiting.state != State::kUnvouched || waiting.welcomed > order) continue;
     network_.note("host_link_vouched_for");
     make_ready(waiting, now);
   }

@@ -8,6 +8,7 @@
 
 #include "client_core/common/connection_user.h"
 #include "client_core/common/lease.h"
+#include "client_core/links/leaders_word.h"
 #include "client_core/links/link_allowance.h"
 #include "client_core/links/link_kind.h"
 #include "client_core/outcomes.h"
@@ -29,6 +30,7 @@ struct ShardLink {
   struct Question {
     Instant sent{};
     uint64_t order = 0;  ///< Among all questions and welcomes, since the clock may stand still.
+    LeadersWord::Stamp leaders_stamp;
   };
 
   [[nodiscard]] const LinkKind& kind() const { return kind_of_link_to(shard); }
@@ -132,6 +134,12 @@ class ShardLinks {
   [[nodiscard]] bool all_ready() const { return ready_ == links_.size(); }
   /// Every member has said that it has no lease for this client, so none is left to vouch for the others.
   [[nodiscard]] bool all_unvouched() const { return unvouched_ > 0 && unvouched_ == links_.size(); }
+  void on_leaders_stamp(LeadersWord::Stamp stamp) { leaders_word_.on_stamp(stamp); }
+  [[nodiscard]] bool may_leader_vouch() const {
+    return !empty() && leaders_word_.holds(links_.begin()->first);
+  }
+  /// The leader's latest stamp is from after order() was `order`, and it still led then.
+  void take_leaders_word(uint64_t order, Instant now);
   /// Any question that is asked from now on has a higher Question::order.
   [[nodiscard]] uint64_t order() const { return order_; }
   /// Whether a shard has renewed the lease at a question that was asked after order() was `order`.
@@ -161,6 +169,7 @@ class ShardLinks {
   void plan_renewal(ShardLink& link, Instant now);
   void hasten_renewal(ShardLink& link, Instant now);
   void count_renewal(ShardLink& link, Duration left, Instant now);
+  void vouch_for_those_before(uint64_t order, Instant now);
   void seek_vouchers(Instant now);
   void send_probe(ShardLink& link, Instant now);
   void excuse_own_pause(Instant now);
@@ -183,6 +192,7 @@ class ShardLinks {
   size_t ready_ = 0;
   size_t unvouched_ = 0;
   std::vector<Voucher> vouchers_;  ///< From an agent. They outlive its links.
+  LeadersWord leaders_word_;
   bool vouchers_wanted_ = false;
   bool changed_ = false;
   bool knows_members_ = false;

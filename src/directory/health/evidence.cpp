@@ -1,5 +1,6 @@
 #include "directory/health/evidence.h"
 
+#include "directory/planning/capacity.h"
 #include "protocol/health_timing.h"
 
 namespace pagepool::directory {
@@ -51,11 +52,29 @@ bool Reports::hears_half() const {
   for (const auto& [id, server] : table.servers()) {
     if (watch.is_in_touch(server)) {
       ++heard;
-    } else if (!server.members.empty() && server.usage.copies > 0) {
-      ++missed;  // An empty one may well have been switched off.
+    } else if (is_missed(server)) {
+      ++missed;
     }
   }
   return heard >= missed;
+}
+
+bool Reports::is_missed(const ServerEntry& server) const {
+  return !server.members.empty() && server.usage.copies > 0 && !watch.is_in_touch(server);
+}
+
+bool Reports::are_missed_of_no_use() const {
+  const auto is_cut_off = [&](const ShardEntry* shard) {
+    return std::ranges::all_of(shard->partners, [&](const auto& partner) {
+      return watch.is_in_touch(partner.first) &&
+             std::ranges::binary_search(watch.contact(partner.first).suspects, shard->id());
+    });
+  };
+  return std::ranges::all_of(table.servers(), [&](const auto& listed) {
+    const ServerEntry& server = listed.second;
+    return !is_missed(server) ||
+           (std::ranges::all_of(server.members, is_cut_off) && !holds_only_copy(table, server));
+  });
 }
 
 bool Reports::has_partner_in_touch(const ShardEntry& shard) const {
@@ -83,12 +102,12 @@ bool Reports::is_heard_by_partners(const ServerEntry& server) const {
 }
 
 bool Reports::is_missed_alone(const ServerEntry& server) const {
-  const auto is_missed = [&](const ServerEntry& one) {
+  const auto is_partly_missed = [&](const ServerEntry& one) {
     return std::ranges::any_of(one.members,
                                [&](const ShardEntry* shard) { return !watch.is_in_touch(shard->id()); });
   };
-  return is_missed(server) && std::ranges::none_of(server.partners, [&](const auto& partner) {
-           return is_missed(table.servers().at(partner.first));
+  return is_partly_missed(server) && std::ranges::none_of(server.partners, [&](const auto& partner) {
+           return is_partly_missed(table.servers().at(partner.first));
          });
 }
 
@@ -126,10 +145,36 @@ Minority::Minority(const Reports& reports)
       clients_(std::ranges::count(reports.table.clients(), ClientId{},
                                   [](const auto& client) { return client.second.agent; })) {}
 
+void Minority::observe(const Reports& reports) {
+  const bool were_of_no_use = std::exchange(are_missed_of_no_use_, reports.are_missed_of_no_use());
+  if (were_of_no_use && !are_missed_of_no_use_) heard_.clear();
+}
+
 void Minority::on_presence(const Reports& reports, const ClientRecord& client, const Presence& presence) {
   if (client.agent != ClientId{} || reports.watch.now() <= proof_from_) return;
   // Without a lease it has no links to speak of.
-  if (presence.expired || misses_the_same(reports, presence)) heard_.insert(client.id);
+  if (presence.expired || are_missed_of_no_use_ || misses_the_same(reports, presence))
+    heard_.insert(client.id);
+}
+
+void Stragglers::on_cut_off(const Reports& reports, Instant since) {
+  missed_since_ = since;
+  servers_.clear();
+  for (const auto& [id, server] : reports.table.servers()) {
+    if (reports.is_missed(server)) servers_.push_back(id);
+  }
+}
+
+// A new leader cannot know how long the fault had lasted before its election, so this takes the longest.
+void Stragglers::observe(const Reports& reports) {
+  const Instant now = reports.watch.now();
+  std::erase_if(servers_, [&](ServerId id) {
+    const auto listed = reports.table.servers().find(id);
+    if (listed == reports.table.servers().end()) return true;
+    if (reports.watch.is_in_touch(listed->second) && now - missed_since_ > reports.settings.grace())
+      awaited_until_ = now + reports.watch.long_silence();
+    return !reports.is_missed(listed->second);
+  });
 }
 
 void History::observe(const Reports& reports) {
@@ -139,14 +184,27 @@ void History::observe(const Reports& reports) {
   } else if (!minority) {
     minority.emplace(reports);
   }
+  if (minority) minority->observe(reports);
   if (!minority || minority->hears_most_clients()) {
     cut_off_since.reset();
   } else {
     cut_off_since = cut_off_since.value_or(now);
     reconnected_by = settled_after(reports, now - *cut_off_since);
+    stragglers_.on_cut_off(reports, *cut_off_since);
   }
   observe_servers(reports);
   observe_links(reports);
+  spare_stragglers(reports);
+}
+
+void History::spare_stragglers(const Reports& reports) {
+  stragglers_.observe(reports);
+  for (const ServerId id : stragglers_.servers()) {
+    Instant& spared_until = servers.at(id).spared_until;
+    spared_until = std::max(
+        spared_until, std::min(stragglers_.awaited_until(), reports.watch.now() + reports.watch.tick()));
+  }
+  links_settled_by = std::max(links_settled_by, stragglers_.awaited_until());
 }
 
 Duration History::measure_pool(const Table& table, Instant now) {

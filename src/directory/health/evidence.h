@@ -34,6 +34,11 @@ struct Reports {
   const Settings& settings;
 
   [[nodiscard]] bool hears_half() const;
+  /// It has copies, and the leader hears none of its shards. An empty one may well have been switched off.
+  [[nodiscard]] bool is_missed(const ServerEntry& server) const;
+  /// The servers that the leader misses can serve no page, and their eviction would take none out of service:
+  /// all their partners are in touch, and suspect them.
+  [[nodiscard]] bool are_missed_of_no_use() const;
   [[nodiscard]] bool has_partner_in_touch(const ShardEntry& shard) const;
   /// By most of its partners that are in touch. A full port silences many links, so if its server is busy, by
   /// all of them, until the directory's own silence has been long.
@@ -93,7 +98,9 @@ class Minority {
  public:
   explicit Minority(const Reports& reports);
 
-  /// A client that still reaches the servers which the leader misses shows that the fault is the leader's.
+  void observe(const Reports& reports);
+  /// A client that still reaches the servers which the leader misses shows that the fault is the leader's,
+  /// unless those servers are of no use to it.
   void on_presence(const Reports& reports, const ClientRecord& client, const Presence& presence);
   [[nodiscard]] bool hears_most_clients() const { return 2 * heard_.size() > clients_; }
 
@@ -101,6 +108,23 @@ class Minority {
   Instant proof_from_;  ///< By then a client that does not hear the leader has given up its link.
   size_t clients_;      ///< Without guests, for whom their agents speak.
   absl::btree_set<ClientId> heard_;
+  bool are_missed_of_no_use_ = false;
+};
+
+/// The servers that have yet to come back from a time in which the leader missed most, as every new one does.
+/// One that comes back late shows that the network is still settling, so the others get more time.
+class Stragglers {
+ public:
+  /// The leader has missed most servers since `since`.
+  void on_cut_off(const Reports& reports, Instant since);
+  void observe(const Reports& reports);
+  [[nodiscard]] const std::vector<ServerId>& servers() const { return servers_; }
+  [[nodiscard]] Instant awaited_until() const { return awaited_until_; }
+
+ private:
+  std::vector<ServerId> servers_;
+  Instant missed_since_{};
+  Instant awaited_until_ = Instant::min();
 };
 
 /// None of it is committed, so a new leader starts afresh.
@@ -133,6 +157,9 @@ struct History {
  private:
   void observe_servers(const Reports& reports);
   void observe_links(const Reports& reports);
+  void spare_stragglers(const Reports& reports);
+
+  Stragglers stragglers_;
 };
 
 }  // namespace pagepool::directory

@@ -308,13 +308,12 @@ bool Drainer::is_safe_to_switch_off(const ServerEntry& server) const {
   if (!server.is_draining() || copies_left_on(server) > 0) return false;
   // A primary that has not heard of an eviction may still be using the evicted shard.
   uint64_t emptied_at = term_.table.totals().last_eviction;
-  for (const ShardEntry* shard : server.members) emptied_at = std::max(emptied_at, shard->changed_at);
-  // Until a primary hears that its backup has moved, it needs the old one for every access.
-  return std::ranges::all_of(term_.table.shards(), [&](const auto& listed) {
-    const auto& [id, shard] = listed;
-    if (shard.evicted() || term_.watch.has_lost_touch(id)) return true;
-    return term_.watch.contact(id).followed >= std::min(emptied_at, shard.changed_at);
-  });
+  for (const ShardEntry* shard : server.members) {
+    if (shard->witnessed > 0) return false;
+    emptied_at = std::max(emptied_at, shard->changed_at);
+  }
+  // Until a primary hears that its backup or witness has changed, it needs the old one for every access.
+  return term_.watch.have_followed_runs(term_.table, emptied_at);
 }
 
 }  // namespace pagepool::directory

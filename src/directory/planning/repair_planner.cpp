@@ -92,7 +92,7 @@ PageKey RepairPlanner::repair_first(Range range) {
   std::optional<Placement> repaired;
   while (true) {
     repaired = transition::repair(placement, term_.fates(), recruit_for_range, term_.table.next_epoch(),
-                                  [&](ShardId survivor) { return find_witness(survivor); });
+                                  [&](ShardId survivor) { return witnesses_.find(survivor); });
     const Placement& after = repaired ? *repaired : placement;
     if (!has_vacancy(after)) break;
     // The last free pages of a pool may lie in pieces of any size, and all of them may be needed.
@@ -121,22 +121,6 @@ ShardId RepairPlanner::recruit(uint64_t pages, ShardId beside, bool urgent, cons
                                               .repairs = true,
                                               .lineage = &lineage});
   return chosen != nullptr ? chosen->id() : kNoShard;
-}
-
-// It needs no room. It is of use only if it outlives the survivor, and reads wait for it if it stalls.
-ShardId RepairPlanner::find_witness(ShardId survivor) {
-  const ServerEntry& own = *term_.table.shard(survivor).server;
-  const auto drawbacks = [&](const ServerEntry& server) {
-    return std::pair(server.zone() == own.zone(), server.is_draining());
-  };
-  const ServerEntry* best = nullptr;
-  for (const ServerEntry* server : chooser_.ready_servers()) {
-    if (server == &own || server->members.empty() || server->is_sick() ||
-        term_.watch.cut_link(own.record.id, server->record.id) != Watch::CutLink::kNone)
-      continue;
-    if (best == nullptr || drawbacks(*server) < drawbacks(*best)) best = server;
-  }
-  return best != nullptr ? best->members[raw(survivor) % best->members.size()]->id() : kNoShard;
 }
 
 void RepairPlanner::forget_unnamed() {

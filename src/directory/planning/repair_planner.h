@@ -1,6 +1,6 @@
 #pragma once
 
-#include "directory/planning/chooser.h"
+#include "directory/planning/witnesses.h"
 
 namespace pagepool::directory {
 
@@ -26,6 +26,7 @@ class RepairPlanner {
   /// The run has lost its incoming backup, and gets another when one can be had.
   void seek_backup(Range range) { wanting_.assign(range, {}); }
   void adopt(ShardId sender, const Adopt& request);
+  [[nodiscard]] Witnesses& witnesses() { return witnesses_; }
 
  private:
   void follow_evictions();
@@ -33,11 +34,11 @@ class RepairPlanner {
   /// Repairs the front of the first run in `range`, and returns the key after it.
   [[nodiscard]] PageKey repair_first(Range range);
   [[nodiscard]] ShardId recruit(uint64_t pages, ShardId beside, bool urgent, const Lineage& lineage);
-  [[nodiscard]] ShardId find_witness(ShardId survivor);
   void forget_unnamed();
 
   Term& term_;
   Chooser& chooser_;
+  Witnesses witnesses_{term_, chooser_};
   size_t runs_left_ = 0;          ///< In this turn.
   std::vector<ShardId> evicted_;  ///< The shards whose runs have yet to be looked at, from the back.
   PageKey cursor_ = 0;            ///< In the runs of the last of them.

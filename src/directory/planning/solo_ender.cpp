@@ -12,7 +12,7 @@ constexpr ptrdiff_t kMostUnreached = 4;
 
 }  // namespace
 
-void SoloEnder::run() {
+void SoloEnder::run(LastReaders& readers) {
   const Table& table = term_.table;
   if (table.damaged_pages() == 0) return marks_.clear();
   if (term_.views.is_behind()) return;
@@ -43,6 +43,15 @@ void SoloEnder::run() {
       change("witness_released", range, transition::release_witness(run, term_.fates(), table.next_epoch()));
       continue;
     }
+    if (may_survivor_serve(run) && readers.have_given_up(run.lineage.survivor)) {
+      change("survivor_released", range,
+             transition::release_survivor(run, term_.fates(), table.next_epoch()));
+      continue;
+    }
+    if (const ShardId witness = new_witness_for(run); witness != kNoShard) {
+      change("witness_named_again", range, transition::name_witness(run, witness, table.next_epoch()));
+      continue;
+    }
     auto after = transition::end_solo(run, term_.fates(), table.next_epoch());
     if (!after || !is_known_to_survivor(run)) continue;
     change("solo_ended", range, std::move(*after));
@@ -65,12 +74,12 @@ bool SoloEnder::is_incoming_a_burden(const Placement& run) const {
          std::ranges::count_if(run.lineage.partial_backups, is_suspect) <= kMostUnreached;
 }
 
-// It gets no successor in the role: a survivor that reaches none of them would never read.
 bool SoloEnder::is_witness_a_burden(const Placement& run) const {
   const ShardId witness = run.lineage.witness;
   if (witness == kNoShard || run.phase() != Phase::kAlone || !term_.watch.is_in_touch(run.primary))
     return false;
-  return term_.table.member(witness) == nullptr || term_.table.shard(run.lineage.former).record.dead ||
+  return term_.table.member(witness) == nullptr || term_.table.shard(witness).server->is_draining() ||
+         term_.table.shard(run.lineage.former).record.dead ||
          std::ranges::binary_search(term_.watch.contact(run.primary).suspects, witness);
 }
 
@@ -78,6 +87,18 @@ bool SoloEnder::has_witness_stopped(const Placement& run) const {
   const ShardId witness = run.lineage.witness;
   return run.awaits_sources() && term_.table.member(witness) != nullptr &&
          term_.watch.contact(witness).followed >= term_.table.totals().last_eviction;
+}
+
+bool SoloEnder::may_survivor_serve(const Placement& run) const {
+  return run.awaits_sources() && run.lineage.was_alone() &&
+         term_.fates()(run.lineage.survivor) == transition::Fate::kAway;
+}
+
+ShardId SoloEnder::new_witness_for(const Placement& run) {
+  const bool needs_one = run.phase() == Phase::kAlone && run.lineage.witness == kNoShard &&
+                         !term_.table.shard(run.lineage.former).record.dead;
+  if (!needs_one || !term_.watch.is_in_touch(run.primary)) return kNoShard;
+  return repairer_.witnesses().find_reached(run.primary);
 }
 
 // The mark holds still until it is reached, since a shard that is busy with repairs is always a little

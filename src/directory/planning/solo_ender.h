@@ -1,22 +1,20 @@
 #pragma once
 
 #include "directory/planning/repair_planner.h"
+#include "directory/term/last_readers.h"
 #include "directory/term/trigger.h"
 
 namespace pagepool::directory {
 
 /// Follows the survivors that have had no backup, since a run can be merged without its survivor only once
-/// that can no longer read. It takes `solo` and the witness off a run whose survivor knows that it has a
-/// backup again, and the witness off a merge when its grants have run out, or off a survivor that it holds
-/// up.
-/// It also dismisses an incoming backup that the survivor cannot reach, whose grant every read would wait
-/// for.
+/// nobody can read from that. It gives them witnesses, and takes away a witness or an incoming backup whose
+/// grants would hold up their reads. docs/protocol/recovery.md has the rules.
 class SoloEnder {
  public:
   SoloEnder(Term& term, RepairPlanner& repairer) : term_(term), repairer_(repairer) {}
 
   /// Looks at a bounded number of runs.
-  void run();
+  void run(LastReaders& readers);
 
  private:
   /// A shard that has settled `index` knows of each of its placements up to `horizon`.
@@ -28,6 +26,9 @@ class SoloEnder {
   [[nodiscard]] bool is_incoming_a_burden(const Placement& run) const;
   [[nodiscard]] bool is_witness_a_burden(const Placement& run) const;
   [[nodiscard]] bool has_witness_stopped(const Placement& run) const;
+  [[nodiscard]] bool may_survivor_serve(const Placement& run) const;
+  /// None if the run needs none, or none can be had yet.
+  [[nodiscard]] ShardId new_witness_for(const Placement& run);
   [[nodiscard]] bool is_known_to_survivor(const Placement& run);
 
   Term& term_;

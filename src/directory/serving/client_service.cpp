@@ -160,6 +160,7 @@ void ClientService::on_heard(std::span<const GuestStamp> stamps) {
 void ClientService::on_presence(ClientId client, const Presence& presence) {
   Attendance& attendance = attendance_.at(client);
   hear(attendance, presence.stamp, presence.expired);
+  last_readers_.on_presence(index_.record(client), presence);
   waits_.add(presence.waits, term_.now());
   term_.outbox.send(attendance.link, Presence{.expired = presence.expired, .stamp = term_.now()});
 }
@@ -201,14 +202,19 @@ void ClientService::dismiss(ClientId client) {
   attendance_.erase(client);
 }
 
-void ClientService::erase(ClientId id, std::vector<ClientId> ids) {
+void ClientService::erase(ClientId id, std::vector<ClientId> ids, bool has_left) {
   const ClientRecord& record = index_.record(id);
-  Retirements::Retiree retiree{std::move(ids), record.name};
-  if (const std::string* job = jobs_.job_of(record)) retiree.job = *job;
+  const std::string* job = jobs_.job_of(record);
+  Retiree retiree{.id = id,
+                  .ids = std::move(ids),
+                  .name = record.name,
+                  .job = job != nullptr ? *job : "",
+                  .has_told_job = job != nullptr,
+                  .may_read = !has_left && last_readers_.may_read(record)};
+  if (has_left) last_readers_.on_left(record);
   index_.remove(record);
   jobs_.on_retired(id);
-  term_.retire_client(id);
-  retirements_.add(id, std::move(retiree));
+  retirements_.retire(std::move(retiree));
 }
 
 void ClientService::retire(ClientId client, bool is_fenced) {
@@ -220,7 +226,7 @@ void ClientService::retire(ClientId client, bool is_fenced) {
     const auto present = attendance_.find(id);
     const bool knows_id = present != attendance_.end() && present->second.knows_id;
     if (is_fenced && !knows_id) term_.record(FencedNonce{index_.record(id).nonce});
-    erase(id, ids);
+    erase(id, ids, !is_fenced);
     if (present == attendance_.end()) continue;
     LinkId& link = present->second.link;
     if (link != kNoLink) term_.outbox.send(link, Enrolled{id, true});
@@ -238,6 +244,7 @@ void ClientService::time_out(ClientId client) {
                                                 raw(client_id(record)), record.name));
   term_.views.on_timed_out(client);
   term_.record(record);
+  retirements_.on_timed_out();
   index_.add(record);
   dismiss(client);
 }
@@ -263,7 +270,7 @@ void ClientService::on_take_over(LinkId link, ClientId client, uint64_t tag) {
   for (const ClientId id : earlier) shut_out(id, ", because its name is taken over", link);
   // It may wait even if there is none: one that has just left or been fenced may still have a write under
   // way.
-  takeovers_[link] = {tag, own.name, retirements_.index_for(own.name)};
+  takeovers_[link] = {tag, own.name, retirements_.retirees().index_for(own.name)};
 }
 
 void ClientService::answer_takeovers() {
@@ -373,9 +380,9 @@ ClientService::JobFence ClientService::fence(const Job& job) {
 
 bool ClientService::has_stopped(const Job& job, uint64_t index) {
   term_.watch.on_waiting();
-  const auto may_be_in = [&](const Retirements::Retiree& writer) {
-    return !writer.job ||
-           jobs_.is_in({.name = writer.name, .job = *writer.job, .has_told_job = true}, job.name);
+  const auto may_be_in = [&](const Retiree& writer) {
+    return !writer.has_told_job ||
+           jobs_.is_in({.name = writer.name, .job = writer.job, .has_told_job = true}, job.name);
   };
   return caches_.have_retired_stopped() && retirements_.have_stopped(index, may_be_in);
 }

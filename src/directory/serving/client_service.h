@@ -7,6 +7,7 @@
 #include "directory/serving/client_jobs.h"
 #include "directory/serving/retirements.h"
 #include "directory/serving/wait_series.h"
+#include "directory/term/last_readers.h"
 #include "directory/term/term.h"
 
 namespace pagepool::directory {
@@ -93,6 +94,7 @@ class ClientService {
   /// It stops at `most` members.
   [[nodiscard]] Roll roll_of(const Job& job, size_t most = SIZE_MAX) const;
 
+  [[nodiscard]] LastReaders& last_readers() { return last_readers_; }
   [[nodiscard]] const ClientJobs& jobs() const { return jobs_; }
   /// The latest record of the client that has or had this id. It must be live or have timed out.
   [[nodiscard]] const ClientRecord& record(ClientId client) const { return index_.latest(client); }
@@ -103,7 +105,7 @@ class ClientService {
   struct Takeover {
     uint64_t tag = 0;
     std::string name;
-    uint64_t index = 0;  ///< From Retirements::index_for().
+    uint64_t index = 0;  ///< From Retirees::index_for().
   };
 
   struct FencedJob {
@@ -117,7 +119,7 @@ class ClientService {
   void retire(ClientId client, bool is_fenced);
   /// Takes one id out of the table. `ids` are all of its client's, or none if that may come back under
   /// another.
-  void erase(ClientId id, std::vector<ClientId> ids);
+  void erase(ClientId id, std::vector<ClientId> ids, bool has_left = false);
   [[nodiscard]] bool has_stopped(const Job& job, uint64_t index);
   [[nodiscard]] Instant last_in_touch(ClientId client) const;
   void hang_up(Attendance& attendance);
@@ -135,6 +137,7 @@ class ClientService {
   ClientIndex index_;
   ClientJobs jobs_;
   Retirements retirements_;
+  LastReaders last_readers_{term_.table, retirements_.retirees()};
   absl::node_hash_map<ClientId, Attendance> attendance_;  ///< Never iterated.
   /// Each live client, by its Attendance::in_touch.
   absl::btree_set<std::pair<Instant, ClientId>> by_silence_;

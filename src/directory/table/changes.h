@@ -242,9 +242,28 @@ struct FencedNonce {
   uint64_t nonce = 0;
 };
 
+/// What is left of a retired client while some shard may still serve it. From format level 4.
+struct Retiree {
+  ClientId id{};
+  uint64_t index = 0;         ///< Of its RetireClient.
+  std::vector<ClientId> ids;  ///< All that it has had. With none, its writes hold up every fence.
+  std::string name;
+  std::string job;
+  bool has_told_job = false;
+  bool may_read = false;  ///< It may still have links to shards.
+};
+
+/// How far retirements have taken hold. From format level 4.
+struct RetirementMark {
+  uint64_t stopped = 0;  ///< Every shard that can still serve knows of the retirements up to this index.
+  uint64_t unnamed = 0;  ///< A client that was retired by this index may have no Retiree.
+  std::vector<ClientId> writing;  ///< The Retirees that may have an unfinished write all the same. They rise.
+};
+
 /// A record replaces the one with its id.
-using Change = std::variant<Run, ServerRecord, ShardRecord, ClientRecord, RegionRecord, RebalanceOrder,
-                            FinishRegion, DropRegion, ForgetShard, ForgetServer, RetireClient, Pin, BeginTerm,
-                            Totals, EventRecord, TimeLed, SettingsRecord, DroppedRestore, FencedNonce>;
+using Change =
+    std::variant<Run, ServerRecord, ShardRecord, ClientRecord, RegionRecord, RebalanceOrder, FinishRegion,
+                 DropRegion, ForgetShard, ForgetServer, RetireClient, Pin, BeginTerm, Totals, EventRecord,
+                 TimeLed, SettingsRecord, DroppedRestore, FencedNonce, Retiree, RetirementMark>;
 
 }  // namespace pagepool

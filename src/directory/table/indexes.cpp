@@ -52,6 +52,12 @@ void Table::index_shards(Way way, Range range, const Placement& placement) {
   const bool in = way == Way::kIn;
   const bool repairing =
       !placement.has_two_copies() && placement.incoming != kNoShard && !placement.awaits_sources();
+  // A witness holds nothing, so it may have been forgotten.
+  if (placement.has_one_copy() && shards_.contains(placement.lineage.witness)) {
+    ShardEntry& witness = shards_.at(placement.lineage.witness);
+    witness.changed_at = totals_.index;
+    tally(in, witness.witnessed, range);
+  }
   for_each_named(placement, [&](ShardId id) {
     ShardEntry& shard = shards_.at(id);
     shard.changed_at = totals_.index;

@@ -42,6 +42,7 @@ void Table::describe_members(const std::function<void(const Change&)>& yield) co
   for (const Position start : terms_) yield(BeginTerm{start});
   for (const auto& [id, server] : servers_) yield(server.record);
   for (const auto& [id, shard] : shards_) yield(shard.record);
+  retirees_.describe(yield);
 }
 
 void Table::describe_regions(const std::function<void(const Change&)>& yield) const {

@@ -11,6 +11,7 @@
 #include "directory/table/client_lookup.h"
 #include "directory/table/fenced_nonces.h"
 #include "directory/table/layout_changes.h"
+#include "directory/table/retirees.h"
 
 namespace pagepool {
 
@@ -60,6 +61,7 @@ struct ShardEntry {
   uint64_t retained_copy = 0;  ///< Pages whose lineage names it although it has no assigned copy.
   uint64_t reusing = 0;        ///< Its retained copies' pages of runs in which it has a copy again.
   uint64_t repairing = 0;      ///< Pages that it is filling or being filled with, after an eviction.
+  uint64_t witnessed = 0;      ///< Pages that a survivor serves with it as their witness.
   uint64_t changed_at = 0;     ///< No run that names it, or did, has changed since this index.
   RangeSet runs;               ///< All that name it.
   absl::btree_map<ShardId, uint64_t> partners;  ///< Pages of which one is primary and the other has a copy.
@@ -160,6 +162,7 @@ class Table {
   /// Clients that were retired for silence, and have not been fenced since. Their clients may come back.
   [[nodiscard]] const std::map<ClientId, ClientRecord>& timed_out() const { return timed_out_; }
   [[nodiscard]] const FencedNonces& fenced_nonces() const { return fenced_nonces_; }
+  [[nodiscard]] const Retirees& retirees() const { return retirees_; }
   [[nodiscard]] const ClientLookup& client_lookup() const { return client_lookup_; }
   /// The record, live or timed out, with this id or else the next higher one. Null if there is none.
   [[nodiscard]] const ClientRecord* first_client_from(ClientId id) const;
@@ -194,6 +197,8 @@ class Table {
   void take(const ForgetShard& forget);
   void take(const ForgetServer& forget) { servers_.erase(forget.id); }
   void take(const RetireClient& retire);
+  void take(const Retiree& retiree) { retirees_.take(retiree); }
+  void take(const RetirementMark& mark) { retirees_.take(mark); }
   void take(const Pin& pin);
   void take(const BeginTerm& begin) { terms_.push_back(begin.start); }
   void take(const Totals& totals);
@@ -222,6 +227,7 @@ class Table {
   std::map<std::string, std::deque<EventRecord>> events_;
   std::vector<DroppedRestore> dropped_restores_;  ///< The latest, oldest first.
   FencedNonces fenced_nonces_;
+  Retirees retirees_;
   TimeLed time_led_;
   SettingsRecord settings_;
 

@@ -232,11 +232,13 @@ std::optional<Placement> resume(Placement run, ShardId retained, ShardId success
 }
 
 std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch next) {
-  if (!run.lineage.was_alone() || run.phase() != Phase::kFilling || has_evicted_copy(run, fate))
-    return std::nullopt;
+  const bool has_backup = run.phase() == Phase::kFilling && run.lineage.was_alone();
+  const bool has_witness =
+      run.phase() == Phase::kAlone && run.lineage.solo && run.lineage.witness != kNoShard;
+  if ((!has_backup && !has_witness) || has_evicted_copy(run, fate)) return std::nullopt;
   Placement after = run;
   after.lineage.solo = false;
-  after.lineage.witness = kNoShard;
+  if (has_backup) after.lineage.witness = kNoShard;
   after.epoch = next;
   return after;
 }
@@ -253,6 +255,18 @@ Placement dismiss_witness(Placement run, Epoch next) {
   run.lineage.solo = true;
   run.epoch = next;
   return run;
+}
+
+Placement name_witness(Placement run, ShardId witness, Epoch next) {
+  POOL_CHECK(run.phase() == Phase::kAlone && run.lineage.solo, "extent {} is not solo", run.extent);
+  run.lineage.witness = witness;
+  run.epoch = next;
+  return run;
+}
+
+Placement release_survivor(Placement run, const Fates& fate, Epoch next) {
+  run.lineage.solo = false;
+  return release_witness(std::move(run), fate, next);
 }
 
 Placement release_witness(Placement run, const Fates& fate, Epoch next) {

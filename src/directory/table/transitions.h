@@ -54,12 +54,16 @@ using Recruit = std::function<ShardId(ShardId beside)>;
                                               ShardId mate, const std::function<bool(ShardId)>& may_pair,
                                               const Fates& fate, Epoch next);
 /// For a survivor that is known to have heard of `run`. Empty unless that gives it a backup after it had
-/// none.
+/// none, or a witness after it was solo.
 [[nodiscard]] std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch next);
 /// The survivor goes on without its incoming backup, which stays a partial backup.
 [[nodiscard]] Placement dismiss_incoming(Placement run, Epoch next);
 /// The survivor goes on without its witness, and so solo.
 [[nodiscard]] Placement dismiss_witness(Placement run, Epoch next);
+/// Gives a solo survivor a witness. It stays solo, since it may never hear of that.
+[[nodiscard]] Placement name_witness(Placement run, ShardId witness, Epoch next);
+/// In a merge, no client is left that could read from the survivor.
+[[nodiscard]] Placement release_survivor(Placement run, const Fates& fate, Epoch next);
 /// In a merge, the witness has said that its grants to the survivor have run out.
 [[nodiscard]] Placement release_witness(Placement run, const Fates& fate, Epoch next);
 /// Empty unless `sender` is the survivor, with no whole backup, and has adopted nothing yet.

@@ -180,6 +180,13 @@ size_t Watch::servers_missed(const Table& table) const {
   });
 }
 
+bool Watch::have_followed_runs(const Table& table, uint64_t index) const {
+  return std::ranges::all_of(table.shards(), [&](const auto& listed) {
+    const auto& [id, shard] = listed;
+    return shard.evicted() || has_lost_touch(id) || contact(id).followed >= std::min(index, shard.changed_at);
+  });
+}
+
 bool Watch::has_lost_touch(ShardId shard) const {
   return contact(shard).has_hung_up() || since(contact(shard).heard) > settings_.grace();
 }

@@ -90,6 +90,8 @@ class Watch {
   [[nodiscard]] bool is_in_touch(const ServerEntry& server) const;
   /// Those with a shard that is out of touch or evicted, unless they are declared dead.
   [[nodiscard]] size_t servers_missed(const Table& table) const;
+  /// Whether every member has acted on the changes to its runs up to `index`, or has lost touch.
+  [[nodiscard]] bool have_followed_runs(const Table& table, uint64_t index) const;
   [[nodiscard]] bool is_probed(const ServerEntry& server) const;
   /// Its link broke, or it is silent. A shard that has yet to find a new leader is neither this nor in touch.
   [[nodiscard]] bool has_lost_touch(ShardId shard) const;

@@ -40,12 +40,16 @@ void Cascade::strand_solo_survivor(const ShardProcess& survivor) {
        });
 }
 
-// A pool of two, most often beside a drained server, which takes no copy but can be a witness.
+// A pool of two, most often beside a server that has next to no room, and so can only be a witness.
 void Cascade::pause_and_crash_with_no_room() {
   ends_ = faults_.until(16 * pool_.settings().grace());
   if (random_.percent(75)) {
-    add_spare();
-    world_.after(100ms, [this, name = pool_.servers().back().name()] { admin_.take_out(name); });
+    const Server& small = pool_.add_server(1);
+    // The survivor is then solo at first, or loses its witness, and gets one later.
+    if (random_.percent(40))
+      world_.after(random_.up_to(1s), [this, &small] {
+        faults_.cut(*small.computer, faults_.computers(), faults_.until(600ms), false);
+      });
   }
   world_.after(500ms, [this] { lose_acknowledgements_and_primary(); });
 }
@@ -65,7 +69,7 @@ void Cascade::lose_acknowledgements_and_primary() {
   });
   once([](const Placement& now) { return now.lineage.solo || now.lineage.witness != kNoShard; },
        [this](const Placement& /*now*/) {
-         world_.after(random_.spread(1ms, 800ms), [this] { lose_lone_survivor(table_.placement(key_)); });
+         world_.after(random_.spread(1ms, 4s), [this] { lose_lone_survivor(table_.placement(key_)); });
        });
 }
 

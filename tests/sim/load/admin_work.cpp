@@ -52,8 +52,9 @@ void AdminWork::do_something() {
 }
 
 size_t AdminWork::staying_servers() const {
-  return std::ranges::count_if(pool_.running_servers(),
-                               [&](const Server* server) { return !is_draining(*server); });
+  return std::ranges::count_if(pool_.running_servers(), [&](const Server* server) {
+    return !is_draining(*server) && server->profile.capacity_pages > 1;
+  });
 }
 
 void AdminWork::drain(const std::string& replacement) {

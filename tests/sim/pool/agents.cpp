@@ -36,7 +36,10 @@ AgentProcess::AgentProcess(Agents& agents, Pool& pool, Computer& computer,
 void AgentProcess::on_step() {
   if (world().now() >= save_at_) {
     save_at_ = world().now() + 100ms;
-    if (auto state = agent_.state()) file_ = std::move(state);
+    if (auto state = agent_.state()) {
+      agent_.on_saved(state->members.position.index);
+      file_ = std::move(state);
+    }
   }
   if (!agent_.end() || std::exchange(ended_, true)) return;
   file_.reset();

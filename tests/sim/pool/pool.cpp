@@ -29,13 +29,13 @@ Computer& Pool::add_computer(const std::string& name) {
   return computer;
 }
 
-Server& Pool::add_server() {
+Server& Pool::add_server(uint64_t shard_capacity_pages) {
   const uint32_t index = named_servers_++;
   const std::string name = fmt::format("s{}", index);
   return start({.server = name,
                 .zone = shape_.zones == 0 ? name : fmt::format("z{}", index % shape_.zones),
                 .shards = world().random().between(1, shape_.most_shards),
-                .capacity_pages = shape_.shard_capacity_pages},
+                .capacity_pages = shard_capacity_pages},
                add_computer(name));
 }
 

@@ -48,7 +48,8 @@ class Pool {
   Operator& admin() { return *admin_; }
   [[nodiscard]] const Settings& settings() const { return shape_.settings; }
 
-  Server& add_server();
+  Server& add_server() { return add_server(shape_.shard_capacity_pages); }
+  Server& add_server(uint64_t shard_capacity_pages);
   Server& start(const ShardProfile& profile, Computer& computer);
   /// Starts a new, empty process in the place of one that is dead.
   Server& restart(const Server& dead);

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "directory/planning/chooser.h"
+
+namespace pagepool::directory {
+
+/// Chooses the member under whose grants a survivor with no backup reads.
+class Witnesses {
+ public:
+  Witnesses(Term& term, Chooser& chooser) : term_(term), chooser_(chooser) {}
+
+  /// For a survivor that has just lost its backup. There may be none.
+  [[nodiscard]] ShardId find(ShardId survivor);
+  /// For one that is solo, whose reads would stop under a witness that it cannot reach. So it probes the
+  /// candidates in turn, and there is none until one has answered.
+  [[nodiscard]] ShardId find_reached(ShardId survivor);
+  void on_echoed(ShardId prober, ShardId probed);
+
+ private:
+  struct Audition {
+    ShardId candidate{};
+    bool is_reached = false;
+    Instant ends = Instant::min();
+    size_t turn = 0;
+  };
+
+  [[nodiscard]] bool is_fit(const ServerEntry& server, const ServerEntry& survivors) const;
+  /// The best first.
+  [[nodiscard]] std::vector<ShardId> candidates_for(ShardId survivor);
+
+  Term& term_;
+  Chooser& chooser_;
+  absl::btree_map<ShardId, Audition> auditions_;
+};
+
+}  // namespace pagepool::directory
