@@ -9,6 +9,7 @@ void declare_init(const Command& program);
 void declare_keys(const Command& program);
 void declare_bench(const Command& program);
 void declare_directory(const Command& program);
+void declare_directories(const Command& program);
 void declare_etcd(const Command& program);
 void declare_status(const Command& program);
 void declare_top(const Command& program);

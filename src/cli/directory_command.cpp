@@ -17,10 +17,23 @@ class Halted : public std::runtime_error {
   using runtime_error::runtime_error;
 };
 
+/// With the directories that the member's guard would find in the file, if it were restarted now.
+EtcdCluster with_present_members(EtcdCluster etcd, const Invocation& call, const DirectoryEntry& own) {
+  try {
+    const Config config = call.config();
+    std::ignore = config.directory(own.name);
+    etcd.members = config.directories;
+  } catch (const Error& error) {
+    etcd.log(error.what());
+  }
+  return etcd;
+}
+
 /// A Directory on a thread of its own, joined to the network and to etcd.
 class DirectoryProcess {
  public:
-  DirectoryProcess(const Config& config, const DirectoryEntry& own, const EtcdCluster& etcd)
+  DirectoryProcess(const Invocation& call, const Config& config, const DirectoryEntry& own,
+                   const EtcdCluster& etcd)
       : endpoint_(loop_, config, Role::kServer, etcd.log),
         store_(etcd, [this](StoreAnswer answer) { deliver(std::move(answer)); }),
         directory_(endpoint_, store_, config.settings, own.name, random_value<uint64_t>(),
@@ -28,7 +41,9 @@ class DirectoryProcess {
     endpoint_.listen(own.address);
     endpoint_.attach(directory_);
     if (own.http.port != 0) {
-      const auto etcd_health = [own, etcd](KeyRange keys) { return health_of(etcd, own, std::move(keys)); };
+      const auto etcd_health = [call, own, etcd](KeyRange keys) {
+        return health_of(with_present_members(etcd, call, own), own, std::move(keys));
+      };
       http_.emplace(own.http,
                     directory_pages(loop_, endpoint_, directory_, config.credentials.pool, etcd_health));
     }
@@ -81,7 +96,7 @@ Exit run_directory(const Invocation& call, const std::string& name) try {
   const Config config = call.config();
   const DirectoryEntry& own = config.directory(name);
   const Endpoint::Log log = daemon_log(name);
-  DirectoryProcess process(config, own, EtcdCluster(config, log));
+  DirectoryProcess process(call, config, own, EtcdCluster(config, log));
   log(fmt::format("listening on {}", format_address(own.address)));
   report_ready();
   while (!signals.wait(250ms)) process.has_stopped();

@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/operator/text.h"
+#include "cli/pool_files.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/system.h"
 
@@ -20,19 +21,7 @@ struct InitOptions {
 Config new_config(const InitOptions& options) {
   Config config{generate_credentials()};
   config.settings.bare_metal = options.bare_metal;
-  for (const Address& address : options.directories) {
-    if (address.port > UINT16_MAX - kDirectoryPorts)
-      throw Error(Status::invalid, "--directory: the port is too high");
-    for (const DirectoryEntry& other : config.directories) {
-      if (other.address.hostname == address.hostname &&
-          std::abs(other.address.port - address.port) < kDirectoryPorts) {
-        throw Error(Status::invalid, fmt::format("--directory: two on {} must be {} ports apart",
-                                                 address.hostname, kDirectoryPorts));
-      }
-    }
-    config.directories.push_back(
-        numbered_directory(config.directories.size(), address, std::filesystem::absolute(options.etcd_data)));
-  }
+  for (const Address& address : options.directories) add_directory(config, address, options.etcd_data);
   return config;
 }
 

@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/key_check.h"
+#include "cli/pool_files.h"
 #include "runtime/require.h"
 #include "runtime/system.h"
 
@@ -60,23 +61,8 @@ void finish(Config& pool, bool force) {
 
 Exit rewrite(const Invocation& call, const std::filesystem::path& dir,
              const std::function<void(Config&)>& step, std::string_view next) {
-  Config pool = load_config(dir / "pool.toml");
-  for (const Role role : kRoles)
-    require(pool.credentials.key(role).has_value(), fmt::format("pool.toml lacks the {} key", name_of(role)));
-  step(pool);
-  // pool.toml goes last, so that a step which was cut short can be run again.
-  std::vector<std::pair<std::string, Config>> files;
-  for (const auto& [name, role] :
-       {std::pair("host.toml", Role::kClient), {"operator.toml", Role::kOperator}}) {
-    if (!exists(dir / name)) continue;
-    Config own = load_config(dir / name);
-    require(own.credentials.pool == pool.credentials.pool, fmt::format("{} is another pool's", name));
-    own.credentials = pool.credentials;
-    files.emplace_back(dir / name, own.limited_to(role));
-  }
-  files.emplace_back(dir / "pool.toml", pool);
-  std::vector<std::string> written;
-  for (const auto& [path, contents] : files) write_text(written.emplace_back(path), format_config(contents));
+  const std::vector<std::string> written = rewrite_pool_files(
+      dir, step, [](Config& own, const Config& pool) { own.credentials = pool.credentials; });
   call.report({{"written", written}},
               fmt::format("Wrote {}.\n{}\n{}", fmt::join(written, ", "), kHandOut, next));
   return Exit::kOk;

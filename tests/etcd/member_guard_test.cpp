@@ -187,6 +187,8 @@ TEST_F(MemberGuard, AMemberKeepsItsIdentityAndDiskIfEtcdWouldNotStart) {
   for (const auto& [version, message] :
        std::map<std::string, std::string>{{"3.5.16", "does not start even on an empty folder"},
                                           {"3.5.2", "etcd 3.5.2 is not supported"},
+                                          {"3.5.5", "etcd 3.5.5 is not supported"},
+                                          {"3.4.21", "etcd 3.4.21 is not supported"},
                                           {"3.3.25", "etcd 3.3.25 is not supported"},
                                           {"3.6.5", "etcd 3.6.5 is not supported"},
                                           {"3.7.0-rc.1", "etcd 3.7.0-rc.1 is not supported"},
@@ -197,6 +199,17 @@ TEST_F(MemberGuard, AMemberKeepsItsIdentityAndDiskIfEtcdWouldNotStart) {
   }
   EXPECT_EQ(listed_members(), members);
   EXPECT_EQ(read_stored_log(voter(2)).end, end);
+}
+
+TEST_F(MemberGuard, AMemberKeepsItsIdentityIfEtcdsGatewayWouldNotWork) {
+  const nlohmann::json members = listed_members();
+  kill(2);
+  const std::string without_gateway = fmt::format("PATH='{}' exec etcd \"$@\" --enable-grpc-gateway=false",
+                                                  std::getenv("PATH"));  // NOLINT(concurrency-mt-unsafe)
+  const Child member(with_etcd(2, "3.4.23", without_gateway));
+  ASSERT_TRUE(eventually([&] { return member.err().find("serves no read") != std::string::npos; },
+                         kLongestStart + 1min));
+  EXPECT_EQ(listed_members(), members);
 }
 
 TEST_F(MemberGuard, MembersMoveToANewerSeriesOneAtATime) {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "service/etcd/voters.h"
+
 namespace pagepool {
 namespace {
 
@@ -60,6 +62,7 @@ MemberHealth health_of(const EtcdCluster& cluster, const DirectoryEntry& own, Ke
   for (const json& alarm : alarms_at(member)) health.alarms.push_back(alarm.value("alarm", ""));
   if (const auto status = member.post("/v3/maintenance/status", json::object()))
     health.database_bytes = std::stoull(status->value("dbSize", "0"));
+  health.wrong_voters = difference_from_file(cluster, member);
   return health;
 }
 

@@ -22,6 +22,7 @@ struct MemberHealth {
   std::string differs_from;  ///< A member that holds other data, unless a third holds the same as this one.
   std::vector<std::string> alarms;  ///< Those of the whole cluster, such as "NOSPACE".
   uint64_t database_bytes = 0;
+  std::string wrong_voters;  ///< How etcd's voters differ from the directories of the file, if they do.
 };
 
 [[nodiscard]] MemberHealth health_of(const EtcdCluster& cluster, const DirectoryEntry& own,

@@ -33,8 +33,10 @@ class Trial {
     remove_all(stand_in_.etcd_data, ignored);
   }
 
+  enum class Proof : uint8_t { kAnswersPeers, kServesARead };
+
   /// With no `disk`, on an empty folder.
-  bool runs_on(const std::optional<fs::path>& disk, Duration patience) {
+  bool runs_on(const std::optional<fs::path>& disk, Duration patience, Proof proof = Proof::kAnswersPeers) {
     const MemberFolders folders(stand_in_.etcd_data);
     remove_all(stand_in_.etcd_data);
     certificate_.write_to(folders.tls);
@@ -42,11 +44,15 @@ class Trial {
     auto command = child_command(cluster_, stand_in_, folders.voter,
                                  stand_in_.name + "=" + url_of(stand_in_.etcd_peer), false);
     command.emplace_back("--backend-batch-interval=10ms");  // Some damage shows only when it is written over.
-    const EtcdChild etcd(command, stand_in_, certificate_);
+    const bool reads = proof == Proof::kServesARead;
+    // It has to elect itself first.
+    if (reads) command.insert(command.end(), {"--heartbeat-interval=10", "--election-timeout=50"});
+    const EtcdChild etcd(command, stand_in_, certificate_,
+                         reads ? EtcdFront::kClientSocket : EtcdFront::kPeerSocket);
     // etcd answers its peers only once it has read its log and snapshot, and every key in its database.
     EtcdGateway peer_port(stand_in_.etcd_peer, certificate_, cluster_.patience);
     const Instant start = clock_now();
-    while (!peer_port.get("/version")) {
+    while (reads ? !peer_port.has_quorum() : !peer_port.get("/version")) {
       if (!etcd.alive() || clock_now() > start + patience) return false;
       std::this_thread::sleep_for(10ms);
     }
@@ -81,7 +87,7 @@ class Trial {
 }  // namespace
 
 bool does_etcd_start(const EtcdCluster& cluster, const DirectoryEntry& own) {
-  return Trial(cluster, own).runs_on({}, kLongestStart);
+  return Trial(cluster, own).runs_on({}, kLongestStart, Trial::Proof::kServesARead);
 }
 
 bool is_disk_damaged(const EtcdCluster& cluster, const DirectoryEntry& own, Duration patience) {

@@ -6,7 +6,8 @@ namespace pagepool {
 
 inline constexpr Duration kLongestStart = 15s;
 
-/// Whether etcd starts with the member's flags on an empty folder. The member's peer port must be free.
+/// Whether etcd starts with the member's flags on an empty folder, and serves a read through its gateway.
+/// The member's peer port must be free.
 [[nodiscard]] bool does_etcd_start(const EtcdCluster& cluster, const DirectoryEntry& own);
 
 /// Whether the disk of a stopped member is shown to be damaged: it cannot be read, or etcd dies or hangs on a

@@ -16,6 +16,7 @@
 #include "service/etcd/rejoin.h"
 #include "service/etcd/start_rule.h"
 #include "service/etcd/version.h"
+#include "service/etcd/voters.h"
 #include "service/http/http_server.h"
 
 namespace pagepool {
@@ -42,6 +43,8 @@ class Guard {
   /// Returns the token to start etcd with.
   std::string wait_until_safe() {
     certificate_.write_to(folders_.tls);
+    // Whether these reach their own Unix socket depends on the gRPC that they were built with.
+    if (version_.series == 4 && version_.patch >= 28) try_etcd();
     for (;; std::this_thread::sleep_for(cluster_.patience / 10)) {
       const std::vector<MemberSighting> seen = survey();
       if (removed_.exchange(false)) {
@@ -50,7 +53,7 @@ class Guard {
         continue;
       }
       const StartStep step = next_start_step(seen, cluster_.place_of(own_));
-      if (step.action != Action::kRejoin) say(step.reason);
+      if (step.action != Action::kRejoin) say(step.reason + stray_vote(seen));
       if (step.action == Action::kCheckDisk) check_disk();
       if (step.action == Action::kOfferToFound) state_ = State::kFounding;
       if (step.action == Action::kFound) std::filesystem::remove_all(folders_.voter / "member");
@@ -187,6 +190,16 @@ class Guard {
             .cluster = peer->cluster};
   }
 
+  /// With such a vote, a majority of the file's members may be no quorum.
+  std::string stray_vote(const std::vector<MemberSighting>& seen) {
+    const auto running = std::ranges::find(seen, State::kRunning, &MemberSighting::state);
+    if (running == seen.end() || state_ == State::kFounding) return {};
+    EtcdGateway peer(cluster_.members[running - seen.begin()].etcd_peer, certificate_, cluster_.patience);
+    const std::string stray =
+        vote_outside_file(cluster_, peer.get("/members").value_or(nlohmann::json::array()));
+    return stray.empty() ? stray : ". " + stray;
+  }
+
   /// The lowest among the other members, if any answers.
   std::optional<unsigned> series_of_others() {
     std::optional<unsigned> lowest;
@@ -207,9 +220,14 @@ class Guard {
                                                "This member keeps its identity and disk",
                                                others));
     }
+    try_etcd();
+  }
+
+  void try_etcd() {
     if (!std::exchange(tried_etcd_, true) && !does_etcd_start(cluster_, own_)) {
       throw Error(Status::invalid,
-                  "etcd does not start even on an empty folder. This member keeps its identity and disk");
+                  "etcd does not start even on an empty folder, or serves no read there: try etcd 3.5. This "
+                  "member keeps its identity and disk");
     }
   }
 
@@ -217,6 +235,9 @@ class Guard {
   bool join_quorum(const std::vector<MemberSighting>& seen, const std::string& reason) {
     const auto serving = std::ranges::find(seen, State::kServing, &MemberSighting::state);
     EtcdMembers members(cluster_, cluster_.patience * 4);
+    const std::optional<bool> is_barred = is_removed(members[serving - seen.begin()], own_.name);
+    if (!is_barred) return false;
+    if (*is_barred) throw Error(Status::invalid, fmt::format("{} has been removed from the pool", own_.name));
     members.ask_last(cluster_.place_of(own_));
     const auto leader = members.leader_known_to(serving - seen.begin());
     const Opinion opinion = leader ? members.opinion_of(*leader, all_pool_keys()) : Opinion{};

@@ -153,9 +153,10 @@ Arguments child_command(const EtcdCluster& cluster, const DirectoryEntry& own,
                         fmt::format("--initial-cluster-state={}", joins ? "existing" : "new")});
 }
 
-EtcdChild::EtcdChild(Arguments command, const DirectoryEntry& own, const EtcdCertificate& certificate)
+EtcdChild::EtcdChild(Arguments command, const DirectoryEntry& own, const EtcdCertificate& certificate,
+                     const char* socket)
     : front_(certificate, MemberFolders(own.etcd_data).sockets) {
-  front_.listen(own.etcd_peer, EtcdFront::kPeerSocket);
+  front_.listen(own.etcd_peer, socket);
   pid_ = start_child(std::move(command), MemberFolders(own.etcd_data).sockets);
   serving_ = std::thread([this] { front_.run(); });
 }

@@ -53,7 +53,9 @@ void become_owner_of_disk(const DirectoryEntry& own);
 /// that made it.
 class EtcdChild {
  public:
-  EtcdChild(std::vector<std::string> command, const DirectoryEntry& own, const EtcdCertificate& certificate);
+  /// The member's peer port leads to `socket`.
+  EtcdChild(std::vector<std::string> command, const DirectoryEntry& own, const EtcdCertificate& certificate,
+            const char* socket = EtcdFront::kPeerSocket);
   ~EtcdChild();
   EtcdChild(const EtcdChild&) = delete;
   EtcdChild& operator=(const EtcdChild&) = delete;

@@ -10,9 +10,9 @@
 namespace pagepool {
 namespace {
 
-/// When killed under load, 3.5.0 to 3.5.2 can lose entries that they had committed.
+/// The oldest that etcd's makers recommend. Some earlier ones lose commits when they are killed.
 bool is_supported(EtcdVersion version) {
-  return version.series == 4 || (version.series == 5 && version.patch >= 3);
+  return (version.series == 4 && version.patch >= 22) || (version.series == 5 && version.patch >= 6);
 }
 
 }  // namespace
@@ -27,7 +27,7 @@ std::optional<EtcdVersion> EtcdVersion::parse(std::string_view text) {
 
 EtcdVersion supported_etcd_version() {
   constexpr std::string_view kLabel = "etcd Version: ";
-  constexpr std::string_view kAdvice = "install etcd 3.4, or 3.5 from 3.5.3 on";
+  constexpr std::string_view kAdvice = "install etcd 3.4 from 3.4.22 on, or 3.5 from 3.5.6 on";
   const std::string output = output_of({"etcd", "--version"});
   if (!output.starts_with(kLabel))
     throw Error(Status::invalid, fmt::format("etcd is not on PATH, or does not run: {}", kAdvice));

@@ -125,6 +125,7 @@ HttpReply health_of(const MemberHealth& etcd) {
   if (!etcd.differs_from.empty())
     return {.status = 503, .body = "its data differs from that of " + etcd.differs_from + "\n"};
   if (!etcd.alarms.empty()) return {.status = 503, .body = "alarm " + etcd.alarms.front() + "\n"};
+  if (!etcd.wrong_voters.empty()) return {.status = 503, .body = etcd.wrong_voters + "\n"};
   return {.body = "in a quorum\n"};
 }
 

@@ -1,0 +1,141 @@
+#include "service/etcd/voters.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "pagepool/pagepool.hpp"
+#include "runtime/system.h"
+#include "runtime/units.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::json;
+
+/// Removing etcd's leader brings an election.
+constexpr Duration kLongestChange = 30s;
+
+json removal_key(const std::string& name) { return {{"key", to_base64("pagepool/removed/" + name)}}; }
+
+std::string member_name(const json& listed) { return listed.value("name", ""); }
+
+/// Calls on whichever member has a quorum.
+class Quorum {
+ public:
+  explicit Quorum(const EtcdCluster& cluster) : cluster_(cluster), members_(cluster, cluster.patience * 16) {}
+
+  json call(const std::string& path, const json& request) {
+    const Instant deadline = clock_now() + kLongestChange;
+    for (;; std::this_thread::sleep_for(cluster_.patience / 6)) {
+      if (auto reply = try_call(path, request)) return std::move(*reply);
+      if (clock_now() > deadline) throw Error(Status::unavailable, "etcd has no quorum");
+    }
+  }
+
+  json list() { return call("/v3/cluster/member/list", json::object()).at("members"); }
+
+  /// An attempt whose answer was lost may have worked, so this goes by the list.
+  void remove(const json& id) {
+    const Instant deadline = clock_now() + kLongestChange;
+    while (std::ranges::any_of(list(), [&](const json& listed) { return listed.at("ID") == id; })) {
+      if (clock_now() > deadline)
+        throw Error(Status::unavailable, "etcd does not remove it: " + members_[next_].problem());
+      if (!try_call("/v3/cluster/member/remove", {{"ID", id}}))
+        std::this_thread::sleep_for(cluster_.patience);
+    }
+  }
+
+  void require_sound(const json& staying) {
+    if (const std::string stray = vote_outside_file(cluster_, staying); !stray.empty())
+      throw std::runtime_error(stray);
+    for (size_t member = 0; member < cluster_.members.size(); ++member) {
+      if (members_.opinion_of(member, all_pool_keys()).seconded) continue;
+      throw std::runtime_error(fmt::format(
+          "the etcd member of {} is down, has not joined yet or holds other data. Nothing has changed",
+          cluster_.members[member].name));
+    }
+  }
+
+  [[nodiscard]] bool serves(const json& listed) const {
+    const std::string url = listed.at("clientURLs").at(0);
+    return EtcdGateway(parse_address(url.substr(url.rfind('/') + 1)), EtcdCertificate(cluster_.secret),
+                       cluster_.patience * 4)
+        .has_quorum();
+  }
+
+ private:
+  std::optional<json> try_call(const std::string& path, const json& request) {
+    if (members_[next_].has_quorum()) return members_[next_].post(path, request);
+    next_ = (next_ + 1) % cluster_.members.size();
+    return std::nullopt;
+  }
+
+  const EtcdCluster& cluster_;
+  EtcdMembers members_;
+  size_t next_ = 0;
+};
+
+}  // namespace
+
+std::optional<bool> is_removed(EtcdGateway& member, const std::string& name) {
+  const auto reply = member.post("/v3/kv/range", removal_key(name));
+  return reply ? std::optional(reply->contains("kvs")) : std::nullopt;
+}
+
+std::string vote_outside_file(const EtcdCluster& cluster, const json& listed) {
+  for (const json& member : listed) {
+    const std::string name = member_name(member);
+    // A founder has no name until it has started.
+    if (name.empty() || member.value("isLearner", false) ||
+        std::ranges::count(cluster.members, name, &DirectoryEntry::name) > 0)
+      continue;
+    return fmt::format(
+        "{0} has a vote, and is not in the pool's file: put it there, or remove it with "
+        "'pagepool directories remove {0}'",
+        name);
+  }
+  return {};
+}
+
+std::string difference_from_file(const EtcdCluster& cluster, EtcdGateway& member) {
+  const auto list = member.post("/v3/cluster/member/list", json::object());
+  if (!list) return {};
+  const json& listed = list->at("members");
+  for (const DirectoryEntry& entry : cluster.members) {
+    if (std::ranges::count(listed, entry.name, member_name) == 0 && is_removed(member, entry.name) == true)
+      return fmt::format("{} has been removed, and is still in the pool's file", entry.name);
+  }
+  return vote_outside_file(cluster, listed);
+}
+
+void admit_voter(const EtcdCluster& cluster, const std::string& name) {
+  Quorum quorum(cluster);
+  quorum.require_sound(quorum.list());
+  quorum.call("/v3/kv/deleterange", removal_key(name));
+}
+
+void remove_voters(const EtcdCluster& cluster, const std::vector<std::string>& names) {
+  Quorum quorum(cluster);
+  json staying = json::array();
+  std::vector<json> leaving;
+  for (const json& listed : quorum.list()) {
+    if (std::ranges::count(names, member_name(listed)) == 0) {
+      staying.push_back(listed);
+    } else {
+      // Those that are down go first, or they could be left as the majority.
+      leaving.insert(quorum.serves(listed) ? leaving.end() : leaving.begin(), listed.at("ID"));
+    }
+  }
+  quorum.require_sound(staying);
+  for (const std::string& name : names) quorum.call("/v3/kv/put", removal_key(name));
+  for (const json& id : leaving) quorum.remove(id);
+}
+
+std::vector<std::string> member_names(const EtcdCluster& cluster) {
+  std::vector<std::string> names;
+  std::ranges::transform(Quorum(cluster).list(), std::back_inserter(names), member_name);
+  return names;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,27 @@
+// Keeps etcd's voters the same as the directories of the pool's file. The guard counts a majority by the
+// file.
+#pragma once
+
+#include "service/etcd/members.h"
+
+namespace pagepool {
+
+/// Whether an operator has removed the directory `name`. Empty if `member` does not say.
+[[nodiscard]] std::optional<bool> is_removed(EtcdGateway& member, const std::string& name);
+/// How the file of `cluster` differs from what `member` knows. Empty if it does not.
+[[nodiscard]] std::string difference_from_file(const EtcdCluster& cluster, EtcdGateway& member);
+/// The same, by a list of members as etcd gives it on either port.
+[[nodiscard]] std::string vote_outside_file(const EtcdCluster& cluster, const nlohmann::json& listed);
+
+// These two throw, and change nothing, unless every member of `cluster` serves and no other votes but those
+// in `names`. Either may be repeated.
+
+/// Lets a member with this name join, even if one was removed before.
+void admit_voter(const EtcdCluster& cluster, const std::string& name);
+/// Takes the votes of `names`, and keeps them from joining again. `cluster` has those that stay.
+void remove_voters(const EtcdCluster& cluster, const std::vector<std::string>& names);
+
+/// The names of etcd's members. Throws unless one of `cluster` serves.
+[[nodiscard]] std::vector<std::string> member_names(const EtcdCluster& cluster);
+
+}  // namespace pagepool
