@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <future>
+
 #include "cli/daemon.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/own_clock.h"
@@ -14,6 +16,14 @@ namespace {
 /// accesses.
 bool is_in_a_move(const Shard& shard) {
   return shard.context() != nullptr && !shard.context()->table.moving.empty();
+}
+
+std::string file_of(uint32_t shard) { return fmt::format("shard-{}", shard); }
+
+std::vector<Descriptor> open_files(MemoryFolder& memory, uint32_t shards) {
+  std::vector<Descriptor> files;
+  for (uint32_t shard = 0; shard < shards; ++shard) files.push_back(memory.open(file_of(shard)));
+  return files;
 }
 
 }  // namespace
@@ -31,20 +41,31 @@ ShardThread::~ShardThread() {
 }
 
 ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
-                             const std::string& listen_hostname, MemoryFolder& /*memory*/)
-    : blocks_(profile.shards,
-              profile.capacity_pages / profile.shards / kBlockPages * config.settings.resident_percent / 100,
-              frame_limit(profile.capacity_pages / profile.shards, profile.overcommit) / kBlockPages + 1) {
+                             const std::string& listen_hostname, MemoryFolder& memory)
+    : blocks_(open_files(memory, profile.shards),
+              profile.capacity_pages / profile.shards / kBlockFrames * config.settings.resident_percent / 100,
+              frame_limit(profile.capacity_pages / profile.shards, profile.overcommit) / kBlockFrames + 1) {
   ShardConfig shard_config{config.settings, profile, config.directory_addresses(), id_};
   shard_config.boot = own_boot();
   shard_config.zone_is_default = zone_is_default;
   shard_config.budget->plan_trial();
   ShardProfile& own = shard_config.profile;
   own.capacity_pages /= profile.shards;
+  // Each takes seconds to index the pages that it inherits, so they do that side by side.
+  std::vector<std::future<std::unique_ptr<ShardThread>>> made;
   for (own.shard_index = 0; own.shard_index < profile.shards; ++own.shard_index, ++own.address.port) {
-    shards_.push_back(std::make_unique<ShardThread>(
-        config, shard_config, Address{listen_hostname, own.address.port}, blocks_.source(own.shard_index),
-        daemon_log(fmt::format("{}/{}", own.server, own.shard_index))));
+    BlockSource& source = blocks_.source(own.shard_index);
+    source.name = memory.path() / file_of(own.shard_index);
+    made.push_back(std::async(std::launch::async, [&config, &listen_hostname, &source, shard_config] {
+      const ShardProfile& its = shard_config.profile;
+      return std::make_unique<ShardThread>(config, shard_config, Address{listen_hostname, its.address.port},
+                                           source,
+                                           daemon_log(fmt::format("{}/{}", its.server, its.shard_index)));
+    }));
+  }
+  for (auto& shard : made) shards_.push_back(shard.get());
+  for (const auto& each : shards_) {
+    if (!each->shard.refusal().empty()) throw Error(Status::invalid, each->shard.refusal());
   }
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardThread& shard = *shards_[index];

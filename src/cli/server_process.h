@@ -30,7 +30,7 @@ class ServerProcess {
  public:
   /// `profile` is the whole server's: the shards divide its capacity, and take ports from that of its
   /// address. Throws Error, before any shard has joined the pool, if one of them cannot listen on
-  /// `listen_hostname`, or if the memory cannot be mapped.
+  /// `listen_hostname`, or if the memory cannot be mapped or used.
   ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
                 const std::string& listen_hostname, MemoryFolder& memory);
 

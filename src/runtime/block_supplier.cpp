@@ -1,7 +1,7 @@
 #include "runtime/block_supplier.h"
 
+#include <absl/container/btree_set.h>
 #include <pthread.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 
@@ -27,24 +27,35 @@ std::byte* pop(std::vector<std::byte*>& blocks) {
   return block;
 }
 
-/// Not MADV_POPULATE_WRITE, which holds the whole address space's lock, for milliseconds in a VM. From
-/// Linux 6.4 a fault locks only its own mapping, so a shard's malloc() does not wait for it.
-void populate(volatile std::byte* block) {
-  for (size_t offset = 0; offset < kBlockSize; offset += kPageSize) block[offset] = std::byte{};
-}
-
 }  // namespace
 
 class BlockSupplier::Source final : public BlockSource {
  public:
-  explicit Source(BlockSupplier& supplier) : supplier_(supplier) {}
+  Source(BlockSupplier& supplier, Descriptor descriptor, size_t promised_blocks)
+      : file(std::move(descriptor)), supplier_(supplier) {
+    // A shard also has its root and its stock, and a thread has a block in its hands.
+    const MutableBytes arena = file.map_more(promised_blocks + kMostStock + 2);
+    if (arena.empty()) throw_errno("cannot map the memory for pages");
+    root_ = arena.first(kBlockSize);
+    const MemoryFile::Part root = file.part_at(root_);
+    if (!(file.is_touched(root) ? file.fill(root) : file.prepare(root)))
+      throw_errno("cannot get the memory for pages");
+    for (std::byte* block = &arena[arena.size() - kBlockSize]; block != arena.data(); block -= kBlockSize)
+      (file.is_touched(part_of(block)) ? inherited_ : vacant).push_back(block);
+    held = inherited_.size();
+    holed_.insert(inherited_.rbegin(), inherited_.rend());
+  }
+
+  MutableBytes root() override { return root_; }
+  std::vector<std::byte*> inherit() override { return std::exchange(inherited_, {}); }
 
   std::byte* acquire() override {
     std::unique_lock lock(supplier_.mutex_);
     ++acquired;
-    ++held;
     wanted = std::min(wanted + 1, kMostStock);
-    std::byte* block = stock.empty() ? supplier_.take_vacant() : pop(stock);
+    std::byte* block = stock.empty() ? prepare_block(lock) : pop(stock);
+    if (block == nullptr) return nullptr;
+    ++held;
     // A thread that is woken for nothing still takes some shard's core, and then this lock.
     const bool is_short = urgent_shortfall() > 0;
     lock.unlock();
@@ -56,20 +67,19 @@ class BlockSupplier::Source final : public BlockSource {
     {
       const std::lock_guard lock(supplier_.mutex_);
       --held;
-      if (held + stock.size() < floor()) return stock.push_back(block);
-      supplier_.released_.push_back(block);
+      if (holed_.erase(block) == 0 && held + stock.size() < floor()) return stock.push_back(block);
+      released.push_back(block);
     }
     supplier_.work_.notify_one();
   }
 
-  /// madvise() rounds a length up to the system's pages. Where those are 64 KiB, that would wipe neighbours.
   void discard(MutableBytes pages) override {
     if (held <= supplier_.resident_blocks_) return;
-    const auto unit = static_cast<size_t>(getpagesize());
-    void* first = pages.data();
-    size_t size = pages.size();
-    if (std::align(unit, unit, first, size) != nullptr) madvise(first, size - size % unit, MADV_DONTNEED);
+    holed_.insert(pages.data() - reinterpret_cast<uintptr_t>(pages.data()) % kBlockSize);
+    file.empty(locate(pages));
   }
+
+  bool refill(MutableBytes pages) override { return file.fill(locate(pages)); }
 
   void expect(size_t blocks) override {
     const std::lock_guard lock(supplier_.mutex_);
@@ -87,13 +97,31 @@ class BlockSupplier::Source final : public BlockSource {
     return !stock.empty();
   }
 
+  [[nodiscard]] MemoryFile::Part part_of(std::byte* block) const { return file.part_at({block, kBlockSize}); }
+
+  /// Null if the system has no memory. It gives up the lock meanwhile.
+  [[nodiscard]] std::byte* prepare_block(std::unique_lock<std::mutex>& lock) {
+    if (vacant.empty() && !released.empty()) vacant.push_back(pop(released));
+    if (vacant.empty()) {
+      const MutableBytes arena = file.map_more(kArenaBlocks);
+      for (size_t end = arena.size(); end > 0; end -= kBlockSize) vacant.push_back(&arena[end - kBlockSize]);
+    }
+    if (vacant.empty()) return nullptr;
+    const MemoryFile::Part block = part_of(pop(vacant));
+    lock.unlock();
+    const bool is_ready = file.prepare(block);
+    lock.lock();
+    if (!is_ready) vacant.push_back(block.bytes.data());
+    return is_ready ? block.bytes.data() : nullptr;
+  }
+
   /// Keeps a quarter of what the shard took since the last review.
   void review() {
     reviews_since_expected = announced < expected ? reviews_since_expected + 1 : 0;
     if (reviews_since_expected > kReviewsBeforeShrinking) expected = announced;
     urgent = std::min(urgent, expected);
     wanted = std::min(kIdleStock + std::exchange(acquired, 0) / 4, kMostStock);
-    while (stock.size() > goal()) supplier_.released_.push_back(pop(stock));
+    while (stock.size() > goal()) released.push_back(pop(stock));
   }
 
   [[nodiscard]] size_t floor() const { return std::max(expected, supplier_.resident_blocks_); }
@@ -105,7 +133,10 @@ class BlockSupplier::Source final : public BlockSource {
     return lacking_of(std::min(goal(), std::max(wanted, soon - std::min(soon, held))));
   }
 
+  MemoryFile file;
   std::vector<std::byte*> stock;
+  std::vector<std::byte*> released;
+  std::vector<std::byte*> vacant;  ///< Addresses with no memory behind them.
   size_t wanted = kIdleStock;
   size_t coming = 0;
   size_t acquired = 0;
@@ -117,16 +148,22 @@ class BlockSupplier::Source final : public BlockSource {
 
  private:
   [[nodiscard]] size_t lacking_of(size_t aim) const { return aim - std::min(aim, stock.size() + coming); }
+  [[nodiscard]] MemoryFile::Part locate(MutableBytes pages) const {
+    const std::lock_guard lock(supplier_.mutex_);
+    return file.part_at(pages);
+  }
 
   BlockSupplier& supplier_;
+  MutableBytes root_;
+  std::vector<std::byte*> inherited_;
+  absl::btree_set<std::byte*> holed_;  ///< Those held of which some pages may have been discarded.
 };
 
-BlockSupplier::BlockSupplier(size_t shards, size_t resident_blocks, size_t promised_blocks)
-    : resident_blocks_(resident_blocks), sources_(shards) {
-  // A shard also has its stock, and each thread has a block in its hands.
-  if (!add_arena(shards * (promised_blocks + kMostStock + 1))) throw_errno("cannot map the memory for pages");
-  for (auto& source : sources_) source = std::make_unique<Source>(*this);
-  while (threads_.size() < shards) threads_.emplace_back([this] { run(); });
+BlockSupplier::BlockSupplier(std::vector<Descriptor> files, size_t resident_blocks, size_t promised_blocks)
+    : resident_blocks_(resident_blocks) {
+  for (Descriptor& file : files)
+    sources_.push_back(std::make_unique<Source>(*this, std::move(file), promised_blocks));
+  while (threads_.size() < sources_.size()) threads_.emplace_back([this] { run(); });
 }
 
 BlockSupplier::~BlockSupplier() {
@@ -136,51 +173,28 @@ BlockSupplier::~BlockSupplier() {
   }
   work_.notify_all();
   for (std::thread& thread : threads_) thread.join();
-  for (const MutableBytes arena : arenas_) munmap(arena.data(), arena.size());
 }
 
 BlockSource& BlockSupplier::source(size_t shard) const { return *sources_.at(shard); }
 
-bool BlockSupplier::add_arena(size_t blocks) {
-  size_t size = (blocks + 1) * kBlockSize;  // One more, to align the rest.
-  void* arena =
-      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (arena == MAP_FAILED) return false;
-  arenas_.emplace_back(static_cast<std::byte*>(arena), size);
-  madvise(arena, size, MADV_HUGEPAGE);
-  // A core dump with the pages in it would take minutes, while clients wait for the process to die.
-  madvise(arena, size, MADV_DONTDUMP);
-  auto* first = static_cast<std::byte*>(std::align(kBlockSize, blocks * kBlockSize, arena, size));
-  for (size_t block = blocks; block-- > 0;) vacant_.push_back(first + block * kBlockSize);
-  return true;
-}
-
-std::byte* BlockSupplier::take_vacant() {
-  if (!vacant_.empty()) return pop(vacant_);
-  if (!released_.empty()) return pop(released_);
-  return add_arena(kArenaBlocks) ? pop(vacant_) : nullptr;
-}
-
 bool BlockSupplier::restock(Source& source, std::unique_lock<std::mutex>& lock) {
-  std::byte* block = take_vacant();
-  if (block == nullptr) return false;
   ++source.coming;
-  lock.unlock();
-  populate(block);
-  lock.lock();
+  std::byte* block = source.prepare_block(lock);
   --source.coming;
-  source.stock.push_back(block);
-  return true;
+  if (block != nullptr) source.stock.push_back(block);
+  return block != nullptr;
 }
 
 bool BlockSupplier::do_one_job(std::unique_lock<std::mutex>& lock, Instant& rests_until) {
-  const bool frees = !released_.empty();
+  Source& fullest =
+      **std::ranges::max_element(sources_, {}, [](const auto& source) { return source->released.size(); });
+  const bool frees = !fullest.released.empty();
   if (frees) {
-    std::byte* block = pop(released_);
+    const MemoryFile::Part block = fullest.part_of(pop(fullest.released));
     lock.unlock();
-    madvise(block, kBlockSize, MADV_DONTNEED);
+    fullest.file.empty(block);
     lock.lock();
-    vacant_.push_back(block);
+    fullest.vacant.push_back(block.bytes.data());
   }
   Source& neediest = **std::ranges::max_element(sources_, {}, [](const auto& source) {
     return std::pair(source->urgent_shortfall(), source->shortfall());

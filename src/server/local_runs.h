@@ -38,10 +38,9 @@ class LocalRuns {
   /// Takes out up to `most` of the forgotten runs that overlap or touch `range`.
   [[nodiscard]] std::vector<Entry> take_forgotten(Range range, size_t most = SIZE_MAX);
 
-  /// These three must follow a take_forgotten() of their whole range.
+  /// These two must follow a take_forgotten() of their whole range.
   void assign(Range range, const Placement& placement) { all_.assign(range, placement); }
   void erase(Range range) { all_.erase(range); }
-  [[nodiscard]] RangeMap<Placement> take_all() { return std::exchange(all_, {}); }
 
  private:
   RangeMap<Placement> all_;

@@ -15,7 +15,7 @@ constexpr size_t kMostRetiredWriters = 1024;
 }  // namespace
 
 Membership::Membership(const ShardResources& resources, ShardId self, DirectoryLink& directory)
-    : copies_{PageStore(resources.frames)},
+    : copies_(resources.frames, self),
       context_(resources, self, table_, copies_),
       directory_(directory),
       partners_(context_,
@@ -208,6 +208,7 @@ void Membership::heartbeat() {
   directory_.on_heartbeat(make_report(), context_.now);
 
   if (++heartbeats_ % kHeartbeatsPerSweep != 0) return;
+  note_standing(copies_.notes.standing().seen);
   sessions_.prune();
   holders_.keep_only(primary_extents_);
   backup_.keep_only(named_);

@@ -43,8 +43,8 @@ class Membership {
     let_go(table_.runs.take_forgotten(kEverything));
     copies_.finish_erasing(kEverything);
     auto unfinished = replicator_.unfinished();  // It reads the copies.
-    context_.retained_copies.retain(context_.self, std::move(copies_), table_.runs.take_all(),
-                                    callers_.all_leases_end(), std::move(unfinished));
+    context_.retained_copies.retain(context_.self, std::move(copies_), callers_.all_leases_end(),
+                                    std::move(unfinished));
   }
 
   [[nodiscard]] const ShardContext& context() const { return context_; }
@@ -58,6 +58,7 @@ class Membership {
   [[nodiscard]] bool from_caller(LinkId link, ShardId from, const Frame& frame);
   [[nodiscard]] bool from_partner(LinkId link, ShardId from, const Frame& frame);
 
+  void note_standing(Bookmark seen);
   void learn_news(const View& view);
   void resume_waiters();
   void learn_members(const View& view);

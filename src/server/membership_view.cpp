@@ -26,6 +26,8 @@ Epoch unfinished_since(const Placement& placement, ShardId shard) {
 }  // namespace
 
 void Membership::on_view(const View& view, const MissedRuns& missed) {
+  // First, so that a directory which has lost this View never counts on what it made this shard discard.
+  note_standing({view.life, view.position});
   LocalTable& table = table_;
   table.life = view.life;
   table.format_level = view.format_level;
@@ -67,6 +69,11 @@ void Membership::on_view(const View& view, const MissedRuns& missed) {
   // Those sent while it had no directory were lost, and `host_retirement` may be shorter now.
   if (view.complete || !view.settings.empty()) next_client_list_ = context_.now;
   if (view.complete || (!view.retired.empty() && !view.is_unhurried) || closing_changed) report();
+}
+
+void Membership::note_standing(Bookmark seen) {
+  const Duration lease = std::max(copies_.notes.standing().longest_lease, context_.settings.read_lease);
+  copies_.notes.set_standing({seen, lease, scrubber_.next()});
 }
 
 void Membership::on_bulletin(const View& news) {
@@ -133,6 +140,7 @@ void Membership::learn_run(Range range, const Placement& placement) {
 
   if (placement.has_copy_on(context_.self) || is_replaced(placement, context_.self)) {
     copies_.finish_erasing(range);
+    copies_.pages.finish_freeing(range);
     runs.assign(range, placement);
     count_run(range, placement, true);
   } else {
@@ -146,6 +154,8 @@ void Membership::learn_run(Range range, const Placement& placement) {
 
   mover_.on_change(range, placement);
   for (const auto& [part, old] : before) change_copy(part, old, placement);
+  // Only now, or a new process could vouch for a write that was about to be discarded.
+  copies_.notes.set_former(range, runs.find(range.first) != nullptr ? placement.lineage.former : kNoShard);
   // A read that goes through the old backup costs this shard a round trip to the new one.
   const auto had_other_backup = [&](const auto& old) {
     return old.value.primary == context_.self && old.value.has_two_copies() &&

@@ -12,11 +12,31 @@ namespace pagepool {
 Shard::Shard(Network& network, BlockSource& blocks, ShardConfig config)
     : network_(network),
       config_(std::move(config)),
+      blocks_(blocks),
       frames_(blocks, frame_limit(config_.profile.capacity_pages, config_.profile.overcommit)),
       directory_(network, settings_, config_.directories,
-                 config_.profile.shards > 1 ? config_.siblings.get() : nullptr) {}
+                 config_.profile.shards > 1 ? config_.siblings.get() : nullptr) {
+  if (!recovered_.refusal.empty()) refuse_memory(recovered_.refusal);
+  if (retained_copies_.size() > 0) *config_.inherits = true;
+}
 
 Shard::~Shard() = default;
+
+void Shard::refuse_memory(std::string_view fault) {
+  refusal_ = fmt::format("{} {}. To give up its pages and start empty, remove it", blocks_.name, fault);
+}
+
+void Shard::start(Instant now) {
+  // The earlier process's readings of the clock mean nothing here, but it has ended.
+  retained_copies_.set_inherited_usable_at(now + recovered_.standing.longest_lease);
+  const uint32_t index = config_.profile.shard_index;
+  if (!recovered_.loss.empty())
+    network_.log(
+        fmt::format("{} {}, so shard {} starts with no pages", blocks_.name, recovered_.loss, index));
+  if (retained_copies_.size() == 0) return;
+  network_.note("memory_inherited");
+  network_.log(fmt::format("shard {} found {} pages in {}", index, frames_.used(), blocks_.name));
+}
 
 Membership* Shard::membership_at(Instant now) {
   if (membership_) membership_->set_time(now);
@@ -58,8 +78,8 @@ void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
     if (Membership* shard = membership_at(now)) shard->on_close(link);
     return;
   }
-  // A shard that holds pages stays up whatever a directory says.
-  if (reason == CloseReason::kDenied && position_.index == 0) {
+  // A shard that may be serving stays up whatever a directory says.
+  if (reason == CloseReason::kDenied && !has_been_member()) {
     refusal_ = "the directory does not accept this server's key, pool id or protocol version";
     denied_ = true;
   }
@@ -68,6 +88,7 @@ void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
 
 Instant Shard::on_turn(Instant now) {
   if (!refusal_.empty()) return kNever;
+  if (!std::exchange(has_started_, true)) start(now);
   read_bulletin(now);
   if (directory_.redial_if_due(now)) join();
   meter_.set({.foreground_in = counters_.foreground_bytes_in,
@@ -89,6 +110,7 @@ void Shard::join() {
             position_,
             life_,
             {network_.key_prints(Role::kClient), pool_values(config_.settings)}};
+  join.inherits = *config_.inherits;
   join.boot = config_.boot;
   join.zone_is_default = config_.zone_is_default;
   if (membership_) {
@@ -120,6 +142,7 @@ void Shard::on_view(const View& view, Instant now) {
   disowned_ = false;
   adopt(settings_, view.settings);
   directory_.on_view(view, now);
+  const bool offers_memory = !has_been_member() && frames_.used() > 0;
   if (!membership_) {
     network_.log(fmt::format("shard {} has the id {}", config_.profile.shard_index, raw(view.self)));
     const ShardResources resources{network_,         settings_, frames_,
@@ -128,6 +151,8 @@ void Shard::on_view(const View& view, Instant now) {
   }
   if (view.complete) missed_.take(view, known_runs());
   membership_at(now)->on_view(view, std::exchange(missed_, {}));
+  if (offers_memory && frames_.used() == 0)
+    network_.log(fmt::format("the pages in {} are too old for the pool, and are dropped", blocks_.name));
   network_.send_packs();
 }
 
@@ -153,6 +178,13 @@ void Shard::on_evicted(Instant now) {
 // It stays up, because its pages may be the only ones left of a pool whose etcd was wiped by mistake.
 void Shard::on_disowned(const Disowned& disowned, Instant now) {
   directory_.drop(now + config_.settings.takeover);  // Each try costs the new pool a commit.
+  if (!has_been_member() && retained_copies_.size() > 0) {
+    if (frames_.used() > 0) return refuse_memory("is from before " + disowned.reason);
+    retained_copies_.keep_only({});
+    position_ = {};
+    life_ = {};
+    return;
+  }
   if (std::exchange(disowned_, true)) return;
   network_.note("shard_disowned");
   network_.log(fmt::format(

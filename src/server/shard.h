@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,6 +10,7 @@
 #include "server/links/directory_link.h"
 #include "server/missed_runs.h"
 #include "server/shard_context.h"
+#include "server/store/recovery.h"
 
 namespace pagepool {
 
@@ -25,6 +27,8 @@ struct ShardConfig {
   std::shared_ptr<Siblings> siblings = std::make_shared<Siblings>();  ///< Likewise.
   uint64_t boot = 0;                                                  ///< As in Join.
   bool zone_is_default = false;
+  /// One for all shards of a server, which must all be made before any joins. As in Join.
+  std::shared_ptr<std::atomic<bool>> inherits = std::make_shared<std::atomic<bool>>();
 };
 
 struct ShardStats {
@@ -45,6 +49,7 @@ struct ShardStats {
 /// One thread's share of a memory server. It joins the pool as a shard, and as a new one after each eviction.
 class Shard final : public Machine {
  public:
+  /// What an earlier process left in `blocks` becomes retained copies. If it must not, there is a refusal().
   Shard(Network& network, BlockSource& blocks, ShardConfig config);
   ~Shard() override;
 
@@ -61,6 +66,8 @@ class Shard final : public Machine {
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
   /// Whether that is for its key, pool id or protocol version.
   [[nodiscard]] bool is_denied() const { return denied_; }
+  /// If not empty, why it has emptied the memory that it found.
+  [[nodiscard]] const std::string& memory_loss() const { return recovered_.loss; }
   [[nodiscard]] ShardStats stats() const;
   /// The present member's id, table and copies, or null between memberships.
   [[nodiscard]] const ShardContext* context() const;
@@ -69,6 +76,9 @@ class Shard final : public Machine {
   [[nodiscard]] const RetainedCopies& retained_copies() const { return retained_copies_; }
 
  private:
+  void start(Instant now);
+  void refuse_memory(std::string_view fault);
+  [[nodiscard]] bool has_been_member() const { return membership_ || predecessor_ != kNoShard; }
   void join();
   [[nodiscard]] const LocalRuns& known_runs() const;
   void on_view(const View& view, Instant now);
@@ -80,16 +90,19 @@ class Shard final : public Machine {
   Network& network_;
   ShardConfig config_;
   Settings settings_ = config_.settings;  ///< With the pool-wide ones as the directory last gave them.
+  const BlockSource& blocks_;
   FramePool frames_;
   RetainedCopies retained_copies_;
+  Recovered recovered_ = recover_memory(frames_, retained_copies_, config_.profile);
   ShardCounters counters_;
   Meter& meter_ = config_.budget->add_meter();
   DirectoryLink directory_;
   MissedRuns missed_;  ///< From a Join until its complete View.
   std::unique_ptr<Membership> membership_;
   ShardId predecessor_{};
-  Position position_;
-  LifeId life_{};
+  Position position_ = recovered_.standing.seen.position;
+  LifeId life_ = recovered_.standing.seen.life;
+  bool has_started_ = false;
   bool is_probed_ = false;
   bool disowned_ = false;
   bool denied_ = false;

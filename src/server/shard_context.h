@@ -58,8 +58,13 @@ class ShardContext : public ShardResources {
       POOL_CHECK(!serves && placement.backup != self, "erasing the whole copy of pages from {} at epoch {}",
                  part.first, raw(placement.epoch));
     });
+    // First, so that a new process takes no half of a copy for a partial backup's.
+    erasable_.notes.set_former(range, kNoShard);
     const auto* listed = table.runs.first_from(range.first);
-    if (listed != nullptr && listed->range.overlaps(range)) return erasable_.erase(range);
+    if (listed != nullptr && listed->range.overlaps(range)) {
+      erasable_.erase(range);
+      return erasable_.pages.finish_freeing(range);
+    }
     erasable_.unwanted.assign(range, true);
     turn_by(now);
   }

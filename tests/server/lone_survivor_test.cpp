@@ -154,7 +154,7 @@ std::clock_t time_to_follow_many_runs(uint64_t writes) {
   HeapBlocks blocks;
   FramePool frames(blocks, 1);
   RetainedCopies retained;
-  retained.retain(kEvicted, Copies{PageStore(frames)}, {}, {}, std::move(unfinished));
+  retained.retain(kEvicted, Copies(frames), {}, std::move(unfinished));
 
   const std::clock_t began = std::clock();
   for (PageKey key = 0; key < kRuns; ++key) retained.follow({only(key), {}});

@@ -71,16 +71,16 @@ TEST_F(PageStoreTest, APrefixCountsOnlyWrittenPages) {
 }
 
 TEST_F(PageStoreTest, FreedMemoryGoesBackEvenFromBlocksStillInUse) {
-  for (PageKey key = 0; key < 3 * uint64_t{kBlockPages}; ++key) put(key, 1);
+  for (PageKey key = 0; key < 3 * uint64_t{kBlockFrames}; ++key) put(key, 1);
   store_.erase({100, kEverything.end});
   tidy();
-  EXPECT_EQ(blocks_.held, 1U);
-  EXPECT_EQ(blocks_.discarded_pages, kBlockPages - 100);
+  EXPECT_EQ(blocks_.held.size(), 1U);
+  EXPECT_EQ(blocks_.discarded_pages, kBlockFrames - 100);
   EXPECT_TRUE(store_.find(99).value().intact());
 }
 
 TEST_F(PageStoreTest, OverheadIsUnderOnePercent) {
-  constexpr size_t kPages = size_t{40} * kBlockPages;
+  constexpr size_t kPages = size_t{40} * kBlockFrames;
   const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   const size_t before = heap();
   for (PageKey key = 0; key < kPages; ++key) put(key, 1);

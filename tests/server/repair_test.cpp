@@ -172,14 +172,13 @@ TEST_F(Repairs, APartialBackupThatIsAppointedAgainKeepsItsWritesButOnlyWithinOne
 TEST(RetainedCopies, APartialBackupLendsOnlyWhatItHeldUnderThatLineage) {
   HeapBlocks blocks;
   FramePool frames(blocks, 10);
-  Copies copies{PageStore(frames)};
+  Copies copies(frames, ShardId{8});
   const std::vector<std::byte> page(kPageSize);
   for (const PageKey key : {1, 2, 3}) ASSERT_TRUE(copies.pages.put(key, {}, page));
-  RangeMap<Placement> known;
-  known.assign(only(1), {.lineage = {.former = ShardId{7}}});
-  known.assign(only(2), {});
+  copies.notes.set_former({1, 3}, ShardId{7});
+  copies.notes.set_former(only(2), kNoShard);
   RetainedCopies retained;
-  retained.retain(ShardId{8}, std::move(copies), std::move(known), {});
+  retained.retain(ShardId{8}, std::move(copies), {});
 
   const auto lent =
       retained.lend(ShardId{8}, {0, 10}, ShardId{7}).value_or(RetainedCopies::Loan{}).copies.lock();

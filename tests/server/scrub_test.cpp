@@ -49,7 +49,7 @@ class Scrub : public testing::Test {
   ShardCounters counters_;
   CopyBudget budget_;
   LocalTable table_;
-  Copies copies_{PageStore(frames_)};
+  Copies copies_{frames_};
   ShardContext context_{
       {network_, settings_, frames_, retained_copies_, counters_, budget_}, ShardId{1}, table_, copies_};
   Partners partners_{context_, {}};
@@ -86,7 +86,7 @@ TEST_F(Scrub, ItGoesOnFromWhereAnEvictionStoppedItOnceThePagesAreBack) {
   const PageKey stopped_at = before.next();
   ASSERT_GT(stopped_at, kLeastInASecond / 2);
   const std::vector<PageVersion> versions = copies_.pages.versions_in(kEverything);
-  Copies kept{PageStore(frames_)};
+  Copies kept{frames_};
   kept.pages.take_matching(copies_.pages, versions);
   retained_copies_.keep_scrubbers_place(stopped_at);
   retained_copies_.retain(ShardId{1}, std::move(kept), {}, {});

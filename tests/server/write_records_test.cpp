@@ -5,6 +5,9 @@
 #include <random>
 #include <set>
 
+#include "server/store/copies.h"
+#include "tests/server/heap_blocks.h"
+
 namespace pagepool {
 namespace {
 
@@ -12,51 +15,60 @@ uint64_t sequence_from(const WriteRecords& records, PageKey key, uint64_t client
   return records.find_from(key, ClientId{client}, sequence).value_or(WriteRecord{}).sequence;
 }
 
-TEST(WriteRecords, RetriesOnAHotTableLookAtEachRecordOnce) {
+class WriteRecordsTest : public testing::Test {
+ protected:
+  void keep(const WriteRecord& record) { ASSERT_TRUE(copies.keep(record)); }
+  void keep_as_backup(const WriteRecord& record) {
+    ASSERT_TRUE(copies.keep(record, Copies::Keeper::kBackup));
+  }
+
+  HeapBlocks blocks;
+  FramePool frames{blocks, 1};
+  Copies copies{frames, ShardId{1}};
+  WriteRecords& records = copies.records;
+};
+
+TEST_F(WriteRecordsTest, RetriesOnAHotTableLookAtEachRecordOnce) {
   constexpr uint64_t kPages = 256;
   constexpr uint64_t kClients = 16;
-  WriteRecords records;
   for (uint64_t client = 1; client <= kClients; ++client) {
     for (PageKey key = 0; key < kPages; ++key) {
-      records.keep({key, ClientId{client}, key + 1});
+      keep({key, ClientId{client}, key + 1});
       ASSERT_EQ(sequence_from(records, key / 2, client, 1), key / 2 + 1);
     }
   }
   EXPECT_LE(records.searched(), kPages * kClients);
 }
 
-TEST(WriteRecords, TheLatestIsFoundInWhateverOrderTheyCameAndWent) {
-  WriteRecords records;
-  records.keep({1, ClientId{1}, 3});
-  records.keep({2, ClientId{1}, 7});
+TEST_F(WriteRecordsTest, TheLatestIsFoundInWhateverOrderTheyCameAndWent) {
+  keep({1, ClientId{1}, 3});
+  keep({2, ClientId{1}, 7});
   EXPECT_EQ(sequence_from(records, 2, 1, 1), 7);
-  records.keep({2, ClientId{1}, 5});
+  keep({2, ClientId{1}, 5});
   EXPECT_EQ(sequence_from(records, 2, 1, 1), 7);
   EXPECT_EQ(sequence_from(records, 1, 1, 4), 0);
 
   records.erase(only(1));
-  records.keep({3, ClientId{1}, 9});
+  keep({3, ClientId{1}, 9});
   EXPECT_EQ(sequence_from(records, 1, 1, 1), 0);
   EXPECT_EQ(sequence_from(records, 2, 1, 1), 7);
   EXPECT_EQ(sequence_from(records, 3, 1, 1), 9);
 }
 
-TEST(WriteRecords, WhatABackupKeptIsFoundAfterAnyLaterChangeOfRoles) {
-  WriteRecords records;
-  records.keep_as_backup({1, ClientId{1}, 3});
+TEST_F(WriteRecordsTest, WhatABackupKeptIsFoundAfterAnyLaterChangeOfRoles) {
+  keep_as_backup({1, ClientId{1}, 3});
   records.on_roles_changed();
-  records.keep_as_backup({2, ClientId{1}, 4});
+  keep_as_backup({2, ClientId{1}, 4});
   EXPECT_EQ(sequence_from(records, 1, 1, 3), 3);
   EXPECT_EQ(sequence_from(records, 2, 1, 4), 0);
   records.on_roles_changed();
   EXPECT_EQ(sequence_from(records, 2, 1, 4), 4);
 }
 
-TEST(WriteRecords, NoneThatIsWantedIsLostWhateverComesInTheMiddleOfASweep) {
+TEST_F(WriteRecordsTest, NoneThatIsWantedIsLostWhateverComesInTheMiddleOfASweep) {
   using Id = std::tuple<PageKey, uint64_t, uint64_t>;  // With the client and the sequence number.
   const auto id_of = [](const WriteRecord& kept) { return Id{kept.key, raw(kept.client), kept.sequence}; };
   std::mt19937_64 random(1);
-  WriteRecords records;
   std::set<Id> wanted;
   const auto is_spent = [&](const WriteRecord& record) { return !wanted.contains(id_of(record)); };
   uint64_t slices_within_passes = 0;
@@ -69,7 +81,7 @@ TEST(WriteRecords, NoneThatIsWantedIsLostWhateverComesInTheMiddleOfASweep) {
     const uint64_t choice = random() % 1000;
     if (choice < 350) {
       const WriteRecord record{key, ClientId{client}, random() % 1000 * 1'000'000 + step};
-      records.keep(record);
+      keep(record);
       wanted.insert(id_of(record));
     } else if (choice < 650 && first != end) {
       wanted.erase(random() % 2 == 0 ? first : std::prev(end));

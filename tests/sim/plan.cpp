@@ -123,6 +123,14 @@ Plan draw_plan_with_lone_survivor(Random& random) {
   return plan;
 }
 
+Plan draw_plan_with_kills(Random& random) {
+  Plan plan = random.percent(15) ? draw_plan_with_lone_survivor(random) : draw_plan(random);
+  plan.kills = random.between(1, 3);
+  plan.restarts = 0;
+  if (random.percent(40)) plan.faults.clear();
+  return plan;
+}
+
 Plan draw_plan_with_damage(Random& random) {
   Plan plan = draw_any_plan(random);
   plan.damages = true;

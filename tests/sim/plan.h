@@ -22,6 +22,7 @@ struct Plan {
   bool returns = false;
   bool damages = false;         ///< One copy of some pages is damaged, and both servers stall.
   bool has_bad_memory = false;  ///< See BadMemory.
+  uint32_t kills = 0;           ///< See Kills.
   uint32_t agent_faults = 0;    ///< With any, the clients are guests of agents.
   uint32_t retunings = 0;       ///< How often an operator changes the pool-wide settings.
 };
@@ -31,6 +32,8 @@ struct Plan {
 [[nodiscard]] Plan draw_plan_with_agents(Random& random);
 /// Either of those, with changes of the settings.
 [[nodiscard]] Plan draw_plan_with_retuning(Random& random);
+/// Any other faults, or none, and kills that leave the memory.
+[[nodiscard]] Plan draw_plan_with_kills(Random& random);
 /// Damage and stalls, with no fault that would excuse the loss of a page.
 [[nodiscard]] Plan draw_plan_with_damage(Random& random);
 /// One server whose memory is bad, under small writes, which leave damage as it is.

@@ -9,6 +9,7 @@
 #include "faults/cascade.h"
 #include "faults/damage.h"
 #include "faults/gray_failures.h"
+#include "faults/kills.h"
 #include "faults/returns.h"
 #include "load/roll_calls.h"
 #include "outage/trial.h"
@@ -108,6 +109,9 @@ class Trial {
     for (uint32_t index = 0; index < plan_.agent_faults; ++index) {
       world_.after(random_.up_to(plan_.storm), [this] { agent_faults_->strike(); });
     }
+    for (uint32_t index = 0; index < plan_.kills; ++index) {
+      world_.after(random_.up_to(plan_.storm + 1s), [this] { kills_.strike(); });
+    }
     if (plan_.cascades)
       world_.after(random_.up_to(plan_.storm / 2), [this] { cascade_.start(plan_.course); });
     if (plan_.returns) world_.after(random_.up_to(plan_.storm / 2), [this] { returns_.start(); });
@@ -166,7 +170,7 @@ class Trial {
           const Json status = pool_.admin().ask({{"command", "status"}});
           const auto stopped = std::ranges::count_if(pool_.servers(), std::not_fn(&Server::running));
           const bool had_faults = !plan_.faults.empty() || plan_.cascades || plan_.returns || plan_.damages ||
-                                  plan_.has_bad_memory;
+                                  plan_.has_bad_memory || plan_.kills > 0;
           POOL_CHECK(had_faults || status.at("evictions") <= stopped, "a server was evicted with no fault");
           if (admin_.tend_drains(status)) return "";
           // A slow port may drop the probes of a sick server, which then stays sick and takes no copies.
@@ -247,6 +251,7 @@ class Trial {
   Ambush ambush_;
   Cascade cascade_;
   Returns returns_{pool_, referee_, faults_, programs_};
+  Kills kills_{pool_, faults_, programs_};
   BadMemory bad_memory_{pool_, referee_, faults_, admin_, programs_};
   std::optional<GuestLeases> guest_leases_;
   std::optional<AgentFaults> agent_faults_;
@@ -272,6 +277,7 @@ constexpr std::array kKinds{
     Kind{.name = "agents", .draw = draw_plan_with_agents, .interval = 8, .first = 1},
     Kind{.name = "retuning", .draw = draw_plan_with_retuning, .interval = 13},
     Kind{.name = "damage", .draw = draw_plan_with_damage, .interval = 11, .last = 1},
+    Kind{.name = "kills", .draw = draw_plan_with_kills, .interval = 15, .first = 2},
     Kind{.name = "lone-survivor", .draw = draw_plan_with_lone_survivor, .interval = 17},
     Kind{.name = "bad-memory", .draw = draw_plan_with_bad_memory, .interval = 19},
     Kind{.name = "crowd", .run = run_crowd_trial, .interval = 4999, .first = 101},

@@ -23,3 +23,6 @@ target_link_libraries(leader-crowd PRIVATE pagepool_directory GTest::gtest)
 # The servers of `make bench-leader`.
 add_executable(idle-servers EXCLUDE_FROM_ALL idle_servers.cpp)
 target_link_libraries(idle-servers PRIVATE pagepool_server pagepool_runtime)
+
+add_executable(come-back EXCLUDE_FROM_ALL come_back.cpp)
+target_link_libraries(come-back PRIVATE pagepool_server pagepool_runtime CLI11::CLI11)

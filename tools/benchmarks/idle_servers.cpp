@@ -18,9 +18,14 @@ constexpr uint64_t kCapacityPages = 8192;
 
 class NoBlocks final : public BlockSource {
  public:
+  MutableBytes root() override { return root_; }
+  std::vector<std::byte*> inherit() override { return {}; }
   std::byte* acquire() override { return nullptr; }
   void release(std::byte* /*block*/) override {}
   void discard(MutableBytes /*pages*/) override {}
+
+ private:
+  std::vector<std::byte> root_ = std::vector<std::byte>(kLeastRootSize);
 };
 
 struct IdleShard {

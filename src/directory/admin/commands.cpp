@@ -102,7 +102,8 @@ Json Admin::declare_dead(const Fields& fields) {
   const ServerEntry& server = find_server(fields.text("server"));
   const uint64_t process = server.record.process;
   const auto is_predecessor = [&](const ShardEntry* shard) {
-    return shard->record.process != process && !shard->record.dead;
+    return shard->record.process != process && !shard->record.dead &&
+           term_.table.member(shard->record.member.successor) == nullptr;
   };
   const auto may_be_alive = [&](const ShardEntry* shard) { return !term_.watch.has_lost_touch(shard->id()); };
   // A server that came back at another address has not shown that its earlier process is dead.

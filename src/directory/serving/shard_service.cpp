@@ -38,13 +38,44 @@ bool has_address_of(const ShardEntry& shard, const Join& join) {
   return shard.record.process != join.process && shard.record.member.address == join.profile.address;
 }
 
-/// Whether the process that has the name listened there, be it a member or evicted.
-bool is_at_address_of(const ServerEntry& server, const Join& join) {
+/// Whether the joining shard found the copies of `shard` in the memory that an earlier process left.
+bool is_offered(const ShardEntry& shard, const Join& join) {
+  return shard.record.process != join.process && shard.record.shard_index == join.profile.shard_index &&
+         std::ranges::find(join.retained_copies, shard.id()) != join.retained_copies.end();
+}
+
+/// Two processes can neither listen at one address nor have one memory, so the earlier one has gone.
+bool is_replaced(const ShardEntry& shard, const Join& join) {
+  return has_address_of(shard, join) || is_offered(shard, join);
+}
+
+/// Whether the process that has the name listened there or had that memory, be it a member or evicted.
+bool is_in_place_of(const ServerEntry& server, const Join& join) {
   const auto matches = [&](const ShardEntry* shard) {
-    return shard->record.process == server.record.process && has_address_of(*shard, join);
+    return shard->record.process == server.record.process && is_replaced(*shard, join);
   };
   return server.record.profile.address == join.profile.address ||
          std::ranges::any_of(server.members, matches) || std::ranges::any_of(server.evicted, matches);
+}
+
+/// The first id that the joining shard has inherited and that is not dead, if any.
+ShardId oldest_offered(const ServerEntry& server, const Join& join) {
+  ShardId oldest = kNoShard;
+  for (const ShardEntry* shard : server.evicted) {
+    if (is_offered(*shard, join) && !shard->record.dead && (oldest == kNoShard || shard->id() < oldest))
+      oldest = shard->id();
+  }
+  return oldest;
+}
+
+/// An id is given copies only after its shard has stored it. So memory that lacks a later id with copies is
+/// old, and may also lack writes of the ids that it has.
+bool has_old_memory(const ServerEntry& server, const Join& join) {
+  const ShardId oldest = oldest_offered(server, join);
+  return std::ranges::any_of(server.evicted, [&](const ShardEntry* shard) {
+    return shard->record.process != join.process && shard->record.shard_index == join.profile.shard_index &&
+           shard->id() > oldest && !shard->runs.empty() && !is_offered(*shard, join);
+  });
 }
 
 /// The process that has the name may come back with the only copy of some pages, which it can offer only
@@ -56,10 +87,13 @@ bool keeps_its_name(const ServerEntry& server) {
 }  // namespace
 
 bool is_shut_out(const Table& table, const Join& join) {
-  if (!table.extends(join.position))
-    return table.totals().newest_shard != kNoShard && join.life != table.life();
+  // A process that has never been a member knows that history only from the memory that it found.
+  if (!table.extends(join.position)) {
+    return (join.shard == kNoShard && join.predecessor == kNoShard && join.inherits) ||
+           (table.totals().newest_shard != kNoShard && join.life != table.life());
+  }
   const ServerEntry* named = table.server_named(join.profile.server);
-  return named != nullptr && named->record.process != join.process && !is_at_address_of(*named, join) &&
+  return named != nullptr && named->record.process != join.process && !is_in_place_of(*named, join) &&
          keeps_its_name(*named);
 }
 
@@ -133,7 +167,7 @@ bool ShardService::may_displace(LinkId link, const ServerEntry& server, const Jo
   // A Join that was long under way may be the last word of the process that was itself displaced.
   if (term_.outbox.peer(link)->arrival <= named_at_[server.record.id]) return false;
   // Only a process that has never been a member can be the later of two at one address.
-  if (join.predecessor == kNoShard && is_at_address_of(server, join)) {
+  if (join.predecessor == kNoShard && is_in_place_of(server, join)) {
     return std::ranges::all_of(
         server.members, [&](const ShardEntry* shard) { return term_.watch.has_lost_touch(shard->id()); });
   }
@@ -167,13 +201,22 @@ void ShardService::explain_wait(const ServerEntry& server, const Join& join) {
                   format_address(join.profile.address), server.name(), format_address(server.address())));
 }
 
-/// Two processes cannot listen at one address, so the earlier one has gone, and its copies with it.
+/// The copies of a process that has gone are gone too, but for those that the new one has inherited.
 void ShardService::bury_predecessors(const ServerEntry& server, const Join& join) {
   const std::vector<const ShardEntry*> evicted = server.evicted;
+  const bool inherits = join.inherits && term_.format_level() >= kLevel4;
+  const bool is_old = has_old_memory(server, join);
+  const auto may_live_on = [&](const ShardEntry& shard) {
+    const uint32_t index = shard.record.shard_index;
+    // Each of the process's shards answers for its own memory.
+    return index != join.profile.shard_index ? index < join.profile.shards
+                                             : is_offered(shard, join) && !is_old;
+  };
   for (const ShardEntry* predecessor : evicted) {
-    if (!has_address_of(*predecessor, join)) continue;
+    if (!is_replaced(*predecessor, join)) continue;
     for (const ShardEntry* shard : evicted) {
-      if (shard->record.process == predecessor->record.process) term_.declare_dead(*shard);
+      if (shard->record.process == predecessor->record.process && !(inherits && may_live_on(*shard)))
+        term_.declare_dead(*shard);
     }
   }
 }
@@ -192,9 +235,10 @@ void ShardService::admit(LinkId link, const ServerEntry& server, const Join& joi
                    .shard_index = join.profile.shard_index,
                    .capacity_pages = join.profile.capacity_pages,
                    .predecessor = join.predecessor,
-                   .levels = term_.outbox.peer(link)->levels});
+                   .levels = term_.outbox.peer(link)->levels,
+                   .heir_from = oldest_offered(server, join)});
   for (const ShardEntry* former : std::vector(server.evicted)) {
-    if (!is_of_shard(*former, join) || former->record.dead) continue;
+    if ((!is_of_shard(*former, join) && !is_offered(*former, join)) || former->record.dead) continue;
     ShardRecord record = former->record;
     record.member.successor =
         std::ranges::find(join.retained_copies, former->id()) != join.retained_copies.end() ? id : kNoShard;

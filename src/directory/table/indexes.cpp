@@ -73,7 +73,9 @@ void Table::index_shards(Way way, Range range, const Placement& placement) {
     if (placement.has_two_copies()) return;
     for_each_named(placement, [&](ShardId other) {
       const ShardRecord& earlier = shards_.at(other).record;
-      if (other < id && earlier.process == shard.record.process &&
+      const bool is_inherited = earlier.server == shard.record.server && shard.record.heir_from != kNoShard &&
+                                other >= shard.record.heir_from;
+      if (other < id && (earlier.process == shard.record.process || is_inherited) &&
           earlier.shard_index == shard.record.shard_index)
         tally(in, shard.reusing, range);
     });

@@ -100,15 +100,24 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
     return !reuses || std::ranges::none_of(context_.retained_copies.find(page.key), is_replaced);
   };
   if (context_.frames.full() && std::ranges::any_of(chunk.pages, needs_room)) return Receipt::kFull;
+  std::vector<WriteRecord> records = chunk.records;
+  std::ranges::stable_sort(records, {}, &WriteRecord::key);
+  std::vector<bool> is_kept(records.size());
   for (size_t index = 0; const PageHeader& page : chunk.pages) {
     const Bytes data = page_at(payload, index++);
     // Only in a merge can another sender still have it sound.
     if (page.damaged && chunk.purpose != Purpose::kMerge) mender_.give_up(page.key);
     if (page.damaged && pages.find(page.key).value_or(StoredPage{}).stamp.version == page.version) continue;
-    if (!pages.put(page.key, {page.version, page.checksum}, data)) return Receipt::kFull;
-    if (page.damaged) pages.check(page.key);
+    const PageStamp stamp{page.version, page.checksum};
+    const auto [first, end] = std::ranges::equal_range(records, page.key, {}, &WriteRecord::key);
+    if (!(page.damaged ? copies_.put_unchecked(page.key, stamp, data, {first, end})
+                       : copies_.put(page.key, stamp, data, {first, end})))
+      return Receipt::kFull;
+    std::fill_n(is_kept.begin() + (first - records.begin()), end - first, true);
   }
-  for (const WriteRecord& record : chunk.records) copies_.records.keep(record);
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (!is_kept[index] && !copies_.keep(records[index])) return Receipt::kFull;
+  }
   if (reuses) {
     std::vector<PageVersion> stored;
     for (const PageHeader& page : chunk.pages) stored.push_back({page.key, page.version});

@@ -171,9 +171,8 @@ bool Mender::take_later_version(PageKey key) {
   const auto found = attempts_.find(key);
   if (found == attempts_.end() || !found->second.later) return false;
   const LaterVersion& later = *found->second.later;
-  // It has a frame already.
-  std::ignore = pages_.put(key, later.stamp, later.data);
-  for (const WriteRecord& record : later.records) records_.keep(record);
+  // With no memory for its records, the caller comes again.
+  if (!copies_.put(key, later.stamp, later.data, later.records)) return true;
   context_.network.note("later_version_taken_for_damaged");
   attempts_.erase(found);
   return true;

@@ -24,7 +24,7 @@ class Mender {
   Mender(ShardContext& context, Copies& copies, Partners& partners, Replicator& replicator)
       : context_(context),
         pages_(copies.pages),
-        records_(copies.records),
+        copies_(copies),
         partners_(partners),
         replicator_(replicator) {}
 
@@ -83,7 +83,7 @@ class Mender {
 
   ShardContext& context_;
   PageStore& pages_;
-  WriteRecords& records_;
+  Copies& copies_;
   Partners& partners_;
   Replicator& replicator_;
   absl::btree_map<PageKey, Attempt> attempts_;

@@ -56,7 +56,6 @@ bool Backup::apply(LinkId link, ShardId from, const Replicate& write, Bytes payl
     context_.network.pack(link, Replicated{write.id, key, write.epoch, true});
     return true;
   }
-  copies_.records.keep_as_backup(write.record);
   Sender& primary = primaries_[from];
   primary.forget_below(write.finished_below);
   primary.unfinished.push_back({write.id, key});
@@ -86,23 +85,23 @@ bool Backup::must_check(const Replicate& write, const Placement& placement) cons
 }
 
 Backup::Stored Backup::store(const Replicate& write, Bytes payload, const Placement& placement) {
-  if (write.record.conflict) return Stored::kDone;
-  const PageKey key = write.record.key;
+  constexpr auto kKeeper = Copies::Keeper::kBackup;
+  const auto outcome = [](bool is_stored) { return is_stored ? Stored::kDone : Stored::kNoMemory; };
+  const WriteRecord& record = write.record;
+  if (record.conflict) return outcome(copies_.keep(record, kKeeper));
+  const PageKey key = record.key;
   const PageStamp stamp{write.version, write.checksum};
   PageStore& pages = copies_.pages;
-  if (write.form == Form::kPage) return pages.put(key, stamp, payload) ? Stored::kDone : Stored::kNoMemory;
+  if (write.form == Form::kPage) return outcome(copies_.put(key, stamp, payload, {&record, 1}, kKeeper));
 
   std::optional<StoredPage> found = pages.find(key);
   const StoredPage& held = found ? *found : found.emplace(StoredPage::unwritten(key));
-  if (held.stamp.version >= write.version) return Stored::kDone;
-  if (write.form != Form::kPatches) {
-    if (!pages.put(key, stamp, payload)) return Stored::kNoMemory;
-    pages.check(key);
-    return Stored::kDone;
-  }
+  if (held.stamp.version >= write.version) return outcome(copies_.keep(record, kKeeper));
+  if (write.form != Form::kPatches)
+    return outcome(copies_.put_unchecked(key, stamp, payload, {&record, 1}, kKeeper));
   if (!patches_fit(held, write, payload) || (must_check(write, placement) && !held.intact()))
     return Stored::kNeedsPage;
-  return pages.patch(key, write.base, stamp, payload) ? Stored::kDone : Stored::kNoMemory;
+  return outcome(copies_.patch(write.base, stamp, payload, record, kKeeper));
 }
 
 void Backup::on_finished(ShardId primary, uint64_t id) {

@@ -12,15 +12,17 @@ bool has(const std::array<ShardId, 2>& shards, ShardId shard) {
 }
 
 /// The store keeps the newer of two versions without a word, which here would lose an acknowledged write.
-bool store(PageStore& pages, const Replicator::Write& write) {
+bool store(Copies& copies, const Replicator::Write& write) {
+  if (write.record.conflict) return copies.keep(write.record);
   const PageKey key = write.record.key;
-  const Version before = write.page ? pages.find(key).value_or(StoredPage{}).stamp.version : write.base;
+  const Version before =
+      write.page ? copies.pages.find(key).value_or(StoredPage{}).stamp.version : write.base;
   const Version after = write.stamp.version;
   POOL_CHECK(before.epoch <= after.epoch && before.count < after.count,
              "the version of page {} would go from {}.{} to {}.{}", key, raw(before.epoch), before.count,
              raw(after.epoch), after.count);
-  return write.page ? pages.put(key, write.stamp, *write.page)
-                    : pages.patch(key, before, write.stamp, write.patches);
+  return write.page ? copies.put(key, write.stamp, *write.page, {&write.record, 1})
+                    : copies.patch(before, write.stamp, write.patches, write.record);
 }
 
 }  // namespace
@@ -158,8 +160,7 @@ void Replicator::finish_acknowledged(Queues::iterator queue) {
   do {
     const Write& write = *queue->second.first;
     if (write.sent_to == kNobody || write.awaited != kNobody) return;
-    if (!write.record.conflict && !store(copies_.pages, write)) return;
-    copies_.records.keep(write.record);
+    if (!store(copies_, write)) return;
     write.reply_to.send(context_.network, write.record);
   } while (pop(queue));
 }

@@ -14,26 +14,29 @@ constexpr Duration kBetweenDiscards = 20us;
 
 }  // namespace
 
-FramePool::~FramePool() {
-  for (std::byte* data : memory_) {
-    if (data != nullptr) source_.release(data);
-  }
+std::optional<FrameId> FramePool::take() {
+  const auto frame = take_for_ledger();
+  if (frame) ++used_;
+  return frame;
 }
 
-std::optional<FrameId> FramePool::take() {
-  while (open_.empty() && !returned_.empty()) free_some();
+std::optional<FrameId> FramePool::take_for_ledger() {
+  if (open_.empty() && !returned_.empty()) free_last_returned();
   if (open_.empty() && !add_block()) return std::nullopt;
   const uint32_t index = *open_.begin();
   Block& block = blocks_[index];
   const uint16_t slot = block.free.back();
+  const FrameId frame = index * kBlockPages + slot;
+  if (block.bare[slot] && !source_.refill({data(frame), kPageSize})) return std::nullopt;
   block.free.pop_back();
   block.idle.reset(slot);
+  block.bare.reset(slot);
   if (block.free.empty()) {
     block.free.shrink_to_fit();
     open_.erase(index);
   }
-  ++used_;
-  return index * kBlockPages + slot;
+  --spare_;
+  return frame;
 }
 
 bool FramePool::add_block() {
@@ -42,26 +45,52 @@ bool FramePool::add_block() {
   if (vacant_.empty()) {
     vacant_.push_back(static_cast<uint32_t>(blocks_.size()));
     blocks_.emplace_back();
-    memory_.emplace_back();
+    map_.blocks.emplace_back();
     sector_sums_.emplace_back();
   }
-  memory_[vacant_.back()] = data;
-  Block& block = blocks_[vacant_.back()];
-  block.free.resize(kBlockPages);
-  std::iota(block.free.rbegin(), block.free.rend(), 0);
-  open_.insert(vacant_.back());
+  const uint32_t index = vacant_.back();
   vacant_.pop_back();
+  std::memset(data, 0, kStampPages * kPageSize);
+  MemoryMap::label(data).number = index;
+  redo_.fence();
+  MemoryMap::label(data).complement = ~index;
+  map_.blocks[index] = data;
+  Block& block = blocks_[index];
+  block.free.resize(kBlockFrames);
+  std::iota(block.free.rbegin(), block.free.rend(), kStampPages);
+  open_.insert(index);
+  spare_ += kBlockFrames;
   return true;
 }
 
-void FramePool::give_back(std::vector<FramedPage> pages) {
+void FramePool::release_block(uint32_t index) {
+  MemoryMap::label(map_.blocks[index]).complement = 0;
+  redo_.fence();
+  source_.release(std::exchange(map_.blocks[index], nullptr));
+  sector_sums_[index].reset();
+  spare_ -= blocks_[index].free.size();
+  blocks_[index] = {};
+  open_.erase(index);
+  holed_.erase(index);
+  vacant_.push_back(index);
+}
+
+void FramePool::give_back(std::vector<FramedPage> pages, ShardId owner, PageKey first) {
+  if (pages.empty()) return;
   used_ -= pages.size();
-  returned_.push_back(std::move(pages));
+  spare_ += pages.size();
+  returned_.emplace(std::pair(owner, first), std::move(pages));
+}
+
+void FramePool::finish_freeing(ShardId owner, Range range) {
+  auto next = returned_.lower_bound({owner, range.first - std::min<PageKey>(range.first, kBlockPages - 1)});
+  while (next != returned_.end() && next->first < std::pair(owner, range.end)) next = free_some(next);
 }
 
 Instant FramePool::tidy(Instant now) {
-  if (!returned_.empty()) {
-    free_some();
+  const bool frees = !returned_.empty();
+  if (frees) free_some(returned_.begin());
+  if (frees || ledger_.shrink()) {
     discard_at_ = now + kQuietBeforeDiscard;
     return now;
   }
@@ -73,27 +102,37 @@ Instant FramePool::tidy(Instant now) {
   return discard_at_;
 }
 
-void FramePool::free_some() {
-  for (const FramedPage& page : returned_.front()) free_frame(page.frame);
-  returned_.pop_front();
+FramePool::Returned::iterator FramePool::free_some(Returned::iterator pages) {
+  for (const FramedPage& page : pages->second) __builtin_prefetch(&stamp(page.frame));
+  for (const FramedPage& page : pages->second) free_frame(page.frame);
+  return returned_.erase(pages);
+}
+
+// Only one, since more could empty a block, which would go back to the system just as it is needed.
+void FramePool::free_last_returned() {
+  std::vector<FramedPage>& pages = returned_.begin()->second;
+  free_frame(pages.back().frame);
+  pages.pop_back();
+  if (pages.empty()) returned_.erase(returned_.begin());
 }
 
 void FramePool::free_frame(FrameId frame) {
   const uint32_t index = frame / kBlockPages;
   Block& block = blocks_[index];
   // Two pages would come to share it.
-  POOL_CHECK(memory_[index] != nullptr && !block.idle[frame % kBlockPages], "frame {} is freed twice", frame);
+  POOL_CHECK(map_.has(frame) && !block.idle[frame % kBlockPages], "frame {} is freed twice", frame);
+  clear_stamp(frame);
   if (block.free.empty()) open_.insert(index);
   if (block.idle.none()) holed_.insert(index);
   block.free.push_back(frame % kBlockPages);
   block.idle.set(frame % kBlockPages);
-  if (block.free.size() < kBlockPages) return;
-  source_.release(std::exchange(memory_[index], nullptr));
-  sector_sums_[index].reset();
-  block = {};
-  open_.erase(index);
-  holed_.erase(index);
-  vacant_.push_back(index);
+  if (block.free.size() == kBlockFrames) release_block(index);
+}
+
+void FramePool::clear_stamp(FrameId frame) {
+  if (stamp(frame) == Stamp{}) return;
+  redo_.set_stamp(frame, {});
+  redo_.commit();
 }
 
 void FramePool::discard_one_stretch() {
@@ -102,9 +141,59 @@ void FramePool::discard_one_stretch() {
   size_t first = 0;
   while (first < kBlockPages && !block.idle[first]) ++first;
   size_t end = first;
-  while (end < kBlockPages && block.idle[end]) block.idle.reset(end++);
-  if (first < end) source_.discard({memory_[index] + first * kPageSize, (end - first) * kPageSize});
+  for (; end < kBlockPages && block.idle[end]; ++end) {
+    block.idle.reset(end);
+    block.bare.set(end);
+  }
+  if (first < end) source_.discard({map_.blocks[index] + first * kPageSize, (end - first) * kPageSize});
   if (block.idle.none()) holed_.erase(index);
+}
+
+// The digest shows it if a block is left out for a damaged label.
+void FramePool::inherit_blocks() {
+  constexpr uint32_t kMostBlocks = (1U << 31U) / kBlockPages;
+  for (std::byte* data : source_.inherit()) {
+    auto& [number, complement] = MemoryMap::label(data);
+    if (complement != ~number || number >= kMostBlocks || map_.has(number * kBlockPages + kStampPages)) {
+      complement = 0;
+      source_.release(data);
+      continue;
+    }
+    map_.blocks.resize(std::max<size_t>(map_.blocks.size(), number + 1));
+    map_.blocks[number] = data;
+  }
+  blocks_.resize(map_.blocks.size());
+  sector_sums_.resize(map_.blocks.size());
+  for (uint32_t index = 0; index < blocks_.size(); ++index) {
+    if (map_.blocks[index] == nullptr) vacant_.push_back(index);
+  }
+}
+
+void FramePool::count_frames(std::span<const ShardId> owners) {
+  map_.for_each_frame([&](FrameId frame, const Stamp& stamp) {
+    if (std::ranges::find(owners, ShardId{stamp.owner}) != owners.end()) {
+      ++used_;
+    } else if (stamp.owner != Stamp::kLedger) {
+      clear_stamp(frame);
+      blocks_[frame / kBlockPages].free.push_back(frame % kBlockPages);
+      blocks_[frame / kBlockPages].bare.set(frame % kBlockPages);
+      ++spare_;
+    }
+  });
+  for (uint32_t index = 0; index < blocks_.size(); ++index) {
+    if (!blocks_[index].free.empty()) open_.insert(index);
+    if (blocks_[index].free.size() == kBlockFrames) release_block(index);
+  }
+}
+
+void FramePool::wipe() {
+  map_.root().magic = 0;
+  redo_.fence();
+  for (uint32_t index = 0; index < blocks_.size(); ++index) {
+    if (map_.blocks[index] != nullptr) release_block(index);
+  }
+  std::memset(source_.root().data(), 0, source_.root().size());
+  ledger_.reset();
 }
 
 }  // namespace pagepool

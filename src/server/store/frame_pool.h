@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <bitset>
@@ -9,47 +10,55 @@
 #include <vector>
 
 #include "base/time.h"
-#include "protocol/ids.h"
-#include "server/block_source.h"
+#include "server/store/ledger.h"
 #include "server/store/sector_sums.h"
 
 namespace pagepool {
 
-using FrameId = uint32_t;
-
-/// A frame and what it holds.
+/// A frame that holds a page.
 struct FramedPage {
-  Version version;
-  uint32_t checksum = 0;
-  FrameId frame : 31 = 0;
+  FrameId frame : 31 = kNoFrame;
   bool summed : 1 = false;  ///< Whether the frame's SectorSums are those of this page.
 };
 
-/// One shard's page frames. A frame's bytes mean nothing until it is written.
+/// One shard's lasting memory: its frames, and the Redo and the Ledger that all its ids share. A frame's
+/// bytes mean nothing until it has a stamp. Destroying the pool leaves the memory as it is, as a kill would.
 class FramePool {
  public:
+  /// Unless the source's memory is new, recover_memory() must come next.
   FramePool(BlockSource& source, uint64_t capacity) : source_(source), capacity_(capacity) {}
-  ~FramePool();
+  ~FramePool() = default;
   FramePool(const FramePool&) = delete;
   FramePool& operator=(const FramePool&) = delete;
 
   /// Empty only if the system has no memory. The capacity is for callers to respect: see full().
   [[nodiscard]] std::optional<FrameId> take();
-  /// Takes constant time. tidy() does the work, so that dropping a large region stalls nobody.
-  void give_back(std::vector<FramedPage> pages);
+  /// Takes constant time. tidy() does the work, so that dropping a large region stalls nobody. Until then a
+  /// new process would find the pages. They are `owner`'s, within kBlockPages keys from `first`.
+  void give_back(std::vector<FramedPage> pages, ShardId owner = kNoShard, PageKey first = 0);
+  /// Sees to it that no process will find the pages in `range` that `owner` has given back.
+  void finish_freeing(ShardId owner, Range range);
+  /// These do not count as used.
+  [[nodiscard]] std::optional<FrameId> take_for_ledger();
+  void give_back_from_ledger(FrameId frame) {
+    ++spare_;
+    free_frame(frame);
+  }
+
   /// Has the memory for `frames` made ready.
-  void expect(uint64_t frames) { source_.expect(std::min(frames, capacity_) / kBlockPages); }
+  void expect(uint64_t frames) { source_.expect(std::min(frames, capacity_) / kBlockFrames); }
   /// Whether a few chunks of a copy can be stored without a page fault.
   [[nodiscard]] bool has_resident_room() const {
-    return (blocks_.size() - vacant_.size()) * kBlockPages >= used_ + kBlockPages / 4 ||
-           source_.has_resident_block();
+    return spare_ >= kBlockPages / 4 || source_.has_resident_block();
   }
   /// Returns a little freed memory to the system, and says when there is more to do.
   [[nodiscard]] Instant tidy(Instant now);
 
-  [[nodiscard]] std::byte* data(FrameId frame) const {
-    return memory_[frame / kBlockPages] + (frame % kBlockPages) * kPageSize;
-  }
+  [[nodiscard]] std::byte* data(FrameId frame) const { return map_.data(frame); }
+  [[nodiscard]] const Stamp& stamp(FrameId frame) const { return map_.stamp(frame); }
+  [[nodiscard]] const MemoryMap& map() const { return map_; }
+  [[nodiscard]] Redo& redo() { return redo_; }
+  [[nodiscard]] Ledger& ledger() { return ledger_; }
 
   /// They take memory only in blocks whose pages have had small operations.
   [[nodiscard]] SectorSums& sector_sums(FrameId frame) {
@@ -61,28 +70,43 @@ class FramePool {
   [[nodiscard]] uint64_t used() const { return used_; }
   [[nodiscard]] bool full() const { return used_ >= capacity_; }
 
+  /// Maps the blocks of an earlier process. count_frames() or wipe() must follow.
+  void inherit_blocks();
+  /// Takes the frames of the ledger and of `owners` to be in use, and frees the rest.
+  void count_frames(std::span<const ShardId> owners);
+  /// Releases those blocks, and empties the root.
+  void wipe();
+
  private:
   struct Block {
     std::vector<uint16_t> free;
     std::bitset<kBlockPages> idle;  ///< Free, but still taking the system's memory.
+    std::bitset<kBlockPages> bare;  ///< Free, and perhaps discarded.
   };
   using BlockSums = std::array<SectorSums, kBlockPages>;
+  using Returned = absl::btree_multimap<std::pair<ShardId, PageKey>, std::vector<FramedPage>>;
 
   [[nodiscard]] bool add_block();
-  void free_some();
+  void release_block(uint32_t index);
+  Returned::iterator free_some(Returned::iterator pages);
+  void free_last_returned();
   void free_frame(FrameId frame);
+  void clear_stamp(FrameId frame);
   void discard_one_stretch();
 
   BlockSource& source_;
+  MemoryMap map_{source_.root()};
+  Redo redo_{map_, source_};
+  Ledger ledger_{*this, map_, redo_};
   uint64_t capacity_;
   uint64_t used_ = 0;
-  std::vector<std::byte*> memory_;  ///< Of each block, apart from the rest so that it stays in cache.
+  uint64_t spare_ = 0;  ///< Frames in the blocks that are free, or have been given back.
   std::vector<std::unique_ptr<BlockSums>> sector_sums_;
   std::deque<Block> blocks_;
-  std::vector<uint32_t> vacant_;     ///< Null places in `memory_`.
+  std::vector<uint32_t> vacant_;     ///< The numbers that have no block.
   absl::btree_set<uint32_t> open_;   ///< Blocks with a free frame.
   absl::btree_set<uint32_t> holed_;  ///< Blocks that may have an idle frame.
-  std::deque<std::vector<FramedPage>> returned_;
+  Returned returned_;
   Instant discard_at_{};
 };
 

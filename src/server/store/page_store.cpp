@@ -30,7 +30,10 @@ void PageStore::scan(Range range, Visit visit) const {
     size_t place = chunk.rank(part.first - base);
     for (PageKey key = part.first; key < part.end && place < chunk.entries.size(); ++key) {
       if (chunk.present[(key - base) / 64] == 0) key |= 63U;
-      if (chunk.has(key - base) && !visit(key, chunk.entries[place++])) return;
+      if (!chunk.has(key - base)) continue;
+      constexpr size_t kAhead = 16;
+      if (place + kAhead < chunk.entries.size()) __builtin_prefetch(&stamp_of(chunk.entries[place + kAhead]));
+      if (!visit(key, chunk.entries[place++])) return;
     }
   }
 }
@@ -52,10 +55,10 @@ bool PageStore::copy_if_sound(const StoredPage& page, Range bytes, MutableBytes 
     return true;
   copy_bytes(copy, page.data);
   Entry* entry = is_short ? entry_of(page.key) : nullptr;
-  if (entry == nullptr || entry->version != page.stamp.version)
+  if (entry == nullptr || stamp_of(*entry).version != page.stamp.version)
     return page_checksum(page.key, copy) == page.stamp.checksum;
   const uint32_t total = frames_.sector_sums(entry->frame).make(copy);
-  entry->summed = (total ^ StoredPage::unwritten(page.key).stamp.checksum) == entry->checksum;
+  entry->summed = (total ^ StoredPage::unwritten(page.key).stamp.checksum) == stamp_of(*entry).checksum;
   return entry->summed;
 }
 
@@ -71,6 +74,11 @@ bool PageStore::check(PageKey key) const {
   } else {
     suspects_.insert(key);
   }
+  if (const Entry* entry = entry_of(key);
+      entry != nullptr && (stamp_of(*entry).is_suspect == 0) != is_sound) {
+    set_stamp(*entry, key, page->stamp);
+    frames_.redo().commit();
+  }
   return is_sound;
 }
 
@@ -80,7 +88,7 @@ std::optional<PageKey> PageStore::first_to_check(Range range, Epoch since) const
       suspect != suspects_.end() && *suspect < range.end)
     found = range.end = *suspect;
   scan(range, [&](PageKey key, const Entry& entry) {
-    if (entry.version.epoch < since) return true;
+    if (stamp_of(entry).version.epoch < since) return true;
     found = key;
     return false;
   });
@@ -120,7 +128,7 @@ Scan PageStore::describe(Range range) const {
     }
     if (key != next) found.stretches[found.count++].offset = offset;
     ++found.stretches[found.count - 1].pages;
-    found.sums += {1, entry.version.count, entry.checksum};
+    found.sums += {1, stamp_of(entry).version.count, stamp_of(entry).checksum};
     next = key + 1;
     return true;
   });
@@ -131,19 +139,20 @@ std::vector<PageVersion> PageStore::versions_in(Range range) const {
   std::vector<PageVersion> found;
   found.reserve(std::min(range.size(), 8 * kChunkPages));
   scan(range, [&](PageKey key, const Entry& entry) {
-    found.push_back({key, entry.version});
+    found.push_back({key, stamp_of(entry).version});
     return true;
   });
   return found;
 }
 
-bool PageStore::put(PageKey key, PageStamp stamp, Bytes data) {
+bool PageStore::put(PageKey key, PageStamp stamp, Bytes data, Rider rider) {
   POOL_CHECK(data.size() == kPageSize, "page {} has {} bytes", key, data.size());
   Chunk& chunk = chunks_.find_or_add(key / kChunkPages);
   const uint64_t slot = key % kChunkPages;
   std::vector<Entry>& entries = chunk.entries;
   const size_t place = chunk.rank(slot);
-  if (!chunk.has(slot)) {
+  const bool is_new = !chunk.has(slot);
+  if (is_new) {
     const auto frame = frames_.take();
     if (!frame) return false;
     // Doubling would take the index past one percent of the pages.
@@ -153,29 +162,35 @@ bool PageStore::put(PageKey key, PageStamp stamp, Bytes data) {
     chunk.present[slot / 64] |= uint64_t{1} << (slot % 64);
   }
   Entry& entry = entries[place];
-  if (entry.version > stamp.version) return true;
-  entry.version = stamp.version;
-  entry.checksum = stamp.checksum;
-  entry.summed = false;
-  // GCC would put a loop of its own in place of memcpy(), which is slower when `data` is not aligned.
-  std::memmove(frames_.data(entry.frame), data.data(), data.size());
+  rider();
+  if (stamp_of(entry).version <= stamp.version) {
+    entry.summed = false;
+    set_stamp(entry, key, stamp);
+    // GCC would put a loop of its own in place of memcpy(), which is slower when `data` is not aligned.
+    if (is_new) std::memmove(frames_.data(entry.frame), data.data(), data.size());
+    if (!is_new) frames_.redo().set_page(data);
+  }
+  frames_.redo().commit();
   return true;
 }
 
-bool PageStore::patch(PageKey key, Version base, PageStamp stamp, Bytes patches) {
+bool PageStore::patch(PageKey key, Version base, PageStamp stamp, Bytes patches, Rider rider) {
   Entry* entry = entry_of(key);
+  const Version held = entry != nullptr ? stamp_of(*entry).version : Version{};
+  POOL_CHECK(held == base, "patching version {} of page {} with a change to version {}", held.count, key,
+             base.count);
   if (entry == nullptr) {
-    if (!put(key, {}, StoredPage::unwritten(key).data)) return false;
-    entry = entry_of(key);
+    std::array<std::byte, kPageSize> page{};
+    apply_patches(patches, page);
+    return put(key, stamp, page, rider);
   }
-  POOL_CHECK(entry->version == base, "patching version {} of page {} with a change to version {}",
-             entry->version.count, key, base.count);
-  if (entry->summed &&
-      !frames_.sector_sums(entry->frame).follow(reach_of(patches), entry->checksum ^ stamp.checksum))
+  rider();
+  if (entry->summed && !frames_.sector_sums(entry->frame)
+                            .follow(reach_of(patches), stamp_of(*entry).checksum ^ stamp.checksum))
     entry->summed = false;
-  entry->version = stamp.version;
-  entry->checksum = stamp.checksum;
-  apply_patches(patches, {frames_.data(entry->frame), kPageSize});
+  set_stamp(*entry, key, stamp);
+  frames_.redo().set_patches(patches);
+  frames_.redo().commit();
   return true;
 }
 
@@ -197,12 +212,12 @@ void PageStore::erase(Range range) {
     const auto first = chunk.entries.begin() + static_cast<ptrdiff_t>(chunk.rank(part.first - base));
     const auto end = chunk.entries.begin() + static_cast<ptrdiff_t>(chunk.rank(part.end - base));
     if (first == chunk.entries.begin() && end == chunk.entries.end()) {
-      frames_.give_back(std::move(chunk.entries));
+      frames_.give_back(std::move(chunk.entries), owner_, base);
       chunks_.erase(base / kChunkPages);
       it = chunks_.lower_bound(base / kChunkPages);
       continue;
     }
-    frames_.give_back({first, end});
+    frames_.give_back({first, end}, owner_, base);
     chunk.entries.erase(first, end);
     for (uint64_t slot = part.first - base; slot < part.end - base; ++slot) {
       chunk.present[slot / 64] &= ~(uint64_t{1} << (slot % 64));

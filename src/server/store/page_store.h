@@ -44,10 +44,15 @@ struct StoredPage {
   }
 };
 
-/// The written pages of one shard, in key order. Its index takes 24 to 27 bytes a page.
+/// The written pages of one shard, in key order. A page has a Stamp, and takes 4 or 5 bytes of the index.
 class PageStore {
  public:
-  explicit PageStore(FramePool& frames) : frames_(frames) {}
+  /// Called once a change to a page is sure to be made. What it gives to the Redo is part of that change.
+  using Rider = absl::FunctionRef<void()>;
+
+  explicit PageStore(FramePool& frames, ShardId owner = kNoShard) : frames_(frames), owner_(owner) {
+    POOL_CHECK(raw(owner) < Stamp::kLedger, "the id {} does not fit a stamp", raw(owner));
+  }
   ~PageStore() { erase(kEverything); }
   PageStore(PageStore&&) = default;
 
@@ -60,9 +65,10 @@ class PageStore {
   void forget_sectors(PageKey key);
 
   /// Whether the page is intact or absent. One that is not is a *suspect* until it passes a later check.
-  /// Whoever stores bytes that may be damaged must call this, so that a page which is no suspect can only
-  /// have been damaged by this server's own memory.
   bool check(PageKey key) const;  // NOLINT(modernize-use-nodiscard)
+  /// Whoever stores bytes that may be damaged must call this before and check() after, so that a page which
+  /// is no suspect can only have been damaged by this server's own memory.
+  void suspect(PageKey key) { suspects_.insert(key); }
   [[nodiscard]] bool is_suspect(PageKey key) const { return !suspects_.empty() && suspects_.contains(key); }
   /// The first key in `range` that is a suspect, or whose page was written at epoch `since` or later.
   [[nodiscard]] std::optional<PageKey> first_to_check(Range range, Epoch since) const;
@@ -99,16 +105,25 @@ class PageStore {
   [[nodiscard]] std::vector<PageVersion> versions_in(Range range) const;
 
   /// Stores the page unless a newer version is here. False only if the system has no memory.
-  [[nodiscard]] bool put(PageKey key, PageStamp stamp, Bytes data);
+  [[nodiscard]] bool put(
+      PageKey key, PageStamp stamp, Bytes data, Rider rider = [] {});
   /// Changes part of a page, which must be at `base`. False only if the system has no memory.
-  [[nodiscard]] bool patch(PageKey key, Version base, PageStamp stamp, Bytes patches);
+  [[nodiscard]] bool patch(
+      PageKey key, Version base, PageStamp stamp, Bytes patches, Rider rider = [] {});
+  /// A new process may still find some of the pages, until finish_freeing(). That must come before a put().
   void erase(Range range);
+  void finish_freeing(Range range) { frames_.finish_freeing(owner_, range); }
   /// The start of `range` that one turn may erase.
   [[nodiscard]] Range slice_of(Range range) const;
   /// Takes from `old`, which shares this store's frames, the `wanted` pages that it has at exactly those
   /// versions. Frees those that are here already, at a version as new, but never a sound one for a damaged
-  /// one. `wanted` is in key order.
-  void take_matching(PageStore& old, std::span<const PageVersion> wanted);
+  /// one. `wanted` is in key order. `rider` is as a Rider, for each page that leaves `old`.
+  void take_matching(
+      PageStore& old, std::span<const PageVersion> wanted,
+      absl::FunctionRef<void(PageKey)> rider = [](PageKey /*key*/) {});
+
+  /// Gives each of these empty stores the pages whose stamps name its owner.
+  static void recover(FramePool& frames, std::span<PageStore* const> stores);
 
  private:
   static constexpr uint64_t kChunkPages = 512;
@@ -126,7 +141,18 @@ class PageStore {
   };
 
   class OpenChunk;
+  struct Found {
+    Chunk* chunk = nullptr;
+    FrameId frame = kNoFrame;
+    uint32_t slot = 0;
+  };
 
+  template <typename Step>
+  static void for_each_block(FramePool& frames, std::span<PageStore* const> stores, Step step);
+  [[nodiscard]] const Stamp& stamp_of(const Entry& entry) const { return frames_.stamp(entry.frame); }
+  void set_stamp(const Entry& entry, PageKey key, PageStamp stamp) const {
+    frames_.redo().set_stamp(entry.frame, {key, stamp.version, stamp.checksum, raw(owner_), is_suspect(key)});
+  }
   void prefetch_later(const void* address) const;
   void prefetch_waiting() const;
   [[nodiscard]] Entry* entry_of(PageKey key) const;
@@ -135,17 +161,18 @@ class PageStore {
   void scan(Range range, Visit visit) const;
   [[nodiscard]] StoredPage view(PageKey key, const Entry& entry) const {
     return {key,
-            {entry.version, entry.checksum},
+            {stamp_of(entry).version, stamp_of(entry).checksum},
             Bytes(frames_.data(entry.frame), kPageSize),
             entry.summed ? &frames_.sector_sums(entry.frame) : nullptr};
   }
 
   FramePool& frames_;
+  ShardId owner_;
   ChunkIndex<Chunk> chunks_;
   mutable absl::btree_set<PageKey> suspects_;
   /// The next is at the back. They may be stale, and are only ever prefetched.
   mutable boost::container::static_vector<const std::byte*, KeyGroup::static_capacity> next_reads_;
-  mutable boost::container::static_vector<const void*, 2 * KeyGroup::static_capacity> waiting_;
+  mutable boost::container::static_vector<const void*, 3 * KeyGroup::static_capacity> waiting_;
   mutable Distance waiting_at_{};
 };
 

@@ -30,17 +30,14 @@ void PageStore::prefetch(Distance distance, Place place) const {
   }
   if (!chunk->has(slot)) return;
   const Entry& entry = chunk->entries[chunk->rank(slot)];
-  if (distance == Distance::kMiddle) {
-    // One entry in four lies across two cache lines.
-    prefetch_later(&entry.version);
-    return prefetch_later(&entry.checksum);
-  }
+  if (distance == Distance::kMiddle) return prefetch_later(&entry);
   const std::byte* page = frames_.data(entry.frame);
   if (distance == Distance::kNext) {
     constexpr size_t kSector = SectorSums::kSectorSize;
     return prefetch_bytes({page + place.offset / kSector * kSector, kSector});
   }
   prefetch_later(page + place.offset);
+  prefetch_later(&stamp_of(entry));
   if (entry.summed) prefetch_later(&frames_.sector_sums(entry.frame));
   if (place.use == Use::kReadWhole) next_reads_.push_back(page);
 }

@@ -1,4 +1,4 @@
-// Moves pages between two stores of one shard. Only index entries move: the bytes stay in their frames.
+// Moves pages between two stores of one shard. Only their owner changes: the bytes stay in their frames.
 #include "server/store/page_store.h"
 
 #include <algorithm>
@@ -44,7 +44,8 @@ class PageStore::OpenChunk {
   std::array<std::optional<Entry>, kChunkPages> slots_;
 };
 
-void PageStore::take_matching(PageStore& old, std::span<const PageVersion> wanted) {
+void PageStore::take_matching(PageStore& old, std::span<const PageVersion> wanted,
+                              absl::FunctionRef<void(PageKey)> rider) {
   if (wanted.empty()) return;
   suspects_.insert(old.suspects_.lower_bound(wanted.front().key),
                    old.suspects_.upper_bound(wanted.back().key));
@@ -57,21 +58,33 @@ void PageStore::take_matching(PageStore& old, std::span<const PageVersion> wante
 
     OpenChunk ours(*this, number);
     OpenChunk theirs(old, number);
+    for (const PageVersion& page : in_chunk) {
+      if (theirs[page.key]) __builtin_prefetch(&stamp_of(*theirs[page.key]));
+    }
     std::vector<Entry> freed;
     for (const auto& [key, version] : in_chunk) {
       std::optional<Entry>& own = ours[key];
       std::optional<Entry>& other = theirs[key];
       if (!other) continue;
+      const Version offered = stamp_of(*other).version;
+      const std::optional<Version> held = own ? std::optional(stamp_of(*own).version) : std::nullopt;
       // A newer version than the primary's is of a write that it has not finished, and may never finish.
-      const bool is_taken = other->version == version && (!own || own->version < version);
-      if (is_taken) std::swap(own, other);
-      if (!other || !own || other->version > own->version) continue;
-      const bool is_damaged = !is_taken && !view(key, *own).intact();
+      const bool is_wanted = offered == version && held < version;
+      if (!is_wanted && held < offered) continue;
+      const bool is_damaged = !is_wanted && own && !view(key, *own).intact();
       // An unfinished write may make a sound page of the older one.
-      if (is_damaged && other->version < own->version && view(key, *other).intact()) continue;
-      if (is_damaged && other->version == own->version) std::swap(own, other);
-      freed.push_back(*other);
-      other.reset();
+      if (is_damaged && offered < held && view(key, *other).intact()) continue;
+      rider(key);
+      if (is_wanted || (is_damaged && offered == held)) {
+        std::swap(own, other);
+        set_stamp(*own, key, view(key, *own).stamp);
+      }
+      if (other) {
+        frames_.redo().set_stamp(other->frame, {});
+        freed.push_back(*std::exchange(other, std::nullopt));
+      }
+      frames_.redo().commit();
+      frames_.ledger().settle();
     }
     ours.close();
     theirs.close();

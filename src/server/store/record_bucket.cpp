@@ -8,12 +8,12 @@ constexpr size_t kRecordsPerItem = 16;
 
 }  // namespace
 
-void RecordBucket::add(const WriteRecord& record) {
-  records_.push_back(record);
+void RecordBucket::add(const WriteRecord& record, CellId cell) {
+  records_.push_back({record, cell});
   prefetch_end();  // A store that misses the cache holds up all those after it.
 }
 
-size_t RecordBucket::Index::cover(std::span<const WriteRecord> records, size_t first, size_t end) {
+size_t RecordBucket::Index::cover(std::span<const KeptRecord> records, size_t first, size_t end) {
   first = std::max(first, std::exchange(covered, end));
   for (const WriteRecord& record : records.subspan(first, end - first)) {
     WriteRecord& known = latest.try_emplace({record.key, record.client}, record).first->second;
@@ -45,12 +45,13 @@ void RecordBucket::append_to(std::vector<WriteRecord>& out, Range range) const {
   }
 }
 
-void RecordBucket::erase(Range range) {
+void RecordBucket::extract(Range range, std::vector<KeptRecord>& out) {
   count_work(1 + size() / kRecordsPerItem);
   const bool had_gap = is_half_swept();
   close_gap();
-  const size_t erased =
-      std::erase_if(records_, [&](const WriteRecord& record) { return range.contains(record.key); });
+  const auto is_in_range = [&](const WriteRecord& record) { return range.contains(record.key); };
+  std::ranges::copy_if(records_, std::back_inserter(out), is_in_range);
+  const size_t erased = std::erase_if(records_, is_in_range);
   if (had_gap || erased > 0) indexes_.reset();
 }
 

@@ -11,23 +11,29 @@
 #include "base/prefetch.h"
 #include "base/turn_work.h"
 #include "protocol/peer_messages.h"
+#include "server/store/memory_format.h"
 
 namespace pagepool {
+
+struct KeptRecord : WriteRecord {
+  CellId cell = kNoCell;  ///< Of its note in the Ledger.
+};
 
 /// The write records of some neighbouring pages, in the order of their coming. A hot page may have one from
 /// every client, so a sweep can stop part way.
 class RecordBucket {
  public:
-  void add(const WriteRecord& record);
+  void add(const WriteRecord& record, CellId cell);
   /// Starts to bring the place of the next record into the cache.
   [[gnu::always_inline]] void prefetch_end() const {
     prefetch_bytes(
-        {reinterpret_cast<const std::byte*>(records_.data() + records_.size()), 2 * sizeof(WriteRecord)});
+        {reinterpret_cast<const std::byte*>(records_.data() + records_.size()), 2 * sizeof(KeptRecord)});
   }
   /// The client's latest write to the page. Adds to `searched` how many records that had to index.
   [[nodiscard]] std::optional<WriteRecord> find(PageKey key, ClientId client, uint64_t& searched) const;
   void append_to(std::vector<WriteRecord>& out, Range range) const;
-  void erase(Range range);
+  /// Moves the records in `range` to `out`.
+  void extract(Range range, std::vector<KeptRecord>& out);
 
   /// Drops those of the next `most` records that are `spent`, and returns how many it looked at.
   template <typename Spent>
@@ -50,7 +56,7 @@ class RecordBucket {
     size_t covered = 0;
 
     /// Returns how many were new to it.
-    size_t cover(std::span<const WriteRecord> records, size_t first, size_t end);
+    size_t cover(std::span<const KeptRecord> records, size_t first, size_t end);
   };
   /// Made by a search. A sweep carries them over if they have been used since the last.
   struct Indexes {
@@ -63,7 +69,7 @@ class RecordBucket {
   void close_gap();
 
   /// Those before `kept_` have outlived the sweep, which has yet to see those from `unswept_` on.
-  std::vector<WriteRecord> records_;
+  std::vector<KeptRecord> records_;
   size_t kept_ = 0;
   size_t unswept_ = 0;
   mutable std::unique_ptr<Indexes> indexes_;

@@ -12,19 +12,27 @@ auto pages_in(ByPage& pages, Range range) {
 
 /// False only if the system has no memory.
 bool store_write(Copies& copies, const UnfinishedWrite& write) {
-  if (!write.record.conflict && !copies.pages.put(write.record.key, write.stamp, write.page)) return false;
-  copies.pages.check(write.record.key);
-  copies.records.keep(write.record);
-  return true;
+  if (write.record.conflict) return copies.keep(write.record);
+  return copies.put_unchecked(write.record.key, write.stamp, write.page, {&write.record, 1});
 }
 
 }  // namespace
 
-void RetainedCopies::retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at,
+void RetainedCopies::retain(ShardId shard, Copies copies, Instant usable_at,
                             std::vector<UnfinishedWrite> unfinished) {
-  Retained& retained =
-      retained_[shard] = {std::make_shared<Copies>(std::move(copies)), std::move(runs), usable_at};
+  Retained& retained = retained_[shard] = {std::make_shared<Copies>(std::move(copies)), usable_at};
   for (UnfinishedWrite& write : unfinished) retained.unfinished[write.record.key].push_back(std::move(write));
+}
+
+void RetainedCopies::inherit(ShardId shard, Copies copies) {
+  retain(shard, std::move(copies), kNever);
+  retained_[shard].is_inherited = true;
+}
+
+void RetainedCopies::set_inherited_usable_at(Instant usable_at) {
+  for (auto& [shard, retained] : retained_) {
+    if (retained.is_inherited) retained.usable_at = usable_at;
+  }
 }
 
 void RetainedCopies::follow(const Run& run) {
@@ -55,6 +63,7 @@ void RetainedCopies::free(Retained& retained, Range range) {
 // A backup takes a page's writes in order, so the survivor has the earlier ones too.
 void RetainedCopies::adopt(Retained& retained, const Run& run) {
   if (run.placement.lineage.adopted_writes.empty()) return;
+  if (retained.is_inherited) retained.lacks_adopted.assign(run.range, true);
   for (auto& [key, writes] : pages_in(retained.unfinished, run.range)) {
     bool is_adopted = false;
     for (UnfinishedWrite& write : std::views::reverse(writes)) {
@@ -76,6 +85,7 @@ void RetainedCopies::store_adopted(Retained& retained, Range range) {
 bool RetainedCopies::catch_up(ShardId shard, Range range, bool is_current) {
   const auto it = retained_.find(shard);
   if (it == retained_.end()) return true;
+  if (it->second.is_inherited) return is_current && it->second.lacks_adopted.entries(range).empty();
   store_adopted(it->second, range);
   return std::ranges::all_of(pages_in(it->second.unfinished, range), [&](const auto& page) {
     return page.second.empty() || (is_current && !page.second.front().adopted);
@@ -83,15 +93,19 @@ bool RetainedCopies::catch_up(ShardId shard, Range range, bool is_current) {
 }
 
 void RetainedCopies::keep_only(const absl::btree_map<ShardId, Member>& listed) {
-  absl::erase_if(retained_, [&](const auto& entry) { return !listed.contains(entry.first); });
+  absl::erase_if(retained_, [&](const auto& entry) {
+    const auto& [shard, retained] = entry;
+    const auto member = listed.find(shard);
+    if (member != listed.end() && !(retained.is_inherited && member->second.dead)) return false;
+    retained.copies->notes.erase();
+    retained.copies->erase(kEverything);
+    return true;
+  });
 }
 
 const std::shared_ptr<Copies>& RetainedCopies::vouched_for(Retained& retained, Range range, ShardId former) {
   if (former == kNoShard) return retained.copies;
-  for (const Range gap : retained.runs.gaps(range)) retained.copies->erase(gap);
-  retained.runs.for_each(range, [&](Range part, const Placement& known) {
-    if (known.lineage.former != former) retained.copies->erase(part);
-  });
+  for (const Range part : retained.copies->notes.not_under(former, range)) retained.copies->erase(part);
   return retained.copies;
 }
 
@@ -109,7 +123,7 @@ std::optional<std::shared_ptr<const Copies>> RetainedCopies::draft(ShardId shard
   if (writes == it->second.unfinished.end()) return nullptr;
   for (const UnfinishedWrite& write : writes->second) {
     if (write.record.conflict || write.stamp.version != version) continue;
-    auto draft = std::make_shared<Copies>(Copies{PageStore(frames)});
+    auto draft = std::make_shared<Copies>(frames);
     if (!draft->pages.put(key, write.stamp, write.page)) return std::nullopt;
     return draft;
   }
@@ -126,18 +140,7 @@ void RetainedCopies::reuse(Range range, const Placement& run, bool is_primary,
     const bool is_usable = !only_sources || std::ranges::count(run.sources, shard) > 0;
     if (!lineage.names(shard) || (!is_usable && !are_stored)) continue;
     Copies& old = *vouched_for(retained, range, lineage.was_whole(shard) ? kNoShard : lineage.former);
-    own.pages.take_matching(old.pages, wanted);
-    // A record stays with its page. A merge may stop half way, and must not then have one without the other.
-    std::vector<WriteRecord> records;
-    old.records.append_to(records, range);
-    old.records.erase(range);
-    for (const WriteRecord& record : records) {
-      if (old.pages.find(record.key)) {
-        old.records.keep(record);
-      } else if (is_usable) {
-        own.records.keep(record);
-      }
-    }
+    own.take_matching(old, range, wanted, is_usable);
   }
 }
 

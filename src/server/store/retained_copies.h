@@ -34,15 +34,18 @@ class RetainedCopies {
     Instant usable_at{};  ///< When the last read lease that its shard granted runs out.
   };
 
-  /// `runs` are as the shard last knew them. `unfinished` are in order, and count only if they are adopted.
-  void retain(ShardId shard, Copies copies, RangeMap<Placement> runs, Instant usable_at,
-              std::vector<UnfinishedWrite> unfinished = {});
+  /// `unfinished` are in order, and count only if they are adopted.
+  void retain(ShardId shard, Copies copies, Instant usable_at, std::vector<UnfinishedWrite> unfinished = {});
+  /// For the copies of an earlier process, whose unfinished writes are lost.
+  void inherit(ShardId shard, Copies copies);
+  /// Says when the last read lease that such a process granted runs out.
+  void set_inherited_usable_at(Instant usable_at);
   /// Frees the run's pages in each copy that its placement no longer names, and stores the adopted writes.
   void follow(const Run& run);
   /// A complete View for `reader` has no run in `ranges`, so none there names a shard that it succeeds.
   void free_unlisted(const RangeMap<bool>& ranges, const absl::btree_map<ShardId, Member>& members,
                      ShardId reader);
-  /// Frees the copies of the shards that the table has forgotten.
+  /// Frees the copies of the shards that the table has forgotten, and inherited ones that it calls dead.
   void keep_only(const absl::btree_map<ShardId, Member>& listed);
 
   /// Whether the copy has every write in `range` that may have been adopted. `is_current` if follow() has
@@ -74,9 +77,10 @@ class RetainedCopies {
  private:
   struct Retained {
     std::shared_ptr<Copies> copies;
-    RangeMap<Placement> runs;
     Instant usable_at{};
     absl::btree_map<PageKey, std::vector<UnfinishedWrite>> unfinished;  ///< Each page's, in order.
+    bool is_inherited = false;
+    RangeMap<bool> lacks_adopted;
   };
 
   static void free(Retained& retained, Range range);

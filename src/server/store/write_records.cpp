@@ -6,21 +6,39 @@ void WriteRecords::prefetch(PageKey key) const {
   if (const RecordBucket* bucket = buckets_.find(key / kBucketPages)) bucket->prefetch_end();
 }
 
-WriteRecords::Highest& WriteRecords::add(const WriteRecord& record) {
-  buckets_.find_or_add(record.key / kBucketPages).add(record);
+void WriteRecords::add(const WriteRecord& record, CellId cell, Keeper keeper) {
+  buckets_.find_or_add(record.key / kBucketPages).add(record, cell);
   ++size_;
   if (is_in_pass_) ++added_in_pass_;
-  return highest_[record.client];
+  Highest& highest = highest_[record.client];
+  if (keeper == Keeper::kBackup) {
+    highest = {highest.given(roles_), std::max(highest.as_backup, record.sequence), roles_};
+  } else {
+    highest.sequence = std::max(highest.sequence, record.sequence);
+  }
 }
 
-void WriteRecords::keep(const WriteRecord& record) {
-  Highest& highest = add(record);
-  highest.sequence = std::max(highest.sequence, record.sequence);
+void WriteRecords::add_to_change(std::span<const WriteRecord> records, Keeper keeper) {
+  for (const WriteRecord& record : records) {
+    const Ledger::Note note{owner_,
+                            record.conflict ? NoteKind::kConflict : NoteKind::kWrite,
+                            {record.key, raw(record.client), record.sequence, record.version},
+                            record.findings};
+    add(record, records.size() == 1 ? ledger_.add_to_change(note) : ledger_.add_passing(note), keeper);
+  }
+  ledger_.pass_with_change();
 }
 
-void WriteRecords::keep_as_backup(const WriteRecord& record) {
-  Highest& highest = add(record);
-  highest = {highest.given(roles_), std::max(highest.as_backup, record.sequence), roles_};
+void WriteRecords::recover(CellId cell, const Ledger::Note& note) {
+  const auto [key, client, sequence, version] = note.words;
+  add({key, ClientId{client}, sequence, version, Findings(note.more_words.begin(), note.more_words.end()),
+       note.kind == NoteKind::kConflict},
+      cell, Keeper::kAny);
+}
+
+void WriteRecords::inherit(const KeptRecord& record) {
+  ledger_.pass(record.cell, owner_);
+  put_back(record);
 }
 
 std::optional<WriteRecord> WriteRecords::find_from(PageKey key, ClientId client, uint64_t sequence) const {
@@ -49,13 +67,18 @@ void WriteRecords::append_to(std::vector<WriteRecord>& out, Range range) const {
 }
 
 void WriteRecords::erase(Range range) {
+  for (const KeptRecord& record : extract(range)) ledger_.erase(record.cell);
+}
+
+std::vector<KeptRecord> WriteRecords::extract(Range range) {
+  std::vector<KeptRecord> records;
   auto it = buckets_.lower_bound(range.first / kBucketPages);
   while (it != buckets_.end() && it->first * kBucketPages < range.end) {
-    size_ -= it->second->size();
-    it->second->erase(range);
-    size_ += it->second->size();
+    it->second->extract(range, records);
     it = leave(it);
   }
+  size_ -= records.size();
+  return records;
 }
 
 Range WriteRecords::slice_of(Range range) const {

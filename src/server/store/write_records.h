@@ -4,19 +4,43 @@
 #include <vector>
 
 #include "server/store/client_map.h"
+#include "server/store/ledger.h"
 #include "server/store/record_bucket.h"
 
 namespace pagepool {
 
 /// The outcomes of finished writes, until their clients have no more use for them.
 /// Nearly all are dropped unread, so keeping one is an append, and only a search indexes those around it.
+/// Each also has a note in the Ledger, for the next process.
 class WriteRecords {
  public:
-  void keep(const WriteRecord& record);
-  /// For a page that this shard backs up. find_from() may miss it until the next call to on_roles_changed(),
-  /// and so need not search just because the client has since sent another primary a write with a higher
-  /// number.
-  void keep_as_backup(const WriteRecord& record);
+  enum class Keeper : uint8_t {
+    kAny,
+    /// This shard backs the page up. find_from() may miss the record until the next call to
+    /// on_roles_changed(), and so need not search just because the client has since sent another primary a
+    /// write with a higher number.
+    kBackup,
+  };
+
+  WriteRecords(Ledger& ledger, ShardId owner) : ledger_(ledger), owner_(owner) {}
+
+  /// False only if the system has no memory.
+  [[nodiscard]] bool make_room(std::span<const WriteRecord> records) {
+    size_t cells = 0;
+    for (const WriteRecord& record : records) cells += Ledger::cells_for(record.findings.size());
+    return records.empty() || ledger_.make_room(cells);
+  }
+  /// Keeps records for which room has been made. They last from the next commit on, which Ledger::settle()
+  /// must follow if there are several.
+  void add_to_change(std::span<const WriteRecord> records, Keeper keeper);
+  /// Takes up the note of an earlier process.
+  void recover(CellId cell, const Ledger::Note& note);
+  /// Takes out the records in `range`, and leaves their notes to the caller.
+  [[nodiscard]] std::vector<KeptRecord> extract(Range range);
+  void put_back(const KeptRecord& record) { add(record, record.cell, Keeper::kAny); }
+  /// Takes one that was extracted from another owner's records. Its note is left passing.
+  void inherit(const KeptRecord& record);
+
   /// Starts to bring into the cache what keeping a record of this page will touch.
   void prefetch(PageKey key) const;
   void on_roles_changed() { ++roles_; }
@@ -36,7 +60,13 @@ class WriteRecords {
     while (left > 0 && it != buckets_.end()) {
       RecordBucket& bucket = *it->second;
       const size_t before = bucket.size();
-      left -= bucket.sweep(left, spent);
+      left -= bucket.sweep(left, [&](const KeptRecord& record) {
+        if (!spent(record)) return false;
+        // If a new process finds it, that is as if this sweep had come later.
+        Ledger::cells_for(record.findings.size()) == 1 ? ledger_.abandon(record.cell)
+                                                       : ledger_.erase(record.cell);
+        return true;
+      });
       size_ -= before - bucket.size();
       if (!bucket.is_half_swept()) it = leave(it);
     }
@@ -71,10 +101,12 @@ class WriteRecords {
     }
   };
 
-  Highest& add(const WriteRecord& record);
+  void add(const WriteRecord& record, CellId cell, Keeper keeper);
   /// Erases the bucket if it is empty, and returns the next.
   Buckets::Iterator leave(Buckets::Iterator bucket);
 
+  Ledger& ledger_;
+  ShardId owner_;
   Buckets buckets_;
   ClientMap<Highest> highest_;
   uint64_t roles_ = 0;  ///< How often they have changed.

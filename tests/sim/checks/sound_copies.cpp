@@ -9,7 +9,9 @@ void SoundCopies::on_flip(PageKey key, const Server& server) {
 
 bool SoundCopies::may_have_none(const Page& page) const {
   return page.has_two_bad_servers || std::ranges::any_of(pool_.servers(), [&](const Server& server) {
-           return server.state == Server::State::kCrashed && server.name() != page.bad_server;
+           // A kill takes the unfinished writes, which may be all that can make a sound copy.
+           return !server.running() && server.state != Server::State::kSwitchedOff &&
+                  server.name() != page.bad_server;
          });
 }
 

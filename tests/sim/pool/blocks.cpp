@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "server/store/memory_map.h"
 
 namespace pagepool::sim {
 namespace {
@@ -30,6 +31,22 @@ void spoil(MutableBytes pages) {
 }
 
 }  // namespace
+
+// Copying whole blocks would take most of a run, so the free frames are left out.
+Blocks::Blocks(const Blocks* earlier) {
+  if (earlier == nullptr) return;
+  root_ = earlier->root_;
+  const RedoSlot& redo = MemoryMap(root_).root().redo;
+  for (const std::byte* from : earlier->held_) {
+    std::byte* to = acquire();
+    std::memcpy(to, from, kStampPages * kPageSize);
+    for (uint32_t slot = kStampPages; slot < kBlockPages; ++slot) {
+      const FrameId frame = MemoryMap::label(to).number * kBlockPages + slot;
+      if (reinterpret_cast<const Stamp*>(to)[slot].owner != 0 || frame == redo.frames[0])
+        std::memcpy(to + slot * kPageSize, from + slot * kPageSize, kPageSize);
+    }
+  }
+}
 
 Blocks::~Blocks() { std::ranges::copy(held_, std::back_inserter(depot().spare)); }
 

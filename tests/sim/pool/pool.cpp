@@ -41,9 +41,16 @@ Server& Pool::add_server(uint64_t shard_capacity_pages) {
 
 Server& Pool::restart(const Server& dead) { return start(dead.profile, *dead.computer); }
 
-Server& Pool::start(const ShardProfile& profile, Computer& computer) {
+Server& Pool::revive(Server& killed) {
+  Server& server = start(killed.profile, *killed.computer, &killed);
+  killed.later = &server;
+  return server;
+}
+
+Server& Pool::start(const ShardProfile& profile, Computer& computer, const Server* earlier) {
   world().trace("== {} starts", profile.server);
   Server& server = servers_.emplace_back(Server{profile, &computer});
+  server.earlier = earlier;
   ShardConfig config{settings(), profile, addresses_, world().random().next()};
   if (shape_.link_trials) config.budget->plan_trial();
   for (uint32_t index = 0; index < profile.shards; ++index) {
@@ -56,7 +63,10 @@ Server& Pool::start(const ShardProfile& profile, Computer& computer) {
 }
 
 void Pool::stop(Server& server, Server::State state) {
-  world().trace("== {} {}", server.name(), state == Server::State::kCrashed ? "crashes" : "is switched off");
+  world().trace("== {} {}", server.name(),
+                state == Server::State::kCrashed  ? "crashes"
+                : state == Server::State::kKilled ? "is killed"
+                                                  : "is switched off");
   server.state = state;
   server.stopped_at = world().now();
   for (ShardProcess* shard : server.shards) shard->kill();

@@ -24,14 +24,23 @@ struct PoolShape {
 
 /// One start of a memory server.
 struct Server {
-  enum class State : uint8_t { kRunning, kCrashed, kSwitchedOff };
+  enum class State : uint8_t {
+    kRunning,
+    kCrashed,
+    kSwitchedOff,
+    kKilled,  ///< Its memory is left, for Pool::revive().
+  };
 
   ShardProfile profile;
   Computer* computer = nullptr;
   std::vector<ShardProcess*> shards;
   State state = State::kRunning;
   Time stopped_at = kEndOfTime;
+  const Server* earlier = nullptr;  ///< Whose memory it started with.
+  const Server* later = nullptr;
 
+  /// The last start that has had its memory.
+  [[nodiscard]] const Server& latest() const { return later != nullptr ? later->latest() : *this; }
   [[nodiscard]] const std::string& name() const { return profile.server; }
   [[nodiscard]] bool running() const { return state == State::kRunning; }
 };
@@ -50,9 +59,11 @@ class Pool {
 
   Server& add_server() { return add_server(shape_.shard_capacity_pages); }
   Server& add_server(uint64_t shard_capacity_pages);
-  Server& start(const ShardProfile& profile, Computer& computer);
+  Server& start(const ShardProfile& profile, Computer& computer, const Server* earlier = nullptr);
   /// Starts a new, empty process in the place of one that is dead.
   Server& restart(const Server& dead);
+  /// Starts a new process with the memory of one that was killed.
+  Server& revive(Server& killed);
   /// `state` says whether this is a fault, or a step that the directory has called safe.
   void stop(Server& server, Server::State state);
   std::deque<Server>& servers() { return servers_; }

@@ -1,6 +1,7 @@
 #include "pool/shard_process.h"
 
 #include "base/check.h"
+#include "pool/pool.h"
 #include "server/replication/replicator.h"
 
 namespace pagepool::sim {
@@ -15,9 +16,28 @@ std::string name_of(const ShardProfile& profile) {
 ShardProcess::ShardProcess(Wire& wire, Computer& computer, const Server& server, const ShardConfig& config)
     : Actor(wire, computer, Job::kShard, name_of(config.profile)),
       server_(server),
+      blocks_(server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index]->memory_left()
+                                        : nullptr),
       shard_(*this, blocks_, config) {
+  POOL_CHECK(shard_.memory_loss().empty(), "{}: {}", name(), shard_.memory_loss());
   wire.listen(*this, config.profile.address.port);
   run(shard_);
+}
+
+void ShardProcess::die_after_stores(uint32_t stores, const std::function<void()>& on_death) {
+  if (left_) return;
+  blocks_.between_stores = [this, stores, on_death]() mutable {
+    if (left_ || !alive() || --stores > 0) return;
+    world().trace("== {} dies here", name());
+    left_.emplace(&blocks_);
+    world().after(0ns, on_death);
+  };
+}
+
+MutableBytes ShardProcess::append(LinkId link, size_t size) {
+  if (!left_) return Actor::append(link, size);
+  unsent_.resize(size);
+  return unsent_;
 }
 
 void ShardProcess::on_step() {

@@ -13,6 +13,11 @@ class ShardProcess final : public Actor {
  public:
   ShardProcess(Wire& wire, Computer& computer, const Server& server, const ShardConfig& config);
 
+  /// After that many more stores whose order matters, it stores and sends nothing that lasts. `on_death` is
+  /// then called, and must stop its server.
+  void die_after_stores(uint32_t stores, const std::function<void()>& on_death);
+  MutableBytes append(LinkId link, size_t size) override;
+
   [[nodiscard]] const Server& server() const { return server_; }
   [[nodiscard]] const Shard& shard() const { return shard_; }
   Blocks& blocks() { return blocks_; }
@@ -40,9 +45,12 @@ class ShardProcess final : public Actor {
 
  private:
   void on_step() override;
+  [[nodiscard]] const Blocks* memory_left() const { return left_ ? &*left_ : &blocks_; }
 
   const Server& server_;
   Blocks blocks_;
+  std::optional<Blocks> left_;  ///< Its memory as it was when it died in the middle of a handler.
+  std::vector<std::byte> unsent_;
   Shard shard_;
   std::vector<ShardId> ids_;
 };

@@ -1,0 +1,180 @@
+#include "server/store/ledger.h"
+
+#include "server/store/frame_pool.h"
+
+namespace pagepool {
+
+Ledger::Ledger(FramePool& frames, const MemoryMap& map, Redo& redo)
+    : frames_(frames), map_(map), redo_(redo) {
+  reset();
+}
+
+void Ledger::reset() {
+  groups_.clear();
+  vacant_.clear();
+  first_open_ = free_ = 0;
+  while (size() < map_.root_cells().size()) add_group(kNoFrame);
+}
+
+void Ledger::add_group(FrameId frame) {
+  groups_.push_back(frame);
+  vacant_.push_back(UINT64_MAX);
+  free_ += kGroup;
+}
+
+bool Ledger::grow_to(size_t free) {
+  while (free_ < free) {
+    const auto frame = frames_.take_for_ledger();
+    if (!frame) return false;
+    std::memset(map_.data(*frame), 0, kPageSize);
+    redo_.set_stamp(*frame, {.key = groups_.size(), .owner = Stamp::kLedger});
+    redo_.commit();
+    add_group(*frame);
+  }
+  return true;
+}
+
+// Each sweep of the records frees most cells, which the next writes take again.
+bool Ledger::shrink() {
+  const FrameId frame = groups_.back();
+  const size_t needed = size() - free_;
+  if (frame == kNoFrame || vacant_.back() != UINT64_MAX || free_ < 16 * needed + reserve_ + kGroup)
+    return false;
+  for (auto cell = static_cast<CellId>(size() - kGroup); cell < size(); ++cell) store(cell, {});
+  groups_.pop_back();
+  vacant_.pop_back();
+  free_ -= kGroup;
+  frames_.give_back_from_ledger(frame);
+  return true;
+}
+
+// The lowest first, so that writes to cells run through memory in order, and the last frames empty.
+CellId Ledger::take() {
+  POOL_CHECK(free_ > 0, "all {} cells are taken", size());
+  while (vacant_[first_open_] == 0) ++first_open_;
+  const auto cell = static_cast<CellId>(first_open_ * kGroup + std::countr_zero(vacant_[first_open_]));
+  occupy(cell);
+  constexpr CellId kAhead = 4;
+  if (cell + kAhead < size()) __builtin_prefetch(&at(cell + kAhead));
+  return cell;
+}
+
+void Ledger::occupy(CellId cell) {
+  vacant_[cell / kGroup] &= ~(uint64_t{1} << (cell % kGroup));
+  --free_;
+}
+
+void Ledger::store(CellId id, const Cell& cell) {
+  redo_.set_cell(place_of(id), cell);
+  redo_.commit();
+}
+
+CellId Ledger::write(const Note& note, bool is_passing) {
+  const std::span<const uint64_t> more = note.more_words;
+  const bool has_next = more.size() > 2;
+  const CellId next = has_next ? write_more(more.subspan(2)) : 0;
+  const CellId id = take();
+  redo_.set_cell(place_of(id), {.owner = is_passing ? kNoShard : note.owner,
+                                .heir = is_passing ? note.owner : kNoShard,
+                                .next = next,
+                                .kind = note.kind,
+                                .size = static_cast<uint8_t>(4 + std::min<size_t>(more.size(), 2)),
+                                .has_next = has_next,
+                                .is_passing = is_passing,
+                                .words = {note.words[0], note.words[1], note.words[2], note.words[3],
+                                          more.empty() ? 0 : more[0], more.size() < 2 ? 0 : more[1]}});
+  return id;
+}
+
+// From the last cell to the first. They are free until a note leads to them.
+CellId Ledger::write_more(std::span<const uint64_t> words) {
+  Cell cell;
+  while (!words.empty()) {
+    cell.size = static_cast<uint8_t>(std::min(words.size(), cell.words.size()));
+    std::ranges::copy(words.last(cell.size), cell.words.begin());
+    words = words.first(words.size() - cell.size);
+    const CellId id = take();
+    store(id, cell);
+    cell = {.next = id, .has_next = 1};
+  }
+  return cell.next;
+}
+
+CellId Ledger::add_passing(const Note& note) {
+  passing_.push_back(write(note, true));
+  redo_.commit();
+  return passing_.back();
+}
+
+void Ledger::pass(CellId note, ShardId heir) {
+  Cell cell = at(note);
+  cell.heir = heir;
+  cell.is_passing = 1;
+  store(note, cell);
+  passing_.push_back(note);
+}
+
+void Ledger::settle_all() {
+  for (const CellId note : passing_) {
+    Cell cell = at(note);
+    if (map_.root().totals.have_passed != 0) cell.owner = cell.heir;
+    cell.is_passing = 0;
+    cell.owner != kNoShard ? store(note, cell) : erase(note);
+  }
+  passing_.clear();
+  redo_.set_passed(false);
+  redo_.commit();
+}
+
+CellId Ledger::put(const Note& note, CellId old) {
+  // The memory is valid, so an end here is a crash like any other.
+  POOL_CHECK(grow_to(1), "the system has no memory for a placement, and all {} cells are taken", size());
+  const CellId id = add_to_change(note);
+  redo_.commit();
+  if (old != kNoCell) erase(old);
+  return id;
+}
+
+void Ledger::erase(CellId note) {
+  for (CellId cell = note; at(cell).has_next != 0;) abandon(cell = at(cell).next);
+  store(note, {});
+  abandon(note);
+}
+
+uint64_t Ledger::reopen(std::span<const FrameId> frames) {
+  for (const FrameId frame : frames) add_group(frame);
+  uint64_t digest = 0;
+  for (CellId cell = 0; cell < size(); ++cell) digest += digest_of(at(cell));
+  return digest;
+}
+
+std::vector<ShardId> Ledger::members() const {
+  std::vector<ShardId> found;
+  for (CellId cell = 0; cell < size(); ++cell) {
+    if (at(cell).kind == NoteKind::kMember) found.push_back(at(cell).owner);
+  }
+  return found;
+}
+
+void Ledger::recover(absl::FunctionRef<bool(CellId, const Note&)> keep) {
+  for (CellId note = 0; note < size(); ++note) {
+    if (at(note).kind == NoteKind::kMore) continue;
+    occupy(note);
+    for (CellId cell = note; at(cell).has_next != 0;) occupy(cell = at(cell).next);
+    if (at(note).is_passing != 0) passing_.push_back(note);
+  }
+  settle_all();
+  std::vector<uint64_t> words;
+  for (CellId note = 0; note < size(); ++note) {
+    const Cell& first = at(note);
+    if (first.kind == NoteKind::kMore) continue;
+    words.clear();
+    for (const Cell* cell = &first; cell != nullptr; cell = cell->has_next != 0 ? &at(cell->next) : nullptr)
+      words.insert(words.end(), cell->words.begin(), cell->words.begin() + cell->size);
+    const Note found{
+        first.owner, first.kind, {words[0], words[1], words[2], words[3]}, std::span(words).subspan(4)};
+    if (!keep(note, found)) erase(note);
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <vector>
+
+#include "server/store/redo.h"
+
+namespace pagepool {
+
+class FramePool;
+
+/// Keeps a shard's notes in its lasting memory: all that a new process needs beside pages. Only that process
+/// reads them. The first cells are in the root, so some room is always there, and the rest take frames.
+///
+/// A change holds one cell. Any number of notes can still come, go or change their owner with one page: each
+/// is first marked as *passing* to an heir, which means nothing until the page's change says that all such
+/// notes have passed. Then settle() takes the marks off.
+class Ledger {
+ public:
+  struct Note {
+    ShardId owner{};
+    NoteKind kind{};
+    std::array<uint64_t, 4> words{};
+    std::span<const uint64_t> more_words{};
+  };
+
+  Ledger(FramePool& frames, const MemoryMap& map, Redo& redo);
+
+  [[nodiscard]] static constexpr size_t cells_for(size_t more_words) { return (more_words + 4 + 5) / 6; }
+  /// For write records, which leave some room to other notes. False only if the system has no memory.
+  [[nodiscard]] bool make_room(size_t cells) {
+    return free_ >= cells + reserve_ || grow_to(cells + reserve_);
+  }
+  /// The note comes with the next commit, which nothing else may come before. It needs make_room().
+  [[nodiscard]] CellId add_to_change(const Note& note) { return write(note, false); }
+  /// The note passes from nobody to its owner. It needs make_room().
+  [[nodiscard]] CellId add_passing(const Note& note);
+  /// If there is no heir, the note goes.
+  void pass(CellId note, ShardId heir);
+  /// The notes that are passing do so with the next commit, which must be followed by settle().
+  void pass_with_change() {
+    if (!passing_.empty()) redo_.set_passed(true);
+  }
+  void settle() {
+    if (!passing_.empty()) settle_all();
+  }
+
+  /// Stores a note of one cell at once, in the place of `old` if that is one. It cannot be refused.
+  [[nodiscard]] CellId put(const Note& note, CellId old = kNoCell);
+  void erase(CellId note);
+  /// For a note of one cell that does no harm if a new process finds it. It does not touch the cell.
+  void abandon(CellId note) {
+    vacant_[note / kGroup] |= uint64_t{1} << (note % kGroup);
+    first_open_ = std::min<size_t>(first_open_, note / kGroup);
+    ++free_;
+  }
+  /// Gives a frame back if there are far too many. False if there is none to give.
+  [[nodiscard]] bool shrink();
+
+  /// Takes up the frames that an earlier process had, in their order. Returns the sum of the cells' digests.
+  [[nodiscard]] uint64_t reopen(std::span<const FrameId> frames);
+  /// Then offers each note to `keep`, and erases those that it declines.
+  void recover(absl::FunctionRef<bool(CellId, const Note&)> keep);
+  /// The owners of those notes that have a kMember note.
+  [[nodiscard]] std::vector<ShardId> members() const;
+  /// Forgets the frames of reopen().
+  void reset();
+
+ private:
+  static constexpr uint32_t kGroup = MemoryMap::kFrameCells;
+
+  [[nodiscard]] CellPlace place_of(CellId cell) const {
+    const FrameId frame = groups_[cell / kGroup];
+    return {frame, frame != kNoFrame ? cell % kGroup : cell};
+  }
+  [[nodiscard]] const Cell& at(CellId cell) const { return map_.cell(place_of(cell)); }
+  [[nodiscard]] size_t size() const { return groups_.size() * kGroup; }
+
+  [[nodiscard]] bool grow_to(size_t free);
+  void add_group(FrameId frame);
+  [[nodiscard]] CellId take();
+  void occupy(CellId cell);
+  [[nodiscard]] CellId write(const Note& note, bool is_passing);
+  [[nodiscard]] CellId write_more(std::span<const uint64_t> words);
+  void store(CellId id, const Cell& cell);
+  void settle_all();
+
+  FramePool& frames_;
+  const MemoryMap& map_;
+  Redo& redo_;
+  size_t reserve_ = map_.root_cells().size() / 4;
+  std::vector<FrameId> groups_;   ///< The frame of each kGroup cells, or none for those in the root.
+  std::vector<uint64_t> vacant_;  ///< A bit for each cell of each group.
+  size_t first_open_ = 0;         ///< No earlier group has a vacant cell.
+  size_t free_ = 0;
+  std::vector<CellId> passing_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,64 @@
+#include "server/store/member_notes.h"
+
+namespace pagepool {
+
+void MemberNotes::set_standing(const Standing& standing) {
+  standing_ = standing;
+  const auto& [life, position] = standing.seen;
+  const auto lease = static_cast<uint64_t>(standing.longest_lease / 1ns);
+  standing_cell_ = ledger_.put({owner_,
+                                NoteKind::kMember,
+                                {raw(life), position.term, position.index, lease},
+                                std::span(&standing.scrubbers_place, 1)},
+                               standing_cell_);
+}
+
+// What is left of a note is stored before the note goes, so the rest of its range is never without one.
+void MemberNotes::set_former(Range range, ShardId former) {
+  for (const auto& [part, noted] : formers_.entries(range)) {
+    if (noted.former == former) continue;
+    const Range whole = formers_.find(part.first)->range;
+    formers_.erase(whole);
+    add_former({whole.first, part.first}, noted.former);
+    add_former({part.end, whole.end}, noted.former);
+    ledger_.erase(noted.cell);
+  }
+  if (former == kNoShard) return;
+  for (const Range gap : formers_.gaps(range)) add_former(gap, former);
+}
+
+void MemberNotes::add_former(Range range, ShardId former) {
+  if (range.empty()) return;
+  formers_.assign(range,
+                  {former, ledger_.put({owner_, NoteKind::kLineage, {range.first, range.end, raw(former)}})});
+}
+
+std::vector<Range> MemberNotes::not_under(ShardId former, Range range) const {
+  std::vector<Range> parts = formers_.gaps(range);
+  formers_.for_each(range, [&](Range part, const Noted& noted) {
+    if (noted.former != former) parts.push_back(part);
+  });
+  return parts;
+}
+
+void MemberNotes::erase() {
+  if (standing_cell_ != kNoCell) ledger_.erase(std::exchange(standing_cell_, kNoCell));
+  for (const CellId cell : std::exchange(recovered_, {})) ledger_.erase(cell);
+  for (const auto& [range, noted] : std::exchange(formers_, {}).entries(kEverything)) {
+    if (noted.cell != kNoCell) ledger_.erase(noted.cell);
+  }
+}
+
+// A kill can leave a note beside those that were to replace it.
+void MemberNotes::recover(CellId cell, const Ledger::Note& note) {
+  recovered_.push_back(cell);
+  const auto& words = note.words;
+  if (note.kind == NoteKind::kLineage) {
+    formers_.assign({words[0], words[1]}, {static_cast<ShardId>(words[2])});
+  } else if (words[2] >= standing_.seen.position.index) {
+    standing_ = {
+        {LifeId{words[0]}, {words[1], words[2]}}, static_cast<int64_t>(words[3]) * 1ns, note.more_words[0]};
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,140 @@
+// How a shard's memory is laid out. Another release may read it, so this is a stored format:
+// docs/protocol/memory.md describes it, and docs/formats.md says how it may change.
+#pragma once
+
+#include <array>
+#include <bit>
+
+#include "protocol/ids.h"
+#include "protocol/names.h"
+#include "protocol/steps.h"
+#include "server/block_source.h"
+
+namespace pagepool {
+
+inline constexpr uint64_t kMemoryMagic = 0x6c6f6f7065676170;  // "pagepool"
+inline constexpr uint32_t kMemoryVersion = 1;
+
+/// A block's number times kBlockPages, plus the frame's place in the block.
+using FrameId = uint32_t;
+inline constexpr FrameId kNoFrame = 0;
+
+/// Says what a frame holds. It is all zeros if the frame is free.
+struct Stamp {
+  /// The owner of a frame that holds cells. Its key is then its place in the ledger.
+  static constexpr uint32_t kLedger = (1U << 31U) - 1;
+
+  PageKey key = 0;
+  Version version;
+  uint32_t checksum = 0;
+  uint32_t owner : 31 = 0;  ///< The id of the shard whose copy it is.
+  uint32_t is_suspect : 1 = 0;
+
+  bool operator==(const Stamp&) const = default;
+};
+
+/// A block starts with a stamp for each of its pages. The pages that those take up are no frames, and the
+/// place of their stamps holds the BlockLabel.
+inline constexpr uint32_t kStampPages = kBlockPages * sizeof(Stamp) / kPageSize;
+inline constexpr uint32_t kBlockFrames = kBlockPages - kStampPages;
+
+struct BlockLabel {
+  uint32_t number = 0;
+  uint32_t complement = 0;  ///< Of `number`, if the block is in use.
+};
+
+using CellId = uint32_t;
+inline constexpr CellId kNoCell = UINT32_MAX;
+
+/// A *note* is a list of words that belongs to one of the shard's ids. These are its words:
+enum class NoteKind : uint8_t {
+  kMore,      ///< No note, but further words of one.
+  kWrite,     ///< A WriteRecord's key, client, sequence, version and findings.
+  kConflict,  ///< Likewise.
+  kMember,    ///< The pool's life, a term, an index, the longest read lease in ns, and the scrubber's place.
+  kLineage,   ///< The two ends of a range, and the former replica in its placement.
+};
+
+/// Holds a note, or a part of one.
+struct Cell {
+  ShardId owner{};  ///< None if it is free.
+  ShardId heir{};   ///< If `is_passing`, it replaces the owner once MemoryTotals::have_passed.
+  CellId next = 0;
+  NoteKind kind{};
+  uint8_t size = 0;  ///< How many of `words` count.
+  uint8_t has_next = 0;
+  uint8_t is_passing = 0;
+  std::array<uint64_t, 6> words{};
+};
+
+/// Where a cell is: in a frame, or if that is none, after the Root.
+struct CellPlace {
+  FrameId frame = kNoFrame;
+  uint32_t index = 0;
+};
+
+struct MemoryTotals {
+  uint64_t digest = 0;  ///< The sum of digest_of() over all stamps and cells.
+  uint64_t have_passed = 0;
+};
+
+/// One change to the memory, written out in full before any of it is made.
+struct RedoSlot {
+  enum class Payload : uint8_t { kNone, kPage, kPatches };
+
+  uint8_t is_armed = 0;  ///< The change counts, and may be half made.
+  uint8_t stamp_count = 0;
+  uint8_t has_cell = 0;
+  Payload payload{};  ///< What `bytes` do to the first of `frames`.
+  uint32_t size = 0;  ///< Of `bytes`.
+  MemoryTotals totals;
+  std::array<FrameId, 2> frames{};
+  std::array<Stamp, 2> stamps{};
+  CellPlace place;
+  std::array<uint64_t, 3> unused{};
+  Cell cell;
+  std::array<std::byte, kMostStepBytes> bytes{};
+};
+
+/// Whose memory it is.
+struct Nameplate {
+  uint32_t shard_index = 0;
+  uint32_t shards = 0;
+  std::array<char, kLongestName + 1> server{};
+
+  bool operator==(const Nameplate&) const = default;
+};
+
+/// The start of BlockSource::root(), whose rest holds cells. Every version begins with the first two fields.
+struct Root {
+  uint64_t magic = 0;  ///< Zero until the rest is valid.
+  uint32_t version = 0;
+  uint32_t nameplate_checksum = 0;
+  Nameplate nameplate;
+  std::array<uint64_t, 3> unused{};
+  MemoryTotals totals;
+  RedoSlot redo;
+};
+
+static_assert(sizeof(Stamp) == 32 && sizeof(Cell) == 64 && sizeof(Root) == 8704);
+static_assert(std::has_unique_object_representations_v<Root>);
+
+/// A hash that is zero for zeros.
+template <typename StampOrCell>
+[[nodiscard]] inline uint64_t digest_of(const StampOrCell& item) {
+  constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
+  const auto fold = [](uint64_t one, uint64_t other) {
+    const __uint128_t product = __uint128_t{one} * other;
+    return static_cast<uint64_t>(product ^ (product >> 64U));
+  };
+  const auto words = std::bit_cast<std::array<uint64_t, sizeof item / sizeof(uint64_t)>>(item);
+  uint64_t digest = 0;
+#pragma GCC unroll 4
+  for (size_t at = 0; at < words.size(); at += 2) {
+    const uint64_t salt = kOdd * (at + 1);
+    digest += fold(words[at] ^ salt, words[at + 1] ^ (salt + kOdd)) - fold(salt, salt + kOdd);
+  }
+  return digest;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,99 @@
+#include "server/store/recovery.h"
+
+#include <fmt/core.h>
+
+#include <map>
+
+namespace pagepool {
+namespace {
+
+Nameplate nameplate_of(const ShardProfile& profile) {
+  Nameplate plate{profile.shard_index, profile.shards};
+  profile.server.copy(plate.server.data(), kLongestName);
+  return plate;
+}
+
+uint32_t checksum_of(const Nameplate& plate) { return crc32c(std::as_bytes(std::span(&plate, 1))); }
+
+std::string describe(const Nameplate& plate) {
+  return fmt::format("shard {} of {} with --shards {}", plate.shard_index, plate.server.data(), plate.shards);
+}
+
+void start_empty(FramePool& frames, const Nameplate& plate) {
+  frames.wipe();
+  Root& root = frames.map().root();
+  root.version = kMemoryVersion;
+  root.nameplate = plate;
+  root.nameplate_checksum = checksum_of(plate);
+  frames.redo().fence();
+  root.magic = kMemoryMagic;
+}
+
+/// A page whose stamp is missing would read as zeros, and a write whose record is missing could land twice.
+/// No page's checksum shows either. Returns the number of pages, if all stamps and cells are as they were
+/// left.
+std::optional<uint64_t> check_digest(FramePool& frames) {
+  uint64_t digest = 0;
+  uint64_t stamped = 0;
+  std::vector<FrameId> of_ledger;
+  frames.map().for_each_frame([&](FrameId frame, const Stamp& stamp) {
+    digest += digest_of(stamp);
+    stamped += stamp.owner != 0 ? 1 : 0;
+    if (stamp.owner == Stamp::kLedger) of_ledger.push_back(frame);
+  });
+  std::ranges::sort(of_ledger, {}, [&](FrameId frame) { return frames.stamp(frame).key; });
+  digest += frames.ledger().reopen(of_ledger);
+  if (digest != frames.map().root().totals.digest) return std::nullopt;
+  return stamped - of_ledger.size();
+}
+
+MemberNotes::Standing retain_all(FramePool& frames, RetainedCopies& retained) {
+  const std::vector<ShardId> members = frames.ledger().members();
+  frames.count_frames(members);
+  std::map<ShardId, Copies> found;
+  for (const ShardId member : members) found.try_emplace(member, frames, member);
+  frames.ledger().recover([&](CellId cell, const Ledger::Note& note) {
+    const auto owner = found.find(note.owner);
+    if (owner == found.end()) return false;
+    const bool is_record = note.kind == NoteKind::kWrite || note.kind == NoteKind::kConflict;
+    is_record ? owner->second.records.recover(cell, note) : owner->second.notes.recover(cell, note);
+    return true;
+  });
+  std::vector<PageStore*> stores;
+  for (auto& [id, copies] : found) stores.push_back(&copies.pages);
+  PageStore::recover(frames, stores);
+
+  MemberNotes::Standing latest;
+  for (auto& [id, copies] : found) {
+    const MemberNotes::Standing& standing = copies.notes.standing();
+    latest = {standing.seen, std::max(latest.longest_lease, standing.longest_lease)};
+    if (copies.pages.first_in(kEverything)) retained.keep_scrubbers_place(standing.scrubbers_place);
+    retained.inherit(id, std::move(copies));
+  }
+  return latest;
+}
+
+}  // namespace
+
+Recovered recover_memory(FramePool& frames, RetainedCopies& retained, const ShardProfile& profile) {
+  const Root& root = frames.map().root();
+  if (root.magic != 0 && root.magic != kMemoryMagic) return {"is not the memory of a pagepool server"};
+  if (root.magic != 0 && root.version != kMemoryVersion) {
+    return {fmt::format("has version {} of the memory format, and this release reads only version {}",
+                        root.version, kMemoryVersion)};
+  }
+  frames.inherit_blocks();
+  const bool is_new = root.magic == 0 && root.totals.digest == 0 && frames.map().blocks.empty();
+  const bool has_root = root.magic != 0 && root.nameplate_checksum == checksum_of(root.nameplate);
+  const auto pages = has_root && frames.redo().recover() ? check_digest(frames) : std::nullopt;
+  const Nameplate own = nameplate_of(profile);
+  if (pages && root.nameplate == own) return {.standing = retain_all(frames, retained)};
+
+  std::string loss = is_new ? "" : "is damaged";
+  if (pages) loss = fmt::format("belongs to {}, and not to {}", describe(root.nameplate), describe(own));
+  if (pages.value_or(0) > 0) return {loss};
+  start_empty(frames, own);
+  return {.loss = loss};
+}
+
+}  // namespace pagepool

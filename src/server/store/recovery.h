@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "protocol/directory_messages.h"
+#include "server/store/retained_copies.h"
+
+namespace pagepool {
+
+/// What a starting shard has found in its memory.
+struct Recovered {
+  /// If not empty, why the shard must not start. It goes after the memory's name.
+  std::string refusal;
+  /// If not empty, why the memory has been emptied. Likewise.
+  std::string loss;
+  /// Of the latest id.
+  MemberNotes::Standing standing;
+};
+
+/// Makes a retained copy of what each id of an earlier process owned, or prepares new memory. It reads every
+/// stamp and note, and no page. Wherever it is killed, it can be run again.
+[[nodiscard]] Recovered recover_memory(FramePool& frames, RetainedCopies& retained,
+                                       const ShardProfile& profile);
+
+}  // namespace pagepool

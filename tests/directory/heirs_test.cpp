@@ -1,0 +1,94 @@
+// A server's new process offers the copies that it found in its memory.
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+class Heirs : public Stage {
+ protected:
+  void SetUp() override {
+    start(2, {.shards = 2});
+    create("r", 4096);
+    run_for(1s);
+    copying = false;
+  }
+
+  /// What each of the server's shards would leave in its memory now.
+  std::vector<Join> memory_of(const std::string& name) {
+    std::vector<Join> memory;
+    for (const FakeShard& each : shards) {
+      if (each.join.process == shard(name).join.process) memory.push_back(each.join);
+    }
+    return memory;
+  }
+  void restart(const std::string& name, const std::vector<Join>& memory, const std::string& hostname = "") {
+    kill(name);
+    add_server(name, {.shards = 2, .hostname = hostname});
+    for (const Join& left : memory) {
+      Join& join = shards[shards.size() - 2 + left.profile.shard_index].join;
+      join.retained_copies = left.retained_copies;
+      join.retained_copies.push_back(left.shard);
+      join.position = left.position;
+      join.life = left.life;
+    }
+    shards.end()[-1].join.inherits = shards.end()[-2].join.inherits = true;
+    run_for(1s);
+  }
+  bool is_dead(const Join& left) { return table().shard(left.shard).record.dead; }
+  bool is_inherited(const Join& left) {
+    return table().member(table().shard(left.shard).record.member.successor) != nullptr;
+  }
+};
+
+TEST_F(Heirs, NoPageIsLostWhenEveryServerIsKilledTwice) {
+  for (int round = 0; round < 2; ++round) {
+    kill("s1");
+    for (const char* name : {"s0", "s1"}) restart(name, memory_of(name));
+  }
+  copying = true;
+  run_until_whole();
+  EXPECT_EQ(status()["pages_lost"], 0);
+}
+
+TEST_F(Heirs, AShardThatLostItsMemoryCostsItsSiblingNothing) {
+  const auto memory = memory_of("s0");
+  restart("s0", {memory[1]});
+  EXPECT_TRUE(is_dead(memory[0]));
+  EXPECT_TRUE(is_inherited(memory[1]));
+}
+
+TEST_F(Heirs, MemoryThatLacksALaterIdIsOldAndAllItsIdsDie) {
+  const auto first = memory_of("s0");
+  restart("s0", first);
+  const auto second = memory_of("s0");
+  ASSERT_FALSE(table().shard(second[0].shard).runs.empty());
+  restart("s0", first);
+  EXPECT_TRUE(is_dead(first[0]));
+  EXPECT_TRUE(is_dead(second[0]));
+}
+
+TEST_F(Heirs, TheMemoryGivesItTheNameAtAnotherAddressAndIsNotGivenUpWhileItIsInTouch) {
+  const auto memory = memory_of("s0");
+  restart("s0", memory, "elsewhere");
+  EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s0"}})["ok"], false);
+  EXPECT_TRUE(is_inherited(memory[0]));
+  EXPECT_TRUE(is_inherited(memory[1]));
+}
+
+TEST_F(Heirs, PagesThatPassToTheHeirTakeItsRoomOnce) {
+  restart("s0", memory_of("s0"));
+  const ShardEntry& heir = table().shard(shard("s0").join.shard);
+  EXPECT_GT(heir.usage.copies, 0);
+  EXPECT_EQ(heir.reusing, heir.usage.copies);
+}
+
+TEST_F(Heirs, MemoryFromAHistoryThatTheDirectoryLacksIsTurnedAwayAndHaltsNothing) {
+  auto memory = memory_of("s0");
+  for (Join& left : memory) left.position.index += 1000;
+  restart("s0", memory);
+  EXPECT_EQ(shard("s0").join.shard, kNoShard);
+  for (const FakeProcess& process : processes) EXPECT_FALSE(process.directory.halted());
+}
+
+}  // namespace
+}  // namespace pagepool

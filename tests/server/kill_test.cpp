@@ -1,0 +1,163 @@
+// A shard is killed, and a new one starts with its memory.
+#include <gmock/gmock.h>
+
+#include "tests/server/shard_stage.h"
+
+namespace pagepool {
+namespace {
+
+constexpr ShardId kHeir{4};
+
+class Kill : public ShardStage {
+ public:
+  void start_again() {
+    std::destroy_at(&shard_);
+    std::construct_at(&shard_, network_, blocks_,
+                      ShardConfig{kStageSettings, {.capacity_pages = 1000}, {{"directory", 1}}, 2});
+    pass(0s);
+  }
+  void welcome(const Placement& placement, bool is_dead = false) {
+    View view{.complete = true, .self = kHeir, .position = {1, 2}, .horizon = Epoch{3}, .newest = kHeir};
+    view.members = {{.id = kSelf, .evicted = true, .successor = is_dead ? kNoShard : kHeir, .dead = is_dead},
+                    {kThird, address_of(kThird)},
+                    {kHeir, address_of(kSelf)}};
+    view.runs = {{kRun, placement}};
+    tell(directory(), view);
+  }
+  void back_up_a_write(const Placement& placement = pair(kSecond, kSelf, 1)) {
+    start(placement);
+    tell(
+        connect_peer(kSecond),
+        Replicate{1, 1, Epoch{1}, {Epoch{1}, 1}, page_checksum(kPage, filled(1)), {kPage, ClientId{1}, 1, 1}},
+        filled(1));
+  }
+  static Placement without(ShardId former, ShardId survivor) {
+    Placement placement = pair(survivor, kNoShard, 2);
+    placement.lineage = {former, survivor};
+    return placement;
+  }
+  size_t pages_sent_to_merge() {
+    const LinkId link = connect(Role::kServer);
+    tell(link, PeerHello{kThird, kHeir});
+    tell(link, Pull{.purpose = Purpose::kMerge, .epoch = Epoch{3}, .origin = kSelf, .range = kRun});
+    if (bulk(kThird) == kNoLink) return 0;
+    give_credit(kThird);
+    return network_.take_one<Pages>(bulk(kThird)).pages.size();
+  }
+  /// Whether the inherited copy has kPage, and its record, for a merge that has that former replica.
+  std::pair<bool, bool> vouched_for(ShardId former) {
+    FramePool frames(blocks_, 1000);
+    RetainedCopies retained;
+    EXPECT_EQ(recover_memory(frames, retained, {}).loss, "");
+    const auto copies = retained.lend(kSelf, kRun, former).value().copies.lock();
+    return {copies->pages.find(kPage).has_value(), copies->records.size() > 0};
+  }
+};
+
+/// A stage for each store at which a handler can be killed.
+class KillInHandler : public Kill {
+ public:
+  void TestBody() override {}
+
+  /// The old backup never got the write, so the pool has dropped it.
+  bool is_killed_as_it_starts_afresh(int stores) {
+    Placement placement = pair(kSecond, kThird, 1);
+    placement.incoming = kSelf;
+    back_up_a_write(placement);
+    placement = without(kSecond, kThird);
+    placement.incoming = kSelf;
+    placement.lineage.partial_backups = {kSelf};
+    View view{.self = kSelf, .position = {1, 2}, .horizon = placement.epoch, .newest = kThird};
+    view.runs = {{kRun, placement}};
+    const bool is_killed = blocks_.kill_after(stores, [&] { deliver(shard_, directory(), view, now_); });
+    EXPECT_EQ(vouched_for(kSecond), std::pair(false, false)) << "after " << stores;
+    return is_killed;
+  }
+
+  bool is_killed_as_it_is_filled(int stores) {
+    Placement placement = without(kThird, kSecond);
+    placement.incoming = kSelf;
+    placement.lineage.partial_backups = {kSelf};
+    start(placement);
+    const LinkId link = connect_peer(kSecond);
+    Pages chunk{1, Purpose::kFill, Epoch{2}, kSecond, kRun};
+    chunk.pages = {{kPage, {Epoch{1}, 1}, page_checksum(kPage, filled(1))}};
+    chunk.records = {{kPage, ClientId{1}, 1, 1}};
+    const bool is_killed = blocks_.kill_after(stores, [&] { deliver(shard_, link, chunk, now_, filled(1)); });
+    const auto [has_page, has_record] = vouched_for(kThird);
+    EXPECT_EQ(has_page, has_record) << "after " << stores;
+    EXPECT_TRUE(has_page || is_killed);
+    return is_killed;
+  }
+};
+
+TEST(KillInHandler, ADroppedWriteNeverComesBack) {
+  int stores = 0;
+  while (KillInHandler().is_killed_as_it_starts_afresh(stores)) ++stores;
+  EXPECT_GT(stores, 10);
+}
+
+TEST(KillInHandler, AFillStoresEachPageWithItsRecords) {
+  int stores = 0;
+  while (KillInHandler().is_killed_as_it_is_filled(stores)) ++stores;
+  EXPECT_GT(stores, 2);
+}
+
+TEST_F(Kill, TheNewProcessOffersItsCopiesUnderANewId) {
+  back_up_a_write();
+  start_again();
+  const auto join = network_.take_one<Join>(directory());
+  EXPECT_EQ(join.shard, kNoShard);
+  EXPECT_EQ(join.retained_copies, std::vector{kSelf});
+  EXPECT_EQ(join.position.index, 1);
+  EXPECT_TRUE(join.inherits);
+}
+
+TEST_F(Kill, AMergeGetsNothingUntilTheLongestLeaseHasRunOut) {
+  back_up_a_write();
+  start_again();
+  welcome(without(kSelf, kSecond));
+  pass(kStageSettings.read_lease - 1ms);
+  EXPECT_EQ(pages_sent_to_merge(), 0);
+  pass(1ms);
+  EXPECT_EQ(pages_sent_to_merge(), 1);
+}
+
+TEST_F(Kill, AKilledFormerReplicaDoesNotStandInWhereWritesWereAdopted) {
+  back_up_a_write();
+  start_again();
+  Placement placement = without(kSelf, kSecond);
+  placement.lineage.adopted_writes = {1};
+  welcome(placement);
+  pass(kStageSettings.read_lease);
+  EXPECT_EQ(pages_sent_to_merge(), 0);
+}
+
+TEST_F(Kill, CopiesThatThePoolHasBuriedAreFreed) {
+  back_up_a_write();
+  start_again();
+  welcome(without(kSelf, kSecond), true);
+  EXPECT_EQ(shard_.stats().pages_held, 0);
+}
+
+TEST_F(Kill, MemoryOfAnotherLifeOfThePoolIsRefusedAndKept) {
+  back_up_a_write();
+  start_again();
+  tell(directory(), Disowned{"the pool was made again"});
+  EXPECT_THAT(shard_.refusal(), testing::StartsWith("its memory is from before the pool was made again."));
+  start_again();
+  EXPECT_EQ(shard_.stats().pages_held, 1);
+}
+
+TEST_F(Kill, SuchMemoryIsForgottenIfItHasNoPage) {
+  start(pair(kSecond, kSelf, 1));
+  start_again();
+  tell(directory(), Disowned{"the pool was made again"});
+  pass(2 * kStageSettings.takeover);
+  const auto join = network_.take_one<Join>(directory());
+  EXPECT_TRUE(join.retained_copies.empty());
+  EXPECT_EQ(join.position.index, 0);
+}
+
+}  // namespace
+}  // namespace pagepool

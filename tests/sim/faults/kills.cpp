@@ -1,0 +1,45 @@
+#include "faults/kills.h"
+
+namespace pagepool::sim {
+
+void Kills::strike() {
+  std::vector<Server*> servers = pool_.running_servers();
+  if (!servers.empty()) aim_at(*random_.pick(servers), random_.percent(45));
+}
+
+void Kills::aim_at(Server& server, bool takes_all) {
+  const Duration patience = random_.one_of({5ms, 50ms, 400ms});
+  const Time deadline = faults_.until(patience);
+  for (int access = 0; access < 6; ++access)
+    world_.after(random_.up_to(patience), [this] { random_.pick(programs_).poke(kEverything); });
+  if (takes_all) world_.count("sim_all_servers_killed");
+  const std::vector<Server*> victims = takes_all ? pool_.running_servers() : std::vector{&server};
+  // Otherwise each dies in a handler of its own.
+  const bool die_with_first = random_.percent(50);
+  for (Server* victim : victims) {
+    const auto on_death = [=, this] {
+      world_.count("sim_killed_inside_handler");
+      for (Server* other : die_with_first ? victims : std::vector{victim}) kill(*other);
+    };
+    for (ShardProcess* shard : victim->shards)
+      shard->die_after_stores(random_.between(1, random_.one_of({8U, 40U, 300U})), on_death);
+    world_.at(deadline, [this, victim] { kill(*victim); });
+  }
+}
+
+void Kills::kill(Server& server) {
+  if (!server.running()) return;
+  Computer& computer = *server.computer;
+  computer.paused_until =
+      std::min(computer.paused_until, std::max(world_.now(), computer.clock.stopped_until()));
+  pool_.stop(server, Server::State::kKilled);
+  const Duration absence = random_.up_to(random_.percent(50) ? 2ms : 2 * pool_.settings().grace());
+  world_.at(faults_.until(absence), [this, &server] {
+    Server& next = pool_.revive(server);
+    if (relapses_left_ == 0 || !random_.percent(30)) return;
+    --relapses_left_;
+    aim_at(next, random_.percent(30));
+  });
+}
+
+}  // namespace pagepool::sim
