@@ -30,6 +30,7 @@ PLAIN: list[Scenario] = [
     attested_reads.reader_reaches_both_replicas_of_a_failover,
     attested_reads.reader_cut_from_the_backup,
     servers.crashes_in_turn,
+    servers.every_process_killed,
     servers.crash_after_a_move,
     servers.no_backup_left,
     servers.pause_then_crash,

@@ -81,6 +81,21 @@ def crashes_in_turn(trial: Trial) -> None:
     trial.finish()
 
 
+def every_process_killed(trial: Trial) -> None:
+    """The servers' memory is all that is left, and each time the pool goes on from it."""
+    pool = trial.start()
+    trial.usual_load()
+    for _ in range(3):
+        for name in pool.servers:
+            pool[name].pause()  # So that none outlives another.
+        for name in pool.servers:
+            pool[name].kill_process()
+        for name in pool.servers:
+            pool[name].start()
+        trial.settle()
+    trial.finish()
+
+
 def crash_after_a_move(trial: Trial) -> None:
     pool = trial.start()
     trial.usual_load()
