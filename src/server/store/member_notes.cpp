@@ -54,7 +54,7 @@ void MemberNotes::recover(CellId cell, const Ledger::Note& note) {
   recovered_.push_back(cell);
   const auto& words = note.words;
   if (note.kind == NoteKind::kLineage) {
-    formers_.assign({words[0], words[1]}, {static_cast<ShardId>(words[2])});
+    formers_.assign({words[0], words[1]}, {static_cast<ShardId>(words[2]), kNoCell});
   } else if (words[2] >= standing_.seen.position.index) {
     standing_ = {
         {LifeId{words[0]}, {words[1], words[2]}}, static_cast<int64_t>(words[3]) * 1ns, note.more_words[0]};
