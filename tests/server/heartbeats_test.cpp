@@ -82,5 +82,72 @@ TEST_F(Heartbeats, AShorterIntervalHoldsAtOnce) {
   }
 }
 
+/// An idle shard in a large pool.
+class RestingHeartbeats : public Heartbeats {
+ protected:
+  struct Count {
+    size_t beats = 0;
+    size_t questions = 0;
+  };
+
+  void SetUp() override {
+    Heartbeats::SetUp();
+    View view{.self = kSelf, .position = {1, 2}, .horizon = Epoch{1}, .newest = ShardId{100}};
+    view.newest_client = kNewestClient;
+    for (uint32_t id = 4; id <= 100; ++id) view.members.push_back({ShardId{id}, address_of(ShardId{id})});
+    tell(directory(), view);
+    caller_ = connect_peer(kSecond);
+    converse(2s, true);
+  }
+
+  /// The partner answers what it is asked. If it `calls`, it also sends heartbeats of its own.
+  Count converse(Duration span, bool calls) {
+    Count count;
+    const Report last = beat_for(span, [&] {
+      if (calls) tell(caller_, Ping{.asked = now_, .needs_no_answer = true});
+      for (const LinkId link : {heartbeats_, partner(kSecond)}) {
+        for (const auto& [ping, none] : network_.take<Ping>(link)) {
+          count.beats += link == heartbeats_ ? 1 : 0;
+          if (ping.needs_no_answer) continue;
+          ++count.questions;
+          tell(link, Pong{ping.number, ping.asked, ping.lease});
+        }
+      }
+    });
+    EXPECT_TRUE(last.suspects.empty());
+    return count;
+  }
+
+  LinkId caller_{};
+};
+
+TEST_F(RestingHeartbeats, GoAsOftenButSeldomAskForAnAnswer) {
+  const Count count = converse(2s, true);
+  EXPECT_EQ(count.beats, 40);
+  EXPECT_EQ(count.questions, 10);
+  EXPECT_TRUE(network_.take<Pong>(caller_).empty());
+}
+
+TEST_F(RestingHeartbeats, AskAPartnerThatSendsNone) { EXPECT_GE(converse(2s, false).questions, 40); }
+
+TEST_F(RestingHeartbeats, EndWithAnAccess) {
+  write(connect_client(1), 1, 1, 0xaa);
+  confirm_writes(kSecond);
+  EXPECT_EQ(converse(500ms, true).questions, 20);
+}
+
+TEST_F(RestingHeartbeats, ShowASilentPartnerAsSoon) {
+  EXPECT_EQ(beat_for(kStageSettings.silence + kStageSettings.heartbeat, [] {}).suspects,
+            std::vector{kSecond});
+}
+
+TEST_F(RestingHeartbeats, ShowACutLinkForWritesAsSoon) {
+  const auto only_heartbeats = [&] {
+    tell(caller_, Ping{.asked = now_, .needs_no_answer = true});
+    answer_heartbeats();
+  };
+  EXPECT_EQ(beat_for(1700ms, only_heartbeats).suspects, std::vector{kSecond});
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -9,6 +9,9 @@ constexpr size_t kMaxWriteBacklog = size_t{8} << 20U;
 constexpr int kRenewalsPerLease = 2;
 /// Counting heartbeats as well as time keeps a shard that was itself paused from blaming everybody.
 constexpr uint32_t kMostMissed = 2;
+/// A pool of up to so many shards would gain too little by resting.
+constexpr size_t kMostShardsWithoutRest = 64;
+constexpr Duration kIdleBeforeRest = 1s;
 
 }  // namespace
 
@@ -145,7 +148,11 @@ void Partners::on_heard(ShardId shard, LinkId link) {
   for (Line* line : {&partner.writes, &partner.heartbeat}) {
     if (line->link == link) *line = {link, line->dialled, context_.now};
   }
-  if (link == partner.writes.link) partner.breaks = 0;
+  if (link == partner.writes.link) {
+    partner.breaks = 0;
+  } else if (link != partner.heartbeat.link && link != partner.bulk) {
+    partner.called = context_.now;
+  }
   if (!partner.suspected || is_cut(partner)) return;
   partner.suspected = false;
   context_.wake_parked();
@@ -198,19 +205,41 @@ void Partners::on_heartbeat(const absl::btree_set<ShardId>& named) {
   drop_if([&](ShardId /*shard*/, const Partner& partner) {
     return now - partner.needed > settings.link_timeout;
   });
+  const bool rests = is_at_rest();
   for (auto& [shard, partner] : partners_) {
     // It creeps up, so that a route which has become longer is not taken for a queue for ever.
     if (partner->shortest < settings.grace()) partner->shortest += partner->shortest / 128;
-    ++partner->writes.missed;
+    const bool skips_writes = rests && may_rest(partner->writes);
+    if (!skips_writes) ++partner->writes.missed;
     const bool silent = ++partner->missed_heartbeats > kMostMissed && now - partner->heard > settings.silence;
     if (silent || is_cut(*partner)) suspect(*partner);
-    send_heartbeat(shard, partner->heartbeat);
+    if (rests && may_rest(partner->heartbeat) && now - partner->called <= settings.heartbeat * 9 / 8) {
+      context_.network.send(partner->heartbeat.link, Ping{.asked = now, .needs_no_answer = true});
+    } else {
+      send_heartbeat(shard, partner->heartbeat);
+    }
+    if (skips_writes) continue;
     if (partner->writes.link == kNoLink || is_stuck(partner->writes, partner->writes.dialled)) {
       redial(shard, *partner);
     } else {
       ping(shard, *partner);
     }
   }
+}
+
+bool Partners::is_at_rest() {
+  const ShardCounters& counts = context_.counters;
+  const uint64_t work =
+      counts.reads + counts.writes + counts.refusals + counts.pages_sent + counts.pages_received;
+  if (std::exchange(work_, work) != work || worked_ == kNever) worked_ = context_.now;
+  return context_.table.members.size() > kMostShardsWithoutRest && context_.now - worked_ > kIdleBeforeRest;
+}
+
+// The other end closes a link that has been silent for `host_lease`.
+bool Partners::may_rest(const Line& line) const {
+  const Duration longest = std::min(context_.settings.link_timeout, context_.settings.host_lease) / 4;
+  return line.link != kNoLink && line.missed == 0 && line.heard > line.dialled &&
+         context_.now - line.heard < longest;
 }
 
 // It asks for no lease, so it needs no order with the Pings that do.

@@ -97,7 +97,7 @@ class Partners {
   [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
 
  private:
-  /// A link that is kept up, and on which every heartbeat sends a Ping.
+  /// A link that is kept up, and on which every heartbeat sends a Ping unless the shard is at rest.
   struct Line {
     LinkId link = kNoLink;
     Instant dialled{};
@@ -109,7 +109,8 @@ class Partners {
     Line writes;
     Line heartbeat;
     LinkId bulk = kNoLink;
-    Instant heard{};  ///< On any link.
+    Instant heard{};   ///< On any link.
+    Instant called{};  ///< When it was last heard on a link that it had dialled itself.
     Instant pinged{};
     Instant needed{};
     uint32_t missed_heartbeats = 0;
@@ -128,6 +129,9 @@ class Partners {
   void redial(ShardId shard, Partner& partner);
   void hang_up(LinkId& link);
   void ping(ShardId shard, Partner& partner);
+  [[nodiscard]] bool is_at_rest();
+  /// It has lately answered all that it was asked.
+  [[nodiscard]] bool may_rest(const Line& line) const;
   void send_heartbeat(ShardId shard, Line& line);
   [[nodiscard]] bool is_stuck(const Line& line, Instant since) const;
   /// Its link for writes does not work, whatever the others do.
@@ -142,6 +146,8 @@ class Partners {
   absl::btree_map<LinkId, ShardId> links_;
   QueueGauge queue_;
   uint64_t pings_ = 0;
+  uint64_t work_ = 0;  ///< Accesses and copies so far.
+  Instant worked_ = kNever;
   ShardId last_probed_{};
   bool grants_wanted_ = false;
   bool news_ = false;
