@@ -31,9 +31,10 @@ class MemberNotes {
   void recover(CellId cell, const Ledger::Note& note);
 
  private:
+  /// GCC takes no initializers here, since RangeMap needs the type before this class is complete.
   struct Noted {
-    ShardId former{};
-    CellId cell = kNoCell;
+    ShardId former;
+    CellId cell;
 
     bool operator==(const Noted&) const = default;
   };
