@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from harness import load, machine, peers, processes, program
+from harness import crowd, load, machine, peers, processes, program
 from harness.machine import Cores
 from harness.station import Station, await_multiple, behind, records_under
 
@@ -94,7 +94,8 @@ def job(here: Station, given: Namespace) -> None:
     """At the clock's next multiple of --every seconds, start 64 processes behind each agent."""
     moment = await_multiple(given.every)
     command = [str(word) for word in (processes.BUILD / "start-ranks", here.config, given.region, GUESTS)]
-    started = [subprocess.Popen(command, stdout=subprocess.PIPE, env=behind(name)) for name in here.pids("agent")]
+    started = [subprocess.Popen(command, stdout=subprocess.PIPE, env=behind(name))
+               for name in here.pids("agent")]
     took_s = max(float(each.communicate()[0]) for each in started) / 1e3
     here.record("job", label=moment, processes=GUESTS * len(started), took_s=took_s,
                 failed=sum(each.returncode != 0 for each in started))
@@ -106,12 +107,12 @@ def record_load(here: Station, kind: str, label: str, results: list[load.Result]
     for result in results:
         for second, piece in enumerate(result.report["slices"], round(result.start + ahead)):
             seconds[second].update(dict(piece["all"]))
-    here.record(kind, label=label, seconds=[[second, list(waits.items())] for second, waits in seconds.items()],
-                **load.totals)
+    listed = [[second, list(waits.items())] for second, waits in seconds.items()]
+    here.record(kind, label=label, seconds=listed, **load.totals)
 
 
 def guests(here: Station, given: Namespace) -> None:
-    """Behind each agent, 64 guests fill --pages pages of their own and then make --rate accesses a second."""
+    """Each agent's guests fill --pages pages of their own, and then make --rate accesses a second."""
     names = list(here.pids("agent"))
     shares = given.of * len(names)
     with ExitStack() as stack:
@@ -120,9 +121,10 @@ def guests(here: Station, given: Namespace) -> None:
             target = Target([peers.PROGRAM, "share", "--config", here.config, "--region", given.region,
                              "--from", share / shares, "--to", (share + 1) / shares, "--agent", name])
             options: load.Options = {
-                "hosts": GUESTS, "threads": 1, "pin": False, "seed": share, "pages": given.pages, "fill": True,
-                "sole_writer": True, "patience": "30s", "rate": given.rate, "distribution": "hotspot",
-                "hot_accesses": 0.03, "hot_pages": 1 / given.pages, "slice": "1s", "duration": f"{given.seconds}s"}
+                **crowd.CHECKED, "hosts": given.guests, "threads": 1, "pin": False, "seed": share,
+                "pages": given.pages, "rate": given.rate, "distribution": "hotspot",
+                "hot_accesses": crowd.HOT_ACCESSES, "hot_pages": 1 / given.pages,
+                "duration": f"{given.seconds}s"}
             loads.append(stack.enter_context(load.launched(target, options)))
         record_load(here, "load", given.label, [each.finish() for each in loads])
 
@@ -220,8 +222,8 @@ def report(here: Station, _: Namespace) -> None:
             figures["p99_ms_before"] = waits_of(loads, start - BASELINE_S, start - 2)["p99_ms"]
             figures |= waits_of(loads, start - 1, group[0]["end"])
         else:
-            spans = [[second for second, _ in each["seconds"]] for each in group]
-            figures |= waits_of(group, max(map(min, spans)) + 1, min(map(max, spans)) - 1)
+            common = set.intersection(*({second for second, _ in each["seconds"]} for each in group))
+            figures |= waits_of(group, min(common) + 1, max(common) - 1)
         program.show(f"{kind} {label}", figures)
     if any(record.get("wrong") or record.get("failed") for record in records):
         sys.exit("wrong and failed must be 0")
@@ -234,7 +236,8 @@ STEPS: dict[Callable[[Station, Namespace], None], dict[str, Any]] = {
     agents: {"count": 1},
     cpu: {"label": str, "seconds": 5},
     job: {"region": str, "every": 10},
-    guests: {"region": str, "index": int, "of": int, "pages": 20_000, "rate": 250, "seconds": 120, "label": "guests"},
+    guests: {"region": str, "index": int, "of": int, "pages": 20_000, "rate": 250, "seconds": 120,
+             "guests": GUESTS, "label": "guests"},
     fault: {"what": str, "seconds": 120},
     floor: {"servers": str, "index": int, "listen": "0.0.0.0", "seconds": 30},
     peak: {"servers": str, "index": int, "store": "pool", "region": "peak", "depth": 256, "seconds": 8},
@@ -255,7 +258,7 @@ def main() -> None:
             if isinstance(default, type):
                 own.add_argument(f"--{name}", type=default, required=True)
             else:
-                own.add_argument(f"--{name}", type=type(default), default=default, help="default: %(default)s")
+                own.add_argument(f"--{name}", type=type(default), default=default, help="[%(default)s]")
     given = parser.parse_args()
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
