@@ -11,6 +11,6 @@
 | Three more of itself and compilers, on twelve cores | 88 to 91%, six runs | 90 to 92%, six runs |
 
 Scenarios ran eight at a time, on the reckoning of four cores each. But `guests_fill_one_port` takes over seven, and it and the three others that judge a rate or a tail
-follow each other in the list, so they ran together. Why a wait for a core costs this load so much is not traced. The allowance keeps only 10 ms of work at a port, so a longer wait leaves it idle.
+follow each other in the list, so they ran together. We guessed that a wait for a core left the ports idle. That was wrong: see [links that begin behind a queue](links-that-begin-behind-a-queue.md).
 
-**Fix.** Those four run alone, after the others. Their limits, loads and timing are as they were. It adds about a minute to CI. A hypervisor that takes cores away can still fail them.
+**Fix.** Those four run alone, after the others. Their limits, loads and timing are as they were. It adds about a minute to CI.

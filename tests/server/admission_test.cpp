@@ -7,9 +7,9 @@ namespace {
 
 class Allowing : public testing::Test {
  protected:
-  static Access report(Duration queued, uint32_t used) {
+  static Access report(Duration queued, uint32_t used, Duration shortest = 100us) {
     return {.patience_us = 47'000,
-            .shortest_us = 100,
+            .shortest_us = static_cast<uint32_t>(shortest / 1us),
             .queued_us = static_cast<uint32_t>(queued / 1us),
             .used = Allowance{used * kPartsOfAttempt}};
   }
@@ -68,6 +68,19 @@ TEST_F(Allowing, AStallCutsNothing) {
 
 TEST_F(Allowing, OneSlowPathInThreeCutsNothing) {
   hear(1s, {report(300ms, 100), report(0ms, 1), report(0ms, 1)});
+  EXPECT_EQ(allowed(), 400);
+}
+
+TEST_F(Allowing, AQueueIsCutThoughMostLinksBeganBehindIt) {
+  const Access latecomer = report(2ms, 100, 48ms);
+  hear(200ms, {report(50ms, 100), latecomer, latecomer});
+  EXPECT_NEAR(allowed(), 20, 1);
+}
+
+TEST_F(Allowing, ALongPathIsNotTakenForAQueue) {
+  const Access distant = report(2ms, 100, 48ms);
+  hear(1s, {report(0ms, 100), distant, distant, distant, distant});
+  hear(1s, {distant});
   EXPECT_EQ(allowed(), 400);
 }
 

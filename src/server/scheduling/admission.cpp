@@ -51,11 +51,27 @@ bool Admission::admits(const Access& access, Need& need, Instant now) {
   round_.bearable_us += std::min<uint64_t>(usual_us_ + kLongQueue * kTargetUs, access.patience_us / 2);
   round_.used += raw(access.used);
   round_.most_used = std::max(round_.most_used, raw(access.used));
+  round_.least_shortest_us = std::min(round_.least_shortest_us, access.shortest_us);
+  round_.least_round_trip_us =
+      std::min(round_.least_round_trip_us, uint64_t{access.shortest_us} + access.queued_us);
   // Its patience is half of the time that its call had left. The refusal times the link afresh.
   return std::min(standing_us_, access.queued_us) <= uint64_t{access.patience_us} * 3 / 2;
 }
 
+// A link that began behind a queue takes that queue for part of its shortest round trip. The link with the
+// shortest of all shows it up. No more is added than every access met, so a longer path is not taken for one.
+void Admission::Round::add_unseen_queue() {
+  const uint64_t common_us = accesses * (least_round_trip_us - least_shortest_us);
+  // On a path that has never been quick, this may be only the network's own varying delay.
+  if (common_us <= 2 * target_us || least_shortest_us > kTargetUs / 4) return;
+  const uint64_t unseen_us = std::min(common_us, shortest_us - accesses * least_shortest_us);
+  shortest_us -= unseen_us;
+  queued_us += unseen_us;
+  slow = accesses;
+}
+
 void Admission::end_round(Instant now) {
+  round_.add_unseen_queue();
   const uint64_t count = round_.accesses;
   // Where packets are lost, the links that were spared bring more than their share of the accesses.
   const bool is_long = round_.queued_us > kLongQueue * round_.target_us;

@@ -50,7 +50,10 @@ class Admission {
     uint64_t bearable_us = 0;  ///< The target below one attempt for each link.
     uint64_t used = 0;
     uint32_t most_used = 0;
+    uint32_t least_shortest_us = UINT32_MAX;
+    uint64_t least_round_trip_us = UINT64_MAX;
 
+    void add_unseen_queue();
     [[nodiscard]] uint32_t mean_queued_us() const { return static_cast<uint32_t>(queued_us / accesses); }
     [[nodiscard]] Duration round_trip() const {
       return std::chrono::microseconds((shortest_us + queued_us) / accesses);

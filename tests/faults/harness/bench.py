@@ -1,6 +1,7 @@
 """`pagepool bench` as a load, for scenarios that count what is served. It checks every read itself."""
 
 import json
+import os
 
 from tests.faults.harness.pool import Json, Pool
 from tests.faults.harness.waiting import log, require, wait_for
@@ -13,17 +14,28 @@ def fill_scratch(pool: Pool, pages: int) -> None:
 
 
 class Bench:
-    """Runs on each of `machines` until it is stopped."""
+    """Runs on each of `machines` until it is stopped. None begins until all have checked the region."""
 
     def __init__(self, pool: Pool, machines: list[str], *options: object) -> None:
         names = {machine: f"bench-{machine}-{len(pool.processes)}" for machine in machines}
         self.reports = [pool.site.folder / f"{name}.json" for name in names.values()]
+        gates = [report.with_suffix(".gate") for report in self.reports]
+        for gate in gates:
+            os.mkfifo(gate)
         self.processes = [
-            pool.launch(name, machine, pool.site.program, "bench", "--region", SCRATCH, "--filled",
-                        "--duration", 0, "--seed", len(pool.processes), "--output", report, *options)
-            for (machine, name), report in zip(names.items(), self.reports)]
-        wait_for("the load to begin",
-                 lambda: all("running on" in process.log_path.read_text() for process in self.processes))
+            pool.launch(name, machine, "sh", "-c", 'exec "$@" <>"$0"', gate, pool.site.program, "bench",
+                        "--region", SCRATCH, "--filled", "--gate", "--duration", 0, "--seed",
+                        len(pool.processes), "--output", report, *options)
+            for (machine, name), report, gate in zip(names.items(), self.reports, gates)]
+        for line in ("connected", "opened the region"):
+            self._await_all(line)
+            for gate in gates:
+                gate.write_text("\n")
+        self._await_all("running on")
+
+    def _await_all(self, line: str) -> None:
+        wait_for(f"each load to say {line!r}",
+                 lambda: all(line in process.log_path.read_text() for process in self.processes))
 
     def stop(self) -> list[Json]:
         """The report of each machine."""
