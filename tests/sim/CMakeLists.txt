@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS world/*.cpp pool/*.cpp checks/*.cpp load/*.cpp faults/*.cpp scale/*.cpp
-     crowd/*.cpp judging/*.cpp links/*.cpp outage/*.cpp overload/*.cpp remade/*.cpp sick/*.cpp)
+     crowd/*.cpp failover/*.cpp judging/*.cpp links/*.cpp outage/*.cpp overload/*.cpp remade/*.cpp sick/*.cpp)
 list(APPEND sources plan.cpp runner.cpp trial.cpp)
 add_library(pagepool_simulator STATIC ${sources})
 pagepool_join_sources(pagepool_simulator ${sources})
@@ -19,13 +19,16 @@ target_link_libraries(pagepool-sim-links PRIVATE pagepool_simulator CLI11::CLI11
 add_executable(pagepool-sim-overload overload_main.cpp)
 target_link_libraries(pagepool-sim-overload PRIVATE pagepool_simulator CLI11::CLI11)
 
+add_executable(pagepool-sim-failover failover_main.cpp)
+target_link_libraries(pagepool-sim-failover PRIVATE pagepool_simulator CLI11::CLI11)
+
 add_executable(pagepool-sim-judging judging_main.cpp)
 target_link_libraries(pagepool-sim-judging PRIVATE pagepool_simulator CLI11::CLI11)
 
 # No test runs these under a sanitizer.
 if(PAGEPOOL_SANITIZE)
   set_target_properties(pagepool-sim-scale pagepool-sim-links pagepool-sim-overload pagepool-sim-judging
-                        PROPERTIES EXCLUDE_FROM_ALL ON)
+                        pagepool-sim-failover PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()
 
 add_subdirectory(unit)
