@@ -124,11 +124,6 @@ void Views::set_format_level(uint32_t level) {
 void Views::flush() {
   const bool concerns_clients = std::exchange(format_level_is_news_, false) || !common_.members.empty() ||
                                 !common_.sealed_regions.empty() || !common_.settings.empty();
-  if (concerns_clients) {
-    const Members members{false,         common_.members, table_.position(), common_.sealed_regions,
-                          format_level_, common_.settings};
-    for (const LinkId link : client_links_) outbox_.send(link, members);
-  }
   clients_.close(table_.position().index, table_.totals().newest_client, watch_.now());
   uint64_t known_to_all = 0;  // Every shard has been sent the clients up to here, by the end of this call.
   if (is_hurried_ || concerns_clients || !common_.forgotten.empty() || !common_.runs.empty()) {
@@ -138,23 +133,35 @@ void Views::flush() {
   } else if (chasing_.fires(watch_.now(), watch_.tick() / 2)) {
     known_to_all = chase_stragglers();
   }
-  for (auto& [shard, runs] : runs_) {
-    const auto told = told_.find(shard);
-    if (told == told_.end()) continue;
-    View view = common_;
-    // Dropped regions come last: nothing follows a drop.
-    runs.insert(runs.end(), view.runs.begin(), view.runs.end());
-    view.runs = std::move(runs);
-    view.is_unhurried = !is_hurried_;
-    uint64_t index = told->second.index;
-    if (std::exchange(told->second.speaks, false)) index = list_siblings(*told->second.shard, index, view);
-    clients_.add_to(view, index);
-    send(shard, std::move(view));
+  // Each message takes a system call. In a failover accesses wait first for the shards whose runs change, and
+  // then for their own clients to hear of it.
+  std::vector<ShardId> unchanged;
+  for (auto& [shard, runs] : runs_)
+    runs.empty() ? unchanged.push_back(shard) : send_changes(shard, std::move(runs));
+  if (concerns_clients) {
+    const Members members{false,         common_.members, table_.position(), common_.sealed_regions,
+                          format_level_, common_.settings};
+    for (const LinkId link : client_links_) outbox_.send(link, members);
   }
+  for (const ShardId shard : unchanged) send_changes(shard, {});
   runs_.clear();
   common_ = {};
   is_hurried_ = false;
   clients_.forget_through(known_to_all);
+}
+
+void Views::send_changes(ShardId shard, std::vector<Run> runs) {
+  const auto told = told_.find(shard);
+  if (told == told_.end()) return;
+  View view = common_;
+  // Dropped regions come last: nothing follows a drop.
+  runs.insert(runs.end(), view.runs.begin(), view.runs.end());
+  view.runs = std::move(runs);
+  view.is_unhurried = !is_hurried_;
+  uint64_t index = told->second.index;
+  if (std::exchange(told->second.speaks, false)) index = list_siblings(*told->second.shard, index, view);
+  clients_.add_to(view, index);
+  send(shard, std::move(view));
 }
 
 uint64_t Views::chase_stragglers() {

@@ -109,6 +109,7 @@ class Views {
   [[nodiscard]] bool is_due_part(ShardId shard) const;
   /// Returns how many entries it sent. The shard leaves `joined_` with its View.
   size_t send_next_part(ShardId shard);
+  void send_changes(ShardId shard, std::vector<Run> runs);
   void send(ShardId shard, View view);
 
   const Table& table_;
