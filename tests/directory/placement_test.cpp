@@ -72,6 +72,17 @@ TEST_F(Placing, TwoServersFillToTheLastPageAndOneHoldsNothing) {
   EXPECT_EQ(create("more", 1).status, Status::no_space);
 }
 
+TEST_F(Placing, ALargeServerHasManyPartnersAndEachOfItsShardsFew) {
+  start(64, {.capacity_pages = 40'700'000, .shards = 8});
+  ASSERT_EQ(create("r", 10'000'000'000).status, Status::ok);
+  for (const auto& [id, entry] : table().servers()) {
+    // Its repair lasts as long as the partner that sends most needs.
+    EXPECT_GE(entry.usage.copies / std::ranges::max(entry.partners | std::views::values), 22);
+    EXPECT_LE(entry.partners.size(), 36);
+    for (const ShardEntry* shard : entry.members) EXPECT_LE(shard->partners.size(), 16);
+  }
+}
+
 TEST_F(Placing, FortyTerabytesOnSixtyFourServers) {
   start(64, {.overcommit = true});
   RegionReply made = create("r", 10'000'000'000);

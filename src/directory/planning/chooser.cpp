@@ -14,6 +14,28 @@ constexpr size_t kEnoughPartners = 12;
 constexpr size_t kMostPartners = 16;
 /// So that a new server finds partners even when all others have their fill.
 constexpr size_t kMostPartnersOfNewcomer = 20;
+/// A server with more shards holds more, and needs more senders for a repair. See
+/// journal/how-many-partners.md.
+constexpr size_t kPartnersForFurtherShard = 4;
+constexpr size_t kMostFurtherPartners = 20;
+
+/// Whether two servers, or two shards, that have so many partners may each have one more.
+bool may_add_partner(size_t one, size_t other) {
+  const auto [fewer, more] = std::minmax(one, other);
+  return (fewer < kEnoughPartners && more < kMostPartners) ||
+         (fewer < kFewPartners && more < kMostPartnersOfNewcomer);
+}
+
+/// Without those that it may have for its further shards.
+size_t counted_partners(const ServerEntry& server) {
+  const size_t further = kPartnersForFurtherShard * (server.record.profile.shards - 1);
+  return server.partners.size() - std::min({server.partners.size(), further, kMostFurtherPartners});
+}
+
+/// Each partner costs a shard heartbeats and grants, so a server's shards share out its many partners.
+bool may_link(const ShardEntry& one, const ShardEntry& other) {
+  return one.partners.contains(other.id()) || may_add_partner(one.partners.size(), other.partners.size());
+}
 
 /// Breaks ties in no pattern. Going by the order of the servers would form closed groups, each of which would
 /// bear alone the drain or the loss of one of its members.
@@ -36,10 +58,8 @@ uint64_t left_of(uint64_t capacity, uint64_t used) { return capacity - std::min(
 }  // namespace
 
 bool may_pair(const ServerEntry& one, const ServerEntry& other) {
-  const size_t fewer = std::min(one.partners.size(), other.partners.size());
-  const size_t more = std::max(one.partners.size(), other.partners.size());
-  return (fewer < kEnoughPartners && more < kMostPartners) ||
-         (fewer < kFewPartners && more < kMostPartnersOfNewcomer) || one.partners.contains(other.record.id);
+  return may_add_partner(counted_partners(one), counted_partners(other)) ||
+         one.partners.contains(other.record.id);
 }
 
 uint64_t unreserved_pages(const ShardEntry& shard) {
@@ -150,7 +170,8 @@ std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need)
     if (shared != mate.partners.end()) offer.shared = shared->second;
     drawbacks.same_zone = mate.zone() == server.zone();
     if (drawbacks.same_zone && need.keep_zones_apart) return std::nullopt;
-    drawbacks.new_partner = !may_pair(mate, server);
+    const bool is_large = term_.table.servers().size() > kMostPartners;
+    drawbacks.new_partner = !may_pair(mate, server) || (is_large && !may_link(*need.beside, *offer.shard));
   }
   return offer;
 }
