@@ -238,7 +238,7 @@ struct Report {
   /// Of the other shards of its server that have had a heartbeat since the last such list. Level 4.
   std::vector<SiblingLine> siblings;
   Keeping keeping;
-  /// Partners that it has not heard for `silence`, whether or not it suspects them yet.
+  /// Partners that it has not heard for Settings::brief_silence(), whether or not it suspects them yet.
   std::vector<ShardId> missed;
 };
 

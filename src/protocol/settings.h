@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
@@ -57,6 +58,8 @@ struct Settings {
   /// wrong word lets old pages be read. See journal/bugs/hidden-hypervisor.md.
   bool bare_metal = false;
 
+  /// How long the pool waits where every sign of a failure agrees, and its servers have long been punctual.
+  [[nodiscard]] Duration brief_silence() const { return std::max(silence - 100ms, 2 * heartbeat); }
   /// How long the pool waits where the signs of a failure are unclear, and the unit of its slower timers.
   /// The extra time lets TCP send a lost packet again, which takes it 200 ms or more.
   [[nodiscard]] Duration grace() const { return silence + 350ms; }

@@ -239,6 +239,7 @@ Report Membership::make_report() {
   report.leased_clients = sessions_.next_of_list();
   report.paced = transfers_.take_paced();
   report.queued = queued_;
+  report.missed = partners_.missed();
   report.withheld = takeover_.stranded();
   mender_.report_to(report.withheld);
   report.corrupt = mender_.beyond_repair();

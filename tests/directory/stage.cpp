@@ -191,7 +191,7 @@ void Stage::listen(FakeShard& shard) {
   for (const auto& [probe, payload] : network.take<ProbeRequest>(shard.link)) {
     for (const ShardId probed : probe.shards) {
       // A shard takes no link until it has had its first View.
-      if (owners_.contains(probed) && !suspects(shard, probed))
+      if (owners_.contains(probed) && !misses(shard, probed, settings.silence))
         deliver(shard.process->directory, shard.link, Echoed{probed}, now);
     }
   }
@@ -202,13 +202,13 @@ void Stage::listen(FakeShard& shard) {
   }
 }
 
-bool Stage::suspects(const FakeShard& shard, ShardId other) const {
+bool Stage::misses(const FakeShard& shard, ShardId other, Duration span) const {
   const auto found = owners_.find(other);
   if (found == owners_.end()) return false;
   const FakeShard& partner = *found->second;
   return partner.state == FakeShard::State::kKilled ||
          shard.cannot_hear.contains(partner.join.profile.server) ||
-         (partner.state == FakeShard::State::kPaused && now - partner.stopped_at > settings.silence);
+         (partner.state == FakeShard::State::kPaused && now - partner.stopped_at > span);
 }
 
 void Stage::report(FakeShard& shard) {
@@ -236,7 +236,9 @@ void Stage::report(FakeShard& shard) {
     report.pages_held += written_in(range);
   });
   std::ranges::copy_if(partners, std::back_inserter(report.suspects),
-                       [&](ShardId other) { return suspects(shard, other); });
+                       [&](ShardId other) { return misses(shard, other, settings.silence); });
+  std::ranges::copy_if(partners, std::back_inserter(report.missed),
+                       [&](ShardId other) { return misses(shard, other, settings.brief_silence()); });
   if (now >= shard.next_sample) sample(shard);
   deliver(shard.process->directory, shard.link, report, now);
 }

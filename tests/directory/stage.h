@@ -153,7 +153,7 @@ class Stage : public testing::Test {
   }
   [[nodiscard]] bool can_afford(FakeShard& shard, uint64_t pages);
   void work(FakeShard& shard);
-  [[nodiscard]] bool suspects(const FakeShard& shard, ShardId other) const;
+  [[nodiscard]] bool misses(const FakeShard& shard, ShardId other, Duration span) const;
 
   std::map<ShardId, const FakeShard*> owners_;
   uint64_t seeds_ = 0;

@@ -55,5 +55,66 @@ TEST_F(Stalls, APoolThatHasCalmedDownEvictsQuicklyAgain) {
   EXPECT_LE(time_to_evict("s1"), settings.silence + 2 * settings.heartbeat);
 }
 
+class PunctualServers : public Stalls {
+ protected:
+  /// Longer than the brief silence, and shorter than `silence`.
+  static constexpr Duration kStall = 190ms;
+
+  void SetUp() override {
+    Stalls::SetUp();
+    run_for(20s);
+  }
+};
+
+TEST_F(PunctualServers, OneThatStopsIsEvictedSoonerAndAwaited) {
+  const ShardId stopped = shard("s1").join.shard;
+  const Duration took = time_to_evict("s1");
+  EXPECT_GT(took, settings.brief_silence());
+  EXPECT_LT(took, kStall);
+  EXPECT_TRUE(table().shard(stopped).record.member.stalled);
+}
+
+TEST_F(PunctualServers, OneLateReportRestoresTheFullSilenceForAll) {
+  stall("s0", 90ms);
+  stall("s1", kStall);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(PunctualServers, AServersOwnLatenessRestoresIt) {
+  stall("s1", 90ms);
+  stall("s1", kStall);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(PunctualServers, ANewLeaderDoesNotKnowThemYet) {
+  kill_leader();
+  run_for(10s);
+  stall("s1", kStall);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(PunctualServers, ABusyOneGetsTheFullSilence) {
+  shard("s1").busy = true;
+  run_for(1s);
+  stall("s1", kStall);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(PunctualServers, OneThatItsPartnersHearStays) {
+  for (FakeShard& each : shards) each.reaches_directory = each.join.profile.server != "s1";
+  run_for(1s);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(PunctualServers, OneThatStopsTogetherWithAnyOtherStays) {
+  ASSERT_EQ(admin({{"command", "rebalance"}, {"enabled", false}}).at("ok"), true);
+  add_server("empty");
+  run_for(22s);
+  set_state("empty", State::kPaused);
+  stall("s1", kStall);
+  EXPECT_FALSE(server("s1").members.empty());
+  EXPECT_EQ(evictions(), 0);
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -36,6 +36,25 @@ TEST_F(Heartbeats, APartnerIsAliveWhileAnyLinkBringsAnything) {
   EXPECT_EQ(beat_for(700ms, [] {}).suspects, std::vector{kSecond});
 }
 
+TEST_F(Heartbeats, APartnerIsReportedTheMomentThatItIsMissed) {
+  pass(kStageSettings.heartbeat / 2);
+  answer_heartbeats();
+  pass(kStageSettings.heartbeat / 2);
+  EXPECT_TRUE(beat_for(kStageSettings.brief_silence() - kStageSettings.heartbeat, [] {}).missed.empty());
+  pass(kStageSettings.heartbeat / 2);
+  const Report report = network_.take_one<Report>(directory());
+  EXPECT_EQ(report.missed, std::vector{kSecond});
+  EXPECT_TRUE(report.suspects.empty());
+  answer_heartbeats();
+  EXPECT_TRUE(beat_for(kStageSettings.heartbeat, [] {}).missed.empty());
+}
+
+TEST_F(Heartbeats, AShardThatWasItselfStoppedMissesNobody) {
+  answer_heartbeats();
+  pass(1s);
+  EXPECT_TRUE(network_.take<Report>(directory()).back().message.missed.empty());
+}
+
 TEST_F(Heartbeats, ALinkForWritesThatStaysSilentIsSuspectedAllTheSame) {
   EXPECT_TRUE(beat_for(1s, [&] { answer_heartbeats(); }).suspects.empty());
   EXPECT_EQ(beat_for(700ms, [&] { answer_heartbeats(); }).suspects, std::vector{kSecond});

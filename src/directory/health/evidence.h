@@ -5,6 +5,7 @@
 
 #include <bitset>
 
+#include "directory/health/punctuality.h"
 #include "directory/term/watch.h"
 
 namespace pagepool::directory {
@@ -142,6 +143,7 @@ struct History {
   absl::btree_map<ServerId, ServerHistory> servers;
   absl::btree_map<ServerPair, Instant> bad_links;  ///< When one last suspected the other.
   Slowness slowness;
+  Punctuality punctuality;
 
   std::optional<Minority> minority;
   std::optional<Instant>

@@ -13,6 +13,7 @@ constexpr uint64_t kReturnsRemembered = 60;
 }  // namespace
 
 void Health::on_report(ShardId shard, const Report& report) {
+  history_.punctuality.on_report(reports(), term_.table.shard(shard), report);
   if (report.troubles.empty()) return;
   complaints_.on_report(shard, report);
   const ServerEntry& sender = *term_.table.shard(shard).server;
@@ -38,7 +39,7 @@ Instant Health::run() {
   const Watch& watch = term_.watch;
   const Instant now = term_.now();
   const Duration period = watch.accused().empty() ? watch.tick() : watch.tick() / 5;
-  if (judging_.fires(now, period, watch.revision())) {
+  if (judging_.fires(now, period, watch.revision() + history_.punctuality.revision())) {
     history_.observe(reports());
     if (health_round_.fires(now, health_round_of(term_.settings))) hold_round();
     // Each action takes away its own ground, so this ends.

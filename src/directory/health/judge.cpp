@@ -59,6 +59,8 @@ class Judge : Reports {
     const auto is_lost = [&](const ShardEntry* shard) { return has_failed(*shard); };
     if (std::ranges::all_of(server.members, is_forsaken) || std::ranges::any_of(server.members, is_lost))
       return Action{Kind::kEvictSilent, &server};
+    if (history_.punctuality.has_stopped_alone(*this, server) && is_whole())
+      return Action{Kind::kEvictSilent, &server};
     if (watch.since(std::min(history_.of(server).missed_alone_since, now_)) > longest &&
         can_do_without(server))
       return Action{Kind::kEvictUnheard, &server};

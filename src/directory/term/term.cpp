@@ -113,8 +113,9 @@ void Term::evict(const ServerEntry& server, std::string_view reason) {
   };
   // One that is draining or sick would get no pages back, so repairs must not wait for it.
   const bool is_wanted = !server.is_draining() && server.record.health.reason == SickReason::kNone;
-  const bool stalled = is_wanted && std::ranges::all_of(server.members, is_linked) &&
-                       std::ranges::any_of(server.members, is_silent);
+  const bool stalled =
+      is_wanted && std::ranges::all_of(server.members, is_linked) &&
+      (watch.silence_of(server) > settings.brief_silence() || std::ranges::any_of(server.members, is_silent));
   while (!server.members.empty()) evict(*server.members.front(), stalled);
 }
 

@@ -90,10 +90,11 @@ class Partners {
   void on_turn();
   void drop_evicted();
 
-  [[nodiscard]] std::vector<ShardId> suspects() const;
+  [[nodiscard]] std::vector<ShardId> suspects() const { return all_that(&Partner::suspected); }
+  [[nodiscard]] std::vector<ShardId> missed() const { return all_that(&Partner::missed); }
   /// Whether all heartbeats since the last call have waited in a queue.
   [[nodiscard]] bool take_queued() { return queue_.take(); }
-  /// True once after each new suspicion.
+  /// True once after either list has grown.
   [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
 
  private:
@@ -116,6 +117,7 @@ class Partners {
     uint32_t missed_heartbeats = 0;
     uint32_t breaks = 0;  ///< Of the link for writes, since that was last heard.
     bool suspected = false;
+    bool missed = false;  ///< It has not been heard for Settings::brief_silence().
     bool full = false;
     bool grant_wanted = false;
     uint64_t awaited_ping = 0;  ///< Parked reads wait for the answer to this one.
@@ -137,6 +139,8 @@ class Partners {
   /// Its link for writes does not work, whatever the others do.
   [[nodiscard]] bool is_cut(const Partner& partner) const;
   void suspect(Partner& partner);
+  void look_for_missed();
+  [[nodiscard]] std::vector<ShardId> all_that(bool Partner::*are) const;
   template <typename Test>
   void drop_if(Test test);
 
@@ -149,6 +153,7 @@ class Partners {
   uint64_t work_ = 0;  ///< Accesses and copies so far.
   Instant worked_ = kNever;
   ShardId last_probed_{};
+  Instant next_miss_ = kNever;
   bool grants_wanted_ = false;
   bool news_ = false;
 };
