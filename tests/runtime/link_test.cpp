@@ -5,6 +5,7 @@
 #include <random>
 
 #include "pagepool/pagepool.hpp"
+#include "runtime/descriptors.h"
 #include "runtime/units.h"
 #include "tests/runtime/raw_peer.h"
 
@@ -39,6 +40,24 @@ TEST_F(Links, FramesOfEverySizeArriveWholeAndInOrder) {
   EXPECT_GT(client.endpoint.backlog(link), 20 * kMebibyte);
   expect_heard(sizes);
   EXPECT_EQ(client.endpoint.backlog(link), 0);
+}
+
+TEST_F(Links, ThoseOfServersHaveHigherDescriptorsThanThoseOfLaterClients) {
+  const auto both_ends = [&](Listener& dialler) {
+    const std::vector<int> before = extra_descriptors();
+    const size_t heard = server.heard.size();
+    dialler.endpoint.send(dialler.endpoint.dial(address), Numbered{});
+    EXPECT_TRUE(run_until([&] { return server.heard.size() > heard; }));
+    std::vector<int> ends = extra_descriptors();
+    std::erase_if(ends, [&](int number) { return std::ranges::count(before, number) > 0; });
+    return ends;
+  };
+  Listener later(loop, config, Role::kClient);
+  const std::vector<int> of_server = both_ends(client);
+  const std::vector<int> of_client = both_ends(later);
+  ASSERT_EQ(of_server.size(), 2);
+  ASSERT_EQ(of_client.size(), 2);
+  EXPECT_GT(std::ranges::min(of_server), std::ranges::max(of_client));
 }
 
 TEST_F(Links, AStreamMayBeCutAnywhere) {

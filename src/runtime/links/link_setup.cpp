@@ -1,4 +1,5 @@
 // The part of LinkTable that takes a link from a listener or an address to the end of its handshake.
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/resource.h>
 
@@ -37,10 +38,14 @@ size_t most_strangers(size_t ports) {
 
 /// The highest descriptors are kept for links to servers, directories and operators. A new socket gets the
 /// lowest that is free, so all threads can tell without a count whether the others are in use.
-bool is_in_reserve(const Descriptor& socket, size_t ports) {
+size_t start_of_reserve(size_t ports) {
   constexpr size_t kForEachPort = 80 + kMostStrangersInReserve;
   const size_t limit = descriptor_limit();
-  return static_cast<size_t>(socket.get()) >= limit - std::clamp(ports * kForEachPort, limit / 4, limit / 2);
+  return limit - std::clamp(ports * kForEachPort, limit / 4, limit / 2);
+}
+
+bool is_in_reserve(const Descriptor& socket, size_t ports) {
+  return static_cast<size_t>(socket.get()) >= start_of_reserve(ports);
 }
 
 }  // namespace
@@ -52,11 +57,27 @@ uint16_t LinkTable::listen(Endpoint& owner, const Address& address, size_t ports
     Link& listener = add(owner, Stage::kListening);
     listener.local = is_local(address);
     if (!adopt(listener, std::move(socket), EPOLLIN)) throw_errno("cannot watch " + format_address(address));
+    if (owner.role_ == Role::kServer) close_first_at_death(listener);
     return listener;
   };
   if (!is_local(address)) return local_port(watch_listener(listen_on(address)).socket);
   watch_listener(listen_locally(address, owner.credentials_));
   return 0;
+}
+
+// Linux closes a dead process's sockets one by one, from the highest descriptor down, and a failover must not
+// wait for those of thousands of clients.
+void LinkTable::close_first_at_death(Link& link) const {
+  // The kernel's table takes memory for every lower number.
+  constexpr size_t kHighest = 1U << 16U;
+  const size_t ports = link.owner->ports_;
+  const auto lowest = static_cast<int>(std::min(start_of_reserve(ports), kHighest) / 4 * 3);
+  Descriptor high(fcntl(link.socket.get(), F_DUPFD_CLOEXEC, lowest));
+  epoll_event event{link.interest, {.u64 = raw(link.id)}};
+  if (!high || is_in_reserve(high, ports) || epoll_ctl(epoll_, EPOLL_CTL_ADD, high.get(), &event) != 0)
+    return;
+  epoll_ctl(epoll_, EPOLL_CTL_DEL, link.socket.get(), nullptr);
+  link.socket = std::move(high);
 }
 
 void LinkTable::accept_from(Link& listener) {
@@ -220,6 +241,7 @@ void LinkTable::open(Link& link, Instant now) {
   link.handshake.reset();
   strangers_.remove(link.id);
   link.stage = Stage::kOpen;
+  if (role == Role::kServer) close_first_at_death(link);
   link.from_server = link.accepted && role == Role::kServer;
   link.max_frame_size = link.accepted && role != Role::kServer ? kMaxClientFrameSize : kMaxTrustedFrameSize;
   if (link.accepted) {

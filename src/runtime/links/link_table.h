@@ -135,6 +135,7 @@ class LinkTable {
   void read_ring(Link& link);
   void read_awake_rings();
 
+  void close_first_at_death(Link& link) const;
   void accept_from(Link& listener);
   void await_proof(Endpoint& owner, Descriptor socket, bool local);
   void drop_stranger(LinkId id, std::string_view event);
