@@ -71,6 +71,22 @@ TEST_F(Routing, ABrokenLinkSendsAccessesToTheBackupWithoutTheDirectory) {
   EXPECT_EQ(calls_to_directory(), 0);
 }
 
+TEST_F(Routing, ASlowFailoverBringsNobodyToTheDirectoryUntilItHasEvicted) {
+  const auto refuse_for = [&](Duration span) {
+    for (const Instant end = now + span; now < end; pass(5ms)) {
+      tell(link(kB), Mapping{keys_of(region), kOnA});
+      answer(kB, access_at(kB), Verdict::kNotHere);
+    }
+  };
+  submit(read);
+  cut(link(kA));
+  refuse_for(60ms);
+  EXPECT_EQ(calls_to_directory(), 0);
+  tell(directory(), Members{.members = {{.id = kA, .evicted = true}}});
+  refuse_for(5ms);
+  EXPECT_EQ(calls_to_directory(), 1);
+}
+
 TEST_F(Routing, AnEvictionMovesAccessesOffASilentPrimary) {
   submit(read);
   tell(directory(), Members{.members = {{.id = kA, .evicted = true}}});

@@ -24,6 +24,13 @@ ShardLink* Routes::choose(PageKey key, const Location& location, Instant now) co
   return nullptr;
 }
 
+void Routes::on_futile_redirection(PageKey key, bool named, Duration lasted, Instant now) const {
+  // Every client meets a failover at once. The directory tells them all unasked, and has no time to spare.
+  const ShardLink* primary = shards.find(mappings.locate(key).second.primary);
+  const bool awaits_failover = primary != nullptr && !primary->ready();
+  if (!named || (lasted >= kTrustingTime && !awaits_failover)) locator.ask(key, now);
+}
+
 bool Routes::has_room(const ShardLink& link, bool writes) const {
   return link.allowance.awaited() < link.kind().most_attempts &&
          (!writes || network.backlog(link.id) <= kMostBacklog);

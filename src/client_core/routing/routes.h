@@ -24,9 +24,7 @@ struct Routes {
   }
   /// A shard has said that the page is not there, and its mapping is as it was. `named` if the shard also
   /// said where it is. That has been going on for `lasted`.
-  void on_futile_redirection(PageKey key, bool named, Duration lasted, Instant now) const {
-    if (!named || lasted >= kTrustingTime) locator.ask(key, now);
-  }
+  void on_futile_redirection(PageKey key, bool named, Duration lasted, Instant now) const;
 
   Network& network;
   const Lease& lease;
