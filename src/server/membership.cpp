@@ -37,7 +37,7 @@ void Membership::on_frame(LinkId link, const Frame& frame) {
   } else if (const auto* caller = callers_.hear(link)) {
     understood = caller->shard != kNoShard ? from_caller(link, caller->shard, frame)
                                            : from_stranger(link, caller->role, frame);
-  } else {
+  } else if (!detours_.pass_on(link, frame)) {
     prober_.on_frame(link, frame);
   }
   // A burst of accesses can keep the turn, and so the heartbeat, waiting for longer than a server may be
@@ -54,6 +54,7 @@ void Membership::on_close(LinkId link) {
   callers_.close(link);
   partners_.on_close(link);
   prober_.on_close(link);
+  detours_.close(link);
   context_.network.send_packs();
 }
 
@@ -91,6 +92,12 @@ bool Membership::from_client(Session& session, const Frame& frame) {
 bool Membership::from_caller(LinkId link, ShardId from, const Frame& frame) {
   partners_.on_heard(from, link);
   if (frame.type == Probe::kType) return echo_probe(context_.network, link, frame);
+  if (frame.type == Detour::kType) {
+    return dispatch<Detour>(frame, [&](const Detour& detour) {
+      callers_.release(link);
+      detours_.open(link, detour);
+    });
+  }
   bool open = true;
   bool well_formed = true;
   const Overloaded handle{
@@ -197,6 +204,7 @@ void Membership::heartbeat() {
   partners_.on_heartbeat(named_);
   prober_.on_heartbeat();
   callers_.prune();
+  detours_.prune();
   replicator_.on_heartbeat();
   mover_.on_heartbeat();
   trial_.on_heartbeat();

@@ -8,6 +8,7 @@
 #include "server/copying/intake.h"
 #include "server/copying/link_trial.h"
 #include "server/copying/scrubber.h"
+#include "server/links/detours.h"
 #include "server/links/partner_stalls.h"
 #include "server/links/prober.h"
 #include "server/missed_runs.h"
@@ -84,6 +85,7 @@ class Membership {
   Partners partners_;
   PartnerStalls stalls_{context_};
   Prober prober_{context_, directory_};
+  Detours detours_{context_, directory_};
   Holders holders_{context_, sessions_};
   ConfirmedWrites confirmed_{context_, copies_.records};
   Replicator replicator_{context_, copies_, partners_};

@@ -90,7 +90,7 @@ Instant Shard::on_turn(Instant now) {
   if (!refusal_.empty()) return kNever;
   if (!std::exchange(has_started_, true)) start(now);
   read_bulletin(now);
-  if (directory_.redial_if_due(now)) join();
+  if (directory_.redial_if_due(now, context())) join();
   meter_.set({.foreground_in = counters_.foreground_bytes_in,
               .foreground_out = network_.bytes_sent() - counters_.copy_bytes_out,
               .copies_in = counters_.pages_received + counters_.pages_echoed,

@@ -116,6 +116,18 @@ TEST_F(RetiredWriter, HoldsUpNobodyElseUnderANewLeader) {
   EXPECT_TRUE(takes_over("other"));
 }
 
+TEST_F(RetiredWriter, MayBeServedByTwoPartnersThatNobodyHearsUntilOneIsBack) {
+  create("r", 1);
+  const Placement run = all_runs().at(0).value;
+  FakeShard& primary = shard(name_of(run.primary));
+  primary.reaches_directory = shard(name_of(run.backup)).reaches_directory = false;
+  run_for(1min);
+  EXPECT_FALSE(fence_ends({{"host", raw(writer_.id)}}));
+  shard(name_of(run.backup)).reaches_directory = true;
+  run_for(1min);
+  EXPECT_TRUE(fence_ends({{"host", raw(writer_.id)}}));
+}
+
 TEST_F(RetiredWriter, StillHoldsUpItsNameUnderALeaderThatNeverKnewIt) {
   leave_with_a_held_write();
   add_directory();

@@ -120,6 +120,10 @@ Plan draw_plan_with_lone_survivor(Random& random) {
   plan.faults.clear();
   plan.returns = false;
   plan.admin_actions = plan.restarts = 0;
+  if (random.percent(5)) {
+    plan.course = Course::kPartnersWithoutDirectory;
+    plan.servers = 5;
+  }
   return plan;
 }
 

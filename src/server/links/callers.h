@@ -31,6 +31,8 @@ class Callers {
   [[nodiscard]] bool hand_over(LinkId link, const ClientHello& hello);
   void on_ping(LinkId link, ShardId shard, const Ping& ping);
   void close(LinkId link);
+  /// Gives up the link, and leaves it open.
+  void release(LinkId link) { callers_.erase(link); }
   /// Closes the links of evicted shards, which so get no further lease and replicate nothing here, and idle
   /// links.
   void prune();

@@ -2,9 +2,14 @@
 
 #include "protocol/codec.h"
 #include "protocol/levels.h"
+#include "server/links/dial_peer.h"
 
 namespace pagepool {
 namespace {
+
+/// In multiples of Settings::grace(). A standby that reaches the shard takes over sooner, and so does the
+/// judge evict a server that is missed alone. Both leave the pool with direct links.
+constexpr int kWaitBeforeDetour = 32;
 
 /// Whether it tells of something that has happened, or of a trouble that the leader must see to last.
 bool has_events(const Report& report) {
@@ -28,20 +33,44 @@ std::string state_of(Report report) {
 
 }  // namespace
 
-bool DirectoryLink::redial_if_due(Instant now) {
+bool DirectoryLink::redial_if_due(Instant now, const ShardContext* member) {
   if (link_ != kNoLink && now >= due_) {
     network_.note("shard_left_silent_directory");
     drop(now);
   }
+  if (now >= detour_ends_) drop(now);
   if (now < due_) return false;
-  link_ = network_.dial(directories_[current_]);
+  if (member == nullptr || !try_detour(*member, now)) link_ = network_.dial(directories_[current_]);
   due_ = now + settings_.takeover;
   return true;
+}
+
+bool DirectoryLink::try_detour(const ShardContext& member, Instant now) {
+  if (!has_level_ || now < next_detour_) return false;
+  next_detour_ = now + settings_.takeover;
+  const auto& members = member.table.members;
+  auto next = members.lower_bound(guide_ != kNoShard ? guide_ : member.self);
+  for (size_t left = members.size(); left > 0; --left, ++next) {
+    if (next == members.end()) next = members.begin();
+    const Member& guide = next->second;
+    if (guide.evicted || guide.process == members.at(member.self).process || guide.process == failed_guide_)
+      continue;
+    guide_ = guide.id;
+    failed_guide_ = guide.process;
+    detour_ends_ = now + kLongestDetour;
+    link_ = dial_peer(member, guide_);
+    network_.send(link_, Detour{kLevels});
+    return true;
+  }
+  failed_guide_ = 0;
+  return false;
 }
 
 void DirectoryLink::on_view(const View& view, Instant now) {
   if (view.beat != Instant{}) beat_ = view.beat;
   joined_ = true;
+  failed_guide_ = 0;
+  if (!is_detour()) next_detour_ = kNever;
   has_level_ = view.format_level >= kLevel4;
   last_view_ = {view.self, view.serial};
   position_ = view.position;
@@ -102,6 +131,12 @@ void DirectoryLink::drop(Instant now) {
   network_.close(link_);
   link_ = kNoLink;
   joined_ = false;
+  if (std::exchange(detour_ends_, kNever) != kNever) {
+    next_detour_ = now + settings_.takeover;
+    due_ = now;
+    return;
+  }
+  next_detour_ = std::min(next_detour_, now + kWaitBeforeDetour * settings_.grace());
   current_ = (current_ + 1) % directories_.size();
   const bool tried_all = ++failures_ % directories_.size() == 0;
   due_ = tried_all ? now + settings_.heartbeat / 2 : now;

@@ -4,12 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "protocol/detour.h"
 #include "protocol/machine.h"
 #include "protocol/settings.h"
 #include "protocol/view_part.h"
 #include "server/links/siblings.h"
 
 namespace pagepool {
+
+class ShardContext;
 
 /// A shard's connection to whichever directory leads.
 class DirectoryLink {
@@ -20,8 +23,9 @@ class DirectoryLink {
       : network_(network), settings_(settings), directories_(std::move(directories)), siblings_(siblings) {}
 
   /// Gives up on a silent directory, and dials the next when it is time. True if it did: the caller sends
-  /// Join.
-  [[nodiscard]] bool redial_if_due(Instant now);
+  /// Join. A `member` that has long reached none also tries a Detour through other servers. Any other Join
+  /// could wait there, and then pass for that of a newer process.
+  [[nodiscard]] bool redial_if_due(Instant now, const ShardContext* member = nullptr);
   void on_view(const View& view, Instant now);
   void on_part(Instant now);
   /// What another shard of this server has just been told for all, if that is news for this one.
@@ -44,6 +48,10 @@ class DirectoryLink {
 
   [[nodiscard]] LinkId link() const { return link_; }
   [[nodiscard]] bool joined() const { return joined_; }
+  /// Null unless it has joined one, and not by a detour.
+  [[nodiscard]] const Address* direct_leader() const {
+    return joined_ && !is_detour() ? &directories_[current_] : nullptr;
+  }
   /// As in the last View that had one.
   [[nodiscard]] Instant beat() const { return beat_; }
   [[nodiscard]] Instant due() const { return due_; }
@@ -52,6 +60,9 @@ class DirectoryLink {
   void set_stopping(Stopping stopping) { stopping_ = stopping; }
 
  private:
+  [[nodiscard]] bool is_detour() const { return detour_ends_ != kNever; }
+  /// False if it is not the time for one, or there is no other server.
+  [[nodiscard]] bool try_detour(const ShardContext& member, Instant now);
   void on_heard(Instant now);
   /// False unless it takes this shard further.
   [[nodiscard]] bool follow(const Siblings::Bulletin& bulletin);
@@ -66,6 +77,11 @@ class DirectoryLink {
   Stopping stopping_{};
   Instant beat_{};
   Instant due_{};
+
+  Instant next_detour_ = kNever;  ///< Never, while the direct way works.
+  Instant detour_ends_ = kNever;
+  ShardId guide_{};            ///< The search for a detour goes on from this shard.
+  uint64_t failed_guide_ = 0;  ///< Its process, until a View has come.
 
   Siblings* siblings_;
   uint64_t bulletins_read_ = 0;

@@ -13,7 +13,8 @@ enum class Course : uint8_t {
   kUnheardAppointment,
   kReaderAcrossTheCut,
   kOutdatedAttester,
-  kPauseAndCrashWithNoRoom
+  kPauseAndCrashWithNoRoom,
+  kPartnersWithoutDirectory
 };
 
 /// Follows one page through several failovers. Each time that its placement changes, another of its servers
@@ -40,6 +41,7 @@ class Cascade {
   void keep_reading();
   void strand_solo_survivor(const ShardProcess& survivor);
   void pause_and_crash_with_no_room();
+  void cut_pair_from_directories(const ShardProcess& primary);
   void lose_acknowledgements_and_primary();
   void lose_lone_survivor(const Placement& run);
   void replace_twice(const ShardProcess& primary);

@@ -15,6 +15,21 @@ void Cascade::direct(Course course) {
   if (course == Course::kReaderAcrossTheCut) depose_between_reader_and_backup(*primary);
   if (course == Course::kOutdatedAttester) outdate_attester(*primary);
   if (course == Course::kPauseAndCrashWithNoRoom) pause_and_crash_with_no_room();
+  if (course == Course::kPartnersWithoutDirectory) cut_pair_from_directories(*primary);
+}
+
+// For so long that they take detours, on which they then hear of a fence and of a move.
+void Cascade::cut_pair_from_directories(const ShardProcess& primary) {
+  const ShardProcess* backup = pool_.shard(table_.placement(key_).backup);
+  if (backup == nullptr) return;
+  const Duration grace = pool_.settings().grace();
+  const Time mended = faults_.until(44 * grace);
+  for (DirectoryProcess* directory : pool_.directories())
+    faults_.cut(directory->computer(), {&primary.computer(), &backup->computer()}, mended, false);
+  world_.after(random_.between(30, 38) * grace, [this] {
+    admin_.fence(programs_.back());
+    admin_.move_page(key_);
+  });
 }
 
 void Cascade::keep_reading() {

@@ -4,6 +4,7 @@
 
 #include "protocol/agent_messages.h"
 #include "protocol/cache_messages.h"
+#include "protocol/detour.h"
 #include "protocol/directory_messages.h"
 #include "protocol/layout_messages.h"
 #include "protocol/peer_messages.h"
@@ -18,7 +19,7 @@ using AnyMessage =
                  Abandon, Filled, Adopt, Enrol, Enrolled, Members, Presence, Leave, RegionCall, RegionReply,
                  AdminCall, AdminReply, Disowned, Bounced, GuestConfirmations, GuestRetired, Carried,
                  GuestsPresent, FollowLayouts, LayoutNews, AskPermit, Permit, Recall, ProbeRequest, Probe,
-                 Echoed, ViewPart, AwaitingView>;
+                 Echoed, ViewPart, AwaitingView, Detour>;
 
 /// Calls `handle(message)` with whichever message of the protocol `frame` holds. False if it holds none.
 template <typename Handle>

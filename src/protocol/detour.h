@@ -1,0 +1,18 @@
+#pragma once
+
+#include "protocol/frame.h"
+#include "protocol/levels.h"
+
+namespace pagepool {
+
+/// After a PeerHello, from a member that reaches no directory. The rest of the link is passed to and from the
+/// receiver's leader, or the link is closed. Level 4.
+struct Detour {
+  static constexpr MessageType kType{69};
+  Levels levels;  ///< The sender's. The leader will take it to have the receiver's.
+};
+
+/// The sender then tries the direct way again.
+inline constexpr Duration kLongestDetour = 30s;
+
+}  // namespace pagepool
