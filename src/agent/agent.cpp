@@ -151,6 +151,8 @@ void Agent::from_directory(LinkId link, const Frame& frame, Instant now) {
     if (std::exchange(refusal_, refused.reason) != refused.reason) network_.log("cannot join: " + refusal_);
   });
   connection_.on_frame(link, frame, now);
+  if (frame.type == Members::kType || frame.type == Presence::kType)
+    leases_.on_leaders_stamp(routes_.directory.stamp(), now);
   if (link == routes_.directory.enrolled_link())
     std::ignore =
         dispatch<LayoutNews>(frame, [&](const LayoutNews& news) { tunnel_.pass_on_drops(news.dropped); });

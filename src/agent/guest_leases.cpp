@@ -12,6 +12,7 @@ constexpr size_t kMostVouchers = 8;
 /// A renewal waits this fraction of a lease for the machine's own renewals, before it costs one more.
 constexpr int kPatienceFraction = 16;
 constexpr size_t kAskedInHaste = 3;
+constexpr ShardId kLeadersClock = kNoShard;
 
 }  // namespace
 
@@ -48,6 +49,14 @@ bool GuestLeases::on_renew(Guest& guest, Renew request, Instant now) {
 void GuestLeases::on_welcome(ShardId shard, const ClientWelcome& welcome, Instant now) {
   if (welcome.standing == Standing::kNew) clocks_.forget_if([&](ShardId read) { return read == shard; });
   clocks_.observe(shard, welcome.stamp, now);
+}
+
+void GuestLeases::on_leaders_stamp(LeadersWord::Stamp stamp, Instant now) {
+  if (std::exchange(leaders_term_, stamp.term) != stamp.term)
+    clocks_.forget_if([](ShardId read) { return read == kLeadersClock; });
+  if (stamp.time != Instant{}) clocks_.observe(kLeadersClock, stamp.time, now);
+  for (const ShardId shard : shards_.take_vouched_by_leader())
+    clocks_.borrow(shard, shards_.find(shard)->stamp, kLeadersClock, stamp.time);
 }
 
 void GuestLeases::on_renewed(ShardId shard, uint64_t asked, Instant stamp, Instant now) {
@@ -186,7 +195,8 @@ Instant GuestLeases::on_turn(Instant now) {
   if (now >= seek_at_) seek_vouchers(now);
   if (now >= sweep_at_) {
     sweep_at_ = now + settings_.host_lease / 5;
-    clocks_.forget_if([&](ShardId shard) { return shards_.find(shard) == nullptr; });
+    clocks_.forget_if(
+        [&](ShardId shard) { return shard != kLeadersClock && shards_.find(shard) == nullptr; });
     guests_.for_each([&](const Guest& guest) {
       if (now < guest.dropped_at) return;
       network_.note("guest_lease_lapsed");

@@ -27,6 +27,9 @@ class GuestLeases {
   /// A shard has answered the agent's question number `asked`.
   void on_renewed(ShardId shard, uint64_t asked, Instant stamp, Instant now);
 
+  /// The leader's clock stands in for those of new shards, once it has vouched for the machine's lease there.
+  void on_leaders_stamp(LeadersWord::Stamp stamp, Instant now);
+
   /// The directory or a shard may have named another length. Guests get the shortest that any of them names,
   /// so an agent that is cut off from the directory grants no more than a shard would.
   void follow_settings(Instant now);
@@ -59,6 +62,7 @@ class GuestLeases {
   ShardClocks clocks_{settings_};
   absl::btree_set<LinkId> waiting_;  ///< The guests that await a welcome or a renewal.
   std::deque<ShardId> answered_;     ///< The last few shards to answer, latest first.
+  uint64_t leaders_term_ = 0;
   Instant seek_at_ = kNever;
   Instant change_at_ = kNever;  ///< When the guests get a new length.
   Instant sweep_at_{};

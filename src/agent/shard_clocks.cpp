@@ -21,6 +21,14 @@ void ShardClocks::observe(ShardId shard, Instant there, Instant now) {
   readings.push_back({there, now, mark()});
 }
 
+void ShardClocks::borrow(ShardId shard, Instant there, ShardId lender, Instant lenders) {
+  std::vector<Reading> readings = readings_[lender];
+  // What is left of a lease on the one clock is then timed on the other.
+  for (Reading& reading : readings)
+    reading.there += there - lenders - settings_.drift_over(settings_.host_lease);
+  readings_[shard] = std::move(readings);
+}
+
 std::optional<Instant> ShardClocks::end_at(ShardId shard, const GuestLease& lease) const {
   const auto found = readings_.find(shard);
   if (found == readings_.end()) return std::nullopt;

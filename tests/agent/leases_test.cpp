@@ -26,6 +26,52 @@ TEST_F(GuestLease, TimeThatTheAgentsClockMissedStillCounts) {
   EXPECT_FALSE(renew(guest));
 }
 
+/// Every shard gives way to a new one, and the leader vouches for the machine's lease.
+class GuestsAtNewShards : public AgentStory {
+ protected:
+  static constexpr ShardId kNew{9};
+
+  GuestsAtNewShards() { tell(directory(), Presence{.stamp = leaders_clock()}); }
+
+  [[nodiscard]] Instant leaders_clock() const { return shard_clock() - 70h; }
+  void replace_shards() {
+    const Members members{true, {{kNew, address_of(kNew)}}};
+    tell(directory(), members);
+    tell(link(kNew), ClientWelcome{Standing::kNew, settings.host_lease, shard_clock() + 5h});
+    tell(directory(),
+         Enrolled{.client = ClientId{1}, .at = {.position = agent.stats().seen}, .stamp = leaders_clock()});
+    tell(directory(), members);
+  }
+  bool is_renewed(LinkId guest) {
+    tell(guest, Renew{.lease_end = now + settings.host_lease});
+    for (int step = 0; step < 10; ++step, pass(50ms)) {
+      for (const auto& asked : network.take<Renew>(link(kNew)))
+        tell(link(kNew), Renewed{asked.message.sent, shard_clock() + 5h});
+    }
+    return !network.take<Renewed>(guest).empty();
+  }
+};
+
+TEST_F(GuestsAtNewShards, KeepTheirLeases) {
+  const LinkId guest = join(7);
+  replace_shards();
+  EXPECT_TRUE(is_renewed(guest));
+}
+
+TEST_F(GuestsAtNewShards, ButNotOneThatRanOutWhileTheMachinesClockStoodStill) {
+  const LinkId guest = join(7);
+  shards_ahead += 3s;
+  tell(directory(), Presence{.stamp = leaders_clock()});
+  now += 1s;
+  agent.on_turn(now);
+  answer_renewals();
+  answer_renewals();
+  shards_ahead += 2s;
+  replace_shards();
+  ASSERT_EQ(network.noted("host_vouched_for_by_leader"), 1);
+  EXPECT_FALSE(is_renewed(guest));
+}
+
 TEST_F(GuestLease, ASilentGuestIsDroppedAndItsNeighbourIsNot) {
   const LinkId silent = join(7);
   const LinkId neighbour = join(8);

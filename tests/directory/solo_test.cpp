@@ -270,7 +270,7 @@ TEST_F(Witness, IsNotNamedAgainUntilTheSurvivorReachesIt) {
   run_until([&] { return !run().lineage.solo; }, 10min);
 }
 
-TEST_F(Witness, IsSafeToSwitchOffOnlyOnceTheSurvivorReadsWithoutIt) {
+TEST_F(Witness, ThatIsToldToStopMayDoSoOnlyOnceTheSurvivorReadsWithoutIt) {
   // The drain is accepted only with the room of s3, which goes again before the survivor has heard of it.
   copying = false;
   shard("s1").follows_to = table().position().index;
@@ -281,18 +281,49 @@ TEST_F(Witness, IsSafeToSwitchOffOnlyOnceTheSurvivorReadsWithoutIt) {
   run_for(5s);
   shard("s1").follows_to = UINT64_MAX;
   ASSERT_EQ(ask<RegionReply>(leader().connect(Role::kOperator, now), drop_of("fills-s2")).status, Status::ok);
+  ASSERT_EQ(run().lineage.witness, shard("s2").join.shard) << "for want of any other";
+  shard("s2").stopping = Stopping::kForGood;
+  shard("s1").follows_to = table().position().index;
+  run_for(1s);
+  EXPECT_EQ(status_of("s2")["state"], "draining");
+  shard("s1").follows_to = UINT64_MAX;
   run_until([&] { return status_of("s2")["state"] == "drained"; });
   ASSERT_EQ(run().phase(), Phase::kAlone);
   EXPECT_EQ(shard("s1").runs.entries(kEverything).back().value.lineage.witness, kNoShard);
 }
 
-TEST_F(LoneServer, NeverDependsOnAServerThatWasCalledSafeToSwitchOff) {
+TEST_F(LoneServer, WhosePartnerHasCrashedDependsOnNoDrainedServer) {
   start(3);
   ASSERT_EQ(admin({{"command", "drain"}, {"server", "s2"}})["ok"], true);
   create("r", 100);
   kill("s0");
   run_until([&] { return run().backup == kNoShard; });
   for (const Instant end = now + 5s; now < end; step()) ASSERT_EQ(run().lineage.witness, kNoShard);
+}
+
+/// s2 is drained, and is the witness because there is no other.
+class DrainedWitness : public Witness {
+ protected:
+  void SetUp() override {
+    start(3);
+    ASSERT_EQ(admin({{"command", "drain"}, {"server", "s2"}})["ok"], true);
+    create("r", 100);
+    add_client();
+    set_state("s0", FakeShard::State::kPaused);
+    run_until([&] { return run().backup == kNoShard; });
+    ASSERT_EQ(run().lineage.witness, shard("s2").join.shard);
+    run_for(1s);
+  }
+};
+
+TEST_F(DrainedWitness, LetsAPauseAndACrashHeal) {
+  lose_survivor();
+  EXPECT_TRUE(heals());
+}
+
+TEST_F(DrainedWitness, GivesWayToAServerThatStays) {
+  add_server("s3", {.capacity_pages = 1});
+  run_until([&] { return run().lineage.witness > shard("s2").join.shard && !run().lineage.solo; });
 }
 
 using WitnessOfManyRuns = Stage;

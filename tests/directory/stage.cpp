@@ -223,6 +223,7 @@ void Stage::report(FakeShard& shard) {
   if (followed > report.settled) report.followed = followed;
   report.retired_writers = shard.retired_writers;
   report.queued = shard.busy;
+  report.stopping = shard.stopping;
   report.withheld = shard.withheld;
   report.sending = shard.sending;
   report.receiving = shard.receiving;

@@ -138,7 +138,9 @@ TEST(AClientsLink, CarriesNoMessageOfAnOperatorAServerOrAReplica) {
 
 TEST(BadInput, IsNamedAndChangesNothing) {
   const LocalPool pool;
-  pool.json({"region", "create", "data", "--size", "1MiB"});
+  // It stays, since a client's leaving changes the table again a moment later.
+  Client client({.config = pool.config(), .timeout = 30s});
+  std::ignore = client.create_region("data", 256);
   const std::vector<std::tuple<Words, int, std::string>> cases{
       {{"drain", "s9"}, 2, "s9"},
       {{"drain", "s0", "--rate", "fast"}, 2, "fast"},

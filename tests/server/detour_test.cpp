@@ -34,7 +34,8 @@ class DetourStory : public ShardStage {
   }
   LinkId link_to(ShardId shard) { return network_.link_to(address_of(shard)); }
   LinkId ask_for_detour(ShardId from) {
-    const LinkId link = connect_peer(from);
+    const LinkId link = connect(Role::kServer);
+    tell(link, PeerHello{from, kSelf, {}, raw(kSelf), raw(from)});
     tell(link, Detour{kLevels});
     return link;
   }

@@ -242,6 +242,10 @@ void ShardLinks::count_renewal(ShardLink& link, Duration left, Instant now) {
 void ShardLinks::take_leaders_word(uint64_t order, Instant now) {
   if (!may_leader_vouch()) return;
   network_.note("host_vouched_for_by_leader");
+  vouched_by_leader_.clear();
+  for (const auto& [shard, link] : links_) {
+    if (link.state == State::kUnvouched && link.welcomed <= order) vouched_by_leader_.push_back(shard);
+  }
   vouch_for_those_before(order, now);
 }
 

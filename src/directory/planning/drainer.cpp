@@ -1,6 +1,7 @@
 #include "directory/planning/drainer.h"
 
 #include "directory/planning/drain_conditions.h"
+#include "directory/planning/witnesses.h"
 
 namespace pagepool::directory {
 namespace {
@@ -309,7 +310,7 @@ bool Drainer::is_safe_to_switch_off(const ServerEntry& server) const {
   // A primary that has not heard of an eviction may still be using the evicted shard.
   uint64_t emptied_at = term_.table.totals().last_eviction;
   for (const ShardEntry* shard : server.members) {
-    if (shard->witnessed > 0) return false;
+    if (shard->witnessed > 0 && Witnesses(term_, chooser_).is_drained_away(*shard)) return false;
     emptied_at = std::max(emptied_at, shard->changed_at);
   }
   // Until a primary hears that its backup or witness has changed, it needs the old one for every access.

@@ -89,10 +89,14 @@ PageKey RepairPlanner::repair_first(Range range) {
 
   const Lineage& lineage = placement.lineage;
   const auto recruit_for_range = [&](ShardId beside) { return recruit(range.size(), beside, true, lineage); };
+  const auto find_witness = [&](ShardId survivor) {
+    const ShardId partner = survivor == placement.primary ? placement.backup : placement.primary;
+    return witnesses_.find(survivor, placement.has_two_copies() ? partner : lineage.former);
+  };
   std::optional<Placement> repaired;
   while (true) {
     repaired = transition::repair(placement, term_.fates(), recruit_for_range, term_.table.next_epoch(),
-                                  [&](ShardId survivor) { return witnesses_.find(survivor); });
+                                  find_witness);
     const Placement& after = repaired ? *repaired : placement;
     if (!has_vacancy(after)) break;
     // The last free pages of a pool may lie in pieces of any size, and all of them may be needed.

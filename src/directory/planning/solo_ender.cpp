@@ -78,7 +78,7 @@ bool SoloEnder::is_witness_a_burden(const Placement& run) const {
   const ShardId witness = run.lineage.witness;
   if (witness == kNoShard || run.phase() != Phase::kAlone || !term_.watch.is_in_touch(run.primary))
     return false;
-  return term_.table.member(witness) == nullptr || term_.table.shard(witness).server->is_draining() ||
+  return term_.table.member(witness) == nullptr || repairer_.witnesses().is_drained_away(run.lineage) ||
          term_.table.shard(run.lineage.former).record.dead ||
          std::ranges::binary_search(term_.watch.contact(run.primary).suspects, witness);
 }
@@ -98,7 +98,7 @@ ShardId SoloEnder::new_witness_for(const Placement& run) {
   const bool needs_one = run.phase() == Phase::kAlone && run.lineage.witness == kNoShard &&
                          !term_.table.shard(run.lineage.former).record.dead;
   if (!needs_one || !term_.watch.is_in_touch(run.primary)) return kNoShard;
-  return repairer_.witnesses().find_reached(run.primary);
+  return repairer_.witnesses().find_reached(run.primary, run.lineage.former);
 }
 
 // The mark holds still until it is reached, since a shard that is busy with repairs is always a little

@@ -18,6 +18,11 @@ MoveOrder::MoveOrder(Pool& pool, CommittedTable& table, const Arrivals& arrivals
 }
 
 void MoveOrder::on_shard_sent(ShardProcess& shard, Socket& socket, const Frame& frame) {
+  // What a shard passes on for another was checked when that sent it.
+  std::ignore = dispatch<Join>(frame, [&](const Join& join) {
+    if (join.profile.server != shard.server().name()) detours_.insert(socket.id);
+  });
+  if (detours_.contains(socket.id)) return;
   std::ignore = dispatch<Mapping, Revoke, Pages, Publish, Replicate>(
       frame, [&](const auto& message) { on_message(shard, socket, message); });
   arrivals_.if_served(socket, frame, [&](const Arrivals::Arrival& arrival, const Answer& /*answer*/) {

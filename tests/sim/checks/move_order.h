@@ -79,6 +79,7 @@ class MoveOrder final : public ShardObserver {
   const CommittedTable& table_;
   const Arrivals& arrivals_;
   std::map<const ShardProcess*, Source> sources_;
+  std::set<LinkId> detours_;
   /// When each page was first written at each epoch.
   std::map<PageKey, std::map<Epoch, Time>> first_writes_;
 };

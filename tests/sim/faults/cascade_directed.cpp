@@ -55,10 +55,14 @@ void Cascade::strand_solo_survivor(const ShardProcess& survivor) {
        });
 }
 
-// A pool of two, most often beside a server that has next to no room, and so can only be a witness.
+// A pool of two, most often beside a server that is drained or has next to no room, and so can only be a
+// witness.
 void Cascade::pause_and_crash_with_no_room() {
   ends_ = faults_.until(16 * pool_.settings().grace());
-  if (random_.percent(75)) {
+  if (random_.percent(35)) {
+    add_spare();
+    world_.after(100ms, [this, name = pool_.servers().back().name()] { admin_.take_out(name); });
+  } else if (random_.percent(60)) {
     const Server& small = pool_.add_server(1);
     // The survivor is then solo at first, or loses its witness, and gets one later.
     if (random_.percent(40))
