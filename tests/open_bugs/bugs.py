@@ -42,7 +42,7 @@ def known_issues(bugs: list[Bug]) -> str:
             lines += textwrap.wrap(
                 f"- {bug.text} {mark}", 160, subsequent_indent="  ", break_on_hyphens=False
             )
-    return "\n".join(lines) + "\n"
+    return "\n".join(lines or ["", "None."]) + "\n"
 
 
 def readme_for(bugs: list[Bug], readme: str) -> str:

@@ -10,8 +10,7 @@ def test_each_kind_of_disagreement_is_found():
     bugs, readme, cases = open_bugs(), README.read_text(), cases_on_disk()
     assert len(disagreements([*bugs, Bug("Other", "new-bug", "It fails.")], readme, cases)) == 2
     assert len(disagreements(bugs, readme, cases | {"unlisted"})) == 1
-    named = next(bug.name for bug in bugs if bug.has_case)
-    assert len(disagreements(bugs, readme.replace(f"`{named}`", ""), cases)) == 1
+    assert len(disagreements([*bugs, Bug("Other", "new-bug", "It fails.")], readme, cases | {"new_bug"})) == 1
 
 
 def test_only_a_verdict_is_an_expected_failure():
