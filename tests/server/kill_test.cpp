@@ -118,7 +118,7 @@ TEST_F(Kill, AMergeGetsNothingUntilTheLongestLeaseHasRunOut) {
   start_again();
   welcome(without(kSelf, kSecond));
   pass(kStageSettings.read_lease - 1ms);
-  EXPECT_EQ(pages_sent_to_merge(), 0);
+  ASSERT_EQ(pages_sent_to_merge(), 0);
   pass(1ms);
   EXPECT_EQ(pages_sent_to_merge(), 1);
 }

@@ -133,6 +133,15 @@ TEST(Recovery, AKillAtAnyStoreLeavesAChangeWholeOrUndone) {
   }
 }
 
+TEST(Recovery, AMissingBlockIsNoticedAndTheMemoryCanBeUsedAgain) {
+  HeapBlocks blocks;
+  make_changes(blocks);
+  blocks.release(blocks.held.at(0));
+  ASSERT_EQ(Process(blocks).found.loss, "is damaged");
+  const std::string state = make_changes(blocks);
+  EXPECT_EQ(Process(blocks).inherited(), state);
+}
+
 TEST(Recovery, DamageToAnythingButAPageIsHarmlessOrLeavesNoCopy) {
   HeapBlocks sample;
   const std::string state = make_changes(sample);
@@ -153,15 +162,6 @@ TEST(Recovery, DamageToAnythingButAPageIsHarmlessOrLeavesNoCopy) {
     losses += is_told ? 1 : 0;
   }
   EXPECT_GT(losses, places.size() / 2);
-}
-
-TEST(Recovery, AMissingBlockIsNoticedAndTheMemoryCanBeUsedAgain) {
-  HeapBlocks blocks;
-  make_changes(blocks);
-  blocks.release(blocks.held.at(0));
-  EXPECT_EQ(Process(blocks).found.loss, "is damaged");
-  const std::string state = make_changes(blocks);
-  EXPECT_EQ(Process(blocks).inherited(), state);
 }
 
 TEST(Recovery, MemoryOfAnotherShardOrFormatIsRefusedAndLeftAlone) {

@@ -119,15 +119,29 @@ struct Root {
 static_assert(sizeof(Stamp) == 32 && sizeof(Cell) == 64 && sizeof(Root) == 8704);
 static_assert(std::has_unique_object_representations_v<Root>);
 
+// These give the bytes of a stamp or a cell. A cast would store its small fields and load them as a word, which
+// waits for every earlier store, and those miss the cache.
+[[nodiscard, gnu::always_inline]] inline std::array<uint64_t, 4> words_of(const Stamp& stamp) {
+  return {stamp.key, raw(stamp.version.epoch), stamp.version.count,
+          stamp.checksum | (uint64_t{stamp.owner} << 32U) | (uint64_t{stamp.is_suspect} << 63U)};
+}
+[[nodiscard, gnu::always_inline]] inline std::array<uint64_t, 8> words_of(const Cell& cell) {
+  const uint64_t owners = raw(cell.owner) | (uint64_t{raw(cell.heir)} << 32U);
+  const uint64_t shape = cell.next | (uint64_t{raw(cell.kind)} << 32U) | (uint64_t{cell.size} << 40U) |
+                         (uint64_t{cell.has_next} << 48U) | (uint64_t{cell.is_passing} << 56U);
+  const auto& words = cell.words;
+  return {owners, shape, words[0], words[1], words[2], words[3], words[4], words[5]};
+}
+
 /// A hash that is zero for zeros.
 template <typename StampOrCell>
-[[nodiscard]] inline uint64_t digest_of(const StampOrCell& item) {
+[[nodiscard, gnu::always_inline]] inline uint64_t digest_of(const StampOrCell& item) {
   constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
   const auto fold = [](uint64_t one, uint64_t other) {
     const __uint128_t product = __uint128_t{one} * other;
     return static_cast<uint64_t>(product ^ (product >> 64U));
   };
-  const auto words = std::bit_cast<std::array<uint64_t, sizeof item / sizeof(uint64_t)>>(item);
+  const auto words = words_of(item);
   uint64_t digest = 0;
 #pragma GCC unroll 4
   for (size_t at = 0; at < words.size(); at += 2) {

@@ -14,10 +14,10 @@ class Redo {
   Redo(const MemoryMap& map, const BlockSource& source) : map_(map), source_(source) {}
 
   /// For at most two frames, and once for each.
-  void set_stamp(FrameId frame, const Stamp& stamp) {
+  [[gnu::always_inline]] void set_stamp(FrameId frame, const Stamp& stamp) {
     digest_change_ += digest_of(stamp) - digest_of(map_.stamp(frame));
     slot_.frames[slot_.stamp_count] = frame;
-    slot_.stamps[slot_.stamp_count++] = stamp;
+    copy_words(slot_.stamps[slot_.stamp_count++], stamp);
   }
   /// For the first of those frames.
   void set_page(Bytes page) {
@@ -33,11 +33,11 @@ class Redo {
     copy_few_bytes(slot_.bytes.data(), patches);
   }
   /// For one cell.
-  void set_cell(CellPlace place, const Cell& cell) {
+  [[gnu::always_inline]] void set_cell(CellPlace place, const Cell& cell) {
     digest_change_ += digest_of(cell) - digest_of(map_.cell(place));
     slot_.has_cell = 1;
     slot_.place = place;
-    slot_.cell = cell;
+    copy_words(slot_.cell, cell);
   }
   /// Whether the cells that are passing belong to their heirs. It holds for later changes too.
   void set_passed(bool have_passed) { slot_.totals.have_passed = have_passed ? 1 : 0; }
@@ -55,6 +55,14 @@ class Redo {
   }
 
  private:
+  template <typename StampOrCell>
+  [[gnu::always_inline]] static void copy_words(StampOrCell& to, const StampOrCell& from) {
+    auto* out = reinterpret_cast<std::byte*>(&to);
+    const auto words = words_of(from);
+#pragma GCC unroll 8
+    for (size_t at = 0; at < words.size(); ++at) std::memcpy(out + at * kWordSize, &words[at], kWordSize);
+  }
+
   [[nodiscard]] bool is_well_formed() const;
   /// It may be repeated from any point.
   void apply();
