@@ -67,6 +67,7 @@ struct Join {
   // Level 4, and only until the shard's first View.
   uint64_t parked_for = 0;   ///< The Evicted::stop for which its server's memory is on disk.
   bool is_unparked = false;  ///< Its server's memory has been read back from disk.
+  uint64_t heartbeats = 0;   ///< As in Report, of the last id in the memory that its process inherited.
 };
 
 /// A client that is not retired, and the nonce of the client that was given its id.
@@ -202,6 +203,7 @@ struct SiblingLine {
   uint64_t settled = 0;
   uint64_t pages_held = 0;
   uint64_t accesses = 0;
+  uint64_t heartbeats = 0;
 };
 
 /// Sent at each heartbeat for which a SiblingLine will not do, and at once when `suspects` grows or a
@@ -240,6 +242,7 @@ struct Report {
   Keeping keeping;
   /// Partners that it has not heard for Settings::brief_silence(), whether or not it suspects them yet.
   std::vector<ShardId> missed;
+  uint64_t heartbeats = 0;  ///< How many it has had under this id. Its memory has the count already.
 };
 
 // The four requests below are answered only by the change that they cause, and are sent again on a new link.

@@ -213,10 +213,11 @@ void Membership::heartbeat() {
   scrubber_.on_heartbeat();
   forwarding_.age(context_.now, directory_.joined());
   handovers_.clear();  // Their sources ask again at each heartbeat.
+  ++heartbeats_;
+  note_standing(copies_.notes.standing().seen);
   directory_.on_heartbeat(make_report(), context_.now);
 
-  if (++heartbeats_ % kHeartbeatsPerSweep != 0) return;
-  note_standing(copies_.notes.standing().seen);
+  if (heartbeats_ % kHeartbeatsPerSweep != 0) return;
   sessions_.prune();
   holders_.keep_only(primary_extents_);
   backup_.keep_only(named_);
@@ -246,6 +247,7 @@ Report Membership::make_report() {
   }
   report.leased_clients = sessions_.next_of_list();
   report.paced = transfers_.take_paced();
+  report.heartbeats = heartbeats_;
   report.queued = queued_;
   report.missed = partners_.missed();
   report.withheld = takeover_.stranded();

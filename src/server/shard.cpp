@@ -110,6 +110,7 @@ void Shard::join() {
             position_,
             life_,
             {network_.key_prints(Role::kClient), pool_values(config_.settings)}};
+  join.heartbeats = recovered_.standing.heartbeats;
   join.inherits = *config_.inherits;
   join.boot = config_.boot;
   join.zone_is_default = config_.zone_is_default;

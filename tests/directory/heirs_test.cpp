@@ -30,6 +30,7 @@ class Heirs : public Stage {
       join.retained_copies.push_back(left.shard);
       join.position = left.position;
       join.life = left.life;
+      join.heartbeats = left.heartbeats;
     }
     shards.end()[-1].join.inherits = shards.end()[-2].join.inherits = true;
     run_for(1s);
@@ -65,6 +66,20 @@ TEST_F(Heirs, MemoryThatLacksALaterIdIsOldAndAllItsIdsDie) {
   restart("s0", first);
   EXPECT_TRUE(is_dead(first[0]));
   EXPECT_TRUE(is_dead(second[0]));
+}
+
+TEST_F(Heirs, SoIsMemoryThatLacksAHeartbeatWhichAnEarlierLeaderHeard) {
+  auto memory = memory_of("s0");
+  for (FakeShard& each : shards) deliver(leader().directory, each.link, Report{.heartbeats = 10}, now);
+  kill("s0");
+  run_until([&] { return server("s0").members.empty(); });
+  run_for(1s);
+  kill_leader();
+  memory[0].heartbeats = 9;
+  memory[1].heartbeats = 10;
+  restart("s0", memory);
+  EXPECT_TRUE(is_dead(memory[0]));
+  EXPECT_TRUE(is_inherited(memory[1]));
 }
 
 TEST_F(Heirs, TheMemoryGivesItTheNameAtAnotherAddressAndIsNotGivenUpWhileItIsInTouch) {

@@ -105,8 +105,11 @@ TEST(KillInHandler, AFillStoresEachPageWithItsRecords) {
 
 TEST_F(Kill, TheNewProcessOffersItsCopiesUnderANewId) {
   back_up_a_write();
+  pass(kStageSettings.heartbeat);
+  EXPECT_EQ(network_.take<Report>(directory()).back().message.heartbeats, 2);
   start_again();
   const auto join = network_.take_one<Join>(directory());
+  EXPECT_EQ(join.heartbeats, 2);
   EXPECT_EQ(join.shard, kNoShard);
   EXPECT_EQ(join.retained_copies, std::vector{kSelf});
   EXPECT_EQ(join.position.index, 1);

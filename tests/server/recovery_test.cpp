@@ -238,7 +238,7 @@ TEST(Recovery, TheFormatIsThatOfVersion1) {
   EXPECT_EQ(digest_of(stamp) + digest_of(cell), 11992409160193192803U);
   HeapBlocks blocks;
   make_changes(blocks);
-  EXPECT_EQ(crc32c({blocks.held.at(0), kStampPages * kPageSize}, crc32c(blocks.root())), 1995993337U);
+  EXPECT_EQ(crc32c({blocks.held.at(0), kStampPages * kPageSize}, crc32c(blocks.root())), 3520933136U);
 }
 
 }  // namespace

@@ -73,8 +73,13 @@ ShardId oldest_offered(const ServerEntry& server, const Join& join) {
 bool has_old_memory(const ServerEntry& server, const Join& join) {
   const ShardId oldest = oldest_offered(server, join);
   return std::ranges::any_of(server.evicted, [&](const ShardEntry* shard) {
+    // So is a copy of the memory that was made while its last id was at work.
+    if (is_offered(*shard, join)) {
+      return join.predecessor == kNoShard && shard->id() == join.retained_copies.back() &&
+             join.heartbeats < shard->record.heartbeats;
+    }
     return shard->record.process != join.process && shard->record.shard_index == join.profile.shard_index &&
-           shard->id() > oldest && !shard->runs.empty() && !is_offered(*shard, join);
+           shard->id() > oldest && !shard->runs.empty();
   });
 }
 

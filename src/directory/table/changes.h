@@ -91,7 +91,8 @@ struct ShardRecord {
   ShardId predecessor{};  ///< From the Join that admitted it.
   bool dead = false;
   Levels levels;
-  ShardId heir_from{};  ///< The oldest shard of an earlier process whose copies it has. Level 4.
+  ShardId heir_from{};      ///< The oldest shard of an earlier process whose copies it has. Level 4.
+  uint64_t heartbeats = 0;  ///< Once evicted, the most that the leader had heard of. Level 4.
 };
 
 /// Which call of which client asked for a change. Operators have no id.

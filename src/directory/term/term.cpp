@@ -93,6 +93,7 @@ void Term::evict(const ShardEntry& shard, bool stalled) {
   ShardRecord record = shard.record;
   record.member.evicted = true;
   record.member.stalled = stalled;
+  if (format_level() >= kLevel4) record.heartbeats = watch.contact(shard.id()).heartbeats;
   put_shard(record);
   if (const LinkId link = watch.contact(shard.id()).link; link != kNoLink) {
     outbox.send(link, Evicted{});

@@ -56,6 +56,7 @@ void Watch::on_report(ShardId shard, const Report& report) {
   if (!std::exchange(contact.proven, true)) ++revision_;
   contact.followed = std::max(report.followed, report.settled);
   contact.settled = report.settled;
+  contact.heartbeats = std::max(contact.heartbeats, report.heartbeats);
   contact.retired_writers = {report.retired_writers.empty() ? 0 : report.followed, report.retired_writers};
   pages_held_ += report.pages_held - std::exchange(contact.pages_held, report.pages_held);
   if (std::exchange(contact.accesses, report.accesses) != report.accesses) contact.served = now_;
@@ -82,6 +83,7 @@ void Watch::on_line(const SiblingLine& line) {
   contact.heard = now_;
   contact.followed = std::max(contact.followed, line.settled);
   contact.settled = std::max(contact.settled, line.settled);
+  contact.heartbeats = std::max(contact.heartbeats, line.heartbeats);
   pages_held_ += line.pages_held - std::exchange(contact.pages_held, line.pages_held);
   if (line.accesses > contact.accesses) contact.served = now_;
   contact.accesses = std::max(contact.accesses, line.accesses);

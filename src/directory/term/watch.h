@@ -26,6 +26,7 @@ struct Contact {
   uint32_t idle_joins = 0;  ///< Since it last showed that what the leader sends it arrives.
   uint64_t followed = 0;    ///< The index up to which it has acted on the table: Report::followed.
   uint64_t settled = 0;     ///< That, and finished the writes of clients retired by then: Report::settled.
+  uint64_t heartbeats = 0;
   uint64_t pages_held = 0;
   uint64_t accesses = 0;
   Instant served = Instant::min();  ///< When that count was last seen to rise.

@@ -20,7 +20,7 @@ bool has_events(const Report& report) {
 /// All but the events and what a line has. A field that is added to Report counts here unless it is taken
 /// out.
 std::string state_of(Report report) {
-  report.settled = report.pages_held = report.accesses = 0;
+  report.settled = report.pages_held = report.accesses = report.heartbeats = 0;
   report.sampled = {};
   report.queued = false;
   report.extents = report.hot_pages = {};
@@ -108,9 +108,9 @@ void DirectoryLink::on_heartbeat(Report report, Instant now) {
     report.siblings = siblings_->take_lines(last_view_.shard, lately);
   } else if (!has_events(report) && state_of(report) == last_state_) {
     network_.note("report_left_to_speaker");
-    return siblings_->leave(
-        {last_view_.shard, last_view_.serial, position_, report.settled, report.pages_held, report.accesses},
-        now);
+    return siblings_->leave({last_view_.shard, last_view_.serial, position_, report.settled,
+                             report.pages_held, report.accesses, report.heartbeats},
+                            now);
   }
   send_report(std::move(report));
 }

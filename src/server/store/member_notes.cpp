@@ -6,11 +6,9 @@ void MemberNotes::set_standing(const Standing& standing) {
   standing_ = standing;
   const auto& [life, position] = standing.seen;
   const auto lease = static_cast<uint64_t>(standing.longest_lease / 1ns);
-  standing_cell_ = ledger_.put({owner_,
-                                NoteKind::kMember,
-                                {raw(life), position.term, position.index, lease},
-                                std::span(&standing.scrubbers_place, 1)},
-                               standing_cell_);
+  const std::array more{standing.scrubbers_place, standing.heartbeats};
+  standing_cell_ = ledger_.put(
+      {owner_, NoteKind::kMember, {raw(life), position.term, position.index, lease}, more}, standing_cell_);
 }
 
 // What is left of a note is stored before the note goes, so the rest of its range is never without one.
@@ -55,9 +53,11 @@ void MemberNotes::recover(CellId cell, const Ledger::Note& note) {
   const auto& words = note.words;
   if (note.kind == NoteKind::kLineage) {
     formers_.assign({words[0], words[1]}, {static_cast<ShardId>(words[2]), kNoCell});
-  } else if (words[2] >= standing_.seen.position.index) {
-    standing_ = {
-        {LifeId{words[0]}, {words[1], words[2]}}, static_cast<int64_t>(words[3]) * 1ns, note.more_words[0]};
+  } else if (words[2] >= standing_.seen.position.index && note.more_words[1] >= standing_.heartbeats) {
+    standing_ = {{LifeId{words[0]}, {words[1], words[2]}},
+                 static_cast<int64_t>(words[3]) * 1ns,
+                 note.more_words[0],
+                 note.more_words[1]};
   }
 }
 

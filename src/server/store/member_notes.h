@@ -13,6 +13,7 @@ class MemberNotes {
     Bookmark seen;
     Duration longest_lease{};  ///< No read lease that it has granted was longer.
     PageKey scrubbers_place = 0;
+    uint64_t heartbeats = 0;  ///< As in Report.
   };
 
   MemberNotes(Ledger& ledger, ShardId owner) : ledger_(ledger), owner_(owner) {}

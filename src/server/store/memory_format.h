@@ -51,7 +51,7 @@ enum class NoteKind : uint8_t {
   kMore,      ///< No note, but further words of one.
   kWrite,     ///< A WriteRecord's key, client, sequence, version and findings.
   kConflict,  ///< Likewise.
-  kMember,    ///< The pool's life, a term, an index, the longest read lease in ns, and the scrubber's place.
+  kMember,    ///< Life, term, index, longest read lease in ns, scrubber's place, and heartbeats.
   kLineage,   ///< The two ends of a range, and the former replica in its placement.
 };
 
@@ -119,8 +119,8 @@ struct Root {
 static_assert(sizeof(Stamp) == 32 && sizeof(Cell) == 64 && sizeof(Root) == 8704);
 static_assert(std::has_unique_object_representations_v<Root>);
 
-// These give the bytes of a stamp or a cell. A cast would store its small fields and load them as a word, which
-// waits for every earlier store, and those miss the cache.
+// These give the bytes of a stamp or a cell. A cast would store its small fields and load them as a word,
+// which waits for every earlier store, and those miss the cache.
 [[nodiscard, gnu::always_inline]] inline std::array<uint64_t, 4> words_of(const Stamp& stamp) {
   return {stamp.key, raw(stamp.version.epoch), stamp.version.count,
           stamp.checksum | (uint64_t{stamp.owner} << 32U) | (uint64_t{stamp.is_suspect} << 63U)};

@@ -66,7 +66,7 @@ MemberNotes::Standing retain_all(FramePool& frames, RetainedCopies& retained) {
   MemberNotes::Standing latest;
   for (auto& [id, copies] : found) {
     const MemberNotes::Standing& standing = copies.notes.standing();
-    latest = {standing.seen, std::max(latest.longest_lease, standing.longest_lease)};
+    latest = {standing.seen, std::max(latest.longest_lease, standing.longest_lease), 0, standing.heartbeats};
     if (copies.pages.first_in(kEverything)) retained.keep_scrubbers_place(standing.scrubbers_place);
     retained.inherit(id, std::move(copies));
   }

@@ -35,7 +35,8 @@ void ShardProcess::die_after_stores(uint32_t stores, const std::function<void()>
 }
 
 MutableBytes ShardProcess::append(LinkId link, size_t size) {
-  if (!left_) return Actor::append(link, size);
+  const auto has_died = [](const ShardProcess* shard) { return shard->left_.has_value(); };
+  if (std::ranges::none_of(server_.shards, has_died)) return Actor::append(link, size);
   unsent_.resize(size);
   return unsent_;
 }
