@@ -36,11 +36,14 @@ class Network {
   /// The link takes messages at once, and sends them when both ends have proved the key.
   /// A failure arrives as on_close. There is no timeout.
   [[nodiscard]] virtual LinkId dial(const Address& address) = 0;
+  /// The same, for traffic that the caller paces and bounds, so that the system need not.
+  [[nodiscard]] virtual LinkId dial_paced(const Address& address) { return dial(address); }
   /// Sends what it can without waiting, then closes. No event follows for this link.
   virtual void close(LinkId link) = 0;
   /// Bytes queued on `link` that the system has not yet taken.
   [[nodiscard]] virtual size_t backlog(LinkId link) const = 0;
-  /// Says that nobody waits for what comes on `link`, so it is best read after the others.
+  /// Says that nobody waits for what comes on `link`, so it is best read after the others. Its peer
+  /// paces it, as after dial_paced().
   virtual void mark_bulk(LinkId /*link*/) {}
   /// Which clock gave `now`. It changes if the process is restored from a checkpoint, so ask at each use.
   [[nodiscard]] virtual ClockId clock_id(Instant now) = 0;

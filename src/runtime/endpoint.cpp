@@ -54,7 +54,9 @@ void Endpoint::attach(Machine& machine) {
 
 void Endpoint::touch() { schedule_.touch(seat_); }
 
-LinkId Endpoint::dial(const Address& address) { return links_.dial(*this, address); }
+LinkId Endpoint::dial(const Address& address) { return links_.dial(*this, address, Pacer::kSystem); }
+
+LinkId Endpoint::dial_paced(const Address& address) { return links_.dial(*this, address, Pacer::kCaller); }
 
 void Endpoint::close(LinkId link) { links_.close(*this, link); }
 

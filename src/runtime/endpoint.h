@@ -73,6 +73,7 @@ class Endpoint final : public Network {
   [[nodiscard]] size_t open_links() const { return open_links_; }
 
   [[nodiscard]] LinkId dial(const Address& address) override;
+  [[nodiscard]] LinkId dial_paced(const Address& address) override;
   void close(LinkId link) override;
   [[nodiscard]] size_t backlog(LinkId link) const override;
   void mark_bulk(LinkId link) override;

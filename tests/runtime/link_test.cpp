@@ -1,4 +1,6 @@
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <deque>
@@ -58,6 +60,20 @@ TEST_F(Links, ThoseOfServersHaveHigherDescriptorsThanThoseOfLaterClients) {
   ASSERT_EQ(of_server.size(), 2);
   ASSERT_EQ(of_client.size(), 2);
   EXPECT_GT(std::ranges::min(of_server), std::ranges::max(of_client));
+}
+
+TEST_F(Links, TheSystemPacesNeitherEndOfALinkForCopies) {
+  server.react = [&](LinkId link) { server.endpoint.mark_bulk(link); };
+  client.endpoint.send(client.endpoint.dial_paced(address), Numbered{0});
+  expect_heard({0});
+  size_t unpaced = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::array<char, 32> name{};
+    socklen_t size = name.size() - 1;
+    getsockopt(std::stoi(entry.path().filename()), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+    unpaced += std::string_view(name.data()) == "reno" ? 1 : 0;
+  }
+  EXPECT_GE(unpaced, 2U);
 }
 
 TEST_F(Links, AStreamMayBeCutAnywhere) {

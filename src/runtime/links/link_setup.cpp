@@ -134,8 +134,9 @@ void LinkTable::drop_stranger(LinkId id, std::string_view event) {
   remove(link);
 }
 
-LinkId LinkTable::dial(Endpoint& owner, const Address& address) {
+LinkId LinkTable::dial(Endpoint& owner, const Address& address, Pacer pacer) {
   Link& link = add(owner, Stage::kResolving);
+  link.pacer = pacer;
   link.local = is_local(address);
   if (link.local) {
     link.dialled = address;
@@ -154,7 +155,7 @@ void LinkTable::connect(Link& link, const Address& address) {
     fail_dial(link, address, answer.why_not);
   } else if (adopt(link,
                    link.local ? connect_locally(address, link.owner->credentials_)
-                              : connect_to(*answer.address),
+                              : connect_to(*answer.address, link.pacer),
                    EPOLLOUT)) {
     link.stage = Stage::kConnecting;
     // A local link has yet to be handed its shared memory, which takes a descriptor too.

@@ -198,7 +198,8 @@ void LinkTable::prefetch(LinkId id) const {
 }
 
 void LinkTable::mark_bulk(const Endpoint& owner, LinkId id) {
-  if (Link* link = find(owner, id)) link->bulk = true;
+  Link* link = find(owner, id);
+  if (link != nullptr && !std::exchange(link->bulk, true)) leave_pace_to_caller(link->socket);
 }
 
 void LinkTable::read_bulk_links(Instant began) {

@@ -26,7 +26,7 @@ class LinkTable {
   // For endpoints, which can reach only their own links.
   uint16_t listen(Endpoint& owner, const Address& address, size_t ports);
   void take_local(Endpoint& owner, Descriptor socket, size_t takers);
-  [[nodiscard]] LinkId dial(Endpoint& owner, const Address& address);
+  [[nodiscard]] LinkId dial(Endpoint& owner, const Address& address, Pacer pacer);
   void look_up_ahead(const Address& address) { std::ignore = resolver_.resolve(address, clock_now()); }
   [[nodiscard]] MutableBytes append(const Endpoint& owner, LinkId id, size_t size);
   [[nodiscard]] size_t backlog(const Endpoint& owner, LinkId id) const;
@@ -68,6 +68,7 @@ class LinkTable {
     Endpoint* owner = nullptr;
     Descriptor socket;
     Stage stage{};
+    Pacer pacer{};
     bool accepted = false;
     bool written = false;  ///< It is in written_.
     bool bulk = false;

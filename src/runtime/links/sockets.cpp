@@ -104,8 +104,14 @@ Descriptor listen_under(const std::function<Address(const Descriptor&)>& name_fo
   return start_listening(std::move(socket), name);
 }
 
-Descriptor connect_to(const SocketAddress& address) {
+void leave_pace_to_caller(const Descriptor& socket) {
+  const std::string name = "reno";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.c_str(), static_cast<socklen_t>(name.size()));
+}
+
+Descriptor connect_to(const SocketAddress& address, Pacer pacer) {
   Descriptor socket = open_socket(address);
+  if (socket && pacer == Pacer::kCaller) leave_pace_to_caller(socket);
   if (socket && address.storage.ss_family == AF_UNIX) {
     const auto name = abstract_address(fmt::format("pagepool-guest/{:016x}", random_value<uint64_t>()));
     if (!name || bind(socket.get(), generic(name->storage), name->size) != 0) return {};

@@ -17,6 +17,8 @@ struct SocketAddress {
 };
 
 enum class Lookup : uint8_t { kNumeric, kByName };
+/// Who spaces out what a socket sends.
+enum class Pacer : uint8_t { kSystem, kCaller };
 
 /// A lookup by name may wait for DNS. IPv4 wins where a name has both, so that listener and dialler agree.
 /// If it finds nothing it sets `why_not`, unless that is null.
@@ -29,7 +31,10 @@ enum class Lookup : uint8_t { kNumeric, kByName };
 /// At the local address that `name_for` makes for the new socket.
 [[nodiscard]] Descriptor listen_under(const std::function<Address(const Descriptor&)>& name_for);
 /// Starts to connect. The result is empty, with errno set, if that fails at once.
-[[nodiscard]] Descriptor connect_to(const SocketAddress& address);
+[[nodiscard]] Descriptor connect_to(const SocketAddress& address, Pacer pacer = Pacer::kSystem);
+/// Chooses Reno, which every Linux allows and which sends at once all that its window holds. BBR would keep
+/// to the rate that it has lately seen, so that bytes leave long after the moment chosen for them.
+void leave_pace_to_caller(const Descriptor& socket);
 
 [[nodiscard]] uint16_t local_port(const Descriptor& socket);
 /// Of a Unix socket. Zero if it is outside our pid namespace.

@@ -69,7 +69,10 @@ void Partners::redial(ShardId shard, Partner& partner) {
 LinkId Partners::bulk_link(ShardId shard) {
   Partner* partner = reach(shard);
   if (partner == nullptr || partner->suspected) return kNoLink;
-  if (partner->bulk == kNoLink) partner->bulk = dial(shard);
+  if (partner->bulk == kNoLink) {
+    partner->bulk = dial_peer(context_, shard, Cargo::kCopies);
+    links_[partner->bulk] = shard;
+  }
   partner->needed = context_.now;
   return partner->bulk;
 }
