@@ -67,17 +67,13 @@ void Planner::share_out_rates() {
     if (table.shard(move.to).server->usage.unpaired > 0) making_room.insert(move.sender);
   });
   absl::btree_map<ShardId, CopyOrders> orders;
-  absl::btree_map<ShardId, RateShares::Grant> grants;
   for (const auto& [job, senders] : leaving_by_sender) {
     const bool drains = job != ServerId{};
     const uint64_t rate =
         drains ? table.servers().at(job).record.drain.bytes_per_second : table.rebalance().bytes_per_second;
+    const uint64_t shares = std::max<size_t>(copying[job].size(), 1);
+    const uint64_t share = rate > 0 ? std::max<uint64_t>(rate / kPageSize / shares, 1) : 0;
     for (const auto& [shard, leaving] : senders) {
-      const uint64_t share = rate > 0 ? shares_.share_of(shard, copying[job], rate / kPageSize) : 0;
-      if (share > 0 && copying[job].contains(shard)) {
-        grants[shard].rate += share;
-        grants[shard].pages_sent = term_.watch.contact(shard).pages_sent.value_or(0);
-      }
       CopyOrders& own = orders[shard];
       own.drains = own.drains || drains;
       const ServerEntry& server = *table.shard(shard).server;
@@ -85,7 +81,6 @@ void Planner::share_out_rates() {
       own.paces.push_back({raw(job), {leaving.begin(), leaving.end()}, share});
     }
   }
-  shares_.on_granted(grants, term_.now());
   // The slowest job needs no Pace of its own. Its rate holds for all on a shard that knows of no paces.
   for (auto& [shard, own] : orders) {
     const auto slowest = std::ranges::min_element(own.paces, {}, [](const Pace& pace) {

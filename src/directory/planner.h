@@ -3,7 +3,6 @@
 #include "directory/balancing/balancer.h"
 #include "directory/health/health.h"
 #include "directory/planning/drainer.h"
-#include "directory/planning/rate_shares.h"
 #include "directory/planning/returns.h"
 #include "directory/planning/room_maker.h"
 #include "directory/planning/solo_ender.h"
@@ -33,7 +32,6 @@ class Planner {
   uint64_t moves_ended_at_ = 0;
   Instant stops_by_ = kNever;
   Folder folder_{term_};
-  RateShares shares_;
 
  public:
   Chooser chooser{term_};
