@@ -54,9 +54,20 @@ TEST_F(Capped, ALongDelayIsMadeUpOnlyInPartAndAtTwiceTheRate) {
   EXPECT_NEAR(send_for(10s), 1.02, 0.005);
 }
 
+TEST_F(Capped, TheWaitAtTheEndOfAMoveIsMadeUpInTheNext) {
+  double total = 0;
+  for (int move = 0; move < 50; ++move) {
+    total += send_for(90ms);
+    now_ += 10ms;
+    ceiling_.rest(now_);
+    now_ += 1s;
+  }
+  EXPECT_NEAR(total / 50 * 0.9, 0.995, 0.005);
+}
+
 TEST_F(Capped, TimeWithoutARatePaysForNothing) {
   send_for(1s);
-  ceiling_.rest();
+  ceiling_.rest(now_);
   now_ += 1min;
   EXPECT_LE(send_for(100ms), 1.005);
 }

@@ -294,7 +294,7 @@ void Transfers::send_versions(Transfer& transfer, LinkId link, Range range) {
 
 void Transfers::ask_for_credit() {
   bottleneck_ = Bottleneck::kNone;
-  rates_.rest_idle_jobs();
+  rates_.rest_idle_jobs(context_.now);
   for (const auto& transfer : running_) transfer->at_ceiling_ = false;
   for (;;) {
     auto next = running_.end();

@@ -23,7 +23,9 @@ class Ceiling {
   [[nodiscard]] Offer offer(uint32_t wanted, uint64_t rate, Instant now) {
     const auto pages = static_cast<uint32_t>(std::clamp<uint64_t>(rate / (1s / kLongestChunk), 1, wanted));
     const auto per_second = static_cast<double>(rate);
-    earned_ += per_second * seconds(now - std::min(std::exchange(earned_to_, now), now));
+    rate_ = std::min(rate_, per_second);
+    earn_to(now);
+    rate_ = per_second;
     earned_ = std::min(earned_, pages + per_second * seconds(kLongestArrears));
     const Duration gap = gap_for(pages, per_second);
     spaced_to_ = std::clamp(spaced_to_, now - gap - kGrain, now);
@@ -33,8 +35,13 @@ class Ceiling {
     spaced_to_ += gap_for(pages, static_cast<double>(rate));
     earned_ -= pages;
   }
-  /// Time in which the shard has no part of a rate pays for nothing.
-  void rest() { *this = {}; }
+  /// Time in which the shard has no part of a rate pays for nothing. What it had earned is kept, since it
+  /// holds its part at the end of each move, while it waits for the directory and has nothing to send.
+  void rest(Instant now) {
+    earn_to(now);
+    rate_ = 0;
+    spaced_to_ = kNever;
+  }
 
  private:
   /// A chunk costs four packets whatever its size, so it may hold this much of the rate.
@@ -45,12 +52,14 @@ class Ceiling {
   static constexpr Duration kCatchUp = 125ms;
   static constexpr Duration kLongestArrears = 300ms;
 
+  void earn_to(Instant now) { earned_ += rate_ * seconds(now - std::exchange(earned_to_, now)); }
   [[nodiscard]] Duration gap_for(uint32_t pages, double rate) const {
     return time_for(pages, rate + std::clamp(earned_ / seconds(kCatchUp), 0.0, rate));
   }
 
   double earned_ = 0;  ///< Pages that the rate has allowed, and that have not gone.
-  Instant earned_to_ = kNever;
+  Instant earned_to_{};
+  double rate_ = 0;  ///< As it was then.
   Instant spaced_to_ = kNever;
 };
 

@@ -27,8 +27,8 @@ class Rates {
     return (one == kNoShard) == (other == kNoShard) && pace_of(one) == pace_of(other);
   }
   /// Time in which a job has no part of a rate here pays for nothing.
-  void rest_idle_jobs() {
-    if (table_.pages_per_second == 0) ceiling_.rest();
+  void rest_idle_jobs(Instant now) {
+    if (table_.pages_per_second == 0) ceiling_.rest(now);
     absl::erase_if(paced_ceilings_, [&](const auto& ceiling) {
       const auto pace = std::ranges::find(table_.paces, ceiling.first, &Pace::job);
       return pace == table_.paces.end() || pace->pages_per_second == 0;
