@@ -49,6 +49,13 @@ TEST_F(Steer, AfterATrialTheyReachTheirShareWithNoQueue) {
   EXPECT_EQ(copy_for(9s), 0);
 }
 
+TEST_F(Steer, WhatComesInHasALargerShareButNotInATrial) {
+  measure_then_rest();
+  EXPECT_EQ(steering_.allowed_in(), steering_.allowed());
+  copy_for(100ms);
+  EXPECT_NEAR(steering_.allowed_in() / link_, 0.82, 0.02);
+}
+
 TEST_F(Steer, SearchesTakeUnderAThousandthOfALongDrain) {
   measure_then_rest();
   EXPECT_LT(copy_for(15min) * kRound, Duration{15min} / 1000);

@@ -35,12 +35,13 @@ bool holds_primaries_back(const ShardEntry& shard) {
          usage.copies - usage.primaries > usage.primaries / 4 + kFewBackups;
 }
 
-/// Where the shard sends its primaries, its backups keep in step with them.
+/// Where the shard sends its primaries, its backups keep a little ahead. Its link has the least room at
+/// first, and one partner alone could not make up for that.
 size_t backups_at_once(const ShardEntry& shard) {
   const uint64_t primaries = shard.usage.primaries;
-  return primaries == 0                                                              ? 3
-         : holds_primaries_back(shard) || shard.usage.copies - primaries > primaries ? 2
-                                                                                     : 1;
+  return primaries == 0                                                                      ? 3
+         : holds_primaries_back(shard) || shard.usage.copies - primaries > primaries * 3 / 4 ? 2
+                                                                                             : 1;
 }
 
 /// A sick server's primaries go first, because every access to them waits for it. One client machine's word

@@ -26,6 +26,8 @@ constexpr Duration kLongestTrial = 2s;
 
 /// The share of a full link, or of a busy shard's time, that each priority is owed.
 constexpr std::array<double, kPriorities> kFloors{1.0 / 3, 1.0 / 3, 1.0 / 8, 0};
+/// A shard sends and stores about this many pages in the time that a lone access takes, with its replica.
+constexpr double kPagesForAccess = 4;
 
 }  // namespace
 
@@ -50,6 +52,15 @@ double CopyBudget::floor_of(Priority priority) const {
   return std::max({kLeastPace, share * steering_.capacity(), share / (1 - share) * foreground});
 }
 
+/// Among saturated threads a search finds far less than the port carries, so a share of that is too little.
+/// Accesses then measure the shards' time. They fall as copies rise, so copies cannot shut them out.
+double CopyBudget::floor_on_threads(Priority priority) const {
+  if (priority > Priority::kRepair || !gauge_.only_threads_are_full()) return 0;
+  const double owed = kFloors.at(raw(priority));
+  return std::min(owed / (1 - owed) * kPagesForAccess * accesses_,
+                  owed * kMostChunkPages / seconds(kChunkWork) * static_cast<double>(meters_.size()));
+}
+
 bool CopyBudget::is_serving(Instant now) const { return now < last_access_ + kQuiet; }
 
 /// A shard that comes late, because it slept or had a long turn, may make up for this much and no more.
@@ -58,7 +69,8 @@ Duration CopyBudget::lateness() const {
 }
 
 double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
-  return std::max(steering_.allowed() - lane.foreground, floor_of(priority));
+  const double allowed = &lane == &in_ ? steering_.allowed_in() : steering_.allowed();
+  return std::max({allowed - lane.foreground, floor_of(priority), floor_on_threads(priority)});
 }
 
 /// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both.
@@ -84,8 +96,9 @@ uint32_t CopyBudget::window_of(const Lane& lane, Priority priority) const {
   // A repair may take most of a shard's time, so credit for its whole pace would lengthen the waits
   // themselves.
   const Duration room = priority <= Priority::kRepair ? link_tolerance() : tolerance();
-  const double pages = std::max(pace * seconds(gauge_.calm_round_trip() + 2 * room),
-                                floor_of(priority) * seconds(2 * gauge_.covered_round_trip()));
+  const double pages = std::max({pace * seconds(gauge_.calm_round_trip() + 2 * room),
+                                 floor_of(priority) * seconds(2 * gauge_.covered_round_trip()),
+                                 floor_on_threads(priority) * seconds(gauge_.longest_for_threads())});
   // An echo crosses twice as many ports as a chunk does.
   return (static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) + 2 * chunk_pages(pace)) *
          (is_in_trial() ? 2 : 1);
@@ -148,7 +161,8 @@ void CopyBudget::book(Lane& lane, Priority priority, uint32_t wanted, Booking& b
   const Instant start = std::max(lane.free_at, now - lateness());
   lane.free_at = lane.booked_until.at(raw(priority)) = start + length;
   lane.booked += length;
-  const bool yields = steering_.is_backing_off() || pace == floor_of(priority);
+  const bool yields =
+      steering_.is_backing_off() || pace == std::max(floor_of(priority), floor_on_threads(priority));
   booking.wait(start, yields ? Bottleneck::kAccesses : Bottleneck::kLink);
   booking.pages = pages;
 }
@@ -196,6 +210,7 @@ void CopyBudget::measure_foreground(Instant now) {
   const double weight = std::min(1.0, seconds(length) / seconds(2 * shortest_round()));
   in_.foreground += (rates.foreground_in - in_.foreground) * weight;
   out_.foreground += (rates.foreground_out - out_.foreground) * weight;
+  accesses_ += (rates.accesses - accesses_) * weight;
   if (rates.accesses > 0) last_access_ = now - length;
 }
 

@@ -81,6 +81,7 @@ class CopyBudget {
   [[nodiscard]] Lane& lane_of(Direction direction) { return direction == Direction::kIn ? in_ : out_; }
   [[nodiscard]] bool is_in_trial() const { return trial_due_ && trial_began_ != kNever; }
   [[nodiscard]] double floor_of(Priority priority) const;
+  [[nodiscard]] double floor_on_threads(Priority priority) const;
   [[nodiscard]] bool is_serving(Instant now) const;
   [[nodiscard]] Duration lateness() const;
   [[nodiscard]] double pace_of(const Lane& lane, Priority priority) const;
@@ -100,6 +101,7 @@ class CopyBudget {
   Lane in_;
   Lane out_;
   uint32_t outstanding_ = 0;
+  double accesses_ = 0;  ///< A second, smoothed.
   Instant last_access_ = Instant::min();
   Instant next_probe_{};
   bool trial_due_ = false;

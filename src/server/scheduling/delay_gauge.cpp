@@ -27,6 +27,10 @@ Duration DelayGauge::covered_round_trip() const {
   return wait_ > kLongestWait ? std::min(round_trip(), shortest_ + thread_delay()) : round_trip();
 }
 
+bool DelayGauge::only_threads_are_full() const {
+  return wait_ > kLongestWait / 2 && round_trip() <= longest_for_threads();
+}
+
 void DelayGauge::end_round(Instant now, bool yielding) {
   if (delays_.empty()) return;
   const auto quartile = delays_.begin() + static_cast<ptrdiff_t>(delays_.size() / 4);

@@ -33,6 +33,10 @@ class DelayGauge {
   [[nodiscard]] Duration thread_delay() const;
   /// The round trip that a floor's credit covers: any queue at a port, but only so much of one for threads.
   [[nodiscard]] Duration covered_round_trip() const;
+  /// At each end a message may wait out one round of the loop, and its answer the next.
+  [[nodiscard]] Duration longest_for_threads() const { return 4 * wait_; }
+  /// Whether threads are saturated, and the wait for them explains the whole round trip, so that no port is.
+  [[nodiscard]] bool only_threads_are_full() const;
 
  private:
   std::vector<Duration> delays_;

@@ -12,6 +12,8 @@ namespace {
 
 /// Accesses arrive at random, so they queue behind each other well before a link is full.
 constexpr double kServingShare = 0.65;
+/// A port that takes in many copies has few accesses beside them, and credit spaces the copies evenly.
+constexpr double kInwardShare = 0.82;
 /// With nobody to protect, the credit window is the limit and the link stays full.
 constexpr double kIdleShare = 1.25;
 constexpr double kQuickGrowth = 1.5;
@@ -53,6 +55,10 @@ double share_in(const Steering::Round& round) {
 }
 
 }  // namespace
+
+double Steering::allowed_in() const {
+  return last_.serving && !last_.trial ? allowed_ * (kInwardShare / kServingShare) : allowed_;
+}
 
 bool Steering::is_rechecking(const Round& round) const {
   return searching_ && round.serving && capacity() < known_ * (1 - kAgreement);

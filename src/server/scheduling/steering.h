@@ -32,6 +32,8 @@ class Steering {
   void on_round(const Round& round);
 
   [[nodiscard]] double allowed() const { return allowed_; }
+  /// For what comes in, which may take a larger share.
+  [[nodiscard]] double allowed_in() const;
   /// The most that recent searches found, since noise can only make one find less. Zero before the first.
   [[nodiscard]] double capacity() const { return std::max(found_, found_earlier_); }
   /// Whether three searches have agreed.

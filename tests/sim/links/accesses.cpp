@@ -43,7 +43,7 @@ void Accesses::begin_any() {
   const PageKey key = random.pick(pages_);
   const Placement& run = referee_.table().placement(key);
   if (run.backup == kNoShard || spared_.contains(run.primary) || spared_.contains(run.backup)) return;
-  begin(client, key, random.percent(80) ? Operation::read : Operation::write);
+  begin(client, key, random.percent(reads_percent_) ? Operation::read : Operation::write);
 }
 
 bool Accesses::is_still(PageKey key) const {

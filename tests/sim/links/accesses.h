@@ -14,11 +14,16 @@ struct Tail {
   Duration usual{};
 };
 
-/// Clients that read and write given pages, four times in five a read. The referee judges every answer.
+/// Clients that read and write given pages. The referee judges every answer.
 class Accesses {
  public:
-  Accesses(Pool& pool, Referee& referee, std::vector<Client*> clients, std::vector<PageKey> pages)
-      : world_(pool.world()), referee_(referee), clients_(std::move(clients)), pages_(std::move(pages)) {}
+  Accesses(Pool& pool, Referee& referee, std::vector<Client*> clients, std::vector<PageKey> pages,
+           uint32_t reads_percent)
+      : world_(pool.world()),
+        referee_(referee),
+        clients_(std::move(clients)),
+        pages_(std::move(pages)),
+        reads_percent_(reads_percent) {}
 
   /// Runs the world until each page is written and each client has every mapping.
   void fill();
@@ -43,6 +48,7 @@ class Accesses {
   Referee& referee_;
   std::vector<Client*> clients_;
   std::vector<PageKey> pages_;
+  uint32_t reads_percent_;
   std::list<PageCall> calls_;
   std::set<ShardId> spared_;
   size_t kept_open_ = 0;

@@ -41,11 +41,13 @@ std::string broken_promises(const Story& story, const Findings& found) {
   // other for up to a quarter of the time.
   if (story.demand == Demand::kThird && (story.chore == Chore::kReplace || story.stolen > 0) &&
       story.ceiling == 0)
-    require(found.rate >= 0.4 * (1 - (story.jitters ? 0.25 : story.stolen)), "copies leave the link unused",
-            found.rate);
+    require(found.rate >=
+                (story.chore == Chore::kReplace ? 0.5 : 0.4) * (1 - (story.jitters ? 0.25 : story.stolen)),
+            "copies leave the link unused", found.rate);
   if (story.ceiling > 0) {
     const double used = found.total_rate / story.ceiling;
-    require(used >= 0.75 && used <= 1.02, "the ceiling is not what sets the rate", used);
+    require(used >= (story.jitters ? 0.75 : 0.95) && used <= 1.02, "the ceiling is not what sets the rate",
+            used);
     // Each chunk costs four packets, whatever its size.
     if (story.jitters) require(found.chunk_pages >= 4, "a ceiling makes chunks tiny", found.chunk_pages);
     // Copies that were held up catch up at twice the rate.

@@ -41,6 +41,15 @@ Story far_apart(double ceiling) {
           .measured_at = 1};
 }
 
+Story mostly_writes(Chore chore, double ceiling) {
+  Story story = short_of_cpu(chore, Demand::kThird, 200, 0);
+  story.reads_percent = 20;
+  story.servers = chore == Chore::kDrain ? 8 : 5;
+  story.copies = 12'000;
+  story.ceiling = ceiling;
+  return story;
+}
+
 }  // namespace
 
 double Story::link() const { return static_cast<double>(port.bits_per_second) / 8 / kPageSize; }
@@ -97,6 +106,8 @@ Story draw_story(uint64_t seed) {
       short_of_cpu(Chore::kDrain, Demand::kThird, 1250, 0.25),
       far_apart(0),
       far_apart(0.25),
+      mostly_writes(Chore::kReplace, 0.4),
+      mostly_writes(Chore::kDrain, 0.6),
   };
   Random random(seed);
   Story story = kPlots.at((seed - 1) % kPlots.size());

@@ -24,6 +24,7 @@ enum class Demand : uint8_t {
 struct Story {
   Chore chore{};
   Demand demand = Demand::kThird;
+  uint32_t reads_percent = 80;
   uint32_t leaving = 1;  ///< How many servers are drained or replaced at once.
   uint32_t servers = 0;
   uint32_t shards = 0;

@@ -33,7 +33,7 @@ class Study {
     order({{"command", "rebalance"}, {"enabled", false}});
     std::vector<Client*> clients = open_region();
     const std::vector<PageKey> pages = choose_pages();
-    Accesses accesses(pool_, referee_, std::move(clients), pages);
+    Accesses accesses(pool_, referee_, std::move(clients), pages, story_.reads_percent);
     accesses.fill();
     if (story_.chore == Chore::kReplace || story_.chore == Chore::kRebalance) add_server();
     await_servers();

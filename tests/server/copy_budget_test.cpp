@@ -1,0 +1,55 @@
+#include "server/scheduling/copy_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace pagepool {
+namespace {
+
+/// A server whose accesses keep messages waiting for a millisecond on average.
+class BusyThreads : public testing::Test {
+ protected:
+  /// Gives a repair credit for a second, and returns the pages for each access. A chunk comes `late` after
+  /// its credit.
+  static double pages_for_access(Duration probe, Duration late) {
+    constexpr uint64_t kAccesses = 20'000;
+    CopyBudget budget;
+    Meter& meter = budget.add_meter();
+    CopyBudget::Booking booking;
+    std::deque<std::pair<Instant, uint32_t>> credits;
+    uint64_t stored = 0;
+    Instant now{1h};
+    for (uint64_t accesses = 0; accesses < kAccesses; ++accesses, now += 50us) {
+      for (; !credits.empty() && credits.front().first <= now; credits.pop_front()) {
+        budget.settle(credits.front().second);
+        stored += credits.front().second;
+      }
+      meter.set({.foreground_out = accesses * kPageSize, .copies_in = stored, .accesses = accesses});
+      if (budget.claim_probe(now)) budget.on_probe(probe, 50us, 1ms);
+      if (const uint32_t pages =
+              budget.take(Direction::kIn, Priority::kRepair, kMostChunkPages, {}, booking, now))
+        credits.emplace_back(now + late, pages);
+    }
+    return static_cast<double>(stored) / kAccesses;
+  }
+
+  static bool are_all_that_is_full(Duration round_trip, Duration shortest) {
+    DelayGauge gauge;
+    for (int round = 0; round < 2; ++round) {
+      gauge.on_probe(round_trip, shortest, 1ms);
+      gauge.end_round(Instant{1h}, false);
+    }
+    return gauge.only_threads_are_full();
+  }
+};
+
+TEST_F(BusyThreads, LeaveARepairAThirdOfTheirTime) { EXPECT_GT(pages_for_access(100us, 3ms), 1.9); }
+
+TEST_F(BusyThreads, DoNotExplainAQueueAtThePort) {
+  EXPECT_TRUE(are_all_that_is_full(3ms, 50us));
+  EXPECT_FALSE(are_all_that_is_full(20ms, 50us));
+  // The link has never been without it.
+  EXPECT_FALSE(are_all_that_is_full(20ms, 20ms));
+}
+
+}  // namespace
+}  // namespace pagepool
