@@ -1,5 +1,8 @@
 #include "agent/relay.h"
 
+#include <algorithm>
+#include <span>
+
 #include "base/check.h"
 
 namespace pagepool::agent {
@@ -36,7 +39,7 @@ void Relay::on_access(Guest& guest, Access access, Bytes payload, Instant now) {
   ShardLink* link = routes_.choose(access.key, location, now);
   if (link == nullptr) return refuse(guest.link, access.tag, Verdict::kUnavailable);
   const bool writes = is_write(access.operation);
-  const bool waits = lines_.has_line(link->id) || !routes_.may_send(*link, writes, now);
+  const bool waits = must_wait(*link, writes, now);
   // Twice what it may have, since it gives up an attempt a moment before the agent does. One attempt of each
   // guest is always taken, so that none is shut out by others.
   if (guest.awaited >= 2 * kMostGuestAttempts ||
@@ -64,9 +67,61 @@ void Relay::on_access(Guest& guest, Access access, Bytes payload, Instant now) {
   access.guest_nonce = guest.nonce;
   ++guest.awaited;
   if (writes) Confirmer::on_write(guest, location, access.sequence);
-  if (!waits) return send(*link, access, payload, now);
+  if (SharedReads::can_share(access) && routes_.directory.format_level() >= kLevel4) {
+    Passage& passage = passages_[Passages::slot_of(access.tag)];
+    const SharedReads::Kind kind = SharedReads::kind_of(link->id, access);
+    passage.rides = shared_.holds_back(kind, access);
+    if (passage.rides) return;
+    passage.holds_back = kind;
+  }
+  // Only the agent says whom a read serves.
+  send_or_line_up(*link, access, writes ? payload : Bytes{}, waits, now);
+}
+
+bool Relay::must_wait(const ShardLink& link, bool writes, Instant now) const {
+  return lines_.has_line(link.id) || !routes_.may_send(link, writes, now);
+}
+
+void Relay::send_or_line_up(ShardLink& link, Access& access, Bytes payload, bool waits, Instant now) {
+  if (!waits) return send(link, access, payload, now);
   routes_.network.note("attempt_waited_at_agent");
-  passages_[Passages::slot_of(access.tag)].turn = lines_.add(link->id, access, payload, now);
+  passages_[Passages::slot_of(access.tag)].turn = lines_.add(link.id, access, payload, now);
+}
+
+void Relay::send_together(std::vector<Access> reads, Instant now) {
+  const auto passage_of = [&](const Access& read) -> Passage& {
+    return passages_[Passages::slot_of(read.tag)];
+  };
+  // Those that are late, or whose guest or link has gone, are given up in their own time.
+  std::erase_if(reads, [&](const Access& read) {
+    return !is_open(read) || now >= passage_of(read).deadline ||
+           guests_.find(passage_of(read).guest) == nullptr;
+  });
+  ShardLink* link = reads.empty() ? nullptr : routes_.shards.find(passage_of(reads.front()).link);
+  if (link == nullptr) return;
+  for (std::span rest(reads); !rest.empty();) {
+    const std::span some = rest.first(std::min(rest.size(), kMostSharers + 1));
+    rest = rest.subspan(some.size());
+    // The one with the most time left carries the others.
+    std::swap(some.front(), *std::ranges::max_element(
+                                some, {}, [&](const Access& read) { return passage_of(read).deadline; }));
+    Access& carrier = some.front();
+    std::vector<Sharer> sharers;
+    for (const Access& rider : some.subspan(1)) {
+      sharers.push_back({rider.guest, rider.guest_nonce});
+      carrier.lease_end = std::min(carrier.lease_end, rider.lease_end);
+    }
+    if (!sharers.empty()) shared_.set_riders(carrier.tag, {some.begin() + 1, some.end()});
+    Passage& passage = passage_of(carrier);
+    passage.rides = false;
+    passage.holds_back = SharedReads::kind_of(link->id, carrier);
+    shared_.on_begun(passage.holds_back);
+    carrier.patience_us = std::min(carrier.patience_us, patience_for(passage.deadline - now));
+    const bool waits = must_wait(*link, false, now);
+    passage.due = waits ? now + (passage.deadline - now) / 2 : passage.deadline - kNotice;
+    passages_.note_due(Passages::slot_of(carrier.tag), passage.due);
+    send_or_line_up(*link, carrier, std::as_bytes(std::span(sharers)), waits, now);
+  }
 }
 
 void Relay::send(ShardLink& link, Access& access, Bytes payload, Instant now) {
@@ -112,6 +167,11 @@ uint64_t Relay::begin(const Passage& passage) {
 
 Guest* Relay::end(Slot slot) {
   POOL_CHECK(passages_[slot].tag != 0, "the attempt in slot {} ends twice", slot);
+  if (passages_[slot].holds_back.link != kNoLink) {
+    if (std::vector<Access> riders = shared_.take_riders(passages_[slot].tag); !riders.empty())
+      shared_.release(std::move(riders));
+    shared_.on_ended(passages_[slot].holds_back);
+  }
   passages_[slot].tag = 0;
   passages_.give_back(slot);
   Guest* guest = guests_.find(passages_[slot].guest);
@@ -136,16 +196,29 @@ bool Relay::on_answer(ShardLink& link, Answer answer, Bytes payload, bool packed
   link.allowance.on_answered(passage.ticket, now);
   if (passage.fills_cache && has_sound_page(passage.key, answer, payload))
     cache_->put(passage.key, answer.version, payload);
-  if (answer.verdict == Verdict::kBusy || answer.verdict == Verdict::kUnavailable) keep_turn(passage, now);
-  if (end(slot) == nullptr) return true;
-  if (answer.verdict == Verdict::kNotHere) {
-    on_not_here(passage, named.contains(passage.key), now);
-  } else {
-    answer.tag = passage.guest_tag;
-    packed ? routes_.network.pack(passage.guest, answer, payload)
-           : routes_.network.send(passage.guest, answer, payload);
+  const std::vector<Access> riders = shared_.take_riders(answer.tag);
+  pass_on(slot, answer, payload, packed, named.contains(passage.key), now);
+  for (const Access& rider : riders) {
+    if (!is_open(rider)) continue;
+    // Any other verdict is about the page. This one may be about one guest, so each asks for its own.
+    if (answer.verdict == Verdict::kBusy) {
+      shared_.release({rider});
+    } else {
+      routes_.network.note("read_shared");
+      pass_on(Passages::slot_of(rider.tag), answer, payload, packed, named.contains(passage.key), now);
+    }
   }
   return true;
+}
+
+void Relay::pass_on(Slot slot, Answer answer, Bytes payload, bool packed, bool named, Instant now) {
+  const Passage passage = passages_[slot];
+  if (answer.verdict == Verdict::kBusy || answer.verdict == Verdict::kUnavailable) keep_turn(passage, now);
+  if (end(slot) == nullptr) return;
+  if (answer.verdict == Verdict::kNotHere) return on_not_here(passage, named, now);
+  answer.tag = passage.guest_tag;
+  packed ? routes_.network.pack(passage.guest, answer, payload)
+         : routes_.network.send(passage.guest, answer, payload);
 }
 
 void Relay::on_not_here(const Passage& passage, bool named, Instant now) {
@@ -168,7 +241,7 @@ void Relay::give_up(Slot slot) {
   if (passage.turn != 0) {
     lines_.remove(passage.link, passage.turn, passage.tag);
     cause = link != nullptr ? Cause::kNoRoom : Cause::kRedirected;
-  } else if (link != nullptr) {
+  } else if (link != nullptr && !passage.rides) {
     link->allowance.on_given_up(passage.ticket);
   }
   if (end(slot) != nullptr) bounce(passage.guest, passage.guest_tag, cause);
@@ -182,8 +255,9 @@ void Relay::on_links_changed() {
 
 Instant Relay::on_turn(Instant now) {
   const Instant due = give_up_overdue(now);
+  for (std::vector<Access>& reads : shared_.take_released()) send_together(std::move(reads), now);
   const Instant lines = send_from_lines(now) ? kNever : now + kLookForRoom;
-  return std::min({due, lines, sender_.on_turn(now)});
+  return std::min({due, lines, sender_.on_turn(now), shared_.has_released() ? now : kNever});
 }
 
 Instant Relay::give_up_overdue(Instant now) {

@@ -6,6 +6,7 @@
 #include "agent/guest_leases.h"
 #include "agent/lines.h"
 #include "agent/shared_cache.h"
+#include "agent/shared_reads.h"
 #include "client_core/common/slots.h"
 #include "client_core/links/attempt_sender.h"
 #include "client_core/routing/routes.h"
@@ -15,7 +16,7 @@ namespace pagepool::agent {
 
 /// Sends each of a guest's attempts to the right shard, once, and passes the answer back.
 ///
-/// It never tries an attempt again. The guest does, so its order of writes and its doubts outlive the agent.
+/// It never tries a write again. The guest does, so its order of writes and its doubts outlive the agent.
 /// An attempt may wait in line for the machine's allowance, but with the epoch and the lease that it was
 /// given on arrival, as it would in a socket. So no write is given a page's epoch after its guest has
 /// confirmed it.
@@ -41,7 +42,7 @@ class Relay {
   [[nodiscard]] uint64_t relayed() const { return passages_.tags_given(); }
 
  private:
-  /// An attempt that is at a shard, or in line for one.
+  /// An attempt that is at a shard, in line for one, or to be served by another.
   struct Passage {
     uint64_t tag = 0;  ///< The agent's. Zero in a free slot.
     uint64_t guest_tag = 0;
@@ -55,9 +56,19 @@ class Relay {
     Instant due{};      ///< Halfway to its deadline while it is in line. Then just before that, and at it.
     uint64_t turn = 0;  ///< In its line, or zero once it has been sent.
     bool fills_cache = false;  ///< It reads a whole page, and was sent after the agent heard of the seal.
+    bool rides = false;  ///< It is a read that waits to share another attempt, or for that one's answer.
+    SharedReads::Kind holds_back{};  ///< The reads that wait for it to end, if this names a link.
   };
   using Passages = Slots<Passage, uint64_t{1} << 24U>;
 
+  [[nodiscard]] bool must_wait(const ShardLink& link, bool writes, Instant now) const;
+  void send_or_line_up(ShardLink& link, Access& access, Bytes payload, bool waits, Instant now);
+  /// Makes one attempt for up to kMostSharers + 1 like reads.
+  void send_together(std::vector<Access> reads, Instant now);
+  [[nodiscard]] bool is_open(const Access& access) const {
+    return passages_[Passages::slot_of(access.tag)].tag == access.tag;
+  }
+  void pass_on(Slot slot, Answer answer, Bytes payload, bool packed, bool named, Instant now);
   void send(ShardLink& link, Access& access, Bytes payload, Instant now);
   /// False if some attempts are left in line.
   [[nodiscard]] bool send_from_lines(Instant now);
@@ -79,6 +90,7 @@ class Relay {
   std::optional<SharedCache::User> cache_;
   Passages passages_;
   Lines lines_;
+  SharedReads shared_;
   // The first and the last of a streak of redirections that have led nowhere.
   Instant futile_since_{};
   Instant futile_at_ = Instant::min();

@@ -32,6 +32,14 @@ struct Bounced {
   Cause cause{};
 };
 
+/// A further guest that a read serves. A list of them is that read's payload, and its `lease_end` is the
+/// earliest of all their leases. Level 4.
+struct Sharer {
+  ClientId client{};
+  uint64_t nonce = 0;  ///< As in Enrol. It proves `client`.
+};
+inline constexpr size_t kMostSharers = 63;
+
 struct GuestConfirmation {
   ClientId client{};
   uint64_t nonce = 0;  ///< As in Enrol. It proves `client`.

@@ -17,5 +17,20 @@ TEST_F(GuestStanding, AnAgentIsToldWhichOfTheGuestsThatItNamesAreRetired) {
   EXPECT_EQ(network_.take_one<GuestRetired>(agent).client, ClientId{3});
 }
 
+TEST_F(GuestStanding, ASharedReadIsRefusedIfAnyOfItsGuestsIsRetired) {
+  start(pair(kSelf, kSecond, 1));
+  const LinkId agent = connect_client(1);
+  View view{.self = kSelf, .position = {1, 2}, .horizon = Epoch{1}, .newest = kThird};
+  view.newest_client = kNewestClient;
+  view.retired = {ClientId{3}};
+  tell(directory(), view);
+  const std::array sharers{Sharer{ClientId{2}}, Sharer{ClientId{3}}};
+  tell(agent, Access{.tag = 1, .lease_end = now_ + 1s}, std::as_bytes(std::span(sharers)));
+  const auto retired = network_.take<GuestRetired>(agent);
+  ASSERT_EQ(retired.size(), 1);
+  EXPECT_EQ(retired[0].message.client, ClientId{3});
+  EXPECT_EQ(network_.take_one<Answer>(agent).verdict, Verdict::kBusy);
+}
+
 }  // namespace
 }  // namespace pagepool

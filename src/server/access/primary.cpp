@@ -1,5 +1,7 @@
 #include "server/access/primary.h"
 
+#include <cstring>
+
 #include "protocol/agent_messages.h"
 
 namespace pagepool {
@@ -66,7 +68,13 @@ Primary::Progress Primary::attempt(const Call& call) {
   const Access& access = call.access;
   if (call.session.barred_by != 0) return refuse(call, Verdict::kBusy);
   if (access.guest != ClientId{} && !context_.table.roster.is_live(access.guest, access.guest_nonce))
-    return refuse_guest(call);
+    return refuse_guest(call, access.guest);
+  for (Bytes rest = call.payload; !rest.empty() && !is_write(access.operation);
+       rest = rest.subspan(sizeof(Sharer))) {
+    Sharer sharer;
+    std::memcpy(&sharer, rest.data(), sizeof sharer);
+    if (!context_.table.roster.is_live(sharer.client, sharer.nonce)) return refuse_guest(call, sharer.client);
+  }
   if (!parts_.sessions.is_running(access.lease_end)) {
     context_.network.note("access_outlived_its_lease");
     return refuse(call, Verdict::kBusy);
@@ -294,8 +302,7 @@ Primary::Progress Primary::redirect(const Call& call, const RangeMap<Placement>:
 }
 
 // One that is only new is ahead of this shard's View, and tries again.
-Primary::Progress Primary::refuse_guest(const Call& call) {
-  const ClientId guest = call.access.guest;
+Primary::Progress Primary::refuse_guest(const Call& call, ClientId guest) {
   if (context_.table.roster.is_retired(guest)) {
     context_.network.note("retired_guest_refused");
     context_.network.send(call.session.link,

@@ -89,7 +89,7 @@ class Primary {
 
   void offer_mapping(const Call& call, const RangeMap<Placement>::Entry& run);
   [[nodiscard]] Progress redirect(const Call& call, const RangeMap<Placement>::Entry* run);
-  [[nodiscard]] Progress refuse_guest(const Call& call);
+  [[nodiscard]] Progress refuse_guest(const Call& call, ClientId guest);
   Progress refuse(const Call& call, Verdict verdict);
   /// A parked access uses its link's allowance, which the machine's accesses to other pages need too. So one
   /// that `is_stranded`, with no end of its wait in sight, is refused and waits in its client.
