@@ -127,6 +127,17 @@ pagepool_status on_checkpoint(const pagepool_checkpoint_options* options, pagepo
   });
 }
 
+template <typename Byte, typename MakeBatch>
+pagepool_status run_on_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,
+                             Byte* bytes, size_t length, MakeBatch make_batch) {
+  std::vector<Request> batch;
+  const pagepool_status refusal = guarded([&] {
+    batch = make_batch(from_c(region), offset, {length == 0 ? bytes : required(bytes, "the buffer"), length});
+  });
+  if (refusal != PAGEPOOL_OK) return refusal;
+  return pagepool_run_batch(client, reinterpret_cast<pagepool_request*>(batch.data()), batch.size());
+}
+
 /// Without a region it names id 0, which no region has.
 pagepool_request describe(const pagepool_region* region, pagepool_request request) {
   request.region = region != nullptr ? region->id : 0;
@@ -255,6 +266,10 @@ pagepool_status pagepool_open_region(pagepool_client* client, const char* name, 
   });
 }
 
+pagepool_status pagepool_grow(pagepool_client* client, pagepool_region* region, uint64_t pages) {
+  return guarded([&] { *region = to_c(required(client, "client")->grow(from_c(region), pages)); });
+}
+
 pagepool_status pagepool_seal(pagepool_client* client, const pagepool_region* region) {
   return guarded([&] { required(client, "client")->seal(from_c(region)); });
 }
@@ -336,6 +351,17 @@ pagepool_status pagepool_run_unfinished(pagepool_client* client, pagepool_reques
 
 pagepool_status pagepool_run_anew(pagepool_client* client, pagepool_request* requests, size_t count) {
   return run_with(&pagepool::Client::run_anew, client, requests, count);
+}
+
+pagepool_status pagepool_read_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,
+                                    void* into, size_t length) {
+  return run_on_bytes(client, region, offset, static_cast<std::byte*>(into), length, Request::read_bytes);
+}
+
+pagepool_status pagepool_write_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,
+                                     const void* from, size_t length) {
+  return run_on_bytes(client, region, offset, static_cast<const std::byte*>(from), length,
+                      Request::write_bytes);
 }
 
 pagepool_status pagepool_submit(pagepool_client* client, pagepool_request* requests, size_t count,

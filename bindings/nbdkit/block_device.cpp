@@ -196,9 +196,9 @@ void BlockDevice::run_through_lapses(const std::function<std::vector<Request>()>
 std::unique_lock<std::timed_mutex> BlockDevice::hold_lease(const TimeLimit& limit) {
   std::unique_lock renewing(renewing_, limit.end());
   TimeLimit::require_in_time(renewing.owns_lock(), "a new lease");
-  // A read past the end is never sent, and a lapse is the first thing that it is refused for.
+  // A read of no region is never sent, and a lapse is the first thing that it is refused for.
   std::array<std::byte, 1> unused{};
-  if (client_.read_range(region_, region_.pages, 0, unused).status != Status::lease_expired) return renewing;
+  if (client_.read_range({}, 0, 0, unused).status != Status::lease_expired) return renewing;
 
   std::unique_lock hold(mutex_);
   for (Connection* connection : connections_) connection->saw_lapse_ = true;

@@ -140,6 +140,8 @@ pagepool_status pagepool_client_id(pagepool_client* client, uint64_t* id);
 pagepool_status pagepool_create_region(pagepool_client* client, const char* name, uint64_t pages,
                                        pagepool_region* region);
 pagepool_status pagepool_open_region(pagepool_client* client, const char* name, pagepool_region* region);
+/* Adds pages of zeros until the region has `pages`, and updates `*region`. It may be in use meanwhile. */
+pagepool_status pagepool_grow(pagepool_client* client, pagepool_region* region, uint64_t pages);
 /* Makes the region read-only for good. Writes then give PAGEPOOL_SEALED, and reads are cached. */
 pagepool_status pagepool_seal(pagepool_client* client, const pagepool_region* region);
 /* Sets the most memory for that cache, 256 MiB otherwise. Call it before reading any sealed region. */
@@ -200,6 +202,13 @@ pagepool_status pagepool_run_batch(pagepool_client* client, pagepool_request* re
 pagepool_status pagepool_run_unfinished(pagepool_client* client, pagepool_request* requests, size_t count);
 /* New work. Runs every request as if it had just been made. */
 pagepool_status pagepool_run_anew(pagepool_client* client, pagepool_request* requests, size_t count);
+
+/* Each runs a batch for any bytes of the region, and so is atomic only within a page. Whatever the status of
+ * a write that fails, some of its pages may have been written. */
+pagepool_status pagepool_read_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,
+                                    void* into, size_t length);
+pagepool_status pagepool_write_bytes(pagepool_client* client, const pagepool_region* region, uint64_t offset,
+                                     const void* from, size_t length);
 
 /* Runs on one of the library's threads or in a waiting call. It may submit, and must not wait or close. */
 typedef void (*pagepool_completion)(pagepool_request* request);

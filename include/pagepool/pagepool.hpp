@@ -136,6 +136,10 @@ class Client {
   /// Fetches the region's layout, which this client needs before any access. Throws `no_region` or
   /// `unavailable`.
   Region open_region(std::string_view name);
+  /// Adds pages of zeros until the region has `pages`, unless it has so many already, and returns it as it is
+  /// then. Accesses go on meanwhile, and every client that has it open can use the new pages at once.
+  /// Throws `no_space`, which changes nothing, `sealed`, `no_region`, `invalid` or `unavailable`.
+  Region grow(const Region& region, std::uint64_t pages);
   /// Makes the region read-only for good, and returns once no write to it can land. Writes then give
   /// `sealed`, and every client keeps the pages that it reads in a cache. Sealing it again does nothing.
   /// Throws `no_region`, or `unavailable`, as it does while servers that could still take writes are out of

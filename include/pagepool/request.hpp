@@ -1,12 +1,14 @@
 // The values that pagepool's calls take and return.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <string>
 #include <type_traits>
+#include <vector>
 
 namespace pagepool {
 
@@ -176,6 +178,19 @@ struct [[nodiscard]] Request {
             .length = length_of(from.size())};
   }
 
+  /// A batch that fills `into` from byte `offset` of the region on, with a request for each page. Like any
+  /// batch it is not atomic: each page is read at a moment of its own.
+  static std::vector<Request> read_bytes(const Region& region, std::uint64_t offset,
+                                         std::span<std::byte> into) {
+    return for_each_page(region, offset, into, read, read_range);
+  }
+  /// The same to write `from`. Others may see some of its pages before the rest, and a failure leaves some
+  /// written.
+  static std::vector<Request> write_bytes(const Region& region, std::uint64_t offset,
+                                          std::span<const std::byte> from) {
+    return for_each_page(region, offset, from, write, write_range);
+  }
+
   /// Stores `swap.desired` at `offset`, a multiple of 8, if `swap.expected` is there. Otherwise it gives
   /// `conflict`.
   template <typename Value>
@@ -265,6 +280,21 @@ struct [[nodiscard]] Request {
   std::uint64_t ticket = 0;
 
  private:
+  template <typename Byte, typename Whole, typename Part>
+  static std::vector<Request> for_each_page(const Region& region, std::uint64_t offset, std::span<Byte> bytes,
+                                            Whole whole, Part part) {
+    std::vector<Request> batch;
+    batch.reserve(bytes.size() / kPageSize + 2);
+    auto start = static_cast<std::uint32_t>(offset % kPageSize);
+    for (std::uint64_t page = offset / kPageSize; !bytes.empty(); ++page, start = 0) {
+      const std::size_t size = std::min(bytes.size(), kPageSize - start);
+      batch.push_back(size == kPageSize ? whole(region, page, bytes.template first<kPageSize>())
+                                        : part(region, page, start, bytes.first(size)));
+      bytes = bytes.subspan(size);
+    }
+    return batch;
+  }
+
   /// A size that is too large must stay so, and not wrap round to one that fits.
   static constexpr std::uint32_t length_of(std::size_t size) {
     return static_cast<std::uint32_t>(size <= kPageSize ? size : kPageSize + 1);

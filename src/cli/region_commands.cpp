@@ -71,6 +71,18 @@ Exit create(const Invocation& call, const RegionOptions& options) {
   return Exit::kOk;
 }
 
+Exit grow(const Invocation& call, const RegionOptions& options) {
+  Client client({call.config_path});
+  const Region before = client.open_region(options.name);
+  const uint64_t pages = pages_for(options.size.bytes);
+  require(pages >= before.pages, fmt::format("--size: {} has {} already, and a region cannot shrink",
+                                             before.name, format_pages(before.pages)));
+  const Region region = client.grow(before, pages);
+  call.report(describe(region), fmt::format("{} now has {} in {} pages.", region.name,
+                                            format_size(region.pages * kPageSize), region.pages));
+  return Exit::kOk;
+}
+
 /// Rounded down, for people: "3 h".
 std::string format_span(std::chrono::seconds span) {
   if (span >= 48h) return fmt::format("{} d", span / 24h);
@@ -177,13 +189,17 @@ Exit seal(const Invocation& call, const RegionOptions& options) {
 void declare_region(const Command& program) {
   auto options = std::make_shared<RegionOptions>();
   const Command region =
-      program.subcommand("region", "Create, list, seal and drop regions: named arrays of pages");
+      program.subcommand("region", "Create, grow, list, seal and drop regions: named arrays of pages");
   region.subcommand("create", "Reserve room for two copies of a new region, which reads as zeros")
       .required("NAME", options->name, "The region's name")
       .required("--size", options->size, "Such as 1GiB. It is rounded up to whole 4 KiB pages")
       .option("--expire", expiry_target(options->expiry), "Have the pool drop it after so long, such as 7d")
       .flag("--if-missing", options->if_missing, "If it exists with this size, leave it as it is and succeed")
       .run([options](const Invocation& call) { return create(call, *options); });
+  region.subcommand("grow", "Add pages of zeros to a region's end, while it is in use")
+      .required("NAME", options->name, "The region's name")
+      .required("--size", options->size, "Its new size in all, such as 2GiB")
+      .run([options](const Invocation& call) { return grow(call, *options); });
   region.subcommand("list", "List the regions, with who made each and when it was last used").run(list);
   region.subcommand("expire", "Have the pool drop a region after a time, even if it is in use then")
       .required("NAME", options->name, "The region's name")

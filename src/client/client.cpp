@@ -105,6 +105,12 @@ Region Client::open_region(std::string_view name) {
   return impl_->call({.verb = RegionVerb::kOpen, .name = std::string(name)}).front();
 }
 
+Region Client::grow(const Region& region, uint64_t pages) {
+  return impl_
+      ->call({.verb = RegionVerb::kGrow, .name = region.name, .pages = pages, .key = page_key(region.id, 0)})
+      .front();
+}
+
 std::vector<Region> Client::list_regions() { return impl_->call({.verb = RegionVerb::kList}); }
 
 Request Client::read(const Region& region, uint64_t page, Request::Page into) {

@@ -97,6 +97,7 @@ class Client::Impl final : private Machine, private Interruptible {
   // checkpoint/save.cpp
   /// region_meant_by(), with its `checkpoint`. It needs no directory for one that is open.
   [[nodiscard]] Opened open_to_save(std::string_view name);
+  [[nodiscard]] Opened open_again(const Region& meant);
   // seals.cpp
   [[nodiscard]] CacheMemory cache_memory();
   /// Completes the reads that the cache can answer, without the lock. True if that leaves nothing to do.

@@ -373,7 +373,8 @@ enum class RegionVerb : uint8_t {
 }
 
 [[nodiscard]] constexpr bool opens_a_region(RegionVerb verb) {
-  return verb == RegionVerb::kCreate || verb == RegionVerb::kOpen || verb == RegionVerb::kRestore;
+  return verb == RegionVerb::kCreate || verb == RegionVerb::kOpen || verb == RegionVerb::kRestore ||
+         verb == RegionVerb::kGrow;
 }
 
 /// Such a call needs a lease, as a write does.
@@ -391,7 +392,7 @@ struct RegionCall {
   uint64_t tag = 0;  ///< Rises with each call of one client.
   RegionVerb verb{};
   std::string name;
-  uint64_t pages = 0;           ///< To create.
+  uint64_t pages = 0;           ///< To create or grow. To locate: if not zero, the whole layout comes back.
   PageKey key = 0;              ///< To locate: the layout of its whole extent comes back.
   uint64_t checkpoint = 0;      ///< To restore: its id, which is never zero.
   uint64_t expiry_s = 0;        ///< To set the expiry or finish a restore: from now, or zero for never.

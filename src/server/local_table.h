@@ -28,6 +28,7 @@ struct LocalTable {
   uint32_t closed_region = 0;  ///< As in View.
   bool closed_to_seal = false;
   absl::btree_set<uint32_t> sealed_regions;
+  absl::btree_map<uint32_t, uint64_t> grown_regions;  ///< The most pages that each may have.
   uint64_t pages_per_second = 0;
   std::vector<Pace> paces;
   bool revokes_ahead = false;                         ///< As in View.

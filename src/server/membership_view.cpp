@@ -36,6 +36,8 @@ void Membership::on_view(const View& view, const MissedRuns& missed) {
   table.closed_to_seal = view.closed_to_seal;
   if (view.complete) table.sealed_regions.clear();
   table.sealed_regions.insert(view.sealed_regions.begin(), view.sealed_regions.end());
+  if (view.complete) table.grown_regions.clear();
+  for (const PageKey end : view.region_ends) table.grown_regions[region_of(end)] = page_of(end);
   table.pages_per_second = view.pages_per_second;
   table.paces = view.paces;
   table.revokes_ahead = view.revokes_ahead;
@@ -46,6 +48,8 @@ void Membership::on_view(const View& view, const MissedRuns& missed) {
   const auto follow = [&](const Run& run) {
     learn_run(run.range, run.placement);
     if (!run.placement.exists()) table.sealed_regions.erase(region_of(run.range.first));
+    if (!run.placement.exists() && page_of(run.range.first) == 0)
+      table_.grown_regions.erase(region_of(run.range.first));
     context_.retained_copies.follow(run);
   };
   if (view.complete) {
@@ -68,7 +72,9 @@ void Membership::on_view(const View& view, const MissedRuns& missed) {
   }
   // Those sent while it had no directory were lost, and `host_retirement` may be shorter now.
   if (view.complete || !view.settings.empty()) next_client_list_ = context_.now;
-  if (view.complete || (!view.retired.empty() && !view.is_unhurried) || closing_changed) report();
+  if (view.complete || (!view.retired.empty() && !view.is_unhurried) || closing_changed ||
+      !view.region_ends.empty())
+    report();
 }
 
 void Membership::note_standing(Bookmark seen) {

@@ -51,7 +51,6 @@ TEST_F(Reads, BadRequestsAreRefusedWithoutAMessage) {
   Request negative = Request::read(region, 0, buffer);
   negative.timeout = -1us;
   std::vector<std::pair<Request, std::string>> cases{
-      {Request::read(region, region.pages, buffer), "out_of_range"},
       {Request::read(region, uint64_t{1} << kPageBits, buffer), "out_of_range"},
       {Request::read({.id = 4}, 0, buffer), "no_region"},
       {Request::read({.id = region.id + (1U << 28U)}, 0, buffer), "no_region"},

@@ -39,6 +39,18 @@ TEST_F(CInterface, AClientJoinsInTheJobThatItNames) {
   pagepool_close(task);
 }
 
+TEST_F(CInterface, BytesCrossIntoThePagesThatARegionHasGrownBy) {
+  ASSERT_EQ(pagepool_grow(client, &region, 9), PAGEPOOL_OK) << pagepool_last_error();
+  EXPECT_EQ(region.pages, 9);
+  const uint64_t offset = 8 * PAGEPOOL_PAGE_SIZE - 2;
+  ASSERT_EQ(pagepool_write_bytes(client, &region, offset, "hello", 5), PAGEPOOL_OK);
+  Page found{};
+  ASSERT_EQ(pagepool_read_bytes(client, &region, offset, found.data(), found.size()), PAGEPOOL_OK);
+  EXPECT_EQ(found, Page{"hello"});
+  EXPECT_EQ(pagepool_read_bytes(client, &region, UINT64_MAX, found.data(), 2), PAGEPOOL_OUT_OF_RANGE);
+  EXPECT_EQ(pagepool_write_bytes(client, &region, 0, nullptr, 1), PAGEPOOL_INVALID);
+}
+
 TEST_F(CInterface, ABatchGivesEachRequestItsOwnResult) {
   const Page written{"hello"};
   std::array batch{pagepool_write_request(&region, 0, written.data()),

@@ -81,3 +81,14 @@ def test_what_does_not_fit_is_invalid_and_changes_nothing(region, call):
     with pytest.raises(pagepool.Invalid):
         call(region)
     assert region.read_range(0, 0, bytearray(1)) == 0
+
+
+def test_bytes_across_pages_of_a_region_that_has_grown(region):
+    data, found = numpy.arange(2000, dtype="u8"), numpy.zeros(4000, "u8")
+    with pytest.raises(pagepool.OutOfRange) as refusal:
+        region.write_bytes(30_001, data.copy())
+    region.grow(16)
+    assert region.pages == 16
+    refusal.value.retry()
+    region.read_bytes(30_001, found[::2])
+    assert (found[::2] == data).all()

@@ -72,6 +72,18 @@ Batch::Batch(const Request& model, const Columns& columns, const py::object& buf
   if (operation_ == Operation::tally) use_tallies(buffer);
 }
 
+Batch::Batch(const Request& model, uint64_t offset, const py::object& buffer) : operation_(model.operation) {
+  const bool sends = sends_buffer(operation_);
+  const std::span bytes = buffer_.emplace(buffer, sends ? Use::kSource : Use::kTarget).bytes();
+  if (!sends) target_ = buffer;
+  requests_ = sends ? Request::write_bytes({model.region}, offset, bytes)
+                    : Request::read_bytes({model.region}, offset, bytes);
+  for (Request& request : requests_) {
+    request.timeout = model.timeout;
+    if (is_whole_page(request.operation)) request.length = kPageSize;
+  }
+}
+
 uint32_t Batch::length_of_each(const Buffer& buffer) const {
   const size_t size = buffer.bytes().size();
   const size_t length = is_whole_page(operation_) ? kPageSize : size / std::max<size_t>(requests_.size(), 1);
@@ -172,19 +184,22 @@ void Batch::end_run() {
 void Batch::borrow_target_again() {
   const Buffer& buffer = buffer_.emplace(target_, Use::kTarget);
   if (requests_.empty()) return;
-  require_size(buffer.bytes().size(), size_t{requests_.front().length} * requests_.size());
+  size_t size = 0;
+  for (const Request& request : requests_) size += request.length;
+  require_size(buffer.bytes().size(), size);
   for (std::byte* next = buffer.bytes().data(); Request & request : requests_)
     request.into = std::exchange(next, next + request.length);
 }
 
 /// The program may reuse its buffer once it has the exception, and a retry must send the same bytes.
 void Batch::keep_unfinished_writes() {
-  const size_t length = requests_.front().length;
-  kept_.resize(length * (requests_.size() - std::ranges::count_if(requests_, &Request::finished)));
+  size_t size = 0;
+  for (const Request& request : requests_) size += request.finished() ? 0 : request.length;
+  kept_.resize(size);
   std::byte* next = kept_.data();
   for (Request& request : requests_) {
     const std::byte* from = std::exchange(request.from, request.finished() ? nullptr : next);
-    if (!request.finished()) next = std::copy_n(from, length, next);
+    if (!request.finished()) next = std::copy_n(from, request.length, next);
   }
   buffer_.reset();
 }

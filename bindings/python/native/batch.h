@@ -24,6 +24,8 @@ class Batch {
   /// For a swap, `buffer` is a tuple: the expected values, the desired ones, and None or room for those
   /// found. For a tally it is the keys and the numbers of slots.
   Batch(const Request& model, const Columns& columns, const pybind11::object& buffer);
+  /// For the bytes from `offset` of the region on. `model` is a read or a write.
+  Batch(const Request& model, uint64_t offset, const pybind11::object& buffer);
 
   /// Runs the requests that have no final outcome yet, without the GIL. Returns whether all are `ok`,
   /// or for swaps and tallies, whose conflicts are an everyday result, whether all are finished. It throws

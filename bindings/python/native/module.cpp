@@ -61,6 +61,13 @@ Batch make_batch(Operation operation, const Region& region, const py::object& pa
   return {model, columns, buffer};
 }
 
+Batch make_batch_of_bytes(Operation operation, const Region& region, const py::object& offset,
+                          const py::object& buffer, int64_t timeout_us) {
+  return {{.operation = operation, .region = region.id, .timeout = std::chrono::microseconds(timeout_us)},
+          whole_number(offset),
+          buffer};
+}
+
 /// A method that lists one thing about each request of a batch.
 template <typename Get>
 auto each(Get get) {
@@ -95,6 +102,7 @@ void declare_batch(py::module_& module) {
 
   py::class_<Batch>(module, "Batch")
       .def(py::init(&make_batch))
+      .def_static("of_bytes", &make_batch_of_bytes)
       .def("run", &Batch::run)
       .def("explain", [](const Batch& batch, const Client& client,
                          size_t index) { return client.explain(batch.requests().at(index)); })
@@ -150,6 +158,7 @@ void declare_client(py::module_& module) {
       .def(py::init(&connect))
       .def("create_region", &Client::create_region, Waits())
       .def("open_region", &Client::open_region, Waits())
+      .def("grow", &Client::grow, Waits())
       .def("seal", &Client::seal, Waits())
       .def(
           "set_expiry",

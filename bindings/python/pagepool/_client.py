@@ -43,6 +43,12 @@ def _microseconds(seconds: float) -> int:
     return math.ceil(min(seconds, _LONGEST_SECONDS) * 1e6)
 
 
+def _size(pages: int) -> int:
+    if not (hasattr(pages, "__index__") and 0 < pages < 2**64):
+        raise Invalid(f"a region cannot have {pages} pages")
+    return pages
+
+
 def _encoded(name: str) -> bytes:
     """An older client may have given a region a name that is not UTF-8."""
     return str.encode(name, errors="surrogateescape")
@@ -156,10 +162,8 @@ class Client:
 
     def create_region(self, name: str, pages: int) -> Region:
         """Reserves room for `pages` pages of zeros, and opens them."""
-        if not (hasattr(pages, "__index__") and 0 < pages < 2**64):
-            raise Invalid(f"a region cannot have {pages} pages")
-        return Region(
-            self, self._connection().create_region(_encoded(name), pages))
+        return Region(self, self._connection().create_region(
+            _encoded(name), _size(pages)))
 
     def open_region(self, name: str) -> Region:
         return Region(self, self._connection().open_region(_encoded(name)))
@@ -284,6 +288,16 @@ class Region:
         self.name = _name_of(region)
         self.pages = region.pages
 
+    def grow(self, pages: int) -> None:
+        """Adds pages of zeros until the region has at least `pages`.
+
+        Every client that has it open can use them at once. Raises NoSpace,
+        and changes nothing, if they do not fit.
+        """
+        self._region = self._client._connection().grow(
+            self._region, _size(pages))
+        self.pages = self._region.pages
+
     def seal(self) -> None:
         """Makes the region read-only for good, so that reads are cached.
 
@@ -338,6 +352,21 @@ class Region:
         batch = self._batch(
             Operation.write_range, (page,), data, timeout, (), (offset,))
         return self._client._run(batch, _only_version)
+
+    def read_bytes(
+        self, offset: int, into: Target, *, timeout: float | None = None,
+    ) -> None:
+        """Fills `into` from byte `offset` of the region on.
+
+        It is a batch, so each page is read at a moment of its own.
+        """
+        self._run_on_bytes(Operation.read, offset, into, timeout)
+
+    def write_bytes(
+        self, offset: int, data: Source, *, timeout: float | None = None,
+    ) -> None:
+        """Stores `data` there. It is atomic only within a page."""
+        self._run_on_bytes(Operation.write, offset, data, timeout)
 
     def compare_swap(
         self, page: int, offset: int, expected: Source, desired: Source, *,
@@ -497,6 +526,15 @@ class Region:
         batch = self._batch(
             Operation.fetch_max, pages, None, timeout, values, offsets)
         return self._client._run(batch, Batch.previous)
+
+    def _run_on_bytes(
+        self, operation: Operation, offset: int, buffer: object,
+        timeout: float | None,
+    ) -> None:
+        timeout_us = 0 if timeout is None else _microseconds(timeout)
+        batch = Batch.of_bytes(
+            operation, self._region, offset, buffer, timeout_us)
+        self._client._run(batch, lambda done: None)
 
     def _batch(
         self, operation: Operation, pages: Numbers, buffer: object,

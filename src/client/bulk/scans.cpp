@@ -15,18 +15,20 @@ constexpr uint64_t kLongestScan = uint64_t{1} << 18U;
 /// Bounds the memory for pages that are scattered. A share with more is cut short.
 constexpr uint64_t kMostStretchesInShare = 2048;
 
+Request scan_of(const Bulk& bulk, Range range, Scan& into) {
+  return {.operation = Operation::scan,
+          .region = bulk.region.id,
+          .page = range.first,
+          .into = reinterpret_cast<std::byte*>(&into),
+          .operand = range.size(),
+          .timeout = bulk.timeout};
+}
+
 /// Scans the start of each range, none of which is empty.
 std::vector<Scan> scan_each(const Bulk& bulk, std::span<const Range> ranges) {
   std::vector<Scan> scans(ranges.size());
   std::vector<Request> requests;
-  for (const Range range : ranges) {
-    requests.push_back({.operation = Operation::scan,
-                        .region = bulk.region.id,
-                        .page = range.first,
-                        .into = reinterpret_cast<std::byte*>(&scans[requests.size()]),
-                        .operand = range.size(),
-                        .timeout = bulk.timeout});
-  }
+  for (const Range range : ranges) requests.push_back(scan_of(bulk, range, scans[requests.size()]));
   if (!bulk.client.run(requests)) bulk.fail(*std::ranges::find_if_not(requests, &Request::ok));
   return scans;
 }
@@ -68,6 +70,14 @@ void Bulk::fail(const Request& request) const {
   throw Error(request.status,
               fmt::format("{}: cannot {} {}", region.name, is_write(request.operation) ? "write" : "read",
                           client.explain(request)));
+}
+
+// In place of a version, the answer to a scan has the size of a region that has grown.
+bool may_have_grown(const Bulk& bulk) {
+  Scan unused;
+  Request request = scan_of(bulk, {0, 1}, unused);
+  if (bulk.client.run(request) != Status::ok) bulk.fail(request);
+  return request.version > bulk.region.pages;
 }
 
 Range share_of(Range range, uint64_t index, uint64_t shares) {

@@ -76,7 +76,7 @@ Plan make_plan(uint64_t issuer, const Region& region, uint64_t restored_from,
 
 std::string_view why_not_descended(const Manifest& next, const Manifest& last) {
   if (next.region != last.region) return "has another name";
-  if (next.pages != last.pages) return "has another size";
+  if (next.pages < last.pages) return "is smaller";
   if (names_a_family(last.id) && family_of(next.id) != family_of(last.id))
     return "was made anew, and not restored from this job's checkpoints";
   if (next.sums.written < last.sums.written || next.sums.versions < last.sums.versions)

@@ -14,13 +14,19 @@ using namespace checkpoints;
       fmt::format("region {} has been dropped. To save a later one of that name, open it first", name));
 }
 
-std::vector<PageSums> sum_to_plan(const Bulk& bulk, uint32_t parts) {
+template <typename Look>
+auto unless_dropped(const Bulk& bulk, const Look& look) {
   try {
-    return sum_shares(bulk, bulk.all(), shares_to_sum(bulk.region, parts));
+    return look(bulk);
   } catch (const Error& error) {
     if (error.status() != Status::no_region) throw;
     fail_as_dropped(bulk.region.name);
   }
+}
+
+std::vector<PageSums> sum_to_plan(const Bulk& bulk, uint32_t parts) {
+  return unless_dropped(
+      bulk, [&](const Bulk& all) { return sum_shares(all, all.all(), shares_to_sum(all.region, parts)); });
 }
 
 /// Zero if it has no expiry. Also if no directory answers: pages must be saved even then, and a guess could
@@ -46,11 +52,15 @@ Client::Impl::Opened Client::Impl::open_to_save(std::string_view name) {
     if (last != last_opened_.end() && last->second.region.id == meant.id && last->second.checkpoint)
       return last->second;
   }
+  return open_again(meant);
+}
+
+Client::Impl::Opened Client::Impl::open_again(const Region& meant) {
   const CallResult opened = ask({.verb = RegionVerb::kOpen, .name = meant.name});
-  if (opened.regions.front().id == meant.id) return {meant, opened.checkpoint};
+  if (opened.regions.front().id == meant.id) return {opened.regions.front(), opened.checkpoint};
   const Context::Impl::Lock held = driver_.lock();
   last_opened_[meant.name] = {meant};  // The program has not opened the later one.
-  fail_as_dropped(name);
+  fail_as_dropped(meant.name);
 }
 
 CheckpointResult Client::Impl::save(Client& client, std::string_view name, const std::string& folder,
@@ -58,7 +68,9 @@ CheckpointResult Client::Impl::save(Client& client, std::string_view name, const
   const Uncancelled whole = begin_waiting_call();
   const NoFileSizeSignal quiet;
   check_arguments(folder, options);
-  const Opened opened = open_to_save(name);
+  Opened opened = open_to_save(name);
+  if (unless_dropped({client, opened.region, options.timeout}, may_have_grown))
+    opened = open_again(opened.region);
   const Bulk bulk{client, opened.region, options.timeout, places(), context()};
   const uint64_t issuer = [&] {
     const Context::Impl::Lock held = driver_.lock();

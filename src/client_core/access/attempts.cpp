@@ -26,6 +26,11 @@ void Attempts::attempt(Slot slot, Instant now) {
   if (const auto status = flight.rerun ? writes.resume(slot) : std::nullopt)
     return endings.finish(slot, *status, now);
   const auto [status, location] = routes.mappings.locate(flight.key);
+  if (status == Status::out_of_range &&
+      !routes.locator.confirms_size(region_of(flight.key), flight.submitted, now)) {
+    flight.failure = Status::unavailable;  // The region may have grown, and only the directory can say.
+    return waits.pause(slot, now);
+  }
   if (status != Status::ok) return endings.finish(slot, status, now);
   if (is_too_late(flight, now) || flight.follows_failure()) return endings.time_out(slot, now);
 

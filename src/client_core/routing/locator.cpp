@@ -22,9 +22,41 @@ void Locator::ask(PageKey key, Instant now) {
       {call.tag, known != nullptr ? known->range : only(key), link, now + settings_.link_timeout});
 }
 
+bool Locator::confirms_size(uint32_t region, Instant since, Instant now) {
+  if (!size_checks_.contains(region)) {
+    absl::erase_if(size_checks_,
+                   [&](const auto& old) { return mappings_.check(old.first, 0) == Status::no_region; });
+  }
+  SizeCheck& check = size_checks_[region];
+  if (check.confirmed >= since) return true;
+  const LinkId link = directory_.enrolled_link();
+  if (link == kNoLink || (check.tag != 0 && check.link == link)) return false;
+  network_.note("host_asked_for_size");
+  const uint64_t pages = mappings_.pages_of(region);
+  RegionCall call{.verb = RegionVerb::kLocate, .pages = pages, .key = page_key(region, pages)};
+  directory_.send(call);
+  check = {call.tag, link, now, check.confirmed};
+  return false;
+}
+
+bool Locator::on_size(const RegionReply& reply) {
+  const auto check =
+      std::ranges::find_if(size_checks_, [&](const auto& each) { return each.second.tag == reply.tag; });
+  if (check == size_checks_.end()) return false;
+  const uint32_t region = check->first;
+  check->second.tag = 0;
+  const bool has_grown = reply.status == Status::ok && reply.regions.size() == 1 &&
+                         reply.regions[0].id == region && mappings_.check(region, 0) == Status::ok;
+  if (has_grown) mappings_.open(reply);
+  if (reply.status == Status::no_region) mappings_.forget(region);
+  // Only a refusal proves that the directory still leads.
+  if (reply.status == Status::out_of_range) check->second.confirmed = check->second.asked;
+  return true;
+}
+
 bool Locator::on_reply(const RegionReply& reply, Instant now) {
   const auto inquiry = std::ranges::find(inquiries_, reply.tag, &Inquiry::tag);
-  if (inquiry == inquiries_.end()) return false;
+  if (inquiry == inquiries_.end()) return on_size(reply);
   bool changed = reply.status == Status::no_region;
   if (changed) mappings_.forget(region_of(inquiry->range.first));
   for (const LocatedRun& run : reply.layout) changed = mappings_.learn(run.range, run.location) || changed;

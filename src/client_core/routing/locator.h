@@ -15,6 +15,9 @@ class Locator {
 
   /// Does nothing if the directory is away, or has just been asked about these pages.
   void ask(PageKey key, Instant now);
+  /// Whether an open region still had the size that this client knows at some time from `since` on. If that
+  /// is not known, it asks.
+  [[nodiscard]] bool confirms_size(uint32_t region, Instant since, Instant now);
   /// Ignores a reply that is not to one of its own calls. Returns whether any mapping changed.
   [[nodiscard]] bool on_reply(const RegionReply& reply, Instant now);
 
@@ -26,11 +29,21 @@ class Locator {
     Instant until{};  ///< No other call asks about `range` before this.
   };
 
+  struct SizeCheck {
+    uint64_t tag = 0;  ///< Zero once it is answered.
+    LinkId link{};
+    Instant asked{};
+    Instant confirmed = Instant::min();  ///< When the last one that was answered had been asked.
+  };
+
+  [[nodiscard]] bool on_size(const RegionReply& reply);
+
   Network& network_;
   const Settings& settings_;
   DirectorySession& directory_;
   MappingCache& mappings_;
   std::vector<Inquiry> inquiries_;
+  absl::btree_map<uint32_t, SizeCheck> size_checks_;
 };
 
 }  // namespace pagepool

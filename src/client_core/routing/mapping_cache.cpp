@@ -17,7 +17,7 @@ bool MappingCache::is_valid(const std::vector<LocatedRun>& runs) {
 void MappingCache::open(const RegionReply& reply) {
   const Region& region = reply.regions.front();
   Opened& opened = regions_[region.id];
-  opened.region = region;
+  if (region.pages >= opened.region.pages) opened.region = region;
   if (opened.opening == 0) opened.opening = ++openings_;
   if (!reply.layout.empty()) opened.known = reply.position;
   if (reply.sealed) seal(region.id);

@@ -40,11 +40,11 @@ uint64_t room_of(const ServerEntry& server) {
 /// Each extent goes to the emptiest servers, so one that lags behind the others would get a copy of every
 /// page. It gets little more than its share, and rebalancing fills it. A lag of `grain` pages is only
 /// rounding.
-Allowances allowances_for(const Table& table, std::span<const ServerEntry* const> servers,
-                          const RegionRecord& record, uint64_t grain) {
+Allowances allowances_for(const Table& table, std::span<const ServerEntry* const> servers, uint64_t pages,
+                          uint64_t extent_pages, uint64_t grain) {
   constexpr double kMostOfShare = 1.25;
   const EvenFullness before(servers);
-  const EvenFullness shares(servers, record.region.pages);
+  const EvenFullness shares(servers, pages);
   // Otherwise the others would fill up, and might leave room for the rest in only one zone.
   const bool all_have_room = std::ranges::all_of(servers, [&](const ServerEntry* server) {
     return server->record.profile.overcommit ||
@@ -56,7 +56,7 @@ Allowances allowances_for(const Table& table, std::span<const ServerEntry* const
         static_cast<double>(server->usage.planned_copies() + grain) >= before.copies_of(*server))
       continue;
     allowances[server->record.id] =
-        static_cast<uint64_t>(kMostOfShare * shares.copies_of(*server)) + record.extent_pages;
+        static_cast<uint64_t>(kMostOfShare * shares.copies_of(*server)) + extent_pages;
   }
   // A replacement keeps the room for the copies that have yet to set out.
   for (const auto& [id, server] : table.servers()) {
@@ -69,6 +69,13 @@ Allowances allowances_for(const Table& table, std::span<const ServerEntry* const
   return allowances;
 }
 
+/// After the first growth, only larger extents get an entry, so the list stays short.
+uint64_t note_growth(RegionRecord& record, uint64_t extent_pages) {
+  if (record.growths.empty() || record.growths.back().extent_pages < extent_pages)
+    record.growths.push_back({record.region.pages, std::max(extent_pages, record.extent_pages)});
+  return record.growths.back().extent_pages;
+}
+
 }  // namespace
 
 uint32_t next_region_id(const Table& table, bool first_of_term) {
@@ -79,30 +86,75 @@ uint32_t next_region_id(const Table& table, bool first_of_term) {
   return next + static_cast<uint32_t>((table.position().term >> 1U) % (longest + 1));
 }
 
+void cancel_growth(Term& term, RegionRecord record) {
+  const Range added{keys_of(record.region).end, placed_keys(record).end};
+  term.outbox.note("growth_cancelled");
+  term.views.on_dropped(added);
+  term.record(Run{added, {}});
+  record.growing_to = 0;
+  if (record.growths.back().first_page == record.region.pages) record.growths.pop_back();
+  term.views.on_resized(added.first);
+  term.record(record);
+  term.views.flush();  // A View lists drops last, and the next growth places these pages again.
+}
+
 RegionMaker::RegionMaker(Term& term, Chooser& chooser, RegionRecord record, RequestId caller)
     : term_(term), chooser_(chooser), record_(std::move(record)), caller_(caller) {
+  record_.restoring = record_.checkpoint != 0;
+  begin(0);
+}
+
+RegionMaker::RegionMaker(Term& term, Chooser& chooser, RegionRecord record, uint64_t pages)
+    : term_(term), chooser_(chooser), record_(std::move(record)) {
+  record_.growing_to = pages;
+  term_.views.on_resized(placed_keys(record_).end);
+  begin(record_.region.pages);
+  announced_ = term_.table.totals().index;
+  patience_end_ = term_.now() + term_.settings.grace();
+}
+
+void RegionMaker::begin(uint64_t first) {
   uint64_t shards = 0;
   const std::vector<const ServerEntry*> servers = chooser_.takers();
   for (const ServerEntry* server : servers) shards += server->members.size();
-  record_.extent_pages = extent_pages_for(term_.table, record_.region.pages, shards);
+  const uint64_t pages = placed_keys(record_).size() - first;
+  uint64_t extent_pages = extent_pages_for(term_.table, pages, shards);
+  if (first == 0) {
+    record_.extent_pages = extent_pages;
+  } else {
+    // Many small steps must not leave a large region in small extents.
+    extent_pages = note_growth(record_, std::max(extent_pages, extent_pages_of(first, shards)));
+  }
   const uint64_t coarsest = extent_pages_of(term_.table.pages(), shards);
-  allowances_ = allowances_for(term_.table, servers, record_, coarsest);
-  record_.restoring = record_.checkpoint != 0;
-  next_ = keys_of(record_.region).first;
+  allowances_ = allowances_for(term_.table, servers, pages, extent_pages, coarsest);
+  next_ = page_key(region().id, first);
   term_.record(record_);
 }
 
 RegionMaker::Progress RegionMaker::advance() {
-  for (int runs = 0; next_ < keys_of(region()).end; ++runs) {
+  const bool grows = record_.growing_to != 0;
+  for (int runs = 0; next_ < placed_keys(record_).end; ++runs) {
     if (runs == kRunsPerTurn) return Progress::kUnderWay;
     const uint64_t placed = place({next_, term_.table.extent_of(next_).end});
     if (placed == 0) {
-      term_.drop_region(region().id, {});
+      grows ? cancel_growth(term_, term_.table.regions().at(region().id))
+            : term_.drop_region(region().id, {});
       return Progress::kNoSpace;
     }
     next_ += placed;
   }
+  if (grows) return finish_growth();
   term_.record(FinishRegion{region().id, caller_});
+  return Progress::kMade;
+}
+
+// A save needs no directory, so it is the shards that must tell it of pages past the end that it knows.
+RegionMaker::Progress RegionMaker::finish_growth() {
+  term_.watch.on_waiting();
+  if (!term_.has_settled(announced_) && term_.now() < patience_end_) return Progress::kWaiting;
+  record_ = term_.table.regions().at(region().id);
+  record_.region.pages = std::exchange(record_.growing_to, 0);
+  term_.record(record_);
   return Progress::kMade;
 }
 

@@ -12,18 +12,27 @@ namespace pagepool::directory {
 /// holds. If it does, that program refuses the region: see RegionReply::issuers.
 [[nodiscard]] uint32_t next_region_id(const Table& table, bool first_of_term);
 
-/// Places the runs of one new region, a few commits' worth at a time. The region has no name until the last.
+/// Takes back the runs of a growth that will not finish. No client has used them.
+void cancel_growth(Term& term, RegionRecord record);
+
+/// Places the runs of a new region, or those that one grows by, a few commits' worth at a time. The region
+/// gets its name or its new size only with the last.
 class RegionMaker {
  public:
-  enum class Progress : uint8_t { kUnderWay, kMade, kNoSpace };
+  enum class Progress : uint8_t { kUnderWay, kWaiting, kMade, kNoSpace };
 
   /// If `record` names a checkpoint, the region is one that is being restored.
   RegionMaker(Term& term, Chooser& chooser, RegionRecord record, RequestId caller);
+  /// Grows a region to `pages`, which is more than it has.
+  RegionMaker(Term& term, Chooser& chooser, RegionRecord record, uint64_t pages);
 
   [[nodiscard]] Progress advance();
   [[nodiscard]] const Region& region() const { return record_.region; }
 
  private:
+  /// Gets ready to place the pages from `first` on.
+  void begin(uint64_t first);
+  [[nodiscard]] Progress finish_growth();
   /// Returns how much of the front of `range` it found room for.
   [[nodiscard]] uint64_t place(Range range);
 
@@ -33,6 +42,8 @@ class RegionMaker {
   RequestId caller_;
   Allowances allowances_;
   PageKey next_ = 0;
+  uint64_t announced_ = 0;  ///< The index at which shards hear of a growth.
+  Instant patience_end_{};
   /// The pages that it has given each primary and backup.
   absl::flat_hash_map<std::pair<ShardId, ShardId>, int64_t> leads_;
 };

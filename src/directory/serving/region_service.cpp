@@ -18,6 +18,7 @@ constexpr size_t kLayoutRunsPerTurn = 32'768;
 /// A layout of fewer extents gains too little.
 constexpr uint64_t kFewestPackedExtents = 2048;
 constexpr size_t kMostUnsentBytes = 64 << 20;
+constexpr const char* kTableIsFull = "the directory's table is full";
 
 std::string no_such_region(const std::string& name) {
   return fmt::format("there is no region named {}", name);
@@ -32,13 +33,13 @@ std::string being_restored(const std::string& name) {
 
 /// All of a machine's programs open a region together, and their agent needs its layout once. If it lacks any
 /// part later, it asks for that. Unless this returns true, the layout is taken to be on its way.
-bool agent_has_layout(Peer* agent, uint32_t region) {
+bool agent_has_layout(Peer* agent, const Region& region) {
   constexpr size_t kMostRemembered = 16;
   if (agent == nullptr) return false;
-  std::vector<uint32_t>& sent = agent->layouts;
-  if (std::ranges::find(sent, region) != sent.end()) return true;
+  std::vector<PageKey>& sent = agent->layouts;
+  if (std::ranges::find(sent, keys_of(region).end) != sent.end()) return true;
   if (sent.size() == kMostRemembered) sent.erase(sent.begin());
-  sent.push_back(region);
+  sent.push_back(keys_of(region).end);
   return false;
 }
 
@@ -51,6 +52,7 @@ RegionService::RegionService(Term& term, Chooser& chooser, const ClientService& 
   std::vector<uint32_t> half_made;
   for (const auto& [id, record] : term_.table.regions()) {
     if (!record.ready) half_made.push_back(id);
+    if (record.growing_to != 0) cancel_growth(term_, record);
   }
   for (const uint32_t id : half_made) {
     term_.outbox.note("half_made_region_dropped");
@@ -59,7 +61,8 @@ RegionService::RegionService(Term& term, Chooser& chooser, const ClientService& 
 }
 
 bool RegionService::on_call(LinkId link, ClientId client, RegionCall request) {
-  if (request.verb > RegionVerb::kSetExpiry || changes_.size() + layouts_.size() >= kMostWaitingCalls)
+  if (request.verb == RegionVerb::kTakeOver || request.verb > RegionVerb::kGrow ||
+      changes_.size() + layouts_.size() >= kMostWaitingCalls)
     return false;
   const RequestId caller{client, request.tag};
   Call call{link, caller, std::move(request), term_.now()};
@@ -171,11 +174,15 @@ bool RegionService::make_changes() {
   if (maker_) {
     const RegionMaker::Progress progress = maker_->advance();
     if (progress == RegionMaker::Progress::kUnderWay) return true;
+    if (progress == RegionMaker::Progress::kWaiting) return false;
+    const bool grows = call.request.verb == RegionVerb::kGrow;
     if (progress == RegionMaker::Progress::kMade) {
-      term_.add_event("region_created", describe(maker_->region()) + " is made", call.link);
+      term_.add_event(grows ? "region_grown" : "region_created",
+                      describe(maker_->region()) + (grows ? " has grown" : " is made"), call.link);
       layouts_.push_back({call.link, call.caller.tag, maker_->region().id});
     } else {
-      refuse_for_room(call, "no two servers that are in touch have room for the rest of the region");
+      refuse_for_room(call, call.request.pages - (grows ? maker_->region().pages : 0),
+                      "no two servers that are in touch have room for the rest of the region");
     }
     maker_.reset();
   }
@@ -195,6 +202,8 @@ bool RegionService::begin(const Call& call) {
                        call.request.name));
   } else if (verb == RegionVerb::kFinishRestore) {
     finish_restore(call);
+  } else if (verb == RegionVerb::kGrow) {
+    return begin_grow(call);
   } else if (verb == RegionVerb::kSetExpiry) {
     set_expiry(call);
   } else if (verb == RegionVerb::kSeal) {
@@ -280,13 +289,51 @@ bool RegionService::answer_again(const Call& call) {
   return true;
 }
 
+// A server that is about to be ready should get its share.
+bool RegionService::awaits_servers(const Call& call) {
+  return chooser_.takers().size() < servers_that_take_copies(term_.table, nullptr).size() &&
+         term_.now() - call.arrived < term_.settings.grace();
+}
+
+bool RegionService::has_room(const Call& call, uint64_t pages) {
+  if (term_.table.runs().size() >= kMostRuns) {
+    refuse(call, Status::no_space, kTableIsFull);
+    return false;
+  }
+  const auto shortfall = find_shortfall(term_.table, chooser_.takers(), pages);
+  if (shortfall)
+    refuse_for_room(call, pages, fmt::format("the region does not fit: {}", shortfall->explanation));
+  return !shortfall;
+}
+
+// The size is absolute, so a call that is repeated, or made by many clients, needs no record.
+bool RegionService::begin_grow(const Call& call) {
+  const RegionCall& request = call.request;
+  const RegionRecord* record = record_named(request.name);
+  if (record == nullptr || record->region.id != region_of(request.key)) {
+    refuse(call, Status::no_region, fmt::format("the region {} has been dropped", request.name));
+  } else if (record->restoring) {
+    refuse(call, Status::unavailable, being_restored(request.name));
+  } else if (request.pages <= record->region.pages) {
+    open(call);
+  } else if (term_.format_level() < kLevel4) {
+    refuse(call, Status::invalid, kNeedsLevel4);
+  } else if (request.pages > kMaxRegionPages) {
+    refuse(call, Status::invalid, fmt::format("a region has 1 to {} pages", kMaxRegionPages));
+  } else if (record->sealed) {
+    refuse(call, Status::sealed, fmt::format("{} is sealed, so it cannot grow", request.name));
+  } else if (awaits_servers(call)) {
+    return false;
+  } else if (has_room(call, request.pages - record->region.pages)) {
+    maker_.emplace(term_, chooser_, *record, request.pages);
+  }
+  return true;
+}
+
 bool RegionService::begin_create(const Call& call) {
   const Table& table = term_.table;
   const RegionCall& request = call.request;
-  std::vector<const ServerEntry*> servers = chooser_.takers();
-  // A server that is about to be ready should get its share.
-  const auto listed = std::ssize(servers_that_take_copies(table, nullptr));
-  if (std::ssize(servers) < listed && term_.now() - call.arrived < term_.settings.grace()) return false;
+  if (awaits_servers(call)) return false;
 
   const RegionRecord* named = record_named(request.name);
   if (request.pages == 0 || request.pages > kMaxRegionPages) {
@@ -298,12 +345,9 @@ bool RegionService::begin_create(const Call& call) {
     refuse(call, Status::exists,
            named->restoring ? being_restored(request.name)
                             : fmt::format("a region named {} exists already", request.name));
-  } else if (table.regions().size() >= kMostRegions || table.runs().size() >= kMostRuns ||
-             table.totals().newest_region == kMaxRegionId) {
-    refuse(call, Status::no_space, "the directory's table is full");
-  } else if (const auto shortfall = find_shortfall(table, servers, request.pages)) {
-    refuse_for_room(call, fmt::format("the region does not fit: {}", shortfall->explanation));
-  } else {
+  } else if (table.regions().size() >= kMostRegions || table.totals().newest_region == kMaxRegionId) {
+    refuse(call, Status::no_space, kTableIsFull);
+  } else if (has_room(call, request.pages)) {
     const uint32_t id = next_region_id(table, !std::exchange(has_created_, true));
     POOL_CHECK(id > table.totals().newest_region && id <= kMaxRegionId, "region id {} cannot follow {}", id,
                table.totals().newest_region);
@@ -322,8 +366,8 @@ void RegionService::locate(const Call& call) {
     refuse(call, Status::no_region, "the region does not exist");
   } else if (page_of(key) >= found->second.region.pages) {
     refuse(call, Status::out_of_range, "the page is past the end of the region");
-  } else if (term_.outbox.peer(call.link)->carrier != kNoLink) {
-    // A guest asks only if its agent does not know the region at all.
+  } else if (call.request.pages != 0 || term_.outbox.peer(call.link)->carrier != kNoLink) {
+    // The region has outgrown the size that the caller knows, or a guest's agent does not know it.
     layouts_.push_back({call.link, call.caller.tag, found->first});
   } else {
     term_.views.flush();
@@ -351,8 +395,8 @@ void RegionService::refuse(const Call& call, Status status, std::string message)
   term_.outbox.send(call.link, RegionReply{call.caller.tag, status, std::move(message)});
 }
 
-void RegionService::refuse_for_room(const Call& call, std::string message) {
-  if (!fits_once_servers_return(term_.table, chooser_.takers().size(), call.request.pages))
+void RegionService::refuse_for_room(const Call& call, uint64_t pages, std::string message) {
+  if (!fits_once_servers_return(term_.table, chooser_.takers().size(), pages))
     return refuse(call, Status::no_space, std::move(message));
   refuse(call, Status::unavailable, "the servers that have room for the region are out of reach: try again");
 }
@@ -371,8 +415,9 @@ bool RegionService::send_layouts() {
       continue;
     }
     const LinkId carrier = term_.outbox.peer(link)->carrier;
-    const Range wanted =
-        agent_has_layout(term_.outbox.peer(carrier), id) ? Range{} : keys_of(found->second.region);
+    const Range wanted = agent_has_layout(term_.outbox.peer(carrier), found->second.region)
+                             ? Range{}
+                             : keys_of(found->second.region);
     runs += 1 + send_layout(link, tag, found->second.region, wanted);
     if (!wanted.empty()) recently_sent_.emplace_back(term_.now(), carrier != kNoLink ? carrier : link);
   }
@@ -387,8 +432,9 @@ size_t RegionService::send_layout(LinkId link, uint64_t tag, const Region& regio
                     .sealed = record.sealed,
                     .checkpoint = record.checkpoint,
                     .issuers = {issuer_of(record)}};
-  const bool packs =
-      term_.format_level() >= kLevel4 && within.size() / record.extent_pages >= kFewestPackedExtents;
+  const uint64_t extent_pages =
+      record.growths.empty() ? record.extent_pages : record.growths.back().extent_pages;
+  const bool packs = term_.format_level() >= kLevel4 && within.size() / extent_pages >= kFewestPackedExtents;
   LayoutPacker packer(reply);
   uint64_t placed = 0;
   size_t runs = 0;

@@ -40,6 +40,10 @@ class RegionService {
   /// False if the call must wait.
   [[nodiscard]] bool begin(const Call& call);
   [[nodiscard]] bool begin_create(const Call& call);
+  [[nodiscard]] bool begin_grow(const Call& call);
+  [[nodiscard]] bool awaits_servers(const Call& call);
+  /// Refuses the call unless the pool can take `pages` more.
+  [[nodiscard]] bool has_room(const Call& call, uint64_t pages);
   [[nodiscard]] bool finish_closing(const Call& call, RegionCloser& closer);
   void begin_drop(const Call& call);
   void begin_seal(const Call& call);
@@ -59,7 +63,7 @@ class RegionService {
   void list(const Call& call);
   void refuse(const Call& call, Status status, std::string message);
   /// With `message`, unless the room is there and only out of reach.
-  void refuse_for_room(const Call& call, std::string message);
+  void refuse_for_room(const Call& call, uint64_t pages, std::string message);
   [[nodiscard]] size_t send_layout(LinkId link, uint64_t tag, const Region& region, Range within);
   [[nodiscard]] size_t unsent_bytes();
 

@@ -74,8 +74,19 @@ uint64_t Table::copies_on_evicted_shards() const {
 
 Range Table::extent_of(PageKey key) const {
   const RegionRecord& record = regions_.at(region_of(key));
-  const PageKey first = key - page_of(key) % record.extent_pages;
-  return Range{first, first + record.extent_pages}.clipped_to(keys_of(record.region));
+  Range stretch = placed_keys(record);
+  uint64_t pages = record.extent_pages;
+  for (const Growth& growth : record.growths) {
+    const PageKey start = page_key(record.region.id, growth.first_page);
+    if (start > key) {
+      stretch.end = start;
+      break;
+    }
+    stretch.first = start;
+    pages = growth.extent_pages;
+  }
+  const PageKey first = key - (key - stretch.first) % pages;
+  return Range{first, first + pages}.clipped_to(stretch);
 }
 
 const ShardEntry* Table::member(ShardId id) const {
@@ -192,6 +203,9 @@ void Table::take(const EventRecord& event) {
 }
 
 void Table::take(const RegionRecord& record) {
+  if (const auto old = regions_.find(record.region.id);
+      old != regions_.end() && old->second.region.pages < record.region.pages)
+    layout_changes_.add(totals_.index, {keys_of(old->second.region).end, keys_of(record.region).end});
   regions_[record.region.id] = record;
   if (record.ready) region_ids_[record.region.name] = record.region.id;
   if (record.checkpoint != 0 && !record.restoring) std::erase(dropped_restores_, trace_of(record));
@@ -207,7 +221,7 @@ void Table::take(const FinishRegion& finish) {
 
 void Table::take(const DropRegion& drop) {
   const RegionRecord record = regions_.at(drop.id);
-  const Range keys = keys_of(record.region);
+  const Range keys = placed_keys(record);
   take(Run{keys, {}});
   if (record.ready) layout_changes_.add(totals_.index, keys);
   pins_.erase(pins_.lower_bound(keys.first), pins_.lower_bound(keys.end));

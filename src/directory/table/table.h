@@ -36,6 +36,12 @@ struct Move {
   return run.phase() == Phase::kAlone || (run.phase() == Phase::kMerging && run.incoming == kNoShard);
 }
 
+/// The pages that may have runs: the region's own, and those that it is growing by.
+[[nodiscard]] inline Range placed_keys(const RegionRecord& record) {
+  const Range keys = keys_of(record.region);
+  return {keys.first, std::max(keys.end, keys.first + record.growing_to)};
+}
+
 /// Pages, as the runs add up.
 struct Usage {
   uint64_t copies = 0;  ///< Of every kind, unfinished ones too.

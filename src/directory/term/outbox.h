@@ -29,9 +29,9 @@ struct Peer {
   Levels levels;
   LinkId carrier{};  ///< For a guest: its agent's link, which carries this one.
   ClientId agent{};
-  std::vector<uint32_t> layouts;  ///< For an agent: the last few regions whose layouts it was sent.
-  std::string caller;             ///< For events.
-  std::string job;                ///< For a client: what its waits are listed under.
+  std::vector<PageKey> layouts;  ///< For an agent: the ends of the last few layouts that it was sent.
+  std::string caller;            ///< For events.
+  std::string job;               ///< For a client: what its waits are listed under.
 };
 
 /// The leader's links. Everything that is sent or closed here waits until the changes that were recorded

@@ -72,7 +72,7 @@ void Term::forget_shard(ShardId shard) {
 
 void Term::drop_region(uint32_t region, RequestId caller) {
   const RegionRecord& record = table.regions().at(region);
-  views.on_dropped(keys_of(record.region));
+  views.on_dropped(placed_keys(record));
   const bool leaves_trace = record.ready && record.restoring;
   log_.record(DropRegion{region, caller, leaves_trace});
 }

@@ -18,6 +18,14 @@ constexpr size_t kMostToldAtOnce = 64;
 /// confirmed.
 constexpr int kHeartbeatsOfNews = 8;
 
+std::vector<PageKey> region_ends_of(const Table& table) {
+  std::vector<PageKey> ends;
+  for (const auto& [id, record] : table.regions()) {
+    if (!record.growths.empty()) ends.push_back(placed_keys(record).end);
+  }
+  return ends;
+}
+
 std::vector<uint32_t> sealed_regions_of(const Table& table) {
   std::vector<uint32_t> sealed;
   for (const auto& [id, record] : table.regions()) {
@@ -126,7 +134,8 @@ void Views::flush() {
                                 !common_.sealed_regions.empty() || !common_.settings.empty();
   clients_.close(table_.position().index, table_.totals().newest_client, watch_.now());
   uint64_t known_to_all = 0;  // Every shard has been sent the clients up to here, by the end of this call.
-  if (is_hurried_ || concerns_clients || !common_.forgotten.empty() || !common_.runs.empty()) {
+  if (is_hurried_ || concerns_clients || !common_.forgotten.empty() || !common_.runs.empty() ||
+      !common_.region_ends.empty()) {
     for (const auto& [id, shard] : table_.shards()) answer(id);
     known_to_all = table_.position().index;
     announced_ = table_.totals().newest_client;
@@ -254,6 +263,7 @@ size_t Views::send_next_part(ShardId shard) {
 
   View view{
       .complete = true, .sealed_regions = sealed_regions_of(table_), .settings = table_.settings().values};
+  view.region_ends = region_ends_of(table_);
   if (is_all) view.runs = std::move(part.runs);
   if (!member_parts_) member_parts_.emplace(table_, MemberParts::Evicted::kListed);
   view.kept_member_parts = member_parts_->add_to(view.members, newcomer.member_digest);

@@ -44,6 +44,7 @@ class Views {
   /// Shards refuse a client that they have not heard of, so it must not learn its id until this holds.
   [[nodiscard]] bool is_announced(ClientId client) const { return client <= announced_; }
   void on_dropped(Range keys);
+  void on_resized(PageKey end) { common_.region_ends.push_back(end); }
   void on_sealed(uint32_t region) { common_.sealed_regions.push_back(region); }
   /// Called once the table has taken the change.
   void on_settings() { common_.settings = table_.settings().values; }

@@ -159,11 +159,13 @@ Primary::Progress Primary::scan(const Call& call) {
   range = parts_.mover.until_frozen(range);
   range = parts_.takeover.until_withheld(range);
 
+  const auto grown = context_.table.grown_regions.find(region_of(access.key));
+  const uint64_t grown_to = grown != context_.table.grown_regions.end() ? grown->second : 0;
   const Scan found = context_.copies.pages.describe(range);
   const Bytes page = std::as_bytes(std::span(&found, 1));
   context_.network.send(
       call.session.link,
-      Answer{access.tag, Verdict::kDone, 0, page_checksum(access.key, page), call.allowance}, page);
+      Answer{access.tag, Verdict::kDone, grown_to, page_checksum(access.key, page), call.allowance}, page);
   ++context_.counters.reads;
   return Progress::kAnswered;
 }

@@ -31,7 +31,7 @@ void CommittedTable::apply(const Change& change) {
   std::optional<Run> changed;
   if (const auto* run = std::get_if<Run>(&change)) changed = *run;
   if (const auto* drop = std::get_if<DropRegion>(&change))
-    changed = {keys_of(table_.regions().at(drop->id).region)};
+    changed = {placed_keys(table_.regions().at(drop->id))};
   if (const auto* shard = std::get_if<ShardRecord>(&change)) {
     pool_.world().trace("== commit: n{} at {}{}{}", raw(shard->member.id), shard->member.address.hostname,
                         shard->member.evicted ? " evicted" : "", shard->dead ? " dead" : "");

@@ -43,10 +43,10 @@ class Referee {
   /// A program has been told that `region` is sealed.
   void sealed(const Region& region) { sealed_.try_emplace(region.id, pool_.world().now()); }
   /// The region is being restored. None of its pages has been used yet.
-  void restoring(uint32_t region) { restored_.insert(region); }
+  void restoring(const std::vector<PageKey>& keys) { restored_.insert(keys.begin(), keys.end()); }
   /// The version that the page has in its checkpoint, or 1.
   [[nodiscard]] uint64_t first_version(PageKey key) const {
-    return restored_.contains(region_of(key)) ? 1000 + page_of(key) : 1;
+    return restored_.contains(key) ? 1000 + page_of(key) : 1;
   }
   /// A copy of the page has been damaged on `server`.
   void damage(PageKey key, const Server& server);
@@ -78,7 +78,7 @@ class Referee {
   std::map<PageKey, std::vector<Time>> damage_;
   std::set<uint64_t> fences_asked_;
   std::vector<uint64_t> fenced_;
-  std::set<uint32_t> restored_;
+  std::set<PageKey> restored_;
   std::map<uint32_t, Time> dropped_;
   std::map<uint32_t, Time> sealed_;
 };

@@ -35,7 +35,8 @@ AdminWork::AdminWork(Pool& pool, Referee& referee, std::deque<Program>& programs
 
 void AdminWork::do_something() {
   const uint64_t choice = random_.below(100);
-  if (choice < 44) return move_some_page();
+  if (choice < 40) return move_some_page();
+  if (choice < 44) return grow_region();
   if (choice < 46) return seal_region();
   if (choice < 50) return restore_region();
   if (choice < 68) return drain("");
@@ -185,6 +186,15 @@ void AdminWork::restore_region() {
       restores ? program.restore_region(name, pages) : program.open_region(name);
     });
   }
+}
+
+void AdminWork::grow_region() {
+  const Region* region = referee_.table().table().region_named(region_name(random_.below(4)));
+  if (region == nullptr) return;
+  const uint64_t pages = region->pages + random_.one_of<uint64_t>({1, 7, 24, 400});
+  random_.pick(programs_).grow_region(*region, pages, [this](const Region& grown) {
+    for (Program& program : programs_) program.use_end_of(grown);
+  });
 }
 
 void AdminWork::seal_region() {

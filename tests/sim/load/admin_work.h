@@ -41,6 +41,7 @@ class AdminWork {
   void give_up_replacement(const std::string& server);
   void move_some_page();
   void rebalance();
+  void grow_region();
   void seal_region();
   void drop_region();
   void await_fence(uint64_t client);

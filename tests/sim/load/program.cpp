@@ -87,12 +87,12 @@ void Program::restore_region(const std::string& name, uint64_t pages) {
   client_->post([this, name, pages] {
     // Its size stands for the checkpoint's id.
     client_->call({.verb = RegionVerb::kRestore, .name = name, .pages = pages, .checkpoint = pages},
-                  [this](const CallResult& result) {
+                  [this, pages](const CallResult& result) {
                     if (result.status != Status::ok || !load_.running) return;
                     const Region& region = result.regions.front();
-                    const std::vector<PageKey> keys = sample_of(region);
+                    const std::vector<PageKey> keys = sample_of({region.id, pages});
                     if (!restores_.try_emplace(region.id, Restore{region.name, keys.size()}).second) return;
-                    referee_.restoring(region.id);
+                    referee_.restoring(keys);
                     later(0ns, [this, keys] {
                       for (const PageKey key : keys) start(key, Operation::restore, true);
                     });
@@ -116,6 +116,28 @@ void Program::on_restored(PageKey key) {
 void Program::open_region(const std::string& name) {
   later(0ns, [this, name] {
     client_->call(RegionVerb::kOpen, name, 0, [this](const CallResult& result) { adopt(result); });
+  });
+}
+
+void Program::grow_region(const Region& region, uint64_t pages,
+                          const std::function<void(const Region&)>& grown) {
+  client_->post([this, region, pages, grown] {
+    client_->call(
+        {.verb = RegionVerb::kGrow, .name = region.name, .pages = pages, .key = page_key(region.id, 0)},
+        [this, pages, grown](const CallResult& result) {
+          if (result.status != Status::ok) return;
+          POOL_CHECK(result.regions.at(0).pages >= pages, "a region has not grown to {} pages", pages);
+          pool_.world().count("sim_region_grown");
+          grown(result.regions[0]);
+        });
+  });
+}
+
+void Program::use_end_of(const Region& region) {
+  client_->post([this, keys = keys_of(region)] {
+    if (std::ranges::count(pages_, keys.first) == 0 || std::ranges::count(pages_, keys.end - 1) > 0) return;
+    pages_.push_back(keys.end - 1);
+    if (load_.running) work_on(pages_.back());
   });
 }
 

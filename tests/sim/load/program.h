@@ -41,6 +41,10 @@ class Program {
   /// Restores its sample of pages, as any number of programs may at once, and then lets the region be opened.
   void restore_region(const std::string& name, uint64_t pages);
   void open_region(const std::string& name);
+  /// `grown` is given the region, if the call succeeds.
+  void grow_region(const Region& region, uint64_t pages, const std::function<void(const Region&)>& grown);
+  /// Starts to use the region's last page, if it has the region open. Its client is not told the size.
+  void use_end_of(const Region& region);
   void seal_region(const Region& region);
   void drop_region(const std::string& name);
   /// Opens every region that exists.

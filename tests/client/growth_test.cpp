@@ -1,0 +1,44 @@
+#include <filesystem>
+#include <numeric>
+
+#include "tests/client/connected.h"
+
+namespace pagepool {
+namespace {
+
+using Growth = Connected;
+
+TEST_F(Growth, BytesAcrossTheOldEndAreWrittenByAClientThatWasNotTold) {
+  EXPECT_EQ(pool.json({"region", "grow", "table", "--size", "4MiB"}).at("pages"), 2 * kPages);
+  std::vector<uint8_t> written(3 * kPageSize);
+  std::iota(written.begin(), written.end(), 1);
+  const uint64_t offset = kPages * kPageSize - 5000;
+  auto writes = Request::write_bytes(region, offset, std::as_bytes(std::span(written)));
+  ASSERT_TRUE(client.run(writes));
+
+  std::vector<uint8_t> found(written.size() + 2, 9);
+  auto reads = Request::read_bytes(region, offset - 1, std::as_writable_bytes(std::span(found)));
+  ASSERT_TRUE(client.run(reads));
+  written.insert(written.begin(), 0);
+  written.push_back(0);
+  EXPECT_EQ(found, written);
+
+  EXPECT_EQ(thrown_by([&] { client.grow(region, uint64_t{1} << 32U); }), Status::no_space);
+  EXPECT_EQ(client.read(region, 2 * kPages, buffer).status, Status::out_of_range);
+}
+
+TEST_F(Growth, ACheckpointHasThePagesThatAnotherClientAdded) {
+  const std::string folder = std::filesystem::path(pool.config()).replace_filename("saved");
+  client.checkpoint("table", folder);
+  Client other(patient());
+  const Region grown = other.grow(other.open_region("table"), 2 * kPages);
+  ASSERT_TRUE(other.write(grown, kPages, page_of_words(7)).ok());
+
+  EXPECT_EQ(client.checkpoint("table", folder).pages, 2 * kPages);
+  client.restore(folder, "copy");
+  ASSERT_TRUE(client.read(client.open_region("copy"), kPages, buffer).ok());
+  EXPECT_EQ(buffer, page_of_words(7));
+}
+
+}  // namespace
+}  // namespace pagepool
