@@ -9,3 +9,6 @@ target_link_libraries(assembler PUBLIC pagepool::pagepool absl::flat_hash_map ab
 
 add_executable(assemble assembler/main.cpp)
 target_link_libraries(assemble PRIVATE assembler CLI11::CLI11)
+
+add_executable(count_kmers count_kmers.cpp)
+target_link_libraries(count_kmers PRIVATE pagepool::pagepool)

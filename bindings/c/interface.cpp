@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 
+#include "calls.h"
 #include "layout.h"
 #include "pagepool/pagepool.h"
 #include "pagepool/pagepool.hpp"
@@ -17,6 +18,9 @@ namespace {
 using pagepool::Error;
 using pagepool::Request;
 using pagepool::Status;
+using pagepool::c::fail;
+using pagepool::c::guarded;
+using pagepool::c::required;
 
 /// Of fixed size, so that reporting a lack of memory needs none.
 thread_local std::array<char, 1024> last_error;
@@ -24,32 +28,6 @@ thread_local std::array<char, 1024> last_error;
 template <size_t Size>
 void copy_text(std::string_view text, std::span<char, Size> into) {
   into[text.copy(into.data(), into.size() - 1)] = '\0';
-}
-
-pagepool_status fail(Status status, std::string_view cause) {
-  copy_text(cause, std::span(last_error));
-  return static_cast<pagepool_status>(status);
-}
-
-/// Runs `call` and turns what it throws into a status. Only the unwinding of a cancelled thread passes.
-template <typename Call>
-pagepool_status guarded(const Call& call) {
-  try {
-    call();
-    return PAGEPOOL_OK;
-  } catch (const Error& error) {
-    return fail(error.status(), error.what());
-  } catch (const std::bad_alloc&) {
-    return fail(Status::no_space, "this process is out of memory");
-  } catch (const std::exception& error) {
-    return fail(Status::invalid, error.what());
-  }
-}
-
-template <typename Pointer>
-Pointer required(Pointer pointer, const char* name) {
-  if (pointer == nullptr) throw Error(Status::invalid, fmt::format("{} is NULL", name));
-  return pointer;
 }
 
 std::span<Request> as_requests(pagepool_request* requests, size_t count) {
@@ -80,18 +58,6 @@ pagepool_status run_with(Run run, pagepool_client* client, pagepool_request* req
     fail(failed.status, client->explain(failed));
   });
   return status != PAGEPOOL_OK ? status : refusal;
-}
-
-pagepool::Options from_c(const pagepool_options& given) {
-  pagepool::Options options;
-  if (given.config != nullptr) options.config = given.config;
-  if (given.name != nullptr) options.name = given.name;
-  if (given.timeout_us != 0) options.timeout = std::chrono::microseconds(given.timeout_us);
-  if (given.directory_timeout_ms != 0) {
-    options.directory_timeout = std::chrono::milliseconds(given.directory_timeout_ms);
-  }
-  if (given.max_in_flight != 0) options.max_in_flight = given.max_in_flight;
-  return options;
 }
 
 pagepool::Region from_c(const pagepool_region* region) {
@@ -149,6 +115,24 @@ pagepool_request describe(const pagepool_region* region, pagepool_request reques
 uint32_t narrowed(size_t length) { return static_cast<uint32_t>(std::min<size_t>(length, UINT32_MAX)); }
 
 }  // namespace
+
+pagepool_status pagepool::c::fail(Status status, std::string_view cause) {
+  copy_text(cause, std::span(last_error));
+  return static_cast<pagepool_status>(status);
+}
+
+pagepool::Options pagepool::c::options_from(const pagepool_options* given) {
+  Options options;
+  if (given == nullptr) return options;
+  if (given->config != nullptr) options.config = given->config;
+  if (given->name != nullptr) options.name = given->name;
+  if (given->timeout_us != 0) options.timeout = std::chrono::microseconds(given->timeout_us);
+  if (given->directory_timeout_ms != 0) {
+    options.directory_timeout = std::chrono::milliseconds(given->directory_timeout_ms);
+  }
+  if (given->max_in_flight != 0) options.max_in_flight = given->max_in_flight;
+  return options;
+}
 
 pagepool_request pagepool_read_request(const pagepool_region* region, uint64_t page, void* into) {
   return describe(region, {.operation = PAGEPOOL_READ, .page = page, .into = into});
@@ -236,7 +220,7 @@ pagepool_status pagepool_connect_in_job(const pagepool_options* options, const c
                                         pagepool_client** client) {
   return guarded([&] {
     *required(client, "client") = nullptr;
-    pagepool::Options converted = from_c(options != nullptr ? *options : pagepool_options{});
+    pagepool::Options converted = pagepool::c::options_from(options);
     if (job != nullptr) converted.job = job;
     *client = std::make_unique<pagepool_client>(converted).release();
   });

@@ -6,7 +6,7 @@ find_package(pybind11 REQUIRED)
 
 # The package can be imported from the build's python/ folder. setup.py installs the component "python".
 set(package ${PROJECT_BINARY_DIR}/python/pagepool)
-set(sources native/batch.cpp native/buffer.cpp native/module.cpp native/numbers.cpp native/records.cpp)
+set(sources native/batch.cpp native/buffer.cpp native/module.cpp native/numbers.cpp native/records.cpp native/tables.cpp)
 pybind11_add_module(pagepool_python NO_EXTRAS ${sources} native/sleep_at_exit.cpp)
 pagepool_join_sources(pagepool_python ${sources})
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS native/sleep_at_exit.cpp)

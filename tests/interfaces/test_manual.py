@@ -8,7 +8,7 @@ import pytest
 from .guide import CHECKOUT, blocks, check_output
 
 
-@pytest.mark.parametrize("page", ["../README.md", "python.md", "small-operations.md"])
+@pytest.mark.parametrize("page", ["../README.md", "python.md", "small-operations.md", "hash-tables.md"])
 def test_the_program_prints_what_it_says(page, workshop, pool, tmp_path):
     (tmp_path / "program.py").write_text(*blocks("python", page))
     check_output("python", pool, f"PYTHONPATH={workshop.build / 'python'}", sys.executable,

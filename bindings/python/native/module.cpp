@@ -4,6 +4,7 @@
 
 #include "batch.h"
 #include "numbers.h"
+#include "tables.h"
 #include "without_gil.h"
 
 namespace pagepool::python {
@@ -12,14 +13,7 @@ namespace {
 namespace py = pybind11;
 using Waits = py::call_guard<Waiting>;
 
-/// Leaving the pool waits for the network, and happens wherever Python drops the last reference.
-struct CloseWithoutGil {
-  void operator()(Client* client) const {
-    const WithoutGil released;
-    delete client;
-  }
-};
-using ClientHolder = std::unique_ptr<Client, CloseWithoutGil>;
+using ClientHolder = Holder<Client>;
 
 ClientHolder connect(std::string config, std::string name, int64_t timeout_us, int64_t directory_timeout_us,
                      size_t max_in_flight, std::string job) {
@@ -186,4 +180,5 @@ PYBIND11_MODULE(_native, module) {
   pagepool::python::declare_checkpoints(module);
   pagepool::python::declare_client(module);
   pagepool::python::declare_batch(module);
+  pagepool::python::declare_tables(module);
 }

@@ -21,6 +21,17 @@ class WithoutGil {
   PyThreadState* state_ = PyEval_SaveThread();
 };
 
+/// Leaving the pool waits for the network, and happens wherever Python drops the last reference.
+struct DeleteWithoutGil {
+  template <typename Held>
+  void operator()(Held* held) const {
+    const WithoutGil released;
+    delete held;
+  }
+};
+template <typename Held>
+using Holder = std::unique_ptr<Held, DeleteWithoutGil>;
+
 /// Takes it back for a while, inside a WithoutGil. `state` is the calling thread's.
 class WithGil {
  public:

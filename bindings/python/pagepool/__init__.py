@@ -7,10 +7,12 @@ from ._errors import (
     Unavailable, Unfinished,
 )
 from ._native import PAGE_SIZE
+from ._table import HashTable, Writer
 
 __all__ = [
     "PAGE_SIZE", "Client", "Region", "Conflict", "Corrupt", "Denied", "Error",
     "Exists", "Fenced", "InDoubt", "Invalid", "LeaseExpired", "Lost",
     "NoRegion", "NoSpace", "OutOfRange", "Retry", "Sealed", "Unavailable",
     "CheckpointResult", "verify_checkpoint", "Interrupted", "Unfinished",
+    "HashTable", "Writer",
 ]

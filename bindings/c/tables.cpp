@@ -1,0 +1,131 @@
+#include <optional>
+
+#include "calls.h"
+#include "pagepool/hash_table.h"
+#include "pagepool/hash_table.hpp"
+
+struct pagepool_table : pagepool::HashTable {};
+
+struct pagepool_writer {
+  pagepool::HashTable::Writer writer;
+  pagepool::TableShape shape;
+};
+
+namespace {
+
+using pagepool::c::guarded;
+using pagepool::c::options_from;
+using pagepool::c::required;
+
+template <typename Byte, typename Void>
+std::span<Byte> array_of(Void* items, size_t count, size_t size, const char* name) {
+  if (count > SIZE_MAX / 64) throw pagepool::Error(pagepool::Status::invalid, "the count is too large");
+  return {static_cast<Byte*>(count * size == 0 ? items : required(items, name)), count * size};
+}
+
+}  // namespace
+
+pagepool_status pagepool_table_create(const char* name, const pagepool_table_shape* shape,
+                                      const pagepool_options* options, pagepool_table** table) {
+  return guarded([&] {
+    *required(table, "table") = nullptr;
+    const auto [key_size, value_size, counts, writers, neighbour_bits, expected_keys] =
+        *required(shape, "shape");
+    const pagepool::TableShape converted{
+        key_size,       value_size,   counts, writers != 0 ? writers : pagepool::TableShape{}.writers,
+        neighbour_bits, expected_keys};
+    *table = new pagepool_table{
+        pagepool::HashTable::create(required(name, "name"), converted, options_from(options))};
+  });
+}
+
+pagepool_status pagepool_table_open(const char* name, const pagepool_options* options,
+                                    pagepool_table** table) {
+  return guarded([&] {
+    *required(table, "table") = nullptr;
+    *table = new pagepool_table{pagepool::HashTable::open(required(name, "name"), options_from(options))};
+  });
+}
+
+void pagepool_table_close(pagepool_table* table) { delete table; }
+
+pagepool_status pagepool_table_get_shape(pagepool_table* table, pagepool_table_shape* shape) {
+  return guarded([&] {
+    const auto [key_size, value_size, counts, writers, neighbour_bits, expected_keys] =
+        required(table, "table")->shape();
+    *required(shape, "shape") = {key_size, value_size, counts, writers, neighbour_bits, expected_keys};
+  });
+}
+
+pagepool_status pagepool_table_look_up(pagepool_table* table, const void* keys, size_t count, void* values,
+                                       bool* found) {
+  return guarded([&] {
+    const pagepool::TableShape shape = required(table, "table")->shape();
+    table->look_up(array_of<const std::byte>(keys, count, shape.key_size, "keys"),
+                   array_of<std::byte>(values, count, shape.value_size, "values"),
+                   {found, found != nullptr ? count : 0});
+  });
+}
+
+pagepool_status pagepool_table_scan(pagepool_table* table, uint32_t part, uint32_t parts,
+                                    pagepool_visitor visit, void* user) {
+  return guarded([&] {
+    required(visit, "visit");
+    const auto pass_on = [&](const pagepool::HashTable::Entries& entries) {
+      if (!visit(user, entries.keys, entries.values, entries.size))
+        throw pagepool::Error(pagepool::Status::retry, "the program stopped the call");
+    };
+    required(table, "table")->scan(pass_on, part, parts);
+  });
+}
+
+pagepool_status pagepool_table_seal(pagepool_table* table) {
+  return guarded([&] { required(table, "table")->seal(); });
+}
+
+pagepool_status pagepool_table_limit_cache(pagepool_table* table, size_t bytes) {
+  return guarded([&] { required(table, "table")->limit_cache(bytes); });
+}
+
+pagepool_status pagepool_table_drop(pagepool_table* table) {
+  return guarded([&] { required(table, "table")->drop(); });
+}
+
+pagepool_status pagepool_writer_open(pagepool_table* table, uint32_t number, pagepool_writer** writer,
+                                     uint64_t* position) {
+  return guarded([&] {
+    *required(writer, "writer") = nullptr;
+    required(position, "position");
+    *writer = new pagepool_writer{required(table, "table")->writer(number), table->shape()};
+    *position = (*writer)->writer.position();
+  });
+}
+
+pagepool_status pagepool_writer_add(pagepool_writer* writer, const void* keys, const void* amounts,
+                                    size_t count, uint64_t position) {
+  return guarded([&] {
+    const auto all =
+        array_of<const std::byte>(keys, count, required(writer, "writer")->shape.key_size, "keys");
+    if (amounts == nullptr) return writer->writer.add(all, position);
+    writer->writer.add(all, array_of<const std::byte>(amounts, count, writer->shape.value_size, "amounts"),
+                       position);
+  });
+}
+
+pagepool_status pagepool_writer_insert(pagepool_writer* writer, const void* keys, const void* values,
+                                       size_t count, uint64_t position) {
+  return guarded([&] {
+    const pagepool::TableShape& shape = required(writer, "writer")->shape;
+    writer->writer.insert(array_of<const std::byte>(keys, count, shape.key_size, "keys"),
+                          array_of<const std::byte>(values, count, shape.value_size, "values"), position);
+  });
+}
+
+pagepool_status pagepool_writer_flush(pagepool_writer* writer) {
+  return guarded([&] { required(writer, "writer")->writer.flush(); });
+}
+
+pagepool_status pagepool_writer_close(pagepool_writer* writer) {
+  const std::unique_ptr<pagepool_writer> owned(writer);
+  return owned ? pagepool_writer_flush(writer) : pagepool_status{PAGEPOOL_OK};
+}

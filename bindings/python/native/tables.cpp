@@ -1,0 +1,114 @@
+#include "tables.h"
+
+#include "buffer.h"
+#include "pagepool/hash_table.hpp"
+#include "without_gil.h"
+
+namespace pagepool::python {
+namespace {
+
+namespace py = pybind11;
+using Writer = HashTable::Writer;
+
+Options table_options(std::string config, int64_t timeout_us) {
+  return {.config = std::move(config), .timeout = std::chrono::microseconds(timeout_us)};
+}
+
+Holder<HashTable> create_table(const std::string& name, const TableShape& shape, std::string config,
+                               int64_t timeout_us) {
+  return Holder<HashTable>(
+      new HashTable(HashTable::create(name, shape, table_options(std::move(config), timeout_us))));
+}
+
+Holder<HashTable> open_table(const std::string& name, std::string config, int64_t timeout_us) {
+  return Holder<HashTable>(
+      new HashTable(HashTable::open(name, table_options(std::move(config), timeout_us))));
+}
+
+void look_up(const HashTable& table, py::handle keys, py::handle values, py::handle found) {
+  const Buffer from(keys, Use::kSource);
+  const Buffer into(values, Use::kTarget);
+  const Buffer flags(found, Use::kTarget);
+  const Waiting waiting;
+  table.look_up(from.bytes(), into.bytes(),
+                {reinterpret_cast<bool*>(flags.bytes().data()), flags.bytes().size()});
+}
+
+/// Memory that NumPy takes over without a copy. It grows by realloc(), which moves no large block.
+class Column {
+ public:
+  void append(const void* bytes, size_t size) {
+    if (size == 0) return;
+    void* larger = std::realloc(bytes_.get(), size_ + size);
+    if (larger == nullptr) throw std::bad_alloc();
+    std::ignore = bytes_.release();
+    bytes_.reset(static_cast<uint8_t*>(larger));
+    std::memcpy(bytes_.get() + std::exchange(size_, size_ + size), bytes, size);
+  }
+  py::buffer_info lend() { return {bytes_.get(), static_cast<py::ssize_t>(size_)}; }
+
+ private:
+  std::unique_ptr<uint8_t, void (*)(void*)> bytes_{static_cast<uint8_t*>(std::malloc(1)), std::free};
+  size_t size_ = 0;
+};
+
+std::pair<Column, Column> scan(const HashTable& table, uint32_t part, uint32_t parts) {
+  std::pair<Column, Column> all;
+  const auto keep = [&, shape = table.shape()](const HashTable::Entries& entries) {
+    all.first.append(entries.keys, entries.size * shape.key_size);
+    all.second.append(entries.values, entries.size * shape.value_size);
+  };
+  table.scan(keep, part, parts);
+  return all;
+}
+
+void add_ones(Writer& writer, py::handle keys, uint64_t position) {
+  const Buffer from(keys, Use::kSource);
+  const Waiting waiting;
+  writer.add(from.bytes(), position);
+}
+
+template <void (Writer::*kCall)(Items<const std::byte>, Items<const std::byte>, uint64_t)>
+void give_pairs(Writer& writer, py::handle keys, py::handle values, uint64_t position) {
+  const Buffer first(keys, Use::kSource);
+  const Buffer second(values, Use::kSource);
+  const Waiting waiting;
+  (writer.*kCall)(first.bytes(), second.bytes(), position);
+}
+
+}  // namespace
+
+void declare_tables(py::module_& module) {
+  const py::call_guard<Waiting> waits;
+  py::class_<TableShape>(module, "TableShape")
+      .def(py::init<uint32_t, uint32_t, bool, uint32_t, uint32_t, uint64_t>())
+      .def_readonly("key_size", &TableShape::key_size)
+      .def_readonly("value_size", &TableShape::value_size);
+
+  py::class_<Column>(module, "Column", py::buffer_protocol()).def_buffer(&Column::lend);
+
+  py::class_<Writer, Holder<Writer>>(module, "Writer")
+      .def("position", &Writer::position)
+      .def("add_ones", &add_ones)
+      .def("add", &give_pairs<&Writer::add>)
+      .def("insert", &give_pairs<&Writer::insert>)
+      .def("flush", &Writer::flush, waits);
+
+  py::class_<HashTable, Holder<HashTable>>(module, "HashTable")
+      .def_static("create", &create_table, waits)
+      .def_static("open", &open_table, waits)
+      .def("shape", &HashTable::shape)
+      .def(
+          "writer",
+          [](const HashTable& table, uint32_t number) {
+            return Holder<Writer>(new Writer(table.writer(number)));
+          },
+          waits)
+      .def("look_up", &look_up)
+      .def("scan", &scan, waits)
+      .def("seal", &HashTable::seal, waits)
+      .def("limit_cache", &HashTable::limit_cache, waits)
+      .def("drop", &HashTable::drop, waits);
+}
+
+}  // namespace pagepool::python

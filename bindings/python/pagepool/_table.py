@@ -1,0 +1,202 @@
+"""Hash tables. Their calls take and return NumPy arrays."""
+
+from __future__ import annotations
+
+import os
+import threading
+from collections.abc import Callable
+from functools import cache
+from importlib import import_module
+from typing import Any
+
+from . import _native
+from ._client import Result, _encoded, _microseconds
+from ._errors import Invalid
+
+_INTEGER_SIZES = (1, 2, 4, 8)
+
+
+@cache
+def _numpy() -> Any:
+    """The rest of the package works without it."""
+    return import_module("numpy")
+
+
+def _dtype(size: int) -> str:
+    return f"<u{size}" if size in _INTEGER_SIZES else f"V{size}"
+
+
+def _number(value: int, bits: int, what: str) -> int:
+    if not (hasattr(value, "__index__") and 0 <= int(value) < 2**bits):
+        raise Invalid(f"{what} cannot be {value!r}")
+    return int(value)
+
+
+def _items(given: Any, size: int, what: str) -> Any:
+    """An array with `size` bytes for each item or row of `given`."""
+    numpy = _numpy()
+    if isinstance(given, (list, tuple, range)):
+        # NumPy would make floats of large integers beside small ones.
+        items = [item if isinstance(item, bytes) and len(item) == size
+                 else _number(item, 8 * size, what).to_bytes(size, "little")
+                 for item in given]
+        return numpy.ndarray(len(items), _dtype(size), b"".join(items))
+    array = numpy.asanyarray(given)
+    kind = array.dtype.kind
+    if kind not in {"a key": "iuSV", "an amount": "iu"}.get(what, kind):
+        raise Invalid(f"{what} cannot have the dtype {array.dtype}")
+    if array.ndim == 1 and kind in "iu" and size in _INTEGER_SIZES:
+        if array.size and (array.itemsize != size or what == "an amount"):
+            for extreme in (array.min(), array.max()):
+                _number(extreme, 8 * size, what)
+        if array.itemsize != size:
+            return array.astype(_dtype(size))
+    if array.ndim == 0 or array.nbytes != len(array) * size:
+        raise Invalid(f"{what} has {size} bytes, unlike the rows of an array "
+                      f"of {array.dtype} with the shape {array.shape}")
+    if not array.dtype.isnative:
+        return array.astype(array.dtype.newbyteorder("<"))
+    return array
+
+
+class HashTable:
+    """Maps keys of one size to counts, or to values of one size.
+
+    Many tasks fill it at once. It is exact when they die, and grows as it
+    fills. Any thread may use it, but a child process must open its own.
+
+    An array has an item or a row for each key or value. Integers of another
+    size are converted if they fit. What comes back is unsigned integers, or
+    for other sizes raw items, which view() turns into any dtype.
+    """
+
+    def __init__(self, table: _native.HashTable) -> None:
+        self._table = table
+        self.key_size = table.shape().key_size
+        self.value_size = table.shape().value_size
+
+    @classmethod
+    def create(
+        cls, name: str, *, key_size: int = 8, value_size: int = 8,
+        counts: bool = True, writers: int = 4096, neighbour_bits: int = 0,
+        expected_keys: int = 0, config: str | os.PathLike[str] = "",
+        timeout: float = 60,
+    ) -> HashTable:
+        """Makes the table, or joins it if another task has."""
+        shape = _native.TableShape(
+            _number(key_size, 32, "key_size"),
+            _number(value_size, 32, "value_size"), counts,
+            _number(writers, 32, "writers"),
+            _number(neighbour_bits, 32, "neighbour_bits"),
+            _number(expected_keys, 64, "expected_keys"))
+        return cls(_native.HashTable.create(
+            _encoded(name), shape, os.fsencode(config),
+            _microseconds(timeout)))
+
+    @classmethod
+    def open(
+        cls, name: str, *, config: str | os.PathLike[str] = "",
+        timeout: float = 60,
+    ) -> HashTable:
+        """Raises NoRegion unless the table has been made."""
+        return cls(_native.HashTable.open(
+            _encoded(name), os.fsencode(config), _microseconds(timeout)))
+
+    def writer(self, number: int) -> Writer:
+        """Takes over the writer with this number, such as the task's rank."""
+        number = _number(number, 32, "a writer's number")
+        return Writer(self, self._table.writer(number))
+
+    def look_up(self, keys: Any) -> Any:
+        """The value of each key, or zeros if it is missing."""
+        return self._look_up(keys)[0]
+
+    def contains(self, keys: Any) -> Any:
+        """Whether each key is there."""
+        return self._look_up(keys)[1]
+
+    def scan(self, part: int = 1, parts: int = 1) -> tuple[Any, Any]:
+        """The keys and the values of share `part`, from 1, of `parts`."""
+        keys, values = self._table.scan(
+            _number(part, 32, "part"), _number(parts, 32, "parts"))
+        found = _numpy().frombuffer(keys, _dtype(self.key_size))
+        return found, _numpy().ndarray(
+            len(found), _dtype(self.value_size), values)
+
+    def seal(self) -> None:
+        """Makes the table read-only for good, so that reads are cached.
+
+        Call it once every writer has flushed. Tasks that call it together
+        share the work.
+        """
+        self._table.seal()
+
+    def limit_cache(self, size: int) -> None:
+        """Sets the most bytes that it takes here once sealed, or 1 GiB."""
+        self._table.limit_cache(_number(size, 64, "a cache's size"))
+
+    def drop(self) -> None:
+        """Discards the table for every task."""
+        self._table.drop()
+
+    def _look_up(self, keys: Any) -> tuple[Any, Any]:
+        keys = _items(keys, self.key_size, "a key")
+        values = _numpy().empty(len(keys), _dtype(self.value_size))
+        found = _numpy().empty(len(keys), bool)
+        self._table.look_up(keys, values, found)
+        return values, found
+
+
+class Writer:
+    """Puts one task's input in a table. A `with` block flushes at its end.
+
+    Each call names the `position` in the input that it reaches, which must be
+    above the last. Calls are gathered in batches, and a batch is stored
+    together with its position, wholly or not at all.
+    """
+
+    def __init__(self, table: HashTable, writer: _native.Writer) -> None:
+        self._table = table
+        self._writer = writer
+        self._lock = threading.Lock()
+
+    def __enter__(self) -> Writer:
+        return self
+
+    def __exit__(self, kind: object, *exception: object) -> None:
+        if kind is None:
+            self.flush()
+
+    @property
+    def position(self) -> int:
+        """Where to go on from: at first, and after any exception."""
+        return self._call(self._writer.position)
+
+    def add(self, keys: Any, amounts: Any = None, *, position: int) -> None:
+        """Adds its amount, or else 1, to the count of each key."""
+        keys = _items(keys, self._table.key_size, "a key")
+        position = _number(position, 64, "a position")
+        if amounts is None:
+            return self._call(self._writer.add_ones, keys, position)
+        amounts = _items(amounts, self._table.value_size, "an amount")
+        self._call(self._writer.add, keys, amounts, position)
+
+    def insert(self, keys: Any, values: Any = (), *, position: int) -> None:
+        """Gives each key its value. Of two, the one stored later stays."""
+        self._call(self._writer.insert,
+                   _items(keys, self._table.key_size, "a key"),
+                   _items(values, self._table.value_size, "a value"),
+                   _number(position, 64, "a position"))
+
+    def flush(self) -> None:
+        """Returns once everything up to `position` is stored."""
+        self._call(self._writer.flush)
+
+    def _call(self, call: Callable[..., Result], *arguments: object) -> Result:
+        if not self._lock.acquire(blocking=False):
+            raise Invalid("the writer is in another call: give each thread "
+                          "a writer of its own")
+        try:
+            return call(*arguments)
+        finally:
+            self._lock.release()

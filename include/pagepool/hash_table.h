@@ -1,0 +1,65 @@
+/* The hash table for C. hash_table.hpp gives each call's full contract.
+ *
+ * An array of keys, amounts or values holds `count` of them end to end. */
+#ifndef PAGEPOOL_HASH_TABLE_H
+#define PAGEPOOL_HASH_TABLE_H
+
+#include "pagepool/pagepool.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct pagepool_table pagepool_table;
+typedef struct pagepool_writer pagepool_writer;
+
+typedef struct pagepool_table_shape {
+  uint32_t key_size;       /* 1 to 32 bytes. */
+  uint32_t value_size;     /* 4 or 8 bytes for a count, and otherwise 0 to 32. */
+  bool counts;             /* Whether it takes additions. If not, it takes insertions. */
+  uint32_t writers;        /* How many numbers there are for writers. Zero means 4096. */
+  uint32_t neighbour_bits; /* Keys that differ only in so many low bits are stored together. */
+  uint64_t expected_keys;  /* Only a hint. */
+} pagepool_table_shape;
+
+/* Makes the table, or joins it if another task has. `options` are for its own client, and may be NULL. */
+pagepool_status pagepool_table_create(const char* name, const pagepool_table_shape* shape,
+                                      const pagepool_options* options, pagepool_table** table);
+pagepool_status pagepool_table_open(const char* name, const pagepool_options* options,
+                                    pagepool_table** table);
+/* Frees the handle, which may be NULL. The table stays in the pool, and its writers go on. */
+void pagepool_table_close(pagepool_table* table);
+pagepool_status pagepool_table_get_shape(pagepool_table* table, pagepool_table_shape* shape);
+
+/* A key that is missing gets zeros. `found` may be NULL. */
+pagepool_status pagepool_table_look_up(pagepool_table* table, const void* keys, size_t count, void* values,
+                                       bool* found);
+/* False ends the scan with PAGEPOOL_RETRY. */
+typedef bool (*pagepool_visitor)(void* user, const void* keys, const void* values, size_t count);
+/* Visits each key of share `part`, from 1, of `parts`. */
+pagepool_status pagepool_table_scan(pagepool_table* table, uint32_t part, uint32_t parts,
+                                    pagepool_visitor visit, void* user);
+/* Makes the table read-only for good, after which it is read from a cache of 1 GiB or as limited. */
+pagepool_status pagepool_table_seal(pagepool_table* table);
+pagepool_status pagepool_table_limit_cache(pagepool_table* table, size_t bytes);
+/* Discards the table for every task. */
+pagepool_status pagepool_table_drop(pagepool_table* table);
+
+/* Takes over the writer with this number. The table has exactly its input up to `*position`. */
+pagepool_status pagepool_writer_open(pagepool_table* table, uint32_t number, pagepool_writer** writer,
+                                     uint64_t* position);
+/* Each names the position that it reaches. If `amounts` is NULL, each key's count rises by 1. */
+pagepool_status pagepool_writer_add(pagepool_writer* writer, const void* keys, const void* amounts,
+                                    size_t count, uint64_t position);
+pagepool_status pagepool_writer_insert(pagepool_writer* writer, const void* keys, const void* values,
+                                       size_t count, uint64_t position);
+/* Returns once everything so far is stored. */
+pagepool_status pagepool_writer_flush(pagepool_writer* writer);
+/* Flushes, and frees the writer even if that fails. It may be NULL. */
+pagepool_status pagepool_writer_close(pagepool_writer* writer);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

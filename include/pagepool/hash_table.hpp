@@ -1,0 +1,145 @@
+// A hash table that many tasks fill at once. It is exact when they die, and grows as it fills.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <ranges>
+#include <span>
+#include <string_view>
+#include <type_traits>
+
+#include "pagepool/pagepool.hpp"
+
+namespace pagepool {
+
+/// What is fixed when a table is made.
+struct TableShape {
+  std::uint32_t key_size = 8;    ///< 1 to 32 bytes. Any bytes make a key.
+  std::uint32_t value_size = 8;  ///< 4 or 8 bytes for a count, and otherwise 0 to 32.
+  bool counts = true;            ///< Whether it takes add(). If not, it takes insert().
+  std::uint32_t writers = 4096;  ///< How many numbers there are for writers, up to 2^20.
+  /// Up to 4. Keys that differ only in so many low bits of their first byte are stored together, and cost one
+  /// read if they are looked up side by side.
+  std::uint32_t neighbour_bits = 0;
+  /// Only a hint, which spares the table the work of growing to that size.
+  std::uint64_t expected_keys = 0;
+};
+
+/// An array of keys or values: a vector, span or the like. Each element is a whole item, or else a byte.
+template <typename Byte>
+struct Items {
+  Items() = default;
+  template <std::ranges::contiguous_range Range>
+  Items(Range&& range)  // NOLINT(google-explicit-constructor,bugprone-forwarding-reference-overload)
+      : element_size(sizeof(std::ranges::range_value_t<Range>)),
+        bytes(reinterpret_cast<Byte*>(std::ranges::data(range)), std::ranges::size(range) * element_size) {
+    static_assert(std::is_trivially_copyable_v<std::ranges::range_value_t<Range>>);
+  }
+
+  std::size_t element_size = 1;
+  std::span<Byte> bytes;
+};
+
+/// What a table lies in, if not a region of its own: part of a region, say, or local memory.
+class PageArray {
+ public:
+  virtual ~PageArray() = default;
+
+  /// Runs the requests, which name no region, or throws. If one is left unfinished its outcome is unknown,
+  /// and the table makes it anew.
+  virtual void run(std::span<Request> batch) = 0;
+  /// Adds pages that were never written, unless it has `pages` already.
+  virtual void grow(std::uint64_t pages) = 0;
+  /// Nothing more will be written.
+  virtual void seal() = 0;
+};
+
+/// Maps keys of one size to counts or to values of one size. Any thread may call it.
+///
+/// Its calls wait out drains and failovers, and renew a lease that has lapsed. They throw Error if they
+/// cannot go on, which leaves the table sound: make the call again, or let a successor resume. `no_space`
+/// means that the table must grow and the pool has no room.
+class HashTable {
+ public:
+  class Writer;
+  class Impl;
+
+  /// Some keys with their values, which last until the visit returns. Both are aligned for any integer.
+  struct Entries {
+    std::size_t size = 0;
+    const void* keys = nullptr;
+    const void* values = nullptr;
+  };
+
+  /// Makes the table in a region called `name`, or joins it if another task has. It connects a client of its
+  /// own, with a timeout of at least a minute. Throws `exists` if the region holds anything else.
+  static HashTable create(std::string_view name, const TableShape& shape = {}, const Options& options = {});
+  /// Throws `no_region` unless the table has been made.
+  static HashTable open(std::string_view name, const Options& options = {});
+  /// The same in `pages`, which has at least one page.
+  static HashTable create(std::shared_ptr<PageArray> pages, const TableShape& shape);
+  static HashTable open(std::shared_ptr<PageArray> pages);
+
+  [[nodiscard]] TableShape shape() const;
+
+  /// Takes over the writer with this number, such as the task's rank. Once it returns, an earlier holder can
+  /// store nothing more: its flushes throw `conflict`.
+  [[nodiscard]] Writer writer(std::uint32_t number) const;
+
+  /// Fills `values` with those of `keys`, and with zeros for keys that are missing. `found`, unless it is
+  /// empty, says which are there. Like scan(), it sees all that was stored before it began.
+  void look_up(Items<const std::byte> keys, Items<std::byte> values, std::span<bool> found = {}) const;
+  /// Visits each key of share `part`, from 1, of `parts`. A key's share never changes.
+  void scan(const std::function<void(const Entries&)>& visit, std::uint32_t part = 1,
+            std::uint32_t parts = 1) const;
+  /// Makes the table read-only for good, after which it is read from a cache. Call it once every writer has
+  /// flushed. Tasks that call it together share the work.
+  void seal() const;
+
+  /// As Client::limit_cache(), where the default is 1 GiB. This and drop() need a region of the table's own.
+  void limit_cache(std::size_t bytes) const;
+  /// Discards the table for every task.
+  void drop() const;
+
+ private:
+  explicit HashTable(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  std::shared_ptr<Impl> impl_;
+};
+
+/// Puts one task's input in a table. One thread at a time may call it.
+///
+/// Each call names the `position` in the input that it reaches, which must be above the last: a count of
+/// records, say, or an offset in a file. Calls are gathered in batches, and a batch is stored together with
+/// its position, wholly or not at all.
+class HashTable::Writer {
+ public:
+  class Impl;
+
+  Writer(Writer&& other) noexcept;
+  /// Flushes, unless an exception is in flight or a flush has failed. Call flush() to learn of a failure.
+  ~Writer();
+
+  /// Where to go on from. At first the table has exactly the input up to here, which is 0 for a new writer.
+  [[nodiscard]] std::uint64_t position() const;
+
+  /// Adds 1 to the count of each key. A count stops at its highest value. A call that throws has taken no
+  /// key.
+  void add(Items<const std::byte> keys, std::uint64_t position);
+  /// The same for other amounts, each of which has a count's size.
+  void add(Items<const std::byte> keys, Items<const std::byte> amounts, std::uint64_t position);
+  /// Gives each key its value. Of two for one key, the one that is stored later stays.
+  void insert(Items<const std::byte> keys, Items<const std::byte> values, std::uint64_t position);
+  /// Returns once everything up to position() is stored.
+  void flush();
+
+ private:
+  friend class HashTable;
+  explicit Writer(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace pagepool

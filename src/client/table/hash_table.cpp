@@ -1,0 +1,135 @@
+#include <mutex>
+#include <utility>
+
+#include "client/table/items.h"
+#include "client/table/merging.h"
+#include "client/table/reading.h"
+#include "client/table/region_pages.h"
+#include "client/table/writer.h"
+#include "runtime/require.h"
+
+namespace pagepool {
+
+class HashTable::Impl {
+ public:
+  Impl(hashing::Storage pages, const hashing::Header& header) : storage(std::move(pages)), first(header) {
+    storage.pages().grow(first.end);  // Its maker may have died before it did so.
+  }
+
+  /// Once the table is sealed, this needs no access.
+  [[nodiscard]] hashing::SeenHeader header() {
+    if (is_sealed_) return sealed_;
+    const hashing::SeenHeader seen = storage.header();
+    if (seen.phase == hashing::Header::Phase::kSealed) {
+      const std::lock_guard held(mutex_);
+      if (!is_sealed_) sealed_ = seen;
+      is_sealed_ = true;
+    }
+    return seen;
+  }
+
+  [[nodiscard]] hashing::RegionPages& own_region() const {
+    auto* region = dynamic_cast<hashing::RegionPages*>(&storage.pages());
+    require(region != nullptr, "the table has no region of its own");
+    return *region;
+  }
+
+  const hashing::Storage storage;
+  const hashing::Header first;  ///< Only for what never changes.
+
+ private:
+  std::mutex mutex_;
+  std::atomic<bool> is_sealed_ = false;
+  hashing::SeenHeader sealed_;
+};
+
+HashTable HashTable::create(std::string_view name, const TableShape& shape, const Options& options) {
+  hashing::Header::plan(shape);  // A bad shape leaves no region behind.
+  const auto pages =
+      std::make_shared<hashing::RegionPages>(name, options, hashing::RegionPages::IfMissing::kCreate);
+  // A table's region has one page until its header is written.
+  if (pages->region().pages > 1 && hashing::Storage(pages).header().version == 0)
+    throw Error(Status::exists, fmt::format("the region {} exists, and is not a table", name));
+  return create(pages, shape);
+}
+
+HashTable HashTable::open(std::string_view name, const Options& options) {
+  return open(std::make_shared<hashing::RegionPages>(name, options, hashing::RegionPages::IfMissing::kFail));
+}
+
+HashTable HashTable::create(std::shared_ptr<PageArray> pages, const TableShape& shape) {
+  const hashing::Header planned = hashing::Header::plan(shape);
+  hashing::Storage storage(std::move(pages));
+  hashing::SeenHeader header = storage.header();
+  if (header.version == 0) {
+    storage.replace({planned});
+    header = storage.header();
+  }
+  if (header.magic != hashing::Header::kMagic)
+    throw Error(Status::exists, "the region exists, and is not a table");
+  const auto essence = [](const TableShape& of) {
+    return std::tuple(of.key_size, of.value_size, of.counts, of.writers, of.neighbour_bits);
+  };
+  if (essence(header.shape()) != essence(shape)) {
+    throw Error(Status::exists,
+                fmt::format("the table exists with another shape: keys of {} bytes, {} of {}, {} writers and "
+                            "{} neighbour bits",
+                            header.key_size, header.counts != 0 ? "counts" : "values", header.value_size,
+                            header.writers, header.neighbour_bits));
+  }
+  return HashTable(std::make_shared<Impl>(std::move(storage), header));
+}
+
+HashTable HashTable::open(std::shared_ptr<PageArray> pages) {
+  hashing::Storage storage(std::move(pages));
+  const hashing::Header header = storage.header();
+  if (header.magic != hashing::Header::kMagic) throw Error(Status::no_region, "the region holds no table");
+  return HashTable(std::make_shared<Impl>(std::move(storage), header));
+}
+
+TableShape HashTable::shape() const { return impl_->first.shape(); }
+
+HashTable::Writer HashTable::writer(uint32_t number) const {
+  require(number < impl_->first.writers,
+          fmt::format("the table's writers are numbered from 0 to {}", impl_->first.writers - 1));
+  return Writer(std::make_unique<Writer::Impl>(impl_->storage, impl_->first, number));
+}
+
+void HashTable::look_up(Items<const std::byte> keys, Items<std::byte> values, std::span<bool> found) const {
+  const size_t count = hashing::count_keys(keys, impl_->first.key_size);
+  hashing::require_items(values, impl_->first.value_size, count, "values");
+  if (!found.empty()) hashing::require_items(Items<std::byte>(found), 1, count, "flags");
+  const std::less<const std::byte*> is_before;
+  if (is_before(keys.bytes.data(), std::to_address(values.bytes.end())) &&
+      is_before(values.bytes.data(), std::to_address(keys.bytes.end())))
+    throw Error(Status::invalid, "the values cannot take the place of the keys");
+  hashing::look_up(impl_->storage, impl_->header(), keys.bytes, values.bytes, found);
+}
+
+void HashTable::scan(const std::function<void(const Entries&)>& visit, uint32_t part, uint32_t parts) const {
+  require(part >= 1 && part <= parts, "a part is numbered from 1 to the number of parts");
+  hashing::scan(impl_->storage, impl_->header(), part - 1, parts, visit);
+}
+
+void HashTable::seal() const {
+  using Step = hashing::Header::Phase;
+  for (hashing::SeenHeader header = impl_->header(); header.phase != Step::kSealed;
+       header = impl_->header()) {
+    try {
+      if (std::exchange(header.phase, Step::kSealing) == Step::kSealing) {
+        try_to_end_round(impl_->storage, header);
+      } else {
+        impl_->storage.replace(header);
+      }
+    } catch (const Error& error) {
+      if (!impl_->storage.is_overtaken(error)) throw;
+    }
+  }
+  impl_->storage.pages().seal();
+}
+
+void HashTable::limit_cache(size_t bytes) const { impl_->own_region().limit_cache(bytes); }
+
+void HashTable::drop() const { impl_->own_region().drop(); }
+
+}  // namespace pagepool

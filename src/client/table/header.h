@@ -1,0 +1,119 @@
+// Where a hash table keeps what. docs/protocol/hash-table.md has the rules. This is a stored format: a
+// checkpoint holds it, so a change needs another magic number.
+#pragma once
+
+#include <array>
+#include <bit>
+
+#include "pagepool/hash_table.hpp"
+
+namespace pagepool::hashing {
+
+/// An array of pages that doubles by taking new ones at the table's end, so that none ever moves.
+struct Area {
+  uint64_t first_size = 0;
+  uint64_t doublings = 0;
+  std::array<uint64_t, 37> starts{};
+
+  [[nodiscard]] uint64_t size() const { return first_size << doublings; }
+  /// The page at `column` within the `row`th stretch of `first_size` pages.
+  [[nodiscard]] uint64_t page(uint64_t row, uint64_t column) const {
+    return starts[std::bit_width(row)] + (row - std::bit_floor(row)) * first_size + column;
+  }
+  [[nodiscard]] uint64_t page(uint64_t index) const { return page(index / first_size, index % first_size); }
+};
+
+/// Where a batch lies in the log. One of a later round is higher, so fetch_max can store it.
+struct BatchAddress {
+  static constexpr unsigned kPageBits = 36;
+  uint64_t word = 0;
+
+  [[nodiscard]] uint64_t round() const { return word >> kPageBits; }
+  [[nodiscard]] uint64_t first_page() const { return word & ((uint64_t{1} << kPageBits) - 1); }
+};
+
+/// A batch begins with one of these for each partition and one for its end. Its records follow.
+struct SliceStart {
+  uint64_t offset : 63;
+  uint64_t has_values : 1;  ///< If not, a record is only a key, whose count rises by 1.
+};
+
+/// How far every bucket of a partition has come. Both only rise.
+struct Mark {
+  uint64_t batches = 0;
+  uint64_t depth = 0;
+};
+
+/// Both only rise.
+struct WriterRecord {
+  uint64_t holder = 0;
+  uint64_t position = 0;
+};
+
+/// The start of page 0, which changes only by conditional writes.
+struct Header {
+  static constexpr uint64_t kMagic = 0x31656c6261747070;  // "pptable1"
+  /// Its first word hands out the work of a merge.
+  static constexpr uint64_t kTicketPage = 1;
+
+  enum class Phase : uint64_t {
+    kOpen,
+    kMerging,  ///< No batch is stored until all are merged, and the log is free again.
+    kSealing,
+    kSealed,
+  };
+
+  /// The next to store a batch first copies this to the writer's record and the list of addresses.
+  struct LastBatch {
+    uint64_t writer = 0;
+    uint64_t position = 0;
+    BatchAddress address;
+  };
+
+  /// Throws `invalid` for a shape that is past the limits.
+  static Header plan(const TableShape& shape);
+  /// Places the areas, once the sizes are set.
+  void lay_out();
+  [[nodiscard]] TableShape shape() const;
+
+  // Each gives a byte's offset in the table.
+  [[nodiscard]] static uint64_t mark_at(uint64_t partition) {
+    return (kTicketPage + 1) * kPageSize + partition * sizeof(Mark);
+  }
+  [[nodiscard]] uint64_t record_at(uint64_t writer) const {
+    return mark_at(partitions) + writer * sizeof(WriterRecord);
+  }
+  /// Batches are numbered from 1, and this one is of the present round.
+  [[nodiscard]] uint64_t address_at(uint64_t batch) const {
+    return record_at(writers) + (batch - earlier_batches - 1) * sizeof(BatchAddress);
+  }
+  [[nodiscard]] uint64_t depth() const { return buckets.doublings; }
+  [[nodiscard]] uint64_t columns_in_partition() const { return buckets.first_size / partitions; }
+
+  uint64_t magic = 0;
+  uint64_t key_size = 0;
+  uint64_t value_size = 0;
+  uint64_t counts = 0;
+  uint64_t writers = 0;
+  uint64_t neighbour_bits = 0;
+  uint64_t expected_keys = 0;
+  uint64_t partitions = 0;
+  uint64_t most_batches = 0;  ///< In a round.
+  uint64_t least_merged = 0;  ///< The log grows until a round has this many pages.
+  uint64_t batch_bytes = 0;   ///< A writer stores a batch once it has gathered so many.
+
+  Phase phase = Phase::kOpen;
+  uint64_t round = 0;
+  uint64_t batches = 0;
+  uint64_t earlier_batches = 0;  ///< Those of earlier rounds, which every bucket has.
+  uint64_t reserved_pages = 0;   ///< Of the log, in this round.
+  uint64_t stored_pages = 0;
+  LastBatch last;
+  uint64_t end = 0;  ///< The table's size in pages.
+  Area buckets;
+  Area log;
+};
+
+static_assert(std::has_unique_object_representations_v<Header> && sizeof(Header) <= kPageSize);
+
+}  // namespace pagepool::hashing

@@ -1,0 +1,102 @@
+#include "client/table/merging.h"
+
+#include "client/table/applier.h"
+#include "client/table/splitting.h"
+
+namespace pagepool::hashing {
+namespace {
+
+/// How many partitions are merged together, so that each round trip carries enough.
+uint64_t partitions_in_share(const Header& header) {
+  constexpr uint64_t kPagesInShare = 512;
+  const uint64_t records = header.stored_pages * kPageSize / header.key_size;
+  const uint64_t pages = header.stored_pages + std::min(records, header.buckets.size()) + 1;
+  return std::clamp<uint64_t>(std::bit_floor(header.partitions * kPagesInShare / pages), 1,
+                              header.partitions);
+}
+
+/// Tickets only spread the tasks out. Once they have gone round, a share that is unfinished is simply done
+/// again, since its task may be dead.
+Partitions take_share(const Storage& storage, const Header& header, const std::vector<uint64_t>& behind) {
+  const uint64_t share = partitions_in_share(header);
+  const uint64_t ticket = storage.run(Request::fetch_add({}, Header::kTicketPage, 0, 1)).previous;
+  auto first = std::ranges::lower_bound(behind, ticket * share % header.partitions);
+  // If the ticket's own share is done, the next that is not would draw every task.
+  if (first == behind.end() || *first / share != ticket % (header.partitions / share))
+    first = std::ranges::lower_bound(behind, behind[scale(mix_bits(ticket), behind.size())] / share * share);
+  return {*first, *std::prev(std::ranges::lower_bound(behind, (*first / share + 1) * share)) + 1};
+}
+
+void raise_marks(const Storage& storage, Partitions partitions, size_t field, uint64_t value) {
+  std::vector<Request> writes;
+  for (uint64_t partition = partitions.first; partition < partitions.end; ++partition)
+    writes.push_back(raise_word(Header::mark_at(partition) + field, value));
+  storage.run(writes);
+}
+
+/// It leaves the marks as they are if it finds that `header` is out of date, or makes it so.
+void try_to_merge(const Storage& storage, Applier& applier, const Header& header, Partitions partitions,
+                  std::span<const Mark> all_marks) {
+  const auto marks = all_marks.subspan(partitions.first, partitions.end - partitions.first);
+  uint64_t depth = std::ranges::min(marks, {}, &Mark::depth).depth;
+  if (depth < header.depth()) {
+    for (; depth < header.depth(); ++depth) split(storage, header, partitions, depth);
+    raise_marks(storage, partitions, offsetof(Mark, depth), depth);
+  }
+
+  const uint64_t merged = std::ranges::min(marks, {}, &Mark::batches).batches;
+  if (merged >= header.batches) return;
+  const std::optional<std::vector<Slice>> slices = find_slices(storage, header, partitions, merged);
+  if (!slices) return;
+  for (std::span<const Slice> left = *slices; !left.empty();) {
+    size_t count = 0;
+    for (uint64_t size = 0;
+         count < std::min(left.size(), Applier::kMostSlices) && size < Applier::kMostBytes;)
+      size += left[count++].size;
+    const Applier::Outcome outcome = applier.apply(header, partitions, left.first(count));
+    if (outcome == Applier::Outcome::kFull) {
+      for (SeenHeader now = storage.header(); now.depth() == header.depth(); now = storage.header())
+        storage.try_to_double(now, &Header::buckets);
+    }
+    if (outcome != Applier::Outcome::kDone) return;
+    left = left.subspan(count);
+  }
+  raise_marks(storage, partitions, offsetof(Mark, batches), header.batches);
+}
+
+}  // namespace
+
+SeenHeader catch_up(const Storage& storage, SeenHeader header,
+                    absl::FunctionRef<bool(uint64_t partition)> wanted) {
+  Applier applier(storage);
+  for (const uint64_t batches = header.batches; header.batches > header.earlier_batches;
+       header = storage.header()) {
+    const auto marks = storage.read<Mark>(Header::mark_at(0), header.partitions);
+    std::vector<uint64_t> behind;
+    for (uint64_t partition = 0; partition < marks.size(); ++partition) {
+      const Mark& mark = marks[partition];
+      if ((mark.batches < batches || mark.depth < header.depth()) && wanted(partition))
+        behind.push_back(partition);
+    }
+    if (behind.empty()) break;
+
+    try {
+      try_to_merge(storage, applier, header, take_share(storage, header, behind), marks);
+    } catch (const Error& error) {
+      if (!storage.is_overtaken(error)) throw;
+    }
+  }
+  return header;
+}
+
+void try_to_end_round(const Storage& storage, const SeenHeader& header) {
+  SeenHeader next = catch_up(storage, header, [](uint64_t /*partition*/) { return true; });
+  if (next.round != header.round) return;
+  next.phase = next.phase == Header::Phase::kSealing ? Header::Phase::kSealed : Header::Phase::kOpen;
+  ++next.round;
+  next.earlier_batches = next.batches;
+  next.reserved_pages = next.stored_pages = 0;
+  storage.replace(next);
+}
+
+}  // namespace pagepool::hashing

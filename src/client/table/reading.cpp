@@ -1,0 +1,150 @@
+#include "client/table/reading.h"
+
+#include "client/table/bucket.h"
+#include "client/table/merging.h"
+#include "client/table/splitting.h"
+
+namespace pagepool::hashing {
+namespace {
+
+constexpr size_t kSearchesAtOnce = 2048;
+
+/// The search for keys that stand side by side and have one hash.
+struct Search {
+  size_t first = 0;
+  size_t end = 0;
+  size_t missing = 0;
+  uint64_t page = 0;
+  size_t line = 0;
+};
+
+/// Reads one line for each search, and again for those that must go on to the next line.
+template <typename Format>
+void search_buckets(const Storage& storage, const Header& header, const Format format, Bytes keys,
+                    MutableBytes values, std::span<bool> found) {
+  const size_t count = keys.size() / format.key_size();
+  const size_t most = std::min(count, kSearchesAtOnce);
+  const auto lines = std::make_unique_for_overwrite<std::byte[]>(most * format.line_size());
+  const Region no_region;
+  std::vector<Search> searches;
+  std::vector<Request> reads;
+  searches.reserve(most);
+  reads.reserve(most);
+
+  const auto is_over = [&](Search& search, std::byte* line) {
+    for (size_t key = search.first; key < search.end; ++key) {
+      const std::byte* value = format.find(line, &keys[key * format.key_size()]);
+      if (value == nullptr) continue;
+      format.copy_value(values.data() + key * format.value_size(), value);
+      if (!found.empty()) found[key] = true;
+      --search.missing;
+    }
+    search.line = format.after(search.line);
+    return search.missing == 0 || !format.is_full(line);
+  };
+  for (size_t key = 0; key < count; searches.clear()) {
+    for (uint64_t last = 0; key < count; ++key) {
+      const uint64_t hash = format.hash(&keys[key * format.key_size()]);
+      if (std::exchange(last, hash) != hash || searches.empty()) {
+        if (searches.size() == most) break;
+        const uint64_t page =
+            header.buckets.page(row_of(hash, header.depth()), scale(hash, header.buckets.first_size));
+        searches.push_back({key, key, 0, page, format.line_of(hash)});
+      }
+      ++searches.back().end;
+      ++searches.back().missing;
+    }
+    for (size_t left = format.lines(); left > 0 && !searches.empty(); --left) {
+      reads.clear();
+      for (const Search& search : searches) {
+        const auto offset = static_cast<uint32_t>(offsetof(Bucket, lines) + search.line * format.line_size());
+        reads.push_back(Request::read_range(no_region, search.page, offset,
+                                            {&lines[reads.size() * format.line_size()], format.line_size()}));
+      }
+      storage.run(reads);
+      size_t kept = 0;
+      for (size_t i = 0; i < searches.size(); ++i) {
+        if (!is_over(searches[i], &lines[i * format.line_size()])) searches[kept++] = searches[i];
+      }
+      searches.resize(kept);
+    }
+  }
+}
+
+}  // namespace
+
+void look_up(const Storage& storage, SeenHeader header, Bytes keys, MutableBytes values,
+             std::span<bool> found) {
+  with_format(header.shape(), [&](const auto format) {
+    std::vector<bool> needed;
+    const auto is_needed = [&](uint64_t partition) -> bool {
+      if (needed.empty()) {
+        needed.resize(header.partitions);
+        for (size_t at = 0; at < keys.size(); at += format.key_size())
+          needed[scale(format.hash(&keys[at]), header.partitions)] = true;
+      }
+      return needed[partition];
+    };
+    // A key leaves its bucket only in a split, and none begins until the header has doubled.
+    for (uint64_t depth = UINT64_MAX; depth != header.depth();) {
+      if (header.phase != Header::Phase::kSealed) header = catch_up(storage, header, is_needed);
+      depth = header.depth();
+      std::fill(values.begin(), values.end(), std::byte{});
+      std::fill(found.begin(), found.end(), false);
+      search_buckets(storage, header, format, keys, values, found);
+      if (header.phase != Header::Phase::kSealed) header = storage.header();
+    }
+  });
+}
+
+// It starts from the first row, and goes on to the children that each bucket had when it was read. So a key
+// is visited once even if buckets split meanwhile.
+void scan(const Storage& storage, SeenHeader header, uint64_t part, uint64_t parts,
+          const std::function<void(const HashTable::Entries&)>& visit) {
+  const auto start_of = [&](uint64_t share) {
+    return static_cast<uint64_t>(static_cast<__uint128_t>(header.buckets.first_size) * share / parts);
+  };
+  const uint64_t first = start_of(part);
+  const uint64_t end = start_of(part + 1);
+  const uint64_t width = header.columns_in_partition();
+  header = catch_up(storage, header, [&](uint64_t partition) {
+    return std::max(partition * width, first) < std::min((partition + 1) * width, end);
+  });
+
+  struct Place {
+    uint64_t row = 0;
+    uint64_t column = 0;
+  };
+  std::vector<Place> waiting;
+  std::vector<Bucket> buckets(kBucketsAtOnce);
+  std::vector<std::byte> keys(kBucketsAtOnce * kPageSize);
+  std::vector<std::byte> values(keys.size());
+  for (uint64_t column = first; column < end || !waiting.empty();) {
+    while (column < end && waiting.size() < kBucketsAtOnce) waiting.push_back({0, column++});
+    const std::vector<Place> places(waiting.end() - std::min<ptrdiff_t>(std::ssize(waiting), kBucketsAtOnce),
+                                    waiting.end());
+    waiting.resize(waiting.size() - places.size());
+    std::vector<Request> reads;
+    for (const Place& place : places) {
+      if (place.row >> header.depth() != 0) header = storage.header();
+      reads.push_back(
+          Request::read({}, header.buckets.page(place.row, place.column), buckets[reads.size()].page()));
+    }
+    storage.run(reads);
+
+    size_t size = 0;
+    for (size_t i = 0; i < places.size(); ++i) {
+      for (uint64_t depth = std::bit_width(places[i].row); depth < buckets[i].depth; ++depth)
+        waiting.push_back({places[i].row + (uint64_t{1} << depth), places[i].column});
+      with_format(header.shape(), [&](const auto format) {
+        format.for_each(buckets[i], [&](const std::byte* key) {
+          std::memcpy(&keys[size * format.key_size()], key, format.key_size());
+          format.copy_value(&values[size++ * format.value_size()], key + format.key_size());
+        });
+      });
+    }
+    if (size > 0) visit({size, keys.data(), values.data()});
+  }
+}
+
+}  // namespace pagepool::hashing

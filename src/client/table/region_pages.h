@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+
+#include "pagepool/hash_table.hpp"
+
+namespace pagepool::hashing {
+
+/// A table's own region, with a client of its own. A lapse of that one's lease concerns nobody else, and a
+/// table's writes do no harm however late they come, so it simply renews.
+class RegionPages final : public PageArray {
+ public:
+  enum class IfMissing : bool { kFail, kCreate };
+
+  RegionPages(std::string_view name, const Options& options, IfMissing if_missing);
+
+  void run(std::span<Request> batch) override;
+  void grow(uint64_t pages) override;
+  void seal() override;
+
+  /// As it was when it was opened.
+  [[nodiscard]] const Region& region() const { return region_; }
+  void limit_cache(size_t bytes) { client_.limit_cache(bytes); }
+  void drop();
+
+ private:
+  /// Makes `call` again after each lapse of the lease.
+  template <typename Call>
+  auto with_lease(const Call& call);
+  /// Also while the pool is `unavailable`, for as long as an access would wait.
+  template <typename Call>
+  auto insist(const Call& call);
+
+  std::chrono::microseconds patience_;
+  Client client_;
+  Region region_;
+  std::atomic<uint64_t> known_pages_ = 0;
+};
+
+}  // namespace pagepool::hashing

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <random>
+
+#include "client/table/storage.h"
+
+namespace pagepool::hashing {
+
+/// One holder of a writer's number. It stores batches, each exactly once and together with its position.
+class Stream {
+ public:
+  /// Takes the number over.
+  Stream(Storage storage, uint32_t number);
+
+  /// The position of the last batch that is known to be stored.
+  [[nodiscard]] uint64_t position() const { return position_; }
+  /// `batch` is whole pages. If this throws, the batch may be stored or not, and must be the next one given.
+  void store(Bytes batch, uint64_t position);
+
+ private:
+  /// Returns the header as it was before the pages were taken.
+  [[nodiscard]] Header reserve(uint64_t pages);
+  void make_room(SeenHeader header) const;
+  /// False if the batch's round has closed without it.
+  [[nodiscard]] bool commit(BatchAddress address, uint64_t pages, uint64_t position);
+  /// The writer's position, as of `header` or later. Throws `conflict` if another has taken the number over.
+  [[nodiscard]] uint64_t look_up_position(const Header& header) const;
+  /// Thousands of tasks may want the header at once.
+  void back_off(unsigned conflicts);
+
+  Storage storage_;
+  uint32_t number_;
+  uint64_t holder_ = 0;
+  uint64_t position_ = 0;
+  std::minstd_rand dice_;
+};
+
+}  // namespace pagepool::hashing

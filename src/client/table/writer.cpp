@@ -1,0 +1,105 @@
+#include "client/table/writer.h"
+
+#include "client/driver.h"
+#include "client/table/bucket.h"
+#include "client/table/items.h"
+
+namespace pagepool {
+
+HashTable::Writer::Impl::~Impl() {
+  if (is_storing_ || std::uncaught_exceptions() > exceptions_) return;
+  const Uncancelled whole;
+  try {
+    flush();
+  } catch (const std::exception&) {  // As if the task had died: a successor goes on from what is stored.
+  }
+}
+
+void HashTable::Writer::Impl::take(Items<const std::byte> keys,
+                                   const std::optional<Items<const std::byte>>& values, uint64_t position) {
+  const size_t count = hashing::count_keys(keys, header_.key_size);
+  if (values) hashing::require_items(*values, header_.value_size, count, "values");
+  if (position <= position_) {
+    throw Error(Status::invalid, fmt::format("the writer has reached position {}, so the next cannot be {}",
+                                             position_, position));
+  }
+  if (is_storing_ || keys_.size() + values_.size() + keys.bytes.size() > header_.batch_bytes) flush();
+
+  // With room for the keys, nothing can fail between the two insertions.
+  keys_.reserve(std::max<size_t>(header_.batch_bytes, keys.bytes.size()));
+  if (values) {
+    const auto one = std::span(hashing::kOne).first(counts() ? header_.value_size : 0);
+    for (const size_t end = keys_.size() / header_.key_size * one.size(); values_.size() < end;)
+      values_.insert(values_.end(), one.begin(), one.end());
+    values_.insert(values_.end(), values->bytes.begin(), values->bytes.end());
+  }
+  keys_.insert(keys_.end(), keys.bytes.begin(), keys.bytes.end());
+  position_ = position;
+}
+
+void HashTable::Writer::Impl::sort_by_partition() {
+  hashing::with_format(header_.shape(), [this, keys = Bytes(keys_), values = Bytes(values_),
+                                         partitions = header_.partitions](const auto format) {
+    const bool has_values = !values.empty();
+    const size_t step = has_values ? format.entry_size() : format.key_size();
+    std::vector<uint64_t> offsets(partitions + 1);
+    uint64_t* const next = offsets.data();
+    for (size_t at = 0; at < keys.size(); at += format.key_size())
+      next[hashing::scale(format.hash(&keys[at]), partitions)] += step;
+
+    std::vector<hashing::SliceStart> starts;
+    uint64_t end = offsets.size() * sizeof(hashing::SliceStart);
+    for (uint64_t& offset : offsets) {
+      starts.push_back({end, has_values});
+      end += std::exchange(offset, end);
+    }
+    batch_.resize((end + kPageSize - 1) / kPageSize * kPageSize);
+    std::byte* const batch = batch_.data();
+    std::ranges::copy(std::as_bytes(std::span(starts)), batch);
+
+    for (size_t at = 0, value = 0; at < keys.size(); at += format.key_size(), value += format.value_size()) {
+      uint64_t& offset = next[hashing::scale(format.hash(&keys[at]), partitions)];
+      std::byte* const record = batch + std::exchange(offset, offset + step);
+      std::memcpy(record, &keys[at], format.key_size());
+      if (has_values)
+        format.copy_value(record + format.key_size(),
+                          value < values.size() ? &values[value] : hashing::kOne.data());
+    }
+  });
+}
+
+void HashTable::Writer::Impl::flush() {
+  if (position_ == stream_.position()) return;
+  if (!is_storing_) sort_by_partition();
+  is_storing_ = true;
+  stream_.store(batch_, position_);
+  is_storing_ = false;
+  keys_.clear();
+  values_.clear();
+}
+
+HashTable::Writer::Writer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+HashTable::Writer::Writer(Writer&& other) noexcept = default;
+HashTable::Writer::~Writer() = default;
+
+uint64_t HashTable::Writer::position() const { return impl_->position(); }
+
+void HashTable::Writer::add(Items<const std::byte> keys, uint64_t position) {
+  if (!impl_->counts()) throw Error(Status::invalid, "a table of values takes insert(), not add()");
+  impl_->take(keys, std::nullopt, position);
+}
+
+void HashTable::Writer::add(Items<const std::byte> keys, Items<const std::byte> amounts, uint64_t position) {
+  if (!impl_->counts()) throw Error(Status::invalid, "a table of values takes insert(), not add()");
+  impl_->take(keys, amounts, position);
+}
+
+void HashTable::Writer::insert(Items<const std::byte> keys, Items<const std::byte> values,
+                               uint64_t position) {
+  if (impl_->counts()) throw Error(Status::invalid, "a table of counts takes add(), not insert()");
+  impl_->take(keys, values, position);
+}
+
+void HashTable::Writer::flush() { impl_->flush(); }
+
+}  // namespace pagepool

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "client/table/stream.h"
+
+namespace pagepool {
+
+/// Gathers a task's calls into batches that are sorted by partition.
+class HashTable::Writer::Impl {
+ public:
+  Impl(hashing::Storage storage, const hashing::Header& header, uint32_t number)
+      : header_(header), stream_(std::move(storage), number), position_(stream_.position()) {}
+  ~Impl();
+
+  [[nodiscard]] uint64_t position() const { return position_; }
+  [[nodiscard]] bool counts() const { return header_.counts != 0; }
+  /// Without `values`, each key's is 1.
+  void take(Items<const std::byte> keys, const std::optional<Items<const std::byte>>& values,
+            uint64_t position);
+  void flush();
+
+ private:
+  void sort_by_partition();
+
+  hashing::Header header_;  ///< Only for what never changes.
+  hashing::Stream stream_;
+  uint64_t position_;
+  std::vector<std::byte> keys_;
+  std::vector<std::byte> values_;  ///< Of the first keys. Those of the rest are 1.
+  std::vector<std::byte> batch_;
+  bool is_storing_ = false;  ///< `batch_` may be stored already, so nothing can join it.
+  int exceptions_ = std::uncaught_exceptions();
+};
+
+}  // namespace pagepool

@@ -1,0 +1,88 @@
+"""Hash tables on a real pool, from Python and the example."""
+
+import gzip
+
+import numpy
+import pytest
+
+import pagepool
+from examples.demo.ecoli import compare_with_jellyfish
+from examples.demo.programs import run
+
+
+@pytest.fixture
+def create(pool, request):
+    return lambda **shape: pagepool.HashTable.create(request.node.name, config=pool.config, **shape)
+
+
+def test_a_table_grows_under_a_reader_and_a_successor(create, pool):
+    keys = numpy.random.default_rng(1).integers(0, 200_000, 600_000, dtype="u8")
+    with pool.agent():
+        reader, first = create(), create().writer(7)
+        first.add(keys[:1000], position=1000)
+        first.flush()
+        first.add(keys[1000:2000], position=2000)
+        with create().writer(7) as second:
+            second.add(keys[second.position:], position=len(keys))
+        with pytest.raises(pagepool.Conflict):
+            first.flush()
+        create().seal()
+
+        distinct, counts = numpy.unique(keys, return_counts=True)
+        assert (reader.look_up(distinct) == counts).all()
+        found, values = map(numpy.concatenate, zip(*(reader.scan(part, 3) for part in (1, 2, 3))))
+        assert (numpy.sort(found) == distinct).all() and (values[found.argsort()] == counts).all()
+
+
+def test_long_keys_and_values_of_any_dtype(create):
+    table = create(key_size=32, value_size=4, counts=False)
+    keys = numpy.arange(24, dtype="u8").reshape(6, 4)
+    with table.writer(0) as writer:
+        writer.insert(keys[::2], numpy.array([0.5, -1, 0], "f4"), position=1)
+    assert table.look_up(keys).view("f4").tolist() == [0.5, 0, -1, 0, 0, 0]
+    assert table.contains(keys).tolist() == [True, False] * 3
+    assert table.contains(table.scan()[0]).all() and table.contains([keys[0].tobytes()]).all()
+
+
+def test_a_set_has_no_values(create):
+    table = create(key_size=3, value_size=0, counts=False)
+    assert len(table.scan()[0]) == 0
+    with table.writer(0) as writer:
+        writer.insert([b"ACG", b"ACG"], position=1)
+    assert table.scan()[0].tolist() == [b"ACG"]
+
+
+def test_integers_mean_the_same_in_any_form_and_other_things_are_refused(create):
+    table = create()
+    writer = table.writer(0)
+    forms = [[5], range(5, 6), numpy.array([5], "i2"), numpy.array([5], ">u8"), []]
+    for position, keys in enumerate(forms, 1):
+        writer.add(keys, keys, position=position)
+    for keys, amounts in [([1.5], None), ([-1], None), (numpy.ones(1), None), (5, None), ([5], [1, 1]),
+                          (numpy.ones((2, 2), "u8"), None), ([5], numpy.array([-1])), ([5], numpy.ones(1)),
+                          (numpy.ma.array([5], mask=True), None)]:
+        with pytest.raises(pagepool.Invalid):
+            writer.add(keys, amounts, position=9)
+    writer.flush()
+    assert table.look_up([5, 2**64 - 1]).tolist() == [20, 0]
+
+
+def test_a_region_that_is_no_table_is_left_alone(create, pool, request):
+    with pagepool.Client(pool.config, timeout=30) as client:
+        region = client.create_region(request.node.name, 2)
+        with pytest.raises(pagepool.Exists):
+            create()
+        assert region.read(0, bytearray(4096)) == 0
+
+
+def test_the_example_counts_as_jellyfish_does_however_often_it_runs(workshop, pool, tmp_path):
+    reads, counts = tmp_path / "reads.fq", tmp_path / "our.counts"
+    packed = workshop.example("bowtie2-examples", "reads_1.fq.gz")
+    reads.write_bytes(gzip.decompress(packed.read_bytes()))
+    for rank in (0, 1, 0):
+        run("env", f"PAGEPOOL_CONFIG={pool.config}", workshop.build / "count_kmers", reads, rank, 2)
+    keys, values = pagepool.HashTable.open("kmers", config=pool.config).scan()
+    letters = numpy.frombuffer(b"ACGT", "u1")[keys.view("i8")[:, None] >> numpy.arange(60, -1, -2) & 3]
+    kmers = letters.view("S31")[:, 0]
+    counts.write_bytes(b"".join(b"%s %d\n" % entry for entry in zip(kmers.tolist(), values.tolist())))
+    compare_with_jellyfish(reads, counts)

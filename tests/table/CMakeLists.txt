@@ -1,0 +1,1 @@
+pagepool_test(table pagepool_client)

@@ -1,0 +1,117 @@
+#include <numeric>
+#include <random>
+
+#include "client/table/bucket.h"
+#include "tests/table/fake_pages.h"
+
+namespace pagepool {
+namespace {
+
+using testing::ElementsAre;
+using Numbers = std::vector<uint64_t>;
+
+struct TableCalls : testing::Test {
+  HashTable create(const TableShape& shape = {}) { return HashTable::create(pages_of(region), shape); }
+
+  FakeRegion region;
+};
+
+TEST_F(TableCalls, ATableThatIsFarTooSmallGrowsAndIsScannedInAnyNumberOfParts) {
+  const HashTable table = create({.neighbour_bits = 2, .expected_keys = 10});
+  Numbers keys(100'000);
+  std::iota(keys.begin(), keys.end(), 0);
+  table.writer(0).add(keys, keys, 1);
+  Numbers counts(keys.size());
+  table.look_up(keys, counts);
+  EXPECT_TRUE(counts == keys);
+  for (const uint32_t parts : {7, 300}) EXPECT_EQ(counts_in(table, parts).size(), keys.size());
+}
+
+TEST_F(TableCalls, KeysAndValuesOfEverySizeKeepTheLastValue) {
+  std::mt19937 dice(1);
+  for (uint32_t key_size = 1; key_size <= 32; ++key_size) {
+    region = {};
+    const uint32_t value_size = key_size * 7 % 34 % 33;
+    const HashTable table = create({key_size, value_size, false});
+    HashTable::Writer writer = table.writer(0);
+    std::map<std::string, std::string> expected;
+    for (uint64_t position = 1; position <= 300; ++position) {
+      std::string key(key_size, 0);
+      const size_t changed = dice() % key_size;
+      key[changed] = static_cast<char>(dice() % 8);
+      writer.insert(key, expected[key] = std::string(value_size, static_cast<char>(dice() % 4)), position);
+      if (position % 100 == 0) writer.flush();
+    }
+    std::string keys;
+    std::string values;
+    for (const auto& [key, value] : expected) keys += key, values += value;
+    std::string found(values.size() + value_size, 'x');
+    std::array<bool, 301> flags{};
+    table.look_up(keys + std::string(key_size, 9), found, std::span(flags).first(expected.size() + 1));
+    EXPECT_EQ(found, values + std::string(value_size, 0)) << key_size;
+    EXPECT_EQ(std::ranges::find(flags, false) - flags.begin(), expected.size()) << key_size;
+  }
+}
+
+TEST_F(TableCalls, AmountsMixWithOnesAndACountStopsAtItsHighest) {
+  const HashTable table = create({.value_size = 4});
+  HashTable::Writer writer = table.writer(0);
+  writer.add(Numbers{0, 1}, 1);
+  writer.add(Numbers{0, 1}, std::vector<uint32_t>{5, UINT32_MAX}, 2);
+  writer.add(Numbers{0, 1, 2}, 3);
+  writer.flush();
+  std::vector<uint32_t> counts(4, 9);
+  table.look_up(Numbers{0, 1, 2, 3}, counts);
+  EXPECT_THAT(counts, ElementsAre(7, UINT32_MAX, 1, 0));
+}
+
+TEST_F(TableCalls, ASealedTableRefusesWhatWasNotFlushedAndStillTellsPositions) {
+  const HashTable table = create();
+  HashTable::Writer writer = table.writer(3);
+  writer.add(Numbers{}, 5);
+  writer.flush();
+  writer.add(Numbers{1}, 6);
+  table.seal();
+  EXPECT_EQ(status_of([&] { writer.flush(); }), Status::sealed);
+  EXPECT_EQ(create().writer(3).position(), 5);
+}
+
+TEST_F(TableCalls, MistakesAreRefused) {
+  EXPECT_EQ(status_of([&] { HashTable::open(pages_of(region)); }), Status::no_region);
+  for (const TableShape& shape : {TableShape{0},
+                                  {33},
+                                  {8, 2},
+                                  {8, 33, false},
+                                  {.writers = 0},
+                                  {.neighbour_bits = 5},
+                                  {.expected_keys = UINT64_MAX}})
+    EXPECT_EQ(status_of([&] { create(shape); }), Status::invalid);
+  const HashTable table = create();
+  EXPECT_EQ(status_of([&] { create({.key_size = 16}); }), Status::exists);
+
+  HashTable::Writer writer = table.writer(0);
+  Numbers two(2);
+  const std::vector<std::function<void()>> mistakes{[&] { std::ignore = table.writer(4096); },
+                                                    [&] { writer.add(two, 0); },
+                                                    [&] { writer.add(std::vector<uint32_t>(2), 1); },
+                                                    [&] { writer.add(std::string(9, 'A'), 1); },
+                                                    [&] { writer.add(two, Numbers{1}, 1); },
+                                                    [&] { writer.insert(two, two, 1); },
+                                                    [&] { table.look_up(Numbers{1}, two); },
+                                                    [&] { table.look_up(two, two); },
+                                                    [&] { table.scan({}, 0, 2); }};
+  for (const auto& mistake : mistakes) EXPECT_EQ(status_of(mistake), Status::invalid);
+  EXPECT_EQ(writer.position(), 0);
+}
+
+// Checkpoints hold tables, so these must not change.
+TEST(TableFormat, IsPinned) {
+  const LongKey key{1, 2, 3, 4};
+  const hashing::BucketFormat<> format({.key_size = 20});
+  const uint64_t hash = format.hash(reinterpret_cast<const std::byte*>(key.data()));
+  EXPECT_THAT((Numbers{hash, format.line_of(hash), format.line_size(), sizeof(hashing::Header)}),
+              ElementsAre(6455851707495970801, 20, 192, 792));
+}
+
+}  // namespace
+}  // namespace pagepool
