@@ -128,7 +128,6 @@ std::vector<std::string> find_contigs(const Assembly& assembly, Memory& table, c
   // Paths differ in length, so the queue needs several chunks for each worker to even them out.
   constexpr uint64_t kChunksPerWorker = 4;
   const auto start = Clock::now();
-  table.seal();
   const Walk plan = Walk::plan(job, job.thresholds, assembly.workers * kChunksPerWorker);
   const std::unique_ptr<Memory> results =
       allocate(assembly, Walk::region_for(table.region().name), plan.pages());
@@ -201,8 +200,7 @@ std::string region_name(const Assembly& assembly) {
   return fmt::format("assemble-{:x}", std::hash<std::string>()(inside));
 }
 
-/// Each chunk changes nearly every page of the table, so few are fastest. A worker takes 8 bytes for each
-/// base.
+/// A worker holds the bases of its chunk.
 uint64_t chunks_for(const Assembly& assembly, uint64_t bases) {
   constexpr uint64_t kMostBasesInChunk = uint64_t{16} << 20U;
   const uint64_t fewest = bases / (kMostBasesInChunk * assembly.workers) + 1;
@@ -218,6 +216,7 @@ Thresholds given_or(const Assembly& assembly, Thresholds otherwise) {
 std::unique_ptr<Memory> resume(const Assembly& assembly) {
   catch_interruptions();
   auto memory = std::make_unique<PoolMemory>(assembly.config, region_name(assembly), assembly.restore_folder);
+  Job::convert(*memory);
   Job job = Job::find(*memory);
   job.thresholds = given_or(assembly, job.thresholds);
   if (job.thresholds.min_count == 0 || job.thresholds.min_length == 0) {
@@ -254,7 +253,7 @@ void assemble(const Assembly& assembly) {
       assembly.restore_folder.empty() ? begin(assembly, std::move(bases)) : resume(assembly);
   refuse_another_jobs_folder(assembly);  // Only now does the region's name keep other jobs out of it.
   const Job job = Job::find(*memory);
-  fmt::print(stderr, "{} pages of reads and {} of table in {}\n", job.read_pages, job.table_pages,
+  fmt::print(stderr, "{} pages of reads in {}\n", job.read_pages,
              assembly.local ? "local memory" : "region " + memory->region().name);
   count(assembly, *memory, job);
 

@@ -26,7 +26,7 @@ void add_circles(Memory& table, const Job& job, Thresholds thresholds, std::vect
     for_each_kmer(bases, job.k, [&](Strand strand) { used.insert(strand.canonical()); });
   };
   std::ranges::for_each(contigs, mark);
-  Graph graph(table, job, thresholds.min_count);
+  Graph graph(open_table(table, job), job, thresholds.min_count);
   scan_table(table, job, [&](Kmer kmer, uint32_t count) {
     if (count < thresholds.min_count || used.contains(kmer)) return;
     const Strand seed = Strand::of(kmer, job.k);
@@ -46,7 +46,8 @@ void Findings::add(Findings other) {
   std::ranges::move(other.contigs, std::back_inserter(contigs));
 }
 
-Findings find_paths(Memory& table, const Job& job, Thresholds thresholds, uint64_t first, uint64_t count) {
+Findings find_paths(const HashTable& table, const Job& job, Thresholds thresholds, uint64_t part,
+                    uint64_t parts) {
   Findings found;
   Graph graph(table, job, thresholds.min_count);
   std::vector<Strand> batch;
@@ -58,16 +59,11 @@ Findings find_paths(Memory& table, const Job& job, Thresholds thresholds, uint64
     }
     batch.clear();
   };
-  scan_buckets(table, job, first, count, [&](const Bucket& bucket) {
-    for (const Line& line : bucket.lines) {
-      found.totals.distinct += line.size;
-      for (uint32_t at = 0; at < line.size; ++at) {
-        if (line.counts.at(at) < thresholds.min_count) continue;
-        ++found.totals.trusted;
-        const Strand strand = Strand::of(line.kmers.at(at), job.k);
-        batch.insert(batch.end(), {strand, strand.flipped()});
-      }
-    }
+  scan_part(table, job, part, parts, [&](Strand strand, uint32_t count) {
+    ++found.totals.distinct;
+    if (count < thresholds.min_count) return;
+    ++found.totals.trusted;
+    batch.insert(batch.end(), {strand, strand.flipped()});
     if (batch.size() >= kBatchStrands) find_starts();
   });
   find_starts();

@@ -6,6 +6,7 @@
 
 #include "job.h"
 #include "memory.h"
+#include "pagepool/hash_table.hpp"
 
 namespace pagepool::assembler {
 
@@ -23,10 +24,10 @@ struct Findings {
   void add(Findings other);
 };
 
-/// Walks the paths that have an end in one of `count` buckets from `first`. Each path belongs to one of its
+/// Walks the paths that have an end in share `part`, from 0, of `parts`. Each path belongs to one of its
 /// two ends, so calls that share out the table find each once.
-[[nodiscard]] Findings find_paths(Memory& table, const Job& job, Thresholds thresholds, uint64_t first,
-                                  uint64_t count);
+[[nodiscard]] Findings find_paths(const HashTable& table, const Job& job, Thresholds thresholds,
+                                  uint64_t part, uint64_t parts);
 
 /// Takes the paths of the whole table, adds the circles, which have no end, and puts the longest first.
 [[nodiscard]] std::vector<std::string> complete_contigs(Memory& table, const Job& job, Thresholds thresholds,

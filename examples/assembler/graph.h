@@ -1,23 +1,21 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "bucket.h"
-#include "memory.h"
+#include "table.h"
 
 namespace pagepool::assembler {
 
 /// The de Bruijn graph of the k-mers that were seen often enough to trust. It is the finished table itself,
-/// read a line at a time, so any number of workers can walk it without a copy of their own.
+/// so any number of workers can walk it without a copy of their own.
 class Graph {
  public:
-  Graph(Memory& table, const Job& job, uint32_t min_count)
-      : table_(table), job_(job), min_count_(min_count) {}
+  Graph(HashTable table, const Job& job, uint32_t min_count)
+      : table_(std::move(table)), job_(job), min_count_(min_count) {}
 
   /// The k-mer after each of `from`, where that step is the only one both forwards and backwards.
   /// These steps join the k-mers into paths and circles, and no k-mer is in two of them.
@@ -26,24 +24,15 @@ class Graph {
   [[nodiscard]] std::vector<std::string> walks(std::span<const Strand> starts);
 
  private:
-  /// The look-up of the four k-mers that can follow one.
-  struct Search {
-    std::array<Kmer, 4> wanted;
-    std::array<uint32_t, 4> counts;
-    Home home;
-  };
+  /// Of the four k-mers whose counts begin at `first`.
+  [[nodiscard]] std::optional<uint64_t> only_base(size_t first) const;
 
-  void add_search(Strand from);
-  void run_searches();
-  [[nodiscard]] std::optional<uint64_t> only_base(const Search& search) const;
-
-  Memory& table_;
+  HashTable table_;
   Job job_;
   uint32_t min_count_;
   // Kept between calls, which are many and small at the end of a long walk.
-  std::vector<Search> searches_;
-  std::vector<Line> lines_;
-  std::vector<Request> reads_;
+  std::vector<uint64_t> keys_;
+  std::vector<uint32_t> counts_;
 };
 
 }  // namespace pagepool::assembler

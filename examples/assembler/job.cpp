@@ -1,19 +1,16 @@
 #include "job.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
-#include <cmath>
 #include <stdexcept>
 
-#include "bucket.h"
-#include "kmer.h"
+#include "table.h"
 
 namespace pagepool::assembler {
 namespace {
 
-constexpr uint64_t kMagic = 0x33626d6573736170;
+constexpr uint64_t kMagic = 0x34626d6573736170;
+/// Of release 0.3.0.
+constexpr uint64_t kEarlierMagic = 0x33626d6573736170;
 /// Release 0.2.0's description ends before the thresholds.
 constexpr uint64_t kShortMagic = 0x32626d6573736170;
 
@@ -26,37 +23,12 @@ struct alignas(kPageSize) Description {
   uint64_t claimant = 0;
 };
 
-/// Enough that a full bucket is eight standard deviations away, so the table needs no overflow pages.
-/// It goes by a sample of the k-mers' middles, because up to 16 k-mers share one and so share a bucket.
-uint64_t table_pages_for(std::string_view bases, unsigned k) {
-  constexpr uint64_t kOneIn = 64;
-  absl::flat_hash_map<Kmer, absl::flat_hash_set<Kmer>> sample;
-  for_each_kmer(bases, k, [&](Strand strand) {
-    if (hash(strand.middle(k)) % kOneIn == 0) sample[strand.middle(k)].insert(strand.canonical());
-  });
-  // One largest group is added, so that a small sample errs on the safe side.
-  double kmers = 16;
-  double squares = kmers * kmers;
-  for (const auto& [middle, group] : sample) {
-    kmers += static_cast<double>(group.size());
-    squares += static_cast<double>(group.size() * group.size());
-  }
-  const double most_kmers = kOneIn * (kmers + 4 * std::sqrt(squares));
-  // A bucket with a mean load of m has a variance of m * group. This solves m + 8 deviations = capacity.
-  const double group = squares / kmers;
-  const double load = std::pow(std::sqrt(16 * group + Bucket::kCapacity) - 4 * std::sqrt(group), 2);
-  return static_cast<uint64_t>(most_kmers / load) + 1;
-}
-
 }  // namespace
 
 Job Job::plan(std::string_view bases, unsigned k, uint64_t chunks) {
   const uint64_t read_pages = bases.size() / kPageSize + 1;
   chunks = std::clamp<uint64_t>(chunks, 1, kMaxChunks);
-  return {.k = k,
-          .read_pages = read_pages,
-          .chunk_pages = (read_pages + chunks - 1) / chunks,
-          .table_pages = table_pages_for(bases, k)};
+  return {.k = k, .read_pages = read_pages, .chunk_pages = (read_pages + chunks - 1) / chunks};
 }
 
 Job Job::find(Memory& memory) {
@@ -65,10 +37,23 @@ Job Job::find(Memory& memory) {
   if (description.magic == kShortMagic) {
     description.job.thresholds = {0, 0};
     description.job.inputs = {};
-  } else if (description.magic != kMagic) {
+  } else if (description.magic != kMagic && description.magic != kEarlierMagic) {
     throw std::runtime_error(memory.region().name + " holds no assembly job");
   }
   return description.job;
+}
+
+void Job::convert(Memory& memory) {
+  Description description;
+  memory.load(0, std::span(&description, 1));
+  if (description.magic == kMagic) return;
+  const Job job = find(memory);
+  std::string bases(job.read_pages * kPageSize, kGap);
+  memory.load(kFirstReadPage, std::span(bases));
+  make_table(memory, job, bases);
+  const std::vector<std::byte> zeros(kPageSize);
+  memory.store(kQueuePage, std::span(zeros));
+  job.describe(memory);
 }
 
 bool Job::claim(Memory& memory, uint64_t claimant) {
@@ -88,6 +73,7 @@ bool Job::claim(Memory& memory, uint64_t claimant) {
 void Job::start(Memory& memory, std::string bases) const {
   bases.resize(read_pages * kPageSize, kGap);
   memory.store(kFirstReadPage, std::span(bases));
+  make_table(memory, *this, bases);
   describe(memory);
 }
 

@@ -26,18 +26,20 @@ struct Job {
   unsigned k = 0;
   uint64_t read_pages = 0;
   uint64_t chunk_pages = 0;
-  uint64_t table_pages = 0;
+  uint64_t unused_pages = 0;        ///< Where an earlier release had a table of its own.
   Thresholds thresholds;            ///< Zeros if release 0.2.0 saved the job.
   std::array<char, 1024> inputs{};  ///< The names of the files of reads, or as much of them as fits.
 
-  /// Sizes the table for `bases`, and cuts them into about `chunks` chunks.
+  /// Cuts `bases` into about `chunks` chunks.
   static Job plan(std::string_view bases, unsigned k, uint64_t chunks);
   /// The job that start() has put in `memory`.
   static Job find(Memory& memory);
+  /// If an earlier release saved the job, gives it an empty table and a full queue.
+  static void convert(Memory& memory);
   /// Of all who have restored a job to the same `memory`, it is true for one.
   [[nodiscard]] static bool claim(Memory& memory, uint64_t claimant);
 
-  /// Writes the reads and this description to `memory`, which has pages() pages of zeros.
+  /// Writes the reads, an empty table and this description to `memory`, which has pages() pages of zeros.
   void start(Memory& memory, std::string bases) const;
   /// Writes only this description.
   void describe(Memory& memory) const;
@@ -45,8 +47,9 @@ struct Job {
   [[nodiscard]] std::string load_chunk(Memory& memory, uint64_t chunk) const;
 
   [[nodiscard]] uint64_t chunks() const { return (read_pages + chunk_pages - 1) / chunk_pages; }
-  [[nodiscard]] uint64_t first_table_page() const { return kFirstReadPage + read_pages; }
-  [[nodiscard]] uint64_t pages() const { return first_table_page() + table_pages; }
+  [[nodiscard]] uint64_t first_table_page() const { return kFirstReadPage + read_pages + unused_pages; }
+  /// At first. The table makes the memory grow.
+  [[nodiscard]] uint64_t pages() const { return first_table_page() + 1; }
 };
 
 }  // namespace pagepool::assembler

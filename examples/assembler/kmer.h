@@ -13,6 +13,7 @@ using Kmer = uint64_t;
 inline constexpr std::string_view kBases = "ACGT";
 /// Stands between reads, and for any base that is not known. No k-mer spans it.
 inline constexpr char kGap = 'N';
+inline constexpr unsigned kEndBits = 4;
 
 /// A k-mer read along one strand, together with its reverse complement.
 struct Strand {
@@ -34,10 +35,17 @@ struct Strand {
   [[nodiscard]] Strand flipped() const { return {reverse, forward}; }
   /// The one name that both strands share.
   [[nodiscard]] Kmer canonical() const { return std::min(forward, reverse); }
-  /// The same for all of it but its first and last base.
-  [[nodiscard]] Kmer middle(unsigned k) const {
-    const Kmer mask = (Kmer{1} << (2 * k - 4)) - 1;
-    return std::min((forward >> 2U) & mask, (reverse >> 2U) & mask);
+  /// Another, for the table: its middle, and then its first and last base in the low kEndBits. So the four
+  /// k-mers that can follow another differ only there.
+  [[nodiscard]] uint64_t key(unsigned k) const {
+    const auto rearranged = [k](Kmer kmer) {
+      const Kmer middle = (kmer >> 2U) & ((Kmer{1} << (2 * k - 4)) - 1);
+      return middle << kEndBits | (kmer >> (2 * k - 2)) << 2U | (kmer & 3U);
+    };
+    return std::min(rearranged(forward), rearranged(reverse));
+  }
+  static Strand of_key(uint64_t key, unsigned k) {
+    return of(((key >> 2U) & 3U) << (2 * k - 2) | (key >> kEndBits) << 2U | (key & 3U), k);
   }
 };
 

@@ -44,7 +44,7 @@ int run(int argc, char** argv) {
       ->check(CLI::Range(1, 1 << 30));
   app.add_option("--workers", assembly.workers, "How many count at once")->check(CLI::Range(1, 256));
   app.add_option("--chunks-per-worker", assembly.chunks_per_worker,
-                 "More take less memory and more accesses (default: one for each 16 M bases)")
+                 "More take less memory (default: one for each 16 M bases)")
       ->default_str("")
       ->check(CLI::Range(1, 511));
   app.add_option("--rest-ms", assembly.rest_ms,

@@ -19,6 +19,8 @@ class Memory {
   /// Runs the requests, or throws if the job cannot go on. A status other than `ok` and `conflict` means
   /// that the outcome is unknown for good: a write has landed, never will, or lands later.
   virtual void run(std::span<Request> batch) = 0;
+  /// Adds pages of zeros, unless it has `pages` already.
+  virtual void grow(uint64_t pages) = 0;
   /// Ends all writing, after which reads are cheap.
   virtual void seal() = 0;
 

@@ -93,6 +93,10 @@ PoolMemory::~PoolMemory() {
   }
 }
 
+void PoolMemory::grow(uint64_t pages) {
+  if (pages > region_.pages) region_ = through_pauses(client_, [&] { return client_.grow(region_, pages); });
+}
+
 void PoolMemory::seal() {
   through_pauses(client_, [&] { client_.seal(region_); });
 }
@@ -111,16 +115,16 @@ bool PoolMemory::save(const std::string& folder) {
 
 void PoolMemory::run(std::span<Request> batch) {
   if (!is_claiming_) throw_if_interrupted();
-  if (client_.run(batch)) return;
+  if (client_.run_anew(batch)) return;
   bool expired = false;
   for (const Request& request : batch) {
     if (request.status == Status::lease_expired) {
       expired = true;
-    } else if (!request.ok() && request.status != Status::conflict) {
+    } else if (!request.finished() && !expired) {
       throw Error(request.status, fmt::format("{}: {}", region_.name, client_.explain(request)));
     }
   }
-  // Somebody may have taken over our chunk meanwhile. That is harmless: each page takes a chunk once.
+  // Somebody may have taken over our chunk meanwhile. That is harmless: the table then refuses our batch.
   if (expired) renew(client_);
 }
 

@@ -20,6 +20,7 @@ class PoolMemory : public Memory {
 
   [[nodiscard]] const Region& region() const override { return region_; }
   void run(std::span<Request> batch) override;
+  void grow(uint64_t pages) override;
   void seal() override;
   /// False if somebody wrote the region meanwhile. The folder then keeps its last checkpoint.
   [[nodiscard]] bool save(const std::string& folder);

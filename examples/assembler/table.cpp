@@ -1,111 +1,97 @@
 #include "table.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
-#include <numeric>
 #include <vector>
 
 namespace pagepool::assembler {
 namespace {
 
-constexpr size_t kBatchPages = 128;
+/// The table follows the reads in the job's one region, so that a checkpoint has both.
+class TablePages final : public PageArray {
+ public:
+  TablePages(Memory& memory, const Job& job) : memory_(memory), first_(job.first_table_page()) {}
 
-/// What one chunk adds to one page of the table.
-struct Update {
-  uint64_t page = 0;
-  std::span<const Kmer> kmers;
+  void run(std::span<Request> batch) override {
+    for (const uint32_t region = memory_.region().id; Request & request : batch) {
+      request.region = region;
+      request.page += first_;
+    }
+    memory_.run(batch);
+    for (Request& request : batch) request.page -= first_;
+  }
+  void grow(uint64_t pages) override { memory_.grow(first_ + pages); }
+  void seal() override { memory_.seal(); }
+
+ private:
+  Memory& memory_;
+  uint64_t first_;
 };
 
-/// Sorts the k-mers of `bases` into `kmers` by bucket, and returns the updates, which point there.
-std::vector<Update> group_by_bucket(const Job& job, std::string_view bases, std::vector<Kmer>& kmers) {
-  std::vector<size_t> bounds(job.table_pages + 1);
-  for_each_kmer(bases, job.k, [&](Strand strand) { ++bounds[Home::of(strand, job).bucket]; });
-  std::partial_sum(bounds.begin(), bounds.end(), bounds.begin());
-  kmers.resize(bounds.back());
-  for_each_kmer(bases, job.k,
-                [&](Strand strand) { kmers[--bounds[Home::of(strand, job).bucket]] = strand.canonical(); });
-
-  std::vector<Update> updates;
-  for (uint64_t bucket = 0; bucket < job.table_pages; ++bucket) {
-    const auto group = std::span(kmers).subspan(bounds[bucket], bounds[bucket + 1] - bounds[bucket]);
-    if (!group.empty()) updates.push_back({job.first_table_page() + bucket, group});
-  }
-  return updates;
-}
-
-/// Reads, changes and conditionally writes the pages of `updates`. Adds those not known to be done to
-/// `again`.
-void try_updates(Memory& memory, const Job& job, uint64_t chunk, std::span<const Update> updates,
-                 std::span<Bucket> buckets, std::vector<Update>& again) {
-  std::vector<Request> reads;
-  for (size_t i = 0; i < updates.size(); ++i) {
-    reads.push_back(Request::read(memory.region(), updates[i].page, buckets[i].page()));
-  }
-  memory.run(reads);
-
-  std::vector<Request> writes;
-  std::vector<Update> written;
-  for (size_t i = 0; i < updates.size(); ++i) {
-    if (!reads[i].ok()) {
-      again.push_back(updates[i]);
-    } else if (!buckets[i].chunks.test(chunk)) {
-      // If an earlier attempt is still on its way, it names the same version, so only one of the two lands.
-      buckets[i].chunks.set(chunk);
-      for (const Kmer kmer : updates[i].kmers)
-        buckets[i].add(kmer, Home::of(Strand::of(kmer, job.k), job).line);
-      writes.push_back(
-          Request::write_if(memory.region(), updates[i].page, buckets[i].page(), reads[i].version));
-      written.push_back(updates[i]);
-    }
-  }
-  memory.run(writes);
-
-  for (size_t i = 0; i < writes.size(); ++i) {
-    if (!writes[i].ok()) again.push_back(written[i]);
-  }
+uint64_t estimate_distinct_kmers(std::string_view bases, unsigned k) {
+  constexpr uint64_t kOneIn = 256;
+  absl::flat_hash_set<Kmer> sample;
+  for_each_kmer(bases, k, [&](Strand strand) {
+    if (hash(strand.canonical()) % kOneIn == 0) sample.insert(strand.canonical());
+  });
+  return kOneIn * sample.size();
 }
 
 }  // namespace
 
-void count_chunk(Memory& memory, const Job& job, uint64_t chunk) {
-  std::vector<Kmer> kmers;
-  std::vector<Update> updates = group_by_bucket(job, job.load_chunk(memory, chunk), kmers);
-  if (updates.empty()) return;
-  // Workers that went through the table in step would conflict, so each starts somewhere else. They keep
-  // the pages in order, which sends a batch to one server and not to all.
-  std::rotate(updates.begin(), updates.begin() + static_cast<ptrdiff_t>(hash(chunk) % updates.size()),
-              updates.end());
+void make_table(Memory& memory, const Job& job, std::string_view bases) {
+  HashTable::create(std::make_shared<TablePages>(memory, job),
+                    {.value_size = sizeof(uint32_t),
+                     .writers = kMaxChunks,
+                     .neighbour_bits = kEndBits,
+                     .expected_keys = estimate_distinct_kmers(bases, job.k)});
+}
 
-  std::vector<Bucket> buckets(kBatchPages);
-  while (!updates.empty()) {
-    std::vector<Update> again;
-    for (size_t first = 0; first < updates.size(); first += kBatchPages) {
-      const auto batch = std::span(updates).subspan(first, std::min(kBatchPages, updates.size() - first));
-      try_updates(memory, job, chunk, batch, buckets, again);
+HashTable open_table(Memory& memory, const Job& job) {
+  return HashTable::open(std::make_shared<TablePages>(memory, job));
+}
+
+bool count_chunk(Memory& memory, const Job& job, uint64_t chunk) {
+  constexpr size_t kBasesAtOnce = 4096;
+  const std::string bases = job.load_chunk(memory, chunk);
+  try {
+    HashTable::Writer writer = open_table(memory, job).writer(static_cast<uint32_t>(chunk));
+    for (std::array<uint64_t, kBasesAtOnce> keys{}; writer.position() < bases.size();) {
+      size_t count = 0;
+      for_each_kmer(std::string_view(bases).substr(writer.position(), kBasesAtOnce + job.k - 1), job.k,
+                    [&, k = job.k](Strand strand) { keys[count++] = strand.key(k); });
+      writer.add(std::span(keys).first(count), writer.position() + kBasesAtOnce);
     }
-    updates = std::move(again);
+    writer.flush();
+    return true;
+  } catch (const Error& error) {
+    if (error.status() != Status::conflict) throw;
+    return false;
   }
 }
 
-void scan_buckets(Memory& memory, const Job& job, uint64_t first, uint64_t count,
-                  const std::function<void(const Bucket&)>& visit) {
-  std::vector<Bucket> buckets;
-  for (uint64_t done = 0; done < count; done += buckets.size()) {
-    buckets.resize(std::min<uint64_t>(kBatchPages, count - done));
-    memory.load(job.first_table_page() + first + done, std::span(buckets));
-    std::ranges::for_each(buckets, visit);
-  }
+void scan_part(const HashTable& table, const Job& job, uint64_t part, uint64_t parts,
+               const std::function<void(Strand, uint32_t)>& visit) {
+  const auto visit_each = [&](const HashTable::Entries& entries) {
+    for (size_t i = 0; i < entries.size; ++i) {
+      visit(Strand::of_key(static_cast<const uint64_t*>(entries.keys)[i], job.k),
+            static_cast<const uint32_t*>(entries.values)[i]);
+    }
+  };
+  table.scan(visit_each, static_cast<uint32_t>(part + 1), static_cast<uint32_t>(parts));
 }
 
 void scan_table(Memory& memory, const Job& job, const std::function<void(Kmer, uint32_t)>& visit) {
+  constexpr uint64_t kParts = 256;
+  const HashTable table = open_table(memory, job);
   std::vector<std::pair<Kmer, uint32_t>> entries;
-  scan_buckets(memory, job, 0, job.table_pages, [&](const Bucket& bucket) {
-    entries.clear();
-    for (const Line& line : bucket.lines) {
-      for (uint32_t at = 0; at < line.size; ++at) entries.emplace_back(line.kmers.at(at), line.counts.at(at));
-    }
+  for (uint64_t part = 0; part < kParts; ++part, entries.clear()) {
+    scan_part(table, job, part, kParts,
+              [&](Strand strand, uint32_t count) { entries.emplace_back(strand.canonical(), count); });
     std::ranges::sort(entries);  // Their places depend on the order in which the chunks were counted.
     for (const auto& [kmer, count] : entries) visit(kmer, count);
-  });
+  }
 }
 
 }  // namespace pagepool::assembler

@@ -3,19 +3,24 @@
 #include <cstdint>
 #include <functional>
 
-#include "bucket.h"
 #include "job.h"
 #include "kmer.h"
 #include "memory.h"
+#include "pagepool/hash_table.hpp"
 
 namespace pagepool::assembler {
 
-/// Adds the chunk's k-mers to the table. Any number of workers may do so at once, with the same chunk too,
-/// and may stop at any point: each bucket counts each chunk once.
-void count_chunk(Memory& memory, const Job& job, uint64_t chunk);
+/// Makes the job's table of counts, at about the size that `bases` need.
+void make_table(Memory& memory, const Job& job, std::string_view bases);
+[[nodiscard]] HashTable open_table(Memory& memory, const Job& job);
 
-void scan_buckets(Memory& memory, const Job& job, uint64_t first, uint64_t count,
-                  const std::function<void(const Bucket&)>& visit);
+/// Adds the chunk's k-mers to the table, from wherever an earlier worker got to. False if a later one has
+/// taken the chunk over.
+bool count_chunk(Memory& memory, const Job& job, uint64_t chunk);
+
+/// Visits the k-mers of share `part`, from 0, of `parts`, each with its count.
+void scan_part(const HashTable& table, const Job& job, uint64_t part, uint64_t parts,
+               const std::function<void(Strand, uint32_t)>& visit);
 
 /// Visits every k-mer with its count, in an order that depends only on the reads.
 void scan_table(Memory& memory, const Job& job, const std::function<void(Kmer, uint32_t)>& visit);

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "bucket.h"
+#include "table.h"
 #include "work_queue.h"
 
 namespace pagepool::assembler {
@@ -28,9 +28,11 @@ struct alignas(kPageSize) Report {
 
 uint64_t pages_for(uint64_t bytes) { return (bytes + kPageSize - 1) / kPageSize; }
 
-Findings walk_chunk(Memory& table, const Job& job, const Walk& walk, uint64_t chunk) {
-  const uint64_t first = job.table_pages * chunk / walk.chunks;
-  return find_paths(table, job, walk.thresholds, first, job.table_pages * (chunk + 1) / walk.chunks - first);
+/// The workers share the last of the table's work by sealing it together.
+HashTable seal_table(Memory& memory, const Job& job) {
+  HashTable table = open_table(memory, job);
+  table.seal();
+  return table;
 }
 
 }  // namespace
@@ -38,7 +40,7 @@ Findings walk_chunk(Memory& table, const Job& job, const Walk& walk, uint64_t ch
 Walk Walk::plan(const Job& job, Thresholds thresholds, uint64_t chunks) {
   chunks = std::clamp<uint64_t>(chunks, 1, kMaxChunks);
   // A contig has a letter for each of its k-mers, and k more with its line's end.
-  const uint64_t kmers = job.table_pages * Bucket::kCapacity;
+  const uint64_t kmers = job.read_pages * kPageSize / thresholds.min_count;
   const uint64_t fewest_in_contig = std::max<uint64_t>(thresholds.min_length, job.k) - job.k + 1;
   return {thresholds, chunks, pages_for(kmers + kmers / fewest_in_contig * job.k) + chunks};
 }
@@ -52,13 +54,14 @@ void Walk::start(Memory& results) const {
 
 Findings Walk::gather(Memory& table, Memory& results) const {
   const Job job = Job::find(table);
+  const HashTable counts = seal_table(table, job);
   const std::vector<uint64_t> leftovers = WorkQueue(results, chunks).unfinished();
   std::vector<Report> reports(chunks);
   results.load(kFirstReportPage, std::span(reports));
   Findings all;
   for (uint64_t chunk = 0; chunk < chunks; ++chunk) {
     if (std::ranges::binary_search(leftovers, chunk)) {
-      all.add(walk_chunk(table, job, *this, chunk));
+      all.add(find_paths(counts, job, thresholds, chunk, chunks));
       continue;
     }
     std::string text(pages_for(reports[chunk].bytes) * kPageSize, '\n');
@@ -70,12 +73,13 @@ Findings Walk::gather(Memory& table, Memory& results) const {
 
 void walk(Memory& table, Memory& results) {
   const Job job = Job::find(table);
+  const HashTable counts = seal_table(table, job);
   Description description;
   results.load(0, std::span(&description, 1));
   const Walk& plan = description.walk;
   WorkQueue queue(results, plan.chunks);
   while (const auto chunk = queue.take()) {
-    const Findings found = walk_chunk(table, job, plan, *chunk);
+    const Findings found = find_paths(counts, job, plan.thresholds, *chunk, plan.chunks);
     std::string text = absl::StrJoin(found.contigs, "\n");
     const uint64_t pages = pages_for(text.size());
     const uint64_t taken = results.add(kTakenPage, 0, pages);

@@ -24,6 +24,7 @@ class UnreliableMemory : public Memory {
   ~UnreliableMemory() override { deliver_late_writes(); }
 
   [[nodiscard]] const Region& region() const override { return real_.region(); }
+  void grow(uint64_t pages) override { real_.grow(pages); }
   void seal() override { real_.seal(); }
 
   void run(std::span<Request> batch) override {
@@ -112,10 +113,16 @@ TEST_F(Counting, AChunkThatIsTakenOverAndThenResumedCountsOnce) {
   EXPECT_EQ(table(), count_by_letters(bases));
 }
 
-TEST_F(Counting, ATableThatIsTooSmallIsAnErrorAndNotALostCount) {
-  Job cramped = job;
-  cramped.table_pages = 1;
-  EXPECT_THROW(count_chunk(memory, cramped, 0), std::runtime_error);
+TEST(Worker, GrowsATableThatIsTooSmall) {
+  std::string bases = random_genome(24 * kPageSize, 2);
+  const Job job = Job::plan(bases, kK, 2);
+  LocalMemory memory(job.pages());
+  job.start(memory, "");
+  memory.store(Job::kFirstReadPage, std::span(bases));
+  work(memory);
+  Counts counts;
+  scan_table(memory, job, [&](Kmer kmer, uint32_t count) { counts[spell(kmer, kK)] += count; });
+  EXPECT_TRUE(counts == count_by_letters(bases));
 }
 
 TEST(Worker, RefusesMemoryThatHoldsNoJob) {

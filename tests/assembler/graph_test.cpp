@@ -28,7 +28,6 @@ std::vector<std::string> contigs_of(const std::map<std::string, uint32_t>& seque
   LocalMemory table(job.pages());
   job.start(table, bases);
   work(table);
-  table.seal();
 
   const Walk plan = Walk::plan(job, {.min_count = 1, .min_length = min_length}, 3);
   LocalMemory results(plan.pages());
