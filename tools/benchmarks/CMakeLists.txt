@@ -9,6 +9,11 @@ target_link_libraries(peers PRIVATE pagepool_bench CLI11::CLI11 Boost::headers)
 add_executable(small-load EXCLUDE_FROM_ALL small/main.cpp)
 target_link_libraries(small-load PRIVATE pagepool_client CLI11::CLI11)
 
+# The tasks of `make bench-table`.
+add_executable(table-load EXCLUDE_FROM_ALL table/main.cpp table/valkey.cpp)
+target_link_libraries(table-load PRIVATE pagepool_client CLI11::CLI11)
+target_include_directories(table-load PRIVATE ${PROJECT_SOURCE_DIR})
+
 add_executable(start-ranks start_ranks.cpp)
 target_link_libraries(start-ranks PRIVATE pagepool_client)
 

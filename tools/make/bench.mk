@@ -31,6 +31,11 @@ bench-small: bench-program packages-interfaces $(VALKEY)/bin/valkey-server
 	cmake --build $(BUILD) -j $(JOBS) --target small-load pagepool_python
 	$(BENCH) tools/benchmarks/bench_small.py $(BENCH_FLAGS)
 
+.PHONY: bench-table
+bench-table: bench-program packages-ecoli packages-interfaces $(VALKEY)/bin/valkey-server
+	cmake --build $(BUILD) -j $(JOBS) --target table-load count_kmers
+	$(BENCH) tools/benchmarks/bench_table.py $(BENCH_FLAGS)
+
 .PHONY: bench-crowd
 bench-crowd: configure
 	cmake --build $(BUILD) -j $(JOBS) --target leader-crowd
