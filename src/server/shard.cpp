@@ -166,8 +166,8 @@ void Shard::read_bulletin(Instant now) {
 }
 
 void Shard::on_evicted(Instant now) {
-  directory_.drop(now);
-  if (!membership_) return;
+  if (!membership_) return directory_.drop(now);
+  directory_.rejoin(now);
   predecessor_ = membership_->context().self;
   network_.note("shard_learned_of_eviction");
   network_.log(fmt::format("the shard with id {} was evicted; it keeps its copies for merges and joins again",

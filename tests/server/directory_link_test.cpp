@@ -20,5 +20,31 @@ TEST(LinkToDirectory, OutlastsTheWaitForTheAnswerToASlowHeartbeat) {
   EXPECT_TRUE(link.redial_if_due(start + settings.silence));
 }
 
+TEST(LinkToDirectory, PausesOnlyOnceEveryDirectoryHasBeenDialledInVain) {
+  const Settings settings;
+  FakeNetwork network;
+  DirectoryLink link(network, settings, {{"d0", 1}, {"d1", 1}});
+  ASSERT_TRUE(link.redial_if_due(Instant{1h}));
+  link.on_view({}, Instant{1h});
+  const Instant woken{2h};
+  ASSERT_TRUE(link.redial_if_due(woken));
+  link.drop(woken);
+  ASSERT_TRUE(link.redial_if_due(woken));
+  EXPECT_EQ(link.link(), network.link_to({"d0", 1}));
+  link.drop(woken);
+  EXPECT_FALSE(link.redial_if_due(woken));
+}
+
+TEST(LinkToDirectory, GoesStraightBackToTheLeaderToRejoin) {
+  const Settings settings;
+  FakeNetwork network;
+  DirectoryLink link(network, settings, {{"d0", 1}, {"d1", 1}});
+  const Instant now{1h};
+  ASSERT_TRUE(link.redial_if_due(now));
+  link.rejoin(now);
+  ASSERT_TRUE(link.redial_if_due(now));
+  EXPECT_EQ(link.link(), network.link_to({"d0", 1}));
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -127,10 +127,17 @@ void DirectoryLink::on_heard(Instant now) {
   due_ = now + std::max(settings_.takeover, 3 * settings_.heartbeat);
 }
 
+void DirectoryLink::rejoin(Instant now) {
+  const size_t leader = current_;
+  drop(now);
+  current_ = leader;
+  due_ = now;
+}
+
 void DirectoryLink::drop(Instant now) {
   network_.close(link_);
   link_ = kNoLink;
-  joined_ = false;
+  const bool had_joined = std::exchange(joined_, false);
   if (std::exchange(detour_ends_, kNever) != kNever) {
     next_detour_ = now + settings_.takeover;
     due_ = now;
@@ -138,7 +145,7 @@ void DirectoryLink::drop(Instant now) {
   }
   next_detour_ = std::min(next_detour_, now + kWaitBeforeDetour * settings_.grace());
   current_ = (current_ + 1) % directories_.size();
-  const bool tried_all = ++failures_ % directories_.size() == 0;
+  const bool tried_all = !had_joined && ++failures_ % directories_.size() == 0;
   due_ = tried_all ? now + settings_.heartbeat / 2 : now;
 }
 

@@ -35,6 +35,8 @@ class DirectoryLink {
   }
   /// Closes the link, and tries the next directory soon.
   void drop(Instant now);
+  /// Closes the link, and dials the same directory at once.
+  void rejoin(Instant now);
 
   /// Lost if no directory has taken this shard in. Whoever needs an answer sends again after a complete View.
   template <typename Message>
