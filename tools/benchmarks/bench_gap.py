@@ -74,11 +74,19 @@ def measure(arguments: argparse.Namespace) -> Figures:
     servers = SURVIVORS + len(arguments.parts)
     cores, own = seat(servers)
     os.sched_setaffinity(0, cores.control)
-    many = {"hosts": machine.scaled(CLIENTS), "rate": RATE * (1 - OBSERVER_SHARE), "sole_writer": False}
-    one = {"hosts": 1, "threads": 1, "rate": RATE * OBSERVER_SHARE, "sole_writer": False}
+    # Each looks through the pages before its gate, which is slow beside a load.
+    gated = {"filled": True, "gate": True}
+    many = {**gated, "hosts": machine.scaled(CLIENTS), "rate": RATE * (1 - OBSERVER_SHARE)}
+    one = {**gated, "hosts": 1, "threads": 1, "rate": RATE * OBSERVER_SHARE}
     times = {}
-    with running_pool(cores, servers, arguments) as pool, load.under_load(pool, many) as crowd, \
-            load.under_load(pool, one, own) as observer:
+    with running_pool(cores, servers, arguments) as pool, load.launched(pool, many) as crowd, \
+            load.launched(pool, one, own) as observer:
+        for each in (crowd, observer):
+            each.await_line("connected")
+        for each in (crowd, observer):
+            for stage in ("opened", "running"):
+                each.pass_gate()
+                each.await_line(stage)
         time.sleep(arguments.calm)
         for number, name in enumerate(arguments.parts):
             fault = FAULTS[name](pool, f"s{number}")
