@@ -81,6 +81,8 @@ TEST_F(PageStoreTest, FreedMemoryGoesBackEvenFromBlocksStillInUse) {
 
 TEST_F(PageStoreTest, OverheadIsUnderOnePercent) {
   constexpr size_t kPages = size_t{40} * kBlockFrames;
+  // Or each of the test's blocks would be mapped with a page for malloc's header, which real ones lack.
+  mallopt(M_MMAP_THRESHOLD, 2 * kBlockSize);  // NOLINT(concurrency-mt-unsafe)
   const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   const size_t before = heap();
   for (PageKey key = 0; key < kPages; ++key) put(key, 1);
