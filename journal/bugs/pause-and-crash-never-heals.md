@@ -1,5 +1,7 @@
 # A pause and a crash left pages unavailable until an operator acted
 
+Later entries go further: [witnesses are replaced](witness-is-not-replaced.md), and [part of what this calls impossible is fixed](last-server-crashes-alone.md).
+
 **Found by** the independent check of a7e4860. A stalls, and B goes on with no server to be its backup. B crashes, and A comes back with every page. They stayed `unavailable` until B was
 restarted or declared dead.
 

@@ -1,16 +1,19 @@
-# After a change of leader, a takeover waits for other jobs' pages (open)
+# After a change of leader, a takeover waited for other jobs' pages
 
-**Found by** reading [the fix for takeovers](takeover-waits-for-another-region.md). Both holders of a page are killed and the directory restarts. `take_over_name` then waits, even for a name that nobody has had. It ends when those servers are back or declared dead.
+**Found by** reading [the fix for takeovers](takeover-waits-for-another-region.md). Both holders of a page were killed and the directory restarted. `take_over_name` then waited, even for a name that nobody had had.
 
-**Cause.** A retired client leaves the table at once, name and all. Only the leader's memory says under which names a write may still land, so a new leader assumes that it may under any. The wait for that ends only while no run awaits a merge.
+**Cause.** A retired client left the table at once, name and all. Only the leader's memory said under which names a write might still land, so a new leader assumed that it might under any.
 
-**Why it is open.** No fix was built. These were weighed:
-
-| Idea | What stands in the way |
+| Idea | Outcome |
 |---|---|
-| Go by what the table holds today | Two pasts leave the same table: one in which the name was never used, and one in which its client was fenced while it was cut off together with those servers. In the second its writes can still land |
-| Read the names from the log | A snapshot replaces the changes before it, and nothing there says which retirements had reached every shard |
-| Wait out a lease | Servers that are cut off together with the client go on renewing it |
-| Store the names, and commit their removal once the retirement has reached every shard | This would work, and keeps the present condition. But it needs a new stored record, a second commit for retirements, and a rule for the names that were retired before the pool's format level was raised. A name dropped too early lets two tasks write, and there was no time left to test that |
+| Go by what the table held | Two pasts leave the same table: one in which the name was never used, and one in which its client was fenced while it was cut off with those servers |
+| Read the names from the log | A snapshot replaces the changes before it |
+| Wait out a lease | Servers that are cut off with the client go on renewing it |
+| Store each retired client until every shard knows | Chosen |
 
-**Test.** The case of this name in `tests/open_bugs`.
+**Fix.** From level 4 a `Retiree` goes into the log just *before* each retirement, since a commit can end between the two. A `RetirementMark` says how far retirements have taken hold, and removes those behind it.
+It also says up to where names may be missing, which covers both a pool that has just left level 3, and more than 65,536 at once.
+
+**Cost.** One more change for each client that leaves, and one for each round of reports in which any had left. So the table changes once more a moment after a client has gone, which a test that compared `table_index` had not expected.
+
+**Tests.** `Takeovers.NorDoesANewLeaderWaitForNamesThatHadStopped`, `RetiredWriter.HoldsUpNobodyElseUnderANewLeader` and `stored_retirements.pml`. The script that showed the bug now passes.
