@@ -25,6 +25,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${doc_folder})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/deploy/ DESTINATION share/pagepool PATTERN "*_test.yml" EXCLUDE PATTERN systemd EXCLUDE
         PATTERN packaging EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/deploy/systemd/ DESTINATION lib/systemd/system)
+install(PROGRAMS pagepool-generator DESTINATION lib/systemd/system-generators)
 
 find_package(Python REQUIRED COMPONENTS Interpreter)
 add_custom_command(OUTPUT pagepool.1 DEPENDS pagepool write_manual.py VERBATIM COMMAND

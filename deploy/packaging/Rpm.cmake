@@ -25,6 +25,8 @@ set(CPACK_RPM_PACKAGE_LICENSE Apache-2.0)
 set(CPACK_RPM_PACKAGE_DESCRIPTION "The servers, the operator's commands, and the library for C++ and C.")
 # Left to itself, rpm would offer the private libraries to other packages.
 set(CPACK_RPM_PACKAGE_AUTOREQPROV OFF)
+set(soname libpagepool.so.${PROJECT_VERSION_MAJOR})
+set(CPACK_RPM_PACKAGE_PROVIDES "${soname}()(64bit), ${soname}(PAGEPOOL_0)(64bit)")
 set(CPACK_RPM_PACKAGE_REQUIRES "glibc >= 2.28, libgcc, libstdc++ >= 8")
 set(CPACK_RPM_PACKAGE_REQUIRES_POST shadow-utils)
 set(CPACK_RPM_POST_INSTALL_SCRIPT_FILE ${CMAKE_CURRENT_LIST_DIR}/postinst)
@@ -33,7 +35,7 @@ set(CPACK_PACKAGE_RELOCATABLE OFF)
 set(CPACK_RPM_SPEC_MORE_DEFINE "%define _build_id_links none\n%define __os_install_post %{nil}")
 set(CPACK_RPM_EXCLUDE_FROM_AUTO_FILELIST_ADDITION /usr/lib/systemd /usr/lib/systemd/system /usr/lib64/cmake
     /usr/lib64/pkgconfig /usr/share/man /usr/share/man/man1 /usr/share/bash-completion
-    /usr/share/bash-completion/completions)
+    /usr/share/bash-completion/completions /usr/lib/systemd/system-generators)
 
 add_custom_target(rpm COMMAND ${CMAKE_CPACK_COMMAND} WORKING_DIRECTORY ${PROJECT_BINARY_DIR} VERBATIM)
 add_dependencies(rpm manual_page pagepool_shared)

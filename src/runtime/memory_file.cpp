@@ -43,6 +43,8 @@ MutableBytes MemoryFile::map_more(size_t blocks) {
   madvise(arena, size, MADV_HUGEPAGE);
   // A core dump with the pages in it would take minutes, while clients wait for the process to die.
   madvise(arena, size, MADV_DONTDUMP);
+  // It keeps the pages out of swap, if the process may lock so much. The server's unit lets it.
+  mlock2(arena, size, MLOCK_ONFAULT);
   arenas_.push_back({{arena, size}, offset});
   return arenas_.back().bytes;
 }

@@ -285,6 +285,18 @@ TEST_F(Interruptions, AfterAKillAtAnyRenameTheNextSaveNeedsRoomOnlyForTwo) {
   });
 }
 
+TEST_F(Interruptions, AZeroedManifestCostsNothingAfterAKillAtAnyRename) {
+  save();
+  change(0);
+  strike_each("/^rename", "signal=KILL", {"checkpoint", "table", folder}, [&](const Finished& /*result*/) {
+    const Contents kept = restored();
+    fs::resize_file(folder + "/pagepool-manifest", 0);
+    EXPECT_EQ(restored(), kept);
+    save();
+    change(0);
+  });
+}
+
 TEST_F(Interruptions, AnOldManifestInACacheCostsNoPagesAfterAKillAtAnyRename) {
   save();
   change(0);

@@ -81,6 +81,18 @@ def test_the_package_makes_the_user_of_its_units(prefix, workshop, tmp_path):
     assert re.fullmatch("--system .* pagepool\n",
                         run(*install, "ABSENT=2", tmp_path / "postinst"))
     assert run(*install, "ABSENT=0", tmp_path / "postinst") == ""
+    (tmp_path / "systemctl").symlink_to("useradd")
+    assert run(*install, "ABSENT=0", tmp_path / "postinst") == "daemon-reload\n"
+
+
+def test_only_a_servers_machine_lets_a_reboot_take_any_time(prefix, tmp_path):
+    generator = prefix / "lib/systemd/system-generators/pagepool-generator"
+    run("env", f"PAGEPOOL_ETC={tmp_path}", generator, tmp_path)
+    assert not list(tmp_path.iterdir())
+    (tmp_path / "server-s0.env").touch()
+    run("env", f"PAGEPOOL_ETC={tmp_path}", generator, tmp_path)
+    for target in ("reboot", "poweroff"):
+        assert "JobTimeoutSec=infinity" in (tmp_path / f"{target}.target.d/pagepool.conf").read_text()
 
 
 def test_the_manual_page_has_every_level_of_command(prefix):

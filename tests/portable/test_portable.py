@@ -64,7 +64,9 @@ def test_the_rpm_makes_its_user_and_has_the_units_and_the_manual_page():
     files = run("rpm", "-qpl", rpm).split()
     assert "/usr/lib/systemd/system/pagepool-server@.service" in files
     assert "/usr/share/man/man1/pagepool.1" in files
-    assert "libstdc++" not in run("rpm", "-qp", "--provides", rpm)
+    provides = run("rpm", "-qp", "--provides", rpm)
+    assert "libstdc++" not in provides
+    assert {"libpagepool.so.0()(64bit)", "libpagepool.so.0(PAGEPOOL_0)(64bit)"} <= set(provides.split())
 
 
 def test_a_server_is_drained_under_load(pool):

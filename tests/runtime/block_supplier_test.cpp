@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <cstring>
@@ -34,6 +35,16 @@ TEST(BlockSupplier, BlocksAreAlignedAndDistinctAcrossShardsAndArenas) {
     EXPECT_EQ(reinterpret_cast<uintptr_t>(block) % kBlockSize, 0);
     EXPECT_TRUE(block != nullptr && blocks.insert(block).second);
   }
+}
+
+TEST(MemoryFile, ItsPagesAreLockedIntoMemory) {
+  if (rlimit limit{}; getrlimit(RLIMIT_MEMLOCK, &limit) != 0 || limit.rlim_cur < kBlockSize)
+    GTEST_SKIP() << "this process may not lock a block";
+  MemoryFile file(std::move(new_files(1).front()));
+  const MutableBytes block = file.map_more(1);
+  // Linux refuses this for locked pages alone.
+  ASSERT_EQ(msync(block.data(), block.size(), MS_INVALIDATE), -1);
+  EXPECT_EQ(errno, EBUSY);
 }
 
 TEST(BlockSupplier, ABlockIsReadyBeforeItIsNeeded) {

@@ -13,12 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kCommitPrefix = "pagepool-commit-";
-// In a commit folder: a subfolder that names the checkpoint which it adds, the manifest's second copy, and a
-// manifest that was taken back.
-constexpr std::string_view kAdds = "adds";
-constexpr std::string_view kSpare = "spare";
-constexpr std::string_view kWithdrawn = "withdrawn";
 constexpr std::string_view kHowToReplace =
     "To discard it, give --replace, or in a program call replace_checkpoint (Python: replace=True)";
 constexpr Duration kLongestPause = 200ms;
@@ -44,10 +38,7 @@ void put_leftovers_aside(const Path& commit, uint64_t last, uint64_t own) {
   const Path added = folder / adds.front().filename();
   std::vector<Path> leftovers;
   if (added == files_folder(folder, last)) {
-    const std::set<std::string> names = names_in(commit);
-    if (names.contains(manifest_path(commit).filename()) || names.contains(std::string(kWithdrawn)) ||
-        !names.contains(std::string(kAdds)))
-      return;
+    if (!has_published(commit)) return;
     sync_folder(folder);
     leftovers = other_checkpoints(folder, last);
   } else if (added != files_folder(folder, own)) {

@@ -66,16 +66,31 @@ Manifest parse_manifest(const Path& path, const std::string& text) {
   return manifest;
 }
 
+/// Those of `candidates` that may be the folder's checkpoint, going by what killed commits have left.
+std::vector<Path> not_ruled_out(const Path& folder, std::vector<Path> candidates) {
+  for (const std::string& commit : names_in(folder)) {
+    if (!commit.starts_with(kCommitPrefix)) continue;
+    for (const Path& added : other_checkpoints(folder / commit / kAdds, 0)) {
+      const bool is_published = has_published(folder / commit);
+      std::erase_if(candidates, [&](const Path& files) {
+        return (files.filename() == added.filename()) != is_published;
+      });
+    }
+  }
+  return candidates;
+}
+
 /// A killed save may have left other checkpoints' files. So a spare counts only if what is `left` of the
-/// first copy points to it, or if no other checkpoint has ever been ready to publish.
+/// first copy points to it, or if no other checkpoint can be the one that was published last.
 std::optional<Manifest> find_spare(const Path& folder, const std::string& left) {
   std::vector<Path> candidates = other_checkpoints(folder, 0);
   std::erase_if(candidates, std::not_fn(has_published_names));
+  const std::vector<Path> possible = not_ruled_out(folder, candidates);
   for (const Path& files : candidates) {
     try {
       Manifest spare = read_manifest(files / spare_manifest_path(folder, 0).filename());
       const std::string text = to_text(spare);
-      const bool is_meant = candidates.size() == 1 ||
+      const bool is_meant = candidates.size() == 1 || possible == std::vector{files} ||
                             left.find(fmt::format("{:016x}", spare.id)) != std::string::npos ||
                             left.ends_with(text.substr(text.rfind("checksum ")));
       if (is_meant && files == files_folder(folder, spare.id)) return spare;
@@ -110,6 +125,12 @@ std::set<std::string> names_in(const Path& folder) {
 bool has_published_names(const Path& files) {
   return std::ranges::any_of(names_in(files),
                              [](const std::string& name) { return name.ends_with(".pages"); });
+}
+
+bool has_published(const Path& commit) {
+  const std::set<std::string> names = names_in(commit);
+  return names.contains(std::string(kAdds)) && !names.contains(manifest_path(commit).filename()) &&
+         !names.contains(std::string(kWithdrawn));
 }
 
 std::vector<Path> other_checkpoints(const Path& folder, uint64_t id) {

@@ -36,6 +36,13 @@ struct Manifest {
   uint64_t expires_in_s = 0;  ///< What the region had left, or zero for no expiry. It needs format 2.
 };
 
+inline constexpr std::string_view kCommitPrefix = "pagepool-commit-";
+// In a commit folder: a subfolder that names the checkpoint which it adds, the manifest's second copy, and a
+// manifest that was taken back.
+inline constexpr std::string_view kAdds = "adds";
+inline constexpr std::string_view kSpare = "spare";
+inline constexpr std::string_view kWithdrawn = "withdrawn";
+
 [[nodiscard]] inline Path manifest_path(const Path& folder) { return folder / "pagepool-manifest"; }
 /// Each checkpoint has its own, so that saving one never touches the files of the last.
 [[nodiscard]] Path files_folder(const Path& folder, uint64_t id);
@@ -52,6 +59,8 @@ struct Manifest {
 [[nodiscard]] std::set<std::string> names_in(const Path& folder);
 /// Whether a save has got as far as to give one of these files the name that a manifest uses.
 [[nodiscard]] bool has_published_names(const Path& files);
+/// Whether a commit folder shows that the checkpoint which it adds has been published.
+[[nodiscard]] bool has_published(const Path& commit);
 /// The folders of files of every checkpoint but `id`, finished or not.
 [[nodiscard]] std::vector<Path> other_checkpoints(const Path& folder, uint64_t id);
 
