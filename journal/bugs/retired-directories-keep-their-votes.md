@@ -16,6 +16,8 @@
 We first meant to demand that a directory be stopped before its removal. Two could then never become one, since that takes both votes. But a member that is removed while it runs is restarted by its unit, and would join again.
 So a removal also leaves a key in etcd, at which the guard refuses, until `add` gives the name out again.
 
+The first version returned as soon as etcd had removed the member. The last one, if killed just then, came back still counting two voters, since etcd stores that an entry is committed only with a later one. The command now writes one more.
+
 **What remains.** Servers and programs learn a new directory's address only from their files.
 
 **Test.** `Voters.*`. The script that showed the bug now passes.

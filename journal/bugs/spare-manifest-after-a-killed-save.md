@@ -4,4 +4,6 @@
 
 **Fix.** The killed commit's folder tells. It names the checkpoint that it adds, and still holds the manifest unless it has published that. To take the newer of the two would have been simpler, but a restore could then give other pages than the one before it.
 
+The next save removes that folder as it commits, so it goes by what it found at its start. If it is killed there too, before it has replaced the zeroed manifest, a restore is still refused.
+
 **Test.** `Interruptions.AZeroedManifestCostsNothingAfterAKillAtAnyRename`.

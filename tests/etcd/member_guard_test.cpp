@@ -206,7 +206,7 @@ TEST_F(MemberGuard, AMemberKeepsItsIdentityIfEtcdsGatewayWouldNotWork) {
   kill(2);
   const std::string without_gateway = fmt::format("PATH='{}' exec etcd \"$@\" --enable-grpc-gateway=false",
                                                   std::getenv("PATH"));  // NOLINT(concurrency-mt-unsafe)
-  const Child member(with_etcd(2, "3.4.23", without_gateway));
+  const Child member(with_etcd(2, "3.5.16", without_gateway));
   ASSERT_TRUE(eventually([&] { return member.err().find("serves no read") != std::string::npos; },
                          kLongestStart + 1min));
   EXPECT_EQ(listed_members(), members);

@@ -129,10 +129,10 @@ Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool 
       replaces_(replaces),
       checks_later_(options.part == options.parts),
       meanwhile_(std::move(meanwhile)) {
-  const uint64_t last = check_last().value_or(Manifest{}).id;
-  repeats_ = last == plan_.manifest.id;
+  last_id_ = check_last().value_or(Manifest{}).id;
+  repeats_ = last_id_ == plan_.manifest.id;
   std::ranges::for_each(other_checkpoints(folder_, plan_.manifest.id), remove_uncommitted);
-  remove_leftovers(folder_, last, plan_.manifest.id);
+  remove_leftovers(folder_, last_id_, plan_.manifest.id);
   sharing_.make_subfolder(files_);
   sync_folder(folder_);
   names_ = names_in(files_);
@@ -152,7 +152,7 @@ std::optional<Manifest> Attempt::check_last() const {
   }
   Manifest last;
   try {
-    last = find_manifest(folder_);
+    last = find_manifest(folder_, last_id_);
   } catch (const Error& error) {
     // The fault may pass or be mended, and the checkpoint may be another job's.
     if (replaces_) return std::nullopt;

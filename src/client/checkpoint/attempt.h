@@ -59,6 +59,7 @@ class Attempt {
   bool checks_later_;  ///< This is the last part, and find_damaged() is yet to come.
   Meanwhile meanwhile_;
   /// The folder has this very checkpoint already. Its files are saved again, in case they are damaged.
+  uint64_t last_id_ = 0;  ///< Of the folder's checkpoint when this began.
   bool repeats_ = false;
   std::set<std::string> names_;  ///< In `files_`, at the last look.
 };

@@ -82,7 +82,7 @@ std::vector<Path> not_ruled_out(const Path& folder, std::vector<Path> candidates
 
 /// A killed save may have left other checkpoints' files. So a spare counts only if what is `left` of the
 /// first copy points to it, or if no other checkpoint can be the one that was published last.
-std::optional<Manifest> find_spare(const Path& folder, const std::string& left) {
+std::optional<Manifest> find_spare(const Path& folder, const std::string& left, uint64_t earlier) {
   std::vector<Path> candidates = other_checkpoints(folder, 0);
   std::erase_if(candidates, std::not_fn(has_published_names));
   const std::vector<Path> possible = not_ruled_out(folder, candidates);
@@ -90,7 +90,7 @@ std::optional<Manifest> find_spare(const Path& folder, const std::string& left) 
     try {
       Manifest spare = read_manifest(files / spare_manifest_path(folder, 0).filename());
       const std::string text = to_text(spare);
-      const bool is_meant = candidates.size() == 1 || possible == std::vector{files} ||
+      const bool is_meant = candidates.size() == 1 || spare.id == earlier || possible == std::vector{files} ||
                             left.find(fmt::format("{:016x}", spare.id)) != std::string::npos ||
                             left.ends_with(text.substr(text.rfind("checksum ")));
       if (is_meant && files == files_folder(folder, spare.id)) return spare;
@@ -145,14 +145,14 @@ std::vector<Path> other_checkpoints(const Path& folder, uint64_t id) {
 
 Manifest read_manifest(const Path& path) { return parse_manifest(path, read_text(path)); }
 
-Manifest find_manifest(const Path& folder) {
+Manifest find_manifest(const Path& folder, uint64_t earlier) {
   const Path path = manifest_path(folder);
   std::optional<std::string> text;
   try {
     return parse_manifest(path, text.emplace(read_text(path)));
   } catch (const Error& error) {
     const bool is_harmed = text ? error.status() == Status::corrupt : !is_absent(path);
-    std::optional<Manifest> spare = is_harmed ? find_spare(folder, text.value_or("")) : std::nullopt;
+    std::optional<Manifest> spare = is_harmed ? find_spare(folder, text.value_or(""), earlier) : std::nullopt;
     if (!spare) throw;
     return std::move(*spare);
   }

@@ -67,8 +67,8 @@ inline constexpr std::string_view kWithdrawn = "withdrawn";
 /// Throws `corrupt`, or `invalid` if the file cannot be read or is of a newer format.
 [[nodiscard]] Manifest read_manifest(const Path& path);
 /// The folder's manifest, from its second copy if the first is damaged or cannot be read. Throws as
-/// read_manifest() does of the first.
-[[nodiscard]] Manifest find_manifest(const Path& folder);
+/// read_manifest() does of the first. `earlier` is the id that the caller has found before, if any.
+[[nodiscard]] Manifest find_manifest(const Path& folder, uint64_t earlier = 0);
 /// Throws `corrupt` unless both copies of `found` are sound.
 void check_both_manifests(const Path& folder, const Manifest& found);
 /// Replaces the file in one step, and syncs it and its folder.

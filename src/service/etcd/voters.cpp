@@ -130,6 +130,9 @@ void remove_voters(const EtcdCluster& cluster, const std::vector<std::string>& n
   quorum.require_sound(staying);
   for (const std::string& name : names) quorum.call("/v3/kv/put", removal_key(name));
   for (const json& id : leaving) quorum.remove(id);
+  // etcd writes down that an entry is committed only along with a later one. Until then a member that
+  // restarts would wait for the votes of those that have gone.
+  quorum.call("/v3/kv/deleterange", {{"key", to_base64("quorum")}});
 }
 
 std::vector<std::string> member_names(const EtcdCluster& cluster) {
