@@ -86,6 +86,20 @@ TEST_F(PunctualServers, AServersOwnLatenessRestoresIt) {
   EXPECT_EQ(evictions(), 0);
 }
 
+TEST_F(PunctualServers, AStallThatItsPartnersNoticedIsRememberedForLonger) {
+  stall("s0", 90ms);
+  stall("s1", kStall);
+  run_for(70s);
+  stall("s1", kStall);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(PunctualServers, AShortStallIsSoonForgotten) {
+  stall("s1", 90ms);
+  run_for(20s);
+  EXPECT_LT(time_to_evict("s1"), kStall);
+}
+
 TEST_F(PunctualServers, ANewLeaderDoesNotKnowThemYet) {
   kill_leader();
   run_for(10s);

@@ -6,6 +6,8 @@ namespace pagepool::directory {
 namespace {
 
 constexpr Duration kOnTimeFor = 20s;
+/// After a stall that could have passed for a stop.
+constexpr Duration kOnTimeAfterFalseAlarm = 10min;
 /// A Report is on time if it is late by no more than this fraction of the brief silence.
 constexpr int kLatenessFraction = 4;
 /// If more than this fraction of the servers are not punctual, the cause may be one that they all share.
@@ -17,9 +19,16 @@ constexpr Duration kBetweenRevisions = 2ms;
 
 void Punctuality::on_report(const Reports& reports, const ShardEntry& shard, const Report& report) {
   const Instant now = reports.watch.now();
-  Record& record = records_.try_emplace(shard.record.server, Record{now, now}).first->second;
+  Record& record = records_.try_emplace(shard.record.server, Record{now, now + kOnTimeFor}).first->second;
   const Duration lateness = now - std::exchange(record.reported, now) - reports.settings.heartbeat;
-  if (lateness > reports.settings.brief_silence() / kLatenessFraction) record.on_time_since = now;
+  const Duration trial = std::exchange(record.is_missed, false) ? kOnTimeAfterFalseAlarm : kOnTimeFor;
+  if (lateness > reports.settings.brief_silence() / kLatenessFraction)
+    record.punctual_from = std::max(record.punctual_from, now + trial);
+  for (const ShardId id : report.missed) {
+    const ShardEntry* partner = reports.table.member(id);
+    const auto other = partner != nullptr ? records_.find(partner->record.server) : records_.end();
+    if (other != records_.end()) other->second.is_missed = true;
+  }
   std::vector<ShardId>& missed = record.missed[shard.record.shard_index];
   if (report.missed.size() > missed.size()) {
     ++misses_;
@@ -42,7 +51,7 @@ bool Punctuality::is_missed_by_all(const Reports& reports, const ShardEntry& sha
 bool Punctuality::is_punctual(const Reports& reports, const ServerEntry& server) const {
   const auto record = records_.find(server.record.id);
   return record != records_.end() && !reports.watch.is_busy(server) &&
-         record->second.reported - record->second.on_time_since >= kOnTimeFor;
+         record->second.reported >= record->second.punctual_from;
 }
 
 bool Punctuality::has_stopped_alone(const Reports& reports, const ServerEntry& server) const {

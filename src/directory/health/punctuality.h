@@ -23,7 +23,8 @@ class Punctuality {
  private:
   struct Record {
     Instant reported{};
-    Instant on_time_since{};
+    Instant punctual_from{};  ///< Unless it is late again.
+    bool is_missed = false;   ///< By some partner, since its last Report.
     absl::flat_hash_map<uint32_t, std::vector<ShardId>>
         missed;  ///< By the index of the shard that misses them.
   };
