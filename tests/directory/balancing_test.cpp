@@ -133,6 +133,27 @@ TEST_F(Balancing, HotPagesLeaveAnOverloadedServerAndReturnWhenTheyCool) {
   run_until([&] { return table().runs().size() == runs; });
 }
 
+TEST_F(Balancing, OtherPagesLeaveAHotShardThoughItsServerHasCoresToSpare) {
+  start(4, {.shards = 8});
+  create("r", 1'000'000);
+  accesses_per_page = 0.032;  // 1,000 for each shard.
+  heat_pages(1, 2000);
+  const PageKey hot = hot_pages.begin()->first;
+  const auto pages_beside = [&] {
+    uint64_t pages = 0;
+    for (const auto& [range, run] : all_runs()) {
+      if (run.primary == table().runs().find(hot)->value.primary) pages += range.size();
+    }
+    return pages;
+  };
+  const uint64_t before = pages_beside();
+  run_for(8s);
+  ASSERT_LT(load_of("s0"), 1.3 * 34'000 / 4);
+  run_for(60s);
+  EXPECT_LT(pages_beside(), before / 4);
+  expect_rest();
+}
+
 class AnyMoveSize : public Balancing, public testing::WithParamInterface<uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(Pages, AnyMoveSize, testing::Values(Settings{}.move_range_pages, 50));
 

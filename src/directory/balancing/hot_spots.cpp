@@ -9,6 +9,10 @@ constexpr double kReplaced = 1.15;
 constexpr double kHotPage = 0.02;
 constexpr double kWarmExtent = 0.002;
 
+// As parts of a shard's. They are wider, since its load is that of fewer extents, and varies more.
+constexpr double kOverloadedShard = 2;
+constexpr double kRelievedShard = 1.5;
+
 constexpr size_t kMostMovesPerServer = 32;
 
 }  // namespace
@@ -38,51 +42,69 @@ void HotSpots::plan() {
   const Term& term = round_.term;
   const bool hurried = std::exchange(hurried_, false);
   Estimates estimates;
-  for (const ServerEntry* server : round_.servers())
-    estimates[server->record.id] = round_.loads.rate(*server);
+  for (const ServerEntry* server : round_.servers()) {
+    for (const ShardEntry* shard : server->members)
+      estimates[shard->id()] = round_.loads.of(shard->id()).rate;
+  }
   for (const ServerEntry* server : round_.servers()) {
     const ServerId id = server->record.id;
-    const double fair = round_.fair_load(*server);
-    if (fair == 0 || estimates[id] <= kOverloaded * fair) {
+    const Shards busiest(
+        std::ranges::max_element(server->members, {},
+                                 [&](const ShardEntry* shard) { return estimates[shard->id()]; }),
+        1);
+    const bool by_one_shard = strain(busiest, estimates) > kOverloadedShard && server->members.size() > 1;
+    const bool as_a_whole = strain(server->members, estimates) > kOverloaded;
+    if (!by_one_shard && !as_a_whole) {
       overloaded_since_.erase(id);
       continue;
     }
     const Instant since = overloaded_since_.try_emplace(id, term.now()).first->second;
-    if (hurried || term.now() - since >= std::max(2 * term.settings.rebalance_delay, Loads::kLag))
-      replace(*server, estimates);
+    if (!hurried && term.now() - since < std::max(2 * term.settings.rebalance_delay, Loads::kLag)) continue;
+    // The shard comes first: its other pages wait for its thread, while its siblings' may be idle.
+    const size_t planned = plan_.size();
+    if (by_one_shard) relieve(busiest, kRelievedShard, estimates);
+    if (as_a_whole && plan_.size() == planned) relieve(server->members, kReplaced, estimates);
   }
 }
 
-void HotSpots::replace(const ServerEntry& server, Estimates& estimates) {
+double HotSpots::strain(Shards shards, Estimates& estimates) const {
+  const ServerEntry& server = *shards.front()->server;
+  const double fair = round_.fair_load(server) * static_cast<double>(shards.size()) /
+                      static_cast<double>(server.members.size());
+  double load = 0;
+  for (const ShardEntry* shard : shards) load += estimates[shard->id()];
+  return fair == 0 ? 0 : load / fair;
+}
+
+void HotSpots::relieve(Shards shards, double to_strain, Estimates& estimates) {
   RangeSet taken;
-  for (Spot spot : find_spots(server)) {
-    if (estimates[server.record.id] <= kReplaced * round_.fair_load(server) ||
-        taken.size() == kMostMovesPerServer)
-      break;
+  for (Spot spot : find_spots(shards)) {
+    if (strain(shards, estimates) <= to_strain || taken.size() == kMostMovesPerServer) break;
     const auto* earlier = taken.first_from(spot.range.first);
     // What an extent is worth without a page that has gone will show in the next measurement.
     if (earlier != nullptr && earlier->range.overlaps(spot.range)) continue;
-    const ServerEntry* taker = find_taker(spot, estimates);
+    const ShardEntry* taker = find_taker(spot, estimates);
     if (taker == nullptr) continue;
-    spot.to = taker->record.id;
-    estimates[server.record.id] -= spot.rate;
-    estimates[spot.to] += spot.rate;
+    spot.to = taker->record.server;
+    estimates[spot.from] -= spot.rate;
+    estimates[taker->id()] += spot.rate;
     taken.assign(spot.range, {});
     plan_.push_back(spot);
   }
 }
 
 /// Single pages first, since they cost next to nothing to move, and the hottest of each kind first.
-std::vector<HotSpots::Spot> HotSpots::find_spots(const ServerEntry& server) const {
+std::vector<HotSpots::Spot> HotSpots::find_spots(Shards shards) const {
   const Table& table = round_.term.table;
   std::vector<Spot> spots;
-  for (const ShardEntry* shard : server.members) {
+  for (const ShardEntry* shard : shards) {
     const Loads::OfShard& load = round_.loads.of(shard->id());
     for (const auto& [key, rate] : load.hot_pages) {
       if (is_hot(round_, *shard, key)) spots.push_back({only(key), shard->id(), rate});
     }
     for (const auto& [key, rate] : load.extents) {
-      if (rate < kWarmExtent * round_.fair_load(server) || table.runs().find(key) == nullptr) continue;
+      if (rate < kWarmExtent * round_.fair_load(*shard->server) || table.runs().find(key) == nullptr)
+        continue;
       const Range extent = table.extent_of(key);
       Range largest;
       table.runs().for_each(extent, [&](Range range, const Placement& run) {
@@ -106,17 +128,21 @@ std::optional<Replica> HotSpots::replica_of(const Spot& spot) const {
   return replica;
 }
 
-const ServerEntry* HotSpots::find_taker(const Spot& spot, Estimates& estimates) const {
+const ShardEntry* HotSpots::find_taker(const Spot& spot, Estimates& estimates) const {
   const auto replica = replica_of(spot);
   if (!replica) return nullptr;
-  const ServerEntry* best = nullptr;
+  const ShardEntry* best = nullptr;
   std::pair<bool, double> best_rank;
   for (const ServerEntry* server : round_.servers()) {
-    const double after = (estimates[server->record.id] + spot.rate) / round_.fair_load(*server);
+    const double added = spot.rate / round_.fair_load(*server);
+    const double after = strain(server->members, estimates) + added;
     const auto offer = after <= kReplaced ? round_.offer(*server, *replica) : std::nullopt;
-    if (!offer) continue;
+    if (!offer ||
+        strain({&offer->shard, 1}, estimates) + added * static_cast<double>(server->members.size()) >
+            kOverloadedShard)
+      continue;
     if (const std::pair rank{offer->drawbacks.new_partner, after}; best == nullptr || rank < best_rank) {
-      best = server;
+      best = offer->shard;
       best_rank = rank;
     }
   }

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <deque>
+#include <span>
 
 #include "directory/balancing/round.h"
 
 namespace pagepool::directory {
 
-/// Moves hot pages and extents off a server that has had much more than its share of the load for a while.
-/// It plans a few moves from one measurement, and then measures afresh.
+/// Moves hot pages and extents off a server or a shard that has had much more than its share of the load for
+/// a while. It plans a few moves from one measurement, and then measures afresh.
 class HotSpots {
  public:
   explicit HotSpots(Round& round) : round_(round) {}
@@ -25,13 +26,17 @@ class HotSpots {
     double rate = 0;
     ServerId to{};
   };
-  using Estimates = absl::btree_map<ServerId, double>;
+  using Estimates = absl::btree_map<ShardId, double>;
+  /// All of a server's, or one.
+  using Shards = std::span<const ShardEntry* const>;
 
   void plan();
-  void replace(const ServerEntry& server, Estimates& estimates);
-  [[nodiscard]] std::vector<Spot> find_spots(const ServerEntry& server) const;
+  /// Their load, over their fair load.
+  [[nodiscard]] double strain(Shards shards, Estimates& estimates) const;
+  void relieve(Shards shards, double to_strain, Estimates& estimates);
+  [[nodiscard]] std::vector<Spot> find_spots(Shards shards) const;
   [[nodiscard]] std::optional<Replica> replica_of(const Spot& spot) const;
-  [[nodiscard]] const ServerEntry* find_taker(const Spot& spot, Estimates& estimates) const;
+  [[nodiscard]] const ShardEntry* find_taker(const Spot& spot, Estimates& estimates) const;
   /// Returns the pages that must wait for a later turn.
   [[nodiscard]] Range start(const Spot& spot);
 

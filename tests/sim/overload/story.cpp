@@ -28,6 +28,12 @@ Story draw_story(uint64_t seed, uint32_t servers) {
       Story{.limit = Limit::kShard, .machines = 192, .timeout = 5s, .load = 2, .jitter = 16ms},
       Story{.limit = Limit::kShard, .machines = 400, .load = 0.4, .fault = Fault::kCrash},
       Story{.limit = Limit::kShard, .machines = 400, .load = 0.45, .fault = Fault::kStop},
+      Story{.limit = Limit::kLink,
+            .machines = 12,
+            .guests = 64,
+            .read_percent = 100,
+            .one_page = true,
+            .neighbours = 1024},
   };
   Story story;
   if (seed <= kFixed.size()) {

@@ -20,8 +20,10 @@ struct Story {
   uint32_t guests = 0;  ///< Of each machine's agent. With none, a machine has one client and no agent.
   uint32_t read_percent = 80;
   Duration timeout = 100ms;
-  double load = 10;             ///< As a multiple of the peak.
-  bool one_page = false;        ///< Otherwise accesses are spread evenly.
+  double load = 10;       ///< As a multiple of the peak.
+  bool one_page = false;  ///< Otherwise accesses are spread evenly.
+  /// With `one_page`, this many pages of one extent instead, so that guests can seldom share a read.
+  uint32_t neighbours = 1;
   Duration round_trip = 200us;  ///< The longest on an empty network.
   /// Each computer stops now and then, for up to this long, as a virtual machine on a busy host does.
   Duration pauses{};

@@ -136,9 +136,10 @@ class Study {
 
   [[nodiscard]] std::vector<PageKey> choose_pages() const {
     const Range keys = keys_of(table().regions().begin()->second.region);
-    if (story_.one_page) return {keys.first};
+    const PageKey end = story_.one_page ? keys.first + story_.neighbours : keys.end;
     std::vector<PageKey> pages;
-    for (PageKey key = keys.first; key < keys.end; key += kPagesForServer / kUsedPagesForServer)
+    for (PageKey key = keys.first; key < end;
+         key += story_.one_page ? 1 : kPagesForServer / kUsedPagesForServer)
       pages.push_back(key);
     return pages;
   }
