@@ -15,6 +15,7 @@ void declare_status(const Command& program);
 void declare_top(const Command& program);
 void declare_events(const Command& program);
 void declare_movement(const Command& program);
+void declare_absences(const Command& program);
 void declare_failures(const Command& program);
 void declare_settings(const Command& program);
 void declare_upgrade(const Command& program);

@@ -3,10 +3,13 @@
 #include <spdlog/logger.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
+#include <sys/auxv.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 
 #include <cstdlib>
+#include <cstring>
 
 #include "service/log_queue.h"
 
@@ -73,10 +76,24 @@ void report_ready() {
          reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + size);
 }
 
+void become_installed_program() {
+  std::string line = read_text("/proc/self/cmdline");
+  std::vector<char*> arguments;
+  for (size_t at = 0; at < line.size(); at += std::strlen(&line[at]) + 1) arguments.push_back(&line[at]);
+  arguments.push_back(nullptr);
+  // Unlike /proc/self/exe, this follows a link that has been pointed at another release.
+  const auto* path =
+      reinterpret_cast<const char*>(getauxval(AT_EXECFN));  // NOLINT(performance-no-int-to-ptr)
+  process_log().flush();
+  execv(path, arguments.data());
+  throw_errno(std::string("cannot start ") + path);
+}
+
 StopSignals::StopSignals() {
   sigemptyset(&signals_);
   sigaddset(&signals_, SIGTERM);
   sigaddset(&signals_, SIGINT);
+  sigaddset(&signals_, SIGURG);
   pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
 }
 
@@ -90,7 +107,9 @@ bool StopSignals::wait(Duration timeout) const {
   const timespec limit = to_timespec(timeout);
   const int number = sigtimedwait(&signals_, nullptr, &limit);
   if (number == SIGHUP) on_hangup_();
-  return number > 0 && number != SIGHUP;
+  return number == SIGTERM || number == SIGINT;
 }
+
+void StopSignals::wake() { syscall(SYS_tgkill, getpid(), getpid(), SIGURG); }
 
 }  // namespace pagepool

@@ -24,6 +24,10 @@ void ignore_stray_signals();
 /// Tells systemd, if so.
 void report_ready();
 
+/// Replaces this process's program with the one that is now at the path from which it was started, and gives
+/// that the same arguments. Throws if it cannot.
+[[noreturn]] void become_installed_program();
+
 /// Holds back SIGTERM and SIGINT for wait(). Make it before any thread, since threads inherit the mask.
 class StopSignals {
  public:
@@ -33,6 +37,8 @@ class StopSignals {
 
   /// Whether one of them had come, or came within `timeout`. Each is reported once.
   [[nodiscard]] bool wait(Duration timeout) const;
+  /// Ends the main thread's present or next wait(). Any thread may call it.
+  static void wake();
 
  private:
   sigset_t signals_{};

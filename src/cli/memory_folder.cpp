@@ -126,9 +126,15 @@ Descriptor MemoryFolder::open(const std::string& name) {
   return copy;
 }
 
-void MemoryFolder::remove_files() {
-  for (const auto& [name, file] : files_) unlinkat(lock_.get(), name.c_str(), 0);
-  files_.clear();
+void MemoryFolder::remove(const std::string& name) {
+  unlinkat(lock_.get(), name.c_str(), 0);
+  files_.erase(name);
+}
+
+void MemoryFolder::remove_files(std::string_view except) {
+  for (auto next = files_.begin(); next != files_.end();) {
+    if (const std::string name = (next++)->first; name != except) remove(name);
+  }
 }
 
 void remove_memory_of(PoolId pool) {

@@ -37,7 +37,8 @@ class MemoryFolder {
   /// For reading and writing. A new file is empty.
   [[nodiscard]] Descriptor open(const std::string& name);
   [[nodiscard]] const std::map<std::string, Descriptor>& files() const { return files_; }
-  void remove_files();
+  void remove(const std::string& name);
+  void remove_files(std::string_view except = {});
 
   [[nodiscard]] const std::string& dir() const { return dir_; }
   /// Empty if the files have no names, and so end with the process.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <csignal>
@@ -55,5 +56,7 @@ void start_memory_holder() {
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   if (started < 0) throw_errno("starting a process");
 }
+
+void reap_earlier_memory_holder() { waitpid(-1, nullptr, WNOHANG | __WALL); }
 
 }  // namespace pagepool

@@ -8,5 +8,7 @@ namespace pagepool {
 /// one that has only stalled, and the larger it is, the longer. Memory that is shared is freed by the last to
 /// go.
 void start_memory_holder();
+/// One that held the memory of the program before an exec() is still this process's child.
+void reap_earlier_memory_holder();
 
 }  // namespace pagepool

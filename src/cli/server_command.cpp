@@ -5,6 +5,7 @@
 #include "cli/key_check.h"
 #include "cli/memory_holder.h"
 #include "cli/operator/waiting.h"
+#include "cli/parking.h"
 #include "cli/server_process.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/links/sockets.h"
@@ -24,6 +25,7 @@ struct ServerOptions {
   std::optional<Address> http;
   Size memory;
   std::optional<std::string> memory_dir;
+  std::string park_dir = kDefaultParkDir;
   std::optional<uint32_t> shards;
   bool overcommit = false;
 };
@@ -67,6 +69,7 @@ bool every_shard(const ServerProcess& server, bool (*holds)(const ShardStats&)) 
 
 bool is_member(const ShardStats& stats) { return stats.shard != kNoShard && stats.joined; }
 bool is_outside(const ShardStats& stats) { return stats.shard == kNoShard && stats.retained_copies == 0; }
+bool has_never_joined(const ShardStats& stats) { return !stats.has_been_member; }
 bool is_empty(const ShardStats& stats) { return stats.runs == 0 && stats.retained_copies == 0; }
 
 /// The latest point in the pool's history that a shard has heard of.
@@ -85,8 +88,15 @@ Bookmark seen_by(const ServerProcess& server) {
 class Stop {
  public:
   Stop(const Config& config, const ServerProcess& server, const std::string& name, const StopSignals& signals,
-       const Endpoint::Log& log)
-      : config_(config), server_(server), name_(name), signals_(signals), log_(log) {}
+       const Endpoint::Log& log, bool is_on_disk)
+      : config_(config),
+        server_(server),
+        name_(name),
+        signals_(signals),
+        log_(log),
+        is_on_disk_(is_on_disk) {}
+
+  [[nodiscard]] bool is_asked() const { return asked_; }
 
   /// Waits a little for a signal, and says whether the server may exit now.
   bool is_done() {
@@ -101,6 +111,9 @@ class Stop {
 
  private:
   bool attempt() {
+    // The directory may not have heard yet that it has parked.
+    if (is_on_disk_ && every_shard(server_, has_never_joined))
+      return clock_now() - began_ > config_.settings.grace();
     if (every_shard(server_, is_outside)) return true;
     try {
       if (obstacle_.empty()) log_("draining before it stops");
@@ -148,6 +161,8 @@ class Stop {
   const std::string& name_;
   const StopSignals& signals_;
   const Endpoint::Log& log_;
+  bool is_on_disk_;  ///< Its memory is, as it was when its shards began.
+  Instant began_ = clock_now();
   bool asked_ = false;
   bool signalled_ = false;           ///< Since the drain was last seen.
   std::string obstacle_;             ///< The last that was logged.
@@ -173,7 +188,6 @@ void check_skipped_steps(Config config, const Credentials& next) {
   }
 }
 
-/// A restart would take a drain, so a server is the one process that takes new keys while it runs.
 void reload_keys(const Invocation& call, Config& config, const ServerProcess& server,
                  const Endpoint::Log& log) {
   try {
@@ -191,6 +205,56 @@ void reload_keys(const Invocation& call, Config& config, const ServerProcess& se
   }
 }
 
+std::string describe_copy(uint64_t bytes, Instant began) {
+  return fmt::format("{} in {:.2f} s", format_size(bytes),
+                     std::chrono::duration<double>(clock_now() - began).count());
+}
+
+Parked unpark(const Parking& parking, const Endpoint::Log& log) {
+  if (!parking.is_due_back()) return {};
+  report_ready();  // This takes minutes, and so may the other servers, which it then waits for.
+  log(fmt::format("reads its memory back from {}", parking.path().string()));
+  try {
+    const Instant began = clock_now();
+    log(fmt::format("has read {}", describe_copy(parking.unpark(), began)));
+    return {.is_unparked = true};
+  } catch (const DamagedParking& problem) {
+    log(fmt::format("starts empty, because its parked memory is damaged: {}", problem.what()));
+    return {};
+  }
+}
+
+Parked park(const Parking& parking, uint64_t stop, const Endpoint::Log& log) {
+  log(fmt::format("the pool is stopped, so it parks its memory in {}", parking.path().string()));
+  try {
+    const Instant began = clock_now();
+    log(fmt::format("has parked {}", describe_copy(parking.park(), began)));
+    return {.stop = stop};
+  } catch (const std::runtime_error& problem) {
+    log(fmt::format("cannot park its memory, and will try again: {}", problem.what()));
+    parking.discard();
+    std::this_thread::sleep_for(1s);
+    return {};
+  }
+}
+
+/// Returns an errand, or none if the process is to exit and give back its memory.
+Evicted attend(const ServerProcess& server, Stop& stop, MemoryFolder& memory, const Parking& parking) {
+  for (bool ready = false;;) {
+    server.check_accepted();
+    server.set_keeping(parking.keeping());
+    reap_earlier_memory_holder();
+    if (!ready && every_shard(server, is_member)) {
+      memory.set_kept(true);
+      report_ready();
+      parking.discard();
+      ready = true;
+    }
+    if (const Evicted told = server.errand(); told.errand != Errand::kNone) return told;
+    if (stop.is_done()) return {};
+  }
+}
+
 Exit serve(const Invocation& call, const ServerOptions& options) {
   ignore_stray_signals();
   const Resources resources = read_resources();
@@ -202,31 +266,35 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     config.settings.busy_poll = {};
   }
   start_memory_holder();
-  MemoryFolder memory(options.memory_dir, folder_name_of(config.credentials.pool, profile),
-                      memory_needed({options.memory.bytes, profile.shards}));
+  const std::string folder = folder_name_of(config.credentials.pool, profile);
+  MemoryFolder memory(options.memory_dir, folder, memory_needed({options.memory.bytes, profile.shards}));
   if (const std::string cost = cost_of_memory_dir(memory.dir()); !cost.empty()) log(cost);
+  const Parking parking(options.park_dir, folder, memory);
+  Parked parked = unpark(parking, log);
   std::optional<ServerProcess> running;
   const StopSignals signals([&] { reload_keys(call, config, *running, log); });
   // A port in use must fail the start before any shard has joined.
   if (options.http) std::ignore = listen_on(*options.http);
-  const ServerProcess& server =
-      running.emplace(config, profile, !options.zone, options.listen.hostname, memory);
-  std::optional<HttpServer> http;
-  if (options.http) http.emplace(*options.http, pages_of(server));
-  log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
-                  format_address(profile.address)));
-  Stop stop(config, server, profile.server, signals, log);
-  for (bool ready = false;;) {
-    server.check_accepted();
-    if (!ready && every_shard(server, is_member)) {
-      memory.set_kept(true);
-      report_ready();
-      ready = true;
+  while (true) {
+    const ServerProcess& server = running.emplace(config, profile, !options.zone, options.listen.hostname,
+                                                  memory, parking.keeping(), parked);
+    std::optional<HttpServer> http;
+    if (options.http) http.emplace(*options.http, pages_of(server));
+    log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
+                    format_address(profile.address)));
+    Stop stop(config, server, profile.server, signals, log, parked.stop != 0 || parked.is_unparked);
+    const Evicted told = attend(server, stop, memory, parking);
+    memory.set_kept(told.errand != Errand::kNone);
+    if (told.errand == Errand::kNone) return Exit::kOk;
+    if (stop.is_asked()) std::ignore = raise(SIGTERM);  // It is held back, and so outlasts the errand.
+    if (told.errand == Errand::kRestart) {
+      log("restarts");
+      become_installed_program();
     }
-    if (stop.is_done()) break;
+    http.reset();
+    running.reset();
+    parked = park(parking, told.stop, log);
   }
-  memory.set_kept(false);
-  return Exit::kOk;
 }
 
 }  // namespace
@@ -237,6 +305,7 @@ void declare_server(const Command& program) {
       .required("--memory", options->memory, "How much it holds, backups included")
       .option("--memory-dir", options->memory_dir,
               "A tmpfs, best with huge=always, where its pages outlive its process, or 'none' [/dev/shm]")
+      .option("--park-dir", options->park_dir, "A folder on a local disk, for `pagepool stop`")
       .option("--name", options->name, "Its name, unique in the pool")
       .option("--listen", options->listen, "Where it listens. Shard i takes this port plus i")
       .option("--advertise", options->advertise,

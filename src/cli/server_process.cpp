@@ -41,12 +41,16 @@ ShardThread::~ShardThread() {
 }
 
 ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
-                             const std::string& listen_hostname, MemoryFolder& memory)
+                             const std::string& listen_hostname, MemoryFolder& memory, const Keeping& keeping,
+                             const Parked& parked)
     : blocks_(open_files(memory, profile.shards),
               profile.capacity_pages / profile.shards / kBlockFrames * config.settings.resident_percent / 100,
               frame_limit(profile.capacity_pages / profile.shards, profile.overcommit) / kBlockFrames + 1) {
   ShardConfig shard_config{config.settings, profile, config.directory_addresses(), id_};
   shard_config.boot = own_boot();
+  shard_config.keeping = keeping;
+  shard_config.parked = parked;
+  shard_config.on_errand = StopSignals::wake;
   shard_config.zone_is_default = zone_is_default;
   shard_config.budget->plan_trial();
   ShardProfile& own = shard_config.profile;
@@ -82,6 +86,18 @@ void ServerProcess::set_credentials(const Credentials& credentials) const {
 
 void ServerProcess::set_stopping(Stopping stopping) const {
   for (const auto& each : shards_) each->loop.ask([&] { each->shard.set_stopping(stopping); }).get();
+}
+
+void ServerProcess::set_keeping(const Keeping& keeping) const {
+  for (const auto& each : shards_) each->loop.ask([&] { each->shard.set_keeping(keeping); }).get();
+}
+
+Evicted ServerProcess::errand() const {
+  for (const auto& each : shards_) {
+    const Evicted told = each->loop.ask([&] { return each->shard.errand(); }).get();
+    if (told.errand != Errand::kNone) return told;
+  }
+  return {};
 }
 
 void ServerProcess::check_accepted() const {

@@ -32,13 +32,17 @@ class ServerProcess {
   /// address. Throws Error, before any shard has joined the pool, if one of them cannot listen on
   /// `listen_hostname`, or if the memory cannot be mapped or used.
   ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
-                const std::string& listen_hostname, MemoryFolder& memory);
+                const std::string& listen_hostname, MemoryFolder& memory, const Keeping& keeping,
+                const Parked& parked);
 
   [[nodiscard]] const std::vector<std::unique_ptr<ShardThread>>& shards() const { return shards_; }
   /// The random number by which the directory tells this process from others of its name.
   [[nodiscard]] uint64_t id() const { return id_; }
   void set_credentials(const Credentials& credentials) const;
   void set_stopping(Stopping stopping) const;
+  void set_keeping(const Keeping& keeping) const;
+  /// What the directory has told any shard to do. StopSignals::wake() is called when it does.
+  [[nodiscard]] Evicted errand() const;
   /// Throws if the pool will not have this server: Error(denied) if that is for its key.
   void check_accepted() const;
 

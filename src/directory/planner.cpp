@@ -25,6 +25,8 @@ bool Planner::has_stopped() {
 void Planner::run(LastReaders& readers) {
   mover.run();
   returns.run();
+  // Before the repairs, so that a server leaves in the commit that gives its runs their new backups.
+  if (!stopping_ && repairer.has_followed_evictions()) restarter.run(drainer.is_busy());
   repairer.run(mover.endings());
   if (!repairer.has_followed_evictions()) return;
   solo_ender_.run(readers);
@@ -33,7 +35,7 @@ void Planner::run(LastReaders& readers) {
   if (!stopping_) {
     room_maker.run();
     drainer.run();
-    balancer.run(room_maker.is_busy() || drainer.is_busy());
+    balancer.run(room_maker.is_busy() || drainer.is_busy() || restarter.is_busy());
   } else if (term_.now() >= moves_end_by_) {
     mover.cancel_if([](Range /*range*/, const Move& /*move*/) { return true; });
   }

@@ -3,13 +3,14 @@
 #include "directory/balancing/balancer.h"
 #include "directory/health/health.h"
 #include "directory/planning/drainer.h"
+#include "directory/planning/restarter.h"
 #include "directory/planning/returns.h"
 #include "directory/planning/room_maker.h"
 #include "directory/planning/solo_ender.h"
 
 namespace pagepool::directory {
 
-/// The parts that decide where copies go, in their order of precedence: repair, drain, balance.
+/// The parts that decide where copies go, in their order of precedence: repair, drain, restart, balance.
 class Planner {
  public:
   explicit Planner(Term& term) : term_(term) {}
@@ -41,6 +42,7 @@ class Planner {
   RoomMaker room_maker{term_, chooser, mover};
   Health health{term_, chooser, repairer, mover};
   Drainer drainer{term_, chooser, mover};
+  Restarter restarter{term_, chooser, mover};
   Loads loads{term_};
   Balancer balancer{term_, chooser, mover, loads, folder_};
 

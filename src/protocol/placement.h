@@ -131,7 +131,7 @@ struct Member {
                         ///< copies.
   /// Join::process. A restored etcd hands out `id` again, but not this. The table has it in the ShardRecord.
   uint64_t process = 0;
-  /// Evicted for its silence while its links stood, so it may only have paused and may soon be back.
+  /// Evicted, and may soon be back: it may only have paused, or its pages have outlived its process.
   bool stalled = false;
   bool dead = false;     ///< Evicted, and its copies are gone for good. The table has it in the ShardRecord.
   bool awaited = false;  ///< Evicted for a planned restart, which has yet to end or fail. Level 4.

@@ -18,6 +18,7 @@ Shard::Shard(Network& network, BlockSource& blocks, ShardConfig config)
                  config_.profile.shards > 1 ? config_.siblings.get() : nullptr) {
   if (!recovered_.refusal.empty()) refuse_memory(recovered_.refusal);
   if (retained_copies_.size() > 0) *config_.inherits = true;
+  set_keeping(config_.keeping);
 }
 
 Shard::~Shard() = default;
@@ -65,7 +66,11 @@ void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
       [&](const ProbeRequest& probe) {
         if (Membership* shard = membership_at(now)) shard->on_probe_request(probe);
       },
-      [&](const Evicted& /*evicted*/) { on_evicted(now); },
+      [&](const Evicted& evicted) {
+        on_evicted(now);
+        errand_ = evicted;
+        if (errand_.errand != Errand::kNone) config_.on_errand();
+      },
       [&](const Refused& refused) { refusal_ = refused.reason; },
       [&](const Disowned& disowned) { on_disowned(disowned, now); },
   };
@@ -87,7 +92,7 @@ void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
 }
 
 Instant Shard::on_turn(Instant now) {
-  if (!refusal_.empty()) return kNever;
+  if (!refusal_.empty() || errand_.errand != Errand::kNone) return kNever;
   if (!std::exchange(has_started_, true)) start(now);
   read_bulletin(now);
   if (directory_.redial_if_due(now, context())) join();
@@ -113,6 +118,8 @@ void Shard::join() {
   join.heartbeats = recovered_.standing.heartbeats;
   join.inherits = *config_.inherits;
   join.boot = config_.boot;
+  join.parked_for = config_.parked.stop;
+  join.is_unparked = config_.parked.is_unparked;
   join.zone_is_default = config_.zone_is_default;
   if (membership_) {
     join.client_digest = membership_->context().table.roster.digest().parts();
@@ -141,6 +148,7 @@ void Shard::on_view(const View& view, Instant now) {
   life_ = view.life;
   is_probed_ = view.is_probed;
   disowned_ = false;
+  config_.parked = {};
   adopt(settings_, view.settings);
   directory_.on_view(view, now);
   const bool offers_memory = !has_been_member() && frames_.used() > 0;
@@ -204,6 +212,7 @@ ShardStats Shard::stats() const {
                    .retained_copies = retained_copies_.size(),
                    .disowned = disowned_,
                    .seen = {life_, position_}};
+  stats.has_been_member = has_been_member();
   if (!membership_) return stats;
   stats.shard = membership_->context().self;
   stats.runs = membership_->context().table.runs.size();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,6 +18,12 @@ namespace pagepool {
 class Membership;
 class Replicator;
 
+/// Whether the memory with which a server starts is also on disk. As in Join.
+struct Parked {
+  uint64_t stop = 0;
+  bool is_unparked = false;
+};
+
 struct ShardConfig {
   Settings settings;
   ShardProfile profile;
@@ -29,6 +36,9 @@ struct ShardConfig {
   bool zone_is_default = false;
   /// One for all shards of a server, which must all be made before any joins. As in Join.
   std::shared_ptr<std::atomic<bool>> inherits = std::make_shared<std::atomic<bool>>();
+  Keeping keeping;
+  Parked parked;
+  std::function<void()> on_errand = [] {};
 };
 
 struct ShardStats {
@@ -44,6 +54,7 @@ struct ShardStats {
   uint64_t retained_copies = 0;
   bool disowned = false;  ///< The last directory to answer belongs to another life of the pool.
   Bookmark seen;
+  bool has_been_member = false;
 };
 
 /// One thread's share of a memory server. It joins the pool as a shard, and as a new one after each eviction.
@@ -61,6 +72,9 @@ class Shard final : public Machine {
 
   /// For the directory, which hears of it at the next heartbeat.
   void set_stopping(Stopping stopping) { directory_.set_stopping(stopping); }
+  void set_keeping(const Keeping& keeping) { directory_.set_keeping(keeping); }
+  /// What its server is to do, if anything. The shard then joins no more.
+  [[nodiscard]] const Evicted& errand() const { return errand_; }
 
   /// If not empty, why the pool will not have this shard. It has stopped trying.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
@@ -107,6 +121,7 @@ class Shard final : public Machine {
   bool disowned_ = false;
   bool denied_ = false;
   std::string refusal_;
+  Evicted errand_;
 };
 
 }  // namespace pagepool

@@ -144,6 +144,7 @@ void Stage::expect_views_agree() {
 void Stage::step(FakeShard& shard) {
   if (shard.state != FakeShard::State::kRunning || !shard.reaches_directory || !shard.refusal.empty()) return;
   if (shard.process != nullptr) listen(shard);
+  if (shard.state != FakeShard::State::kRunning) return;
   if (shard.process == nullptr || !shard.process->running || !shard.process->network.is_open(shard.link)) {
     shard.process = shard.refusal.empty() ? find_leader() : nullptr;
     if (shard.process == nullptr) return;
@@ -196,7 +197,9 @@ void Stage::listen(FakeShard& shard) {
     }
   }
   for (const auto& [refused, payload] : network.take<Refused>(shard.link)) shard.refusal = refused.reason;
-  if (!network.take<Evicted>(shard.link).empty()) {
+  if (const auto evicted = network.take<Evicted>(shard.link); !evicted.empty()) {
+    shard.told = evicted[0].message;
+    if (shard.told.errand != Errand::kNone) shard.state = FakeShard::State::kKilled;
     shard.join.predecessor = std::exchange(shard.join.shard, kNoShard);
     shard.join.retained_copies.push_back(shard.join.predecessor);
   }
@@ -224,6 +227,7 @@ void Stage::report(FakeShard& shard) {
   report.retired_writers = shard.retired_writers;
   report.queued = shard.busy;
   report.stopping = shard.stopping;
+  report.keeping = keeping;
   report.withheld = shard.withheld;
   report.sending = shard.sending;
   report.receiving = shard.receiving;

@@ -74,6 +74,7 @@ struct FakeShard {
   uint64_t likely_pages = 0;
   Instant paid_to = kNever;
   std::string refusal;
+  Evicted told;  ///< With an errand, its process has ended.
 };
 
 struct ServerOptions {
@@ -140,6 +141,7 @@ class Stage : public testing::Test {
   std::deque<FakeProcess> processes;
   std::deque<FakeShard> shards;
   bool copying = true;  ///< Whether shards finish their moves and fills.
+  Keeping keeping;      ///< What every shard reports.
   uint64_t copies_moved = 0;
   Range written = kEverything;  ///< Other pages take no memory, and move for free.
   double accesses_per_page = 0;

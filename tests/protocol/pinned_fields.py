@@ -16,7 +16,7 @@ PINNED = Path(__file__).with_suffix(".txt")
 # Where two files define one name, the earlier counts.
 SOURCES = ["src/protocol/*.h", "include/pagepool/*.hpp", "src/directory/table/*.h",
            "src/directory/log/*.h", "src/runtime/links/handshake.*", "src/base/range_map.h"]
-STORED = ["Head", "LogEntry"]
+STORED = ["Head", "LogEntry", "ParkedIndex"]
 BUILT_IN = re.compile(r"u?int\d+_t|bool|double|string|vector|btree_set|InlinedVector|Duration|Instant|"
                       r"codec|absl|Unused")
 ZERO = ("", "0", "false")

@@ -135,6 +135,13 @@ Plan draw_plan_with_kills(Random& random) {
   return plan;
 }
 
+Plan draw_plan_with_absences(Random& random) {
+  Plan plan = random.percent(30) ? draw_plan_with_kills(random) : draw_plan(random);
+  plan.absences = random.between(1, 4);
+  plan.restarts = 0;
+  return plan;
+}
+
 Plan draw_plan_with_damage(Random& random) {
   Plan plan = draw_any_plan(random);
   plan.damages = true;

@@ -19,6 +19,7 @@ struct Plan {
   Course course = Course::kRandom;
   bool restores_etcd = false;  ///< The trial ends with etcd restored from an old snapshot.
   uint32_t restarts = 0;       ///< The most servers that an operator restarts because the check has passed.
+  uint32_t absences = 0;       ///< How often an operator orders or cancels a restart or a stop.
   bool returns = false;
   bool damages = false;         ///< One copy of some pages is damaged, and both servers stall.
   bool has_bad_memory = false;  ///< See BadMemory.
@@ -34,6 +35,8 @@ struct Plan {
 [[nodiscard]] Plan draw_plan_with_retuning(Random& random);
 /// Any other faults, or none, and kills that leave the memory.
 [[nodiscard]] Plan draw_plan_with_kills(Random& random);
+/// With restarts that keep the memory, and stops of the pool.
+[[nodiscard]] Plan draw_plan_with_absences(Random& random);
 /// Damage and stalls, with no fault that would excuse the loss of a page.
 [[nodiscard]] Plan draw_plan_with_damage(Random& random);
 /// One server whose memory is bad, under small writes, which leave damage as it is.

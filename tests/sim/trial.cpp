@@ -11,7 +11,9 @@
 #include "faults/gray_failures.h"
 #include "faults/kills.h"
 #include "faults/returns.h"
+#include "load/absences.h"
 #include "load/roll_calls.h"
+#include "outage/planned.h"
 #include "outage/trial.h"
 #include "plan.h"
 #include "remade/trial.h"
@@ -37,6 +39,7 @@ class Trial {
         faults_(pool_, referee_, admin_, programs_),
         ambush_(pool_, faults_, programs_),
         cascade_(pool_, referee_, faults_, admin_, programs_) {
+    if (plan_.absences > 0) absences_.emplace(pool_);
     if (plan_.agent_faults == 0) return;
     agent_faults_.emplace(pool_, agents_.emplace(pool_), faults_, programs_);
     guest_leases_.emplace(pool_);
@@ -98,6 +101,9 @@ class Trial {
     for (uint32_t index = 0; index < plan_.retunings; ++index) {
       world_.after(random_.up_to(plan_.storm + 1s), [this] { admin_.retune(); });
     }
+    for (uint32_t index = 0; index < plan_.absences; ++index) {
+      world_.after(random_.up_to(plan_.storm), [this] { absences_->order(); });
+    }
     for (const Fault fault : plan_.faults) {
       if (random_.percent(50)) {
         world_.after(random_.up_to(plan_.storm / 2), [this, fault] { ambush_.lay(fault); });
@@ -148,6 +154,7 @@ class Trial {
     world_.run_for(kTendingInterval);
     referee_.audit();
     roll_calls_.ask();
+    if (absences_) absences_->tend();
   }
 
   /// Whether the servers that stay could hold two copies of everything, however the first copies lie.
@@ -163,14 +170,15 @@ class Trial {
     await(
         [&]() -> std::string {
           pool_.restart_directories();
+          if (absences_ && !absences_->have_ended()) return "a restart or a stop has not ended";
           while (!has_room()) pool_.add_server();
           if (faults_.mourning()) return "a dead server cannot be declared dead";
           if (admin_.fencing()) return "a fence has not taken hold";
           if (std::string harm = unrepaired(pool_, referee_.table()); !harm.empty()) return harm;
           const Json status = pool_.admin().ask({{"command", "status"}});
           const auto stopped = std::ranges::count_if(pool_.servers(), std::not_fn(&Server::running));
-          const bool had_faults = !plan_.faults.empty() || plan_.cascades || plan_.returns || plan_.damages ||
-                                  plan_.has_bad_memory || plan_.kills > 0;
+          const bool had_faults = !plan_.faults.empty() || absences_ || plan_.cascades || plan_.returns ||
+                                  plan_.damages || plan_.has_bad_memory || plan_.kills > 0;
           POOL_CHECK(had_faults || status.at("evictions") <= stopped, "a server was evicted with no fault");
           if (admin_.tend_drains(status)) return "";
           // A slow port may drop the probes of a sick server, which then stays sick and takes no copies.
@@ -253,6 +261,7 @@ class Trial {
   Returns returns_{pool_, referee_, faults_, programs_};
   Kills kills_{pool_, faults_, programs_};
   BadMemory bad_memory_{pool_, referee_, faults_, admin_, programs_};
+  std::optional<Absences> absences_;
   std::optional<GuestLeases> guest_leases_;
   std::optional<AgentFaults> agent_faults_;
   RollCalls roll_calls_{pool_, referee_, admin_, plan_.restarts};
@@ -274,6 +283,8 @@ constexpr std::array kKinds{
     Kind{.name = "remade", .run = run_remade_trial, .interval = 4},
     Kind{.name = "sickness", .run = run_sickness_trial, .interval = 61},
     Kind{.name = "outage", .run = run_outage_trial, .interval = 23},
+    Kind{.name = "planned-outage", .run = run_planned_outage_trial, .interval = 47, .first = 3},
+    Kind{.name = "absences", .draw = draw_plan_with_absences, .interval = 29, .first = 4},
     Kind{.name = "agents", .draw = draw_plan_with_agents, .interval = 8, .first = 1},
     Kind{.name = "retuning", .draw = draw_plan_with_retuning, .interval = 13},
     Kind{.name = "damage", .draw = draw_plan_with_damage, .interval = 11, .last = 1},

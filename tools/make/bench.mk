@@ -1,18 +1,18 @@
 # make bench-tarnby, bench-drain, bench-reads, bench-failover, bench-soak, bench-peers, bench-scale, bench-small,
-# bench-leader, bench-gap: see docs/benchmarks.md.
+# bench-leader, bench-gap, bench-restart: see docs/benchmarks.md.
 # BENCH_FLAGS goes to the script, as in: make bench-drain BENCH_FLAGS='--parts uniform hotspot'
 
 BENCH_FLAGS ?=
 VALKEY ?= $(BUILD)/valkey
 BENCH = BUILD=$(BUILD) VALKEY=$(VALKEY) PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3
 
-.PHONY: bench-program bench-tarnby bench-drain bench-reads bench-failover bench-soak bench-peers bench-scale bench-small
+.PHONY: bench-program bench-tarnby bench-drain bench-reads bench-failover bench-soak bench-peers bench-scale bench-small bench-restart
 
 bench-program: configure packages-faults
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool start-ranks one_clock
 
 .PHONY: bench-gap
-bench-drain bench-reads bench-failover bench-gap bench-soak bench-scale: bench-%: bench-program
+bench-drain bench-reads bench-failover bench-gap bench-soak bench-scale bench-restart: bench-%: bench-program
 	$(BENCH) tools/benchmarks/bench_$*.py $(BENCH_FLAGS)
 
 bench-tarnby: bench-program

@@ -6,7 +6,7 @@
 #include <sys/stat.h>
 
 #include "cli/local/process.h"
-#include "cli/memory_folder.h"
+#include "cli/parking.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/config.h"
 #include "runtime/units.h"
@@ -40,6 +40,15 @@ LocalPlan PoolFolder::plan() const {
   }
 }
 
+std::vector<std::filesystem::path> PoolFolder::parked_files() const {
+  std::vector<std::filesystem::path> files;
+  for (const std::filesystem::path& file : std::filesystem::directory_iterator(path_)) {
+    if (file.filename().string().starts_with("pagepool-") && file.extension() == kParkedExtension)
+      files.push_back(file);
+  }
+  return files;
+}
+
 void PoolFolder::save(const LocalPlan& plan) const {
   write_text(plan_file(), nlohmann::json(plan).dump(2) + "\n");
 }
@@ -47,6 +56,7 @@ void PoolFolder::save(const LocalPlan& plan) const {
 void PoolFolder::start(const LocalProcess& process) const {
   std::vector<std::string> arguments{process.command, "--config", config_file()};
   arguments.insert(arguments.end(), process.arguments.begin(), process.arguments.end());
+  if (process.command == "server") arguments.insert(arguments.end(), {"--park-dir", path_});
   start_process(arguments, process.cores, pid_file(process), log_file(process));
 }
 
@@ -76,6 +86,7 @@ size_t PoolFolder::discard() const {
     if (stopped > 0)
       fmt::print(stderr, "The pool's memory stays in {}: {}\n", kDefaultMemoryDir, problem.what());
   }
+  for (const std::filesystem::path& file : parked_files()) remove(file);
   remove(config_file());
   remove(plan_file());
   return stopped;

@@ -59,6 +59,8 @@ class PoolFolder {
   }
 
   [[nodiscard]] bool has_pool() const { return exists(plan_file()); }
+  /// Where `pagepool stop` has put the servers' memory.
+  [[nodiscard]] std::vector<std::filesystem::path> parked_files() const;
   /// Throws Error(invalid) unless has_pool().
   [[nodiscard]] LocalPlan plan() const;
   void save(const LocalPlan& plan) const;

@@ -172,6 +172,19 @@ void report(const Invocation& call, const PoolFolder& folder, std::span<const Lo
               fmt::format("{}To use the pool, set PAGEPOOL_CONFIG={}", text, folder.config_file().string()));
 }
 
+/// False unless `pagepool stop` has parked the pool, and its servers have ended since.
+bool start_parked_pool(const Invocation& call, const PoolFolder& folder, Duration timeout,
+                       const StopSignals& signals) {
+  if (!folder.has_pool() || folder.parked_files().empty()) return false;
+  std::vector<LocalProcess> processes = folder.plan().processes;
+  std::erase_if(processes,
+                [&](const LocalProcess& process) { return running_process(folder.pid_file(process)); });
+  if (std::ranges::count(processes, "server", &LocalProcess::command) == 0) return false;
+  start_and_wait(folder, processes, timeout, signals);
+  report(call, folder, processes);
+  return true;
+}
+
 void start_pool(const Invocation& call, const UpOptions& options) {
   const uint32_t servers = options.servers.value_or(4);
   const uint32_t directories = options.directories.value_or(3);
@@ -193,6 +206,7 @@ void start_pool(const Invocation& call, const UpOptions& options) {
 
   const PoolFolder folder(own_folder(options.dir, IfMissing::kMake));
   const StopSignals signals;
+  if (start_parked_pool(call, folder, options.timeout, signals)) return;
   make_room(folder, plan);
   folder.save(plan);
   try {

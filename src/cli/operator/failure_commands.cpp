@@ -93,16 +93,6 @@ Exit fence(const Invocation& call, const ClientChoice& client) {
   return Exit::kOk;
 }
 
-/// `regions` gives a number of pages for each name.
-std::string list_pages(const json& regions) {
-  TextRow parts;
-  for (const auto& [region, pages] : regions.items()) {
-    parts.push_back(
-        fmt::format("{} pages ({}) of {}", printable(pages), format_pages(pages), printable(region)));
-  }
-  return fmt::format("{}", fmt::join(parts, ", "));
-}
-
 std::string describe_losses(const std::string& server, const json& losses) {
   std::string text = losses.at("lost").empty() ? fmt::format("Giving up on {} loses no page now.", server)
                                                : fmt::format("Giving up on {} loses {} for good.", server,

@@ -42,7 +42,22 @@ TextRow sickness_lines(const json& servers) {
   return lines;
 }
 
+TextRow stop_lines(const json& stop) {
+  TextRow lines{
+      stop.contains("parking")
+          ? "STOPPING: keep the power on. Run 'pagepool declare-dead' for a server that is gone for good."
+          : "STOPPED: the pool goes on when every server has started again, or after 'pagepool stop "
+            "--cancel'."};
+  for (const auto& [step, text] :
+       {std::pair("parking", "Still parking"), std::pair("parked", "Parked"),
+        std::pair("unparked", "Started again"), std::pair("emptied", "Started again WITHOUT their memory")}) {
+    if (stop.contains(step)) lines.push_back(fmt::format("{}: {}.", text, names_in(stop.at(step))));
+  }
+  return lines;
+}
+
 TextRow health_lines(const json& status) {
+  if (const json stop = status.value("stop", json()); !stop.is_null()) return stop_lines(stop);
   TextRow lines = sickness_lines(status.at("servers"));
   const uint64_t in_one_zone = count(status, "pages_in_one_zone");
   if (status.at("every_page_has_two_copies") && in_one_zone == 0 && lines.empty())
@@ -118,6 +133,8 @@ TextRow movement_lines(const json& status) {
     lines.push_back(
         fmt::format("Drain of {}: {}.", printable(server.at("name")), describe_drain(server.at("drain"))));
   }
+  if (const json restart = status.value("restart", json()); !restart.is_null())
+    lines.push_back(describe_restart(restart));
   lines.push_back(describe_rebalance(status.at("rebalance")));
   const uint64_t in_flight = count(status, "moves_in_flight");
   lines.push_back(in_flight == 0 ? "Nothing is moving." : fmt::format("Moves in flight: {}", in_flight));
@@ -161,6 +178,15 @@ std::string names_in(const json& list) {
 
 std::string format_pages(uint64_t pages) { return format_size(pages * kPageSize); }
 
+std::string list_pages(const json& regions) {
+  TextRow parts;
+  for (const auto& [region, pages] : regions.items()) {
+    parts.push_back(
+        fmt::format("{} pages ({}) of {}", printable(pages), format_pages(pages), printable(region)));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
 std::string format_time(std::chrono::system_clock::time_point time) {
   return fmt::format("{:%F %T}", fmt::localtime(std::chrono::system_clock::to_time_t(time)));
 }
@@ -199,6 +225,21 @@ std::string describe_drain(const json& drain) {
   if (drain.at("paused")) text += ", paused";
   if (!drain.at("blocked").is_null()) text += ", blocked: " + printable(drain.at("blocked"));
   return text;
+}
+
+std::string describe_restart(const json& restart) {
+  const auto at = [&](const char* step) { return restart.value(step, json::array()); };
+  size_t servers = at("queued").size() + at("restarted").size();
+  std::string news;
+  for (const auto& [step, text] :
+       {std::pair("handing_over", "is handing over its primaries"), std::pair("away", "is starting again"),
+        std::pair("returning", "is catching up and taking its primaries back"),
+        std::pair("failed", "did not come back with its pages, so the restart FAILED")}) {
+    servers += at(step).size();
+    if (!at(step).empty()) news += fmt::format(" {} {}.", names_in(at(step)), text);
+  }
+  if (restart.contains("blocked")) news += fmt::format(" Blocked: {}.", printable(restart.at("blocked")));
+  return fmt::format("Restarted {} of {} servers.{}", at("restarted").size(), servers, news);
 }
 
 std::string describe_rebalance(const json& rebalance) {

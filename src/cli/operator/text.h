@@ -17,6 +17,8 @@ using TextRow = std::vector<std::string>;
 /// The items of a list, printable and with commas between them.
 [[nodiscard]] std::string names_in(const nlohmann::json& list);
 [[nodiscard]] std::string format_pages(uint64_t pages);
+/// For an object that gives a number of pages for each region.
+[[nodiscard]] std::string list_pages(const nlohmann::json& regions);
 /// In the local time zone, to the second.
 [[nodiscard]] std::string format_time(std::chrono::system_clock::time_point time);
 /// Bytes a second, in the decimal units in which rates are typed: "400 MB/s".
@@ -26,6 +28,7 @@ using TextRow = std::vector<std::string>;
 /// What the setting `bare_metal` means for reads.
 [[nodiscard]] std::string describe_bare_metal(bool declared);
 [[nodiscard]] std::string describe_drain(const nlohmann::json& drain);
+[[nodiscard]] std::string describe_restart(const nlohmann::json& restart);
 [[nodiscard]] std::string describe_rebalance(const nlohmann::json& rebalance);
 
 }  // namespace pagepool

@@ -40,6 +40,8 @@ class Admin {
   [[nodiscard]] Json move(const Fields& fields);
   [[nodiscard]] Json drain(const Fields& fields);
   [[nodiscard]] Json cancel_drain(const Fields& fields);
+  [[nodiscard]] Json restart(const Fields& fields);
+  [[nodiscard]] Json stop(const Fields& fields);
   [[nodiscard]] Json rebalance(const Fields& fields);
   [[nodiscard]] Json clients(const Fields& fields) const;
   [[nodiscard]] Json fence(const Fields& fields);
@@ -73,6 +75,7 @@ class Admin {
   [[nodiscard]] Json servers_with_old_keys() const;
   [[nodiscard]] Json hot_pages() const;
   [[nodiscard]] Json describe_format() const;
+  [[nodiscard]] Json describe_absences() const;
   [[nodiscard]] Json describe_rebalancing() const;
   [[nodiscard]] std::string_view state_of(const ServerEntry& server, bool confirmed = true) const;
   [[nodiscard]] Stopping stopping_of(const ServerEntry& server) const;

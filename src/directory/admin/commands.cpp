@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "directory/admin/admin.h"
+#include "directory/serving/pool_stop.h"
 
 namespace pagepool::directory {
 namespace {
@@ -8,11 +9,12 @@ namespace {
 /// Whether the call could undo another.
 bool is_order(const Fields& fields) {
   const std::string command = fields.text("command");
-  if (command == "drain" || command == "declare_dead") return !fields.flag_or("dry_run", false);
+  if (command == "drain" || command == "declare_dead" || command == "stop")
+    return !fields.flag_or("dry_run", false);
   if (command == "rebalance")
     return std::ranges::any_of(std::array{"enabled", "paused", "rate", "now"},
                                [&](const char* name) { return fields.has(name); });
-  return command == "cancel_drain" || (command == "settings" && fields.has("set"));
+  return command == "cancel_drain" || command == "restart" || (command == "settings" && fields.has("set"));
 }
 
 /// Both give a number of pages for each region.
@@ -53,6 +55,8 @@ Json Admin::run(const Fields& fields) {
   if (command == "drain") return drain(fields);
   if (command == "cancel_drain") return cancel_drain(fields);
   if (command == "rebalance") return rebalance(fields);
+  if (command == "restart") return restart(fields);
+  if (command == "stop") return stop(fields);
   if (command == "hosts") return clients(fields);
   if (command == "fence") return fence(fields);
   if (command == "declare_dead") return declare_dead(fields);
@@ -137,10 +141,12 @@ Json Admin::declare_dead(const Fields& fields) {
     term_.evict(server, "an operator has declared it dead");
     ServerRecord record = server.record;
     record.declared_dead = true;
+    if (server.is_stopped()) record.absence = {};
     term_.record(record);
   }
   for (const ShardEntry* shard : doomed) term_.declare_dead(*shard);
   planner_.repairer.run(planner_.mover.endings());
+  PoolStop(term_).end_if_all_are_back();
   return reply;
 }
 

@@ -111,6 +111,7 @@ Json Admin::status(uint64_t roll_call) const {
   status["every_page_has_two_copies"] =
       unconfirmed.empty() && status["pages_short_of_copies"] == 0 && status["pages_lost"] == 0;
   add_moves(status);
+  status.update(describe_absences());
   add_troubled(status, table, "corrupt", corrupt_.by_region());
   if (status["pages_corrupt"] > 0) status["every_page_has_two_copies"] = false;
 
@@ -150,7 +151,9 @@ Json Admin::unconfirmed_servers(uint64_t roll_call) const {
 }
 
 bool Admin::is_missing(const ServerEntry& server) const {
-  if (server.record.declared_dead || term_.stays_drained(server)) return false;
+  if (server.record.declared_dead || term_.stays_drained(server) ||
+      server.record.absence.step == AbsenceStep::kAway)
+    return false;
   // One without copies has no partner to accuse it, so it stays a member for a while after its end.
   const auto is_gone = [&](const ShardEntry* shard) { return term_.watch.has_lost_touch(shard->id()); };
   return server.members.empty() || state_of(server) == "joining" ||

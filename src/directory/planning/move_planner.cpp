@@ -61,15 +61,16 @@ uint64_t MovePlanner::start(const Replica& replica, const ShardEntry& to) {
   return range.size();
 }
 
-void MovePlanner::swap(const Replica& primary) {
+void MovePlanner::swap(const Replica& primary, uint64_t slice) {
   term_.outbox.note("swap_begun");
-  move_primary(primary.range, *primary.mate);
+  move_primary(primary.range, *primary.mate, slice);
 }
 
-void MovePlanner::move_primary(Range range, const ShardEntry& to) {
+void MovePlanner::move_primary(Range range, const ShardEntry& to, uint64_t slice) {
   const Placement& run = term_.table.runs().find(range.first)->value;
-  const auto slice = static_cast<uint32_t>(std::min<uint64_t>(range.size(), term_.settings.move_slice_pages));
-  term_.put_run(range, transition::move_primary(run, to.id(), slice, term_.table.next_epoch()));
+  slice = std::min(range.size(), std::max<uint64_t>(slice, term_.settings.move_slice_pages));
+  term_.put_run(
+      range, transition::move_primary(run, to.id(), static_cast<uint32_t>(slice), term_.table.next_epoch()));
 }
 
 void MovePlanner::cancel_if(const std::function<bool(Range, const Move&)>& is_unwanted) {

@@ -46,7 +46,8 @@ class MovePlanner {
   /// A primary's range is cut to the longest intent. Returns the pages that will move.
   uint64_t start(const Replica& replica, const ShardEntry& to);
   /// Starts to make the backup of a primary replica its primary, which copies no page.
-  void swap(const Replica& primary);
+  /// `slice` may be larger than the setting, to hurry it.
+  void swap(const Replica& primary, uint64_t slice = 0);
   void cancel_if(const std::function<bool(Range, const Move&)>& is_unwanted);
   /// Counts the moves and repairs that have ended, however they did.
   [[nodiscard]] uint64_t endings() const { return endings_; }
@@ -64,7 +65,7 @@ class MovePlanner {
   void decide(ShardId sender, const Publish& publish);
   void decide(ShardId sender, const Abandon& abandon);
   void decide(ShardId sender, const Filled& filled);
-  void move_primary(Range range, const ShardEntry& to);
+  void move_primary(Range range, const ShardEntry& to, uint64_t slice = 0);
   void cancel(Range range, const Placement& placement);
 
   Term& term_;

@@ -102,6 +102,7 @@ PageKey RepairPlanner::repair_first(Range range) {
     // The last free pages of a pool may lie in pieces of any size, and all of them may be needed.
     const ShardEntry* nook = term_.table.member(recruit(1, after.primary, true, lineage));
     const uint64_t room = nook != nullptr ? room_for_repair(*nook, &lineage) : 0;
+    if (room == 0 && after.has_one_copy() && trade_places(after, range.size())) return range.first;
     if (room == 0 || room >= range.size()) {
       wanting_.assign(range, {});
       break;
@@ -116,6 +117,34 @@ PageKey RepairPlanner::repair_first(Range range) {
   if (repaired->lineage.witness != placement.lineage.witness) term_.outbox.note("witness_named");
   term_.put_run(range, std::move(*repaired));
   return range.end;
+}
+
+bool RepairPlanner::trade_places(const Placement& run, uint64_t pages) {
+  const Table& table = term_.table;
+  const ShardEntry& absentee = table.shard(run.lineage.former);
+  if (!absentee.record.member.awaited) return false;
+  const ServerEntry& own = *table.shard(run.primary).server;
+  const ShardEntry* nook = chooser_.offer(own, {.pages = 1, .repairs = true}).value_or(Offer{}).shard;
+  if (nook == nullptr || free_pages(*nook) == 0) return false;
+  const auto is_elsewhere = [&](ShardId id) {
+    return table.member(id) != nullptr && table.shard(id).server != &own;
+  };
+  for (const ShardEntry* former : absentee.server->evicted) {
+    for (PageKey key = 0; const auto* span = former->runs.first_from(key);) {
+      const auto& [range, other] = *table.runs().find(std::max(key, span->range.first));
+      key = range.end;
+      if (other.phase() != Phase::kFilling || other.lineage.partial_backups.size() > 1 ||
+          !is_elsewhere(other.primary) || !is_elsewhere(other.incoming))
+        continue;
+      const auto recruit_nook = [&](ShardId /*beside*/) { return nook->id(); };
+      term_.outbox.note("places_traded");
+      term_.put_run(
+          {range.first, range.first + std::min({range.size(), pages, free_pages(*nook)})},
+          transition::fill_failed(other, term_.fates(), recruit_nook, table.next_epoch(), false).value());
+      return true;
+    }
+  }
+  return false;
 }
 
 ShardId RepairPlanner::recruit(uint64_t pages, ShardId beside, bool urgent, const Lineage& lineage) {

@@ -33,6 +33,9 @@ class RepairPlanner {
   void fill_vacancies(uint64_t endings);
   /// Repairs the front of the first run in `range`, and returns the key after it.
   [[nodiscard]] PageKey repair_first(Range range);
+  /// For a run whose former replica is restarting, and whose only room is beside its primary. Gives up to
+  /// `pages` of that room to another such run, whose place then falls free with no page copied.
+  [[nodiscard]] bool trade_places(const Placement& run, uint64_t pages);
   [[nodiscard]] ShardId recruit(uint64_t pages, ShardId beside, bool urgent, const Lineage& lineage);
   void forget_unnamed();
 

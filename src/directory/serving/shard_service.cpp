@@ -6,6 +6,7 @@
 #include "directory/planning/drainer.h"
 #include "directory/serving/file_check.h"
 #include "directory/serving/format_gate.h"
+#include "directory/serving/pool_stop.h"
 #include "protocol/names.h"
 
 namespace pagepool::directory {
@@ -97,6 +98,7 @@ bool is_shut_out(const Table& table, const Join& join) {
     return (join.shard == kNoShard && join.predecessor == kNoShard && join.inherits) ||
            (table.totals().newest_shard != kNoShard && join.life != table.life());
   }
+  if (waits_for_others(table, join)) return true;
   const ServerEntry* named = table.server_named(join.profile.server);
   return named != nullptr && named->record.process != join.process && !is_in_place_of(*named, join) &&
          keeps_its_name(*named);
@@ -106,8 +108,13 @@ void ShardService::on_join(LinkId link, const Join& join) {
   if (!FormatGate(term_).admits(link)) return;
   if (auto fault = find_fault(join.profile)) return refuse(link, std::move(*fault));
   if (join.shard != kNoShard) return resume(link, join);
-  // A refused server exits, so one that has been a member and may hold copies is never turned away for this.
+  if (is_stopped(term_.table)) return PoolStop(term_).on_join(link, join);
   const ServerEntry* named = term_.table.server_named(join.profile.server);
+  if (named != nullptr && named->is_sent_away() && named->record.process == join.process) {
+    term_.outbox.send(link, errand_of(*named));
+    return term_.outbox.close(link);
+  }
+  // A refused server exits, so one that has been a member and may hold copies is never turned away for this.
   const bool is_new =
       join.predecessor == kNoShard && (named == nullptr || named->record.process != join.process);
   if (const auto conflict = find_conflict(join.terms, term_); conflict && is_new)
@@ -159,6 +166,7 @@ const ServerEntry* ShardService::claim_name(LinkId link, const Join& join) {
     if (term_.stays_drained(*server)) record.drain = server->record.drain;
     record.id = server->record.id;
   }
+  if (server != nullptr) record.absence = server->record.absence;
   term_.record(record);
   term_.add_event("server_joined",
                   fmt::format("{} is joining{}{}", join.profile.server,

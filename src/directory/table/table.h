@@ -99,6 +99,14 @@ struct ServerEntry {
     return record.health.reason == SickReason::kCutFromHosts ||
            record.health.reason == SickReason::kCutFromOnlyHost;
   }
+  [[nodiscard]] bool is_to_restart() const {
+    return record.absence.step >= AbsenceStep::kQueued && record.absence.step <= AbsenceStep::kReturning;
+  }
+  /// The process that has its name is to end, and so to restart it.
+  [[nodiscard]] bool is_sent_away() const {
+    return record.absence.step == AbsenceStep::kAway && record.absence.process == record.process;
+  }
+  [[nodiscard]] bool is_stopped() const { return record.absence.step >= AbsenceStep::kParking; }
   /// Its copies are to go elsewhere.
   [[nodiscard]] bool is_emptying() const { return is_draining() || is_sick(); }
   [[nodiscard]] bool takes_copies() const { return !members.empty() && !is_emptying(); }

@@ -7,6 +7,11 @@
 
 namespace pagepool::directory {
 
+Evicted errand_of(const ServerEntry& server) {
+  if (server.is_stopped()) return {Errand::kPark, server.record.absence.stop};
+  return {server.is_sent_away() ? Errand::kRestart : Errand::kNone};
+}
+
 Term::Term(Network& network, const Table& log_table, LogWriter& log, const Settings& from_file, Instant now)
     : settings_(from_file),
       table(log_table),
@@ -65,6 +70,20 @@ void Term::put_shard(const ShardRecord& record) {
   ++shard_changes_;
 }
 
+void Term::put_absence(const ServerEntry& server, const Absence& absence) {
+  ServerRecord record = server.record;
+  record.absence = absence;
+  log_.record(record);
+  for (const ShardEntry* shard : std::vector(server.evicted)) {
+    if (!shard->record.member.awaited) continue;
+    ShardRecord former = shard->record;
+    former.member.awaited = false;
+    // The usual wait lets a server that is back be given its runs.
+    former.member.stalled = absence.step != AbsenceStep::kFailed;
+    put_shard(former);
+  }
+}
+
 void Term::forget_shard(ShardId shard) {
   views.on_forgotten(shard);
   log_.record(ForgetShard{shard});
@@ -94,9 +113,10 @@ void Term::evict(const ShardEntry& shard, bool stalled) {
   record.member.evicted = true;
   record.member.stalled = stalled;
   if (format_level() >= kLevel4) record.heartbeats = watch.contact(shard.id()).heartbeats;
+  record.member.awaited = shard.server->is_sent_away();
   put_shard(record);
   if (const LinkId link = watch.contact(shard.id()).link; link != kNoLink) {
-    outbox.send(link, Evicted{});
+    outbox.send(link, errand_of(*shard.server));
     outbox.close(link);
   }
   watch.on_eviction(shard);
@@ -115,16 +135,21 @@ void Term::evict(const ServerEntry& server, std::string_view reason) {
   // One that is draining or sick would get no pages back, so repairs must not wait for it.
   const bool is_wanted = !server.is_draining() && server.record.health.reason == SickReason::kNone;
   const bool stalled =
-      is_wanted && std::ranges::all_of(server.members, is_linked) &&
+      std::ranges::all_of(server.members, is_linked) &&
       (watch.silence_of(server) > settings.brief_silence() || std::ranges::any_of(server.members, is_silent));
-  while (!server.members.empty()) evict(*server.members.front(), stalled);
+  const auto has_left_its_pages = [&](const ShardEntry* shard) {
+    const std::optional<Keeping>& keeping = watch.contact(shard->id()).keeping;
+    return !is_linked(shard) && keeping && keeping->outlives_process && format_level() >= kLevel4;
+  };
+  const bool may_return = is_wanted && (stalled || std::ranges::any_of(server.members, has_left_its_pages));
+  while (!server.members.empty()) evict(*server.members.front(), may_return);
 }
 
 void Term::declare_dead(const ShardEntry& shard) {
   if (shard.record.dead) return;
   ShardRecord record = shard.record;
   record.dead = true;
-  record.member.stalled = false;
+  record.member.stalled = record.member.awaited = false;
   record.member.successor = kNoShard;
   put_shard(record);
 }

@@ -6,6 +6,9 @@
 
 namespace pagepool::directory {
 
+/// What the process that an absence concerns is told.
+[[nodiscard]] Evicted errand_of(const ServerEntry& server);
+
 /// What all parts of a leader share for one term, and their only way to change the table: each change is
 /// applied at once, queued for etcd, and told to those whom it concerns once it is committed.
 class Term {
@@ -27,6 +30,7 @@ class Term {
 
   void put_run(Range range, Placement placement);
   void put_shard(const ShardRecord& record);
+  void put_absence(const ServerEntry& server, const Absence& absence);
   void forget_shard(ShardId shard);
   void drop_region(uint32_t region, RequestId caller);
   void seal_region(uint32_t region);

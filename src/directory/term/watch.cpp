@@ -64,6 +64,7 @@ void Watch::on_report(ShardId shard, const Report& report) {
   contact.withheld = report.withheld;
   contact.key_prints = report.key_prints;
   contact.stopping = report.stopping;
+  contact.keeping = report.keeping;
   contact.sending = report.sending;
   contact.receiving = report.receiving;
   contact.queued <<= 1;

@@ -42,6 +42,7 @@ struct Contact {
   Instant avoided_until{};
   std::vector<uint64_t> key_prints;
   Stopping stopping{};
+  std::optional<Keeping> keeping;  ///< Once it has reported.
 
   [[nodiscard]] bool has_hung_up() const { return seen && link == kNoLink; }
 };

@@ -27,6 +27,9 @@ class Absentees {
   [[nodiscard]] bool end_waits() {
     bool ended = false;
     for (auto& [shard, wait] : waits_) {
+      // The directory times a planned absence.
+      if (may_return(shard) && context_.table.members.at(shard).awaited)
+        wait.began = context_.now + context_.settings.grace();
       if (!wait.over && (!may_return(shard) || context_.reached(wait.began + context_.settings.return_wait)))
         ended = wait.over = true;
     }

@@ -51,11 +51,18 @@ void Mover::advance(Move& move, bool on_beat) {
   }
 }
 
+// A hurried swap has slices whose pages would take too long to count, so each key counts as one.
+PageStore::Prefix Mover::prefix_of(const Move& move, Range range, uint32_t pages) const {
+  if (!move.intent.swaps() || move.intent.slice <= context_.settings.move_slice_pages)
+    return context_.copies.pages.prefix(range, pages);
+  range = range.clipped_to({range.first, range.first + pages});
+  return {range, static_cast<uint32_t>(range.size())};
+}
+
 void Mover::publish_received(Move& move, bool on_beat) {
   const PageKey acknowledged_to = std::min(move.copy->acknowledged_to(), move.remaining.end);
   while (move.asked_to() < acknowledged_to) {
-    const auto [slice, pages] =
-        context_.copies.pages.prefix({move.asked_to(), acknowledged_to}, move.intent.slice);
+    const auto [slice, pages] = prefix_of(move, {move.asked_to(), acknowledged_to}, move.intent.slice);
     const bool can_grow = pages < move.intent.slice && slice.end < move.remaining.end;
     if (can_grow && !on_beat) return;
     move.slices.push_back({slice, next_beat(parts_.directory.beat(), context_.now)});
@@ -96,11 +103,13 @@ void Mover::limit_frozen_pages() {
   bottleneck_ = awaits ? Bottleneck::kDirectory : revokes ? Bottleneck::kClients : Bottleneck::kNone;
   if (std::exchange(holding_, holds) == holds && !std::exchange(limits_are_stale_, false)) return;
 
+  uint32_t slice = context_.settings.move_slice_pages;
+  for (const Move& move : moves_) slice = std::max(slice, move.intent.swaps() ? move.intent.slice : 0);
   // The oldest move gets all that it can use, since accesses to a half-moved range cost a redirection each.
-  uint32_t room = kFrozenSlices * std::min(context_.settings.move_slice_pages, UINT32_MAX / kFrozenSlices);
+  uint32_t room = kFrozenSlices * std::min(slice, UINT32_MAX / kFrozenSlices);
   for (Move& move : moves_) {
     if (!move.copy) continue;
-    const auto [allowed, pages] = context_.copies.pages.prefix(move.remaining, std::max(room, 1U));
+    const auto [allowed, pages] = prefix_of(move, move.remaining, std::max(room, 1U));
     move.copy->allow_to(holds ? move.copy->taken_to() : std::max(allowed.end, move.copy->taken_to()));
     room -= std::min(room, pages);
   }

@@ -98,6 +98,7 @@ class Mover {
 
   void begin(Range range, const Placement& intent);
   void advance(Move& move, bool on_beat);
+  [[nodiscard]] PageStore::Prefix prefix_of(const Move& move, Range range, uint32_t pages) const;
   void publish_received(Move& move, bool on_beat);
   void publish(const Move& move, Range slice);
   void abandon(Move& move);

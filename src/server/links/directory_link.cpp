@@ -28,6 +28,7 @@ std::string state_of(Report report) {
   report.leased_clients = {};
   report.paced = {};
   report.siblings = {};
+  report.keeping = {};
   return codec::encode(report);
 }
 
@@ -94,6 +95,7 @@ bool DirectoryLink::follow(const Siblings::Bulletin& bulletin) {
 }
 
 void DirectoryLink::send_report(Report report) {
+  report.keeping = keeping_;
   send(report);
   awaits_answer_ = true;
   if (siblings_ != nullptr) last_state_ = state_of(std::move(report));

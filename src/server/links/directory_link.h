@@ -60,6 +60,7 @@ class DirectoryLink {
   /// What each Report is to say of the server, whichever member sends it.
   [[nodiscard]] Stopping stopping() const { return stopping_; }
   void set_stopping(Stopping stopping) { stopping_ = stopping; }
+  void set_keeping(const Keeping& keeping) { keeping_ = keeping; }
 
  private:
   [[nodiscard]] bool is_detour() const { return detour_ends_ != kNever; }
@@ -77,6 +78,7 @@ class DirectoryLink {
   LinkId link_ = kNoLink;
   bool joined_ = false;
   Stopping stopping_{};
+  Keeping keeping_;
   Instant beat_{};
   Instant due_{};
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from tests.faults.harness.trial import Trial
-from tests.faults.scenarios import (agents, attested_reads, block_device, checks, clients, damage,
+from tests.faults.scenarios import (absences, agents, attested_reads, block_device, checks, clients, damage,
                                     directories, evictions, holders, interfaces, late_doubts, leases, lives,
                                     operations, overload, returns, room, seals, servers, sickness,
                                     small_operations, timeouts, volume)
@@ -49,6 +49,9 @@ PLAIN: list[Scenario] = [
     returns.server_returns,
     returns.server_returns_to_a_full_pool,
     returns.survivor_stalls_again_in_its_merge,
+    absences.processes_killed_in_a_drain,
+    absences.servers_restarted_in_turn,
+    absences.power_cut_after_a_stop,
     room.room_only_beside_the_survivor,
     room.full_backups_replaced,
     room.crash_after_full_backups_are_replaced,

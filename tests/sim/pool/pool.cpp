@@ -53,6 +53,7 @@ Server& Pool::start(const ShardProfile& profile, Computer& computer, const Serve
   server.earlier = earlier;
   ShardConfig config{settings(), profile, addresses_, world().random().next()};
   if (shape_.link_trials) config.budget->plan_trial();
+  configure(server, config);
   for (uint32_t index = 0; index < profile.shards; ++index) {
     config.profile.shard_index = index;
     config.profile.address = {computer.name, static_cast<uint16_t>(kFirstShardPort + index)};

@@ -59,6 +59,8 @@ class Pool {
 
   Server& add_server() { return add_server(shape_.shard_capacity_pages); }
   Server& add_server(uint64_t shard_capacity_pages);
+  /// Called for each server that starts.
+  std::function<void(Server&, ShardConfig&)> configure = [](Server& /*server*/, ShardConfig& /*config*/) {};
   Server& start(const ShardProfile& profile, Computer& computer, const Server* earlier = nullptr);
   /// Starts a new, empty process in the place of one that is dead.
   Server& restart(const Server& dead);

@@ -1,0 +1,139 @@
+// restart and stop, which take servers away for a while and bring them back with their pages.
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/consent.h"
+#include "cli/operator/text.h"
+#include "cli/operator/waiting.h"
+#include "cli/progress_line.h"
+#include "runtime/require.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::json;
+
+struct RestartOptions {
+  std::vector<std::string> servers;
+  bool all = false;
+  bool wait = false;
+  bool cancel = false;
+  Duration patience = 30s;
+};
+
+/// A directory of release 0.3.0 would only say that it has no such command.
+void require_level_4(AdminClient& admin) {
+  if (admin.status().at("format").at("level") < kLevel4) throw std::runtime_error(kNeedsLevel4);
+}
+
+/// The servers that are at one of `steps` in a restart.
+json servers_at(const json& restart, std::initializer_list<const char*> steps) {
+  json names = json::array();
+  for (const char* step : steps) {
+    if (restart.contains(step)) names.insert(names.end(), restart.at(step).begin(), restart.at(step).end());
+  }
+  return names;
+}
+
+json unfinished_in(const json& restart) {
+  return servers_at(restart, {"queued", "handing_over", "away", "returning"});
+}
+
+json await_restart(AdminClient& admin, const json& awaited) {
+  ProgressLine line(1s);
+  json restart = poll_until(admin, {{"command", "status"}}, [&](const json& status) {
+                   const json& now = status.at("restart");
+                   if (!now.is_null()) line.show(describe_restart(now), unfinished_in(now).empty());
+                   return unfinished_in(now).empty();
+                 }).at("restart");
+  if (restart.contains("failed")) {
+    throw std::runtime_error(fmt::format("the restart stopped at {}: see its log, and 'pagepool events'",
+                                         names_in(restart.at("failed"))));
+  }
+  const json done = servers_at(restart, {"restarted"});
+  for (const json& name : awaited) {
+    if (std::find(done.begin(), done.end(), name) == done.end())
+      throw std::runtime_error(fmt::format("the restart of {} was cancelled", printable(name)));
+  }
+  return restart;
+}
+
+Exit restart_servers(const Invocation& call, const RestartOptions& options) {
+  require(std::ranges::count(std::array{!options.servers.empty(), options.all, options.cancel}, true) == 1,
+          "give the servers' names, --all or --cancel");
+  AdminClient admin(call.config());
+  require_level_4(admin);
+  json request{{"command", "restart"},
+               {"all", options.all},
+               {"cancel", options.cancel},
+               {"patience_ms", options.patience / 1ms}};
+  if (!options.servers.empty()) request["servers"] = options.servers;
+  json reply = admin.call(request);
+  json& restart = reply.at("restart");
+  if (options.wait) restart = await_restart(admin, unfinished_in(restart));
+  call.report(reply, restart.is_null() ? "No server is to restart." : describe_restart(restart));
+  return Exit::kOk;
+}
+
+Exit cancel_stop(const Invocation& call, AdminClient& admin, const Consent& consent) {
+  const json lost = admin.call({{"command", "stop"}, {"cancel", true}, {"dry_run", true}}).at("lost");
+  if (!lost.empty() && consent.must_ask()) {
+    Consent::ask(fmt::format("Servers have started without their memory, so this loses {} for good.",
+                             list_pages(lost)),
+                 "Start the pool?");
+  }
+  call.report(admin.call({{"command", "stop"}, {"cancel", true}}),
+              "The pool goes on with the servers that run.");
+  return Exit::kOk;
+}
+
+Exit stop_pool(const Invocation& call, bool cancels, const Consent& consent) {
+  AdminClient admin(call.config());
+  require_level_4(admin);
+  if (cancels) return cancel_stop(call, admin, consent);
+  if (consent.must_ask() && admin.call({{"command", "stop"}, {"dry_run", true}}).at("stop").is_null())
+    Consent::ask("No page can be read or written until every server has started again.", "Stop the pool?");
+  json reply = admin.call({{"command", "stop"}});
+  json& stop = reply.at("stop");
+  if (!stop.is_null()) {
+    ProgressLine line(1s);
+    stop = poll_until(admin, {{"command", "status"}}, [&](const json& status) {
+             const json& now = status.at("stop");
+             if (now.is_null()) throw std::runtime_error("the pool has started again");
+             if (now.contains("parking")) line.show("Still parking: " + names_in(now.at("parking")));
+             return !now.contains("parking");
+           }).at("stop");
+    line.erase();
+  }
+  const std::string caveat = stop.contains("emptied") ? fmt::format(", but for that of {}, which is lost",
+                                                                    names_in(stop.at("emptied")))
+                                                      : "";
+  call.report(reply,
+              fmt::format("The servers' memory is on disk{}. The machines may be switched off.", caveat));
+  return Exit::kOk;
+}
+
+}  // namespace
+
+void declare_absences(const Command& program) {
+  auto options = std::make_shared<RestartOptions>();
+  program
+      .subcommand("restart", "Have servers start the installed program, one at a time, and keep their pages")
+      .option("SERVER", options->servers, "Their names")
+      .flag("--all", options->all, "Every server that is not down")
+      .flag("--wait", options->wait, "Show progress, and return when all are back")
+      .option("--patience", options->patience, "How long one may be away before the restart stops there")
+      .flag("--cancel", options->cancel, "Restart no more")
+      .footer("The restart goes on if this command ends. 'pagepool status' shows how far it is.")
+      .run([options](const Invocation& call) { return restart_servers(call, *options); });
+
+  auto cancels = std::make_shared<bool>();
+  auto consent = std::make_shared<Consent>();
+  program.subcommand("stop", "Park every server's memory on its disk, and return when the power may be cut")
+      .flag("--cancel", *cancels, "Go on now, with the servers that run")
+      .flag("--yes", consent->given, Consent::kHelp)
+      .footer("The pool goes on by itself once every machine has been started again.")
+      .run([cancels, consent](const Invocation& call) { return stop_pool(call, *cancels, *consent); });
+}
+
+}  // namespace pagepool

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "cli/memory_folder.h"
+
+namespace pagepool {
+
+inline constexpr const char* kDefaultParkDir = "/var/lib/pagepool";
+inline constexpr const char* kParkedExtension = ".parked";
+
+class DamagedParking : public std::runtime_error {
+ public:
+  using runtime_error::runtime_error;
+};
+
+/// The file on disk that holds a server's memory while its machine is off. No shard may be running while it
+/// is written or read.
+class Parking {
+ public:
+  Parking(const std::filesystem::path& dir, const std::string& name, MemoryFolder& memory);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] Keeping keeping() const;
+  /// Returns the bytes that it wrote, once they would outlast a loss of power.
+  uint64_t park() const;
+  /// There is a file, and the memory has nothing that may be newer.
+  [[nodiscard]] bool is_due_back() const;
+  /// Throws DamagedParking if it cannot read all that was parked. The memory is empty after any failure.
+  uint64_t unpark() const;
+  void discard() const { unlink(path_.c_str()); }
+
+ private:
+  uint64_t read_back() const;
+
+  std::filesystem::path path_;
+  MemoryFolder& memory_;
+};
+
+}  // namespace pagepool

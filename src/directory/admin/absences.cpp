@@ -1,0 +1,126 @@
+// The commands that restart servers and stop the pool, and what they refuse.
+#include <fmt/format.h>
+
+#include "directory/admin/admin.h"
+#include "directory/serving/pool_stop.h"
+
+namespace pagepool::directory {
+namespace {
+
+constexpr uint64_t kUsualPatienceMs = 30'000;
+constexpr uint64_t kMostPatienceMs = 3'600'000;
+
+const char* name_of_step(AbsenceStep step) {
+  constexpr std::array kNames{"none",   "queued",  "handing_over", "away",     "returning", "restarted",
+                              "failed", "parking", "parked",       "unparked", "emptied"};
+  return raw(step) < kNames.size() ? kNames.at(raw(step)) : "unknown";
+}
+
+/// Servers that share a disk need its room together.
+void check_disks(const Term& term) {
+  struct Disk {
+    std::vector<std::string> servers;
+    uint64_t free_bytes = UINT64_MAX;
+    uint64_t needed_bytes = 0;
+  };
+  absl::btree_map<uint64_t, Disk> disks;
+  for (const auto& [id, server] : term.table.servers()) {
+    if (server.members.empty()) continue;
+    const ShardId first = server.members.front()->id();
+    const std::optional<Keeping>& keeping = term.watch.contact(first).keeping;
+    if (!keeping && term.watch.has_lost_touch(first)) continue;
+    if (!keeping) throw Rejection("busy", fmt::format("{} has yet to report on its disk", server.name()));
+    if (keeping->disk == 0)
+      throw Rejection("refused", fmt::format("{} cannot write to its --park-dir", server.name()));
+    Disk& disk = disks[keeping->disk];
+    disk.servers.push_back(server.name());
+    disk.free_bytes = std::min(disk.free_bytes, keeping->free_bytes);
+    disk.needed_bytes += keeping->needed_bytes;
+  }
+  for (const auto& [id, disk] : disks) {
+    if (disk.needed_bytes <= disk.free_bytes) continue;
+    const uint64_t missing = disk.needed_bytes - disk.free_bytes;
+    throw Rejection("no_space",
+                    fmt::format("the disk of {} is too small: its --park-dir needs {} MiB more",
+                                fmt::join(disk.servers, ", "), (missing >> 20U) + 1),
+                    missing);
+  }
+}
+
+}  // namespace
+
+Json Admin::restart(const Fields& fields) {
+  fields.allow({"servers", "all", "patience_ms", "cancel"});
+  if (term_.format_level() < kLevel4) throw Rejection("refused", kNeedsLevel4);
+  if (is_stopped(term_.table)) throw Rejection("refused", "the pool is stopped");
+  const bool cancels = fields.flag_or("cancel", false);
+  const uint64_t patience_ms = fields.number_or("patience_ms", kUsualPatienceMs);
+  if (patience_ms == 0 || patience_ms > kMostPatienceMs)
+    throw Rejection("invalid", "the patience must be from 1 ms to 1 h");
+  const auto& servers = term_.table.servers();
+  Servers chosen = cancels || fields.flag_or("all", false) ? Servers{} : find_servers(fields);
+  for (const auto& [id, server] : servers) {
+    if (!cancels && fields.flag_or("all", false) && !server.members.empty()) chosen.push_back(&server);
+  }
+  std::erase_if(chosen, std::mem_fn(&ServerEntry::is_to_restart));
+  for (const ServerEntry* server : chosen) {
+    if (server->members.empty()) throw Rejection("refused", fmt::format("{} is down", server->name()));
+    if (const std::string reason = why_not_restart(term_, *server); !reason.empty())
+      throw Rejection("refused", reason);
+  }
+
+  const bool goes_on = !cancels && std::ranges::any_of(servers, [](const auto& listed) {
+    return listed.second.is_to_restart();
+  });
+  for (const auto& [id, server] : servers) {
+    const AbsenceStep step = server.record.absence.step;
+    if (goes_on || step == AbsenceStep::kNone || step == AbsenceStep::kAway ||
+        step == AbsenceStep::kReturning)
+      continue;
+    if (server.is_to_restart())
+      term_.add_event("restart_cancelled", fmt::format("{} is not to restart", server.name()));
+    term_.put_absence(server, {});
+  }
+  for (const ServerEntry* server : chosen) {
+    term_.add_event("restart_ordered", fmt::format("{} is to restart", server->name()));
+    term_.put_absence(
+        *server,
+        {.step = AbsenceStep::kQueued, .process = server->record.process, .patience_ms = patience_ms});
+  }
+  return describe_absences();
+}
+
+Json Admin::stop(const Fields& fields) {
+  fields.allow({"cancel", "dry_run"});
+  if (term_.format_level() < kLevel4) throw Rejection("refused", kNeedsLevel4);
+  const bool cancels = fields.flag_or("cancel", false);
+  const bool begins = !cancels && !is_stopped(term_.table);
+  if (begins) check_disks(term_);
+  std::vector<const ShardEntry*> doomed;
+  for (const auto& [id, server] : term_.table.servers()) {
+    if (server.record.absence.step == AbsenceStep::kEmptied)
+      doomed.insert(doomed.end(), server.evicted.begin(), server.evicted.end());
+  }
+  Json reply{{"lost", describe_losses(doomed)["lost"]}};
+  if (!fields.flag_or("dry_run", false)) {
+    if (begins) PoolStop(term_).begin();
+    if (cancels && is_stopped(term_.table)) PoolStop(term_).end("an operator says so");
+  }
+  reply.update(describe_absences());
+  return reply;
+}
+
+Json Admin::describe_absences() const {
+  Json found{{"restart", nullptr}, {"stop", nullptr}};
+  for (const auto& [id, server] : term_.table.servers()) {
+    const AbsenceStep step = server.record.absence.step;
+    if (step != AbsenceStep::kNone)
+      found[server.is_stopped() ? "stop" : "restart"][name_of_step(step)].push_back(server.name());
+  }
+  if (const std::string& obstacle = planner_.restarter.obstacle();
+      !obstacle.empty() && !found["restart"].is_null())
+    found["restart"]["blocked"] = obstacle;
+  return found;
+}
+
+}  // namespace pagepool::directory

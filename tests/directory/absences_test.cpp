@@ -1,0 +1,228 @@
+#include <gmock/gmock.h>
+
+#include "directory/serving/shard_service.h"
+#include "tests/directory/mixed_stage.h"
+
+namespace pagepool {
+namespace {
+
+class Absences : public Stage {
+ protected:
+  void SetUp() override {
+    keeping = {.outlives_process = true, .disk = 1, .free_bytes = 4000, .needed_bytes = 1000};
+    start(4, {.shards = 2});
+    admin({{"command", "rebalance"}, {"enabled", false}});
+    create("r", 8192);
+    run_for(1s);
+  }
+
+  [[nodiscard]] AbsenceStep step_of(const std::string& name) { return server(name).record.absence.step; }
+  void await_errand(const std::string& name, Errand errand) {
+    run_until([&] { return shard(name).told.errand == errand; });
+  }
+
+  /// These shards would not wait for it, so they stop copying.
+  void await_departure(const std::string& name) {
+    run_until([&] { return step_of(name) == AbsenceStep::kAway; });
+    copying = false;
+    await_errand(name, Errand::kRestart);
+  }
+
+  /// Starts a process that finds the memory of the last one.
+  void revive(const std::string& name, uint64_t parked_for = 0, bool is_unparked = false) {
+    start_empty(name);
+    for (auto heir = shards.end() - 2; heir != shards.end(); ++heir) {
+      Join& join = heir->join;
+      join.inherits = true;
+      join.parked_for = parked_for;
+      join.is_unparked = is_unparked;
+      for (const ShardEntry* former : server(name).evicted) {
+        if (former->record.shard_index == join.profile.shard_index)
+          join.retained_copies.push_back(former->id());
+      }
+    }
+  }
+  void start_empty(const std::string& name) {
+    kill(name);
+    add_server(name, {.shards = 2});
+  }
+
+  [[nodiscard]] std::map<PageKey, std::pair<std::string, std::string>> layout() {
+    std::map<PageKey, std::pair<std::string, std::string>> pairs;
+    for (const auto& [range, run] : all_runs())
+      pairs[run.extent] = {name_of(run.primary), name_of(run.backup)};
+    return pairs;
+  }
+
+  void restart_all() {
+    ASSERT_EQ(admin({{"command", "restart"}, {"all", true}, {"patience_ms", 8000}})["ok"], true);
+  }
+
+  void park_all() {
+    ASSERT_EQ(admin({{"command", "stop"}})["stop"]["parking"].size(), 4);
+    for (const char* name : kNames) {
+      await_errand(name, Errand::kPark);
+      revive(name, shard(name).told.stop);
+    }
+    run_until([&] { return status()["stop"]["parked"].size() == 4; });
+  }
+
+  /// The shards that were left unanswered ask again.
+  void ask_again() {
+    run_for(100ms);
+    for (FakeShard& one : shards) one.process = nullptr;
+    run_for(2s);
+  }
+
+  static constexpr std::array kNames{"s0", "s1", "s2", "s3"};
+};
+
+TEST_F(Absences, EachServerLeavesAloneWithNoPrimariesAndGetsThemBackUnderAnyLeader) {
+  const auto before = layout();
+  restart_all();
+  for (const char* name : kNames) {
+    run_until([&] { return server(name).usage.primaries == 0; });
+    EXPECT_FALSE(server(name).members.empty());
+    kill_leader();
+    await_departure(name);
+    kill_leader();
+    run_for(4s);
+    EXPECT_TRUE(server(name).evicted.at(0)->record.member.awaited);
+    for (const auto& [range, run] : all_runs())
+      EXPECT_THAT(run.phase(), testing::AnyOf(Phase::kWhole, Phase::kFilling));
+    revive(name);
+    run_until([&] { return step_of(name) == AbsenceStep::kReturning; });
+    run_for(100ms);
+    copying = true;
+    run_until([&] { return step_of(name) == AbsenceStep::kRestarted; });
+  }
+  EXPECT_EQ(layout(), before);
+  EXPECT_EQ(status()["restart"], Json({{"restarted", kNames}}));
+}
+
+TEST_F(Absences, NoServerLeavesUntilAllHaveAnsweredTheRollCall) {
+  restart_all();
+  run_until([&] { return step_of("s0") == AbsenceStep::kHandingOver; });
+  shard("s3").follows_to = table().totals().index;
+  run_for(5s);
+  EXPECT_EQ(server("s0").usage.primaries, 0);
+  EXPECT_EQ(step_of("s0"), AbsenceStep::kHandingOver);
+  shard("s3").follows_to = UINT64_MAX;
+  await_errand("s0", Errand::kRestart);
+}
+
+TEST_F(Absences, ARestartWaitsForARepair) {
+  copying = false;
+  kill("s3");
+  run_until([&] { return server("s3").members.empty(); });
+  EXPECT_TRUE(server("s3").evicted.at(0)->record.member.stalled) << "its pages have outlived it";
+  restart_all();
+  run_for(2s);
+  EXPECT_EQ(status()["restart"]["queued"].size(), 3);
+  EXPECT_THAT(status()["restart"]["blocked"].dump(), testing::HasSubstr("to be repaired"));
+  copying = true;
+  await_errand("s0", Errand::kRestart);
+}
+
+TEST_F(Absences, AServerThatMissedItsErrandIsToldAgain) {
+  restart_all();
+  await_errand("s0", Errand::kRestart);
+  shard("s0").told = {};
+  shard("s0").state = FakeShard::State::kRunning;
+  await_errand("s0", Errand::kRestart);
+  EXPECT_TRUE(server("s0").members.empty());
+}
+
+TEST_F(Absences, ARestartStopsAtAServerThatIsLateAndRepairsBegin) {
+  restart_all();
+  await_departure("s0");
+  run_for(4s);
+  kill_leader();
+  EXPECT_LT(run_until([&] { return step_of("s0") == AbsenceStep::kFailed; }), 4s);
+  EXPECT_EQ(status()["restart"], Json({{"failed", {"s0"}}}));
+  for (const ShardEntry* former : server("s0").evicted) EXPECT_FALSE(former->record.member.stalled);
+}
+
+TEST_F(Absences, ARestartStopsAtAServerThatComesBackEmpty) {
+  restart_all();
+  await_departure("s0");
+  start_empty("s0");
+  run_for(2s);
+  EXPECT_EQ(status()["restart"], Json({{"failed", {"s0"}}}));
+}
+
+TEST_F(Absences, ARestartIsRefusedIfItWouldLosePagesOrHoldUpWrites) {
+  keeping.outlives_process = false;
+  run_for(1s);
+  const Json order{{"command", "restart"}, {"servers", {"s0"}}};
+  EXPECT_THAT(admin(order)["error"].dump(), testing::HasSubstr("end with its process"));
+  keeping.outlives_process = true;
+  admin({{"command", "drain"}, {"servers", {"s2", "s3"}}});
+  run_for(1s);
+  EXPECT_THAT(admin(order)["error"].dump(), testing::HasSubstr("no second copy"));
+}
+
+TEST_F(Absences, AStopIsRefusedIfTheServersOfOneDiskDoNotFitThereTogether) {
+  keeping.free_bytes = 3999;
+  run_for(1s);
+  EXPECT_EQ(admin({{"command", "stop"}})["code"], "no_space");
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
+  park_all();
+  kill_leader();
+  start_empty("s0");
+  for (const char* name : {"s1", "s2"}) revive(name, 0, true);
+  add_server("new");
+  run_for(10s);
+  for (const auto& [id, listed] : table().servers()) EXPECT_TRUE(listed.members.empty());
+  EXPECT_TRUE(directory::is_shut_out(table(), shard("s1").join)) << "or standbys would take over for it";
+  revive("s3", 0, true);
+  ask_again();
+  EXPECT_EQ(status()["stop"], nullptr);
+  run_until_whole();
+  EXPECT_EQ(status()["pages_lost"], 0);
+}
+
+TEST_F(Absences, AStoppedPoolGoesOnWithoutAServerThatIsDeclaredDead) {
+  park_all();
+  kill("s0");
+  for (const char* name : {"s1", "s2", "s3"}) revive(name, 0, true);
+  run_for(1s);
+  admin({{"command", "declare_dead"}, {"server", "s0"}});
+  ask_again();
+  run_until_whole();
+  EXPECT_EQ(status()["pages_lost"], 0);
+}
+
+TEST_F(Absences, OnlyAnOperatorStartsAPoolThatWouldLosePages) {
+  park_all();
+  for (const char* name : kNames) start_empty(name);
+  ask_again();
+  EXPECT_EQ(status()["stop"]["emptied"].size(), 4);
+  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}})["lost"]["r"], 8192);
+  EXPECT_EQ(status()["stop"], nullptr);
+}
+
+TEST_F(Absences, OnlyMemoryThatWasParkedForTheLatestErrandCounts) {
+  park_all();
+  const uint64_t earlier = shard("s0").join.parked_for;
+  revive("s0");
+  await_errand("s0", Errand::kPark);
+  revive("s0", earlier);
+  await_errand("s0", Errand::kPark);
+  EXPECT_EQ(status()["stop"]["parking"], Json({"s0"}));
+}
+
+using AbsencesAtLevel3 = MixedStage;
+
+TEST_F(AbsencesAtLevel3, AreRefused) {
+  add_directory_with({3, 3});
+  run_for(2s);
+  for (const char* command : {"restart", "stop"})
+    EXPECT_EQ(admin({{"command", command}})["error"], kNeedsLevel4);
+}
+
+}  // namespace
+}  // namespace pagepool

@@ -1,0 +1,65 @@
+#include <fmt/core.h>
+
+#include <random>
+
+#include "tests/operations/busy_pool.h"
+
+namespace pagepool {
+namespace {
+
+TEST(PlannedRestart, FailsNoAccessAndLeavesEachServerOneProcessThatUpStillKnows) {
+  const BusyPool pool(3);
+  const pid_t server = pool.pid("s0");
+  EXPECT_THAT(pool.run({"restart"}), FailsWith(2, "--all"));
+  EXPECT_THAT(pool.run({"restart", "--all", "--wait"}).out, testing::HasSubstr("Restarted 3 of 3 servers."));
+  EXPECT_THAT(pool.run({"up", "--dir", pool.dir(), "--restart", "s0"}), FailsWith(1, "still running"));
+  const std::string children = fmt::format("/proc/{0}/task/{0}/children", server);
+  EXPECT_TRUE(eventually([&] { return std::ranges::count(file_contents(children), ' ') <= 1; }));
+}
+
+class ParkedPool : public testing::Test {
+ protected:
+  [[nodiscard]] std::filesystem::path file_of(const std::string& server) const {
+    return pool.dir() / pool.memory_of(server).filename().concat(".parked");
+  }
+
+  void stop_and_switch_off() const {
+    ASSERT_THAT(pool.run({"stop"}).out, testing::HasSubstr("may be switched off"));
+    EXPECT_THAT(pool.run({"status"}).out, testing::StartsWith("STOPPED"));
+    for (const char* server : kServers) pool.signal(server, SIGTERM);
+    for (const char* server : kServers) ASSERT_TRUE(exits(pool, server) && !exists(pool.memory_of(server)));
+  }
+
+  void start_and_read() const {
+    pool.json({"up", "--dir", pool.dir()});
+    ASSERT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
+    pool.json({"get", "kept", files / "out"});
+    EXPECT_TRUE(file_contents(files / "out") == file_contents(files / "in"));
+  }
+
+  static constexpr std::array kServers{"s0", "s1", "s2"};
+  const TemporaryFolder files;
+  const LocalPool pool{{"--servers", "3", "--memory", "32MiB", "--directories", "1"}};
+};
+
+TEST_F(ParkedPool, IsStartedAgainByUpEvenIfOneDiskIsOld) {
+  const auto put_new_bytes = [&] {
+    std::string bytes(4 << 20, '\0');
+    std::ranges::generate(bytes, std::mt19937(random_value<uint32_t>()));
+    write_text(files / "in", bytes);
+    pool.json({"put", "kept", files / "in"});
+  };
+  pool.json({"region", "create", "kept", "--size", "4MiB"});
+  put_new_bytes();
+  stop_and_switch_off();
+  copy_file(file_of("s0"), files / "old");
+  start_and_read();
+
+  put_new_bytes();
+  stop_and_switch_off();
+  copy_file(files / "old", file_of("s0"), std::filesystem::copy_options::overwrite_existing);
+  start_and_read();
+}
+
+}  // namespace
+}  // namespace pagepool

@@ -1,0 +1,41 @@
+#include "pool/errands.h"
+
+namespace pagepool::sim {
+
+Errands::Errands(Pool& pool) : pool_(pool) {
+  pool.configure = [this](Server& server, ShardConfig& config) {
+    config.keeping = {.outlives_process = true, .disk = 1};
+    config.parked = std::exchange(parked_, {});
+    config.on_errand = [this, &server] {
+      pool_.world().after(pool_.world().random().spread(10us, 20ms), [this, &server] { run(server); });
+    };
+  };
+}
+
+bool Errands::are_parked(const Json& status) {
+  return !status.at("stop").is_null() && !status.at("stop").contains("parking");
+}
+
+void Errands::run(Server& server) {
+  for (const ShardProcess* shard : server.shards) {
+    const Evicted told = shard->shard().errand();
+    if (!server.running() || told.errand == Errand::kNone) continue;
+    pool_.stop(server, Server::State::kKilled);
+    start_after(pool_.world().random().spread(1ms, 800ms), server, {.stop = told.stop});
+  }
+}
+
+void Errands::cycle_power(Server& server, Duration outage, Disk disk) {
+  pool_.stop(server, disk == Disk::kSound ? Server::State::kKilled : Server::State::kCrashed);
+  if (disk == Disk::kSound) return start_after(outage, server, {.is_unparked = true});
+  pool_.world().after(outage, [this, &server] { pool_.restart(server); });
+}
+
+void Errands::start_after(Duration delay, Server& ended, Parked parked) {
+  pool_.world().after(delay, [this, &ended, parked] {
+    parked_ = parked;
+    pool_.revive(ended);
+  });
+}
+
+}  // namespace pagepool::sim
