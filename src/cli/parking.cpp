@@ -11,6 +11,7 @@
 #include <future>
 
 #include "base/mix.h"
+#include "cli/daemon.h"
 #include "pagepool/pagepool.hpp"
 #include "protocol/codec.h"
 #include "protocol/parked_index.h"
@@ -25,6 +26,9 @@ constexpr uint32_t kMostIndexBytes = 256U << 20U;
 constexpr uint64_t kParkedMagic = 0x31'64'65'6b'72'61'70'70;  // "pparked1"
 /// This file is in the memory while the others are incomplete.
 constexpr const char* kUnparkingMark = "unparking";
+/// And this one while the others are as on disk. It has the number of the stop, or zero if they were read
+/// back.
+constexpr const char* kOnDiskMark = "on-disk";
 
 struct Trailer {
   uint32_t index_bytes = 0;
@@ -129,7 +133,7 @@ Parking::Parking(const std::filesystem::path& dir, const std::string& name, Memo
 
 Keeping Parking::keeping() const {
   constexpr uint64_t kSector = 512;
-  Keeping keeping{.outlives_process = !memory_.path().empty()};
+  Keeping keeping{.outlives_process = !memory_.path().empty(), .is_supervised = is_a_unit()};
   struct stat entry {};
   for (const auto& [name, file] : memory_.files()) {
     if (fstat(file.get(), &entry) == 0) keeping.needed_bytes += entry.st_blocks * kSector;
@@ -148,7 +152,7 @@ Keeping Parking::keeping() const {
 }
 
 // It is written in place, since the disk may not hold two. Only the trailer makes it count.
-uint64_t Parking::park() const {
+uint64_t Parking::park(uint64_t stop) const {
   ParkedIndex index;
   const uint64_t bytes = list_stretches(memory_, index);
   discard();
@@ -166,7 +170,26 @@ uint64_t Parking::park() const {
   write_fully(disk, std::as_bytes(std::span(&trailer, 1)), path_);
   sync_file(disk, path_);
   sync_folder(path_.parent_path());
+  mark_as_on_disk(stop);
   return bytes;
+}
+
+void Parking::mark_as_on_disk(uint64_t stop) const {
+  write_fully(memory_.open(kOnDiskMark), std::as_bytes(std::span(&stop, 1)), kOnDiskMark);
+}
+
+Parked Parking::state() const {
+  const auto mark = memory_.files().find(kOnDiskMark);
+  uint64_t stop = 0;
+  if (mark == memory_.files().end() || access(path_.c_str(), F_OK) != 0 ||
+      pread(mark->second.get(), &stop, sizeof stop, 0) <= 0)
+    return {};
+  return {stop, stop == 0};
+}
+
+void Parking::discard() const {
+  memory_.remove(kOnDiskMark);
+  unlink(path_.c_str());
 }
 
 bool Parking::is_due_back() const { return memory_.files().empty() && access(path_.c_str(), F_OK) == 0; }
@@ -175,6 +198,7 @@ uint64_t Parking::unpark() const {
   std::ignore = memory_.open(kUnparkingMark);
   try {
     const uint64_t bytes = read_back();
+    mark_as_on_disk(0);
     memory_.remove(kUnparkingMark);
     return bytes;
   } catch (...) {

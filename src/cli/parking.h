@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/memory_folder.h"
+#include "server/shard.h"
 
 namespace pagepool {
 
@@ -21,15 +22,18 @@ class Parking {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Keeping keeping() const;
   /// Returns the bytes that it wrote, once they would outlast a loss of power.
-  uint64_t park() const;
+  uint64_t park(uint64_t stop) const;
   /// There is a file, and the memory has nothing that may be newer.
   [[nodiscard]] bool is_due_back() const;
   /// Throws DamagedParking if it cannot read all that was parked. The memory is empty after any failure.
   uint64_t unpark() const;
-  void discard() const { unlink(path_.c_str()); }
+  /// What park() or unpark() last did, even in an earlier process, unless discard() came after.
+  [[nodiscard]] Parked state() const;
+  void discard() const;
 
  private:
   uint64_t read_back() const;
+  void mark_as_on_disk(uint64_t stop) const;
 
   std::filesystem::path path_;
   MemoryFolder& memory_;

@@ -210,44 +210,43 @@ std::string describe_copy(uint64_t bytes, Instant began) {
                      std::chrono::duration<double>(clock_now() - began).count());
 }
 
-Parked unpark(const Parking& parking, const Endpoint::Log& log) {
-  if (!parking.is_due_back()) return {};
+void unpark(const Parking& parking, const Endpoint::Log& log) {
+  if (!parking.is_due_back()) return;
   report_ready();  // This takes minutes, and so may the other servers, which it then waits for.
   log(fmt::format("reads its memory back from {}", parking.path().string()));
   try {
     const Instant began = clock_now();
     log(fmt::format("has read {}", describe_copy(parking.unpark(), began)));
-    return {.is_unparked = true};
   } catch (const DamagedParking& problem) {
     log(fmt::format("starts empty, because its parked memory is damaged: {}", problem.what()));
-    return {};
   }
 }
 
-Parked park(const Parking& parking, uint64_t stop, const Endpoint::Log& log) {
+void park(const Parking& parking, uint64_t stop, const Endpoint::Log& log) {
   log(fmt::format("the pool is stopped, so it parks its memory in {}", parking.path().string()));
   try {
     const Instant began = clock_now();
-    log(fmt::format("has parked {}", describe_copy(parking.park(), began)));
-    return {.stop = stop};
+    log(fmt::format("has parked {}", describe_copy(parking.park(stop), began)));
   } catch (const std::runtime_error& problem) {
     log(fmt::format("cannot park its memory, and will try again: {}", problem.what()));
     parking.discard();
     std::this_thread::sleep_for(1s);
-    return {};
   }
 }
 
 /// Returns an errand, or none if the process is to exit and give back its memory.
 Evicted attend(const ServerProcess& server, Stop& stop, MemoryFolder& memory, const Parking& parking) {
-  for (bool ready = false;;) {
+  for (bool ready = false, has_joined = false;;) {
     server.check_accepted();
     server.set_keeping(parking.keeping());
     reap_earlier_memory_holder();
-    if (!ready && every_shard(server, is_member)) {
+    if (!has_joined && !every_shard(server, has_never_joined)) {
       memory.set_kept(true);
-      report_ready();
       parking.discard();
+      has_joined = true;
+    }
+    if (!ready && every_shard(server, is_member)) {
+      report_ready();
       ready = true;
     }
     if (const Evicted told = server.errand(); told.errand != Errand::kNone) return told;
@@ -270,12 +269,13 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   MemoryFolder memory(options.memory_dir, folder, memory_needed({options.memory.bytes, profile.shards}));
   if (const std::string cost = cost_of_memory_dir(memory.dir()); !cost.empty()) log(cost);
   const Parking parking(options.park_dir, folder, memory);
-  Parked parked = unpark(parking, log);
+  unpark(parking, log);
   std::optional<ServerProcess> running;
   const StopSignals signals([&] { reload_keys(call, config, *running, log); });
   // A port in use must fail the start before any shard has joined.
   if (options.http) std::ignore = listen_on(*options.http);
   while (true) {
+    const Parked parked = parking.state();
     const ServerProcess& server = running.emplace(config, profile, !options.zone, options.listen.hostname,
                                                   memory, parking.keeping(), parked);
     std::optional<HttpServer> http;
@@ -293,7 +293,7 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     }
     http.reset();
     running.reset();
-    parked = park(parking, told.stop, log);
+    park(parking, told.stop, log);
   }
 }
 

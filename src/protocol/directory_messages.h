@@ -193,6 +193,7 @@ struct Keeping {
   uint64_t disk = 0;  ///< Names the file system that it would park them on. Zero if it has none.
   uint64_t free_bytes = 0;
   uint64_t needed_bytes = 0;
+  bool is_supervised = false;  ///< Its process is started again by itself if it ends.
 };
 
 /// Stands for the Report of a shard in which all else is as in its last, and nothing has happened.

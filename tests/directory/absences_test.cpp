@@ -111,11 +111,22 @@ TEST_F(Absences, NoServerLeavesUntilAllHaveAnsweredTheRollCall) {
   await_errand("s0", Errand::kRestart);
 }
 
+TEST_F(Absences, AKilledServerIsWaitedForOnlyIfSomethingWillStartItAgain) {
+  copying = false;
+  for (const auto& [name, is_supervised] : {std::pair("s0", false), std::pair("s1", true)}) {
+    keeping.is_supervised = is_supervised;
+    run_for(1s);
+    const ShardId killed = shard(name).join.shard;
+    kill(name);
+    run_until([&] { return table().shard(killed).evicted(); });
+    EXPECT_EQ(table().shard(killed).record.member.stalled, is_supervised);
+  }
+}
+
 TEST_F(Absences, ARestartWaitsForARepair) {
   copying = false;
   kill("s3");
   run_until([&] { return server("s3").members.empty(); });
-  EXPECT_TRUE(server("s3").evicted.at(0)->record.member.stalled) << "its pages have outlived it";
   restart_all();
   run_for(2s);
   EXPECT_EQ(status()["restart"]["queued"].size(), 3);
@@ -194,6 +205,19 @@ TEST_F(Absences, AStoppedPoolGoesOnWithoutAServerThatIsDeclaredDead) {
   ask_again();
   run_until_whole();
   EXPECT_EQ(status()["pages_lost"], 0);
+}
+
+TEST_F(Absences, NoRegionExpiresWhileThePoolIsStopped) {
+  RegionCall expiry = drop_of("r");
+  expiry.verb = RegionVerb::kSetExpiry;
+  expiry.expiry_s = 15;
+  ASSERT_EQ(ask<RegionReply>(leader().connect(Role::kOperator, now), expiry).status, Status::ok);
+  park_all();
+  run_for(20s);
+  for (const char* name : kNames) revive(name, 0, true);
+  ask_again();
+  run_for(6s);
+  EXPECT_NE(table().region_named("r"), nullptr);
 }
 
 TEST_F(Absences, OnlyAnOperatorStartsAPoolThatWouldLosePages) {

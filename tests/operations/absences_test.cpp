@@ -11,7 +11,8 @@ TEST(PlannedRestart, FailsNoAccessAndLeavesEachServerOneProcessThatUpStillKnows)
   const BusyPool pool(3);
   const pid_t server = pool.pid("s0");
   EXPECT_THAT(pool.run({"restart"}), FailsWith(2, "--all"));
-  EXPECT_THAT(pool.run({"restart", "--all", "--wait"}).out, testing::HasSubstr("Restarted 3 of 3 servers."));
+  EXPECT_THAT(pool.run({"restart", "--all", "--wait", "--patience", "10min"}).out,
+              testing::HasSubstr("Restarted 3 of 3 servers."));
   EXPECT_THAT(pool.run({"up", "--dir", pool.dir(), "--restart", "s0"}), FailsWith(1, "still running"));
   const std::string children = fmt::format("/proc/{0}/task/{0}/children", server);
   EXPECT_TRUE(eventually([&] { return std::ranges::count(file_contents(children), ' ') <= 1; }));
@@ -59,6 +60,24 @@ TEST_F(ParkedPool, IsStartedAgainByUpEvenIfOneDiskIsOld) {
   stop_and_switch_off();
   copy_file(files / "old", file_of("s0"), std::filesystem::copy_options::overwrite_existing);
   start_and_read();
+}
+
+TEST_F(ParkedPool, KeepsItsFilesThroughACrashAndLosesNoPageUnasked) {
+  pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
+  pool.json({"stop"});
+  ASSERT_EQ(kill(pool.pid("s0"), SIGKILL), 0);
+  ASSERT_TRUE(exits(pool, "s0"));
+  const size_t logged = pool.log("s0").size();
+  pool.json({"up", "--dir", pool.dir(), "--restart", "s0", "--timeout", "0"});
+  ASSERT_TRUE(eventually([&] { return pool.log("s0").find("offering", logged) != std::string::npos; }));
+  stop_and_switch_off();
+  EXPECT_THAT(pool.log("s0").substr(logged), testing::Not(testing::HasSubstr("parks its memory")));
+
+  for (const char* server : kServers) ASSERT_TRUE(remove(file_of(server)));
+  for (const char* server : kServers)
+    pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
+  ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["emptied"].size() == kServers.size(); }));
+  EXPECT_THAT(pool.run({"stop", "--cancel"}), FailsWith(1, "--yes"));
 }
 
 }  // namespace

@@ -77,13 +77,14 @@ Exit restart_servers(const Invocation& call, const RestartOptions& options) {
 
 Exit cancel_stop(const Invocation& call, AdminClient& admin, const Consent& consent) {
   const json lost = admin.call({{"command", "stop"}, {"cancel", true}, {"dry_run", true}}).at("lost");
-  if (!lost.empty() && consent.must_ask()) {
-    Consent::ask(fmt::format("Servers have started without their memory, so this loses {} for good.",
-                             list_pages(lost)),
-                 "Start the pool?");
+  const std::string loss =
+      fmt::format("Servers have started without their memory, so this loses {} for good.", list_pages(lost));
+  if (!lost.empty() && !consent.given) {
+    if (!consent.must_ask()) throw std::runtime_error(loss + " Give --yes to go ahead");
+    Consent::ask(loss, "Start the pool?");
   }
   call.report(admin.call({{"command", "stop"}, {"cancel", true}}),
-              "The pool goes on with the servers that run.");
+              fmt::format("The pool goes on with the servers that run.{}", lost.empty() ? "" : " " + loss));
   return Exit::kOk;
 }
 

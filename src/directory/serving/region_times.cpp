@@ -47,6 +47,9 @@ RegionFacts RegionTimes::facts(const RegionRecord& record) const {
 
 void RegionTimes::count_time() {
   const Duration step = term_.now() - std::exchange(counted_to_, term_.now());
+  // Nobody is missed once all are evicted, as in a pool that is stopped.
+  const auto has_members = [](const auto& listed) { return !listed.second.members.empty(); };
+  if (std::ranges::none_of(term_.table.servers(), has_members)) return;
   if (step <= kLongestStep && Reports{term_.table, term_.watch, term_.settings}.hears_half()) led_ += step;
 }
 

@@ -137,11 +137,12 @@ void Term::evict(const ServerEntry& server, std::string_view reason) {
   const bool stalled =
       std::ranges::all_of(server.members, is_linked) &&
       (watch.silence_of(server) > settings.brief_silence() || std::ranges::any_of(server.members, is_silent));
-  const auto has_left_its_pages = [&](const ShardEntry* shard) {
+  const auto will_be_restarted = [&](const ShardEntry* shard) {
     const std::optional<Keeping>& keeping = watch.contact(shard->id()).keeping;
-    return !is_linked(shard) && keeping && keeping->outlives_process && format_level() >= kLevel4;
+    return !is_linked(shard) && keeping && keeping->outlives_process && keeping->is_supervised &&
+           format_level() >= kLevel4;
   };
-  const bool may_return = is_wanted && (stalled || std::ranges::any_of(server.members, has_left_its_pages));
+  const bool may_return = is_wanted && (stalled || std::ranges::any_of(server.members, will_be_restarted));
   while (!server.members.empty()) evict(*server.members.front(), may_return);
 }
 

@@ -55,7 +55,8 @@ class Process:
 
     def lose_memory(self) -> None:
         if "server" in self.command:
-            name, listen = (self.command[self.command.index(word) + 1] for word in ("--name", "--listen"))
+            options = dict(zip(self.command, self.command[1:]))
+            name, listen = options["--name"], options.get("--listen", ":7000")
             for folder in Path("/dev/shm").glob(f"pagepool-*-{listen.split(':')[1]}-{name}"):
                 shutil.rmtree(folder, ignore_errors=True)
 

@@ -10,7 +10,8 @@ from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require, wait_for
 from tests.faults.scenarios.returns import pages_sent
 
-PATIENT: dict[str, int | str] = {"return_wait": "1min"}
+# A server that was evicted for a stall of this machine would get other pages.
+PATIENT: dict[str, int | str] = {"silence": "3s", "link_timeout": "10s", "host_lease": "1min"}
 
 
 def processes_killed_in_a_drain(trial: Trial) -> None:
@@ -44,7 +45,7 @@ def start_from_a_link(trial: Trial, shape: Shape) -> tuple[Pool, Path]:
 
 def servers_restarted_in_turn(trial: Trial) -> None:
     """They start a program that was installed meanwhile. Then there is none, and the restart stops."""
-    pool, installed = start_from_a_link(trial, Shape(servers=4, pages=65536, settings=PATIENT))
+    pool, installed = start_from_a_link(trial, Shape(servers=4, pages=32768, settings=PATIENT))
     clients = trial.usual_load("--rate", 200, "--timeout-ms", 30_000)
     before = pool.pages_by_pair()
     installed.unlink()

@@ -15,14 +15,12 @@ CROWD = 200
 PORT_MEGABITS = 100
 # A page with its message takes 4,200 bytes, and 1,448 of each 1,514 on the wire are TCP's payload.
 PORT_PAGES = PORT_MEGABITS * 1e6 / 8 * 1448 / 1514 / 4200
-# The wait for a killed server would count as a part of its repair.
-REPAIR_AT_ONCE: dict[str, int | str] = {"return_wait": "0s"}
 
 
 def crash_under_overload(trial: Trial) -> None:
     """A server needs over three timeouts to answer one read from each client of the crowd. The repair must
     end all the same, with no other server evicted, and a patient program must not see a single failure."""
-    pool = trial.start(Shape(servers=4, shards=1, pages=1024, settings=REPAIR_AT_ONCE))
+    pool = trial.start(Shape(servers=4, shards=1, pages=1024))
     patient = trial.load("h1", "--rate", 50, "--timeout-ms", 30_000)
     crowd = trial.record("h2", "--hosts", CROWD, "--rate", 6000, "--depth", 2048, "--reads", 0.9)
     wait_for("the crowd to start", lambda: any(call.answered for call in crowd.returns()))
@@ -45,7 +43,7 @@ def crash_under_overload(trial: Trial) -> None:
 
 def start_behind_ports(trial: Trial, servers: int, machines: list[str], pages: int) -> Pool:
     trial.network.fill_queues([f"s{index}" for index in range(servers)] + machines)
-    pool = trial.start(Shape(servers=servers, shards=1, pages=64, settings=REPAIR_AT_ONCE))
+    pool = trial.start(Shape(servers=servers, shards=1, pages=64))
     fill_scratch(pool, pages)
     trial.network.limit_ports(pool.servers, PORT_MEGABITS)
     return pool
