@@ -17,6 +17,8 @@ PINNED = Path(__file__).with_suffix(".txt")
 SOURCES = ["src/protocol/*.h", "include/pagepool/*.hpp", "src/directory/table/*.h",
            "src/directory/log/*.h", "src/runtime/links/handshake.*", "src/base/range_map.h"]
 STORED = ["Head", "LogEntry", "ParkedIndex"]
+# Arrays of these are the payloads of messages.
+PAYLOADS = ["Sharer"]
 BUILT_IN = re.compile(r"u?int\d+_t|bool|double|string|vector|btree_set|InlinedVector|Duration|Instant|"
                       r"codec|absl|Unused")
 ZERO = ("", "0", "false")
@@ -51,6 +53,8 @@ class Schema:
         self.seen: set[tuple[str, bool]] = set()
         for name in re.findall(r"struct (\w+) \{\s*static constexpr MessageType kType", text) + STORED:
             self.describe(name, inside_fixed=False)
+        for name in PAYLOADS:
+            self.describe(name, inside_fixed=True)
 
     def add(self, *words: object) -> None:
         self.facts[" ".join(map(str, words)).strip()] = None
