@@ -51,5 +51,29 @@ TEST_F(BusyThreads, DoNotExplainAQueueAtThePort) {
   EXPECT_FALSE(are_all_that_is_full(20ms, 20ms));
 }
 
+/// The largest chunk on a server with accesses, up to a pace of about 100,000 pages a second.
+uint32_t largest_chunk(Priority priority) {
+  CopyBudget budget;
+  Meter& meter = budget.add_meter();
+  CopyBudget::Booking booking;
+  uint32_t largest = 0;
+  Instant now{1h};
+  for (uint64_t accesses = 0, lately = 0; lately < 100;) {
+    lately = 0;
+    for (const Instant end = now + 1ms; now < end; now += 10us) {
+      meter.set({.accesses = ++accesses});
+      const uint32_t pages = budget.take(Direction::kOut, priority, kMostChunkPages, {}, booking, now);
+      largest = std::max(largest, pages);
+      lately += pages;
+    }
+  }
+  return largest;
+}
+
+TEST(Chunks, ADrainsAreShorterThanARepairs) {
+  EXPECT_EQ(largest_chunk(Priority::kDrain), 8U);
+  EXPECT_EQ(largest_chunk(Priority::kRepair), kMostChunkPages);
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -8,7 +8,10 @@
 namespace pagepool {
 namespace {
 
-constexpr Duration kChunkTime = 200us;
+/// Among accesses, a chunk that nobody waits for is this short, unless it would then have so few pages that
+/// its packets cost more than they do.
+constexpr Duration kGentleChunkTime = 70us;
+constexpr uint32_t kFewChunkPages = 8;
 constexpr Duration kShortestRound = 3ms;
 constexpr int kSteadyRounds = 5;
 constexpr size_t kProbesPerRound = 8;
@@ -75,9 +78,9 @@ double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
 
 /// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both.
 /// But each costs several packets, so on a long route it may take as long as a round trip does.
-uint32_t CopyBudget::chunk_pages(double pace) const {
+uint32_t CopyBudget::chunk_pages(double pace, Duration length) const {
   const double pages =
-      std::max(pace, steering_.allowed()) * seconds(std::max(kChunkTime, gauge_.calm_round_trip()));
+      std::max(pace, steering_.allowed()) * seconds(std::max(length, gauge_.calm_round_trip()));
   return static_cast<uint32_t>(std::clamp<double>(pages, 1, kMostChunkPages));
 }
 
@@ -156,7 +159,9 @@ void CopyBudget::book(Lane& lane, Priority priority, uint32_t wanted, Booking& b
     return booking.wait(lane.booked_until.at(higher), Bottleneck::kPriority);
   }
   const double pace = pace_of(lane, priority);
-  const uint32_t pages = std::min(wanted, chunk_pages(pace));
+  uint32_t pages = std::min(wanted, chunk_pages(pace));
+  if (priority >= Priority::kDrain && is_serving(now))
+    pages = std::min(pages, std::max(kFewChunkPages, chunk_pages(pace, kGentleChunkTime)));
   const Duration length = time_for(pages, pace);
   const Instant start = std::max(lane.free_at, now - lateness());
   lane.free_at = lane.booked_until.at(raw(priority)) = start + length;

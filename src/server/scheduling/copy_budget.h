@@ -66,6 +66,8 @@ class CopyBudget {
   [[nodiscard]] Duration credit_lifetime() const;
 
  private:
+  static constexpr Duration kChunkTime = 200us;
+
   struct Lane {
     Instant free_at{};  ///< The start of the next slot.
     std::array<Instant, kPriorities> booked_until{};
@@ -86,7 +88,7 @@ class CopyBudget {
   [[nodiscard]] Duration lateness() const;
   [[nodiscard]] double pace_of(const Lane& lane, Priority priority) const;
   [[nodiscard]] uint32_t window_of(const Lane& lane, Priority priority) const;
-  [[nodiscard]] uint32_t chunk_pages(double pace) const;
+  [[nodiscard]] uint32_t chunk_pages(double pace, Duration length = kChunkTime) const;
   [[nodiscard]] Duration tolerance() const;
   [[nodiscard]] Duration link_tolerance() const;
   [[nodiscard]] Duration shortest_round() const;
