@@ -71,8 +71,7 @@ void Planner::share_out_rates() {
   absl::btree_map<ShardId, CopyOrders> orders;
   for (const auto& [job, senders] : leaving_by_sender) {
     const bool drains = job != ServerId{};
-    const uint64_t rate =
-        drains ? table.servers().at(job).record.drain.bytes_per_second : table.rebalance().bytes_per_second;
+    const uint64_t rate = drains ? drain_rate(table.servers().at(job)) : table.rebalance().bytes_per_second;
     const uint64_t shares = std::max<size_t>(copying[job].size(), 1);
     const uint64_t share = rate > 0 ? std::max<uint64_t>(rate / kPageSize / shares, 1) : 0;
     for (const auto& [shard, leaving] : senders) {

@@ -169,6 +169,25 @@ TEST_F(Drains, PausesResumesAndOutlivesTheLeader) {
   run_until_drained();
 }
 
+using ManyPartners = Stage;
+
+TEST_F(ManyPartners, ShareAUsualRateUnlessTheOperatorGivesOne) {
+  start(14, {.shards = 2});
+  create("r", 400'000);
+  copying = false;
+  const auto total_after = [&](uint64_t rate) {
+    admin({{"command", "drain"}, {"server", "s0"}, {"rate", rate * kPageSize}});
+    run_for(200ms);
+    double total = 0;
+    for (const FakeShard& one : shards) {
+      if (name_of(one.join.shard) != "s0") total += static_cast<double>(one.pages_per_second);
+    }
+    return total;
+  };
+  EXPECT_NEAR(total_after(0), 600'000, 26);
+  EXPECT_NEAR(total_after(2'000'000), 2'000'000, 26);
+}
+
 TEST_F(Drains, KeepsToItsRate) {
   const uint64_t copies = drain({{"rate", 1024 * kPageSize}})["copies"];
   uint64_t limit = 0;

@@ -18,6 +18,11 @@ constexpr size_t kMostBatchesAhead = 32;
 constexpr uint64_t kFewBackups = 4096;
 /// Fewer would gain so many accesses that their links had less room between them than the drained server's.
 constexpr size_t kPartnersToSendAll = 5;
+/// The pages a second that partners send for each shard. A shard has about twelve, so that takes a twelfth of
+/// their time.
+constexpr uint64_t kRateOfPartners = 300'000;
+/// Fewer have no speed to spare.
+constexpr size_t kManyPartners = 12;
 
 /// Only a shard itself can send its primaries, through its one link. So it swaps them with their backups, and
 /// its partners send every page. A replacement's own link is the limit anyway, and it is to take over the
@@ -100,6 +105,13 @@ Replica left_behind(const Table& table, Range range, const Move& move) {
 }
 
 }  // namespace
+
+uint64_t drain_rate(const ServerEntry& server) {
+  const uint64_t given = server.record.drain.bytes_per_second;
+  if (given > 0 || server.is_sick() || !partners_send(server) || server.partners.size() < kManyPartners)
+    return given;
+  return kRateOfPartners * kPageSize * server.record.profile.shards;
+}
 
 uint64_t copies_left_on(const ServerEntry& server) {
   uint64_t copies = server.usage.copies;

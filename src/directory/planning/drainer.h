@@ -11,6 +11,10 @@ struct DrainProgress {
   DrainForecast forecast;
 };
 
+/// The most bytes a second that a server's drain may copy, or zero for no limit. Unless the operator says,
+/// many partners share a rate: each could fill its link, but its accesses would then wait far longer.
+[[nodiscard]] uint64_t drain_rate(const ServerEntry& server);
+
 /// Empties the servers that the table says are draining or sick.
 class Drainer {
  public:
