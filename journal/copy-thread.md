@@ -1,5 +1,7 @@
 # Copying on the shard's thread, or on another
 
+> [A later trial](what-a-drain-waits-for.md#copying-off-the-shards-thread) asked again, with cores to spare and without.
+
 ## Problem
 
 Sending a chunk of eight pages takes a shard about 20 µs, mostly in the kernel, and an access that arrives then waits.

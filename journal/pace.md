@@ -1,5 +1,7 @@
 # A pace that noise cannot hold down
 
+> [What a drain waits for](what-a-drain-waits-for.md) takes up what was left here.
+
 **This is not in the product.** It is the commit "Pace copies by an edge that every climb tests", which was taken back: where it was measured its p99 was worse, its last tuning
 has no figures from a quiet machine, and it passed only looser tests than [the search](copy-budget.md). It met queues within 9 s of a trial, and in short drains on a slow link, where the search
 meets none. Only the cure of the third cause below was kept.
