@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 
-from harness import agents, jobs, load, machine, outage, processes, program
+from harness import agents, hot_page, jobs, load, machine, outage, processes, program
 from harness.machine import PAGE_BYTES, Cores
 from harness.pool import REGION, Pool, empty_pool, unfilled_pool
 from harness.program import Figures
@@ -188,6 +188,7 @@ PARTS: dict[str, Callable[[int, list[str]], Figures]] = {
     "agent_cost": agents.server_cost,
     "computing": agents.beside_computing,
     "guests": agents.many_machines,
+    "hot_page": hot_page.measure,
     "jobs": jobs.dead_and_stopped,
     "regions": partial(many_regions, "regions", 5000, 8),
     "most_regions": partial(many_regions, "most_regions", 16_384, 64),
