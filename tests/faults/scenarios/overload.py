@@ -71,7 +71,7 @@ def deep_writers_fill_the_ports(trial: Trial) -> None:
 
 
 def guests_fill_one_port(trial: Trial) -> None:
-    """768 guests read one page, one call at a time. It takes over two timeouts to answer each once."""
+    """768 guests read one page, one call at a time. To answer each apart would take over two timeouts."""
     machines = [f"h{index}" for index in range(1, 13)]
     pool = start_behind_ports(trial, 4, machines, 64)
     for machine in machines:
