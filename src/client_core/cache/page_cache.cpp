@@ -49,8 +49,13 @@ PageCacheLayout::Place PageCacheLayout::home_of(PageKey key) const {
   // Regions with consecutive ids begin far apart.
   constexpr uint32_t kGoldenRatio = 0x9e3779b9;
   const uint32_t fraction = region_of(key) * kGoldenRatio;
-  const uint64_t place = ((uint64_t{fraction} * pages_.size()) >> 32U) + page_of(key);
-  return {place % labels_.size(), place / labels_.size() % kWays};
+  uint64_t place = ((uint64_t{fraction} * pages_.size()) >> 32U) + page_of(key);
+  // A division costs as much as the rest of a read, and a region that fits needs none.
+  if (place >= 2 * pages_.size()) place %= pages_.size();
+  place -= place >= pages_.size() ? pages_.size() : 0;
+  size_t way = 0;
+  for (size_t earlier = 1; earlier < kWays; ++earlier) way += place >= earlier * sets() ? 1 : 0;
+  return {place - way * sets(), way};
 }
 
 PageCacheLayout::Place PageCacheLayout::spare_of(PageKey key) const {
@@ -80,9 +85,12 @@ std::optional<uint64_t> PageCacheReader::read(PageKey key, size_t offset, Mutabl
   return label.serial.load(std::memory_order_relaxed) == serial ? std::optional(version) : std::nullopt;
 }
 
-void PageCacheReader::prefetch(PageKey key, size_t offset) const {
-  if (const auto place = layout_.find(key))
-    __builtin_prefetch(&layout_.page(*place)[offset % kPageSize / kWord]);
+// Most pages are at home, and a look at the label would wait for it.
+void PageCacheReader::prefetch(PageKey key, size_t offset, size_t size) const {
+  const PageCacheLayout::Place home = layout_.home_of(key);
+  __builtin_prefetch(&layout_.labels(home.set)[home.way]);
+  __builtin_prefetch(&layout_.page(home)[offset % kPageSize / kWord]);
+  __builtin_prefetch(&layout_.page(home)[(offset + size - 1) % kPageSize / kWord]);
 }
 
 uint64_t PageCacheWriter::serial_at(PageCacheLayout::Place place) const {

@@ -78,7 +78,7 @@ class PageCacheReader {
   /// If the page is not there, it returns nothing, and `into` holds nothing of use.
   [[nodiscard]] std::optional<uint64_t> read(PageKey key, size_t offset, MutableBytes into) const;
   /// Asks the processor for what a read from `offset` will need, and does not wait for it.
-  void prefetch(PageKey key, size_t offset) const;
+  void prefetch(PageKey key, size_t offset, size_t size) const;
 
  private:
   PageCacheLayout layout_;

@@ -35,7 +35,7 @@ class SealedReads {
   }
   /// Starts to fetch from memory what serve() will copy. It needs may_serve().
   void prefetch(const Request& request) const {
-    reader_.load()->prefetch(page_key(request.region, request.page), request.offset);
+    reader_.load()->prefetch(page_key(request.region, request.page), request.offset, request.length);
   }
   /// Completes `request` if it is a read that the cache can answer. `now` was read during the program's call.
   [[nodiscard]] bool serve(Request& request, Instant now) const;
