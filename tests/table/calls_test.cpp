@@ -76,6 +76,11 @@ TEST_F(TableCalls, ASealedTableRefusesWhatWasNotFlushedAndStillTellsPositions) {
   EXPECT_EQ(create().writer(3).position(), 5);
 }
 
+TEST_F(TableCalls, AHintThatDoesNotFitCanBeLowered) {
+  EXPECT_EQ(status_of([&] { create({.expected_keys = 1'000'000'000}); }), Status::no_space);
+  EXPECT_EQ(status_of([&] { create().seal(); }), Status::ok);
+}
+
 TEST_F(TableCalls, MistakesAreRefused) {
   EXPECT_EQ(status_of([&] { HashTable::open(pages_of(region)); }), Status::no_region);
   for (const TableShape& shape : {TableShape{0},

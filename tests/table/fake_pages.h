@@ -94,6 +94,7 @@ inline void make_tiny_table(FakeRegion& region) {
   header.most_batches = 3;
   header.batch_bytes = kPageSize;
   header.lay_out();
+  region.pages.resize(header.end);
   hashing::Storage(pages_of(region)).replace({header});
 }
 

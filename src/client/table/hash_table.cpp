@@ -12,9 +12,7 @@ namespace pagepool {
 
 class HashTable::Impl {
  public:
-  Impl(hashing::Storage pages, const hashing::Header& header) : storage(std::move(pages)), first(header) {
-    storage.pages().grow(first.end);  // Its maker may have died before it did so.
-  }
+  Impl(hashing::Storage pages, const hashing::Header& header) : storage(std::move(pages)), first(header) {}
 
   /// Once the table is sealed, this needs no access.
   [[nodiscard]] hashing::SeenHeader header() {
@@ -47,7 +45,7 @@ HashTable HashTable::create(std::string_view name, const TableShape& shape, cons
   hashing::Header::plan(shape);  // A bad shape leaves no region behind.
   const auto pages =
       std::make_shared<hashing::RegionPages>(name, options, hashing::RegionPages::IfMissing::kCreate);
-  // A table's region has one page until its header is written.
+  // A table's region has one page until that is written.
   if (pages->region().pages > 1 && hashing::Storage(pages).header().version == 0)
     throw Error(Status::exists, fmt::format("the region {} exists, and is not a table", name));
   return create(pages, shape);
@@ -61,9 +59,14 @@ HashTable HashTable::create(std::shared_ptr<PageArray> pages, const TableShape& 
   const hashing::Header planned = hashing::Header::plan(shape);
   hashing::Storage storage(std::move(pages));
   hashing::SeenHeader header = storage.header();
-  if (header.version == 0) {
-    storage.replace({planned});
-    header = storage.header();
+  // The plan is stored last, so that one which does not fit leaves the way open for a smaller one.
+  for (; header.version == 0 || header.magic == hashing::Header::kUnmadeMagic; header = storage.header()) {
+    if (header.version == 0) {
+      storage.replace({{.magic = hashing::Header::kUnmadeMagic}});
+    } else {
+      storage.pages().grow(planned.end);
+      storage.replace({planned, header.version});
+    }
   }
   if (header.magic != hashing::Header::kMagic)
     throw Error(Status::exists, "the region exists, and is not a table");

@@ -53,6 +53,8 @@ struct WriterRecord {
 /// The start of page 0, which changes only by conditional writes.
 struct Header {
   static constexpr uint64_t kMagic = 0x31656c6261747070;  // "pptable1"
+  /// The region is meant for a table, and has yet to get its room.
+  static constexpr uint64_t kUnmadeMagic = 0x30656c6261747070;
   /// Its first word hands out the work of a merge.
   static constexpr uint64_t kTicketPage = 1;
 
