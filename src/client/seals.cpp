@@ -22,7 +22,6 @@ void Client::Impl::limit_cache(size_t bytes) {
 CacheMemory Client::Impl::cache_memory() {
   const MappedMemory& memory = cache_.memory(cache_bytes_);
   if (!cache_.is_own()) return {.to_read = memory.bytes()};
-  if (is_patient_ && getenv("HUGE")) memory.prefer_huge_pages();
   return {memory.bytes(), memory.bytes(), [&memory](MutableBytes part) { memory.release(part); }};
 }
 

@@ -50,10 +50,7 @@ ClientProfile profile_of(const Options& options, const Config& config) {
 
 Client::Impl::Impl(const Options& options, const Config& config, const std::optional<Address>& agent,
                    std::shared_ptr<Context> context)
-    : context_(std::move(context)),
-      driver_(*context_->impl_),
-      places_(options.max_in_flight),
-      is_patient_(options.timeout >= 1min) {
+    : context_(std::move(context)), driver_(*context_->impl_), places_(options.max_in_flight) {
   driver_.check_may_wait();
   ClientProfile profile = profile_of(options, config);
   if (agent) profile.behind_agent = std::exchange(profile.directories, {*agent});

@@ -149,7 +149,6 @@ class Client::Impl final : private Machine, private Interruptible {
   std::string complaint_;  ///< The last from the sockets, which may say why nobody answers.
   uint64_t id_ = 0;
   size_t places_;
-  bool is_patient_;  ///< Its timeout is a batch job's, beside which some milliseconds do not count.
   size_t taken_ = 0;
   bool closing_ = false;
   uint64_t jobs_started_ = 0;

@@ -35,8 +35,6 @@ MappedMemory::~MappedMemory() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }
 
-void MappedMemory::prefer_huge_pages() const { madvise(bytes_.data(), bytes_.size(), MADV_HUGEPAGE); }
-
 void MappedMemory::blank() {
   if (!bytes_.empty())
     std::ignore = mmap(bytes_.data(), bytes_.size(), PROT_READ, kOwnZeros | MAP_FIXED, -1, 0);

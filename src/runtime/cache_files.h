@@ -20,8 +20,6 @@ class MappedMemory {
   MappedMemory& operator=(const MappedMemory&) = delete;
 
   [[nodiscard]] MutableBytes bytes() const { return bytes_; }
-  /// Makes random reads quicker, and first touches slower.
-  void prefer_huge_pages() const;
   /// Lets go of the memory, and reads as zeros from now on, for the sake of threads that are still reading.
   void blank();
   /// Gives the system the whole pages within `part`, which then read as zeros for all who have them mapped.
