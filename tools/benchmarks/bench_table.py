@@ -27,8 +27,7 @@ from examples.demo.programs import Workshop  # noqa: E402
 TASKS = 8
 # Tasks and servers take turns, so every process may use any core.
 ANYWHERE = machine.Cores([machine.ALLOWED], machine.ALLOWED, machine.ALLOWED)
-PARTS = ("kmers", "kmers_hinted", "kmers_valkey", "faults", "large", "large_valkey", "sparse",
-         "kmers_tallies", "large_tallies")
+PARTS = ("kmers", "kmers_hinted", "kmers_valkey", "faults", "large", "large_valkey", "sparse")
 RATIOS = {"kmers_time_vs_valkey": ("kmers_s", "kmers_valkey_s"),
           "large_per_cpu_vs_valkey": ("large_per_cpu_second", "large_valkey_per_cpu_second")}
 
@@ -153,7 +152,7 @@ class Trials:
             keys, updates = len(self.expected), int(self.expected[:, 1].sum())
             source: Command = ["--file", self.reads]
         else:
-            # The others are slower, and do the start of the same work.
+            # Valkey is slower, and does the start of the same work.
             keys = self.arguments.keys
             updates = keys // {"large": 1, "sparse": 100}.get(name, 10)
             source = ["--updates", updates]
@@ -165,9 +164,6 @@ class Trials:
                 load.totals.update(wrong=int(sum(map(int, calls)) != updates))
             return figures
         with self.pool(4, 1) if is_kmers else self.pool(8, 8) as pool:
-            if name.endswith("tallies"):
-                pool.call("region", "create", "kmers", "--size", keys * 20)
-                return timed(name, pool.pids(), updates, task("tally", *source, "--batch", 65536))[0]
             adding = self.example if name == "kmers" else task("add", *source)
             figures, weight = timed(name, pool.pids(), updates, adding, task("seal"))
             figures[f"{name}_pages"] = pool.status()["pages"]
@@ -191,7 +187,7 @@ def measure(arguments: argparse.Namespace) -> Figures:
 
 if __name__ == "__main__":
     parser = program.parser(__doc__, PARTS, PARTS)
-    parser.add_argument("--keys", type=int, default=200_000_000, help="that the large table is made for")
+    parser.add_argument("--keys", type=int, default=100_000_000, help="that the large table is made for")
     parser.add_argument("--keep", type=Path, help="a folder that keeps the reads between runs")
     chosen = parser.parse_args()
     program.main("table", lambda: measure(chosen), list(RATIOS))

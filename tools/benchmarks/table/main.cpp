@@ -8,7 +8,6 @@
 #include "base/mix.h"
 #include "examples/assembler/kmer.h"
 #include "pagepool/hash_table.hpp"
-#include "tallies.h"
 #include "valkey.h"
 
 namespace pagepool {
@@ -82,14 +81,12 @@ struct Reader {
 };
 
 uint64_t run(const Task& task) {
-  const auto feed_and_flush = [&](auto writer) {
+  if (task.verb == "add") {
+    auto writer = HashTable::create("kmers", {.expected_keys = task.keys}).writer(task.number);
     const uint64_t sum = feed(task, writer);
     writer.flush();
     return sum;
-  };
-  if (task.verb == "add")
-    return feed_and_flush(HashTable::create("kmers", {.expected_keys = task.keys}).writer(task.number));
-  if (task.verb == "tally") return feed_and_flush(TallyStream(task.number));
+  }
   if (task.verb == "valkey") {
     ValkeyCounts counts(task.ports, task.number);
     return feed(task, counts);
@@ -111,7 +108,7 @@ int main(int argc, char** argv) {
   CLI::App app;
   app.add_option("verb", task.verb)
       ->required()
-      ->check(CLI::IsMember({"add", "tally", "valkey", "seal", "look-up", "weigh"}));
+      ->check(CLI::IsMember({"add", "valkey", "seal", "look-up", "weigh"}));
   app.add_option("number", task.number);
   app.add_option("tasks", task.tasks);
   app.add_option("--file", task.file);
