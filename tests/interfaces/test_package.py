@@ -118,7 +118,7 @@ def test_the_library_exports_only_the_public_api(prefix):
     symbols = run("nm", "-DC", "--defined-only", "-j", library).splitlines()
     public = re.compile(r"PAGEPOOL_0|pagepool_\w+@|[\w ]+ pagepool::Error@"
                         r"|pagepool::verify_checkpoint\("
-                        r"|pagepool::(Client|Context|InterruptCheck)::~?\w+[(\[]")
+                        r"|pagepool::(Client|Context|InterruptCheck|HashTable(::Writer)?)::~?\w+[(\[]")
     assert symbols and [s for s in symbols if not public.match(s)] == []
 
 
