@@ -7,18 +7,23 @@ namespace pagepool::hashing {
 namespace {
 
 /// How many partitions are merged together, so that each round trip carries enough.
-uint64_t partitions_in_share(const Header& header) {
+uint64_t partitions_in_share(const Header& header, uint64_t merged) {
   constexpr uint64_t kPagesInShare = 512;
-  const uint64_t records = header.stored_pages * kPageSize / header.key_size;
-  const uint64_t pages = header.stored_pages + std::min(records, header.buckets.size()) + 1;
+  const uint64_t unmerged =
+      header.stored_pages * (header.batches - merged) / (header.batches - header.earlier_batches);
+  const uint64_t records = unmerged * kPageSize / header.key_size;
+  const uint64_t pages = unmerged + std::min(records, header.buckets.size()) + 1;
   return std::clamp<uint64_t>(std::bit_floor(header.partitions * kPagesInShare / pages), 1,
                               header.partitions);
 }
 
 /// Tickets only spread the tasks out. Once they have gone round, a share that is unfinished is simply done
 /// again, since its task may be dead.
-Partitions take_share(const Storage& storage, const Header& header, const std::vector<uint64_t>& behind) {
-  const uint64_t share = partitions_in_share(header);
+Partitions take_share(const Storage& storage, const Header& header, const std::vector<uint64_t>& behind,
+                      std::span<const Mark> marks) {
+  uint64_t merged = header.batches;
+  for (const uint64_t partition : behind) merged = std::min(merged, marks[partition].batches);
+  const uint64_t share = partitions_in_share(header, merged);
   const uint64_t ticket = storage.run(Request::fetch_add({}, Header::kTicketPage, 0, 1)).previous;
   auto first = std::ranges::lower_bound(behind, ticket * share % header.partitions);
   // If the ticket's own share is done, the next that is not would draw every task.
@@ -81,7 +86,7 @@ SeenHeader catch_up(const Storage& storage, SeenHeader header,
     if (behind.empty()) break;
 
     try {
-      try_to_merge(storage, applier, header, take_share(storage, header, behind), marks);
+      try_to_merge(storage, applier, header, take_share(storage, header, behind, marks), marks);
     } catch (const Error& error) {
       if (!storage.is_overtaken(error)) throw;
     }
