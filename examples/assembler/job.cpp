@@ -50,6 +50,7 @@ void Job::convert(Memory& memory) {
   const Job job = find(memory);
   std::string bases(job.read_pages * kPageSize, kGap);
   memory.load(kFirstReadPage, std::span(bases));
+  memory.grow(job.pages());
   make_table(memory, job, bases);
   const std::vector<std::byte> zeros(kPageSize);
   memory.store(kQueuePage, std::span(zeros));

@@ -125,6 +125,23 @@ TEST(Worker, GrowsATableThatIsTooSmall) {
   EXPECT_TRUE(counts == count_by_letters(bases));
 }
 
+TEST_F(Counting, AJobOfAnEarlierReleaseIsCountedAnew) {
+  struct alignas(kPageSize) {
+    uint64_t magic = 0;
+    Job job;
+  } saved{0x33626d6573736170, job};
+  // Its own table ends where the memory does.
+  saved.job.unused_pages = memory.region().pages - job.first_table_page();
+  memory.store(0, std::span(&saved, 1));
+  for (WorkQueue queue(memory, job.chunks()); const auto chunk = queue.take();) queue.finish(*chunk);
+
+  Job::convert(memory);
+  work(memory);
+  Counts counts;
+  scan_table(memory, saved.job, [&](Kmer kmer, uint32_t count) { counts[spell(kmer, kK)] += count; });
+  EXPECT_EQ(counts, count_by_letters(bases));
+}
+
 TEST(Worker, RefusesMemoryThatHoldsNoJob) {
   LocalMemory memory(4);
   EXPECT_THROW(work(memory), std::runtime_error);
