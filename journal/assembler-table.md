@@ -1,5 +1,7 @@
 # The assembler's k-mer table
 
+Superseded by [the library's hash table](hash-table.md).
+
 ## The problem
 
 Eight processes count 79 M k-mers (E. coli, 20x), 9.0 M of them distinct, into one shared table, and every count must
