@@ -211,6 +211,27 @@ TEST(Recovery, RecordsOutgrowTheRootAndGiveTheirFramesBack) {
   EXPECT_EQ(third.retained.size(), 0);
 }
 
+TEST(Ledger, KeepsItsFramesFromSweepToSweepUntilWritesStop) {
+  HeapBlocks blocks;
+  Process process(blocks);
+  Copies copies = process.join(kOld);
+  Instant now{};
+  const auto sweep = [&] {
+    while (copies.records.sweep([](const WriteRecord& /*record*/) { return true; })) {
+    }
+    for (now += 200ms; process.frames.tidy(now) == now;) {
+    }
+  };
+  for (int round = 0; round < 10; ++round) {
+    for (uint64_t client = 1; client <= 2000; ++client) ASSERT_TRUE(copies.keep(record_of(client, client)));
+    sweep();
+    ASSERT_EQ(blocks.held.size(), 1);
+  }
+  for (int round = 0; round < 15; ++round) sweep();
+  EXPECT_TRUE(blocks.held.empty());
+  EXPECT_EQ(Process(blocks).found.loss, "");
+}
+
 TEST(Recovery, WithNoMemoryAWriteIsRefusedWholeAndPlacementsStillFit) {
   HeapBlocks blocks;
   std::string state;

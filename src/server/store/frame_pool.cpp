@@ -90,7 +90,7 @@ void FramePool::finish_freeing(ShardId owner, Range range) {
 Instant FramePool::tidy(Instant now) {
   const bool frees = !returned_.empty();
   if (frees) free_some(returned_.begin());
-  if (frees || ledger_.shrink()) {
+  if (frees || ledger_.shrink(now)) {
     discard_at_ = now + kQuietBeforeDiscard;
     return now;
   }

@@ -12,7 +12,7 @@ Ledger::Ledger(FramePool& frames, const MemoryMap& map, Redo& redo)
 void Ledger::reset() {
   groups_.clear();
   vacant_.clear();
-  first_open_ = free_ = 0;
+  cursor_ = free_ = 0;
   while (size() < map_.root_cells().size()) add_group(kNoFrame);
 }
 
@@ -34,11 +34,16 @@ bool Ledger::grow_to(size_t free) {
   return true;
 }
 
-// Each sweep of the records frees most cells, which the next writes take again.
-bool Ledger::shrink() {
+// Each sweep of the records frees most cells, which the next writes take again from the start.
+bool Ledger::shrink(Instant now) {
+  if (cursor_ * kGroup > 8 * (size() - free_)) cursor_ = 0;
+  if (now >= next_review_) {
+    kept_groups_ = 2 * std::exchange(furthest_, cursor_);
+    next_review_ = now + 1s;
+  }
   const FrameId frame = groups_.back();
-  const size_t needed = size() - free_;
-  if (frame == kNoFrame || vacant_.back() != UINT64_MAX || free_ < 16 * needed + reserve_ + kGroup)
+  if (frame == kNoFrame || groups_.size() <= std::max(kept_groups_, furthest_ + 1 + 2 * reserve_ / kGroup) ||
+      vacant_.back() != UINT64_MAX || free_ < reserve_ + kGroup)
     return false;
   for (auto cell = static_cast<CellId>(size() - kGroup); cell < size(); ++cell) store(cell, {});
   groups_.pop_back();
@@ -48,15 +53,20 @@ bool Ledger::shrink() {
   return true;
 }
 
-// The lowest first, so that writes to cells run through memory in order, and the last frames empty.
 CellId Ledger::take() {
   POOL_CHECK(free_ > 0, "all {} cells are taken", size());
-  while (vacant_[first_open_] == 0) ++first_open_;
-  const auto cell = static_cast<CellId>(first_open_ * kGroup + std::countr_zero(vacant_[first_open_]));
+  if (vacant_[cursor_] == 0) move_cursor();
+  const auto cell = static_cast<CellId>(cursor_ * kGroup + std::countr_zero(vacant_[cursor_]));
   occupy(cell);
-  constexpr CellId kAhead = 4;
+  constexpr CellId kAhead = 8;
   if (cell + kAhead < size()) __builtin_prefetch(&at(cell + kAhead));
   return cell;
+}
+
+// It does not go back for each cell that is freed, so writes to cells run through memory in order.
+void Ledger::move_cursor() {
+  while (vacant_[cursor_] == 0) cursor_ = cursor_ + 1 < groups_.size() ? cursor_ + 1 : 0;
+  furthest_ = std::max(furthest_, cursor_);
 }
 
 void Ledger::occupy(CellId cell) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/time.h"
 #include "server/store/redo.h"
 
 namespace pagepool {
@@ -53,11 +54,10 @@ class Ledger {
   /// For a note of one cell that does no harm if a new process finds it. It does not touch the cell.
   void abandon(CellId note) {
     vacant_[note / kGroup] |= uint64_t{1} << (note % kGroup);
-    first_open_ = std::min<size_t>(first_open_, note / kGroup);
     ++free_;
   }
-  /// Gives a frame back if there are far too many. False if there is none to give.
-  [[nodiscard]] bool shrink();
+  /// Gives a frame back if none near it has been needed lately. False if there is none to give.
+  [[nodiscard]] bool shrink(Instant now);
 
   /// Takes up the frames that an earlier process had, in their order. Returns the sum of the cells' digests.
   [[nodiscard]] uint64_t reopen(std::span<const FrameId> frames);
@@ -81,6 +81,7 @@ class Ledger {
   [[nodiscard]] bool grow_to(size_t free);
   void add_group(FrameId frame);
   [[nodiscard]] CellId take();
+  void move_cursor();
   void occupy(CellId cell);
   [[nodiscard]] CellId write(const Note& note, bool is_passing);
   [[nodiscard]] CellId write_more(std::span<const uint64_t> words);
@@ -93,7 +94,10 @@ class Ledger {
   size_t reserve_ = map_.root_cells().size() / 4;
   std::vector<FrameId> groups_;   ///< The frame of each kGroup cells, or none for those in the root.
   std::vector<uint64_t> vacant_;  ///< A bit for each cell of each group.
-  size_t first_open_ = 0;         ///< No earlier group has a vacant cell.
+  size_t cursor_ = 0;             ///< The group from which cells are being taken.
+  size_t furthest_ = 0;           ///< That it has been since the last review.
+  size_t kept_groups_ = SIZE_MAX;
+  Instant next_review_{};
   size_t free_ = 0;
   std::vector<CellId> passing_;
 };

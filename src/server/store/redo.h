@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "server/store/memory_map.h"
 
 namespace pagepool {
@@ -21,6 +22,7 @@ class Redo {
   }
   /// For the first of those frames.
   void set_page(Bytes page) {
+    prefetch_bytes({map_.data(slot_.frames[0]), kPageSize});  // It arrives during the first copy.
     slot_.payload = RedoSlot::Payload::kPage;
     slot_.size = kPageSize;
     std::memmove(slot_.bytes.data(), page.data(), kPageSize);
