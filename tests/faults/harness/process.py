@@ -1,5 +1,6 @@
 """A process that the scenario started, and what can be done to it."""
 
+import errno
 import mmap
 import os
 import re
@@ -13,6 +14,18 @@ from pathlib import Path
 from tests.faults.harness.waiting import PATIENCE, log
 
 PAGE_SIZE = 4096
+
+
+def filled_pages(file: int) -> list[int]:
+    """The offsets of the pages of a sparse file that are in no hole."""
+    pages = [-PAGE_SIZE]
+    try:
+        while True:
+            pages.append(os.lseek(file, pages[-1] + PAGE_SIZE, os.SEEK_DATA))
+    except OSError as error:
+        if error.errno != errno.ENXIO:
+            raise
+    return pages[1:]
 
 
 class Process:
@@ -95,16 +108,16 @@ class Process:
         return len(os.listdir(self.proc / "fd"))
 
     def frames_starting_with(self, start: bytes) -> list[int]:
-        """The addresses of the frames that begin so. A server keeps frames where it asks for huge pages."""
-        mappings = re.findall(r"(?ms)^(\w+)-(\w+) .*?^VmFlags:(.*?)$", (self.proc / "smaps").read_text())
-        arenas = [(int(first, 16), int(end, 16)) for first, end, flags in mappings if "hg" in flags]
+        """The addresses of the frames that begin so. A page of a file need not be in the page tables."""
         frames = []
-        with (self.proc / "mem").open("rb") as memory, (self.proc / "pagemap").open("rb") as pagemap:
-            for first, end in arenas:
-                entries = os.pread(pagemap.fileno(), (end - first) // PAGE_SIZE * 8, first // PAGE_SIZE * 8)
-                # The last of an entry's eight bytes says whether the page is present.
-                frames += [first + index * PAGE_SIZE for index, top in enumerate(entries[7::8]) if top & 0x80]
-            return [frame for frame in frames if os.pread(memory.fileno(), len(start), frame) == start]
+        maps = (self.proc / "maps").read_text()
+        for *numbers, path in re.findall(r"(?m)^(\w+)-(\w+) rw-s (\w+) .* (/\S+/shard-\d+)$", maps):
+            first, end, offset = (int(number, 16) for number in numbers)
+            with open(path, "rb") as file:
+                frames += [first + place - offset for place in filled_pages(file.fileno())
+                           if 0 <= place - offset < end - first
+                           and os.pread(file.fileno(), len(start), place) == start]
+        return frames
 
     def flip_bit(self, address: int) -> None:
         with (self.proc / "mem").open("r+b") as memory:
