@@ -15,7 +15,8 @@ PAGES = 4_000_000
 # One of the eight shards of a server that holds 1.25 TB. They all work at once.
 REAL_SHARD_PAGES = 38_000_000
 REAL_SERVERS = 64
-LOAD = {"hosts": 400, "rate": machine.scaled(120_000)}
+# Three of the four shards must be able to carry it.
+LOAD = {"hosts": 400, "rate": machine.scaled(40_000)}
 STEPS = ("handing_over", "away", "returning")
 
 HEADLINES = ("restart_p99_ratio", "restart_longest_wait_ms", "restart_copied_share", "real_away_s",
