@@ -5,11 +5,6 @@
 #include "base/prefetch.h"
 #include "runtime/links/unproved.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include "runtime/links/courier.h"
-#include "base/knobs.h"
-
 namespace pagepool {
 namespace {
 
@@ -151,16 +146,6 @@ void LinkTable::flush() {
 void LinkTable::flush(Link& link) {
   link.written = false;
   if (link.stage != Stage::kOpen) return;
-  if (link.copies && !std::exchange(link.tuned, true)) {
-    setsockopt(link.socket.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
-    if (knob(kCourier)) {
-      static Courier courier;
-      epoll_ctl(epoll_, EPOLL_CTL_DEL, link.socket.get(), nullptr);
-      auto given = courier.take(link.socket);
-      link.rings = std::move(given.rings);
-      std::ignore = adopt(link, std::move(given.bells), EPOLLIN);
-    }
-  }
   if ((link.interest & EPOLLOUT) == 0) {
     send(link);
   } else {
@@ -213,7 +198,8 @@ void LinkTable::prefetch(LinkId id) const {
 }
 
 void LinkTable::mark_bulk(const Endpoint& owner, LinkId id) {
-  if (Link* link = find(owner, id)) link->copies = true, link->bulk = link->accepted;
+  Link* link = find(owner, id);
+  if (link != nullptr && !std::exchange(link->bulk, true)) leave_pace_to_caller(link->socket);
 }
 
 void LinkTable::read_bulk_links(Instant began) {

@@ -72,8 +72,6 @@ class LinkTable {
     bool accepted = false;
     bool written = false;  ///< It is in written_.
     bool bulk = false;
-    bool copies = false;
-    bool tuned = false;
     bool from_server = false;  ///< A server dialled it.
     bool local = false;
     bool awake = false;     ///< It is in awake_.

@@ -16,11 +16,6 @@ class SendQueue {
     return chunks_.back().extend(size);
   }
 
-  void push(Chunk chunk) {
-    size_ += chunk.filled().size();
-    chunks_.push_back(std::move(chunk));
-  }
-
   /// Offers the front of the queue to `socket` in one system call. False if the connection has failed.
   [[nodiscard]] bool send(int socket, ChunkPool& pool);
   [[nodiscard]] bool send(SharedRings& rings, ChunkPool& pool);

@@ -14,8 +14,6 @@
 #include "runtime/links/local_fault.h"
 #include "runtime/units.h"
 
-#include "base/knobs.h"
-
 namespace pagepool {
 namespace {
 
@@ -33,7 +31,6 @@ Descriptor open_socket(const SocketAddress& address) {
   Descriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket || address.storage.ss_family == AF_UNIX) return socket;
   const int on = 1;
-  if (dials_bulk && knob(kReno) != 1) setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
   return socket;

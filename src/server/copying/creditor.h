@@ -3,7 +3,6 @@
 #include <array>
 #include <deque>
 
-#include "server/copying/receipts.h"
 #include "server/links/callers.h"
 
 namespace pagepool {
@@ -21,8 +20,6 @@ class Creditor {
   void on_ask(LinkId link, const Ask& ask);
   /// A chunk has come, and has used the transfer's oldest credit.
   void on_chunk(LinkId link, uint64_t transfer);
-  /// Answers a chunk. If it was stored for a drain or a rebalance, the answer may wait for the next credit.
-  void acknowledge(LinkId link, PagesReceived receipt);
   void on_turn();
 
   [[nodiscard]] bool is_active() const { return bottleneck_ != Bottleneck::kNone || !outstanding_.empty(); }
@@ -48,7 +45,6 @@ class Creditor {
     Instant expires{};
   };
 
-  [[nodiscard]] bool awaits_elective_credit(LinkId link, uint64_t transfer) const;
   void set_aside(const Outstanding& unused);
   void reclaim(LinkId link, uint64_t transfer);
   [[nodiscard]] bool give_one(std::deque<Applicant>& line, Priority priority);
@@ -59,7 +55,6 @@ class Creditor {
   std::array<std::deque<Applicant>, kPriorities> lines_;
   std::deque<Outstanding> outstanding_;
   std::deque<Silent> silent_;
-  Receipts receipts_{context_};
   CopyBudget::Booking booking_;
   Instant memory_awaited_until_ = kNever;
   Bottleneck bottleneck_{};

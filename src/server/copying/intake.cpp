@@ -35,8 +35,8 @@ void Intake::on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes paylo
   if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMerge)
     repairer_.on_merged(chunk.origin, chunk.range);
   if (receipt == Receipt::kFull && chunk.purpose == Purpose::kMerge) repairer_.on_no_room(chunk.range);
-  creditor_.acknowledge(link,
-                        {chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt});
+  context_.network.send(
+      link, PagesReceived{chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt});
 }
 
 void Intake::on_versions(LinkId link, ShardId from, const Versions& chunk) {
@@ -56,7 +56,7 @@ void Intake::on_versions(LinkId link, ShardId from, const Versions& chunk) {
     if (!answer.lacking.empty()) context_.network.note("pages_differ");
     context_.counters.pages_received += answer.pages;
   }
-  creditor_.acknowledge(link, std::move(answer));
+  context_.network.send(link, answer);
 }
 
 bool Intake::is_expected(ShardId from, const Pages& chunk, const Placement& placement) const {
@@ -124,7 +124,6 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
     reuse(chunk.range, stored, true);
   }
   context_.counters.pages_received += chunk.pages.size();
-  knob(kStored) += std::ssize(chunk.pages);
   return Receipt::kStored;
 }
 

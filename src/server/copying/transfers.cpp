@@ -1,7 +1,5 @@
 #include "server/copying/transfers.h"
 
-#include "base/prefetch.h"
-
 namespace pagepool {
 namespace {
 
@@ -14,13 +12,6 @@ constexpr uint32_t kStallsToBeUnreachable = 2;
 
 /// Nobody's data depends on it, so the operator's rate applies.
 bool is_elective(Priority priority) { return priority >= Priority::kDrain; }
-
-/// A page is cold when it is copied, so each is fetched while the one before is checked.
-std::optional<StoredPage> fetch_first(const TransferPlan& plan, const PageStore& store, Range range) {
-  const auto page = plan.first_in(store, range);
-  if (page) prefetch_bytes(page->data);
-  return page;
-}
 
 }  // namespace
 
@@ -168,10 +159,6 @@ void Transfers::on_turn() {
     if (is_over(transfer)) transfer->comparison_.reset();
   }
   std::erase_if(running_, is_over);
-  if (!running_.empty() && context_.time.is_pressed(context_.now)) {
-    busy_seen_ = context_.time.busy();
-    return context_.turn_by(context_.now);
-  }
   // An access waits behind one chunk at most, unless the shard is so busy that copies would get less than a
   // third.
   const Duration busy = context_.time.busy();
@@ -183,9 +170,7 @@ void Transfers::on_turn() {
 
 void Transfers::advance(Transfer& transfer) {
   if (transfer.comparison_) follow_comparison(transfer);
-  const bool holds = knob(kX1) && transfer.asked_pages_ == 0 && transfer.credits_.size() == 1 &&
-                     booking_.at < context_.now + 2ms && !context_.reached(booking_.at);
-  for (; !holds && !transfer.credits_.empty() && chunks_left_ > 0 && send_chunk(transfer); --chunks_left_)
+  for (; !transfer.credits_.empty() && chunks_left_ > 0 && send_chunk(transfer); --chunks_left_)
     transfer.credits_.pop_front();
   if (!transfer.credits_.empty() && chunks_left_ == 0) context_.turn_by(context_.now);
   // Pages that were written after it had asked need credit too.
@@ -245,8 +230,8 @@ bool Transfers::send_chunk(Transfer& transfer) {
 
   chunk_.pages.clear();
   chunk_data_.clear();
-  for (auto next = fetch_first(plan, source.pages, range); next;) {
-    const auto page = std::exchange(next, fetch_first(plan, source.pages, {next->key + 1, range.end}));
+  for (auto page = plan.first_in(source.pages, range); page;
+       page = plan.first_in(source.pages, {page->key + 1, range.end})) {
     const bool damaged = !page->intact();
     if (damaged && !may_send_damaged(transfer, page->key)) return false;
     chunk_.pages.push_back({page->key, page->stamp.version, page->stamp.checksum, damaged});

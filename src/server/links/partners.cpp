@@ -2,8 +2,6 @@
 
 #include "server/links/dial_peer.h"
 
-#include "base/knobs.h"
-
 namespace pagepool {
 namespace {
 
@@ -71,9 +69,10 @@ void Partners::redial(ShardId shard, Partner& partner) {
 LinkId Partners::bulk_link(ShardId shard) {
   Partner* partner = reach(shard);
   if (partner == nullptr || partner->suspected) return kNoLink;
-  dials_bulk = true;
-  if (partner->bulk == kNoLink) context_.network.mark_bulk(partner->bulk = dial(shard));
-  dials_bulk = false;
+  if (partner->bulk == kNoLink) {
+    partner->bulk = dial_peer(context_, shard, Cargo::kCopies);
+    links_[partner->bulk] = shard;
+  }
   partner->needed = context_.now;
   return partner->bulk;
 }
@@ -111,10 +110,6 @@ void Partners::request_grant(ShardId shard) {
 
 void Partners::on_turn() {
   if (context_.reached(next_miss_)) look_for_missed();
-  if (thread_local int64_t seen = 0; seen != knob(kGen)) {
-    seen = knob(kGen);
-    for (auto& [shard, partner] : partners_) drop_bulk_link(shard);
-  }
   if (!std::exchange(grants_wanted_, false)) return;
   for (auto& [shard, partner] : partners_) {
     // One request at a time: reads that arrive meanwhile ask again when its answer wakes them.

@@ -5,8 +5,6 @@
 
 #include "base/check.h"
 
-#include "base/knobs.h"
-
 namespace pagepool {
 namespace {
 
@@ -70,20 +68,17 @@ bool CopyBudget::is_serving(Instant now) const { return now < last_access_ + kQu
 
 /// A shard that comes late, because it slept or had a long turn, may make up for this much and no more.
 Duration CopyBudget::lateness() const {
-  if (knob(kLateUs)) return knob(kLateUs).load() * 1us;
   return std::max({kChunkTime / 2, gauge_.lasting_delay(), 2 * gauge_.thread_delay()});
 }
 
 double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
-  if (knob(kPause)) return 300;
-  const double most = static_cast<double>(knob(&lane == &out_ ? kOutMost : kInMost));
-  return std::min(most > 0 ? most : 1e9, std::max(steering_.allowed() * (&lane == &in_ && knob(kX3) ? static_cast<double>(knob(kX3)) / 65 : 1) - lane.foreground, floor_of(priority)));
+  const double allowed = &lane == &in_ ? steering_.allowed_in() : steering_.allowed();
+  return std::max({allowed - lane.foreground, floor_of(priority), floor_on_threads(priority)});
 }
 
 /// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both.
 /// But each costs several packets, so on a long route it may take as long as a round trip does.
 uint32_t CopyBudget::chunk_pages(double pace, Duration length) const {
-  if (knob(kMostPages)) return static_cast<uint32_t>(knob(kMostPages));
   const double pages =
       std::max(pace, steering_.allowed()) * seconds(std::max(length, gauge_.calm_round_trip()));
   return static_cast<uint32_t>(std::clamp<double>(pages, 1, kMostChunkPages));
@@ -109,7 +104,7 @@ uint32_t CopyBudget::window_of(const Lane& lane, Priority priority) const {
                                  floor_on_threads(priority) * seconds(gauge_.longest_for_threads())});
   // An echo crosses twice as many ports as a chunk does.
   return (static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) + 2 * chunk_pages(pace)) *
-         (is_in_trial() ? 2 : 1) * static_cast<uint32_t>(knob(kWindow) ? knob(kWindow).load() : 100) / 100;
+         (is_in_trial() ? 2 : 1);
 }
 
 uint32_t CopyBudget::pages_ahead(Priority priority, uint64_t ceiling) const {
@@ -165,7 +160,7 @@ void CopyBudget::book(Lane& lane, Priority priority, uint32_t wanted, Booking& b
   }
   const double pace = pace_of(lane, priority);
   uint32_t pages = std::min(wanted, chunk_pages(pace));
-  if (false)
+  if (priority >= Priority::kDrain && is_serving(now))
     pages = std::min(pages, std::max(kFewChunkPages, chunk_pages(pace, kGentleChunkTime)));
   const Duration length = time_for(pages, pace);
   const Instant start = std::max(lane.free_at, now - lateness());
@@ -210,7 +205,7 @@ Duration CopyBudget::shortest_round() const {
 
 /// Probes cost partners time too, so there are fewer while nothing changes.
 Duration CopyBudget::round_length() const {
-  return shortest_round() * ((knob(kAllowed) || knob(kPause) || steering_.is_steady()) && !is_in_trial() ? kSteadyRounds : 1);
+  return shortest_round() * (steering_.is_steady() && !is_in_trial() ? kSteadyRounds : 1);
 }
 
 void CopyBudget::measure_foreground(Instant now) {
@@ -250,16 +245,7 @@ void CopyBudget::end_round_if_due(Instant now) {
       .queued = probed && gauge_.delay() > gauge_.usual_delay() + std::max(tolerance(), chunk_wait),
       .serving = is_serving(now),
       .trial = is_in_trial()};
-  if (!knob(kAllowed) && !knob(kPause)) steering_.on_round(round);
-  if (slots_used_ > 0) {
-    ++knob(kRounds);
-    knob(kBackoffs) += steering_.is_backing_off();
-    knob(kQueued) += round.queued;
-    knob(kAllowedSum) += static_cast<int64_t>(steering_.capacity());
-    knob(kLost) += slots_lost_;
-    knob(kChunks) += slots_used_;
-    knob(kWaitSum) += gauge_.thread_delay() / 1us;
-  }
+  steering_.on_round(round);
   in_.booked = out_.booked = {};
   slots_used_ = slots_lost_ = 0;
 }

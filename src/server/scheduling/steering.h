@@ -4,8 +4,6 @@
 
 #include "base/time.h"
 
-#include "base/knobs.h"
-
 namespace pagepool {
 
 /// Decides how much traffic a server's port may carry while it copies, accesses and copies together.
@@ -33,7 +31,8 @@ class Steering {
   void prepare_for_trial() { allowed_ = kFirstPace / 4; }
   void on_round(const Round& round);
 
-  [[nodiscard]] double allowed() const { return knob(kAllowed) ? static_cast<double>(knob(kAllowed)) : allowed_; }
+  [[nodiscard]] double allowed() const { return allowed_; }
+  /// For what comes in, which may take a larger share.
   [[nodiscard]] double allowed_in() const;
   /// The most that recent searches found, since noise can only make one find less. Zero before the first.
   [[nodiscard]] double capacity() const { return std::max(found_, found_earlier_); }

@@ -15,7 +15,6 @@ constexpr double kMostBehind = 0.5;
 }  // namespace
 
 void TimeAccount::on_turn(Instant due, Instant now) {
-  if (since_ == kNever) last_lull_ = now;
   const Instant last = std::min(std::exchange(last_turn_, now), now);
   // A message may ask for a turn by a time that is long past, but the shard was idle until it came.
   const Instant began =

@@ -5,8 +5,6 @@
 
 #include "base/time.h"
 
-#include "base/knobs.h"
-
 namespace pagepool {
 
 /// With its headers, such a chunk still fits the 64 KiB that the system's network code handles as one.
@@ -27,9 +25,6 @@ class TimeAccount {
   /// `due` is when the shard had asked for this turn.
   void on_turn(Instant due, Instant now);
 
-  [[nodiscard]] bool is_pressed(Instant now) const {
-    return last_lull_ < now && now < last_lull_ + knob(kX2).load() * 1us;
-  }
   /// All spans so far.
   [[nodiscard]] Duration busy() const { return busy_; }
   /// How long a message that comes at a random moment has lately waited for the shard, on average.
@@ -41,7 +36,6 @@ class TimeAccount {
  private:
   Instant since_ = kNever;
   Instant last_turn_ = kNever;
-  Instant last_lull_{};
   Duration busy_{};
   std::chrono::duration<double> wait_{};
   double behind_ = 0;  ///< The share of recent time that went by in spans longer than kLeastQueue.
