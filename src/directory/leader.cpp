@@ -96,6 +96,7 @@ Instant Leader::on_turn(Instant now) {
   if (doubt_) return kNever;
   Instant due = planner_.health.run();
   clients_.run();
+  turnstile_.run();
   if (caches_.run()) due = now;
   settings_.run();
   traffic_.run();
@@ -137,7 +138,7 @@ bool Leader::from_stranger(LinkId link, Role role, const Frame& frame) {
   term_.prove_leadership();
   if (role == Role::kServer) return dispatch<Join>(frame, [&](const Join& join) { on_join(link, join); });
   return dispatch<Enrol>(frame, [&](const Enrol& enrol) {
-    if (!disowns(link, enrol.seen)) clients_.on_enrol(link, enrol);
+    if (!disowns(link, enrol.seen)) turnstile_.on_enrol(link, enrol);
   });
 }
 
@@ -191,7 +192,7 @@ bool Leader::from_shard(ShardId shard, const Frame& frame) {
 }
 
 bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {
-  if (dispatch<Leave>(frame, [&](const Leave& /*leave*/) { clients_.on_leave(client); })) return true;
+  if (dispatch<Leave>(frame, [&](const Leave& /*leave*/) { turnstile_.on_leave(link, client); })) return true;
   if (!term_.table.clients().contains(client)) return true;  // It is retired, and has yet to hear that.
   bool accepted = true;
   const auto on_ask = [&](AskPermit& ask) { accepted = caches_.on_ask(link, client, std::move(ask)); };

@@ -6,6 +6,7 @@
 #include "directory/serving/region_service.h"
 #include "directory/serving/shard_service.h"
 #include "directory/serving/table_events.h"
+#include "directory/serving/turnstile.h"
 
 namespace pagepool::directory {
 
@@ -53,6 +54,7 @@ class Leader {
   ShardService shards_;
   CachePermits caches_;
   ClientService clients_;
+  Turnstile turnstile_{term_, clients_};
   RegionTimes times_;
   RegionService regions_;
   LayoutFeed feed_{term_};

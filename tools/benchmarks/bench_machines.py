@@ -106,7 +106,8 @@ def record_load(here: Station, kind: str, label: str, results: list[load.Result]
     seconds: defaultdict[int, Counter[float]] = defaultdict(Counter)
     for result in results:
         for second, piece in enumerate(result.report["slices"], round(result.start + ahead)):
-            seconds[second].update(dict(piece["all"]))
+            for wait_us, count in piece["all"]:
+                seconds[second][int(float(f"{wait_us:.2g}"))] += count
     listed = [[second, list(waits.items())] for second, waits in seconds.items()]
     here.record(kind, label=label, seconds=listed, **load.totals)
 

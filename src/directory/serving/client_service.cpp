@@ -298,7 +298,7 @@ void ClientService::run() {
   // One that was left out would never time out, and a fence would leave its link open.
   POOL_CHECK(by_silence_.size() == term_.table.clients().size(), "{} of {} live clients are watched",
              by_silence_.size(), term_.table.clients().size());
-  has_more_silent_ = time_out_silent();
+  has_more_silent_ = !term_.views.has_room_for_clients() || time_out_silent();
   forget_oldest_timed_out();
 }
 

@@ -17,6 +17,11 @@ constexpr size_t kMostToldAtOnce = 64;
 /// News of clients is kept for at least so many heartbeats. It takes three to reach a sibling and be
 /// confirmed.
 constexpr int kHeartbeatsOfNews = 8;
+/// The pace of enrolments. Even if every shard is sent each, they take little over half of 1 Gbit/s.
+constexpr Duration kEnrolmentForEachShard = 200ns;
+/// So that 25,600 processes join within their default timeout, however large the pool.
+constexpr Duration kLongestEnrolment = 300us;
+constexpr Duration kLongestClientBurst = 50ms;
 
 std::vector<PageKey> region_ends_of(const Table& table) {
   std::vector<PageKey> ends;
@@ -48,7 +53,14 @@ void Views::on_forgotten(ShardId shard) {
   common_.forgotten.push_back(shard);
 }
 
+// An id alone has a quarter of an enrolment's bytes.
+void Views::pay_for_client(int quarters) {
+  const Duration whole = std::min(std::ssize(table_.shards()) * kEnrolmentForEachShard, kLongestEnrolment);
+  clients_paid_to_ = std::max(clients_paid_to_, watch_.now() - kLongestClientBurst) + whole * quarters / 4;
+}
+
 void Views::on_enrolled(LiveClient client) {
+  pay_for_client(4);
   client_parts_.reset();
   clients_.on_enrolled(client);
   if (table_.shards().size() > kMostToldAtOnce) return;
@@ -57,11 +69,13 @@ void Views::on_enrolled(LiveClient client) {
 }
 
 void Views::on_retired(ClientId client) {
+  pay_for_client(1);
   client_parts_.reset();
   clients_.on_retired(client);
 }
 
 void Views::on_timed_out(ClientId client) {
+  pay_for_client(2);
   client_parts_.reset();
   clients_.on_timed_out(client);
   hurry();

@@ -39,6 +39,8 @@ class Views {
   void on_enrolled(LiveClient client);
   void on_retired(ClientId client);
   void on_timed_out(ClientId client);
+  /// False while more news of clients would take too much of the leader's time, or of its link.
+  [[nodiscard]] bool has_room_for_clients() const { return clients_paid_to_ <= watch_.now(); }
   /// All news of clients goes to every shard at the next flush, and they report at once.
   void hurry() { is_hurried_ = true; }
   /// Shards refuse a client that they have not heard of, so it must not learn its id until this holds.
@@ -98,6 +100,7 @@ class Views {
     bool speaks = false;   ///< It has sent lines since its last View.
   };
 
+  void pay_for_client(int quarters);
   /// Answers the shards that news of clients has not reached in time. Returns the index up to which all then
   /// have it, or zero.
   [[nodiscard]] uint64_t chase_stragglers();
@@ -118,6 +121,7 @@ class Views {
   Outbox& outbox_;
   View common_;  ///< The part that every shard gets at the next flush.
   ClientNews clients_;
+  Instant clients_paid_to_ = Instant::min();
   bool is_hurried_ = false;
   ClientId announced_ = table_.totals().newest_client;
   Trigger chasing_;

@@ -1,5 +1,6 @@
 """One machine's part in a pool that spans many. Its processes outlive the script that started them."""
 
+import gzip
 import json
 import os
 import signal
@@ -13,6 +14,8 @@ from typing import Any
 
 from harness import machine, processes
 from harness.pool import PROGRAM
+
+RECORDS = "records.jsonl.gz"
 
 
 @dataclass
@@ -52,7 +55,7 @@ class Station:
         (self.folder / f"{kind}.{name}.pid").unlink()
 
     def record(self, kind: str, **figures: object) -> None:
-        with (self.folder / "records.jsonl").open("a") as file:
+        with gzip.open(self.folder / RECORDS, "at") as file:
             print(json.dumps({"kind": kind, **figures}), file=file)
 
 
@@ -69,5 +72,5 @@ def await_multiple(seconds: int) -> int:
 
 
 def records_under(folders: Sequence[Path]) -> list[dict[str, Any]]:
-    return [json.loads(line) for folder in folders for file in folder.rglob("records.jsonl")
-            for line in file.read_text().splitlines()]
+    return [json.loads(line) for folder in folders for file in folder.rglob(RECORDS)
+            for line in gzip.decompress(file.read_bytes()).splitlines()]

@@ -1,0 +1,48 @@
+// A job's processes join and leave all at once, in a pool of 512 shards.
+#include "protocol/agent_messages.h"
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+class JobAtOnce : public Stage {
+ protected:
+  static constexpr uint64_t kGuests = 3000;
+
+  void SetUp() override {
+    start(8, {.shards = 64});
+    agent_ = leader().connect(Role::kClient, now);
+    std::ignore = ask<Enrolled>(agent_, Enrol{"agent", kGuests + 1});
+    for (uint64_t guest = 1; guest <= kGuests; ++guest) carry(guest, Enrol{"task", guest});
+  }
+
+  template <typename Message>
+  void carry(uint64_t channel, const Message& message) {
+    deliver(leader().directory, agent_, Carried{channel, kLevels}, now,
+            framed(leader().network.pool(), message));
+  }
+  size_t others() { return table().clients().size() - 1; }
+
+  LinkId agent_{};
+};
+
+TEST_F(JobAtOnce, JoinsAndLeavesAtThePaceOfItsNews) {
+  run_for(settings.heartbeat);
+  EXPECT_LT(others(), kGuests / 3);
+  run_until([&] { return others() == kGuests; }, 300ms);
+  for (uint64_t guest = 1; guest <= kGuests; ++guest) carry(guest, Leave{});
+  EXPECT_GT(others(), kGuests / 3);
+  run_until([&] { return others() == 0; }, 100ms);
+}
+
+TEST_F(JobAtOnce, HoldsUpNoDirectClientAndEnrolsNoGuestThatHasGone) {
+  const size_t before = others();
+  deliver(leader().directory, leader().connect(Role::kClient, now), Enrol{"direct", kGuests + 2}, now);
+  EXPECT_EQ(others(), before + 1);
+  leader().directory.on_close(agent_, CloseReason::kBroken, now);
+  run_for(4 * kStep);
+  EXPECT_EQ(others(), before + 1);
+}
+
+}  // namespace
+}  // namespace pagepool
