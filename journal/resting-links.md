@@ -16,3 +16,16 @@ With 128 shards and 100 idle agents, the agents took 0.50 cores before and 0.27 
 
 What it costs: a client that pauses for more than 1.6 s loses some of its unused links, where it took 3.9 s before, and dials them again. An idle client sees a cut up to 2 s later.
 Pools of up to 64 shards gain too little, and keep the old pace. With that limit at 1, 1,500 seeds of the simulator passed.
+
+## Partners' heartbeats
+
+Each shard pinged each partner on two links 20 times a second, and each ping was answered: eight messages a heartbeat for a pair, or about half a million a second among 512 shards.
+
+| Option | Messages for a pair | Why, or why not |
+|---|---|---|
+| Only one pair of shards beats for two servers | 1 | Nobody would suspect a single shard that hangs. Not built |
+| A slower heartbeat when idle | Any | A job's first access could meet a server that failed long ago. Not built |
+| An idle shard tests its two links every 400 ms, and otherwise only shows that it runs | 2.75 | Chosen. A silent partner and a cut link are suspected as soon as before |
+
+It costs the first read after an idle second a round trip, if its lease has run out, and idle partners see fewer of a server's stalls. With the limit at one shard, 1,500 seeds passed.
+It was not timed by itself at full count. [The figures with it](full-count.md) still miss the aim.

@@ -113,8 +113,8 @@ def record_load(here: Station, kind: str, label: str, results: list[load.Result]
 
 
 def guests(here: Station, given: Namespace) -> None:
-    """Each agent's guests fill --pages pages of their own, and then make --rate accesses a second."""
-    names = list(here.pids("agent"))
+    """Behind each agent, each generator fills --pages of its own, and makes --rate accesses a second."""
+    names = list(here.pids("agent")) * given.generators
     shares = given.of * len(names)
     with ExitStack() as stack:
         loads = []
@@ -237,8 +237,8 @@ STEPS: dict[Callable[[Station, Namespace], None], dict[str, Any]] = {
     agents: {"count": 1},
     cpu: {"label": str, "seconds": 5},
     job: {"region": str, "every": 10},
-    guests: {"region": str, "index": int, "of": int, "pages": 20_000, "rate": 250, "seconds": 120,
-             "guests": GUESTS, "label": "guests"},
+    guests: {"region": str, "index": int, "of": int, "pages": 20_000, "rate": 250.0, "seconds": 120,
+             "generators": 1, "guests": GUESTS, "label": "guests"},
     fault: {"what": str, "seconds": 120},
     floor: {"servers": str, "index": int, "listen": "0.0.0.0", "seconds": 30},
     peak: {"servers": str, "index": int, "store": "pool", "region": "peak", "depth": 256, "seconds": 8},
