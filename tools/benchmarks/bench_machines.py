@@ -28,6 +28,7 @@ STALL_S = 2
 FLOOR_PORT = 9500
 PEAK_PAGES_EACH_SHARD = 512
 BASELINE_S = 8
+TOGETHER = 0.9  # A load is summed up over the seconds in which this share of its machines ran.
 
 Record = dict[str, Any]
 
@@ -223,8 +224,10 @@ def report(here: Station, _: Namespace) -> None:
             figures["p99_ms_before"] = waits_of(loads, start - BASELINE_S, start - 2)["p99_ms"]
             figures |= waits_of(loads, start - 1, group[0]["end"])
         else:
-            common = set.intersection(*({second for second, _ in each["seconds"]} for each in group))
-            figures |= waits_of(group, min(common) + 1, max(common) - 1)
+            running = Counter(second for each in group for second, _ in each["seconds"])
+            together = max(running.values())
+            common = [second for second, count in running.items() if count >= TOGETHER * together]
+            figures |= {"together": together, **waits_of(group, min(common), max(common) - 1)}
         program.show(f"{kind} {label}", figures)
     if any(record.get("wrong") or record.get("failed") for record in records):
         sys.exit("wrong and failed must be 0")
