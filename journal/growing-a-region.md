@@ -34,5 +34,14 @@ The block device had used a read past the end to test its lease, and now reads f
 This was the surprise. A save uses the size that its client knows, so that it works with no directory. After another client's growth it would have left the new pages out, with no error.
 Asking the directory would end saves in an outage, when they matter most. So shards learn the size before it is committed, and give it in the unused version of a scan's answer.
 
-The leader waits for the shards only for the grace, so that one which hangs blocks no growth. That leaves one case: a saver that is cut off from the directory together with both
-servers of the region's first page, since before the growth, saves the size that it knew.
+At first the leader committed after the grace, whoever had heard, so that a shard which hangs would block no growth. That gave a wrong answer: a saver that was cut off
+from the directory together with both servers of the region's first page, since before the growth, saved the size that it knew, and succeeded.
+
+| Option | Verdict |
+|---|---|
+| Ask every shard that the save reads | Not enough. A small region lies on just those two servers |
+| Grow only when every shard has heard | Right, but one silent server anywhere would stop every table from growing |
+| Grow only when the first page's shards have heard, of it and of the last eviction | **Chosen.** Otherwise the growth is taken back and gives `unavailable`, on which the hash table tries again |
+
+The same look found three more of the kind. `count_written` used the size in the caller's `Region`. The last check of a save, and of `get`, that nothing was
+written meanwhile, overlooked pages added since it began. All three now ask the first page's shard for the size.

@@ -176,7 +176,8 @@ void copy_out(const Bulk& bulk, const FileOptions& options, uint64_t size, const
     }
   });
   skip_to(size);
-  if (options.allow_writes || sum_pages(bulk, pages) == before) return;
+  if (options.allow_writes) return;
+  if (sum_pages(bulk, options.size ? pages : Range{0, present_pages(bulk)}) == before) return;
   throw Error(Status::conflict,
               fmt::format("region {} was written while it was being copied, so the pages are "
                           "not of one moment. Pause every writer, or say --allow-writes",

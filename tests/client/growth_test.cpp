@@ -38,6 +38,7 @@ TEST_F(Growth, ACheckpointHasThePagesThatAnotherClientAdded) {
   client.restore(folder, "copy");
   ASSERT_TRUE(client.read(client.open_region("copy"), kPages, buffer).ok());
   EXPECT_EQ(buffer, page_of_words(7));
+  EXPECT_EQ(client.count_written(region), 1);
 }
 
 }  // namespace

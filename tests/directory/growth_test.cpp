@@ -90,5 +90,28 @@ TEST_F(Growing, WaitsForTheShardsToHearAndIsTakenBackByANewLeader) {
   expect_size(3000);
 }
 
+// Cut off from the directory, they would go on telling a saver the old size.
+TEST_F(Growing, IsRefusedUntilTheServersOfTheFirstPageHaveHeard) {
+  begin(1001);
+  const Placement first = table().runs().find(page_key(id, 0))->value;
+  const auto deafen = [&](bool holders) {
+    for (const char* name : {"s0", "s1", "s2", "s3"}) {
+      const bool holds = table().shard(first.primary).server->name() == name ||
+                         table().shard(first.backup).server->name() == name;
+      shard(name).follows_to = holds == holders ? table().totals().index : UINT64_MAX;
+    }
+  };
+  deafen(true);
+  const RegionReply refusal = grow(9000);
+  EXPECT_EQ(refusal.status, Status::unavailable);
+  EXPECT_THAT(refusal.message, testing::HasSubstr("first page"));
+  EXPECT_EQ(table().region_named("r")->pages, 1001);
+  EXPECT_EQ(table().pages(), 1001);
+
+  deafen(false);
+  EXPECT_EQ(grow(9000).status, Status::ok);
+  EXPECT_EQ(table().region_named("r")->pages, 9000);
+}
+
 }  // namespace
 }  // namespace pagepool

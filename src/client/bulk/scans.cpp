@@ -72,12 +72,14 @@ void Bulk::fail(const Request& request) const {
                           client.explain(request)));
 }
 
-// In place of a version, the answer to a scan has the size of a region that has grown.
-bool may_have_grown(const Bulk& bulk) {
+// In place of a version, the answer to a scan has the size of a region that has grown. No growth
+// is committed until the first page's shards have heard of it, but one that they heard of may be taken back.
+uint64_t present_pages(const Bulk& bulk) {
   Scan unused;
   Request request = scan_of(bulk, {0, 1}, unused);
   if (bulk.client.run(request) != Status::ok) bulk.fail(request);
-  return request.version > bulk.region.pages;
+  if (request.version <= bulk.region.pages) return bulk.region.pages;
+  return bulk.client.grow(bulk.region, 1).pages;  // Changes nothing, and never means a later region.
 }
 
 Range share_of(Range range, uint64_t index, uint64_t shares) {
@@ -143,7 +145,7 @@ void for_each_written(const Bulk& bulk, Range pages, const std::function<void(Ra
 
 uint64_t Client::count_written(const Region& region) {
   const Bulk bulk{*this, region};
-  return sum_pages(bulk, bulk.all()).written;
+  return sum_pages(bulk, {0, present_pages(bulk)}).written;
 }
 
 }  // namespace pagepool

@@ -30,8 +30,8 @@ struct Bulk {
 [[nodiscard]] std::vector<PageSums> sum_shares(const Bulk& bulk, Range pages, uint64_t shares);
 [[nodiscard]] PageSums sum_pages(const Bulk& bulk, Range pages);
 
-/// False only if the region has just the pages that `bulk` gives it. It needs no directory.
-[[nodiscard]] bool may_have_grown(const Bulk& bulk);
+/// The region's size now, which may be more than `bulk` gives it. Only then does it need a directory.
+[[nodiscard]] uint64_t present_pages(const Bulk& bulk);
 
 /// Up to two written pages from each of up to 64 shares of `pages`, the first of each share among them. Empty
 /// only if none is written. Its time does not grow with the number that are.

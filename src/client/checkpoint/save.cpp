@@ -69,8 +69,7 @@ CheckpointResult Client::Impl::save(Client& client, std::string_view name, const
   const NoFileSizeSignal quiet;
   check_arguments(folder, options);
   Opened opened = open_to_save(name);
-  if (unless_dropped({client, opened.region, options.timeout}, may_have_grown))
-    opened = open_again(opened.region);
+  opened.region.pages = unless_dropped({client, opened.region, options.timeout}, present_pages);
   const Bulk bulk{client, opened.region, options.timeout, places(), context()};
   const uint64_t issuer = [&] {
     const Context::Impl::Lock held = driver_.lock();
@@ -111,7 +110,9 @@ CheckpointResult Client::Impl::save(Client& client, std::string_view name, const
 
   attempt.await_files();
   std::ranges::for_each(attempt.find_damaged(), save_file);
-  attempt.commit(seconds_left(client, bulk.region), [&] { return sum_pages(bulk, bulk.all()); });
+  attempt.commit(seconds_left(client, bulk.region), [&] {
+    return sum_pages(bulk, {0, present_pages(bulk)});
+  });
   result.complete = true;
   return result;
 }

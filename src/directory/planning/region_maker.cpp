@@ -148,11 +148,28 @@ RegionMaker::Progress RegionMaker::advance() {
   return Progress::kMade;
 }
 
-// A save needs no directory, so it is the shards that must tell it of pages past the end that it knows.
+bool RegionMaker::is_known_at_first_page() const {
+  const Placement& first = term_.table.runs().find(page_key(region().id, 0))->value;
+  // An evicted primary goes on until its backups have stopped listening to it.
+  const uint64_t needed = std::max(announced_, term_.table.totals().last_eviction);
+  const auto has_heard = [&](ShardId shard) {
+    return shard == kNoShard ||
+           (term_.table.member(shard) != nullptr && term_.watch.contact(shard).followed >= needed);
+  };
+  return first.condition == Condition::kServed && has_heard(first.primary) && has_heard(first.backup) &&
+         has_heard(first.incoming) && has_heard(first.target);
+}
+
+// A save needs no directory, so it learns from the first page's shard of pages past the end that it knows.
 RegionMaker::Progress RegionMaker::finish_growth() {
   term_.watch.on_waiting();
-  if (!term_.has_settled(announced_) && term_.now() < patience_end_) return Progress::kWaiting;
+  const bool is_known = is_known_at_first_page();
+  if (!(is_known && term_.has_settled(announced_)) && term_.now() < patience_end_) return Progress::kWaiting;
   record_ = term_.table.regions().at(region().id);
+  if (!is_known) {
+    cancel_growth(term_, record_);
+    return Progress::kUnheard;
+  }
   record_.region.pages = std::exchange(record_.growing_to, 0);
   term_.record(record_);
   return Progress::kMade;

@@ -19,7 +19,7 @@ void cancel_growth(Term& term, RegionRecord record);
 /// gets its name or its new size only with the last.
 class RegionMaker {
  public:
-  enum class Progress : uint8_t { kUnderWay, kWaiting, kMade, kNoSpace };
+  enum class Progress : uint8_t { kUnderWay, kWaiting, kMade, kNoSpace, kUnheard };
 
   /// If `record` names a checkpoint, the region is one that is being restored.
   RegionMaker(Term& term, Chooser& chooser, RegionRecord record, RequestId caller);
@@ -33,6 +33,8 @@ class RegionMaker {
   /// Gets ready to place the pages from `first` on.
   void begin(uint64_t first);
   [[nodiscard]] Progress finish_growth();
+  /// Whether every shard that can serve the region's first page knows of the growth.
+  [[nodiscard]] bool is_known_at_first_page() const;
   /// Returns how much of the front of `range` it found room for.
   [[nodiscard]] uint64_t place(Range range);
 

@@ -180,6 +180,10 @@ bool RegionService::make_changes() {
       term_.add_event(grows ? "region_grown" : "region_created",
                       describe(maker_->region()) + (grows ? " has grown" : " is made"), call.link);
       layouts_.push_back({call.link, call.caller.tag, maker_->region().id});
+    } else if (progress == RegionMaker::Progress::kUnheard) {
+      refuse(
+          call, Status::unavailable,
+          fmt::format("{} cannot grow while a server of its first page is out of touch", call.request.name));
     } else {
       refuse_for_room(call, call.request.pages - (grows ? maker_->region().pages : 0),
                       "no two servers that are in touch have room for the rest of the region");
