@@ -26,6 +26,8 @@ Busy guests have waits to report, which would have kept them out of the list. So
 
 What is left is two cache misses for each guest, in hash tables that replaced trees. Those tables then made a turn of 19 ms each time they doubled, so they are sized at the start.
 
+Later an agent's guests were looked up in short loops, with prefetches, so that the misses overlap. In three alternate pairs a second of idling fell from 106 to 119 ms to 28 to 43.
+
 ## Layouts
 
 A run took 34 bytes, mostly two keys of 8 that follow from the run before. It now takes 4. Only layouts of 2,048 extents or more are packed. To encode a layout once and keep it

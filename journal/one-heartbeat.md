@@ -58,6 +58,13 @@ sent another 5 million entries.
 **A wrong guess.** With that done, the first run never settled. A new leader probed every empty server again, which is 7,680 connections at once. The benchmark's two threads could not answer
 in time, 170 servers were found sick, and sick servers are probed 28 times as often. A shard now remembers that it has passed, and says so when it joins.
 
+## Cache misses
+
+A profile of joins showed that each commit walked all shards to count copies on evicted ones, and each batch of news walked a table of nodes. The first now walks servers, and the tables by shard are flat.
+In two alternate pairs a join and leave fell from 2.1 and 1.5 ms to 0.5 and -0.2, which is within the method's noise. The aim of 0.2 cannot be confirmed that way. In a crowd it is 0.005 ms and the news.
+
+We expected the flat tables to lower the idle share too. It went from 0.27 and 0.30 to 0.31 and 0.35. The later build has other changes, such as timing every report, and the load average was 150. No gain was shown.
+
 ## Not done
 
 The leader still wakes for nearly every message, and the kernel is over half of what is left. Sleeping a millisecond between turns would cut that, but only adds delay: under real load the
