@@ -1,0 +1,44 @@
+# Restarting servers, and stopping the pool
+
+A rolling upgrade drained each server and refilled it: on paper 16 hours and 80 TB for 64 servers of 1.25 TB. A planned power cut had no procedure.
+Once [memory outlives its process](../docs/protocol/memory.md), both can be a crash that the directory arranges. [The rules](../docs/protocol/absences.md) are in the manual.
+
+## Where the memory lives
+
+| Choice | Instead of | Why |
+|---|---|---|
+| A folder named by pool, port and name | Pool and name | A paused server and its namesake may share a machine. The cost: a server that crashes and is given another port leaves its memory behind |
+| A lock on the folder | One on each file | `pagepool-memory` keeps the mappings, and so such a lock, past an `exec` |
+| `/dev/shm` by default, and nameless files if that is too small | A refusal | Containers have 64 MiB there, and their servers started before |
+
+On plain `/dev/shm`, touching a byte and calling `MADV_COLLAPSE` gave a huge page for each 2 MiB, and a second mapping of 1 GiB then took 6 ms. So the mount matters less than expected from Linux 6.1 on.
+
+## The restart
+
+The server calls `exec` on the path that it was started by. Exiting and leaving it to systemd would not work under `up`, and would add `RestartSec`.
+
+A swap froze at most 2,048 pages for each beat of 10 ms. On paper that is 95 s each way for a shard's 19 million primaries, where the whole restart has 14 s. These swaps
+therefore have slices of 1/512 of the shard, counted by keys so that nothing is scanned.
+
+**Wrong guess: the reserve is enough.** A pool keeps one server's room, so every run should find an `incoming`. In the simulator's pools, which are exactly that full, the last
+room was often beside the run's own primary. Such a run took no writes, and old pages were copied to make room: 5 of the first 33 seeds. Overbooking would have been short, since an
+`incoming` of an awaited server gets only new writes, but it must be undone if the server stays away, so it was not built. The repair planner now trades places with another of the absent server's
+runs, in the same commit. No seed of 2,000 fails.
+
+**Wrong guess: wait for every killed server.** With `return_wait` at a minute, `server_returns` no longer ended in its usual time, since nobody started the killed server again. That is also
+what an operator without a supervisor would get. The directory now waits only for a server under systemd. Under another supervisor, repairs begin at once, and the server takes back the runs that are left.
+
+## The stop
+
+Holding only the repairs would let pairs serve as they come back. But a member's parked file is out of date at once, and a second power cut during a staggered start would then lose those
+pairs. `pool_stop.pml` fails without the rule. So nobody is admitted until all are back, and one slow machine holds up the pool until an operator steps in.
+
+Shards then join over up to one `takeover`. In a full pool, some backups are moved aside meanwhile for merges whose second server has yet to join, as after any outage. That is left as it is.
+
+The parked file is a copy of the memory's files by stretches, and knows nothing of their format. Eight threads each pass 8 MiB at a time between a mapping and the disk, with `O_DIRECT`.
+
+## Figures
+
+The first `make bench-restart` offered 120,000 accesses a second to four shards, on a machine whose hypervisor held back its cores for a quarter to two fifths as long as they ran. p99 was 2 to 6 ms before any restart, and three shards
+could not carry the load, so waits reached 10 s. With 500,000 pages, in three runs, a server was away for 0.13 to 0.17 s, and under 1% of its pages were copied. Handing over took 1.8 to 3 s and coming back 5.4 to 7.5 s,
+probably because these swaps have the rebalancer's priority. Nothing checks that the partners can carry a server's load.
