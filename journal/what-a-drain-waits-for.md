@@ -88,4 +88,17 @@ With 80% writes behind links of 200 Mbit/s, real drains made 90% and 97% of thei
 |---|---|---|
 | A sender that is held back wastes its even share | The directory weighs shares by what each sender uses (the commit "Share a rate by what each sender can use") | Five simulated drains took 0.97 to 1.01 times as long. Each sender has its own pages, so the slowest sets the end. Taken back |
 | A sender holds its share while it waits for the directory, and forgot what it had earned | It keeps that for its next move | Kept. That is about 10 ms a move, which those drains were too slow to show |
-| Only a shard's oldest move ran, so all went to one target, whose link writes had filled | Moves to two servers share the pages that may be frozen | No change in two simulated drains, whose moves were so short that they already ran together. Not kept, and not tried with long moves |
+| Only a shard's oldest move ran, so all went to one target, whose link writes had filled | Moves to two servers share the pages that may be frozen | Three simulated drains ran exactly as before, perhaps because both moves had one target. Not kept |
+
+Afterwards, on a far busier machine, the four drains made 85% and 96%, and 82% and 94%. In each pair the first rate is more than the links leave towards the end. In the simulator a replacement and a drain onto seven others
+keep within 5% with mostly writes, but one onto four others at 40% of a link made 81%. Our guess is that its two moves at a time reach too few targets.
+
+## Where it stands
+
+[The manual](../docs/performance.md#a-slice-of-tarnbys-pool) has whole drains of the final code. They are single runs, with no older build beside them.
+
+- **A replacement** takes under ten minutes in the real shape, and just over on the rack. Its p99 rose 1.3 to 1.6 times, so whole drains did not bear out the 1.03 of the slots with short chunks. In the real shape neither the share, the ports' limits nor a courier moved it.
+- **Onto five others** p99 rose 4.9 times, where earlier code had 2.0 to 4.4 on another machine. We have not ruled out the larger inward share as a cause. Two and a half minutes would need all five links full.
+- **Onto eleven others at 100 Mbit/s** the simulator makes 7,200 to 7,700 a second while all send, which is their 65% less the accesses. It makes 6,100 over the whole, since some partners end early.
+- **Bursts** overloaded the whole rack before its drain began, with a p99 of 153 ms, so they have no figure. The drain made 88,000 a second.
+- **Like replacements** over loopback, and the CPU for a copied page, were not measured again.

@@ -22,6 +22,15 @@ The last two pass the case, and with them no call of that scenario or of `crash_
 does not show that the port has room. On a busy machine even the first searches find too little, so remembering those does not help. None was kept.
 [Timing the copies](../after-a-failover.md#timing-the-copies) was tried earlier, and made accesses wait four times as long.
 
-**What a fix needs.** A measure of the queue at the port that waits for threads do not disturb. The floor could then rise to the account's for as long as that queue stays short.
+**A partial fix.** A port has room if the probes' whole round trip is within four times the threads' mean waits. If those also exceed 0.5 ms, the floor is two pages for each access served, so copies cannot shut accesses out.
+Credit must cover four waits. Twice the probes' round trip gained nothing, since that is a lower quartile: it was 0.1 ms while threads waited 1 ms.
+
+| One run each | Before | After |
+|---|---|---|
+| The case, times slower than with no load | 12.7 | 4.7 |
+| `make bench-failover`, on different machines | 6%, 11% | 22%, with a longest wait of 1 s |
+| Behind full ports | 35% to 47% | 48% |
+
+**Left.** In a trace the floor began 60 ms after the repair, and the pace then swung with the accesses of the last few milliseconds. We tried neither a longer average nor more pages for an access.
 
 **Test.** The case of this name in `tests/open_bugs`.
