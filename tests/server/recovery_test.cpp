@@ -232,6 +232,19 @@ TEST(Ledger, KeepsItsFramesFromSweepToSweepUntilWritesStop) {
   EXPECT_EQ(Process(blocks).found.loss, "");
 }
 
+TEST(Recovery, NeighbouringRunsWithOneFormerReplicaNeedNoMoreMemory) {
+  HeapBlocks blocks;
+  blocks.is_exhausted = true;
+  {
+    Process first(blocks);
+    Copies copies = first.join(kOld);
+    for (PageKey key = 0; key < 2000; ++key) copies.notes.set_former(only(key ^ 1U), ShardId{9});
+  }
+  Process next(blocks);
+  const auto copies = next.retained.lend(kOld, kEverything, kNoShard).value().copies.lock();
+  EXPECT_EQ(copies->notes.not_under(ShardId{9}, {0, 2001}), std::vector{only(2000)});
+}
+
 TEST(Recovery, WithNoMemoryAWriteIsRefusedWholeAndPlacementsStillFit) {
   HeapBlocks blocks;
   std::string state;

@@ -22,7 +22,18 @@ void MemberNotes::set_former(Range range, ShardId former) {
     ledger_.erase(noted.cell);
   }
   if (former == kNoShard) return;
-  for (const Range gap : formers_.gaps(range)) add_former(gap, former);
+  // Moves can leave a run for each page, so neighbours share a note.
+  for (Range joined : formers_.gaps(range)) {
+    std::vector<CellId> replaced;
+    for (const PageKey beside : {joined.first - 1, joined.end}) {
+      const auto* neighbour = formers_.find(beside);
+      if (neighbour == nullptr || neighbour->value.former != former) continue;
+      joined = {std::min(joined.first, neighbour->range.first), std::max(joined.end, neighbour->range.end)};
+      replaced.push_back(neighbour->value.cell);
+    }
+    add_former(joined, former);
+    for (const CellId cell : replaced) ledger_.erase(cell);
+  }
 }
 
 void MemberNotes::add_former(Range range, ShardId former) {
