@@ -80,7 +80,8 @@ template <typename Message, typename MakeRoom>
                  [&](MutableBytes to) { codec::positional::encode_into(message, to.data()); });
   } else {
     const std::string fields = codec::encode(message);
-    return write(fields.size(), [&](MutableBytes to) { copy_bytes(to, std::as_bytes(std::span(fields))); });
+    const Bytes bytes = std::as_bytes(std::span(fields));
+    return write(bytes.size(), [bytes](MutableBytes to) { copy_bytes(to, bytes); });
   }
 }
 
