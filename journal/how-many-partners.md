@@ -17,4 +17,33 @@ We expected half the time, and got 6% to 35% less. These repairs last a fifth of
 | Two evictions at once leave pages unavailable, among 64 servers | 38% of pairs, from 19% |
 | Heartbeats and links between shards | Twice as many |
 
-**The limits stay.** Stalls are far commoner than crashes, and the upkeep of an idle pool is already too high. The choice should be made again with a repair that lasts many seconds on real links.
+**The limits stayed at first.** Stalls are far commoner than crashes, and the upkeep of an idle pool is already too high. The choice should be made again with a repair that lasts many seconds on real links.
+
+## The choice made again
+
+The same story with 16 times the data, at `--tarnby 25`. Its partners carry few accesses, so the paper figure leaves them only 30% of their links.
+
+| Partners | Repair of 320,000 copies, ms | Scaled to 1.25 TB, s | On paper under load, s: the median server, and the worst | Pairs of 64 servers that share pages |
+|---|---|---|---|---|
+| 12 | 1,736, 2,459, 2,392 | 66 to 94 | 123, 129 | 19% |
+| 24 | 928, 1,173, 1,261 | 35 to 48 | 62, 65 | 38% |
+| 32 | 903, 990, 909 | 34 to 38 | 47, 64 | 51% |
+
+A repair lasts as long as its busiest sender needs, so what counts is a server's copies over the most that it shares with one partner. For 40 TB on 64 servers of 8 shards:
+
+| Who may pair | That ratio: the median server, and the worst | A shard's partners: the median, and the most |
+|---|---|---|
+| 12 servers | 11.8, 11.2 | 14, 33 |
+| 28 servers | 27.1, 22.9 | 30, 43 |
+| 28, and each pair uses only the odd or the even shards | 24.3, 18.9. In two zones 19.5, 10.9 | 17, 52 |
+| 28, and each shard keeps to the old limits | 27.1, 23.8. In one zone the worst had 20.9 | 12, 16 |
+| 32, the same | 30.6, 22.5 in one zone | At most 16 |
+
+**The last is chosen.** It costs a shard no more heartbeats, which was the objection, and a drain onto the others gets as many more senders. A server of one shard keeps its 12.
+
+| Risk | From 12 partners to 32 |
+|---|---|
+| An independent second crash during the repair hits a partner | 12 × 123 s against 32 × 47: no change, and the loss is under half as large |
+| Two servers of different zones fail together, and share pages | 2.7 times as likely. As many pages are lost on average |
+
+Pages that are already placed stay where they are.
