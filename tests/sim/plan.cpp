@@ -45,10 +45,7 @@ Plan draw_any_plan(Random& random) {
                     .most_shards = random.one_of({1U, 1U, 2U}),
                     .virtual_percent = random.one_of({0U, 50U, 50U, 50U, 100U}),
                     .zones = random.one_of({0U, 0U, 0U, 2U, 3U}),
-                    .shard_capacity_pages = random.percent(20) ? 450U : 1U << 20U,
-                    // An eighth of a real root. These trials take all other memory away, and cut runs into
-                    // single pages.
-                    .root_size = kBlockSize / 8},
+                    .shard_capacity_pages = random.percent(20) ? 450U : 1U << 20U},
           .load = {.lanes = random.between(1, 3),
                    .longest_pause = random.one_of({30ms, 100ms, 300ms}),
                    .read_percent = random.one_of({20U, 50U, 80U}),

@@ -33,7 +33,7 @@ void spoil(MutableBytes pages) {
 }  // namespace
 
 // Copying whole blocks would take most of a run, so the free frames are left out.
-Blocks::Blocks(const Blocks* earlier, size_t root_size) : root_(root_size) {
+Blocks::Blocks(const Blocks* earlier) {
   if (earlier == nullptr) return;
   root_ = earlier->root_;
   const RedoSlot& redo = MemoryMap(root_).root().redo;

@@ -10,7 +10,7 @@ namespace pagepool::sim {
 class Blocks final : public BlockSource {
  public:
   /// Starts as a copy of what `earlier` has left, if there is one.
-  explicit Blocks(const Blocks* earlier = nullptr, size_t root_size = kLeastRootSize);
+  explicit Blocks(const Blocks* earlier = nullptr);
   Blocks(const Blocks&) = delete;
   Blocks& operator=(const Blocks&) = delete;
   ~Blocks() override;
@@ -25,7 +25,7 @@ class Blocks final : public BlockSource {
   void set_exhausted(bool exhausted) { exhausted_ = exhausted; }
 
  private:
-  std::vector<std::byte> root_;
+  std::vector<std::byte> root_ = std::vector<std::byte>(kLeastRootSize);
   std::vector<std::byte*> held_;
   bool exhausted_ = false;
 };

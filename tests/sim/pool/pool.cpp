@@ -51,7 +51,6 @@ Server& Pool::start(const ShardProfile& profile, Computer& computer, const Serve
   world().trace("== {} starts", profile.server);
   Server& server = servers_.emplace_back(Server{profile, &computer});
   server.earlier = earlier;
-  server.root_size = shape_.root_size;
   ShardConfig config{settings(), profile, addresses_, world().random().next()};
   if (shape_.link_trials) config.budget->plan_trial();
   configure(server, config);

@@ -18,7 +18,6 @@ struct PoolShape {
   uint32_t virtual_percent = 0;  ///< The share of computers whose clocks can stop.
   uint32_t zones = 0;            ///< Zero gives each server its own.
   uint64_t shard_capacity_pages = uint64_t{1} << 20U;
-  size_t root_size = kLeastRootSize;
   bool link_trials = false;  ///< Without limited ports, a trial would never find a queue.
   Work shard_work;           ///< By default a shard takes no time.
 };
@@ -37,7 +36,6 @@ struct Server {
   std::vector<ShardProcess*> shards;
   State state = State::kRunning;
   Time stopped_at = kEndOfTime;
-  size_t root_size = kLeastRootSize;
   const Server* earlier = nullptr;  ///< Whose memory it started with.
   const Server* later = nullptr;
 

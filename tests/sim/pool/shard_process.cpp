@@ -17,8 +17,7 @@ ShardProcess::ShardProcess(Wire& wire, Computer& computer, const Server& server,
     : Actor(wire, computer, Job::kShard, name_of(config.profile)),
       server_(server),
       blocks_(server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index]->memory_left()
-                                        : nullptr,
-              server.root_size),
+                                        : nullptr),
       shard_(*this, blocks_, config) {
   POOL_CHECK(shard_.memory_loss().empty(), "{}: {}", name(), shard_.memory_loss());
   wire.listen(*this, config.profile.address.port);
