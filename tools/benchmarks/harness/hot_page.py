@@ -15,7 +15,7 @@ OTHER_RATE = machine.scaled(20_000)
 
 
 def measure(pages: int, settings: list[str]) -> Figures:
-    """One more machine uses all pages evenly: alone, beside the hot page, and while its server is replaced."""
+    """One more machine uses all pages: alone, beside the hot page, and while its server is replaced."""
     names = [f"m{number}" for number in range(MACHINES)]
     with filled_pool(pages, settings, shards=2) as pool, ExitStack() as stack:
         pool.add_server()
