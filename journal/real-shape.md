@@ -50,7 +50,7 @@ The first full run was of 0891cfe at the default size, 2.4 million pages a shard
 | Stall, from waking | 7.3 | | | 812 |
 | Kill | 56 | 51,900 | 3.5, 6.0 | 148 |
 
-[The manual](../docs/performance.md#a-slice-of-tarnbys-pool) has three alternate pairs of 0891cfe and 80f6070, under the same harness. They are at half that size, to fit six runs in the time that we had the
+[The list of runs](runs-up-to-0.4.0.md#a-slice-of-tarnbys-pool) has three alternate pairs of 0891cfe and 80f6070, under the same harness. They are at half that size, to fit six runs in the time that we had the
 machine, so their drains lasted 15 to 40 s and not a minute. **80f6070 has not run at the default size.**
 
 | Median (range) | 0891cfe | 80f6070 | Likely cause. No change was run by itself |

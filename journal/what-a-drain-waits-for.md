@@ -95,7 +95,7 @@ keep within 5% with mostly writes, but one onto four others at 40% of a link mad
 
 ## Where it stands
 
-[The manual](../docs/performance.md#a-slice-of-tarnbys-pool) has whole drains of the final code. They are single runs, with no older build beside them.
+[The list of runs](runs-up-to-0.4.0.md#a-slice-of-tarnbys-pool) has whole drains of the final code. They are single runs, with no older build beside them.
 
 - **A replacement** takes under ten minutes in the real shape, and just over on the rack. Its p99 rose 1.3 to 1.6 times, so whole drains did not bear out the 1.03 of the slots with short chunks. In the real shape neither the share, the ports' limits nor a courier moved it.
 - **Onto five others** p99 rose 4.9 times, where earlier code had 2.0 to 4.4 on another machine. We have not ruled out the larger inward share as a cause. Two and a half minutes would need all five links full.
