@@ -42,3 +42,15 @@ The parked file is a copy of the memory's files by stretches, and knows nothing 
 The first `make bench-restart` offered 120,000 accesses a second to four shards, on a machine whose hypervisor held back its cores for a quarter to two fifths as long as they ran. p99 was 2 to 6 ms before any restart, and three shards
 could not carry the load, so waits reached 10 s. With 500,000 pages, in three runs, a server was away for 0.13 to 0.17 s, and under 1% of its pages were copied. Handing over took 1.8 to 3 s and coming back 5.4 to 7.5 s,
 probably because these swaps have the rebalancer's priority. Nothing checks that the partners can carry a server's load.
+
+At 40,000 accesses a second, in three runs:
+
+| Pages in a shard | Handing over | Away | Coming back | p99, against that before | Longest wait |
+|---|---|---|---|---|---|
+| 200,000 | 0.63 to 0.75 s | 0.11 to 0.12 s | 0.49 to 0.67 s | 1.7, 4.5, 20 | 14, 25, 54 ms |
+| 800,000 | 1.48 to 1.64 s | 0.14 to 0.18 s | 1.29 to 1.50 s | 1.5, 1.9, 2.2 | 14, 15, 120 ms |
+
+The line through these gives 98 to 125 minutes for 64 real servers. But the sizes were chosen badly. Slices grow only past 524,288 pages, and the larger size already takes about the 128 beats that any
+size should. If that holds, a server needs about 3 s of swaps, 2 to 4 s away, and its comparison of versions. Two sizes above that limit would show it, and have not been run.
+
+The miss of p99 was not traced. Two likely causes are that each of three shards serves a third more meanwhile, and that 2,048 frozen pages are a large share of so small a pool.
