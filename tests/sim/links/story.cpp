@@ -108,6 +108,7 @@ Story draw_story(uint64_t seed) {
       far_apart(0.25),
       mostly_writes(Chore::kReplace, 0.4),
       mostly_writes(Chore::kDrain, 0.6),
+      mostly_writes(Chore::kReplace, 0.29),
   };
   Random random(seed);
   Story story = kPlots.at((seed - 1) % kPlots.size());

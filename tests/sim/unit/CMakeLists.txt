@@ -10,7 +10,7 @@ set_tests_properties(sim_seeds PROPERTIES LABELS sim TIMEOUT 600)
 
 if(NOT PAGEPOOL_SANITIZE)
   add_test(NAME sim_scale COMMAND pagepool-sim-scale --servers 32 --hosts 50 --days 3 --out sim-scale.json)
-  add_test(NAME sim_links COMMAND pagepool-sim-links --seeds 20 --jobs 2)
+  add_test(NAME sim_links COMMAND pagepool-sim-links --seeds 21 --jobs 2)
   add_test(NAME sim_links_measured COMMAND pagepool-sim-links --measured-at 1 --seeds 6 --jobs 2)
   add_test(NAME sim_links_slowed COMMAND pagepool-sim-links --measured-at 4 --seeds 2 --jobs 2)
   add_test(NAME sim_links_tarnby COMMAND pagepool-sim-links --tarnby 10 --first 2 --seeds 2)
