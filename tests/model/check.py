@@ -72,7 +72,7 @@ def main() -> int:
     jobs = max(1, min(len(os.sched_getaffinity(0)), memory // MEGABYTES_A_SEARCH, 8))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pattern", nargs="?", default="", help="run only searches with this in their name")
-    parser.add_argument("--output", type=Path, default=HERE.parent / "build/model")
+    parser.add_argument("--output", type=Path, default=HERE.parents[1] / "build/model")
     parser.add_argument("--jobs", type=int, default=jobs)
     arguments = parser.parse_args()
     chosen = [search for search in searches() if arguments.pattern in search.name]
