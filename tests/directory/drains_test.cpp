@@ -226,6 +226,21 @@ TEST_F(Drains, TheTimeLeftCountsOnlyWrittenPages) {
   EXPECT_NEAR(forecast.get<double>(), held / 100, 2);
 }
 
+TEST_F(Drains, WhatIsLeftFallsAsPagesAreSentButNotToZeroBeforeTheirMovesEnd) {
+  copying = false;
+  drain();
+  run_for(1s);
+  const Usage usage = server("s0").usage;
+  ASSERT_GT(usage.leaving, 100U);
+  shard("s0").pages_sent += 100;
+  run_for(1s);
+  EXPECT_EQ(status_of("s0")["drain"]["copies_left"], usage.copies - 100);
+  shard("s0").pages_sent += usage.copies;  // As when moves fail and begin again.
+  run_for(1s);
+  EXPECT_EQ(status_of("s0")["drain"]["copies_left"], usage.copies - usage.leaving + 1);
+  EXPECT_EQ(status_of("s0")["copies"], usage.copies);
+}
+
 TEST_F(Drains, ADropInTheMiddleLetsServersGiveMemoryBack) {
   admin({{"command", "rebalance"}, {"enabled", false}});
   const uint64_t ready = shard("s1").likely_pages;

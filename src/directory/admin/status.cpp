@@ -243,7 +243,7 @@ Json Admin::describe_sickness(const ServerEntry& server) const {
 
 Json Admin::describe(const ServerEntry& server, const DrainOrder& order, bool confirmed) const {
   DrainProgress progress = server.is_draining() ? planner_.drainer.progress(server) : DrainProgress{};
-  const uint64_t left = copies_left_on(server);
+  const uint64_t left = copies_left_to_send(server, progress.pages_sent);
   if (left == 0 && !confirmed) progress.blocked = "waiting to hear from every server that holds copies";
   const auto seconds_left = progress.forecast.seconds_left();
   const auto limit = progress.forecast.limit();

@@ -120,6 +120,13 @@ uint64_t copies_left_on(const ServerEntry& server) {
   return copies;
 }
 
+uint64_t copies_left_to_send(const ServerEntry& server, uint64_t sent) {
+  const uint64_t left = copies_left_on(server);
+  if (server.usage.leaving == 0) return left;
+  const uint64_t total = server.record.drain.copies;
+  return std::clamp(total - std::min(sent, total), left - server.usage.leaving + 1, left);
+}
+
 void Drainer::set_order(const ServerEntry& server, DrainOrder order) {
   const bool begins = order.active && !server.is_draining();
   const bool halts = server.is_draining() && (!order.active || order.paused);
@@ -146,7 +153,7 @@ void Drainer::run() {
     Drain& drain = drains_.try_emplace(id, Drain{.last_unblocked = term_.now()}).first->second;
     drain.progress.pages_sent += newly_sent[id];
     drain.progress.blocked = {};
-    const uint64_t left = copies_left_on(server);
+    const uint64_t left = copies_left_to_send(server, drain.progress.pages_sent);
     if (server.record.drain.paused || left == 0) {
       drain.progress.forecast = {};
     } else {

@@ -62,5 +62,8 @@ class Drainer {
 
 /// The copies that are on `server`, or that a repair may still need from it.
 [[nodiscard]] uint64_t copies_left_on(const ServerEntry& server);
+/// The same, less those that unfinished moves have sent, if its drain has sent `sent` in all. Many partners
+/// may each be half way through a run. It is zero only when no copy is left.
+[[nodiscard]] uint64_t copies_left_to_send(const ServerEntry& server, uint64_t sent);
 
 }  // namespace pagepool::directory
