@@ -16,6 +16,7 @@
 #include "protocol/codec.h"
 #include "protocol/parked_index.h"
 #include "runtime/own_clock.h"
+#include "service/counterfoils.h"
 
 namespace pagepool {
 namespace {
@@ -192,12 +193,20 @@ void Parking::discard() const {
   unlink(path_.c_str());
 }
 
-bool Parking::is_due_back() const { return memory_.files().empty() && access(path_.c_str(), F_OK) == 0; }
+bool Parking::is_due_back() const {
+  if (access(path_.c_str(), F_OK) != 0) return false;
+  const Counterfoils counterfoils(memory_.open(kCounterfoilsFile));
+  counterfoils.clear_if_put_back();
+  return counterfoils.are_clear();
+}
 
 uint64_t Parking::unpark() const {
   std::ignore = memory_.open(kUnparkingMark);
+  memory_.remove_files(kUnparkingMark);
   try {
     const uint64_t bytes = read_back();
+    Counterfoils(memory_.open(kCounterfoilsFile))
+        .vouch();  // Its ids had ended when it was parked, and the pool knows of any later one.
     mark_as_on_disk(0);
     memory_.remove(kUnparkingMark);
     return bytes;

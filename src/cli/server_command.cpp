@@ -239,6 +239,7 @@ Evicted attend(const ServerProcess& server, Stop& stop, MemoryFolder& memory, co
   for (bool ready = false, has_joined = false;;) {
     server.check_accepted();
     server.set_keeping(parking.keeping());
+    server.counterfoils().vouch();  // Or a mere `touch` would cost the next process its pages.
     reap_earlier_memory_holder();
     if (!has_joined && !every_shard(server, has_never_joined)) {
       memory.set_kept(true);

@@ -43,9 +43,11 @@ ShardThread::~ShardThread() {
 ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
                              const std::string& listen_hostname, MemoryFolder& memory, const Keeping& keeping,
                              const Parked& parked)
-    : blocks_(open_files(memory, profile.shards),
+    : counterfoils_(memory.open(kCounterfoilsFile)),
+      blocks_(open_files(memory, profile.shards),
               profile.capacity_pages / profile.shards / kBlockFrames * config.settings.resident_percent / 100,
               frame_limit(profile.capacity_pages / profile.shards, profile.overcommit) / kBlockFrames + 1) {
+  counterfoils_.clear_if_put_back();
   ShardConfig shard_config{config.settings, profile, config.directory_addresses(), id_};
   shard_config.boot = own_boot();
   shard_config.keeping = keeping;
@@ -60,6 +62,7 @@ ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, 
   for (own.shard_index = 0; own.shard_index < profile.shards; ++own.shard_index, ++own.address.port) {
     BlockSource& source = blocks_.source(own.shard_index);
     source.name = memory.path() / file_of(own.shard_index);
+    source.counterfoil = &counterfoils_.of(own.shard_index);
     made.push_back(std::async(std::launch::async, [&config, &listen_hostname, &source, shard_config] {
       const ShardProfile& its = shard_config.profile;
       return std::make_unique<ShardThread>(config, shard_config, Address{listen_hostname, its.address.port},

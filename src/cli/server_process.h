@@ -8,6 +8,7 @@
 #include "runtime/block_supplier.h"
 #include "runtime/endpoint.h"
 #include "server/shard.h"
+#include "service/counterfoils.h"
 
 namespace pagepool {
 
@@ -38,6 +39,7 @@ class ServerProcess {
   [[nodiscard]] const std::vector<std::unique_ptr<ShardThread>>& shards() const { return shards_; }
   /// The random number by which the directory tells this process from others of its name.
   [[nodiscard]] uint64_t id() const { return id_; }
+  [[nodiscard]] const Counterfoils& counterfoils() const { return counterfoils_; }
   void set_credentials(const Credentials& credentials) const;
   void set_stopping(Stopping stopping) const;
   void set_keeping(const Keeping& keeping) const;
@@ -48,6 +50,7 @@ class ServerProcess {
 
  private:
   uint64_t id_ = random_value<uint64_t>();
+  Counterfoils counterfoils_;
   BlockSupplier blocks_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
 };

@@ -13,7 +13,7 @@ namespace pagepool {
 
 inline constexpr uint32_t kBlockPages = 512;
 inline constexpr size_t kBlockSize = kBlockPages * kPageSize;
-inline constexpr size_t kLeastRootSize = 10 * kPageSize;
+inline constexpr size_t kLeastRootSize = 17 * kPageSize;
 
 /// Where one shard gets its memory, which outlives the shard's process. The shard's thread calls it between
 /// accesses, so every call must be quick.
@@ -41,10 +41,15 @@ class BlockSource {
   /// Whether the next block can be touched without a page fault.
   [[nodiscard]] virtual bool has_resident_block() { return true; }
 
+  /// The digest after the latest change. It outlives the process too, but no copy of the memory has it.
+  volatile uint64_t* counterfoil = &own_counterfoil_;
   /// What a message to the operator calls this memory.
   std::string name = "its memory";
   /// If set, it is called between any two stores whose order matters. Tests kill the shard there.
   std::function<void()> between_stores;
+
+ private:
+  uint64_t own_counterfoil_ = 0;
 };
 
 }  // namespace pagepool

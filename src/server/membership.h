@@ -43,9 +43,8 @@ class Membership {
     context_.retained_copies.keep_scrubbers_place(scrubber_.next());
     let_go(table_.runs.take_forgotten(kEverything));
     copies_.finish_erasing(kEverything);
-    auto unfinished = replicator_.unfinished();  // It reads the copies.
     context_.retained_copies.retain(context_.self, std::move(copies_), callers_.all_leases_end(),
-                                    std::move(unfinished));
+                                    replicator_.unfinished());
   }
 
   [[nodiscard]] const ShardContext& context() const { return context_; }

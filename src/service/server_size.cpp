@@ -15,7 +15,6 @@ namespace pagepool {
 namespace {
 
 constexpr uint64_t kMiB = uint64_t{1} << 20U;
-constexpr uint32_t kMostShards = 64;
 
 // journal/daemon-limits.md has the measurements.
 /// The index, the kernel's page tables, and the checksums of a page's sectors.
@@ -44,8 +43,8 @@ uint64_t memory_that_fits(uint64_t available, uint32_t shards) {
 }
 
 void check_server_size(ServerSize size, const Resources& resources) {
-  require(size.shards > 0 && size.shards <= kMostShards,
-          fmt::format("--shards must be from 1 to {}", kMostShards));
+  require(size.shards > 0 && size.shards <= kMostServerShards,
+          fmt::format("--shards must be from 1 to {}", kMostServerShards));
   require(size.memory >= size.shards * kBlockSize,
           fmt::format("--memory must be at least {} for each shard", format_size(kBlockSize)));
   const uint64_t most = memory_that_fits(resources.memory, size.shards);

@@ -6,6 +6,8 @@
 
 namespace pagepool {
 
+inline constexpr uint32_t kMostServerShards = 64;
+
 struct ServerSize {
   uint64_t memory = 0;  ///< For pages: --memory.
   uint32_t shards = 1;

@@ -42,6 +42,16 @@ TEST_F(ServersMemory, IsGivenBackWhenOneIsDrainedOrDeclaredDeadOrThePoolIsDiscar
   EXPECT_FALSE(exists(pool.memory_of("s2")));
 }
 
+TEST_F(ServersMemory, ServesNoPageIfItWasPutBackFromACopy) {
+  crash_s0();
+  const TemporaryFolder spare;
+  copy(pool.memory_of("s0"), spare / "copy");
+  copy(spare / "copy", pool.memory_of("s0"),
+       std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
+  pool.json({"up", "--dir", pool.dir(), "--restart", "s0"});
+  EXPECT_TRUE(eventually([&] { return pool.log("s0").find("put back from a copy") != std::string::npos; }));
+}
+
 TEST_F(ServersMemory, IsRefusedIfInUseOrOpenToOthersOrNotOnATmpfs) {
   EXPECT_TRUE(fails_with(second_s0(), Exit::kFailed, "in use by another process"));
   EXPECT_TRUE(fails_with(second_s0({"--memory-dir", "/proc"}), Exit::kUsage, "must be a tmpfs"));

@@ -24,8 +24,10 @@ bit adopted, c_is_listed;
 /* Each shard's memory. `ghost` is a page that C has given back, and whose stamp is still there. */
 byte page[4], records[4], redo_page[4], redo_records[4], ghost;
 bit armed[4], is_void[4], c_has_note, stamp_names_a;
+/* How many writes A has made drafts of, and what those make that B can adopt. */
+byte drafted, adoptable, adoptable_records;
 
-/* What dies with a process: how far its handler has got, and a primary's unfinished writes. */
+/* What dies with a process: how far its handler has got, and a primary's queue of writes. */
 byte step[5], hearing, made[2], write[2], ordered, taken[5];
 bit killed[4], is_filled;
 
@@ -40,10 +42,11 @@ byte i, w, merged, merged_records;
 #else
 #define RECORDS(x) (records[x] | (armed[x] -> redo_records[x] : 0))
 #endif
-#ifdef WITHOUT_REFUSING_TO_STAND_IN
-#define MAY_STAND_IN true
+/* Whether A's memory has the draft of a write that B has taken. */
+#ifdef WITHOUT_DRAFT_UNTIL_STORED
+#define IS_DRAFT(k) (taken[B] > k && drafted > k && taken[A] <= k)
 #else
-#define MAY_STAND_IN !adopted
+#define IS_DRAFT(k) (taken[B] > k && drafted > k && !HAS_STORED(A, k))
 #endif
 #define STAMPED(x) (armed[x] -> redo_page[x] : page[x])
 #define PAGE(x) (x == C && ghost > STAMPED(x) -> ghost : \
@@ -75,7 +78,9 @@ inline store(x) {
 }
 
 inline forget_unfinished() {
-  ordered = 0; made[0] = 0; made[1] = 0; write[0] = 0; write[1] = 0;
+  adoptable = (IS_DRAFT(1) -> made[1] : (IS_DRAFT(0) -> made[0] : 0));
+  adoptable_records = (IS_DRAFT(0) -> write[0] : 0) | (IS_DRAFT(1) -> write[1] : 0);
+  drafted = 0; ordered = 0; made[0] = 0; made[1] = 0; write[0] = 0; write[1] = 0;
   taken[A] = 0; taken[B] = 0; taken[C] = 0
 }
 
@@ -104,7 +109,12 @@ inline kill_all_and_merge() {
   fi;
   if
   :: !is_void[A] && epoch == 3 -> pull(S); judge()
-  :: !is_void[A] && epoch < 3 && !(c_is_listed && is_void[C]) && MAY_STAND_IN -> pull(A); pull(S);
+  :: !is_void[A] && epoch < 3 && !(c_is_listed && is_void[C]) -> pull(A); pull(S);
+     if
+     :: adopted -> merged = (adoptable > merged -> adoptable : merged);
+        merged_records = merged_records | adoptable_records
+     :: else
+     fi;
      if
      :: c_has_note -> pull(C)
      :: else
@@ -129,6 +139,12 @@ end:
             is_void[(i == S -> A : i)] = true
 #endif
           }
+       /* A copy from before the writes is put back. Its digest is right. */
+       :: d_step { killed[i] && !damaged && i == B -> damaged = true;
+#ifndef WITHOUT_COUNTERFOIL
+            is_void[B] = STAMPED(B) != 0 || RECORDS(B) != 0;
+#endif
+            page[B] = 0; records[B] = 0; armed[B] = false }
        :: skip
        fi;
        i = 0 }
@@ -138,10 +154,15 @@ end:
        select(w : 1 .. 2);
        if
        :: d_step { ((records[primary] | write[0] | fenced) & w) == 0 -> write[ordered] = w;
-            made[ordered] = AFTER((ordered > 0 -> made[0] : page[primary]), w); ordered++ }
+            made[ordered] = AFTER((ordered > 0 -> made[0] : page[primary]), w); ordered++;
+#ifndef WITHOUT_DRAFT_BEFORE_SENDING
+            drafted = (epoch == 0 -> ordered : 0)
+#endif
+          }
        :: else
        fi;
        w = 0 }
+  :: d_step { epoch == 0 && IS_READY(A) && drafted < ordered -> drafted++ }
   :: d_step { IS_READY(primary) && taken[primary] < ordered && HAS_STORED(backup, taken[primary]) &&
        HAS_STORED(incoming, taken[primary]) ->
        begin_change(primary, made[taken[primary]], write[taken[primary]]); taken[primary]++ }
@@ -174,7 +195,7 @@ end:
      }
 
   /* The directory. */
-  :: atomic { epoch == 0 && (step[A] == 0 || killed[A]) -> epoch = 1; primary = B; backup = NONE;
+  :: atomic { epoch == 0 && ((step[A] == 0 && drafted == ordered) || killed[A]) -> epoch = 1; primary = B; backup = NONE;
        forget_unfinished();
        if
        :: c_is_listed = true

@@ -64,6 +64,7 @@ TEST_F(ParkedPool, IsStartedAgainByUpEvenIfOneDiskIsOld) {
 
 TEST_F(ParkedPool, KeepsItsFilesThroughACrashAndLosesNoPageUnasked) {
   pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
+  pool.json({"get", "kept", files / "in"});
   pool.json({"stop"});
   ASSERT_EQ(kill(pool.pid("s0"), SIGKILL), 0);
   ASSERT_TRUE(exits(pool, "s0"));
@@ -73,11 +74,17 @@ TEST_F(ParkedPool, KeepsItsFilesThroughACrashAndLosesNoPageUnasked) {
   stop_and_switch_off();
   EXPECT_THAT(pool.log("s0").substr(logged), testing::Not(testing::HasSubstr("parks its memory")));
 
-  for (const char* server : kServers) ASSERT_TRUE(remove(file_of(server)));
+  for (const char* server : kServers) rename(file_of(server), file_of(server).concat(".away"));
   for (const char* server : kServers)
     pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
   ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["emptied"].size() == kServers.size(); }));
   EXPECT_THAT(pool.run({"stop", "--cancel"}), FailsWith(1, "--yes"));
+
+  for (const char* server : kServers) {
+    ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));
+    rename(file_of(server).concat(".away"), file_of(server));
+  }
+  start_and_read();
 }
 
 }  // namespace

@@ -10,6 +10,8 @@ constexpr ShardId kHeir{4};
 
 class Kill : public ShardStage {
  public:
+  static constexpr Pull kMergePull{Purpose::kMerge, Epoch{3}, kSelf, kRun};
+
   void start_again() {
     std::destroy_at(&shard_);
     std::construct_at(&shard_, network_, blocks_,
@@ -36,14 +38,15 @@ class Kill : public ShardStage {
     placement.lineage = {former, survivor};
     return placement;
   }
-  size_t pages_sent_to_merge() {
+  Pages answer_to(const Pull& pull) {
     const LinkId link = connect(Role::kServer);
     tell(link, PeerHello{kThird, kHeir});
-    tell(link, Pull{.purpose = Purpose::kMerge, .epoch = Epoch{3}, .origin = kSelf, .range = kRun});
-    if (bulk(kThird) == kNoLink) return 0;
+    tell(link, pull);
+    if (bulk(kThird) == kNoLink) return {};
     give_credit(kThird);
-    return network_.take_one<Pages>(bulk(kThird)).pages.size();
+    return network_.take_one<Pages>(bulk(kThird));
   }
+  size_t pages_sent_to_merge() { return answer_to(kMergePull).pages.size(); }
   /// Whether the inherited copy has kPage, and its record, for a merge that has that former replica.
   std::pair<bool, bool> vouched_for(ShardId former) {
     FramePool frames(blocks_, 1000);
@@ -126,14 +129,83 @@ TEST_F(Kill, AMergeGetsNothingUntilTheLongestLeaseHasRunOut) {
   EXPECT_EQ(pages_sent_to_merge(), 1);
 }
 
-TEST_F(Kill, AKilledFormerReplicaDoesNotStandInWhereWritesWereAdopted) {
-  back_up_a_write();
-  start_again();
-  Placement placement = without(kSelf, kSecond);
-  placement.lineage.adopted_writes = {1};
-  welcome(placement);
-  pass(kStageSettings.read_lease);
-  EXPECT_EQ(pages_sent_to_merge(), 0);
+/// As primary, the shard has finished one write to kPage. It has sent a small one, a whole one and another
+/// small one, which make versions 2 to 4.
+class KilledPrimary : public Kill {
+ public:
+  KilledPrimary() {
+    start(pair(kSelf, kSecond, 1));
+    write(connect_client(1), 1, 1, 1);
+    confirm_writes(kSecond);
+    write_first_byte(2);
+    write(connect_client(3), 1, 1, 3);
+    write_first_byte(4);
+  }
+  void TestBody() override {}
+
+  void write_first_byte(int client) {
+    std::vector<std::byte> steps;
+    Step{Operation::write_range, 0, Bytes(filled(client)).first(1)}.append_to(steps);
+    Access message = access(Operation::write_range, 1);
+    message.sequence = 1;
+    message.checksum = page_checksum(kPage, steps);
+    tell(connect_client(client), message, steps);
+  }
+  void come_back(std::vector<uint64_t> adopted) {
+    start_again();
+    Placement placement = without(kSelf, kSecond);
+    placement.lineage.adopted_writes = std::move(adopted);
+    welcome(placement);
+    pass(kStageSettings.read_lease);
+  }
+  /// Returns the number of records that come with the page.
+  size_t expect_version(uint64_t count, const Pull& pull = kMergePull) {
+    const Pages sent = answer_to(pull);
+    std::vector<std::byte> page = filled(count < 3 ? 1 : 3);
+    page[0] = static_cast<std::byte>(count);
+    EXPECT_THAT(sent.pages, testing::ElementsAre(testing::AllOf(
+                                testing::Field(&PageHeader::checksum, page_checksum(kPage, page)),
+                                testing::Field(&PageHeader::damaged, false))));
+    return sent.records.size();
+  }
+  bool is_killed_as_it_goes_on(int stores) {
+    const LinkId backup = partner(kSecond);
+    return blocks_.kill_after(stores, [&] {
+      deliver(shard_, backup, Replicated{2, kPage, Epoch{1}}, now_);
+      deliver(shard_, directory(), Evicted{}, now_);
+    });
+  }
+};
+
+TEST_F(KilledPrimary, GivesAMergeTheAdoptedWritesAndNoLaterOne) {
+  come_back({2});
+  EXPECT_EQ(expect_version(2), 2);
+}
+
+TEST_F(KilledPrimary, GivesAMergeNoWriteThatWasNotAdopted) {
+  come_back({});
+  EXPECT_EQ(expect_version(1), 1);
+}
+
+TEST_F(KilledPrimary, MendsAPageThatOnlyItsUnfinishedWritesCanMake) {
+  come_back({});
+  expect_version(4, {.purpose = Purpose::kMend,
+                     .epoch = Epoch{2},
+                     .origin = kSelf,
+                     .range = only(kPage),
+                     .version = {Epoch{1}, 4}});
+}
+
+TEST(KillInHandler, NoWriteThatWasSentIsLost) {
+  int stores = 0;
+  for (bool is_killed = true; is_killed; ++stores) {
+    KilledPrimary stage;
+    is_killed = stage.is_killed_as_it_goes_on(stores);
+    stage.start_again();
+    stage.come_back({4});
+    ASSERT_EQ(stage.expect_version(4), 4) << "after " << stores;
+  }
+  EXPECT_GT(stores, 10);
 }
 
 TEST_F(Kill, CopiesThatThePoolHasBuriedAreFreed) {

@@ -149,10 +149,13 @@ TEST_F(LoneSurvivor, ItSendsNothingToAMergeThatKnowsOfLaterChanges) {
 std::clock_t time_to_follow_many_runs(uint64_t writes) {
   constexpr ShardId kEvicted{1};
   constexpr PageKey kRuns = 100'000;
-  std::vector<UnfinishedWrite> unfinished;
-  for (uint64_t id = 1; id <= writes; ++id) unfinished.push_back({.id = id, .record = {kRuns + id}});
   HeapBlocks blocks;
   FramePool frames(blocks, 1);
+  std::vector<UnfinishedWrite> unfinished;
+  for (uint64_t id = 1; id <= writes; ++id) {
+    unfinished.push_back({.id = id, .record = {.key = kRuns + id, .conflict = true}});
+    EXPECT_TRUE(frames.drafts().add(kEvicted, unfinished.back(), {}));
+  }
   RetainedCopies retained;
   retained.retain(kEvicted, Copies(frames), {}, std::move(unfinished));
 

@@ -133,6 +133,59 @@ TEST(Recovery, AKillAtAnyStoreLeavesAChangeWholeOrUndone) {
   }
 }
 
+TEST(Recovery, ACopyFromAnyEarlierMomentLeavesNoCopy) {
+  const auto change = [](HeapBlocks& blocks) {
+    Process process(blocks);
+    Copies copies = process.join(kOld);
+    for (const uint64_t client : {1, 2}) ASSERT_TRUE(copies.keep(record_of(1, client)));
+    blocks.between_stores = nullptr;
+    ASSERT_TRUE(copies.keep(record_of(1, 3)));
+  };
+  HeapBlocks blocks;
+  std::vector<std::vector<std::byte>> copies;
+  blocks.between_stores = [&] { copies.emplace_back(blocks.root().begin(), blocks.root().end()); };
+  change(blocks);
+  const uint64_t counterfoil = *blocks.counterfoil;
+  for (const auto& copy : copies) {
+    copy_bytes(blocks.root(), copy);
+    *blocks.counterfoil = counterfoil;
+    for (int more = 0; blocks.kill_after(more, [&] { const Process killed_as_it_starts(blocks); });) ++more;
+    ASSERT_EQ(Process(blocks).retained.size(), 0);
+  }
+  copy_bytes(blocks.root(), copies.back());
+  EXPECT_THAT(Process(blocks).found.loss, HasSubstr("put back from a copy"));
+  change(blocks);
+  EXPECT_EQ(Process(blocks).retained.size(), 1);
+}
+
+TEST(Recovery, DraftsOutgrowTheRootAndGiveTheirFramesBack) {
+  HeapBlocks blocks;
+  {
+    Process first(blocks);
+    const Copies copies = first.join(kOld);
+    for (uint64_t id = 1; id <= 20; ++id) {
+      UnfinishedWrite write{id, record_of(id, 1), {{Epoch{1}, 201}, page_checksum(id, filled(id))}};
+      blocks.is_exhausted = id == 1;
+      ASSERT_TRUE(copies.drafts.add(kOld, write, filled(id)));
+      if (id % 7 == 6) copies.drafts.erase(write);
+    }
+  }
+  Process next(blocks);
+  UnfinishedWrite later;
+  ASSERT_TRUE(next.frames.drafts().add(kNew, later, filled(99)));
+  for (PageKey key = 1; key <= 20; ++key) {
+    const auto made = next.retained.draft(kOld, key, {Epoch{1}, 201}, next.frames).value();
+    EXPECT_EQ(made && made->pages.find(key).value().intact(), key % 7 != 6) << key;
+  }
+  next.frames.drafts().erase(later);
+  next.retained.keep_only({});
+  for (const Instant now : {Instant{1h}, Instant{2h}}) {
+    while (next.frames.tidy(now) <= now) {
+    }
+  }
+  EXPECT_TRUE(blocks.held.empty());
+}
+
 TEST(Recovery, AMissingBlockIsNoticedAndTheMemoryCanBeUsedAgain) {
   HeapBlocks blocks;
   make_changes(blocks);
@@ -272,7 +325,7 @@ TEST(Recovery, TheFormatIsThatOfVersion1) {
   EXPECT_EQ(digest_of(stamp) + digest_of(cell), 11992409160193192803U);
   HeapBlocks blocks;
   make_changes(blocks);
-  EXPECT_EQ(crc32c({blocks.held.at(0), kStampPages * kPageSize}, crc32c(blocks.root())), 3520933136U);
+  EXPECT_EQ(crc32c({blocks.held.at(0), kStampPages * kPageSize}, crc32c(blocks.root())), 4190486461U);
 }
 
 }  // namespace

@@ -64,37 +64,29 @@ std::vector<ShardId> stand_ins(const Lineage& lineage) {
   return shards;
 }
 
-bool is_inherited(Fate fate) { return fate == Fate::kInherited || fate == Fate::kRecovered; }
-
-/// The survivor may have shown those, so the former replica cannot stand in for it.
-bool lacks_adopted_writes(const Lineage& lineage, const Fates& fate) {
-  return !lineage.adopted_writes.empty() && fate(lineage.former) == Fate::kRecovered;
-}
-
 bool is_lost(const Lineage& lineage, const Fates& fate) {
   const auto is_gone = [&](ShardId shard) { return fate(shard) == Fate::kDead; };
-  return is_gone(lineage.survivor) &&
-         (lacks_adopted_writes(lineage, fate) || std::ranges::any_of(stand_ins(lineage), is_gone));
+  return is_gone(lineage.survivor) && std::ranges::any_of(stand_ins(lineage), is_gone);
 }
 
 std::vector<ShardId> sources_of(const Placement& run, const Fates& fate) {
   const Lineage& lineage = run.lineage;
   std::vector<ShardId> sources{lineage.survivor};
-  if (is_inherited(fate(lineage.survivor))) {
+  if (fate(lineage.survivor) == Fate::kInherited) {
     std::ranges::copy(lineage.survivor_successors, std::back_inserter(sources));
   } else {
     // A survivor that read without a lease may still be doing so, and nobody's grant bounds that.
     if (lineage.solo && fate(lineage.survivor) != Fate::kDead) return {};
     if (lineage.witness != kNoShard && fate(lineage.survivor) != Fate::kDead) return {};
-    if (lacks_adopted_writes(lineage, fate)) return {};
     sources = stand_ins(lineage);
   }
   std::erase(sources, run.primary);
   // A partial backup keeps its copy in any role, so the primary must have whatever its new backup has.
   if (lineage.is_partial_backup(run.incoming) && std::ranges::find(sources, run.incoming) == sources.end())
     sources.push_back(run.incoming);
-  const bool in_reach = std::ranges::all_of(
-      sources, [&](ShardId shard) { return is_inherited(fate(shard)) || fate(shard) == Fate::kMember; });
+  const bool in_reach = std::ranges::all_of(sources, [&](ShardId shard) {
+    return fate(shard) == Fate::kInherited || fate(shard) == Fate::kMember;
+  });
   return in_reach ? sources : std::vector<ShardId>{};
 }
 

@@ -13,7 +13,6 @@ enum class Fate : uint8_t {
   kMember,
   kAway,       ///< Evicted, and its copies are out of reach.
   kInherited,  ///< Evicted, and its successor is a member.
-  kRecovered,  ///< The same, but in a later process, which lacks its unfinished writes.
   kDead,
 };
 

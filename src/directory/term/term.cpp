@@ -190,9 +190,7 @@ transition::Fates Term::fates() const {
     const ShardRecord& record = table.shard(id).record;
     if (!record.member.evicted) return Fate::kMember;
     if (record.dead) return Fate::kDead;
-    const ShardEntry* successor = table.member(record.member.successor);
-    if (successor == nullptr) return Fate::kAway;
-    return successor->record.process == record.process ? Fate::kInherited : Fate::kRecovered;
+    return table.member(record.member.successor) != nullptr ? Fate::kInherited : Fate::kAway;
   };
 }
 

@@ -256,7 +256,8 @@ Primary::Progress Primary::order(const Call& call, const Placement& placement) {
   write->record.version = conflict ? count : after;
   write->record.conflict = conflict;
   write->stamp = {{placement.epoch, after}, checksum};
-  parts_.replicator.start(std::move(write), is_small || conflict ? Bytes{} : call.payload, placement);
+  if (!parts_.replicator.start(std::move(write), is_small || conflict ? Bytes{} : call.payload, placement))
+    return refuse(call, Verdict::kBusy);
   ++context_.counters.writes;
   return Progress::kAnswered;
 }

@@ -149,8 +149,12 @@ void Mender::on_answer(const Pages& answer, Bytes data) {
   }
   const Version theirs = header != nullptr ? header->version : Version{};
   if (!matches && crossed_a_write(origin, theirs, key, attempt)) return;
-  if (awaits_predecessor(attempt, origin) || std::erase(attempt.awaited, origin) == 0) return;
-  if (theirs > attempt.version && !header->damaged) on_later_version(answer, data, attempt);
+  if (awaits_predecessor(attempt, origin) || std::ranges::count(attempt.awaited, origin) == 0) return;
+  if (theirs > attempt.version && !header->damaged) {
+    if (!replicator_.complete(*header, data)) return;
+    on_later_version(answer, data, attempt);
+  }
+  std::erase(attempt.awaited, origin);
   if (attempt.awaited.empty()) std::ignore = conclude(key);
   if (const ShardId holder = context_.table.holder_of(origin); holder != origin) ask(key, attempt, holder);
   context_.wake_parked();
@@ -158,7 +162,6 @@ void Mender::on_answer(const Pages& answer, Bytes data) {
 
 void Mender::on_later_version(const Pages& answer, Bytes data, Attempt& attempt) {
   const PageHeader& header = answer.pages.front();
-  replicator_.complete(header, data);
   if (context_.table.placement_of(header.key)->condition != Condition::kMerging ||
       (attempt.later && attempt.later->stamp.version >= header.version))
     return;

@@ -1,15 +1,11 @@
 #pragma once
 
-#include <array>
 #include <memory>
 #include <vector>
 
 #include "base/prefetch.h"
-#include "pagepool/request.hpp"
 
 namespace pagepool {
-
-using PageBuffer = std::array<std::byte, kPageSize>;
 
 /// Hands used objects out again, as they were left, so that steady traffic allocates nothing.
 template <typename T, size_t MostSpare = 512>
@@ -19,7 +15,7 @@ class Recycler {
     if (spare_.empty()) return std::make_unique<T>();
     auto item = std::move(spare_.back());
     spare_.pop_back();
-    if (sizeof(T) < kPageSize && !spare_.empty()) prefetch_object(*spare_.back());
+    if (!spare_.empty()) prefetch_object(*spare_.back());
     return item;
   }
 

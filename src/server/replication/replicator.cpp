@@ -53,23 +53,22 @@ Replicator::Write* Replicator::last_from(ClientId client, PageKey key) {
   return it->second.first->record.client == client ? it->second.first.get() : nullptr;
 }
 
-void Replicator::start(std::unique_ptr<Write> write, Bytes page, const Placement& placement) {
+bool Replicator::start(std::unique_ptr<Write> write, Bytes page, const Placement& placement) {
   POOL_CHECK(placement.primary == context_.self && placement.condition == Condition::kServed,
              "ordering a write to page {}, which this shard does not serve", write->record.key);
   Write& added = *write;
-  if (!page.empty()) {
-    added.page = pages_.take();
-    copy_bytes(*added.page, page);
-  }
+  added.id = next_id_;
+  if (!copies_.drafts.add(context_.self, added, page)) return false;
+  ++next_id_;
   Queue& queue = by_page_[added.record.key];
   if (queue.last != nullptr) last_queued_[{added.record.key, added.record.client}] = &added;
   (queue.last != nullptr ? queue.last->next : queue.first) = std::move(write);
   queue.last = &added;
   if (!added.record.conflict) queue.last_change = &added;
-  added.id = next_id_++;
   in_order_.push_back(added);
   ++count_;
   send(added, placement);
+  return true;
 }
 
 void Replicator::resume(PageKey key) {
@@ -89,17 +88,16 @@ void Replicator::release_to(const Write& last) {
   resume(last.record.key);
 }
 
-void Replicator::complete(const PageHeader& header, Bytes data) {
-  if (!held_.contains(header.key)) return;
+bool Replicator::complete(const PageHeader& header, Bytes data) {
+  if (!held_.contains(header.key)) return true;
   Write* write = by_page_.at(header.key).first.get();
   while (write != nullptr && (write->record.conflict || write->stamp.version != header.version))
     write = write->next.get();
-  if (write == nullptr) return;
+  if (write == nullptr) return true;
+  if (!copies_.drafts.make_whole(context_.self, *write, data)) return false;
   context_.network.note("held_write_completed");
-  if (!write->page) write->page = pages_.take();
-  copy_bytes(*write->page, data);
-  write->patches.clear();
   release_to(*write);
+  return true;
 }
 
 void Replicator::send(Write& write, const Placement& placement) {
@@ -183,7 +181,7 @@ bool Replicator::pop(Queues::iterator queue) {
     if (queued->second == first.get()) last_queued_.erase(queued);
   }
   write->unlink();
-  if (write->page) pages_.give(std::move(write->page));
+  copies_.drafts.erase(*write);
   write->patches.clear();
   write->record.findings.clear();
   blanks_.give(std::move(write));
@@ -245,24 +243,7 @@ absl::btree_set<ClientId> Replicator::retired_writers() const {
   return clients;
 }
 
-// A retained copy gives its pages away, so it could not apply patches later.
-std::vector<UnfinishedWrite> Replicator::unfinished() const {
-  std::vector<UnfinishedWrite> writes;
-  absl::flat_hash_map<PageKey, size_t> last_changes;
-  for (const Write& write : in_order_) {
-    const PageKey key = write.record.key;
-    UnfinishedWrite& made = writes.emplace_back(UnfinishedWrite{write.id, write.record, write.stamp});
-    if (write.record.conflict) continue;
-    Bytes before = copies_.pages.find(key).value_or(StoredPage::unwritten(key)).data;
-    if (const auto last = last_changes.find(key); last != last_changes.end())
-      before = writes[last->second].page;
-    if (write.page) before = *write.page;
-    made.page.assign(before.begin(), before.end());
-    apply_patches(write.patches, made.page);
-    last_changes[key] = writes.size() - 1;
-  }
-  return writes;
-}
+std::vector<UnfinishedWrite> Replicator::unfinished() const { return {in_order_.begin(), in_order_.end()}; }
 
 // A backup lists the writes that it has stored until it hears this, and a hold may last for hours.
 uint64_t Replicator::finished_below(ShardId partner) const {

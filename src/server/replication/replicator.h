@@ -40,20 +40,14 @@ struct ReplyTo {
 class Replicator {
  public:
   struct Write
-      : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    WriteRecord record;
-    PageStamp stamp;  ///< Of the page after this write. Unused in a conflict.
-    Version base;     ///< Of the page before it.
+      : UnfinishedWrite,
+        boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     ReplyTo reply_to;
-    std::vector<std::byte> patches;  ///< What a small write changes.
-
-    uint64_t id = 0;
     Epoch epoch{};  ///< At which it was last sent.
     std::array<ShardId, 2> sent_to{};
     std::array<ShardId, 2> awaited{};
-    ShardId lacked_by{};               ///< While it is held, the backup that has dropped it.
-    std::unique_ptr<Write> next;       ///< The next write to the same page.
-    std::unique_ptr<PageBuffer> page;  ///< What any other write stores.
+    ShardId lacked_by{};          ///< While it is held, the backup that has dropped it.
+    std::unique_ptr<Write> next;  ///< The next write to the same page.
   };
 
   Replicator(ShardContext& context, Copies& copies, Partners& partners)
@@ -72,10 +66,10 @@ class Replicator {
   [[gnu::always_inline]] void prefetch_queue(PageKey key) const { by_page_.prefetch(key); }
   [[nodiscard]] bool has_room() const { return count_ < kMaxUnfinished; }
 
-  /// A blank for the caller to fill in, up to `patches`, and pass to start().
+  /// A blank for the caller to fill in, from `record` to `patches` and `reply_to`, and pass to start().
   [[nodiscard]] std::unique_ptr<Write> blank() { return blanks_.take(); }
-  /// `page` is empty for a small write or a conflict.
-  void start(std::unique_ptr<Write> write, Bytes page, const Placement& placement);
+  /// `page` is empty for a small write or a conflict. False only if the system has no memory.
+  [[nodiscard]] bool start(std::unique_ptr<Write> write, Bytes page, const Placement& placement);
 
   void on_replicated(ShardId from, const Replicated& confirmation);
   void on_relinked(ShardId shard);
@@ -92,8 +86,8 @@ class Replicator {
   /// No copy can mend the page. Sends its writes, damaged if need be, if they are held.
   void release(PageKey key);
   /// If a held write leads to this sound page, it becomes a write of that page, and those before it are
-  /// released.
-  void complete(const PageHeader& header, Bytes data);
+  /// released. False only if the system has no memory.
+  [[nodiscard]] bool complete(const PageHeader& header, Bytes data);
   /// Whether a backup may have a damaged version in `range` that an unfinished write is about to replace.
   [[nodiscard]] bool any_released_in(Range range) const;
 
@@ -102,7 +96,7 @@ class Replicator {
   [[nodiscard]] absl::btree_set<ClientId> retired_writers() const;
   /// `partner` has stored no unfinished write with a lower id.
   [[nodiscard]] uint64_t finished_below(ShardId partner) const;
-  /// In the order of their ids, each with the whole page that it makes.
+  /// In the order of their ids. The caller takes over their drafts.
   [[nodiscard]] std::vector<UnfinishedWrite> unfinished() const;
   [[nodiscard]] size_t size() const { return count_; }
 
@@ -138,7 +132,6 @@ class Replicator {
   /// Each client's last write to each page, unless that is the first in its queue.
   absl::flat_hash_map<std::pair<PageKey, ClientId>, Write*> last_queued_;
   Recycler<Write, kMaxUnfinished / 4> blanks_;
-  Recycler<PageBuffer> pages_;
   PageBuffer draft_{};
   uint64_t next_id_ = 1;
   size_t count_ = 0;

@@ -20,6 +20,7 @@ class Copies {
       : pages(frames, owner),
         records(frames.ledger(), owner),
         notes(frames.ledger(), owner),
+        drafts(frames.drafts()),
         frames_(frames) {}
 
   // Each of these is false only if the system has no memory, and then stores nothing.
@@ -61,6 +62,7 @@ class Copies {
   PageStore pages;
   WriteRecords records;
   MemberNotes notes;
+  Drafts& drafts;  ///< All ids share them.
   /// Ranges that nothing reads any more, and that are being erased a slice at a time.
   RangeMap<bool> unwanted;
 

@@ -15,12 +15,12 @@ constexpr Duration kBetweenDiscards = 20us;
 }  // namespace
 
 std::optional<FrameId> FramePool::take() {
-  const auto frame = take_for_ledger();
+  const auto frame = take_for_notes();
   if (frame) ++used_;
   return frame;
 }
 
-std::optional<FrameId> FramePool::take_for_ledger() {
+std::optional<FrameId> FramePool::take_for_notes() {
   if (open_.empty() && !returned_.empty()) free_last_returned();
   if (open_.empty() && !add_block()) return std::nullopt;
   const uint32_t index = *open_.begin();
@@ -90,7 +90,7 @@ void FramePool::finish_freeing(ShardId owner, Range range) {
 Instant FramePool::tidy(Instant now) {
   const bool frees = !returned_.empty();
   if (frees) free_some(returned_.begin());
-  if (frees || ledger_.shrink(now)) {
+  if (frees || ledger_.shrink(now) || drafts_.shrink(now)) {
     discard_at_ = now + kQuietBeforeDiscard;
     return now;
   }
@@ -173,6 +173,8 @@ void FramePool::count_frames(std::span<const ShardId> owners) {
   map_.for_each_frame([&](FrameId frame, const Stamp& stamp) {
     if (std::ranges::find(owners, ShardId{stamp.owner}) != owners.end()) {
       ++used_;
+    } else if (stamp.owner == Stamp::kSheet) {
+      drafts_.inherit(frame);
     } else if (stamp.owner != Stamp::kLedger) {
       clear_stamp(frame);
       blocks_[frame / kBlockPages].free.push_back(frame % kBlockPages);
@@ -193,6 +195,7 @@ void FramePool::wipe() {
     if (map_.blocks[index] != nullptr) release_block(index);
   }
   std::memset(source_.root().data(), 0, source_.root().size());
+  if (!redo_.matches_counterfoil()) *source_.counterfoil = 0;
   ledger_.reset();
 }
 

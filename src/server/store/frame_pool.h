@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "server/store/ledger.h"
+#include "server/store/drafts.h"
 #include "server/store/sector_sums.h"
 
 namespace pagepool {
@@ -21,7 +21,7 @@ struct FramedPage {
   bool summed : 1 = false;  ///< Whether the frame's SectorSums are those of this page.
 };
 
-/// One shard's lasting memory: its frames, and the Redo and the Ledger that all its ids share. A frame's
+/// One shard's lasting memory: its frames, and the Redo, Ledger and Drafts that all its ids share. A frame's
 /// bytes mean nothing until it has a stamp. Destroying the pool leaves the memory as it is, as a kill would.
 class FramePool {
  public:
@@ -39,8 +39,8 @@ class FramePool {
   /// Sees to it that no process will find the pages in `range` that `owner` has given back.
   void finish_freeing(ShardId owner, Range range);
   /// These do not count as used.
-  [[nodiscard]] std::optional<FrameId> take_for_ledger();
-  void give_back_from_ledger(FrameId frame) {
+  [[nodiscard]] std::optional<FrameId> take_for_notes();
+  void give_back_from_notes(FrameId frame) {
     ++spare_;
     free_frame(frame);
   }
@@ -59,6 +59,7 @@ class FramePool {
   [[nodiscard]] const MemoryMap& map() const { return map_; }
   [[nodiscard]] Redo& redo() { return redo_; }
   [[nodiscard]] Ledger& ledger() { return ledger_; }
+  [[nodiscard]] Drafts& drafts() { return drafts_; }
 
   /// They take memory only in blocks whose pages have had small operations.
   [[nodiscard]] SectorSums& sector_sums(FrameId frame) {
@@ -72,7 +73,7 @@ class FramePool {
 
   /// Maps the blocks of an earlier process. count_frames() or wipe() must follow.
   void inherit_blocks();
-  /// Takes the frames of the ledger and of `owners` to be in use, and frees the rest.
+  /// Takes the frames of the ledger, of drafts and of `owners` to be in use, and frees the rest.
   void count_frames(std::span<const ShardId> owners);
   /// Releases those blocks, and empties the root.
   void wipe();
@@ -98,6 +99,7 @@ class FramePool {
   MemoryMap map_{source_.root()};
   Redo redo_{map_, source_};
   Ledger ledger_{*this, map_, redo_};
+  Drafts drafts_{*this, map_};
   uint64_t capacity_;
   uint64_t used_ = 0;
   uint64_t spare_ = 0;  ///< Frames in the blocks that are free, or have been given back.

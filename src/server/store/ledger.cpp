@@ -24,7 +24,7 @@ void Ledger::add_group(FrameId frame) {
 
 bool Ledger::grow_to(size_t free) {
   while (free_ < free) {
-    const auto frame = frames_.take_for_ledger();
+    const auto frame = frames_.take_for_notes();
     if (!frame) return false;
     std::memset(map_.data(*frame), 0, kPageSize);
     redo_.set_stamp(*frame, {.key = groups_.size(), .owner = Stamp::kLedger});
@@ -49,7 +49,7 @@ bool Ledger::shrink(Instant now) {
   groups_.pop_back();
   vacant_.pop_back();
   free_ -= kGroup;
-  frames_.give_back_from_ledger(frame);
+  frames_.give_back_from_notes(frame);
   return true;
 }
 

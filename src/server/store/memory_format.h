@@ -19,10 +19,18 @@ inline constexpr uint32_t kMemoryVersion = 1;
 using FrameId = uint32_t;
 inline constexpr FrameId kNoFrame = 0;
 
+using PageBuffer = std::array<std::byte, kPageSize>;
+
+/// Where the page of an unfinished write is: in a frame, or at the end of the root.
+using SheetId = FrameId;
+inline constexpr SheetId kNoSheet = kNoFrame;
+inline constexpr SheetId kFirstRootSheet = 1U << 31U;
+
 /// Says what a frame holds. It is all zeros if the frame is free.
 struct Stamp {
   /// The owner of a frame that holds cells. Its key is then its place in the ledger.
   static constexpr uint32_t kLedger = (1U << 31U) - 1;
+  static constexpr uint32_t kSheet = kLedger - 1;
 
   PageKey key = 0;
   Version version;
@@ -53,6 +61,7 @@ enum class NoteKind : uint8_t {
   kConflict,  ///< Likewise.
   kMember,    ///< Life, term, index, longest read lease in ns, scrubber's place, and heartbeats.
   kLineage,   ///< The two ends of a range, and the former replica in its placement.
+  kDraft,     ///< As for kWrite, with more before and after the findings: see Drafts::add().
 };
 
 /// Holds a note, or a part of one.
@@ -105,7 +114,8 @@ struct Nameplate {
   bool operator==(const Nameplate&) const = default;
 };
 
-/// The start of BlockSource::root(), whose rest holds cells. Every version begins with the first two fields.
+/// The start of BlockSource::root(), whose rest holds cells and sheets. Every version begins with the first
+/// two fields.
 struct Root {
   uint64_t magic = 0;  ///< Zero until the rest is valid.
   uint32_t version = 0;

@@ -18,7 +18,12 @@ class MemoryMap {
   /// A multiple of kFrameCells.
   [[nodiscard]] std::span<Cell> root_cells() const {
     return {reinterpret_cast<Cell*>(&root_[sizeof(Root)]),
-            (root_.size() - sizeof(Root)) / kPageSize * kFrameCells};
+            ((root_.size() - sizeof(Root)) / kPageSize - root_sheets()) * kFrameCells};
+  }
+  [[nodiscard]] size_t root_sheets() const { return root_.size() / kPageSize / 8; }
+  [[nodiscard]] PageBuffer& sheet(SheetId id) const {
+    return *reinterpret_cast<PageBuffer*>(
+        id < kFirstRootSheet ? data(id) : root_.last((id - kFirstRootSheet + 1) * kPageSize).data());
   }
   [[nodiscard]] static BlockLabel& label(std::byte* block) { return *reinterpret_cast<BlockLabel*>(block); }
 

@@ -17,11 +17,6 @@
 
 namespace pagepool {
 
-struct PageStamp {
-  Version version;
-  uint32_t checksum = 0;
-};
-
 struct PageVersion {
   PageKey key = 0;
   Version version;
@@ -51,7 +46,7 @@ class PageStore {
   using Rider = absl::FunctionRef<void()>;
 
   explicit PageStore(FramePool& frames, ShardId owner = kNoShard) : frames_(frames), owner_(owner) {
-    POOL_CHECK(raw(owner) < Stamp::kLedger, "the id {} does not fit a stamp", raw(owner));
+    POOL_CHECK(raw(owner) < Stamp::kSheet, "the id {} does not fit a stamp", raw(owner));
   }
   ~PageStore() { erase(kEverything); }
   PageStore(PageStore&&) = default;

@@ -38,7 +38,7 @@ std::optional<uint64_t> check_digest(FramePool& frames) {
   std::vector<FrameId> of_ledger;
   frames.map().for_each_frame([&](FrameId frame, const Stamp& stamp) {
     digest += digest_of(stamp);
-    stamped += stamp.owner != 0 ? 1 : 0;
+    stamped += stamp.owner != 0 && stamp.owner != Stamp::kSheet ? 1 : 0;
     if (stamp.owner == Stamp::kLedger) of_ledger.push_back(frame);
   });
   std::ranges::sort(of_ledger, {}, [&](FrameId frame) { return frames.stamp(frame).key; });
@@ -52,11 +52,17 @@ MemberNotes::Standing retain_all(FramePool& frames, RetainedCopies& retained) {
   frames.count_frames(members);
   std::map<ShardId, Copies> found;
   for (const ShardId member : members) found.try_emplace(member, frames, member);
+  std::map<ShardId, std::vector<UnfinishedWrite>> unfinished;
   frames.ledger().recover([&](CellId cell, const Ledger::Note& note) {
     const auto owner = found.find(note.owner);
     if (owner == found.end()) return false;
-    const bool is_record = note.kind == NoteKind::kWrite || note.kind == NoteKind::kConflict;
-    is_record ? owner->second.records.recover(cell, note) : owner->second.notes.recover(cell, note);
+    if (note.kind == NoteKind::kWrite || note.kind == NoteKind::kConflict) {
+      owner->second.records.recover(cell, note);
+    } else if (note.kind == NoteKind::kDraft) {
+      unfinished[note.owner].push_back(frames.drafts().recover(cell, note));
+    } else {
+      owner->second.notes.recover(cell, note);
+    }
     return true;
   });
   std::vector<PageStore*> stores;
@@ -68,7 +74,7 @@ MemberNotes::Standing retain_all(FramePool& frames, RetainedCopies& retained) {
     const MemberNotes::Standing& standing = copies.notes.standing();
     latest = {standing.seen, std::max(latest.longest_lease, standing.longest_lease), 0, standing.heartbeats};
     if (copies.pages.first_in(kEverything)) retained.keep_scrubbers_place(standing.scrubbers_place);
-    retained.inherit(id, std::move(copies));
+    retained.inherit(id, std::move(copies), std::move(unfinished[id]));
   }
   return latest;
 }
@@ -87,11 +93,16 @@ Recovered recover_memory(FramePool& frames, RetainedCopies& retained, const Shar
   const bool has_root = root.magic != 0 && root.nameplate_checksum == checksum_of(root.nameplate);
   const auto pages = has_root && frames.redo().recover() ? check_digest(frames) : std::nullopt;
   const Nameplate own = nameplate_of(profile);
-  if (pages && root.nameplate == own) return {.standing = retain_all(frames, retained)};
+  const bool is_own = pages && root.nameplate == own;
+  if (is_own && frames.redo().matches_counterfoil()) return {.standing = retain_all(frames, retained)};
 
   std::string loss = is_new ? "" : "is damaged";
-  if (pages) loss = fmt::format("belongs to {}, and not to {}", describe(root.nameplate), describe(own));
-  if (pages.value_or(0) > 0) return {loss};
+  if (is_own) {
+    loss = "was put back from a copy, and may be old";
+  } else if (pages) {
+    loss = fmt::format("belongs to {}, and not to {}", describe(root.nameplate), describe(own));
+    if (*pages > 0) return {loss};
+  }
   start_empty(frames, own);
   return {.loss = loss};
 }

@@ -7,8 +7,15 @@ void Redo::commit() {
   fence();
   slot_.is_armed = 1;
   fence();
+  update_counterfoil();
   apply();
   clear();
+}
+
+// It reads first, since a store that faults would count as a write to the counterfoil's file.
+void Redo::update_counterfoil() {
+  if (matches_counterfoil()) *source_.counterfoil = slot_.totals.digest;
+  fence();
 }
 
 void Redo::apply() {
@@ -50,6 +57,7 @@ bool Redo::is_well_formed() const {
 bool Redo::recover() {
   if (slot_.is_armed != 0) {
     if (!is_well_formed()) return false;
+    update_counterfoil();
     apply();
   }
   clear();

@@ -47,6 +47,8 @@ class Redo {
 
   /// Finishes the change in which an earlier process was killed, if it counts. False if the slot is damaged.
   [[nodiscard]] bool recover();
+  /// After that, false if the memory is a copy that lacks later changes.
+  [[nodiscard]] bool matches_counterfoil() const { return *source_.counterfoil == map_.root().totals.digest; }
 
   /// Keeps the stores before it ahead of those after it. A killed thread's stores all reach memory, so only
   /// the compiler needs telling.
@@ -69,6 +71,7 @@ class Redo {
   /// It may be repeated from any point.
   void apply();
   void clear();
+  void update_counterfoil();
 
   const MemoryMap& map_;
   const BlockSource& source_;

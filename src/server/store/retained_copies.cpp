@@ -10,23 +10,54 @@ auto pages_in(ByPage& pages, Range range) {
   return std::ranges::subrange(pages.lower_bound(range.first), pages.lower_bound(range.end));
 }
 
-/// False only if the system has no memory.
-bool store_write(Copies& copies, const UnfinishedWrite& write) {
-  if (write.record.conflict) return copies.keep(write.record);
-  return copies.put_unchecked(write.record.key, write.stamp, write.page, {&write.record, 1});
-}
-
 }  // namespace
 
 void RetainedCopies::retain(ShardId shard, Copies copies, Instant usable_at,
                             std::vector<UnfinishedWrite> unfinished) {
   Retained& retained = retained_[shard] = {std::make_shared<Copies>(std::move(copies)), usable_at};
-  for (UnfinishedWrite& write : unfinished) retained.unfinished[write.record.key].push_back(std::move(write));
+  for (UnfinishedWrite& write : unfinished) add(retained, std::move(write));
+  make_whole(shard, retained, kEverything);
 }
 
-void RetainedCopies::inherit(ShardId shard, Copies copies) {
-  retain(shard, std::move(copies), kNever);
+// A kill can leave a small write's draft beside the whole one that was to replace it.
+void RetainedCopies::inherit(ShardId shard, Copies copies, std::vector<UnfinishedWrite> unfinished) {
+  std::ranges::sort(unfinished, {},
+                    [](const UnfinishedWrite& write) { return std::pair(write.id, write.page == nullptr); });
+  retain(shard, std::move(copies), kNever, std::move(unfinished));
   retained_[shard].is_inherited = true;
+}
+
+// A retained copy gives its pages away, so it could not apply patches later.
+void RetainedCopies::add(Retained& retained, UnfinishedWrite unfinished) {
+  Write write{std::move(unfinished)};
+  const PageKey key = write.record.key;
+  std::vector<Write>& writes = retained.unfinished[key];
+  if (write.page != nullptr) {
+    write.result.assign(write.page->begin(), write.page->end());
+  } else if (!write.record.conflict) {
+    StoredPage before = retained.copies->pages.find(key).value_or(StoredPage::unwritten(key));
+    const auto last =
+        std::find_if(writes.rbegin(), writes.rend(), [](const Write& each) { return !each.record.conflict; });
+    if (last != writes.rend()) before = {key, last->stamp, last->result};
+    // Either an earlier process has made this version already, or the page has passed to a successor.
+    if (before.stamp.version != write.base) return retained.copies->drafts.erase(write);
+    write.result.assign(before.data.begin(), before.data.end());
+    apply_patches(write.patches, write.result);
+  }
+  writes.push_back(std::move(write));
+}
+
+void RetainedCopies::make_whole(ShardId shard, Retained& retained, Range range) {
+  for (auto& [key, writes] : pages_in(retained.unfinished, range)) {
+    for (Write& write : writes) {
+      if (!write.patches.empty() && !retained.copies->drafts.make_whole(shard, write, write.result)) return;
+    }
+  }
+}
+
+bool RetainedCopies::store(Copies& copies, const Write& write) {
+  if (write.record.conflict) return copies.keep(write.record);
+  return copies.put_unchecked(write.record.key, write.stamp, write.result, {&write.record, 1});
 }
 
 void RetainedCopies::set_inherited_usable_at(Instant usable_at) {
@@ -57,16 +88,18 @@ void RetainedCopies::free_unlisted(const RangeMap<bool>& ranges,
 void RetainedCopies::free(Retained& retained, Range range) {
   retained.copies->erase(range);
   const auto writes = pages_in(retained.unfinished, range);
+  for (auto& [key, of_page] : writes) {
+    for (Write& write : of_page) retained.copies->drafts.erase(write);
+  }
   retained.unfinished.erase(writes.begin(), writes.end());
 }
 
 // A backup takes a page's writes in order, so the survivor has the earlier ones too.
 void RetainedCopies::adopt(Retained& retained, const Run& run) {
   if (run.placement.lineage.adopted_writes.empty()) return;
-  if (retained.is_inherited) retained.lacks_adopted.assign(run.range, true);
   for (auto& [key, writes] : pages_in(retained.unfinished, run.range)) {
     bool is_adopted = false;
-    for (UnfinishedWrite& write : std::views::reverse(writes)) {
+    for (Write& write : std::views::reverse(writes)) {
       is_adopted = is_adopted || run.placement.lineage.adopts(write.id);
       if (is_adopted) write.adopted = true;
     }
@@ -77,7 +110,8 @@ void RetainedCopies::adopt(Retained& retained, const Run& run) {
 void RetainedCopies::store_adopted(Retained& retained, Range range) {
   for (auto& [key, writes] : pages_in(retained.unfinished, range)) {
     auto left = writes.begin();
-    while (left != writes.end() && left->adopted && store_write(*retained.copies, *left)) ++left;
+    while (left != writes.end() && left->adopted && store(*retained.copies, *left))
+      retained.copies->drafts.erase(*left++);
     writes.erase(writes.begin(), left);
   }
 }
@@ -85,7 +119,6 @@ void RetainedCopies::store_adopted(Retained& retained, Range range) {
 bool RetainedCopies::catch_up(ShardId shard, Range range, bool is_current) {
   const auto it = retained_.find(shard);
   if (it == retained_.end()) return true;
-  if (it->second.is_inherited) return is_current && it->second.lacks_adopted.entries(range).empty();
   store_adopted(it->second, range);
   return std::ranges::all_of(pages_in(it->second.unfinished, range), [&](const auto& page) {
     return page.second.empty() || (is_current && !page.second.front().adopted);
@@ -93,12 +126,12 @@ bool RetainedCopies::catch_up(ShardId shard, Range range, bool is_current) {
 }
 
 void RetainedCopies::keep_only(const absl::btree_map<ShardId, Member>& listed) {
-  absl::erase_if(retained_, [&](const auto& entry) {
-    const auto& [shard, retained] = entry;
+  absl::erase_if(retained_, [&](auto& entry) {
+    auto& [shard, retained] = entry;
     const auto member = listed.find(shard);
     if (member != listed.end() && !(retained.is_inherited && member->second.dead)) return false;
     retained.copies->notes.erase();
-    retained.copies->erase(kEverything);
+    free(retained, kEverything);
     return true;
   });
 }
@@ -121,10 +154,10 @@ std::optional<std::shared_ptr<const Copies>> RetainedCopies::draft(ShardId shard
   if (it == retained_.end()) return nullptr;
   const auto writes = it->second.unfinished.find(key);
   if (writes == it->second.unfinished.end()) return nullptr;
-  for (const UnfinishedWrite& write : writes->second) {
+  for (const Write& write : writes->second) {
     if (write.record.conflict || write.stamp.version != version) continue;
     auto draft = std::make_shared<Copies>(frames);
-    if (!draft->pages.put(key, write.stamp, write.page)) return std::nullopt;
+    if (!draft->pages.put(key, write.stamp, write.result)) return std::nullopt;
     return draft;
   }
   return nullptr;
@@ -139,6 +172,7 @@ void RetainedCopies::reuse(Range range, const Placement& run, bool is_primary,
   for (auto& [shard, retained] : retained_) {
     const bool is_usable = !only_sources || std::ranges::count(run.sources, shard) > 0;
     if (!lineage.names(shard) || (!is_usable && !are_stored)) continue;
+    make_whole(shard, retained, range);
     Copies& old = *vouched_for(retained, range, lineage.was_whole(shard) ? kNoShard : lineage.former);
     own.take_matching(old, range, wanted, is_usable);
   }

@@ -10,15 +10,6 @@
 
 namespace pagepool {
 
-/// A write that a shard had ordered as primary when it was evicted.
-struct UnfinishedWrite {
-  uint64_t id = 0;
-  WriteRecord record;
-  PageStamp stamp;
-  std::vector<std::byte> page;  ///< As the write leaves it. Empty for a conflict.
-  bool adopted = false;
-};
-
 /// The copies that a shard held under its earlier ids, each of which was evicted. They serve no access, but a
 /// run may be rebuilt from them, and a returning shard takes from them the pages that have not changed.
 ///
@@ -36,8 +27,8 @@ class RetainedCopies {
 
   /// `unfinished` are in order, and count only if they are adopted.
   void retain(ShardId shard, Copies copies, Instant usable_at, std::vector<UnfinishedWrite> unfinished = {});
-  /// For the copies of an earlier process, whose unfinished writes are lost.
-  void inherit(ShardId shard, Copies copies);
+  /// For the copies of an earlier process, with its drafts in any order.
+  void inherit(ShardId shard, Copies copies, std::vector<UnfinishedWrite> unfinished);
   /// Says when the last read lease that such a process granted runs out.
   void set_inherited_usable_at(Instant usable_at);
   /// Frees the run's pages in each copy that its placement no longer names, and stores the adopted writes.
@@ -75,14 +66,23 @@ class RetainedCopies {
   [[nodiscard]] size_t size() const { return retained_.size(); }
 
  private:
+  struct Write : UnfinishedWrite {
+    std::vector<std::byte> result;  ///< The page as it leaves it. Empty for a conflict.
+    bool adopted = false;
+  };
+
   struct Retained {
     std::shared_ptr<Copies> copies;
     Instant usable_at{};
-    absl::btree_map<PageKey, std::vector<UnfinishedWrite>> unfinished;  ///< Each page's, in order.
+    absl::btree_map<PageKey, std::vector<Write>> unfinished;  ///< Each page's, in order.
     bool is_inherited = false;
-    RangeMap<bool> lacks_adopted;
   };
 
+  static void add(Retained& retained, UnfinishedWrite unfinished);
+  /// Stores the results in the drafts, as far as there is memory.
+  static void make_whole(ShardId shard, Retained& retained, Range range);
+  /// False only if the system has no memory.
+  [[nodiscard]] static bool store(Copies& copies, const Write& write);
   static void free(Retained& retained, Range range);
   static void adopt(Retained& retained, const Run& run);
   /// Those for which there is no memory stay.

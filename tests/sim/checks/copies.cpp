@@ -44,32 +44,28 @@ size_t Copies::copies_due(PageKey key, uint64_t version) const {
 // With a write, the earlier ones to its page are adopted. The former replica need not have stored them yet.
 bool Copies::holds_adopted(const ShardProcess& shard, PageKey key, uint64_t version) const {
   const Lineage& lineage = table_.placement(key).lineage;
-  if (lineage.adopted_writes.empty() || !shard.has_been(lineage.former)) return false;
+  if (lineage.adopted_writes.empty()) return false;
   const auto sent = sent_.find({lineage.former, key});
   if (sent == sent_.end()) return false;
-  const bool was_killed = shard.server().state == Server::State::kKilled;
   bool is_adopted = false;
   for (const auto& [id, made] : std::views::reverse(sent->second)) {
     is_adopted = is_adopted || lineage.adopts(id);
-    if (is_adopted && made.count >= version && (was_killed || shard.can_finish(lineage.former, key, made)))
-      return true;
+    if (is_adopted && made.count >= version && shard.can_finish(lineage.former, key, made)) return true;
   }
   return false;
 }
 
-// A crashed server's memory stays as it was, so a copy that was lost to a crash still counts. So does an
-// adopted write that was lost to a kill. Any other copy must have reached the next process.
+// A crashed server's memory stays as it was, so a copy that was lost to a crash still counts. Any other copy
+// must have reached the next process.
 size_t Copies::copies_of(PageKey key, uint64_t version, Time running_at) const {
-  const auto has_stored = [&](const ShardProcess* shard) { return shard->newest_count(key) >= version; };
-  const auto has_adopted = [&](const ShardProcess* shard) { return holds_adopted(*shard, key, version); };
+  const auto holds = [&](const ShardProcess* shard) {
+    return shard->newest_count(key) >= version || holds_adopted(*shard, key, version);
+  };
   return std::ranges::count_if(pool_.servers(), [&](const Server& server) {
     if (server.state == Server::State::kSwitchedOff || server.stopped_at < running_at ||
         server.later != nullptr)
       return false;
-    bool holds = std::ranges::any_of(server.shards, has_stored);
-    for (const Server* start = &server; start != nullptr && !holds; start = start->earlier)
-      holds = std::ranges::any_of(start->shards, has_adopted);
-    return holds;
+    return std::ranges::any_of(server.shards, holds);
   });
 }
 

@@ -55,14 +55,12 @@ void Ownership::check_change(Range range, const Placement& before, const Placeme
 
 void Ownership::check_loss(PageKey key) const {
   std::set<ShardId> named;
-  std::set<ShardId> adopted_from;
   const CommittedTable::Past& past = table_.followed().at(key);
   for (auto era = past.rbegin(); era != past.rend(); ++era) {
     const Placement& placement = era->placement;
     named.insert({placement.primary, placement.backup, placement.incoming, placement.lineage.former,
                   placement.lineage.survivor});
     named.insert(placement.lineage.partial_backups.begin(), placement.lineage.partial_backups.end());
-    if (!placement.lineage.adopted_writes.empty()) adopted_from.insert(placement.lineage.former);
     if (placement.backup != kNoShard) break;
   }
   std::set<const Server*> crashed;
@@ -71,16 +69,8 @@ void Ownership::check_loss(PageKey key) const {
     if (shard != nullptr && shard->server().latest().state == Server::State::kCrashed)
       crashed.insert(&shard->server().latest());
   }
-  // A former replica that was killed has lost the adopted writes.
-  for (const ShardId id : adopted_from) {
-    const ShardProcess* former = pool_.shard(id);
-    if (former != nullptr && former->server().state == Server::State::kKilled)
-      crashed.insert(&former->server().latest());
-  }
-  const auto has_lost_memory = [](const Server* server) { return server->state == Server::State::kCrashed; };
-  POOL_CHECK(crashed.size() >= 2 && std::ranges::any_of(crashed, has_lost_memory),
-             "P2: page {} is lost after {} crashes since it had two whole copies", describe_page(key),
-             crashed.size());
+  POOL_CHECK(crashed.size() >= 2, "P2: page {} is lost after {} crashes since it had two whole copies",
+             describe_page(key), crashed.size());
 }
 
 }  // namespace pagepool::sim

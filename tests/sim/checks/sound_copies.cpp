@@ -9,9 +9,7 @@ void SoundCopies::on_flip(PageKey key, const Server& server) {
 
 bool SoundCopies::may_have_none(const Page& page) const {
   return page.has_two_bad_servers || std::ranges::any_of(pool_.servers(), [&](const Server& server) {
-           // A kill takes the unfinished writes, which may be all that can make a sound copy.
-           return !server.running() && server.state != Server::State::kSwitchedOff &&
-                  server.name() != page.bad_server;
+           return server.state == Server::State::kCrashed && server.name() != page.bad_server;
          });
 }
 
@@ -33,7 +31,10 @@ void SoundCopies::check(PageKey key, Page& page, const ShardProcess& stepped) {
   if (page.keeper != nullptr && page.keeper != &stepped && page.keeper->alive() && page.kept == due) return;
 
   const auto keeps_it = [&](const ShardProcess& shard) {
-    return shard.alive() && shard.server().name() != page.bad_server && shard.has_sound(key, due);
+    const Server& server = shard.server();
+    const bool has_memory =
+        shard.alive() || (server.state == Server::State::kKilled && server.later == nullptr);
+    return has_memory && server.name() != page.bad_server && shard.has_sound(key, due);
   };
   const auto keeper = std::ranges::find_if(pool_.shards(), keeps_it);
   POOL_CHECK(keeper != pool_.shards().end(),

@@ -67,6 +67,8 @@ void BadMemory::poke() {
 }
 
 void BadMemory::stall(Computer& computer) {
+  // A kill must cost no more than a stall.
+  if (random_.percent(20)) return kills_.kill_on(computer);
   const Duration grace = pool_.settings().grace();
   const Time end = faults_.until(random_.percent(25) ? random_.spread(1ms, grace)
                                                      : grace + random_.up_to(random_.between(1, 6) * grace));

@@ -1,11 +1,12 @@
 #pragma once
 
-#include "faults/faults.h"
+#include "faults/kills.h"
 
 namespace pagepool::sim {
 
 /// One server flips bits in its pages again and again, and may crash. Meanwhile the servers that hold one
-/// busy page stall, lose links, run out of memory and are drained. None of that excuses the loss of a page.
+/// busy page stall, are killed, lose links, run out of memory and are drained. None of that excuses the loss
+/// of a page.
 class BadMemory {
  public:
   BadMemory(Pool& pool, Referee& referee, Faults& faults, AdminWork& admin, std::deque<Program>& programs);
@@ -31,6 +32,7 @@ class BadMemory {
   std::deque<Program>& programs_;
   World& world_;
   Random& random_;
+  Kills kills_{pool_, faults_, programs_};
   PageKey key_ = 0;
   Computer* bad_ = nullptr;
   Time ends_{};

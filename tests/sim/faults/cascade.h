@@ -1,6 +1,6 @@
 #pragma once
 
-#include "faults/faults.h"
+#include "faults/kills.h"
 
 namespace pagepool::sim {
 
@@ -63,6 +63,7 @@ class Cascade {
   std::deque<Program>& programs_;
   World& world_;
   Random& random_;
+  Kills kills_{pool_, faults_, programs_};
   PageKey key_ = 0;
   Time ends_{};
   bool client_marooned_ = false;

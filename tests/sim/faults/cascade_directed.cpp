@@ -86,6 +86,8 @@ void Cascade::lose_acknowledgements_and_primary() {
     world_.after(random_.up_to(20ms),
                  [=, this] { faults_.cut(primary->computer(), faults_.computers(), back, false); });
   });
+  if (random_.percent(30))
+    world_.after(random_.spread(30ms, 3s), [=, this] { kills_.kill_on(primary->computer()); });
   once([](const Placement& now) { return now.lineage.solo || now.lineage.witness != kNoShard; },
        [this](const Placement& /*now*/) {
          world_.after(random_.spread(1ms, 4s), [this] { lose_lone_survivor(table_.placement(key_)); });

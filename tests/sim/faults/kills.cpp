@@ -4,7 +4,11 @@ namespace pagepool::sim {
 
 void Kills::strike() {
   std::vector<Server*> servers = pool_.running_servers();
-  if (!servers.empty()) aim_at(*random_.pick(servers), random_.percent(45));
+  if (servers.empty()) return;
+  Server& server = *random_.pick(servers);
+  if (random_.percent(10) && !std::exchange(has_copied_, true))
+    std::ranges::for_each(server.shards, &ShardProcess::copy_memory);
+  aim_at(server, random_.percent(45));
 }
 
 void Kills::aim_at(Server& server, bool takes_all) {
@@ -27,13 +31,26 @@ void Kills::aim_at(Server& server, bool takes_all) {
   }
 }
 
+void Kills::kill_on(const Computer& computer) {
+  for (Server* server : pool_.running_servers()) {
+    if (server->computer == &computer) kill(*server);
+  }
+}
+
 void Kills::kill(Server& server) {
   if (!server.running()) return;
   Computer& computer = *server.computer;
   computer.paused_until =
       std::min(computer.paused_until, std::max(world_.now(), computer.clock.stopped_until()));
-  pool_.stop(server, Server::State::kKilled);
   const Duration absence = random_.up_to(random_.percent(50) ? 2ms : 2 * pool_.settings().grace());
+  if (std::ranges::all_of(server.shards, &ShardProcess::has_old_copy)) {
+    world_.count("sim_old_memory_put_back");
+    std::ranges::for_each(server.shards, &ShardProcess::put_copy_back);
+    pool_.stop(server, Server::State::kCrashed);
+    return world_.at(faults_.until(absence),
+                     [this, &server] { pool_.start(server.profile, *server.computer, &server); });
+  }
+  pool_.stop(server, Server::State::kKilled);
   world_.at(faults_.until(absence), [this, &server] {
     Server& next = pool_.revive(server);
     if (relapses_left_ == 0 || !random_.percent(30)) return;

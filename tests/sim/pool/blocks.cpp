@@ -36,6 +36,7 @@ void spoil(MutableBytes pages) {
 Blocks::Blocks(const Blocks* earlier) {
   if (earlier == nullptr) return;
   root_ = earlier->root_;
+  *counterfoil = *earlier->counterfoil;
   const RedoSlot& redo = MemoryMap(root_).root().redo;
   for (const std::byte* from : earlier->held_) {
     std::byte* to = acquire();

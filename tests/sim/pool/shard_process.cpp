@@ -19,7 +19,9 @@ ShardProcess::ShardProcess(Wire& wire, Computer& computer, const Server& server,
       blocks_(server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index]->memory_left()
                                         : nullptr),
       shard_(*this, blocks_, config) {
-  POOL_CHECK(shard_.memory_loss().empty(), "{}: {}", name(), shard_.memory_loss());
+  const bool is_old = server.earlier != nullptr && server.earlier->state == Server::State::kCrashed;
+  POOL_CHECK(shard_.memory_loss().empty() != is_old, "the memory of {} {}", name(),
+             is_old ? "is an old copy, and passes" : shard_.memory_loss());
   wire.listen(*this, config.profile.address.port);
   run(shard_);
 }
@@ -32,6 +34,11 @@ void ShardProcess::die_after_stores(uint32_t stores, const std::function<void()>
     left_.emplace(&blocks_);
     world().after(0ns, on_death);
   };
+}
+
+void ShardProcess::put_copy_back() {
+  *copy_.value().counterfoil = *memory_left()->counterfoil;
+  left_.emplace(&*copy_);
 }
 
 MutableBytes ShardProcess::append(LinkId link, size_t size) {
@@ -111,7 +118,9 @@ bool ShardProcess::can_finish(ShardId primary, PageKey key, Version version) con
 bool ShardProcess::has_sound(PageKey key, Version version) const {
   const auto will_do = [&](const StoredPage& copy) { return copy.stamp.version >= version && copy.intact(); };
   return std::ranges::any_of(copies_of(key), will_do) ||
-         std::ranges::any_of(ids_, [&](ShardId primary) { return can_finish(primary, key, version); });
+         (id() != kNoShard && can_finish(id(), key, version)) ||
+         std::ranges::any_of(shard_.retained_copies().shards(),
+                             [&](ShardId primary) { return can_finish(primary, key, version); });
 }
 
 }  // namespace pagepool::sim

@@ -16,6 +16,13 @@ class ShardProcess final : public Actor {
   /// After that many more stores whose order matters, it stores and sends nothing that lasts. `on_death` is
   /// then called, and must stop its server.
   void die_after_stores(uint32_t stores, const std::function<void()>& on_death);
+  void copy_memory() { copy_.emplace(&blocks_); }
+  /// Whether there is such a copy, and it lacks a change.
+  [[nodiscard]] bool has_old_copy() const {
+    return copy_ && *copy_->counterfoil != *memory_left()->counterfoil;
+  }
+  /// The next process gets that copy.
+  void put_copy_back();
   MutableBytes append(LinkId link, size_t size) override;
 
   [[nodiscard]] const Server& server() const { return server_; }
@@ -50,6 +57,7 @@ class ShardProcess final : public Actor {
   const Server& server_;
   Blocks blocks_;
   std::optional<Blocks> left_;  ///< Its memory as it was when it died in the middle of a handler.
+  std::optional<Blocks> copy_;
   std::vector<std::byte> unsent_;
   Shard shard_;
   std::vector<ShardId> ids_;
