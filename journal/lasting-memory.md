@@ -19,7 +19,8 @@ The difference is that a kill stops a handler half way. [The manual](../docs/pro
 | | Store each range's former replica | Chosen. It is all that a retained copy ever read of them, so a live eviction now uses the same notes |
 | Discards | Clear the stamps at once | Dropping a region would stall for every page |
 | | Clear them lazily, and finish only before the range is used again | Chosen. Until then no note vouches for the range |
-| Unfinished writes | Store them | A third copy of each write. Not built: it matters only if the survivor's machine is then lost too |
+| Unfinished writes | Leave them out, to spare a third copy of each write | Built first. It [lost pages](bugs/kill-then-loss-of-the-survivor.md) |
+| | Keep the primary's own buffer in the file, with a note | Chosen. It needs no further copy |
 
 ## What it costs
 
@@ -73,16 +74,15 @@ that has reported under its id, so such an id has none, and dies.
 
 **A note for each run is few enough.** Moves of single pages leave a run for each. One seed in 12,000 then used up a shard's cells while it had no memory, which ends its process. Neighbours now share a note.
 
-**A file with the current id is current.** See [the bug](bugs/memory-copied-while-running.md).
+**A file with the current id is current.** See [the bug](bugs/memory-copied-while-running.md), and [what was left of it](bugs/live-copy-of-a-memory-file.md).
 
 ## Checks
 
-`kills.pml` has 2.3 million states, and fails without each of nine rules. It was written after the store and before any of it ran, and found nothing. It leaves out leases, which a unit test covers.
+`kills.pml` has 3.0 million states, and fails without each of eleven rules. It was written after the store and before any of it ran, and found nothing. It leaves out leases, which a unit test covers.
 The simulator kills a shard at a drawn store by copying its memory there and dropping all that it sends afterwards, so no handler needs unwinding. A unit test kills at every store of every kind of
 change, and then at every store of the recovery.
 
 ## Open
 
 - After every server is killed, each run needs a merge. With 24,000 runs on a few servers of an overloaded machine, that once took 100 s.
-- If a killed primary's writes were adopted, and the survivor's memory is then lost, the whole run is lost for the sake of a few pages. The lineage does not say which.
 - A process that is killed for lack of memory no longer frees any.

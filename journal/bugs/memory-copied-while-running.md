@@ -12,4 +12,4 @@
 
 **Fix.** The count is stored before it is reported, and the eviction commits it, so a later leader knows it too.
 
-**What is left.** The copy passes if the evicting leader heard no later heartbeat: the copy is from the server's last heartbeat or two, or the leader died together with the servers.
+**What was left,** and is [now fixed](live-copy-of-a-memory-file.md). The copy passed if the evicting leader heard no later heartbeat: the copy is from the server's last heartbeat or two, or the leader died together with the servers.
