@@ -244,6 +244,7 @@ struct Report {
   /// Partners that it has not heard for Settings::brief_silence(), whether or not it suspects them yet.
   std::vector<ShardId> missed;
   uint64_t heartbeats = 0;  ///< How many it has had under this id. Its memory has the count already.
+  Duration busy{};          ///< How much of `sampled` its thread has had work for. Level 4.
 };
 
 // The four requests below are answered only by the change that they cause, and are sent again on a new link.
