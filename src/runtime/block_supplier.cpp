@@ -43,6 +43,7 @@ class BlockSupplier::Source final : public BlockSource {
     for (std::byte* block = &arena[arena.size() - kBlockSize]; block != arena.data(); block -= kBlockSize)
       (file.is_touched(part_of(block)) ? inherited_ : vacant).push_back(block);
     held = inherited_.size();
+    awaits_expectation_ = held > 0;
     holed_.insert(inherited_.rbegin(), inherited_.rend());
   }
 
@@ -68,7 +69,7 @@ class BlockSupplier::Source final : public BlockSource {
       const std::lock_guard lock(supplier_.mutex_);
       --held;
       if (holed_.erase(block) == 0 && held + stock.size() < floor()) return stock.push_back(block);
-      released.push_back(block);
+      (awaits_expectation_ ? leftovers_ : released).push_back(block);
     }
     supplier_.work_.notify_one();
   }
@@ -84,6 +85,7 @@ class BlockSupplier::Source final : public BlockSource {
   void expect(size_t blocks) override {
     const std::lock_guard lock(supplier_.mutex_);
     announced = blocks;
+    awaits_expectation_ = false;
     // A shard that holds pages and takes no more has accesses to serve, and is only asked for a reserve.
     const bool hurries = held == 0 || wanted > kIdleStock;
     if (blocks <= (hurries ? urgent : expected)) return;
@@ -101,6 +103,7 @@ class BlockSupplier::Source final : public BlockSource {
 
   /// Null if the system has no memory. It gives up the lock meanwhile.
   [[nodiscard]] std::byte* prepare_block(std::unique_lock<std::mutex>& lock) {
+    if (!leftovers_.empty()) vacant.push_back(pop(leftovers_));
     if (vacant.empty() && !released.empty()) vacant.push_back(pop(released));
     if (vacant.empty()) {
       const MutableBytes arena = file.map_more(kArenaBlocks);
@@ -122,6 +125,7 @@ class BlockSupplier::Source final : public BlockSource {
     urgent = std::min(urgent, expected);
     wanted = std::min(kIdleStock + std::exchange(acquired, 0) / 4, kMostStock);
     while (stock.size() > goal()) released.push_back(pop(stock));
+    while (!awaits_expectation_ && leftovers_.size() > shortfall()) released.push_back(pop(leftovers_));
   }
 
   [[nodiscard]] size_t floor() const { return std::max(expected, supplier_.resident_blocks_); }
@@ -156,6 +160,9 @@ class BlockSupplier::Source final : public BlockSource {
   BlockSupplier& supplier_;
   MutableBytes root_;
   std::vector<std::byte*> inherited_;
+  /// Inherited blocks that hold nothing. They were the last process's reserve, and need no clearing.
+  std::vector<std::byte*> leftovers_;
+  bool awaits_expectation_ = false;    ///< It has yet to hear how many of those it needs.
   absl::btree_set<std::byte*> holed_;  ///< Those held of which some pages may have been discarded.
 };
 

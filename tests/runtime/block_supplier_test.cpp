@@ -107,6 +107,26 @@ TEST(BlockSupplier, TheNextOneFindsTheRootAndTheBlocksHoweverLittleItIsPromised)
   EXPECT_FALSE(is_marked(second.source(0).acquire()));
 }
 
+TEST(BlockSupplier, TheNextOneKeepsTheEmptyBlocksThatItExpectsToNeedAndClearsNoneAgain) {
+  std::vector<Descriptor> files = new_files(1);
+  std::vector<Descriptor> again;
+  again.emplace_back(dup(files[0].get()));
+  {
+    const BlockSupplier first(std::move(files), 0, 512);
+    for (int block = 0; block < 40; ++block) std::ignore = first.source(0).acquire();
+  }
+  const BlockSupplier second(std::move(again), 0, 512);
+  const std::vector<std::byte*> blocks = second.source(0).inherit();
+  for (std::byte* block : blocks) {
+    block[1] = std::byte{7};
+    second.source(0).release(block);
+  }
+  second.source(0).expect(20);
+  ASSERT_TRUE(eventually([&] { return std::ranges::count_if(blocks, resident_pages) <= 20; }));
+  // An idle shard's stock of two may have been made ready before.
+  EXPECT_GE(std::ranges::count(blocks, std::byte{7}, [](const std::byte* block) { return block[1]; }), 18);
+}
+
 TEST(BlockSupplier, AFullFileSystemGivesNoBlockThatCannotBeTouched) {
   const Descriptor tmpfs(fsopen("tmpfs", FSOPEN_CLOEXEC));
   if (!tmpfs) GTEST_SKIP() << "only root can make a tmpfs";
