@@ -175,6 +175,7 @@ Instant Membership::on_turn() {
   const bool copies = transfers_.is_active() || creditor_.is_active() || trial_.is_active();
   if (copies && context_.budget.claim_probe(context_.now)) partners_.probe();
   creditor_.on_turn();
+  intake_.on_turn();
   takeover_.on_turn();
   // Before the mover, so that a slice that has just thawed gets a turn before the next one freezes.
   primary_.on_turn();

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "protocol/setting_entries.h"
 #include "server/copying/comparison.h"
 #include "tests/server/shard_stage.h"
@@ -81,6 +83,31 @@ TEST_F(Return, ASuccessorKeepsOnlyThePagesWhoseWholeVersionsMatch) {
   tell(primary, Pages{2, Purpose::kFill, Epoch{3}, kSecond, kRun, {newer}}, filled(2));
   EXPECT_EQ(shard_.stats().pages_held, 4);
   EXPECT_FALSE(old().pages.find(kPage + 1));
+}
+
+TEST_F(Return, AChunkOfVersionsIsMatchedOverSeveralTurnsAndAnsweredOnce) {
+  constexpr Range kLong{kRun.first, kRun.first + 4096};
+  Versions chunk{1, Epoch{3}, kLong};
+  chunk.gaps.assign(kLong.size(), 0);
+  chunk.epoch_changes.assign(kLong.size(), 0);
+  chunk.epoch_changes.front() = 1;
+  chunk.counts.assign(kLong.size(), 1);
+  std::vector<uint32_t> lacking(kLong.size());
+  std::iota(lacking.begin(), lacking.end(), 0);
+  std::erase(lacking, kPage - kLong.first);
+  start_as_backup({kPage});
+  const LinkId primary = come_back();
+  tell_view(kSuccessor, {}, {{kLong, short_of(kSelf, kSecond, kSuccessor, 3)}});
+  deliver(shard_, primary, chunk, now_, {});
+  std::ignore = shard_.on_turn(now_);
+  EXPECT_TRUE(network_.take<PagesReceived>(primary).empty());
+  pass(1us);
+  EXPECT_EQ(network_.take_one<PagesReceived>(primary).lacking, lacking);
+
+  deliver(shard_, primary, chunk, now_, {});
+  std::ignore = shard_.on_turn(now_);
+  tell_view(kSuccessor, {}, {{kLong, short_of(kSelf, kSecond, kSuccessor, 4)}});
+  EXPECT_EQ(network_.take_one<PagesReceived>(primary).receipt, Receipt::kWrongEpoch);
 }
 
 // kSecond moves its backup here, and dies with an addition that only this shard has taken. This shard is made

@@ -3,6 +3,9 @@
 namespace pagepool {
 namespace {
 
+/// To match so many takes about kChunkWork.
+constexpr size_t kVersionsInSlice = 512;
+
 Bytes page_at(Bytes payload, size_t index) { return payload.subspan(index * kPageSize, kPageSize); }
 
 bool arrived_whole(const Pages& chunk, Bytes payload) {
@@ -41,22 +44,52 @@ void Intake::on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes paylo
 
 void Intake::on_versions(LinkId link, ShardId from, const Versions& chunk) {
   context_.network.mark_bulk(link);
-  const auto wanted = unpack_versions(chunk);
+  auto wanted = unpack_versions(chunk);
   if (!wanted) return callers_.close(link);
-  PagesReceived answer{chunk.transfer, chunk.range, pages_worth(chunk), Receipt::kWrongEpoch};
+  const PagesReceived answer{chunk.transfer, chunk.range, pages_worth(chunk), Receipt::kWrongEpoch};
+  matching_.push_back({link, from, chunk.epoch, std::move(*wanted), answer, chunk.range.first});
+  context_.counters.pages_received += answer.pages;
+  context_.turn_by(context_.now);
+}
+
+void Intake::on_turn() {
+  for (int64_t slices = context_.time.chunks_owed(busy_seen_); slices > 0 && !matching_.empty(); --slices) {
+    Matching& chunk = matching_.front();
+    if (callers_.has(chunk.link)) {
+      if (!match_slice(chunk)) continue;
+      context_.network.send(chunk.link, chunk.answer);
+    }
+    matching_.pop_front();
+  }
+  if (!matching_.empty()) context_.turn_by(context_.now);
+}
+
+bool Intake::match_slice(Matching& chunk) {
+  PagesReceived& answer = chunk.answer;
   const auto is_wanted = [&](const Placement& run) {
     const bool merges = run.primary == context_.self && run.condition == Condition::kMerging;
-    return run.epoch == chunk.epoch && (merges || (run.primary == from && run.incoming == context_.self));
+    return run.epoch == chunk.epoch &&
+           (merges || (run.primary == chunk.from && run.incoming == context_.self));
   };
-  if (context_.table.all_of(chunk.range, is_wanted) && may_reuse(chunk.range)) {
-    reuse(chunk.range, *wanted, false);
-    answer.receipt = Receipt::kStored;
-    answer.lacking = lacking_of(copies_.pages, chunk.range, *wanted);
-    if (answer.lacking.size() < wanted->size()) context_.network.note("pages_reused");
-    if (!answer.lacking.empty()) context_.network.note("pages_differ");
-    context_.counters.pages_received += answer.pages;
+  if (!context_.table.all_of(answer.range, is_wanted) || !may_reuse(answer.range)) return true;
+
+  std::span wanted(std::ranges::lower_bound(chunk.wanted, chunk.matched_to, {}, &PageVersion::key),
+                   chunk.wanted.end());
+  Range slice{chunk.matched_to, answer.range.end};
+  if (wanted.size() > kVersionsInSlice) {
+    slice.end = wanted[kVersionsInSlice].key;
+    wanted = wanted.first(kVersionsInSlice);
   }
-  context_.network.send(link, answer);
+  reuse(slice, wanted, false);
+  for (const uint32_t offset : lacking_of(copies_.pages, slice, wanted))
+    answer.lacking.push_back(static_cast<uint32_t>(slice.first - answer.range.first) + offset);
+  chunk.matched_to = slice.end;
+  if (slice.end < answer.range.end) return false;
+
+  answer.receipt = Receipt::kStored;
+  if (answer.lacking.size() < chunk.wanted.size()) context_.network.note("pages_reused");
+  if (!answer.lacking.empty()) context_.network.note("pages_differ");
+  return true;
 }
 
 bool Intake::is_expected(ShardId from, const Pages& chunk, const Placement& placement) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "server/copying/mender.h"
 #include "server/copying/repairer.h"
 #include "server/links/callers.h"
@@ -15,8 +17,21 @@ class Intake {
   void on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes payload);
   /// Takes what it can from this shard's retained copies, and tells the sender what it still lacks.
   void on_versions(LinkId link, ShardId from, const Versions& chunk);
+  void on_turn();
 
  private:
+  /// A chunk of versions. It is small on a link but takes long to match, so a turn does only a slice of one.
+  struct Matching {
+    LinkId link{};
+    ShardId from{};
+    Epoch epoch{};
+    std::vector<PageVersion> wanted;
+    PagesReceived answer;
+    PageKey matched_to = 0;
+  };
+
+  /// True once the answer is complete.
+  [[nodiscard]] bool match_slice(Matching& chunk);
   [[nodiscard]] bool is_expected(ShardId from, const Pages& chunk, const Placement& placement) const;
   [[nodiscard]] Receipt store(const Pages& chunk, Bytes payload);
   /// Whether this shard is listed in the lineage, which makes it keep what it gets.
@@ -28,6 +43,8 @@ class Intake {
   Callers& callers_;
   Mender& mender_;
   Repairer& repairer_;
+  std::deque<Matching> matching_;
+  Duration busy_seen_{};
 };
 
 }  // namespace pagepool

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kPauseBeforeResend = 2ms;
 constexpr uint32_t kMostPagesAsked = 32;
 constexpr size_t kMostUnmended = 16;
+/// Credit bounds only what is on a link, and versions then wait at the receiver to be matched.
+constexpr uint64_t kMostKeysUnmatched = 16384;
 /// The first may be the fault of one connection, or of a pause.
 constexpr uint32_t kStallsToBeUnreachable = 2;
 
@@ -159,10 +161,7 @@ void Transfers::on_turn() {
     if (is_over(transfer)) transfer->comparison_.reset();
   }
   std::erase_if(running_, is_over);
-  // An access waits behind one chunk at most, unless the shard is so busy that copies would get less than a
-  // third.
-  const Duration busy = context_.time.busy();
-  chunks_left_ = 1 + (busy - std::exchange(busy_seen_, busy)) / (2 * kChunkWork);
+  chunks_left_ = context_.time.chunks_owed(busy_seen_);
   checks_left_ = chunks_left_;
   for (const auto& transfer : running_) advance(*transfer);
   ask_for_credit();
@@ -310,6 +309,9 @@ void Transfers::ask_for_credit() {
 bool Transfers::wants_credit(Transfer& transfer) {
   if (transfer.at_ceiling_ || transfer.asked_to_ >= transfer.allowed_to_ || !transfer.credits_.empty() ||
       !context_.reached(transfer.resume_at_) || partners_.bulk_link(transfer.plan_.to) == kNoLink)
+    return false;
+  if (transfer.plan_.purpose == Purpose::kCompare &&
+      transfer.asked_to_ - transfer.acknowledged_to_ >= kMostKeysUnmatched)
     return false;
   const bool has_asked_enough =
       transfer.turned_down_

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
 
@@ -27,6 +28,11 @@ class TimeAccount {
 
   /// All spans so far.
   [[nodiscard]] Duration busy() const { return busy_; }
+  /// How many chunks a turn may work on, if busy() was `seen` at the last. An access waits behind one at
+  /// most, unless the shard is so busy that copies would get less than a third.
+  [[nodiscard]] int64_t chunks_owed(Duration& seen) const {
+    return 1 + (busy_ - std::exchange(seen, busy_)) / (2 * kChunkWork);
+  }
   /// How long a message that comes at a random moment has lately waited for the shard, on average.
   [[nodiscard]] Duration wait() const { return std::chrono::round<Duration>(wait_); }
   /// The pages a second that copies may send, and as many that they may store. It falls as the shard gets
