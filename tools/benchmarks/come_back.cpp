@@ -1,5 +1,5 @@
-// Times what a server's new process does before it can join: mapping its shards' memory, and rebuilding their
-// indexes. The pages were first written in a random order, which is the slowest case.
+// Times what a server's new process does for each page: rebuilding its shards' indexes before it can join,
+// and then comparing versions. The pages were first written in a random order, which is the slowest case.
 #include <fcntl.h>
 #include <fmt/core.h>
 
@@ -8,6 +8,7 @@
 #include <random>
 
 #include "runtime/block_supplier.h"
+#include "server/copying/comparison.h"
 #include "server/store/recovery.h"
 
 namespace pagepool {
@@ -25,28 +26,54 @@ void write_pages(FramePool& frames, uint64_t pages) {
   }
 }
 
-/// One start of a server. Returns how long it took until every shard had what the last start left.
-Duration start(const std::vector<Descriptor>& files, uint64_t pages, bool is_first) {
+struct Times {
+  Duration indexing{};
+  Duration packing{};  ///< The partners share this out.
+  Duration matching{};
+};
+
+/// Plays both ends of the comparison, after which the pages belong to the next id.
+void compare(FramePool& frames, RetainedCopies& retained, uint64_t pages, Times& times) {
+  const Placement run{.lineage = {.former = retained.shards().back()}};
+  const auto old = retained.lend(run.lineage.former, kEverything, kNoShard).value().copies.lock();
+  Copies own(frames, ShardId{raw(run.lineage.former) + 1});
+  own.notes.set_standing({});
+  const Instant began = clock_now();
+  std::vector<Versions> chunks;
+  for (Range rest{page_key(1, 0), page_key(1, pages)}; !rest.empty(); rest.first = chunks.back().range.end)
+    chunks.push_back(pack_versions(old->pages, prefix_to_compare(old->pages, rest, UINT32_MAX).range));
+  times.packing = clock_now() - began;
+  for (const Versions& chunk : chunks) {
+    const std::vector<PageVersion> wanted = unpack_versions(chunk).value();
+    retained.reuse(chunk.range, run, false, wanted, own);
+    POOL_CHECK(lacking_of(own.pages, chunk.range, wanted).empty(), "pages are missing");
+  }
+  times.matching = clock_now() - began - times.packing;
+}
+
+/// One start of a server. Returns each shard's times.
+std::vector<Times> start(const std::vector<Descriptor>& files, uint64_t pages, bool is_first) {
   const Instant began = clock_now();
   std::vector<Descriptor> own;
   for (const Descriptor& file : files) own.emplace_back(dup(file.get()));
   const BlockSupplier blocks(std::move(own), 0, pages / kBlockFrames + 1);
-  std::vector<Instant> ready(files.size());
+  std::vector<Times> times(files.size());
   std::vector<std::jthread> threads;
   for (size_t shard = 0; shard < files.size(); ++shard) {
     threads.emplace_back([&, shard] {
       FramePool frames(blocks.source(shard), pages);
       RetainedCopies retained;
       const Recovered found = recover_memory(frames, retained, {});
-      ready[shard] = clock_now();
+      times[shard].indexing = clock_now() - began;
       if (is_first) return write_pages(frames, pages);
       POOL_CHECK(frames.used() == pages, "{} pages are left: the memory {}", frames.used(), found.loss);
       for (uint64_t page = 0; page < pages; page += 101)
         POOL_CHECK(retained.find(page_key(1, page)).at(0).intact(), "page {} is damaged", page);
+      compare(frames, retained, pages, times[shard]);
     });
   }
   threads.clear();
-  return std::ranges::max(ready) - began;
+  return times;
 }
 
 int run(int argc, char** argv) {
@@ -63,9 +90,13 @@ int run(int argc, char** argv) {
   const uint64_t pages = (gibibytes << 30U) / kPageSize;
   start(files, pages, true);
   for (int round = 0; round < 3; ++round) {
-    const double taken = seconds(start(files, pages, false));
-    fmt::print("{} shards of {} GiB: {:.3f} s, or {:.1f} ns for each page of a shard\n", shards, gibibytes,
-               taken, taken * 1e9 / static_cast<double>(pages));
+    const std::vector<Times> times = start(files, pages, false);
+    const auto slowest = [&](Duration Times::*step) {
+      return seconds(std::ranges::max(times, {}, step).*step) * 1e9 / static_cast<double>(pages);
+    };
+    fmt::print(
+        "{} shards of {} GiB, in ns for each page of one: indexing {:.1f}, packing {:.1f}, matching {:.1f}\n",
+        shards, gibibytes, slowest(&Times::indexing), slowest(&Times::packing), slowest(&Times::matching));
   }
   return 0;
 }

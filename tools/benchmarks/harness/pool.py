@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from http.client import HTTPConnection
 from pathlib import Path
 from signal import SIGKILL
-from typing import Any
+from typing import Any, Optional
 
 from harness import load, machine, processes
 from harness.machine import PAGE_BYTES, SERVERS, Cores
@@ -80,15 +80,20 @@ class Pool:
         time.sleep(0.5)
         return sum(server["pages_sent"] for server in self.status()["servers"] if server["in_touch"])
 
+    def pages_of_directories(self, path: str, only: Optional[str] = None) -> list[str]:
+        """What each serves over HTTP, or just the one with that name."""
+        pages = []
+        for directory in tomllib.loads((self.folder / "pool.toml").read_text())["directory"]:
+            if only in (None, directory["name"]):
+                with closing(HTTPConnection(directory["http"])) as connection:
+                    connection.request("GET", path)
+                    pages.append(connection.getresponse().read().decode())
+        return pages
+
     def commits(self) -> int:
         """To etcd, by all directories."""
-        total = 0
-        for directory in tomllib.loads((self.folder / "pool.toml").read_text())["directory"]:
-            with closing(HTTPConnection(directory["http"])) as connection:
-                connection.request("GET", "/metrics")
-                metrics = connection.getresponse().read().decode()
-            total += int(re.findall(r"(?m)^pagepool_directory_commits_total (\d+)", metrics)[0])
-        return total
+        return sum(int(re.findall(r"(?m)^pagepool_directory_commits_total (\d+)", metrics)[0])
+                   for metrics in self.pages_of_directories("/metrics"))
 
     def replace(self, old: str, new: str, options: processes.Command = ()) -> None:
         self.call("replace", old, new, "--wait", *options)
