@@ -64,6 +64,12 @@ class PunctualServers : public Stalls {
     Stalls::SetUp();
     run_for(20s);
   }
+  /// By about 90 ms, in a stall that is too short for its partners to miss it.
+  void report_late(const std::string& name) {
+    stall(name, settings.heartbeat);
+    run_for(settings.heartbeat - 5ms);
+    stall(name, 95ms);
+  }
 };
 
 TEST_F(PunctualServers, OneThatStopsIsEvictedSoonerAndAwaited) {
@@ -97,6 +103,26 @@ TEST_F(PunctualServers, AStallThatItsPartnersNoticedIsRememberedForLonger) {
 TEST_F(PunctualServers, AShortStallIsSoonForgotten) {
   stall("s1", 90ms);
   run_for(20s);
+  EXPECT_LT(time_to_evict("s1"), kStall);
+}
+
+TEST_F(PunctualServers, AStallMustBeTwiceAsLongAsItsLastToPassForAStop) {
+  report_late("s1");
+  run_for(70s);
+  stall("s1", kStall);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(PunctualServers, OrAsThoseOfTheOthers) {
+  report_late("s0");
+  run_for(70s);
+  stall("s1", kStall);
+  EXPECT_EQ(evictions(), 0);
+}
+
+TEST_F(PunctualServers, UntilThoseAreForgotten) {
+  report_late("s0");
+  run_for(10min);
   EXPECT_LT(time_to_evict("s1"), kStall);
 }
 

@@ -6,9 +6,6 @@
 namespace pagepool::directory {
 namespace {
 
-/// A bad link is remembered for this long, and a silence for half of it at least.
-constexpr Duration kMemory = 60s;
-
 /// Links come back one by one after a fault, and later after a longer one, as TCP backs off.
 Instant settled_after(const Reports& reports, Duration fault) {
   return reports.watch.now() + std::clamp(fault, reports.settings.grace(), reports.watch.long_silence());
@@ -130,14 +127,6 @@ Cuts Reports::cuts(Duration least) const {
     }
   }
   return cuts;
-}
-
-void Slowness::add(Instant now, Duration silence) {
-  if (now >= turnover_) {
-    longest_before_ = std::exchange(longest_, {});
-    turnover_ = now + kMemory / 2;
-  }
-  longest_ = std::max(longest_, silence);
 }
 
 Minority::Minority(const Reports& reports)

@@ -52,19 +52,6 @@ struct Reports {
   [[nodiscard]] Cuts cuts(Duration least) const;
 };
 
-/// How slow the whole pool is: the longest silence lately that turned out to be no
-/// failure. On a busy machine or a noisy network, short ones give warning of longer ones.
-class Slowness {
- public:
-  void add(Instant now, Duration silence);
-  [[nodiscard]] Duration get() const { return std::max(longest_, longest_before_); }
-
- private:
-  Duration longest_{};
-  Duration longest_before_{};
-  Instant turnover_{};
-};
-
 /// What this leader has seen of one process.
 struct ServerHistory {
   /// The health rounds by which a server is judged.
@@ -130,6 +117,9 @@ class Stragglers {
 
 /// None of it is committed, so a new leader starts afresh.
 struct History {
+  /// Of bad links and of silences.
+  static constexpr Duration kMemory = 60s;
+
   /// Takes in the present moment. Afterwards every server of the table has an entry.
   void observe(const Reports& reports);
   /// How long servers usually stall in a health round, which also goes into the slowness. It is the longest
@@ -142,7 +132,7 @@ struct History {
 
   absl::btree_map<ServerId, ServerHistory> servers;
   absl::btree_map<ServerPair, Instant> bad_links;  ///< When one last suspected the other.
-  Slowness slowness;
+  Slowness slowness{kMemory};                      ///< Of the whole pool.
   Punctuality punctuality;
 
   std::optional<Minority> minority;

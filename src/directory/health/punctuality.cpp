@@ -24,6 +24,8 @@ void Punctuality::on_report(const Reports& reports, const ShardEntry& shard, con
   const Duration trial = std::exchange(record.is_missed, false) ? kOnTimeAfterFalseAlarm : kOnTimeFor;
   if (lateness > reports.settings.brief_silence() / kLatenessFraction)
     record.punctual_from = std::max(record.punctual_from, now + trial);
+  // A longer silence was an absence.
+  if (lateness < reports.settings.silence) record.lateness.add(now, lateness);
   for (const ShardId id : report.missed) {
     const ShardEntry* partner = reports.table.member(id);
     const auto other = partner != nullptr ? records_.find(partner->record.server) : records_.end();
@@ -48,18 +50,19 @@ bool Punctuality::is_missed_by_all(const Reports& reports, const ShardEntry& sha
   });
 }
 
-bool Punctuality::is_punctual(const Reports& reports, const ServerEntry& server) const {
+bool Punctuality::is_punctual(const Reports& reports, const ServerEntry& server, Duration late) const {
   const auto record = records_.find(server.record.id);
   return record != records_.end() && !reports.watch.is_busy(server) &&
-         record->second.reported >= record->second.punctual_from;
+         record->second.reported >= record->second.punctual_from && late > 2 * record->second.lateness.get();
 }
 
 bool Punctuality::has_stopped_alone(const Reports& reports, const ServerEntry& server) const {
   const Watch& watch = reports.watch;
   const Duration silence = watch.silence_of(server);
+  const Duration late = silence - reports.settings.heartbeat;
   const auto is_missed = [&](const ShardEntry* shard) { return is_missed_by_all(reports, *shard); };
   if (silence <= reports.settings.brief_silence() || server.partners.empty() ||
-      !is_punctual(reports, server) || !std::ranges::all_of(server.members, is_missed))
+      !is_punctual(reports, server, late) || !std::ranges::all_of(server.members, is_missed))
     return false;
   // It had stopped by the time that its next Report was due, so whoever has been heard since then has not.
   const Duration overdue = silence - reports.settings.heartbeat * 9 / 8;
@@ -69,7 +72,7 @@ bool Punctuality::has_stopped_alone(const Reports& reports, const ServerEntry& s
     if (&other == &server || other.members.empty()) continue;
     if (watch.silence_of(other) >= overdue) return false;
     ++running;
-    unpunctual += is_punctual(reports, other) ? 0 : 1;
+    unpunctual += is_punctual(reports, other, late) ? 0 : 1;
   }
   return unpunctual <= running / kUnpunctualFraction;
 }

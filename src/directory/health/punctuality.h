@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "directory/health/slowness.h"
 #include "directory/term/trigger.h"
 #include "directory/term/watch.h"
 
@@ -25,11 +26,13 @@ class Punctuality {
     Instant reported{};
     Instant punctual_from{};  ///< Unless it is late again.
     bool is_missed = false;   ///< By some partner, since its last Report.
+    Slowness lateness{10min};
     absl::flat_hash_map<uint32_t, std::vector<ShardId>>
         missed;  ///< By the index of the shard that misses them.
   };
 
-  [[nodiscard]] bool is_punctual(const Reports& reports, const ServerEntry& server) const;
+  /// Whether nothing in its past would explain a Report that is so `late`.
+  [[nodiscard]] bool is_punctual(const Reports& reports, const ServerEntry& server, Duration late) const;
   [[nodiscard]] bool is_missed_by_all(const Reports& reports, const ShardEntry& shard) const;
 
   absl::flat_hash_map<ServerId, Record> records_;
