@@ -42,6 +42,18 @@ TEST_F(Spreading, ARegionThatWouldFitWithAnEvictedServerIsUnavailable) {
   EXPECT_EQ(create("more", 1).status, Status::ok);
 }
 
+TEST_F(Spreading, SoIsOneThatNeedsTwoServersWhichACutKeepsApart) {
+  start(2);
+  create("r", 64);
+  shard("s0").cannot_hear = {"s1"};
+  run_until([&] { return evictions() > 0; });
+  shard("s0").cannot_hear = {};
+  run_for(1s);
+  ASSERT_TRUE(server("s0").is_complete() && server("s1").is_complete());
+  EXPECT_EQ(create("more", 1).status, Status::unavailable);
+  EXPECT_EQ(create("huge", 1U << 21U).status, Status::no_space);
+}
+
 TEST_F(Spreading, AServerThatJoinsTheLargerOfTwoZonesGetsItsShareOfThatZone) {
   start(4);
   for (const char* name : {"b0", "b1"}) add_server(name, {.zone = "b"});

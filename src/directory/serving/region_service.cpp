@@ -400,7 +400,13 @@ void RegionService::refuse(const Call& call, Status status, std::string message)
 }
 
 void RegionService::refuse_for_room(const Call& call, uint64_t pages, std::string message) {
-  if (!fits_once_servers_return(term_.table, chooser_.takers().size(), pages))
+  const std::vector<const ServerEntry*> takers = chooser_.takers();
+  const auto reaches_the_rest = [&](const ServerEntry* one) {
+    return std::ranges::none_of(takers, [&](const ServerEntry* other) {
+      return term_.watch.cut_link(one->record.id, other->record.id) == Watch::CutLink::kFresh;
+    });
+  };
+  if (!fits_once_servers_return(term_.table, std::ranges::count_if(takers, reaches_the_rest), pages))
     return refuse(call, Status::no_space, std::move(message));
   refuse(call, Status::unavailable, "the servers that have room for the region are out of reach: try again");
 }
