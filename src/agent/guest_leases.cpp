@@ -55,12 +55,17 @@ void GuestLeases::on_leaders_stamp(LeadersWord::Stamp stamp, Instant now) {
   if (std::exchange(leaders_term_, stamp.term) != stamp.term)
     clocks_.forget_if([](ShardId read) { return read == kLeadersClock; });
   if (stamp.time != Instant{}) clocks_.observe(kLeadersClock, stamp.time, now);
-  for (const ShardId shard : shards_.take_vouched_by_leader())
+  for (const ShardId shard : shards_.take_vouched())
     clocks_.borrow(shard, shards_.find(shard)->stamp, kLeadersClock, stamp.time);
 }
 
 void GuestLeases::on_renewed(ShardId shard, uint64_t asked, Instant stamp, Instant now) {
   clocks_.observe(shard, stamp, now);
+  for (const ShardId vouched : shards_.take_vouched()) {
+    // Borrowed readings lose the time since the welcome. After a long one, hurried renewals serve better.
+    if (const ShardLink& link = *shards_.find(vouched); now - link.stamp_read < length() / 4)
+      clocks_.borrow(vouched, link.stamp, shard, stamp);
+  }
   std::erase(answered_, shard);
   answered_.push_front(shard);
   if (answered_.size() > kMostVouchers) answered_.pop_back();

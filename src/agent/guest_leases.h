@@ -24,7 +24,8 @@ class GuestLeases {
   [[nodiscard]] bool on_renew(Guest& guest, Renew request, Instant now);
   /// A shard has welcomed the agent.
   void on_welcome(ShardId shard, const ClientWelcome& welcome, Instant now);
-  /// A shard has answered the agent's question number `asked`.
+  /// A shard has answered the agent's question number `asked`. Its clock stands in for those of the shards
+  /// that this vouches for, or guests would lose their leases if it went before they had renewed twice.
   void on_renewed(ShardId shard, uint64_t asked, Instant stamp, Instant now);
 
   /// The leader's clock stands in for those of new shards, once it has vouched for the machine's lease there.

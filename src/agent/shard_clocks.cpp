@@ -17,16 +17,18 @@ void ShardClocks::observe(ShardId shard, Instant there, Instant now) {
     const Duration passed = std::max(there - readings.back().there, now - readings.back().here);
     if (passed < settings_.host_lease / kReadingsInLease) return;
   }
-  if (readings.size() == kMostReadings) readings.erase(readings.begin());
+  while (readings.size() >= kMostReadings) readings.erase(readings.begin());
   readings.push_back({there, now, mark()});
 }
 
 void ShardClocks::borrow(ShardId shard, Instant there, ShardId lender, Instant lenders) {
   std::vector<Reading> readings = readings_[lender];
+  std::vector<Reading>& own = readings_[shard];
+  std::erase_if(readings, [&](const Reading& lent) { return !own.empty() && lent.order >= own[0].order; });
   // What is left of a lease on the one clock is then timed on the other.
   for (Reading& reading : readings)
     reading.there += there - lenders - settings_.drift_over(settings_.host_lease);
-  readings_[shard] = std::move(readings);
+  own.insert(own.begin(), readings.begin(), readings.end());
 }
 
 std::optional<Instant> ShardClocks::end_at(ShardId shard, const GuestLease& lease) const {

@@ -26,7 +26,8 @@ class ShardClocks {
 
   /// The shard's clock had reached `there` by `now`.
   void observe(ShardId shard, Instant there, Instant now);
-  /// Gives `shard` the readings of `lender`, whose clock showed `lenders` after its own had reached `there`.
+  /// Gives `shard` the earlier readings of `lender`, whose clock showed `lenders` after its own had reached
+  /// `there`.
   void borrow(ShardId shard, Instant there, ShardId lender, Instant lenders);
   /// Orders a stamp among the readings, which the time cannot do.
   [[nodiscard]] uint64_t mark() { return ++order_; }

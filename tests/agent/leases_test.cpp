@@ -26,7 +26,7 @@ TEST_F(GuestLease, TimeThatTheAgentsClockMissedStillCounts) {
   EXPECT_FALSE(renew(guest));
 }
 
-/// Every shard gives way to a new one, and the leader vouches for the machine's lease.
+/// Every shard gives way to a new one. The leader or an old shard vouches for the machine's lease.
 class GuestsAtNewShards : public AgentStory {
  protected:
   static constexpr ShardId kNew{9};
@@ -41,6 +41,12 @@ class GuestsAtNewShards : public AgentStory {
     tell(directory(),
          Enrolled{.client = ClientId{1}, .at = {.position = agent.stats().seen}, .stamp = leaders_clock()});
     tell(directory(), members);
+  }
+  void replace_shards_in_turn() {
+    tell(directory(), Members{false, {{kNew, address_of(kNew)}}});
+    tell(link(kNew), ClientWelcome{Standing::kNew, settings.host_lease, shard_clock() + 5h});
+    answer_renewals();
+    tell(directory(), Members{true, {{kNew, address_of(kNew)}}});
   }
   bool is_renewed(LinkId guest) {
     tell(guest, Renew{.lease_end = now + settings.host_lease});
@@ -69,6 +75,22 @@ TEST_F(GuestsAtNewShards, ButNotOneThatRanOutWhileTheMachinesClockStoodStill) {
   shards_ahead += 2s;
   replace_shards();
   ASSERT_EQ(network.noted("host_vouched_for_by_leader"), 1);
+  EXPECT_FALSE(is_renewed(guest));
+}
+
+TEST_F(GuestsAtNewShards, KeepThemIfTheOldOnesGoJustAfterVouching) {
+  const LinkId guest = join(7);
+  replace_shards_in_turn();
+  EXPECT_TRUE(is_renewed(guest));
+}
+
+TEST_F(GuestsAtNewShards, ButNotOneThatHadRunOutAtTheOldOnes) {
+  const LinkId guest = join(7);
+  shards_ahead += 3s;
+  pass(1s);
+  shards_ahead += 2s;
+  replace_shards_in_turn();
+  ASSERT_EQ(network.noted("host_link_vouched_for"), 1);
   EXPECT_FALSE(is_renewed(guest));
 }
 

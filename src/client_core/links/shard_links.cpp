@@ -242,18 +242,16 @@ void ShardLinks::count_renewal(ShardLink& link, Duration left, Instant now) {
 void ShardLinks::take_leaders_word(uint64_t order, Instant now) {
   if (!may_leader_vouch()) return;
   network_.note("host_vouched_for_by_leader");
-  vouched_by_leader_.clear();
-  for (const auto& [shard, link] : links_) {
-    if (link.state == State::kUnvouched && link.welcomed <= order) vouched_by_leader_.push_back(shard);
-  }
   vouch_for_those_before(order, now);
 }
 
 void ShardLinks::vouch_for_those_before(uint64_t order, Instant now) {
+  vouched_.clear();
   if (unvouched_ == 0) return;
   for (auto& [shard, waiting] : links_) {
     if (waiting.state != State::kUnvouched || waiting.welcomed > order) continue;
     network_.note("host_link_vouched_for");
+    vouched_.push_back(shard);
     make_ready(waiting, now);
   }
 }

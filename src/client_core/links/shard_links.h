@@ -140,10 +140,8 @@ class ShardLinks {
   }
   /// The leader's latest stamp is from after order() was `order`, and it still led then.
   void take_leaders_word(uint64_t order, Instant now);
-  /// The shards that it last vouched for, unless they have been taken.
-  [[nodiscard]] std::vector<ShardId> take_vouched_by_leader() {
-    return std::exchange(vouched_by_leader_, {});
-  }
+  /// The shards for which the leader or another shard last vouched, unless they have been taken.
+  [[nodiscard]] std::vector<ShardId> take_vouched() { return std::exchange(vouched_, {}); }
   /// Any question that is asked from now on has a higher Question::order.
   [[nodiscard]] uint64_t order() const { return order_; }
   /// Whether a shard has renewed the lease at a question that was asked after order() was `order`.
@@ -197,7 +195,7 @@ class ShardLinks {
   size_t unvouched_ = 0;
   std::vector<Voucher> vouchers_;  ///< From an agent. They outlive its links.
   LeadersWord leaders_word_;
-  std::vector<ShardId> vouched_by_leader_;
+  std::vector<ShardId> vouched_;
   bool vouchers_wanted_ = false;
   bool changed_ = false;
   bool knows_members_ = false;
