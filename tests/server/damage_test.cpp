@@ -486,6 +486,15 @@ class DamageUnderSmallWrites : public Damage {
     ASSERT_EQ(first.form, Form::kPatches);
     tell(partner(kThird), Replicated{first.id, kPage, first.epoch, true});
   }
+  /// Returns a link from the source, which has said that its version of kPage is the same.
+  LinkId come_back_to_a_merge() {
+    Placement merge = pair(kSuccessor, kNoShard, 2);
+    merge.condition = Condition::kMerging;
+    merge.lineage = {.former = kSelf, .survivor = kThird, .partial_backups = {kSecond, kSuccessor}};
+    const LinkId source = come_back({{kRun, merge}});
+    tell(source, Versions{1, Epoch{2}, kRun, {kPage - kRun.first}, {1}, {kStored.count}});
+    return source;
+  }
   void lose_backup() {
     flip_bit();
     promote({.id = kSecond, .evicted = true});
@@ -650,11 +659,7 @@ TEST_F(DamageUnderSmallWrites, WithNoMemoryToMakeThatVersionItDoesNotSayThatItLa
 }
 
 TEST_F(DamageUnderSmallWrites, ItStillDoesOnceItsMergeHasReplacedTheSoundPageWithADamagedOne) {
-  Placement merge = pair(kSuccessor, kNoShard, 2);
-  merge.condition = Condition::kMerging;
-  merge.lineage = {.former = kSelf, .survivor = kThird, .partial_backups = {kSecond, kSuccessor}};
-  const LinkId source = come_back({{kRun, merge}});
-  tell(source, Versions{1, Epoch{2}, kRun, {kPage - kRun.first}, {1}, {kStored.count}});
+  const LinkId source = come_back_to_a_merge();
   ASSERT_EQ(stored().stamp.version, kStored);
   const Version later{Epoch{1}, kStored.count + 1};
   tell(source, Pages{2, Purpose::kMerge, Epoch{2}, kSecond, kRun, {{kPage, later, 0, true}}}, filled(9));
@@ -669,11 +674,7 @@ TEST_F(DamageUnderSmallWrites, ItStillDoesOnceItsMergeHasReplacedTheSoundPageWit
 }
 
 TEST_F(DamageUnderSmallWrites, ItStillDoesOnceThePageHasPassedToItsSuccessor) {
-  Placement merge = pair(kSuccessor, kNoShard, 2);
-  merge.condition = Condition::kMerging;
-  merge.lineage = {.former = kSelf, .survivor = kThird, .partial_backups = {kSecond, kSuccessor}};
-  const LinkId source = come_back({{kRun, merge}});
-  tell(source, Versions{1, Epoch{2}, kRun, {kPage - kRun.first}, {1}, {kStored.count}});
+  const LinkId source = come_back_to_a_merge();
   ASSERT_EQ(stored().stamp.version, kStored);
 
   tell(source, Pull{.purpose = Purpose::kMend,

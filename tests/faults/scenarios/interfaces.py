@@ -8,12 +8,23 @@ from tests.faults.harness.client import Client
 from tests.faults.harness.injuries import injured
 from tests.faults.harness.network import address_of
 from tests.faults.harness.pool import Shape
+from tests.faults.harness.process import Process
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require, wait_for
 from tests.faults.interfaces.through_nbd import GATEWAYS, ThroughNbd, writes_in
 
 HOT_PAGES = range(0, 4096, 512)
 LEASE_SECONDS = 2
+
+
+def prepare_interfaces(trial: Trial) -> list[Process]:
+    """Makes the regions that `record_through` needs, and starts the block device's gateways."""
+    for region in ("counters", "disk"):
+        trial.pool.command("region", "create", region, "--size", "256KiB")
+    plugin = trial.site.build / "nbdkit-pagepool-plugin.so"
+    return [trial.pool.launch(name, name, "nbdkit", "-f", "-i", address_of(name), plugin, "region=disk",
+                              "other_machines=true")
+            for name in GATEWAYS]
 
 
 def record_through(trial: Trial, machine: str, interface: str) -> Client:
@@ -55,12 +66,7 @@ def other_interfaces(trial: Trial) -> None:
     """Faults strike the primaries of hot pages during drains, answers are lost, and clients sleep past their
     lease."""
     pool = trial.start(Shape(servers=6, settings={"host_lease": f"{LEASE_SECONDS}s", "move_slice_pages": 16}))
-    for region in ("counters", "disk"):
-        pool.command("region", "create", region, "--size", "256KiB")
-    plugin = trial.site.build / "nbdkit-pagepool-plugin.so"
-    gateways = [pool.launch(name, name, "nbdkit", "-f", "-i", address_of(name), plugin, "region=disk",
-                            "other_machines=true")
-                for name in GATEWAYS]
+    gateways = prepare_interfaces(trial)
     trial.load("h1", hot=HOT_PAGES)
     programs = [record_through(trial, "h2", "c"), record_through(trial, "h3", "python")]
     block_user = record_through(trial, "h4", "nbd")

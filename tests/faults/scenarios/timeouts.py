@@ -3,13 +3,12 @@
 import time
 
 from tests.faults.harness.client import Client
-from tests.faults.harness.network import address_of
 from tests.faults.harness.pool import Shape
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require, wait_for
 from tests.faults.interfaces.through_nbd import GATEWAYS
-from tests.faults.scenarios.interfaces import (HOT_PAGES, await_replacements, record_through,
-                                               require_errors_only_of_a_lapse)
+from tests.faults.scenarios.interfaces import (HOT_PAGES, await_replacements, prepare_interfaces,
+                                               record_through, require_errors_only_of_a_lapse)
 
 
 def require_fenced(client: Client, since: int) -> None:
@@ -26,12 +25,7 @@ def client_back_from_a_timeout(trial: Trial) -> None:
     """Programs in every interface sleep past their retirement, with writes that have landed unanswered.
     One is fenced meanwhile, and another after it has come back."""
     pool = trial.start(Shape(settings={"host_lease": "2s", "host_retirement": "2s"}))
-    for region in ("counters", "disk"):
-        pool.command("region", "create", region, "--size", "256KiB")
-    plugin = trial.site.build / "nbdkit-pagepool-plugin.so"
-    gateways = [pool.launch(name, name, "nbdkit", "-f", "-i", address_of(name), plugin, "region=disk",
-                            "other_machines=true")
-                for name in GATEWAYS]
+    gateways = prepare_interfaces(trial)
     returner, zombie = (trial.load("h1", "--hosts", 1, "--renew", hot=HOT_PAGES) for _ in range(2))
     returner_name, zombie_name = (f"h{trial.clients.index(client) + 1}.0" for client in (returner, zombie))
     programs = [record_through(trial, "h2", "c"), record_through(trial, "h3", "python")]
