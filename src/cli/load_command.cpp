@@ -87,6 +87,9 @@ std::string summarize(const nlohmann::json& report) {
     text += fmt::format("{:6}  p50 {:.0f} us, p99 {:.0f} us, p99.9 {:.0f} us, max {:.0f} us\n", kind,
                         figure("p50_us"), figure("p99_us"), figure("p999_us"), figure("max_us"));
   }
+  if (const auto dropped = report["dropped"].get<uint64_t>(); dropped > 0)
+    text +=
+        fmt::format("{} failures were never sent: their client had too many accesses unfinished\n", dropped);
   return text + fmt::format("{:.0f} accesses/s, {} failed, {} wrong", report["accesses_per_s"].get<double>(),
                             report["failed"].get<uint64_t>(), report["wrong"].get<uint64_t>());
 }

@@ -67,7 +67,7 @@ void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
         if (Membership* shard = membership_at(now)) shard->on_probe_request(probe);
       },
       [&](const Evicted& evicted) {
-        on_evicted(now);
+        on_evicted(evicted.errand, now);
         errand_ = evicted;
         if (errand_.errand != Errand::kNone) config_.on_errand();
       },
@@ -142,7 +142,7 @@ void Shard::on_view(const View& view, Instant now) {
   }
   const bool evicted = std::ranges::any_of(
       view.members, [&](const Member& member) { return member.id == view.self && member.evicted; });
-  if (evicted) return on_evicted(now);
+  if (evicted) return on_evicted(Errand::kNone, now);
 
   position_ = view.position;
   life_ = view.life;
@@ -173,13 +173,13 @@ void Shard::read_bulletin(Instant now) {
   network_.send_packs();
 }
 
-void Shard::on_evicted(Instant now) {
+void Shard::on_evicted(Errand errand, Instant now) {
   if (!membership_) return directory_.drop(now);
   directory_.rejoin(now);
   predecessor_ = membership_->context().self;
   network_.note("shard_learned_of_eviction");
-  network_.log(fmt::format("the shard with id {} was evicted; it keeps its copies for merges and joins again",
-                           raw(predecessor_)));
+  network_.log(fmt::format("the shard with id {} {}; it keeps its copies for merges and joins again",
+                           raw(predecessor_), errand == Errand::kNone ? "was evicted" : "leaves as planned"));
   membership_->retain_copies();
   membership_.reset();
 }

@@ -97,7 +97,7 @@ class Shard final : public Machine {
   [[nodiscard]] const LocalRuns& known_runs() const;
   void on_view(const View& view, Instant now);
   void read_bulletin(Instant now);
-  void on_evicted(Instant now);
+  void on_evicted(Errand errand, Instant now);
   void on_disowned(const Disowned& disowned, Instant now);
   [[nodiscard]] Membership* membership_at(Instant now);
 

@@ -457,5 +457,16 @@ TEST_F(Orders, EachDrainCountsOnlyItsOwnPages) {
   EXPECT_EQ(status_of("b")["drain"]["copies_sent"], 30);
 }
 
+using StoppedPool = Stage;
+
+TEST_F(StoppedPool, SaysThatItIsStoppedAndNotThatADrainLacksRoom) {
+  keeping = {.outlives_process = true, .disk = 1, .free_bytes = 4000, .needed_bytes = 1000};
+  start(4);
+  create("r", 1024);
+  run_for(1s);
+  ASSERT_EQ(admin({{"command", "stop"}})["ok"], true);
+  EXPECT_EQ(admin({{"command", "drain"}, {"server", "s0"}})["error"], "the pool is stopped");
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "tests/server/shard_stage.h"
 
 namespace pagepool {
@@ -92,6 +94,14 @@ TEST_F(FullSuccessor, CountsThePagesThatItsRetainedCopyPinsWhileARunNamesIt) {
   const auto& retained = shard_.context()->retained_copies;
   EXPECT_EQ(retained.find(kRun.end - 1).size(), 1);
   EXPECT_TRUE(retained.find(kRun.end).empty());
+}
+
+using PlannedAbsence = ShardStage;
+
+TEST_F(PlannedAbsence, IsNotLoggedAsAFailure) {
+  start(pair(kSelf, kSecond, 1));
+  tell(directory(), Evicted{.errand = Errand::kRestart});
+  EXPECT_THAT(network_.lines(), testing::Contains(testing::HasSubstr("leaves as planned")));
 }
 
 }  // namespace

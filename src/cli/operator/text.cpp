@@ -57,7 +57,6 @@ TextRow stop_lines(const json& stop) {
 }
 
 TextRow health_lines(const json& status) {
-  if (const json stop = status.value("stop", json()); !stop.is_null()) return stop_lines(stop);
   TextRow lines = sickness_lines(status.at("servers"));
   const uint64_t in_one_zone = count(status, "pages_in_one_zone");
   if (status.at("every_page_has_two_copies") && in_one_zone == 0 && lines.empty())
@@ -109,6 +108,11 @@ TextRow health_lines(const json& status) {
         format_size(missing)));
   }
   return lines;
+}
+
+std::string totals_of(const json& status) {
+  return fmt::format("Leader {}. Regions: {} ({}). Clients: {}.", printable(status.at("leader")),
+                     count(status, "regions"), format_pages(status.at("pages")), count(status, "hosts"));
 }
 
 std::string server_table(const json& servers) {
@@ -197,13 +201,14 @@ std::string format_rate(double rate) {
 }
 
 std::string describe_status(const json& status) {
+  // No server reports then, so the table would show each as down and empty.
+  if (const json stop = status.value("stop", json()); !stop.is_null())
+    return fmt::format("{}\n{}", fmt::join(stop_lines(stop), "\n"), totals_of(status));
   const json& p99 = status.at("p99");
   const bool recent = !p99.empty() && p99.back().at("age_s") < 5;
   TextRow closing = movement_lines(status);
   if (status.contains("bare_metal")) closing.push_back(describe_bare_metal(status.at("bare_metal")));
-  return fmt::format("{}\nLeader {}. Regions: {} ({}). Clients: {}.{}\n\n{}\n\n{}",
-                     fmt::join(health_lines(status), "\n"), printable(status.at("leader")),
-                     count(status, "regions"), format_pages(status.at("pages")), count(status, "hosts"),
+  return fmt::format("{}\n{}{}\n\n{}\n\n{}", fmt::join(health_lines(status), "\n"), totals_of(status),
                      recent ? fmt::format(" p99: {} us.", count(p99.back(), "p99_us")) : "",
                      server_table(status.at("servers")), fmt::join(closing, "\n"));
 }

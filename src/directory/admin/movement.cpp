@@ -4,6 +4,7 @@
 #include "directory/admin/admin.h"
 #include "directory/planning/drain_conditions.h"
 #include "directory/planning/zones.h"
+#include "directory/serving/pool_stop.h"
 
 namespace pagepool::directory {
 namespace {
@@ -131,6 +132,7 @@ void Admin::check_plan(const Plan& plan, bool afresh) const {
   }
   if (std::ranges::all_of(leaving, [](const ServerEntry* server) { return copies_left_on(*server) == 0; }))
     return;
+  if (is_stopped(term_.table)) throw Rejection("refused", "the pool is stopped");
   refuse_for(shortfall_without(term_, leaving), use_reserve,
              "the pool does not fit without " + names_of(leaving));
   if (!allow_same_zone) check_zones_without(leaving);

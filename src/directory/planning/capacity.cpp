@@ -20,8 +20,9 @@ uint64_t missing_copies(const std::vector<uint64_t>& rooms, uint64_t pages) {
 std::optional<Shortfall> weigh(std::vector<uint64_t> capacities, uint64_t pages, uint64_t to_fit) {
   to_fit = std::max(to_fit, missing_copies(capacities, pages));
   if (capacities.size() < 2) {
-    return shortfall_of(to_fit, fmt::format("on further servers: two copies need two, and {} would hold them",
-                                            capacities.size()));
+    return shortfall_of(
+        to_fit, fmt::format("on other servers, since two copies need two servers and {} would be in service",
+                            capacities.size()));
   }
   if (capacities.size() >= 3) {
     capacities.erase(std::ranges::max_element(capacities));
