@@ -26,7 +26,8 @@ class ParkedPool : public testing::Test {
 
   void stop_and_switch_off() const {
     ASSERT_THAT(pool.run({"stop"}).out, testing::HasSubstr("may be switched off"));
-    EXPECT_THAT(pool.run({"status"}).out, testing::StartsWith("STOPPED"));
+    EXPECT_THAT(pool.run({"status"}).out,
+                testing::AllOf(testing::StartsWith("STOPPED"), testing::Not(testing::HasSubstr("down"))));
     for (const char* server : kServers) pool.signal(server, SIGTERM);
     for (const char* server : kServers) ASSERT_TRUE(exits(pool, server) && !exists(pool.memory_of(server)));
   }
