@@ -153,8 +153,11 @@ std::clock_t time_to_follow_many_runs(uint64_t writes) {
   FramePool frames(blocks, 1);
   std::vector<UnfinishedWrite> unfinished;
   for (uint64_t id = 1; id <= writes; ++id) {
-    unfinished.push_back({.id = id, .record = {.key = kRuns + id, .conflict = true}});
-    EXPECT_TRUE(frames.drafts().add(kEvicted, unfinished.back(), {}));
+    UnfinishedWrite& write = unfinished.emplace_back();
+    write.id = id;
+    write.record.key = kRuns + id;
+    write.record.conflict = true;
+    EXPECT_TRUE(frames.drafts().add(kEvicted, write, {}));
   }
   RetainedCopies retained;
   retained.retain(kEvicted, Copies(frames), {}, std::move(unfinished));
