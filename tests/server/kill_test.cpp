@@ -1,6 +1,7 @@
 // A shard is killed, and a new one starts with its memory.
 #include <gmock/gmock.h>
 
+#include "server/copying/comparison.h"
 #include "tests/server/shard_stage.h"
 
 namespace pagepool {
@@ -206,6 +207,15 @@ TEST(KillInHandler, NoWriteThatWasSentIsLost) {
     ASSERT_EQ(stage.expect_version(4), 4) << "after " << stores;
   }
   EXPECT_GT(stores, 10);
+}
+
+TEST_F(Kill, AReturnTakesNoChunkForUnwrittenKeys) {
+  back_up_a_write();
+  const PageStore& pages = shard_.context()->copies.pages;
+  const Range gibibyte{kRun.first, kRun.first + (1U << 18U)};
+  const PageKey cut = Differences().prefix(pages, gibibyte, 1).range.end;
+  EXPECT_LT(cut, gibibyte.end);
+  EXPECT_EQ(Differences().prefix(pages, {cut, gibibyte.end}, 1).range.end, gibibyte.end);
 }
 
 TEST_F(Kill, CopiesThatThePoolHasBuriedAreFreed) {

@@ -92,8 +92,8 @@ PageKey Differences::add_damaged(const PageStore& store, Range compared, Epoch s
   return rest.first;
 }
 
-PageStore::Prefix Differences::prefix(Range range, uint32_t pages) const {
-  range.end = std::min(range.end, range.first + kMostKeysPerChunk);
+PageStore::Prefix Differences::prefix(const PageStore& store, Range range, uint32_t pages) const {
+  if (const auto page = store.first_in(range)) range.end = std::min(range.end, page->key + kMostKeysPerChunk);
   const auto first = std::ranges::lower_bound(keys_, range.first);
   const auto within = std::lower_bound(first, keys_.end(), range.end) - first;
   if (within <= pages) return {range, static_cast<uint32_t>(within)};

@@ -35,7 +35,7 @@ class Differences {
   [[nodiscard]] PageKey add_damaged(const PageStore& store, Range compared, Epoch since);
 
   /// As PageStore::prefix(), but it may end sooner, which bounds the write records in one chunk.
-  [[nodiscard]] PageStore::Prefix prefix(Range range, uint32_t pages) const;
+  [[nodiscard]] PageStore::Prefix prefix(const PageStore& store, Range range, uint32_t pages) const;
   [[nodiscard]] std::optional<StoredPage> first_in(const PageStore& store, Range range) const;
 
  private:

@@ -35,7 +35,7 @@ struct TransferPlan {
   /// The longest start of `part` that credit for `pages` pays for.
   [[nodiscard]] PageStore::Prefix prefix(const PageStore& store, Range part, uint32_t pages) const {
     if (purpose == Purpose::kCompare) return prefix_to_compare(store, part, pages);
-    return differences ? differences->prefix(part, pages) : store.prefix(part, pages);
+    return differences ? differences->prefix(store, part, pages) : store.prefix(part, pages);
   }
   [[nodiscard]] std::optional<StoredPage> first_in(const PageStore& store, Range part) const {
     return differences ? differences->first_in(store, part) : store.first_in(part);
