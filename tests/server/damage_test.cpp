@@ -50,12 +50,7 @@ class Damage : public ShardStage {
 
   /// The shard is evicted and rejoins as kSuccessor. Returns a link from kSecond.
   LinkId come_back(std::vector<pagepool::Run> runs) {
-    tell(directory(), Evicted{});
-    pass(1s);
-    View view{.complete = true, .self = kSuccessor, .position = {1, 1}, .newest = kSuccessor};
-    view.members = {{kSelf, address_of(kSelf), true, kSuccessor},
-                    {kSecond, address_of(kSecond)},
-                    {kSuccessor, address_of(kSelf)}};
+    View view = evict_for(kSuccessor);
     view.runs = std::move(runs);
     tell(directory(), view);
     const LinkId survivor = connect(Role::kServer);

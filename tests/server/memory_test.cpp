@@ -71,12 +71,7 @@ TEST_F(FullSuccessor, CountsThePagesThatItsRetainedCopyPinsWhileARunNamesIt) {
     tell(primary, Replicate{id, id, Epoch{1}, {Epoch{1}, 1}, page_checksum(key, filled(1)), {key}},
          filled(1));
   }
-  tell(directory(), Evicted{});
-  pass(1s);
-  View view{.complete = true, .self = kSuccessor, .position = {1, 1}, .newest = kSuccessor};
-  view.members = {{kSelf, address_of(kSelf), true, kSuccessor},
-                  {kSecond, address_of(kSecond)},
-                  {kSuccessor, address_of(kSelf)}};
+  View view = evict_for(kSuccessor);
   Placement short_of_it = pair(kSecond, kNoShard, 2);
   short_of_it.lineage = {.former = kSelf, .survivor = kSecond};
   view.runs = {{kLarge, short_of_it}};

@@ -5,17 +5,6 @@ namespace {
 
 class Repairs : public ShardStage {
  protected:
-  /// As kSecond, the primary at epoch 1, finishes a write to each page.
-  void replicate(const std::vector<PageKey>& keys) {
-    const LinkId primary = connect_peer(kSecond);
-    for (uint64_t id = 1; const PageKey key : keys) {
-      const WriteRecord record{key, ClientId{1}, id, 1};
-      tell(primary, Replicate{id++, 1, Epoch{1}, {Epoch{1}, 1}, page_checksum(key, filled(1)), record},
-           filled(1));
-    }
-    tell(primary, Ping{1, now_, 100ms, keys.size() + 1});
-  }
-
   static Placement kept_by(ShardId survivor, ShardId incoming, std::vector<ShardId> partial_backups,
                            uint64_t epoch) {
     Placement placement = pair(survivor, kNoShard, epoch);
@@ -48,7 +37,7 @@ TEST_F(Repairs, AFullPartialBackupIsReportedAndTriedAgain) {
 
 TEST_F(Repairs, APartnerThatAnswersHeartbeatsAndLosesPagesIsReported) {
   start(pair(kSecond, kSelf, 1));
-  replicate({kPage});
+  back_up_writes({kPage});
   change(kRun, kept_by(kSelf, kThird, {kThird}, 2), kSecond);
   pass(kStageSettings.heartbeat);
   const auto is_reported_within = [&](Duration span, bool gives_credit) {
@@ -75,7 +64,7 @@ TEST_F(Repairs, APartnerThatAnswersHeartbeatsAndLosesPagesIsReported) {
 
 TEST_F(Repairs, WhatAFullPartialBackupHasTakenIsReportedAsWhole) {
   start(pair(kSecond, kSelf, 1));
-  replicate({kPage, kPage + 1});
+  back_up_writes({kPage, kPage + 1});
   change(kRun, kept_by(kSelf, kThird, {kThird}, 2), kSecond);
   pass(100ms);
   const uint64_t transfer = network_.take<Ask>(bulk(kThird)).at(0).message.transfer;
@@ -134,7 +123,7 @@ TEST_F(Repairs, AMergeGoesAheadOfFillsWhosePagesAreInService) {
 
 TEST_F(Repairs, AReplacedPartialBackupKeepsItsWritesForAMergeAndOutwaitsItsGrant) {
   start(kept_by(kSecond, kSelf, {kSelf}, 1));
-  replicate({kPage});
+  back_up_writes({kPage});
   change(kRun, kept_by(kSecond, kThird, {kSelf, kThird}, 2));
   const LinkId merger = connect_peer(kThird);
   const Pull pull{Purpose::kMerge, Epoch{3}, kSelf, kRun, ShardId{9}};
@@ -158,7 +147,7 @@ TEST_F(Repairs, AReplacedPartialBackupKeepsItsWritesForAMergeAndOutwaitsItsGrant
 
 TEST_F(Repairs, APartialBackupThatIsAppointedAgainKeepsItsWritesButOnlyWithinOneLineage) {
   start(kept_by(kSecond, kSelf, {kSelf}, 1));
-  replicate({kPage});
+  back_up_writes({kPage});
   change(kRun, kept_by(kSecond, kThird, {kSelf, kThird}, 2));
   change(kRun, kept_by(kSecond, kSelf, {kSelf, kThird}, 3));
   EXPECT_EQ(shard_.stats().pages_held, 1);

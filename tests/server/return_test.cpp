@@ -18,16 +18,9 @@ class Return : public ShardStage {
     return placement;
   }
 
-  /// As kSecond, the primary at epoch 1, finishes the first write to each page.
   void start_as_backup(const std::vector<PageKey>& keys) {
     start(pair(kSecond, kSelf, 1));
-    const LinkId primary = connect_peer(kSecond);
-    for (uint64_t id = 1; const PageKey key : keys) {
-      const WriteRecord record{key, ClientId{1}, id, 1};
-      tell(primary, Replicate{id++, 1, Epoch{1}, {Epoch{1}, 1}, page_checksum(key, filled(1)), record},
-           filled(1));
-    }
-    tell(primary, Ping{1, now_, 100ms, keys.size() + 1});
+    back_up_writes(keys);
   }
 
   void tell_view(ShardId self, std::vector<Member> members, std::vector<pagepool::Run> runs,

@@ -108,6 +108,28 @@ class ShardStage : public testing::Test {
     tell(client, message, filled(byte));
   }
 
+  /// As kSecond, the primary at epoch 1, finishes a write to each page.
+  void back_up_writes(const std::vector<PageKey>& keys) {
+    const LinkId primary = connect_peer(kSecond);
+    for (uint64_t id = 1; const PageKey key : keys) {
+      const WriteRecord record{key, ClientId{1}, id, 1};
+      tell(primary, Replicate{id++, 1, Epoch{1}, {Epoch{1}, 1}, page_checksum(key, filled(1)), record},
+           filled(1));
+    }
+    tell(primary, Ping{1, now_, 100ms, keys.size() + 1});
+  }
+
+  /// Evicts the shard. Returns a view, unsent and with no runs, that admits it again as `successor`.
+  View evict_for(ShardId successor) {
+    tell(directory(), Evicted{});
+    pass(1s);
+    View view{.complete = true, .self = successor, .position = {1, 1}, .newest = successor};
+    view.members = {{kSelf, address_of(kSelf), true, successor},
+                    {kSecond, address_of(kSecond)},
+                    {successor, address_of(kSelf)}};
+    return view;
+  }
+
   void confirm_writes(ShardId backup) {
     for (const auto& [write, page] : network_.take<Replicate>(partner(backup))) {
       tell(partner(backup), Replicated{write.id, write.record.key, write.epoch});
