@@ -29,12 +29,12 @@ The check compared a scan and a look-up of all 1,497,970 keys with a `collection
 
 | Trip | Change |
 |---|---|
-| **The steps to discard a pool hung.** They said to kill a server and then stop it. With 3 s between the two, systemd had started it again, and the last two waited for drains that could not fit | The stop now comes before the kill. The units are disabled too, or a reboot would start them |
+| **The steps to discard a pool hung.** They said to kill a server and then stop it. With 3 s between the two, systemd had started it again, and the last two waited for drains that could not fit | The stop now comes before the kill. The units are disabled too, or a reboot would start them. The new steps worked with pauses of up to 6 s between them |
 | `import pagepool` failed after the deployment, and no page said that the `.deb` lacks it | Both guides say so |
 | "A program needs no retry loop", but a table's tasks died a minute into a stop | The guide names the timeout and the remedy |
 | Nothing said how a table's checkpoint goes with its writers' positions, its readers or its seal | A section in its guide |
 | `status` of a stopped pool showed every server as `down` with 0 B written, just before the power is cut | It leaves out the table |
-| A drain in a stopped pool was told that it "does not fit", as "0 would hold them" | It is told that the pool is stopped, and the other message is reworded |
+| A drain in a stopped pool was told that it "does not fit", as "0 would hold them", and a new region to "try again" | Both are told that the pool is stopped |
 | A planned restart logged "was evicted" | It logs "leaves as planned" |
 | `bench --patience 60s` reported those 3,266 failures with no cause. They match the arrivals past a client's 1,024 unfinished accesses | It says how many were never sent |
 | `status` listed "merges", a word that the glossary lacked | Added |

@@ -459,13 +459,16 @@ TEST_F(Orders, EachDrainCountsOnlyItsOwnPages) {
 
 using StoppedPool = Stage;
 
-TEST_F(StoppedPool, SaysThatItIsStoppedAndNotThatADrainLacksRoom) {
+TEST_F(StoppedPool, SaysThatItIsStoppedAndNotThatItLacksRoom) {
   keeping = {.outlives_process = true, .disk = 1, .free_bytes = 4000, .needed_bytes = 1000};
   start(4);
   create("r", 1024);
   run_for(1s);
   ASSERT_EQ(admin({{"command", "stop"}})["ok"], true);
   EXPECT_EQ(admin({{"command", "drain"}, {"server", "s0"}})["error"], "the pool is stopped");
+  const RegionReply refusal = create("more", 1);
+  EXPECT_EQ(refusal.status, Status::unavailable);
+  EXPECT_EQ(refusal.message, "the pool is stopped");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "directory/planning/capacity.h"
+#include "directory/serving/pool_stop.h"
 #include "protocol/names.h"
 #include "protocol/packed_layout.h"
 
@@ -408,7 +409,9 @@ void RegionService::refuse_for_room(const Call& call, uint64_t pages, std::strin
   };
   if (!fits_once_servers_return(term_.table, std::ranges::count_if(takers, reaches_the_rest), pages))
     return refuse(call, Status::no_space, std::move(message));
-  refuse(call, Status::unavailable, "the servers that have room for the region are out of reach: try again");
+  refuse(call, Status::unavailable,
+         is_stopped(term_.table) ? "the pool is stopped"
+                                 : "the servers that have room for the region are out of reach: try again");
 }
 
 bool RegionService::send_layouts() {
