@@ -48,6 +48,8 @@ void Loop::wait(Duration timeout, Events& events) const {
 
 void Loop::dispatch(Events& events, LongRound long_round) {
   const Instant began = clock_now();
+  // Behind thousands of ready links the bell would wait for many rounds, and a leader for etcd's answer.
+  if (events.count >= events.ready.size() - 1) run_posted(*parts_);
   for (size_t turn = 1; events.are_left(); ++turn) {
     if (long_round == LongRound::kBreaksOff && turn > 1 && clock_now() - began > kBreakOffAfter) break;
     if (turn % kEventsBetweenLooks == 0 && clock_now() - began > kLongRound) parts_->links.flush();

@@ -29,6 +29,16 @@ TEST_F(Turns, OnlyAMachineThatIsNewTouchedOrDueGetsOne) {
   for (const Listener& other : others) EXPECT_EQ(other.turns.size(), 1);
 }
 
+TEST_F(Turns, PostedWorkDoesNotWaitBehindAFullRoundOfLinks) {
+  Loop::Events stale;
+  stale.ready.fill({EPOLLIN, {.u64 = 12345}});
+  stale.count = stale.ready.size();
+  bool has_run = false;
+  loop.post([&] { has_run = true; });
+  loop.dispatch(stale);
+  EXPECT_TRUE(has_run);
+}
+
 TEST_F(Turns, OnlyAClientSendsALongRunOfPagesBeforeItsTurnEnds) {
   constexpr size_t kPages = 200;
   for (const Role role : {Role::kClient, Role::kServer}) {

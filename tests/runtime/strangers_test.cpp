@@ -1,6 +1,7 @@
 #include "runtime/links/strangers.h"
 
 #include <list>
+#include <thread>
 
 #include "tests/runtime/raw_peer.h"
 
@@ -39,6 +40,17 @@ TEST_F(CrowdedPort, StrangersDisplaceEachOtherAndNoPeerWithAKey) {
   early.send(early.frame(1, 0));
   EXPECT_TRUE(run_until([&] { return !server.heard.empty(); }));
   EXPECT_THAT(server.closed, testing::IsEmpty());
+}
+
+TEST_F(LoopFixture, ACrowdThatHasWaitedOutALongRoundIsLetInFaster) {
+  constexpr size_t kCrowd = 48;
+  std::list<RawPeer> crowd;
+  for (size_t i = 0; i < kCrowd; ++i) crowd.emplace_back(*this);
+  for (int round = 0; round < 2; ++round) {
+    std::this_thread::sleep_for(50ms);
+    step(60s);
+  }
+  EXPECT_GT(server.endpoint.open_links(), kCrowd / 2);
 }
 
 TEST_F(LoopFixture, AConnectionThatHasGoneLeavesNothingToWaitFor) {

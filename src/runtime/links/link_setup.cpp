@@ -20,6 +20,8 @@ constexpr size_t kMaxTrustedFrameSize = size_t{256} << 20U;
 constexpr size_t kMaxClientFrameSize = size_t{1} << 20U;
 /// A crowd of new clients is let in a few at a time, between the accesses of the others.
 constexpr int kAcceptsPerEvent = 8;
+/// After a long round more are, or each would have given up by the time that it was accepted.
+constexpr Duration kWaitForEachMore = 250us;
 constexpr size_t kMostStrangersInReserve = 32;
 constexpr Duration kAcceptPause = 50ms;
 constexpr Duration kResolverPoll = 1ms;
@@ -82,7 +84,12 @@ void LinkTable::close_first_at_death(Link& link) const {
 
 void LinkTable::accept_from(Link& listener) {
   Endpoint& owner = *listener.owner;
-  for (int count = 0; count < kAcceptsPerEvent; ++count) {
+  const Instant now = clock_now();
+  const Duration waited = now - std::min(std::exchange(crowd_waits_since_, kNever), now);
+  const size_t most = kAcceptsPerEvent +
+                      std::min<size_t>(waited / kWaitForEachMore,
+                                       (most_strangers_ - std::min(most_strangers_, strangers_.size())) / 4);
+  for (size_t count = 0; count < most; ++count) {
     Descriptor socket(accept4(listener.socket.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
       if (!is_shortage(errno)) return;
@@ -100,6 +107,7 @@ void LinkTable::accept_from(Link& listener) {
       await_proof(owner, std::move(socket), listener.local);
     }
   }
+  crowd_waits_since_ = clock_now();
 }
 
 void LinkTable::take_local(Endpoint& owner, Descriptor socket, size_t takers) {

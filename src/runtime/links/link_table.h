@@ -167,6 +167,7 @@ class LinkTable {
   std::multimap<Instant, Reminder> reminders_;
   Strangers strangers_;
   size_t most_strangers_ = 0;
+  Instant crowd_waits_since_ = kNever;  ///< When connections were last left unaccepted.
   Resolver resolver_;
   Instant quiet_until_{};
 };
