@@ -152,7 +152,7 @@ bool Leader::disowns(LinkId link, Bookmark seen) {
 }
 
 void Leader::on_join(LinkId link, const Join& join) {
-  if (term_.table.extends(join.position)) return shards_.on_join(link, join);
+  if (term_.table.extends(join.position)) return turnstile_.on_join(link, join);
   // A server left over from another life must not stop a pool that has servers of its own. Until it has one,
   // etcd may have been wiped by mistake, and an empty pool that looks healthy would hide that.
   if (is_shut_out(term_.table, join) && disowns(link, {join.life, join.position})) return;

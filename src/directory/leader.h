@@ -54,7 +54,7 @@ class Leader {
   ShardService shards_;
   CachePermits caches_;
   ClientService clients_;
-  Turnstile turnstile_{term_, clients_};
+  Turnstile turnstile_{term_, clients_, shards_};
   RegionTimes times_;
   RegionService regions_;
   LayoutFeed feed_{term_};

@@ -44,5 +44,19 @@ TEST_F(JobAtOnce, HoldsUpNoDirectClientAndEnrolsNoGuestThatHasGone) {
   EXPECT_EQ(others(), before + 1);
 }
 
+using ServersAtOnce = Stage;
+
+TEST_F(ServersAtOnce, AreAdmittedInAFewBatches) {
+  start(8, {.shards = 64});
+  std::set<size_t> sizes;
+  for (int count = 0; count < 40; ++count) {
+    add_server("new" + std::to_string(count));
+    step();
+    sizes.insert(table().shards().size());
+  }
+  EXPECT_LE(sizes.size(), 8);
+  run_until([&] { return table().shards().size() == 512 + 40; }, 50ms);
+}
+
 }  // namespace
 }  // namespace pagepool

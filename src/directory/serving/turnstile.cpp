@@ -1,6 +1,32 @@
 #include "directory/serving/turnstile.h"
 
 namespace pagepool::directory {
+namespace {
+
+constexpr size_t kMostShardsWithoutBatches = 256;
+/// Several times what it takes to send one a View.
+constexpr Duration kPauseForEachShard = 60us;
+
+}  // namespace
+
+void Turnstile::on_join(LinkId link, const Join& join) {
+  if (join.shard != kNoShard || term_.table.shards().size() <= kMostShardsWithoutBatches)
+    return shards_.on_join(link, join);
+  new_shards_.try_emplace(link, join);
+}
+
+void Turnstile::admit_shards() {
+  if (new_shards_.empty() || term_.now() < next_batch_) return;
+  for (const auto& [link, join] : std::exchange(new_shards_, {})) {
+    const Peer* peer = term_.outbox.peer(link);
+    if (peer == nullptr || peer->shard != kNoShard) continue;
+    term_.prove_leadership();
+    shards_.on_join(link, join);
+  }
+  // A shard that has had no answer for `takeover` tries the standbys.
+  next_batch_ = term_.now() +
+                std::min(std::ssize(term_.table.shards()) * kPauseForEachShard, term_.settings.takeover / 4);
+}
 
 bool Turnstile::must_wait(LinkId link) const {
   return term_.outbox.peer(link)->carrier != kNoLink &&
@@ -19,6 +45,7 @@ void Turnstile::on_leave(LinkId link, ClientId client) {
 }
 
 void Turnstile::run() {
+  admit_shards();
   for (; !leaving_.empty() && term_.views.has_room_for_clients(); leaving_.pop_front())
     clients_.on_leave(leaving_.front());
   for (; !joining_.empty() && term_.views.has_room_for_clients(); joining_.pop_front()) {

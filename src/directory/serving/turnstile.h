@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "directory/serving/client_service.h"
+#include "directory/serving/shard_service.h"
 
 namespace pagepool::directory {
 
@@ -10,19 +12,27 @@ namespace pagepool::directory {
 /// once, and the news of them would otherwise keep the leader from etcd until it lost the lead.
 ///
 /// Other clients are few, and never wait: they would try the standbys, which would then challenge the leader.
+///
+/// Every shard hears of each new one too, so a large pool admits those in batches.
 class Turnstile {
  public:
-  Turnstile(Term& term, ClientService& clients) : term_(term), clients_(clients) {}
+  Turnstile(Term& term, ClientService& clients, ShardService& shards)
+      : term_(term), clients_(clients), shards_(shards) {}
 
+  void on_join(LinkId link, const Join& join);
   void on_enrol(LinkId link, const Enrol& enrol);
   void on_leave(LinkId link, ClientId client);
   void run();
 
  private:
   [[nodiscard]] bool must_wait(LinkId link) const;
+  void admit_shards();
 
   Term& term_;
   ClientService& clients_;
+  ShardService& shards_;
+  std::map<LinkId, Join> new_shards_;
+  Instant next_batch_ = Instant::min();
   std::deque<std::pair<LinkId, Enrol>> joining_;
   std::deque<ClientId> leaving_;
 };

@@ -19,8 +19,8 @@ constexpr size_t kMostToldAtOnce = 64;
 constexpr int kHeartbeatsOfNews = 8;
 /// The pace of enrolments. Even if every shard is sent each, they take little over half of 1 Gbit/s.
 constexpr Duration kEnrolmentForEachShard = 200ns;
-/// So that 25,600 processes join within their default timeout, however large the pool.
-constexpr Duration kLongestEnrolment = 300us;
+/// So that 25,600 processes join within 4 s, however large the pool.
+constexpr Duration kLongestEnrolment = 140us;
 constexpr Duration kLongestClientBurst = 50ms;
 
 std::vector<PageKey> region_ends_of(const Table& table) {
