@@ -205,6 +205,7 @@ struct SiblingLine {
   uint64_t pages_held = 0;
   uint64_t accesses = 0;
   uint64_t heartbeats = 0;
+  bool queued = false;
 };
 
 /// Sent at each heartbeat for which a SiblingLine will not do, and at once when `suspects` grows or a

@@ -145,6 +145,14 @@ TEST_F(OneHeartbeat, EndsWhenTheSpeakerIsNotAnswered) {
   EXPECT_THAT(reporters, ElementsAre(0, 1, 2));
 }
 
+TEST_F(OneHeartbeat, GoesOnWhileTheLeaderIsLateForAll) {
+  start();
+  for (Thread& thread : threads) thread.is_answered = false;
+  beat(6);
+  EXPECT_THAT(reporters, ElementsAre(0));
+  EXPECT_THAT(lines, ElementsAre(1, 2));
+}
+
 TEST_F(OneHeartbeat, DoesNotHideAShardWhoseOwnLinkIsDead) {
   start();
   threads[2].is_answered = false;

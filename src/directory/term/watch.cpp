@@ -89,6 +89,7 @@ void Watch::on_line(const SiblingLine& line) {
   if (line.accesses > contact.accesses) contact.served = now_;
   contact.accesses = std::max(contact.accesses, line.accesses);
   contact.queued <<= 1;
+  contact.queued[0] = line.queued;
 }
 
 void Watch::count_pages_sent(Contact& contact, const Report& report) {

@@ -13,7 +13,7 @@ constexpr int kWaitBeforeDetour = 32;
 
 /// Whether it tells of something that has happened, or of a trouble that the leader must see to last.
 bool has_events(const Report& report) {
-  return report.sampled != Duration{} || report.queued || report.followed != 0 || !report.suspects.empty() ||
+  return report.sampled != Duration{} || report.followed != 0 || !report.suspects.empty() ||
          !report.troubles.empty() || !report.leased_clients.empty() || !report.paced.empty();
 }
 
@@ -21,7 +21,7 @@ bool has_events(const Report& report) {
 /// out.
 std::string state_of(Report report) {
   report.settled = report.pages_held = report.accesses = report.heartbeats = 0;
-  report.sampled = {};
+  report.sampled = report.busy = {};
   report.queued = false;
   report.extents = report.hot_pages = {};
   report.troubles = {};
@@ -102,16 +102,17 @@ void DirectoryLink::send_report(Report report) {
 }
 
 void DirectoryLink::on_heartbeat(Report report, Instant now) {
-  // A shard that has missed a bulletin or an answer speaks for itself, until it is answered again.
+  // A shard that has missed a bulletin or an answer speaks for itself, but one Report at a time. A leader
+  // that is late would otherwise get many times the work.
   const Instant lately = now - 2 * settings_.heartbeat;
-  if (siblings_ == nullptr || !joined_ || !has_level_ || heard_ < lately)
+  if (siblings_ == nullptr || !joined_ || !has_level_ || (heard_ < lately && !awaits_answer_))
     return send_report(std::move(report));
   if (siblings_->is_speaker(last_view_.shard, now, settings_.heartbeat)) {
     report.siblings = siblings_->take_lines(last_view_.shard, lately);
   } else if (!has_events(report) && state_of(report) == last_state_) {
     network_.note("report_left_to_speaker");
     return siblings_->leave({last_view_.shard, last_view_.serial, position_, report.settled,
-                             report.pages_held, report.accesses, report.heartbeats},
+                             report.pages_held, report.accesses, report.heartbeats, report.queued},
                             now);
   }
   send_report(std::move(report));
