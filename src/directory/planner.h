@@ -40,10 +40,10 @@ class Planner {
   RepairPlanner repairer{term_, chooser};
   MovePlanner mover{term_, repairer};
   RoomMaker room_maker{term_, chooser, mover};
-  Health health{term_, chooser, repairer, mover};
+  Loads loads{term_};
+  Health health{term_, chooser, repairer, mover, loads};
   Drainer drainer{term_, chooser, mover};
   Restarter restarter{term_, chooser, mover};
-  Loads loads{term_};
   Balancer balancer{term_, chooser, mover, loads, folder_};
 
  private:

@@ -69,7 +69,6 @@ struct Ping {
   Instant asked{};
   Duration lease{};  ///< Answering promises not to take over from the sender for this long.
   uint64_t finished_below = 0;
-  bool needs_no_answer = false;  ///< It only shows that the sender runs. Level 4.
 };
 
 struct Pong {

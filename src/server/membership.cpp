@@ -18,7 +18,7 @@ Membership::Membership(const ShardResources& resources, ShardId self, DirectoryL
     : copies_(resources.frames, self),
       context_(resources, self, table_, copies_),
       directory_(directory),
-      partners_(context_,
+      partners_(context_, directory.siblings(),
                 {.relinked = [this](ShardId shard) { replicator_.on_relinked(shard); },
                  .bulk_link_lost =
                      [this](ShardId shard) {
@@ -143,8 +143,12 @@ bool Membership::from_caller(LinkId link, ShardId from, const Frame& frame) {
 
 bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
   partners_.on_heard(from, link);
-  if (partners_.carries_heartbeats(from, link))
-    return dispatch<Pong>(frame, [&](const Pong& pong) { partners_.on_heartbeat_answered(pong); });
+  if (partners_.carries_heartbeats(from, link)) {
+    return dispatch<Pong>(frame, [&](const Pong& pong) {
+      partners_.on_heartbeat_answered(pong);
+      stalls_.on_heartbeat_answered(from, pong.asked);
+    });
+  }
   if (frame.type == Replicated::kType) stalls_.on_heard(from);
   const Overloaded handle{
       [&](const Replicated& confirmation) {

@@ -53,6 +53,7 @@ class Sickness : public Stage {
   Json sick() { return status()["sick_servers"]; }
 
   std::deque<FakeClient> clients;
+  Duration stall = 200ms;  ///< In each health round.
 
  private:
   void report(FakeClient& client) {
@@ -64,7 +65,7 @@ class Sickness : public Stage {
     for (const auto& [id, shard] : table().shards()) {
       if (client.unreachable.contains(name_of(id)))
         presence.troubles.push_back({.shard = id, .unreachable = true});
-      if (client.stalling.contains(name_of(id))) presence.troubles.push_back({id, 200ms});
+      if (client.stalling.contains(name_of(id))) presence.troubles.push_back({id, stall});
     }
     deliver(leader().directory, client.link, presence, now);
   }
@@ -270,6 +271,25 @@ TEST_F(Sickness, ABusyServerIsNotSickHoweverItStalls) {
   EXPECT_EQ(sick(), Json::array());
   shard("s0").busy = false;
   EXPECT_LE(health_rounds_until("s0", "sick"), 7);
+}
+
+TEST_F(Sickness, ABusyServerThatStallsMostOfTheTimeIsSickUnlessItsPagesAreHot) {
+  begin(5);
+  ASSERT_EQ(admin({{"command", "rebalance"}, {"enabled", false}}).at("ok"), true);
+  const auto [range, run] = all_runs().front();
+  const std::string backup = name_of(run.backup);
+  accesses_per_page = 1;
+  hot_pages[range.first] = 1000;
+  stall = 600ms;
+  shard(backup).busy = shard(name_of(run.primary)).busy = true;
+  for (const std::string& name : {name_of(run.primary), backup}) {
+    tell_all_clients(&FakeClient::stalling, {name});
+    health_rounds(8);
+    EXPECT_EQ(sick(), Json::array());
+  }
+  hot_pages.clear();
+  EXPECT_LE(health_rounds_until(backup, "sick"), 10);
+  EXPECT_EQ(evictions(), 1);
 }
 
 TEST_F(Sickness, BusyExcusesAServerThatClientsMissOnlyWhileItServesSome) {

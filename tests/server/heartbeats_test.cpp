@@ -1,5 +1,6 @@
 // What a shard tells the directory of its partners, and of itself.
 #include "protocol/setting_entries.h"
+#include "server/links/partners.h"
 #include "tests/server/shard_stage.h"
 
 namespace pagepool {
@@ -101,71 +102,102 @@ TEST_F(Heartbeats, AShorterIntervalHoldsAtOnce) {
   }
 }
 
-/// An idle shard in a large pool.
-class RestingHeartbeats : public Heartbeats {
- protected:
-  struct Count {
-    size_t beats = 0;
-    size_t questions = 0;
+TEST_F(Heartbeats, AnswersThatComeSteadilyButVeryLateAreAStall) {
+  const auto stalls_at = [&](Duration delay) {
+    return beat_for(1s, [&] { tell(heartbeats_, Pong{.asked = now_ - delay}); }).troubles;
   };
+  EXPECT_TRUE(stalls_at(90ms).empty());
+  const std::vector<Trouble> troubles = stalls_at(110ms);
+  ASSERT_EQ(troubles.size(), 1);
+  EXPECT_EQ(troubles[0].stalled / 1ms, kStageSettings.heartbeat / 1ms);
+}
 
+/// A shard's links to one partner in a large pool. The test plays that partner, and the shard's sibling.
+class RestingLinks : public ShardStage {
+ protected:
   void SetUp() override {
-    Heartbeats::SetUp();
+    start(pair(kSelf, kSecond, 1));
     View view{.self = kSelf, .position = {1, 2}, .horizon = Epoch{1}, .newest = ShardId{100}};
-    view.newest_client = kNewestClient;
     for (uint32_t id = 4; id <= 100; ++id) view.members.push_back({ShardId{id}, address_of(ShardId{id})});
     tell(directory(), view);
-    caller_ = connect_peer(kSecond);
-    converse(2s, true);
+    context_ = std::make_unique<ShardContext>(*shard_.context());
+    partners_ = std::make_unique<Partners>(
+        *context_, &siblings_, Partners::Hooks{[](ShardId) {}, [](ShardId) {}, [](ShardId) { return 1; }});
+    partners_->meet(kThird);
+    writes_ = partner(kThird);
+    heartbeats_ = network_.link_to(address_of(kThird));
+    answered_ = {writes_, heartbeats_};
+    pings_in(1s);
   }
 
-  /// The partner answers what it is asked. If it `calls`, it also sends heartbeats of its own.
-  Count converse(Duration span, bool calls) {
-    Count count;
-    const Report last = beat_for(span, [&] {
-      if (calls) tell(caller_, Ping{.asked = now_, .needs_no_answer = true});
-      for (const LinkId link : {heartbeats_, partner(kSecond)}) {
+  size_t pings_in(Duration span) {
+    size_t pings = 0;
+    for (const Instant end = context_->now + span; context_->now < end;) {
+      context_->now += kStageSettings.heartbeat;
+      if (sibling_hears_) *siblings_.last_word_of(0) = context_->now - 1ms;
+      partners_->on_heartbeat({kThird});
+      for (const LinkId link : {writes_, heartbeats_}) {
         for (const auto& [ping, none] : network_.take<Ping>(link)) {
-          count.beats += link == heartbeats_ ? 1 : 0;
-          if (ping.needs_no_answer) continue;
-          ++count.questions;
-          tell(link, Pong{ping.number, ping.asked, ping.lease});
+          ++pings;
+          if (!answered_.contains(link)) continue;
+          partners_->on_heard(kThird, link);
+          if (link == writes_) partners_->on_pong(kThird, {ping.number, ping.asked});
         }
       }
-    });
-    EXPECT_TRUE(last.suspects.empty());
-    return count;
+    }
+    return pings;
   }
 
-  LinkId caller_{};
+  Siblings siblings_;
+  std::unique_ptr<ShardContext> context_;
+  std::unique_ptr<Partners> partners_;
+  LinkId writes_{};
+  LinkId heartbeats_{};
+  std::set<LinkId> answered_;
+  bool sibling_hears_ = true;
 };
 
-TEST_F(RestingHeartbeats, GoAsOftenButSeldomAskForAnAnswer) {
-  const Count count = converse(2s, true);
-  EXPECT_EQ(count.beats, 40);
-  EXPECT_EQ(count.questions, 10);
-  EXPECT_TRUE(network_.take<Pong>(caller_).empty());
+TEST_F(RestingLinks, TakeTurnsWhileASiblingHearsTheServer) {
+  EXPECT_EQ(pings_in(2s), 8);
+  EXPECT_FALSE(partners_->take_news());
+  sibling_hears_ = false;
+  EXPECT_GE(pings_in(2s), 40);
+  EXPECT_FALSE(partners_->take_news());
 }
 
-TEST_F(RestingHeartbeats, AskAPartnerThatSendsNone) { EXPECT_GE(converse(2s, false).questions, 40); }
-
-TEST_F(RestingHeartbeats, EndWithAnAccess) {
-  write(connect_client(1), 1, 1, 0xaa);
-  confirm_writes(kSecond);
-  EXPECT_EQ(converse(500ms, true).questions, 20);
+TEST_F(RestingLinks, TellOfAFinishedWriteAtTheNextHeartbeat) {
+  partners_->on_heard(kThird, writes_);
+  EXPECT_EQ(pings_in(kStageSettings.heartbeat), 1);
+  EXPECT_EQ(pings_in(2s), 8);
 }
 
-TEST_F(RestingHeartbeats, ShowASilentPartnerAsSoon) {
-  EXPECT_EQ(beat_for(kStageSettings.silence + kStageSettings.heartbeat, [] {}).suspects,
-            std::vector{kSecond});
+TEST_F(RestingLinks, ShowASilentServerAsSoon) {
+  sibling_hears_ = false;
+  answered_.clear();
+  pings_in(kStageSettings.brief_silence());
+  EXPECT_EQ(partners_->missed(), std::vector{kThird});
+  pings_in(kStageSettings.silence - kStageSettings.brief_silence());
+  EXPECT_EQ(partners_->suspects(), std::vector{kThird});
+  EXPECT_EQ(pings_in(500ms), 2) << "more would only queue";
 }
 
-TEST_F(RestingHeartbeats, ShowACutLinkForWritesAsSoon) {
-  const auto only_heartbeats = [&] {
-    tell(caller_, Ping{.asked = now_, .needs_no_answer = true});
-    answer_heartbeats();
-  };
-  EXPECT_EQ(beat_for(1700ms, only_heartbeats).suspects, std::vector{kSecond});
+TEST_F(RestingLinks, ShowAShardThatHangsAlone) {
+  answered_.clear();
+  pings_in(kStageSettings.silence + 250ms);
+  EXPECT_EQ(partners_->suspects(), std::vector{kThird});
+}
+
+TEST_F(RestingLinks, ShowACutLinkForWritesAsSoon) {
+  answered_.erase(writes_);
+  pings_in(1700ms);
+  EXPECT_EQ(partners_->suspects(), std::vector{kThird});
+}
+
+TEST_F(RestingLinks, AreNotBlamedByAServerThatWasItselfStopped) {
+  sibling_hears_ = false;
+  context_->now += 1s;
+  pings_in(kStageSettings.heartbeat);
+  EXPECT_FALSE(partners_->take_news());
 }
 
 }  // namespace

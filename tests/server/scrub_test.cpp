@@ -52,7 +52,7 @@ class Scrub : public testing::Test {
   Copies copies_{frames_};
   ShardContext context_{
       {network_, settings_, frames_, retained_copies_, counters_, budget_}, ShardId{1}, table_, copies_};
-  Partners partners_{context_, {}};
+  Partners partners_{context_, nullptr, {}};
   Replicator replicator_{context_, copies_, partners_};
   Mender mender_{context_, copies_, partners_, replicator_};
   Scrubber hurried_{context_, mender_, kShortPeriod};

@@ -9,6 +9,8 @@ constexpr uint32_t kProbesToWatch = 4;
 constexpr size_t kControls = 3;
 /// In health rounds.
 constexpr uint64_t kReturnsRemembered = 60;
+/// Times the median server's accesses.
+constexpr double kHot = 2;
 
 }  // namespace
 
@@ -113,8 +115,8 @@ void Health::check(const ServerEntry& server, SickReason complaint) {
       std::ranges::none_of(server.members, [&](const ShardEntry* shard) {
         return term_.watch.contact(shard->id()).served > term_.now() - health_round_of(term_.settings);
       });
-  history.reason =
-      term_.watch.is_busy(server) && !is_cut_off ? SickReason::kNone : diagnose(server, complaint);
+  const bool is_excused = term_.watch.is_busy(server) && !is_cut_off && !is_starved(server);
+  history.reason = is_excused ? SickReason::kNone : diagnose(server, complaint);
   history.failed <<= 1;
   history.failed[0] = history.reason != SickReason::kNone;
   if (history.failed[0] || has_returned) {
@@ -123,6 +125,23 @@ void Health::check(const ServerEntry& server, SickReason complaint) {
     ++history.well_for;
   }
   if (!server.is_sick()) history.known_to_clients = server.usage.copies > 0;
+}
+
+// It cannot keep up with what the others find easy, though allowances have held its clients back. A backup
+// counts no accesses, so a hot page may show only at its partner.
+bool Health::is_starved(const ServerEntry& server) const {
+  if (server.usage.copies == 0 || history_.of(server).stalls[0] < health_round_of(term_.settings) / 2)
+    return false;
+  std::vector<double> rates;
+  double hottest = 0;
+  for (const auto& [id, other] : term_.table.servers()) {
+    if (other.members.empty() || other.usage.copies == 0) continue;
+    rates.push_back(loads_.rate(other));
+    if (&other == &server || (server.partners.contains(id) && term_.watch.is_busy(other)))
+      hottest = std::max(hottest, rates.back());
+  }
+  std::ranges::sort(rates);
+  return hottest <= kHot * rates[(rates.size() - 1) / 2];
 }
 
 SickReason Health::diagnose(const ServerEntry& server, SickReason complaint) const {

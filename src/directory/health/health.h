@@ -1,5 +1,6 @@
 #pragma once
 
+#include "directory/balancing/loads.h"
 #include "directory/health/complaints.h"
 #include "directory/health/judge.h"
 #include "directory/planning/move_planner.h"
@@ -9,8 +10,8 @@ namespace pagepool::directory {
 /// Gathers the evidence for the judge, in health rounds and probe runs, and carries out what it decides.
 class Health {
  public:
-  Health(Term& term, Chooser& chooser, RepairPlanner& repairer, MovePlanner& mover)
-      : term_(term), chooser_(chooser), repairer_(repairer), mover_(mover) {}
+  Health(Term& term, Chooser& chooser, RepairPlanner& repairer, MovePlanner& mover, const Loads& loads)
+      : term_(term), chooser_(chooser), repairer_(repairer), mover_(mover), loads_(loads) {}
 
   void on_report(ShardId shard, const Report& report);
   void on_presence(LinkId link, ClientId client, const Presence& presence);
@@ -29,6 +30,7 @@ class Health {
   void hold_round();
   void begin_probe_runs();
   void check(const ServerEntry& server, SickReason complaint);
+  [[nodiscard]] bool is_starved(const ServerEntry& server) const;
   [[nodiscard]] SickReason diagnose(const ServerEntry& server, SickReason complaint) const;
   [[nodiscard]] bool has_shown_recovery(const ServerEntry& server) const;
 
@@ -41,6 +43,7 @@ class Health {
   Chooser& chooser_;
   RepairPlanner& repairer_;
   MovePlanner& mover_;
+  const Loads& loads_;
   ProbeRuns probe_runs_{term_, chooser_};
   Complaints complaints_{term_};
   History history_;

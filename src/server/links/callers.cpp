@@ -57,7 +57,6 @@ bool Callers::hand_over(LinkId link, const ClientHello& hello) {
 }
 
 void Callers::on_ping(LinkId link, ShardId shard, const Ping& ping) {
-  if (ping.needs_no_answer) return;
   const Duration lease = std::clamp(ping.lease, Duration{0}, context_.settings.read_lease);
   Instant& lease_end = lease_ends_[shard];
   lease_end = std::max(lease_end, context_.now + lease);

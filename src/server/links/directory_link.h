@@ -48,6 +48,7 @@ class DirectoryLink {
   /// Sends the Report of a heartbeat, or leaves a line for the server's speaker if that says as much.
   void on_heartbeat(Report report, Instant now);
 
+  [[nodiscard]] Siblings* siblings() const { return siblings_; }
   [[nodiscard]] LinkId link() const { return link_; }
   [[nodiscard]] bool joined() const { return joined_; }
   /// Null unless it has joined one, and not by a detour.

@@ -28,6 +28,15 @@ class PartnerStalls {
     if (owed >= stall_of(context_.settings)) stalled_[shard] += owed;
   }
 
+  /// Allowances keep the queue of accesses far shorter than two stalls. A heartbeat that has waited so long
+  /// shows that calls time out, however steadily the answers come.
+  void on_heartbeat_answered(ShardId shard, Instant asked) {
+    if (asked > context_.now - 2 * stall_of(context_.settings)) return;
+    const Instant counted = std::exchange(partners_[shard].counted_to, context_.now);
+    stalled_[shard] +=
+        context_.now - std::max({asked, counted, context_.now - health_round_of(context_.settings)});
+  }
+
   /// Since the last call.
   [[nodiscard]] std::vector<Trouble> take() {
     absl::erase_if(partners_, [&](const auto& partner) { return context_.table.is_evicted(partner.first); });
@@ -39,6 +48,7 @@ class PartnerStalls {
  private:
   struct Partner {
     Instant heard{};
+    Instant counted_to = Instant::min();
     std::pair<Instant, Instant> silence;  ///< The latest long one.
   };
 

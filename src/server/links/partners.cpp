@@ -11,7 +11,11 @@ constexpr int kRenewalsPerLease = 2;
 constexpr uint32_t kMostMissed = 2;
 /// A pool of up to so many shards would gain too little by resting.
 constexpr size_t kMostShardsWithoutRest = 64;
-constexpr Duration kIdleBeforeRest = 1s;
+/// In `link_timeout`. So a shard that hangs alone is suspected by the time that the leader has lost touch
+/// with it.
+constexpr int kTurnsOfRestingLink = 3;
+/// Few partners answer at each heartbeat while links rest, and the queue may be theirs.
+constexpr uint32_t kQueuedAtRest = 3;
 
 }  // namespace
 
@@ -42,6 +46,9 @@ Partners::Partner* Partners::reach(ShardId shard) {
   if (!context_.table.members.contains(shard) || context_.table.is_evicted(shard)) return nullptr;
   Partner& partner = *(partners_[shard] = std::make_unique<Partner>());
   partner.heard = partner.needed = context_.now;
+  partner.server_heard = siblings_ != nullptr
+                             ? siblings_->last_word_of(context_.table.members.at(shard).process)
+                             : std::make_shared<Siblings::LastWord>(Instant::min());
   partner.writes = {dial(shard), context_.now, context_.now};
   partner.heartbeat = {dial(shard), context_.now, context_.now};
   return &partner;
@@ -150,13 +157,15 @@ void Partners::on_heard(ShardId shard, LinkId link) {
   partner.heard = context_.now;
   partner.missed_heartbeats = 0;
   partner.missed = false;
+  // Not at every message, since other threads read it.
+  if (partner.server_heard->load(std::memory_order_relaxed) < context_.now - 1ms)
+    partner.server_heard->store(context_.now, std::memory_order_relaxed);
   for (Line* line : {&partner.writes, &partner.heartbeat}) {
     if (line->link == link) *line = {link, line->dialled, context_.now};
   }
   if (link == partner.writes.link) {
     partner.breaks = 0;
-  } else if (link != partner.heartbeat.link && link != partner.bulk) {
-    partner.called = context_.now;
+    ++partner.confirmed;
   }
   if (!partner.suspected || is_cut(partner)) return;
   partner.suspected = false;
@@ -172,6 +181,7 @@ void Partners::on_pong(ShardId shard, const Pong& pong) {
     context_.budget.on_probe(round_trip, partner.shortest, context_.time.wait() + pong.wait);
   partner.grant = {pong.number, pong.asked, pong.lease, pong.clock, pong.applied};
   partner.full = pong.full;
+  --partner.confirmed;
 }
 
 void Partners::on_close(LinkId link) {
@@ -210,25 +220,16 @@ void Partners::on_heartbeat(const absl::btree_set<ShardId>& named) {
   drop_if([&](ShardId /*shard*/, const Partner& partner) {
     return now - partner.needed > settings.link_timeout;
   });
-  const bool rests = is_at_rest();
+  ++heartbeats_;
   for (auto& [shard, partner] : partners_) {
     // It creeps up, so that a route which has become longer is not taken for a queue for ever.
     if (partner->shortest < settings.grace()) partner->shortest += partner->shortest / 128;
-    const bool skips_writes = rests && may_rest(partner->writes);
-    if (!skips_writes) ++partner->writes.missed;
+    const Beat beat = do_links_rest() ? plan_beat(shard, *partner) : Beat{};
+    if (beat.writes || partner->writes.missed > 0) ++partner->writes.missed;
     const bool silent = ++partner->missed_heartbeats > kMostMissed && now - partner->heard > settings.silence;
     if (silent || is_cut(*partner)) suspect(*partner);
-    if (rests && may_rest(partner->heartbeat) && now - partner->called <= settings.heartbeat * 9 / 8) {
-      context_.network.send(partner->heartbeat.link, Ping{.asked = now, .needs_no_answer = true});
-    } else {
-      send_heartbeat(shard, partner->heartbeat);
-    }
-    if (skips_writes) continue;
-    if (partner->writes.link == kNoLink || is_stuck(partner->writes, partner->writes.dialled)) {
-      redial(shard, *partner);
-    } else {
-      ping(shard, *partner);
-    }
+    send_heartbeat(shard, partner->heartbeat, beat.heartbeat);
+    beat_on_writes(shard, *partner, beat.writes);
   }
   look_for_missed();
 }
@@ -248,30 +249,53 @@ void Partners::look_for_missed() {
   }
 }
 
-bool Partners::is_at_rest() {
-  const ShardCounters& counts = context_.counters;
-  const uint64_t work =
-      counts.reads + counts.writes + counts.refusals + counts.pages_sent + counts.pages_received;
-  if (std::exchange(work_, work) != work || worked_ == kNever) worked_ = context_.now;
-  return context_.table.members.size() > kMostShardsWithoutRest && context_.now - worked_ > kIdleBeforeRest;
+bool Partners::take_queued() {
+  queued_for_ = queue_.take() ? queued_for_ + 1 : 0;
+  return queued_for_ >= (do_links_rest() ? kQueuedAtRest : 1);
 }
 
-// The other end closes a link that has been silent for `host_lease`.
-bool Partners::may_rest(const Line& line) const {
-  const Duration longest = std::min(context_.settings.link_timeout, context_.settings.host_lease) / 4;
-  return line.link != kNoLink && line.missed == 0 && line.heard > line.dialled &&
-         context_.now - line.heard < longest;
+bool Partners::do_links_rest() const { return context_.table.members.size() > kMostShardsWithoutRest; }
+
+Partners::Beat Partners::plan_beat(ShardId shard, Partner& partner) const {
+  const Settings& settings = context_.settings;
+  // The other end closes a link that has been silent for `host_lease`.
+  const Duration round = std::min(settings.link_timeout, settings.host_lease) / kTurnsOfRestingLink;
+  const uint64_t half = std::max<int64_t>(round / 2 / settings.heartbeat, 1);
+  const uint64_t step = (heartbeats_ + raw(shard)) % (2 * half);
+  // A Ping there tells the backup which writes are finished, and its answer whether there is room again.
+  const bool has_news = std::exchange(partner.confirmed, 0) > 0 || partner.full || partner.breaks > 0;
+  Beat beat{.writes = step == half || has_news, .heartbeat = step == 0};
+  if (partner.writes.missed > 0 || partner.heartbeat.missed > 0) {
+    // A few more have TCP send a lost one again soon. After that they would only lengthen a queue.
+    if (!partner.suspected) (step % 2 == 0 ? beat.heartbeat : beat.writes) = true;
+    return beat;
+  }
+  // It owes no answer, so it counts as heard when its server was.
+  const Instant heard = std::max(partner.heard, partner.server_heard->load(std::memory_order_relaxed));
+  const bool was_stopped = context_.now - heard > settings.heartbeat * 3 / 2;
+  if (std::exchange(partner.heard, heard) != heard || was_stopped) partner.missed_heartbeats = 0;
+  beat.heartbeat = beat.heartbeat || context_.now - heard > settings.heartbeat / 2;
+  return beat;
+}
+
+void Partners::beat_on_writes(ShardId shard, Partner& partner, bool is_due) {
+  if (partner.writes.link == kNoLink || is_stuck(partner.writes, partner.writes.dialled)) {
+    redial(shard, partner);
+  } else if (is_due) {
+    ping(shard, partner);
+  }
 }
 
 // It asks for no lease, so it needs no order with the Pings that do.
-void Partners::send_heartbeat(ShardId shard, Line& line) {
-  ++line.missed;
+void Partners::send_heartbeat(ShardId shard, Line& line, bool is_due) {
+  if (is_due || line.missed > 0) ++line.missed;
   if (line.link == kNoLink || is_stuck(line, line.dialled)) {
     hang_up(line.link);
     line.link = dial(shard);
     line.dialled = context_.now;
+    is_due = true;
   }
-  context_.network.send(line.link, Ping{.asked = context_.now});
+  if (is_due) context_.network.send(line.link, Ping{.asked = context_.now});
 }
 
 std::vector<ShardId> Partners::all_that(bool Partner::*are) const {

@@ -8,6 +8,7 @@
 
 #include "protocol/peer_messages.h"
 #include "server/links/queue_gauge.h"
+#include "server/links/siblings.h"
 #include "server/shard_context.h"
 
 namespace pagepool {
@@ -16,6 +17,9 @@ namespace pagepool {
 ///
 /// A partner has a link for writes, one for heartbeats, which so never wait behind pages, and one for
 /// transfers while there are any.
+///
+/// In a large pool a Ping on each link at each heartbeat would be most of a server's packets. There the links
+/// *rest*, and take turns, for as long as some shard of this server keeps hearing the partner's server.
 class Partners {
  public:
   struct Hooks {
@@ -35,7 +39,9 @@ class Partners {
     uint64_t applied = 0;  ///< As in Pong.
   };
 
-  Partners(ShardContext& context, Hooks hooks) : context_(context), hooks_(std::move(hooks)) {}
+  /// `siblings` is null in a server with one shard.
+  Partners(ShardContext& context, Siblings* siblings, Hooks hooks)
+      : context_(context), siblings_(siblings), hooks_(std::move(hooks)) {}
   ~Partners();
   Partners(const Partners&) = delete;
   Partners& operator=(const Partners&) = delete;
@@ -93,29 +99,30 @@ class Partners {
   [[nodiscard]] std::vector<ShardId> suspects() const { return all_that(&Partner::suspected); }
   [[nodiscard]] std::vector<ShardId> missed() const { return all_that(&Partner::missed); }
   /// Whether all heartbeats since the last call have waited in a queue.
-  [[nodiscard]] bool take_queued() { return queue_.take(); }
+  [[nodiscard]] bool take_queued();
   /// True once after either list has grown.
   [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
 
  private:
-  /// A link that is kept up, and on which every heartbeat sends a Ping unless the shard is at rest.
+  /// A link that is kept up, and on which every heartbeat sends a Ping unless it rests.
   struct Line {
     LinkId link = kNoLink;
     Instant dialled{};
     Instant heard{};
-    uint32_t missed = 0;  ///< Heartbeats since then.
+    uint32_t missed = 0;  ///< Heartbeats since then, from the first that sent it a Ping.
   };
 
   struct Partner {
     Line writes;
     Line heartbeat;
     LinkId bulk = kNoLink;
-    Instant heard{};   ///< On any link.
-    Instant called{};  ///< When it was last heard on a link that it had dialled itself.
+    Instant heard{};  ///< On any link.
+    std::shared_ptr<Siblings::LastWord> server_heard;
     Instant pinged{};
     Instant needed{};
     uint32_t missed_heartbeats = 0;
-    uint32_t breaks = 0;  ///< Of the link for writes, since that was last heard.
+    uint32_t breaks = 0;    ///< Of the link for writes, since that was last heard.
+    int64_t confirmed = 0;  ///< What that link has brought since the last heartbeat, but for Pongs.
     bool suspected = false;
     bool missed = false;  ///< It has not been heard for Settings::brief_silence().
     bool full = false;
@@ -131,10 +138,15 @@ class Partners {
   void redial(ShardId shard, Partner& partner);
   void hang_up(LinkId& link);
   void ping(ShardId shard, Partner& partner);
-  [[nodiscard]] bool is_at_rest();
-  /// It has lately answered all that it was asked.
-  [[nodiscard]] bool may_rest(const Line& line) const;
-  void send_heartbeat(ShardId shard, Line& line);
+  /// The links of one partner that get a Ping at this heartbeat.
+  struct Beat {
+    bool writes = true;
+    bool heartbeat = true;
+  };
+  [[nodiscard]] bool do_links_rest() const;
+  [[nodiscard]] Beat plan_beat(ShardId shard, Partner& partner) const;
+  void beat_on_writes(ShardId shard, Partner& partner, bool is_due);
+  void send_heartbeat(ShardId shard, Line& line, bool is_due);
   [[nodiscard]] bool is_stuck(const Line& line, Instant since) const;
   /// Its link for writes does not work, whatever the others do.
   [[nodiscard]] bool is_cut(const Partner& partner) const;
@@ -145,13 +157,14 @@ class Partners {
   void drop_if(Test test);
 
   ShardContext& context_;
+  Siblings* siblings_;
   Hooks hooks_;
   absl::btree_map<ShardId, std::unique_ptr<Partner>> partners_;
   absl::btree_map<LinkId, ShardId> links_;
   QueueGauge queue_;
   uint64_t pings_ = 0;
-  uint64_t work_ = 0;  ///< Accesses and copies so far.
-  Instant worked_ = kNever;
+  uint64_t heartbeats_ = 0;
+  uint32_t queued_for_ = 0;  ///< Heartbeats in a row.
   ShardId last_probed_{};
   Instant next_miss_ = kNever;
   bool grants_wanted_ = false;

@@ -46,4 +46,13 @@ std::shared_ptr<const Siblings::Bulletin> Siblings::latest(uint64_t& read) {
   return bulletin_;
 }
 
+std::shared_ptr<Siblings::LastWord> Siblings::last_word_of(uint64_t process) {
+  const std::lock_guard lock(mutex_);
+  if (auto word = last_words_[process].lock()) return word;
+  std::erase_if(last_words_, [](const auto& entry) { return entry.second.expired(); });
+  auto word = std::make_shared<LastWord>(Instant::min());
+  last_words_[process] = word;
+  return word;
+}
+
 }  // namespace pagepool

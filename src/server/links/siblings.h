@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -9,7 +10,7 @@
 
 namespace pagepool {
 
-/// Lets the shards of one server share a heartbeat to the directory. They call it from their own threads.
+/// Lets the shards of one server share their heartbeats. They call it from their own threads.
 ///
 /// One of them is the *speaker*. Each of the others leaves a line here at its heartbeat, unless it has more
 /// to say than a line holds. The speaker sends those with its own Report, and posts the answer for all to
@@ -35,6 +36,10 @@ class Siblings {
     return posted_.load(std::memory_order_relaxed) == read ? nullptr : latest(read);
   }
 
+  /// When any of them last heard any shard of another server's process.
+  using LastWord = std::atomic<Instant>;
+  [[nodiscard]] std::shared_ptr<LastWord> last_word_of(uint64_t process);
+
  private:
   [[nodiscard]] std::shared_ptr<const Bulletin> latest(uint64_t& read);
 
@@ -43,6 +48,7 @@ class Siblings {
   Instant spoke_ = Instant::min();
   std::vector<std::pair<SiblingLine, Instant>> lines_;
   std::shared_ptr<const Bulletin> bulletin_;
+  std::map<uint64_t, std::weak_ptr<LastWord>> last_words_;
   alignas(64) std::atomic<uint64_t> posted_ = 0;  ///< Every message that a shard handles reads it.
 };
 
