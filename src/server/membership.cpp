@@ -267,7 +267,7 @@ Report Membership::make_report() {
   for (const Role role : kRoles)
     std::ranges::copy(context_.network.key_prints(role), std::back_inserter(report.key_prints));
   report.stopping = directory_.stopping();
-  heat_.fill(report, context_.now);
+  heat_.fill(report, context_.time.busy(), context_.now);
   reported_ = context_.now;
   return report;
 }

@@ -173,6 +173,35 @@ TEST_F(Absences, ARestartIsRefusedIfItWouldLosePagesOrHoldUpWrites) {
   EXPECT_THAT(admin(order)["error"].dump(), testing::HasSubstr("no second copy"));
 }
 
+TEST_F(Absences, ARestartIsRefusedIfPartnersCannotTakeOnTheLoadUnlessItIsForced) {
+  Json order{{"command", "restart"}, {"servers", {"s0"}}};
+  const auto answer_at = [&](Duration work, bool queues = false) {
+    for (FakeShard& one : shards) {
+      one.work_in_a_second = work;
+      one.busy = queues;
+    }
+    run_for(8s);
+    const Json reply = admin(order);
+    admin({{"command", "restart"}, {"cancel", true}});
+    return reply.value("error", "");
+  };
+  copying = false;
+  EXPECT_THAT(answer_at(800ms), testing::HasSubstr("too busy to take on accesses from s0"));
+  EXPECT_THAT(answer_at(0ms, true), testing::HasSubstr("too busy")) << "as behind a full link";
+  EXPECT_EQ(answer_at(200ms), "");
+  order["force"] = true;
+  EXPECT_EQ(answer_at(800ms), "");
+}
+
+TEST_F(Absences, AStopCountsThePagesThatLackASecondCopy) {
+  EXPECT_EQ(admin({{"command", "stop"}, {"dry_run", true}})["pages_short_of_copies"], 0);
+  copying = false;
+  const uint64_t copies = server("s3").usage.copies;
+  kill("s3");
+  run_for(2s);
+  EXPECT_EQ(admin({{"command", "stop"}})["pages_short_of_copies"], copies);
+}
+
 TEST_F(Absences, AStopIsRefusedIfTheServersOfOneDiskDoNotFitThereTogether) {
   keeping.free_bytes = 3999;
   run_for(1s);

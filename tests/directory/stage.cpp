@@ -252,6 +252,7 @@ void Stage::sample(FakeShard& shard) {
   shard.next_sample = now + 1s;
   Report& report = shard.report;
   report.sampled = 1s;
+  report.busy = shard.work_in_a_second;
   shard.runs.for_each(kEverything, [&](Range range, const Placement& run) {
     if (run.primary != shard.join.shard) return;
     auto accesses = static_cast<uint64_t>(accesses_per_page * static_cast<double>(range.size()));

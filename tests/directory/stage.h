@@ -50,6 +50,7 @@ struct FakeShard {
   std::set<std::string> cannot_hear;
   bool full = false;
   bool busy = false;
+  Duration work_in_a_second{};
   Stopping stopping{};
   uint64_t follows_to = UINT64_MAX;       ///< It reports no later index.
   uint64_t settles_to = UINT64_MAX;       ///< From this index on, a retired client's write is unfinished.

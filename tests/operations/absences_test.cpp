@@ -11,7 +11,7 @@ TEST(PlannedRestart, FailsNoAccessAndLeavesEachServerOneProcessThatUpStillKnows)
   const BusyPool pool(3);
   const pid_t server = pool.pid("s0");
   EXPECT_THAT(pool.run({"restart"}), FailsWith(2, "--all"));
-  EXPECT_THAT(pool.run({"restart", "--all", "--wait", "--patience", "10min"}).out,
+  EXPECT_THAT(pool.run({"restart", "--all", "--wait", "--force", "--patience", "10min"}).out,
               testing::HasSubstr("Restarted 3 of 3 servers."));
   EXPECT_THAT(pool.run({"up", "--dir", pool.dir(), "--restart", "s0"}), FailsWith(1, "still running"));
   const std::string children = fmt::format("/proc/{0}/task/{0}/children", server);

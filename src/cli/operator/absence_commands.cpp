@@ -18,6 +18,7 @@ struct RestartOptions {
   bool all = false;
   bool wait = false;
   bool cancel = false;
+  bool force = false;
   Duration patience = 30s;
 };
 
@@ -43,9 +44,10 @@ json await_restart(AdminClient& admin, const json& awaited) {
   ProgressLine line(1s);
   json restart = poll_until(admin, {{"command", "status"}}, [&](const json& status) {
                    const json& now = status.at("restart");
-                   if (!now.is_null()) line.show(describe_restart(now), unfinished_in(now).empty());
+                   if (!unfinished_in(now).empty()) line.show(describe_restart(now));
                    return unfinished_in(now).empty();
                  }).at("restart");
+  line.erase();
   if (restart.contains("failed")) {
     throw std::runtime_error(fmt::format("the restart stopped at {}: see its log, and 'pagepool events'",
                                          names_in(restart.at("failed"))));
@@ -66,6 +68,7 @@ Exit restart_servers(const Invocation& call, const RestartOptions& options) {
   json request{{"command", "restart"},
                {"all", options.all},
                {"cancel", options.cancel},
+               {"force", options.force},
                {"patience_ms", options.patience / 1ms}};
   if (!options.servers.empty()) request["servers"] = options.servers;
   json reply = admin.call(request);
@@ -92,7 +95,14 @@ Exit stop_pool(const Invocation& call, bool cancels, const Consent& consent) {
   AdminClient admin(call.config());
   require_level_4(admin);
   if (cancels) return cancel_stop(call, admin, consent);
-  if (consent.must_ask() && admin.call({{"command", "stop"}, {"dry_run", true}}).at("stop").is_null())
+  const json plan = admin.call({{"command", "stop"}, {"dry_run", true}});
+  if (const json& pages = plan.at("pages_short_of_copies"); pages != 0) {
+    fmt::print(stderr,
+               "WARNING: {} pages ({}) lack a second copy, so one bad disk could lose them. They are "
+               "repaired only while the pool runs.\n",
+               printable(pages), format_pages(pages));
+  }
+  if (consent.must_ask() && plan.at("stop").is_null())
     Consent::ask("No page can be read or written until every server has started again.", "Stop the pool?");
   json reply = admin.call({{"command", "stop"}});
   json& stop = reply.at("stop");
@@ -124,6 +134,7 @@ void declare_absences(const Command& program) {
       .flag("--all", options->all, "Every server that is not down")
       .flag("--wait", options->wait, "Show progress, and return when all are back")
       .option("--patience", options->patience, "How long one may be away before the restart stops there")
+      .flag("--force", options->force, "Even if the others are too busy to take on a server's accesses")
       .flag("--cancel", options->cancel, "Restart no more")
       .footer("The restart goes on if this command ends. 'pagepool status' shows how far it is.")
       .run([options](const Invocation& call) { return restart_servers(call, *options); });

@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kUsualPatienceMs = 30'000;
 constexpr uint64_t kMostPatienceMs = 3'600'000;
+/// Past this share of its time, a shard has long queues.
+constexpr double kMostBusy = 0.9;
 
 const char* name_of_step(AbsenceStep step) {
   constexpr std::array kNames{"none",   "queued",  "handing_over", "away",     "returning", "restarted",
@@ -47,10 +49,30 @@ void check_disks(const Term& term) {
   }
 }
 
+/// A shard's work goes to its partners in proportion to the pages that it shares with each.
+void check_load(const Term& term, const Loads& loads, const ServerEntry& server) {
+  absl::btree_map<ShardId, double> added;
+  for (const ShardEntry* shard : server.members) {
+    for (const auto& [partner, pages] : shard->partners) {
+      added[partner] +=
+          loads.of(shard->id()).busy * static_cast<double>(pages) / static_cast<double>(shard->usage.copies);
+    }
+  }
+  for (const auto& [id, more] : added) {
+    const ServerEntry& partner = *term.table.shard(id).server;
+    if (term.watch.is_busy(partner) || loads.of(id).busy + more > kMostBusy) {
+      throw Rejection(
+          "refused",
+          fmt::format("{} is too busy to take on accesses from {}. Wait for a quieter time, or give --force",
+                      partner.name(), server.name()));
+    }
+  }
+}
+
 }  // namespace
 
 Json Admin::restart(const Fields& fields) {
-  fields.allow({"servers", "all", "patience_ms", "cancel"});
+  fields.allow({"servers", "all", "patience_ms", "cancel", "force"});
   if (term_.format_level() < kLevel4) throw Rejection("refused", kNeedsLevel4);
   if (is_stopped(term_.table)) throw Rejection("refused", "the pool is stopped");
   const bool cancels = fields.flag_or("cancel", false);
@@ -67,6 +89,7 @@ Json Admin::restart(const Fields& fields) {
     if (server->members.empty()) throw Rejection("refused", fmt::format("{} is down", server->name()));
     if (const std::string reason = why_not_restart(term_, *server); !reason.empty())
       throw Rejection("refused", reason);
+    if (!fields.flag_or("force", false)) check_load(term_, planner_.loads, *server);
   }
 
   const bool goes_on = !cancels && std::ranges::any_of(servers, [](const auto& listed) {
@@ -101,7 +124,8 @@ Json Admin::stop(const Fields& fields) {
     if (server.record.absence.step == AbsenceStep::kEmptied)
       doomed.insert(doomed.end(), server.evicted.begin(), server.evicted.end());
   }
-  Json reply{{"lost", describe_losses(doomed)["lost"]}};
+  Json reply{{"lost", describe_losses(doomed)["lost"]},
+             {"pages_short_of_copies", begins ? term_.table.damaged_pages() : 0}};
   if (!fields.flag_or("dry_run", false)) {
     if (begins) PoolStop(term_).begin();
     if (cancels && is_stopped(term_.table)) PoolStop(term_).end("an operator says so");

@@ -36,6 +36,7 @@ void Loads::on_report(ShardId shard, const Report& report) {
   on_count(shard, report.accesses);
   if (report.sampled <= Duration{}) return;
   OfShard& load = shards_.at(shard);
+  load.busy += kWeightOfSample * (seconds(report.busy) / seconds(report.sampled) - load.busy);
   blend(load.extents, report.extents, report.sampled);
   blend(load.hot_pages, report.hot_pages, report.sampled);
 }

@@ -18,6 +18,7 @@ class Loads {
     uint64_t counted = 0;
     Instant counted_at{};
     double rate = 0;
+    double busy = 0;  ///< The share of its time for which its thread has work.
     Rates extents;
     Rates hot_pages;
   };

@@ -15,10 +15,10 @@ OTHER_RATE = machine.scaled(20_000)
 
 
 def measure(pages: int, settings: list[str]) -> Figures:
-    """One more machine uses all pages: alone, beside the hot page, and while its server is replaced."""
+    """One more machine uses all pages: alone, beside the hot page, once the rebalancer has seen to that, and
+    while its server is replaced."""
     names = [f"m{number}" for number in range(MACHINES)]
     with filled_pool(pages, settings, shards=2) as pool, ExitStack() as stack:
-        pool.add_server()
         apart, rest = set_apart(pool, 2)
         start_agents(stack, rest, names, 1)
         others = start_loads(stack, apart, ["apart"], {"hosts": 1, "rate": OTHER_RATE, "slice": "100ms"})
@@ -26,13 +26,20 @@ def measure(pages: int, settings: list[str]) -> Figures:
         options = {"hosts": RANKS, "pages": 1, "reads": 1, "rate": HOT_RATE / MACHINES, "slice": "100ms"}
         readers = start_loads(stack, rest, names, options)
         time.sleep(WATCH_S)
+        spans["hot"] = (time.monotonic() - WATCH_S, time.monotonic())
+        pool.call("rebalance", "--now", "--wait")
+        time.sleep(1 + WATCH_S)
+        spans["rebalanced"] = (time.monotonic() - WATCH_S, time.monotonic())
+        pool.add_server()
+        time.sleep(WATCH_S)
         start = time.monotonic()
         pool.replace(pool.call("locate", REGION, 0)["primary"], SPARE)
-        spans |= {"hot": (start - WATCH_S, start), "drain": (start, time.monotonic())}
+        spans["drain"] = (start, time.monotonic())
         *hot, other = load.stop_all(readers + others)
     figures: Figures = {"offered_per_s": HOT_RATE, "drain_s": spans["drain"][1] - start}
     for name, span in spans.items():
         figures[f"others_{name}_p99_us"] = window_of([other], *span).quantile_us(0.99)
+        figures[f"others_{name}_late_p99_us"] = other.window("late", *span).quantile_us(0.99)
         if name != "alone":
             window = window_of(hot, *span)
             figures |= {f"{name}_per_s": window.rate, f"{name}_p99_us": window.quantile_us(0.99)}
