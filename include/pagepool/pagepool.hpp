@@ -50,6 +50,7 @@ class Context {
   /// Does I/O and runs completions on this thread, until some have run or `timeout` has passed.
   /// Returns how many ran. Optional: it spares an asynchronous program a thread switch for each request.
   /// Within 2 ms of a poll(), submit() leaves the sending to the next one, so that requests share packets.
+  /// Without one, a tight loop of eight calls or more leaves it to the background thread, for about 0.1 ms.
   std::size_t poll(std::chrono::nanoseconds timeout);
 
   class Impl;

@@ -104,8 +104,14 @@ void Context::Impl::on_submitted(size_t count, Instant now) {
   asynchronous_ += count;
   unsent_ = true;
   if (completing_for == this || (leader_ == nullptr && is_polled(now))) return;
-  settle();
+  // A completion may hold up the thread that would lead for any time.
+  if (!burst_.continues(now) || count >= Burst::kAmpleRequests || runs_programs_code_) {
+    settle();
+  } else if (leader_ != nullptr && leader_wakes_ > now + Burst::kLongestWait) {
+    rouse(*leader_);
+  }
   hand_over();
+  burst_.on_returned(clock_now());
 }
 
 void Context::Impl::lead(Lock& lock, Waiter& waiter, Instant until) {
@@ -113,7 +119,7 @@ void Context::Impl::lead(Lock& lock, Waiter& waiter, Instant until) {
   if (failed_) return;
   if (waiter.kind != Waiter::Kind::kCall && can_complete()) until = Instant{};
   leader_ = &waiter;
-  leader_wakes_ = until = std::min(until, next_settle_);
+  leader_wakes_ = until = std::min({until, next_settle_, burst_.take_next_sending()});
   // The background thread never polls, since it would take a core from the program's own.
   const bool awaits_answer =
       waiter.kind == Waiter::Kind::kCall || (waiter.kind != Waiter::Kind::kBackground && asynchronous_ > 0);
@@ -181,6 +187,7 @@ size_t Context::Impl::run_completions(Lock& lock) {
   for (const Finished& one : running_) one.submission->before_completion();
   hand_over();
 
+  runs_programs_code_ = true;
   lock.unlock();
   completing_for = this;
   Instant due = clock_now() + kLongestCompleting;
@@ -195,6 +202,7 @@ size_t Context::Impl::run_completions(Lock& lock) {
     being_completed_.store(nullptr, std::memory_order_release);
   }
   completing_for = nullptr;
+  runs_programs_code_ = false;
   lock.lock();
 
   for (const Finished& one : running_) one.submission->after_completion();

@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/burst.h"
 #include "client/fork_guard.h"
 #include "client/ring_poller.h"
 #include "client/submitter.h"
@@ -174,11 +175,14 @@ class Context::Impl {
   Instant next_settle_ = kNever;
   Instant leader_wakes_ = kNever;
   bool unsent_ = false;
+  Burst burst_;
 
   size_t asynchronous_ = 0;  ///< Submitted, and not yet taken to be completed.
   std::vector<Finished> finished_;
   std::vector<Finished> running_;  ///< Belongs to the thread that has set `completing_`.
   bool completing_ = false;
+  /// The same, but false as soon as that thread wants the lock back.
+  std::atomic<bool> runs_programs_code_ = false;
   std::atomic<const Request*> being_completed_ = nullptr;
 
   Instant called_at_{};  ///< When one of the program's threads last led or followed.
