@@ -6,12 +6,17 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import numpy
 import pagepool
 from examples.demo.pool import Pool
 from examples.demo.programs import Failure, Workshop, run
 
-#: The seconds to write the input, and to read it.
+#: The seconds to write the input, and to read it. Perhaps the CPU time of each.
 Times = tuple[float, ...]
+
+#: A table's input has a key for each 64 bytes of the others'.
+KEYS_FOR_PAGE = 64
+ODD_OFFSET = 1001
 
 
 @dataclass(frozen=True)
@@ -46,17 +51,21 @@ def time_native(
 
 
 def time_python(
-    batched: bool, workshop: Workshop, pool: Pool, given: Input,
+    form: str, workshop: Workshop, pool: Pool, given: Input,
 ) -> list[Times]:
     def transfer(
-        one: Callable[..., object], many: Callable[..., object], data: bytes,
+        one: Callable[..., object], many: Callable[..., object],
+        stretch: Callable[..., object], data: bytes,
     ) -> None:
-        if batched:
-            many(range(given.pages), data)
-            return
         view, size = memoryview(data), pagepool.PAGE_SIZE
-        for page in range(given.pages):
-            one(page, view[page * size:(page + 1) * size])
+        if form == "batched":
+            many(range(given.pages), data)
+        elif form == "bytes":
+            stretch(0, view[:ODD_OFFSET])
+            stretch(ODD_OFFSET, view[ODD_OFFSET:])
+        else:
+            for page in range(given.pages):
+                one(page, view[page * size:(page + 1) * size])
 
     times: list[Times] = []
     read = bytearray(given.size)
@@ -66,11 +75,37 @@ def time_python(
             written = os.urandom(given.size)
             times.append((
                 seconds(lambda: transfer(
-                    region.write, region.write_many, written)),
+                    region.write, region.write_many, region.write_bytes,
+                    written)),
                 seconds(lambda: transfer(
-                    region.read, region.read_many, read))))
+                    region.read, region.read_many, region.read_bytes, read))))
             require_equal(written, read)
     return times
+
+
+def time_table(
+    language: str, workshop: Workshop, pool: Pool, given: Input,
+) -> list[Times]:
+    """Adds keys to a new table, and looks them up, which merges them first."""
+    count = given.pages * KEYS_FOR_PAGE
+    if language != "python":
+        line = run("env", f"PAGEPOOL_CONFIG={pool.config}",
+                   workshop.build / "time_table", language, "table", count)
+        return [tuple(map(float, line.split()))]
+    keys = numpy.frombuffer(os.urandom(8 * count), numpy.uint64)
+    table = pagepool.HashTable.create("table", config=pool.config)
+
+    def add() -> None:
+        with table.writer(0) as writer:
+            writer.add(keys, position=count)
+
+    def look_up() -> None:
+        if (table.look_up(keys) != 1).any():
+            raise Failure("a count came back wrong")
+
+    times = (seconds(add), seconds(look_up))
+    table.drop()
+    return [times]
 
 
 def time_nbd(workshop: Workshop, pool: Pool, given: Input) -> list[Times]:

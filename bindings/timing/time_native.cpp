@@ -1,11 +1,12 @@
-// Usage: time_native c++|c blocking|batched|asynchronous REGION PAGES ROUNDS
-// Each round writes new bytes to the pages, reads them back and checks them, and prints the two times in
-// seconds.
+// Usage: time_native c++|c blocking|batched|asynchronous|singly|bytes REGION PAGES ROUNDS
+// Each round writes new bytes to the pages, reads them back and checks them. It prints the two times in
+// seconds, and then this process's CPU time for each.
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <ctime>
 #include <random>
 #include <vector>
 
@@ -33,6 +34,11 @@ class CppCalls {
     return client_.submit(batch, [done](Request& request) { done(&request); });
   }
   void flush() { client_.flush(); }
+  void transfer_bytes(bool writes, uint64_t offset, std::span<std::byte> bytes) {
+    std::vector<Request> batch =
+        writes ? Request::write_bytes(region_, offset, bytes) : Request::read_bytes(region_, offset, bytes);
+    require(client_.run(batch), "an access failed");
+  }
 
  private:
   Client client_;
@@ -64,6 +70,10 @@ class CCalls {
     return started;
   }
   void flush() { check(pagepool_flush(client_.get())); }
+  void transfer_bytes(bool writes, uint64_t offset, std::span<std::byte> bytes) {
+    check(writes ? pagepool_write_bytes(client_.get(), &region_, offset, bytes.data(), bytes.size())
+                 : pagepool_read_bytes(client_.get(), &region_, offset, bytes.data(), bytes.size()));
+  }
 
  private:
   static void check(pagepool_status status) { require(status == PAGEPOOL_OK, pagepool_last_error()); }
@@ -103,25 +113,43 @@ class Stream {
   std::atomic<size_t> done_ = 0;
 };
 
-template <typename Calls, typename Describe>
-double seconds_to_transfer(Calls& calls, std::string_view form, std::span<std::byte> bytes,
-                           Describe describe) {
-  const auto start = std::chrono::steady_clock::now();
+template <typename Calls>
+void transfer(Calls& calls, std::string_view form, bool writes, std::span<std::byte> bytes) {
+  if (form == "bytes") {
+    constexpr size_t kOddOffset = 1001;
+    calls.transfer_bytes(writes, 0, bytes.first(kOddOffset));
+    return calls.transfer_bytes(writes, kOddOffset, bytes.subspan(kOddOffset));
+  }
   std::vector<decltype(calls.read(0, bytes.first<kPageSize>()))> accesses(bytes.size() / kPageSize);
   for (size_t page = 0; page < accesses.size(); ++page) {
-    accesses[page] = std::invoke(describe, calls, page, bytes.subspan(page * kPageSize).first<kPageSize>());
+    const Request::Page buffer = bytes.subspan(page * kPageSize).first<kPageSize>();
+    accesses[page] = writes ? calls.write(page, buffer) : calls.read(page, buffer);
   }
   if (form == "blocking") {
     for (auto& access : accesses) calls.run({&access, 1});
   } else if (form == "batched") {
     calls.run(accesses);
+  } else if (form == "singly") {
+    for (auto& access : accesses) {
+      while (calls.submit({&access, 1}, [](auto* /*done*/) {}) == 0) calls.flush();
+    }
+    calls.flush();
   } else {
     Stream(calls, std::span(accesses)).run();
   }
-  const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - start;
   for (const auto& access : accesses)
     require(static_cast<Status>(access.status) == Status::ok, "an access failed");
-  return taken.count();
+}
+
+/// By the clock, and of CPU.
+template <typename Calls>
+std::pair<double, double> seconds_to_transfer(Calls& calls, std::string_view form, bool writes,
+                                              std::span<uint64_t> words) {
+  const std::clock_t used = std::clock();
+  const auto start = std::chrono::steady_clock::now();
+  transfer(calls, form, writes, std::as_writable_bytes(words));
+  const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - start;
+  return {taken.count(), static_cast<double>(std::clock() - used) / CLOCKS_PER_SEC};
 }
 
 template <typename Calls>
@@ -132,12 +160,10 @@ void time_rounds(Calls calls, std::string_view form, size_t pages, size_t rounds
   std::ranges::generate(written, random);
   for (size_t round = 0; round < rounds; ++round) {
     for (uint64_t& word : written) ++word;
-    const double writing =
-        seconds_to_transfer(calls, form, std::as_writable_bytes(std::span(written)), &Calls::write);
-    const double reading =
-        seconds_to_transfer(calls, form, std::as_writable_bytes(std::span(read)), &Calls::read);
+    const auto [writing, writing_cpu] = seconds_to_transfer(calls, form, true, written);
+    const auto [reading, reading_cpu] = seconds_to_transfer(calls, form, false, read);
     require(read == written, "a page came back wrong");
-    fmt::print("{} {}\n", writing, reading);
+    fmt::print("{} {} {} {}\n", writing, reading, writing_cpu, reading_cpu);
   }
 }
 
@@ -147,7 +173,7 @@ void time_rounds(Calls calls, std::string_view form, size_t pages, size_t rounds
 int main(int argc, char** argv) {
   using namespace pagepool;
   try {
-    require(argc == 6, "usage: time_native c++|c blocking|batched|asynchronous REGION PAGES ROUNDS");
+    require(argc == 6, "usage: time_native c++|c FORM REGION PAGES ROUNDS");
     if (std::string_view(argv[1]) == "c") {
       time_rounds(CCalls(argv[3]), argv[2], std::stoul(argv[4]), std::stoul(argv[5]));
     } else {

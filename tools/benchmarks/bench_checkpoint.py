@@ -89,7 +89,7 @@ def time_batches(pool: Pool, names: Sequence[str], pages: int) -> tuple[float, f
         pool.call("region", "create", name, "--size", pages * PAGE_BYTES)
     _, outputs = together(
         pool, [[processes.BUILD / "time_native", "c++", "batched", name, pages, 1] for name in names])
-    write, read = (max(map(float, column)) for column in zip(*map(str.split, outputs)))
+    write, read, *_ = (max(map(float, column)) for column in zip(*map(str.split, outputs)))
     return read, write
 
 

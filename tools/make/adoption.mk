@@ -22,5 +22,5 @@ package: configure packages-package
 	cmake --build $(BUILD) -j $(JOBS) --target deb
 
 bench-interfaces: configure packages-interfaces
-	cmake --build $(BUILD) -j $(JOBS) --target pagepool pagepool_python nbdkit-pagepool-plugin time_native
+	cmake --build $(BUILD) -j $(JOBS) --target pagepool pagepool_python nbdkit-pagepool-plugin time_native time_table
 	PYTHONPATH=$(BUILD)/python /usr/bin/python3 -m bindings.timing $(BUILD)
