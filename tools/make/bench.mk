@@ -1,5 +1,5 @@
 # make bench-tarnby, bench-drain, bench-reads, bench-failover, bench-soak, bench-peers, bench-scale, bench-small,
-# bench-leader, bench-gap, bench-restart: see docs/benchmarks.md.
+# bench-leader, bench-gap, bench-restart, bench-copy: see docs/benchmarks.md.
 # BENCH_FLAGS goes to the script, as in: make bench-drain BENCH_FLAGS='--parts uniform hotspot'
 
 BENCH_FLAGS ?=
@@ -45,3 +45,8 @@ bench-crowd: configure
 bench-leader: bench-program
 	cmake --build $(BUILD) -j $(JOBS) --target idle-servers
 	$(BENCH) tools/benchmarks/bench_leader.py $(BENCH_FLAGS)
+
+.PHONY: bench-copy
+bench-copy: bench-program
+	cmake --build $(BUILD) -j $(JOBS) --target bare-copy
+	$(BENCH) tools/benchmarks/bench_copy.py $(BENCH_FLAGS)
