@@ -70,6 +70,22 @@ TEST_F(PageStoreTest, APrefixCountsOnlyWrittenPages) {
   EXPECT_EQ(store_.prefix({11, 100000}, 2).range, (Range{11, 100000}));
 }
 
+TEST_F(PageStoreTest, APrefixEndsAtTheFirstPageThatItHasNoRoomFor) {
+  std::mt19937_64 random(1);
+  std::vector<PageKey> keys;
+  for (PageKey key = 0; key < 3000; key += key < 1100 ? 1 : 1 + random() % 90) put(keys.emplace_back(key), 1);
+  for (int step = 0; step < 5000; ++step) {
+    const PageKey first = random() % 3000;
+    const Range range{first, first + random() % 1500};
+    const auto room = static_cast<uint32_t>(random() % (step % 2 == 0 ? 20 : 700));
+    const auto begin = std::ranges::lower_bound(keys, range.first);
+    const auto held = static_cast<uint32_t>(std::ranges::lower_bound(keys, range.end) - begin);
+    const PageStore::Prefix prefix = store_.prefix(range, room);
+    ASSERT_EQ(prefix.pages, std::min(held, room));
+    ASSERT_EQ(prefix.range, (Range{first, held > room ? begin[room] : range.end}));
+  }
+}
+
 TEST_F(PageStoreTest, FreedMemoryGoesBackEvenFromBlocksStillInUse) {
   for (PageKey key = 0; key < 3 * uint64_t{kBlockFrames}; ++key) put(key, 1);
   store_.erase({100, kEverything.end});

@@ -20,6 +20,14 @@ size_t PageStore::Chunk::rank(uint64_t slot) const {
   return count;
 }
 
+uint64_t PageStore::Chunk::slot_of(size_t place) const {
+  size_t word = 0;
+  while (std::cmp_greater_equal(place, std::popcount(present[word]))) place -= std::popcount(present[word++]);
+  uint64_t bits = present[word];
+  for (; place > 0; --place) bits &= bits - 1;
+  return word * 64 + std::countr_zero(bits);
+}
+
 template <typename Visit>
 void PageStore::scan(Range range, Visit visit) const {
   for (auto it = chunks_.lower_bound(range.first / kChunkPages); it != chunks_.end(); ++it) {
@@ -105,16 +113,18 @@ std::optional<StoredPage> PageStore::first_in(Range range) const {
 }
 
 PageStore::Prefix PageStore::prefix(Range range, uint32_t pages) const {
-  Prefix found{range, 0};
-  scan(range, [&](PageKey key, const Entry& /*entry*/) {
-    if (found.pages == pages) {
-      found.range.end = key;
-      return false;
-    }
-    ++found.pages;
-    return true;
-  });
-  return found;
+  uint32_t left = pages;
+  for (auto it = chunks_.lower_bound(range.first / kChunkPages); it != chunks_.end(); ++it) {
+    const PageKey base = it->first * kChunkPages;
+    const Range part = range.clipped_to({base, base + kChunkPages});
+    if (part.empty()) break;
+    const Chunk& chunk = *it->second;
+    const size_t before = chunk.rank(part.first - base);
+    const size_t within = chunk.rank(part.end - base) - before;
+    if (within > left) return {{range.first, base + chunk.slot_of(before + left)}, pages};
+    left -= static_cast<uint32_t>(within);
+  }
+  return {range, pages - left};
 }
 
 Scan PageStore::describe(Range range) const {
