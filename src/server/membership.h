@@ -97,7 +97,7 @@ class Membership {
   LinkTrial trial_{context_, partners_};
   Takeover takeover_{context_, directory_, callers_, backup_, transfers_};
   Repairer repairer_{context_, directory_, partners_, replicator_, transfers_, takeover_, mender_};
-  Intake intake_{context_, copies_, callers_, mender_, repairer_};
+  Intake intake_{context_, copies_, callers_, creditor_, mender_, repairer_};
   Mover mover_{context_, {directory_, partners_, holders_, replicator_, transfers_}};
   Forwarding forwarding_;
   HeatSampler heat_;

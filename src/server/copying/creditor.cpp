@@ -41,7 +41,22 @@ void Creditor::on_chunk(LinkId link, uint64_t transfer) {
   outstanding_.erase(used);
 }
 
+void Creditor::acknowledge(LinkId link, PagesReceived receipt) {
+  const bool may_wait = receipt.receipt == Receipt::kStored && booking_.at < context_.now + kLongestHold &&
+                        awaits_elective_credit(link, receipt.transfer);
+  receipts_.send(link, std::move(receipt), may_wait);
+}
+
+bool Creditor::awaits_elective_credit(LinkId link, uint64_t transfer) const {
+  const auto is_that = [&](const Applicant& other) {
+    return other.link == link && other.transfer == transfer;
+  };
+  return std::ranges::any_of(std::span(lines_).subspan(raw(Priority::kDrain)),
+                             [&](const auto& line) { return std::ranges::any_of(line, is_that); });
+}
+
 void Creditor::on_turn() {
+  receipts_.on_turn();
   // Otherwise a sender that has paused, or has given its transfer up, would keep its part of the window.
   while (!outstanding_.empty() && context_.reached(outstanding_.front().expires)) {
     context_.network.note("credit_expired");
@@ -98,6 +113,7 @@ bool Creditor::give_one(std::deque<Applicant>& line, Priority priority) {
     context_.turn_by(booking_.at);
     return false;
   }
+  receipts_.release(applicant.link);
   context_.network.send(applicant.link, Credit{applicant.transfer, pages});
   outstanding_.push_back(
       {applicant.link, applicant.transfer, pages, context_.now + context_.budget.credit_lifetime()});

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 
+#include "server/copying/held_messages.h"
 #include "server/links/callers.h"
 
 namespace pagepool {
@@ -20,6 +21,8 @@ class Creditor {
   void on_ask(LinkId link, const Ask& ask);
   /// A chunk has come, and has used the transfer's oldest credit.
   void on_chunk(LinkId link, uint64_t transfer);
+  /// Answers a chunk. If it was stored for a drain or a rebalance, the answer may wait for the next credit.
+  void acknowledge(LinkId link, PagesReceived receipt);
   void on_turn();
 
   [[nodiscard]] bool is_active() const { return bottleneck_ != Bottleneck::kNone || !outstanding_.empty(); }
@@ -45,6 +48,7 @@ class Creditor {
     Instant expires{};
   };
 
+  [[nodiscard]] bool awaits_elective_credit(LinkId link, uint64_t transfer) const;
   void set_aside(const Outstanding& unused);
   void reclaim(LinkId link, uint64_t transfer);
   [[nodiscard]] bool give_one(std::deque<Applicant>& line, Priority priority);
@@ -55,6 +59,7 @@ class Creditor {
   std::array<std::deque<Applicant>, kPriorities> lines_;
   std::deque<Outstanding> outstanding_;
   std::deque<Silent> silent_;
+  HeldMessages<PagesReceived> receipts_{context_};
   CopyBudget::Booking booking_;
   Instant memory_awaited_until_ = kNever;
   Bottleneck bottleneck_{};

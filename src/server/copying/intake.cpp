@@ -38,8 +38,8 @@ void Intake::on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes paylo
   if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMerge)
     repairer_.on_merged(chunk.origin, chunk.range);
   if (receipt == Receipt::kFull && chunk.purpose == Purpose::kMerge) repairer_.on_no_room(chunk.range);
-  context_.network.send(
-      link, PagesReceived{chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt});
+  creditor_.acknowledge(link,
+                        {chunk.transfer, chunk.range, static_cast<uint32_t>(chunk.pages.size()), receipt});
 }
 
 void Intake::on_versions(LinkId link, ShardId from, const Versions& chunk) {

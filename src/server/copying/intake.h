@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "server/copying/creditor.h"
 #include "server/copying/mender.h"
 #include "server/copying/repairer.h"
 #include "server/links/callers.h"
@@ -11,8 +12,14 @@ namespace pagepool {
 /// The receiving half of a transfer.
 class Intake {
  public:
-  Intake(ShardContext& context, Copies& copies, Callers& callers, Mender& mender, Repairer& repairer)
-      : context_(context), copies_(copies), callers_(callers), mender_(mender), repairer_(repairer) {}
+  Intake(ShardContext& context, Copies& copies, Callers& callers, Creditor& creditor, Mender& mender,
+         Repairer& repairer)
+      : context_(context),
+        copies_(copies),
+        callers_(callers),
+        creditor_(creditor),
+        mender_(mender),
+        repairer_(repairer) {}
 
   void on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes payload);
   /// Takes what it can from this shard's retained copies, and tells the sender what it still lacks.
@@ -41,6 +48,7 @@ class Intake {
   ShardContext& context_;
   Copies& copies_;
   Callers& callers_;
+  Creditor& creditor_;
   Mender& mender_;
   Repairer& repairer_;
   std::deque<Matching> matching_;

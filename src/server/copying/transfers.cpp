@@ -1,5 +1,7 @@
 #include "server/copying/transfers.h"
 
+#include "base/prefetch.h"
+
 namespace pagepool {
 namespace {
 
@@ -14,6 +16,13 @@ constexpr uint32_t kStallsToBeUnreachable = 2;
 
 /// Nobody's data depends on it, so the operator's rate applies.
 bool is_elective(Priority priority) { return priority >= Priority::kDrain; }
+
+/// A page is cold when it is copied, so each is fetched while the one before is checked.
+std::optional<StoredPage> fetch_first(const TransferPlan& plan, const PageStore& store, Range range) {
+  const auto page = plan.first_in(store, range);
+  if (page) prefetch_bytes(page->data);
+  return page;
+}
 
 }  // namespace
 
@@ -165,6 +174,7 @@ void Transfers::on_turn() {
   checks_left_ = chunks_left_;
   for (const auto& transfer : running_) advance(*transfer);
   ask_for_credit();
+  asks_.on_turn();
 }
 
 void Transfers::advance(Transfer& transfer) {
@@ -229,8 +239,8 @@ bool Transfers::send_chunk(Transfer& transfer) {
 
   chunk_.pages.clear();
   chunk_data_.clear();
-  for (auto page = plan.first_in(source.pages, range); page;
-       page = plan.first_in(source.pages, {page->key + 1, range.end})) {
+  for (auto next = fetch_first(plan, source.pages, range); next;) {
+    const auto page = std::exchange(next, fetch_first(plan, source.pages, {next->key + 1, range.end}));
     const bool damaged = !page->intact();
     if (damaged && !may_send_damaged(transfer, page->key)) return false;
     chunk_.pages.push_back({page->key, page->stamp.version, page->stamp.checksum, damaged});
@@ -246,12 +256,13 @@ bool Transfers::send_chunk(Transfer& transfer) {
   chunk_.destination = plan.destination;
   // Answers that wait in a pack were given before the freeze, so they leave before the copy does.
   if (plan.purpose == Purpose::kMove) context_.network.send_packs();
+  asks_.release(link);
   const MutableBytes payload = context_.network.start(link, chunk_, chunk_data_.size() * kPageSize);
   auto out = payload.begin();
   for (const Bytes data : chunk_data_) out = std::copy(data.begin(), data.end(), out);
 
   context_.counters.copy_bytes_out += payload.size();
-  transfer.last_progress_ = context_.now;
+  transfer.last_chunk_ = transfer.last_progress_ = context_.now;
   transfer.sent_to_ = range.end;
   return true;
 }
@@ -348,9 +359,13 @@ bool Transfers::ask(Transfer& transfer) {
   if (rate != 0) rates_.ceiling_of(transfer.leaving_).spend(pages, rate);
   if (transfer.asked_pages_ == 0 && transfer.sent_to_ == transfer.acknowledged_to_)
     transfer.last_progress_ = context_.now;
+  // It goes with this turn's chunk, or else with the next if that is likely to come soon.
+  const Duration since_chunk = context_.now - transfer.last_chunk_;
+  const bool may_wait = is_elective(plan.priority) && transfer.asked_pages_ > 0 && since_chunk > 0s &&
+                        since_chunk < kLongestHold;
   transfer.asked_pages_ += pages;
   transfer.asked_to_ = plan.prefix(store, rest, pages).range.end;
-  context_.network.send(partners_.bulk_link(plan.to), Ask{transfer.attempt_, plan.priority, pages});
+  asks_.send(partners_.bulk_link(plan.to), {transfer.attempt_, plan.priority, pages}, may_wait);
   context_.turn_by(transfer.last_progress_ + context_.settings.link_timeout);
   return true;
 }

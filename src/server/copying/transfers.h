@@ -5,6 +5,7 @@
 
 #include "protocol/health_messages.h"
 #include "server/copying/comparison.h"
+#include "server/copying/held_messages.h"
 #include "server/copying/mender.h"
 #include "server/links/callers.h"
 #include "server/replication/replicator.h"
@@ -93,6 +94,7 @@ class Transfer {
   std::vector<Range> unmended_;
   Instant resume_at_;
   Instant last_progress_{};
+  Instant last_chunk_{};
 };
 
 /// The sending half of the one routine that serves moves, fills, merges and mends.
@@ -151,6 +153,7 @@ class Transfers {
   /// How often the link to each shard has stalled with a chunk on it, since that last confirmed a page.
   absl::btree_map<ShardId, uint32_t> stalls_;
   std::vector<Trouble> unreached_;
+  HeldMessages<Ask> asks_{context_};
   CopyBudget::Booking booking_;
   Rates rates_{context_.table};
   Bottleneck bottleneck_{};
