@@ -146,9 +146,9 @@ def fill(store: Store, options: Optional[Options] = None) -> None:
 def steady(store: Store, options: Options, seconds: float = 3) -> dict[str, float]:
     """Rate, latency and CPU of a load on a store to which nothing else happens."""
     with under_load(store, options) as load:
-        start = time.monotonic()
+        start, in_kernel = time.monotonic(), processes.cpu_seconds(store.pids(), only_system=True)
         store_cores, client_cores = processes.cores_used([store.pids(), [load.process.pid]], seconds)
-        end = time.monotonic()
+        end, in_kernel = time.monotonic(), processes.cpu_seconds(store.pids(), only_system=True) - in_kernel
         result = load.stop()
     window = result.window("all", start, end)
     return {
@@ -157,6 +157,7 @@ def steady(store: Store, options: Options, seconds: float = 3) -> dict[str, floa
         "p99_us": window.quantile_us(0.99),
         "late_p99_us": result.window("late", start, end).quantile_us(0.99),
         "store_cores": store_cores,
+        "kernel_share": in_kernel / (end - start) / store_cores,
         "host_cores": client_cores,
         "per_cpu_second": window.rate / store_cores,
     }

@@ -79,12 +79,12 @@ def confine(pid: int, cores: list[int]) -> None:
                 os.sched_setaffinity(int(thread.name), cores)
 
 
-def cpu_seconds(pids: Iterable[int]) -> float:
+def cpu_seconds(pids: Iterable[int], only_system: bool = False) -> float:
     """User and system time of these processes and the children that they have waited for."""
     ticks = 0
     for pid in pids:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        ticks += sum(map(int, fields[11:15]))
+        ticks += sum(map(int, fields[12:15:2] if only_system else fields[11:15]))
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
