@@ -1,5 +1,7 @@
 #include "client_core/writes/doubts.h"
 
+#include <isa-l/crc64.h>
+
 #include <array>
 #include <string_view>
 
@@ -15,14 +17,13 @@ static_assert(Doubts::kFingerprintBits == ~(Request::kResolvable | kNameBits));
 
 }  // namespace
 
-// Not the page's CRC: all pages that end in their own CRC have the same one.
+// All pages that end in their own CRC have the same one, so this takes a CRC that no common format uses.
 uint64_t Doubts::fingerprint_of(const Request& request) {
-  const std::hash<std::string_view> hash;
   const std::array<uint64_t, 5> parts{
       page_key(request.region, request.page), raw(request.operation), request.operand,
       request.offset | uint64_t{request.operation == Operation::tally ? request.length : 0} << 32U,
-      hash({reinterpret_cast<const char*>(request.from), size_of_input(request)})};
-  return hash({reinterpret_cast<const char*>(parts.data()), sizeof parts});
+      crc64_jones_norm(0, reinterpret_cast<const unsigned char*>(request.from), size_of_input(request))};
+  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(parts.data()), sizeof parts});
 }
 
 uint64_t Doubts::unresolvable_ticket(const Request& request) {
