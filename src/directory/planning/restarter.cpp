@@ -11,7 +11,7 @@ namespace {
 /// and all have changed places in about 128 beats, however large it is.
 constexpr uint64_t kSlicesInShard = 512;
 /// So that revocations and commits overlap. Swaps that are shorter than a slice need more.
-constexpr size_t kSwapsAtOnce = 4;
+constexpr size_t kSwapsAtOnce = 2;
 constexpr size_t kShortSwapsAtOnce = 32;
 
 bool has_lost_its_pages(const ServerEntry& server) {

@@ -3,8 +3,8 @@
 namespace pagepool {
 namespace {
 
-/// To match so many takes about kChunkWork.
-constexpr size_t kVersionsInSlice = 512;
+/// To match so many takes about half of kChunkWork.
+constexpr size_t kVersionsInSlice = 256;
 
 Bytes page_at(Bytes payload, size_t index) { return payload.subspan(index * kPageSize, kPageSize); }
 

@@ -148,11 +148,11 @@ void Mover::on_change(Range range, const Placement& placement) {
 void Mover::begin(Range range, const Placement& intent) {
   // Telling hundreds of clients at once would delay their accesses, so it takes a share of the copy's time.
   constexpr uint32_t kPagesOfLongMove = 8192;
-  const Duration interval = 6ns * context_.copies.pages.prefix(range, kPagesOfLongMove).pages;
-  moves_.push_back({.intent = intent,
-                    .whole = range,
-                    .remaining = range,
-                    .revocation = parts_.holders.revoke(range, interval)});
+  // Outside a drain nothing but swaps follows, so the revocations are all that accesses wait behind.
+  const Duration for_page =
+      intent.swaps() && context_.table.elective_priority != Priority::kDrain ? 15ns : 6ns;
+  Move& move = moves_.emplace_back(Move{.intent = intent, .whole = range, .remaining = range});
+  move.revocation = parts_.holders.revoke(range, for_page * prefix_of(move, range, kPagesOfLongMove).pages);
 }
 
 void Mover::take_decision(Move& move, Range decided, const Placement& placement) {
