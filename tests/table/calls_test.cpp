@@ -110,12 +110,18 @@ TEST_F(TableCalls, MistakesAreRefused) {
 }
 
 // Checkpoints hold tables, so these must not change.
+TEST_F(TableCalls, AHeaderThatSomethingElseHasWrittenIsCorrupt) {
+  create({});
+  region.pages[0].bytes[offsetof(hashing::Header, key_size)] = std::byte{0};
+  EXPECT_EQ(status_of([&] { HashTable::open(pages_of(region)); }), Status::corrupt);
+}
+
 TEST(TableFormat, IsPinned) {
   const LongKey key{1, 2, 3, 4};
   const hashing::BucketFormat<> format({.key_size = 20});
   const uint64_t hash = format.hash(reinterpret_cast<const std::byte*>(key.data()));
   EXPECT_THAT((Numbers{hash, format.line_of(hash), format.line_size(), sizeof(hashing::Header)}),
-              ElementsAre(6455851707495970801, 20, 192, 792));
+              ElementsAre(6455851707495970801, 20, 192, 800));
 }
 
 }  // namespace

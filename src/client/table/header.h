@@ -114,6 +114,7 @@ struct Header {
   uint64_t end = 0;  ///< The table's size in pages.
   Area buckets;
   Area log;
+  uint64_t checksum = 0;  ///< Of all the rest. Storage sets and checks it.
 };
 
 static_assert(std::has_unique_object_representations_v<Header> && sizeof(Header) <= kPageSize);

@@ -3,6 +3,13 @@
 #include <cstring>
 
 namespace pagepool::hashing {
+namespace {
+
+uint64_t checksum_of(const Header& header) {
+  return crc32c(std::as_bytes(std::span(&header, 1)).first(offsetof(Header, checksum)));
+}
+
+}  // namespace
 
 void Storage::run(std::span<Request> batch) const {
   if (batch.empty()) return;
@@ -32,12 +39,16 @@ void Storage::read_bytes(uint64_t offset, MutableBytes into) const {
 SeenHeader Storage::header() const {
   Header header;
   const Request read = run(Request::read_range({}, 0, 0, std::as_writable_bytes(std::span(&header, 1))));
+  if (header.magic == Header::kMagic && header.checksum != checksum_of(header))
+    throw Error(Status::corrupt, "something else has written the table's header");
   return {header, read.version};
 }
 
 bool Storage::replace(const SeenHeader& header) const {
   std::array<std::byte, kPageSize> page{};
   std::memcpy(page.data(), static_cast<const Header*>(&header), sizeof(Header));
+  const uint64_t checksum = checksum_of(header);
+  std::memcpy(&page[offsetof(Header, checksum)], &checksum, sizeof checksum);
   return run(Request::write_if({}, 0, page, header.version)).ok();
 }
 
