@@ -2,6 +2,7 @@
 #include "directory/directory.h"
 #include "base/overloaded.h"
 #include "directory/table/table.h"
+#include "protocol/setting_entries.h"
 
 #include <nlohmann/json.hpp>
 
@@ -11,10 +12,43 @@
 namespace pagepool::fuzz {
 namespace {
 
-constexpr std::array kCommands{"status",    "locate", "move",  "drain",       "cancel_drain",
-                               "rebalance", "hosts",  "fence", "declare_dead"};
-constexpr std::array kFields{"region", "page",    "to",       "server",  "replacement", "rate", "batch",
-                             "paused", "dry_run", "existing", "enabled", "now",         "host"};
+constexpr std::array kCommands{"status", "locate", "move",         "drain",  "cancel_drain", "rebalance",
+                               "hosts",  "fence",  "declare_dead", "layout", "restart",      "stop",
+                               "events", "top",    "settings",     "keys",   "upgrade"};
+constexpr std::array kFields{"region",
+                             "page",
+                             "to",
+                             "server",
+                             "replacement",
+                             "rate",
+                             "batch",
+                             "paused",
+                             "dry_run",
+                             "existing",
+                             "enabled",
+                             "now",
+                             "host",
+                             "abandon_timed_out",
+                             "after",
+                             "all",
+                             "allow_same_zone",
+                             "cancel",
+                             "drain_cancels",
+                             "from",
+                             "job",
+                             "level",
+                             "lost",
+                             "name",
+                             "patience_ms",
+                             "prints",
+                             "process",
+                             "retired_by",
+                             "roll_call",
+                             "servers",
+                             "set",
+                             "use_reserve",
+                             "waiting",
+                             "zone"};
 constexpr std::array kNames{"r", "s0", "s1", "s2", "h"};
 
 class Stage final : private Store {
@@ -75,11 +109,16 @@ class Stage final : private Store {
     nlohmann::json call{{"command", kCommands.at(script_.byte() % kCommands.size())}};
     for (int left = script_.byte() % 5; left > 0; --left) {
       nlohmann::json& field = call[kFields.at(script_.byte() % kFields.size())];
-      const uint8_t kind = script_.byte() % 8;
+      const uint8_t kind = script_.byte() % 10;
       if (kind < kNames.size()) field = kNames.at(kind);
       if (kind == 5) field = script_.number();
       if (kind == 6) field = script_.draw<int64_t>();
       if (kind == 7) field = script_.draw<bool>();
+      if (kind == 8) field = {kNames.at(script_.byte() % kNames.size())};
+      if (kind == 9) {
+        const std::string setting(setting_entries()[script_.byte() % setting_entries().size()].name);
+        field = {{setting, script_.number()}};
+      }
     }
     return call.dump();
   }

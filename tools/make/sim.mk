@@ -12,7 +12,7 @@ STORIES ?= 12
 TRIALS ?= 45
 FUZZ_SECONDS ?= 30
 FUZZ_LENGTH = -max_total_time=$(FUZZ_SECONDS) $(FUZZ_RUNS:%=-runs=%)
-FUZZ_TARGETS := frames shard client directory guest
+FUZZ_TARGETS := frames shard client directory guest memory files
 
 .PHONY: simulator sim mutants sim-scale sim-links sim-judging fuzzers fuzz $(FUZZ_TARGETS:%=fuzz-%)
 
