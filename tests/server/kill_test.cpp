@@ -218,6 +218,21 @@ TEST_F(Kill, AReturnTakesNoChunkForUnwrittenKeys) {
   EXPECT_EQ(Differences().prefix(pages, {cut, gibibyte.end}, 1).range.end, gibibyte.end);
 }
 
+TEST_F(Kill, AnUnwrittenRunReturnsWithNoCredit) {
+  start(pair(kSecond, kSelf, 1));
+  start_again();
+  welcome(without(kSelf, kSecond));
+  pass(kStageSettings.read_lease);
+  const LinkId link = connect(Role::kServer);
+  tell(link, PeerHello{kThird, kHeir});
+  tell(link, Pull{Purpose::kMerge, Epoch{3}, kSelf, kRun, kNoShard, true});
+  const auto versions = network_.take<Versions>(bulk(kThird));
+  ASSERT_EQ(versions.size(), 1);
+  tell(bulk(kThird), PagesReceived{versions[0].message.transfer, kRun, 0, Receipt::kStored});
+  EXPECT_EQ(network_.take_one<Pages>(bulk(kThird)).range, kRun);
+  EXPECT_TRUE(network_.take<Ask>(bulk(kThird)).empty());
+}
+
 TEST_F(Kill, CopiesThatThePoolHasBuriedAreFreed) {
   back_up_a_write();
   start_again();

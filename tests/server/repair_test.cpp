@@ -116,7 +116,8 @@ TEST_F(Repairs, AMergeGoesAheadOfFillsWhosePagesAreInService) {
   merging.sources = {kSecond};
   change(only(kRun.end - 1), merging);
   const auto pull = network_.take_one<Pull>(partner(kSecond));
-  tell(connect_peer(kSecond), Pages{1, Purpose::kMerge, pull.epoch, kSecond, pull.range});
+  const PageHeader page{pull.range.first, {Epoch{1}, 1}, page_checksum(pull.range.first, filled(1))};
+  tell(connect_peer(kSecond), Pages{1, Purpose::kMerge, pull.epoch, kSecond, pull.range, {page}}, filled(1));
   pass(10ms);
   EXPECT_EQ(network_.take<Ask>(bulk(kSecond)).at(0).message.priority, Priority::kAwaited);
 }

@@ -338,6 +338,13 @@ bool Transfers::ask(Transfer& transfer) {
   const TransferPlan& plan = transfer.plan_;
   const PageStore& store = source_of(plan)->pages;
   const Range rest{transfer.asked_to_, transfer.allowed_to_};
+  // Or a return of unwritten runs would go at the pace of four pages for each, while the written ones wait.
+  if (plan.differences && transfer.asked_pages_ == 0 && !store.first_in(plan.range)) {
+    transfer.credits_.push_back(1);
+    transfer.asked_to_ = rest.end;
+    context_.turn_by(context_.now);
+    return true;
+  }
   const uint32_t written = plan.prefix(store, rest, kMostPagesAsked).pages;
   // A chunk with no pages takes a slot like any other, but costs the operator's rate nothing.
   const uint64_t rate = written > 0 ? rates_.rate_of(transfer.leaving_) : 0;
