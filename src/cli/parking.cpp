@@ -102,6 +102,13 @@ void copy_all(Way way, const MemoryFolder& memory, const std::filesystem::path& 
   for (auto& thread : threads) thread.get();
 }
 
+// A stretch takes its memory before it is read.
+bool is_well_formed(const ParkedFile& file) {
+  return file.name.find('/') == std::string::npos &&
+         std::ranges::all_of(file.stretches,
+                             [](const ParkedStretch& each) { return each.bytes <= kStretchBytes; });
+}
+
 ParkedIndex read_index(const std::filesystem::path& path) {
   const Descriptor disk = open_file(path, O_RDONLY);
   auto at = static_cast<off_t>(size_of_file(disk, path));
@@ -116,7 +123,8 @@ ParkedIndex read_index(const std::filesystem::path& path) {
   std::vector<std::byte> encoded(trailer.index_bytes);
   const bool is_sound = read_before(encoded) && crc32c(encoded) == trailer.index_checksum;
   const auto index = is_sound ? codec::decode<ParkedIndex>(encoded) : std::nullopt;
-  if (!index) throw DamagedParking("its index is damaged");
+  if (!index || !std::ranges::all_of(index->files, is_well_formed))
+    throw DamagedParking("its index is damaged");
   return *index;
 }
 
@@ -220,7 +228,6 @@ uint64_t Parking::read_back() const {
   ParkedIndex index = read_index(path_);
   uint64_t bytes = 0;
   for (const ParkedFile& file : index.files) {
-    if (file.name.find('/') != std::string::npos) throw DamagedParking("its index is damaged");
     resize_file(memory_.open(file.name), file.bytes, file.name);
     for (const ParkedStretch& stretch : file.stretches) bytes += stretch.bytes;
   }
