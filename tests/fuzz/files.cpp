@@ -1,6 +1,9 @@
 // Edits of what programs find stored: a pool's file, a manifest, parked memory and a hash table's header.
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "cli/daemon.h"
 #include "cli/parking.h"
@@ -79,6 +82,10 @@ void read_parked(Script& script, const std::filesystem::path& path) {
   const std::array trailer{static_cast<uint32_t>(encoded.size()), crc32c(bytes_of(encoded))};
   put(path, page + page + encoded + std::string(reinterpret_cast<const char*>(&trailer), sizeof trailer) +
                 "pparked1");
+  // A bug must fail the fuzzer's limit of 2 GiB, and not take all of the machine's memory.
+  const rlimit most{3UL << 30U, 3UL << 30U};
+  setrlimit(RLIMIT_FSIZE, &most);
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   MemoryFolder memory(kNoMemoryDir, "", 0);
   Parking(path.parent_path(), path.stem(), memory).unpark();
 }
