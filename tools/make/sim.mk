@@ -53,6 +53,9 @@ fuzzers: packages-build packages-sanitize
 
 fuzz: $(FUZZ_TARGETS:%=fuzz-%)
 
+# These have little to explore, so they get a tenth of the inputs.
+fuzz-memory fuzz-files: FUZZ_LENGTH += $(FUZZ_RUNS:%=-runs=$$((%/10)))
+
 $(FUZZ_TARGETS:%=fuzz-%): fuzz-%: fuzzers
 	mkdir -p $(BUILD)/fuzzing/corpus/$*
 	$(BUILD)/fuzzing/fuzz-$* $(FUZZ_LENGTH) $(SEED:%=-seed=%) -timeout=20 -max_len=1024 -len_control=0 -print_funcs=0 \
