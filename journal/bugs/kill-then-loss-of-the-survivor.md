@@ -17,7 +17,7 @@ memory and was its only partial backup, and its survivor was the server with the
 The root has 64 sheets, so that overwrites go on when the tmpfs is full.
 
 **Cost.** Three more changes of one cell for each write. In one profile of each build, with writes alone on a busy machine, the ledger, the redo slot and the queue of writes went from 2.7% to 5.7% of a server's time for whole
-pages, and from 3.4% to 9% for small writes. Reads are untouched.
+pages, and from 3.4% to 9% for small writes. The store alone, in three runs, took 114 to 143 ns more for a whole page and 71 to 183 ns more for a small write. Reads are untouched.
 
 **Tests.** `KilledPrimary.*` and `KillInHandler.NoWriteThatWasSentIsLost` failed before. `kills.pml` fails if the draft comes after the sending, or goes before the page is stored.
 The simulator had three excuses for this loss, which are gone, and now kills the primary of a lone survivor.
