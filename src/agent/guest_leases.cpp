@@ -146,10 +146,19 @@ bool GuestLeases::is_vouched_for(const Guest& guest, const Guest::Renewal& renew
                                  Instant stamp) const {
   if (renewal.request.anew) return true;
   if (guest.lease) return stamp < clocks_.end_at(shard, *guest.lease).value_or(Instant::min());
+  // Every shard that its vouchers name may have gone.
+  if (!renewal.request.vouchers.empty() && remembers_lease(guest, shard, stamp)) return true;
   // A guest that lies here gains no more than its program would by calling renew().
   return std::ranges::any_of(renewal.request.vouchers, [&](const Voucher& voucher) {
     return voucher.shard == shard && stamp < voucher.lease_end;
   });
+}
+
+bool GuestLeases::remembers_lease(const Guest& guest, ShardId shard, Instant stamp) const {
+  const auto found = granted_.find(guest.nonce);
+  return found != granted_.end() && found->second.client == guest.client &&
+         found->second.length == length() &&
+         stamp < clocks_.end_at(shard, found->second.lease).value_or(Instant::min());
 }
 
 void GuestLeases::grant(Guest& guest, const Guest::Renewal& renewal, Instant now) {
@@ -160,6 +169,7 @@ void GuestLeases::grant(Guest& guest, const Guest::Renewal& renewal, Instant now
   if (!guest.lease || renewal.wanted.end >= guest.lease->end) guest.lease = renewal.wanted;
   const GuestLease& lease = *guest.lease;
   guest.dropped_at = std::max(guest.dropped_at, lease.end);
+  granted_[guest.nonce] = {guest.client, lease, length()};
   Renewed renewed{renewal.request.sent, now};
   for (const ShardId shard : answered_) {
     // The next agent would not know that the lease has lapsed there meanwhile.
@@ -208,6 +218,7 @@ Instant GuestLeases::on_turn(Instant now) {
       guests_.drop(guest.link);
     });
     absl::erase_if(waiting_, [&](LinkId link) { return guests_.find(link) == nullptr; });
+    absl::erase_if(granted_, [&](const auto& entry) { return now >= entry.second.lease.end; });
   }
   return std::min({seek_at_, sweep_at_, change_at_});
 }

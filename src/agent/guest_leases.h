@@ -44,9 +44,17 @@ class GuestLeases {
   [[nodiscard]] Instant on_turn(Instant now);
 
  private:
+  struct Granted {
+    ClientId client{};
+    GuestLease lease;
+    Duration length{};
+  };
+
   void welcome(Guest& guest, Instant now);
   [[nodiscard]] bool is_vouched_for(const Guest& guest, const Guest::Renewal& renewal, ShardId shard,
                                     Instant stamp) const;
+  /// Whether the lease that this agent gave the guest on an earlier link still ran at `stamp`.
+  [[nodiscard]] bool remembers_lease(const Guest& guest, ShardId shard, Instant stamp) const;
   void grant(Guest& guest, const Guest::Renewal& renewal, Instant now);
   /// Has the shard say, before it answers the link's next question, if the guest is retired.
   void check_standing(const Guest& guest, Guest::Renewal& renewal, const ShardLink& link);
@@ -61,8 +69,9 @@ class GuestLeases {
   Guests& guests_;
   ShardLinks& shards_;
   ShardClocks clocks_{settings_};
-  absl::btree_set<LinkId> waiting_;  ///< The guests that await a welcome or a renewal.
-  std::deque<ShardId> answered_;     ///< The last few shards to answer, latest first.
+  absl::btree_set<LinkId> waiting_;                 ///< The guests that await a welcome or a renewal.
+  std::deque<ShardId> answered_;                    ///< The last few shards to answer, latest first.
+  absl::flat_hash_map<uint64_t, Granted> granted_;  ///< By nonce. Each outlasts its guest's link.
   uint64_t leaders_term_ = 0;
   Instant seek_at_ = kNever;
   Instant change_at_ = kNever;  ///< When the guests get a new length.

@@ -48,12 +48,13 @@ class GuestsAtNewShards : public AgentStory {
     answer_renewals();
     tell(directory(), Members{true, {{kNew, address_of(kNew)}}});
   }
-  bool is_renewed(LinkId guest) {
-    tell(guest, Renew{.lease_end = now + settings.host_lease});
-    for (int step = 0; step < 10; ++step, pass(50ms)) {
-      for (const auto& asked : network.take<Renew>(link(kNew)))
-        tell(link(kNew), Renewed{asked.message.sent, shard_clock() + 5h});
-    }
+  void answer_new_shards_renewals() {
+    for (const auto& asked : network.take<Renew>(link(kNew)))
+      tell(link(kNew), Renewed{asked.message.sent, shard_clock() + 5h});
+  }
+  bool is_renewed(LinkId guest, const std::vector<Voucher>& vouchers = {}) {
+    tell(guest, Renew{.lease_end = now + settings.host_lease, .vouchers = vouchers});
+    for (int step = 0; step < 10; ++step, pass(50ms)) answer_new_shards_renewals();
     return !network.take<Renewed>(guest).empty();
   }
 };
@@ -92,6 +93,25 @@ TEST_F(GuestsAtNewShards, ButNotOneThatHadRunOutAtTheOldOnes) {
   replace_shards_in_turn();
   ASSERT_EQ(network.noted("host_link_vouched_for"), 1);
   EXPECT_FALSE(is_renewed(guest));
+}
+
+TEST_F(GuestsAtNewShards, KeepThemOnANewLinkThoughTheirVouchersAreOfTheOldOnes) {
+  const std::vector<Voucher> vouchers = renew(join(7)).value_or(Renewed{}).vouchers;
+  const LinkId again = greet(7);
+  replace_shards();
+  answer_new_shards_renewals();
+  EXPECT_TRUE(is_renewed(again, vouchers));
+}
+
+TEST_F(GuestsAtNewShards, ButANewLinkRevivesNone) {
+  const std::vector<Voucher> vouchers = renew(join(7)).value_or(Renewed{}).vouchers;
+  shards_ahead += 3s;
+  pass(1s);
+  shards_ahead += 2s;
+  const LinkId again = greet(7);
+  replace_shards_in_turn();
+  answer_new_shards_renewals();
+  EXPECT_FALSE(is_renewed(again, vouchers));
 }
 
 TEST_F(GuestLease, ASilentGuestIsDroppedAndItsNeighbourIsNot) {
