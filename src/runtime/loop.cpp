@@ -63,7 +63,7 @@ void Loop::dispatch(Events& events, LongRound long_round) {
     }
   }
   parts_->links.deliver_group();
-  parts_->links.read_bulk_links(began);
+  parts_->links.read_bulk_links(began, events.count == events.ready.size());
 }
 
 Instant Loop::settle() {

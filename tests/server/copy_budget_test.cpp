@@ -42,7 +42,7 @@ class BusyThreads : public testing::Test {
   }
 };
 
-TEST_F(BusyThreads, LeaveARepairAThirdOfTheirTime) { EXPECT_GT(pages_for_access(100us, 3ms), 1.9); }
+TEST_F(BusyThreads, LeaveARepairAThirdOfTheirTime) { EXPECT_GT(pages_for_access(100us, 3ms), 2.8); }
 
 TEST_F(BusyThreads, DoNotExplainAQueueAtThePort) {
   EXPECT_TRUE(are_all_that_is_full(3ms, 50us));

@@ -202,7 +202,9 @@ void LinkTable::mark_bulk(const Endpoint& owner, LinkId id) {
   if (link != nullptr && !std::exchange(link->bulk, true)) leave_pace_to_caller(link->socket);
 }
 
-void LinkTable::read_bulk_links(Instant began) {
+void LinkTable::read_bulk_links(Instant began, bool crowded) {
+  began = std::min(began, bulk_owed_since_);
+  bulk_owed_since_ = crowded ? began : kNever;
   if (readable_bulk_.empty()) return;
   flush();
   size_t allowed = kChunkSize * std::max<size_t>((clock_now() - began) / (2 * kChunkTime), 1);
@@ -218,6 +220,7 @@ void LinkTable::read_bulk_links(Instant began) {
     }
   }
   readable_bulk_.clear();
+  if (crowded) bulk_owed_since_ = clock_now();
 }
 
 /// Counts every case, but logs at most ten a second: a stranger must not be able to fill the disk.

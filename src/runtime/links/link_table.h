@@ -41,8 +41,9 @@ class LinkTable {
   void prefetch(LinkId id) const;
   void deliver_group();
   /// Sends the answers that are ready, and then reads from the bulk links that on_event() found readable: one
-  /// chunk, or for half as long as the other links have taken since `began`.
-  void read_bulk_links(Instant began);
+  /// chunk, or for half as long as the other links have taken since `began`. A `crowded` round may have
+  /// had no room for the events of bulk links, so its time stays owed to them.
+  void read_bulk_links(Instant began, bool crowded);
   /// Does what does not wait on a socket, and reports the failures that happened inside calls from machines.
   void run_chores();
   /// One send for each link that was written to, in the order of their first writes.
@@ -156,6 +157,7 @@ class LinkTable {
   std::vector<uint32_t> vacant_;
   uint64_t links_made_ = 0;
   std::vector<LinkId> readable_bulk_;
+  Instant bulk_owed_since_ = kNever;
   bool keeps_rings_awake_ = false;
   ChunkPool chunks_;
   Chunk shared_input_;

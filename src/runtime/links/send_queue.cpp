@@ -8,7 +8,9 @@
 namespace pagepool {
 namespace {
 
-constexpr size_t kChunksPerSend = 16;
+/// Enough to fill a socket. What is left waits for a later round, which on a busy shard is long in coming.
+constexpr size_t kChunksPerSend = 64;
+constexpr size_t kMostPlacesKept = 32;
 constexpr int kFlags = MSG_NOSIGNAL | MSG_DONTWAIT;
 
 ssize_t send_chunks(int socket, std::span<const Chunk> chunks) {
@@ -46,7 +48,7 @@ void SendQueue::consume(size_t count, ChunkPool& pool) {
   }
   if (chunk != chunks_.end()) chunk->begin += count;
   chunks_.erase(chunks_.begin(), chunk);
-  if (chunks_.empty() && chunks_.capacity() > 2 * kChunksPerSend) chunks_.shrink_to_fit();
+  if (chunks_.empty() && chunks_.capacity() > kMostPlacesKept) chunks_.shrink_to_fit();
 }
 
 }  // namespace pagepool

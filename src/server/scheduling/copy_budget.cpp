@@ -12,6 +12,8 @@ namespace {
 /// its packets cost more than they do.
 constexpr Duration kGentleChunkTime = 70us;
 constexpr uint32_t kFewChunkPages = 8;
+/// Each chunk costs both shards several packets, and a repair cannot slow down to spare accesses.
+constexpr Duration kRepairChunkTime = 500us;
 constexpr Duration kShortestRound = 3ms;
 constexpr int kSteadyRounds = 5;
 constexpr size_t kProbesPerRound = 8;
@@ -30,7 +32,7 @@ constexpr Duration kLongestTrial = 2s;
 /// The share of a full link, or of a busy shard's time, that each priority is owed.
 constexpr std::array<double, kPriorities> kFloors{1.0 / 3, 1.0 / 3, 1.0 / 8, 0};
 /// A shard sends and stores about this many pages in the time that a lone access takes, with its replica.
-constexpr double kPagesForAccess = 4;
+constexpr double kPagesForAccess = 6;
 
 }  // namespace
 
@@ -76,6 +78,10 @@ double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
   return std::max({allowed - lane.foreground, floor_of(priority), floor_on_threads(priority)});
 }
 
+Duration CopyBudget::chunk_time_of(Priority priority) const {
+  return priority == Priority::kRepair && accesses_ >= 1 ? kRepairChunkTime : kChunkTime;
+}
+
 /// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both.
 /// But each costs several packets, so on a long route it may take as long as a round trip does.
 uint32_t CopyBudget::chunk_pages(double pace, Duration length) const {
@@ -103,7 +109,8 @@ uint32_t CopyBudget::window_of(const Lane& lane, Priority priority) const {
                                  floor_of(priority) * seconds(2 * gauge_.covered_round_trip()),
                                  floor_on_threads(priority) * seconds(gauge_.longest_for_threads())});
   // An echo crosses twice as many ports as a chunk does.
-  return (static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) + 2 * chunk_pages(pace)) *
+  return (static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) +
+          2 * chunk_pages(pace, chunk_time_of(priority))) *
          (is_in_trial() ? 2 : 1);
 }
 
@@ -159,7 +166,7 @@ void CopyBudget::book(Lane& lane, Priority priority, uint32_t wanted, Booking& b
     return booking.wait(lane.booked_until.at(higher), Bottleneck::kPriority);
   }
   const double pace = pace_of(lane, priority);
-  uint32_t pages = std::min(wanted, chunk_pages(pace));
+  uint32_t pages = std::min(wanted, chunk_pages(pace, chunk_time_of(priority)));
   if (priority >= Priority::kDrain && is_serving(now))
     pages = std::min(pages, std::max(kFewChunkPages, chunk_pages(pace, kGentleChunkTime)));
   const Duration length = time_for(pages, pace);

@@ -88,6 +88,7 @@ class CopyBudget {
   [[nodiscard]] Duration lateness() const;
   [[nodiscard]] double pace_of(const Lane& lane, Priority priority) const;
   [[nodiscard]] uint32_t window_of(const Lane& lane, Priority priority) const;
+  [[nodiscard]] Duration chunk_time_of(Priority priority) const;
   [[nodiscard]] uint32_t chunk_pages(double pace, Duration length = kChunkTime) const;
   [[nodiscard]] Duration tolerance() const;
   [[nodiscard]] Duration link_tolerance() const;
