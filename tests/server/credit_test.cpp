@@ -77,6 +77,15 @@ TEST_F(Credits, ASenderThatLetsItExpireGetsNoMoreUntilItSends) {
 
 class Receipting : public Credits {
  protected:
+  void serve_a_read() {
+    change({kRun.end, kRun.end + 1}, pair(kSelf, kSecond, 2));
+    const LinkId client = connect_client(1);
+    Access message = access(Operation::read, 2);
+    message.key = kRun.end;
+    tell(client, message);
+    grant_leases(kSecond);
+    ASSERT_EQ(shard_.stats().counters.reads, 1U);
+  }
   void begin_move() {
     Placement moving = pair(kSecond, kThird, 2);
     moving.target = kSelf;
@@ -104,6 +113,7 @@ class Receipting : public Credits {
 };
 
 TEST_F(Receipting, ADrainsReceiptWaitsForAMillisecondAtMost) {
+  serve_a_read();
   fill_window(Priority::kDrain);
   send_chunk(0);
   pass(900us);
@@ -112,13 +122,21 @@ TEST_F(Receipting, ADrainsReceiptWaitsForAMillisecondAtMost) {
   EXPECT_THAT(acknowledged(), ElementsAre(0));
 }
 
+TEST_F(Receipting, NoneWaitsOnAShardWithNoAccesses) {
+  fill_window(Priority::kDrain);
+  send_chunk(0);
+  EXPECT_THAT(acknowledged(), ElementsAre(0));
+}
+
 TEST_F(Receipting, ARepairsDoesNotWait) {
+  serve_a_read();
   fill_window(Priority::kRepair);
   send_chunk(0);
   EXPECT_THAT(acknowledged(), ElementsAre(0));
 }
 
 TEST_F(Receipting, ARefusalGoesAtOnceAndBehindThoseThatWait) {
+  serve_a_read();
   fill_window(Priority::kDrain);
   send_chunk(0);
   send_chunk(1, 3);
@@ -126,6 +144,7 @@ TEST_F(Receipting, ARefusalGoesAtOnceAndBehindThoseThatWait) {
 }
 
 TEST_F(Receipting, OneGoesWithTheNextCredit) {
+  serve_a_read();
   begin_move();
   tell(second_, Ask{1, Priority::kDrain, kMany});
   size_t shared = 0;
@@ -140,6 +159,7 @@ TEST_F(Receipting, OneGoesWithTheNextCredit) {
 }
 
 TEST_F(Receipting, OneForASenderThatWantsNoMoreCreditDoesNotWait) {
+  serve_a_read();
   begin_move();
   tell(second_, Ask{1, Priority::kDrain, 1});
   ASSERT_EQ(credits_in(2ms, {})[second_], 1U);
