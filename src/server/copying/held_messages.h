@@ -20,7 +20,7 @@ class HeldMessages {
 
   void send(LinkId link, Message message, bool may_wait) {
     held_.push_back({link, std::move(message), context_.now + kLongestHold});
-    may_wait && is_serving() ? context_.turn_by(held_.front().due) : release(link);
+    may_wait&& is_serving() ? context_.turn_by(held_.front().due) : release(link);
   }
 
   /// Sends all that wait for `link`.
