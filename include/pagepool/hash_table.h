@@ -1,6 +1,7 @@
 /* The hash table for C. hash_table.hpp gives each call's full contract.
  *
- * An array of keys, amounts or values holds `count` of them end to end. */
+ * An array of keys, amounts or values holds `count` of them end to end. Every byte of a key counts,
+ * so a struct that is one must have no padding. */
 #ifndef PAGEPOOL_HASH_TABLE_H
 #define PAGEPOOL_HASH_TABLE_H
 

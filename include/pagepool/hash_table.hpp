@@ -42,6 +42,15 @@ struct Items {
   std::span<Byte> bytes;
 };
 
+/// Keys are compared as bytes, so their type must have no padding and no floats.
+struct KeyItems : Items<const std::byte> {
+  KeyItems() = default;
+  template <std::ranges::contiguous_range Range>
+  requires std::has_unique_object_representations_v<std::ranges::range_value_t<Range>> KeyItems(
+      const Range& range)
+      : Items(range) {}  // NOLINT(google-explicit-constructor)
+};
+
 /// What a table lies in, if not a region of its own: part of a region, say, or local memory.
 class PageArray {
  public:
@@ -90,7 +99,7 @@ class HashTable {
 
   /// Fills `values` with those of `keys`, and with zeros for keys that are missing. `found`, unless it is
   /// empty, says which are there. Like scan(), it sees all that was stored before it began.
-  void look_up(Items<const std::byte> keys, Items<std::byte> values, std::span<bool> found = {}) const;
+  void look_up(KeyItems keys, Items<std::byte> values, std::span<bool> found = {}) const;
   /// Visits each key of share `part`, from 1, of `parts`. A key's share never changes.
   void scan(const std::function<void(const Entries&)>& visit, std::uint32_t part = 1,
             std::uint32_t parts = 1) const;
@@ -127,11 +136,11 @@ class HashTable::Writer {
 
   /// Adds 1 to the count of each key. A count stops at its highest value. A call that throws has taken no
   /// key.
-  void add(Items<const std::byte> keys, std::uint64_t position);
+  void add(KeyItems keys, std::uint64_t position);
   /// The same for other amounts, each of which has a count's size.
-  void add(Items<const std::byte> keys, Items<const std::byte> amounts, std::uint64_t position);
+  void add(KeyItems keys, Items<const std::byte> amounts, std::uint64_t position);
   /// Gives each key its value. Of two for one key, the one that is stored later stays.
-  void insert(Items<const std::byte> keys, Items<const std::byte> values, std::uint64_t position);
+  void insert(KeyItems keys, Items<const std::byte> values, std::uint64_t position);
   /// Returns once everything up to position() is stored.
   void flush();
 

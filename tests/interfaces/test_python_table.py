@@ -60,11 +60,23 @@ def test_integers_mean_the_same_in_any_form_and_other_things_are_refused(create)
         writer.add(keys, keys, position=position)
     for keys, amounts in [([1.5], None), ([-1], None), (numpy.ones(1), None), (5, None), ([5], [1, 1]),
                           (numpy.ones((2, 2), "u8"), None), ([5], numpy.array([-1])), ([5], numpy.ones(1)),
-                          (numpy.ma.array([5], mask=True), None)]:
+                          (numpy.ma.array([5], mask=True), None), ([5], numpy.array([[-1]])),
+                          (bytearray(8), None), (memoryview(bytes(8)), None)]:
         with pytest.raises(pagepool.Invalid):
             writer.add(keys, amounts, position=9)
     writer.flush()
     assert table.look_up([5, 2**64 - 1]).tolist() == [20, 0]
+
+
+def test_keys_may_be_records_unless_they_have_padding(create):
+    table = create(key_size=16)
+    padded = numpy.dtype("u8, u1", align=True)
+    with table.writer(0) as writer:
+        writer.add(numpy.zeros(2, "u8, (2,)u4"), position=1)
+        for dtype in (padded, [("inner", padded, (1,))]):
+            with pytest.raises(pagepool.Invalid, match="padding"):
+                writer.add(numpy.zeros(2, dtype), position=2)
+    assert table.look_up([bytes(16)]).tolist() == [2]
 
 
 def test_a_region_that_is_no_table_is_left_alone(create, pool, request):

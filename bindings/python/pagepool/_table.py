@@ -7,6 +7,7 @@ import threading
 from collections.abc import Callable
 from functools import cache
 from importlib import import_module
+from mmap import mmap
 from typing import Any
 
 from . import _native
@@ -32,6 +33,13 @@ def _number(value: int, bits: int, what: str) -> int:
     return int(value)
 
 
+def _has_padding(dtype: Any) -> bool:
+    record = dtype.base
+    fields = [record[name] for name in record.names or ()]
+    return (0 < sum(field.itemsize for field in fields) < record.itemsize
+            or any(map(_has_padding, fields)))
+
+
 def _items(given: Any, size: int, what: str) -> Any:
     """An array with `size` bytes for each item or row of `given`."""
     numpy = _numpy()
@@ -41,10 +49,19 @@ def _items(given: Any, size: int, what: str) -> Any:
                  else _number(item, 8 * size, what).to_bytes(size, "little")
                  for item in given]
         return numpy.ndarray(len(items), _dtype(size), b"".join(items))
+    if (isinstance(given, (bytes, bytearray, memoryview, mmap))
+            and memoryview(given).strides == (1,)):
+        raise Invalid(f"bytes do not say how wide {what} is: "
+                      "give numpy.frombuffer() of them")
     array = numpy.asanyarray(given)
     kind = array.dtype.kind
     if kind not in {"a key": "iuSV", "an amount": "iu"}.get(what, kind):
         raise Invalid(f"{what} cannot have the dtype {array.dtype}")
+    if what == "a key" and _has_padding(array.dtype):
+        raise Invalid("a key cannot have padding, whose stray bytes would "
+                      "make it many keys: fill the gaps with fields of zeros")
+    if what == "an amount" and array.ndim != 1:
+        raise Invalid("an array of amounts must have 1 dimension")
     if array.ndim == 1 and kind in "iu" and size in _INTEGER_SIZES:
         if array.size and (array.itemsize != size or what == "an amount"):
             for extreme in (array.min(), array.max()):

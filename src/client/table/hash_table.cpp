@@ -98,7 +98,7 @@ HashTable::Writer HashTable::writer(uint32_t number) const {
   return Writer(std::make_unique<Writer::Impl>(impl_->storage, impl_->first, number));
 }
 
-void HashTable::look_up(Items<const std::byte> keys, Items<std::byte> values, std::span<bool> found) const {
+void HashTable::look_up(KeyItems keys, Items<std::byte> values, std::span<bool> found) const {
   const size_t count = hashing::count_keys(keys, impl_->first.key_size);
   hashing::require_items(values, impl_->first.value_size, count, "values");
   if (!found.empty()) hashing::require_items(Items<std::byte>(found), 1, count, "flags");

@@ -84,18 +84,17 @@ HashTable::Writer::~Writer() = default;
 
 uint64_t HashTable::Writer::position() const { return impl_->position(); }
 
-void HashTable::Writer::add(Items<const std::byte> keys, uint64_t position) {
+void HashTable::Writer::add(KeyItems keys, uint64_t position) {
   if (!impl_->counts()) throw Error(Status::invalid, "a table of values takes insert(), not add()");
   impl_->take(keys, std::nullopt, position);
 }
 
-void HashTable::Writer::add(Items<const std::byte> keys, Items<const std::byte> amounts, uint64_t position) {
+void HashTable::Writer::add(KeyItems keys, Items<const std::byte> amounts, uint64_t position) {
   if (!impl_->counts()) throw Error(Status::invalid, "a table of values takes insert(), not add()");
   impl_->take(keys, amounts, position);
 }
 
-void HashTable::Writer::insert(Items<const std::byte> keys, Items<const std::byte> values,
-                               uint64_t position) {
+void HashTable::Writer::insert(KeyItems keys, Items<const std::byte> values, uint64_t position) {
   if (impl_->counts()) throw Error(Status::invalid, "a table of counts takes add(), not insert()");
   impl_->take(keys, values, position);
 }

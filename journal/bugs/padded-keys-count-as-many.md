@@ -1,0 +1,14 @@
+# A hash table took one key with padding for many
+
+**Found by** reading the bindings, and then on a real pool. A hundred aligned NumPy records, added 20 times, became 1,962 keys.
+
+**Cause.** Keys are compared as bytes, and padding holds whatever the memory held. Starting from `numpy.zeros` does not help, since a mask copies only the fields.
+
+| Idea | Outcome |
+|---|---|
+| Clear the padding | Not built. C++20 has no portable way, and it costs a copy |
+| Refuse such keys: `Invalid` in Python, and at compile time in C++ | Chosen. C has no types to check, so its header says so |
+
+Python also took each byte of a `bytearray` for a key, and -1 in a column of amounts for the highest count. It now refuses both.
+
+**Tests.** `test_keys_may_be_records_unless_they_have_padding` and `test_integers_mean_the_same_in_any_form_and_other_things_are_refused`, which failed before.
