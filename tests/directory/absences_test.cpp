@@ -225,6 +225,22 @@ TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
   EXPECT_EQ(status()["pages_lost"], 0);
 }
 
+TEST_F(Absences, ASecondStopLetsThePowerBeCutOnlyIfAParkedServerKeepsThePoolFromGoingOn) {
+  const auto stop_again = [&] {
+    admin({{"command", "stop"}});
+    ask_again();
+    return status()["may_switch_off"];
+  };
+  park_all();
+  EXPECT_EQ(status()["may_switch_off"], true);
+  for (const char* name : {"s0", "s1", "s2"}) revive(name, 0, true);
+  ask_again();
+  EXPECT_EQ(stop_again(), true);
+  kill("s3");  // It may be reading its disk.
+  run_for(100ms);
+  EXPECT_EQ(stop_again(), false);
+}
+
 TEST_F(Absences, AStoppedPoolGoesOnWithoutAServerThatIsDeclaredDead) {
   park_all();
   kill("s0");

@@ -2,7 +2,8 @@
  *
  * Once the operator has been told that the memory is on disk, any machine may lose power any number of times, until
  * the operator cancels the stop or every machine has been started again. One disk may go bad, and any may be mounted
- * late, though not after it has been read back. Joins may arrive late.
+ * late, though not after it has been read back. Joins may arrive late. The operator may order the stop again while
+ * servers are coming back, and cut the whole room's power if told so.
  *
  * The pool never starts by itself without the page's last write, and some server can always get that back.
  */
@@ -11,7 +12,7 @@ mtype = { none, parking, parked, unparked, emptied };
 mtype step[2] = none;
 byte number[2]; /* Of the errand that the directory last gave. */
 byte numbers, stops, acknowledged = 1;
-bit may_switch_off, was_switched_off[2], has_bad_disk;
+bit may_switch_off, was_switched_off[2], has_bad_disk, may_cut_room;
 
 byte memory[2] = 1, disk[2]; /* The page's version, or zero. */
 bit is_member[2] = true, discards[2];
@@ -41,6 +42,12 @@ byte late_join[2]; /* The parked_for of one that is still on its way. */
 #define LOSES (step[0] == emptied && step[1] == emptied)
 #endif
 
+#ifdef WITHOUT_HEARING_A_PARKED_SERVER
+#define IS_HELD true
+#else
+#define IS_HELD (COUNTS(0, parked_for[0]) || COUNTS(1, parked_for[1]))
+#endif
+
 inline start_pool() { step[0] = none; step[1] = none }
 
 active [2] proctype server() {
@@ -68,7 +75,7 @@ end:
        fi;
        is_unparked[n] = (memory[n] != 0); is_member[n] = false; discards[n] = false;
        errand[n] = 0; parked_for[n] = 0;
-       was_switched_off[n] = true; may_switch_off = !was_switched_off[1 - n] }
+       was_switched_off[n] = true; may_switch_off = !was_switched_off[1 - n]; may_cut_room = false }
   :: d_step { may_switch_off && !has_bad_disk && !is_unparked[n] -> has_bad_disk = true; disk[n] = 0 }
   od
 }
@@ -83,8 +90,11 @@ end:
        is_member[0] = false; is_member[1] = false; was_switched_off[0] = false; was_switched_off[1] = false }
   :: d_step { step[0] == parked && step[1] == parked && !was_switched_off[0] && !was_switched_off[1] ->
        may_switch_off = true }
-  :: d_step { IS_STOPPED && !was_switched_off[0] && !was_switched_off[1] -> may_switch_off = false; start_pool() }
+  :: d_step { IS_STOPPED && step[0] != parking && step[1] != parking && IS_HELD -> may_cut_room = true }
+  :: d_step { IS_STOPPED && !was_switched_off[0] && !was_switched_off[1] ->
+       may_switch_off = false; may_cut_room = false; start_pool() }
   :: d_step { ARE_BACK && !LOSES -> start_pool() }
   :: assert(KEEPS(0) || KEEPS(1))
+  :: assert(!may_cut_room || disk[0] == acknowledged || disk[1] == acknowledged)
   od
 }

@@ -110,9 +110,11 @@ Exit stop_pool(const Invocation& call, bool cancels, const Consent& consent) {
     ProgressLine line(1s);
     stop = poll_until(admin, {{"command", "status"}}, [&](const json& status) {
              const json& now = status.at("stop");
-             if (now.is_null()) throw std::runtime_error("the pool has started again");
-             if (now.contains("parking")) line.show("Still parking: " + names_in(now.at("parking")));
-             return !now.contains("parking");
+             if (now.is_null()) throw std::runtime_error("the pool has started again, so switch nothing off");
+             if (status.at("may_switch_off")) return true;
+             line.show(now.contains("parking") ? "Still parking: " + names_in(now.at("parking"))
+                                               : "Waiting to hear from a server that is still parked");
+             return false;
            }).at("stop");
     line.erase();
   }

@@ -127,6 +127,7 @@ Json Admin::stop(const Fields& fields) {
   Json reply{{"lost", describe_losses(doomed)["lost"]},
              {"pages_short_of_copies", begins ? term_.table.damaged_pages() : 0}};
   if (!fields.flag_or("dry_run", false)) {
+    term_.parked_server_runs = false;
     if (begins) PoolStop(term_).begin();
     if (cancels && is_stopped(term_.table)) PoolStop(term_).end("an operator says so");
   }
@@ -144,6 +145,10 @@ Json Admin::describe_absences() const {
   if (const std::string& obstacle = planner_.restarter.obstacle();
       !obstacle.empty() && !found["restart"].is_null())
     found["restart"]["blocked"] = obstacle;
+  // A server that is listed as parked may be reading its disk, after which the pool goes on and frees them
+  // all.
+  found["may_switch_off"] =
+      term_.parked_server_runs && found["stop"].contains("parked") && !found["stop"].contains("parking");
   return found;
 }
 

@@ -64,10 +64,14 @@ void PoolStop::end(std::string_view reason) {
 
 // A shard that gets no answer waits for `takeover` before it asks again.
 void PoolStop::on_join(LinkId link, const Join& join) {
+  const ServerEntry* named = term_.table.server_named(join.profile.server);
+  const AbsenceStep step = step_shown_by(join, named);
+  if (step == AbsenceStep::kParked) term_.parked_server_runs = true;
   if (waits_for_others(term_.table, join)) return;
-  const ServerEntry& server = *term_.table.server_named(join.profile.server);
+  if (step != AbsenceStep::kParked) term_.parked_server_runs = false;  // It may have been that one.
+  const ServerEntry& server = *named;
   const Absence& absence = server.record.absence;
-  if (const AbsenceStep step = step_shown_by(join, &server); step != AbsenceStep::kParking) {
+  if (step != AbsenceStep::kParking) {
     term_.put_absence(server, {.step = step, .stop = absence.stop});
     return end_if_all_are_back();
   }
