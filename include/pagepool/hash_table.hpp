@@ -43,12 +43,12 @@ struct Items {
 };
 
 /// Keys are compared as bytes, so their type must have no padding and no floats.
+template <typename Range>
+concept KeyRange = std::has_unique_object_representations_v<std::ranges::range_value_t<Range>>;
+
 struct KeyItems : Items<const std::byte> {
   KeyItems() = default;
-  template <std::ranges::contiguous_range Range>
-  requires std::has_unique_object_representations_v<std::ranges::range_value_t<Range>> KeyItems(
-      const Range& range)
-      : Items(range) {}  // NOLINT(google-explicit-constructor)
+  KeyItems(const KeyRange auto& range) : Items(range) {}  // NOLINT(google-explicit-constructor)
 };
 
 /// What a table lies in, if not a region of its own: part of a region, say, or local memory.

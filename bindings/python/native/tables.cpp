@@ -68,7 +68,7 @@ void add_ones(Writer& writer, py::handle keys, uint64_t position) {
   writer.add(from.bytes(), position);
 }
 
-template <void (Writer::*kCall)(Items<const std::byte>, Items<const std::byte>, uint64_t)>
+template <void (Writer::*kCall)(KeyItems, Items<const std::byte>, uint64_t)>
 void give_pairs(Writer& writer, py::handle keys, py::handle values, uint64_t position) {
   const Buffer first(keys, Use::kSource);
   const Buffer second(values, Use::kSource);
