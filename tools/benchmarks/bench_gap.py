@@ -76,8 +76,8 @@ def measure(arguments: argparse.Namespace) -> Figures:
     os.sched_setaffinity(0, cores.control)
     # Each looks through the pages before its gate, which is slow beside a load.
     gated = {"filled": True, "gate": True}
-    many = {**gated, "hosts": machine.scaled(CLIENTS), "rate": RATE * (1 - OBSERVER_SHARE)}
-    one = {**gated, "hosts": 1, "threads": 1, "rate": RATE * OBSERVER_SHARE}
+    many = {**gated, "hosts": machine.scaled(CLIENTS), "rate": arguments.rate * (1 - OBSERVER_SHARE)}
+    one = {**gated, "hosts": 1, "threads": 1, "rate": arguments.rate * OBSERVER_SHARE}
     times = {}
     with running_pool(cores, servers, arguments) as pool, load.launched(pool, many) as crowd, \
             load.launched(pool, one, own) as observer:
@@ -102,6 +102,7 @@ def measure(arguments: argparse.Namespace) -> Figures:
 if __name__ == "__main__":
     parser = program.parser(__doc__, FAULTS, list(FAULTS))
     parser.add_argument("--link", default=LINK, help=f"each server's, as tc writes it, or {LOOPBACK}")
+    parser.add_argument("--rate", type=int, default=RATE, help="accesses a second")
     parser.add_argument("--calm", type=float, default=30, help="seconds of load before the first fault")
     chosen = parser.parse_args()
     if chosen.link != LOOPBACK:
