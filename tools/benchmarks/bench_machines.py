@@ -26,7 +26,7 @@ SHARDS = 8
 GUESTS = 64
 STALL_S = 2
 FLOOR_PORT = 9500
-PEAK_PAGES_EACH_SHARD = 512
+PEAK_PAGES_EACH_SHARD = 1024  # One stripe of the bare TCP store. With fewer, some of its shards would idle.
 BASELINE_S = 8
 TOGETHER = 0.9  # A load is summed up over the seconds in which this share of its machines ran.
 
@@ -110,7 +110,8 @@ def record_load(here: Station, kind: str, label: str, results: list[load.Result]
             for wait_us, count in piece["all"]:
                 seconds[second][int(float(f"{wait_us:.2g}"))] += count
     listed = [[second, list(waits.items())] for second, waits in seconds.items()]
-    here.record(kind, label=label, seconds=listed, **load.totals)
+    statuses = sum((Counter[str](result.report["statuses"]) for result in results), Counter[str]())
+    here.record(kind, label=label, seconds=listed, statuses=statuses, **load.totals)
 
 
 def guests(here: Station, given: Namespace) -> None:
