@@ -292,6 +292,22 @@ TEST_F(Sickness, ABusyServerThatStallsMostOfTheTimeIsSickUnlessItsPagesAreHot) {
   EXPECT_EQ(evictions(), 1);
 }
 
+TEST_F(Sickness, AStarvedServerGoesThoughOnlyOneMachineHasClients) {
+  start(4);
+  ASSERT_EQ(create("r", 1024).status, Status::ok);
+  add_client(1);
+  tell_all_clients(&FakeClient::unreachable, {"s0"});
+  for (int round = 0; round < 7; ++round) {
+    for (const char* name : {"s1", "s2", "s3"}) {
+      Report report = shard(name).report;
+      report.troubles = {{shard("s0").join.shard, 600ms}};
+      deliver(leader().directory, shard(name).link, report, now);
+    }
+    health_rounds(1);
+  }
+  EXPECT_EQ(evictions(), 1);
+}
+
 TEST_F(Sickness, BusyExcusesAServerThatClientsMissOnlyWhileItServesSome) {
   begin(4);
   shard("s0").busy = true;

@@ -1,3 +1,5 @@
+#include "directory/log/seekers.h"
+
 #include "tests/directory/stage.h"
 
 namespace pagepool {
@@ -43,6 +45,19 @@ class Seeking : public Stage {
     return sum;
   }
 };
+
+TEST(Seekers, SearchLongerInALargePool) {
+  const Settings settings;
+  const auto search_in = [&](size_t shards) {
+    Seekers seekers(settings);
+    Instant now{};
+    for (; !seekers.need_another_leader(shards, now); now += 100ms) seekers.on_join({}, now);
+    return now.time_since_epoch() / 1s;
+  };
+  EXPECT_EQ(search_in(4), 4);
+  EXPECT_EQ(search_in(512), 4);
+  EXPECT_EQ(search_in(2560), 24);
+}
 
 TEST_F(Seeking, ALeaderThatNoServerReachesIsReplacedEachTime) {
   begin(4);

@@ -11,6 +11,11 @@ constexpr size_t kControls = 3;
 constexpr uint64_t kReturnsRemembered = 60;
 /// Times the median server's accesses.
 constexpr double kHot = 2;
+/// The judge looks at every shard. Where events never cease, it rests many times as long as that takes.
+constexpr Duration kRestForEachShard = 15us;
+constexpr int64_t kShardsWithoutRest = 256;
+/// So many may follow each other at once, as the signs of one failure come in.
+constexpr int kJudgementsInBurst = 8;
 
 }  // namespace
 
@@ -40,8 +45,12 @@ void Health::on_presence(LinkId link, ClientId client, const Presence& presence)
 Instant Health::run() {
   const Watch& watch = term_.watch;
   const Instant now = term_.now();
-  const Duration period = watch.accused().empty() ? watch.tick() : watch.tick() / 5;
+  const int64_t shards = std::max<int64_t>(std::ssize(term_.table.shards()) - kShardsWithoutRest, 0);
+  const Duration rest = std::min(shards * kRestForEachShard, watch.tick() * 3 / 2);
+  if (now + kJudgementsInBurst * rest < paid_to_) return paid_to_ - kJudgementsInBurst * rest;
+  const Duration period = std::max(watch.accused().empty() ? watch.tick() : watch.tick() / 5, rest * 5 / 4);
   if (judging_.fires(now, period, watch.revision() + history_.punctuality.revision())) {
+    paid_to_ = std::max(paid_to_, now) + rest;
     history_.observe(reports());
     if (health_round_.fires(now, health_round_of(term_.settings))) hold_round();
     // Each action takes away its own ground, so this ends.
@@ -115,7 +124,10 @@ void Health::check(const ServerEntry& server, SickReason complaint) {
       std::ranges::none_of(server.members, [&](const ShardEntry* shard) {
         return term_.watch.contact(shard->id()).served > term_.now() - health_round_of(term_.settings);
       });
-  const bool is_excused = term_.watch.is_busy(server) && !is_cut_off && !is_starved(server);
+  const bool starves = is_starved(server);
+  // One machine's links time out because of it, and that word alone would evict nobody.
+  if (starves && complaint == SickReason::kCutFromOnlyHost) complaint = SickReason::kStalls;
+  const bool is_excused = term_.watch.is_busy(server) && !is_cut_off && !starves;
   history.reason = is_excused ? SickReason::kNone : diagnose(server, complaint);
   history.failed <<= 1;
   history.failed[0] = history.reason != SickReason::kNone;

@@ -48,6 +48,7 @@ class Health {
   Complaints complaints_{term_};
   History history_;
   std::string doubt_;
+  Instant paid_to_ = Instant::min();
   Trigger judging_;
   Trigger health_round_;
   Trigger news_;

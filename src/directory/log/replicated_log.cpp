@@ -122,7 +122,7 @@ void ReplicatedLog::consider_takeover(Instant now) {
   const bool vacant =
       !watched_head_ || head.resigned || head.position.term == own_term_ || asked_ >= deadline;
   const bool willing = ambitious_ && !waits_for_outdated_programs(now);
-  const bool sought = seekers_.need_another_leader(now);
+  const bool sought = seekers_.need_another_leader(table_.shards().size(), now);
   if (!willing || (!vacant && !sought)) {
     const bool busy = now - changed_at_ < 2 * settings_.takeover;
     next_request_ = now + settings_.takeover / (busy ? kBusyPolls : kIdlePolls);

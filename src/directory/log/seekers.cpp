@@ -9,6 +9,8 @@ namespace {
 // In multiples of Settings::takeover.
 /// Longer than a leader that is merely slow keeps servers waiting.
 constexpr int kLongSearch = 8;
+/// It is that for each so many shards. A change of leader brings them all to the next one at once.
+constexpr int64_t kShardsInLongSearch = 512;
 /// A route that this directory lacked may have been mended since.
 constexpr int kTryAgain = 1000;
 
@@ -48,7 +50,9 @@ void Seekers::on_own_term_over(size_t missed, Instant now) {
   on_new_leader(now);
 }
 
-bool Seekers::need_another_leader(Instant now) {
+bool Seekers::need_another_leader(size_t shards, Instant now) {
+  long_search_ = kLongSearch * settings_.takeover *
+                 std::max(static_cast<int64_t>(shards), kShardsInLongSearch) / kShardsInLongSearch;
   std::erase_if(shards_, [&](const auto& search) { return now - search.second.latest > server_round(); });
   std::erase_if(clients_, [&](const auto& search) { return now - search.second.latest > client_round(); });
   if (now >= std::min(trouble_until_, forget_at_)) missed_ = takeovers_ = 0;
@@ -74,7 +78,7 @@ size_t Seekers::servers_seeking() const {
 }
 
 bool Seekers::is_long(const Search& search, Duration round) const {
-  return search.latest - search.began >= std::max(kLongSearch * settings_.takeover, round);
+  return search.latest - search.began >= std::max(long_search_, round);
 }
 
 }  // namespace pagepool

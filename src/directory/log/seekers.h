@@ -25,7 +25,7 @@ class Seekers {
   void on_own_term_over(size_t missed, Instant now);
   /// Whether to take over, because somebody has long been seeking. A directory that has just led does so only
   /// if it would do better, so that the lead comes to rest with the one that misses the fewest servers.
-  [[nodiscard]] bool need_another_leader(Instant now);
+  [[nodiscard]] bool need_another_leader(size_t shards, Instant now);
 
  private:
   struct Search {
@@ -53,6 +53,7 @@ class Seekers {
   Instant trouble_until_ = Instant::min();
   Instant forget_at_ = Instant::min();
 
+  Duration long_search_{};
   bool has_challenged_ = false;
   Instant next_for_clients_ = Instant::min();
 };
