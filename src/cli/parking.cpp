@@ -27,8 +27,8 @@ constexpr uint32_t kMostIndexBytes = 256U << 20U;
 constexpr uint64_t kParkedMagic = 0x31'64'65'6b'72'61'70'70;  // "pparked1"
 /// This file is in the memory while the others are incomplete.
 constexpr const char* kUnparkingMark = "unparking";
-/// And this one while the others are as on disk. It has the number of the stop, or zero if they were read
-/// back.
+/// And this one while the others are as on disk. Its size, which takes no memory, is one more than the number
+/// of the stop, or one if they were read back.
 constexpr const char* kOnDiskMark = "on-disk";
 
 struct Trailer {
@@ -162,9 +162,9 @@ Keeping Parking::keeping() const {
 
 // It is written in place, since the disk may not hold two. Only the trailer makes it count.
 uint64_t Parking::park(uint64_t stop) const {
+  discard();
   ParkedIndex index;
   const uint64_t bytes = list_stretches(memory_, index);
-  discard();
   const Descriptor disk = open_file(path_, O_WRONLY | O_CREAT | O_EXCL);
   // Writes that make a file longer wait for each other.
   resize_file(disk, bytes, path_);
@@ -184,16 +184,15 @@ uint64_t Parking::park(uint64_t stop) const {
 }
 
 void Parking::mark_as_on_disk(uint64_t stop) const {
-  write_fully(memory_.open(kOnDiskMark), std::as_bytes(std::span(&stop, 1)), kOnDiskMark);
+  resize_file(memory_.open(kOnDiskMark), stop + 1, kOnDiskMark);
 }
 
 Parked Parking::state() const {
   const auto mark = memory_.files().find(kOnDiskMark);
-  uint64_t stop = 0;
-  if (mark == memory_.files().end() || access(path_.c_str(), F_OK) != 0 ||
-      pread(mark->second.get(), &stop, sizeof stop, 0) <= 0)
-    return {};
-  return {stop, stop == 0};
+  if (mark == memory_.files().end() || access(path_.c_str(), F_OK) != 0) return {};
+  const uint64_t size = size_of_file(mark->second, kOnDiskMark);
+  if (size == 0) return {};
+  return {size - 1, size == 1};
 }
 
 void Parking::discard() const {

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <future>
 #include <random>
 
 #include "tests/operations/busy_pool.h"
@@ -61,6 +62,17 @@ TEST_F(ParkedPool, IsStartedAgainByUpEvenIfOneDiskIsOld) {
   stop_and_switch_off();
   copy_file(files / "old", file_of("s0"), std::filesystem::copy_options::overwrite_existing);
   start_and_read();
+}
+
+TEST_F(ParkedPool, ParksAgainForALaterStopThoughNoServerHasJoinedMeanwhile) {
+  pool.json({"region", "create", "kept", "--size", "4MiB"});
+  pool.json({"stop"});
+  for (const char* server : kServers) pool.signal(server, SIGSTOP);
+  pool.json({"stop", "--cancel"});
+  auto again = std::async(std::launch::async, [&] { return pool.run({"stop"}); });
+  EXPECT_TRUE(eventually([&] { return !pool.status()["stop"].is_null(); }));
+  for (const char* server : kServers) pool.signal(server, SIGCONT);
+  EXPECT_EQ(again.get().code, 0);
 }
 
 TEST_F(ParkedPool, KeepsItsFilesThroughACrashAndLosesNoPageUnasked) {
