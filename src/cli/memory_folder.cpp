@@ -11,6 +11,7 @@
 #include "runtime/config.h"
 #include "runtime/require.h"
 #include "runtime/units.h"
+#include "server/block_source.h"
 
 namespace pagepool {
 namespace {
@@ -125,6 +126,8 @@ Descriptor MemoryFolder::open(const std::string& name) {
   if (!copy) throw_errno("cannot open " + (path_ / name).string());
   return copy;
 }
+
+bool MemoryFolder::is_full() const { return !path_.empty() && free_memory_in(path_) < kBlockSize; }
 
 void MemoryFolder::remove(const std::string& name) {
   unlinkat(lock_.get(), name.c_str(), 0);

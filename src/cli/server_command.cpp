@@ -235,12 +235,15 @@ void park(const Parking& parking, uint64_t stop, const Endpoint::Log& log) {
 }
 
 /// Returns an errand, or none if the process is to exit and give back its memory.
-Evicted attend(const ServerProcess& server, Stop& stop, MemoryFolder& memory, const Parking& parking) {
-  for (bool ready = false, has_joined = false;;) {
+Evicted attend(const ServerProcess& server, Stop& stop, MemoryFolder& memory, const Parking& parking,
+               const Endpoint::Log& log) {
+  for (bool ready = false, has_joined = false, is_full = false;;) {
     server.check_accepted();
     server.set_keeping(parking.keeping());
     server.counterfoils().vouch();  // Or a mere `touch` would cost the next process its pages.
     reap_earlier_memory_holder();
+    if (!std::exchange(is_full, memory.is_full()) && is_full)
+      log(fmt::format("{} is full, so writes may fail until it has room", memory.dir()));
     if (!has_joined && !every_shard(server, has_never_joined)) {
       memory.set_kept(true);
       parking.discard();
@@ -284,7 +287,7 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
                     format_address(profile.address)));
     Stop stop(config, server, profile.server, signals, log, parked.stop != 0 || parked.is_unparked);
-    const Evicted told = attend(server, stop, memory, parking);
+    const Evicted told = attend(server, stop, memory, parking, log);
     memory.set_kept(told.errand != Errand::kNone);
     if (told.errand == Errand::kNone) return Exit::kOk;
     if (stop.is_asked()) std::ignore = raise(SIGTERM);  // It is held back, and so outlasts the errand.
