@@ -45,6 +45,8 @@ class Network {
   /// Says that nobody waits for what comes on `link`, so it is best read after the others. Its peer
   /// paces it, as after dial_paced().
   virtual void mark_bulk(LinkId /*link*/) {}
+  /// For how long its thread has worked, system calls included, up to the last wait.
+  [[nodiscard]] virtual Duration time_worked() const { return {}; }
   /// Which clock gave `now`. It changes if the process is restored from a checkpoint, so ask at each use.
   [[nodiscard]] virtual ClockId clock_id(Instant now) = 0;
   /// The date, as time since 1970. It may jump, so it is only for showing to people.

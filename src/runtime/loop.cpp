@@ -94,13 +94,17 @@ void Loop::run(Duration busy_poll, const std::function<bool()>& stays_awake) {
     const Instant began = clock_now();
     dispatch(events);
     until = settle();
-    parts_->longest_turn.add(began, clock_now());
+    const Instant ended = clock_now();
+    parts_->longest_turn.add(began, ended);
+    parts_->time_worked += ended - began;
   }
   parts_->stopping = false;
   settle();
 }
 
 Duration Loop::longest_turn() const { return parts_->longest_turn.value(); }
+
+Duration Loop::time_worked() const { return parts_->time_worked; }
 
 void Loop::stop() {
   parts_->stopping = true;

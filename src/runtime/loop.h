@@ -70,6 +70,8 @@ class Loop {
   void run(Duration busy_poll = {}, const std::function<bool()>& stays_awake = {});
   /// The longest that run() has taken between two waits, in the last minute or two.
   [[nodiscard]] Duration longest_turn() const;
+  /// All that it has taken between waits.
+  [[nodiscard]] Duration time_worked() const;
   /// Any thread. Makes run() settle once more and return.
   void stop();
   /// Any thread. Ends a wait(), now or when the next one starts.

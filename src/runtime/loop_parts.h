@@ -17,6 +17,7 @@ struct Loop::Parts {
   LinkTable links{queue.descriptor()};
   Schedule schedule;
   LongestTurn longest_turn;
+  Duration time_worked{};
   std::atomic<bool> stopping = false;
   std::mutex posted_mutex;
   std::vector<std::function<void()>> posted;

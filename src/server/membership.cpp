@@ -169,6 +169,7 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
 
 Instant Membership::on_turn() {
   context_.time.on_turn(context_.next_turn, context_.now);
+  context_.time.count_work(context_.network.time_worked(), context_.now);
   if (context_.now < context_.next_turn) return context_.next_turn;
   context_.next_turn = kNever;
   if (context_.now >= next_heartbeat_) heartbeat();

@@ -52,8 +52,9 @@ TEST_F(BusyThreads, DoNotExplainAQueueAtThePort) {
 }
 
 /// The largest chunk on a server with accesses, up to a pace of about 100,000 pages a second.
-uint32_t largest_chunk(Priority priority) {
+uint32_t largest_chunk(Priority priority, int shards) {
   CopyBudget budget;
+  while (--shards > 0) std::ignore = budget.add_meter();
   Meter& meter = budget.add_meter();
   CopyBudget::Booking booking;
   uint32_t largest = 0;
@@ -71,8 +72,61 @@ uint32_t largest_chunk(Priority priority) {
 }
 
 TEST(Chunks, ADrainsAreShorterThanARepairs) {
-  EXPECT_EQ(largest_chunk(Priority::kDrain), 8U);
-  EXPECT_EQ(largest_chunk(Priority::kRepair), kMostChunkPages);
+  EXPECT_EQ(largest_chunk(Priority::kDrain, 8), 8U);
+  EXPECT_EQ(largest_chunk(Priority::kRepair, 8), kMostChunkPages);
+}
+
+TEST(Chunks, UnlessOneShardGetsThemAll) { EXPECT_EQ(largest_chunk(Priority::kDrain, 1), kMostChunkPages); }
+
+/// A shard behind an endless link, which takes 4 us for each page that it sends.
+class LoadedShard : public testing::Test {
+ protected:
+  static constexpr Duration kPageWork = 4us;
+
+  /// Returns the share of its time that copies took, while accesses took `percent`.
+  double copy_for(Duration length, int percent, Priority priority = Priority::kDrain) {
+    constexpr Duration kStep = 20us;
+    Duration copying{};
+    for (const Instant end = now_ + length; now_ < end; now_ += kStep) {
+      meter_.set({.accesses = ++accesses_});
+      account_.count_work(worked_, now_);
+      const Duration work =
+          kPageWork * budget_.take(Direction::kOut, priority, kMostChunkPages, account_, booking_, now_);
+      copying += work;
+      worked_ += work + kStep * percent / 100;
+    }
+    return seconds(copying) / seconds(length);
+  }
+
+  CopyBudget budget_;
+  Meter& meter_ = budget_.add_meter();
+  CopyBudget::Booking booking_;
+  TimeAccount account_;
+  uint64_t accesses_ = 0;
+  Duration worked_{};
+  Instant now_{1h};
+};
+
+TEST_F(LoadedShard, GivesADrainOnlyWhatLeavesItSomeSlack) {
+  copy_for(2s, 10);
+  EXPECT_GT(copy_for(100ms, 10), 0.45);
+  EXPECT_NEAR(0.6 + copy_for(100ms, 60), 0.78, 0.05);
+}
+
+TEST_F(LoadedShard, StillDrainsWhenItHasNoSlack) {
+  copy_for(2s, 100);
+  EXPECT_GT(copy_for(100ms, 100), 1.0 / 16);
+}
+
+TEST_F(LoadedShard, KeepsNoSlackFromARepair) {
+  copy_for(2s, 70, Priority::kRepair);
+  EXPECT_GT(copy_for(100ms, 70, Priority::kRepair), 0.3);
+}
+
+TEST_F(LoadedShard, SoonForgetsAPauseInTheMiddleOfItsWork) {
+  copy_for(2s, 10);
+  worked_ += 1min;
+  EXPECT_GT(copy_for(100ms, 10), 0.42);
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ TEST_F(Steer, WhatComesInHasALargerShareButNotInATrial) {
   measure_then_rest();
   EXPECT_EQ(steering_.allowed_in(), steering_.allowed());
   copy_for(100ms);
-  EXPECT_NEAR(steering_.allowed_in() / link_, 0.82, 0.02);
+  EXPECT_NEAR(steering_.allowed_in() / link_, 0.85, 0.02);
 }
 
 TEST_F(Steer, SearchesTakeUnderAThousandthOfALongDrain) {
@@ -95,6 +95,15 @@ TEST_F(Steer, OnASlowLinkEvenATrialThatWasCutShortSparesShortDrainsTheirSearches
     EXPECT_EQ(copy_for(9s), 0);
     EXPECT_NEAR(share(), 0.65, 0.05);
   }
+}
+
+TEST_F(Steer, ATrialWhoseThreadWasSlowHoldsNoDrainBack) {
+  steering_.prepare_for_trial();
+  for (int round = 0; round < 60; ++round)
+    steering_.on_round({.end = now_ += kRound, .throughput = 3000, .starved = true, .trial = true});
+  now_ += 1h;
+  copy_for(1s);
+  EXPECT_NEAR(share(), 0.65, 0.05);
 }
 
 TEST_F(Steer, AStallOnTheWayUpIsNotTakenForTheCapacity) {

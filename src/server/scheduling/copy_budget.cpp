@@ -12,6 +12,8 @@ namespace {
 /// its packets cost more than they do.
 constexpr Duration kGentleChunkTime = 70us;
 constexpr uint32_t kFewChunkPages = 8;
+/// It has more than those if each shard would otherwise get chunks more often than this.
+constexpr Duration kBetweenChunksOfShard = 370us;
 /// Each chunk costs both shards several packets, and a repair cannot slow down to spare accesses.
 constexpr Duration kRepairChunkTime = 500us;
 constexpr Duration kShortestRound = 3ms;
@@ -19,9 +21,6 @@ constexpr int kSteadyRounds = 5;
 constexpr size_t kProbesPerRound = 8;
 /// Pages a second, so that a copy ends whatever else happens.
 constexpr double kLeastPace = 256;
-/// Pages a second for each shard of a server that has accesses. That is about a quarter of its time, and
-/// with more its accesses queue behind each other. Only copies that no data depends on keep to it.
-constexpr double kMostElectivePace = 125'000;
 /// How long after its last access a server still counts as serving.
 constexpr Duration kQuiet = 1s;
 
@@ -90,6 +89,13 @@ uint32_t CopyBudget::chunk_pages(double pace, Duration length) const {
   return static_cast<uint32_t>(std::clamp<double>(pages, 1, kMostChunkPages));
 }
 
+uint32_t CopyBudget::gentle_chunk_pages(double pace) const {
+  const uint32_t for_shards = chunk_pages(pace, kBetweenChunksOfShard / std::ssize(meters_));
+  const uint32_t least =
+      for_shards > kFewChunkPages ? for_shards : std::min(chunk_pages(pace), kFewChunkPages);
+  return std::max(least, chunk_pages(pace, kGentleChunkTime));
+}
+
 /// The delay that counts as a queue. Long routes jitter in proportion, and on a slow link a few pages take
 /// long.
 Duration CopyBudget::tolerance() const { return std::max(link_tolerance(), gauge_.thread_delay()); }
@@ -153,7 +159,7 @@ uint32_t CopyBudget::take(Direction direction, Priority priority, uint32_t wante
   }
   if (is_serving(now)) {
     double pace = std::max(shard.copy_pace(kFloors.at(raw(priority))), kLeastPace);
-    if (priority >= Priority::kDrain) pace = std::min(pace, kMostElectivePace);
+    if (priority >= Priority::kDrain) pace = std::min(pace, shard.elective_pace());
     booking.paid_to = std::max(booking.paid_to, now - lateness()) + time_for(pages, pace);
   }
   return pages;
@@ -166,9 +172,9 @@ void CopyBudget::book(Lane& lane, Priority priority, uint32_t wanted, Booking& b
     return booking.wait(lane.booked_until.at(higher), Bottleneck::kPriority);
   }
   const double pace = pace_of(lane, priority);
-  uint32_t pages = std::min(wanted, chunk_pages(pace, chunk_time_of(priority)));
-  if (priority >= Priority::kDrain && is_serving(now))
-    pages = std::min(pages, std::max(kFewChunkPages, chunk_pages(pace, kGentleChunkTime)));
+  const bool is_gentle = priority >= Priority::kDrain && is_serving(now);
+  const uint32_t pages =
+      std::min(wanted, is_gentle ? gentle_chunk_pages(pace) : chunk_pages(pace, chunk_time_of(priority)));
   const Duration length = time_for(pages, pace);
   const Instant start = std::max(lane.free_at, now - lateness());
   lane.free_at = lane.booked_until.at(raw(priority)) = start + length;

@@ -90,6 +90,7 @@ class CopyBudget {
   [[nodiscard]] uint32_t window_of(const Lane& lane, Priority priority) const;
   [[nodiscard]] Duration chunk_time_of(Priority priority) const;
   [[nodiscard]] uint32_t chunk_pages(double pace, Duration length = kChunkTime) const;
+  [[nodiscard]] uint32_t gentle_chunk_pages(double pace) const;
   [[nodiscard]] Duration tolerance() const;
   [[nodiscard]] Duration link_tolerance() const;
   [[nodiscard]] Duration shortest_round() const;

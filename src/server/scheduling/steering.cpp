@@ -13,7 +13,7 @@ namespace {
 /// Accesses arrive at random, so they queue behind each other well before a link is full.
 constexpr double kServingShare = 0.65;
 /// A port that takes in many copies has few accesses beside them, and credit spaces the copies evenly.
-constexpr double kInwardShare = 0.82;
+constexpr double kInwardShare = 0.85;
 /// With nobody to protect, the credit window is the limit and the link stays full.
 constexpr double kIdleShare = 1.25;
 constexpr double kQuickGrowth = 1.5;
@@ -80,7 +80,8 @@ void Steering::on_round(const Round& round) {
   // A full port carries as much as it ever has. A stall looks like a queue too, but leaves the port idle.
   const bool carries = kept_up(last_, round) >= (searching_ ? reached_ : allowed_) * (1 - kAgreement);
   queued_rounds_ = round.queued ? queued_rounds_ + 1 : 0;
-  starved_rounds_ = round.starved ? starved_rounds_ + 1 : 0;
+  // In a trial that shows only a slow thread, as when the server clears its memory on the same core.
+  starved_rounds_ = round.starved && !round.trial ? starved_rounds_ + 1 : 0;
   if (std::max(queued_rounds_, starved_rounds_) <= 1) late_since_ = round.end;
   const bool may_be_jitter = is_rechecking(round) && round.end < late_since_ + kLongestJitter;
   const int enough = carries && !may_be_jitter ? 2 : kRoundsOfIdleQueue;

@@ -12,6 +12,15 @@ constexpr Duration kLongestSpan = 10ms;
 /// A shard that is behind for this share of its time gives copies only their floor.
 constexpr double kMostBehind = 0.5;
 
+constexpr double kShardsPace = kMostChunkPages * (1s / kChunkWork);
+/// In each direction, so an eighth of the shard's time for both.
+constexpr double kLeastElectivePace = kShardsPace / 16;
+constexpr double kMostElectivePace = 125'000;
+/// Above this share of its time, a shard's accesses queue behind each other for a millisecond or more.
+constexpr double kMostLoad = 0.85;
+/// Such a queue takes about this long to build up.
+constexpr Duration kMemoryOfLoad = 4ms;
+
 }  // namespace
 
 void TimeAccount::on_turn(Instant due, Instant now) {
@@ -27,9 +36,19 @@ void TimeAccount::on_turn(Instant due, Instant now) {
   behind_ = (behind_ + (span > kLeastQueue ? weight : 0)) * kept;
 }
 
+void TimeAccount::count_work(Duration worked, Instant now) {
+  const double work = load_ * seconds(kMemoryOfLoad) + seconds(worked - std::exchange(worked_, worked));
+  load_ = std::min(1.0, work / seconds(kMemoryOfLoad + std::max(now - counted_, Duration{})));
+  counted_ = now;
+}
+
+double TimeAccount::elective_pace() const {
+  return std::clamp((kMostLoad - load_) * 2 * kShardsPace, kLeastElectivePace, kMostElectivePace);
+}
+
 // While nothing waits, this is twice what the shard is thought to manage, so that it holds no quick one back.
 double TimeAccount::copy_pace(double floor) const {
-  return std::max(floor, 2 * (1 - behind_ / kMostBehind)) * kMostChunkPages / seconds(kChunkWork);
+  return std::max(floor, 2 * (1 - behind_ / kMostBehind)) * kShardsPace;
 }
 
 }  // namespace pagepool

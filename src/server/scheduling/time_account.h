@@ -25,6 +25,8 @@ class TimeAccount {
   void on_message(Instant now) { since_ = std::min(since_, now); }
   /// `due` is when the shard had asked for this turn.
   void on_turn(Instant due, Instant now);
+  /// `worked` is Network::time_worked(). Spans leave out what is read before them and sent after them.
+  void count_work(Duration worked, Instant now);
 
   /// All spans so far.
   [[nodiscard]] Duration busy() const { return busy_; }
@@ -38,6 +40,8 @@ class TimeAccount {
   /// The pages a second that copies may send, and as many that they may store. It falls as the shard gets
   /// behind, but not below `floor` of its time for both together.
   [[nodiscard]] double copy_pace(double floor) const;
+  /// The same for copies that no data depends on. It falls before the shard gets behind.
+  [[nodiscard]] double elective_pace() const;
 
  private:
   Instant since_ = kNever;
@@ -45,6 +49,9 @@ class TimeAccount {
   Duration busy_{};
   std::chrono::duration<double> wait_{};
   double behind_ = 0;  ///< The share of recent time that went by in spans longer than kLeastQueue.
+  Duration worked_{};
+  Instant counted_{};
+  double load_ = 0;  ///< The share of the last few milliseconds in which its thread worked.
 };
 
 }  // namespace pagepool

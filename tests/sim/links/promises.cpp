@@ -4,22 +4,6 @@
 #include "protocol/settings.h"
 
 namespace pagepool::sim {
-namespace {
-
-/// The part of a ceiling that is sure to have room, over the middle three fifths of the pages. Writes come to
-/// a replacement with its pages, as primary and as backup.
-double share_that_fits(const Story& story) {
-  if (story.chore != Chore::kReplace || story.demand != Demand::kThird) return 1;
-  // Copies may fill a link to 82% of its capacity, which a server knows to within 12%.
-  constexpr double kLeastRoom = 0.82 * (1 - 0.12);
-  const double writes = 2.0 / 3 * (100 - story.reads_percent) / 100;
-  double time = 0;
-  for (int percent = 20; percent < 80; ++percent)
-    time += std::max(1.0, story.ceiling / (kLeastRoom - writes * percent / 100));
-  return 60 / time;
-}
-
-}  // namespace
 
 std::string broken_promises(const Story& story, const Findings& found) {
   std::string broken;
@@ -62,8 +46,8 @@ std::string broken_promises(const Story& story, const Findings& found) {
             "copies leave the link unused", found.rate);
   if (story.ceiling > 0) {
     const double used = found.total_rate / story.ceiling;
-    require(used >= (story.jitters ? 0.75 : 0.95) * share_that_fits(story) && used <= 1.02,
-            "the ceiling is not what sets the rate", used);
+    require(used >= (story.jitters ? 0.75 : 0.95) && used <= 1.02, "the ceiling is not what sets the rate",
+            used);
     // Each chunk costs four packets, whatever its size.
     if (story.jitters) require(found.chunk_pages >= 4, "a ceiling makes chunks tiny", found.chunk_pages);
     // Copies that were held up catch up at twice the rate.

@@ -50,6 +50,13 @@ Story mostly_writes(Chore chore, double ceiling) {
   return story;
 }
 
+Story onto_eleven_others() {
+  Story story = short_of_cpu(Chore::kDrain, Demand::kThird, 100, 0);
+  story.servers = 12;
+  story.copies = 16'000;
+  return story;
+}
+
 }  // namespace
 
 double Story::link() const { return static_cast<double>(port.bits_per_second) / 8 / kPageSize; }
@@ -109,6 +116,7 @@ Story draw_story(uint64_t seed) {
       mostly_writes(Chore::kReplace, 0.4),
       mostly_writes(Chore::kDrain, 0.6),
       mostly_writes(Chore::kReplace, 0.29),
+      onto_eleven_others(),
   };
   Random random(seed);
   Story story = kPlots.at((seed - 1) % kPlots.size());

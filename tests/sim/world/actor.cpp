@@ -172,7 +172,9 @@ void Actor::serve_in_rounds() {
 }
 
 void Actor::spend(size_t bytes) {
-  if (work_.takes_time()) busy_until_ = std::max(busy_until_, world().now()) + work_.time_for(bytes);
+  if (!work_.takes_time()) return;
+  busy_until_ = std::max(busy_until_, world().now()) + work_.time_for(bytes);
+  time_worked_ += work_.time_for(bytes);
 }
 
 void Actor::serve_at_once() {

@@ -58,6 +58,7 @@ class Actor : public Network {
   LinkId dial(const Address& address) override;
   void close(LinkId link) override;
   [[nodiscard]] size_t backlog(LinkId link) const override;
+  [[nodiscard]] Duration time_worked() const override { return time_worked_; }
   ClockId clock_id(Instant /*now*/) override { return computer_.clock_id; }
   void note(std::string_view event) override;
   void log(std::string_view line) override;
@@ -105,6 +106,7 @@ class Actor : public Network {
   std::vector<Outgoing> outgoing_;
   Work work_;
   Time busy_until_{};
+  Duration time_worked_{};
   std::deque<Socket*> round_;  ///< The sockets that it has yet to read before its next turn.
   int reads_ = 0;              ///< Of the first of those, in this round.
   bool owes_turn_ = false;
