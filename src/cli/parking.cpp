@@ -195,6 +195,13 @@ Parked Parking::state() const {
   return {size - 1, size == 1};
 }
 
+std::function<void()> Parking::unmarker() const {
+  if (!memory_.files().contains(kOnDiskMark)) return [] {};
+  return [mark = std::make_shared<Descriptor>(memory_.open(kOnDiskMark))] {
+    resize_file(*mark, 0, kOnDiskMark);
+  };
+}
+
 void Parking::discard() const {
   memory_.remove(kOnDiskMark);
   unlink(path_.c_str());

@@ -29,6 +29,9 @@ class Parking {
   uint64_t unpark() const;
   /// What park() or unpark() last did, even in an earlier process, unless discard() came after.
   [[nodiscard]] Parked state() const;
+  /// Returns a call, for any thread, that ends that state at once. Deleting the file takes too long for a
+  /// shard.
+  [[nodiscard]] std::function<void()> unmarker() const;
   void discard() const;
 
  private:

@@ -280,8 +280,8 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   if (options.http) std::ignore = listen_on(*options.http);
   while (true) {
     const Parked parked = parking.state();
-    const ServerProcess& server = running.emplace(config, profile, !options.zone, options.listen.hostname,
-                                                  memory, parking.keeping(), parked);
+    const ServerProcess& server =
+        running.emplace(config, profile, !options.zone, options.listen.hostname, memory, parking);
     std::optional<HttpServer> http;
     if (options.http) http.emplace(*options.http, pages_of(server));
     log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,

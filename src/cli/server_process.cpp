@@ -41,8 +41,7 @@ ShardThread::~ShardThread() {
 }
 
 ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
-                             const std::string& listen_hostname, MemoryFolder& memory, const Keeping& keeping,
-                             const Parked& parked)
+                             const std::string& listen_hostname, MemoryFolder& memory, const Parking& parking)
     : counterfoils_(memory.open(kCounterfoilsFile)),
       blocks_(open_files(memory, profile.shards),
               profile.capacity_pages / profile.shards / kBlockFrames * config.settings.resident_percent / 100,
@@ -50,8 +49,9 @@ ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, 
   counterfoils_.clear_if_put_back();
   ShardConfig shard_config{config.settings, profile, config.directory_addresses(), id_};
   shard_config.boot = own_boot();
-  shard_config.keeping = keeping;
-  shard_config.parked = parked;
+  shard_config.keeping = parking.keeping();
+  shard_config.parked = parking.state();
+  shard_config.on_admission = parking.unmarker();
   shard_config.on_errand = StopSignals::wake;
   shard_config.zone_is_default = zone_is_default;
   shard_config.budget->plan_trial();

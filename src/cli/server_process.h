@@ -4,7 +4,7 @@
 #include <thread>
 #include <vector>
 
-#include "cli/memory_folder.h"
+#include "cli/parking.h"
 #include "runtime/block_supplier.h"
 #include "runtime/endpoint.h"
 #include "server/shard.h"
@@ -33,8 +33,7 @@ class ServerProcess {
   /// address. Throws Error, before any shard has joined the pool, if one of them cannot listen on
   /// `listen_hostname`, or if the memory cannot be mapped or used.
   ServerProcess(const Config& config, const ShardProfile& profile, bool zone_is_default,
-                const std::string& listen_hostname, MemoryFolder& memory, const Keeping& keeping,
-                const Parked& parked);
+                const std::string& listen_hostname, MemoryFolder& memory, const Parking& parking);
 
   [[nodiscard]] const std::vector<std::unique_ptr<ShardThread>>& shards() const { return shards_; }
   /// The random number by which the directory tells this process from others of its name.

@@ -153,6 +153,7 @@ void Shard::on_view(const View& view, Instant now) {
   directory_.on_view(view, now);
   const bool offers_memory = !has_been_member() && frames_.used() > 0;
   if (!membership_) {
+    config_.on_admission();
     network_.log(fmt::format("shard {} has the id {}", config_.profile.shard_index, raw(view.self)));
     const ShardResources resources{network_,         settings_, frames_,
                                    retained_copies_, counters_, *config_.budget};

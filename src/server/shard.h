@@ -39,6 +39,8 @@ struct ShardConfig {
   Keeping keeping;
   Parked parked;
   std::function<void()> on_errand = [] {};
+  /// Called before a new membership makes any change to the memory.
+  std::function<void()> on_admission = [] {};
 };
 
 struct ShardStats {

@@ -50,6 +50,12 @@ byte late_join[2]; /* The parked_for of one that is still on its way. */
 
 inline start_pool() { step[0] = none; step[1] = none }
 
+#ifdef WITHOUT_UNMARKING_AT_ADMISSION
+#define IS_STILL_MARKED(n) (disk[n] != 0)
+#else
+#define IS_STILL_MARKED(n) false
+#endif
+
 active [2] proctype server() {
   byte n = _pid;
 end:
@@ -66,6 +72,9 @@ end:
   :: d_step { !is_member[n] && !errand[n] && !IS_STOPPED ->
        is_member[n] = true; discards[n] = true; parked_for[n] = 0; is_unparked[n] = false }
   :: d_step { discards[n] -> disk[n] = 0; discards[n] = false }
+  /* A kill before that. */
+  :: d_step { discards[n] && memory[n] ->
+       is_unparked[n] = IS_STILL_MARKED(n); is_member[n] = false; discards[n] = false; errand[n] = 0 }
   /* A repair. */
   :: d_step { is_member[0] && is_member[1] && memory[1 - n] == acknowledged -> memory[n] = acknowledged }
   :: atomic { may_switch_off ->
@@ -77,6 +86,7 @@ end:
        errand[n] = 0; parked_for[n] = 0;
        was_switched_off[n] = true; may_switch_off = !was_switched_off[1 - n]; may_cut_room = false }
   :: d_step { may_switch_off && !has_bad_disk && !is_unparked[n] -> has_bad_disk = true; disk[n] = 0 }
+  :: assert(!may_cut_room || has_bad_disk || memory[n] == 0 || disk[n] == memory[n])
   od
 }
 

@@ -25,8 +25,8 @@ class ParkedPool : public testing::Test {
     return pool.dir() / pool.memory_of(server).filename().concat(".parked");
   }
 
-  void stop_and_switch_off() const {
-    ASSERT_THAT(pool.run({"stop"}).out, testing::HasSubstr("may be switched off"));
+  void stop_and_switch_off(const Words& command = {"stop"}) const {
+    ASSERT_THAT(pool.run(command).out, testing::HasSubstr("may be switched off"));
     EXPECT_THAT(pool.run({"status"}).out,
                 testing::AllOf(testing::StartsWith("STOPPED"), testing::Not(testing::HasSubstr("down"))));
     for (const char* server : kServers) pool.signal(server, SIGTERM);
@@ -73,6 +73,35 @@ TEST_F(ParkedPool, ParksAgainForALaterStopThoughNoServerHasJoinedMeanwhile) {
   EXPECT_TRUE(eventually([&] { return !pool.status()["stop"].is_null(); }));
   for (const char* server : kServers) pool.signal(server, SIGCONT);
   EXPECT_EQ(again.get().code, 0);
+}
+
+// A server removes its mark and its parked file a moment after it is admitted. Second links to them undo
+// that.
+TEST_F(ParkedPool, ParksAgainIfItsServersWereKilledJustAsTheyWereAdmitted) {
+  pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
+  stop_and_switch_off();
+  std::vector<std::pair<std::filesystem::path, std::filesystem::path>> links;
+  for (const char* server : {"s0", "s1"}) {
+    pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
+    links.emplace_back(pool.memory_of(server) / "on-disk", pool.memory_of(server) / "link");
+    links.emplace_back(file_of(server), file_of(server).concat(".link"));
+  }
+  ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["unparked"].size() == 2; }));
+  for (const auto& [file, link] : links) create_hard_link(file, link);
+  pool.json({"up", "--dir", pool.dir(), "--restart", "s2"});
+  write_text(files / "in", std::string(1 << 20, 'x'));
+  pool.json({"put", "kept", files / "in"});
+  ASSERT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
+  for (const char* server : kServers)
+    ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));
+  for (const auto& [file, link] : links) rename(link, file);
+
+  auto again = std::async(std::launch::async, [&] { stop_and_switch_off({"stop", "--yes"}); });
+  EXPECT_TRUE(eventually([&] { return !pool.status()["stop"].is_null(); }));
+  for (const char* server : kServers)
+    pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
+  again.get();
+  start_and_read();
 }
 
 TEST_F(ParkedPool, KeepsItsFilesThroughACrashAndLosesNoPageUnasked) {
