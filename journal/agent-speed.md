@@ -80,6 +80,19 @@ allowances are shared between threads, outside what the simulator checks. Neithe
 A shard saves only where accesses share a packet. With 12 shards that do not poll, and 48 processes, deep accesses cost 0.75 of direct's CPU with four threads, 0.58 with one, and 0.52 at the ceiling. What is left is each page's copy, and replication.
 Lone ones cost 0.85, 0.94 and 0.72. So no split of the work reaches 0.5 there.
 
+## Measured again
+
+For 0.4.0, with four threads at nice -10 and windows of 1.2 s. The 32 cores waited 256, 130 and 16 s for the hypervisor, so only the last run means much.
+
+| | Direct, thousands a second | Through the agent, over that |
+|---|---|---|
+| 8 processes, lone | 82, 29, 75 | 0.35, 1.21, 1.64 |
+| Deep | 589, 151, 600 | 0.43, 2.24, 0.55 |
+| 64 processes, lone | 124, 90, 309 | 1.20, 0.79, 0.71 |
+| Deep | 224, 680, 775 | 2.60, 0.81, 0.87 |
+
+Matching direct links in every shape needs the split by shards above. Using threads only as the load asks needs a guest to change threads while its writes are under way. Both change the protocol, and neither is built.
+
 ## The default
 
 One thread for every four cores, and at most four. Those relay over 1,000,000 deep accesses a second, which is more than a link of 25 Gbit/s carries, and ten times a Tarnby machine's load in blocking calls. One thread was just that load on the slower machine.

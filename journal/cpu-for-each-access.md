@@ -160,6 +160,30 @@ second. Three quieter runs before these trials gave 1.22 to 1.29, and 0.61 to 0.
 copies, and user space went from 34% to 40%. That suggests that a virtual core is one thread of a real one, and that more spinning clients take more of the other threads. As a control, a loop that only computes ran on four cores
 of the 32. It took 0.47 to 0.82 s alone, depending on the core, and 0.63 to 0.85 s beside 20 busy cores. The pool runs more instructions than bare TCP, so it should lose more. We could not see the real cores, so that is not proved.
 
+### Again for 0.4.0
+
+The targets were by then 2.2 times Valkey's best, and 0.9 of bare TCP. These are thousands for each CPU second, with 300,000 pages and windows of 1.3 s. The 32 cores waited 256, 130 and 16 s for the hypervisor.
+
+| | In batches, Zipf | One to a packet |
+|---|---|---|
+| The pool | 210, 179, 214 | 46, 44, 50 |
+| The pool, counting only its time in the kernel | 368, 309, 369 | 60, 57, 63 |
+| Bare TCP | 401, 355, 423 | 61, 63, 63 |
+| Bare TCP with backups on every other server, as the pool has | 226, 376, 369 | 51, 58, 63 |
+| Valkey under the same load | 75, 121, 132 | |
+| Valkey's best, under its own benchmark | 175, 177, 155 | |
+| The target | 384, 390, 341 | 55, 57, 57 |
+
+So the target for batches is at what the kernel alone costs. One to a packet it leaves 0.2 to 1.6 µs for user space, where bare TCP takes about 0.9 and the pool, with its directories and etcd, 4.2 to 5.2. That gap is real, and no one function holds it.
+
+**The index on huge pages.** Stamps, which were most of it, now share their frames' huge pages. The 4 bytes a page that remain are on the heap. A separate program made dependent look-ups among 38 million pages there: 541 to 745 ns in small pages, and 394 to 510 in huge ones.
+That is under 1% of a lone access, so it was not built. An allocator of its own would strand memory as chunks grow, and huge pages in the heap would be cleared on the shard's thread.
+
+**Additions** made 283,000 to 368,000 for each CPU second on four overloaded cores that the client and etcd shared, and Valkey 425,000 to 501,000. On eight cores 0.3.0 had made 591,000, and Valkey 413,000. Side by side a small write is
+[16% dearer](lasting-memory.md#what-it-costs) than it was. We have not traced the rest.
+
+**The table through each interface,** on those four cores: adding 2.1 million keys ran at 18, 22 and 18 million a second from C++, C and Python. Merging and looking them up ran at 0.66, 0.78 and 0.56 million. Each key is one small read.
+
 ## The client's batches
 
 Release 0.3.0 seemed up to half slower than 0.1.0 in `make bench-interfaces`. Timed in turn on eight cores, the loss was 15% to 30%, and most of it came with 0.2.0. One process then changed its

@@ -1,9 +1,6 @@
 # What a copied page costs at the real shape
 
-**This is not in the product.** It is the commit "Let a drain's receipts ride with the next credit", which was taken back: with today's pace, one simulated story of 18 then missed its limit.
-With [another pace](pace.md) all passed.
-
-**Neither change below is in the product.** They are in the commit "Let a drain's receipts ride with the next credit", which was [taken back](#why-it-was-taken-back).
+> Both changes below were [taken back](#why-it-was-taken-back), and [later came back](cost-of-a-copy.md). The first try is the commit "Let a drain's receipts ride with the next credit".
 
 ## Problem
 

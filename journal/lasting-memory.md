@@ -51,6 +51,15 @@ So reads and the usual mix met the aim of 3%, and **writes alone missed it,** by
 gave the ledger's frames back after each sweep, and took each cell just as it was freed, in a random order. Cells are now taken in order, their frames stay for a second, and a page is fetched during its
 first copy. That has not been timed on a quiet machine. In a profile of small writes, `Redo::apply` and `Ledger::write` still take 4.6%.
 
+Later, with drafts, pools of 0.3.0 and of this code stood side by side on a busy machine, and took each load in turn for half a second. These are the servers' CPU for an access over 0.3.0's, as medians of sets of seven or nine pairs.
+They include all that changed between the releases.
+
+| Batched reads | 80% reads | Writes | Small writes | Writes, one to a packet |
+|---|---|---|---|---|
+| 0.98, 0.96 | 1.09 | 0.95, 1.13, 1.10 | 1.16 | 1.06 |
+
+In profiles, `Redo`, `Ledger` and `Drafts` take 4.5% under batched writes and 7.7% under small ones, and none of their functions takes 2%. The copy through the slot comes on top. So **3% is still missed,** and this design cannot reach it in batches.
+
 **Coming back.** The program `come-back` maps the files and rebuilds the indexes of pages that were written in a random order. Three runs each:
 
 | Shards | Each | Seconds | For a page, ns |
