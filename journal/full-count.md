@@ -1,5 +1,7 @@
 # Tarnby's full counts on separate machines
 
+*[A later entry](starved-servers.md) traces the long waits, and found that the bare TCP control here used only half of its servers.*
+
 ## The questions
 
 One machine of 32 cores runs 512 shards, 400 agents and 25,600 guests, but is full at 20,000 accesses a second. Its tail is then its scheduler's, and all its processes stall together, which the judge excuses.

@@ -19,6 +19,8 @@ Pools of up to 64 shards gain too little, and keep the old pace. With that limit
 
 ## Partners' heartbeats
 
+*[A later design](starved-servers.md) replaces this one.*
+
 Each shard pinged each partner on two links 20 times a second, and each ping was answered: eight messages a heartbeat for a pair, or about half a million a second among 512 shards.
 
 | Option | Messages for a pair | Why, or why not |
