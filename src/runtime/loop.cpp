@@ -7,6 +7,8 @@
 #include "runtime/busy_poller.h"
 #include "runtime/loop_parts.h"
 
+#include "base/trace.h"
+
 namespace pagepool {
 namespace {
 
@@ -83,16 +85,20 @@ bool Loop::has_ring_input(bool will_sleep) {
 
 void Loop::run(Duration busy_poll, const std::function<bool()>& stays_awake) {
   Events events;
+  if (busy_poll > 0s) trace::begin();
   BusyPoller poller(busy_poll);
   if (busy_poll > 0s) keep_rings_awake();
   for (Instant until = settle(); !parts_->stopping;) {
+    trace::mark(trace::kPoll);
     poller.wait(until, busy_poll > 0s && stays_awake && stays_awake(), [&](Duration timeout) {
+      if (timeout > 0s) trace::mark(trace::kSleep);
       const bool has_input = has_ring_input(timeout > 0s);
       wait(has_input ? 0s : timeout, events);
       return has_input || events.count != 0;
     });
     const Instant began = clock_now();
     dispatch(events);
+    trace::mark(trace::kTurn);
     until = settle();
     const Instant ended = clock_now();
     parts_->longest_turn.add(began, ended);

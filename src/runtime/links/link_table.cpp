@@ -2,8 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <cstring>
 #include "base/prefetch.h"
 #include "runtime/links/unproved.h"
+
+#include "base/trace.h"
 
 namespace pagepool {
 namespace {
@@ -154,7 +159,29 @@ void LinkTable::flush(Link& link) {
 }
 
 bool LinkTable::send_some(Link& link) {
-  return link.rings ? link.output.send(*link.rings, chunks_) : link.output.send(link.socket.get(), chunks_);
+  if (link.rings) return link.output.send(*link.rings, chunks_);
+  if (link.pacer == Pacer::kCaller && link.bbr != (trace::knob(trace::kBbr) != 0)) {
+    link.bbr = !link.bbr;
+    setsockopt(link.socket.get(), IPPROTO_TCP, TCP_CONGESTION, link.bbr ? "bbr" : "reno", 4);
+  }
+  const size_t before = link.output.size();
+  if (before == 0) return true;
+  FrameHeader header{};
+  if (link.output.front().size() >= sizeof header) std::memcpy(&header, link.output.front().data(), sizeof header);
+  trace::mark(trace::kSend, conn_of(link));
+  trace::at(0, trace::kAs, link.pacer == Pacer::kCaller && before > 4000 ? uint8_t{trace::kChunkOut} : kind_of(header.type));
+  const bool ok = link.output.send(link.socket.get(), chunks_);
+  if (link.stage == Stage::kOpen) link.sent += before - link.output.size();
+  trace::mark(trace::kSent, link.sent);
+  return ok;
+}
+
+uint64_t LinkTable::conn_of(Link& link) {
+  if (link.conn != 0 || link.local || !trace::log) return link.conn;
+  const int on = 1;
+  setsockopt(link.socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
+  const std::hash<std::string> hash;
+  return link.conn = (hash(dialler_name(link.socket, true)) ^ hash(dialler_name(link.socket, false))) >> 8;
 }
 
 void LinkTable::send(Link& link) {

@@ -71,6 +71,9 @@ class LinkTable {
     Stage stage{};
     Pacer pacer{};
     bool accepted = false;
+    bool bbr = false;
+    uint8_t cargo = 0;
+    uint64_t conn = 0, got = 0, sent = 0;
     bool written = false;  ///< It is in written_.
     bool bulk = false;
     bool from_server = false;  ///< A server dialled it.
@@ -115,6 +118,8 @@ class LinkTable {
   void fail(Link& link, CloseReason reason);
   void fail_later(Link& link);
 
+  static uint64_t conn_of(Link& link);
+  static uint8_t kind_of(MessageType type);
   [[nodiscard]] bool send_some(Link& link);
   void flush(Link& link);
   void send(Link& link);
