@@ -33,6 +33,7 @@ struct Event {
 };
 inline constexpr size_t kEvents = 40'000'000;
 inline thread_local Event* log = nullptr;
+inline thread_local bool was_idle = false;
 inline thread_local int64_t arrived = 0;
 inline int64_t now(clockid_t clock = CLOCK_BOOTTIME) {
   timespec time{};

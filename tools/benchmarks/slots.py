@@ -30,12 +30,13 @@ def limit(pool, rate, burst):
         subprocess.run([*rack.entering(pool.pid(name)), "tc", "qdisc", "change", "dev", "eth0", *words])
 
 add_server, start_agents = rack.Rack.add_server, agents.start_agents
-rack.Rack.add_server = lambda pool: traced(f"s{len(pool.names('s'))}", 20_000_000, lambda: add_server(pool))
+rack.Rack.add_server = lambda pool: traced(f"s{len(pool.names('s'))}", 30_000_000, lambda: add_server(pool))
 agents.start_agents = lambda stack, pool, names, *rest: (
     traced("agent", 10_000_000, lambda: start_agents(stack, pool, names, *rest)) if names == ["observer"]
     else start_agents(stack, pool, names, *rest))
 
 def turn(variant):
+    variant = variant.replace("P", "x=32,y,z=3").replace("F", "a=65,in=82")
     given = {k: int(v or 1) for k, _, v in (item.partition("=") for item in variant.split(","))}
     for index, name in list(enumerate(NAMES))[1:]:
         knobs[index] = int(given.get(name, 0) * (link / 100 if name in ("a", "in") else 1))
@@ -61,8 +62,15 @@ with ExitStack() as stack:
                 slots.append((variant, first, time.monotonic(), [b - a for a, b in zip(before, knobs[32:43])]))
             time.sleep(2 if kind == "R" else 0)
             knobs[0] = 1
-            for _ in range(7):
-                slot("before", 0.4)
+            calm = plan.split(":")[2].split("/")
+            def rest(mark):
+                for variant in calm * 5:
+                    turn(variant)
+                    time.sleep(0.06)
+                    slot(mark + variant, 0.3)
+                    time.sleep(0.04)
+            rest("<")
+            turn(variants[0])
             drain = threading.Thread(target=pool.call, args=[*(["replace", "s0", spare] if kind == "R" else ["drain", "s2"]), "--wait"])
             drain.start()
             slot("first" if len(variants) > 1 else variants[0], 1)
@@ -74,11 +82,12 @@ with ExitStack() as stack:
                         slot(variant, 0.3, drain)
                     time.sleep(0.03)
             turn(os.environ.get("FIRST", "asis"))
-            for _ in range(5 * (kind != "R")):
-                slot("after", 0.4)
+            if kind != "R":
+                rest(">")
             knobs[0] = 0
             result = observer.stop()
-        for variant, first, last, counts in sorted(slots, key=lambda s: ["before", "first", *variants, "after"].index(s[0])):
+        for variant, first, last, counts in sorted(slots, key=lambda s: [*("<" + v for v in calm), "first", *variants, *(">" + v for v in calm)].index(s[0])):
+          if variant != "first":
             rows[kind, variant].append((first, last, counts, result.window("watched" if kind == "R" else "all", first, last).counts))
     evictions, stolen = pool.status()["evictions"], machine.stolen_seconds() - stolen
     lines = "".join(f"{kind}{variant} {int(r[0] * 1e9)} {int(r[1] * 1e9)} {'s0' + spare if kind == 'R' else 'all'}\n"
@@ -96,6 +105,6 @@ with ExitStack() as stack:
         mid = tails[len(tails) // 4:len(tails) - len(tails) // 4] or [0]
         steered = f"s{100 * search / rounds:.0f}b{100 * back / rounds:.0f}c{100 * cap / rounds / link:.0f}" * (stored > 0 and "a=" not in variant and "pause" not in variant)
         print(f"{kind} {variant} {stored / span / 1000:.0f}k {whole.quantile_us(0.5):.0f}/{sum(mid) / len(mid):.0f}/{whole.quantile_us(0.99):.0f}",
-              f"{steered}m{made / span:.0f}f{freed / span:.0f}", bill, flush=True)
+              steered, bill, flush=True)
     shutil.rmtree(pool.folder, ignore_errors=True)
     os._exit(0)

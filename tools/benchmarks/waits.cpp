@@ -79,6 +79,7 @@ int main(int, char** argv) {
     if (all.size() < 200) { puts(""); continue; }
     ranges::sort(all, {}, [](auto& each) { return each.first.end - each.first.began; });
     Bill bill, where;
+    double near_time = 0, near_count = 0, near_span = 0, all_time = 0, all_count = 0;
     double n = 0, writes = 0, redirected = 0;
     for (size_t i = all.size() * 0.98; i < all.size() * 0.997; ++i, ++n) {
       auto& [d, path] = all[i];
@@ -96,13 +97,20 @@ int main(int, char** argv) {
         charge(bill, a.thread, a.time, left);
         bill[threads[a.thread].name[0] != 's' ? "Win" : threads[b.thread].name[0] != 's' ? "Wout" : "Wpeer"] += wire;
         charge(bill, b.thread, left + wire, b.time);
+        if (Thread& t = threads[b.thread]; t.name[0] == 's' && b.time - left - wire > 150'000) {
+          const auto sum = [&](int64_t span, double& time, double& count, double weight) {
+            for (size_t j = ranges::lower_bound(t.times, b.time - span) - t.times.begin(); j + 1 < t.times.size() && t.times[j] < b.time; ++j)
+              if (t.states[j] == kAccess) time += (t.times[j + 1] - t.times[j]) * weight, count += weight;
+          };
+          sum(3'000'000, near_time, near_count, 1), sum(300'000'000, all_time, all_count, 0.01), near_span += 3e6;
+        }
         where[threads[b.thread].name + ":"] += b.time - left - wire;
       }
     }
-    printf("w%.0f r%.0f |", 100 * writes / n, 100 * redirected / n);
+    printf("L%.0f/%.0f n%.2f", 100 * near_time / near_span, 100 * all_time / near_span, near_count / all_count);
     double total = 0;
     for (auto& [name, sum] : bill) total += sum;
-    show(bill, n * 1000, total / n / 1000 / 35);
+    show(bill, n * 1000, total / n / 1000 / 20);
     Bill busy;
     double span = 0;
     string worst = "s";
@@ -111,7 +119,7 @@ int main(int, char** argv) {
     for (size_t t = 0; t < threads.size(); ++t) if (threads[t].name + ":" == worst)
       for (const Window& w : windows[label]) charge(busy, t, w.first, w.last), span += w.last - w.first;
     printf(" |%s", worst.c_str());
-    show(busy, span / 100, 1.5);
+    show(busy, span / 100, 3.5);
     puts("");
   }
 }

@@ -149,6 +149,8 @@ void LinkTable::deliver_group() {
     }
     // Answers go while they and their socket are in the cache. What else was written waits to share a packet.
     if (answer_now && link->id == id && link->written) flush(*link);
+    if (is_prompt && (answer_now || index + 1 == group_.frames.size()) && link->id == id && link->owner->role_ == Role::kServer)
+      flush();
   }
   group_.frames.clear();
   group_.senders.clear();

@@ -141,8 +141,27 @@ MutableBytes LinkTable::append(const Endpoint& owner, LinkId id, size_t size) {
   return link->output.append(size, chunks_);
 }
 
+bool LinkTable::is_between_servers(LinkId id) const {
+  const Link* link = find(id);
+  return link != nullptr && link->stage == Stage::kOpen && link->owner->role_ == Role::kServer &&
+         (link->from_server || !link->accepted) && !carries_copies(id);
+}
+
+bool LinkTable::carries_copies(LinkId id) const {
+  const Link* link = find(id);
+  return link != nullptr && link->stage == Stage::kOpen && (link->bulk || link->pacer == Pacer::kCaller);
+}
+
 void LinkTable::flush() {
+  if (!holds_copies && !held_.empty()) {
+    written_.insert(written_.end(), held_.begin(), held_.end());
+    held_.clear();
+  }
   for (const LinkId id : written_) {
+    if (holds_copies && carries_copies(id)) {
+      held_.push_back(id);
+      continue;
+    }
     if (Link* link = find(id); link != nullptr && link->written) flush(*link);
   }
   written_.clear();
@@ -163,6 +182,10 @@ bool LinkTable::send_some(Link& link) {
   if (link.pacer == Pacer::kCaller && link.bbr != (trace::knob(trace::kBbr) != 0)) {
     link.bbr = !link.bbr;
     setsockopt(link.socket.get(), IPPROTO_TCP, TCP_CONGESTION, link.bbr ? "bbr" : "reno", 4);
+  }
+  if (!link.bulk && link.pacer != Pacer::kCaller && link.reno != (trace::knob(trace::kV) != 0)) {
+    link.reno = !link.reno;
+    setsockopt(link.socket.get(), IPPROTO_TCP, TCP_CONGESTION, link.reno ? "reno" : "bbr", 4);
   }
   const size_t before = link.output.size();
   if (before == 0) return true;
@@ -213,7 +236,7 @@ void LinkTable::on_event(LinkId id, uint32_t events) {
     link->owner->touch();
   }
   if ((events & ~EPOLLOUT) == 0) return;
-  if (link->bulk) return readable_bulk_.push_back(id);
+  if (link->bulk || (holds_copies && carries_copies(id))) return readable_bulk_.push_back(id);
   for (int reads = link->from_server ? kReadsOfServer : 1; reads > 0 && receive(*link, kReadSize); --reads) {
     link = find(id);
     if (link == nullptr || link->stage != Stage::kOpen || link->bulk) return;
@@ -232,6 +255,15 @@ void LinkTable::mark_bulk(const Endpoint& owner, LinkId id) {
 void LinkTable::read_bulk_links(Instant began, bool crowded) {
   began = std::min(began, bulk_owed_since_);
   bulk_owed_since_ = crowded ? began : kNever;
+  if (holds_copies) {
+    if (is_lull && !readable_bulk_.empty()) {
+      if (Link* link = find_heard(readable_bulk_.front())) receive(*link, kChunkSize);
+    } else if (is_lull && !held_.empty()) {
+      if (Link* link = find(held_.front()); link != nullptr && link->written) flush(*link);
+      held_.erase(held_.begin());
+    }
+    readable_bulk_.clear();
+  }
   if (readable_bulk_.empty()) return;
   flush();
   size_t allowed = kChunkSize * std::max<size_t>((clock_now() - began) / (2 * kChunkTime), 1);

@@ -116,7 +116,7 @@ uint32_t CopyBudget::window_of(const Lane& lane, Priority priority) const {
   // A repair may take most of a shard's time, so credit for its whole pace would lengthen the waits
   // themselves.
   const Duration room = priority <= Priority::kRepair ? link_tolerance() : tolerance();
-  const double pages = std::max({pace * seconds(gauge_.calm_round_trip() + 2 * room),
+  const double pages = std::max({pace * seconds(gauge_.calm_round_trip() + 2 * room + trace::knob(trace::kW).load() * 100us),
                                  floor_of(priority) * seconds(2 * gauge_.covered_round_trip()),
                                  floor_on_threads(priority) * seconds(gauge_.longest_for_threads())});
   // An echo crosses twice as many ports as a chunk does.
