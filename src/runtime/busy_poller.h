@@ -7,8 +7,6 @@
 #include "runtime/shyness.h"
 #include "runtime/system.h"
 
-#include "base/trace.h"
-
 namespace pagepool {
 
 /// Decides between polling and sleeping. Waking a core costs the sender and the sleeper more than serving a
@@ -33,10 +31,6 @@ class BusyPoller {
         if (found) break;
         sched_yield();
         const Instant before = std::exchange(now, clock_now());
-        if (now - before > 50us) {
-          trace::at(before.time_since_epoch().count(), trace::kOff);
-          trace::mark(trace::kPoll);
-        }
         shyness_.on_yield(now - before, now);
       }
     }

@@ -7,8 +7,6 @@
 #include "runtime/busy_poller.h"
 #include "runtime/loop_parts.h"
 
-#include "base/trace.h"
-
 namespace pagepool {
 namespace {
 
@@ -52,29 +50,7 @@ void Loop::dispatch(Events& events, LongRound long_round) {
   const Instant began = clock_now();
   // Behind thousands of ready links the bell would wait for many rounds, and a leader for etcd's answer.
   if (events.count >= events.ready.size() - 1) run_posted(*parts_);
-  LinkTable& links = parts_->links;
-  const auto left = std::span(events.ready).subspan(events.served, events.count - events.served);
-  const auto is_urgent = [&](const epoll_event& event) { return links.is_between_servers(LinkId{event.data.u64}); };
-  links.is_prompt = std::ssize(left) <= trace::knob(trace::kX);
-  links.is_lull = std::ranges::all_of(left, [&](const epoll_event& event) { return links.carries_copies(LinkId{event.data.u64}); });
-  if (links.is_lull || trace::was_idle) links.last_lull = began;
-  trace::was_idle = false;
-  links.holds_copies = began - links.last_lull < trace::knob(trace::kU).load() * 1ms;
-  if (trace::knob(trace::kY)) {
-    for (auto first = left.begin(), next = first; next != left.end(); ++next) {
-      if (is_urgent(*next)) std::rotate(first++, next, next + 1);
-    }
-  }
-  const auto between = static_cast<size_t>(trace::knob(trace::kZ));
   for (size_t turn = 1; events.are_left(); ++turn) {
-    if (between != 0 && links.is_prompt && turn > 1 && (turn - 1) % between == 0) {
-      links.deliver_group();
-      std::array<epoll_event, 256> newer;
-      for (const epoll_event& event : std::span(newer).first(parts_->queue.wait(0s, newer))) {
-        if (is_urgent(event)) links.on_event(LinkId{event.data.u64}, event.events);
-      }
-      links.deliver_group();
-    }
     if (long_round == LongRound::kBreaksOff && turn > 1 && clock_now() - began > kBreakOffAfter) break;
     if (turn % kEventsBetweenLooks == 0 && clock_now() - began > kLongRound) parts_->links.flush();
     const epoll_event& event = events.ready[events.served++];
@@ -107,21 +83,16 @@ bool Loop::has_ring_input(bool will_sleep) {
 
 void Loop::run(Duration busy_poll, const std::function<bool()>& stays_awake) {
   Events events;
-  if (busy_poll > 0s) trace::begin();
   BusyPoller poller(busy_poll);
   if (busy_poll > 0s) keep_rings_awake();
   for (Instant until = settle(); !parts_->stopping;) {
-    trace::mark(trace::kPoll);
     poller.wait(until, busy_poll > 0s && stays_awake && stays_awake(), [&](Duration timeout) {
-      if (timeout > 0s) trace::mark(trace::kSleep);
       const bool has_input = has_ring_input(timeout > 0s);
       wait(has_input ? 0s : timeout, events);
-      if (events.count == 0 || timeout > 0s) trace::was_idle = true;
       return has_input || events.count != 0;
     });
     const Instant began = clock_now();
     dispatch(events);
-    trace::mark(trace::kTurn);
     until = settle();
     const Instant ended = clock_now();
     parts_->longest_turn.add(began, ended);

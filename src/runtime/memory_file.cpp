@@ -6,8 +6,6 @@
 
 #include <algorithm>
 
-#include "base/trace.h"
-
 namespace pagepool {
 namespace {
 
@@ -69,7 +67,6 @@ bool MemoryFile::fill(Part part) const {
 bool MemoryFile::prepare(Part block) const {
   // A tmpfs that was mounted without huge pages still makes one on request, if it has a page to start from.
   // That is not the first, so that a block which is_touched() has been filled.
-  ++trace::knob(trace::kPrepared);
   const Part last{block.bytes.last(kPageSize), block.offset + off_t{kBlockSize - kPageSize}};
   if (status_of(file_).st_blksize < blksize_t{kBlockSize} && fill(last))
     madvise(block.bytes.data(), kBlockSize, kCollapse);
@@ -85,7 +82,6 @@ bool MemoryFile::prepare(Part block) const {
 }
 
 void MemoryFile::empty(Part part) const {
-  ++trace::knob(trace::kEmptied);
   fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, part.offset, std::ssize(part.bytes));
 }
 

@@ -1,16 +1,10 @@
 #include "client_core/access/endings.h"
 
-#include "base/trace.h"
-
 namespace pagepool {
 
 void Endings::finish(Slot slot, Status status, Instant now) {
   const Flight& flight = flights_[slot];
   Request& request = *flight.request;
-  trace::begin();
-  if (trace::log && trace::knob(56) == 0) trace::knob(56) = region_of(flight.key);
-  trace::at(flight.submitted.time_since_epoch().count(), trace::kBegan, flight.writes());
-  trace::mark(trace::kDone, flight.key);
   waits_.stop_waiting(slot);
   request.status = status;
   request.in_doubt = flight.may_have_landed() && !request.finished() && status != Status::sealed;

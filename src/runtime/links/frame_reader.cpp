@@ -4,10 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <cstring>
 #include <utility>
-
-#include "base/trace.h"
 
 namespace pagepool {
 namespace {
@@ -17,18 +14,6 @@ FrameReader::Arrival nothing(ssize_t count) {
 }
 
 ssize_t read_from(int socket, std::span<iovec> pieces) {
-  if (trace::on()) {
-    alignas(cmsghdr) char control[64];
-    msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size(), .msg_control = control, .msg_controllen = 64};
-    const ssize_t count = ::recvmsg(socket, &message, 0);
-    trace::arrived = 0;
-    if (count > 0 && CMSG_FIRSTHDR(&message)) {
-      timespec time;
-      std::memcpy(&time, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof time);
-      trace::arrived = time.tv_sec * 1'000'000'000 + time.tv_nsec - trace::now(CLOCK_REALTIME) + trace::now();
-    }
-    return count;
-  }
   if (pieces.size() == 1) return ::recv(socket, pieces[0].iov_base, pieces[0].iov_len, 0);
   msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   return ::recvmsg(socket, &message, 0);
@@ -41,7 +26,6 @@ ssize_t read_from(SharedRings& rings, std::span<iovec> pieces) { return rings.re
 FrameReader::Arrival FrameReader::read_fresh(auto& source, MutableBytes shared) {
   std::array pieces{iovec{shared.data() + stub_size_, shared.size() - stub_size_}};
   const ssize_t count = read_from(source, pieces);
-  last = std::max<ssize_t>(count, 0);
   if (count <= 0) return nothing(count);
   std::copy_n(stub_.begin(), stub_size_, shared.begin());
   return {.following = shared.first(std::exchange(stub_size_, 0) + count)};
@@ -52,7 +36,6 @@ FrameReader::Arrival FrameReader::read_rest(auto& source, MutableBytes shared) {
   std::array pieces{iovec{frame_.memory.get() + frame_.end, wanted},
                     iovec{shared.data(), shared.size() - wanted}};
   const ssize_t count = read_from(source, pieces);
-  last = std::max<ssize_t>(count, 0);
   if (count <= 0) return nothing(count);
   const size_t kept = std::min<size_t>(count, wanted);
   frame_.extend(kept);

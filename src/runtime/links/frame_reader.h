@@ -25,9 +25,6 @@ class FrameReader {
   void keep(Bytes start, size_t size, ChunkPool& pool);
   void clear(ChunkPool& pool);
 
-  [[nodiscard]] size_t missing() const { return missing_; }
-  size_t last = 0;
-
  private:
   Arrival read_fresh(auto& source, MutableBytes shared);
   Arrival read_rest(auto& source, MutableBytes shared);

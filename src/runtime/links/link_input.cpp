@@ -6,13 +6,8 @@
 
 #include <cerrno>
 
-#include "base/overloaded.h"
-#include "protocol/client_messages.h"
-#include "protocol/peer_messages.h"
 #include "runtime/links/link_table.h"
 #include "runtime/links/unproved.h"
-
-#include "base/trace.h"
 
 namespace pagepool {
 namespace {
@@ -21,15 +16,6 @@ namespace {
 constexpr size_t kMostLinksInGroup = 8;
 
 }  // namespace
-
-uint8_t LinkTable::kind_of(MessageType type) {
-  if (type == Access::kType || type == Answer::kType || type == Replicate::kType || type == Replicated::kType ||
-      type == Mapping::kType)
-    return trace::kAccess;
-  if (type == Pages::kType) return trace::kChunkIn;
-  if (type == Ask::kType || type == Credit::kType || type == PagesReceived::kType) return trace::kSmall;
-  return type == Ping::kType || type == Pong::kType ? trace::kPing : trace::kOther;
-}
 
 bool LinkTable::brings_requests(const Link& link) {
   return link.accepted && link.stage == Stage::kOpen && !link.bulk && !link.rings;
@@ -49,16 +35,7 @@ bool LinkTable::receive(Link& link, size_t most) {
     if (link.rings) return link.input.read(*link.rings, room);
     return link.local ? read_unproved(link, room) : link.input.read(link.socket.get(), room);
   };
-  if (!link.rings) trace::mark(trace::kRecv, conn_of(link));
-  const size_t missing = link.input.missing();
   FrameReader::Arrival arrival = read();
-  if (!link.rings) {
-    if (link.stage == Stage::kOpen) link.got += link.input.last;
-    FrameHeader header{};
-    if (arrival.following.size() >= sizeof header) std::memcpy(&header, arrival.following.data(), sizeof header);
-    trace::at(0, trace::kAs, link.bulk && (missing > 0 || link.input.last > 4000) ? uint8_t{trace::kChunkIn} : kind_of(header.type));
-    trace::at(trace::arrived, trace::kGot, link.got);
-  }
   if (arrival.ended) {
     fail(link, CloseReason::kBroken);
     return false;
@@ -124,33 +101,12 @@ void LinkTable::deliver_group() {
     Link* link = find_heard(id);
     if (link == nullptr) continue;
     if (link->stage == Stage::kOpen) {
-      if (trace::on()) {
-        const Frame& frame = group_.frames[index];
-        const int64_t time = trace::now();
-        trace::at(time, trace::Kind{kind_of(frame.type)}, raw(frame.type));
-        const auto hop = [&](trace::Kind kind, uint64_t arg) {
-          trace::at(0, trace::kConn, link->conn);
-          trace::at(time, kind, arg);
-        };
-        const Overloaded note{
-            [&](const Access& access, Bytes) {
-              if (region_of(access.key) != trace::knob(56)) return;
-              hop(trace::kHopAccess, access.key);
-              trace::at(0, trace::kHopTag, access.tag);
-            },
-            [&](const Answer& answer, Bytes) { hop(trace::kHopAnswer, answer.tag); },
-            [&](const Replicate& write, Bytes) { if (region_of(write.record.key) == trace::knob(56)) hop(trace::kHopPeer, write.record.key); },
-            [&](const Replicated& done) { if (region_of(done.key) == trace::knob(56)) hop(trace::kHopPeer, done.key); }};
-        std::ignore = dispatch<Access, Answer, Replicate, Replicated>(frame, note);
-      }
       link->owner->machine_->on_frame(id, group_.frames[index], now);
     } else {
       continue_handshake(*link, group_.frames[index], now);
     }
     // Answers go while they and their socket are in the cache. What else was written waits to share a packet.
     if (answer_now && link->id == id && link->written) flush(*link);
-    if (is_prompt && (answer_now || index + 1 == group_.frames.size()) && link->id == id && link->owner->role_ == Role::kServer)
-      flush();
   }
   group_.frames.clear();
   group_.senders.clear();

@@ -293,7 +293,7 @@ void LinkTable::run_chores() {
 }
 
 Instant LinkTable::next_chore() const {
-  if (!failed_.empty() || !held_.empty() || has_ring_input()) return Instant{};
+  if (!failed_.empty() || has_ring_input()) return Instant{};
   return std::min(strangers_.next_deadline(), reminders_.empty() ? kNever : reminders_.begin()->first);
 }
 

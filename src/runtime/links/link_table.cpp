@@ -2,13 +2,8 @@
 
 #include <fmt/core.h>
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <cstring>
 #include "base/prefetch.h"
 #include "runtime/links/unproved.h"
-
-#include "base/trace.h"
 
 namespace pagepool {
 namespace {
@@ -141,27 +136,8 @@ MutableBytes LinkTable::append(const Endpoint& owner, LinkId id, size_t size) {
   return link->output.append(size, chunks_);
 }
 
-bool LinkTable::is_between_servers(LinkId id) const {
-  const Link* link = find(id);
-  return link != nullptr && link->stage == Stage::kOpen && link->owner->role_ == Role::kServer &&
-         (link->from_server || !link->accepted) && !carries_copies(id);
-}
-
-bool LinkTable::carries_copies(LinkId id) const {
-  const Link* link = find(id);
-  return link != nullptr && link->stage == Stage::kOpen && (link->bulk || link->pacer == Pacer::kCaller);
-}
-
 void LinkTable::flush() {
-  if (!holds_copies && !held_.empty()) {
-    written_.insert(written_.end(), held_.begin(), held_.end());
-    held_.clear();
-  }
   for (const LinkId id : written_) {
-    if (holds_copies && carries_copies(id)) {
-      held_.push_back(id);
-      continue;
-    }
     if (Link* link = find(id); link != nullptr && link->written) flush(*link);
   }
   written_.clear();
@@ -178,33 +154,7 @@ void LinkTable::flush(Link& link) {
 }
 
 bool LinkTable::send_some(Link& link) {
-  if (link.rings) return link.output.send(*link.rings, chunks_);
-  if (link.pacer == Pacer::kCaller && link.bbr != (trace::knob(trace::kBbr) != 0)) {
-    link.bbr = !link.bbr;
-    setsockopt(link.socket.get(), IPPROTO_TCP, TCP_CONGESTION, link.bbr ? "bbr" : "reno", 4);
-  }
-  if (!link.bulk && link.pacer != Pacer::kCaller && link.reno != (trace::knob(trace::kV) != 0)) {
-    link.reno = !link.reno;
-    setsockopt(link.socket.get(), IPPROTO_TCP, TCP_CONGESTION, link.reno ? "reno" : "bbr", 4);
-  }
-  const size_t before = link.output.size();
-  if (before == 0) return true;
-  FrameHeader header{};
-  if (link.output.front().size() >= sizeof header) std::memcpy(&header, link.output.front().data(), sizeof header);
-  trace::mark(trace::kSend, conn_of(link));
-  trace::at(0, trace::kAs, link.pacer == Pacer::kCaller && before > 4000 ? uint8_t{trace::kChunkOut} : kind_of(header.type));
-  const bool ok = link.output.send(link.socket.get(), chunks_);
-  if (link.stage == Stage::kOpen) link.sent += before - link.output.size();
-  trace::mark(trace::kSent, link.sent);
-  return ok;
-}
-
-uint64_t LinkTable::conn_of(Link& link) {
-  if (link.conn != 0 || link.local || !trace::log) return link.conn;
-  const int on = 1;
-  setsockopt(link.socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
-  const std::hash<std::string> hash;
-  return link.conn = (hash(dialler_name(link.socket, true)) ^ hash(dialler_name(link.socket, false))) >> 8;
+  return link.rings ? link.output.send(*link.rings, chunks_) : link.output.send(link.socket.get(), chunks_);
 }
 
 void LinkTable::send(Link& link) {
@@ -236,7 +186,7 @@ void LinkTable::on_event(LinkId id, uint32_t events) {
     link->owner->touch();
   }
   if ((events & ~EPOLLOUT) == 0) return;
-  if (link->bulk || (holds_copies && carries_copies(id))) return readable_bulk_.push_back(id);
+  if (link->bulk) return readable_bulk_.push_back(id);
   for (int reads = link->from_server ? kReadsOfServer : 1; reads > 0 && receive(*link, kReadSize); --reads) {
     link = find(id);
     if (link == nullptr || link->stage != Stage::kOpen || link->bulk) return;
@@ -255,15 +205,6 @@ void LinkTable::mark_bulk(const Endpoint& owner, LinkId id) {
 void LinkTable::read_bulk_links(Instant began, bool crowded) {
   began = std::min(began, bulk_owed_since_);
   bulk_owed_since_ = crowded ? began : kNever;
-  if (holds_copies) {
-    if (is_lull && !readable_bulk_.empty()) {
-      if (Link* link = find_heard(readable_bulk_.front())) receive(*link, kChunkSize);
-    } else if (is_lull && !held_.empty()) {
-      if (Link* link = find(held_.front()); link != nullptr && link->written) flush(*link);
-      held_.erase(held_.begin());
-    }
-    readable_bulk_.clear();
-  }
   if (readable_bulk_.empty()) return;
   flush();
   size_t allowed = kChunkSize * std::max<size_t>((clock_now() - began) / (2 * kChunkTime), 1);

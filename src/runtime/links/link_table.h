@@ -40,13 +40,6 @@ class LinkTable {
   /// Brings the link into the cache, ahead of its event.
   void prefetch(LinkId id) const;
   void deliver_group();
-  [[nodiscard]] bool is_between_servers(LinkId id) const;
-  [[nodiscard]] bool carries_copies(LinkId id) const;
-  bool is_prompt = false;
-  bool holds_copies = false;
-  bool is_lull = false;
-  Instant last_lull{};
-  std::vector<LinkId> held_;
   /// Sends the answers that are ready, and then reads from the bulk links that on_event() found readable: one
   /// chunk, or for half as long as the other links have taken since `began`. A `crowded` round may have
   /// had no room for the events of bulk links, so its time stays owed to them.
@@ -78,10 +71,6 @@ class LinkTable {
     Stage stage{};
     Pacer pacer{};
     bool accepted = false;
-    bool bbr = false;
-    bool reno = false;
-    uint8_t cargo = 0;
-    uint64_t conn = 0, got = 0, sent = 0;
     bool written = false;  ///< It is in written_.
     bool bulk = false;
     bool from_server = false;  ///< A server dialled it.
@@ -126,8 +115,6 @@ class LinkTable {
   void fail(Link& link, CloseReason reason);
   void fail_later(Link& link);
 
-  static uint64_t conn_of(Link& link);
-  static uint8_t kind_of(MessageType type);
   [[nodiscard]] bool send_some(Link& link);
   void flush(Link& link);
   void send(Link& link);

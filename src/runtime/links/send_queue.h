@@ -22,8 +22,6 @@ class SendQueue {
   void clear(ChunkPool& pool) { consume(size_, pool); }
   [[nodiscard]] size_t size() const { return size_; }
 
-  [[nodiscard]] Bytes front() const { return chunks_.empty() ? Bytes{} : Bytes(chunks_[0].filled()); }
-
  private:
   [[nodiscard]] bool on_sent(ssize_t count, ChunkPool& pool);
   [[nodiscard]] std::span<const Chunk> chunks() const { return {chunks_.data(), chunks_.size()}; }

@@ -4,8 +4,6 @@
 
 #include "protocol/agent_messages.h"
 
-#include "base/trace.h"
-
 namespace pagepool {
 namespace {
 
@@ -62,7 +60,6 @@ void Primary::on_access(Session& session, const Access& access, Bytes payload, S
     context_.network.note("write_damaged_on_wire");
     refuse(call, Verdict::kCorrupt);
   } else if (attempt(call) == Progress::kMustWait) {
-    if (region_of(access.key) == trace::knob(56)) trace::at(0, trace::kPark);
     park(call);
   }
 }

@@ -1,7 +1,5 @@
 #include "server/copying/intake.h"
 
-#include "base/trace.h"
-
 namespace pagepool {
 namespace {
 
@@ -159,7 +157,6 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
     reuse(chunk.range, stored, true);
   }
   context_.counters.pages_received += chunk.pages.size();
-  trace::knob(trace::kStored) += std::ssize(chunk.pages);
   return Receipt::kStored;
 }
 

@@ -5,8 +5,6 @@
 
 #include "base/check.h"
 
-#include "base/trace.h"
-
 namespace pagepool {
 namespace {
 
@@ -75,10 +73,7 @@ Duration CopyBudget::lateness() const {
 }
 
 double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
-  double allowed = &lane == &in_ ? steering_.allowed_in() : steering_.allowed();
-  if (const int64_t fixed = trace::knob(trace::kAllowed)) allowed = static_cast<double>(fixed);
-  if (const int64_t fixed = trace::knob(trace::kIn); fixed && &lane == &in_) allowed = static_cast<double>(fixed);
-  if (trace::knob(trace::kPause)) return kLeastPace * static_cast<double>(trace::knob(trace::kPause));
+  const double allowed = &lane == &in_ ? steering_.allowed_in() : steering_.allowed();
   return std::max({allowed - lane.foreground, floor_of(priority), floor_on_threads(priority)});
 }
 
@@ -116,7 +111,7 @@ uint32_t CopyBudget::window_of(const Lane& lane, Priority priority) const {
   // A repair may take most of a shard's time, so credit for its whole pace would lengthen the waits
   // themselves.
   const Duration room = priority <= Priority::kRepair ? link_tolerance() : tolerance();
-  const double pages = std::max({pace * seconds(gauge_.calm_round_trip() + 2 * room + trace::knob(trace::kW).load() * 100us),
+  const double pages = std::max({pace * seconds(gauge_.calm_round_trip() + 2 * room),
                                  floor_of(priority) * seconds(2 * gauge_.covered_round_trip()),
                                  floor_on_threads(priority) * seconds(gauge_.longest_for_threads())});
   // An echo crosses twice as many ports as a chunk does.
@@ -178,9 +173,8 @@ void CopyBudget::book(Lane& lane, Priority priority, uint32_t wanted, Booking& b
   }
   const double pace = pace_of(lane, priority);
   const bool is_gentle = priority >= Priority::kDrain && is_serving(now);
-  uint32_t pages =
+  const uint32_t pages =
       std::min(wanted, is_gentle ? gentle_chunk_pages(pace) : chunk_pages(pace, chunk_time_of(priority)));
-  if (const int64_t fixed = trace::knob(trace::kPages)) pages = std::min(wanted, static_cast<uint32_t>(fixed));
   const Duration length = time_for(pages, pace);
   const Instant start = std::max(lane.free_at, now - lateness());
   lane.free_at = lane.booked_until.at(raw(priority)) = start + length;
@@ -208,8 +202,7 @@ bool CopyBudget::continues_trial(Instant now) {
 bool CopyBudget::claim_probe(Instant now) {
   const auto held = lock();
   if (now < next_probe_) return false;
-  next_probe_ = now + (trace::knob(trace::kProbes) ? 10ms : round_length() / kProbesPerRound);
-  ++trace::knob(trace::kProbed);
+  next_probe_ = now + round_length() / kProbesPerRound;
   return true;
 }
 
@@ -225,7 +218,7 @@ Duration CopyBudget::shortest_round() const {
 
 /// Probes cost partners time too, so there are fewer while nothing changes.
 Duration CopyBudget::round_length() const {
-  return shortest_round() * ((steering_.is_steady() || trace::knob(trace::kAllowed) || trace::knob(trace::kPause)) && !is_in_trial() ? kSteadyRounds : 1);
+  return shortest_round() * (steering_.is_steady() && !is_in_trial() ? kSteadyRounds : 1);
 }
 
 void CopyBudget::measure_foreground(Instant now) {
@@ -265,19 +258,7 @@ void CopyBudget::end_round_if_due(Instant now) {
       .queued = probed && gauge_.delay() > gauge_.usual_delay() + std::max(tolerance(), chunk_wait),
       .serving = is_serving(now),
       .trial = is_in_trial()};
-  if (trace::knob(trace::kAllowed) || trace::knob(trace::kPause)) {
-    steering_.skip(now);
-  } else {
-    steering_.on_round(round);
-  }
-  const int64_t us = std::min<Duration>(length, 60ms) / 1us;
-  trace::knob(trace::kRounds) += us;
-  trace::knob(trace::kSearching) += steering_.allowed() > 0.7 * steering_.capacity() ? us : 0;
-  trace::knob(trace::kQueued) += round.queued ? us : 0;
-  trace::knob(trace::kBackoff) += steering_.is_backing_off() ? us : 0;
-  trace::knob(trace::kCapacity) += static_cast<int64_t>(steering_.capacity()) * us;
-  trace::knob(trace::kLost) += slots_lost_;
-  trace::knob(trace::kUsed) += slots_used_;
+  steering_.on_round(round);
   in_.booked = out_.booked = {};
   slots_used_ = slots_lost_ = 0;
 }

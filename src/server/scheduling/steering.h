@@ -30,7 +30,6 @@ class Steering {
   /// A trial begins at a pace that fits 50 Mbit/s. In a queue it would take that for the route's length.
   void prepare_for_trial() { allowed_ = kFirstPace / 4; }
   void on_round(const Round& round);
-  void skip(Instant now) { last_.end = now; }
 
   [[nodiscard]] double allowed() const { return allowed_; }
   /// For what comes in, which may take a larger share.
