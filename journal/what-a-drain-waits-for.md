@@ -1,5 +1,7 @@
 # What a drain waits for, and what its accesses wait behind
 
+> [A drain yields to its shard](a-drain-yields-to-its-shard.md) traces the longer tail that this left.
+
 ## Problem
 
 In [the real shape](real-shape.md) a replacement took 12.3 minutes, and a drain onto the others raised p99 2.3 times. A larger share of the link had been tried twice. It sped nothing on the rack and lengthened the tail,
