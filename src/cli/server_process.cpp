@@ -21,6 +21,13 @@ bool is_in_a_move(const Shard& shard) {
 std::string file_of(uint32_t shard) { return fmt::format("shard-{}", shard); }
 
 std::vector<Descriptor> open_files(MemoryFolder& memory, uint32_t shards) {
+  // No shard would read the other files, so the pool would give up their pages.
+  if (memory.files().contains(file_of(shards))) {
+    throw Error(Status::invalid,
+                fmt::format("{} was left by a server with more shards. Give the same --shards, or to "
+                            "give up its pages and start empty, remove it",
+                            memory.path().string()));
+  }
   std::vector<Descriptor> files;
   for (uint32_t shard = 0; shard < shards; ++shard) files.push_back(memory.open(file_of(shard)));
   return files;

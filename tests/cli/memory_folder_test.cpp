@@ -24,7 +24,7 @@ class ServersMemory : public testing::Test {
     ASSERT_TRUE(eventually([&] { return s0().at("state") == "down"; }));
   }
 
-  const LocalPool pool{{"--servers", "3", "--memory", "64MiB", "--directories", "1"}};
+  const LocalPool pool{{"--servers", "3", "--memory", "64MiB", "--shards", "2", "--directories", "1"}};
   const std::string address = s0().at("address");
 };
 
@@ -50,6 +50,12 @@ TEST_F(ServersMemory, ServesNoPageIfItWasPutBackFromACopy) {
        std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
   pool.json({"up", "--dir", pool.dir(), "--restart", "s0"});
   EXPECT_TRUE(eventually([&] { return pool.log("s0").find("put back from a copy") != std::string::npos; }));
+}
+
+TEST_F(ServersMemory, IsRefusedToFewerShardsEvenIfTheirOwnFilesAreEmpty) {
+  crash_s0();
+  EXPECT_TRUE(fails_with(second_s0({"--shards", "1"}), Exit::kUsage, "more shards"));
+  EXPECT_TRUE(exists(pool.memory_of("s0") / "shard-1"));
 }
 
 TEST_F(ServersMemory, IsRefusedIfInUseOrOpenToOthersOrNotOnATmpfs) {
