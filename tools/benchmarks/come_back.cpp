@@ -14,6 +14,9 @@
 namespace pagepool {
 namespace {
 
+/// So that no two shards share a cache line.
+constexpr size_t kCounterfoilsApart = 16;
+
 void write_pages(FramePool& frames, uint64_t pages) {
   Copies copies(frames, ShardId{1});
   copies.notes.set_standing({});
@@ -52,7 +55,8 @@ void compare(FramePool& frames, RetainedCopies& retained, uint64_t pages, Times&
 }
 
 /// One start of a server. Returns each shard's times.
-std::vector<Times> start(const std::vector<Descriptor>& files, uint64_t pages, bool is_first) {
+std::vector<Times> start(const std::vector<Descriptor>& files, std::span<uint64_t> counterfoils,
+                         uint64_t pages, bool is_first) {
   const Instant began = clock_now();
   std::vector<Descriptor> own;
   for (const Descriptor& file : files) own.emplace_back(dup(file.get()));
@@ -61,6 +65,7 @@ std::vector<Times> start(const std::vector<Descriptor>& files, uint64_t pages, b
   std::vector<std::jthread> threads;
   for (size_t shard = 0; shard < files.size(); ++shard) {
     threads.emplace_back([&, shard] {
+      blocks.source(shard).counterfoil = &counterfoils[shard * kCounterfoilsApart];
       FramePool frames(blocks.source(shard), pages);
       RetainedCopies retained;
       const Recovered found = recover_memory(frames, retained, {});
@@ -88,9 +93,10 @@ int run(int argc, char** argv) {
   std::vector<Descriptor> files;
   while (files.size() < shards) files.push_back(open_file(folder, O_TMPFILE | O_RDWR));
   const uint64_t pages = (gibibytes << 30U) / kPageSize;
-  start(files, pages, true);
+  std::vector<uint64_t> counterfoils(shards * kCounterfoilsApart);
+  start(files, counterfoils, pages, true);
   for (int round = 0; round < 3; ++round) {
-    const std::vector<Times> times = start(files, pages, false);
+    const std::vector<Times> times = start(files, counterfoils, pages, false);
     const auto slowest = [&](Duration Times::*step) {
       return seconds(std::ranges::max(times, {}, step).*step) * 1e9 / static_cast<double>(pages);
     };
