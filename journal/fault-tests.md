@@ -100,3 +100,11 @@ Someone who had not written them judged each changed test. `doubts_left_by_idle_
 The last 999 runs had one failure, on a machine of which the hypervisor took 5%: in `crash_then_pause`, one page gave `retry`. We have not traced it.
 
 The turns in a large batch hid the planted bug `batch_crowds_out_renewals`, which now takes them out too. So no scenario shows the loss of a link's limit on its own.
+
+## Scenarios that are starved
+
+With five copies at once under sanitizers, `every_process_killed` often waited 60 s in vain for a quarter of a second in which no call missed its deadline. The guess was that a recovered server is slower.
+But in all 13 such logs, every page had two copies again 4 to 9 s after the kill. Five copies on four cores served 700 to 2,400 of their 6,000 calls a second each, and missed 9% to 47% of deadlines, before any kill.
+A copy that had the cores to itself, under TSan, missed none, and cost the servers 280 us a call before the kill and 271 after.
+
+Two of the five starved copies that were killed then gave `lease_expired`. That was not traced. The scenario keeps the default lease of 5 s, which no server renews while all are down.

@@ -22,7 +22,15 @@ In the simulator, 768 guests of 12 agents offer one page ten times its peak, beh
 | Shared | 58,500, which is all that was offered | 8 ms |
 
 On real processes, six agents served all of 454,000 a second in three runs, with a p99 of 0.4, 0.9 and 3.9 ms. Another client's p99 over all pages went from 0.75 to 1.7 ms, 0.35 to 2.7, and 5.1 to 9.4.
-The target is 1.5 times. That is not traced, and the rebalancer was off.
+The target is 1.5 times. The guess was that it needed the rebalancer, which was off. But on a quiet machine the miss did not come back, with or without it:
+
+| Another client's p99, us | Alone | Beside the hot page | After `rebalance --now` | While its server is replaced |
+|---|---|---|---|---|
+| First run | 397 | 455 | 438 | 451 |
+| Second | 385 | 455 | 446 | 426 |
+| Third | 389 | 438 | 471 | 455 |
+
+Six agents have at most six reads of the page under way, so its queue is short. With hundreds of agents it is longer, and that was not run.
 
 **Costs.** A read that finds a like one under way waits for up to one more round trip. Every read through an agent makes and erases an entry in a hash table. A shared read cannot go through the backup,
 so without `bare_metal` its primary asks the backup for a grant, once for all the reads that wait.

@@ -50,7 +50,28 @@ At 40,000 accesses a second, in three runs:
 | 200,000 | 0.63 to 0.75 s | 0.11 to 0.12 s | 0.49 to 0.67 s | 1.7, 4.5, 20 | 14, 25, 54 ms |
 | 800,000 | 1.48 to 1.64 s | 0.14 to 0.18 s | 1.29 to 1.50 s | 1.5, 1.9, 2.2 | 14, 15, 120 ms |
 
-The line through these gives 98 to 125 minutes for 64 real servers. But the sizes were chosen badly. Slices grow only past 524,288 pages, and the larger size already takes about the 128 beats that any
-size should. If that holds, a server needs about 3 s of swaps, 2 to 4 s away, and its comparison of versions. Two sizes above that limit would show it, and have not been run.
+The line through these gave 98 to 125 minutes for 64 real servers. But the sizes were chosen badly: slices grow only past 524,288 pages, and from there the number of beats stays the same.
+[What a restart waits for](what-a-restart-waits-for.md) has larger sizes, and traces the tail.
 
-The miss of p99 was not traced. Two likely causes are that each of three shards serves a third more meanwhile, and that 2,048 frozen pages are a large share of so small a pool.
+## Whether partners can carry the load
+
+| Option | Verdict |
+|---|---|
+| Only see whether a partner has queues now | Kept, since it also sees a full link. Alone it passes three shards at 70% that are about to get a third more |
+| Hand over, and turn back if queues form | Not built. Queues take 0.4 s to show, and turning back takes as long as handing over |
+| Check before each server's turn | Not built. The last server's comparison would count as load for seconds |
+| Predict once, when the restart is ordered (chosen) | Each shard reports its busy time with its heat. That is shared out by pages, and no partner may pass 90% |
+
+On real processes the reported share was 0.34 where the kernel counted 0.33 to 0.35, and 0.18 where it counted 0.25. A shard gets cheaper for each access as it gets busier, and a
+closed-loop job keeps any pool full, so `--force` overrides the refusal. The tests of real processes give it, since under sanitizers any load is too much. Load that rises during a restart is not seen.
+
+A stop is not refused while pages lack a copy, since the power cut comes anyway. It warns before it begins, because it then waits for the very server that is missing.
+
+## Losing a machine meanwhile
+
+The simulator's planned outages have pools as full as they may be, of up to 25 servers, which is 96%. In 1,500 seeds, 409 lost a machine during a restart, and none failed.
+
+The fault tests' harness ran the same on 25 real servers, 96% full, with three recording clients. The lost machine was a partner of the absent server, the server that stood in for it, a partner at a random
+moment, or the restarting server itself, three times each. All twelve histories were linearizable, and every page was read afterwards. At 10 to 14 s each, they are not among the scenarios.
+
+Three of five servers also ran from the package's unit under a user's systemd, without `User=` or cgroups. After `restart --all` each had its process id and the new program, and systemd had counted no restart.
