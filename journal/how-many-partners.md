@@ -47,3 +47,16 @@ A repair lasts as long as its busiest sender needs, so what counts is a server's
 | Two servers of different zones fail together, and share pages | 2.7 times as likely. As many pages are lost on average |
 
 Pages that are already placed stay where they are.
+
+## From measured rates
+
+In `make bench-gap`, accesses take 31% of each link, as at Tarnby. Twelve partners each sent 12,800 pages, in 1.38, 1.39 and 1.39 s from the kill, with three sizes of chunk. That is 24% of a link.
+Between its start and its end the repair made 12,000 pages a second, or 31%. A real link carries 763,000, and a server has 305 million.
+
+| Seconds for 1.25 TB with 32 partners | The median server, whose ratio is 30.6 | The worst, at 22.5 |
+|---|---|---|
+| At the steady 31% | 42 | 57 |
+| At 24% | 54 | 73 |
+
+The first row applies to a long repair. The second also scales up the start, and counts the unevenness of the partners twice. Each shard would send and store 30,000 pages a second, and even
+[saturated ones](bugs/repair-on-busy-shards.md) made 36,000. After a stall or a power cut, `return_wait` adds 3 s.

@@ -56,6 +56,19 @@ The first row shows little: the scheduler favoured the sleeping servers, and the
 Frequent noise is harmless, since it is seen. Rare noise is the danger, and so a stall that partners have noticed is now remembered for ten minutes.
 That did not remove the one eviction, in ten minutes of the same stops. It guards only against a second, and when this one came was not recorded.
 
+**The stall was real.** The last soak was run again with every stop recorded. The evicted server had been stopped for 108 ms, and no accuser for over 7. Another server had been stopped
+for 74 ms, 25 s before, and that warning had been forgotten. A small model of the stops and the rule, with 300 soaks, compared longer memories.
+
+| To be evicted early, a report must be | Evictions in a soak | Mean wait for an eviction, ms, where stops last up to 50 |
+|---|---|---|
+| As it was | 0.27 | 125 |
+| **Twice as late as any of the last ten minutes** | 0.11 | 131 |
+| Three times | 0.05 | 152 |
+| The first late one in ten minutes | 0.04 | 171 |
+
+The last two give up the 150 ms on a machine with mild noise, so twice was chosen, with a memory of five to ten minutes. On real processes the same six soaks then evicted none, in place of one.
+Six more with new stops evicted none either. Those twelve had 135 stops of a server for 90 ms or more. Such a pool waits the full `silence` most of the time.
+
 **The limit.** No rule can tell a first stall of 140 ms from a stop within 100. That costs one return, and no page.
 
 **Oldest first** was already the rule in each link's line. Simulated, the longest wait is now the eviction and 16 to 31 ms, with 4 clients as with 400, so nothing more was built.
@@ -76,4 +89,33 @@ came after 518, 453 and 444 ms, from 572, 483 and 474. The rest is the link: 9,0
 [The manual](../docs/performance.md#failures) has the real runs. In turn with the code before, which also lacks other changes, the longest wait on the rack fell from 29, 37 and 33 ms to 16, 11 and 22 after a kill,
 and from 307, 292 and 280 to 123, 122 and 116 after a pause. The timeline of those kills: evicted at 1 to 2 ms, committed at 6 to 8, promoted at 6 to 10, all clients told by 13 to 16, and the last lease over at up to 22.
 
-**Still missed** is p99 during a repair on the rack: 2.6, 2.4 and 2.1 times what the survivors settle at, and 2.2 to 2.3 before. These repairs last a second, and the pace's first search is the suspect. It was not traced.
+## The repair's tail
+
+p99 during a repair on the rack was 2.6, 2.4 and 2.1 times what the survivors settle at. **We suspected** the pace's first search. A trace of the budget showed one at one server of 24: the rest went straight to 24,000 of their
+link's 38,000 pages a second. Copies had 12,000 of those, which is their floor, so a lower pace was not to be had. Shards waited for their threads, and the cost there is in packets.
+
+| One run each, on a quiet machine. p99 of the 400 clients, ms | 0.1 to 0.3 s after the kill | The next 0.8 s, in four parts | Settled | The observer's ratio |
+|---|---|---|---|---|
+| Chunks of 5 pages, and 15% less of the link | 4.5 | 2.8 to 3.2 | 1.3 | 2.3 |
+| Chunks of 10 | 4.1 | 2.1 to 2.4 | 1.2 | 2.6 |
+| Chunks of 500 µs, or 12 pages, with the other changes of 0.4.0 | 3.8 | 1.4 to 1.7 | 1.0 | 3.9 |
+
+The last is kept. It changes nothing on links of over 4 Gbit/s, whose chunks were full already. The observer's ratio rests on about 180 accesses, so one stall decides it: in the last run its own thread was 13 ms late.
+**Still missed,** and not traced, is the first 0.3 s. Three more runs lost 5% to 15% of the machine to the hypervisor, and had a p99 of 0.7 to 8 s before the kill, with failed accesses.
+
+## Clients that share cores
+
+They had waited up to 60 ms, with their generator up to 40 ms late. In five quiet runs it was at most 2.2 ms late during the gap, and they waited 18, 21 and 23 ms on the rack, and 24 and 21 over loopback. Nothing was changed for it.
+
+## Three survivors
+
+These runs are overloads, and a repair's third makes them so. On the rack of `make bench-failover`, each survivor is offered 67,000 accesses a second. Its shards never rested, and it served about 55,000 beside 55,000 copies each way,
+and 86,000 as the copies ended. The backlog grows for as long as the repair lasts.
+
+| | Gap in writes, ms | Repair, s | Longest wait, ms |
+|---|---|---|---|
+| Release 0.3.0, on other machines | 46 to 71 | 5.4 to 6.4 | 298 to 567 |
+| Now | 23, 27 | 2.9, 2.6 | 2,085, 1,706 |
+
+So the quicker repair is paid for in waits wherever the survivors are over two thirds busy. A kill at 70% of four servers' peak leaves them at 93%. There p99 rose from 5 ms to 900, and settled at 20 after 5.7 s, a second after the repair.
+It cannot return to twice its level: a queue at 93% is 4.3 times as slow as one at 70%. The same kill among twelve survivors has no valid run yet.

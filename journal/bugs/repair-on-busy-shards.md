@@ -31,6 +31,20 @@ Credit must cover four waits. Twice the probes' round trip gained nothing, since
 | `make bench-failover`, on different machines | 6%, 11% | 22%, with a longest wait of 1 s |
 | Behind full ports | 35% to 47% | 48% |
 
-**Left.** In a trace the floor began 60 ms after the repair, and the pace then swung with the accesses of the last few milliseconds. We tried neither a longer average nor more pages for an access.
+**Two more causes** were in the event loop. On a quiet machine of 32 cores the share was 15.5%: 441 MB/s of 2,851. Credit for 2,000 pages was outstanding, so it was not short, and twice the pages for an access gave only 487.
+A link sent 1 MiB in a round of about 10 ms. And a round takes 256 events, so among 400 busy links a bulk link often had none, and that round's time was not owed to it.
 
-**Test.** The case of this name in `tests/open_bugs`.
+| Each on top of the last | Thousands of pages a second | Of accesses |
+|---|---|---|
+| Before | 32 | 31 |
+| A link sends until its socket is full | 37 | 35 |
+| Four pages for each access | 44 | 30 |
+| Three times the reads | 59 | 35 |
+
+Those are single runs of two survivors on a busy machine, with 12 µs added to each access to saturate them. With no load they made 245. What was kept is 4 MiB in a send, three pages for an access, and reads that are owed across full rounds.
+
+**Left.** A third is not shown. The one run of the final code on 32 cores made 541 MB/s, while the hypervisor took 9%. That is 19% of the idle speed above, which is another machine's. On four cores of a busy machine, with all load on one survivor, its share was 23%, 34% and 16%,
+in turn with 19%, 39% and 31% for 27ce46e5. It served 82,000 to 98,000 accesses a second meanwhile, against 47,000 to 71,000, but it has other changes too. The case was 1.9 to 2.9 times slower than with no load, and the old code 2.4 to 3.0, so it often misses the bug.
+A third of the time may not buy a third of the idle speed, if bursts of megabytes leave the cache. That was not measured.
+
+**Tests.** The case of this name in `tests/open_bugs`, `BusyThreads.*` and `Links.OneForCopiesIsOwedTheTimeOfRoundsThatHadNoRoomForIt`.
