@@ -61,7 +61,7 @@ Set 6 asked again. Together they took 270 core-hours. Each figure is one run, an
 
 | 64 servers | Set 4, before | Set 5 | Set 6 |
 |---|---|---|---|
-| Servers that lost over 40% of their cores | About 2 | 2 | 5, and 9 more over 25% |
+| Servers that lost over 40% of their cores | About 2 | 2 | 5, and at least 9 more over 25% |
 | Found sick | 1 | 3, all starved | 9 of those 14 |
 | Accesses that waited over a second | 2.2% | 0.27% | 2.2% |
 | Failed after 30 s, wrong | 3,660, 0 | 1,533, 0 | 2, 0 |
@@ -92,6 +92,18 @@ That is at most 47% of bare TCP's scaling. Bare TCP got through the same starved
 | 128,000 guests | Not tried | **Failed.** They timed out, and starved servers were evicted by the dozen |
 
 The leader's machine was at its limit of 2.6 to 2.8 cores in the job and with the guests, mostly in its tunnel. Its thread then took 0.9.
+
+## On a quiet machine
+
+Three runs each. The writers' runs were stopped after 225 s, before they had reached 128,000.
+
+| | |
+|---|---|
+| p99 of reads, from about 250 us, once 25,600 guests have written | 1.10, 1.07, 1.05 times |
+| The same with 64,000 | 1.11, 1.32, 1.08 |
+| `make bench-leader`: idle, cores | 0.32, 0.37, 0.33. Waking takes a quarter, and no function of its own has 4% |
+| A new leader, s | 1.2, 1.0, 1.2 |
+| A join and leave, ms | 0.0, 1.2, 0.6, which is too noisy to confirm 0.2 |
 
 ## What bare TCP costs
 
