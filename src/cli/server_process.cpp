@@ -20,14 +20,20 @@ bool is_in_a_move(const Shard& shard) {
 
 std::string file_of(uint32_t shard) { return fmt::format("shard-{}", shard); }
 
+/// With fewer, no shard would read the other files, and the pool would give up their pages.
+void check_shards(const MemoryFolder& memory, uint32_t shards) {
+  uint32_t left = 0;
+  while (memory.files().contains(file_of(left))) ++left;
+  // All of a server's files are made before any has a size.
+  if (left == 0 || left == shards || size_of_file(memory.files().at(file_of(0)), file_of(0)) == 0) return;
+  throw Error(Status::invalid,
+              fmt::format("{} was left by a server with --shards {}. Give the same, or to give up "
+                          "its pages and start empty, remove it",
+                          memory.path().string(), left));
+}
+
 std::vector<Descriptor> open_files(MemoryFolder& memory, uint32_t shards) {
-  // No shard would read the other files, so the pool would give up their pages.
-  if (memory.files().contains(file_of(shards))) {
-    throw Error(Status::invalid,
-                fmt::format("{} was left by a server with more shards. Give the same --shards, or to "
-                            "give up its pages and start empty, remove it",
-                            memory.path().string()));
-  }
+  check_shards(memory, shards);
   std::vector<Descriptor> files;
   for (uint32_t shard = 0; shard < shards; ++shard) files.push_back(memory.open(file_of(shard)));
   return files;

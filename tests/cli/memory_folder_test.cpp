@@ -52,10 +52,11 @@ TEST_F(ServersMemory, ServesNoPageIfItWasPutBackFromACopy) {
   EXPECT_TRUE(eventually([&] { return pool.log("s0").find("put back from a copy") != std::string::npos; }));
 }
 
-TEST_F(ServersMemory, IsRefusedToFewerShardsEvenIfTheirOwnFilesAreEmpty) {
+TEST_F(ServersMemory, IsRefusedToOtherShardsEvenIfEmptyAndIsLeftAsItWas) {
   crash_s0();
-  EXPECT_TRUE(fails_with(second_s0({"--shards", "1"}), Exit::kUsage, "more shards"));
-  EXPECT_TRUE(exists(pool.memory_of("s0") / "shard-1"));
+  for (const char* shards : {"1", "3"})
+    EXPECT_TRUE(fails_with(second_s0({"--shards", shards}), Exit::kUsage, "--shards 2"));
+  pool.json({"up", "--dir", pool.dir(), "--restart", "s0"});
 }
 
 TEST_F(ServersMemory, IsRefusedIfInUseOrOpenToOthersOrNotOnATmpfs) {
