@@ -116,3 +116,21 @@ These are single runs of the final code, with no older build beside them. The ra
 - **The replacement** had made 96,000 and 98,000 a second, and **two drains** had a multiple of 2.8, on a quiet machine. We have not ruled out that these changes made both worse.
 - **Bursts** have a p99 of 41 ms with no drain, though their peak is only the usual rate. We do not know why.
 - **The longest wait** fits a write to a frozen page, which waits for up to a [beat](beat.md) and a commit, as [an earlier trace](tracing-a-drain.md) showed.
+
+## Two drains
+
+We took this for a regression, since one pair with a million pages gave a p99 of 2.0 ms for 27ce46e5, and two runs of the new code gave 33 and 14. That was wrong, or at least not shown: with half the pages, the old code was as bad.
+These are single runs of `make bench-drain BENCH_FLAGS='--runs 1 --drains two --pages 500000'`.
+
+| | Stolen, % | Thousand copies a second | p99 before and during, ms |
+|---|---|---|---|
+| 27ce46e5 | 0.1 | 118 | 0.5, 28 |
+| | 3.0 | 122 | 1.1, 25 |
+| The new code | 0.9 | 119 | 0.5, 55 |
+| With an inward share of 82%, and no held receipts | 1.6 | 111 | 4.7, 13 |
+| With no limit on the thread, and the old trial | 0.6 | 118 | 0.5, 18 |
+| With all four | 0.2 | 125 | 0.4, 14 |
+| With an inward share of 65% | 1.4 | 103 | 0.8, 38 |
+| | 0.2 | 100 | 0.5, 11 |
+
+So it is none of those. In the one run that we looked at closely, p99 was high from the first tenth of a second. The next step is the trace that found the slice's cause.
