@@ -60,6 +60,40 @@ others the server's five partners send. The runs cannot tell the two releases ap
 
 Five partners are short of threads and of links: see the [journal](what-a-drain-waits-for.md).
 
+### The last runs, beside 0.3.0
+
+Commit 89dbe1a1 and release 0.3.0 (0891cfe with this harness, commit 0a139ea) ran alternately, three times each, with `--guests 2 --shard-pages 600000 --parts replace stall others kill`.
+The hypervisor took under 0.05%. No answer was wrong, and no healthy server was evicted. The first run of 89dbe1a1 began with the two controls: p99's multiple was 1.29 when nothing happened, and 0.89 under bare TCP.
+
+| | 89dbe1a1 | 0.3.0 | Target |
+|---|---|---|---|
+| Replaced: thousand copies a second | **39.5, 38.6**, 42.4 | **33.5, 31.8, 33.1** | 40.7 |
+| Minutes at Tarnby, extrapolated | **10.3, 10.6**, 9.6 | **12.2, 12.8, 12.3** | 10 |
+| p99 before, µs | 598, 696, 483 | 688, 590, 541 | |
+| During | 688, 844, 737 | 745, 770, 639 | |
+| As a multiple | **1.15, 1.21, 1.53** | 1.08, **1.31, 1.18** | 1.1 |
+| Longest wait, ms | 14, 8, 7 | 11, 10, 8 | 15 |
+| Onto the five others: thousand copies a second | 62, 45, 62 | 32, 30, 31 | |
+| Minutes at Tarnby, extrapolated | **6.6, 9.0, 6.6** | **12.9, 13.7, 13.2** | 2.5 |
+| p99 before, µs | 455, 582, 422 | 487, 549, 416 | |
+| During | 1,262, 1,917, 1,098 | 713, 909, 606 | |
+| After | 664, 1,024, 639 | 541, 745, 459 | |
+| During, as a multiple of before | **2.8, 3.3, 2.6** | **1.46, 1.66, 1.46** | 1.1 |
+| Longest wait, ms | 11, 8, 8 | 14.5, **15.6**, 8 | 15 |
+| Stalled for 2 s: from its waking until two copies, s | **0.51, 0.61, 0.62** | **1.7, 1.4, 1.5** | 0.5 |
+| Longest wait, ms | 157, 146, 124 | **667, 518, 611** | 300 |
+| Killed: until two copies, s | 6.7, 7.2, 6.9 | 11.4, 13.6, 11.3 | |
+| Thousand copies a second | 108, 99, 104 | 63, 53, 63 | |
+| p99 until then, ms | 8,858, 9,395, 7,188 | 3.2, 193, 2.9 | |
+| p99 in the next 3 s, ms | 3,825, 2,886, 2,617 | 1.5, 1.2, 0.8 | |
+| Longest wait, ms | **10,022, 9,640, 8,975** | **66, 471, 69** | 50 |
+| Accesses that failed in the whole run | **90,731, 97,141, 88,581** | 0, **296**, 0 | 0 |
+
+A replacement is a fifth faster, with a tail that these runs cannot tell from the release's. A drain onto the others is 1.5 to 2 times as fast, and its p99 is about twice as long.
+
+**The kill is a regression.** Four servers are left with the load of six. The repair is 1.7 times as fast, and accesses fall behind until it ends. Failures are counted for a whole run,
+but no other part had a wait over 157 ms. All three runs of 89dbe1a1 are marked not valid, because the direct clients' generator ran 1.4 to 1.8 s late at p99. The observer was on time in every part.
+
 ## A drain
 
 These runs have few clients, and looser targets: to empty a server of Tarnby's size in 15 minutes, while p99 on its pages rises by a fifth at most. A server is either
