@@ -94,6 +94,18 @@ A replacement is a fifth faster, with a tail that these runs cannot tell from th
 **The kill is a regression.** Four servers are left with the load of six. The repair is 1.7 times as fast, and accesses fall behind until it ends. Failures are counted for a whole run,
 but no other part had a wait over 157 ms. All three runs of 89dbe1a1 are marked not valid, because the direct clients' generator ran 1.4 to 1.8 s late at p99. The observer was on time in every part.
 
+We first blamed commit 46c2f3c2, "Give a repair its share of saturated shards". But its parent fails alike, so the cause is older. These are two alternate runs of `--parts others kill` on another machine, where p99 was 0.7 to 1.2 ms
+before the drain. The hypervisor took 0.7% of the parent's second run, and at most 0.2% of the others. Neither commit [paces a drain by its shards](a-drain-yields-to-its-shard.md).
+
+| | Its parent, ce8a15aa | 46c2f3c2 |
+|---|---|---|
+| Onto the others: minutes | 5.9, 6.3 | 6.1, 6.6 |
+| p99 as a multiple | 2.8, 14 | 13, 9.0 |
+| Longest wait, ms | 10, 57 | 236, 224 |
+| Killed: thousand copies a second | 88, 88 | 105, 101 |
+| Longest wait, ms | 7,358, 10,088 | 10,080, 7,024 |
+| Accesses that failed | 96,212, 113,418 | 93,434, 86,382 |
+
 ## A drain
 
 These runs have few clients, and looser targets: to empty a server of Tarnby's size in 15 minutes, while p99 on its pages rises by a fifth at most. A server is either
