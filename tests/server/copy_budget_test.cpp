@@ -10,26 +10,27 @@ class BusyThreads : public testing::Test {
  protected:
   /// Gives a repair credit for a second, and returns the pages for each access. A chunk comes `late` after
   /// its credit.
-  static double pages_for_access(Duration probe, Duration late) {
+  double pages_for_access(Duration probe, Duration late) {
     constexpr uint64_t kAccesses = 20'000;
-    CopyBudget budget;
-    Meter& meter = budget.add_meter();
-    CopyBudget::Booking booking;
-    std::deque<std::pair<Instant, uint32_t>> credits;
-    uint64_t stored = 0;
-    Instant now{1h};
-    for (uint64_t accesses = 0; accesses < kAccesses; ++accesses, now += 50us) {
-      for (; !credits.empty() && credits.front().first <= now; credits.pop_front()) {
-        budget.settle(credits.front().second);
-        stored += credits.front().second;
-      }
-      meter.set({.foreground_out = accesses * kPageSize, .copies_in = stored, .accesses = accesses});
-      if (budget.claim_probe(now)) budget.on_probe(probe, 50us, 1ms);
-      if (const uint32_t pages =
-              budget.take(Direction::kIn, Priority::kRepair, kMostChunkPages, {}, booking, now))
-        credits.emplace_back(now + late, pages);
+    const uint64_t before = stored_;
+    for (uint64_t accesses = 0; accesses < kAccesses; ++accesses, now_ += 50us) {
+      receive(accesses);
+      if (budget_.claim_probe(now_)) budget_.on_probe(probe, 50us, 1ms);
+      if (const uint32_t pages = give_credit(Priority::kRepair)) credits_.emplace_back(now_ + late, pages);
     }
-    return static_cast<double>(stored) / kAccesses;
+    return static_cast<double>(stored_ - before) / kAccesses;
+  }
+
+  /// Before it has accesses, the server finds that its link carries this many pages a second.
+  void try_link(double capacity) {
+    budget_.plan_trial();
+    for (Instant free_at = now_; budget_.continues_trial(now_); now_ += 50us) {
+      receive(0);
+      free_at = std::max(free_at, now_);
+      if (budget_.claim_probe(now_)) budget_.on_probe(100us + (free_at - now_), 50us, 0s);
+      if (const uint32_t pages = give_credit(Priority::kRebalance))
+        credits_.emplace_back(free_at += time_for(pages, capacity), pages);
+    }
   }
 
   static bool are_all_that_is_full(Duration round_trip, Duration shortest) {
@@ -40,9 +41,35 @@ class BusyThreads : public testing::Test {
     }
     return gauge.only_threads_are_full();
   }
+
+ private:
+  void receive(uint64_t accesses) {
+    for (; !credits_.empty() && credits_.front().first <= now_; credits_.pop_front()) {
+      budget_.settle(credits_.front().second);
+      stored_ += credits_.front().second;
+    }
+    meter_.set({.foreground_out = accesses * kPageSize, .copies_in = stored_, .accesses = accesses});
+  }
+  uint32_t give_credit(Priority priority) {
+    return budget_.take(Direction::kIn, priority, kMostChunkPages, {}, booking_, now_);
+  }
+
+  CopyBudget budget_;
+  Meter& meter_ = budget_.add_meter();
+  CopyBudget::Booking booking_;
+  std::deque<std::pair<Instant, uint32_t>> credits_;
+  uint64_t stored_ = 0;
+  Instant now_{1h};
 };
 
 TEST_F(BusyThreads, LeaveARepairAThirdOfTheirTime) { EXPECT_GT(pages_for_access(100us, 3ms), 2.8); }
+
+TEST_F(BusyThreads, DoNotLetARepairFillAKnownLink) {
+  try_link(60'000);
+  const double share_of_link = pages_for_access(100us, 3ms) / 3;
+  EXPECT_GT(share_of_link, 0.3);
+  EXPECT_LT(share_of_link, 0.85);
+}
 
 TEST_F(BusyThreads, DoNotExplainAQueueAtThePort) {
   EXPECT_TRUE(are_all_that_is_full(3ms, 50us));

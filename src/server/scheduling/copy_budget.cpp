@@ -61,8 +61,9 @@ double CopyBudget::floor_of(Priority priority) const {
 double CopyBudget::floor_on_threads(Priority priority) const {
   if (priority > Priority::kRepair || !gauge_.only_threads_are_full()) return 0;
   const double owed = kFloors.at(raw(priority));
-  return std::min(owed / (1 - owed) * kPagesForAccess * accesses_,
-                  owed * kMostChunkPages / seconds(kChunkWork) * static_cast<double>(meters_.size()));
+  double idle_pace = kMostChunkPages / seconds(kChunkWork) * static_cast<double>(meters_.size());
+  if (steering_.known_capacity() > 0) idle_pace = std::min(idle_pace, steering_.known_capacity());
+  return std::min(owed / (1 - owed) * kPagesForAccess * accesses_, owed * idle_pace);
 }
 
 bool CopyBudget::is_serving(Instant now) const { return now < last_access_ + kQuiet; }
