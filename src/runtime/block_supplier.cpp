@@ -7,6 +7,8 @@
 
 #include "runtime/system.h"
 
+#include "base/trace.h"
+
 namespace pagepool {
 namespace {
 
@@ -79,7 +81,7 @@ class BlockSupplier::Source final : public BlockSource {
     file.empty(locate(pages));
   }
 
-  bool refill(MutableBytes pages) override { return file.fill(locate(pages)); }
+  bool refill(MutableBytes pages) override { TRACE(36, "refill"); return file.fill(locate(pages)); }
 
   void expect(size_t blocks) override {
     const std::lock_guard lock(supplier_.mutex_);

@@ -7,6 +7,8 @@
 #include "runtime/busy_poller.h"
 #include "runtime/loop_parts.h"
 
+#include "base/trace.h"
+
 namespace pagepool {
 namespace {
 
@@ -90,8 +92,10 @@ void Loop::run(Duration busy_poll, const std::function<bool()>& stays_awake) {
       return has_input || events.count != 0;
     });
     const Instant began = clock_now();
+    trace::begin();
     dispatch(events);
     until = settle();
+    trace::end();
     parts_->longest_turn.add(began, clock_now());
   }
   parts_->stopping = false;

@@ -5,6 +5,8 @@
 #include "protocol/access_rules.h"
 #include "server/access/attest.h"
 
+#include "base/trace.h"
+
 namespace pagepool {
 namespace {
 
@@ -174,26 +176,27 @@ Instant Membership::on_turn() {
   // First, so that the probe does not wait behind this turn's chunks.
   const bool copies = transfers_.is_active() || creditor_.is_active() || trial_.is_active();
   if (copies && context_.budget.claim_probe(context_.now)) partners_.probe();
-  creditor_.on_turn();
+  { TRACE(10, "creditor"); creditor_.on_turn(); }
   takeover_.on_turn();
   // Before the mover, so that a slice that has just thawed gets a turn before the next one freezes.
-  primary_.on_turn();
-  partners_.on_turn();
-  holders_.on_turn();
-  mover_.on_turn();
-  repairer_.on_turn();
-  transfers_.on_turn();
-  trial_.on_turn();
-  confirmed_.on_turn();
-  scrubber_.on_turn();
+  { TRACE(11, "primary"); primary_.on_turn(); }
+  { TRACE(12, "partners"); partners_.on_turn(); }
+  { TRACE(13, "holders"); holders_.on_turn(); }
+  { TRACE(14, "mover"); mover_.on_turn(); }
+  { TRACE(15, "repairer"); repairer_.on_turn(); }
+  { TRACE(16, "transfers"); transfers_.on_turn(); }
+  { TRACE(17, "trial"); trial_.on_turn(); }
+  { TRACE(18, "confirmed"); confirmed_.on_turn(); }
+  { TRACE(19, "scrubber"); scrubber_.on_turn(); }
   let_some_go();
-  if (copies_.erase_some()) context_.turn_by(context_.now);
+  { TRACE(31, "erase"); if (copies_.erase_some()) context_.turn_by(context_.now); }
   context_.turn_by(context_.frames.tidy(context_.now));
   context_.network.send_packs();
   return context_.next_turn;
 }
 
 void Membership::heartbeat() {
+  TRACE(30, "heartbeat");
   // Heartbeats leave as a round of work ends, so after a long one their answers may meet no queue.
   const bool was_kept = heartbeats_ > 0 && context_.now - next_heartbeat_ > context_.settings.heartbeat / 2;
   // A shard that has been stopped finds a queue when it wakes, but is not busy.

@@ -7,6 +7,8 @@
 #include "server/membership.h"
 #include "server/store/frame_limit.h"
 
+#include "base/trace.h"
+
 namespace pagepool {
 
 Shard::Shard(Network& network, BlockSource& blocks, ShardConfig config)
@@ -50,6 +52,7 @@ void Shard::on_accept(LinkId link, Role role, Instant now) {
 }
 
 void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
+  TRACE(100 + static_cast<int>(frame.type) % 300, "f");
   if (frame.type != Pages::kType && frame.type != Versions::kType && frame.type != Echo::kType)
     counters_.foreground_bytes_in += sizeof(FrameHeader) + frame.fields.size() + frame.payload.size();
   if (link != directory_.link()) {
@@ -96,6 +99,7 @@ Instant Shard::on_turn(Instant now) {
   if (!std::exchange(has_started_, true)) start(now);
   read_bulletin(now);
   if (directory_.redial_if_due(now, context())) join();
+  trace::totals(counters_.pages_sent, counters_.pages_received, counters_.reads + counters_.writes);
   meter_.set({.foreground_in = counters_.foreground_bytes_in,
               .foreground_out = network_.bytes_sent() - counters_.copy_bytes_out,
               .copies_in = counters_.pages_received + counters_.pages_echoed,

@@ -51,6 +51,7 @@ class Slice:
             start = time.monotonic()
             found = event() or {}
             end = time.monotonic()
+            print(start, end, file=open(os.environ['TURNS'] + '/spans', 'a'), flush=True)
             time.sleep(verdicts.AFTER_S)
             return {**verdicts.waits(observer.stop(), start, end), **found}
 

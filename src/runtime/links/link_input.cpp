@@ -9,6 +9,8 @@
 #include "runtime/links/link_table.h"
 #include "runtime/links/unproved.h"
 
+#include "base/trace.h"
+
 namespace pagepool {
 namespace {
 
@@ -32,6 +34,7 @@ bool LinkTable::receive(Link& link, size_t most) {
   const LinkId id = link.id;
   const MutableBytes room = shared_input_.filled().subspan(group_.input_size, most);
   const auto read = [&] {
+  TRACE(link.bulk ? 5 : 6, link.bulk ? "rBulk" : "recv");
     if (link.rings) return link.input.read(*link.rings, room);
     return link.local ? read_unproved(link, room) : link.input.read(link.socket.get(), room);
   };

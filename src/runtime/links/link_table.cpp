@@ -5,6 +5,8 @@
 #include "base/prefetch.h"
 #include "runtime/links/unproved.h"
 
+#include "base/trace.h"
+
 namespace pagepool {
 namespace {
 
@@ -154,6 +156,7 @@ void LinkTable::flush(Link& link) {
 }
 
 bool LinkTable::send_some(Link& link) {
+  TRACE(link.bulk ? (link.output.size() > 4000 ? 1 : 2) : link.accepted && !link.from_server ? 3 : 4, link.bulk ? (link.output.size() > 4000 ? "sChunk" : "sSmall") : link.accepted && !link.from_server ? "sClient" : "sPeer");
   return link.rings ? link.output.send(*link.rings, chunks_) : link.output.send(link.socket.get(), chunks_);
 }
 

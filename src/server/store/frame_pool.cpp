@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 
+#include "base/trace.h"
+
 namespace pagepool {
 namespace {
 
@@ -40,6 +42,7 @@ std::optional<FrameId> FramePool::take_for_ledger() {
 }
 
 bool FramePool::add_block() {
+  TRACE(32, "add_block");
   std::byte* data = source_.acquire();
   if (data == nullptr) return false;
   if (vacant_.empty()) {
@@ -64,6 +67,7 @@ bool FramePool::add_block() {
 }
 
 void FramePool::release_block(uint32_t index) {
+  TRACE(35, "release");
   MemoryMap::label(map_.blocks[index]).complement = 0;
   redo_.fence();
   source_.release(std::exchange(map_.blocks[index], nullptr));
@@ -88,6 +92,7 @@ void FramePool::finish_freeing(ShardId owner, Range range) {
 }
 
 Instant FramePool::tidy(Instant now) {
+  TRACE(33, "tidy");
   const bool frees = !returned_.empty();
   if (frees) free_some(returned_.begin());
   if (frees || ledger_.shrink(now)) {
@@ -136,6 +141,7 @@ void FramePool::clear_stamp(FrameId frame) {
 }
 
 void FramePool::discard_one_stretch() {
+  TRACE(34, "punch");
   const uint32_t index = *holed_.rbegin();
   Block& block = blocks_[index];
   size_t first = 0;
