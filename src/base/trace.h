@@ -14,6 +14,7 @@ struct State {
   Cause causes[400]; int touched[400]; int touches; int current; int64_t last, began, slot, squares, turns[6], sent, received, accesses; FILE* file; bool on;
 };
 inline thread_local State state;
+inline thread_local bool lazy;
 inline int variant() { static const int n = getenv("VARIANTS") ? atoi(getenv("VARIANTS")) : 1; static const int b = getenv("VARIANT") ? atoi(getenv("VARIANT")) : 0; return b + state.slot % n; }
 inline void turn_to(int cause) {
   const int64_t now = ns();

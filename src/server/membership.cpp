@@ -117,7 +117,9 @@ bool Membership::from_caller(LinkId link, ShardId from, const Frame& frame) {
       },
       [&](const Pages& chunk) {
         creditor_.on_chunk(link, chunk.transfer);
+        trace::lazy = (trace::variant() == 2 && creditor_.will_credit(link)) || trace::variant() == 3;
         intake_.on_pages(link, from, chunk, frame.payload);
+        trace::lazy = false;
       },
       [&](const Versions& chunk) {
         creditor_.on_chunk(link, chunk.transfer);

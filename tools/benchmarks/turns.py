@@ -24,3 +24,18 @@ if 'r' in sys.argv[1]:
 if 'o' in sys.argv[1]:
     a,b=spans[1];rest=[i for i in range(1,last+1) if i!=2]
     show('before',rest,a-5,a,top//2);show('drained',[2],a,b,top);show('others',rest,a,b,top)
+p99={int(l.split()[0]):float(l.split()[1]) for l in open(d+'/p99')}
+for a,b in spans:
+    slots=range(int(2*a)+1,int(2*b))
+    if 't' in sys.argv[1]: print('p99/100',*('%.0f'%(p99.get(s,0)/100) for s in range(slots[0]-3,slots[-1]+6)))
+    if 'v' not in sys.argv[1]: continue
+    n=int(os.environ['VARIANTS'])
+    calm=sum(v[0] for l in logs for r in l if a-5<=r[0]/2<a-1 for v in r[6].values())/8
+    for variant in range(n):
+        mine=[s for s in slots[2:-1] if s%n==variant];c=defaultdict(int);pages=1
+        for l in logs:
+            for p,r in zip(l,l[1:]):
+                if r[0] in mine:
+                    pages+=r[2]-p[2]
+                    for k,v in r[6].items(): c[names.get(k,k)]+=v[0]
+        print('v',variant,round(2*pages/max(1,len(mine))),'us/page %.2f'%((sum(c.values())-calm*len(mine))/pages/1e3),*('%s %.2f'%(k[:6],c[k]/pages/1e3) for k in 'sChunk sSmall rBulk transfers Pages mover'.split()),'p99',*sorted(round(p99[s]/10) for s in mine))

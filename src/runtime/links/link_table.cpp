@@ -28,6 +28,7 @@ constexpr size_t kAmpleOutput = size_t{120} << 10U;
 constexpr unsigned kSlotBits = 24;
 uint32_t slot_of(LinkId id) { return raw(id) & ((1U << kSlotBits) - 1); }
 
+thread_local std::vector<std::pair<LinkId, Instant>> waiting;
 }  // namespace
 
 LinkTable::LinkTable(int epoll) : epoll_(epoll), shared_input_(chunks_.take(kMostGroupInput + kReadSize)) {
@@ -134,11 +135,18 @@ MutableBytes LinkTable::append(const Endpoint& owner, LinkId id, size_t size) {
   if (link->output.size() >= kAmpleOutput && owner.role_ == Role::kClient && !link->local &&
       link->stage == Stage::kOpen && (link->interest & EPOLLOUT) == 0)
     send(*link);
-  if (!std::exchange(link->written, true)) written_.push_back(id);
+  if (trace::lazy) {
+    waiting.emplace_back(id, clock_now() + 1500us);
+  } else if (!std::exchange(link->written, true)) written_.push_back(id);
   return link->output.append(size, chunks_);
 }
 
 void LinkTable::flush() {
+  while (!waiting.empty() && waiting[0].second < clock_now()) {
+    Link* link = find(waiting[0].first);
+    waiting.erase(waiting.begin());
+    if (link != nullptr) flush(*link);
+  }
   for (const LinkId id : written_) {
     if (Link* link = find(id); link != nullptr && link->written) flush(*link);
   }
@@ -147,6 +155,7 @@ void LinkTable::flush() {
 
 void LinkTable::flush(Link& link) {
   link.written = false;
+  std::erase_if(waiting, [&](const auto& each) { return each.first == link.id; });
   if (link.stage != Stage::kOpen) return;
   if ((link.interest & EPOLLOUT) == 0) {
     send(link);
@@ -156,7 +165,7 @@ void LinkTable::flush(Link& link) {
 }
 
 bool LinkTable::send_some(Link& link) {
-  TRACE(link.bulk ? (link.output.size() > 4000 ? 1 : 2) : link.accepted && !link.from_server ? 3 : 4, link.bulk ? (link.output.size() > 4000 ? "sChunk" : "sSmall") : link.accepted && !link.from_server ? "sClient" : "sPeer");
+  TRACE(!link.accepted && link.output.size() > 16000 ? 1 : link.bulk ? 2 : link.accepted && !link.from_server ? 3 : 4, !link.accepted && link.output.size() > 16000 ? "sChunk" : link.bulk ? "sSmall" : link.accepted && !link.from_server ? "sClient" : "sPeer");
   return link.rings ? link.output.send(*link.rings, chunks_) : link.output.send(link.socket.get(), chunks_);
 }
 

@@ -21,6 +21,10 @@ class Creditor {
   /// A chunk has come, and has used the transfer's oldest credit.
   void on_chunk(LinkId link, uint64_t transfer);
   void on_turn();
+  bool will_credit(LinkId link) const {
+    for (const auto& line : lines_) for (const auto& each : line) if (each.link == link) return true;
+    return false;
+  }
 
   [[nodiscard]] bool is_active() const { return bottleneck_ != Bottleneck::kNone || !outstanding_.empty(); }
   /// Why a transfer is waiting for credit, if one is.

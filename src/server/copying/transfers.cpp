@@ -1,5 +1,8 @@
 #include "server/copying/transfers.h"
 
+#include "base/trace.h"
+#include "base/prefetch.h"
+
 namespace pagepool {
 namespace {
 
@@ -232,6 +235,10 @@ bool Transfers::send_chunk(Transfer& transfer) {
   chunk_data_.clear();
   for (auto page = plan.first_in(source.pages, range); page;
        page = plan.first_in(source.pages, {page->key + 1, range.end})) {
+    if (trace::variant() >= 1) {
+      if (chunk_data_.empty()) prefetch_bytes(page->data);
+      if (const auto next = plan.first_in(source.pages, {page->key + 1, range.end})) prefetch_bytes(next->data);
+    }
     const bool damaged = !page->intact();
     if (damaged && !may_send_damaged(transfer, page->key)) return false;
     chunk_.pages.push_back({page->key, page->stamp.version, page->stamp.checksum, damaged});
@@ -348,7 +355,9 @@ bool Transfers::ask(Transfer& transfer) {
     transfer.last_progress_ = context_.now;
   transfer.asked_pages_ += pages;
   transfer.asked_to_ = plan.prefix(store, rest, pages).range.end;
+  trace::lazy = trace::variant() == 3 && transfer.asked_pages_ > pages;
   context_.network.send(partners_.bulk_link(plan.to), Ask{transfer.attempt_, plan.priority, pages});
+  trace::lazy = false;
   context_.turn_by(transfer.last_progress_ + context_.settings.link_timeout);
   return true;
 }

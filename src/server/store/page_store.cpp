@@ -5,6 +5,9 @@
 
 #include "base/check.h"
 
+#include "base/trace.h"
+#include "base/prefetch.h"
+
 namespace pagepool {
 
 StoredPage StoredPage::unwritten(PageKey key) {
@@ -18,6 +21,14 @@ size_t PageStore::Chunk::rank(uint64_t slot) const {
   for (uint64_t word = 0; word < slot / 64; ++word) count += std::popcount(present[word]);
   if (slot % 64 != 0) count += std::popcount(present[slot / 64] << (64 - slot % 64));
   return count;
+}
+
+uint64_t PageStore::Chunk::slot_of(size_t place) const {
+  size_t word = 0;
+  for (size_t count = 0; place >= (count = std::popcount(present[word])); ++word) place -= count;
+  uint64_t bits = present[word];
+  for (; place > 0; --place) bits &= bits - 1;
+  return word * 64 + std::countr_zero(bits);
 }
 
 template <typename Visit>
@@ -106,6 +117,19 @@ std::optional<StoredPage> PageStore::first_in(Range range) const {
 
 PageStore::Prefix PageStore::prefix(Range range, uint32_t pages) const {
   Prefix found{range, 0};
+  if (trace::variant() >= 1) {
+  for (auto it = chunks_.lower_bound(range.first / kChunkPages); it != chunks_.end(); ++it) {
+    const PageKey base = it->first * kChunkPages;
+    const Range part = range.clipped_to({base, base + kChunkPages});
+    if (part.empty()) break;
+    const Chunk& chunk = *it->second;
+    const size_t before = chunk.rank(part.first - base);
+    const size_t within = chunk.rank(part.end - base) - before;
+    if (within > pages - found.pages) return {{range.first, base + chunk.slot_of(before + pages - found.pages)}, pages};
+    found.pages += static_cast<uint32_t>(within);
+  }
+  return found;
+  }
   scan(range, [&](PageKey key, const Entry& /*entry*/) {
     if (found.pages == pages) {
       found.range.end = key;

@@ -138,6 +138,8 @@ class PageStore {
     [[nodiscard]] bool has(uint64_t slot) const { return ((present[slot / 64] >> (slot % 64)) & 1U) != 0; }
     /// How many pages come before `slot`.
     [[nodiscard]] size_t rank(uint64_t slot) const;
+    /// The slot of the page with that rank.
+    [[nodiscard]] uint64_t slot_of(size_t place) const;
   };
 
   class OpenChunk;

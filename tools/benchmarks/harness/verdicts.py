@@ -27,6 +27,9 @@ def waits(result: Result, start: float, end: float) -> Figures:
 
     p50, p99, p999 = (quantiles("watched", share) for share in (0.5, 0.99, 0.999))
     late = quantiles("late", 0.99)
+    import os
+    for slot in range(math.ceil(2 * start) - 10, math.floor(2 * end) + 6):
+        print(slot, result.window("all", slot / 2, slot / 2 + .5).quantile_us(.99), file=open(os.environ["TURNS"] + "/p99", "a"))
     return {
         "s": end - start,
         "p99_before": p99["before"],
