@@ -33,6 +33,7 @@ constexpr std::array<double, kPriorities> kFloors{1.0 / 3, 1.0 / 3, 1.0 / 8, 0};
 /// A shard sends and stores about this many pages in the time that a lone access takes, with its replica.
 constexpr double kPagesForAccess = 6;
 
+static const int XX = getenv("X") ? atoi(getenv("X")) : 0;
 }  // namespace
 
 // It is held for well under a microsecond, and sleeping on it would keep accesses waiting for fifty.
@@ -61,6 +62,8 @@ double CopyBudget::floor_of(Priority priority) const {
 double CopyBudget::floor_on_threads(Priority priority) const {
   if (priority > Priority::kRepair || !gauge_.only_threads_are_full()) return 0;
   const double owed = kFloors.at(raw(priority));
+  if (XX & 1) return 0;
+  if ((XX & 2) && steering_.known_capacity() > 0) return std::min(owed * steering_.known_capacity(), owed / (1 - owed) * kPagesForAccess * accesses_);
   return std::min(owed / (1 - owed) * kPagesForAccess * accesses_,
                   owed * kMostChunkPages / seconds(kChunkWork) * static_cast<double>(meters_.size()));
 }
@@ -78,7 +81,7 @@ double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
 }
 
 Duration CopyBudget::chunk_time_of(Priority priority) const {
-  return priority == Priority::kRepair && accesses_ >= 1 ? kRepairChunkTime : kChunkTime;
+  return priority == Priority::kRepair && accesses_ >= 1 && !(XX & 4) ? kRepairChunkTime : kChunkTime;
 }
 
 /// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both.

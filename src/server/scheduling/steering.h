@@ -38,6 +38,8 @@ class Steering {
   [[nodiscard]] double capacity() const { return std::max(found_, found_earlier_); }
   /// Whether three searches have agreed.
   [[nodiscard]] bool trusts_a_capacity() const { return trusted_; }
+  /// What the trial or earlier searches showed the link to carry, or zero.
+  [[nodiscard]] double known_capacity() const { return known_; }
   /// The pace is not changing, and there is no sign that it should.
   [[nodiscard]] bool is_steady() const {
     return !backing_off_ && !last_.queued && !(searching_ && last_.end - pushed_ < kPushing);
