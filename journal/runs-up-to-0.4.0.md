@@ -62,6 +62,25 @@ Five partners are short of threads and of links: see the [journal](what-a-drain-
 
 ### The last runs, beside 0.3.0
 
+Commit 6acfc3bc and release 0.3.0 (0891cfe with this harness, commit 0a139ea) ran alternately, with `--guests 2 --shard-pages 600000 --parts replace others kill`. The hypervisor took at most 0.2%, and no answer was wrong.
+The first run of 6acfc3bc is marked not valid as a whole, though its observer was on time in each part.
+
+| | 6acfc3bc | 0.3.0 |
+|---|---|---|
+| Replaced: minutes at Tarnby, extrapolated | 10.7, 9.3, 10.2 | 12.6, 12.8, 12.3 |
+| p99 before, µs | 778, 532, 549 | 672, 696, 631 |
+| During | 754, 549, 692 | 844, 983, 688 |
+| Longest wait, ms | 10, 12, 7 | 12, 19, 13 |
+| Onto the five others: minutes | 6.5, 6.5, 6.1 | 15.2, 14.6, 13.6 |
+| p99 before, µs | 557, 483, 459 | 582, 786, 487 |
+| During | 2,589, 1,475, 1,622 | 1,114, 1,130, 754 |
+| After | 1,245, 860, 524 | 893, 926, 716 |
+| Killed: until two copies, s | 11.6, 10.0, 10.7 | 20.0, 12.4, 13.2 |
+| Longest wait, ms | **7,824, 65, 1,846** | 189, 217, 362 |
+| Accesses that failed | **75,693**, 0, **9,843** | 0, 0, 0 |
+
+### Before a repair's floor was capped
+
 Commit 89dbe1a1 and release 0.3.0 (0891cfe with this harness, commit 0a139ea) ran alternately, three times each, with `--guests 2 --shard-pages 600000 --parts replace stall others kill`.
 The hypervisor took under 0.05%. No answer was wrong, and no healthy server was evicted. The first run of 89dbe1a1 began with the two controls: p99's multiple was 1.29 when nothing happened, and 0.89 under bare TCP.
 
