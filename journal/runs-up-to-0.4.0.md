@@ -79,6 +79,25 @@ The first run of 6acfc3bc is marked not valid as a whole, though its observer wa
 | Longest wait, ms | **7,824, 65, 1,846** | 189, 217, 362 |
 | Accesses that failed | **75,693**, 0, **9,843** | 0, 0, 0 |
 
+### Beside the baseline and Valkey
+
+Commit 6acfc3bc and [the baseline](baseline.md), eeb7d99, ran alternately, each with its own `bench_drain.py`: one of four servers is replaced over loopback, with 3 million pages and 150,000 accesses a second.
+The hypervisor took 0.3%, and 0.7% of the last run of 6acfc3bc. Nothing failed or was wrong. On loopback the new code is hardly quicker.
+
+| | 6acfc3bc | eeb7d99 |
+|---|---|---|
+| Thousand copies a second | 409, 404, 372 | 380, 368, 391 |
+| p50 during, µs | 92, 78, 105 | 158, 186, 180 |
+| p99 before | 336, 549, 639 | 1,737, 549, 762 |
+| p99 during | 1,606, 983, 4,653 | 3,146, 3,178, 2,753 |
+
+`make bench-peers BENCH_FLAGS='--parts sparse drain'` ran in between, with up to 1.2% stolen. [The manual](../docs/performance.md#beside-valkey-cluster-and-bare-tcp) has the pool's figures, and Valkey's best of these single runs.
+
+| Valkey's I/O threads | p99 at 200,000 a second, ms | Atomic migration: thousand copies a second, and p99 in ms | Resharding |
+|---|---|---|---|
+| 4 | 7.8 | 31, 579 | 5.3, 3.2 |
+| 1 | 143 | 46, 445 | Cut short by our time limit |
+
 ### Before a repair's floor was capped
 
 Commit 89dbe1a1 and release 0.3.0 (0891cfe with this harness, commit 0a139ea) ran alternately, three times each, with `--guests 2 --shard-pages 600000 --parts replace stall others kill`.
