@@ -526,4 +526,4 @@ Only earlier releases were held to these targets, and the code has changed since
 | Target | Command | When last measured |
 |---|---|---|
 | With 64 servers and 400 clients, a region of 40 TB is made in 10 s and opened in 5 s, and memory stays small | `make bench-scale` | Met by 0.1.0 |
-| A drain is six times as fast as Valkey's, and has a quarter of its p99 | `make bench-peers` | **Missed** by 0.1.0 |
+| An access through an agent costs the servers half of a direct one's CPU | `make bench-scale` | **Missed** by 0.3.0: 0.69 to 1.42 |
