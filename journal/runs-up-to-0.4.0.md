@@ -527,3 +527,4 @@ Only earlier releases were held to these targets, and the code has changed since
 |---|---|---|
 | With 64 servers and 400 clients, a region of 40 TB is made in 10 s and opened in 5 s, and memory stays small | `make bench-scale` | Met by 0.1.0 |
 | An access through an agent costs the servers half of a direct one's CPU | `make bench-scale` | **Missed** by 0.3.0: 0.69 to 1.42 |
+| A replacement between [16 separate machines](separate-machines.md) of four cores keeps its tail | | **Missed** by 0.3.0: 38,000 and 42,000 copies a second, and p99 1.32 and 2.2 times as long |
