@@ -62,6 +62,44 @@ Five partners are short of threads and of links: see the [journal](what-a-drain-
 
 ### The last runs, beside 0.3.0
 
+Commit 6acfc3bc and release 0.3.0 (0891cfe with this harness, commit 0a139ea) ran alternately, with `--guests 2 --shard-pages 600000 --parts replace others kill`. The hypervisor took at most 0.2%, and no answer was wrong.
+The first run of 6acfc3bc is marked not valid as a whole, though its observer was on time in each part.
+
+| | 6acfc3bc | 0.3.0 |
+|---|---|---|
+| Replaced: minutes at Tarnby, extrapolated | 10.7, 9.3, 10.2 | 12.6, 12.8, 12.3 |
+| p99 before, µs | 778, 532, 549 | 672, 696, 631 |
+| During | 754, 549, 692 | 844, 983, 688 |
+| Longest wait, ms | 10, 12, 7 | 12, 19, 13 |
+| Onto the five others: minutes | 6.5, 6.5, 6.1 | 15.2, 14.6, 13.6 |
+| p99 before, µs | 557, 483, 459 | 582, 786, 487 |
+| During | 2,589, 1,475, 1,622 | 1,114, 1,130, 754 |
+| After | 1,245, 860, 524 | 893, 926, 716 |
+| Killed: until two copies, s | 11.6, 10.0, 10.7 | 20.0, 12.4, 13.2 |
+| Longest wait, ms | **7,824, 65, 1,846** | 189, 217, 362 |
+| Accesses that failed | **75,693**, 0, **9,843** | 0, 0, 0 |
+
+### Beside the baseline and Valkey
+
+Commit 6acfc3bc and [the baseline](baseline.md), eeb7d99, ran alternately, each with its own `bench_drain.py`: one of four servers is replaced over loopback, with 3 million pages and 150,000 accesses a second.
+The hypervisor took 0.3%, and 0.7% of the last run of 6acfc3bc. Nothing failed or was wrong. On loopback the new code is hardly quicker.
+
+| | 6acfc3bc | eeb7d99 |
+|---|---|---|
+| Thousand copies a second | 409, 404, 372 | 380, 368, 391 |
+| p50 during, µs | 92, 78, 105 | 158, 186, 180 |
+| p99 before | 336, 549, 639 | 1,737, 549, 762 |
+| p99 during | 1,606, 983, 4,653 | 3,146, 3,178, 2,753 |
+
+`make bench-peers BENCH_FLAGS='--parts sparse drain'` ran in between, with up to 1.2% stolen. [The manual](../docs/performance.md#beside-valkey-cluster-and-bare-tcp) has the pool's figures, and Valkey's best of these single runs.
+
+| Valkey's I/O threads | p99 at 200,000 a second, ms | Atomic migration: thousand copies a second, and p99 in ms | Resharding |
+|---|---|---|---|
+| 4 | 7.8 | 31, 579 | 5.3, 3.2 |
+| 1 | 143 | 46, 445 | Cut short by our time limit |
+
+### Before a repair's floor was capped
+
 Commit 89dbe1a1 and release 0.3.0 (0891cfe with this harness, commit 0a139ea) ran alternately, three times each, with `--guests 2 --shard-pages 600000 --parts replace stall others kill`.
 The hypervisor took under 0.05%. No answer was wrong, and no healthy server was evicted. The first run of 89dbe1a1 began with the two controls: p99's multiple was 1.29 when nothing happened, and 0.89 under bare TCP.
 
@@ -488,4 +526,5 @@ Only earlier releases were held to these targets, and the code has changed since
 | Target | Command | When last measured |
 |---|---|---|
 | With 64 servers and 400 clients, a region of 40 TB is made in 10 s and opened in 5 s, and memory stays small | `make bench-scale` | Met by 0.1.0 |
-| A drain is six times as fast as Valkey's, and has a quarter of its p99 | `make bench-peers` | **Missed** by 0.1.0 |
+| An access through an agent costs the servers half of a direct one's CPU | `make bench-scale` | **Missed** by 0.3.0: 0.69 to 1.42 |
+| A replacement between [16 separate machines](separate-machines.md) of four cores keeps its tail | | **Missed** by 0.3.0: 38,000 and 42,000 copies a second, and p99 1.32 and 2.2 times as long |

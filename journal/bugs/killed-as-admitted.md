@@ -11,3 +11,6 @@ The model had made one step of being admitted and losing the mark. It now has a 
 A shard now truncates the mark before its membership begins. That is one system call on a tmpfs. The parked file is still deleted by the main thread, since that can take seconds.
 
 Test: `ParkedPool.ParksAgainIfItsServersWereKilledJustAsTheyWereAdmitted`.
+
+**Open.** In one of that test's 30 runs under ThreadSanitizer, a parked server's main thread crashed on a bad read, at about the time that it was sent SIGTERM. Its file was already on disk.
+The sanitizer hung before it printed a stack, and the cause is not known. All 30 runs under AddressSanitizer passed.
