@@ -297,6 +297,25 @@ TEST_F(Interruptions, AZeroedManifestCostsNothingAfterAKillAtAnyRename) {
   });
 }
 
+TEST_F(Interruptions, AZeroedManifestCostsNothingBetweenTwoKills) {
+  const Words command{"checkpoint", "table", folder};
+  const std::string manifest = folder + "/pagepool-manifest";
+  Contents last;
+  const auto kill_as_it_publishes_and_zero = [&] {
+    save();
+    last = restored();
+    change(0);
+    for (int step = 1; std::ranges::count(files(), "1.pages", &fs::path::filename) < 2; ++step)
+      ASSERT_NE(traced({"-e", fmt::format("inject=/^rename:signal=KILL:when={}", step)}, command).code, 0);
+    fs::resize_file(manifest, 0);
+  };
+  kill_as_it_publishes_and_zero();
+  strike_each("/^rename", "signal=KILL", command, [&](const Finished& /*result*/) {
+    EXPECT_EQ(restored(), fs::is_empty(manifest) ? last : contents_of("table"));
+    kill_as_it_publishes_and_zero();
+  });
+}
+
 TEST_F(Interruptions, AnOldManifestInACacheCostsNoPagesAfterAKillAtAnyRename) {
   save();
   change(0);

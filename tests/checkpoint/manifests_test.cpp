@@ -92,6 +92,17 @@ TEST_F(Manifests, AnExpiryThatTheEndOfARestoreWouldReplaceIsRefused) {
   EXPECT_THAT(pool.run({"region", "expire", "copy", "never"}).err, testing::HasSubstr("is being restored"));
 }
 
+TEST_F(Manifests, ARegionSavedNearItsExpiryGetsAnHourAndALatePartLeavesNoneForEver) {
+  client.set_expiry(region, 20min);
+  save();
+  client.restore(folder, "copy");
+  EXPECT_THAT(expiry_of("copy"), testing::Optional(testing::AllOf(testing::Gt(40min), testing::Le(1h))));
+
+  client.drop_region("copy");
+  ASSERT_FALSE(client.restore(folder, "copy", {.part = 1, .parts = 2}).complete);
+  EXPECT_THAT(expiry_of("copy"), testing::Optional(testing::Gt(7 * 24h)));
+}
+
 TEST_F(Manifests, OneOfFormat2StillRestores) {
   unpack_golden("format-2");  // Never make it again.
   EXPECT_TRUE(verify_checkpoint(folder).complete);

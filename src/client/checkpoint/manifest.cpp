@@ -70,6 +70,10 @@ Manifest parse_manifest(const Path& path, const std::string& text) {
 std::vector<Path> not_ruled_out(const Path& folder, std::vector<Path> candidates) {
   for (const std::string& commit : names_in(folder)) {
     if (!commit.starts_with(kCommitPrefix)) continue;
+    for (const Path& last : other_checkpoints(folder / commit / kFollows, 0)) {
+      if (!names_in(folder / commit).contains(manifest_path(folder).filename())) continue;
+      std::erase_if(candidates, [&](const Path& files) { return files.filename() != last.filename(); });
+    }
     for (const Path& added : other_checkpoints(folder / commit / kAdds, 0)) {
       const bool is_published = has_published(folder / commit);
       std::erase_if(candidates, [&](const Path& files) {

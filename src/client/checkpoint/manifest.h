@@ -37,9 +37,10 @@ struct Manifest {
 };
 
 inline constexpr std::string_view kCommitPrefix = "pagepool-commit-";
-// In a commit folder: a subfolder that names the checkpoint which it adds, the manifest's second copy, and a
-// manifest that was taken back.
+// In a commit folder: subfolders that name the checkpoint which it adds and the one before, the manifest's
+// second copy, and a manifest that was taken back.
 inline constexpr std::string_view kAdds = "adds";
+inline constexpr std::string_view kFollows = "follows";
 inline constexpr std::string_view kSpare = "spare";
 inline constexpr std::string_view kWithdrawn = "withdrawn";
 

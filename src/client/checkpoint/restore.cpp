@@ -4,11 +4,22 @@
 #include "base/check.h"
 #include "client/checkpoint/pages_file.h"
 #include "client/session.h"
+#include "protocol/levels.h"
 
 namespace pagepool {
 namespace {
 
 using namespace checkpoints;
+
+/// A region that had an expiry gets this much more while its restore is unfinished, which a late part's
+/// stays.
+constexpr std::chrono::weeks kTimeToFinish{1};
+
+/// What the region had left, but enough for its job to start and to change that. Zero for none.
+std::chrono::seconds expiry_after_restore(const Manifest& manifest) {
+  const std::chrono::seconds left(std::min<uint64_t>(manifest.expires_in_s, UINT32_MAX));
+  return left == 0s ? left : std::max<std::chrono::seconds>(left, 1h);
+}
 
 /// One call's share of the blocks of a checkpoint, however many parts saved it.
 class ShareReader {
@@ -211,10 +222,12 @@ CheckpointResult Client::restore(const std::string& folder, std::string_view nam
   const Uncancelled whole = begin_waiting_call();
   ShareReader share(folder, options);
   const Manifest& manifest = share.manifest();
+  const std::chrono::seconds expiry = expiry_after_restore(manifest);
   RegionCall call{.verb = RegionVerb::kRestore,
                   .name = std::string(name),
                   .pages = manifest.pages,
                   .checkpoint = manifest.id};
+  if (expiry != 0s) call.expiry_s = (expiry + kTimeToFinish).count();
   const Region region = until_available(options.timeout, [&] { return impl_->call(call).front(); });
   const Bulk bulk{*this, region, options.timeout, impl_->places(), impl_->context()};
   const auto is_unfinished = [&] {
@@ -260,8 +273,10 @@ CheckpointResult Client::restore(const std::string& folder, std::string_view nam
   }
   call.verb = RegionVerb::kFinishRestore;
   call.key = page_key(bulk.region.id, 0);
-  call.expiry_s = manifest.expires_in_s;
+  call.expiry_s = expiry.count();
+  const bool is_expiry_ignored = expiry != 0s && !impl_->has_level(kLevel4);  // By an older directory.
   impl_->call(call);
+  if (is_expiry_ignored) set_expiry(region, expiry);
   return share.result(true, copied);
 }
 

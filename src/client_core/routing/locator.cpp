@@ -52,7 +52,8 @@ bool Locator::on_size(const RegionReply& reply) {
   if (reply.status == Status::no_region) mappings_.forget(region);
   // Only a refusal proves that the directory still leads.
   if (reply.status == Status::out_of_range) confirmed_[region] = check.asked;
-  absl::erase_if(confirmed_, [&](const auto& old) { return mappings_.check(old.first, 0) == Status::no_region; });
+  absl::erase_if(confirmed_,
+                 [&](const auto& old) { return mappings_.check(old.first, 0) == Status::no_region; });
   return true;
 }
 

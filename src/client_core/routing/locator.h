@@ -44,7 +44,8 @@ class Locator {
   MappingCache& mappings_;
   std::vector<Inquiry> inquiries_;
   std::vector<SizeCheck> size_checks_;  ///< Those that are unanswered.
-  absl::btree_map<uint32_t, Instant> confirmed_;  ///< When each region's last check that found no growth was sent.
+  absl::btree_map<uint32_t, Instant>
+      confirmed_;  ///< When each region's last check that found no growth was sent.
 };
 
 }  // namespace pagepool

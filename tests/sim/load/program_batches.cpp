@@ -56,7 +56,8 @@ void Program::check_order(const Batch& batch) const {
   for (const auto& [request, reruns] : batch.in_order) {
     POOL_CHECK(!may_land_later || reruns || !request->ok(), "{} lets a batch's write pass one that failed",
                client_->name());
-    may_land_later = may_land_later || (request->in_doubt ? request->resolvable() : !is_final(request->status));
+    may_land_later =
+        may_land_later || (request->in_doubt ? request->resolvable() : !is_final(request->status));
   }
 }
 
