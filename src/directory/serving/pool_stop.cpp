@@ -21,6 +21,14 @@ AbsenceStep step_shown_by(const Join& join, const ServerEntry* server) {
   return AbsenceStep::kEmptied;
 }
 
+/// A stored step outlasts its server's process, so some of them may be off again.
+bool have_all_been_back(const Table& table) {
+  return is_stopped(table) && std::ranges::none_of(table.servers(), [](const auto& listed) {
+           const AbsenceStep step = listed.second.record.absence.step;
+           return step == AbsenceStep::kParking || step == AbsenceStep::kParked;
+         });
+}
+
 }  // namespace
 
 bool is_stopped(const Table& table) {
@@ -32,6 +40,15 @@ bool waits_for_others(const Table& table, const Join& join) {
   const ServerEntry* server = table.server_named(join.profile.server);
   const AbsenceStep step = step_shown_by(join, server);
   return step == AbsenceStep::kNone || (step != AbsenceStep::kParking && step == server->record.absence.step);
+}
+
+std::vector<const ServerEntry*> yet_to_answer(const Term& term) {
+  std::vector<const ServerEntry*> silent;
+  if (!have_all_been_back(term.table)) return silent;
+  for (const auto& [id, server] : term.table.servers()) {
+    if (server.is_stopped() && !term.return_call.is_answered_by(id)) silent.push_back(&server);
+  }
+  return silent;
 }
 
 // No repair is planned between these evictions, so no run goes on with one of its two servers.
@@ -67,13 +84,15 @@ void PoolStop::on_join(LinkId link, const Join& join) {
   const ServerEntry* named = term_.table.server_named(join.profile.server);
   const AbsenceStep step = step_shown_by(join, named);
   if (step == AbsenceStep::kParked) term_.parked_server_runs = true;
-  if (waits_for_others(term_.table, join)) return;
-  if (step != AbsenceStep::kParked) term_.parked_server_runs = false;  // It may have been that one.
+  if (step == AbsenceStep::kNone) return;
   const ServerEntry& server = *named;
+  hear(server.record.id, link, join.process);
+  if (waits_for_others(term_.table, join)) return end_if_all_answer();
+  if (step != AbsenceStep::kParked) term_.parked_server_runs = false;  // It may have been that one.
   const Absence& absence = server.record.absence;
   if (step != AbsenceStep::kParking) {
     term_.put_absence(server, {.step = step, .stop = absence.stop});
-    return end_if_all_are_back();
+    return end_if_all_answer();
   }
   // The process that was stopped has ended if another has spoken since, so its Join is a late one.
   const bool is_late = server.is_stopped() && join.process == server.record.process;
@@ -82,14 +101,28 @@ void PoolStop::on_join(LinkId link, const Join& join) {
   term_.outbox.close(link);
 }
 
+void PoolStop::hear(ServerId server, LinkId link, uint64_t process) {
+  ReturnCall::Caller& caller = term_.return_call.callers[server];
+  const ReturnCall::Arrival arrival = term_.outbox.peer(link)->arrival;
+  // Those who have answered may have lost their power before this process began.
+  if (caller.process != process) begin_call();
+  if (caller.process != process || arrival > caller.arrival) caller = {process, link, arrival};
+}
+
+void PoolStop::begin_call() { term_.return_call.began = term_.outbox.latest_arrival(term_.now()); }
+
 void PoolStop::end_if_all_are_back() {
-  const auto is_awaited = [](const auto& listed) {
-    const AbsenceStep step = listed.second.record.absence.step;
-    return step == AbsenceStep::kParking || step == AbsenceStep::kParked;
-  };
-  if (is_stopped(term_.table) && std::ranges::none_of(term_.table.servers(), is_awaited) &&
-      !would_lose_pages())
-    end("its servers are back");
+  begin_call();
+  end_if_all_answer();
+}
+
+void PoolStop::end_if_all_answer() {
+  if (!have_all_been_back(term_.table)) return;
+  const std::vector<const ServerEntry*> silent = yet_to_answer(term_);
+  // A shard whose link is closed asks again at once.
+  for (const ServerEntry* server : silent)
+    term_.outbox.close(std::exchange(term_.return_call.callers[server->record.id].link, kNoLink));
+  if (silent.empty() && !would_lose_pages()) end("its servers are back");
 }
 
 // Their disks may only have been mounted late.
