@@ -26,11 +26,15 @@ struct Levels {
 ///   2  release 0.2.0: numbered fields
 ///   3  release 0.3.0
 ///   4  release 0.4.0
-inline constexpr Levels kLevels{.oldest = 3, .newest = 4};
+///   5  release 0.5.0
+inline constexpr Levels kLevels{.oldest = 3, .newest = 5};
 
 /// What release 0.4.0 adds is sent or stored only once the pool has reached this level.
 inline constexpr uint32_t kLevel4 = 4;
 inline constexpr const char* kNeedsLevel4 = "this needs format level 4: run 'pagepool upgrade'";
+
+/// The same for release 0.5.0.
+inline constexpr uint32_t kLevel5 = 5;
 
 /// What the latest handshakes have shown of other programs. The runtime keeps it up to date.
 struct Handshakes {
