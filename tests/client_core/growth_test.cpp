@@ -35,5 +35,40 @@ TEST_F(PastTheEnd, IsUnavailableWhileNoDirectoryAnswers) {
   EXPECT_EQ(outcome(first), "unavailable");
 }
 
+TEST_F(PastTheEnd, AWriteBehindItsBatchsFailureIsNotSentOnceTheRegionHasGrown) {
+  Request earlier = Request::fetch_add(region, region.pages, 0, 1);
+  Request later = Request::write(region, region.pages, buffer);
+  later.timeout = 1h;
+  FailedPages failed;
+  for (Request* each : {&earlier, &later}) client.submit(*each, now, 0, &failed);
+  pass(100ms);
+  EXPECT_EQ(outcome(earlier), "unavailable");
+
+  const Region grown{region.id, region.pages + 1, region.name};
+  reply({.regions = {grown}, .layout = {{keys_of(grown), kOnA}}});
+  EXPECT_EQ(outcome(later), "retry");
+  EXPECT_TRUE(quiet(kA));
+}
+
+TEST_F(PastTheEnd, ManyRegionsAreAskedAboutAFewAtATime) {
+  std::vector<Request> reads;
+  for (uint32_t id = 100; id < 300; ++id) {
+    const Region other{id, 1, std::to_string(id)};
+    client.call(RegionVerb::kOpen, other.name, 0, now);
+    turn();
+    reply({.regions = {other}, .layout = {{keys_of(other), kOnA}}});
+    reads.push_back(Request::read(other, 1, buffer));
+  }
+  for (Request& read : reads) submit(read);
+  while (finished.size() < reads.size()) {
+    const auto calls = network.take<RegionCall>(directory());
+    // An agent closes a guest's channel at 128, of which other questions may take half.
+    ASSERT_THAT(calls.size(), testing::AllOf(testing::Gt(0), testing::Lt(64)));
+    for (const auto& call : calls)
+      tell(directory(), RegionReply{.tag = call.message.tag, .status = Status::out_of_range});
+  }
+  for (const Request& read : reads) EXPECT_EQ(outcome(read), "out_of_range");
+}
+
 }  // namespace
 }  // namespace pagepool

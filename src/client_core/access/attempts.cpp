@@ -26,13 +26,15 @@ void Attempts::attempt(Slot slot, Instant now) {
   if (const auto status = flight.rerun ? writes.resume(slot) : std::nullopt)
     return endings.finish(slot, *status, now);
   const auto [status, location] = routes.mappings.locate(flight.key);
-  if (status == Status::out_of_range &&
-      !routes.locator.confirms_size(region_of(flight.key), flight.submitted, now)) {
-    flight.failure = Status::unavailable;  // The region may have grown, and only the directory can say.
+  const bool may_have_grown = status == Status::out_of_range &&
+                              !routes.locator.confirms_size(region_of(flight.key), flight.submitted, now);
+  if (status != Status::ok && !may_have_grown) return endings.finish(slot, status, now);
+  if (flight.follows_failure()) return endings.time_out(slot, now);
+  if (may_have_grown) {
+    flight.failure = Status::unavailable;  // Only the directory can say.
     return waits.pause(slot, now);
   }
-  if (status != Status::ok) return endings.finish(slot, status, now);
-  if (is_too_late(flight, now) || flight.follows_failure()) return endings.time_out(slot, now);
+  if (is_too_late(flight, now)) return endings.time_out(slot, now);
 
   ShardLink* link = routes.choose(flight.key, location, now);
   if (link == nullptr || link->shard != location.primary) flight.failure = Status::unavailable;

@@ -59,6 +59,7 @@ struct Flight {
   [[nodiscard]] bool takes_turns() const { return writes() || batch != nullptr; }
   [[nodiscard]] bool may_have_landed() const { return writes() && (doubt || state == State::kSent); }
   [[nodiscard]] Duration span() const { return deadline - submitted; }
+  /// It must be asked as the flight's turn comes, before any wait. A failure after that is a later request's.
   [[nodiscard]] bool follows_failure() const {
     return batch != nullptr && state == State::kQueued && batch->contains(key);
   }

@@ -3,7 +3,9 @@
 namespace pagepool {
 namespace {
 
+// Together they stay well below what an agent lets a guest leave unanswered.
 constexpr size_t kMostInquiries = 64;
+constexpr size_t kMostSizeChecks = 32;
 
 }  // namespace
 
@@ -23,34 +25,35 @@ void Locator::ask(PageKey key, Instant now) {
 }
 
 bool Locator::confirms_size(uint32_t region, Instant since, Instant now) {
-  if (!size_checks_.contains(region)) {
-    absl::erase_if(size_checks_,
-                   [&](const auto& old) { return mappings_.check(old.first, 0) == Status::no_region; });
-  }
-  SizeCheck& check = size_checks_[region];
-  if (check.confirmed >= since) return true;
+  const auto confirmed = confirmed_.find(region);
+  if (confirmed != confirmed_.end() && confirmed->second >= since) return true;
   const LinkId link = directory_.enrolled_link();
-  if (link == kNoLink || (check.tag != 0 && check.link == link)) return false;
+  std::erase_if(size_checks_, [&](const SizeCheck& old) { return old.link != link; });
+  if (link == kNoLink || size_checks_.size() == kMostSizeChecks ||
+      std::ranges::count(size_checks_, region, &SizeCheck::region) > 0)
+    return false;
   network_.note("host_asked_for_size");
   const uint64_t pages = mappings_.pages_of(region);
   RegionCall call{.verb = RegionVerb::kLocate, .pages = pages, .key = page_key(region, pages)};
   directory_.send(call);
-  check = {call.tag, link, now, check.confirmed};
+  size_checks_.push_back({call.tag, region, link, now});
   return false;
 }
 
 bool Locator::on_size(const RegionReply& reply) {
-  const auto check =
-      std::ranges::find_if(size_checks_, [&](const auto& each) { return each.second.tag == reply.tag; });
-  if (check == size_checks_.end()) return false;
-  const uint32_t region = check->first;
-  check->second.tag = 0;
+  const auto found = std::ranges::find(size_checks_, reply.tag, &SizeCheck::tag);
+  if (found == size_checks_.end()) return false;
+  const SizeCheck check = *found;
+  size_checks_.erase(found);
+  const uint32_t region = check.region;
   const bool has_grown = reply.status == Status::ok && reply.regions.size() == 1 &&
                          reply.regions[0].id == region && mappings_.check(region, 0) == Status::ok;
   if (has_grown) mappings_.open(reply);
   if (reply.status == Status::no_region) mappings_.forget(region);
   // Only a refusal proves that the directory still leads.
-  if (reply.status == Status::out_of_range) check->second.confirmed = check->second.asked;
+  if (reply.status == Status::out_of_range) confirmed_[region] = check.asked;
+  absl::erase_if(confirmed_,
+                 [&](const auto& old) { return mappings_.check(old.first, 0) == Status::no_region; });
   return true;
 }
 

@@ -16,7 +16,7 @@ class Locator {
   /// Does nothing if the directory is away, or has just been asked about these pages.
   void ask(PageKey key, Instant now);
   /// Whether an open region still had the size that this client knows at some time from `since` on. If that
-  /// is not known, it asks.
+  /// is not known, it asks, unless it awaits too many answers already.
   [[nodiscard]] bool confirms_size(uint32_t region, Instant since, Instant now);
   /// Ignores a reply that is not to one of its own calls. Returns whether any mapping changed.
   [[nodiscard]] bool on_reply(const RegionReply& reply, Instant now);
@@ -30,10 +30,10 @@ class Locator {
   };
 
   struct SizeCheck {
-    uint64_t tag = 0;  ///< Zero once it is answered.
+    uint64_t tag = 0;
+    uint32_t region = 0;
     LinkId link{};
     Instant asked{};
-    Instant confirmed = Instant::min();  ///< When the last one that was answered had been asked.
   };
 
   [[nodiscard]] bool on_size(const RegionReply& reply);
@@ -43,7 +43,9 @@ class Locator {
   DirectorySession& directory_;
   MappingCache& mappings_;
   std::vector<Inquiry> inquiries_;
-  absl::btree_map<uint32_t, SizeCheck> size_checks_;
+  std::vector<SizeCheck> size_checks_;  ///< Those that are unanswered.
+  /// When each region's last check that found no growth was sent.
+  absl::btree_map<uint32_t, Instant> confirmed_;
 };
 
 }  // namespace pagepool

@@ -137,7 +137,9 @@ void Program::use_end_of(const Region& region) {
   client_->post([this, keys = keys_of(region)] {
     if (std::ranges::count(pages_, keys.first) == 0 || std::ranges::count(pages_, keys.end - 1) > 0) return;
     pages_.push_back(keys.end - 1);
-    if (load_.running) work_on(pages_.back());
+    if (!load_.running) return;
+    if (keys.size() % 2 == 0) return start_batch(pages_.back(), 50, true);
+    work_on(pages_.back());
   });
 }
 

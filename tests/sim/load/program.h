@@ -76,6 +76,8 @@ class Program {
     FailedPages failed;
     size_t running = 0;
     uint32_t runs = 0;
+    bool is_hasty = false;  ///< Its first write has next to no time, in its first run.
+    std::vector<std::pair<const Request*, bool>> in_order;  ///< This run's, and whether each was in doubt.
   };
 
   [[nodiscard]] static bool is_final(Status status);
@@ -92,8 +94,9 @@ class Program {
   void judge(Handle open);
   void forget(Handle open);
   void on_result(Handle open);
-  void start_batch(PageKey key, uint32_t small_percent);
+  void start_batch(PageKey key, uint32_t small_percent, bool is_hasty = false);
   void run_batch(const std::shared_ptr<Batch>& batch);
+  void check_order(const Batch& batch) const;
   void end_run(const std::shared_ptr<Batch>& batch);
   [[nodiscard]] std::chrono::milliseconds draw_timeout();
   [[nodiscard]] Operation choose_small_write();
