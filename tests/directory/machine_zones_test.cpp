@@ -41,6 +41,33 @@ TEST_F(Containers, KeepAChosenZoneAndOtherwiseTakeOneWhicheverCameFirst) {
   EXPECT_EQ(server("apart").zone(), "rack2");
 }
 
+TEST_F(Containers, ThatMoveTakeTheZoneOfTheirNewMachine) {
+  for (const char* name : {"a0", "a1"}) add(name, 1);
+  for (const char* name : {"b0", "b1"}) add(name, 2);
+  kill("a0");
+  add("a0", 2);
+  run_for(5s);
+  EXPECT_EQ(server("a0").zone(), server("b1").zone());
+  EXPECT_NE(server("a1").zone(), server("b1").zone());
+}
+
+TEST_F(Containers, OfTwoMachinesWithOneHostnameGetTwoZonesUnderEveryLeader) {
+  for (const auto& [name, boot] : {std::pair("a0", 1), {"b0", 2}, {"a1", 1}, {"b1", 2}}) {
+    add_server(name, {.zone = "localhost"});
+    shard(name).join.boot = boot;
+    shard(name).join.zone_is_default = true;
+    run_for(1s);
+  }
+  for (int leaders = 0; leaders < 2; ++leaders) {
+    EXPECT_EQ(server("a0").zone(), server("a1").zone());
+    EXPECT_EQ(server("b0").zone(), server("b1").zone());
+    EXPECT_NE(server("a0").zone(), server("b0").zone());
+    add_directory();
+    kill_leader();
+    run_for(2s);
+  }
+}
+
 TEST_F(Containers, ThatDoNotKnowTheirMachineKeepTheirZones) {
   for (const char* name : {"a", "b"}) add(name, 0);
   EXPECT_EQ(server("b").zone(), "b");

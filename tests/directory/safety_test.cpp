@@ -111,7 +111,9 @@ TEST_F(Safety, APageWithNoSoundCopyFailsTheCheckUntilItIsWrittenAgain) {
 TEST_F(Safety, DrainsThatTogetherWouldCrowdAZoneAreRefused) {
   start_with({"a0", "a1", "a2", "b0", "b1", "b2", "c0", "c1", "c2"}, 10240);
   copying = false;
-  for (const char* name : {"a0", "a1", "a2", "b0"}) ASSERT_EQ(drain(name)["ok"], true) << name;
+  for (const char* name : {"a0", "a1", "a2"}) ASSERT_EQ(drain(name)["ok"], true) << name;
+  EXPECT_THAT(drain("b0")["error"].dump(), HasSubstr("--use-reserve"));
+  ASSERT_EQ(drain("b0", {{"use_reserve", true}})["ok"], true);
   const Json refusal = drain("b1");
   EXPECT_EQ(refusal["code"], "no_space");
   EXPECT_THAT(refusal["error"].dump(), HasSubstr("both copies in zone c"));
@@ -124,7 +126,9 @@ TEST_F(Safety, DrainsThatTogetherWouldCrowdAZoneAreRefused) {
 }
 
 TEST_F(Safety, CopiesInOneZoneAreCountedAndPartedOnceThereIsRoom) {
-  start_with({"a0", "a1", "a2", "b0", "b1"}, 10240);
+  start_with({"a0", "a1", "a2", "b0", "b1", "b2"}, 10240);
+  ASSERT_EQ(drain("b2", {{"use_reserve", true}})["ok"], true);
+  run_until_drained("b2");
   EXPECT_EQ(drain("b1", {{"replacement", "a0"}})["code"], "no_space");
   EXPECT_EQ(drain("b1", {{"allow_same_zone", true}})["ok"], true);
   kill_leader();

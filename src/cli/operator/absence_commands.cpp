@@ -19,6 +19,7 @@ struct RestartOptions {
   bool wait = false;
   bool cancel = false;
   bool force = false;
+  bool allow_same_zone = false;
   Duration patience = 30s;
 };
 
@@ -70,6 +71,7 @@ Exit restart_servers(const Invocation& call, const RestartOptions& options) {
                {"cancel", options.cancel},
                {"force", options.force},
                {"patience_ms", options.patience / 1ms}};
+  if (options.allow_same_zone) request["allow_same_zone"] = true;
   if (!options.servers.empty()) request["servers"] = options.servers;
   json reply = admin.call(request);
   json& restart = reply.at("restart");
@@ -137,6 +139,8 @@ void declare_absences(const Command& program) {
       .flag("--wait", options->wait, "Show progress, and return when all are back")
       .option("--patience", options->patience, "How long one may be away before the restart stops there")
       .flag("--force", options->force, "Even if the others are too busy to take on a server's accesses")
+      .flag("--allow-same-zone", options->allow_same_zone,
+            "Put a page's two copies in one zone meanwhile, if no other has room")
       .flag("--cancel", options->cancel, "Restart no more")
       .footer("The restart goes on if this command ends. 'pagepool status' shows how far it is.")
       .run([options](const Invocation& call) { return restart_servers(call, *options); });

@@ -27,6 +27,7 @@ Exit status(const Invocation& call, bool check) {
   call.report(reply, describe_status(reply) + '\n' + describe_format(reply.at("format")));
   const bool is_well = reply.at("every_page_has_two_copies") && reply.value("sick_servers", json()).empty() &&
                        reply.value("missing_servers", json()).empty() &&
+                       reply.value("pages_in_one_zone_unasked", uint64_t{0}) == 0 &&
                        reply.value("servers_with_old_keys", json()).empty();
   return check && !is_well ? Exit::kFailed : Exit::kOk;
 }

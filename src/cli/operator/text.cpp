@@ -97,6 +97,12 @@ TextRow health_lines(const json& status) {
     lines.push_back(
         fmt::format("AT RISK: {} pages ({}) lack a second copy.", short_of, format_pages(short_of)));
   }
+  if (const json bound = status.value("zone_bound_servers", json()); !bound.empty()) {
+    lines.push_back(
+        fmt::format("WAITING: some pages of {} have no room in a second zone. Bring each back, or add a "
+                    "server. 'pagepool declare-dead' lets both copies share a zone.",
+                    names_in(bound)));
+  }
   if (in_one_zone > 0) {
     lines.push_back(
         fmt::format("WARNING: {} pages ({}) have both copies in one zone, and would be lost with it.",

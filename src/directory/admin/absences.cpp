@@ -72,7 +72,7 @@ void check_load(const Term& term, const Loads& loads, const ServerEntry& server)
 }  // namespace
 
 Json Admin::restart(const Fields& fields) {
-  fields.allow({"servers", "all", "patience_ms", "cancel", "force"});
+  fields.allow({"servers", "all", "patience_ms", "cancel", "force", "allow_same_zone"});
   if (term_.format_level() < kLevel4) throw Rejection("refused", kNeedsLevel4);
   if (is_stopped(term_.table)) throw Rejection("refused", "the pool is stopped");
   const bool cancels = fields.flag_or("cancel", false);
@@ -84,12 +84,18 @@ Json Admin::restart(const Fields& fields) {
   for (const auto& [id, server] : servers) {
     if (!cancels && fields.flag_or("all", false) && !server.members.empty()) chosen.push_back(&server);
   }
+  const bool allow_same_zone = fields.flag_or("allow_same_zone", false);
+  const Servers named = chosen;
   std::erase_if(chosen, std::mem_fn(&ServerEntry::is_to_restart));
   for (const ServerEntry* server : chosen) {
     if (server->members.empty()) throw Rejection("refused", fmt::format("{} is down", server->name()));
-    if (const std::string reason = why_not_restart(term_, *server); !reason.empty())
+    if (const std::string reason = why_not_restart(term_, *server, allow_same_zone); !reason.empty())
       throw Rejection("refused", reason);
     if (!fields.flag_or("force", false)) check_load(term_, planner_.loads, *server);
+  }
+  for (const ServerEntry* server : named) {
+    term_.restarts_in_one_zone.erase(server->record.id);
+    if (allow_same_zone) term_.restarts_in_one_zone.insert(server->record.id);
   }
 
   const bool goes_on = !cancels && std::ranges::any_of(servers, [](const auto& listed) {

@@ -133,7 +133,7 @@ void Admin::check_plan(const Plan& plan, bool afresh) const {
   if (std::ranges::all_of(leaving, [](const ServerEntry* server) { return copies_left_on(*server) == 0; }))
     return;
   if (is_stopped(term_.table)) throw Rejection("refused", "the pool is stopped");
-  refuse_for(shortfall_without(term_, leaving), use_reserve,
+  refuse_for(shortfall_without(term_, leaving, allow_same_zone), use_reserve,
              "the pool does not fit without " + names_of(leaving));
   if (!allow_same_zone) check_zones_without(leaving);
 }

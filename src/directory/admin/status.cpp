@@ -1,7 +1,7 @@
 // What Admin tells operators of the pool.
 #include "directory/admin/admin.h"
 #include "directory/planning/capacity.h"
-#include "directory/planning/zones.h"
+#include "directory/planning/exposure.h"
 
 namespace pagepool::directory {
 namespace {
@@ -71,7 +71,27 @@ uint64_t reserve_missing_bytes(const Table& table) {
   const auto servers = servers_that_take_copies(table, nullptr);
   // Two servers keep no reserve, since a repair would have nowhere to go.
   if (servers.size() < 3) return 0;
-  return find_shortfall(table, servers, 0).value_or(Shortfall{}).missing_bytes;
+  return std::max(find_shortfall(table, servers, 0).value_or(Shortfall{}).missing_bytes,
+                  find_shortfall_of_zones(servers, table.pages()).value_or(Shortfall{}).missing_bytes);
+}
+
+/// The absent servers on whose account pages may go without a backup that their own zone could give.
+Json zone_bound_servers(const Term& term) {
+  absl::btree_map<std::string_view, size_t> takers_by_zone;
+  for (const ServerEntry* server : servers_that_take_copies(term.table, nullptr))
+    ++takers_by_zone[server->zone()];
+  absl::btree_set<std::string> names;
+  term.table.for_each_damaged([&](Range /*range*/, const Placement& run) {
+    if (!has_vacancy(run) || run.primary == kNoShard) return;
+    const std::string& zone = term.table.shard(run.primary).server->zone();
+    for (const ShardId id : {run.lineage.former, run.lineage.survivor}) {
+      const ServerEntry& absent = *term.table.shard(id).server;
+      if (takers_by_zone[zone] > 1 && absent.zone() != zone && !names.contains(absent.name()) &&
+          binds_zones(term, absent))
+        names.insert(absent.name());
+    }
+  });
+  return std::vector(names.begin(), names.end());
 }
 
 }  // namespace
@@ -86,6 +106,8 @@ Json Admin::status(uint64_t roll_call) const {
               {"pages", table.pages()},
               {"pages_short_of_copies", table.damaged_pages() + table.copies_on_evicted_shards()},
               {"pages_in_one_zone", pages_in_one_zone(table)},
+              {"pages_in_one_zone_unasked", pages_in_one_zone_unasked(term_)},
+              {"zone_bound_servers", zone_bound_servers(term_)},
               {"reserve_missing_bytes", reserve_missing_bytes(table)},
               {"roll_call", roll_call},
               {"grace_ms", term_.settings.grace() / 1ms},

@@ -37,6 +37,13 @@ std::optional<Shortfall> weigh(std::vector<uint64_t> capacities, uint64_t pages,
   return std::nullopt;
 }
 
+/// With all of its shards.
+uint64_t whole_capacity(const ServerEntry& server) {
+  const ShardProfile& profile = server.record.profile;
+  if (profile.overcommit) return kUnlimited;
+  return server.is_complete() ? server.capacity : profile.shards * profile.capacity_pages;
+}
+
 }  // namespace
 
 Shortfall shortfall_of(uint64_t copies, std::string_view purpose) {
@@ -77,16 +84,46 @@ std::optional<Shortfall> find_shortfall_of_memory(std::span<const ServerEntry* c
   return weigh(std::move(capacities), written_pages, 0);
 }
 
+std::optional<Shortfall> find_shortfall_of_zones(std::span<const ServerEntry* const> servers,
+                                                 uint64_t pages) {
+  struct Zone {
+    uint64_t room = 0;
+    uint64_t largest = 0;
+  };
+  std::map<std::string_view, Zone> zones;
+  for (const ServerEntry* server : servers) {
+    const uint64_t room = std::min(whole_capacity(*server), pages);
+    Zone& zone = zones[server->zone()];
+    zone = {zone.room + room, std::max(zone.largest, room)};
+  }
+  if (zones.size() < 2) return std::nullopt;
+  uint64_t copies = 0;
+  uint64_t at_stake = 0;
+  for (const auto& [name, zone] : zones) {
+    const uint64_t useful = std::min(zone.room, pages);
+    copies += useful;
+    // The loss of a zone's only server is the loss of the zone, whose copies may then go anywhere.
+    if (zone.room > zone.largest)
+      at_stake = std::max(at_stake, useful - std::min(zone.room - zone.largest, pages));
+  }
+  if (copies - at_stake >= 2 * pages) return std::nullopt;
+  Shortfall found = shortfall_of(2 * pages - (copies - at_stake),
+                                 "to keep each page's copies in two zones, even after the loss of a server");
+  found.only_of_reserve = copies >= 2 * pages;
+  return found;
+}
+
 bool fits_once_servers_return(const Table& table, size_t in_touch, uint64_t new_pages) {
+  std::vector<const ServerEntry*> servers;
   std::vector<uint64_t> capacities;
   for (const auto& [id, server] : table.servers()) {
     if (server.is_draining() || (server.members.empty() && server.record.declared_dead)) continue;
-    const ShardProfile& profile = server.record.profile;
-    const uint64_t capacity =
-        server.is_complete() ? server.capacity : profile.shards * profile.capacity_pages;
-    capacities.push_back(profile.overcommit ? kUnlimited : capacity);
+    servers.push_back(&server);
+    capacities.push_back(whole_capacity(server));
   }
-  return capacities.size() > in_touch && !weigh(capacities, table.pages() + new_pages, 0);
+  const uint64_t pages = table.pages() + new_pages;
+  return servers.size() > in_touch && !weigh(capacities, pages, 0) &&
+         !find_shortfall_of_zones(servers, pages);
 }
 
 bool holds_only_copy(const Table& table, const ServerEntry& server) {

@@ -29,6 +29,11 @@ struct Shortfall {
 [[nodiscard]] std::optional<Shortfall> find_shortfall_of_memory(std::span<const ServerEntry* const> servers,
                                                                 uint64_t written_pages);
 
+/// Why `servers` cannot keep the copies of `pages` in two zones, if they span several and cannot. A zone of
+/// several servers must be able to without its largest.
+[[nodiscard]] std::optional<Shortfall> find_shortfall_of_zones(std::span<const ServerEntry* const> servers,
+                                                               uint64_t pages);
+
 /// Whether `new_pages` more would fit if servers that are out of reach, sick or evicted were back. `in_touch`
 /// servers could take copies now.
 [[nodiscard]] bool fits_once_servers_return(const Table& table, size_t in_touch, uint64_t new_pages);

@@ -22,14 +22,18 @@ uint64_t written_pages(const Term& term) {
 
 }  // namespace
 
-std::optional<Shortfall> shortfall_without(const Term& term, std::span<const ServerEntry* const> leaving) {
+std::optional<Shortfall> shortfall_without(const Term& term, std::span<const ServerEntry* const> leaving,
+                                           bool allow_same_zone) {
   std::vector<const ServerEntry*> staying = servers_that_take_copies(term.table, nullptr);
   std::erase_if(staying, [&](const ServerEntry* server) { return std::ranges::count(leaving, server) > 0; });
   const auto of_reserved = find_shortfall(term.table, staying, 0);
   // An overcommitted server has room for any reservation, but only its memory for what is written.
   const auto of_written = find_shortfall_of_memory(staying, written_pages(term));
   const bool is_worse = !of_reserved || (of_reserved->only_of_reserve && forbids(of_written, true));
-  return is_worse ? of_written : of_reserved;
+  if (of_reserved || of_written || allow_same_zone) return is_worse ? of_written : of_reserved;
+  // Whether the copies themselves stay apart depends on where they are: see crowding_after_drains().
+  const auto of_zones = find_shortfall_of_zones(staying, term.table.pages());
+  return of_zones && of_zones->only_of_reserve ? of_zones : std::nullopt;
 }
 
 std::optional<Shortfall> shortfall_of_replacement(const Term& term, const ServerEntry& server,

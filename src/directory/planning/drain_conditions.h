@@ -8,7 +8,8 @@ namespace pagepool::directory {
 
 /// Why the pool cannot spare `leaving` and the servers that are being emptied already, if it cannot.
 [[nodiscard]] std::optional<Shortfall> shortfall_without(const Term& term,
-                                                         std::span<const ServerEntry* const> leaving);
+                                                         std::span<const ServerEntry* const> leaving,
+                                                         bool allow_same_zone);
 
 /// Why `replacement` has no room for the copies that have yet to set out from `server`, if it has none.
 [[nodiscard]] std::optional<Shortfall> shortfall_of_replacement(const Term& term, const ServerEntry& server,

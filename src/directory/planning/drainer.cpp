@@ -187,7 +187,7 @@ std::string_view Drainer::broken_condition(const ServerEntry& server) const {
   // The pool empties a sick server as far as room allows, with an order or without.
   if (server.is_sick()) return {};
   if (const auto trouble = trouble_with_replacement(server); !trouble.empty()) return trouble;
-  const auto shortfall = shortfall_without(term_, {});
+  const auto shortfall = shortfall_without(term_, {}, server.record.drain.allow_same_zone);
   if (!forbids(shortfall, server.record.drain.use_reserve)) return {};
   return shortfall->only_of_reserve
              ? "waiting for room outside the reserve, or for --use-reserve"

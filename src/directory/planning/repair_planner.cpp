@@ -1,5 +1,7 @@
 #include "directory/planning/repair_planner.h"
 
+#include "directory/planning/exposure.h"
+
 namespace pagepool::directory {
 namespace {
 
@@ -53,7 +55,7 @@ void RepairPlanner::replace(Range range, const Placement& placement, bool primar
                     term_.settings.grace() * kRestWhenFull);
   // Another shard that is full would be no relief.
   const auto recruit_with_room = [&](ShardId beside) {
-    return recruit(range.size(), beside, false, placement.lineage);
+    return recruit(range.size(), beside, false, placement);
   };
   const Epoch next = term_.table.next_epoch();
   auto replaced =
@@ -88,7 +90,9 @@ PageKey RepairPlanner::repair_first(Range range) {
   const Placement& placement = run->value;
 
   const Lineage& lineage = placement.lineage;
-  const auto recruit_for_range = [&](ShardId beside) { return recruit(range.size(), beside, true, lineage); };
+  const auto recruit_for_range = [&](ShardId beside) {
+    return recruit(range.size(), beside, true, placement);
+  };
   const auto find_witness = [&](ShardId survivor) {
     const ShardId partner = survivor == placement.primary ? placement.backup : placement.primary;
     return witnesses_.find(survivor, placement.has_two_copies() ? partner : lineage.former);
@@ -100,7 +104,7 @@ PageKey RepairPlanner::repair_first(Range range) {
     const Placement& after = repaired ? *repaired : placement;
     if (!has_vacancy(after)) break;
     // The last free pages of a pool may lie in pieces of any size, and all of them may be needed.
-    const ShardEntry* nook = term_.table.member(recruit(1, after.primary, true, lineage));
+    const ShardEntry* nook = term_.table.member(recruit(1, after.primary, true, placement));
     const uint64_t room = nook != nullptr ? room_for_repair(*nook, &lineage) : 0;
     if (room == 0 && after.has_one_copy() && trade_places(after, range.size())) return range.first;
     if (room == 0 || room >= range.size()) {
@@ -129,12 +133,16 @@ bool RepairPlanner::trade_places(const Placement& run, uint64_t pages) {
   const auto is_elsewhere = [&](ShardId id) {
     return table.member(id) != nullptr && table.shard(id).server != &own;
   };
+  const auto would_expose = [&](const Placement& some, const ServerEntry& place) {
+    return table.shard(some.primary).server->zone() == place.zone() && avoids_zone_of(some.primary, some);
+  };
   for (const ShardEntry* former : absentee.server->evicted) {
     for (PageKey key = 0; const auto* span = former->runs.first_from(key);) {
       const auto& [range, other] = *table.runs().find(std::max(key, span->range.first));
       key = range.end;
       if (other.phase() != Phase::kFilling || other.lineage.partial_backups.size() > 1 ||
-          !is_elsewhere(other.primary) || !is_elsewhere(other.incoming))
+          !is_elsewhere(other.primary) || !is_elsewhere(other.incoming) || would_expose(other, own) ||
+          would_expose(run, *table.shard(other.incoming).server))
         continue;
       const auto recruit_nook = [&](ShardId /*beside*/) { return nook->id(); };
       term_.outbox.note("places_traded");
@@ -147,13 +155,21 @@ bool RepairPlanner::trade_places(const Placement& run, uint64_t pages) {
   return false;
 }
 
-ShardId RepairPlanner::recruit(uint64_t pages, ShardId beside, bool urgent, const Lineage& lineage) {
-  const ShardEntry* chosen = chooser_.choose({.pages = pages,
-                                              .beside = term_.table.member(beside),
-                                              .urgent = urgent,
-                                              .repairs = true,
-                                              .lineage = &lineage});
+ShardId RepairPlanner::recruit(uint64_t pages, ShardId beside, bool urgent, const Placement& run) {
+  const ShardEntry* chosen =
+      chooser_.choose({.pages = pages,
+                       .beside = term_.table.member(beside),
+                       .urgent = urgent,
+                       .repairs = true,
+                       .keep_zones_apart = beside != kNoShard && avoids_zone_of(beside, run),
+                       .lineage = &run.lineage});
   return chosen != nullptr ? chosen->id() : kNoShard;
+}
+
+bool RepairPlanner::avoids_zone_of(ShardId shard, const Placement& run) const {
+  const std::string& zone = term_.table.shard(shard).server->zone();
+  return run.has_two_copies() ? must_avoid_zone(term_, {.former = run.primary, .survivor = run.backup}, zone)
+                              : must_avoid_zone(term_, run.lineage, zone);
 }
 
 void RepairPlanner::forget_unnamed() {

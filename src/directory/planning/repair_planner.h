@@ -36,7 +36,9 @@ class RepairPlanner {
   /// For a run whose former replica is restarting, and whose only room is beside its primary. Gives up to
   /// `pages` of that room to another such run, whose place then falls free with no page copied.
   [[nodiscard]] bool trade_places(const Placement& run, uint64_t pages);
-  [[nodiscard]] ShardId recruit(uint64_t pages, ShardId beside, bool urgent, const Lineage& lineage);
+  [[nodiscard]] ShardId recruit(uint64_t pages, ShardId beside, bool urgent, const Placement& run);
+  /// Whether a new copy of `run` must stay out of the zone of `shard`, which has the other.
+  [[nodiscard]] bool avoids_zone_of(ShardId shard, const Placement& run) const;
   void forget_unnamed();
 
   Term& term_;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "directory/planning/drain_conditions.h"
+#include "directory/planning/zones.h"
 
 namespace pagepool::directory {
 namespace {
@@ -21,17 +22,24 @@ bool has_lost_its_pages(const ServerEntry& server) {
 
 }  // namespace
 
-std::string why_not_restart(const Term& term, const ServerEntry& server) {
+std::string why_not_restart(const Term& term, const ServerEntry& server, bool allow_same_zone) {
   const auto would_lose_pages = [&](const ShardEntry* shard) {
     const std::optional<Keeping>& keeping = term.watch.contact(shard->id()).keeping;
     return keeping && !keeping->outlives_process;
   };
   if (std::ranges::any_of(server.members, would_lose_pages))
     return fmt::format("the pages of {} would end with its process: its log says why", server.name());
-  const auto shortfall = shortfall_without(term, std::array{&server});
-  if (!forbids(shortfall, true)) return {};
-  return fmt::format("writes would have no second copy while {} is away: {}", server.name(),
-                     shortfall->explanation);
+  const auto shortfall = shortfall_without(term, std::array{&server}, allow_same_zone);
+  if (forbids(shortfall, true)) {
+    return fmt::format("writes would have no second copy while {} is away: {}", server.name(),
+                       shortfall->explanation);
+  }
+  const Crowding crowding = crowding_after_drains(term.table, std::array{&server});
+  if (crowding.pages == 0 || allow_same_zone) return {};
+  return fmt::format(
+      "{} pages would have both copies in zone {} while {} is away, and would be lost with it. Add a server "
+      "to another zone, or give --allow-same-zone",
+      crowding.pages, crowding.zone, server.name());
 }
 
 void Restarter::run(bool draining) {
@@ -88,7 +96,7 @@ std::string Restarter::find_obstacle(const ServerEntry& server, bool draining) c
   }
   if (term_.watch.contact(server.members.front()->id()).stopping != Stopping::kNo)
     return fmt::format("{} is stopping", server.name());
-  return why_not_restart(term_, server);
+  return why_not_restart(term_, server, term_.restarts_in_one_zone.contains(server.record.id));
 }
 
 void Restarter::hand_over(const ServerEntry& server, bool draining) {

@@ -5,7 +5,7 @@
 namespace pagepool::directory {
 
 /// Why `server` can never be restarted without a cost to accesses, as things are. Empty if it can.
-[[nodiscard]] std::string why_not_restart(const Term& term, const ServerEntry& server);
+[[nodiscard]] std::string why_not_restart(const Term& term, const ServerEntry& server, bool allow_same_zone);
 
 /// Takes the servers that are queued for a restart through its steps, one at a time. All that it needs is in
 /// the table, so the next leader goes on. docs/protocol/absences.md.

@@ -1,5 +1,7 @@
 #include "directory/planning/returns.h"
 
+#include "directory/planning/exposure.h"
+
 namespace pagepool::directory {
 namespace {
 
@@ -44,8 +46,11 @@ void Returns::readmit(const ShardEntry& successor, Range range, const Placement&
 
 // Nobody can use the pages until the merge ends, so even a server that is sick or draining is the best place.
 void Returns::resume(ShardId retained, const ShardEntry& successor, Range range, const Placement& run) {
+  const bool apart = must_avoid_zone(term_, run.lineage, successor.server->zone());
   const auto may_pair = [&](ShardId other) {
-    return chooser_.offer(*term_.table.shard(other).server, {.beside = &successor, .urgent = true})
+    return chooser_
+        .offer(*term_.table.shard(other).server,
+               {.beside = &successor, .urgent = true, .keep_zones_apart = apart})
         .has_value();
   };
   auto after = transition::resume(run, retained, successor.id(), mate_of(retained, successor, run.lineage),

@@ -1,5 +1,7 @@
 #include "directory/planning/room_maker.h"
 
+#include "directory/planning/exposure.h"
+
 namespace pagepool::directory {
 namespace {
 
@@ -13,13 +15,21 @@ uint64_t pages_arriving_at(const ServerEntry& server) {
   return pages;
 }
 
+/// Whether the repairs of `survivor` must leave every page in two zones.
+bool repairs_keep_zones_apart(const Term& term, const ServerEntry& survivor) {
+  return survivor.usage.unpaired > 0 && std::ranges::any_of(term.table.servers(), [&](const auto& listed) {
+           return listed.second.zone() != survivor.zone() && binds_zones(term, listed.second);
+         });
+}
+
 }  // namespace
 
 void RoomMaker::run() {
   if (!trigger_.fires(term_.now(), term_.watch.tick(), mover_.endings())) return;
   busy_ = false;
   for (const auto& [id, server] : term_.table.servers()) {
-    make_room(server, server.usage.unpaired, {.urgent = true});
+    make_room(server, server.usage.unpaired,
+              {.urgent = true, .keep_zones_apart = repairs_keep_zones_apart(term_, server)});
     const DrainOrder& drain = server.record.drain;
     if (!drain.active || drain.paused || server.usage.leaving > 0) continue;
     for (const auto& [mate, pages] : absl::btree_map<ServerId, uint64_t>(server.whole_pairs))
@@ -30,18 +40,36 @@ void RoomMaker::run() {
 void RoomMaker::make_room(const ServerEntry& survivor, uint64_t pages, Need limits) {
   if (pages == 0 || survivor.members.empty()) return;
   limits.pages = 1;
-  const uint64_t arriving = pages_arriving_at(survivor);
-  const bool has_place =
-      chooser_.choose({.pages = 1, .beside = survivor.members.front(), .urgent = limits.urgent}) != nullptr;
-  if (arriving < pages && !has_place && chooser_.offer(survivor, limits))
-    bring_to(survivor, pages - arriving, limits);
-  busy_ = busy_ || pages_arriving_at(survivor) > 0;
+  // Room that is of no use to the survivor's pages is as good as any for those of other servers.
+  const bool shuns_zone = limits.urgent && limits.keep_zones_apart;
+  std::vector<const ServerEntry*> hosts{&survivor};
+  if (shuns_zone) {
+    std::ranges::copy_if(chooser_.takers(), std::back_inserter(hosts), [&](const ServerEntry* other) {
+      return other != &survivor && other->zone() == survivor.zone();
+    });
+  }
+  const auto arriving = [&] {
+    uint64_t sum = 0;
+    for (const ServerEntry* host : hosts) sum += pages_arriving_at(*host);
+    return sum;
+  };
+  const bool has_place = chooser_.choose({.pages = 1,
+                                          .beside = survivor.members.front(),
+                                          .urgent = limits.urgent,
+                                          .keep_zones_apart = shuns_zone}) != nullptr;
+  for (const ServerEntry* host : hosts) {
+    if (!has_place && arriving() < pages && chooser_.offer(*host, limits))
+      bring_to(*host, pages - arriving(), limits);
+  }
+  busy_ = busy_ || arriving() > 0;
 }
 
 void RoomMaker::bring_to(const ServerEntry& survivor, uint64_t pages, const Need& limits) {
   for (Replica replica : candidates_for(survivor)) {
     if (pages == 0) return;
     if (!limits.urgent && replica.holder->server->is_draining()) continue;
+    if (limits.urgent && limits.keep_zones_apart && replica.holder->server->zone() == survivor.zone())
+      continue;
     // It does not wait for the sender's repairs, as other moves do, because unpaired pages take no writes.
     if (moves_sent_by(replica.sender()) >= MovePlanner::kMostMoves) continue;
     Need need = replica.need();

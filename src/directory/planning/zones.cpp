@@ -26,12 +26,6 @@ uint64_t pages_in_zone_of(const Table& table, const ServerEntry& server) {
   return total;
 }
 
-uint64_t pages_in_one_zone(const Table& table) {
-  uint64_t copies = 0;
-  for (const auto& [id, server] : table.servers()) copies += pages_in_zone_of(table, server);
-  return copies / 2;
-}
-
 EvenFullness::EvenFullness(std::span<const ServerEntry* const> servers, std::optional<uint64_t> new_pages) {
   struct Sum {
     double capacity = 0;

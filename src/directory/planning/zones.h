@@ -10,8 +10,6 @@ namespace pagepool::directory {
 
 /// The pages that have one whole copy on `server` and the other in the same zone.
 [[nodiscard]] uint64_t pages_in_zone_of(const Table& table, const ServerEntry& server);
-/// The pages that the loss of one zone could take both copies of.
-[[nodiscard]] uint64_t pages_in_one_zone(const Table& table);
 
 /// How full each of some servers is when copies are spread evenly over them. That is the same for all, unless
 /// one zone has most of their memory: it is due only one copy of each page, so its servers are emptier.

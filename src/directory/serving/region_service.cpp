@@ -305,7 +305,9 @@ bool RegionService::has_room(const Call& call, uint64_t pages) {
     refuse(call, Status::no_space, kTableIsFull);
     return false;
   }
-  const auto shortfall = find_shortfall(term_.table, chooser_.takers(), pages);
+  const std::vector<const ServerEntry*> takers = chooser_.takers();
+  auto shortfall = find_shortfall(term_.table, takers, pages);
+  if (!shortfall) shortfall = find_shortfall_of_zones(takers, term_.table.pages() + pages);
   if (shortfall)
     refuse_for_room(call, pages, fmt::format("the region does not fit: {}", shortfall->explanation));
   return !shortfall;

@@ -47,6 +47,9 @@ class Term {
   /// A parked server has called since the last `stop`. The pool cannot go on until that one is started again.
   bool parked_server_runs = false;
 
+  /// The servers whose restart may put both copies of a page in one zone. A new leader must be told again.
+  absl::btree_set<ServerId> restarts_in_one_zone;
+
   /// Whether it is drained until an operator says otherwise.
   [[nodiscard]] bool stays_drained(const ServerEntry& server) const {
     return server.is_draining() && !server.record.drain.until_restart;

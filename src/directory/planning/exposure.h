@@ -1,0 +1,20 @@
+// A run is exposed if the loss of one zone would lose it. A partial backup in the survivor's zone exposes
+// its run at once, since a former replica counts only together with every partial backup.
+#pragma once
+
+#include "directory/term/term.h"
+
+namespace pagepool::directory {
+
+/// Whether the copies that stand in for the evicted shards of `server` must stay out of its partners' zones,
+/// even if writes then wait. That ends with an operator's consent, or once its whole zone has failed.
+[[nodiscard]] bool binds_zones(const Term& term, const ServerEntry& server);
+/// Whether a new copy of the run with `lineage` must stay out of `zone`, which has its other copy.
+[[nodiscard]] bool must_avoid_zone(const Term& term, const Lineage& lineage, std::string_view zone);
+
+/// The pages that the loss of one zone could take both copies of, temporary ones included.
+[[nodiscard]] uint64_t pages_in_one_zone(const Table& table);
+/// Those of them that no operator has allowed. A pool with a single zone has none.
+[[nodiscard]] uint64_t pages_in_one_zone_unasked(const Term& term);
+
+}  // namespace pagepool::directory

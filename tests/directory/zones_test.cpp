@@ -1,0 +1,116 @@
+// Two machines run two servers each. Whatever one server does, the loss of a machine must lose no page.
+#include <gmock/gmock.h>
+
+#include "tests/directory/stage.h"
+
+namespace pagepool {
+namespace {
+
+class TwoMachines : public Stage {
+ protected:
+  static constexpr uint64_t kServerPages = 4096;
+
+  void SetUp() override {
+    keeping = {.outlives_process = true};
+    start(0);
+    for (const char* name : {"a0", "a1", "b0", "b1"}) add(name);
+    run_for(2s);
+  }
+
+  void add(const std::string& name) {
+    add_server(name, {.capacity_pages = kServerPages, .zone = name.substr(0, 1)});
+  }
+
+  /// So that a machine has no room to stand in for one of its servers.
+  void fill_into_the_reserve() {
+    for (const char* name : {"a2", "b2"}) add(name);
+    run_for(2s);
+    ASSERT_EQ(create("r", kServerPages * 5 / 4).status, Status::ok);
+    ASSERT_EQ(
+        admin({{"command", "drain"}, {"servers", Json::array({"a2", "b2"})}, {"use_reserve", true}})["ok"],
+        true);
+    run_until([&] { return server("a2").usage.copies + server("b2").usage.copies == 0; });
+    run_for(2s);
+    ASSERT_EQ(status()["pages_in_one_zone"], 0);
+  }
+
+  void stall(const std::string& name) {
+    set_state(name, FakeShard::State::kPaused);
+    run_until([&] { return server(name).members.empty(); });
+  }
+
+  /// By the servers' names, and after every step.
+  void expect_copies_apart_for(Duration span) {
+    for (const Instant end = now + span; now < end; step()) {
+      for (const auto& [range, run] : all_runs()) {
+        const ShardId second = location_of(run).backup;
+        ASSERT_TRUE(second == kNoShard || name_of(run.primary)[0] != name_of(second)[0]) << range.first;
+      }
+    }
+  }
+};
+
+TEST_F(TwoMachines, AStallMakesWritesWaitRatherThanShareAMachine) {
+  fill_into_the_reserve();
+  stall("a0");
+  expect_copies_apart_for(10s);
+  EXPECT_EQ(status()["pages_short_of_copies"], kServerPages / 4);
+  EXPECT_EQ(status()["zone_bound_servers"], Json::array({"a0"}));
+  add("a3");
+  expect_copies_apart_for(5s);
+  EXPECT_EQ(status()["every_page_has_two_copies"], true);
+}
+
+TEST_F(TwoMachines, AServerThatComesBackEmptyGetsTheCopiesThatWaited) {
+  fill_into_the_reserve();
+  kill("a0");
+  expect_copies_apart_for(5s);
+  add("a0");
+  expect_copies_apart_for(5s);
+  EXPECT_EQ(status()["every_page_has_two_copies"], true);
+}
+
+TEST_F(TwoMachines, GivingTheServerUpLetsCopiesShareAMachineAndFailsTheCheck) {
+  fill_into_the_reserve();
+  stall("a0");
+  run_for(5s);
+  copying = false;
+  ASSERT_EQ(admin({{"command", "declare_dead"}, {"server", "a0"}})["ok"], true);
+  run_for(2s);
+  EXPECT_EQ(status()["pages_in_one_zone"], kServerPages / 4);
+  copying = true;
+  run_until_whole();
+  EXPECT_EQ(status()["pages_in_one_zone_unasked"], kServerPages / 4);
+}
+
+TEST_F(TwoMachines, AWholeMachineStillFailsOver) {
+  ASSERT_EQ(create("r", kServerPages / 2).status, Status::ok);
+  for (const char* name : {"a0", "a1"}) kill(name);
+  run_until([&] { return server("a0").members.empty() && server("a1").members.empty(); });
+  run_until_whole();
+  EXPECT_EQ(status()["pages_in_one_zone_unasked"], 0);
+}
+
+TEST_F(TwoMachines, ARestartThatWouldShareAMachineNeedsConsent) {
+  fill_into_the_reserve();
+  Json order{{"command", "restart"}, {"servers", Json::array({"a0"})}};
+  EXPECT_THAT(admin(order).dump(), testing::HasSubstr("--allow-same-zone"));
+  expect_copies_apart_for(2s);
+  order["allow_same_zone"] = true;
+  ASSERT_EQ(admin(order)["ok"], true);
+  run_until([&] { return server("a0").members.empty(); });
+  run_until_whole();
+}
+
+TEST_F(TwoMachines, TheReserveLetsAMachineStandInForItsOwnServer) {
+  const RegionReply refusal = create("r", kServerPages + 1);
+  EXPECT_EQ(refusal.status, Status::no_space);
+  EXPECT_THAT(refusal.message, testing::HasSubstr("two zones"));
+  ASSERT_EQ(create("r", kServerPages).status, Status::ok);
+  stall("a0");
+  expect_copies_apart_for(5s);
+  EXPECT_EQ(status()["pages_short_of_copies"], 0);
+}
+
+}  // namespace
+}  // namespace pagepool
