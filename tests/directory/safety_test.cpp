@@ -113,8 +113,9 @@ TEST_F(Safety, DrainsThatTogetherWouldCrowdAZoneAreRefused) {
   copying = false;
   for (const char* name : {"a0", "a1", "a2"}) ASSERT_EQ(drain(name)["ok"], true) << name;
   EXPECT_THAT(drain("b0")["error"].dump(), HasSubstr("--use-reserve"));
-  ASSERT_EQ(drain("b0", {{"use_reserve", true}})["ok"], true);
-  const Json refusal = drain("b1");
+  for (const char* name : {"a0", "a1", "a2", "b0"})
+    ASSERT_EQ(drain(name, {{"use_reserve", true}})["ok"], true) << name;
+  const Json refusal = drain("b1", {{"use_reserve", true}});
   EXPECT_EQ(refusal["code"], "no_space");
   EXPECT_THAT(refusal["error"].dump(), HasSubstr("both copies in zone c"));
   EXPECT_THAT(refusal["error"].dump(), HasSubstr("--allow-same-zone"));
@@ -122,14 +123,18 @@ TEST_F(Safety, DrainsThatTogetherWouldCrowdAZoneAreRefused) {
   copying = true;
   for (const char* name : {"a0", "a1", "a2", "b0"}) run_until_drained(name);
   EXPECT_EQ(count_in_one_zone(), 0);
-  EXPECT_EQ(drain("b1")["code"], "no_space");
+  const Json later = drain("b1", {{"use_reserve", true}});
+  EXPECT_EQ(later["code"], "no_space");
+  EXPECT_THAT(later["error"].dump(), HasSubstr("--allow-same-zone"));
 }
 
 TEST_F(Safety, CopiesInOneZoneAreCountedAndPartedOnceThereIsRoom) {
   start_with({"a0", "a1", "a2", "b0", "b1", "b2"}, 10240);
   ASSERT_EQ(drain("b2", {{"use_reserve", true}})["ok"], true);
   run_until_drained("b2");
-  EXPECT_EQ(drain("b1", {{"replacement", "a0"}})["code"], "no_space");
+  const Json refusal = drain("b1", {{"replacement", "a0"}, {"use_reserve", true}});
+  EXPECT_EQ(refusal["code"], "no_space");
+  EXPECT_THAT(refusal["error"].dump(), HasSubstr("--allow-same-zone"));
   EXPECT_EQ(drain("b1", {{"allow_same_zone", true}})["ok"], true);
   kill_leader();
   run_until_drained("b1");

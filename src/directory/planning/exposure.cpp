@@ -8,7 +8,7 @@ namespace {
 /// As Chooser::offer() judges it for a repair.
 bool could_stand_in(const ServerEntry& server) {
   return !server.members.empty() && server.record.health.reason != SickReason::kCutFromServers &&
-         !(server.is_draining() && server.usage.copies == 0);
+         (!server.is_draining() || server.usage.copies > 0);
 }
 
 bool has_settled_in(const Term& term, const ServerEntry& server) {
