@@ -9,8 +9,11 @@ namespace pagepool {
 /// receiver's leader, or the link is closed. Level 4.
 struct Detour {
   static constexpr MessageType kType{69};
-  Levels levels;  ///< The sender's. The leader will take it to have the receiver's.
+  Levels levels;  ///< Always kDetourLevels. The table already has a member's own.
 };
+
+/// Release 0.4.0 guides only a sender that names these.
+inline constexpr Levels kDetourLevels{.oldest = 3, .newest = 4};
 
 /// The sender then tries the direct way again.
 inline constexpr Duration kLongestDetour = 30s;

@@ -93,9 +93,9 @@ bool Membership::from_caller(LinkId link, ShardId from, const Frame& frame) {
   partners_.on_heard(from, link);
   if (frame.type == Probe::kType) return echo_probe(context_.network, link, frame);
   if (frame.type == Detour::kType) {
-    return dispatch<Detour>(frame, [&](const Detour& detour) {
+    return dispatch<Detour>(frame, [&](const Detour& /*detour*/) {
       callers_.release(link);
-      detours_.open(link, detour);
+      detours_.open(link);
     });
   }
   bool open = true;

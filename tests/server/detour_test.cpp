@@ -4,6 +4,8 @@
 namespace pagepool {
 namespace {
 
+constexpr Levels kOfRelease040{3, 4};
+
 class DetourStory : public ShardStage {
  protected:
   void SetUp() override {
@@ -36,7 +38,7 @@ class DetourStory : public ShardStage {
   LinkId ask_for_detour(ShardId from) {
     const LinkId link = connect(Role::kServer);
     tell(link, PeerHello{from, kSelf, {}, raw(kSelf), raw(from)});
-    tell(link, Detour{kLevels});
+    tell(link, Detour{kOfRelease040});
     return link;
   }
 };
@@ -45,7 +47,7 @@ TEST_F(DetourStory, AMemberJoinsThroughTheFirstServerThatHasALeader) {
   lose_directory();
   cut(link_to(kSecond));
   await_timeout();
-  EXPECT_EQ(network_.take<Detour>(link_to(kThird)).size(), 1);
+  EXPECT_EQ(network_.take_one<Detour>(link_to(kThird)).levels, kOfRelease040);
   EXPECT_EQ(network_.take_one<Join>(link_to(kThird)).shard, kSelf);
   tell(link_to(kThird), complete_view());
   EXPECT_FALSE(network_.take<Report>(link_to(kThird)).empty());

@@ -12,9 +12,9 @@ Detours::~Detours() {
   for (const auto& [link, end] : ends_) context_.network.close(link);
 }
 
-void Detours::open(LinkId link, const Detour& detour) {
+void Detours::open(LinkId link) {
   const Address* leader = directory_.direct_leader();
-  if (leader == nullptr || detour.levels != kLevels) return context_.network.close(link);
+  if (leader == nullptr) return context_.network.close(link);
   context_.network.note("detour_opened");
   const LinkId onward = context_.network.dial(*leader);
   ends_[link] = {onward, context_.now};

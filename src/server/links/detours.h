@@ -17,7 +17,7 @@ class Detours {
   Detours& operator=(const Detours&) = delete;
 
   /// Takes over `link`, which is from a member.
-  void open(LinkId link, const Detour& detour);
+  void open(LinkId link);
   /// False unless `link` is one of these.
   [[nodiscard]] bool pass_on(LinkId link, const Frame& frame);
   /// Closes both of its links, if it is one of these.

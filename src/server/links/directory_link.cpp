@@ -60,7 +60,7 @@ bool DirectoryLink::try_detour(const ShardContext& member, Instant now) {
     failed_guide_ = guide.process;
     detour_ends_ = now + kLongestDetour;
     link_ = dial_peer(member, guide_);
-    network_.send(link_, Detour{kLevels});
+    network_.send(link_, Detour{kDetourLevels});
     return true;
   }
   failed_guide_ = 0;
