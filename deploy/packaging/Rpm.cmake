@@ -26,7 +26,8 @@ set(CPACK_RPM_PACKAGE_DESCRIPTION "The servers, the operator's commands, and the
 # Left to itself, rpm would offer the private libraries to other packages.
 set(CPACK_RPM_PACKAGE_AUTOREQPROV OFF)
 set(soname libpagepool.so.${PROJECT_VERSION_MAJOR})
-set(CPACK_RPM_PACKAGE_PROVIDES "${soname}()(64bit), ${soname}(PAGEPOOL_0)(64bit)")
+set(CPACK_RPM_PACKAGE_PROVIDES
+    "${soname}()(64bit), ${soname}(PAGEPOOL_0)(64bit), ${soname}(PAGEPOOL_0.5)(64bit)")
 set(CPACK_RPM_PACKAGE_REQUIRES "glibc >= 2.28, libgcc, libstdc++ >= 8")
 set(CPACK_RPM_PACKAGE_REQUIRES_POST shadow-utils)
 set(CPACK_RPM_POST_INSTALL_SCRIPT_FILE ${CMAKE_CURRENT_LIST_DIR}/postinst)

@@ -14,7 +14,7 @@ from tests.faults.harness.pool import Site
 from tests.faults.planted import build_with
 from tests.planting.rebuild import Rebuilder
 from tests.upgrade import from_0_1_0, rolling
-from tests.upgrade.builds import RELEASE_0_1_0, base_commit, build_of
+from tests.upgrade.builds import RELEASE_0_1_0, RELEASE_0_3_0, base_commit, build_of
 from tests.upgrade.planted import BUG
 
 CORES_A_TRIAL = 8
@@ -22,6 +22,9 @@ CORES_A_TRIAL = 8
 SCENARIOS = {
     "with_no_failed_access": (rolling.with_no_failed_access, base_commit()),
     "through_faults": (rolling.through_faults, base_commit()),
+    "with_its_memory": (rolling.with_its_memory, base_commit()),
+    "from_0_3_0": (rolling.with_no_failed_access, RELEASE_0_3_0),
+    "from_0_3_0_with_faults": (rolling.through_faults, RELEASE_0_3_0),
     "get_and_put": (from_0_1_0.get_and_put, RELEASE_0_1_0),
     "old_store_opens": (from_0_1_0.old_store_opens, RELEASE_0_1_0),
 }

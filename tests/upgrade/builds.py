@@ -9,7 +9,9 @@ from tests.faults.harness.waiting import require
 
 ROOT = Path(__file__).resolve().parents[2]
 RELEASE_0_1_0 = "d966c0d"
-PROGRAMS = ["pagepool", "record-history"]
+RELEASE_0_3_0 = "0891cfe"
+LIBRARY = "libpagepool.so"
+PROGRAMS = ["pagepool", "record-history", LIBRARY]
 
 
 def base_commit() -> str:
@@ -18,7 +20,7 @@ def base_commit() -> str:
 
 
 def build_of(commit: str, build: Path, jobs: int = 1) -> Path:
-    """The folder that has the PROGRAMS of `commit`. It appears only once it is whole."""
+    """The folder that has the PROGRAMS and headers of `commit`. It appears only once it is whole."""
     folder = build / "earlier" / commit
     if folder.exists():
         return folder
@@ -33,12 +35,13 @@ def build_of(commit: str, build: Path, jobs: int = 1) -> Path:
                     f"-DCMAKE_PROJECT_INCLUDE={Path(__file__).with_name('join.cmake')}"], check=True)
     subprocess.run(["ninja", "--quiet", "-C", work / "build", f"-j{jobs}", *PROGRAMS], check=True)
     for program in PROGRAMS:
-        shutil.move(work / "build" / program, work / "programs")
+        shutil.copy(work / "build" / program, work / "programs")
+    shutil.move(work / "include", work / "programs")
     (work / "programs").rename(folder)
     shutil.rmtree(work)
     return folder
 
 
 if __name__ == "__main__":
-    for earlier in (base_commit(), RELEASE_0_1_0):
+    for earlier in (base_commit(), RELEASE_0_3_0, RELEASE_0_1_0):
         build_of(earlier, Path(sys.argv[1]).resolve(), jobs=int(sys.argv[2]))

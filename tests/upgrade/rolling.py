@@ -5,9 +5,10 @@ from collections import Counter
 from pathlib import Path
 
 from tests.faults.harness.client import Client
-from tests.faults.harness.pool import DIRECTORIES
+from tests.faults.harness.pool import DIRECTORIES, Shape
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import log, require, wait_for
+from tests.faults.scenarios.absences import start_from_a_link
 from tests.faults.scenarios.agents import guest, start_agent
 from tests.upgrade.programs import restart_from, start_from, use
 
@@ -89,6 +90,25 @@ def with_no_failed_access(trial: Trial, new: Path) -> None:
     pool.command("drain", pool.fullest(), "--wait")
     trial.finish()
     require_no_failure(trial)
+
+
+def with_its_memory(trial: Trial, new: Path) -> None:
+    """`pagepool restart` starts the new program on each server. It fails if one comes back empty."""
+    pool, installed = start_from_a_link(trial, Shape())
+    old_programs = trial.usual_load("--rate", 200)
+    installed.unlink()
+    installed.symlink_to(new / "pagepool")
+    use(trial, new)
+    for name in DIRECTORIES:
+        restart_from(pool[name], new)
+    trial.settle()
+    pool.command("restart", "--all", "--wait", "--force")  # On a slow machine, any load is too much.
+    for name in pool.servers:
+        require((pool[name].proc / "exe").resolve() == new / "pagepool", f"{name} runs the old program")
+    trial.load("h4")
+    trial.stop(old_programs)
+    raise_level(trial)
+    trial.finish()
 
 
 def through_faults(trial: Trial, new: Path) -> None:

@@ -6,7 +6,8 @@
 earlier: packages-build packages-upgrade
 	/usr/bin/python3 -m tests.upgrade.builds $(BUILD) $(JOBS)
 
-upgrade: all packages-faults packages-upgrade
+upgrade: all earlier packages-faults
+	/usr/bin/python3 -m tests.upgrade.binary_interface $(BUILD)
 	/usr/bin/python3 -m tests.upgrade --build $(BUILD) --jobs $(JOBS)
 
 pin-fields:
