@@ -118,10 +118,10 @@ MemoryFolder::~MemoryFolder() {
 
 Descriptor MemoryFolder::open(const std::string& name) {
   Descriptor& file = files_[name];
-  if (!file) {
-    file = Descriptor(lock_ ? openat(lock_.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)
-                            : memfd_create(name.c_str(), MFD_CLOEXEC));
-  }
+  if (!file && lock_)
+    file = Descriptor(openat(lock_.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  // The folder may have been removed, as a user's files in /dev/shm are at logout.
+  if (!file && (!lock_ || errno == ENOENT)) file = Descriptor(memfd_create(name.c_str(), MFD_CLOEXEC));
   Descriptor copy(file ? fcntl(file.get(), F_DUPFD_CLOEXEC, 0) : -1);
   if (!copy) throw_errno("cannot open " + (path_ / name).string());
   return copy;

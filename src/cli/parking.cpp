@@ -1,11 +1,11 @@
-// A parked file has the stretches of the memory's files one after the other, then their index, and a trailer.
 #include "cli/parking.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
+#include <sys/vfs.h>
 
 #include <atomic>
 #include <future>
@@ -13,51 +13,36 @@
 #include "base/mix.h"
 #include "cli/daemon.h"
 #include "pagepool/pagepool.hpp"
-#include "protocol/codec.h"
-#include "protocol/parked_index.h"
 #include "runtime/own_clock.h"
 #include "service/counterfoils.h"
 
 namespace pagepool {
 namespace {
 
-constexpr uint64_t kStretchBytes = 8U << 20U;
 constexpr size_t kStretchesAtOnce = 8;
-constexpr uint32_t kMostIndexBytes = 256U << 20U;
-constexpr uint64_t kParkedMagic = 0x31'64'65'6b'72'61'70'70;  // "pparked1"
 /// This file is in the memory while the others are incomplete.
 constexpr const char* kUnparkingMark = "unparking";
 /// And this one while the others are as on disk. Its size, which takes no memory, is one more than the number
 /// of the stop, or one if they were read back.
 constexpr const char* kOnDiskMark = "on-disk";
 
-struct Trailer {
-  uint32_t index_bytes = 0;
-  uint32_t index_checksum = 0;
-  uint64_t magic = kParkedMagic;
-};
-
 enum class Way : bool { kToDisk, kToMemory };
 
 uint64_t whole_pages(uint64_t bytes) { return (bytes + kPageSize - 1) / kPageSize * kPageSize; }
 
-/// Lists what is not a hole, and returns its size.
-uint64_t list_stretches(const MemoryFolder& memory, ParkedIndex& index) {
-  uint64_t place = 0;
-  for (const auto& [name, file] : memory.files()) {
-    ParkedFile& listed = index.files.emplace_back(ParkedFile{name, size_of_file(file, name)});
-    for (off_t at = 0; (at = lseek(file.get(), at, SEEK_DATA)) >= 0;) {
-      const off_t hole = lseek(file.get(), at, SEEK_HOLE);
-      if (hole < 0) break;
-      while (at < hole) {
-        const uint64_t bytes = std::min(whole_pages(hole - at), kStretchBytes);
-        listed.stretches.push_back({static_cast<uint64_t>(at), bytes, std::exchange(place, place + bytes)});
-        at += static_cast<off_t>(bytes);
-      }
+/// Gives `take` the offset and size of each stretch that is not a hole.
+void list_stretches(const std::string& name, const Descriptor& file,
+                    const std::function<void(uint64_t, uint64_t)>& take) {
+  for (off_t at = 0; (at = lseek(file.get(), at, SEEK_DATA)) >= 0;) {
+    const off_t hole = lseek(file.get(), at, SEEK_HOLE);
+    if (hole < 0) break;
+    while (at < hole) {
+      const uint64_t bytes = std::min(whole_pages(hole - at), kStretchBytes);
+      take(at, bytes);
+      at += static_cast<off_t>(bytes);
     }
-    if (errno != ENXIO) throw_errno("cannot read " + name);
   }
-  return place;
+  if (errno != ENXIO) throw_errno("cannot read " + name);
 }
 
 /// The disk reads or writes the memory itself. Returns the checksum.
@@ -102,30 +87,40 @@ void copy_all(Way way, const MemoryFolder& memory, const std::filesystem::path& 
   for (auto& thread : threads) thread.get();
 }
 
-// A stretch takes its memory before it is read.
-bool is_well_formed(const ParkedFile& file) {
-  return file.name.find('/') == std::string::npos &&
-         std::ranges::all_of(file.stretches,
-                             [](const ParkedStretch& each) { return each.bytes <= kStretchBytes; });
-}
-
-ParkedIndex read_index(const std::filesystem::path& path) {
-  const Descriptor disk = open_file(path, O_RDONLY);
-  auto at = static_cast<off_t>(size_of_file(disk, path));
-  const auto read_before = [&](MutableBytes room) {
-    at -= std::ssize(room);
-    return pread(disk.get(), room.data(), room.size(), at) == std::ssize(room);
+/// Returns the size of the stretches.
+uint64_t write_pieces(const MemoryFolder& memory, const std::filesystem::path& path,
+                      size_t stretches_in_piece) {
+  const Descriptor disk = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+  ParkedIndex index;
+  uint64_t start = 0;
+  uint64_t end = 0;
+  uint64_t total = 0;
+  size_t stretches = 0;
+  const auto write_piece = [&](bool is_last) {
+    // Writes that make a file longer wait for each other.
+    resize_file(disk, end, path);
+    std::ignore = fallocate(disk.get(), 0, static_cast<off_t>(start), static_cast<off_t>(end - start));
+    copy_all(Way::kToDisk, memory, path, index);
+    total += end - start;
+    start = end = end_piece(path, std::exchange(index, {}), start, end, is_last);
+    stretches = 0;
   };
-  Trailer trailer;
-  if (!read_before(std::as_writable_bytes(std::span(&trailer, 1))) || trailer.magic != kParkedMagic ||
-      trailer.index_bytes > kMostIndexBytes)
-    throw DamagedParking("it does not end as parked memory does");
-  std::vector<std::byte> encoded(trailer.index_bytes);
-  const bool is_sound = read_before(encoded) && crc32c(encoded) == trailer.index_checksum;
-  const auto index = is_sound ? codec::decode<ParkedIndex>(encoded) : std::nullopt;
-  if (!index || !std::ranges::all_of(index->files, is_well_formed))
-    throw DamagedParking("its index is damaged");
-  return *index;
+  for (const auto& [name, file] : memory.files()) {
+    const ParkedFile listed{name, size_of_file(file, name)};
+    index.files.push_back(listed);
+    list_stretches(name, file, [&](uint64_t offset, uint64_t bytes) {
+      if (stretches == stretches_in_piece) {
+        write_piece(false);
+        index.files.push_back(listed);
+      }
+      index.files.back().stretches.push_back({offset, bytes, std::exchange(end, end + bytes)});
+      ++stretches;
+    });
+  }
+  write_piece(true);
+  sync_file(disk, path);
+  sync_folder(path.parent_path());
+  return total;
 }
 
 void give_up_unparking(MemoryFolder& memory) {
@@ -151,34 +146,24 @@ Keeping Parking::keeping() const {
   }
   keeping.needed_bytes += keeping.needed_bytes / 1024;  // For the index.
   const std::filesystem::path dir = path_.parent_path();
-  struct statvfs disk {};
-  if (access(dir.c_str(), W_OK) != 0 || statvfs(dir.c_str(), &disk) != 0 || stat(dir.c_str(), &entry) != 0)
+  struct statfs disk {};
+  if (access(dir.c_str(), W_OK) != 0 || statfs(dir.c_str(), &disk) != 0 || stat(dir.c_str(), &entry) != 0)
     return keeping;
+  if (disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC) return keeping;
   static const uint64_t boot = own_boot();
   keeping.disk = mix_bits(boot + entry.st_dev) | 1U;
   keeping.free_bytes = disk.f_bavail * disk.f_frsize;
+  // Parking deletes that first.
+  if (stat(path_.c_str(), &entry) == 0) keeping.free_bytes += entry.st_blocks * kSector;
   return keeping;
 }
 
-// It is written in place, since the disk may not hold two. Only the trailer makes it count.
-uint64_t Parking::park(uint64_t stop) const {
+// It is written in place, since the disk may not hold two. Only the last trailer makes it count.
+uint64_t Parking::park(uint64_t stop, size_t stretches_in_piece) const {
   discard();
-  ParkedIndex index;
-  const uint64_t bytes = list_stretches(memory_, index);
-  const Descriptor disk = open_file(path_, O_WRONLY | O_CREAT | O_EXCL);
-  // Writes that make a file longer wait for each other.
-  resize_file(disk, bytes, path_);
-  std::ignore = fallocate(disk.get(), 0, 0, static_cast<off_t>(bytes));
-  copy_all(Way::kToDisk, memory_, path_, index);
-
-  const std::string text = codec::encode(index);
-  const Bytes encoded = std::as_bytes(std::span(text));
-  const Trailer trailer{static_cast<uint32_t>(encoded.size()), crc32c(encoded)};
-  seek_file(disk, bytes, path_);
-  write_fully(disk, encoded, path_);
-  write_fully(disk, std::as_bytes(std::span(&trailer, 1)), path_);
-  sync_file(disk, path_);
-  sync_folder(path_.parent_path());
+  std::ignore = memory_.open(kOnDiskMark);  // Now, so that no finished file is given up for lack of it.
+  const uint64_t bytes = write_pieces(memory_, path_, stretches_in_piece);
+  read_pieces(path_, [](ParkedIndex& /*index*/) {});
   mark_as_on_disk(stop);
   return bytes;
 }
@@ -231,13 +216,14 @@ uint64_t Parking::unpark() const {
 }
 
 uint64_t Parking::read_back() const {
-  ParkedIndex index = read_index(path_);
   uint64_t bytes = 0;
-  for (const ParkedFile& file : index.files) {
-    resize_file(memory_.open(file.name), file.bytes, file.name);
-    for (const ParkedStretch& stretch : file.stretches) bytes += stretch.bytes;
-  }
-  copy_all(Way::kToMemory, memory_, path_, index);
+  read_pieces(path_, [&](ParkedIndex& index) {
+    for (const ParkedFile& file : index.files) {
+      resize_file(memory_.open(file.name), file.bytes, file.name);
+      for (const ParkedStretch& stretch : file.stretches) bytes += stretch.bytes;
+    }
+    copy_all(Way::kToMemory, memory_, path_, index);
+  });
   return bytes;
 }
 

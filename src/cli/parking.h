@@ -1,17 +1,13 @@
 #pragma once
 
 #include "cli/memory_folder.h"
+#include "cli/parked_file.h"
 #include "server/shard.h"
 
 namespace pagepool {
 
 inline constexpr const char* kDefaultParkDir = "/var/lib/pagepool";
 inline constexpr const char* kParkedExtension = ".parked";
-
-class DamagedParking : public std::runtime_error {
- public:
-  using runtime_error::runtime_error;
-};
 
 /// The file on disk that holds a server's memory while its machine is off. No shard may be running while it
 /// is written or read.
@@ -22,7 +18,7 @@ class Parking {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Keeping keeping() const;
   /// Returns the bytes that it wrote, once they would outlast a loss of power.
-  uint64_t park(uint64_t stop) const;
+  uint64_t park(uint64_t stop, size_t stretches_in_piece = kStretchesInPiece) const;
   /// There is a file, and the memory has nothing that may be newer.
   [[nodiscard]] bool is_due_back() const;
   /// Throws DamagedParking if it cannot read all that was parked. The memory is empty after any failure.

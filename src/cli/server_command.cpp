@@ -286,7 +286,9 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     if (options.http) http.emplace(*options.http, pages_of(server));
     log(fmt::format("offering {} in {} shards from {}", format_size(options.memory.bytes), profile.shards,
                     format_address(profile.address)));
-    Stop stop(config, server, profile.server, signals, log, parked.stop != 0 || parked.is_unparked);
+    const bool is_on_disk = parked.stop != 0 || parked.is_unparked;
+    if (is_on_disk) report_ready();  // It is no member for as long as the pool is stopped.
+    Stop stop(config, server, profile.server, signals, log, is_on_disk);
     const Evicted told = attend(server, stop, memory, parking, log);
     memory.set_kept(told.errand != Errand::kNone);
     if (told.errand == Errand::kNone) return Exit::kOk;

@@ -1,0 +1,86 @@
+#include "cli/parking.h"
+
+#include <fcntl.h>
+
+#include "protocol/codec.h"
+#include "tests/cli/outcomes.h"
+
+namespace pagepool {
+namespace {
+
+class ParkedMemory : public testing::Test {
+ protected:
+  static std::string contents_of(MemoryFolder& folder, const std::string& name) {
+    const Descriptor file = folder.open(name);
+    return file_contents("/proc/self/fd/" + std::to_string(file.get()));
+  }
+
+  void write_with_holes(const std::string& name, size_t pages) {
+    const Descriptor file = memory.open(name);
+    for (size_t page = 0; page < pages; ++page) {
+      const std::string text = name + std::to_string(page);
+      seek_file(file, 2 * page * kPageSize, name);
+      write_fully(file, std::as_bytes(std::span(text)), name);
+    }
+    resize_file(file, 2 * pages * kPageSize, name);
+  }
+
+  const TemporaryFolder disk{"/var/tmp"};
+  const TemporaryFolder tmpfs{kDefaultMemoryDir};
+  MemoryFolder memory{tmpfs.path().string(), "s0", 0};
+  MemoryFolder later{kNoMemoryDir, "s0", 0};
+  const Parking parking{disk.path(), "s0", memory};
+  const Parking unparking{disk.path(), "s0", later};
+};
+
+TEST_F(ParkedMemory, IsReadBackInAnyNumberOfPieces) {
+  write_with_holes("a", 6);
+  write_with_holes("b", 0);
+  write_with_holes("c", 6);
+  for (size_t stretches = 1; stretches <= 13; ++stretches) {
+    const uint64_t bytes = parking.park(7, stretches);
+    EXPECT_EQ(unparking.unpark(), bytes);
+    for (const char* name : {"a", "b", "c"})
+      EXPECT_TRUE(contents_of(later, name) == contents_of(memory, name));
+  }
+}
+
+TEST_F(ParkedMemory, IsRefusedWithoutItsLastPiece) {
+  write_with_holes("a", 6);
+  parking.park(7, 2);
+  for (uint64_t pages = file_size(parking.path()) / kPageSize + 1; pages-- > 0;) {
+    std::filesystem::resize_file(parking.path(), pages * kPageSize);
+    EXPECT_THROW(unparking.unpark(), DamagedParking) << pages;
+  }
+}
+
+// As release 0.4.0 wrote it. The stretches themselves are a hole here.
+TEST_F(ParkedMemory, MayBeOnePieceWithMoreStretchesThanAMessageCanHold) {
+  const size_t count = codec::numbered::kMostItemBytes / sizeof(ParkedStretch) + 1;
+  ParkedIndex index{{{"a", 2 * count * kPageSize}}};
+  index.files[0].stretches.reserve(count);
+  for (size_t page = 0; page < count; ++page)
+    index.files[0].stretches.push_back({2 * page * kPageSize, kPageSize, page * kPageSize});
+  write_text(parking.path(), "");
+  end_piece(parking.path(), std::exchange(index, {}), 0, count * kPageSize, true);
+  size_t found = 0;
+  read_pieces(parking.path(), [&](ParkedIndex& piece) { found += piece.files.at(0).stretches.size(); });
+  EXPECT_EQ(found, count);
+}
+
+TEST_F(ParkedMemory, HasNoDiskOnATmpfs) {
+  EXPECT_NE(parking.keeping().disk, 0);
+  EXPECT_EQ(Parking(tmpfs.path(), "s0", memory).keeping().disk, 0);
+}
+
+TEST_F(ParkedMemory, IsParkedThoughItsFolderWasRemoved) {
+  write_with_holes("a", 6);
+  remove_all(memory.path());
+  parking.park(7);
+  EXPECT_EQ(parking.state().stop, 7);
+  unparking.unpark();
+  EXPECT_TRUE(contents_of(later, "a") == contents_of(memory, "a"));
+}
+
+}  // namespace
+}  // namespace pagepool
