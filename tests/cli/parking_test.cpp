@@ -82,5 +82,26 @@ TEST_F(ParkedMemory, IsParkedThoughItsFolderWasRemoved) {
   EXPECT_TRUE(contents_of(later, "a") == contents_of(memory, "a"));
 }
 
+// Others use the disk too, so its room is compared only across a moment in which it has not changed.
+TEST_F(ParkedMemory, CountsItsOwnFileAsFreeRoom) {
+  write_with_holes("a", 6);
+  parking.park(7);
+  const auto room = [&] { return space(disk.path()).available; };
+  uint64_t before = 0;
+  uint64_t counted = 0;
+  ASSERT_TRUE(eventually([&] {
+    before = room();
+    counted = parking.keeping().free_bytes;
+    return room() == before;
+  }));
+  EXPECT_GT(counted, before);
+}
+
+TEST(ServerUnit, NeverTimesOutAStartAndStopsBeforeTheResolver) {
+  const std::string unit = file_contents(PAGEPOOL_SERVER_UNIT);
+  EXPECT_THAT(unit, testing::HasSubstr("\nTimeoutStartSec=infinity\n"));
+  EXPECT_THAT(unit, testing::ContainsRegex("\nAfter=[^\n]*nss-lookup.target"));
+}
+
 }  // namespace
 }  // namespace pagepool
