@@ -9,6 +9,7 @@ namespace pagepool {
 namespace {
 
 enum class Piece : uint64_t {
+  kNone = 0,
   kOnly = 0x31'64'65'6b'72'61'70'70,     // "pparked1"
   kLast = 0x32'64'65'6b'72'61'70'70,     // "pparked2"
   kEarlier = 0x2d'64'65'6b'72'61'70'70,  // "pparked-"

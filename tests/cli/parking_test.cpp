@@ -87,14 +87,10 @@ TEST_F(ParkedMemory, CountsItsOwnFileAsFreeRoom) {
   write_with_holes("a", 6);
   parking.park(7);
   const auto room = [&] { return space(disk.path()).available; };
-  uint64_t before = 0;
-  uint64_t counted = 0;
-  ASSERT_TRUE(eventually([&] {
-    before = room();
-    counted = parking.keeping().free_bytes;
-    return room() == before;
+  EXPECT_TRUE(eventually([&] {
+    const uint64_t before = room();
+    return parking.keeping().free_bytes > before && room() == before;
   }));
-  EXPECT_GT(counted, before);
 }
 
 TEST(ServerUnit, NeverTimesOutAStartAndStopsBeforeTheResolver) {
