@@ -151,7 +151,9 @@ Keeping Parking::keeping() const {
     return keeping;
   if (disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC) return keeping;
   static const uint64_t boot = own_boot();
-  keeping.disk = mix_bits(boot + entry.st_dev) | 1U;
+  // Each overlay and each subvolume has a device number of its own, but the size of the disk below it.
+  const bool is_a_view = disk.f_type == OVERLAYFS_SUPER_MAGIC || disk.f_type == BTRFS_SUPER_MAGIC;
+  keeping.disk = mix_bits(boot + (is_a_view ? disk.f_blocks : entry.st_dev)) | 1U;
   keeping.free_bytes = disk.f_bavail * disk.f_frsize;
   // Parking deletes that first.
   if (stat(path_.c_str(), &entry) == 0) keeping.free_bytes += entry.st_blocks * kSector;

@@ -19,6 +19,12 @@ TEST(PlannedRestart, FailsNoAccessAndLeavesEachServerOneProcessThatUpStillKnows)
   EXPECT_TRUE(eventually([&] { return std::ranges::count(file_contents(children), ' ') <= 1; }));
 }
 
+TEST(PoolOnATmpfs, IsNotStopped) {
+  const LocalPool pool({"--servers", "2", "--memory", "32MiB", "--directories", "1"});
+  EXPECT_THAT(pool.run({"stop"}), FailsWith(1, "--park-dir"));
+  EXPECT_EQ(pool.status()["stop"], nullptr);
+}
+
 class ParkedPool : public testing::Test {
  protected:
   [[nodiscard]] std::filesystem::path file_of(const std::string& server) const {
@@ -42,7 +48,7 @@ class ParkedPool : public testing::Test {
 
   static constexpr std::array kServers{"s0", "s1", "s2"};
   const TemporaryFolder files;
-  const LocalPool pool{{"--servers", "3", "--memory", "32MiB", "--directories", "1"}};
+  const LocalPool pool{{"--servers", "3", "--memory", "32MiB", "--directories", "1"}, "/var/tmp"};
 };
 
 TEST_F(ParkedPool, IsStartedAgainByUpEvenIfOneDiskIsOld) {

@@ -35,7 +35,7 @@ bool has_running_thread(pid_t pid) {
 
 }  // namespace
 
-LocalPool::LocalPool(const Words& options) {
+LocalPool::LocalPool(const Words& options, const std::filesystem::path& parent) : folder_(parent) {
   Child({"setsid", "--fork", "sh", "-c", kJanitor, std::to_string(getpid()), PAGEPOOL_PROGRAM, dir()}).wait();
   start(options);
 }

@@ -14,8 +14,10 @@ namespace pagepool {
 /// logs.
 class LocalPool {
  public:
-  /// `options` are for `up`. Throws if that fails.
-  explicit LocalPool(const Words& options = {"--servers", "4", "--memory", "256MiB"});
+  /// `options` are for `up`. Throws if that fails. Only a pool that is to be stopped needs a `parent` on a
+  /// disk: etcd syncs each commit, and a disk that compilers are filling can take seconds.
+  explicit LocalPool(const Words& options = {"--servers", "4", "--memory", "256MiB"},
+                     const std::filesystem::path& parent = "/dev/shm");
   ~LocalPool();
   LocalPool(const LocalPool&) = delete;
   LocalPool& operator=(const LocalPool&) = delete;
@@ -53,8 +55,7 @@ class LocalPool {
   nlohmann::json start(Words options) const;
   void check_logs() const;
 
-  /// In memory, because etcd syncs each commit, and a disk that compilers are filling can take seconds.
-  TemporaryFolder folder_{"/dev/shm"};
+  TemporaryFolder folder_;
   mutable std::vector<Descriptor> port_locks_;
   mutable std::map<std::string, std::filesystem::path> memory_;
 };
