@@ -45,7 +45,6 @@ bool FramePool::add_block() {
   if (vacant_.empty()) {
     vacant_.push_back(static_cast<uint32_t>(blocks_.size()));
     blocks_.emplace_back();
-    map_.blocks.emplace_back();
     sector_sums_.emplace_back();
   }
   const uint32_t index = vacant_.back();
@@ -54,7 +53,7 @@ bool FramePool::add_block() {
   MemoryMap::label(data).number = index;
   redo_.fence();
   MemoryMap::label(data).complement = ~index;
-  map_.blocks[index] = data;
+  map_.add_block(index, data);
   Block& block = blocks_[index];
   block.free.resize(kBlockFrames);
   std::iota(block.free.rbegin(), block.free.rend(), kStampPages);
@@ -66,7 +65,7 @@ bool FramePool::add_block() {
 void FramePool::release_block(uint32_t index) {
   MemoryMap::label(map_.blocks[index]).complement = 0;
   redo_.fence();
-  source_.release(std::exchange(map_.blocks[index], nullptr));
+  source_.release(map_.remove_block(index));
   sector_sums_[index].reset();
   spare_ -= blocks_[index].free.size();
   blocks_[index] = {};
@@ -103,7 +102,7 @@ Instant FramePool::tidy(Instant now) {
 }
 
 FramePool::Returned::iterator FramePool::free_some(Returned::iterator pages) {
-  for (const FramedPage& page : pages->second) __builtin_prefetch(&stamp(page.frame));
+  for (const FramedPage& page : pages->second) __builtin_prefetch(&map_.stamp(page.frame));
   for (const FramedPage& page : pages->second) free_frame(page.frame);
   return returned_.erase(pages);
 }
@@ -159,8 +158,7 @@ void FramePool::inherit_blocks() {
       source_.release(data);
       continue;
     }
-    map_.blocks.resize(std::max<size_t>(map_.blocks.size(), number + 1));
-    map_.blocks[number] = data;
+    map_.add_block(number, data);
   }
   blocks_.resize(map_.blocks.size());
   sector_sums_.resize(map_.blocks.size());

@@ -55,7 +55,7 @@ class FramePool {
   [[nodiscard]] Instant tidy(Instant now);
 
   [[nodiscard]] std::byte* data(FrameId frame) const { return map_.data(frame); }
-  [[nodiscard]] const Stamp& stamp(FrameId frame) const { return map_.stamp(frame); }
+  [[nodiscard]] const Stamp& stamp(FrameId frame) const { return map_.sound_stamp(frame); }
   [[nodiscard]] const MemoryMap& map() const { return map_; }
   [[nodiscard]] Redo& redo() { return redo_; }
   [[nodiscard]] Ledger& ledger() { return ledger_; }

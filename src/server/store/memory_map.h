@@ -1,8 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
+#include "server/store/flipped_bit.h"
 #include "server/store/memory_format.h"
 
 namespace pagepool {
@@ -33,6 +36,20 @@ class MemoryMap {
   [[nodiscard]] Stamp& stamp(FrameId frame) const {
     return reinterpret_cast<Stamp*>(blocks[frame / kBlockPages])[frame % kBlockPages];
   }
+  /// The stamp as this process found or last set it, even if a bit of it has flipped since.
+  [[nodiscard]] const Stamp& sound_stamp(FrameId frame) const {
+    Stamp& stored = stamp(frame);
+    const auto checksum = [&] { return crc32c(memory_of(stored)); };
+    if (checksum() != stamp_sum(frame)) undo_flipped_bit({memory_of(stored)}, stamp_sum(frame), checksum);
+    return stored;
+  }
+  void set_stamp(FrameId frame, const Stamp& value) const {
+    stamp(frame) = value;
+    stamp_sum(frame) = crc32c(std::as_bytes(std::span(&value, 1)));
+  }
+  [[nodiscard]] uint32_t& stamp_sum(FrameId frame) const {
+    return (*stamp_sums_[frame / kBlockPages])[frame % kBlockPages];
+  }
   [[nodiscard]] Cell& cell(CellPlace place) const {
     return reinterpret_cast<Cell*>(place.frame != kNoFrame ? data(place.frame)
                                                            : &root_[sizeof(Root)])[place.index];
@@ -58,10 +75,27 @@ class MemoryMap {
     }
   }
 
+  /// Its stamps are taken to be sound.
+  void add_block(uint32_t number, std::byte* block) {
+    blocks.resize(std::max<size_t>(blocks.size(), number + 1));
+    stamp_sums_.resize(blocks.size());
+    blocks[number] = block;
+    stamp_sums_[number] = std::make_unique<StampSums>();
+    for (FrameId frame = number * kBlockPages + kStampPages; frame % kBlockPages != 0; ++frame)
+      stamp_sum(frame) = crc32c(memory_of(stamp(frame)));
+  }
+  [[nodiscard]] std::byte* remove_block(uint32_t number) {
+    stamp_sums_[number].reset();
+    return std::exchange(blocks[number], nullptr);
+  }
+
   std::vector<std::byte*> blocks;  ///< By number. Some are null.
 
  private:
+  using StampSums = std::array<uint32_t, kBlockPages>;
+
   MutableBytes root_;
+  std::vector<std::unique_ptr<StampSums>> stamp_sums_;  ///< Beside `blocks`. They are not stored.
 };
 
 }  // namespace pagepool

@@ -28,19 +28,40 @@ uint64_t PageStore::Chunk::slot_of(size_t place) const {
   return word * 64 + std::countr_zero(bits);
 }
 
+PageStore::Chunk& PageStore::sound(Chunk& chunk, uint64_t number) const {
+  size_t count = 0;
+  for (const uint64_t word : chunk.present) count += std::popcount(word);
+  if (count == chunk.entries.size()) return chunk;
+  chunk.present = {};
+  for (const Entry& entry : chunk.entries) {
+    const uint64_t slot = stamp_of(entry).key % kChunkPages;
+    check_entry(number * kChunkPages + slot, entry);
+    chunk.present[slot / 64] |= uint64_t{1} << (slot % 64);
+  }
+  return chunk;
+}
+
+void PageStore::check_entry(PageKey key, const Entry& entry) const {
+  const Stamp* stamp = frames_.map().has(FrameId{entry.frame}) ? &stamp_of(entry) : nullptr;
+  POOL_CHECK(stamp != nullptr && stamp->key == key && stamp->owner == raw(owner_),
+             "the index of page {} is damaged in this machine's memory", key);
+}
+
 template <typename Visit>
 void PageStore::scan(Range range, Visit visit) const {
   for (auto it = chunks_.lower_bound(range.first / kChunkPages); it != chunks_.end(); ++it) {
     const PageKey base = it->first * kChunkPages;
     const Range part = range.clipped_to({base, base + kChunkPages});
     if (part.empty()) return;
-    const Chunk& chunk = *it->second;
+    const Chunk& chunk = sound(*it->second, it->first);
     size_t place = chunk.rank(part.first - base);
     for (PageKey key = part.first; key < part.end && place < chunk.entries.size(); ++key) {
       if (chunk.present[(key - base) / 64] == 0) key |= 63U;
       if (!chunk.has(key - base)) continue;
       constexpr size_t kAhead = 16;
-      if (place + kAhead < chunk.entries.size()) __builtin_prefetch(&stamp_of(chunk.entries[place + kAhead]));
+      if (place + kAhead < chunk.entries.size())
+        __builtin_prefetch(&frames_.map().stamp(chunk.entries[place + kAhead].frame));
+      check_entry(key, chunk.entries[place]);
       if (!visit(key, chunk.entries[place++])) return;
     }
   }
@@ -48,8 +69,10 @@ void PageStore::scan(Range range, Visit visit) const {
 
 PageStore::Entry* PageStore::entry_of(PageKey key) const {
   Chunk* chunk = chunks_.find(key / kChunkPages);
-  if (chunk == nullptr || !chunk->has(key % kChunkPages)) return nullptr;
-  return &chunk->entries[chunk->rank(key % kChunkPages)];
+  if (chunk == nullptr || !sound(*chunk, key / kChunkPages).has(key % kChunkPages)) return nullptr;
+  Entry& entry = chunk->entries[chunk->rank(key % kChunkPages)];
+  check_entry(key, entry);
+  return &entry;
 }
 
 std::optional<StoredPage> PageStore::find(PageKey key) const {
@@ -118,7 +141,7 @@ PageStore::Prefix PageStore::prefix(Range range, uint32_t pages) const {
     const PageKey base = it->first * kChunkPages;
     const Range part = range.clipped_to({base, base + kChunkPages});
     if (part.empty()) break;
-    const Chunk& chunk = *it->second;
+    const Chunk& chunk = sound(*it->second, it->first);
     const size_t before = chunk.rank(part.first - base);
     const size_t within = chunk.rank(part.end - base) - before;
     if (within > left) return {{range.first, base + chunk.slot_of(before + left)}, pages};
@@ -157,7 +180,7 @@ std::vector<PageVersion> PageStore::versions_in(Range range) const {
 
 bool PageStore::put(PageKey key, PageStamp stamp, Bytes data, Rider rider) {
   POOL_CHECK(data.size() == kPageSize, "page {} has {} bytes", key, data.size());
-  Chunk& chunk = chunks_.find_or_add(key / kChunkPages);
+  Chunk& chunk = sound(chunks_.find_or_add(key / kChunkPages), key / kChunkPages);
   const uint64_t slot = key % kChunkPages;
   std::vector<Entry>& entries = chunk.entries;
   const size_t place = chunk.rank(slot);
@@ -172,6 +195,7 @@ bool PageStore::put(PageKey key, PageStamp stamp, Bytes data, Rider rider) {
     chunk.present[slot / 64] |= uint64_t{1} << (slot % 64);
   }
   Entry& entry = entries[place];
+  if (!is_new) check_entry(key, entry);
   rider();
   if (stamp_of(entry).version <= stamp.version) {
     entry.summed = false;
@@ -218,7 +242,7 @@ void PageStore::erase(Range range) {
     const PageKey base = it->first * kChunkPages;
     const Range part = range.clipped_to({base, base + kChunkPages});
     if (part.empty()) return;
-    Chunk& chunk = *it->second;
+    Chunk& chunk = sound(*it->second, it->first);
     const auto first = chunk.entries.begin() + static_cast<ptrdiff_t>(chunk.rank(part.first - base));
     const auto end = chunk.entries.begin() + static_cast<ptrdiff_t>(chunk.rank(part.end - base));
     if (first == chunk.entries.begin() && end == chunk.entries.end()) {

@@ -121,6 +121,8 @@ class PageStore {
   static void recover(FramePool& frames, std::span<PageStore* const> stores);
 
  private:
+  friend class FlippedBits;
+
   static constexpr uint64_t kChunkPages = 512;
 
   using Entry = FramedPage;
@@ -150,6 +152,10 @@ class PageStore {
   void set_stamp(const Entry& entry, PageKey key, PageStamp stamp) const {
     frames_.redo().set_stamp(entry.frame, {key, stamp.version, stamp.checksum, raw(owner_), is_suspect(key)});
   }
+  /// Chunk `number`, with `present` made anew from the stamps if a bit of it has flipped.
+  [[nodiscard]] Chunk& sound(Chunk& chunk, uint64_t number) const;
+  /// Ends the process if `entry` leads to another page than `key`. The next one builds a new index.
+  void check_entry(PageKey key, const Entry& entry) const;
   void prefetch_later(const void* address) const;
   void prefetch_waiting() const;
   [[nodiscard]] Entry* entry_of(PageKey key) const;
@@ -169,7 +175,7 @@ class PageStore {
   mutable absl::btree_set<PageKey> suspects_;
   /// The next is at the back. They may be stale, and are only ever prefetched.
   mutable boost::container::static_vector<const std::byte*, KeyGroup::static_capacity> next_reads_;
-  mutable boost::container::static_vector<const void*, 3 * KeyGroup::static_capacity> waiting_;
+  mutable boost::container::static_vector<const void*, 4 * KeyGroup::static_capacity> waiting_;
   mutable Distance waiting_at_{};
 };
 

@@ -37,7 +37,8 @@ void PageStore::prefetch(Distance distance, Place place) const {
     return prefetch_bytes({page + place.offset / kSector * kSector, kSector});
   }
   prefetch_later(page + place.offset);
-  prefetch_later(&stamp_of(entry));
+  prefetch_later(&frames_.map().stamp(entry.frame));
+  prefetch_later(&frames_.map().stamp_sum(entry.frame));
   if (entry.summed) prefetch_later(&frames_.sector_sums(entry.frame));
   if (place.use == Use::kReadWhole) next_reads_.push_back(page);
 }

@@ -10,11 +10,13 @@ class PageStore::OpenChunk {
  public:
   OpenChunk(PageStore& store, uint64_t number) : store_(store), number_(number) {
     const PageKey base = number * kChunkPages;
-    const Chunk* chunk = store.chunks_.find(number);
+    Chunk* chunk = store.chunks_.find(number);
     if (chunk == nullptr) return;
-    auto entry = chunk->entries.begin();
+    auto entry = store.sound(*chunk, number).entries.begin();
     for (PageKey key = base; key < base + kChunkPages; ++key) {
-      if (chunk->has(key - base)) (*this)[key] = *entry++;
+      if (!chunk->has(key - base)) continue;
+      store.check_entry(key, *entry);
+      (*this)[key] = *entry++;
     }
   }
 
@@ -59,7 +61,7 @@ void PageStore::take_matching(PageStore& old, std::span<const PageVersion> wante
     OpenChunk ours(*this, number);
     OpenChunk theirs(old, number);
     for (const PageVersion& page : in_chunk) {
-      if (theirs[page.key]) __builtin_prefetch(&stamp_of(*theirs[page.key]));
+      if (theirs[page.key]) __builtin_prefetch(&frames_.map().stamp(theirs[page.key]->frame));
     }
     std::vector<Entry> freed;
     for (const auto& [key, version] : in_chunk) {

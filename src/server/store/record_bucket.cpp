@@ -1,5 +1,7 @@
 #include "server/store/record_bucket.h"
 
+#include "server/store/flipped_bit.h"
+
 namespace pagepool {
 namespace {
 
@@ -8,15 +10,33 @@ constexpr size_t kRecordsPerItem = 16;
 
 }  // namespace
 
+uint32_t KeptRecord::checksum() const {
+  // As a byte, since a damaged one may be no bool.
+  const auto is_conflict = static_cast<uint64_t>(std::as_bytes(std::span(&conflict, 1))[0]);
+  std::array<uint64_t, 5> words{key, raw(client), sequence, version, cell | (is_conflict << 32U)};
+  const uint32_t fixed = crc32c(memory_of(words));
+  return findings.empty() ? fixed : crc32c(std::as_bytes(std::span(findings)), fixed);
+}
+
+void KeptRecord::heal() {
+  if (checksum() == sum) return;
+  undo_flipped_bit({memory_of(key), memory_of(client), memory_of(sequence), memory_of(version),
+                    memory_of(cell), memory_of(conflict), std::as_writable_bytes(std::span(findings))},
+                   sum, [this] { return checksum(); });
+}
+
 void RecordBucket::add(const WriteRecord& record, CellId cell) {
   records_.push_back({record, cell});
+  records_.back().sum = records_.back().checksum();
   prefetch_end();  // A store that misses the cache holds up all those after it.
 }
 
-size_t RecordBucket::Index::cover(std::span<const KeptRecord> records, size_t first, size_t end) {
+size_t RecordBucket::Index::cover(std::span<KeptRecord> records, size_t first, size_t end) {
   first = std::max(first, std::exchange(covered, end));
-  for (const WriteRecord& record : records.subspan(first, end - first)) {
-    WriteRecord& known = latest.try_emplace({record.key, record.client}, record).first->second;
+  for (KeptRecord& record : records.subspan(first, end - first)) {
+    record.heal();
+    KeptRecord& known = latest.try_emplace({record.key, record.client}, record).first->second;
+    known.heal();
     if (record.sequence > known.sequence) known = record;
   }
   count_work(end - first);
@@ -29,10 +49,11 @@ std::optional<WriteRecord> RecordBucket::find(PageKey key, ClientId client, uint
   searched += indexes_->kept.cover(records_, 0, kept_);
   searched += indexes_->unswept.cover(records_, unswept_, records_.size());
   std::optional<WriteRecord> latest;
-  for (const Index* index : {&indexes_->kept, &indexes_->unswept}) {
+  for (Index* index : {&indexes_->kept, &indexes_->unswept}) {
     const auto found = index->latest.find({key, client});
-    if (found != index->latest.end() && (!latest || found->second.sequence > latest->sequence))
-      latest = found->second;
+    if (found == index->latest.end()) continue;
+    found->second.heal();
+    if (!latest || found->second.sequence > latest->sequence) latest = found->second;
   }
   return latest;
 }
@@ -40,6 +61,7 @@ std::optional<WriteRecord> RecordBucket::find(PageKey key, ClientId client, uint
 void RecordBucket::append_to(std::vector<WriteRecord>& out, Range range) const {
   count_work(1 + size() / kRecordsPerItem);
   for (const auto part : {std::span(records_).first(kept_), std::span(records_).subspan(unswept_)}) {
+    std::ranges::for_each(part, &KeptRecord::heal);
     std::ranges::copy_if(part, std::back_inserter(out),
                          [&](const WriteRecord& record) { return range.contains(record.key); });
   }
@@ -49,6 +71,7 @@ void RecordBucket::extract(Range range, std::vector<KeptRecord>& out) {
   count_work(1 + size() / kRecordsPerItem);
   const bool had_gap = is_half_swept();
   close_gap();
+  std::ranges::for_each(records_, &KeptRecord::heal);
   const auto is_in_range = [&](const WriteRecord& record) { return range.contains(record.key); };
   std::ranges::copy_if(records_, std::back_inserter(out), is_in_range);
   const size_t erased = std::erase_if(records_, is_in_range);

@@ -17,6 +17,11 @@ namespace pagepool {
 
 struct KeptRecord : WriteRecord {
   CellId cell = kNoCell;  ///< Of its note in the Ledger.
+  uint32_t sum = 0;
+
+  [[nodiscard]] uint32_t checksum() const;
+  /// Flips back a bit that has flipped since `sum` was set.
+  void heal();
 };
 
 /// The write records of some neighbouring pages, in the order of their coming. A hot page may have one from
@@ -40,6 +45,7 @@ class RecordBucket {
   size_t sweep(size_t most, Spent spent) {
     const size_t count = std::min(most, records_.size() - unswept_);
     for (const size_t end = unswept_ + count; unswept_ < end; ++unswept_) {
+      records_[unswept_].heal();
       if (!spent(records_[unswept_])) records_[kept_++] = records_[unswept_];
     }
     after_sweep();
@@ -50,13 +56,15 @@ class RecordBucket {
   [[nodiscard]] size_t size() const { return records_.size() - (unswept_ - kept_); }
 
  private:
+  friend class FlippedBits;
+
   /// Each client's latest record of each page, among those before `covered`.
   struct Index {
-    absl::flat_hash_map<std::pair<PageKey, ClientId>, WriteRecord> latest;
+    absl::flat_hash_map<std::pair<PageKey, ClientId>, KeptRecord> latest;
     size_t covered = 0;
 
     /// Returns how many were new to it.
-    size_t cover(std::span<const KeptRecord> records, size_t first, size_t end);
+    size_t cover(std::span<KeptRecord> records, size_t first, size_t end);
   };
   /// Made by a search. A sweep carries them over if they have been used since the last.
   struct Indexes {
@@ -69,7 +77,7 @@ class RecordBucket {
   void close_gap();
 
   /// Those before `kept_` have outlived the sweep, which has yet to see those from `unswept_` on.
-  std::vector<KeptRecord> records_;
+  mutable std::vector<KeptRecord> records_;
   size_t kept_ = 0;
   size_t unswept_ = 0;
   mutable std::unique_ptr<Indexes> indexes_;

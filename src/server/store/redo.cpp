@@ -26,7 +26,7 @@ void Redo::apply() {
     fence();
   }
   for (size_t index = 0; index < slot_.stamp_count; ++index) {
-    map_.stamp(slot_.frames[index]) = slot_.stamps[index];
+    map_.set_stamp(slot_.frames[index], slot_.stamps[index]);
     fence();
   }
   if (slot_.has_cell != 0) map_.cell(slot_.place) = slot_.cell;

@@ -16,7 +16,7 @@ class Redo {
 
   /// For at most two frames, and once for each.
   [[gnu::always_inline]] void set_stamp(FrameId frame, const Stamp& stamp) {
-    digest_change_ += digest_of(stamp) - digest_of(map_.stamp(frame));
+    digest_change_ += digest_of(stamp) - digest_of(map_.sound_stamp(frame));
     slot_.frames[slot_.stamp_count] = frame;
     copy_words(slot_.stamps[slot_.stamp_count++], stamp);
   }
