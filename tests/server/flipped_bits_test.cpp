@@ -20,6 +20,12 @@ class FlippedBits : public testing::Test {
   static Version version(uint64_t count) { return {Epoch{1}, count}; }
   static KeptRecord& first_of(RecordBucket& bucket) { return bucket.records_.front(); }
   auto& chunk() { return *copies_.pages.chunks_.find(0); }
+  MutableBytes chunks_number() {
+    const auto& number = copies_.pages.chunks_.lower_bound(0)->first;
+    return memory_of(const_cast<std::remove_cvref_t<decltype(number)>&>(number));  // NOLINT(*-const-cast)
+  }
+  MutableBytes highest_of(ClientId client) { return memory_of(copies_.records.highest_[client]); }
+  MutableBytes next_free() { return memory_of(frames_.blocks_.front().free.back()); }
 
   void put(PageKey key, uint64_t count) {
     const std::vector page(kPageSize, static_cast<std::byte>(count));
@@ -74,10 +80,53 @@ TEST_F(FlippedBits, NoneInAChunksBitmapHidesOrInventsAPage) {
   }
 }
 
-TEST_F(FlippedBits, AnEntryThatLeadsToAnotherPageEndsTheProcess) {
-  put(kKey + 1, 9);
-  chunk().entries.front().frame ^= 1U;
-  EXPECT_DEATH(put(kKey, 2), "index of page 70 is damaged");
+TEST_F(FlippedBits, NoneInAChunksNumberHidesItsPages) {
+  put(kKey + PageKey{256} * 512, 2);  // Its chunk takes the same place in the table of recent ones.
+  for (size_t bit = 0; bit < 8 * chunks_number().size(); ++bit) {
+    flip(chunks_number(), bit);
+    ASSERT_TRUE(holds(kKey + PageKey{256} * 512, 2) && holds(kKey, 1)) << bit;
+    flip(chunks_number(), bit);
+  }
+}
+
+TEST_F(FlippedBits, NoneInAnEntryLeadsToAnotherPage) {
+  put(kKey + 1, 99);
+  for (size_t bit = 0; bit < 32; ++bit) {
+    flip(memory_of(chunk().entries.front()), bit);
+    copies_.pages.prefetch({{kKey}});
+    put(kKey, 2 + bit);
+    ASSERT_TRUE(holds(kKey, 2 + bit) && holds(kKey + 1, 99)) << bit;
+  }
+}
+
+TEST_F(FlippedBits, NoneInAnEntryFreesAnotherPage) {
+  put(kKey + 1, 99);
+  for (size_t bit = 0; bit < 32; ++bit) {
+    flip(memory_of(chunk().entries.front()), bit);
+    copies_.pages.erase(only(kKey));
+    copies_.pages.finish_freeing(only(kKey));
+    ASSERT_EQ(frames_.stamp(kFrame), Stamp{}) << bit;
+    ASSERT_TRUE(holds(kKey + 1, 99)) << bit;
+    put(kKey, 1);
+  }
+}
+
+TEST_F(FlippedBits, NoneInTheListOfFreeFramesOverwritesAPage) {
+  for (PageKey key = 1000; key < 1500; ++key) {
+    flip(next_free(), key % 16);
+    put(key, key);
+  }
+  for (PageKey key = 1000; key < 1500; ++key) ASSERT_TRUE(holds(key, key)) << key;
+}
+
+TEST_F(FlippedBits, NoneInAClientsHighestNumberHidesItsRecord) {
+  ASSERT_TRUE(copies_.keep({kKey, ClientId{2}, 3, 4}));
+  const MutableBytes highest = highest_of(ClientId{2});
+  for (size_t bit = 0; bit < 8 * highest.size(); ++bit) {
+    flip(highest, bit);
+    ASSERT_TRUE(copies_.records.find_from(kKey, ClientId{2}, 3)) << bit;
+    flip(highest, bit);
+  }
 }
 
 TEST_F(FlippedBits, TwoInOneStampEndTheProcess) {

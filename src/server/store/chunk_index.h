@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/turn_work.h"
+#include "server/store/flipped_bit.h"
 
 namespace pagepool {
 
@@ -14,7 +15,7 @@ namespace pagepool {
 /// a search of the tree.
 template <typename Chunk>
 class ChunkIndex {
-  using Tree = absl::btree_map<uint64_t, std::unique_ptr<Chunk>>;
+  using Tree = absl::btree_map<Voted, std::unique_ptr<Chunk>>;  // A chunk that is missed reads as zeros.
 
  public:
   using Iterator = typename Tree::const_iterator;
@@ -53,7 +54,7 @@ class ChunkIndex {
 
  private:
   struct Recent {
-    uint64_t number = UINT64_MAX;
+    Voted number = UINT64_MAX;
     Chunk* chunk = nullptr;
   };
 

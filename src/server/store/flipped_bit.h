@@ -18,4 +18,14 @@ template <typename Object>
 [[gnu::cold]] void undo_flipped_bit(std::initializer_list<MutableBytes> parts, uint32_t& kept,
                                     absl::FunctionRef<uint32_t()> checksum);
 
+/// A number that is kept three times, so that each bit outvotes a flip.
+class Voted {
+ public:
+  Voted(uint64_t value = 0) : one_(value), two_(value), three_(value) {}
+  operator uint64_t() const { return (one_ & two_) | (three_ & (one_ | two_)); }
+
+ private:
+  uint64_t one_, two_, three_;
+};
+
 }  // namespace pagepool

@@ -21,10 +21,12 @@ std::optional<FrameId> FramePool::take() {
 }
 
 std::optional<FrameId> FramePool::take_for_notes() {
-  if (open_.empty() && !returned_.empty()) free_last_returned();
+  // Only one, since more could empty a block, which would go back to the system just as it is needed.
+  if (open_.empty() && !returned_.empty()) free_some(returned_.begin(), 1);
   if (open_.empty() && !add_block()) return std::nullopt;
   const uint32_t index = *open_.begin();
   Block& block = blocks_[index];
+  if (!is_free(index, block.free.back())) relist_free(index);
   const uint16_t slot = block.free.back();
   const FrameId frame = index * kBlockPages + slot;
   if (block.bare[slot] && !source_.refill({data(frame), kPageSize})) return std::nullopt;
@@ -37,6 +39,17 @@ std::optional<FrameId> FramePool::take_for_notes() {
   }
   --spare_;
   return frame;
+}
+
+bool FramePool::is_free(uint32_t index, uint16_t slot) const {
+  return slot >= kStampPages && slot < kBlockPages && stamp(index * kBlockPages + slot) == Stamp{};
+}
+
+void FramePool::relist_free(uint32_t index) {
+  blocks_[index].free.clear();
+  for (uint16_t slot = kStampPages; slot < kBlockPages; ++slot) {
+    if (is_free(index, slot)) blocks_[index].free.push_back(slot);
+  }
 }
 
 bool FramePool::add_block() {
@@ -74,11 +87,11 @@ void FramePool::release_block(uint32_t index) {
   vacant_.push_back(index);
 }
 
-void FramePool::give_back(std::vector<FramedPage> pages, ShardId owner, PageKey first) {
+void FramePool::give_back(std::vector<FramedPage> pages, ShardId owner, Range keys) {
   if (pages.empty()) return;
   used_ -= pages.size();
   spare_ += pages.size();
-  returned_.emplace(std::pair(owner, first), std::move(pages));
+  returned_.emplace(std::pair(owner, keys.first), Batch{std::move(pages), keys});
 }
 
 void FramePool::finish_freeing(ShardId owner, Range range) {
@@ -101,18 +114,25 @@ Instant FramePool::tidy(Instant now) {
   return discard_at_;
 }
 
-FramePool::Returned::iterator FramePool::free_some(Returned::iterator pages) {
-  for (const FramedPage& page : pages->second) __builtin_prefetch(&map_.stamp(page.frame));
-  for (const FramedPage& page : pages->second) free_frame(page.frame);
-  return returned_.erase(pages);
-}
-
-// Only one, since more could empty a block, which would go back to the system just as it is needed.
-void FramePool::free_last_returned() {
-  std::vector<FramedPage>& pages = returned_.begin()->second;
-  free_frame(pages.back().frame);
-  pages.pop_back();
-  if (pages.empty()) returned_.erase(returned_.begin());
+FramePool::Returned::iterator FramePool::free_some(Returned::iterator batch, size_t most) {
+  const ShardId owner = batch->first.first;
+  auto& [pages, keys] = batch->second;
+  size_t left = pages.size() - std::min(most, pages.size());
+  const auto going = std::span(pages).subspan(left);
+  for (const FramedPage& page : going) {
+    if (map_.has(FrameId{page.frame})) __builtin_prefetch(&map_.stamp(page.frame));
+  }
+  for (const FramedPage& page : going) {
+    // A damaged entry would free another page.
+    if (owner != kNoShard && !map_.holds(page.frame, owner, keys)) {
+      for (const FrameId frame : map_.frames_that_hold(owner, keys)) free_frame(frame);
+      left = 0;
+      break;
+    }
+    free_frame(page.frame);
+  }
+  pages.resize(left);
+  return left > 0 ? batch : returned_.erase(batch);
 }
 
 void FramePool::free_frame(FrameId frame) {

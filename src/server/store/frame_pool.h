@@ -34,8 +34,8 @@ class FramePool {
   /// Empty only if the system has no memory. The capacity is for callers to respect: see full().
   [[nodiscard]] std::optional<FrameId> take();
   /// Takes constant time. tidy() does the work, so that dropping a large region stalls nobody. Until then a
-  /// new process would find the pages. They are `owner`'s, within kBlockPages keys from `first`.
-  void give_back(std::vector<FramedPage> pages, ShardId owner = kNoShard, PageKey first = 0);
+  /// new process would find the pages. They are `owner`'s, and all that it has of at most kBlockPages `keys`.
+  void give_back(std::vector<FramedPage> pages, ShardId owner = kNoShard, Range keys = {});
   /// Sees to it that no process will find the pages in `range` that `owner` has given back.
   void finish_freeing(ShardId owner, Range range);
   /// These do not count as used.
@@ -79,18 +79,27 @@ class FramePool {
   void wipe();
 
  private:
+  friend class FlippedBits;
+
   struct Block {
     std::vector<uint16_t> free;
     std::bitset<kBlockPages> idle;  ///< Free, but still taking the system's memory.
     std::bitset<kBlockPages> bare;  ///< Free, and perhaps discarded.
   };
   using BlockSums = std::array<SectorSums, kBlockPages>;
-  using Returned = absl::btree_multimap<std::pair<ShardId, PageKey>, std::vector<FramedPage>>;
+  struct Batch {
+    std::vector<FramedPage> pages;
+    Range keys;
+  };
+  using Returned = absl::btree_multimap<std::pair<ShardId, PageKey>, Batch>;
 
+  [[nodiscard]] bool is_free(uint32_t index, uint16_t slot) const;
+  /// For a block in whose list of free frames a bit has flipped.
+  void relist_free(uint32_t index);
   [[nodiscard]] bool add_block();
   void release_block(uint32_t index);
-  Returned::iterator free_some(Returned::iterator pages);
-  void free_last_returned();
+  /// Frees at most the last `most` pages. Returns the batch, or the next if it is gone.
+  Returned::iterator free_some(Returned::iterator batch, size_t most = SIZE_MAX);
   void free_frame(FrameId frame);
   void clear_stamp(FrameId frame);
   void discard_one_stretch();

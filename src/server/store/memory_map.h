@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/range_map.h"
 #include "server/store/flipped_bit.h"
 #include "server/store/memory_format.h"
 
@@ -73,6 +74,20 @@ class MemoryMap {
       for (uint32_t slot = kStampPages; slot < kBlockPages; ++slot)
         visit(number * kBlockPages + slot, stamps[slot]);
     }
+  }
+
+  [[nodiscard]] bool holds(FrameId frame, ShardId owner, Range keys) const {
+    if (!has(frame)) return false;
+    const Stamp& found = sound_stamp(frame);
+    return found.owner == raw(owner) && keys.contains(found.key);
+  }
+  /// It reads every stamp, so it is only for making up for a damaged index.
+  [[nodiscard]] std::vector<FrameId> frames_that_hold(ShardId owner, Range keys) const {
+    std::vector<FrameId> found;
+    for_each_frame([&](FrameId frame, const Stamp& stamp) {
+      if (holds(frame, owner, keys) && stamp != Stamp{}) found.push_back(frame);
+    });
+    return found;
   }
 
   /// Its stamps are taken to be sound.

@@ -33,18 +33,19 @@ PageStore::Chunk& PageStore::sound(Chunk& chunk, uint64_t number) const {
   for (const uint64_t word : chunk.present) count += std::popcount(word);
   if (count == chunk.entries.size()) return chunk;
   chunk.present = {};
-  for (const Entry& entry : chunk.entries) {
+  for (Entry& entry : chunk.entries) {
     const uint64_t slot = stamp_of(entry).key % kChunkPages;
-    check_entry(number * kChunkPages + slot, entry);
+    heal(number * kChunkPages + slot, entry);
     chunk.present[slot / 64] |= uint64_t{1} << (slot % 64);
   }
   return chunk;
 }
 
-void PageStore::check_entry(PageKey key, const Entry& entry) const {
-  const Stamp* stamp = frames_.map().has(FrameId{entry.frame}) ? &stamp_of(entry) : nullptr;
-  POOL_CHECK(stamp != nullptr && stamp->key == key && stamp->owner == raw(owner_),
-             "the index of page {} is damaged in this machine's memory", key);
+void PageStore::heal(PageKey key, Entry& entry) const {
+  if (frames_.map().holds(entry.frame, owner_, only(key))) return;
+  const std::vector<FrameId> found = frames_.map().frames_that_hold(owner_, only(key));
+  POOL_CHECK(found.size() == 1, "several bits have flipped in the index of page {}", key);
+  entry = {.frame = found.front()};
 }
 
 template <typename Visit>
@@ -53,7 +54,7 @@ void PageStore::scan(Range range, Visit visit) const {
     const PageKey base = it->first * kChunkPages;
     const Range part = range.clipped_to({base, base + kChunkPages});
     if (part.empty()) return;
-    const Chunk& chunk = sound(*it->second, it->first);
+    Chunk& chunk = sound(*it->second, it->first);
     size_t place = chunk.rank(part.first - base);
     for (PageKey key = part.first; key < part.end && place < chunk.entries.size(); ++key) {
       if (chunk.present[(key - base) / 64] == 0) key |= 63U;
@@ -61,7 +62,7 @@ void PageStore::scan(Range range, Visit visit) const {
       constexpr size_t kAhead = 16;
       if (place + kAhead < chunk.entries.size())
         __builtin_prefetch(&frames_.map().stamp(chunk.entries[place + kAhead].frame));
-      check_entry(key, chunk.entries[place]);
+      heal(key, chunk.entries[place]);
       if (!visit(key, chunk.entries[place++])) return;
     }
   }
@@ -71,7 +72,7 @@ PageStore::Entry* PageStore::entry_of(PageKey key) const {
   Chunk* chunk = chunks_.find(key / kChunkPages);
   if (chunk == nullptr || !sound(*chunk, key / kChunkPages).has(key % kChunkPages)) return nullptr;
   Entry& entry = chunk->entries[chunk->rank(key % kChunkPages)];
-  check_entry(key, entry);
+  heal(key, entry);
   return &entry;
 }
 
@@ -195,7 +196,7 @@ bool PageStore::put(PageKey key, PageStamp stamp, Bytes data, Rider rider) {
     chunk.present[slot / 64] |= uint64_t{1} << (slot % 64);
   }
   Entry& entry = entries[place];
-  if (!is_new) check_entry(key, entry);
+  if (!is_new) heal(key, entry);
   rider();
   if (stamp_of(entry).version <= stamp.version) {
     entry.summed = false;
@@ -246,12 +247,12 @@ void PageStore::erase(Range range) {
     const auto first = chunk.entries.begin() + static_cast<ptrdiff_t>(chunk.rank(part.first - base));
     const auto end = chunk.entries.begin() + static_cast<ptrdiff_t>(chunk.rank(part.end - base));
     if (first == chunk.entries.begin() && end == chunk.entries.end()) {
-      frames_.give_back(std::move(chunk.entries), owner_, base);
+      frames_.give_back(std::move(chunk.entries), owner_, part);
       chunks_.erase(base / kChunkPages);
       it = chunks_.lower_bound(base / kChunkPages);
       continue;
     }
-    frames_.give_back({first, end}, owner_, base);
+    frames_.give_back({first, end}, owner_, part);
     chunk.entries.erase(first, end);
     for (uint64_t slot = part.first - base; slot < part.end - base; ++slot) {
       chunk.present[slot / 64] &= ~(uint64_t{1} << (slot % 64));

@@ -154,8 +154,8 @@ class PageStore {
   }
   /// Chunk `number`, with `present` made anew from the stamps if a bit of it has flipped.
   [[nodiscard]] Chunk& sound(Chunk& chunk, uint64_t number) const;
-  /// Ends the process if `entry` leads to another page than `key`. The next one builds a new index.
-  void check_entry(PageKey key, const Entry& entry) const;
+  /// Finds the page by its stamp if `entry` no longer leads to it.
+  void heal(PageKey key, Entry& entry) const;
   void prefetch_later(const void* address) const;
   void prefetch_waiting() const;
   [[nodiscard]] Entry* entry_of(PageKey key) const;

@@ -29,8 +29,11 @@ void PageStore::prefetch(Distance distance, Place place) const {
     return;
   }
   if (!chunk->has(slot)) return;
-  const Entry& entry = chunk->entries[chunk->rank(slot)];
+  const size_t rank = chunk->rank(slot);
+  if (rank >= chunk->entries.size()) return;  // The chunk has yet to be checked for flipped bits.
+  const Entry& entry = chunk->entries[rank];
   if (distance == Distance::kMiddle) return prefetch_later(&entry);
+  if (!frames_.map().has(FrameId{entry.frame})) return;
   const std::byte* page = frames_.data(entry.frame);
   if (distance == Distance::kNext) {
     constexpr size_t kSector = SectorSums::kSectorSize;

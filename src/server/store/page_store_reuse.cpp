@@ -15,7 +15,7 @@ class PageStore::OpenChunk {
     auto entry = store.sound(*chunk, number).entries.begin();
     for (PageKey key = base; key < base + kChunkPages; ++key) {
       if (!chunk->has(key - base)) continue;
-      store.check_entry(key, *entry);
+      store.heal(key, *entry);
       (*this)[key] = *entry++;
     }
   }

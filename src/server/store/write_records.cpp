@@ -12,9 +12,9 @@ void WriteRecords::add(const WriteRecord& record, CellId cell, Keeper keeper) {
   if (is_in_pass_) ++added_in_pass_;
   Highest& highest = highest_[record.client];
   if (keeper == Keeper::kBackup) {
-    highest = {highest.given(roles_), std::max(highest.as_backup, record.sequence), roles_};
+    highest = {highest.given(roles_), std::max<uint64_t>(highest.as_backup, record.sequence), roles_};
   } else {
-    highest.sequence = std::max(highest.sequence, record.sequence);
+    highest.sequence = std::max<uint64_t>(highest.sequence, record.sequence);
   }
 }
 

@@ -71,7 +71,7 @@ class WriteRecords {
       if (!bucket.is_half_swept()) it = leave(it);
     }
     is_in_pass_ = it != buckets_.end();
-    swept_to_ = is_in_pass_ ? it->first : 0;
+    swept_to_ = is_in_pass_ ? uint64_t{it->first} : 0;
     return is_in_pass_;
   }
 
@@ -88,13 +88,15 @@ class WriteRecords {
   [[nodiscard]] uint64_t searched() const { return searched_; }
 
  private:
+  friend class FlippedBits;
+
   static constexpr uint64_t kBucketPages = 1024;
   using Buckets = ChunkIndex<RecordBucket>;
   /// No record of the client has a higher number, which spares a new write the search.
   struct Highest {
-    uint64_t sequence = 0;
-    uint64_t as_backup = 0;  ///< It counts once `roles` is no longer the present number.
-    uint64_t roles = 0;
+    Voted sequence;
+    Voted as_backup;  ///< It counts once `roles` is no longer the present number.
+    Voted roles;
 
     [[nodiscard]] uint64_t given(uint64_t present_roles) const {
       return roles == present_roles ? sequence : std::max(sequence, as_backup);
