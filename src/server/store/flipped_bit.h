@@ -21,8 +21,10 @@ template <typename Object>
 /// A number that is kept three times, so that each bit outvotes a flip.
 class Voted {
  public:
+  // NOLINTBEGIN(google-explicit-constructor): it stands in for the number.
   Voted(uint64_t value = 0) : one_(value), two_(value), three_(value) {}
   operator uint64_t() const { return (one_ & two_) | (three_ & (one_ | two_)); }
+  // NOLINTEND(google-explicit-constructor)
 
  private:
   uint64_t one_, two_, three_;
