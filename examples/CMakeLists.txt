@@ -11,4 +11,4 @@ add_executable(assemble assembler/main.cpp)
 target_link_libraries(assemble PRIVATE assembler CLI11::CLI11)
 
 add_executable(count_kmers count_kmers.cpp)
-target_link_libraries(count_kmers PRIVATE pagepool::pagepool)
+target_link_libraries(count_kmers PRIVATE assembler)

@@ -1,26 +1,27 @@
-// count_kmers READS.fq RANK RANKS counts one task's share of the 31-mers. If it dies, run it again.
-#include <fstream>
+// count_kmers READS RANK RANKS counts one task's share of the 31-mers. If it dies, run it again.
+#include <iostream>
 #include <pagepool/hash_table.hpp>
 
-int main(int argc, char** argv) {
-  if (argc != 4) return 2;
+#include "assembler/kmer.h"
+#include "assembler/sequences.h"
+
+namespace assembler = pagepool::assembler;
+
+int main(int argc, char** argv) try {
+  if (argc != 4) throw std::invalid_argument("give READS RANK RANKS");
   const uint32_t rank = std::stoul(argv[2]), ranks = std::stoul(argv[3]);
   auto writer = pagepool::HashTable::create("kmers", {.writers = ranks}).writer(rank);
-  std::ifstream reads(argv[1]);
-  std::string line;
   std::vector<uint64_t> kmers;
-  for (uint64_t number = 1; std::getline(reads, line); ++number, kmers.clear()) {
-    if (number % 4 != 2 || number / 4 % ranks != rank || number <= writer.position()) continue;
-    uint64_t forward = 0, reverse = 0, length = 0;
-    for (const char letter : line) {
-      const uint64_t base = ((letter >> 1) ^ (letter >> 2)) & 3;  // A, C, G and T give 0 to 3.
-      forward = (forward << 2 | base) & (UINT64_MAX >> 2);
-      reverse = reverse >> 2 | (3 - base) << 60;
-      length = (letter & ~0x20) == "ACGT"[base] ? length + 1 : 0;
-      if (length >= 31) kmers.push_back(std::min(forward, reverse));
-    }
-    writer.add(kmers, number);
-  }
+  uint64_t reads = 0;
+  assembler::for_each_sequence(argv[1], [&](std::string_view bases) {
+    const uint64_t position = 4 * reads + 2;  // The read's line in plain FASTQ.
+    if (reads++ % ranks != rank || position <= writer.position()) return;
+    kmers.clear();
+    assembler::for_each_kmer(bases, 31, [&](assembler::Strand kmer) { kmers.push_back(kmer.canonical()); });
+    writer.add(kmers, position);
+  });
   writer.flush();
-  return reads.eof() ? 0 : 1;
+} catch (const std::exception& error) {
+  std::cerr << "count_kmers: " << error.what() << '\n';
+  return 1;
 }

@@ -27,7 +27,9 @@ struct Plugin {
   /// tunnel to that socket would hide a hang-up. Turn it on if there is none:
   /// journal/bugs/nbd-tunnel-hides-a-hang-up.md.
   bool is_direct = false;
-  bool serves_other_machines = false;  ///< NBD has no keys, so whoever reaches the port has the region.
+  // NBD has no keys, so whoever reaches a port has the region.
+  bool serves_other_users = false;
+  bool serves_other_machines = false;
   std::unique_ptr<BlockDevice> device;
 };
 
@@ -50,13 +52,12 @@ Connection::Peer find_peer() {
   return is_direct ? Connection::Peer::local : Connection::Peer::remote;
 }
 
-bool is_on_this_machine(const sockaddr_storage& address) {
+bool is_loopback(const sockaddr_storage& address) {
   if (address.ss_family == AF_INET)
     return ntohl(reinterpret_cast<const sockaddr_in&>(address).sin_addr.s_addr) >> IN_CLASSA_NSHIFT ==
            IN_LOOPBACKNET;
-  if (address.ss_family == AF_INET6)
-    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(address).sin6_addr);
-  return address.ss_family == AF_UNIX;
+  return address.ss_family == AF_INET6 &&
+         IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(address).sin6_addr);
 }
 
 /// nbdkit refuses even an empty sleep once a hang-up has arrived, however many bytes before it are unread.
@@ -98,11 +99,14 @@ int configure(const char* key, const char* value) {
       plugin().options.timeout = std::chrono::seconds(seconds);
     } else if (name == "direct") {
       plugin().is_direct = parse_switch(name, value);
+    } else if (name == "other_users") {
+      plugin().serves_other_users = parse_switch(name, value);
     } else if (name == "other_machines") {
       plugin().serves_other_machines = parse_switch(name, value);
     } else {
       throw Error(Status::invalid, "unknown parameter " + name +
-                                       "; give config=, region=, timeout=, direct= or other_machines=");
+                                       "; give config=, region=, timeout=, direct=, "
+                                       "other_users= or other_machines=");
     }
   });
 }
@@ -138,10 +142,14 @@ int after_fork() {
 
 int admit_peer(int /*read_only*/) {
   return guarded([] {
-    if (plugin().serves_other_machines || is_on_this_machine(peer_address())) return;
-    throw Error(Status::denied,
-                "refused a client that came by neither a Unix socket nor a loopback address. To serve the "
-                "region to anyone who can reach nbdkit, give other_machines=true");
+    const sockaddr_storage peer = peer_address();
+    if (peer.ss_family == AF_UNIX || plugin().serves_other_machines) return;
+    if (is_loopback(peer) && plugin().serves_other_users) return;
+    throw Error(
+        Status::denied,
+        "refused a client that did not come by a Unix socket. To serve the region on loopback to every "
+        "user of this machine, give other_users=true. To serve anyone who can reach nbdkit, give "
+        "other_machines=true");
   });
 }
 
@@ -181,6 +189,7 @@ nbdkit_plugin describe() noexcept {
       "config=FILE          The pool's TOML file (default: $PAGEPOOL_CONFIG).\n"
       "timeout=SECONDS      How long a request may wait before it is an I/O error (default: 60).\n"
       "direct=true          No tunnel leads to the Unix socket, so several connections may write.\n"
+      "other_users=true     Serve every user of this machine on loopback, with no key.\n"
       "other_machines=true  Serve anyone who can reach nbdkit, with no key.";
   callbacks.config = configure;
   callbacks.get_ready = get_ready;

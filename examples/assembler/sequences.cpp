@@ -36,11 +36,13 @@ void append_bases(const LineReader& lines, std::string_view line, std::string& b
   }
 }
 
-void read_fasta(LineReader& lines, std::string& bases) {
+void read_fasta(LineReader& lines, const SequenceVisitor& visit) {
   bool has_bases = false;
+  std::string bases;
   while (const auto line = lines.next()) {
     if (line->starts_with('>')) {
-      bases.push_back(kGap);
+      visit(bases);
+      bases.clear();
     } else if (!line->starts_with(';')) {
       append_bases(lines, *line, bases);
       has_bases = true;
@@ -49,7 +51,7 @@ void read_fasta(LineReader& lines, std::string& bases) {
   // A table saved from a spreadsheet has each sequence on its name's line.
   if (!has_bases)
     lines.fail("the file holds only names; each sequence must begin on the line after its name");
-  bases.push_back(kGap);
+  visit(bases);
 }
 
 std::string_view next_in_record(LineReader& lines) {
@@ -58,38 +60,43 @@ std::string_view next_in_record(LineReader& lines) {
   return *line;
 }
 
-/// Reads what follows a record's name.
-void read_fastq_record(LineReader& lines, std::string& bases) {
-  const size_t start = bases.size();
+/// Reads what follows a record's name into `bases`.
+std::string_view read_fastq_record(LineReader& lines, std::string& bases) {
+  bases.clear();
   for (auto line = next_in_record(lines); !line.starts_with('+'); line = next_in_record(lines)) {
     append_bases(lines, line, bases);
   }
   // A line of qualities may begin with '@', so only their number tells where a wrapped record ends.
-  const size_t length = bases.size() - start;
+  const size_t length = bases.size();
   size_t qualities = 0;
   while (qualities < length) qualities += next_in_record(lines).size();
   if (qualities != length) lines.fail(fmt::format("the qualities do not match the read's {} bases", length));
-  bases.push_back(kGap);
+  return bases;
 }
 
-void read_fastq(LineReader& lines, std::string& bases) {
-  read_fastq_record(lines, bases);
+void read_fastq(LineReader& lines, const SequenceVisitor& visit) {
+  std::string bases;
+  visit(read_fastq_record(lines, bases));
   while (const auto name = lines.next()) {
     if (!name->starts_with('@')) lines.fail("a FASTQ record must begin with '@'");
-    read_fastq_record(lines, bases);
+    visit(read_fastq_record(lines, bases));
   }
 }
 
 }  // namespace
 
-void read_sequences(const std::string& path, std::string& bases) {
+void for_each_sequence(const std::string& path, const SequenceVisitor& visit) {
   LineReader lines(path);
   auto first = lines.next();
   while (first && first->starts_with(';')) first = lines.next();
   if (!first) lines.fail("the file holds no sequences");
-  if (first->starts_with('>')) return read_fasta(lines, bases);
-  if (first->starts_with('@')) return read_fastq(lines, bases);
+  if (first->starts_with('>')) return read_fasta(lines, visit);
+  if (first->starts_with('@')) return read_fastq(lines, visit);
   lines.fail("FASTA must begin with '>' and FASTQ with '@'");
+}
+
+void read_sequences(const std::string& path, std::string& bases) {
+  for_each_sequence(path, [&](std::string_view sequence) { bases.append(sequence).push_back(kGap); });
 }
 
 }  // namespace pagepool::assembler

@@ -128,7 +128,8 @@ class HashTable::Writer {
   class Impl;
 
   Writer(Writer&& other) noexcept;
-  /// Flushes, unless an exception is in flight or a flush has failed. Call flush() to learn of a failure.
+  /// Flushes, unless an exception is in flight or a flush has failed. If it cannot, it prints why, and ends
+  /// the program with status 1 unless a successor has taken over. Call flush() first to handle a failure.
   ~Writer();
 
   /// Where to go on from. At first the table has exactly the input up to here, which is 0 for a new writer.
@@ -143,6 +144,8 @@ class HashTable::Writer {
   void insert(KeyItems keys, Items<const std::byte> values, std::uint64_t position);
   /// Returns once everything up to position() is stored.
   void flush();
+  /// Keeps the destructor from flushing, until more is added.
+  void abandon();
 
  private:
   friend class HashTable;

@@ -153,7 +153,8 @@ def two_tcp_links(workshop, pool, folder, name, size="1MiB"):
         # It does not end while it has a connection, so those are closed first.
         links.enter_context(started(*nbdkit(
             workshop, "-f", "-i", address[0], "-p", address[1], "--threads=1",
-            "-P", folder / "pid", f"config={pool.config}", f"region={name}", "direct=true")))
+            "-P", folder / "pid", f"config={pool.config}", f"region={name}", "direct=true",
+            "other_users=true")))
         wait_until((folder / "pid").exists)
         pair = [Link(address, socket.AF_INET) for _ in range(2)]
         for link in pair:
@@ -222,7 +223,8 @@ def test_only_a_direct_unix_socket_invites_several_connections(
 
 
 @pytest.mark.parametrize("source, options, is_served", [
-    ("127.0.0.1", [], True), ("127.0.0.2", [], True),
+    ("127.0.0.1", [], False), ("127.0.0.1", ["other_users=true"], True),
+    ("127.0.0.2", ["other_users=true"], True), ("192.0.2.1", ["other_users=true"], False),
     ("192.0.2.1", [], False), ("192.0.2.1", ["other_machines=true"], True),
 ])
 def test_another_machine_is_served_only_if_that_is_asked_for(workshop, tmp_path, source, options, is_served):

@@ -198,3 +198,9 @@ def test_whole_records_are_taken_with_their_alignment(region, whole):
     region.write_range(0, 0, bytes(range(1, 65)))
     region.read_range(0, 0, whole)
     assert whole.view(f"V{whole.itemsize}").tobytes() == bytes(range(1, 1 + whole.nbytes))
+
+
+def test_a_view_of_some_fields_over_plain_bytes_is_refused(region):
+    whole = numpy.zeros(16, "u1").view(numpy.dtype("u8,u4,u4", align=True))
+    with pytest.raises(pagepool.Invalid, match="repack_fields"):
+        region.read_range(0, 0, whole[["f0", "f1"]])

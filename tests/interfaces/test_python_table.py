@@ -1,6 +1,7 @@
 """Hash tables on a real pool, from Python and the example."""
 
 import gzip
+import sys
 
 import numpy
 import pytest
@@ -91,10 +92,41 @@ def test_the_example_counts_as_jellyfish_does_however_often_it_runs(workshop, po
     reads, counts = tmp_path / "reads.fq", tmp_path / "our.counts"
     packed = workshop.example("bowtie2-examples", "reads_1.fq.gz")
     reads.write_bytes(gzip.decompress(packed.read_bytes()))
-    for rank in (0, 1, 0):
-        run("env", f"PAGEPOOL_CONFIG={pool.config}", workshop.build / "count_kmers", reads, rank, 2)
+    for rank, file in ((0, reads), (1, packed), (0, packed)):
+        run("env", f"PAGEPOOL_CONFIG={pool.config}", workshop.build / "count_kmers", file, rank, 2)
     keys, values = pagepool.HashTable.open("kmers", config=pool.config).scan()
     letters = numpy.frombuffer(b"ACGT", "u1")[keys.view("i8")[:, None] >> numpy.arange(60, -1, -2) & 3]
     kmers = letters.view("S31")[:, 0]
     counts.write_bytes(b"".join(b"%s %d\n" % entry for entry in zip(kmers.tolist(), values.tolist())))
     compare_with_jellyfish(reads, counts)
+
+
+def test_items_that_would_come_back_as_others_are_refused(create):
+    table = create(counts=False)
+    with pytest.raises(pagepool.Invalid, match="another order"):
+        table.contains(numpy.zeros(1, "u4,u4")[["f1", "f0"]])
+    for dtype in (">f8", ">i8", "<u4,>u4", [("pair", ">u4", (2,))]):
+        with pytest.raises(pagepool.Invalid, match="big-endian"):
+            table.writer(0).insert([1], numpy.ones(1, dtype), position=1)
+
+
+def test_a_freed_writer_flushes_unless_its_block_raised(create):
+    table = create()
+    with pytest.raises(KeyError), table.writer(0) as writer:
+        writer.add([1], position=1)
+        raise KeyError
+    del writer
+    table.writer(1).add([2], position=1)
+    assert table.look_up([1, 2]).tolist() == [0, 1]
+
+
+def test_a_writer_goes_on_after_an_exception_where_a_signal_would_raise_one(create):
+    def interrupt(frame, event, argument):
+        if event == "c_return" and frame.f_globals["__name__"] == "pagepool._table":
+            raise KeyError
+
+    writer = create().writer(0)
+    with pytest.raises(KeyError):
+        sys.setprofile(interrupt)  # Raising removes it.
+        writer.flush()
+    assert writer.position == 0

@@ -82,6 +82,50 @@ TEST_F(TableCalls, ASealedTableRefusesWhatWasNotFlushedAndStillTellsPositions) {
   EXPECT_EQ(create().writer(3).position(), 5);
 }
 
+TEST_F(TableCalls, AWriterThatCannotStoreItsKeysAsItIsFreedEndsTheProgram) {
+  const HashTable table = create();
+  region.room = region.pages.size();
+  EXPECT_EXIT(table.writer(0).add(Numbers(200'000), 1), testing::ExitedWithCode(1), "cannot store: full");
+}
+
+TEST_F(TableCalls, AWriterIsFreedInPeaceOnceItHasFailedOrWasSucceededOrAbandoned) {
+  const HashTable table = create();
+  region.room = region.pages.size();
+  {
+    std::array writers{table.writer(0), table.writer(1), table.writer(2)};
+    writers[0].add(Numbers(200'000), 1);
+    EXPECT_EQ(status_of([&] { writers[0].flush(); }), Status::no_space);
+    writers[1].add(Numbers{1}, 1);
+    table.writer(1).add(Numbers{1}, 2);
+    writers[2].add(Numbers{2}, 1);
+    writers[2].abandon();
+  }
+  EXPECT_EQ(counts_in(table), (Counts{{1, 1}}));
+}
+
+TEST_F(TableCalls, ATableWhoseRegionWasSealedUnderItGivesAllThatWasFlushed) {
+  Numbers keys(100'000);  // So many that buckets must split.
+  std::iota(keys.begin(), keys.end(), 0);
+  create().writer(0).add(keys, keys, 1);
+  Numbers counts(keys.size());
+  create().look_up(Numbers{7}, std::span(counts).first(1));
+  region.is_sealed = true;
+
+  const HashTable table = create();
+  table.look_up(keys, counts);
+  EXPECT_TRUE(counts == keys);
+  table.seal();
+  EXPECT_EQ(counts_in(table).size(), keys.size());
+  EXPECT_EQ(counts_in(create(), 7).size(), keys.size());
+}
+
+TEST_F(TableCalls, AVisitorsErrorSealsNothing) {
+  create().writer(0).add(Numbers{1}, 1);
+  const auto visit = [](const HashTable::Entries& /*entries*/) { throw Error(Status::sealed, "another"); };
+  EXPECT_EQ(status_of([&] { create().scan(visit); }), Status::sealed);
+  EXPECT_FALSE(region.is_sealed);
+}
+
 TEST_F(TableCalls, AHintThatDoesNotFitCanBeLowered) {
   EXPECT_EQ(status_of([&] { create({.expected_keys = 1'000'000'000}); }), Status::no_space);
   EXPECT_EQ(status_of([&] { create().seal(); }), Status::ok);

@@ -30,14 +30,11 @@ std::vector<RecordField> fields_of(py::handle type) {
   return fields;
 }
 
-/// Whether `whole`, or a record within it, is as large as `record` and has more fields.
-bool has_fuller_record(py::handle whole,
-                       py::handle record) {  // NOLINT(misc-no-recursion): as deep as the dtype
-  const std::vector<RecordField> fields = fields_of(whole);
-  bool has_one =
-      item_size(whole.attr("base")) == item_size(record) && fields.size() > fields_of(record).size();
-  for (const RecordField& field : fields) has_one = has_one || has_fuller_record(field.type, record);
-  return has_one;
+/// Whether `record` is `whole`, or a record within it.
+bool has_record(py::handle whole, py::handle record) {  // NOLINT(misc-no-recursion): as deep as the dtype
+  bool has_it = record.equal(py::object(whole.attr("base")));
+  for (const RecordField& field : fields_of(whole)) has_it = has_it || has_record(field.type, record);
+  return has_it;
 }
 
 /// `whole` is the dtype of the array that owns the memory.
@@ -47,8 +44,7 @@ bool hides_fields(py::handle type, py::handle whole) {  // NOLINT(misc-no-recurs
   const auto is_hiding = [&](size_t from, size_t to, size_t alignment) {
     if (to <= from) return false;
     // A small field that was left out of an aligned record leaves just such a gap as alignment does.
-    return !py::bool_(record.attr("isalignedstruct")) || to - from >= alignment ||
-           has_fuller_record(whole, record);
+    return !py::bool_(record.attr("isalignedstruct")) || to - from >= alignment || !has_record(whole, record);
   };
   size_t end = 0;
   size_t strictest = 1;
@@ -76,7 +72,8 @@ void refuse_hidden_fields(py::handle object) {
   throw Error(
       Status::invalid,
       "the array's records have gaps that may be other fields, which would be sent or overwritten too: "
-      "pass whole records, or a copy from numpy.lib.recfunctions.repack_fields");
+      "pass whole records that were made with their own dtype, or a copy from "
+      "numpy.lib.recfunctions.repack_fields");
 }
 
 }  // namespace pagepool::python

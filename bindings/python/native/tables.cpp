@@ -62,18 +62,65 @@ std::pair<Column, Column> scan(const HashTable& table, uint32_t part, uint32_t p
   return all;
 }
 
-void add_ones(Writer& writer, py::handle keys, uint64_t position) {
-  const Buffer from(keys, Use::kSource);
-  const Waiting waiting;
-  writer.add(from.bytes(), position);
-}
+/// A writer that refuses a second call during the first, whether of another thread or of a signal's handler.
+class GuardedWriter {
+ public:
+  explicit GuardedWriter(Writer writer) : writer_(std::make_unique<Writer>(std::move(writer))) {}
+  ~GuardedWriter() {
+    try {
+      const Waiting waiting;
+      writer_.reset();
+    } catch (py::error_already_set& raised) {
+      raised.discard_as_unraisable("freeing a table's writer");
+    }
+  }
+  GuardedWriter(const GuardedWriter&) = delete;
+  GuardedWriter& operator=(const GuardedWriter&) = delete;
 
-template <void (Writer::*kCall)(KeyItems, Items<const std::byte>, uint64_t)>
-void give_pairs(Writer& writer, py::handle keys, py::handle values, uint64_t position) {
-  const Buffer first(keys, Use::kSource);
-  const Buffer second(values, Use::kSource);
-  const Waiting waiting;
-  (writer.*kCall)(first.bytes(), second.bytes(), position);
+  uint64_t position() { return idle().position(); }
+  void abandon() {
+    if (!is_busy_) writer_->abandon();
+  }
+  void flush() {
+    wait_for([](Writer& writer) { writer.flush(); });
+  }
+  void add_ones(py::handle keys, uint64_t position) {
+    const Buffer from(keys, Use::kSource);
+    wait_for([&](Writer& writer) { writer.add(from.bytes(), position); });
+  }
+  template <void (Writer::*kCall)(KeyItems, Items<const std::byte>, uint64_t)>
+  void give_pairs(py::handle keys, py::handle values, uint64_t position) {
+    const Buffer first(keys, Use::kSource);
+    const Buffer second(values, Use::kSource);
+    wait_for([&](Writer& writer) { (writer.*kCall)(first.bytes(), second.bytes(), position); });
+  }
+
+ private:
+  Writer& idle() {
+    if (is_busy_)
+      throw Error(Status::invalid, "the writer is in another call: give each thread a writer of its own");
+    return *writer_;
+  }
+  template <typename Call>
+  void wait_for(const Call& call) {
+    Writer& writer = idle();
+    is_busy_ = true;
+    const std::unique_ptr<bool, void (*)(bool*)> turn(&is_busy_, [](bool* is_busy) { *is_busy = false; });
+    const Waiting waiting;
+    call(writer);
+  }
+
+  std::unique_ptr<Writer> writer_;
+  bool is_busy_ = false;  ///< The GIL guards it.
+};
+
+std::unique_ptr<GuardedWriter> take_writer(const HashTable& table, uint32_t number) {
+  std::optional<Writer> writer;
+  {
+    const Waiting waiting;
+    writer.emplace(table.writer(number));
+  }
+  return std::make_unique<GuardedWriter>(std::move(*writer));
 }
 
 }  // namespace
@@ -87,23 +134,19 @@ void declare_tables(py::module_& module) {
 
   py::class_<Column>(module, "Column", py::buffer_protocol()).def_buffer(&Column::lend);
 
-  py::class_<Writer, Holder<Writer>>(module, "Writer")
-      .def("position", &Writer::position)
-      .def("add_ones", &add_ones)
-      .def("add", &give_pairs<&Writer::add>)
-      .def("insert", &give_pairs<&Writer::insert>)
-      .def("flush", &Writer::flush, waits);
+  py::class_<GuardedWriter>(module, "Writer")
+      .def("position", &GuardedWriter::position)
+      .def("add_ones", &GuardedWriter::add_ones)
+      .def("add", &GuardedWriter::give_pairs<&Writer::add>)
+      .def("insert", &GuardedWriter::give_pairs<&Writer::insert>)
+      .def("flush", &GuardedWriter::flush)
+      .def("abandon", &GuardedWriter::abandon);
 
   py::class_<HashTable, Holder<HashTable>>(module, "HashTable")
       .def_static("create", &create_table, waits)
       .def_static("open", &open_table, waits)
       .def("shape", &HashTable::shape)
-      .def(
-          "writer",
-          [](const HashTable& table, uint32_t number) {
-            return Holder<Writer>(new Writer(table.writer(number)));
-          },
-          waits)
+      .def("writer", &take_writer)
       .def("look_up", &look_up)
       .def("scan", &scan, waits)
       .def("seal", &HashTable::seal, waits)

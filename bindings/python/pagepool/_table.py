@@ -3,15 +3,13 @@
 from __future__ import annotations
 
 import os
-import threading
-from collections.abc import Callable
 from functools import cache
 from importlib import import_module
 from mmap import mmap
 from typing import Any
 
 from . import _native
-from ._client import Result, _encoded, _microseconds
+from ._client import _encoded, _microseconds
 from ._errors import Invalid
 
 _INTEGER_SIZES = (1, 2, 4, 8)
@@ -40,6 +38,20 @@ def _has_padding(dtype: Any) -> bool:
             or any(map(_has_padding, fields)))
 
 
+def _is_reordered(dtype: Any) -> bool:
+    fields = [dtype.base.fields[name] for name in dtype.base.names or ()]
+    offsets = [field[1] for field in fields]
+    return (offsets != sorted(offsets)
+            or any(_is_reordered(field[0]) for field in fields))
+
+
+def _is_big_endian(dtype: Any) -> bool:
+    """NumPy's `isnative` overlooks a field that is an array."""
+    item = dtype.base
+    return (item.byteorder == ">"
+            or any(_is_big_endian(item[name]) for name in item.names or ()))
+
+
 def _items(given: Any, size: int, what: str) -> Any:
     """An array with `size` bytes for each item or row of `given`."""
     numpy = _numpy()
@@ -60,6 +72,10 @@ def _items(given: Any, size: int, what: str) -> Any:
     if what == "a key" and _has_padding(array.dtype):
         raise Invalid("a key cannot have padding, whose stray bytes would "
                       "make it many keys: fill the gaps with fields of zeros")
+    if _is_reordered(array.dtype):
+        raise Invalid(f"the fields of {what} lie in another order than they "
+                      "are named in: convert it with astype() to a dtype "
+                      "made from a list of fields")
     if what == "an amount" and array.ndim != 1:
         raise Invalid("an array of amounts must have 1 dimension")
     if array.ndim == 1 and kind in "iu" and size in _INTEGER_SIZES:
@@ -68,11 +84,15 @@ def _items(given: Any, size: int, what: str) -> Any:
                 _number(extreme, 8 * size, what)
         if array.itemsize != size:
             return array.astype(_dtype(size))
+        if _is_big_endian(array.dtype) and (kind == "u" or what != "a value"):
+            return array.astype(_dtype(size))
     if array.ndim == 0 or array.nbytes != len(array) * size:
         raise Invalid(f"{what} has {size} bytes, unlike the rows of an array "
                       f"of {array.dtype} with the shape {array.shape}")
-    if not array.dtype.isnative:
-        return array.astype(array.dtype.newbyteorder("<"))
+    # Its reader needs view(), and no order would suit every dtype given there.
+    if _is_big_endian(array.dtype):
+        raise Invalid(f"{what} cannot be big-endian, as {array.dtype} is: "
+                      "convert it with astype(dtype.newbyteorder('<'))")
     return array
 
 
@@ -175,7 +195,6 @@ class Writer:
     def __init__(self, table: HashTable, writer: _native.Writer) -> None:
         self._table = table
         self._writer = writer
-        self._lock = threading.Lock()
 
     def __enter__(self) -> Writer:
         return self
@@ -183,37 +202,29 @@ class Writer:
     def __exit__(self, kind: object, *exception: object) -> None:
         if kind is None:
             self.flush()
+        else:
+            self._writer.abandon()
 
     @property
     def position(self) -> int:
         """Where to go on from: at first, and after any exception."""
-        return self._call(self._writer.position)
+        return self._writer.position()
 
     def add(self, keys: Any, amounts: Any = None, *, position: int) -> None:
         """Adds its amount, or else 1, to the count of each key."""
         keys = _items(keys, self._table.key_size, "a key")
         position = _number(position, 64, "a position")
         if amounts is None:
-            return self._call(self._writer.add_ones, keys, position)
+            return self._writer.add_ones(keys, position)
         amounts = _items(amounts, self._table.value_size, "an amount")
-        self._call(self._writer.add, keys, amounts, position)
+        self._writer.add(keys, amounts, position)
 
     def insert(self, keys: Any, values: Any = (), *, position: int) -> None:
         """Gives each key its value. Of two, the one stored later stays."""
-        self._call(self._writer.insert,
-                   _items(keys, self._table.key_size, "a key"),
-                   _items(values, self._table.value_size, "a value"),
-                   _number(position, 64, "a position"))
+        self._writer.insert(_items(keys, self._table.key_size, "a key"),
+                            _items(values, self._table.value_size, "a value"),
+                            _number(position, 64, "a position"))
 
     def flush(self) -> None:
         """Returns once everything up to `position` is stored."""
-        self._call(self._writer.flush)
-
-    def _call(self, call: Callable[..., Result], *arguments: object) -> Result:
-        if not self._lock.acquire(blocking=False):
-            raise Invalid("the writer is in another call: give each thread "
-                          "a writer of its own")
-        try:
-            return call(*arguments)
-        finally:
-            self._lock.release()
+        self._writer.flush()

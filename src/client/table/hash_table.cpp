@@ -3,6 +3,7 @@
 
 #include "client/table/items.h"
 #include "client/table/merging.h"
+#include "client/table/private_pages.h"
 #include "client/table/reading.h"
 #include "client/table/region_pages.h"
 #include "client/table/writer.h"
@@ -26,6 +27,27 @@ class HashTable::Impl {
     return seen;
   }
 
+  /// Calls `reader` with a storage and its header. If the region proves to have been sealed before the table,
+  /// it does so again with one that merges in this process. Once `has_begun`, an error may not be the
+  /// table's.
+  template <typename Reader>
+  void read(const Reader& reader, const bool& has_begun = false) {
+    if (!merges_privately_) {
+      try {
+        return reader(storage, header());
+      } catch (const Error& error) {
+        if (error.status() != Status::sealed || has_begun) throw;
+      }
+      storage.pages().seal();  // Other servers may still be taking writes.
+      const auto pages = std::make_shared<hashing::PrivatePages>(storage, storage.header().end);
+      const std::lock_guard held(mutex_);
+      if (!merges_privately_) private_pages_ = pages;
+      merges_privately_ = true;
+    }
+    const hashing::Storage own(private_pages_);
+    reader(own, own.header());
+  }
+
   [[nodiscard]] hashing::RegionPages& own_region() const {
     auto* region = dynamic_cast<hashing::RegionPages*>(&storage.pages());
     require(region != nullptr, "the table has no region of its own");
@@ -39,6 +61,8 @@ class HashTable::Impl {
   std::mutex mutex_;
   std::atomic<bool> is_sealed_ = false;
   hashing::SeenHeader sealed_;
+  std::atomic<bool> merges_privately_ = false;
+  std::shared_ptr<PageArray> private_pages_;
 };
 
 HashTable HashTable::create(std::string_view name, const TableShape& shape, const Options& options) {
@@ -106,12 +130,21 @@ void HashTable::look_up(KeyItems keys, Items<std::byte> values, std::span<bool> 
   if (is_before(keys.bytes.data(), std::to_address(values.bytes.end())) &&
       is_before(values.bytes.data(), std::to_address(keys.bytes.end())))
     throw Error(Status::invalid, "the values cannot take the place of the keys");
-  hashing::look_up(impl_->storage, impl_->header(), keys.bytes, values.bytes, found);
+  impl_->read([&](const hashing::Storage& storage, const hashing::SeenHeader& header) {
+    hashing::look_up(storage, header, keys.bytes, values.bytes, found);
+  });
 }
 
 void HashTable::scan(const std::function<void(const Entries&)>& visit, uint32_t part, uint32_t parts) const {
   require(part >= 1 && part <= parts, "a part is numbered from 1 to the number of parts");
-  hashing::scan(impl_->storage, impl_->header(), part - 1, parts, visit);
+  bool has_visited = false;
+  const auto scan_part = [&](const hashing::Storage& storage, const hashing::SeenHeader& header) {
+    hashing::scan(storage, header, part - 1, parts, [&](const Entries& entries) {
+      has_visited = true;
+      visit(entries);
+    });
+  };
+  impl_->read(scan_part, has_visited);
 }
 
 void HashTable::seal() const {
@@ -125,7 +158,8 @@ void HashTable::seal() const {
         impl_->storage.replace(header);
       }
     } catch (const Error& error) {
-      if (!impl_->storage.is_overtaken(error)) throw;
+      if (error.status() != Status::sealed) throw;
+      break;
     }
   }
   impl_->storage.pages().seal();

@@ -1,5 +1,8 @@
 #include "client/table/writer.h"
 
+#include <cstdio>
+#include <cstdlib>
+
 #include "client/driver.h"
 #include "client/table/bucket.h"
 #include "client/table/items.h"
@@ -7,11 +10,19 @@
 namespace pagepool {
 
 HashTable::Writer::Impl::~Impl() {
-  if (is_storing_ || std::uncaught_exceptions() > exceptions_) return;
+  if (!owes_flush_ || std::uncaught_exceptions() > exceptions_ || getpid() != process_) return;
   const Uncancelled whole;
   try {
     flush();
-  } catch (const std::exception&) {  // As if the task had died: a successor goes on from what is stored.
+  } catch (const std::exception& failure) {
+    std::ignore = std::fprintf(
+        stderr, "pagepool: a table's writer was freed with keys that it cannot store: %s\n", failure.what());
+    const auto* error = dynamic_cast<const Error*>(&failure);
+    if (error != nullptr && error->status() == Status::conflict)
+      return;  // They are its successor's to store.
+    // Nobody is left to tell, and a task that went on would pass for one that has stored its input.
+    std::ignore = std::fflush(stdout);
+    std::_Exit(EXIT_FAILURE);
   }
 }
 
@@ -35,6 +46,7 @@ void HashTable::Writer::Impl::take(Items<const std::byte> keys,
   }
   keys_.insert(keys_.end(), keys.bytes.begin(), keys.bytes.end());
   position_ = position;
+  owes_flush_ = true;
 }
 
 void HashTable::Writer::Impl::sort_by_partition() {
@@ -69,6 +81,7 @@ void HashTable::Writer::Impl::sort_by_partition() {
 }
 
 void HashTable::Writer::Impl::flush() {
+  owes_flush_ = false;
   if (position_ == stream_.position()) return;
   if (!is_storing_) sort_by_partition();
   is_storing_ = true;
@@ -100,5 +113,7 @@ void HashTable::Writer::insert(KeyItems keys, Items<const std::byte> values, uin
 }
 
 void HashTable::Writer::flush() { impl_->flush(); }
+
+void HashTable::Writer::abandon() { impl_->abandon(); }
 
 }  // namespace pagepool

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <optional>
 
 #include "client/table/stream.h"
@@ -19,6 +21,7 @@ class HashTable::Writer::Impl {
   void take(Items<const std::byte> keys, const std::optional<Items<const std::byte>>& values,
             uint64_t position);
   void flush();
+  void abandon() { owes_flush_ = false; }
 
  private:
   void sort_by_partition();
@@ -30,7 +33,9 @@ class HashTable::Writer::Impl {
   std::vector<std::byte> values_;  ///< Of the first keys. Those of the rest are 1.
   std::vector<std::byte> batch_;
   bool is_storing_ = false;  ///< `batch_` may be stored already, so nothing can join it.
+  bool owes_flush_ = false;  ///< It has keys, and its caller has no reason to think that they are lost.
   int exceptions_ = std::uncaught_exceptions();
+  pid_t process_ = getpid();  ///< A child's copy owes nothing.
 };
 
 }  // namespace pagepool

@@ -1,0 +1,11 @@
+# A freed Python writer ignored Ctrl-C
+
+**Found by** an independent test of hash tables. With the servers away, ten presses did nothing.
+
+**Cause.** The destructor saw no Python exception, and checked no signals.
+
+**Fix.** A block that raises calls `abandon()`, and the destructor checks signals.
+
+**Cost and limits.** Ctrl-C during a freed writer's flush ends the program.
+
+**Test.** `test_a_freed_writer_flushes_unless_its_block_raised`.

@@ -1,0 +1,11 @@
+# A freed writer lost its keys in silence
+
+**Found by** an independent test of hash tables. In a full pool a task exited with 0 and stored nothing.
+
+**Cause.** The destructor swallowed its flush's error.
+
+**Fix.** It prints the error and exits with 1. After `conflict` it only prints, since the successor stores those keys. A destructor that never stores was rejected: it would break every program that relies on the documented flush.
+
+**Cost and limits.** Other destructors do not run then. A writer that is never freed still stores nothing.
+
+**Test.** `TableCalls.AWriterThatCannotStoreItsKeysAsItIsFreedEndsTheProgram`.
