@@ -204,3 +204,12 @@ def test_a_view_of_some_fields_over_plain_bytes_is_refused(region):
     whole = numpy.zeros(16, "u1").view(numpy.dtype("u8,u4,u4", align=True))
     with pytest.raises(pagepool.Invalid, match="repack_fields"):
         region.read_range(0, 0, whole[["f0", "f1"]])
+
+
+def test_a_read_into_a_temporary_copy_is_refused(region):
+    out = numpy.zeros((3, 4096), "u1")
+    for rows in ([0, 2], numpy.arange(3) < 2):
+        with pytest.raises(pagepool.Invalid, match="temporary"):
+            region.read_many([0, 1], out[rows])
+    region.read_many([0, 1], out[:2])
+    region.read_many([0, 1, 2], out)

@@ -48,6 +48,23 @@ void refuse_masked(py::handle object) {
               "filled(), or pass its data");
 }
 
+void refuse_temporary(py::handle target) {
+  // The caller's parameter, its stack and the tuple of arguments. From 3.14 on, a name need not count.
+  constexpr Py_ssize_t kOurs = PY_VERSION_HEX < 0x030e0000 ? 3 : 0;
+  if (Py_REFCNT(target.ptr()) > kOurs) return;
+  const py::handle given = target;
+  while (py::hasattr(target, "__array_interface__") && py::hasattr(target, "flags")) {
+    if (py::bool_(target.attr("flags").attr("owndata"))) {
+      if (Buffer(given, Use::kTarget).bytes().empty()) return;  // It first refuses any graver mistake.
+      throw Error(Status::invalid,
+                  "the array to fill is a temporary one, so nobody would see the result. NumPy makes a copy "
+                  "for out[mask] and out[[0, 2]]: fill a slice, or an array that has a name");
+    }
+    target = py::getattr(target, "base", py::none()).ptr();  // The view keeps it.
+    if (Py_REFCNT(target.ptr()) > 1) return;
+  }
+}
+
 Buffer::Buffer(py::handle object, Use use) : use_(use) {
   const int flags = use == Use::kTarget ? PyBUF_RECORDS : PyBUF_RECORDS_RO;
   if (PyObject_GetBuffer(object.ptr(), view_.get(), flags) != 0) {

@@ -18,6 +18,10 @@ enum class Use : uint8_t { kSource, kTarget };
 /// Throws `invalid` for a masked array that hides any element, because its buffer shows them all.
 void refuse_masked(pybind11::handle object);
 
+/// Throws `invalid` for a NumPy array whose memory nothing else refers to. It counts references, so the
+/// method that the program called must call it directly.
+void refuse_temporary(pybind11::handle target);
+
 /// Holds an object's bytes in C order, as NumPy's tobytes() gives them. They are used in place if they lie in
 /// that order, and are copied otherwise. It needs the GIL, but its bytes() do not.
 class Buffer {

@@ -3,6 +3,7 @@
 #include <pybind11/stl.h>
 
 #include "batch.h"
+#include "buffer.h"
 #include "numbers.h"
 #include "tables.h"
 #include "without_gil.h"
@@ -180,5 +181,6 @@ PYBIND11_MODULE(_native, module) {
   pagepool::python::declare_checkpoints(module);
   pagepool::python::declare_client(module);
   pagepool::python::declare_batch(module);
+  module.def("refuse_temporary", &pagepool::python::refuse_temporary);
   pagepool::python::declare_tables(module);
 }

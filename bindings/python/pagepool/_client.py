@@ -316,6 +316,7 @@ class Region:
         self, page: int, into: Target, *, timeout: float | None = None,
     ) -> int:
         """Fills `into` with the page and returns its version."""
+        _native.refuse_temporary(into)
         batch = self._batch(Operation.read, (page,), into, timeout)
         return self._client._run(batch, _only_version)
 
@@ -340,6 +341,7 @@ class Region:
         timeout: float | None = None,
     ) -> int:
         """Fills `into` from byte `offset` and returns the page's version."""
+        _native.refuse_temporary(into)
         batch = self._batch(
             Operation.read_range, (page,), into, timeout, (), (offset,))
         return self._client._run(batch, _only_version)
@@ -360,6 +362,7 @@ class Region:
 
         It is a batch, so each page is read at a moment of its own.
         """
+        _native.refuse_temporary(into)
         self._run_on_bytes(Operation.read, offset, into, timeout)
 
     def write_bytes(
@@ -377,6 +380,7 @@ class Region:
         Both have 8 or 16 bytes, and `offset` is a multiple of 8. `found` is
         filled with what was there.
         """
+        _native.refuse_temporary(found)
         batch = self._batch(
             Operation.compare_swap, (page,), (expected, desired, found),
             timeout, (), (offset,))
@@ -434,6 +438,7 @@ class Region:
         self, pages: Numbers, into: Target, *, timeout: float | None = None,
     ) -> list[int]:
         """Fills `into` with the pages, in order, and returns the versions."""
+        _native.refuse_temporary(into)
         batch = self._batch(Operation.read, pages, into, timeout)
         return self._client._run(batch, Batch.versions)
 
@@ -457,6 +462,7 @@ class Region:
         timeout: float | None = None,
     ) -> list[int]:
         """As read_range() for each page and offset."""
+        _native.refuse_temporary(into)
         batch = self._batch(
             Operation.read_range, pages, into, timeout, (), offsets)
         return self._client._run(batch, Batch.versions)
@@ -476,6 +482,7 @@ class Region:
         timeout: float | None = None,
     ) -> list[bool]:
         """As compare_swap() for each page and offset."""
+        _native.refuse_temporary(found)
         batch = self._batch(
             Operation.compare_swap, pages, (expected, desired, found), timeout,
             (), offsets)

@@ -93,6 +93,9 @@ class Batch:
     def statuses(self) -> list[str]: ...
 
 
+def refuse_temporary(target: object) -> None: ...
+
+
 class TableShape:
     key_size: int
     value_size: int
