@@ -13,6 +13,11 @@ namespace pagepool {
 // A question that goes to a file would wait for an answer from someone who cannot see it.
 bool Consent::must_ask() const { return !given && isatty(STDIN_FILENO) == 1 && isatty(STDERR_FILENO) == 1; }
 
+void Consent::require(std::string_view loss, std::string_view question) const {
+  if (must_ask()) return ask(loss, question);
+  if (!given) throw std::runtime_error(fmt::format("{} Give --yes to go ahead", loss));
+}
+
 void Consent::ask(std::string_view loss, std::string_view question) {
   print_error(fmt::format("{}\n{} [y/N] ", loss, question));
   std::string answer;

@@ -4,15 +4,17 @@
 
 namespace pagepool {
 
-/// Lets a person stop a command that cannot be undone. A script has nobody to ask, and goes ahead.
+/// Lets a person stop a command that cannot be undone. A script has nobody to ask.
 struct Consent {
-  static constexpr const char* kHelp = "On a terminal, go ahead without asking";
+  static constexpr const char* kHelp = "Go ahead without asking";
 
   bool given = false;  ///< By --yes.
 
   [[nodiscard]] bool must_ask() const;
   /// Says what would be lost. Throws unless the answer to `question` is yes.
   static void ask(std::string_view loss, std::string_view question);
+  /// For what could cost pages that the command does not name. Without --yes it asks, and a script is refused.
+  void require(std::string_view loss, std::string_view question) const;
 };
 
 }  // namespace pagepool

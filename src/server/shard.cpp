@@ -33,7 +33,7 @@ void Shard::start(Instant now) {
   const uint32_t index = config_.profile.shard_index;
   if (!recovered_.loss.empty())
     network_.log(
-        fmt::format("{} {}, so shard {} starts with no pages", blocks_.name, recovered_.loss, index));
+        fmt::format("{} {}, so shard {} starts with no pages. It keeps the file until the pool admits it", blocks_.name, recovered_.loss, index));
   if (retained_copies_.size() == 0) return;
   network_.note("memory_inherited");
   network_.log(fmt::format("shard {} found {} pages in {}", index, frames_.used(), blocks_.name));
@@ -154,6 +154,7 @@ void Shard::on_view(const View& view, Instant now) {
   const bool offers_memory = !has_been_member() && frames_.used() > 0;
   if (!membership_) {
     config_.on_admission();
+    if (keeps_distrusted_memory()) start_empty(frames_, config_.profile);
     network_.log(fmt::format("shard {} has the id {}", config_.profile.shard_index, raw(view.self)));
     const ShardResources resources{network_,         settings_, frames_,
                                    retained_copies_, counters_, *config_.budget};
@@ -214,6 +215,7 @@ ShardStats Shard::stats() const {
                    .disowned = disowned_,
                    .seen = {life_, position_}};
   stats.has_been_member = has_been_member();
+  stats.keeps_distrusted_memory = keeps_distrusted_memory();
   if (!membership_) return stats;
   stats.shard = membership_->context().self;
   stats.runs = membership_->context().table.runs.size();

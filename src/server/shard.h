@@ -57,6 +57,7 @@ struct ShardStats {
   bool disowned = false;  ///< The last directory to answer belongs to another life of the pool.
   Bookmark seen;
   bool has_been_member = false;
+  bool keeps_distrusted_memory = false;
 };
 
 /// One thread's share of a memory server. It joins the pool as a shard, and as a new one after each eviction.
@@ -82,7 +83,7 @@ class Shard final : public Machine {
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
   /// Whether that is for its key, pool id or protocol version.
   [[nodiscard]] bool is_denied() const { return denied_; }
-  /// If not empty, why it has emptied the memory that it found.
+  /// If not empty, why it distrusts the memory that it found.
   [[nodiscard]] const std::string& memory_loss() const { return recovered_.loss; }
   [[nodiscard]] ShardStats stats() const;
   /// The present member's id, table and copies, or null between memberships.
@@ -95,6 +96,7 @@ class Shard final : public Machine {
   void start(Instant now);
   void refuse_memory(std::string_view fault);
   [[nodiscard]] bool has_been_member() const { return membership_ || predecessor_ != kNoShard; }
+  [[nodiscard]] bool keeps_distrusted_memory() const { return !recovered_.loss.empty() && !has_been_member(); }
   void join();
   [[nodiscard]] const LocalRuns& known_runs() const;
   void on_view(const View& view, Instant now);

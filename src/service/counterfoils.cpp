@@ -1,6 +1,7 @@
 #include "service/counterfoils.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -51,17 +52,34 @@ Counterfoils::Counterfoils(Descriptor file) : file_(std::move(file)) {
   if (mapped == MAP_FAILED) throw_errno("cannot map the memory's counterfoils");
   content_ = static_cast<Content*>(mapped);
   mlock(content_, sizeof(Content));
+  const Likeness now = likeness_of(file_);
+  const Likeness& original = content_->original;
+  is_put_back_ = !are_clear() && (now.inode != original.inode || now.written != original.written ||
+                                  (now.changed != original.changed && content_->is_uncut == 0));
 }
 
 Counterfoils::~Counterfoils() { munmap(content_, sizeof(Content)); }
 
-void Counterfoils::clear_if_put_back() const {
-  const Likeness now = likeness_of(file_);
+bool Counterfoils::is_put_back() const {
+  const std::scoped_lock lock(mutex_);
+  return is_put_back_;
+}
+
+std::optional<std::string> Counterfoils::expected_time() const {
   const Likeness& original = content_->original;
-  if (now.inode != original.inode || now.written != original.written ||
-      (now.changed != original.changed && content_->is_uncut == 0))
-    content_->lines = {};
+  if (!is_put_back() || likeness_of(file_).inode != original.inode || content_->is_uncut == 0) return std::nullopt;
+  return fmt::format("@{}.{:09}", original.written / 1s, original.written % 1s / 1ns);
+}
+
+void Counterfoils::clear_if_put_back() const {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(is_put_back_, false)) content_->lines = {};
   vouch();
+}
+
+void Counterfoils::renew() const {
+  const std::scoped_lock lock(mutex_);
+  if (!is_put_back_) vouch();
 }
 
 // It reads first, since a store that faults would count as a write to the file.

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <mutex>
+#include <optional>
+#include <string>
+
 #include "runtime/system.h"
 
 namespace pagepool {
@@ -17,10 +21,17 @@ class Counterfoils {
   Counterfoils(const Counterfoils&) = delete;
   Counterfoils& operator=(const Counterfoils&) = delete;
 
-  /// Sets every counterfoil to zero, if the file has been written or replaced since the last vouch().
+  /// Whether the file had been written or replaced since the last vouch() when it was opened, and has not been
+  /// cleared. No counterfoil may then be used.
+  [[nodiscard]] bool is_put_back() const;
+  /// If only its time of modification speaks against the file, the right one, as `touch -d` takes it.
+  [[nodiscard]] std::optional<std::string> expected_time() const;
+  /// Sets every counterfoil to zero, if is_put_back().
   void clear_if_put_back() const;
   /// Notes that the file, as it is now, is the original.
   void vouch() const;
+  /// The same, unless is_put_back().
+  void renew() const;
 
   [[nodiscard]] uint64_t& of(uint32_t shard) const;
   /// Whether no shard has memory that is worth inheriting.
@@ -31,6 +42,8 @@ class Counterfoils {
 
   Descriptor file_;
   Content* content_ = nullptr;
+  mutable std::mutex mutex_;
+  mutable bool is_put_back_ = false;
 };
 
 }  // namespace pagepool

@@ -119,6 +119,9 @@ TEST_F(Failures, TwoCrashesMakeExactlyTheSharedPagesUnavailableAndThenLost) {
   run_for(1s);
   EXPECT_EQ(status()["pages_lost"], 0);
   EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s1"}})["ok"], true);
+  run_for(1s);
+  EXPECT_EQ(status()["pages_lost"], 0);
+  EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s0"}})["ok"], true);
   EXPECT_EQ(status()["pages_lost"], shared);
   EXPECT_EQ(status()["lost_regions"], Json::array({"r"}));
   EXPECT_EQ(status()["pages_short_of_copies"], 0);

@@ -51,6 +51,46 @@ TEST_F(Heirs, NoPageIsLostWhenEveryServerIsKilledTwice) {
   EXPECT_EQ(status()["pages_lost"], 0);
 }
 
+TEST_F(Heirs, AStartWithoutTheMemoryCostsNoPage) {
+  const auto first = memory_of("s0");
+  const auto second = memory_of("s1");
+  for (const char* name : {"s0", "s1"}) kill(name);
+  for (const char* name : {"s0", "s1"}) add_server(name, {.shards = 2});
+  run_for(20s);
+  EXPECT_EQ(status()["pages_unavailable"], 4096);
+  restart("s0", first);
+  restart("s1", second);
+  copying = true;
+  run_until_whole();
+  EXPECT_EQ(status()["pages_lost"], 0);
+}
+
+TEST_F(Heirs, AnEmptyServerWaitsForAPartnerThatIsListedButHasNotAnswered) {
+  const auto memory = memory_of("s0");
+  set_state("s1", FakeShard::State::kPaused);
+  kill("s0");
+  add_server("s0", {.shards = 2});
+  run_for(2 * settings.heartbeat);
+  ASSERT_TRUE(server("s1").is_complete());
+  EXPECT_FALSE(is_dead(memory[0]));
+  set_state("s1", FakeShard::State::kRunning);
+  run_until([&] { return server("s0").is_complete(); });
+  EXPECT_TRUE(is_dead(memory[0]));
+}
+
+TEST_F(Heirs, OldMemoryDoesNotBuryTheLatestWhileThePartnerIsAway) {
+  const auto old = memory_of("s0");
+  copying = true;
+  restart("s0", old);
+  run_until_whole();
+  const auto latest = memory_of("s0");
+  kill("s1");
+  restart("s0", old);
+  EXPECT_TRUE(server("s0").members.empty());
+  restart("s0", latest);
+  EXPECT_TRUE(is_inherited(latest[0]));
+}
+
 TEST_F(Heirs, AShardThatLostItsMemoryCostsItsSiblingNothing) {
   const auto memory = memory_of("s0");
   restart("s0", {memory[1]});

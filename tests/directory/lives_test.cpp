@@ -20,6 +20,9 @@ class Lives : public Stage {
     add_directory();
     for (const char* name : {"s0", "s1", "s2"}) add_server(name);
     run_for(3s);
+    if (table().pages() == 0) return;
+    for (const char* name : {"s0", "s1", "s2"}) admin({{"command", "declare_dead"}, {"server", name}});
+    run_for(3s);
   }
 
   Enrolled enrol(const Enrol& request) {

@@ -59,6 +59,7 @@ std::string describe(const Copies& copies) {
 struct Process {
   explicit Process(HeapBlocks& blocks, const ShardProfile& profile = kProfile)
       : frames(blocks, 10'000), found(recover_memory(frames, retained, profile)) {}
+  void admit() { start_empty(frames, kProfile); }
 
   Copies join(ShardId id) {
     Copies copies(frames, id);
@@ -154,8 +155,19 @@ TEST(Recovery, ACopyFromAnyEarlierMomentLeavesNoCopy) {
   }
   copy_bytes(blocks.root(), copies.back());
   EXPECT_THAT(Process(blocks).found.loss, HasSubstr("put back from a copy"));
+  Process(blocks).admit();
   change(blocks);
   EXPECT_EQ(Process(blocks).retained.size(), 1);
+}
+
+TEST(Recovery, DistrustedMemoryIsLeftAsItIs) {
+  HeapBlocks blocks;
+  const std::string state = make_changes(blocks);
+  const uint64_t counterfoil = *blocks.counterfoil;
+  *blocks.counterfoil = 0;
+  for (int start = 0; start < 2; ++start) ASSERT_THAT(Process(blocks).found.loss, HasSubstr("put back"));
+  *blocks.counterfoil = counterfoil;
+  EXPECT_EQ(Process(blocks).inherited(), state);
 }
 
 TEST(Recovery, DraftsOutgrowTheRootAndGiveTheirFramesBack) {
@@ -191,6 +203,7 @@ TEST(Recovery, AMissingBlockIsNoticedAndTheMemoryCanBeUsedAgain) {
   make_changes(blocks);
   blocks.release(blocks.held.at(0));
   ASSERT_EQ(Process(blocks).found.loss, "is damaged");
+  Process(blocks).admit();
   const std::string state = make_changes(blocks);
   EXPECT_EQ(Process(blocks).inherited(), state);
 }

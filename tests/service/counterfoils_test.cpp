@@ -56,6 +56,19 @@ TEST_F(CopiedCounterfoils, TheOriginalStillCountsEvenWithAnotherMode) {
   EXPECT_EQ(found_by_next_process(), 2);
 }
 
+TEST_F(CopiedCounterfoils, ATouchedOriginalCountsOnceItHasItsTimeAgain) {
+  ASSERT_EQ(futimens(file_.get(), nullptr), 0);
+  for (int start = 0; start < 2; ++start) {
+    const Counterfoils waiting(Descriptor(dup(file_.get())));
+    waiting.renew();
+    EXPECT_TRUE(waiting.is_put_back());
+    const std::string time = waiting.expected_time().value();
+    times_[1] = {std::stol(time.substr(1)), std::stol(time.substr(time.find('.') + 1))};
+  }
+  ASSERT_EQ(futimens(file_.get(), times_.data()), 0);
+  EXPECT_EQ(found_by_next_process(), 2);
+}
+
 TEST_F(CopiedCounterfoils, DoNotCountInANewFile) {
   file_ = new_file();
   write_copy_with_its_times();

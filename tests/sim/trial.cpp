@@ -13,6 +13,7 @@
 #include "faults/returns.h"
 #include "load/absences.h"
 #include "load/roll_calls.h"
+#include "load/undertaker.h"
 #include "outage/planned.h"
 #include "outage/trial.h"
 #include "plan.h"
@@ -170,6 +171,7 @@ class Trial {
     await(
         [&]() -> std::string {
           pool_.restart_directories();
+          give_up_lost_memory(pool_, referee_.table());
           if (absences_ && !absences_->have_ended()) return "a restart or a stop has not ended";
           while (!has_room()) pool_.add_server();
           if (faults_.mourning()) return "a dead server cannot be declared dead";

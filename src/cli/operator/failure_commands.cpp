@@ -108,9 +108,10 @@ Exit declare_dead(const Invocation& call, const std::string& server, const Conse
   const Config config = call.config();
   AdminClient admin(config);
   json request = {{"command", "declare_dead"}, {"server", server}};
-  if (consent.must_ask()) {
+  if (!consent.given) {
     const json shown = admin.call({{"command", "declare_dead"}, {"server", server}, {"dry_run", true}});
-    Consent::ask(describe_losses(server, shown), "Declare it dead?");
+    if (consent.must_ask() || !shown.at("lost").empty() || !shown.at("waiting").empty())
+      consent.require(describe_losses(server, shown), "Declare it dead?");
     for (const char* harm : {"lost", "waiting"}) request[harm] = shown.at(harm);
   }
   const json reply = admin.call(request);

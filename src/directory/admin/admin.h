@@ -34,7 +34,6 @@ class Admin {
 
   [[nodiscard]] bool is_overtaken(const Fields& fields);
   [[nodiscard]] Json run(const Fields& fields);
-  [[nodiscard]] uint64_t begin_roll_call();
   [[nodiscard]] Json locate(const Fields& fields) const;
   [[nodiscard]] Json layout(const Fields& fields) const;
   [[nodiscard]] Json move(const Fields& fields);

@@ -1,7 +1,9 @@
 #include <fmt/core.h>
 
 #include "directory/admin/admin.h"
+#include "directory/serving/losses.h"
 #include "directory/serving/pool_stop.h"
+#include "directory/term/roll_call.h"
 
 namespace pagepool::directory {
 namespace {
@@ -71,15 +73,7 @@ Json Admin::run(const Fields& fields) {
   if (command != "status") throw Rejection("invalid", fmt::format("there is no command \"{}\"", command));
   fields.allow({"roll_call"});
   if (fields.has_number("roll_call")) return status(fields.number("roll_call"));
-  return status(fields.flag_or("roll_call", false) ? begin_roll_call() : 0);
-}
-
-// Shards report the index that they have applied, and none can know of this one before the call. An index
-// also keeps its meaning under the next leader.
-uint64_t Admin::begin_roll_call() {
-  term_.record(term_.table.rebalance());  // Changes nothing but the index.
-  for (const auto& [id, shard] : term_.table.shards()) term_.views.answer(id);
-  return term_.table.totals().index;
+  return status(fields.flag_or("roll_call", false) ? begin_roll_call(term_) : 0);
 }
 
 Json Admin::locate(const Fields& fields) const {
@@ -105,13 +99,15 @@ Json Admin::declare_dead(const Fields& fields) {
   fields.allow({"server", "dry_run", "lost", "waiting"});
   const ServerEntry& server = find_server(fields.text("server"));
   const uint64_t process = server.record.process;
+  // A stopped pool has no members, but its servers keep calling.
+  const auto is_on_offer = [&](const ShardEntry* shard) { return term_.watch.is_on_offer(*shard); };
   const auto is_predecessor = [&](const ShardEntry* shard) {
     return shard->record.process != process && !shard->record.dead &&
-           term_.table.member(shard->record.member.successor) == nullptr;
+           term_.table.member(shard->record.member.successor) == nullptr && !is_on_offer(shard);
   };
   const auto may_be_alive = [&](const ShardEntry* shard) { return !term_.watch.has_lost_touch(shard->id()); };
   // A server that came back at another address has not shown that its earlier process is dead.
-  const bool in_touch = std::ranges::any_of(server.members, may_be_alive);
+  const bool in_touch = std::ranges::any_of(server.members, may_be_alive) || std::ranges::any_of(server.evicted, is_on_offer);
   if (in_touch && std::ranges::none_of(server.evicted, is_predecessor)) {
     throw Rejection("refused", fmt::format("{} is in touch with the directory", server.name()));
   }
@@ -150,42 +146,13 @@ Json Admin::declare_dead(const Fields& fields) {
   return reply;
 }
 
-// It asks the repair rule itself what it would make of each run, so that the two cannot disagree.
 Json Admin::describe_losses(std::span<const ShardEntry* const> doomed) const {
-  const Table& table = term_.table;
-  const auto is_doomed = [&](ShardId id) { return std::ranges::count(doomed, id, &ShardEntry::id) > 0; };
-  const transition::Fates fates = [&, present = term_.fates()](ShardId id) {
-    return is_doomed(id) ? transition::Fate::kDead : present(id);
-  };
-  RangeSet concerned;
-  for (const ShardEntry* shard : doomed) {
-    shard->runs.for_each(kEverything, [&](Range range, std::monostate in) { concerned.assign(range, in); });
-  }
   Json reply{{"lost", Json::object()}, {"waiting", Json::object()}};
-  const auto add = [&](bool waits, uint32_t region, uint64_t more) {
-    Json& pages = reply[waits ? "waiting" : "lost"][table.regions().at(region).region.name];
-    pages = (pages.is_null() ? 0 : pages.get<uint64_t>()) + more;
-  };
-  const auto nobody = [](ShardId /*beside*/) { return kNoShard; };
-  const auto count = [&](Range range, const Placement& run) {
-    const Placement after = transition::repair(run, fates, nobody, table.next_epoch()).value_or(run);
-    const bool waits = after.awaits_sources();
-    if (waits || after.condition == Condition::kLost) add(waits, region_of(range.first), range.size());
-  };
-  concerned.for_each(kEverything,
-                     [&](Range range, std::monostate /*in*/) { table.runs().for_each(range, count); });
-
-  // The table does not show that a primary's copy of a page is damaged.
-  const auto is_away = [&](ShardId id) {
-    return table.shards().contains(id) && fates(id) == transition::Fate::kAway;
-  };
-  for (const auto& [id, shard] : table.shards()) {
-    if (shard.evicted() || is_doomed(id)) continue;
-    for (const WithheldPages& some : term_.watch.contact(id).withheld) {
-      if (table.regions().contains(some.region) && std::ranges::any_of(some.awaited, is_doomed))
-        add(std::ranges::any_of(some.awaited, is_away), some.region, some.pages);
-    }
-  }
+  find_loss(term_, doomed, term_.fates(), [&](const Loss& loss) {
+    Json& pages = reply[loss.waits ? "waiting" : "lost"][term_.table.regions().at(loss.region).region.name];
+    pages = (pages.is_null() ? 0 : pages.get<uint64_t>()) + loss.pages;
+    return false;
+  });
   return reply;
 }
 

@@ -6,7 +6,10 @@
 #include "directory/planning/drainer.h"
 #include "directory/serving/file_check.h"
 #include "directory/serving/format_gate.h"
+#include "directory/serving/losses.h"
 #include "directory/serving/pool_stop.h"
+#include "directory/serving/predecessors.h"
+#include "directory/term/roll_call.h"
 #include "protocol/names.h"
 
 namespace pagepool::directory {
@@ -35,55 +38,6 @@ bool is_of_shard(const ShardEntry& shard, const Join& join) {
          shard.server->name() == join.profile.server;
 }
 
-bool has_address_of(const ShardEntry& shard, const Join& join) {
-  return shard.record.process != join.process && shard.record.member.address == join.profile.address;
-}
-
-/// Whether the joining shard found the copies of `shard` in the memory that an earlier process left.
-bool is_offered(const ShardEntry& shard, const Join& join) {
-  return shard.record.process != join.process && shard.record.shard_index == join.profile.shard_index &&
-         std::ranges::find(join.retained_copies, shard.id()) != join.retained_copies.end();
-}
-
-/// Two processes can neither listen at one address nor have one memory, so the earlier one has gone.
-bool is_replaced(const ShardEntry& shard, const Join& join) {
-  return has_address_of(shard, join) || is_offered(shard, join);
-}
-
-/// Whether the process that has the name listened there or had that memory, be it a member or evicted.
-bool is_in_place_of(const ServerEntry& server, const Join& join) {
-  const auto matches = [&](const ShardEntry* shard) {
-    return shard->record.process == server.record.process && is_replaced(*shard, join);
-  };
-  return server.record.profile.address == join.profile.address ||
-         std::ranges::any_of(server.members, matches) || std::ranges::any_of(server.evicted, matches);
-}
-
-/// The first id that the joining shard has inherited and that is not dead, if any.
-ShardId oldest_offered(const ServerEntry& server, const Join& join) {
-  ShardId oldest = kNoShard;
-  for (const ShardEntry* shard : server.evicted) {
-    if (is_offered(*shard, join) && !shard->record.dead && (oldest == kNoShard || shard->id() < oldest))
-      oldest = shard->id();
-  }
-  return oldest;
-}
-
-/// An id is given copies only after its shard has stored it. So memory that lacks a later id with copies is
-/// old, and may also lack writes of the ids that it has.
-bool has_old_memory(const ServerEntry& server, const Join& join) {
-  const ShardId oldest = oldest_offered(server, join);
-  return std::ranges::any_of(server.evicted, [&](const ShardEntry* shard) {
-    // So is a copy of the memory that was made while its last id was at work.
-    if (is_offered(*shard, join)) {
-      return join.predecessor == kNoShard && shard->id() == join.retained_copies.back() &&
-             join.heartbeats < shard->record.heartbeats;
-    }
-    return shard->record.process != join.process && shard->record.shard_index == join.profile.shard_index &&
-           shard->id() > oldest && !shard->runs.empty();
-  });
-}
-
 /// The process that has the name may come back with the only copy of some pages, which it can offer only
 /// under that name.
 bool keeps_its_name(const ServerEntry& server) {
@@ -100,14 +54,16 @@ bool is_shut_out(const Table& table, const Join& join) {
   }
   if (waits_for_others(table, join)) return true;
   const ServerEntry* named = table.server_named(join.profile.server);
-  return named != nullptr && named->record.process != join.process && !is_in_place_of(*named, join) &&
-         keeps_its_name(*named);
+  if (named == nullptr) return false;
+  if (named->record.process == join.process) return join.shard == kNoShard && !left_behind(*named, join).empty();
+  return !is_in_place_of(*named, join) && keeps_its_name(*named);
 }
 
 void ShardService::on_join(LinkId link, const Join& join) {
   if (!FormatGate(term_).admits(link)) return;
   if (auto fault = find_fault(join.profile)) return refuse(link, std::move(*fault));
   if (join.shard != kNoShard) return resume(link, join);
+  note_offer(join);
   if (is_stopped(term_.table)) return PoolStop(term_).on_join(link, join);
   const ServerEntry* named = term_.table.server_named(join.profile.server);
   if (named != nullptr && named->is_sent_away() && named->record.process == join.process) {
@@ -124,7 +80,10 @@ void ShardService::on_join(LinkId link, const Join& join) {
   if (server == nullptr || term_.watch.is_kept_out(*server)) return term_.outbox.close(link);
   if (server->record.profile.shards != join.profile.shards)
     return refuse(link, "its shards disagree on their number");
-  bury_predecessors(*server, join);
+  if (!bury_predecessors(*server, join)) {
+    held_.try_emplace(link, join);
+    return;
+  }
 
   const auto held = std::ranges::find_if(server->members,
                                          [&](const ShardEntry* shard) { return is_of_shard(*shard, join); });
@@ -136,6 +95,25 @@ void ShardService::on_join(LinkId link, const Join& join) {
     term_.evict(**held);
   }
   admit(link, *server, join);
+}
+
+// A shard that gets no answer waits for `takeover` before it asks again.
+void ShardService::run() {
+  if (held_.empty() || term_.now() < next_review_) return;
+  next_review_ = term_.now() + term_.watch.tick();
+  for (const auto& [link, join] : std::exchange(held_, {})) {
+    const Peer* peer = term_.outbox.peer(link);
+    if (peer != nullptr && peer->shard == kNoShard && !is_stopped(term_.table)) on_join(link, join);
+  }
+}
+
+void ShardService::note_offer(const Join& join) {
+  const ServerEntry* server = term_.table.server_named(join.profile.server);
+  if (server == nullptr || has_old_memory(*server, join)) return;
+  for (const ShardEntry* shard : server->evicted) {
+    if (!shard->record.dead && std::ranges::count(join.retained_copies, shard->id()) > 0)
+      term_.watch.on_offered(shard->id());
+  }
 }
 
 void ShardService::resume(LinkId link, const Join& join) {
@@ -214,24 +192,36 @@ void ShardService::explain_wait(const ServerEntry& server, const Join& join) {
                   format_address(join.profile.address), server.name(), format_address(server.address())));
 }
 
-/// The copies of a process that has gone are gone too, but for those that the new one has inherited.
-void ShardService::bury_predecessors(const ServerEntry& server, const Join& join) {
-  const std::vector<const ShardEntry*> evicted = server.evicted;
-  const bool inherits = join.inherits && term_.format_level() >= kLevel4;
-  const bool is_old = has_old_memory(server, join);
-  const auto may_live_on = [&](const ShardEntry& shard) {
-    const uint32_t index = shard.record.shard_index;
-    // Each of the process's shards answers for its own memory.
-    return index != join.profile.shard_index ? index < join.profile.shards
-                                             : is_offered(shard, join) && !is_old;
+// What a new process lacks may yet exist: on a disk that is mounted late, or in another folder.
+bool ShardService::bury_predecessors(const ServerEntry& server, const Join& join) {
+  const auto doomed = left_behind(server, join, term_.format_level() >= kLevel4);
+  if (doomed.empty()) return true;
+  Newcomer& newcomer = newcomers_[server.record.id];
+  if (newcomer.roll_call == 0 || newcomer.process != join.process) newcomer = {join.process, begin_roll_call(term_)};
+  const transition::Fates listed = term_.fates();
+  // The table may list a partner that died a moment ago.
+  const transition::Fates shown = [&](ShardId id) {
+    const transition::Fate fate = listed(id);
+    if (fate == transition::Fate::kDead) return fate;
+    const ShardId holder = fate == transition::Fate::kMember ? id : term_.table.shard(id).record.member.successor;
+    const bool has_answered =
+        term_.watch.is_in_touch(holder) && term_.watch.contact(holder).followed >= newcomer.roll_call;
+    return has_answered ? fate : transition::Fate::kAway;
   };
-  for (const ShardEntry* predecessor : evicted) {
-    if (!is_replaced(*predecessor, join)) continue;
-    for (const ShardEntry* shard : evicted) {
-      if (shard->record.process == predecessor->record.process && !(inherits && may_live_on(*shard)))
-        term_.declare_dead(*shard);
-    }
+  if (!find_loss(term_, doomed, shown, &Loss::is_theirs)) {
+    for (const ShardEntry* shard : doomed) term_.declare_dead(*shard);
+    return true;
   }
+  if (!newcomer.is_explained && find_loss(term_, doomed, listed, &Loss::is_theirs)) {
+    newcomer.is_explained = true;
+    term_.outbox.note("server_waits_for_its_memory");
+    term_.add_event("server_waits",
+                    fmt::format("{0} has started without its latest memory, and waits, because pages may have no "
+                                "other copy. Start it with that memory, or if that is gone for good, run "
+                                "'pagepool declare-dead {0}'",
+                                server.name()));
+  }
+  return false;
 }
 
 void ShardService::admit(LinkId link, const ServerEntry& server, const Join& join) {
@@ -270,6 +260,7 @@ void ShardService::welcome(LinkId link, const Join& join, ShardId shard, bool pr
   outbox.peer(link)->shard = shard;
   zones_.on_join(term_.table.shard(shard).server->record.id, join);
   term_.watch.on_join(shard, link, proven);
+  for (const ShardId retained : join.retained_copies) term_.watch.on_offer_taken(retained);
   if (proven && join.is_probed) term_.watch.on_probed(shard);
   term_.views.on_join(shard, join);
 }

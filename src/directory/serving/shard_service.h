@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "directory/serving/machine_zones.h"
 #include "directory/term/term.h"
 
@@ -15,14 +17,25 @@ class ShardService {
 
   /// The table's history must contain the Join's position.
   void on_join(LinkId link, const Join& join);
+  /// Looks again at the Joins that have had to wait.
+  void run();
 
  private:
+  /// A process that lacks copies which its server had.
+  struct Newcomer {
+    uint64_t process = 0;
+    uint64_t roll_call = 0;  ///< Begun at its first Join.
+    bool is_explained = false;
+  };
+
+  void note_offer(const Join& join);
   void resume(LinkId link, const Join& join);
   /// Null if the process may not have the name, or not yet.
   [[nodiscard]] const ServerEntry* claim_name(LinkId link, const Join& join);
   [[nodiscard]] bool may_displace(LinkId link, const ServerEntry& server, const Join& join);
   void explain_wait(const ServerEntry& server, const Join& join);
-  void bury_predecessors(const ServerEntry& server, const Join& join);
+  /// False, with nothing changed, until servers that have answered since are known to have all their pages.
+  [[nodiscard]] bool bury_predecessors(const ServerEntry& server, const Join& join);
   void admit(LinkId link, const ServerEntry& server, const Join& join);
   void welcome(LinkId link, const Join& join, ShardId shard, bool proven);
   void refuse(LinkId link, std::string reason);
@@ -33,6 +46,9 @@ class ShardService {
   absl::btree_map<ServerId, Arrival> named_at_;
   /// The process that was last said to wait for each name.
   absl::btree_map<ServerId, uint64_t> waiting_;
+  absl::btree_map<ServerId, Newcomer> newcomers_;
+  std::map<LinkId, Join> held_;
+  Instant next_review_ = Instant::min();
 };
 
 }  // namespace pagepool::directory

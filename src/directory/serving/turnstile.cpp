@@ -46,6 +46,7 @@ void Turnstile::on_leave(LinkId link, ClientId client) {
 
 void Turnstile::run() {
   admit_shards();
+  shards_.run();
   for (; !leaving_.empty() && term_.views.has_room_for_clients(); leaving_.pop_front())
     clients_.on_leave(leaving_.front());
   for (; !joining_.empty() && term_.views.has_room_for_clients(); joining_.pop_front()) {

@@ -14,6 +14,8 @@ constexpr size_t kQueuedToBeBusy = 8;
 constexpr uint32_t kJoinsInVain = 2;
 /// In multiples of Settings::grace().
 constexpr int kKeptOut = 8;
+/// In multiples of Settings::takeover, for which a shard waits at each directory that does not answer.
+constexpr int kBetweenCalls = 4;
 
 }  // namespace
 
@@ -135,6 +137,13 @@ void Watch::on_eviction(const ShardEntry& evicted) {
 bool Watch::is_kept_out(const ServerEntry& server) const {
   const auto found = kept_out_until_.find(server.record.process);
   return found != kept_out_until_.end() && now_ < found->second;
+}
+
+bool Watch::is_on_offer(const ShardEntry& shard) const {
+  const auto found = offered_.find(shard.id());
+  // A stopped server may have yet to find this leader.
+  if (shard.record.dead || (found == offered_.end() && !shard.server->is_stopped())) return false;
+  return since(found != offered_.end() ? found->second : began_) <= kBetweenCalls * settings_.takeover;
 }
 
 void Watch::on_probed(const ServerEntry& server) {

@@ -79,6 +79,11 @@ class Watch {
   void on_eviction(const ShardEntry& evicted);
   void on_probed(const ServerEntry& server);
   void on_probed(ShardId shard);
+  /// A Join has offered the copies of this evicted shard.
+  void on_offered(ShardId shard) { offered_[shard] = now_; }
+  void on_offer_taken(ShardId shard) { offered_.erase(shard); }
+  /// Whether a process that is no member may still be calling with them.
+  [[nodiscard]] bool is_on_offer(const ShardEntry& shard) const;
 
   /// A fence, a takeover of a name, a drop or a seal is waiting for every member.
   void on_waiting() { waited_ = now_; }
@@ -148,6 +153,7 @@ class Watch {
   absl::flat_hash_map<ShardId, Contact> contacts_;  ///< Never iterated.
   absl::btree_map<ServerId, Instant> heard_before_eviction_;
   absl::btree_map<uint64_t, Instant> kept_out_until_;  ///< By process.
+  absl::btree_map<ShardId, Instant> offered_;
   absl::btree_map<ShardId, Accusers> accused_;
   absl::btree_map<std::pair<ServerId, ServerId>, CutLinkRecord> cut_links_;
 };

@@ -19,16 +19,6 @@ std::string describe(const Nameplate& plate) {
   return fmt::format("shard {} of {} with --shards {}", plate.shard_index, plate.server.data(), plate.shards);
 }
 
-void start_empty(FramePool& frames, const Nameplate& plate) {
-  frames.wipe();
-  Root& root = frames.map().root();
-  root.version = kMemoryVersion;
-  root.nameplate = plate;
-  root.nameplate_checksum = checksum_of(plate);
-  frames.redo().fence();
-  root.magic = kMemoryMagic;
-}
-
 /// A page whose stamp is missing would read as zeros, and a write whose record is missing could land twice.
 /// No page's checksum shows either. Returns the number of pages, if all stamps and cells are as they were
 /// left.
@@ -81,6 +71,17 @@ MemberNotes::Standing retain_all(FramePool& frames, RetainedCopies& retained) {
 
 }  // namespace
 
+void start_empty(FramePool& frames, const ShardProfile& profile) {
+  const Nameplate plate = nameplate_of(profile);
+  frames.wipe();
+  Root& root = frames.map().root();
+  root.version = kMemoryVersion;
+  root.nameplate = plate;
+  root.nameplate_checksum = checksum_of(plate);
+  frames.redo().fence();
+  root.magic = kMemoryMagic;
+}
+
 Recovered recover_memory(FramePool& frames, RetainedCopies& retained, const ShardProfile& profile) {
   const Root& root = frames.map().root();
   if (root.magic != 0 && root.magic != kMemoryMagic) return {"is not the memory of a pagepool server"};
@@ -103,7 +104,7 @@ Recovered recover_memory(FramePool& frames, RetainedCopies& retained, const Shar
     loss = fmt::format("belongs to {}, and not to {}", describe(root.nameplate), describe(own));
     if (*pages > 0) return {loss};
   }
-  start_empty(frames, own);
+  if (is_new) start_empty(frames, profile);
   return {.loss = loss};
 }
 

@@ -11,7 +11,7 @@ namespace pagepool {
 struct Recovered {
   /// If not empty, why the shard must not start. It goes after the memory's name.
   std::string refusal;
-  /// If not empty, why the memory has been emptied. Likewise.
+  /// If not empty, why the memory cannot be used until start_empty(). Likewise.
   std::string loss;
   /// Of the latest id.
   MemberNotes::Standing standing;
@@ -21,5 +21,7 @@ struct Recovered {
 /// stamp and note, and no page. Wherever it is killed, it can be run again.
 [[nodiscard]] Recovered recover_memory(FramePool& frames, RetainedCopies& retained,
                                        const ShardProfile& profile);
+/// Wipes the memory. What a shard distrusts may still be the last copy, so this waits until it is admitted.
+void start_empty(FramePool& frames, const ShardProfile& profile);
 
 }  // namespace pagepool

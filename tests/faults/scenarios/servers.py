@@ -246,8 +246,14 @@ def two_crashes(trial: Trial, give_up: Callable[[str], object]) -> None:
 
 
 def two_crashes_then_restart(trial: Trial) -> None:
-    two_crashes(trial, lambda name: trial.pool[name].start())
+    def start_empty_and_give_up(name: str) -> None:
+        trial.pool[name].start()
+        time.sleep(1)
+        require(trial.pool.status()["pages_lost"] == 0, "an empty start lost pages")
+        trial.pool.command("declare-dead", name, "--yes")
+
+    two_crashes(trial, start_empty_and_give_up)
 
 
 def two_crashes_then_declare_dead(trial: Trial) -> None:
-    two_crashes(trial, lambda name: trial.pool.command("declare-dead", name))
+    two_crashes(trial, lambda name: trial.pool.command("declare-dead", name, "--yes"))

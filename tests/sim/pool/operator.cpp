@@ -11,6 +11,7 @@ Operator::Operator(Wire& wire, Computer& computer, std::vector<Address> director
 }
 
 void Operator::call(const Json& command, Reply reply) {
+  if (command.at("command") == "declare_dead") has_declared_dead_ = true;
   post([this, call = Call{command.dump(), std::move(reply)}] { calls_.push_back(call); });
 }
 

@@ -19,8 +19,12 @@ ShardProcess::ShardProcess(Wire& wire, Computer& computer, const Server& server,
       blocks_(server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index]->memory_left()
                                         : nullptr),
       shard_(*this, blocks_, config) {
-  const bool is_old = server.earlier != nullptr && server.earlier->state == Server::State::kCrashed;
-  POOL_CHECK(shard_.memory_loss().empty() != is_old, "the memory of {} {}", name(),
+  const ShardProcess* last = server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index] : nullptr;
+  const bool was_distrusted = last != nullptr && !last->shard_.memory_loss().empty();
+  const bool is_old = last != nullptr && (server.earlier->state == Server::State::kCrashed ||
+                                          (was_distrusted && last->ids_.empty()));
+  const bool may_be_half_wiped = !is_old && was_distrusted && last->left_.has_value();
+  POOL_CHECK(may_be_half_wiped || shard_.memory_loss().empty() != is_old, "the memory of {} {}", name(),
              is_old ? "is an old copy, and passes" : shard_.memory_loss());
   wire.listen(*this, config.profile.address.port);
   run(shard_);

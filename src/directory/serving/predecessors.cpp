@@ -1,0 +1,75 @@
+#include "directory/serving/predecessors.h"
+
+namespace pagepool::directory {
+namespace {
+
+bool has_address_of(const ShardEntry& shard, const Join& join) {
+  return shard.record.process != join.process && shard.record.member.address == join.profile.address;
+}
+
+/// Two processes can neither listen at one address nor have one memory, so the earlier one has gone.
+bool is_replaced(const ShardEntry& shard, const Join& join) {
+  return has_address_of(shard, join) || is_offered(shard, join);
+}
+
+}  // namespace
+
+bool is_offered(const ShardEntry& shard, const Join& join) {
+  return shard.record.process != join.process && shard.record.shard_index == join.profile.shard_index &&
+         std::ranges::find(join.retained_copies, shard.id()) != join.retained_copies.end();
+}
+
+bool is_in_place_of(const ServerEntry& server, const Join& join) {
+  const auto matches = [&](const ShardEntry* shard) {
+    return shard->record.process == server.record.process && is_replaced(*shard, join);
+  };
+  return server.record.profile.address == join.profile.address ||
+         std::ranges::any_of(server.members, matches) || std::ranges::any_of(server.evicted, matches);
+}
+
+ShardId oldest_offered(const ServerEntry& server, const Join& join) {
+  ShardId oldest = kNoShard;
+  for (const ShardEntry* shard : server.evicted) {
+    if (is_offered(*shard, join) && !shard->record.dead && (oldest == kNoShard || shard->id() < oldest))
+      oldest = shard->id();
+  }
+  return oldest;
+}
+
+// An id is given copies only after its shard has stored it. So memory that lacks a later id with copies is
+// old, and may also lack writes of the ids that it has.
+bool has_old_memory(const ServerEntry& server, const Join& join) {
+  const ShardId oldest = oldest_offered(server, join);
+  return std::ranges::any_of(server.evicted, [&](const ShardEntry* shard) {
+    // So is a copy of the memory that was made while its last id was at work.
+    if (is_offered(*shard, join)) {
+      return join.predecessor == kNoShard && shard->id() == join.retained_copies.back() &&
+             join.heartbeats < shard->record.heartbeats;
+    }
+    return shard->record.process != join.process && shard->record.shard_index == join.profile.shard_index &&
+           shard->id() > oldest && !shard->runs.empty();
+  });
+}
+
+std::vector<const ShardEntry*> left_behind(const ServerEntry& server, const Join& join, bool may_inherit) {
+  const bool is_old = has_old_memory(server, join);
+  const auto may_live_on = [&](const ShardEntry& shard) {
+    const uint32_t index = shard.record.shard_index;
+    // Each of the process's shards answers for its own memory.
+    return index != join.profile.shard_index ? index < join.profile.shards
+                                             : is_offered(shard, join) && !is_old;
+  };
+  absl::btree_set<uint64_t> ended;
+  for (const ShardEntry* shard : server.evicted) {
+    if (is_replaced(*shard, join)) ended.insert(shard->record.process);
+  }
+  std::vector<const ShardEntry*> left;
+  for (const ShardEntry* shard : server.evicted) {
+    if (!shard->record.dead && ended.contains(shard->record.process) &&
+        !(may_inherit && join.inherits && may_live_on(*shard)))
+      left.push_back(shard);
+  }
+  return left;
+}
+
+}  // namespace pagepool::directory
