@@ -14,6 +14,7 @@
 #include "load/absences.h"
 #include "load/roll_calls.h"
 #include "load/undertaker.h"
+#include "outage/late_memory.h"
 #include "outage/planned.h"
 #include "outage/trial.h"
 #include "plan.h"
@@ -286,6 +287,7 @@ constexpr std::array kKinds{
     Kind{.name = "sickness", .run = run_sickness_trial, .interval = 61},
     Kind{.name = "outage", .run = run_outage_trial, .interval = 23},
     Kind{.name = "planned-outage", .run = run_planned_outage_trial, .interval = 47, .first = 3},
+    Kind{.name = "late-memory", .run = run_late_memory_trial, .interval = 43, .first = 5},
     Kind{.name = "absences", .draw = draw_plan_with_absences, .interval = 29, .first = 4},
     Kind{.name = "agents", .draw = draw_plan_with_agents, .interval = 8, .first = 1},
     Kind{.name = "retuning", .draw = draw_plan_with_retuning, .interval = 13},

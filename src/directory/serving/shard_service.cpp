@@ -65,6 +65,10 @@ void ShardService::on_join(LinkId link, const Join& join) {
   if (join.shard != kNoShard) return resume(link, join);
   note_offer(join);
   if (is_stopped(term_.table)) return PoolStop(term_).on_join(link, join);
+  consider(link, join);
+}
+
+void ShardService::consider(LinkId link, const Join& join) {
   const ServerEntry* named = term_.table.server_named(join.profile.server);
   if (named != nullptr && named->is_sent_away() && named->record.process == join.process) {
     term_.outbox.send(link, errand_of(*named));
@@ -103,7 +107,7 @@ void ShardService::run() {
   next_review_ = term_.now() + term_.watch.tick();
   for (const auto& [link, join] : std::exchange(held_, {})) {
     const Peer* peer = term_.outbox.peer(link);
-    if (peer != nullptr && peer->shard == kNoShard && !is_stopped(term_.table)) on_join(link, join);
+    if (peer != nullptr && peer->shard == kNoShard && !is_stopped(term_.table) && FormatGate(term_).admits(link)) consider(link, join);
   }
 }
 

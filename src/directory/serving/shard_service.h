@@ -29,6 +29,8 @@ class ShardService {
   };
 
   void note_offer(const Join& join);
+  /// Admits a shard that has no id, turns it away, or holds its Join.
+  void consider(LinkId link, const Join& join);
   void resume(LinkId link, const Join& join);
   /// Null if the process may not have the name, or not yet.
   [[nodiscard]] const ServerEntry* claim_name(LinkId link, const Join& join);

@@ -43,6 +43,14 @@ class FilledPool {
     world_.run_for(200ms);
   }
 
+  void renew_auditor() {
+    auditor_->post([this] {
+      auditor_->renew([this](const CallResult& result) {
+        if (result.status != Status::ok) renew_auditor();
+      });
+    });
+  }
+
   void access_all(Operation operation, Time deadline) {
     std::deque<PageCall> calls(region_.pages);
     unanswered_ = region_.pages;

@@ -30,14 +30,6 @@ class PlannedOutageTrial final : public Observer, private FilledPool {
  private:
   [[nodiscard]] Json status() { return pool_.admin().ask({{"command", "status"}}); }
 
-  void renew_auditor() {
-    auditor_->post([this] {
-      auditor_->renew([this](const CallResult& result) {
-        if (result.status != Status::ok) renew_auditor();
-      });
-    });
-  }
-
   [[nodiscard]] std::map<PageKey, std::string> primaries() const {
     std::map<PageKey, std::string> names;
     table().runs().for_each(kEverything, [&](Range range, const Placement& run) {
