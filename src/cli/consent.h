@@ -13,7 +13,8 @@ struct Consent {
   [[nodiscard]] bool must_ask() const;
   /// Says what would be lost. Throws unless the answer to `question` is yes.
   static void ask(std::string_view loss, std::string_view question);
-  /// For what could cost pages that the command does not name. Without --yes it asks, and a script is refused.
+  /// For what could cost pages that the command does not name. Without --yes it asks, and a script is
+  /// refused.
   void require(std::string_view loss, std::string_view question) const;
 };
 

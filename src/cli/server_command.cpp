@@ -70,6 +70,7 @@ bool every_shard(const ServerProcess& server, bool (*holds)(const ShardStats&)) 
 bool is_member(const ShardStats& stats) { return stats.shard != kNoShard && stats.joined; }
 bool is_outside(const ShardStats& stats) { return stats.shard == kNoShard && stats.retained_copies == 0; }
 bool has_never_joined(const ShardStats& stats) { return !stats.has_been_member; }
+bool distrusts_nothing(const ShardStats& stats) { return !stats.keeps_distrusted_memory; }
 bool is_empty(const ShardStats& stats) { return stats.runs == 0 && stats.retained_copies == 0; }
 
 /// The latest point in the pool's history that a shard has heard of.
@@ -240,7 +241,7 @@ Evicted attend(const ServerProcess& server, Stop& stop, MemoryFolder& memory, co
   for (bool ready = false, has_joined = false, is_full = false;;) {
     server.check_accepted();
     server.set_keeping(parking.keeping());
-    server.counterfoils().vouch();  // Or a mere `touch` would cost the next process its pages.
+    server.counterfoils().renew();  // Or a mere `touch` would cost the next process its pages.
     reap_earlier_memory_holder();
     if (!std::exchange(is_full, memory.is_full()) && is_full)
       log(fmt::format("{} is full, so writes may fail until it has room", memory.dir()));
@@ -290,13 +291,15 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     if (is_on_disk) report_ready();  // It is no member for as long as the pool is stopped.
     Stop stop(config, server, profile.server, signals, log, is_on_disk);
     const Evicted told = attend(server, stop, memory, parking, log);
-    memory.set_kept(told.errand != Errand::kNone);
+    const bool may_be_the_last = !is_on_disk && !every_shard(server, distrusts_nothing);
+    memory.set_kept(told.errand != Errand::kNone || may_be_the_last);
     if (told.errand == Errand::kNone) return Exit::kOk;
     if (stop.is_asked()) std::ignore = raise(SIGTERM);  // It is held back, and so outlasts the errand.
     if (told.errand == Errand::kRestart) {
       log("restarts");
       become_installed_program();
     }
+    server.counterfoils().clear_if_put_back();  // Or reading it back would vouch for it.
     http.reset();
     running.reset();
     park(parking, told.stop, log);

@@ -59,12 +59,20 @@ ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, 
       blocks_(open_files(memory, profile.shards),
               profile.capacity_pages / profile.shards / kBlockFrames * config.settings.resident_percent / 100,
               frame_limit(profile.capacity_pages / profile.shards, profile.overcommit) / kBlockFrames + 1) {
-  counterfoils_.clear_if_put_back();
   ShardConfig shard_config{config.settings, profile, config.directory_addresses(), id_};
   shard_config.boot = own_boot();
   shard_config.keeping = parking.keeping();
   shard_config.parked = parking.state();
-  shard_config.on_admission = parking.unmarker();
+  shard_config.is_put_back = counterfoils_.is_put_back();
+  shard_config.on_admission = [this, unmark = parking.unmarker()] {
+    unmark();
+    counterfoils_.clear_if_put_back();
+  };
+  if (const auto time = counterfoils_.expected_time()) {
+    daemon_log(profile.server)(fmt::format(
+        "its memory has another time of modification than it left. If you know that no byte was changed, end the "
+        "server, run `touch -m -d {} {}`, and start it again", *time, (memory.path() / kCounterfoilsFile).string()));
+  }
   shard_config.on_errand = StopSignals::wake;
   shard_config.zone_is_default = zone_is_default;
   shard_config.budget->plan_trial();

@@ -33,7 +33,8 @@ void Shard::start(Instant now) {
   const uint32_t index = config_.profile.shard_index;
   if (!recovered_.loss.empty())
     network_.log(
-        fmt::format("{} {}, so shard {} starts with no pages. It keeps the file until the pool admits it", blocks_.name, recovered_.loss, index));
+        fmt::format("{} {}, so shard {} starts with no pages. It keeps the file until the pool admits it",
+                    blocks_.name, recovered_.loss, index));
   if (retained_copies_.size() == 0) return;
   network_.note("memory_inherited");
   network_.log(fmt::format("shard {} found {} pages in {}", index, frames_.used(), blocks_.name));

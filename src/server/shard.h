@@ -33,6 +33,7 @@ struct ShardConfig {
   std::shared_ptr<CopyBudget> budget = std::make_shared<CopyBudget>();
   std::shared_ptr<Siblings> siblings = std::make_shared<Siblings>();  ///< Likewise.
   uint64_t boot = 0;                                                  ///< As in Join.
+  bool is_put_back = false;  ///< The file of counterfoils may be a copy, so no memory is trusted.
   bool zone_is_default = false;
   /// One for all shards of a server, which must all be made before any joins. As in Join.
   std::shared_ptr<std::atomic<bool>> inherits = std::make_shared<std::atomic<bool>>();
@@ -96,7 +97,9 @@ class Shard final : public Machine {
   void start(Instant now);
   void refuse_memory(std::string_view fault);
   [[nodiscard]] bool has_been_member() const { return membership_ || predecessor_ != kNoShard; }
-  [[nodiscard]] bool keeps_distrusted_memory() const { return !recovered_.loss.empty() && !has_been_member(); }
+  [[nodiscard]] bool keeps_distrusted_memory() const {
+    return !recovered_.loss.empty() && !has_been_member();
+  }
   void join();
   [[nodiscard]] const LocalRuns& known_runs() const;
   void on_view(const View& view, Instant now);
@@ -111,7 +114,7 @@ class Shard final : public Machine {
   const BlockSource& blocks_;
   FramePool frames_;
   RetainedCopies retained_copies_;
-  Recovered recovered_ = recover_memory(frames_, retained_copies_, config_.profile);
+  Recovered recovered_ = recover_memory(frames_, retained_copies_, config_.profile, config_.is_put_back);
   ShardCounters counters_;
   Meter& meter_ = config_.budget->add_meter();
   DirectoryLink directory_;

@@ -67,7 +67,8 @@ bool Counterfoils::is_put_back() const {
 
 std::optional<std::string> Counterfoils::expected_time() const {
   const Likeness& original = content_->original;
-  if (!is_put_back() || likeness_of(file_).inode != original.inode || content_->is_uncut == 0) return std::nullopt;
+  if (!is_put_back() || likeness_of(file_).inode != original.inode || content_->is_uncut == 0)
+    return std::nullopt;
   return fmt::format("@{}.{:09}", original.written / 1s, original.written % 1s / 1ns);
 }
 

@@ -21,8 +21,8 @@ class Counterfoils {
   Counterfoils(const Counterfoils&) = delete;
   Counterfoils& operator=(const Counterfoils&) = delete;
 
-  /// Whether the file had been written or replaced since the last vouch() when it was opened, and has not been
-  /// cleared. No counterfoil may then be used.
+  /// Whether the file had been written or replaced since the last vouch() when it was opened, and has not
+  /// been cleared. No counterfoil may then be used.
   [[nodiscard]] bool is_put_back() const;
   /// If only its time of modification speaks against the file, the right one, as `touch -d` takes it.
   [[nodiscard]] std::optional<std::string> expected_time() const;

@@ -247,7 +247,11 @@ TEST_F(Absences, AStoppedPoolGoesOnWithoutAServerThatIsDeclaredDead) {
   for (const char* name : {"s1", "s2", "s3"}) revive(name, 0, true);
   run_for(1s);
   EXPECT_EQ(admin({{"command", "declare_dead"}, {"server", "s1"}})["code"], "refused");
-  run_until([&] { return admin({{"command", "declare_dead"}, {"server", "s0"}})["ok"] == true; }, 4 * settings.takeover);
+  run_until(
+      [&] {
+        return admin({{"command", "declare_dead"}, {"server", "s0"}})["ok"] == true;
+      },
+      4 * settings.takeover);
   ask_again();
   run_until_whole();
   EXPECT_EQ(status()["pages_lost"], 0);

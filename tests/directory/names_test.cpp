@@ -34,12 +34,13 @@ TEST_F(Names, AServerWhoseCopiesMayBeNeededKeepsItsNameAndBringsThemBack) {
   FakeShard& first = pause_s0();
   add_server("s0", {.hostname = "elsewhere"});
   run_for(10s);
+  EXPECT_EQ(table().events().at("server_waits").size(), 1);
   kill("s1");
   add_server("s1");
   copying = true;
   run_for(10s);
   EXPECT_GT(status()["pages_unavailable"], 0);
-  EXPECT_EQ(table().events().at("server_waits").size(), 1);
+  EXPECT_EQ(table().events().at("server_waits").size(), 2);  // s1 waits too, for its memory.
   first.state = State::kRunning;
   run_until_whole();
   EXPECT_EQ(status()["pages_lost"], 0);

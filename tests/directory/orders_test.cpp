@@ -353,6 +353,7 @@ TEST_F(Orders, AYesCoversOnlyTheLossThatWasShown) {
   ASSERT_EQ(agreed["lost"], Json::object());
   restart("b0");
   run_until([&] { return status()["pages_unavailable"] > 0; });
+  ASSERT_EQ(admin({{"command", "declare_dead"}, {"server", "b0"}})["ok"], true);
   EXPECT_EQ(admin(agreed)["code"], "refused");
   EXPECT_EQ(status()["pages_lost"], 0);
   EXPECT_EQ(admin(shown())["ok"], true);

@@ -179,7 +179,9 @@ TEST(DeclareDead, TurnsUnavailablePagesIntoLostOnes) {
   ASSERT_TRUE(eventually([&] { return pool.status().at("pages_unavailable") > 0; }));
   EXPECT_THAT(pool.run({"status"}).out, testing::ContainsRegex("UNAVAILABLE: [0-9]+ pages, in doomed"));
   for (const auto& server : pair) {
-    EXPECT_TRUE(eventually([&] { return testing::Value(pool.run({"declare-dead", server}), FailsWith(1, "--yes")); }));
+    EXPECT_TRUE(eventually([&] {
+      return testing::Value(pool.run({"declare-dead", server}), FailsWith(1, "--yes"));
+    }));
     EXPECT_TRUE(eventually([&] { return pool.run({"declare-dead", server, "--yes"}).code == 0; }));
   }
   ASSERT_TRUE(eventually([&] { return pool.status().at("pages_unavailable") == 0; }));

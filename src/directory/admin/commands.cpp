@@ -107,7 +107,8 @@ Json Admin::declare_dead(const Fields& fields) {
   };
   const auto may_be_alive = [&](const ShardEntry* shard) { return !term_.watch.has_lost_touch(shard->id()); };
   // A server that came back at another address has not shown that its earlier process is dead.
-  const bool in_touch = std::ranges::any_of(server.members, may_be_alive) || std::ranges::any_of(server.evicted, is_on_offer);
+  const bool in_touch =
+      std::ranges::any_of(server.members, may_be_alive) || std::ranges::any_of(server.evicted, is_on_offer);
   if (in_touch && std::ranges::none_of(server.evicted, is_predecessor)) {
     throw Rejection("refused", fmt::format("{} is in touch with the directory", server.name()));
   }

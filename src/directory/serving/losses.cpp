@@ -18,7 +18,8 @@ bool find_loss(const Term& term, std::span<const ShardEntry* const> doomed, cons
     const bool waits = after.awaits_sources();
     if (!waits && after.condition != Condition::kLost) return;
     const auto is_named = [&](const ShardEntry* shard) { return after.lineage.names(shard->id()); };
-    found = wanted({region_of(range.first), range.size(), waits, !waits || std::ranges::any_of(doomed, is_named)});
+    found = wanted(
+        {region_of(range.first), range.size(), waits, !waits || std::ranges::any_of(doomed, is_named)});
   };
   RangeSet judged;
   for (const ShardEntry* shard : doomed) {

@@ -55,7 +55,8 @@ bool is_shut_out(const Table& table, const Join& join) {
   if (waits_for_others(table, join)) return true;
   const ServerEntry* named = table.server_named(join.profile.server);
   if (named == nullptr) return false;
-  if (named->record.process == join.process) return join.shard == kNoShard && !left_behind(*named, join).empty();
+  if (named->record.process == join.process)
+    return join.shard == kNoShard && !left_behind(*named, join).empty();
   return !is_in_place_of(*named, join) && keeps_its_name(*named);
 }
 
@@ -107,7 +108,9 @@ void ShardService::run() {
   next_review_ = term_.now() + term_.watch.tick();
   for (const auto& [link, join] : std::exchange(held_, {})) {
     const Peer* peer = term_.outbox.peer(link);
-    if (peer != nullptr && peer->shard == kNoShard && !is_stopped(term_.table) && FormatGate(term_).admits(link)) consider(link, join);
+    if (peer != nullptr && peer->shard == kNoShard && !is_stopped(term_.table) &&
+        FormatGate(term_).admits(link))
+      consider(link, join);
   }
 }
 
@@ -201,13 +204,15 @@ bool ShardService::bury_predecessors(const ServerEntry& server, const Join& join
   const auto doomed = left_behind(server, join, term_.format_level() >= kLevel4);
   if (doomed.empty()) return true;
   Newcomer& newcomer = newcomers_[server.record.id];
-  if (newcomer.roll_call == 0 || newcomer.process != join.process) newcomer = {join.process, begin_roll_call(term_)};
+  if (newcomer.roll_call == 0 || newcomer.process != join.process)
+    newcomer = {join.process, begin_roll_call(term_)};
   const transition::Fates listed = term_.fates();
   // The table may list a partner that died a moment ago.
   const transition::Fates shown = [&](ShardId id) {
     const transition::Fate fate = listed(id);
     if (fate == transition::Fate::kDead) return fate;
-    const ShardId holder = fate == transition::Fate::kMember ? id : term_.table.shard(id).record.member.successor;
+    const ShardId holder =
+        fate == transition::Fate::kMember ? id : term_.table.shard(id).record.member.successor;
     const bool has_answered =
         term_.watch.is_in_touch(holder) && term_.watch.contact(holder).followed >= newcomer.roll_call;
     return has_answered ? fate : transition::Fate::kAway;
@@ -219,11 +224,12 @@ bool ShardService::bury_predecessors(const ServerEntry& server, const Join& join
   if (!newcomer.is_explained && find_loss(term_, doomed, listed, &Loss::is_theirs)) {
     newcomer.is_explained = true;
     term_.outbox.note("server_waits_for_its_memory");
-    term_.add_event("server_waits",
-                    fmt::format("{0} has started without its latest memory, and waits, because pages may have no "
-                                "other copy. Start it with that memory, or if that is gone for good, run "
-                                "'pagepool declare-dead {0}'",
-                                server.name()));
+    term_.add_event(
+        "server_waits",
+        fmt::format("{0} has started without its latest memory, and waits, because pages may have no "
+                    "other copy. Start it with that memory, or if that is gone for good, run "
+                    "'pagepool declare-dead {0}'",
+                    server.name()));
   }
   return false;
 }

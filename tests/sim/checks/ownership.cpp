@@ -49,12 +49,15 @@ void Ownership::check_change(Range range, const Placement& before, const Placeme
                "P2: both copies of {} are on one server: {}", describe(range), describe(after));
   }
   if (after.condition == Condition::kLost && before.condition != Condition::kLost) {
-    POOL_CHECK(pool_.admin().has_declared_dead(), "P2: {} is lost, and no operator has agreed", describe(range));
+    POOL_CHECK(pool_.admin().has_declared_dead(), "P2: {} is lost, and no operator has agreed",
+               describe(range));
     // Each of these has every write.
-    for (const ShardId whole : {before.backup, before.has_two_copies() ? before.primary : before.lineage.survivor}) {
+    for (const ShardId whole :
+         {before.backup, before.has_two_copies() ? before.primary : before.lineage.survivor}) {
       const ShardProcess* shard = pool_.shard(whole);
       const auto state = shard != nullptr ? shard->server().latest().state : Server::State::kCrashed;
-      POOL_CHECK(state == Server::State::kCrashed, "P2: {} is lost, though n{} has not crashed", describe(range), raw(whole));
+      POOL_CHECK(state == Server::State::kCrashed, "P2: {} is lost, though n{} has not crashed",
+                 describe(range), raw(whole));
     }
     table_.for_each_followed(range, [&](PageKey key) { check_loss(key); });
   }

@@ -6,7 +6,8 @@ void give_up_lost_memory(Pool& pool, const CommittedTable& table) {
   const auto waits = [](const ShardProcess* shard) { return !shard->shard().stats().has_been_member; };
   const auto is_gone = [&](const ShardEntry* entry) {
     const ShardProcess* shard = pool.shard(entry->id());
-    return !entry->record.dead && shard != nullptr && shard->server().latest().state == Server::State::kCrashed;
+    return !entry->record.dead && shard != nullptr &&
+           shard->server().latest().state == Server::State::kCrashed;
   };
   for (const Server* server : pool.running_servers()) {
     const ServerEntry* listed = table.table().server_named(server->name());

@@ -19,7 +19,8 @@ ShardProcess::ShardProcess(Wire& wire, Computer& computer, const Server& server,
       blocks_(server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index]->memory_left()
                                         : nullptr),
       shard_(*this, blocks_, config) {
-  const ShardProcess* last = server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index] : nullptr;
+  const ShardProcess* last =
+      server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index] : nullptr;
   const bool was_distrusted = last != nullptr && !last->shard_.memory_loss().empty();
   const bool is_old = last != nullptr && (server.earlier->state == Server::State::kCrashed ||
                                           (was_distrusted && last->ids_.empty()));
