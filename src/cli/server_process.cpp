@@ -69,9 +69,11 @@ ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, 
     counterfoils_.clear_if_put_back();
   };
   if (const auto time = counterfoils_.expected_time()) {
-    daemon_log(profile.server)(fmt::format(
-        "its memory has another time of modification than it left. If you know that no byte was changed, end the "
-        "server, run `touch -m -d {} {}`, and start it again", *time, (memory.path() / kCounterfoilsFile).string()));
+    daemon_log(profile.server)(
+        fmt::format("its memory has another time of modification than it left. If you know that no byte was "
+                    "changed, end the "
+                    "server, run `touch -m -d {} {}`, and start it again",
+                    *time, (memory.path() / kCounterfoilsFile).string()));
   }
   shard_config.on_errand = StopSignals::wake;
   shard_config.zone_is_default = zone_is_default;

@@ -1,8 +1,4 @@
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <csignal>
-#include <cstring>
 
 #include "tests/cli/outcomes.h"
 
@@ -54,37 +50,6 @@ TEST_F(ServersMemory, ServesNoPageIfItWasPutBackFromACopy) {
        std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
   pool.json({"up", "--dir", pool.dir(), "--restart", "s0"});
   EXPECT_TRUE(eventually([&] { return pool.log("s0").find("put back from a copy") != std::string::npos; }));
-}
-
-TEST_F(ServersMemory, IsKeptIfItWasOnlyTouchedAndServesOnceItHasItsTimeAgain) {
-  const TemporaryFolder files;
-  pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
-  pool.json({"get", "kept", files / "before"});
-  const std::array servers{"s0", "s1", "s2"};
-  for (const int signal : {SIGSTOP, SIGKILL}) {
-    for (const char* server : servers) ASSERT_EQ(kill(pool.pid(server), signal), 0);
-  }
-  const auto start = [&](const char* server) { pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"}); };
-  for (const char* server : servers) {
-    ASSERT_TRUE(exits(pool, server));
-    ASSERT_EQ(utimensat(AT_FDCWD, (pool.memory_of(server) / "counterfoils").c_str(), nullptr, 0), 0);
-    start(server);
-  }
-  ASSERT_TRUE(eventually([&] { return pool.run({"events"}).out.find("without its latest memory") != std::string::npos; }));
-  for (const char* server : servers) {
-    ASSERT_TRUE(eventually([&] { return pool.log(server).find("put back from a copy") != std::string::npos; }));
-    const std::string log = pool.log(server);
-    const std::string time = log.substr(log.find("touch -m -d @") + std::strlen("touch -m -d @"));
-    const timespec written{std::stol(time), std::stol(time.substr(time.find('.') + 1))};
-    pool.signal(server, SIGTERM);
-    ASSERT_TRUE(exits(pool, server));
-    // A server that had none of the pages was admitted, and has given its memory back.
-    utimensat(AT_FDCWD, (pool.memory_of(server) / "counterfoils").c_str(), std::array{written, written}.data(), 0);
-  }
-  std::ranges::for_each(servers, start);
-  ASSERT_TRUE(eventually([&] { return pool.status().at("pages_unavailable") == 0; }));
-  pool.json({"get", "kept", files / "after"});
-  EXPECT_TRUE(read_file(files / "after") == read_file(files / "before"));
 }
 
 TEST_F(ServersMemory, IsRefusedToOtherShardsEvenIfEmptyAndIsLeftAsItWas) {

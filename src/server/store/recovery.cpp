@@ -82,7 +82,8 @@ void start_empty(FramePool& frames, const ShardProfile& profile) {
   root.magic = kMemoryMagic;
 }
 
-Recovered recover_memory(FramePool& frames, RetainedCopies& retained, const ShardProfile& profile, bool is_put_back) {
+Recovered recover_memory(FramePool& frames, RetainedCopies& retained, const ShardProfile& profile,
+                         bool is_put_back) {
   const Root& root = frames.map().root();
   if (root.magic != 0 && root.magic != kMemoryMagic) return {"is not the memory of a pagepool server"};
   if (root.magic != 0 && root.version != kMemoryVersion) {
@@ -95,7 +96,8 @@ Recovered recover_memory(FramePool& frames, RetainedCopies& retained, const Shar
   const auto pages = has_root && frames.redo().recover() ? check_digest(frames) : std::nullopt;
   const Nameplate own = nameplate_of(profile);
   const bool is_own = pages && root.nameplate == own;
-  if (!is_put_back && is_own && frames.redo().matches_counterfoil()) return {.standing = retain_all(frames, retained)};
+  if (!is_put_back && is_own && frames.redo().matches_counterfoil())
+    return {.standing = retain_all(frames, retained)};
 
   std::string loss = is_new ? "" : "is damaged";
   if (is_own) {
