@@ -291,7 +291,7 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     if (is_on_disk) report_ready();  // It is no member for as long as the pool is stopped.
     Stop stop(config, server, profile.server, signals, log, is_on_disk);
     const Evicted told = attend(server, stop, memory, parking, log);
-    const bool may_be_the_last = !is_on_disk && !every_shard(server, distrusts_nothing);
+    const bool may_be_the_last = !parked.is_unparked && !every_shard(server, distrusts_nothing);
     memory.set_kept(told.errand != Errand::kNone || may_be_the_last);
     if (told.errand == Errand::kNone) return Exit::kOk;
     if (stop.is_asked()) std::ignore = raise(SIGTERM);  // It is held back, and so outlasts the errand.
