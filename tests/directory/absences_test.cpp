@@ -277,6 +277,9 @@ TEST_F(Absences, OnlyAnOperatorStartsAPoolThatWouldLosePages) {
   EXPECT_EQ(status()["stop"]["emptied"].size(), 4);
   EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}})["lost"]["r"], 8192);
   EXPECT_EQ(status()["stop"], nullptr);
+  ask_again();
+  EXPECT_EQ(status()["pages_lost"], 8192);
+  EXPECT_TRUE(server("s0").is_complete());
 }
 
 TEST_F(Absences, OnlyMemoryThatWasParkedForTheLatestErrandCounts) {

@@ -57,5 +57,15 @@ TEST_F(TouchedMemory, IsWipedAndUsedAgainOnceAnOperatorGivesItUp) {
   pool.json({"bench", "--region", "next", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
 }
 
+TEST(StopWithOneCopy, NeedsConsent) {
+  const LocalPool pool{{"--servers", "2", "--memory", "32MiB", "--directories", "1"}};
+  pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
+  pool.signal("s0", SIGKILL);
+  ASSERT_TRUE(eventually([&] { return pool.run({"declare-dead", "s0"}).code == 0; }));
+  EXPECT_THAT(pool.run({"stop"}), FailsWith(1, "--yes"));
+  EXPECT_EQ(pool.status().at("stop"), nullptr);
+  EXPECT_THAT(pool.run({"stop", "--yes"}).out, testing::HasSubstr("may be switched off"));
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -84,10 +84,7 @@ Exit cancel_stop(const Invocation& call, AdminClient& admin, const Consent& cons
   const json lost = admin.call({{"command", "stop"}, {"cancel", true}, {"dry_run", true}}).at("lost");
   const std::string loss =
       fmt::format("Servers have started without their memory, so this loses {} for good.", list_pages(lost));
-  if (!lost.empty() && !consent.given) {
-    if (!consent.must_ask()) throw std::runtime_error(loss + " Give --yes to go ahead");
-    Consent::ask(loss, "Start the pool?");
-  }
+  if (!lost.empty()) consent.require(loss, "Start the pool?");
   call.report(admin.call({{"command", "stop"}, {"cancel", true}}),
               fmt::format("The pool goes on with the servers that run.{}", lost.empty() ? "" : " " + loss));
   return Exit::kOk;
@@ -99,13 +96,13 @@ Exit stop_pool(const Invocation& call, bool cancels, const Consent& consent) {
   if (cancels) return cancel_stop(call, admin, consent);
   const json plan = admin.call({{"command", "stop"}, {"dry_run", true}});
   if (const json& pages = plan.at("pages_short_of_copies"); pages != 0) {
-    fmt::print(stderr,
-               "WARNING: {} pages ({}) lack a second copy, so one bad disk could lose them. They are "
-               "repaired only while the pool runs.\n",
-               printable(pages), format_pages(pages));
-  }
-  if (consent.must_ask() && plan.at("stop").is_null())
+    consent.require(fmt::format("{} pages ({}) lack a second copy, so one bad disk could lose them. They are "
+                                "repaired only while the pool runs.",
+                                printable(pages), format_pages(pages)),
+                    "Stop the pool?");
+  } else if (consent.must_ask() && plan.at("stop").is_null()) {
     Consent::ask("No page can be read or written until every server has started again.", "Stop the pool?");
+  }
   json reply = admin.call({{"command", "stop"}});
   json& stop = reply.at("stop");
   if (!stop.is_null()) {

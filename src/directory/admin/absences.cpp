@@ -136,6 +136,9 @@ Json Admin::stop(const Fields& fields) {
     term_.parked_server_runs = false;
     if (begins) PoolStop(term_).begin();
     if (cancels && is_stopped(term_.table)) PoolStop(term_).end("an operator says so");
+    if (cancels && !reply["lost"].empty()) {
+      for (const ShardEntry* shard : doomed) term_.declare_dead(*shard);
+    }
   }
   reply.update(describe_absences());
   return reply;

@@ -149,7 +149,14 @@ Json Admin::declare_dead(const Fields& fields) {
 
 Json Admin::describe_losses(std::span<const ShardEntry* const> doomed) const {
   Json reply{{"lost", Json::object()}, {"waiting", Json::object()}};
-  find_loss(term_, doomed, term_.fates(), [&](const Loss& loss) {
+  // A server that calls with its copies is not down, though a stopped pool does not admit it.
+  const transition::Fates fates = [&, listed = term_.fates()](ShardId id) {
+    const transition::Fate fate = listed(id);
+    return fate == transition::Fate::kAway && term_.watch.is_on_offer(term_.table.shard(id))
+               ? transition::Fate::kInherited
+               : fate;
+  };
+  find_loss(term_, doomed, fates, [&](const Loss& loss) {
     Json& pages = reply[loss.waits ? "waiting" : "lost"][term_.table.regions().at(loss.region).region.name];
     pages = (pages.is_null() ? 0 : pages.get<uint64_t>()) + loss.pages;
     return false;
