@@ -75,7 +75,7 @@ TEST_F(ParkedPool, ParksAgainForALaterStopThoughNoServerHasJoinedMeanwhile) {
   pool.json({"stop"});
   for (const char* server : kServers) pool.signal(server, SIGSTOP);
   pool.json({"stop", "--cancel"});
-  auto again = std::async(std::launch::async, [&] { return pool.run({"stop"}); });
+  auto again = std::async(std::launch::async, [&] { return pool.run({"stop", "--yes"}); });
   EXPECT_TRUE(eventually([&] { return !pool.status()["stop"].is_null(); }));
   for (const char* server : kServers) pool.signal(server, SIGCONT);
   EXPECT_EQ(again.get().code, 0);
