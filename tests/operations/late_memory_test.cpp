@@ -58,7 +58,7 @@ TEST_F(TouchedMemory, IsWipedAndUsedAgainOnceAnOperatorGivesItUp) {
 }
 
 TEST(StopWithOneCopy, NeedsConsent) {
-  const LocalPool pool{{"--servers", "2", "--memory", "32MiB", "--directories", "1"}};
+  const LocalPool pool{{"--servers", "2", "--memory", "32MiB", "--directories", "1"}, "/var/tmp"};
   pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
   pool.signal("s0", SIGKILL);
   ASSERT_TRUE(eventually([&] { return pool.run({"declare-dead", "s0"}).code == 0; }));
