@@ -65,6 +65,23 @@ TEST_F(PageCache, GivesAnyRangeOfAPageAndTouchesNothingBeyondIt) {
   }
 }
 
+TEST_F(PageCache, NoFlippedBitIsServedAndTheNextPutMendsIt) {
+  const PageKey key = page_key(1, 5);
+  const Page page = page_for(key);
+  for (size_t at = 0; at < memory->size(); ++at) {
+    put(key);
+    ASSERT_TRUE(holds(key)) << at;
+    (*memory)[at] ^= std::byte{1} << (at % 8);
+    std::array<std::byte, 1> byte{};
+    const size_t offset = at % kPageSize;
+    if (const auto version = reader.read(key, offset, byte)) {
+      ASSERT_EQ(version, 105) << at;
+      ASSERT_EQ(byte[0], page[offset]) << at;
+    }
+    ASSERT_FALSE(reader.read(key ^ 1U, offset, byte)) << at;
+  }
+}
+
 TEST_F(PageCache, ARegionThatFitsStaysWholeUntilLaterPagesPushOutTheOldest) {
   for (uint64_t page = 0; page < kPlaces; ++page) put(page_key(1, page));
   put(page_key(1, 3));

@@ -1,5 +1,7 @@
 #include "client_core/cache/page_cache.h"
 
+#include <isa-l/crc.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -11,23 +13,24 @@ namespace {
 
 using Label = PageCacheLayout::Label;
 constexpr size_t kWord = sizeof(PageCacheLayout::Word);
+constexpr size_t kQuarterBytes = kPageSize / 4;
+using Quarter = std::array<uint64_t, kQuarterBytes / kWord>;
+using QuarterSums = std::array<uint16_t, 4>;
 
 // Word by word and not with memcpy, because the writer may be replacing the page. Each load acquires, so that
 // the second look at the label cannot come before it.
-void copy_out(const PageCacheLayout::Page& page, size_t offset, MutableBytes into) {
-  const auto word_at = [&](size_t at) { return page[at / kWord].load(std::memory_order_acquire); };
-  const auto copy_part_of_word = [&](size_t size) {
-    const auto word = std::bit_cast<std::array<std::byte, kWord>>(word_at(offset));
-    std::memcpy(into.data(), &word[offset % kWord], size);
-    into = into.subspan(size);
-    offset += size;
-  };
-  if (offset % kWord != 0) copy_part_of_word(std::min(kWord - offset % kWord, into.size()));
-  for (; into.size() >= kWord; into = into.subspan(kWord), offset += kWord) {
-    const uint64_t word = word_at(offset);
-    std::memcpy(into.data(), &word, kWord);
-  }
-  if (!into.empty()) copy_part_of_word(into.size());
+void copy_out(const PageCacheLayout::Page& page, size_t index, Quarter& into) {
+  const PageCacheLayout::Word* from = &page[index * into.size()];
+  for (uint64_t& word : into) word = (from++)->load(std::memory_order_acquire);
+}
+
+uint16_t crc16(uint16_t so_far, Bytes bytes) {
+  return crc16_t10dif(so_far, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
+
+uint16_t sum_of(PageKey key, uint64_t version, Bytes quarter) {
+  const std::array<uint64_t, 2> name{key, version};
+  return crc16(crc16(0, std::as_bytes(std::span(name))), quarter);
 }
 
 /// The layout is const for the readers' sake. The writer was given the memory to change.
@@ -81,7 +84,18 @@ std::optional<uint64_t> PageCacheReader::read(PageKey key, size_t offset, Mutabl
   const uint64_t serial = label.serial.load(std::memory_order_acquire);
   if (serial == 0 || label.key.load(std::memory_order_acquire) != key) return std::nullopt;
   const uint64_t version = label.version.load(std::memory_order_acquire);
-  copy_out(layout_.page(*place), offset, into);
+  const auto sums = std::bit_cast<QuarterSums>(label.sums.load(std::memory_order_acquire));
+  while (!into.empty()) {
+    const size_t index = offset / kQuarterBytes;
+    Quarter quarter;
+    copy_out(layout_.page(*place), index, quarter);
+    const Bytes bytes = std::as_bytes(std::span(quarter));
+    if (sum_of(key, version, bytes) != sums[index]) return std::nullopt;
+    const size_t size = std::min(into.size(), kQuarterBytes - offset % kQuarterBytes);
+    std::memcpy(into.data(), &bytes[offset % kQuarterBytes], size);
+    into = into.subspan(size);
+    offset += size;
+  }
   return label.serial.load(std::memory_order_relaxed) == serial ? std::optional(version) : std::nullopt;
 }
 
@@ -115,7 +129,10 @@ PageCacheLayout::Place PageCacheWriter::place_for(PageKey key) const {
 
 void PageCacheWriter::put(PageKey key, uint64_t version, Bytes page) {
   static constexpr std::array<std::byte, kPageSize> kUnwritten{};
-  if (layout_.find(key)) return;
+  while (const auto found = layout_.find(key)) {
+    if (std::array<std::byte, kPageSize> held; reader_.read(key, 0, held)) return;
+    vacate(*found);
+  }
   const PageCacheLayout::Place place = place_for(key);
 
   // Each store releases, so a reader that sees any of them also sees that the serial has changed.
@@ -125,6 +142,10 @@ void PageCacheWriter::put(PageKey key, uint64_t version, Bytes page) {
   label.key.store(key, std::memory_order_release);
   label.version.store(version, std::memory_order_release);
   const std::byte* from = page.empty() ? kUnwritten.data() : page.data();
+  QuarterSums sums;
+  for (size_t index = 0; index < sums.size(); ++index)
+    sums[index] = sum_of(key, version, {from + index * kQuarterBytes, kQuarterBytes});
+  label.sums.store(std::bit_cast<uint64_t>(sums), std::memory_order_release);
   for (PageCacheLayout::Word& word : writable(layout_.page(place))) {
     uint64_t value = 0;
     std::memcpy(&value, std::exchange(from, from + kWord), kWord);
@@ -135,10 +156,9 @@ void PageCacheWriter::put(PageKey key, uint64_t version, Bytes page) {
 
 void PageCacheWriter::vacate(PageCacheLayout::Place place) {
   Label& label = writable(layout_.labels(place.set)[place.way]);
-  if (label.serial == 0) return;
+  // An empty place is not counted, and a damaged key may not be.
   const auto counted = pages_.find(region_of(label.key));
-  POOL_CHECK(counted != pages_.end(), "page {} is cached and not counted", label.key.load());
-  if (--counted->second == 0) pages_.erase(counted);
+  if (counted != pages_.end() && --counted->second == 0) pages_.erase(counted);
   label.serial.store(0, std::memory_order_release);
   label.key.store(0, std::memory_order_release);
 }

@@ -38,6 +38,8 @@ class PageCacheLayout {
     Word serial;
     Word key;
     Word version;
+    /// A CRC-16 for each quarter of the page, which covers the key and version too. A small read checks one.
+    Word sums;
   };
   using Set = std::array<Label, kWays>;
   using Page = std::array<Word, kPageSize / sizeof(Word)>;
@@ -75,7 +77,7 @@ class PageCacheReader {
   explicit PageCacheReader(Bytes memory) : layout_(memory) {}
 
   /// Fills `into` from `offset` of the page, within which it must lie, and returns the page's version.
-  /// If the page is not there, it returns nothing, and `into` holds nothing of use.
+  /// If the page is missing or damaged, it returns nothing, and `into` holds nothing of use.
   [[nodiscard]] std::optional<uint64_t> read(PageKey key, size_t offset, MutableBytes into) const;
   /// Asks the processor for what a read from `offset` will need, and does not wait for it.
   void prefetch(PageKey key, size_t offset, size_t size) const;
@@ -90,7 +92,7 @@ class PageCacheWriter {
   using Release = std::function<void(MutableBytes)>;
 
   explicit PageCacheWriter(MutableBytes zeros, Release release = {})
-      : layout_(zeros), release_(std::move(release)) {}
+      : layout_(zeros), reader_(zeros), release_(std::move(release)) {}
 
   /// Replaces the oldest page of a set. Readers leave no trace, so nobody knows which was used last.
   /// `page` is whole, or empty for one that was never written.
@@ -108,6 +110,7 @@ class PageCacheWriter {
   void sweep(const absl::btree_set<uint32_t>& sealed, size_t way, size_t end);
 
   PageCacheLayout layout_;
+  PageCacheReader reader_;
   Release release_;
   uint64_t serial_ = 0;
   absl::btree_map<uint32_t, uint64_t> pages_;  ///< How many each region has here. None has zero.
