@@ -241,6 +241,20 @@ TEST_F(Seals, AFenceWaitsOutThePermitOfASilentClient) {
   run_until([&] { return !leader().network.is_open(link); }, 1s);
 }
 
+TEST_F(Seals, AWaitForRetiredClientsIgnoresPermitsOfThoseRetiredLater) {
+  cache();
+  EXPECT_FALSE(fence());
+  const Json wait{{"command", "fence"}, {"retired_by", table().totals().index}};
+  run_for(settings.host_lease / 2);
+  const LinkId link = leader().connect(Role::kClient, now);
+  client = ask<Enrolled>(link, Enrol{"later", 8}).client;
+  EXPECT_THAT(ask<Permit>(link, AskPermit{{region}}).regions, ElementsAre(region));
+  EXPECT_FALSE(fence());
+  run_until([&] { return admin(wait).at("done") == true; });
+  EXPECT_GE(now - permitted, settings.host_lease - 2 * kStep);
+  EXPECT_FALSE(fence());
+}
+
 TEST_F(Seals, ATakeoverWaitsOutThePermitOfItsOwnPredecessor) {
   cache();
   EXPECT_FALSE(fence());

@@ -1,5 +1,7 @@
 #include "directory/serving/cache_permits.h"
 
+#include <ranges>
+
 #include "base/check.h"
 
 namespace pagepool::directory {
@@ -42,7 +44,7 @@ void CachePermits::on_left(ClientId client) {
 }
 
 void CachePermits::on_retired(ClientId client) {
-  if (holders_.contains(client)) retired_.insert(client);
+  if (holders_.contains(client)) retired_.try_emplace(client, term_.table.totals().index);
 }
 
 void CachePermits::release(ClientId client, const Holder& holder) {
@@ -139,19 +141,22 @@ void CachePermits::end_recall() {
 
 bool CachePermits::has_stopped(ClientId client) const {
   if (may_be_inherited()) return false;
-  return std::ranges::none_of(retired_, [&](ClientId id) {
+  return std::ranges::none_of(retired_ | std::views::keys, [&](ClientId id) {
     const Holder& holder = holders_.at(id);
     return (id == client || holder.first == client) && term_.now() < holder.end;
   });
 }
 
-bool CachePermits::have_retired_stopped() const {
-  return !may_be_inherited() && names_of_retired_holders().empty();
+bool CachePermits::have_retired_stopped(uint64_t index) const {
+  if (may_be_inherited()) return false;
+  return std::ranges::none_of(retired_, [&](const auto& retired) {
+    return retired.second <= index && term_.now() < holders_.at(retired.first).end;
+  });
 }
 
 absl::btree_set<std::string_view> CachePermits::names_of_retired_holders() const {
   absl::btree_set<std::string_view> names;
-  for (const ClientId client : retired_) {
+  for (const auto& [client, index] : retired_) {
     if (const Holder& holder = holders_.at(client); term_.now() < holder.end) names.insert(holder.name);
   }
   return names;

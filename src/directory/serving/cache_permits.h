@@ -34,8 +34,8 @@ class CachePermits {
 
   /// Whether no read by a retired client that begins from now on can come from its cache.
   [[nodiscard]] bool has_stopped(ClientId client) const;
-  /// The same of every client that is retired.
-  [[nodiscard]] bool have_retired_stopped() const;
+  /// The same of every client that was retired by that index of the table.
+  [[nodiscard]] bool have_retired_stopped(uint64_t index) const;
   /// Whether any client may still hold a permit from an earlier leader.
   [[nodiscard]] bool may_be_inherited() const { return !inherited_.empty() && term_.now() < inherited_end_; }
   /// Those that may still read their caches under a permit from this one.
@@ -64,8 +64,8 @@ class CachePermits {
   absl::btree_set<uint32_t> inherited_;  ///< The regions that earlier leaders may have given permits for.
   Instant inherited_end_;
   std::map<ClientId, Holder> holders_;
-  absl::btree_set<ClientId> retired_;  ///< Those of them that are not live.
-  Instant last_end_ = Instant::min();  ///< Of any permit from this leader.
+  absl::btree_map<ClientId, uint64_t> retired_;  ///< Those of them that are not live, and since which index.
+  Instant last_end_ = Instant::min();            ///< Of any permit from this leader.
   absl::btree_set<ClientId> asking_;
   bool is_answering_ = false;
   std::optional<ClientId> swept_to_;     ///< While a sweep is under way, the holder that it looks at next.

@@ -384,13 +384,13 @@ bool ClientService::has_stopped(const Job& job, uint64_t index) {
     return !writer.has_told_job ||
            jobs_.is_in({.name = writer.name, .job = writer.job, .has_told_job = true}, job.name);
   };
-  return caches_.have_retired_stopped() && retirements_.have_stopped(index, may_be_in);
+  return caches_.have_retired_stopped(index) && retirements_.have_stopped(index, may_be_in);
 }
 
 bool ClientService::have_stopped(uint64_t index, const std::string& name) {
   term_.watch.on_waiting();
   const auto may_be_meant = [&](const auto& writer) { return name.empty() || writer.name == name; };
-  return caches_.have_retired_stopped() && retirements_.have_stopped(index, may_be_meant);
+  return caches_.have_retired_stopped(index) && retirements_.have_stopped(index, may_be_meant);
 }
 
 }  // namespace pagepool::directory
