@@ -25,13 +25,24 @@ std::shared_ptr<BlockPair> map_pair() {
   return {new (start) BlockPair, [mapping](BlockPair* /*pair*/) { ::munmap(mapping, kMapped); }};
 }
 
+/// Null once this thread's destructors have run, after which a program's own may still call the library.
+std::weak_ptr<BlockPair>* half_used_pair() {
+  thread_local bool is_gone = false;
+  thread_local struct Kept {
+    ~Kept() { is_gone = true; }
+    std::weak_ptr<BlockPair> pair;
+  } kept;
+  return is_gone ? nullptr : &kept.pair;
+}
+
 }  // namespace
 
 BlockPointer make_block() {
-  thread_local std::weak_ptr<BlockPair> half_used;
-  if (const auto pair = std::exchange(half_used, {}).lock()) return {pair, &pair->back()};
+  std::weak_ptr<BlockPair>* const half_used = half_used_pair();
+  if (const auto pair = half_used != nullptr ? std::exchange(*half_used, {}).lock() : nullptr)
+    return {pair, &pair->back()};
   const auto pair = map_pair();
-  half_used = pair;
+  if (half_used != nullptr) *half_used = pair;
   return {pair, &pair->front()};
 }
 
