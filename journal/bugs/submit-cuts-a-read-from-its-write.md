@@ -12,7 +12,7 @@ the client's writes would mend only the reads, and make them wait for other thre
 
 **Limit.** A rest is known by its address. A program that copies it elsewhere has split the batch itself: each write still lands once, but the copy
 does not wait behind a failure or a write of the first part. Order has only ever been promised within a call and its rest in place, and the guide says so.
-`Reruns.ACopyOfARestIsABatchOfItsOwn` shows it. A mark that a copy would carry has no field that every request leaves free.
+No field seemed free for a mark that a copy would carry. [One was](copied-rest-reorders-writes.md), and this limit has gone.
 
 **Cost.** Each read of a batch that is cut and has writes joins its page's queue. A rest that is given up keeps a small record until its address is used again.
 

@@ -130,13 +130,14 @@ bool Client::Impl::take_back(std::span<const Request> batch) {
 bool Client::Impl::run(std::span<Request> batch, Origin origin, bool (*prepare)(BatchRun&)) {
   const Uncancelled whole = begin_waiting_call();
   if (!take_back(batch)) return false;
+  const uint64_t rest_name = Rests::name_in(batch);
   BatchRun run(batch, origin);
   if (!prepare(run)) return false;
-  if (run_unfinished(batch)) run.join_submitted();
+  if (run_unfinished(batch, rest_name)) run.join_submitted();
   return run.conclude();
 }
 
-bool Client::Impl::run_unfinished(std::span<Request> batch) {
+bool Client::Impl::run_unfinished(std::span<Request> batch, uint64_t rest_name) {
   if (guard().forked() || Context::Impl::in_completion()) {
     for (Request& request : batch) {
       if (request.finished()) continue;
@@ -153,6 +154,7 @@ bool Client::Impl::run_unfinished(std::span<Request> batch) {
   running.line_up(batch, batch.size() == 1 && !Context::Impl::is_interruptible());
   const std::vector<Marked> overtaken = find_overtaken(batch);
   Lock held = driver_.lock();
+  rests_.follow(rest_name, batch.data());
   const bool is_rest = rests_.find(batch) != nullptr;
   if (is_rest || !overtaken.empty()) {
     std::shared_ptr<Course> course = is_rest ? rests_.course_before(batch) : std::make_shared<Course>();
@@ -209,6 +211,7 @@ size_t Client::Impl::room_for(std::span<const Request> requests) {
 
 size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
   size_t count = room_for(requests);
+  if (rests_.follow(Rests::name_in(requests.first(count)), requests.data())) count = room_for(requests);
   if (count == 0) return 0;
   const Rests::Rest* rest = rests_.find(requests);
   if (rest != nullptr && std::ranges::any_of(requests.first(count), &Request::ok)) {
@@ -232,9 +235,11 @@ size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
   if (!course) course = std::make_shared<Course>();
   RerunSigns signs = course->signs;
   signs.has_open = signs.has_open || batch.size() < requests.size();
+  const uint64_t name = course->laps.name();
   lock.unlock();  // It may be of any length, and the lease must be renewed meanwhile.
   const Course more(batch.subspan(judged));
   signs = judge_submitted(batch.subspan(judged), signs);
+  Rests::set_name(batch.subspan(judged), name);
   lock.lock();
   course->append(more);
   course->has_writes = course->has_writes || is_queue;  // So that a write which joins it need not wait.

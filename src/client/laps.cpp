@@ -34,6 +34,11 @@ std::vector<Marked> find_overtaken(std::span<const Request> batch) {
   return overtaken;
 }
 
+uint64_t Laps::name() {
+  if (name_ == 0) name_ = new_name();
+  return name_;
+}
+
 void Laps::await(std::span<const Marked> overtaken) {
   for (const Marked& failure : overtaken) {
     if (failures_.contains(failure)) continue;
@@ -62,8 +67,7 @@ size_t Laps::enter(const Request& request) {
 }
 
 void Laps::on_failed(Request& request, size_t lap, bool is_doubt) {
-  if (name_ == 0) name_ = new_name();
-  const uint64_t mark = name_ * kLapsInMark + lap % kLapsInMark;
+  const uint64_t mark = name() * kLapsInMark + lap % kLapsInMark;
   set_mark(request, mark);
   failures_.emplace(Marked{page_key(request.region, request.page), mark}, Failure{lap, ++turns_});
   if (is_doubt) doubts_.insert(turns_);

@@ -32,6 +32,8 @@ using Marked = std::pair<PageKey, uint64_t>;
 
 class Laps {
  public:
+  /// Tells the batch from the others of this process. It is never zero.
+  [[nodiscard]] uint64_t name();
   /// Holds back the page of each until it comes, unless it failed in this batch, which then does so already.
   void await(std::span<const Marked> overtaken);
   /// The lap of the batch's next request. It is asked once for each, in the order of the array.
@@ -52,7 +54,7 @@ class Laps {
 
   [[nodiscard]] size_t current_lap(PageKey page) const;
 
-  uint64_t name_ = 0;                               ///< The batch's part of a mark, from its first failure.
+  uint64_t name_ = 0;                               ///< Until it is first asked for.
   absl::node_hash_map<size_t, Lap> laps_;           ///< The core points into them.
   absl::flat_hash_map<PageKey, size_t> current_;    ///< Of the pages that have left the first.
   absl::btree_multimap<Marked, Failure> failures_;  ///< Until they come back.

@@ -38,6 +38,8 @@ class Client::Impl final : private Machine, private Interruptible {
   /// The same, for its regions in name order.
   std::vector<Region> call(RegionCall message);
   CallResult describe_regions() { return ask({.verb = RegionVerb::kDescribe}); }
+  /// Whether the pool has reached this format level. Before it says no, it lets the directory's news arrive.
+  [[nodiscard]] bool has_level(uint32_t level);
   // batches.cpp
   /// `prepare` says which requests are to run, or refuses them all.
   bool run(std::span<Request> batch, Origin origin, bool (*prepare)(BatchRun&));
@@ -116,7 +118,7 @@ class Client::Impl final : private Machine, private Interruptible {
   /// An interruption ends only this thread's requests. False if it leaves others.
   [[nodiscard]] bool flush_unless_interrupted(Context::Impl::Lock& lock);
   /// Returns whether they were the rest of a batch that submit() began.
-  bool run_unfinished(std::span<Request> batch);
+  bool run_unfinished(std::span<Request> batch, uint64_t rest_name);
   /// How many of the first requests one submit() may start.
   [[nodiscard]] size_t room_for(std::span<const Request> requests);
   /// Judges those of `requests` that are not the rest of a batch, and returns room_for() them all. It may let

@@ -58,6 +58,7 @@ class ClientCore final : public Machine, private ConnectionUser {
     const uint64_t issuer = first_issuer ? first_issuer(region, 0) : 0;
     return issuer != 0 ? issuer : raw(connection_.life());
   }
+  [[nodiscard]] uint32_t format_level() const { return connection_.format_level(); }
   [[nodiscard]] const Lease& lease() const { return connection_.lease(); }
   [[nodiscard]] const MappingCache& mappings() const { return connection_.mappings(); }
   [[nodiscard]] bool holds_grant(ShardId shard, PageKey key) const {

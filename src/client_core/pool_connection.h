@@ -37,6 +37,7 @@ class PoolConnection {
   [[nodiscard]] const std::vector<SettingValue>& pool_settings() const { return pool_settings_; }
   void take_settings(const std::vector<SettingValue>& values, Instant now);
   [[nodiscard]] const ClientProfile& profile() const { return profile_; }
+  [[nodiscard]] uint32_t format_level() const { return directory_.format_level(); }
   [[nodiscard]] const Lease& lease() const { return lease_; }
   [[nodiscard]] const MappingCache& mappings() const { return mappings_; }
   [[nodiscard]] Routes routes() { return {network_, lease_, mappings_, shards_, locator_, directory_}; }

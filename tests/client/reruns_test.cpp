@@ -252,19 +252,25 @@ TEST_F(Reruns, SubmittingOnlyWhatLandedIsNewWorkAndLandsOnce) {
   EXPECT_THAT(versions(2), ElementsAre(2, 0));
 }
 
-TEST_F(Reruns, ACopyOfARestIsABatchOfItsOwn) {
-  std::vector batch(17, add(0));
+TEST_F(Reruns, ACopyOfARestKeepsItsPlaceInTheBatch) {
+  std::vector batch(19, add(0));
   batch[0].timeout = -1s;
   ASSERT_EQ(client.submit(batch, {}), 16);
   client.flush();
-  Request copy = batch.back();
-  submit_all(client, {&copy, 1});
-  EXPECT_TRUE(copy.ok());
-  batch.back() = copy;
+  for (size_t index = 16; index < batch.size(); ++index) {
+    Request copy = batch[index];
+    if (index == 17) {
+      client.run(copy);
+    } else {
+      submit_all(client, {&copy, 1});
+    }
+    EXPECT_EQ(copy.status, Status::retry);
+    batch[index] = copy;
+  }
   batch[0].timeout = {};
   EXPECT_TRUE(client.run_unfinished(batch));
-  EXPECT_GT(batch[0].version, copy.version);
-  EXPECT_THAT(versions(1), ElementsAre(17));
+  for (size_t index = 0; index < batch.size(); ++index) EXPECT_EQ(batch[index].version, index + 1);
+  EXPECT_THAT(versions(1), ElementsAre(19));
 }
 
 TEST_F(Reruns, ARestThatABlockingCallFinishedIsStillAPartOfItsBatch) {
