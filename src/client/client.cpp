@@ -5,6 +5,7 @@
 
 #include "client/reruns.h"
 #include "client/session.h"
+#include "protocol/levels.h"
 #include "protocol/names.h"
 #include "runtime/agent_address.h"
 #include "runtime/links/local_listeners.h"
@@ -106,6 +107,10 @@ Region Client::open_region(std::string_view name) {
 }
 
 Region Client::grow(const Region& region, uint64_t pages) {
+  if (!impl_->has_level(kLevel4)) {  // An older directory would never answer.
+    require(pages <= region.pages, kNeedsLevel4);
+    return region;
+  }
   return impl_
       ->call({.verb = RegionVerb::kGrow, .name = region.name, .pages = pages, .key = page_key(region.id, 0)})
       .front();
