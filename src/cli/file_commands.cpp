@@ -38,7 +38,10 @@ Bulk open_for(Client& client, const FileOptions& options) {
   return {client, client.open_region(options.region), ceil<std::chrono::microseconds>(options.timeout)};
 }
 
-void require_room(const Region& region, uint64_t bytes, std::string_view what) {
+/// The region may have grown since it was opened.
+void require_room(Bulk& bulk, uint64_t bytes, std::string_view what) {
+  Region& region = bulk.region;
+  if (bytes > region.pages * kPageSize) region.pages = present_pages(bulk);
   if (bytes <= region.pages * kPageSize) return;
   throw Error(Status::out_of_range, fmt::format("{} is larger than the {} bytes of region {}", what,
                                                 region.pages * kPageSize, region.name));
@@ -53,7 +56,7 @@ void report(const Invocation& call, const FileOptions& options, uint64_t bytes, 
 
 /// Calls `visit` for each whole page past the first `bytes` that holds anything but zeros.
 void for_each_in_tail(const Bulk& bulk, uint64_t bytes, const std::function<void(uint64_t page)>& visit) {
-  read_written(bulk, {pages_for(bytes), bulk.region.pages}, [&](const BlockPointer& filled) {
+  read_written(bulk, {pages_for(bytes), present_pages(bulk)}, [&](const BlockPointer& filled) {
     Block& block = *filled;
     for (size_t i = 0; i < block.count; ++i) {
       if (!is_zeros(block.pages[i])) visit(block.entries[i].page);
@@ -110,12 +113,12 @@ Exit put(const Invocation& call, const FileOptions& options) {
   const fs::path path = options.file == "-" ? "/dev/stdin" : options.file;
   const Descriptor file = options.file == "-" ? Descriptor(dup(STDIN_FILENO)) : open_file(path, O_RDONLY);
   Client client({call.config_path});
-  const Bulk bulk = open_for(client, options);
+  Bulk bulk = open_for(client, options);
   std::optional<uint64_t> foreseen;
   if (is_regular_file(path)) {
     const uint64_t size = file_size(path);
     foreseen = size - std::min<uint64_t>(size, ::lseek(file.get(), 0, SEEK_CUR));
-    require_room(bulk.region, *foreseen, options.file);
+    require_room(bulk, *foreseen, options.file);
     if (!options.tail) refuse_tail(bulk, *foreseen, "Nothing was copied");
   }
 
@@ -124,7 +127,7 @@ Exit put(const Invocation& call, const FileOptions& options) {
   for (bool more = true; more; conveyor.send()) {
     Block& block = *conveyor.next();
     const size_t count = read_fully(file, block.contents(), path);
-    require_room(bulk.region, done + count, options.file);
+    require_room(bulk, done + count, options.file);
     const size_t pages = options.tail == "zero" ? pages_for(count) : count / kPageSize;
     if (const size_t whole = pages * kPageSize; whole >= count) {
       std::ranges::fill(block.contents().first(whole).subspan(count), std::byte{});
@@ -177,9 +180,9 @@ void copy_out(const Bulk& bulk, const FileOptions& options, uint64_t size, const
   });
   skip_to(size);
   if (options.allow_writes) return;
-  if (sum_pages(bulk, options.size ? pages : Range{0, present_pages(bulk)}) == before) return;
+  if (options.size ? sum_pages(bulk, pages) == before : is_unchanged(bulk, before)) return;
   throw Error(Status::conflict,
-              fmt::format("region {} was written while it was being copied, so the pages are "
+              fmt::format("region {} was written while it was being copied, or grew, so the pages are "
                           "not of one moment. Pause every writer, or say --allow-writes",
                           bulk.region.name));
 }
@@ -208,9 +211,9 @@ Exit get(const Invocation& call, const FileOptions& options) {
   const fs::path path = options.file;
   const std::optional<int> inherited = descriptor_named(path);  // Before the client has any of its own.
   Client client({call.config_path});
-  const Bulk bulk = open_for(client, options);
+  Bulk bulk = open_for(client, options);
   const uint64_t size = options.size ? options.size->bytes : bulk.region.pages * kPageSize;
-  require_room(bulk.region, size, "--size");
+  require_room(bulk, size, "--size");
   if (inherited || (exists(path) && !is_regular_file(path))) {
     const Descriptor file = inherited ? Descriptor(dup(*inherited)) : open_file(path, O_WRONLY);
     copy_out(bulk, options, size, file, Holes::kFill);

@@ -79,7 +79,17 @@ uint64_t present_pages(const Bulk& bulk) {
   Request request = scan_of(bulk, {0, 1}, unused);
   if (bulk.client.run(request) != Status::ok) bulk.fail(request);
   if (request.version <= bulk.region.pages) return bulk.region.pages;
+  // The client takes a size only from the directory, and asks that only for a page past the end that it
+  // knows.
+  Request last = scan_of(bulk, {request.version - 1, request.version}, unused);
+  if (bulk.client.run(last) == Status::ok) return request.version;
+  if (last.status != Status::out_of_range) bulk.fail(last);
   return bulk.client.grow(bulk.region, 1).pages;  // Changes nothing, and never means a later region.
+}
+
+// Sizes and versions only rise, so both held at the moment when the size was read.
+bool is_unchanged(const Bulk& bulk, const PageSums& sums) {
+  return present_pages(bulk) == bulk.region.pages && sum_pages(bulk, bulk.all()) == sums;
 }
 
 Range share_of(Range range, uint64_t index, uint64_t shares) {

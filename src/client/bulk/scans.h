@@ -30,8 +30,11 @@ struct Bulk {
 [[nodiscard]] std::vector<PageSums> sum_shares(const Bulk& bulk, Range pages, uint64_t shares);
 [[nodiscard]] PageSums sum_pages(const Bulk& bulk, Range pages);
 
-/// The region's size now, which may be more than `bulk` gives it. Only then does it need a directory.
+/// The region's size now, which may be more than `bulk` gives it. It needs a directory only for a size that
+/// the client has not learned.
 [[nodiscard]] uint64_t present_pages(const Bulk& bulk);
+/// Whether the region still has the size that `bulk` gives it, and these sums.
+[[nodiscard]] bool is_unchanged(const Bulk& bulk, const PageSums& sums);
 
 /// Up to two written pages from each of up to 64 shares of `pages`, the first of each share among them. Empty
 /// only if none is written. Its time does not grow with the number that are.
