@@ -158,6 +158,7 @@ void RegionService::finish_restore(const Call& call) {
   // Only the first to finish sets the expiry, since the job may have changed it by the time of the next.
   if (RegionRecord finished = *record; std::exchange(finished.restoring, false)) {
     const uint64_t seconds = std::min(call.request.expiry_s, kLongestExpirySeconds);
+    finished.expires_s = 0;
     seconds == 0 ? term_.record(finished) : times_.set_expiry(finished, seconds);
   }
   term_.prove_leadership();
@@ -361,6 +362,8 @@ bool RegionService::begin_create(const Call& call) {
     RegionRecord record{.region = {id, request.pages, request.name}, .checkpoint = request.checkpoint};
     record.term = table.position().term;
     times_.stamp_new(record, term_.outbox.peer(call.link)->caller);
+    if (request.verb == RegionVerb::kRestore && request.expiry_s != 0)
+      times_.stamp_expiry(record, std::min(request.expiry_s, kLongestExpirySeconds));
     maker_.emplace(term_, chooser_, std::move(record), call.caller);
   }
   return true;

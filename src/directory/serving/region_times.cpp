@@ -18,10 +18,14 @@ void RegionTimes::stamp_new(RegionRecord& record, std::string maker) const {
   record.made_unix_s = record.used_unix_s = date_s();
 }
 
-void RegionTimes::set_expiry(RegionRecord record, uint64_t seconds) {
+void RegionTimes::stamp_expiry(RegionRecord& record, uint64_t seconds) {
   count_time();
   term_.record(TimeLed{seconds_led()});
   record.expires_s = seconds == 0 ? 0 : seconds_led() + seconds;
+}
+
+void RegionTimes::set_expiry(RegionRecord record, uint64_t seconds) {
+  stamp_expiry(record, seconds);
   term_.record(record);
 }
 

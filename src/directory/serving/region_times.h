@@ -15,6 +15,8 @@ class RegionTimes {
       : term_(term), led_(term.table.time_led().seconds * 1s), counted_to_(term.now()) {}
 
   void stamp_new(RegionRecord& record, std::string maker) const;
+  /// As set_expiry(), for a record that the caller stores.
+  void stamp_expiry(RegionRecord& record, uint64_t seconds);
   void on_use(uint32_t region) { used_[region] = term_.now(); }
   /// With zero `seconds`, it never expires.
   void set_expiry(RegionRecord record, uint64_t seconds);
