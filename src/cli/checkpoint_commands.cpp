@@ -82,17 +82,6 @@ Exit verify(const Invocation& call, const Arguments& arguments) {
                 "whole");
 }
 
-/// Such as a checkpoint that belongs to another user.
-std::string describe_leftovers(const std::string& folder) {
-  std::string text;
-  for (const auto& files : checkpoints::other_checkpoints(folder, checkpoints::find_manifest(folder).id))
-    text += fmt::format(
-        "\nWARNING: {} could not be removed. Its owner can, while no save runs and the manifest has another "
-        "id.",
-        files.string());
-  return text;
-}
-
 Exit checkpoint(const Invocation& call, const Arguments& arguments) {
   require(!arguments.folder.empty(), "give the region's NAME and a DIR. See `pagepool checkpoint --help`.");
   const CheckpointResult result = run_part(arguments, [&](const auto& options) {
@@ -103,8 +92,7 @@ Exit checkpoint(const Invocation& call, const Arguments& arguments) {
   });
   return report(
       call, arguments, result, fmt::format("Saved {} to {}", arguments.region, arguments.folder),
-      "saved. The checkpoint is not complete until the last part succeeds, so keep the writers paused",
-      result.complete ? describe_leftovers(arguments.folder) : "");
+      "saved. The checkpoint is not complete until the last part succeeds, so keep the writers paused");
 }
 
 std::string describe_expiry(Client& client, const std::string& name) {

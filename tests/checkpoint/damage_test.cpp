@@ -78,6 +78,17 @@ TEST_F(DamagedSaves, TheLastPartOfARepeatMendsThePublishedFilesOfTheOthers) {
   EXPECT_EQ(restored(), contents_of("table"));
 }
 
+using DamagedRestores = Saved;
+
+TEST_F(DamagedRestores, APartDoesNotSkipABlockWhoseDamagedListTakesInAnothersPages) {
+  save();
+  client.restore(folder, "copy", {.part = 1, .parts = 4});
+  // The second block now seems to begin at page 0, and the region has as many pages there as a block holds.
+  std::fstream file(files().front(), std::ios::in | std::ios::out | std::ios::binary);
+  ASSERT_TRUE(file.seekp((1 << 20) + 16).put(0).put(0).flush());
+  EXPECT_TRUE(throws(Status::corrupt, "is damaged", [&] { client.restore(folder, "copy", {2, 4}); }));
+}
+
 // Pages' checksums are linear, so their sums can be the same for any bytes.
 TEST(Plans, RegionsWithTheSameSumsShareNoFiles) {
   const std::vector<PageSums> sums{{.written = 8, .versions = 8, .checksums = 5}};

@@ -39,8 +39,8 @@ struct Interruptions : Saved {
       SCOPED_TRACE(fmt::format("{} at {} number {}", how, name, step));
       const Finished result =
           traced({"-e", name, "-e", fmt::format("inject={}:{}:when={}", name, how, step)}, command);
+      const std::string log = file_contents(trace);  // `check` may trace too.
       check(result);
-      const std::string log = file_contents(trace);
       if (log.find("INJECTED") != std::string::npos || log.find("killed by") != std::string::npos) continue;
       EXPECT_EQ(result.code, 0) << result.err;
       EXPECT_GT(step, 1) << "nothing was struck";
@@ -294,6 +294,25 @@ TEST_F(Interruptions, AZeroedManifestCostsNothingAfterAKillAtAnyRename) {
     EXPECT_EQ(restored(), kept);
     save();
     change(0);
+  });
+}
+
+TEST_F(Interruptions, AZeroedManifestCostsNothingBetweenTwoKills) {
+  const Words command{"checkpoint", "table", folder};
+  const std::string manifest = folder + "/pagepool-manifest";
+  Contents last;
+  const auto kill_as_it_publishes_and_zero = [&] {
+    save();
+    last = restored();
+    change(0);
+    for (int step = 1; std::ranges::count(files(), "1.pages", &fs::path::filename) < 2; ++step)
+      ASSERT_NE(traced({"-e", fmt::format("inject=/^rename:signal=KILL:when={}", step)}, command).code, 0);
+    fs::resize_file(manifest, 0);
+  };
+  kill_as_it_publishes_and_zero();
+  strike_each("/^rename", "signal=KILL", command, [&](const Finished& /*result*/) {
+    EXPECT_EQ(restored(), fs::is_empty(manifest) ? last : contents_of("table"));
+    kill_as_it_publishes_and_zero();
   });
 }
 

@@ -67,6 +67,24 @@ TEST_F(Manifests, ADamagedOneIsReplacedByAnUnrelatedRegionOnlyOnPurpose) {
   EXPECT_EQ(restored(), Contents{});
 }
 
+TEST_F(Manifests, AMissingOneCountsAsDamaged) {
+  client.create_region("other", 1);
+  fs::remove(first);
+  EXPECT_TRUE(throws(Status::corrupt, "Copy that over it", [&] { verify_checkpoint(folder); }));
+  EXPECT_TRUE(throws(Status::exists, "of region table", [&] { client.checkpoint("other", folder); }));
+  EXPECT_EQ(restored(), original);
+  save();
+  EXPECT_TRUE(verify_checkpoint(folder).complete);
+}
+
+TEST_F(Manifests, FilesThatAreMissingBesideAnUnfinishedSaveAreCorrupt) {
+  const fs::path last = spare().parent_path();
+  change(0);
+  save(1, 2);
+  fs::remove_all(last);
+  EXPECT_TRUE(throws(Status::corrupt, "1.pages is missing", [&] { verify_checkpoint(folder); }));
+}
+
 TEST_F(Manifests, ARestoredRegionHasTheTimeThatWasLeftAndOnlyThatNeedsFormat2) {
   EXPECT_TRUE(file_contents(first).starts_with("pagepool-checkpoint 1\n"));
   client.restore(folder, "lasting");
@@ -90,6 +108,17 @@ TEST_F(Manifests, AnExpiryThatTheEndOfARestoreWouldReplaceIsRefused) {
     client.replace_checkpoint(region.name, scratch / "two", {.part = part, .parts = 2});
   ASSERT_FALSE(client.restore(scratch / "two", "copy", {.part = 1, .parts = 2}).complete);
   EXPECT_THAT(pool.run({"region", "expire", "copy", "never"}).err, testing::HasSubstr("is being restored"));
+}
+
+TEST_F(Manifests, ARegionSavedNearItsExpiryGetsAnHourAndALatePartLeavesNoneForEver) {
+  client.set_expiry(region, 20min);
+  save();
+  client.restore(folder, "copy");
+  EXPECT_THAT(expiry_of("copy"), testing::Optional(testing::AllOf(testing::Gt(40min), testing::Le(1h))));
+
+  client.drop_region("copy");
+  ASSERT_FALSE(client.restore(folder, "copy", {.part = 1, .parts = 2}).complete);
+  EXPECT_THAT(expiry_of("copy"), testing::Optional(testing::Gt(7 * 24h)));
 }
 
 TEST_F(Manifests, OneOfFormat2StillRestores) {

@@ -1,4 +1,5 @@
-// Restores whose region is dropped or finished by another client while a call is on its way to the directory.
+// Saves whose directory has gone, and restores whose region is dropped or finished by another client while a
+// call is on its way there.
 #include <atomic>
 
 #include "tests/checkpoint/held_directory.h"
@@ -40,6 +41,44 @@ TEST_F(RestoreRaces, OneThatFailsDoesNotDropARegionThatAnotherHasJustFinished) {
               testing::AnyOf(Status::corrupt, Status::ok));
   EXPECT_TRUE(struck);
   EXPECT_EQ(contents_of("the copy"), original);
+}
+
+struct LastSaves : Saved {
+  LastSaves() : Saved(450, {"--set", "host_lease=2min"}) {}
+};
+
+TEST_F(LastSaves, NeedNoDirectoryForPagesThatAnotherClientAdded) {
+  Client saver({.config = pool.config(), .timeout = 30s, .directory_timeout = 5s});
+  saver.open_region("table");
+  const Region grown = client.grow(region, 2 * region.pages);
+  ASSERT_TRUE(saver.write(grown, grown.pages - 1, page_of_words(7)).ok());
+  pool.signal("d0", SIGKILL);
+  saver.checkpoint("table", folder);
+  EXPECT_EQ(verify_checkpoint(folder).pages, grown.pages);
+  EXPECT_EQ(verify_checkpoint(folder).written, original.size() + 1);
+}
+
+TEST_F(LastSaves, SucceedInAClientThatTheDirectoryHasDisowned) {
+  for (const char* name : {"d0", "etcd0"}) pool.signal(name, SIGKILL);
+  ASSERT_TRUE(eventually([&] {
+    std::error_code busy;
+    fs::remove_all(pool.dir() / "etcd0", busy);
+    return !busy;
+  }));
+  // A directory that hears an old server first halts, and tells the client nothing.
+  const Words servers{"s0", "s1", "s2", "s3"};
+  for (const std::string& name : servers) pool.signal(name, SIGSTOP);
+  for (const char* name : {"etcd0", "d0"}) {
+    const pid_t killed = pool.pid(name);
+    ASSERT_TRUE(eventually([&] {
+      pool.run({"up", "--dir", pool.dir(), "--restart", name, "--timeout", "0s"});
+      return pool.pid(name) != killed;
+    }));
+  }
+  ASSERT_TRUE(eventually([&] { return thrown_by([&] { client.list_regions(); }) == Status::fenced; }));
+  for (const std::string& name : servers) pool.signal(name, SIGCONT);
+  EXPECT_TRUE(save().complete);
+  EXPECT_EQ(verify_checkpoint(folder).written, original.size());
 }
 
 }  // namespace

@@ -53,8 +53,8 @@ TEST_F(SharedFolders, ASaveNamesAnOldCheckpointThatItCannotRemove) {
   std::ranges::copy(pool.command({"checkpoint", "table", folder}), std::back_inserter(words));
   const Finished result = Child(words).wait();
   EXPECT_EQ(result.code, 0) << result.err;
-  EXPECT_THAT(result.out, testing::HasSubstr(last + " could not be removed"));
-  EXPECT_THAT(pool.run({"checkpoint", "table", folder}).out, testing::Not(testing::HasSubstr("WARNING")));
+  EXPECT_THAT(result.err, testing::HasSubstr(last + " could not be removed"));
+  EXPECT_THAT(pool.run({"checkpoint", "table", folder}).err, testing::Not(testing::HasSubstr("WARNING")));
 }
 
 TEST_F(SharedFolders, APartThatReadsItsFileBackShowsTheLastPartThatItIsAtWork) {

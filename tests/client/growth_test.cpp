@@ -41,5 +41,32 @@ TEST_F(Growth, ACheckpointHasThePagesThatAnotherClientAdded) {
   EXPECT_EQ(client.count_written(region), 1);
 }
 
+TEST_F(Growth, ASaveFailsIfTheSizeChangesThoughNoPageDoes) {
+  const std::string folder = pool.dir() / "saved";
+  ASSERT_TRUE(client.write(region, 0, buffer).ok());
+  Client other(patient());
+  const CheckpointOptions growing{.progress = [&](uint64_t /*done*/, uint64_t /*total*/) {
+    other.grow(other.open_region("table"), 2 * kPages);
+  }};
+  EXPECT_EQ(thrown_by([&] { client.checkpoint("table", folder, growing); }), Status::conflict);
+  EXPECT_EQ(client.checkpoint("table", folder).pages, 2 * kPages);
+}
+
+TEST_F(Growth, GetAndPutSeeAGrowthThatComesWhileTheyCopy) {
+  // A pipe holds far less than a mebibyte, so each command is at work when the region grows.
+  const auto shell = [&](const std::string& script) {
+    Words words{"bash", "-o", "pipefail", "-c",
+                R"(words=("$@"); pp() { "$0" "$@" "${words[@]}"; }; )" + script};
+    std::ranges::copy(pool.command({}), std::back_inserter(words));
+    return Child(words).wait();
+  };
+  EXPECT_THAT(shell("pp get table - | (head -c 1; pp region grow table --size 4MiB; cat) >/dev/null").err,
+              testing::HasSubstr("not of one moment"));
+  EXPECT_THAT(shell("(head -c 1M /dev/zero; pp region grow table --size 6MiB >&2;"
+                    " (head -c 5M /dev/zero; echo) | pp put table - >&2) | pp put table -")
+                  .err,
+              testing::HasSubstr("has data past the file's 1048576 bytes"));
+}
+
 }  // namespace
 }  // namespace pagepool

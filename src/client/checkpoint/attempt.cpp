@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <charconv>
+#include <cstdio>
 
 #include "base/check.h"
 #include "client/checkpoint/pulse.h"
@@ -78,9 +79,14 @@ void rename_file(const Path& from, const Path& to) {
 /// holds up nobody, and can neither publish nor remove anything when it wakes.
 class CommitFolder {
  public:
-  CommitFolder(const Path& folder, const Sharing& sharing)
+  /// `follows` is the folder's checkpoint, if only what this removes may tell that. Otherwise it is zero.
+  CommitFolder(const Path& folder, const Sharing& sharing, uint64_t follows)
       : sharing_(sharing), path_(folder / fmt::format("{}{:016x}", kCommitPrefix, random_value<uint64_t>())) {
     sharing_.make_subfolder(path_);
+    if (follows != 0) {
+      write_text(manifest_path(path_), "", sharing_.file_mode());  // The note counts until this name leaves.
+      note(kFollows, follows);
+    }
     for (const std::string& name : names_in(folder)) {
       if (name.starts_with(kCommitPrefix) && folder / name != path_) take_over_from(folder / name);
     }
@@ -90,9 +96,11 @@ class CommitFolder {
   CommitFolder& operator=(const CommitFolder&) = delete;
 
   [[nodiscard]] const Path& path() const { return path_; }
-  /// For put_leftovers_aside(). It must come after the manifest, and never makes the commit folder again.
-  void note_added(uint64_t id) const {
-    for (const Path& path : {path_ / kAdds, files_folder(path_ / kAdds, id)}) sharing_.make_subfolder(path);
+  /// Says that it `kAdds` or `kFollows` a checkpoint. It must come after the manifest, and never makes the
+  /// commit folder again.
+  void note(std::string_view relation, uint64_t id) const {
+    for (const Path& path : {path_ / relation, files_folder(path_ / relation, id)})
+      sharing_.make_subfolder(path);
   }
 
  private:
@@ -111,6 +119,15 @@ class CommitFolder {
   Path path_;
   std::error_code error_;
 };
+
+/// Such as another user's. The save is good, so it must not fail, and its result has no room to say this.
+void warn_of_leftover(const Path& files) {
+  const std::string warning = fmt::format(
+      "pagepool: WARNING: {} could not be removed. Its owner can, while no save runs and the manifest has "
+      "another id.\n",
+      files.string());
+  std::ignore = std::fputs(warning.c_str(), stderr);
+}
 
 Path made(Path folder) {
   make_folder(folder);
@@ -146,8 +163,12 @@ Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool 
 
 std::optional<Manifest> Attempt::check_last() const {
   const Path path = manifest_path(folder_);
-  if (!names_in(folder_).contains(path.filename())) return std::nullopt;
-  for (const Instant end = clock_now() + patience_; is_absent(path) && clock_now() < end;) {
+  const bool is_listed = names_in(folder_).contains(path.filename());
+  const auto has_spare = [&](const Path& files) {
+    return files != files_ && !is_absent(files / spare_manifest_path(folder_, 0).filename());
+  };
+  if (!is_listed && std::ranges::none_of(possible_checkpoints(folder_), has_spare)) return std::nullopt;
+  for (const Instant end = clock_now() + patience_; is_listed && is_absent(path) && clock_now() < end;) {
     Context::Impl::sleep_for(kLongestPause);
   }
   Manifest last;
@@ -164,6 +185,15 @@ std::optional<Manifest> Attempt::check_last() const {
               fmt::format("{} holds a checkpoint of region {}. Today's region {} does not descend from it, "
                           "since it {}. Restore it or choose another folder. {}",
                           folder_.string(), last.region, plan_.manifest.region, reason, kHowToReplace));
+}
+
+uint64_t Attempt::last_if_unnamed() const {
+  try {
+    std::ignore = read_manifest(manifest_path(folder_));
+    return 0;
+  } catch (const Error&) {
+    return last_id_;
+  }
 }
 
 std::optional<Path> Attempt::find_file(uint32_t number) const {
@@ -262,12 +292,12 @@ std::vector<uint32_t> Attempt::find_damaged() {
   return damaged;
 }
 
-void Attempt::commit(uint64_t expires_in_s, const std::function<PageSums()>& sum_region) {
+void Attempt::commit(uint64_t expires_in_s, const std::function<bool()>& is_unchanged) {
   plan_.manifest.expires_in_s = expires_in_s;
-  const CommitFolder own(folder_, sharing_);
+  const CommitFolder own(folder_, sharing_, last_if_unnamed());
   check_last();
   const std::vector<Path> older = other_checkpoints(folder_, plan_.manifest.id);
-  if (sum_region() != plan_.manifest.sums) fail_as_written();
+  if (!is_unchanged()) fail_as_written();
 
   uint64_t saved = 0;
   std::vector<Path> paths;
@@ -286,7 +316,7 @@ void Attempt::commit(uint64_t expires_in_s, const std::function<PageSums()>& sum
   for (const Path& copy : {own.path() / kSpare, manifest_path(own.path())})
     write_manifest(copy, plan_.manifest, sharing_.file_mode());
   // With such a file it may have been published before, whatever manifest this mount shows.
-  if (!has_published_names(files_)) own.note_added(plan_.manifest.id);
+  if (!has_published_names(files_)) own.note(kAdds, plan_.manifest.id);
   for (const Path& path : paths) {
     if (path.extension() != ".pages") rename_file(path, Path(path).replace_extension("pages"));
   }
@@ -294,16 +324,20 @@ void Attempt::commit(uint64_t expires_in_s, const std::function<PageSums()>& sum
   sync_folder(files_);
   rename_file(manifest_path(own.path()), manifest_path(folder_));
   sync_folder(folder_);
-  for (const Path& old : older) std::ignore = ::rename(old.c_str(), (own.path() / old.filename()).c_str());
+  for (const Path& old : older) {
+    if (::rename(old.c_str(), (own.path() / old.filename()).c_str()) != 0 && errno != ENOENT)
+      warn_of_leftover(old);
+  }
 }
 
 void Attempt::fail_as_written() const {
   remove_uncommitted(files_);
   throw Error(
       Status::conflict,
-      fmt::format("region {} was written while the checkpoint was being taken, so {} holds what it held "
-                  "before. Pause every writer, and run {} again",
-                  plan_.manifest.region, folder_.string(), plan_.parts > 1 ? "every part" : "it"));
+      fmt::format(
+          "region {} was written while the checkpoint was being taken, or grew, so {} holds what it held "
+          "before. Pause every writer, and run {} again",
+          plan_.manifest.region, folder_.string(), plan_.parts > 1 ? "every part" : "it"));
 }
 
 void Attempt::fail_as_overtaken() const {

@@ -39,12 +39,14 @@ class Attempt {
   void await_files();
   /// Reads every file back. Those that it returns must be saved again before commit().
   [[nodiscard]] std::vector<uint32_t> find_damaged();
-  /// Makes this the folder's checkpoint. Throws `conflict` if `sum_region()` shows a write.
-  void commit(uint64_t expires_in_s, const std::function<PageSums()>& sum_region);
+  /// Makes this the folder's checkpoint. Throws `conflict` unless the region `is_unchanged()`.
+  void commit(uint64_t expires_in_s, const std::function<bool()>& is_unchanged);
 
  private:
   /// The folder's checkpoint, if it has one and this one may replace it without being told to.
   std::optional<Manifest> check_last() const;
+  /// `last_id_` if the manifest's first copy cannot be read, and otherwise zero.
+  [[nodiscard]] uint64_t last_if_unnamed() const;
   [[nodiscard]] std::optional<Path> find_file(uint32_t number) const;
   [[nodiscard]] bool reads_back(const Path& path, uint32_t number) const;
   [[noreturn]] void fail_as_written() const;

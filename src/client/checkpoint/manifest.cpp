@@ -70,6 +70,10 @@ Manifest parse_manifest(const Path& path, const std::string& text) {
 std::vector<Path> not_ruled_out(const Path& folder, std::vector<Path> candidates) {
   for (const std::string& commit : names_in(folder)) {
     if (!commit.starts_with(kCommitPrefix)) continue;
+    for (const Path& last : other_checkpoints(folder / commit / kFollows, 0)) {
+      if (!names_in(folder / commit).contains(manifest_path(folder).filename())) continue;
+      std::erase_if(candidates, [&](const Path& files) { return files.filename() != last.filename(); });
+    }
     for (const Path& added : other_checkpoints(folder / commit / kAdds, 0)) {
       const bool is_published = has_published(folder / commit);
       std::erase_if(candidates, [&](const Path& files) {
@@ -80,12 +84,19 @@ std::vector<Path> not_ruled_out(const Path& folder, std::vector<Path> candidates
   return candidates;
 }
 
+std::vector<Path> with_published_names(const Path& folder) {
+  std::vector<Path> found = other_checkpoints(folder, 0);
+  std::erase_if(found, std::not_fn(has_published_names));
+  return found;
+}
+
 /// A killed save may have left other checkpoints' files. So a spare counts only if what is `left` of the
 /// first copy points to it, or if no other checkpoint can be the one that was published last.
 std::optional<Manifest> find_spare(const Path& folder, const std::string& left, uint64_t earlier) {
-  std::vector<Path> candidates = other_checkpoints(folder, 0);
-  std::erase_if(candidates, std::not_fn(has_published_names));
-  const std::vector<Path> possible = not_ruled_out(folder, candidates);
+  const std::vector<Path> possible = possible_checkpoints(folder);
+  // Only a first copy proves that any was published.
+  const std::vector<Path> candidates =
+      is_absent(manifest_path(folder)) ? possible : with_published_names(folder);
   for (const Path& files : candidates) {
     try {
       Manifest spare = read_manifest(files / spare_manifest_path(folder, 0).filename());
@@ -143,6 +154,10 @@ std::vector<Path> other_checkpoints(const Path& folder, uint64_t id) {
   return found;
 }
 
+std::vector<Path> possible_checkpoints(const Path& folder) {
+  return not_ruled_out(folder, with_published_names(folder));
+}
+
 Manifest read_manifest(const Path& path) { return parse_manifest(path, read_text(path)); }
 
 Manifest find_manifest(const Path& folder, uint64_t earlier) {
@@ -151,7 +166,7 @@ Manifest find_manifest(const Path& folder, uint64_t earlier) {
   try {
     return parse_manifest(path, text.emplace(read_text(path)));
   } catch (const Error& error) {
-    const bool is_harmed = text ? error.status() == Status::corrupt : !is_absent(path);
+    const bool is_harmed = !text || error.status() == Status::corrupt;
     std::optional<Manifest> spare = is_harmed ? find_spare(folder, text.value_or(""), earlier) : std::nullopt;
     if (!spare) throw;
     return std::move(*spare);
@@ -165,7 +180,7 @@ void check_both_manifests(const Path& folder, const Manifest& found) {
     try {
       std::ignore = read_manifest(path);
     } catch (const Error& error) {
-      if (is_absent(path)) continue;
+      if (path == spare && is_absent(path)) continue;
       throw Error(Status::corrupt,
                   fmt::format("{}. The checkpoint can still be restored by way of {}. Copy that over it",
                               error.what(), other.string()));

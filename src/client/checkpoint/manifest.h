@@ -37,9 +37,10 @@ struct Manifest {
 };
 
 inline constexpr std::string_view kCommitPrefix = "pagepool-commit-";
-// In a commit folder: a subfolder that names the checkpoint which it adds, the manifest's second copy, and a
-// manifest that was taken back.
+// In a commit folder: subfolders that name the checkpoint which it adds and the one before, the manifest's
+// second copy, and a manifest that was taken back.
 inline constexpr std::string_view kAdds = "adds";
+inline constexpr std::string_view kFollows = "follows";
 inline constexpr std::string_view kSpare = "spare";
 inline constexpr std::string_view kWithdrawn = "withdrawn";
 
@@ -63,10 +64,12 @@ inline constexpr std::string_view kWithdrawn = "withdrawn";
 [[nodiscard]] bool has_published(const Path& commit);
 /// The folders of files of every checkpoint but `id`, finished or not.
 [[nodiscard]] std::vector<Path> other_checkpoints(const Path& folder, uint64_t id);
+/// Those that may be the folder's checkpoint, going by all but its manifest.
+[[nodiscard]] std::vector<Path> possible_checkpoints(const Path& folder);
 
 /// Throws `corrupt`, or `invalid` if the file cannot be read or is of a newer format.
 [[nodiscard]] Manifest read_manifest(const Path& path);
-/// The folder's manifest, from its second copy if the first is damaged or cannot be read. Throws as
+/// The folder's manifest, from its second copy if the first is damaged, missing or unreadable. Throws as
 /// read_manifest() does of the first. `earlier` is the id that the caller has found before, if any.
 [[nodiscard]] Manifest find_manifest(const Path& folder, uint64_t earlier = 0);
 /// Throws `corrupt` unless both copies of `found` are sound.

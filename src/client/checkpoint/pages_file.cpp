@@ -59,6 +59,8 @@ PagesReader::PagesReader(Path path, const Manifest& manifest, uint32_t number)
       id_(manifest.id),
       number_(number),
       facts_(manifest.files.at(number - 1)) {
+  for (const FileFacts& earlier : std::span(manifest.files).first(number - 1))
+    first_ = std::max(first_, earlier.end);
   const uint64_t size = size_of_file(file_.descriptor(), file_.path());
   if (size >= kPageSize) {
     file_.transfer(0, *peeked_, kPageSize);
@@ -82,6 +84,14 @@ const Block& PagesReader::peek(uint64_t index) {
   file_.transfer(index, *peeked_, kPageSize);
   if (peeked_->count != pages_in(index)) refuse_block(index);
   return *peeked_;
+}
+
+Range PagesReader::room_for(uint64_t index) {
+  Range room{first_, facts_.end};
+  if (index > 0) room.first = std::max(room.first, peek(index - 1).listed().back().page + 1);
+  if (index + 1 < blocks_for(facts_.written))
+    room.end = std::min(room.end, peek(index + 1).listed().front().page);
+  return room;
 }
 
 FileFacts PagesReader::read_facts() {

@@ -43,6 +43,8 @@ class PagesReader {
   void check_against_plan(const std::function<void()>& between);
   /// Reads only a block's list of pages, which cannot be checked on its own. It is valid until the next call.
   [[nodiscard]] const Block& peek(uint64_t index);
+  /// The pages that lie between those of a block's neighbours. It peeks at them.
+  [[nodiscard]] Range room_for(uint64_t index);
 
  private:
   [[nodiscard]] uint64_t pages_in(uint64_t index) const;
@@ -52,6 +54,7 @@ class PagesReader {
   uint64_t id_;
   uint32_t number_;
   FileFacts facts_;
+  uint64_t first_ = 0;  ///< The pages of earlier files come before this one.
   BlockPointer peeked_ = make_block();
 };
 

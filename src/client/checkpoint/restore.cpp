@@ -4,11 +4,21 @@
 #include "base/check.h"
 #include "client/checkpoint/pages_file.h"
 #include "client/session.h"
+#include "protocol/levels.h"
 
 namespace pagepool {
 namespace {
 
 using namespace checkpoints;
+
+/// A region that had an expiry gets this much more until its restore ends, which may be never.
+constexpr std::chrono::weeks kTimeToFinish{1};
+
+/// What the region had left, but enough for its job to start and to change that. Zero for none.
+std::chrono::seconds expiry_after_restore(const Manifest& manifest) {
+  const std::chrono::seconds left(std::min<uint64_t>(manifest.expires_in_s, UINT32_MAX));
+  return left == 0s ? left : std::max<std::chrono::seconds>(left, 1h);
+}
 
 /// One call's share of the blocks of a checkpoint, however many parts saved it.
 class ShareReader {
@@ -69,7 +79,7 @@ class ShareReader {
     if (!is_absent(file) || find_manifest(folder_).id != manifest_.id) return false;
     if (names_in(folder_).contains(file.parent_path().filename()))
       return is_absent(file.parent_path()) || names_in(file.parent_path()).contains(file.filename());
-    return !other_checkpoints(folder_, manifest_.id).empty();
+    return !possible_checkpoints(folder_).empty();
   }
 
   void visit_file(uint32_t number, const std::function<void(PagesReader&)>& visit) const {
@@ -111,10 +121,11 @@ Region until_available(std::chrono::microseconds timeout, const std::function<Re
   }
 }
 
-// The region itself is the record of how far an earlier try got.
-bool is_restored(const Bulk& bulk, const Block& block) {
+// The region itself is the record of how far an earlier try got. The block's list is unchecked, and damage
+// could make it take in another block's pages, so it must lie in the `room` that the others leave.
+bool is_restored(const Bulk& bulk, const Block& block, Range room) {
   const Range pages{block.listed().front().page, block.listed().back().page + 1};
-  return !pages.empty() && bulk.all().covers(pages) && sum_pages(bulk, pages).written == block.count;
+  return !pages.empty() && room.covers(pages) && sum_pages(bulk, pages).written == block.count;
 }
 
 /// Returns how many pages it sent.
@@ -123,8 +134,9 @@ uint64_t copy_in(ShareReader& share, const Bulk& bulk) {
   Conveyor conveyor(bulk, Operation::restore, [&](const BlockPointer& block) { share.report_done(*block); });
   share.for_each_file([&](PagesReader& file, Range blocks) {
     for (; copied == 0 && !blocks.empty(); ++blocks.first) {
+      const Range room = file.room_for(blocks.first);
       const Block& block = file.peek(blocks.first);
-      if (!is_restored(bulk, block)) break;
+      if (!is_restored(bulk, block, room)) break;
       share.report_done(block);
     }
     file.read(blocks, [&](BlockPointer& block) {
@@ -211,10 +223,12 @@ CheckpointResult Client::restore(const std::string& folder, std::string_view nam
   const Uncancelled whole = begin_waiting_call();
   ShareReader share(folder, options);
   const Manifest& manifest = share.manifest();
+  const std::chrono::seconds expiry = expiry_after_restore(manifest);
   RegionCall call{.verb = RegionVerb::kRestore,
                   .name = std::string(name),
                   .pages = manifest.pages,
                   .checkpoint = manifest.id};
+  if (expiry != 0s) call.expiry_s = (expiry + kTimeToFinish).count();
   const Region region = until_available(options.timeout, [&] { return impl_->call(call).front(); });
   const Bulk bulk{*this, region, options.timeout, impl_->places(), impl_->context()};
   const auto is_unfinished = [&] {
@@ -260,8 +274,10 @@ CheckpointResult Client::restore(const std::string& folder, std::string_view nam
   }
   call.verb = RegionVerb::kFinishRestore;
   call.key = page_key(bulk.region.id, 0);
-  call.expiry_s = manifest.expires_in_s;
+  call.expiry_s = expiry.count();
+  const bool is_expiry_ignored = expiry != 0s && !impl_->has_level(kLevel4);  // By an older directory.
   impl_->call(call);
+  if (is_expiry_ignored) set_expiry(region, expiry);
   return share.result(true, copied);
 }
 

@@ -29,15 +29,15 @@ std::vector<PageSums> sum_to_plan(const Bulk& bulk, uint32_t parts) {
       bulk, [&](const Bulk& all) { return sum_shares(all, all.all(), shares_to_sum(all.region, parts)); });
 }
 
-/// Zero if it has no expiry. Also if no directory answers: pages must be saved even then, and a guess could
-/// end a restored region too soon.
+/// Zero if it has no expiry. Also if no directory answers, or it has disowned the client: pages must be saved
+/// even then, and a guess could end a restored region too soon.
 uint64_t seconds_left(Client& client, const Region& region) {
   try {
     for (const RegionInfo& info : client.describe_regions()) {
       if (info.region.id == region.id && info.expires_in) return info.expires_in->count();
     }
   } catch (const Error& error) {
-    if (error.status() != Status::unavailable) throw;
+    if (error.status() == Status::interrupted) throw;
   }
   return 0;
 }
@@ -110,9 +110,7 @@ CheckpointResult Client::Impl::save(Client& client, std::string_view name, const
 
   attempt.await_files();
   std::ranges::for_each(attempt.find_damaged(), save_file);
-  attempt.commit(seconds_left(client, bulk.region), [&] {
-    return sum_pages(bulk, {0, present_pages(bulk)});
-  });
+  attempt.commit(seconds_left(client, bulk.region), [&] { return is_unchanged(bulk, plan.manifest.sums); });
   result.complete = true;
   return result;
 }
