@@ -316,6 +316,27 @@ TEST_F(Interruptions, AZeroedManifestCostsNothingBetweenTwoKills) {
   });
 }
 
+TEST_F(Interruptions, OneWrongReadCostsNoCheckpoint) {
+  save();
+  Contents last = original;
+  change(0);
+  // It spoils the checksum at the start of whatever is read.
+  strike_each("pread64", "poke_exit=@arg2=00000000", {"checkpoint", "table", folder},
+              [&](const Finished& result) {
+                if (result.code == 0) last = contents_of("table");
+                EXPECT_EQ(restored(), last);
+                change(0);
+              });
+}
+
+TEST_F(Interruptions, ManifestsThatAreWrittenWronglyCostNoCheckpoint) {
+  save();
+  change(0);
+  const Finished result = traced({"-e", "inject=write:poke_enter=@arg2=01"}, {"checkpoint", "table", folder});
+  EXPECT_THAT(result.err, testing::HasSubstr("does not read back"));
+  EXPECT_EQ(restored(), original);
+}
+
 TEST_F(Interruptions, AnOldManifestInACacheCostsNoPagesAfterAKillAtAnyRename) {
   save();
   change(0);

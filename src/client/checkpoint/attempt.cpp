@@ -228,7 +228,8 @@ void Attempt::save_file(uint32_t number, const std::function<void(PagesWriter&)>
     if (!checks_later_ || earlier) {
       const Pulse pulse(draft.file());
       sync_file(draft.file(), path);
-      PagesReader(draft.draft_path(), plan_.manifest, number).check_against_plan(meanwhile_);
+      plan_.manifest.files[number - 1] =
+          PagesReader(draft.draft_path(), plan_.manifest, number).check_against_plan(meanwhile_);
     }
   } catch (const Error& error) {
     if (error.status() != Status::corrupt || !is_absent(draft.draft_path())) throw;
@@ -265,10 +266,10 @@ void Attempt::await_files() {
 }
 
 // A disk that gives an error, as for a bad sector, has lost the file as surely as one that gives other bytes.
-bool Attempt::reads_back(const Path& path, uint32_t number) const {
+bool Attempt::reads_back(const Path& path, uint32_t number) {
   bool is_reading = true;
   try {
-    PagesReader(path, plan_.manifest, number).check_against_plan([&] {
+    plan_.manifest.files[number - 1] = PagesReader(path, plan_.manifest, number).check_against_plan([&] {
       is_reading = false;
       meanwhile_();
       is_reading = true;
@@ -304,9 +305,7 @@ void Attempt::commit(uint64_t expires_in_s, const std::function<bool()>& is_unch
   for (uint32_t number = 1; number <= plan_.jobs.size(); ++number) {
     const std::optional<Path> found = find_file(number);
     if (!found || is_absent(own.path())) fail_as_overtaken();
-    FileFacts& facts = plan_.manifest.files[number - 1];
-    facts = PagesReader(*found, plan_.manifest, number).read_facts();
-    saved += facts.written;
+    saved += plan_.manifest.files[number - 1].written;
     paths.push_back(*found);
   }
   POOL_CHECK(saved == plan_.manifest.sums.written, "the files of a checkpoint hold {} pages of {}", saved,

@@ -1,5 +1,6 @@
 #include "client/checkpoint/manifest.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <charconv>
@@ -190,6 +191,8 @@ void check_both_manifests(const Path& folder, const Manifest& found) {
 
 void write_manifest(const Path& path, const Manifest& manifest, mode_t mode) {
   write_text(path, to_text(manifest), mode);
+  ::posix_fadvise(open_file(path, O_RDONLY).get(), 0, 0, POSIX_FADV_DONTNEED);
+  if (read_text(path) != to_text(manifest)) refuse_file(path, "does not read back as it was written");
 }
 
 void refuse_file(const Path& path, std::string_view fault) {

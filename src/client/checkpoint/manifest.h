@@ -74,7 +74,7 @@ inline constexpr std::string_view kWithdrawn = "withdrawn";
 [[nodiscard]] Manifest find_manifest(const Path& folder, uint64_t earlier = 0);
 /// Throws `corrupt` unless both copies of `found` are sound.
 void check_both_manifests(const Path& folder, const Manifest& found);
-/// Replaces the file in one step, and syncs it and its folder.
+/// Replaces the file in one step, and syncs it and its folder. Throws `corrupt` unless it reads back.
 void write_manifest(const Path& path, const Manifest& manifest, mode_t mode = 0600);
 
 /// Throws Error(corrupt) that names the file.

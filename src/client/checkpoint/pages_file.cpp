@@ -94,19 +94,17 @@ Range PagesReader::room_for(uint64_t index) {
   return room;
 }
 
-FileFacts PagesReader::read_facts() {
+FileFacts PagesReader::check_against_plan(const std::function<void()>& between) {
   if (facts_.written == 0) return {.checksum = number_};
-  const Block& last = peek(blocks_for(facts_.written) - 1);
-  return {facts_.written, facts_.versions, last.listed().back().page + 1, last.checksum};
-}
-
-void PagesReader::check_against_plan(const std::function<void()>& between) {
   ::posix_fadvise(file_.descriptor().get(), 0, 0, POSIX_FADV_DONTNEED);  // It is the disk that is in doubt.
-  facts_ = read_facts();
   uint64_t left = blocks_for(facts_.written);
-  read({0, left}, [&](const BlockPointer& /*block*/) {
-    if (--left > 0) between();
+  facts_.checksum = peek(left - 1).checksum;
+  facts_.end = kMaxRegionPages;
+  read({0, left}, [&](const BlockPointer& block) {
+    if (--left > 0) return between();
+    facts_.end = block->listed().back().page + 1;
   });
+  return facts_;
 }
 
 void PagesReader::read(Range blocks, const Conveyor::Done& take) {

@@ -37,10 +37,9 @@ class PagesReader {
 
   /// Reads and checks each of `blocks` in turn. `take` may exchange the block that it is given for another.
   void read(Range blocks, const Conveyor::Done& take);
-  /// The manifest's facts, with the `end` and `checksum` that the file itself gives.
-  [[nodiscard]] FileFacts read_facts();
   /// Reads and checks all of a file that no manifest describes yet, and calls `between` between its blocks.
-  void check_against_plan(const std::function<void()>& between);
+  /// Returns the plan's facts, with the `end` and `checksum` that it has checked.
+  [[nodiscard]] FileFacts check_against_plan(const std::function<void()>& between);
   /// Reads only a block's list of pages, which cannot be checked on its own. It is valid until the next call.
   [[nodiscard]] const Block& peek(uint64_t index);
   /// The pages that lie between those of a block's neighbours. It peeks at them.
