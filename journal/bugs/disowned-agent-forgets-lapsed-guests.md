@@ -16,4 +16,5 @@
 
 **Cost.** Until the old programs or the old servers have ended, new programs on that machine connect directly, or get `denied` with `require_agent`. Each new guest makes the agent write its state file, at most ten times a second.
 
-**What remains.** An agent that is stopped while it has a directory and no linked guest keeps no state, so the next one knows nothing of a guest that had lapsed before.
+**A second form,** found by reading and fixed in 0.5.0. An agent that was stopped while it had a directory and no linked guest kept no state, so the next one knew nothing of a guest that had lapsed before.
+It now keeps its state, and its place in the pool, while any guest that it remembers runs. `Daemon.KeepsItsStateForALiveGuestThatHasNoLink` shows it.

@@ -230,6 +230,26 @@ TEST_F(Daemon, OneThatWasFencedWhileAwayJoinsAfreshAndOneWithNoGuestsLeaves) {
   EXPECT_TRUE(eventually([&] { return pool.json({"hosts"})["hosts"].empty(); }));
 }
 
+TEST_F(Daemon, KeepsItsStateForALiveGuestThatHasNoLink) {
+  pool.json({"region", "create", "r", "--size", "1MiB"});
+  start_agent();
+  const nlohmann::json first = pool.json({"hosts"})["hosts"][0]["id"];
+  Child guest(pool.command({"bench", "--region", "r", "--hosts", "1", "--duration", "0"}));
+  {
+    Client watcher(options());
+    ASSERT_TRUE(eventually([&] { return watcher.count_written(watcher.open_region("r")) > 0; }));
+  }
+  guest.signal(SIGSTOP);
+  siginfo_t stopped{};
+  ASSERT_EQ(waitid(P_PID, guest.pid(), &stopped, WSTOPPED), 0);
+  for (int restart = 0; restart < 2; ++restart) {
+    agent->signal(SIGTERM);
+    agent->wait();
+    start_agent();
+  }
+  EXPECT_THAT(agent->err(), HasSubstr("as client " + first.dump() + "\n"));
+}
+
 TEST_F(Daemon, AClientThatCannotJoinIsToldWhatAilsTheAgent) {
   // A signal takes a moment to stop every thread.
   const auto comes_to_say = [&](const char* words) {

@@ -92,7 +92,12 @@ AgentState RunningAgent::stop() {
   for (AgentThread& thread : threads_) {
     const Agent::Stats stats = thread.agent().stats();
     needed = needed || (stats.is_disowned ? stats.can_relay : stats.guests > 0 || !stats.in_touch);
-    if (auto state = thread.agent().state()) all.threads.push_back(std::move(*state));
+    std::optional<agent::SavedState> state = thread.agent().state();
+    if (!state) continue;
+    // A guest whose lease has lapsed has no link, and may need the next agent to save its data.
+    if (!stats.is_disowned && !std::ranges::all_of(state->guests, has_ended, &agent::GuestProcess::process))
+      needed = true;
+    all.threads.push_back(std::move(*state));
   }
   return needed ? all : AgentState{};
 }
