@@ -461,6 +461,19 @@ TEST_F(Queues, NewWorkAtItsEndIsNotHeldBackByAFailureThatWasGivenUp) {
   expect_order(queue, 1);
 }
 
+TEST_F(Queues, AnotherBatchsFailureAtItsEndIsHeldBackOnceAtMost) {
+  drain_with_the_first_behind();
+  queue.resize(next);
+  Request other = numbered(1);
+  other.timeout = -1s;
+  ASSERT_NE(client.run(other), Status::ok);
+  other.timeout = {};
+  queue.push_back(other);
+  take(1);
+  if (next < queue.size()) take(1);
+  expect_order(queue, 1);
+}
+
 TEST_F(Reruns, SubmitRefusesAWriteThatLandedInAnyBatchThatMayBeUnfinished) {
   using Batch = std::vector<Request>;
   const auto submit_fails = [&](Batch& batch) { submit_all(client, batch); };
