@@ -122,6 +122,20 @@ TEST_F(Heirs, SoIsMemoryThatLacksAHeartbeatWhichAnEarlierLeaderHeard) {
   EXPECT_TRUE(is_inherited(memory[1]));
 }
 
+TEST_F(Heirs, AnOldImageIsKnownThoughTheLeaderDiedWithItsServer) {
+  auto memory = memory_of("s0");
+  for (FakeShard& each : shards)
+    deliver(leader().directory, each.link, Report{.accesses = 1, .heartbeats = 10}, now);
+  run_for(2s);
+  kill_leader();
+  kill("s0");
+  memory[0].heartbeats = 9;
+  memory[1].heartbeats = 10;
+  restart("s0", memory);
+  run_until([&] { return is_inherited(memory[1]); });
+  EXPECT_TRUE(is_dead(memory[0]));
+}
+
 TEST_F(Heirs, TheMemoryGivesItTheNameAtAnotherAddressAndIsNotGivenUpWhileItIsInTouch) {
   const auto memory = memory_of("s0");
   restart("s0", memory, "elsewhere");

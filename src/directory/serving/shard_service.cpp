@@ -104,6 +104,7 @@ void ShardService::consider(LinkId link, const Join& join) {
 
 // A shard that gets no answer waits for `takeover` before it asks again.
 void ShardService::run() {
+  heartbeats_.run();
   if (held_.empty() || term_.now() < next_review_) return;
   next_review_ = term_.now() + term_.watch.tick();
   for (const auto& [link, join] : std::exchange(held_, {})) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "directory/serving/heartbeat_log.h"
 #include "directory/serving/machine_zones.h"
 #include "directory/term/term.h"
 
@@ -17,7 +18,7 @@ class ShardService {
 
   /// The table's history must contain the Join's position.
   void on_join(LinkId link, const Join& join);
-  /// Looks again at the Joins that have had to wait.
+  /// Stores counts of heartbeats, and looks again at the Joins that have had to wait.
   void run();
 
  private:
@@ -49,6 +50,7 @@ class ShardService {
   /// The process that was last said to wait for each name.
   absl::btree_map<ServerId, uint64_t> waiting_;
   absl::btree_map<ServerId, Newcomer> newcomers_;
+  HeartbeatLog heartbeats_{term_};
   std::map<LinkId, Join> held_;
   Instant next_review_ = Instant::min();
 };

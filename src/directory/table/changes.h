@@ -92,7 +92,7 @@ struct ShardRecord {
   bool dead = false;
   Levels levels;
   ShardId heir_from{};      ///< The oldest shard of an earlier process whose copies it has. Level 4.
-  uint64_t heartbeats = 0;  ///< Once evicted, the most that the leader had heard of. Level 4.
+  uint64_t heartbeats = 0;  ///< Its memory has had at least so many. Level 4.
 };
 
 /// Which call of which client asked for a change. Operators have no id.

@@ -112,7 +112,8 @@ void Term::evict(const ShardEntry& shard, bool stalled) {
   ShardRecord record = shard.record;
   record.member.evicted = true;
   record.member.stalled = stalled;
-  if (format_level() >= kLevel4) record.heartbeats = watch.contact(shard.id()).heartbeats;
+  if (format_level() >= kLevel4)
+    record.heartbeats = std::max(record.heartbeats, watch.contact(shard.id()).heartbeats);
   record.member.awaited = shard.server->is_sent_away();
   put_shard(record);
   if (const LinkId link = watch.contact(shard.id()).link; link != kNoLink) {
