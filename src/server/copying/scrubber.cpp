@@ -21,6 +21,7 @@ void Scrubber::on_heartbeat() {
   const auto held = static_cast<double>(context_.frames.used());
   const double least = std::ceil(kLeastPagesPerSecond * beat);
   check(static_cast<uint64_t>(least));
+  context_.frames.patrol();
   owed_pages_ = std::clamp(owed_pages_ + held * (beat / seconds(period_)) - least, 0.0, held);
 }
 

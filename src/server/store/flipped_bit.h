@@ -14,7 +14,11 @@ template <typename Object>
 }
 
 /// For `parts` whose CRC, which `checksum` gives, is no longer `kept`. Flips back the one bit of either that
-/// explains it. If there is none the process ends, and the next one judges the memory by its digest.
+/// explains it, if there is one.
+[[nodiscard]] bool try_undo_flipped_bit(std::initializer_list<MutableBytes> parts, uint32_t& kept,
+                                        absl::FunctionRef<uint32_t()> checksum);
+/// The same, and parts that were all zeros get over any damage. If neither helps the process ends, and the
+/// next one judges the memory by its digest.
 [[gnu::cold]] void undo_flipped_bit(std::initializer_list<MutableBytes> parts, uint32_t& kept,
                                     absl::FunctionRef<uint32_t()> checksum);
 

@@ -168,12 +168,44 @@ void FramePool::discard_one_stretch() {
   if (block.idle.none()) holed_.erase(index);
 }
 
+void FramePool::patrol() {
+  ledger_.patrol();
+  if (patrolled_ / kBlockPages >= map_.blocks.size()) patrolled_ = 0;
+  for (const FrameId end = patrolled_ + 64; patrolled_ < end; ++patrolled_) {
+    if (map_.has(patrolled_)) std::ignore = stamp(patrolled_);
+  }
+}
+
+bool FramePool::is_vacant(uint32_t number) const {
+  constexpr uint32_t kMostBlocks = (1U << 31U) / kBlockPages;
+  return number < kMostBlocks && !map_.has(number * kBlockPages + kStampPages);
+}
+
+// Only drafts and the redo slot name a frame, so for most blocks any vacant number will do.
+void FramePool::undo_flip_in_label(std::byte* block) const {
+  auto& [number, complement] = MemoryMap::label(block);
+  if (!std::has_single_bit(number ^ ~complement)) return;
+  const auto stamps = std::span(reinterpret_cast<const Stamp*>(block), kBlockPages).subspan(kStampPages);
+  const bool may_be_named =
+      map_.root().redo.is_armed != 0 ||
+      std::ranges::any_of(stamps, [](const Stamp& each) { return each.owner == Stamp::kSheet; });
+  if (!is_vacant(number)) {
+    number = ~complement;
+  } else if (!is_vacant(~complement) || !may_be_named) {
+    complement = ~number;
+  }
+}
+
 // The digest shows it if a block is left out for a damaged label.
 void FramePool::inherit_blocks() {
-  constexpr uint32_t kMostBlocks = (1U << 31U) / kBlockPages;
-  for (std::byte* data : source_.inherit()) {
+  std::vector<std::byte*> inherited = source_.inherit();
+  std::ranges::stable_partition(inherited, [](std::byte* data) {
+    return MemoryMap::label(data).complement == ~MemoryMap::label(data).number;
+  });
+  for (std::byte* data : inherited) {
+    undo_flip_in_label(data);
     auto& [number, complement] = MemoryMap::label(data);
-    if (complement != ~number || number >= kMostBlocks || map_.has(number * kBlockPages + kStampPages)) {
+    if (complement != ~number || !is_vacant(number)) {
       complement = 0;
       source_.release(data);
       continue;

@@ -3,6 +3,14 @@
 #include "server/store/frame_pool.h"
 
 namespace pagepool {
+namespace {
+
+uint32_t sum_of(const Cell& cell) {
+  auto words = words_of(cell);
+  return crc32c(memory_of(words));
+}
+
+}  // namespace
 
 Ledger::Ledger(FramePool& frames, const MemoryMap& map, Redo& redo)
     : frames_(frames), map_(map), redo_(redo) {
@@ -12,6 +20,7 @@ Ledger::Ledger(FramePool& frames, const MemoryMap& map, Redo& redo)
 void Ledger::reset() {
   groups_.clear();
   vacant_.clear();
+  sums_.clear();
   cursor_ = free_ = 0;
   while (size() < map_.root_cells().size()) add_group(kNoFrame);
 }
@@ -20,6 +29,19 @@ void Ledger::add_group(FrameId frame) {
   groups_.push_back(frame);
   vacant_.push_back(UINT64_MAX);
   free_ += kGroup;
+  for (auto cell = static_cast<CellId>(size() - kGroup); uint32_t & sum : sums_.emplace_back())
+    sum = sum_of(map_.cell(place_of(cell++)));
+}
+
+const Cell& Ledger::at(CellId cell) const {
+  Cell& stored = map_.cell(place_of(cell));
+  uint32_t& sum = sums_[cell / kGroup][cell % kGroup];
+  if (sum_of(stored) != sum) undo_flipped_bit({memory_of(stored)}, sum, [&] { return sum_of(stored); });
+  return stored;
+}
+
+void Ledger::patrol() {
+  for (int count = 0; count < 16; ++count) at(patrolled_ = (patrolled_ + 1) % size());
 }
 
 bool Ledger::grow_to(size_t free) {
@@ -48,6 +70,7 @@ bool Ledger::shrink(Instant now) {
   for (auto cell = static_cast<CellId>(size() - kGroup); cell < size(); ++cell) store(cell, {});
   groups_.pop_back();
   vacant_.pop_back();
+  sums_.pop_back();
   free_ -= kGroup;
   frames_.give_back_from_notes(frame);
   return true;
@@ -55,17 +78,19 @@ bool Ledger::shrink(Instant now) {
 
 CellId Ledger::take() {
   POOL_CHECK(free_ > 0, "all {} cells are taken", size());
-  if (vacant_[cursor_] == 0) move_cursor();
+  if (vacant_[cursor_] == 0 || is_reserved(cursor_)) move_cursor();
   const auto cell = static_cast<CellId>(cursor_ * kGroup + std::countr_zero(vacant_[cursor_]));
   occupy(cell);
   constexpr CellId kAhead = 8;
-  if (cell + kAhead < size()) __builtin_prefetch(&at(cell + kAhead));
+  if (cell + kAhead < size()) __builtin_prefetch(&map_.cell(place_of(cell + kAhead)));
   return cell;
 }
 
 // It does not go back for each cell that is freed, so writes to cells run through memory in order.
+// The reserved groups come last, so that no record gets there: to a new process, a spent one takes room too.
 void Ledger::move_cursor() {
-  while (vacant_[cursor_] == 0) cursor_ = cursor_ + 1 < groups_.size() ? cursor_ + 1 : 0;
+  for (size_t steps = 0; vacant_[cursor_] == 0 || (steps < groups_.size() && is_reserved(cursor_)); ++steps)
+    cursor_ = cursor_ + 1 < groups_.size() ? cursor_ + 1 : 0;
   furthest_ = std::max(furthest_, cursor_);
 }
 
@@ -74,8 +99,14 @@ void Ledger::occupy(CellId cell) {
   --free_;
 }
 
-void Ledger::store(CellId id, const Cell& cell) {
+void Ledger::set(CellId id, const Cell& cell) {
+  at(id);  // The digest must lose what it once gained.
   redo_.set_cell(place_of(id), cell);
+  sums_[id / kGroup][id % kGroup] = sum_of(cell);
+}
+
+void Ledger::store(CellId id, const Cell& cell) {
+  set(id, cell);
   redo_.commit();
 }
 
@@ -84,15 +115,15 @@ CellId Ledger::write(const Note& note, bool is_passing) {
   const bool has_next = more.size() > 2;
   const CellId next = has_next ? write_more(more.subspan(2)) : 0;
   const CellId id = take();
-  redo_.set_cell(place_of(id), {.owner = is_passing ? kNoShard : note.owner,
-                                .heir = is_passing ? note.owner : kNoShard,
-                                .next = next,
-                                .kind = note.kind,
-                                .size = static_cast<uint8_t>(4 + std::min<size_t>(more.size(), 2)),
-                                .has_next = has_next,
-                                .is_passing = is_passing,
-                                .words = {note.words[0], note.words[1], note.words[2], note.words[3],
-                                          more.empty() ? 0 : more[0], more.size() < 2 ? 0 : more[1]}});
+  set(id, {.owner = is_passing ? kNoShard : note.owner,
+           .heir = is_passing ? note.owner : kNoShard,
+           .next = next,
+           .kind = note.kind,
+           .size = static_cast<uint8_t>(4 + std::min<size_t>(more.size(), 2)),
+           .has_next = has_next,
+           .is_passing = is_passing,
+           .words = {note.words[0], note.words[1], note.words[2], note.words[3], more.empty() ? 0 : more[0],
+                     more.size() < 2 ? 0 : more[1]}});
   return id;
 }
 

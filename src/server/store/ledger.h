@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -58,6 +59,8 @@ class Ledger {
   }
   /// Gives a frame back if none near it has been needed lately. False if there is none to give.
   [[nodiscard]] bool shrink(Instant now);
+  /// Undoes flipped bits in the next few cells.
+  void patrol();
 
   /// Takes up the frames that an earlier process had, in their order. Returns the sum of the cells' digests.
   [[nodiscard]] uint64_t reopen(std::span<const FrameId> frames);
@@ -75,7 +78,13 @@ class Ledger {
     const FrameId frame = groups_[cell / kGroup];
     return {frame, frame != kNoFrame ? cell % kGroup : cell};
   }
-  [[nodiscard]] const Cell& at(CellId cell) const { return map_.cell(place_of(cell)); }
+  /// The cell as this process found or last set it, even if a bit of it has flipped since.
+  const Cell& at(CellId cell) const;  // NOLINT(modernize-use-nodiscard)
+  /// The last groups of the root.
+  [[nodiscard]] bool is_reserved(size_t group) const {
+    const size_t end = map_.root_cells().size() / kGroup;
+    return group < end && group >= end - reserve_ / kGroup;
+  }
   [[nodiscard]] size_t size() const { return groups_.size() * kGroup; }
 
   [[nodiscard]] bool grow_to(size_t free);
@@ -85,6 +94,7 @@ class Ledger {
   void occupy(CellId cell);
   [[nodiscard]] CellId write(const Note& note, bool is_passing);
   [[nodiscard]] CellId write_more(std::span<const uint64_t> words);
+  void set(CellId id, const Cell& cell);
   void store(CellId id, const Cell& cell);
   void settle_all();
 
@@ -100,6 +110,8 @@ class Ledger {
   Instant next_review_{};
   size_t free_ = 0;
   std::vector<CellId> passing_;
+  mutable std::deque<std::array<uint32_t, kGroup>> sums_;  ///< A CRC of each cell. They are not stored.
+  CellId patrolled_ = 0;
 };
 
 }  // namespace pagepool

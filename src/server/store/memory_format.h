@@ -144,14 +144,13 @@ static_assert(std::has_unique_object_representations_v<Root>);
 }
 
 /// A hash that is zero for zeros.
-template <typename StampOrCell>
-[[nodiscard, gnu::always_inline]] inline uint64_t digest_of(const StampOrCell& item) {
+template <size_t kSize>
+[[nodiscard, gnu::always_inline]] inline uint64_t digest_of_words(const std::array<uint64_t, kSize>& words) {
   constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
   const auto fold = [](uint64_t one, uint64_t other) {
     const __uint128_t product = __uint128_t{one} * other;
     return static_cast<uint64_t>(product ^ (product >> 64U));
   };
-  const auto words = words_of(item);
   uint64_t digest = 0;
 #pragma GCC unroll 4
   for (size_t at = 0; at < words.size(); at += 2) {
@@ -159,6 +158,10 @@ template <typename StampOrCell>
     digest += fold(words[at] ^ salt, words[at + 1] ^ (salt + kOdd)) - fold(salt, salt + kOdd);
   }
   return digest;
+}
+template <typename StampOrCell>
+[[nodiscard, gnu::always_inline]] inline uint64_t digest_of(const StampOrCell& item) {
+  return digest_of_words(words_of(item));
 }
 
 }  // namespace pagepool

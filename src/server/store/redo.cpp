@@ -2,7 +2,15 @@
 
 namespace pagepool {
 
+void Redo::undo_flip_in_digest(uint64_t digest) {
+  uint64_t& stored = map_.root().totals.digest;
+  if (!std::has_single_bit(stored ^ *source_.counterfoil)) return;
+  if (stored == digest) *source_.counterfoil = digest;
+  if (*source_.counterfoil == digest) stored = digest;
+}
+
 void Redo::commit() {
+  if (!matches_counterfoil()) undo_flip_in_digest(slot_.totals.digest);
   slot_.totals.digest = map_.root().totals.digest + std::exchange(digest_change_, 0);
   fence();
   slot_.is_armed = 1;

@@ -50,6 +50,9 @@ class Redo {
   /// After that, false if the memory is a copy that lacks later changes.
   [[nodiscard]] bool matches_counterfoil() const { return *source_.counterfoil == map_.root().totals.digest; }
 
+  /// If one of the root and the counterfoil has `digest`, and the other is off by a bit, flips that back.
+  void undo_flip_in_digest(uint64_t digest);
+
   /// Keeps the stores before it ahead of those after it. A killed thread's stores all reach memory, so only
   /// the compiler needs telling.
   void fence() const {
