@@ -129,6 +129,33 @@ TEST_F(FlippedBits, NoneInAClientsHighestNumberHidesItsRecord) {
   }
 }
 
+TEST_F(FlippedBits, NoneInACellOutlastsItsNextUse) {
+  for (size_t bit = 0; bit < 8 * sizeof(Cell); ++bit) {
+    flip(memory_of(frames_.map().root_cells()[0]), bit);
+    copies_.notes.set_standing({.heartbeats = bit});
+  }
+  EXPECT_EQ(loss_after_a_kill(), "");
+}
+
+TEST_F(FlippedBits, NoneInTheDigestOrItsCounterfoilOutlastsTheNextChange) {
+  for (uint64_t bit = 0; bit < 64; ++bit) {
+    flip(memory_of(frames_.map().root().totals.digest), bit);
+    put(kKey, 2 * bit + 2);
+    *blocks_.counterfoil = *blocks_.counterfoil ^ (uint64_t{1} << bit);
+    put(kKey, 2 * bit + 3);
+  }
+  EXPECT_EQ(loss_after_a_kill(), "");
+}
+
+TEST_F(FlippedBits, ThoseInUnusedMemoryDoNotAddUp) {
+  for (uint32_t place = 10; place < 500; ++place) {
+    frames_.map().root_cells()[place].next = place;
+    frames_.map().stamp(place).key = place;
+  }
+  for (int beat = 0; beat < 60; ++beat) frames_.patrol();
+  EXPECT_EQ(loss_after_a_kill(), "");
+}
+
 TEST_F(FlippedBits, TwoInOneStampEndTheProcess) {
   frames_.map().stamp(kFrame).version.count ^= 6U;
   EXPECT_DEATH(put(kKey, 2), "several bits have flipped");

@@ -191,7 +191,10 @@ void FramePool::undo_flip_in_label(std::byte* block) const {
       std::ranges::any_of(stamps, [](const Stamp& each) { return each.owner == Stamp::kSheet; });
   if (!is_vacant(number)) {
     number = ~complement;
-  } else if (!is_vacant(~complement) || !may_be_named) {
+  } else if (!is_vacant(~complement)) {
+    complement = ~number;
+  } else if (!may_be_named) {
+    number = std::min(number, ~complement);
     complement = ~number;
   }
 }

@@ -35,6 +35,8 @@ class Ledger {
   [[nodiscard]] bool make_room(size_t cells) {
     return free_ >= cells + reserve_ || grow_to(cells + reserve_);
   }
+  /// The same for put(), which may use every cell.
+  [[nodiscard]] bool grow_to(size_t free);
   /// The note comes with the next commit, which nothing else may come before. It needs make_room().
   [[nodiscard]] CellId add_to_change(const Note& note) { return write(note, false); }
   /// The note passes from nobody to its owner. It needs make_room().
@@ -87,7 +89,6 @@ class Ledger {
   }
   [[nodiscard]] size_t size() const { return groups_.size() * kGroup; }
 
-  [[nodiscard]] bool grow_to(size_t free);
   void add_group(FrameId frame);
   [[nodiscard]] CellId take();
   void move_cursor();

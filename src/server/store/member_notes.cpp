@@ -36,6 +36,12 @@ void MemberNotes::set_former(Range range, ShardId former) {
   }
 }
 
+bool MemberNotes::would_split(Range range, ShardId former) const {
+  const auto* noted = formers_.find(range.first);
+  return noted != nullptr && noted->value.former != former && noted->range.first < range.first &&
+         range.end < noted->range.end;
+}
+
 void MemberNotes::add_former(Range range, ShardId former) {
   if (range.empty()) return;
   formers_.assign(range,

@@ -23,6 +23,8 @@ class MemberNotes {
   [[nodiscard]] const Standing& standing() const { return standing_; }
   /// The former replica in the placement of `range`, if any. It is all that a retained copy needs of that.
   void set_former(Range range, ShardId former);
+  /// Whether that would cut a note in two.
+  [[nodiscard]] bool would_split(Range range, ShardId former) const;
   /// The parts of `range` that have another former replica, or none.
   [[nodiscard]] std::vector<Range> not_under(ShardId former, Range range) const;
   /// A new process will drop all that the id owns.

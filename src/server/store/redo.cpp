@@ -6,7 +6,7 @@ void Redo::undo_flip_in_digest(uint64_t digest) {
   uint64_t& stored = map_.root().totals.digest;
   if (!std::has_single_bit(stored ^ *source_.counterfoil)) return;
   if (stored == digest) *source_.counterfoil = digest;
-  if (*source_.counterfoil == digest) stored = digest;
+  if (*source_.counterfoil == digest) stored = slot_.totals.digest = digest;
 }
 
 void Redo::commit() {
