@@ -17,7 +17,8 @@ class LeftMemory : public testing::Test {
     const std::vector page(kPageSize, std::byte{1});
     for (uint64_t write = 0; write < 600; ++write) {
       const WriteRecord record{write % 8, ClientId{1}, write + 1, write / 8 + 1};
-      EXPECT_TRUE(copies_.put(record.key, {{Epoch{1}, record.version}, page_checksum(record.key, page)}, page, {&record, 1}));
+      EXPECT_TRUE(copies_.put(record.key, {{Epoch{1}, record.version}, page_checksum(record.key, page)}, page,
+                              {&record, 1}));
     }
   }
 
@@ -59,7 +60,8 @@ TEST_F(LeftMemory, GetsOverAnyBitOfAnUnusedCell) { expect_each_flip_undone(cells
 
 TEST_F(LeftMemory, GetsOverAnyBitOfALabelOrOfWhatTheRootChecks) {
   Root& root = frames_.map().root();
-  for (const MutableBytes part : {memory_of(MemoryMap::label(blocks_.held.at(0))), memory_of(root.magic), memory_of(root.nameplate),
+  for (const MutableBytes part :
+       {memory_of(MemoryMap::label(blocks_.held.at(0))), memory_of(root.magic), memory_of(root.nameplate),
         memory_of(root.nameplate_checksum), memory_of(root.totals)})
     expect_each_flip_undone(part);
   *blocks_.counterfoil = *blocks_.counterfoil ^ 4U;

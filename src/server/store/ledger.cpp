@@ -183,6 +183,7 @@ void Ledger::erase(CellId note) {
 }
 
 uint64_t Ledger::reopen(std::span<const FrameId> frames) {
+  reset();  // The redo slot may have changed a cell.
   for (const FrameId frame : frames) add_group(frame);
   uint64_t digest = 0;
   for (CellId cell = 0; cell < size(); ++cell) digest += digest_of(at(cell));
