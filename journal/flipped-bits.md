@@ -18,3 +18,30 @@ Checking in `erase` would make dropping a region read every stamp in one turn, s
 
 It costs 4 bytes a page, and a CRC of 32 bytes at each look at a stamp. The time has not been measured. `kPageOverhead` stays at 72: with 76, a server that was given the most `--memory` that
 0.4.0 allows would refuse to start in the middle of an upgrade. The 0.1% comes out of the 1.6% that is set aside for copies not yet freed.
+
+Cells have a CRC too, since a change subtracts the old cell's hash from the digest. The digest itself is there three times: in the root, the counterfoil and the redo slot.
+Each heartbeat checks 64 stamps and 16 cells, used or not, so that flips do not add up over months.
+
+## At a start
+
+The sums died with the process, and only the digest is left. One bit [cost the whole shard](bugs/one-bit-wipes-the-last-copy.md).
+
+| Option | Verdict |
+|---|---|
+| Count free stamps and cells as zero | It does nothing for one in use, and a flip can make a stamp look free |
+| Store the sums, and drop only the damaged page | A new format. If the key is what is damaged, some unknown page reads as zeros |
+| Try each bit of each stamp and cell against the digest | Chosen. It runs only on damaged memory |
+
+**The first bit that fits is the right one.** That guess was wrong. The digest adds a hash of each 16 bytes, wherever they lie. If page 1's key becomes 0, then turning the real page 0 into page 1
+fits as well, and swaps the two. So all bits are tried. A key must pass its page's checksum, and a free stamp or unused cell must come out as zeros. If that leaves two candidates, as it can for two records
+of one client, the memory counts as damaged.
+
+A label has its number twice. If they differ in one bit, the vacant one is taken. If both are vacant either will do, unless a draft or the redo slot may name one of the block's frames.
+
+## Left
+
+- Two bits in one stamp, cell or record that has been used end the process. The next one finds the file damaged, or builds the heap anew, so there is no loop.
+- Two bits since the last check, an ambiguous bit, or one in an armed redo slot still cost the shard's copy.
+- A bit in the root's version cannot be told from a later format, so the server refuses the file.
+- Pointers, placements, leases, and the index that a search of records makes have no check.
+- A page that the kernel has poisoned gives SIGBUS in each process that touches it, until the file is removed. Poisoning one needs privileges, so no handler could be tested, and none was written.
