@@ -44,4 +44,4 @@ A label has its number twice. If they differ in one bit, the vacant one is taken
 - Two bits since the last check, an ambiguous bit, or one in an armed redo slot still cost the shard's copy.
 - A bit in the root's version cannot be told from a later format, so the server refuses the file.
 - Pointers, placements, leases, and the index that a search of records makes have no check.
-- A page that the kernel has poisoned gives SIGBUS in each process that touches it, until the file is removed. Poisoning one needs privileges, so no handler could be tested, and none was written.
+- A page that the kernel has poisoned [ends the process once](bugs/poisoned-page.md).

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
+#include <csignal>
 
 namespace pagepool {
 namespace {
@@ -17,7 +19,26 @@ struct stat status_of(const Descriptor& file) {
   return status;
 }
 
+// The kernel leaves such a page in a tmpfs, where it would end every later process too. They find zeros
+// instead, which fail a checksum or the digest.
+void drop_poisoned_page(int signal, siginfo_t* info, void* /*context*/) {
+  if (info->si_code == BUS_MCEERR_AR || info->si_code == BUS_MCEERR_AO) {
+    const size_t size = size_t{1} << static_cast<unsigned>(info->si_addr_lsb);
+    auto* page = static_cast<std::byte*>(info->si_addr) - reinterpret_cast<uintptr_t>(info->si_addr) % size;
+    syscall(SYS_munlock, page, size);  // A sanitizer's munlock() does nothing.
+    madvise(page, size, MADV_REMOVE);
+  }
+  std::ignore = raise(signal);
+}
+
 }  // namespace
+
+MemoryFile::MemoryFile(Descriptor file) : file_(std::move(file)) {
+  struct sigaction action {};
+  action.sa_sigaction = drop_poisoned_page;
+  action.sa_flags = static_cast<int>(SA_SIGINFO | SA_RESETHAND);
+  sigaction(SIGBUS, &action, nullptr);
+}
 
 MemoryFile::~MemoryFile() {
   for (const Part& arena : arenas_) munmap(arena.bytes.data(), arena.bytes.size());

@@ -20,7 +20,8 @@ class MemoryFile {
     off_t offset = 0;
   };
 
-  explicit MemoryFile(Descriptor file) : file_(std::move(file)) {}
+  /// From now on, a process that is ended by a poisoned page first takes that out of its file.
+  explicit MemoryFile(Descriptor file);
   ~MemoryFile();
   MemoryFile(const MemoryFile&) = delete;
   MemoryFile& operator=(const MemoryFile&) = delete;
