@@ -6,6 +6,7 @@
 #include "protocol/setting_entries.h"
 #include "server/membership.h"
 #include "server/store/frame_limit.h"
+#include "server/view_cells.h"
 
 namespace pagepool {
 
@@ -135,6 +136,13 @@ const LocalRuns& Shard::known_runs() const {
   return membership_ ? membership_->context().table.runs : none;
 }
 
+// A View cannot be followed in part, but any may be lost.
+bool Shard::has_cells_for(const View& view) {
+  if (keeps_distrusted_memory()) return true;  // It is about to be wiped.
+  return frames_.ledger().grow_to(
+      cells_to_follow(view, missed_, membership_ ? &context()->copies.notes : nullptr));
+}
+
 void Shard::on_view(const View& view, Instant now) {
   const bool follows = view.position.index >= position_.index && (view.complete || directory_.joined());
   if (!follows || (membership_ && view.self != membership_->context().self)) {
@@ -144,6 +152,12 @@ void Shard::on_view(const View& view, Instant now) {
   const bool evicted = std::ranges::any_of(
       view.members, [&](const Member& member) { return member.id == view.self && member.evicted; });
   if (evicted) return on_evicted(Errand::kNone, now);
+  if (view.complete) missed_.take(view, known_runs());
+  if (!has_cells_for(view)) {
+    network_.log(fmt::format("{} has no room to note the table's changes, so shard {} waits for memory",
+                             blocks_.name, config_.profile.shard_index));
+    return directory_.drop(now + 1s);
+  }
 
   position_ = view.position;
   life_ = view.life;
@@ -161,7 +175,6 @@ void Shard::on_view(const View& view, Instant now) {
                                    retained_copies_, counters_, *config_.budget};
     membership_ = std::make_unique<Membership>(resources, view.self, directory_);
   }
-  if (view.complete) missed_.take(view, known_runs());
   membership_at(now)->on_view(view, std::exchange(missed_, {}));
   if (offers_memory && frames_.used() == 0)
     network_.log(fmt::format("the pages in {} are too old for the pool, and are dropped", blocks_.name));

@@ -102,6 +102,7 @@ class Shard final : public Machine {
   }
   void join();
   [[nodiscard]] const LocalRuns& known_runs() const;
+  [[nodiscard]] bool has_cells_for(const View& view);
   void on_view(const View& view, Instant now);
   void read_bulletin(Instant now);
   void on_evicted(Errand errand, Instant now);

@@ -218,14 +218,16 @@ TEST(Recovery, DamageToAnythingButAPageIsHarmlessOrLeavesNoCopy) {
   for (size_t at = 0; at < 12 * sizeof(Stamp); at += 5) places.emplace_back(false, at);
   size_t losses = 0;
   for (const auto& [is_in_root, at] : places) {
-    HeapBlocks blocks;
-    make_changes(blocks);
-    (is_in_root ? blocks.root().data() : blocks.held.at(0))[at] ^= std::byte{1};
-    Process next(blocks);
-    const bool is_told = !next.found.loss.empty() || !next.found.refusal.empty();
-    ASSERT_EQ(next.inherited(), is_told ? "and\n" : state) << at;
-    ASSERT_EQ(next.retained.size(), is_told ? 0 : 2) << at;
-    losses += is_told ? 1 : 0;
+    for (const std::byte bits : {std::byte{1}, std::byte{3}}) {
+      HeapBlocks blocks;
+      make_changes(blocks);
+      (is_in_root ? blocks.root().data() : blocks.held.at(0))[at] ^= bits;
+      Process next(blocks);
+      const bool is_told = !next.found.loss.empty() || !next.found.refusal.empty();
+      ASSERT_EQ(next.inherited(), is_told ? "and\n" : state) << at;
+      ASSERT_EQ(next.retained.size(), is_told ? 0 : 2) << at;
+      losses += is_told && bits == std::byte{3} ? 1 : 0;  // One bit is undone.
+    }
   }
   EXPECT_GT(losses, places.size() / 2);
 }

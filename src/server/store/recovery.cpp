@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "server/store/digest_search.h"
+
 namespace pagepool {
 namespace {
 
@@ -19,9 +21,16 @@ std::string describe(const Nameplate& plate) {
   return fmt::format("shard {} of {} with --shards {}", plate.shard_index, plate.server.data(), plate.shards);
 }
 
+void undo_flip_in_root(Root& root) {
+  if (std::has_single_bit(root.magic ^ kMemoryMagic)) root.magic = kMemoryMagic;
+  const auto checksum = [&] { return checksum_of(root.nameplate); };
+  if (root.magic == kMemoryMagic && root.version == kMemoryVersion && checksum() != root.nameplate_checksum)
+    std::ignore = try_undo_flipped_bit({memory_of(root.nameplate)}, root.nameplate_checksum, checksum);
+}
+
 /// A page whose stamp is missing would read as zeros, and a write whose record is missing could land twice.
 /// No page's checksum shows either. Returns the number of pages, if all stamps and cells are as they were
-/// left.
+/// left, or are once a flipped bit is undone.
 std::optional<uint64_t> check_digest(FramePool& frames) {
   uint64_t digest = 0;
   uint64_t stamped = 0;
@@ -33,7 +42,13 @@ std::optional<uint64_t> check_digest(FramePool& frames) {
   });
   std::ranges::sort(of_ledger, {}, [&](FrameId frame) { return frames.stamp(frame).key; });
   digest += frames.ledger().reopen(of_ledger);
-  if (digest != frames.map().root().totals.digest) return std::nullopt;
+  frames.redo().undo_flip_in_digest(digest);
+  if (digest != frames.map().root().totals.digest) {
+    const uint64_t shortfall = frames.map().root().totals.digest - digest;
+    if (!frames.redo().matches_counterfoil() || !undo_flip_by_digest(frames.map(), shortfall))
+      return std::nullopt;
+    return check_digest(frames);
+  }
   return stamped - of_ledger.size();
 }
 
@@ -84,6 +99,7 @@ void start_empty(FramePool& frames, const ShardProfile& profile) {
 
 Recovered recover_memory(FramePool& frames, RetainedCopies& retained, const ShardProfile& profile,
                          bool is_put_back) {
+  undo_flip_in_root(frames.map().root());
   const Root& root = frames.map().root();
   if (root.magic != 0 && root.magic != kMemoryMagic) return {"is not the memory of a pagepool server"};
   if (root.magic != 0 && root.version != kMemoryVersion) {
