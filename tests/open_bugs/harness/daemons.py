@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +21,7 @@ class Daemons(Pool):
     def __init__(self, directories: Sequence[str], **settings: object):
         super().__init__(Path(tempfile.mkdtemp()))
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.starters: dict[str, Callable[[], object]] = {}
         self.run(
             "init",
             "--dir",
@@ -37,9 +38,21 @@ class Daemons(Pool):
         os.environ["PAGEPOOL_CONFIG"] = str(self.config)
 
     def launch(self, name: str, words: Sequence[object], **how: Any) -> "subprocess.Popen[bytes]":
+        self.starters[name] = lambda: self.launch(name, words, **how)
         with open(self.config.parent / f"{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(list(map(str, words)), stdout=log, stderr=log, **how)
         return self.processes[name]
+
+    def crash(self, *names: str) -> None:
+        """Their processes die together, and their memory stays."""
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes[name].wait()
+
+    def start_again(self, *names: str) -> None:
+        for name in names:
+            self.starters[name]()
 
     def client(self, **options: Any) -> pagepool.Client:
         return pagepool.Client(self.config, **options)
@@ -78,14 +91,14 @@ class Local(Daemons):
         group = 7000 + int(name[1:]) if re.fullmatch(r"s\d+", name) else None
         return self.launch(name, [BINARY, *words], group=group)
 
-    def server(self, n: int, *more: object, memory: str = "256MiB") -> None:
+    def server(self, n: int, *more: object, memory: str = "256MiB", zone: str = "") -> None:
         self.start(
             f"s{n}",
             "server",
             "--name",
             f"s{n}",
             "--zone",
-            f"s{n}",
+            zone or f"s{n}",
             "--memory",
             memory,
             "--shards",
@@ -97,21 +110,21 @@ class Local(Daemons):
             *more,
         )
 
-    def servers(self, count: int, memory: str = "256MiB") -> None:
+    def servers(self, count: int, *more: object, memory: str = "256MiB") -> None:
         for n in range(count):
-            self.server(n, memory=memory)
+            self.server(n, *more, memory=memory)
         self.need_up(count)
 
 
 class Site(Daemons):
     """Machine N is a namespace at 10.9.0.N. Directory N is on machine 2 + N, and server N on 10 + N."""
 
-    def __init__(self, directories: int = 1):
+    def __init__(self, directories: int = 1, **settings: object):
         sh(
             "mount -t tmpfs site /run && ip link add br0 address 02:00:00:00:00:01 up type bridge"
             " && ip addr add 10.9.0.1/24 dev br0"
         )
-        super().__init__([f"10.9.0.{2 + i}:7100" for i in range(directories)])
+        super().__init__([f"10.9.0.{2 + i}:7100" for i in range(directories)], **settings)
         self.count = directories
         self.machines: set[int] = set()
         for i in range(directories):
@@ -133,7 +146,7 @@ class Site(Daemons):
     def start(self, name: str, machine: int, *words: object) -> None:
         self.launch(name, [*self.machine(machine), BINARY, *words])
 
-    def server(self, i: int, *more: object, memory: str = "256MiB", shards: int = 1) -> None:
+    def server(self, i: int, *more: object, memory: str = "256MiB", shards: int = 1, zone: str = "") -> None:
         self.start(
             f"s{i}",
             10 + i,
@@ -141,7 +154,7 @@ class Site(Daemons):
             "--name",
             f"s{i}",
             "--zone",
-            f"s{i}",
+            zone or f"s{i}",
             "--memory",
             memory,
             "--shards",
@@ -156,7 +169,32 @@ class Site(Daemons):
         for i in range(count):
             self.server(i)
         self.need_up(count)
-        self.run("bench", "--region", "b", "--size", fill, "--fill-only", "--timeout", "20s")
+        self.fill_for_bench("b", fill)
+
+    def limit_links(self, rate: str) -> None:
+        """Of every server. The switch's port holds 20 ms and then drops. The machine's card drops nothing."""
+        for n in (10 + int(name[1:]) for name in self.states()):
+            sh(
+                f"tc qdisc add dev v{n} root tbf rate {rate} burst 64k latency 20ms"
+                f" && tc -n m{n} qdisc add dev eth0 root tbf rate {rate} burst 64k limit 64mb"
+            )
+
+    def cut(self, one: Iterable[int], other: Iterable[int]) -> None:
+        """Drops all packets between those two sets of machines."""
+        a, b = ("{" + ",".join(f"10.9.0.{n}" for n in side) + "}" for side in (one, other))
+        sh(
+            "nft 'add table bridge t; add chain bridge t c { type filter hook forward priority 0; };"
+            f" add rule bridge t c ip saddr {a} ip daddr {b} drop;"
+            f" add rule bridge t c ip saddr {b} ip daddr {a} drop'"
+        )
+
+    def part_cores(self) -> None:
+        """What is started from now on gets half of the cores, and what runs already gets the rest."""
+        cores = sorted(os.sched_getaffinity(0))
+        half = len(cores) // 2
+        for process in self.processes.values():
+            sh(f"taskset -a -p -c {','.join(map(str, cores[half:]))} {process.pid} >/dev/null")
+        os.sched_setaffinity(0, cores[:half] or cores)
 
     def health(self, i: int, path: str = "/health") -> bool:
         code = f"from tests.open_bugs.harness.pool import fetch; fetch('http://127.0.0.1:7101{path}')"

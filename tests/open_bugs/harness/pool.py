@@ -53,6 +53,16 @@ class Pool:
     def need_up(self, count: int) -> None:
         need("pool", lambda: list(self.states().values()) == ["up"] * count, 60)
 
+    def is_well(self) -> bool:
+        return self.attempt("status", "--check").returncode == 0
+
+    def is_led(self) -> bool:
+        """Whether a directory leads, and can commit."""
+        return self.attempt("region", "create", f"r{os.urandom(4).hex()}", "--size", 4096).returncode == 0
+
+    def hosts(self) -> Any:
+        return json.loads(self.run("hosts", "--json"))["hosts"]
+
     def copies(self) -> dict[str, int]:
         return {server["name"]: server["copies"] for server in self.status()["servers"]}
 
@@ -89,6 +99,9 @@ class Pool:
 
     def fill(self) -> None:
         self.content = self.put("r", self.SIZE)
+
+    def fill_for_bench(self, region: str, size: str) -> None:
+        self.run("bench", "--region", region, "--size", size, "--fill-only", "--timeout", "20s")
 
     def check(self, when: str) -> None:
         self.run("get", "r", self.folder / "out")
