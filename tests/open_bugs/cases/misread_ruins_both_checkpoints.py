@@ -21,6 +21,7 @@ def save(*fault):
 p = Local()
 p.servers(3)
 first, folder, trace = (p.folder / name for name in ("first", "saved", "trace"))
+p.run("region", "create", "r", "--size", "3MiB")
 p.put("r", 3 << 20)
 p.run("checkpoint", "r", first)
 p.put("r", 3 << 20)

@@ -1,4 +1,4 @@
-"""A region grows in a pool that is 60% full, as each of two zones returns from a stall. --control: no stall."""
+"""A region grows in a half-full pool, as each of two zones returns from a stall. --control has no stall."""
 
 import collections
 import signal
@@ -12,7 +12,7 @@ p = Local()
 for n in range(4):
     p.server(n, memory="1GiB", zone="ab"[n // 2])
 p.need_up(4)
-p.fill_for_bench("b", "1200MiB")
+p.fill_for_bench("b", "1000MiB")
 region = p.client(timeout=10).create_region("growing", 1)
 seen = collections.Counter()
 for zone in [["s0", "s1"], ["s2", "s3"]]:
@@ -25,5 +25,5 @@ for zone in [["s0", "s1"], ["s2", "s3"]]:
         seen[status_of(lambda: region.grow(region.pages + 1))] += 1
         time.sleep(0.002)
     need("repair", lambda: p.status()["pages_short_of_copies"] == 0)
-need("room", lambda: status_of(lambda: region.grow(region.pages + 50_000)) == "ok", 10)
-verdict("no_space" in seen, f"growing by one page, with room for 50,000, gave {dict(seen)}")
+need("room", lambda: status_of(lambda: region.grow(region.pages + 2000)) == "ok", 10)
+verdict("no_space" in seen, f"growing by one page, with room for 2,000, gave {dict(seen)}")
