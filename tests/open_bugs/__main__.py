@@ -20,7 +20,7 @@ from tests.support import share
 UNSHARE = "unshare --net --mount --pid --mount-proc --kill-child".split()
 OWN_MEMORY = "mount -t tmpfs -o huge=always,size=100% memory /dev/shm"
 INSIDE = ["sh", "-c", f'ip link set lo up && {OWN_MEMORY} && ulimit -c 0 && "$@"; exit $?', "-"]
-MOST_SECONDS = 300
+MOST_SECONDS = 120
 
 
 def why_skipped(bug: Bug, jobs: int) -> str:

@@ -1,4 +1,4 @@
-"""Another program fills the servers' tmpfs, and a job writes on. With --control that program frees it again."""
+"""Another program fills the servers' tmpfs, and a job writes on. With --control it is freed again."""
 
 import os
 import subprocess
@@ -11,10 +11,13 @@ sh("mount -o remount,size=1g /dev/shm")
 p = Local()
 p.servers(3)
 region = p.client(timeout=2).create_region("r", 60_000)
-region.write_many(range(1024), b"x" * 4096 * 1024)
+region.write_many(range(0, 60_000, 60), b"x" * 4096 * 1000)
 subprocess.run("cat /dev/zero >/dev/shm/other", shell=True)
 if CONTROL:
     os.remove("/dev/shm/other")
-fill = status_of(lambda: region.write_many(range(60_000), b"y" * 4096 * 60_000, timeout=10))
-overwrite = status_of(lambda: region.write_many(range(1024), b"z" * 4096 * 1024))
+for first in range(0, 60_000, 1000):
+    fill = status_of(lambda: region.write_many(range(first, first + 1000), b"y" * 4096 * 1000))
+    if fill != "ok":
+        break
+overwrite = status_of(lambda: region.write_many(range(0, 60_000, 60), b"z" * 4096 * 1000))
 verdict(overwrite != "ok", f"new pages gave {fill}, overwrites gave {overwrite}, evicted: {p.evicted()}")

@@ -7,6 +7,10 @@ from tests.open_bugs.harness.daemons import Local
 p = Local()
 p.servers(2)
 p.run("region", "create", "r", "--size", "1MiB")
-regions = [p.client(name="job/0", timeout=10, take_over=True).open_region("r") for _ in range(2)]
+regions = []
+for _ in range(2):
+    client = p.client(name="task-0", timeout=10)
+    client.take_over_name()
+    regions.append(client.open_region("r"))
 status = status_of(lambda: regions[CONTROL].write(0, bytes(4096)))
 verdict(status == "fenced", f"the successor's write gave {status}")

@@ -9,8 +9,8 @@ from tests.open_bugs.harness.pool import BUILD
 p = Local()
 p.servers(2)
 p.fill_for_bench("b", "64MiB")
-path = p.folder / "socket"
-p.launch("nbd", ["nbdkit", "-fU", path, *["--threads=1"] * CONTROL, BUILD / "nbdkit-pagepool-plugin.so", "region=b"])
+path, plugin = p.folder / "socket", BUILD / "nbdkit-pagepool-plugin.so"
+p.launch("nbd", ["nbdkit", "-fU", path, *["--threads=1"] * CONTROL, plugin, "region=b"])
 need("socket", path.exists)
 words = "fio --name=r --thread --ioengine=nbd --rw=randread --bs=64k --iodepth=64 --loops=1000".split()
 for _ in range(25):

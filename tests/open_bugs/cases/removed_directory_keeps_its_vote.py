@@ -1,4 +1,4 @@
-"""One of four directories is removed while its member of etcd restarts. It is switched off, and another fails.
+"""One of four directories is removed while its member of etcd restarts. It then ends, as does another.
 
 With --control the restart ends before the removal.
 """

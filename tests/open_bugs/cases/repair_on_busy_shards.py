@@ -1,10 +1,13 @@
-"""A repair on shards that accesses saturate keeps a quarter of the speed that it has with no load."""
+"""A repair on shards that accesses saturate keeps a quarter of the speed that it has with no load.
+
+With --control neither repair has any.
+"""
 
 import signal
 import subprocess
 import time
 
-from tests.open_bugs.harness.checks import judge, need
+from tests.open_bugs.harness.checks import CONTROL, judge, need
 from tests.open_bugs.harness.pool import BINARY, bare_pool
 
 
@@ -25,6 +28,6 @@ def seconds_to_repair(loaded: bool) -> float:
     return took
 
 
-idle, busy = seconds_to_repair(False), seconds_to_repair(True)
+idle, busy = seconds_to_repair(False), seconds_to_repair(not CONTROL)
 print(f"{idle:.1f} s with no load, and {busy:.1f} s under load")
 judge({"times_slower": round(busy / idle, 1)}, at_most={"times_slower": 4})

@@ -11,7 +11,7 @@ p = Local()
 p.servers(3)
 p.fill_for_bench("b", "8MiB")
 load = Load("--rate", 500)
-time.sleep(5)
+time.sleep(25)  # It is punctual after 20 s.
 p.signal("s0", signal.SIGSTOP)
 time.sleep(0.03 if CONTROL else 0.15)
 p.signal("s0", signal.SIGCONT)

@@ -16,7 +16,8 @@ for n in range(4):
     boot.write_text(Path("/proc/sys/kernel/random/uuid").read_text())
     enter = f'mount --bind {boot} /proc/sys/kernel/random/boot_id && hostname vm{n} && exec "$@"'
     words = f"server --name s{n} --memory 128MiB --shards 1 --listen 127.0.0.1:{7000 + 10 * n}".split()
-    p.launch(f"s{n}", ["unshare", "-mu", "sh", "-c", enter, "-", BINARY, *words, *["--zone", n // 2] * CONTROL])
+    words += ["--zone", n // 2] * CONTROL
+    p.launch(f"s{n}", ["unshare", "-mu", "sh", "-c", enter, "-", BINARY, *words])
 p.need_up(4)
 p.fill_for_bench("b", "64MiB")
 p.send(signal.SIGSTOP, "s2", "s3")
