@@ -1,4 +1,4 @@
-"""A server, its partner and the leader are killed. The server's memory goes back to an older image, with the
+"""A server, its partner and the leader are killed. The server's memory goes back to a recent image, with the
 same inodes and times, as in a restored virtual machine. It starts before its partner.
 
 With --control no image is put back.
@@ -37,10 +37,8 @@ p.signal("s0", signal.SIGSTOP)
 time.sleep(0.005)
 images = {path: open(path, "rb").read(12 << 20) for path in Path("/dev/shm").glob("pagepool-*-s0/*")}
 p.signal("s0", signal.SIGCONT)
-time.sleep(2)
 region.write_many(range(PAGES), b"n" * PAGE * PAGES)
-time.sleep(2)
-need("sound pool", p.is_well)
+require(not p.evicted(), "taking the image got the server evicted")
 
 p.send(signal.SIGSTOP, "d0", "s0", "s1")
 p.crash("d0", "s0", "s1")
