@@ -1,5 +1,6 @@
 #include "service/http/http_server.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <atomic>
@@ -47,6 +48,18 @@ struct Http : testing::Test {
                 {"/large", [] { return HttpReply{.body = std::string(size_t{16} << 20U, 'x')}; }},
                 {"/slow", [this] { return slow_page(); }}}};
 };
+
+TEST_F(Http, LeavesNoConnectionToAProgramThatIsExecuted) {
+  const auto count_inherited = [] {
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+      return fcntl(std::stoi(entry.path().filename()), F_GETFD) == 0;
+    });
+  };
+  const auto before = count_inherited();
+  const PlainSocket waiting(port);
+  EXPECT_THAT(answer_to(request_for("/health")), EndsWith("fine"));  // So the first has been accepted too.
+  EXPECT_EQ(count_inherited(), before);
+}
 
 TEST_F(Http, ServesPagesAndNamesWhatItRefuses) {
   EXPECT_THAT(answer_to(request_for("/health?probe=1")),

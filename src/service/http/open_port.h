@@ -40,8 +40,13 @@ class OpenPort {
   static constexpr Duration kAcceptPause = 50ms;
 
   void accept() {
-    listener_.async_accept([this](boost::system::error_code error, Socket socket) {
-      if (error) {
+    listener_.async_wait(Socket::wait_read, [this](boost::system::error_code error) {
+      // A connection that Asio accepted would stay open in the program that a restart executes.
+      const int accepted = accept4(listener_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC);
+      if (accepted < 0 && errno == EAGAIN) return accept();
+      Socket socket(listener_.get_executor());
+      if (accepted >= 0 && socket.assign(boost::asio::ip::tcp::v6(), accepted, error)) close(accepted);
+      if (!socket.is_open()) {
         // Out of descriptors, the listener stays readable.
         pause_.expires_after(kAcceptPause);
         return pause_.async_wait([this](boost::system::error_code /*cancelled*/) { accept(); });
