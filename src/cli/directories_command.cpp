@@ -32,9 +32,8 @@ Exit change_directories(const Invocation& call, const std::string& dir,
 }
 
 std::string admit_directory(Config& pool, const DirectoriesOptions& options) {
-  const EtcdCluster etcd = etcd_of(pool);
-  const std::string name = add_directory(pool, options.address, options.etcd_data).name;
-  admit_voter(etcd, name);
+  const std::vector<std::string> removed = removed_names(etcd_of(pool));
+  const std::string name = add_directory(pool, options.address, options.etcd_data, removed).name;
   return fmt::format(
       "Start the etcd member of {0} with the new pool.toml. Once it logs 'starting etcd', copy the files "
       "out.\n"

@@ -8,7 +8,8 @@
 namespace pagepool {
 
 const DirectoryEntry& add_directory(Config& config, const Address& address,
-                                    const std::filesystem::path& etcd_data) {
+                                    const std::filesystem::path& etcd_data,
+                                    const std::vector<std::string>& spent_names) {
   require(address.port <= UINT16_MAX - kDirectoryPorts, "--directory: the port is too high");
   for (const DirectoryEntry& other : config.directories) {
     require(other.address.hostname != address.hostname ||
@@ -17,7 +18,8 @@ const DirectoryEntry& add_directory(Config& config, const Address& address,
   }
   for (size_t number = 0;; ++number) {
     DirectoryEntry entry = numbered_directory(number, address, std::filesystem::absolute(etcd_data));
-    if (std::ranges::count(config.directories, entry.name, &DirectoryEntry::name) == 0)
+    if (std::ranges::count(config.directories, entry.name, &DirectoryEntry::name) == 0 &&
+        std::ranges::count(spent_names, entry.name) == 0)
       return config.directories.emplace_back(std::move(entry));
   }
 }

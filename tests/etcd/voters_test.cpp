@@ -45,7 +45,9 @@ TEST_F(Voters, ThreeBecomeOneThatRestartsAloneAndThenTwo) {
   const std::string address = "localhost:" + std::to_string(ports.take(kDirectoryPorts));
   ASSERT_TRUE(succeeds("add", {"--directory", address, "--etcd-data", folder() / "new"}));
   EXPECT_THAT(directories("add", {"--directory", "127.0.0.2:7100"}).err, HasSubstr("has not joined yet"));
-  const Child added(start_command(1));
+  Words start_added = start_command(1);
+  std::ranges::replace(start_added, std::string("d1"), std::string("d3"));
+  const Child added(start_added);
   const EtcdCluster two(load_config(folder() / "pool.toml"), [](std::string_view /*line*/) {});
   ASSERT_EQ(two.members.size(), 2);
   EXPECT_TRUE(eventually([&] {
@@ -63,6 +65,16 @@ TEST_F(Voters, OneThatIsRemovedCannotJoinAgainWithItsOldFile) {
   EXPECT_TRUE(says(2, "d2 has been removed from the pool"));
   EXPECT_THAT(member_names(cluster()), UnorderedElementsAre("d0", "d1"));
   EXPECT_TRUE(health_says(cluster(), "d2 has been removed"));
+}
+
+TEST_F(Voters, OneThatIsRemovedStaysOutAfterAnotherIsAdded) {
+  const std::string old_file = read_text(folder() / "pool.toml");
+  kill(2);
+  ASSERT_TRUE(succeeds("remove", {"d2"}));
+  ASSERT_TRUE(succeeds("add", {"--directory", "127.0.0.2:7100"}));
+  write_text(folder() / "pool.toml", old_file);
+  start(2);
+  EXPECT_TRUE(says(2, "d2 has been removed from the pool"));
 }
 
 TEST_F(Voters, NoneIsRemovedWhileOneThatStaysIsDown) {

@@ -15,8 +15,9 @@ using nlohmann::json;
 
 /// Removing etcd's leader brings an election.
 constexpr Duration kLongestChange = 30s;
+constexpr const char* kRemovals = "pagepool/removed/";
 
-json removal_key(const std::string& name) { return {{"key", to_base64("pagepool/removed/" + name)}}; }
+json removal_key(const std::string& name) { return {{"key", to_base64(kRemovals + name)}}; }
 
 std::string member_name(const json& listed) { return listed.value("name", ""); }
 
@@ -109,10 +110,14 @@ std::string difference_from_file(const EtcdCluster& cluster, EtcdGateway& member
   return vote_outside_file(cluster, listed);
 }
 
-void admit_voter(const EtcdCluster& cluster, const std::string& name) {
+std::vector<std::string> removed_names(const EtcdCluster& cluster) {
   Quorum quorum(cluster);
   quorum.require_sound(quorum.list());
-  quorum.call("/v3/kv/deleterange", removal_key(name));
+  const json range = quorum.call("/v3/kv/range", request_of({{kRemovals, "pagepool/removed0"}, 0}));
+  std::vector<std::string> names;
+  for (const auto& entry : answer_from(range, StoreOutcome::kDone).found)
+    names.push_back(entry.key.substr(std::string_view(kRemovals).size()));
+  return names;
 }
 
 void remove_voters(const EtcdCluster& cluster, const std::vector<std::string>& names) {

@@ -16,8 +16,8 @@ namespace pagepool {
 // These two throw, and change nothing, unless every member of `cluster` serves and no other votes but those
 // in `names`. Either may be repeated.
 
-/// Lets a member with this name join, even if one was removed before.
-void admit_voter(const EtcdCluster& cluster, const std::string& name);
+/// No new member may have one of these, since a name is all that keeps the old one out.
+[[nodiscard]] std::vector<std::string> removed_names(const EtcdCluster& cluster);
 /// Takes the votes of `names`, and keeps them from joining again. `cluster` has those that stay.
 void remove_voters(const EtcdCluster& cluster, const std::vector<std::string>& names);
 
