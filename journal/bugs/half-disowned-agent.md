@@ -11,8 +11,13 @@ A thread takes only a place under the leader that it last heard: any other could
 
 Disowning all once one is disowned was rejected. The idle thread may have joined by then, and the mark would have to be saved.
 
-**Left,** by reading. A thread that missed the last leader before the restore, or that a restart with more `--threads` adds, can still join the restored pool.
+**A second form,** found by reading and fixed in 0.5.0. A thread that missed the last leader before the restore, or that a restart with more `--threads` added, still joined the restored pool.
+A thread now gives the others' latest place beside its own, and a directory must have both.
 
-**Cost.** None in format or protocol.
+That was also the only way found for the cache of sealed pages, whose key is a region's id, to hold two histories' pages. An agent that starts afresh makes a new cache, and a disowned guest gets no permit to read one.
 
-**Test.** `SharedHistory.*`, for one thread's part. The daemon's part was checked only with the tester's script.
+**Left.** The threads share their places only when the daemon looks at them. An added thread that is disowned has no id, and so cannot serve the old guests that it is given.
+
+**Cost.** One field in `Enrol`, which an older directory ignores.
+
+**Test.** `SharedHistory.*`, for one thread's part, and `Lives.SoIsANewThreadOfAnAgentWhoseOtherThreadsKnowMore`. The daemon's part was checked only with the tester's script.

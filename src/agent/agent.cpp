@@ -38,9 +38,13 @@ void Agent::resume(const agent::SavedState& saved, Instant now) {
   for (const agent::GuestProcess& guest : saved.guests) processes_.add(guest);
 }
 
-void Agent::keep_up_with(Position position) {
-  // Another leader's may be of another history, and would make a directory take this thread for its own.
-  if (position.term == routes_.directory.enrolment().at.position.term) routes_.directory.on_told(position);
+void Agent::keep_up_with(Bookmark seen) {
+  // Another leader's may be of another history, so it must not take the place of this thread's own.
+  if (seen.position.term == routes_.directory.enrolment().at.position.term) {
+    routes_.directory.on_told(seen.position);
+  } else {
+    routes_.directory.on_seen_by_others(seen);
+  }
 }
 
 std::optional<agent::SavedState> Agent::state() const {
@@ -99,7 +103,7 @@ Agent::Stats Agent::stats() const {
           .is_disowned = routes_.directory.disowned().has_value(),
           .can_relay = (guests_.size() > 0 || guests_due_by_ || awaits_processes_) &&
                        connection_.lease().state() != Lease::State::kRetired,
-          .seen = routes_.directory.enrolment().at.position};
+          .seen = routes_.directory.enrolment().at};
 }
 
 std::optional<std::string> Agent::end_of_all(std::span<const Stats> threads) {

@@ -34,7 +34,7 @@ class Agent final : public Machine {
     std::optional<std::string> end;
     bool is_disowned = false;
     bool can_relay = false;  ///< It has guests or awaits their return, and may still get a lease for them.
-    Position seen;
+    Bookmark seen;
   };
 
   /// Guests dial it at `address`. `handshakes` must outlive it.
@@ -52,9 +52,9 @@ class Agent final : public Machine {
   }
   /// Before its first turn. Its profile has the nonce of `saved`, and more starts than any earlier agent had.
   void resume(const agent::SavedState& saved, Instant now);
-  /// Another thread has seen the pool's history as far as `position`. A directory that has lost that part
+  /// Another thread has seen the pool's history as far as `seen`. A directory that has lost that part
   /// must disown both, or this one would learn layouts that are wrong for the other's guests.
-  void keep_up_with(Position position);
+  void keep_up_with(Bookmark seen);
   /// Empty until it has joined the pool, and once it is retired.
   [[nodiscard]] std::optional<agent::SavedState> state() const;
   /// Calls its argument with an agent, on that agent's thread, and waits.

@@ -138,7 +138,7 @@ bool Leader::from_stranger(LinkId link, Role role, const Frame& frame) {
   term_.prove_leadership();
   if (role == Role::kServer) return dispatch<Join>(frame, [&](const Join& join) { on_join(link, join); });
   return dispatch<Enrol>(frame, [&](const Enrol& enrol) {
-    if (!disowns(link, enrol.seen)) turnstile_.on_enrol(link, enrol);
+    if (!disowns(link, enrol.seen) && !disowns(link, enrol.seen_by_others)) turnstile_.on_enrol(link, enrol);
   });
 }
 

@@ -301,6 +301,7 @@ struct Enrol {
   std::string job;                   ///< The job that `name` belongs to, if any. Level 4.
   /// Of the members that it knows, as in member_digest.h. Empty from a guest, or if it knows none.
   std::vector<uint64_t> member_digest;
+  Bookmark seen_by_others;  ///< From an agent's thread: how far its other threads have followed.
 };
 
 /// Also sent unasked when the client is retired for good.

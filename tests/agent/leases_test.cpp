@@ -38,8 +38,9 @@ class GuestsAtNewShards : public AgentStory {
     const Members members{true, {{kNew, address_of(kNew)}}};
     tell(directory(), members);
     tell(link(kNew), ClientWelcome{Standing::kNew, settings.host_lease, shard_clock() + 5h});
-    tell(directory(),
-         Enrolled{.client = ClientId{1}, .at = {.position = agent.stats().seen}, .stamp = leaders_clock()});
+    tell(directory(), Enrolled{.client = ClientId{1},
+                               .at = {.position = agent.stats().seen.position},
+                               .stamp = leaders_clock()});
     tell(directory(), members);
   }
   void replace_shards_in_turn() {

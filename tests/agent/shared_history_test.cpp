@@ -8,13 +8,15 @@ namespace {
 
 class SharedHistory : public testing::Test, protected AgentStage {
  protected:
-  Position given_at_next_enrolment() {
+  Position given_at_next_enrolment() { return next_enrolment().seen.position; }
+
+  Enrol next_enrolment() {
     const LinkId old = directory();
     network.close(old);
     agent.on_close(old, CloseReason::kBroken, now);
     now += settings.link_timeout;
     agent.on_turn(now);
-    return network.take<Enrol>(directory()).at(0).message.seen.position;
+    return network.take<Enrol>(directory()).at(0).message;
   }
 };
 
@@ -33,17 +35,25 @@ TEST_F(SharedHistory, AnAgentReportsAnEvictionOnlyOnceTheNextAgentWouldKnowOfIt)
 }
 
 TEST_F(SharedHistory, AThreadGivesTheLatestPlaceThatAnyHasSeen) {
-  agent.keep_up_with({1, 9});
-  agent.keep_up_with({1, 5});
-  EXPECT_EQ(agent.stats().seen.index, 9);
+  agent.keep_up_with({.position = {1, 9}});
+  agent.keep_up_with({.position = {1, 5}});
+  EXPECT_EQ(agent.stats().seen.position.index, 9);
   EXPECT_EQ(given_at_next_enrolment().index, 9);
 }
 
 TEST_F(SharedHistory, APlaceUnderAnotherLeaderIsNotTaken) {
-  agent.keep_up_with({2, 9});
+  agent.keep_up_with({.position = {2, 9}});
   const Position given = given_at_next_enrolment();
   EXPECT_EQ(given.term, 1);
   EXPECT_EQ(given.index, 1);
+}
+
+TEST_F(SharedHistory, APlaceUnderAnotherLeaderIsGivenBesideItsOwn) {
+  agent.keep_up_with({.position = {2, 9}});
+  agent.keep_up_with({.position = {3, 5}});
+  const Position given = next_enrolment().seen_by_others.position;
+  EXPECT_EQ(given.term, 2);
+  EXPECT_EQ(given.index, 9);
 }
 
 }  // namespace

@@ -63,6 +63,16 @@ TEST_F(Lives, AClientThatKnowsMoreThanARestoredEtcdIsToldSo) {
   EXPECT_FALSE(leader().directory.halted());
 }
 
+TEST_F(Lives, SoIsANewThreadOfAnAgentWhoseOtherThreadsKnowMore) {
+  const Enrolled first = enrol({"a", 7});
+  const MemoryStore copy = etcd;
+  const Bookmark seen{first.at.life, create("r", 64).position};
+  start_again(copy);
+  EXPECT_THAT(refusal_of(Role::kClient, Enrol{.name = "b", .nonce = 8, .seen_by_others = seen}),
+              HasSubstr("restored"));
+  EXPECT_NE(enrol({.name = "c", .nonce = 9, .seen_by_others = first.at}).client, ClientId{});
+}
+
 TEST_F(Lives, AnOldCommandDoesNothingToTheNewPool) {
   const Bookmark seen =
       ask<AdminReply>(leader().connect(Role::kOperator, now), AdminCall{R"({"command": "status"})"}).at;

@@ -19,7 +19,7 @@ RunningAgent::RunningAgent(const Config& config, const Address& address, Size si
     threads_.emplace_back(config, index, address, log, own ? &*own : nullptr);
     threads_.back().agent().limit_descriptors(descriptors.rlim_cur / size.threads);
     for (const agent::SavedState& other : saved.threads)
-      threads_.back().agent().keep_up_with(other.enrolled.at.position);
+      threads_.back().agent().keep_up_with(other.enrolled.at);
   }
   if (size.cache_bytes >= PageCacheLayout::kLeastBytes) share_cache(size.cache_bytes);
   Endpoint& first = threads_.front().endpoint();
@@ -60,7 +60,7 @@ RunningAgent::Condition RunningAgent::condition() {
 void RunningAgent::share_positions(std::span<const Agent::Stats> each) {
   for (size_t index = 0; index < each.size(); ++index) {
     for (const Agent::Stats& other : each) {
-      if (other.seen.index > each[index].seen.index)
+      if (other.seen.position.index > each[index].seen.position.index)
         threads_[index].tell([seen = other.seen](Agent& agent) { agent.keep_up_with(seen); });
     }
   }

@@ -61,6 +61,10 @@ void DirectorySession::on_told(Position position) {
   if (position.index > seen_.position.index) seen_.position = position;
 }
 
+void DirectorySession::on_seen_by_others(Bookmark seen) {
+  if (seen.position.index > seen_by_others_.position.index) seen_by_others_ = seen;
+}
+
 void DirectorySession::on_disowned(const Disowned& disowned) {
   network_.note("host_disowned");
   disowned_ = disowned.reason + " after this client joined; only a new client can go on";
@@ -101,6 +105,7 @@ Instant DirectorySession::on_turn(Instant now) {
     Enrol enrol{profile_.name,    profile_.nonce,        client_,     seen_, profile_.user,
                 profile_.program, profile_.behind_agent, profile_.job};
     if (!profile_.is_guest() && !shards_.empty()) enrol.member_digest = shards_.digest().parts();
+    enrol.seen_by_others = seen_by_others_;
     network_.send(link_, enrol);
     due_ = kNever;
   } else {

@@ -48,6 +48,8 @@ class DirectorySession {
   void resume(const Enrolled& enrolled);
   /// The directory has named shards or regions as they were at `position`.
   void on_told(Position position);
+  /// A directory that lacks this part of the history must disown this client too.
+  void on_seen_by_others(Bookmark seen);
   /// The client has dropped the shards that were evicted by `index`.
   void on_members(uint64_t index) { followed_ = index; }
   [[nodiscard]] uint64_t followed() const { return followed_; }
@@ -79,6 +81,7 @@ class DirectorySession {
   ClientId client_{};
   ClientId first_{};
   Bookmark seen_;
+  Bookmark seen_by_others_;
   uint32_t format_level_ = 0;
   std::optional<std::string> disowned_;
   LinkId link_{};
