@@ -15,6 +15,7 @@
 #include "load/roll_calls.h"
 #include "load/undertaker.h"
 #include "outage/late_memory.h"
+#include "outage/lost_zone.h"
 #include "outage/planned.h"
 #include "outage/trial.h"
 #include "plan.h"
@@ -295,6 +296,7 @@ constexpr std::array kKinds{
     Kind{.name = "kills", .draw = draw_plan_with_kills, .interval = 15, .first = 2},
     Kind{.name = "lone-survivor", .draw = draw_plan_with_lone_survivor, .interval = 17},
     Kind{.name = "bad-memory", .draw = draw_plan_with_bad_memory, .interval = 19},
+    Kind{.name = "lost-zone", .run = run_lost_zone_trial, .interval = 97, .first = 5},
     Kind{.name = "crowd", .run = run_crowd_trial, .interval = 4999, .first = 101},
 };
 

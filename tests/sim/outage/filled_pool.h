@@ -22,7 +22,9 @@ class FilledPool {
   }
 
   /// One server's worth of room must stay free, so 25 servers are 96% full.
-  void start(uint32_t servers) {
+  void start(uint32_t servers) { start(servers, (servers - 1) * kShardPages / 2); }
+
+  void start(uint32_t servers, uint64_t pages) {
     for (uint32_t index = 0; index < servers; ++index) pool_.add_server();
     programs_.emplace_back(pool_, referee_, load_, pool_.add_computer("h0"));
     programs_.emplace_back(pool_, referee_, load_, pool_.add_computer("h1"));
@@ -31,7 +33,7 @@ class FilledPool {
     world_.run_for(1s);
     std::ignore = pool_.admin().ask({{"command", "rebalance"}, {"enabled", false}});
 
-    auditor_->post([this, pages = (servers - 1) * kShardPages / 2] {
+    auditor_->post([this, pages] {
       auditor_->call(RegionVerb::kCreate, "r0", pages, [this](const CallResult& result) {
         POOL_CHECK(result.status == Status::ok, "the region is not made: {}", result.message);
         region_ = result.regions.at(0);
