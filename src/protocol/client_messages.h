@@ -148,6 +148,7 @@ struct Answer {
   uint64_t version = 0;
   uint32_t checksum = 0;
   Allowance allowance{};
+  bool is_repeat = false;  ///< The outcome is that of an earlier attempt with this write's number.
 };
 
 /// Where pages are. For each page the client keeps the Location with the highest epoch.

@@ -31,6 +31,21 @@ class Writes : public Joined {
   Request later = Request::fetch_add(region, 5, 8, 1);
 };
 
+TEST_F(Writes, OnlyOneThatMayHaveLandedTakesAnEarlierAttemptsOutcome) {
+  const auto repeat_outcome = [&] {
+    tell(link(kA), Answer{.tag = access_at(kA).tag, .version = 4, .is_repeat = true});
+  };
+  submit(write);
+  repeat_outcome();
+  EXPECT_EQ(outcome(write), "retry");
+  EXPECT_FALSE(write.in_doubt);
+
+  leave_in_doubt(write);
+  submit(write);
+  repeat_outcome();
+  EXPECT_EQ(outcome(write), "ok");
+}
+
 TEST_F(Writes, OnePagesWritesGoOneAtATimeInOrder) {
   Request elsewhere = Request::write(region, 6, buffer);
   submit(write);

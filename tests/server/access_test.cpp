@@ -30,7 +30,9 @@ TEST_F(Accesses, AResentWriteGetsItsFirstOutcomeAndLeavesALaterOneAlone) {
 
   const LinkId again = connect_client(1, 2);
   write(again, 1, 1, 0xaa);
-  EXPECT_EQ(answer(again).version, 1U);
+  const Answer repeat = answer(again);
+  EXPECT_EQ(repeat.version, 1U);
+  EXPECT_TRUE(repeat.is_repeat);
   EXPECT_EQ(shard_.context()->copies.pages.find(kPage).value().data[0], std::byte{0xbb});
 }
 

@@ -22,6 +22,12 @@ bool Replies::on_answer(ShardLink& link, const Answer& answer, Bytes payload, In
   link.allowance.on_answered(flight.attempt.ticket, now);
   if (answer.verdict <= Verdict::kConflict) {
     if (!flight.writes()) return on_read(slot, answer, payload, now);
+    if (answer.is_repeat && !flight.doubt) {
+      // That was another write: this process has been put back to a snapshot, and uses its numbers again.
+      parts_.flights[slot].state = Flight::State::kPaused;
+      parts_.endings.finish(slot, Status::retry, now);
+      return true;
+    }
     const std::optional<Status> status = parts_.writes.on_written(slot, answer, payload);
     if (status) parts_.endings.finish(slot, *status, now);
     return status.has_value();

@@ -225,10 +225,12 @@ std::optional<Primary::Progress> Primary::answer_if_seen(const Call& call) {
   }
   if (!record || access.sequence != record->sequence) return std::nullopt;
   context_.network.note("resent_write_recognised");
+  ReplyTo reply_to = call.reply_to();
+  reply_to.is_repeat = true;
   if (unfinished != nullptr) {
-    unfinished->reply_to = call.reply_to();
+    unfinished->reply_to = reply_to;
   } else {
-    call.reply_to().send(context_.network, *record);
+    reply_to.send(context_.network, *record);
   }
   return Progress::kAnswered;
 }

@@ -20,7 +20,7 @@ struct ReplyTo {
   }
 
   void send(Network& network, Verdict verdict, uint64_t version = 0, Bytes payload = {}) const {
-    const Answer answer{tag, verdict, version, 0, allowance};
+    const Answer answer{tag, verdict, version, 0, allowance, is_repeat};
     packed ? network.pack(link, answer, payload) : network.send(link, answer, payload);
   }
   /// The answer that a write with this outcome gets, the first time and every time.
@@ -33,6 +33,7 @@ struct ReplyTo {
   uint64_t tag = 0;
   Allowance allowance{};
   bool packed = false;
+  bool is_repeat = false;
 };
 
 /// The writes that this shard has ordered as primary and its backups have yet to acknowledge.
