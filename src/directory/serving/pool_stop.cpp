@@ -1,5 +1,6 @@
 #include "directory/serving/pool_stop.h"
 
+#include <absl/container/btree_set.h>
 #include <fmt/core.h>
 
 namespace pagepool::directory {
@@ -9,7 +10,13 @@ namespace {
 AbsenceStep step_shown_by(const Join& join, const ServerEntry* server) {
   if (server == nullptr || server->record.declared_dead) return AbsenceStep::kNone;
   const ServerRecord& record = server->record;
-  if (join.process == record.process) return AbsenceStep::kParking;
+  if (join.process == record.process) {
+    // One that was never admitted and found no memory would park nothing over a file that is mounted late.
+    const auto is_its = [&](const ShardEntry* shard) { return shard->record.process == join.process; };
+    const bool is_empty = !join.inherits && join.predecessor == kNoShard && !server->evicted.empty() &&
+                          std::ranges::none_of(server->evicted, is_its);
+    return is_empty ? AbsenceStep::kEmptied : AbsenceStep::kParking;
+  }
   if (join.parked_for != 0 && join.parked_for == record.absence.stop) return AbsenceStep::kParked;
   if (join.is_unparked) return AbsenceStep::kUnparked;
   if (join.inherits) return AbsenceStep::kParking;
@@ -19,6 +26,14 @@ AbsenceStep step_shown_by(const Join& join, const ServerEntry* server) {
       first_port(join.profile) != first_port(record.profile))
     return AbsenceStep::kNone;
   return AbsenceStep::kEmptied;
+}
+
+/// Some of them may be off again.
+bool have_all_been_back(const Table& table) {
+  return is_stopped(table) && std::ranges::none_of(table.servers(), [](const auto& listed) {
+           const AbsenceStep step = listed.second.record.absence.step;
+           return step == AbsenceStep::kParking || step == AbsenceStep::kParked;
+         });
 }
 
 }  // namespace
@@ -32,6 +47,39 @@ bool waits_for_others(const Table& table, const Join& join) {
   const ServerEntry* server = table.server_named(join.profile.server);
   const AbsenceStep step = step_shown_by(join, server);
   return step == AbsenceStep::kNone || (step != AbsenceStep::kParking && step == server->record.absence.step);
+}
+
+// A server that is listed as parked may be reading its disk, after which the pool goes on and frees them all.
+bool may_switch_off(const Term& term) {
+  bool is_held = false;
+  for (const auto& [id, server] : term.table.servers()) {
+    const AbsenceStep step = server.record.absence.step;
+    if (step == AbsenceStep::kParking) return false;
+    is_held = is_held || (step == AbsenceStep::kParked && term.stop_call.is_held_by(id));
+  }
+  return is_held;
+}
+
+std::vector<const ServerEntry*> yet_to_answer(const Term& term) {
+  std::vector<const ServerEntry*> silent;
+  if (!have_all_been_back(term.table)) return silent;
+  for (const auto& [id, server] : term.table.servers()) {
+    if (server.is_stopped() && !term.stop_call.is_answered_by(id)) silent.push_back(&server);
+  }
+  return silent;
+}
+
+std::vector<const ShardEntry*> emptied_shards(const Term& term) {
+  std::vector<const ShardEntry*> emptied;
+  for (const auto& [id, server] : term.table.servers()) {
+    const AbsenceStep step = server.record.absence.step;
+    if (!server.is_stopped() || step == AbsenceStep::kParking) continue;
+    for (const ShardEntry* shard : server.evicted) {
+      if (step == AbsenceStep::kEmptied || term.stop_call.is_empty(id, shard->record.shard_index))
+        emptied.push_back(shard);
+    }
+  }
+  return emptied;
 }
 
 // No repair is planned between these evictions, so no run goes on with one of its two servers.
@@ -66,38 +114,42 @@ void PoolStop::end(std::string_view reason) {
 void PoolStop::on_join(LinkId link, const Join& join) {
   const ServerEntry* named = term_.table.server_named(join.profile.server);
   const AbsenceStep step = step_shown_by(join, named);
-  if (step == AbsenceStep::kParked) term_.parked_server_runs = true;
-  if (waits_for_others(term_.table, join)) return;
-  if (step != AbsenceStep::kParked) term_.parked_server_runs = false;  // It may have been that one.
+  if (step == AbsenceStep::kNone) return;
   const ServerEntry& server = *named;
   const Absence& absence = server.record.absence;
-  if (step != AbsenceStep::kParking) {
-    term_.put_absence(server, {.step = step, .stop = absence.stop});
-    return end_if_all_are_back();
+  const Arrival arrival = term_.outbox.peer(link)->arrival;
+  if (term_.stop_call.is_late(server.record.id, join, arrival)) return;
+  const bool is_news =
+      term_.stop_call.hear(server.record.id, join, link, arrival, term_.outbox.latest_arrival(term_.now()));
+  if (step == AbsenceStep::kParking) {
+    if (absence.step != step) order_parking(server);
+    term_.outbox.send(link, errand_of(server));
+    return term_.outbox.close(link);
   }
-  // The process that was stopped has ended if another has spoken since, so its Join is a late one.
-  const bool is_late = server.is_stopped() && join.process == server.record.process;
-  if (absence.step != AbsenceStep::kParking && !is_late) order_parking(server);
-  term_.outbox.send(link, errand_of(server));
-  term_.outbox.close(link);
+  if (absence.step == step && !is_news) return;
+  if (absence.step != step) term_.put_absence(server, {.step = step, .stop = absence.stop});
+  end_if_all_answer();
 }
 
 void PoolStop::end_if_all_are_back() {
-  const auto is_awaited = [](const auto& listed) {
-    const AbsenceStep step = listed.second.record.absence.step;
-    return step == AbsenceStep::kParking || step == AbsenceStep::kParked;
-  };
-  if (is_stopped(term_.table) && std::ranges::none_of(term_.table.servers(), is_awaited) &&
-      !would_lose_pages())
-    end("its servers are back");
+  term_.stop_call.begin(term_.outbox.latest_arrival(term_.now()));
+  end_if_all_answer();
+}
+
+void PoolStop::end_if_all_answer() {
+  if (!have_all_been_back(term_.table)) return;
+  // A shard whose link is closed asks again at once.
+  for (const LinkId link : term_.stop_call.take_old_links()) term_.outbox.close(link);
+  if (yet_to_answer(term_).empty() && !would_lose_pages()) end("its servers are back");
 }
 
 // Their disks may only have been mounted late.
 bool PoolStop::would_lose_pages() const {
   const Table& table = term_.table;
+  absl::btree_set<ShardId> emptied;
+  for (const ShardEntry* shard : emptied_shards(term_)) emptied.insert(shard->id());
   const transition::Fates fates = [&, present = term_.fates()](ShardId id) {
-    const bool is_emptied = table.shard(id).server->record.absence.step == AbsenceStep::kEmptied;
-    return is_emptied ? transition::Fate::kDead : present(id);
+    return emptied.contains(id) ? transition::Fate::kDead : present(id);
   };
   const auto nobody = [](ShardId /*beside*/) { return kNoShard; };
   bool loses = false;

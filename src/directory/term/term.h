@@ -1,6 +1,7 @@
 #pragma once
 
 #include "directory/table/transitions.h"
+#include "directory/term/stop_call.h"
 #include "directory/term/trigger.h"
 #include "directory/term/views.h"
 
@@ -46,6 +47,7 @@ class Term {
   LinkId commander{};
   /// A parked server has called since the last `stop`. The pool cannot go on until that one is started again.
   bool parked_server_runs = false;
+  StopCall stop_call;
 
   /// The servers whose restart may put both copies of a page in one zone. A new leader must be told again.
   absl::btree_set<ServerId> restarts_in_one_zone;
