@@ -50,7 +50,8 @@ TextRow stop_lines(const json& stop) {
             "--cancel'."};
   for (const auto& [step, text] :
        {std::pair("parking", "Still parking"), std::pair("parked", "Parked"),
-        std::pair("unparked", "Started again"), std::pair("emptied", "Started again WITHOUT their memory")}) {
+        std::pair("unparked", "Started again"), std::pair("emptied", "Started again WITHOUT their memory"),
+        std::pair("damaged", "Their memory is DAMAGED"), std::pair("silent", "Not heard from since then")}) {
     if (stop.contains(step)) lines.push_back(fmt::format("{}: {}.", text, names_in(stop.at(step))));
   }
   return lines;

@@ -31,6 +31,11 @@ void Errands::cycle_power(Server& server, Duration outage, Disk disk) {
   pool_.world().after(outage, [this, &server] { pool_.restart(server); });
 }
 
+Server& Errands::unpark(Server& ended) {
+  parked_ = {.is_unparked = true};
+  return pool_.revive(ended);
+}
+
 void Errands::start_after(Duration delay, Server& ended, Parked parked) {
   pool_.world().after(delay, [this, &ended, parked] {
     parked_ = parked;

@@ -16,6 +16,8 @@ class Errands {
   [[nodiscard]] static bool are_parked(const Json& status);
   /// Switches a parked server's machine off, and on again after `outage`.
   void cycle_power(Server& server, Duration outage, Disk disk);
+  /// Starts the next process, which has read the memory back from disk.
+  Server& unpark(Server& ended);
 
  private:
   void run(Server& server);
