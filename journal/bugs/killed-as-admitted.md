@@ -12,5 +12,4 @@ A shard now truncates the mark before its membership begins. That is one system 
 
 Test: `ParkedPool.ParksAgainIfItsServersWereKilledJustAsTheyWereAdmitted`.
 
-**Open.** In one of that test's 30 runs under ThreadSanitizer, a parked server's main thread crashed on a bad read, at about the time that it was sent SIGTERM. Its file was already on disk.
-The sanitizer hung before it printed a stack, and the cause is not known. All 30 runs under AddressSanitizer passed.
+One of its 30 runs under ThreadSanitizer showed [a crash](parked-server-crashes-under-tsan.md).

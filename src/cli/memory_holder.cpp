@@ -25,7 +25,12 @@ struct Holder {
 };
 
 // It shares the thread-local state of the thread that started it, so it makes nothing but system calls.
-__attribute__((no_sanitize("address", "thread"))) int hold(void* argument) {
+// Under no_sanitize alone, Clang still pushes the call on ThreadSanitizer's stack for that thread.
+#ifdef __clang__
+[[clang::disable_sanitizer_instrumentation]]
+#endif
+__attribute__((no_sanitize("address", "thread"))) int
+hold(void* argument) {
   const auto* holder = static_cast<const Holder*>(argument);
   syscall(SYS_prctl, PR_SET_NAME, "pagepool-memory");
   for (int descriptor = 0; descriptor <= holder->highest_descriptor; ++descriptor) {
