@@ -64,17 +64,20 @@ static const char* notify_socket() {
 
 bool is_a_unit() { return notify_socket() != nullptr; }
 
-void report_ready() {
+static void notify(std::string_view news) {
   const char* variable = notify_socket();
   if (variable == nullptr) return;
   sockaddr_un address{.sun_family = AF_UNIX};
   const size_t size = std::string_view(variable).copy(address.sun_path, sizeof address.sun_path);
   if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
-  constexpr std::string_view kReady = "READY=1";
   const Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  sendto(socket.get(), kReady.data(), kReady.size(), MSG_NOSIGNAL,
+  sendto(socket.get(), news.data(), news.size(), MSG_NOSIGNAL,
          reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + size);
 }
+
+void report_ready() { notify("READY=1"); }
+
+void report_status(const std::string& text) { notify("STATUS=" + text.substr(0, text.find('\n'))); }
 
 void become_installed_program() {
   std::string line = read_text("/proc/self/cmdline");

@@ -23,6 +23,8 @@ void ignore_stray_signals();
 [[nodiscard]] bool is_a_unit();
 /// Tells systemd, if so.
 void report_ready();
+/// The line that `systemctl status` shows.
+void report_status(const std::string& text);
 
 /// Replaces this process's program with the one that is now at the path from which it was started, and gives
 /// that the same arguments. Throws if it cannot.

@@ -3,10 +3,13 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/magic.h>
+#include <mntent.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+
+#include <set>
 
 #include "runtime/config.h"
 #include "runtime/require.h"
@@ -40,26 +43,77 @@ std::string folder_suffix(const std::string& server) {
   return suffix;
 }
 
-/// `matches` gets each folder's name from its port on, and the open folder.
+/// A folder's name without its port.
+std::string server_of(std::string name) {
+  const size_t port = name.find('-', name.find('-') + 1) + 1;
+  return name.erase(port, name.find('-', port) - port);
+}
+
+/// Gives `take` the path of each folder in `dir` whose name starts with `prefix`, and the open folder.
+template <typename Take>
+void for_each_folder(const std::string& dir, const std::string& prefix, const Take& take) {
+  std::error_code not_ours;
+  for (const auto& entry : std::filesystem::directory_iterator(dir, not_ours)) {
+    if (!entry.path().filename().string().starts_with(prefix)) continue;
+    // Any user can put a link under such a name, so the path is followed only once.
+    Descriptor folder(::open(entry.path().c_str(), O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    if (folder) take(entry.path(), folder);
+  }
+}
+
+std::set<std::string> memory_dirs() {
+  std::set<std::string> dirs{kDefaultMemoryDir, kPackagedMemoryDir};
+  const std::unique_ptr<FILE, int (*)(FILE*)> mounts(setmntent("/proc/self/mounts", "re"), endmntent);
+  std::array<char, PATH_MAX> text{};
+  for (mntent mount{}; mounts && getmntent_r(mounts.get(), &mount, text.data(), text.size()) != nullptr;) {
+    if (mount.mnt_type == std::string_view("tmpfs")) dirs.emplace(mount.mnt_dir);
+  }
+  return dirs;
+}
+
+/// `matches` gets each folder's name, and the open folder.
 template <typename Test>
 bool remove_memory_if(PoolId pool, const Test& matches) {
-  const std::string prefix = folder_prefix(pool);
   bool found = false;
-  std::error_code not_ours;
-  for (const char* dir : {kDefaultMemoryDir, kPackagedMemoryDir}) {
-    for (const auto& entry : std::filesystem::directory_iterator(dir, not_ours)) {
-      const std::string name = entry.path().filename();
-      if (!name.starts_with(prefix)) continue;
-      // Any user can put a link under such a name, so the path is followed only once.
-      const Descriptor folder(::open(entry.path().c_str(), O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-      if (!folder || !matches(name.substr(prefix.size()), folder)) continue;
+  for (const std::string& dir : memory_dirs()) {
+    for_each_folder(dir, folder_prefix(pool), [&](const std::filesystem::path& path, Descriptor& folder) {
+      if (!matches(path.filename(), folder)) return;
+      std::error_code not_ours;
       const std::string opened = fmt::format("/proc/self/fd/{}", folder.get());
       for (const auto& file : std::filesystem::directory_iterator(opened, not_ours))
         unlink(file.path().c_str());
-      found = rmdir(entry.path().c_str()) == 0 || found;
-    }
+      found = rmdir(path.c_str()) == 0 || found;
+    });
   }
   return found;
+}
+
+bool is_own(const std::filesystem::path& path) {
+  struct stat entry {};
+  return lstat(path.c_str(), &entry) == 0 && entry.st_uid == geteuid();
+}
+
+/// The folder that an earlier process of this server has left, at any port. Empty if there is none.
+std::filesystem::path take_up_left_folder(const std::filesystem::path& usual) {
+  if (is_own(usual)) return usual;
+  std::filesystem::path left;
+  for_each_folder(usual.parent_path(), "pagepool-", [&](const std::filesystem::path& path, Descriptor& folder) {
+    std::error_code gone;
+    if (!left.empty() || server_of(path.filename()) != server_of(usual.filename()) || !is_own(path) ||
+        is_empty(path, gone) || flock(folder.get(), LOCK_EX | LOCK_NB) != 0)
+      return;
+    left = renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, usual.c_str(), RENAME_NOREPLACE) == 0 ? usual : path;
+  });
+  return left;
+}
+
+/// Any user can take the usual name. A number that nobody can guess then stands for the port.
+std::filesystem::path make_folder(std::filesystem::path path) {
+  if (mkdir(path.c_str(), 0700) == 0 || is_own(path)) return path;
+  std::string name = server_of(path.filename());
+  path.replace_filename(name.insert(name.find("--") + 1, std::to_string(random_value<uint64_t>())));
+  if (mkdir(path.c_str(), 0700) != 0) throw_errno("cannot make " + path.string());
+  return path;
 }
 
 }  // namespace
@@ -86,17 +140,16 @@ std::string folder_name_of(PoolId pool, const ShardProfile& profile) {
   return folder_prefix(pool) + std::to_string(profile.address.port) + folder_suffix(profile.server);
 }
 
-MemoryFolder::MemoryFolder(const std::optional<std::string>& dir, const std::string& name, uint64_t bytes) {
-  // The pages that are there have taken their room already.
-  const std::string wanted = dir.value_or(kDefaultMemoryDir);
-  const bool is_left = access((wanted + "/" + name).c_str(), F_OK) == 0;
-  dir_ = dir || is_left ? wanted : default_memory_dir(bytes);
+MemoryFolder::MemoryFolder(const std::optional<std::string>& dir, const std::string& name, uint64_t bytes) : dir_(dir.value_or(kDefaultMemoryDir)) {
   if (dir_ == kNoMemoryDir) return;
-  require(is_left || free_memory_in(dir_) >= bytes,
-          fmt::format("--memory-dir: {} must be a tmpfs that this user can write to, with {} free", dir_,
-                      format_size(bytes)));
-  const std::filesystem::path path = std::filesystem::path(dir_) / name;
-  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) throw_errno("cannot make " + path.string());
+  const std::filesystem::path usual = std::filesystem::path(dir_) / name;
+  std::filesystem::path path = take_up_left_folder(usual);
+  // The pages that are there have taken their room already.
+  require(!path.empty() || free_memory_in(dir_) >= bytes,
+          fmt::format("--memory-dir: {} must be a tmpfs that this user can write to, with {} free. With "
+                      "'--memory-dir none', the pages end with the process",
+                      dir_, format_size(bytes)));
+  if (path.empty()) path = make_folder(usual);
   lock_ = open_file(path, O_DIRECTORY | O_NOFOLLOW);
   struct stat folder {};
   require(
@@ -146,7 +199,7 @@ void remove_memory_of(PoolId pool) {
 
 bool remove_memory_of(PoolId pool, const std::string& server) {
   return remove_memory_if(pool, [&](const std::string& name, const Descriptor& folder) {
-    return name.substr(std::min(name.find('-'), name.size())) == folder_suffix(server) &&
+    return server_of(name) == folder_prefix(pool) + folder_suffix(server) &&
            flock(folder.get(), LOCK_EX | LOCK_NB) == 0;
   });
 }

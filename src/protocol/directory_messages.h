@@ -194,6 +194,7 @@ struct Keeping {
   uint64_t free_bytes = 0;
   uint64_t needed_bytes = 0;
   bool is_supervised = false;  ///< Its process is started again by itself if it ends.
+  bool is_deleted = false;     ///< Its memory had files, and someone has removed them. Level 5.
 };
 
 /// Stands for the Report of a shard in which all else is as in its last, and nothing has happened.

@@ -28,6 +28,7 @@ Exit status(const Invocation& call, bool check) {
   const bool is_well = reply.at("every_page_has_two_copies") && reply.value("sick_servers", json()).empty() &&
                        reply.value("missing_servers", json()).empty() &&
                        reply.value("pages_in_one_zone_unasked", uint64_t{0}) == 0 &&
+                       reply.value("servers_with_deleted_memory", json()).empty() &&
                        reply.value("servers_with_old_keys", json()).empty();
   return check && !is_well ? Exit::kFailed : Exit::kOk;
 }
@@ -92,7 +93,7 @@ void declare_status(const Command& program) {
   program.subcommand("status", "Show whether every page has two copies, the servers, and what is moving")
       .flag("--check", *check,
             "Ask every server afresh, and exit with 1 unless every page has two copies and no server is "
-            "sick, missing or on old keys")
+            "sick, missing, on old keys or without its memory's files")
       .run([check](const Invocation& call) { return status(call, *check); });
 
   auto page = std::make_shared<PageName>();

@@ -77,6 +77,12 @@ TextRow health_lines(const json& status) {
     lines.push_back(
         fmt::format("OLD KEYS: on {}. Give each the current pool.toml, and reload it.", names_in(stale)));
   }
+  if (const json bare = status.value("servers_with_deleted_memory", json()); !bare.empty()) {
+    lines.push_back(
+        fmt::format("MEMORY FILES DELETED: on {}, so pages would end with the process. Give each SIGTERM in "
+                    "turn, and start it again.",
+                    names_in(bare)));
+  }
   if (const uint64_t lost = count(status, "pages_lost"); lost > 0) {
     lines.push_back(fmt::format("LOST: {} pages, in {}.", lost, names_in(status.at("lost_regions"))));
   }

@@ -94,6 +94,18 @@ Json zone_bound_servers(const Term& term) {
   return std::vector(names.begin(), names.end());
 }
 
+Json servers_with_deleted_memory(const Term& term) {
+  const auto says_so = [&](const ShardEntry* shard) {
+    const std::optional<Keeping>& keeping = term.watch.contact(shard->id()).keeping;
+    return keeping && keeping->is_deleted;
+  };
+  Json names = Json::array();
+  for (const auto& [id, server] : term.table.servers()) {
+    if (std::ranges::any_of(server.members, says_so)) names.push_back(server.name());
+  }
+  return names;
+}
+
 }  // namespace
 
 Json Admin::status(uint64_t roll_call) const {
@@ -115,6 +127,7 @@ Json Admin::status(uint64_t roll_call) const {
               {"sick_servers", Json::array()},
               {"missing_servers", Json::array()},
               {"servers_with_old_keys", servers_with_old_keys()},
+              {"servers_with_deleted_memory", servers_with_deleted_memory(term_)},
               {"bare_metal", term_.settings.bare_metal},
               {"evictions_stopped", alert.empty() ? Json() : Json(alert)},
               {"regions", table.regions().size()},
