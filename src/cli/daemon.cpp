@@ -71,8 +71,8 @@ static void notify(std::string_view news) {
   const size_t size = std::string_view(variable).copy(address.sun_path, sizeof address.sun_path);
   if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
   const Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  sendto(socket.get(), news.data(), news.size(), MSG_NOSIGNAL,
-         reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + size);
+  sendto(socket.get(), news.data(), news.size(), MSG_NOSIGNAL, reinterpret_cast<const sockaddr*>(&address),
+         offsetof(sockaddr_un, sun_path) + size);
 }
 
 void report_ready() { notify("READY=1"); }

@@ -97,13 +97,15 @@ bool is_own(const std::filesystem::path& path) {
 std::filesystem::path take_up_left_folder(const std::filesystem::path& usual) {
   if (is_own(usual)) return usual;
   std::filesystem::path left;
-  for_each_folder(usual.parent_path(), "pagepool-", [&](const std::filesystem::path& path, Descriptor& folder) {
-    std::error_code gone;
-    if (!left.empty() || server_of(path.filename()) != server_of(usual.filename()) || !is_own(path) ||
-        is_empty(path, gone) || flock(folder.get(), LOCK_EX | LOCK_NB) != 0)
-      return;
-    left = renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, usual.c_str(), RENAME_NOREPLACE) == 0 ? usual : path;
-  });
+  for_each_folder(
+      usual.parent_path(), "pagepool-", [&](const std::filesystem::path& path, Descriptor& folder) {
+        std::error_code gone;
+        if (!left.empty() || server_of(path.filename()) != server_of(usual.filename()) || !is_own(path) ||
+            is_empty(path, gone) || flock(folder.get(), LOCK_EX | LOCK_NB) != 0)
+          return;
+        left =
+            renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, usual.c_str(), RENAME_NOREPLACE) == 0 ? usual : path;
+      });
   return left;
 }
 
@@ -140,7 +142,8 @@ std::string folder_name_of(PoolId pool, const ShardProfile& profile) {
   return folder_prefix(pool) + std::to_string(profile.address.port) + folder_suffix(profile.server);
 }
 
-MemoryFolder::MemoryFolder(const std::optional<std::string>& dir, const std::string& name, uint64_t bytes) : dir_(dir.value_or(kDefaultMemoryDir)) {
+MemoryFolder::MemoryFolder(const std::optional<std::string>& dir, const std::string& name, uint64_t bytes)
+    : dir_(dir.value_or(kDefaultMemoryDir)) {
   if (dir_ == kNoMemoryDir) return;
   const std::filesystem::path usual = std::filesystem::path(dir_) / name;
   std::filesystem::path path = take_up_left_folder(usual);

@@ -20,6 +20,8 @@ namespace pagepool {
 namespace {
 
 constexpr size_t kStretchesAtOnce = 8;
+/// A cancel waits for the writes that are under way.
+constexpr size_t kLongestWrite = 512U << 10U;
 /// This file is in the memory while the others are incomplete.
 constexpr const char* kUnparkingMark = "unparking";
 /// And this one while the others are as on disk. Its size, which takes no memory, is one more than the number
@@ -46,16 +48,18 @@ void list_stretches(const std::string& name, const Descriptor& file,
 }
 
 /// The disk reads or writes the memory itself. Returns the checksum.
-uint32_t copy_stretch(Way way, const Descriptor& memory, const Descriptor& disk,
-                      const ParkedStretch& stretch) {
+uint32_t copy_stretch(Way way, const Descriptor& memory, const Descriptor& disk, const ParkedStretch& stretch,
+                      const std::stop_token& cancel) {
   void* mapped = mmap(nullptr, stretch.bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, memory.get(),
                       static_cast<off_t>(stretch.offset));
   if (mapped == MAP_FAILED) throw_errno("cannot map the memory");
   const std::shared_ptr<void> mapping(mapped, [&](void* start) { munmap(start, stretch.bytes); });
   const MutableBytes bytes(static_cast<std::byte*>(mapped), stretch.bytes);
   for (size_t done = 0; done < bytes.size();) {
+    if (cancel.stop_requested()) throw std::runtime_error("the stop is cancelled");
     const auto at = static_cast<off_t>(stretch.place + done);
-    const ssize_t count = way == Way::kToDisk ? pwrite(disk.get(), &bytes[done], bytes.size() - done, at)
+    const ssize_t count = way == Way::kToDisk ? pwrite(disk.get(), &bytes[done],
+                                                       std::min(bytes.size() - done, kLongestWrite), at)
                                               : pread(disk.get(), &bytes[done], bytes.size() - done, at);
     if (count < 0 && errno == EFAULT) throw Error(Status::no_space, "the memory is full");
     if (count < 0 && way == Way::kToDisk) throw_errno("cannot write");
@@ -65,7 +69,8 @@ uint32_t copy_stretch(Way way, const Descriptor& memory, const Descriptor& disk,
   return crc32c(bytes);
 }
 
-void copy_all(Way way, const MemoryFolder& memory, const std::filesystem::path& path, ParkedIndex& index) {
+void copy_all(Way way, const MemoryFolder& memory, const std::filesystem::path& path, ParkedIndex& index,
+              const std::stop_token& cancel = {}) {
   const Descriptor disk = open_file(path, way == Way::kToDisk ? O_WRONLY : O_RDONLY);
   // The kernel's cache has no room beside the pages. A file system that refuses is only slower.
   fcntl(disk.get(), F_SETFL, O_DIRECT);
@@ -77,7 +82,7 @@ void copy_all(Way way, const MemoryFolder& memory, const std::filesystem::path& 
   const auto copy_some = [&] {
     for (size_t taken = next++; taken < work.size(); taken = next++) {
       ParkedStretch& stretch = *work[taken].second;
-      const uint32_t checksum = copy_stretch(way, *work[taken].first, disk, stretch);
+      const uint32_t checksum = copy_stretch(way, *work[taken].first, disk, stretch, cancel);
       if (std::exchange(stretch.checksum, checksum) != checksum && way == Way::kToMemory)
         throw DamagedParking(fmt::format("the checksum from byte {} is wrong", stretch.place));
     }
@@ -89,7 +94,7 @@ void copy_all(Way way, const MemoryFolder& memory, const std::filesystem::path& 
 
 /// Returns the size of the stretches.
 uint64_t write_pieces(const MemoryFolder& memory, const std::filesystem::path& path,
-                      size_t stretches_in_piece) {
+                      size_t stretches_in_piece, const std::stop_token& cancel) {
   const Descriptor disk = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
   ParkedIndex index;
   uint64_t start = 0;
@@ -100,7 +105,7 @@ uint64_t write_pieces(const MemoryFolder& memory, const std::filesystem::path& p
     // Writes that make a file longer wait for each other.
     resize_file(disk, end, path);
     std::ignore = fallocate(disk.get(), 0, static_cast<off_t>(start), static_cast<off_t>(end - start));
-    copy_all(Way::kToDisk, memory, path, index);
+    copy_all(Way::kToDisk, memory, path, index, cancel);
     total += end - start;
     start = end = end_piece(path, std::exchange(index, {}), start, end, is_last);
     stretches = 0;
@@ -142,7 +147,7 @@ Keeping Parking::keeping() const {
   for (const auto& [name, file] : memory_.files()) {
     if (fstat(file.get(), &entry) == 0) keeping.needed_bytes += entry.st_blocks * kSector;
     // As when a user's files in /dev/shm are removed at logout.
-    if (entry.st_nlink == 0) keeping.outlives_process = false;
+    if (entry.st_nlink == 0 && std::exchange(keeping.outlives_process, false)) keeping.is_deleted = true;
   }
   keeping.needed_bytes += keeping.needed_bytes / 1024;  // For the index.
   const std::filesystem::path dir = path_.parent_path();
@@ -161,10 +166,10 @@ Keeping Parking::keeping() const {
 }
 
 // It is written in place, since the disk may not hold two. Only the last trailer makes it count.
-uint64_t Parking::park(uint64_t stop, size_t stretches_in_piece) const {
+uint64_t Parking::park(uint64_t stop, size_t stretches_in_piece, const std::stop_token& cancel) const {
   discard();
   std::ignore = memory_.open(kOnDiskMark);  // Now, so that no finished file is given up for lack of it.
-  const uint64_t bytes = write_pieces(memory_, path_, stretches_in_piece);
+  const uint64_t bytes = write_pieces(memory_, path_, stretches_in_piece, cancel);
   read_pieces(path_, [](ParkedIndex& /*index*/) {});
   mark_as_on_disk(stop);
   return bytes;
@@ -201,20 +206,35 @@ bool Parking::is_due_back() const {
   return counterfoils.are_clear();
 }
 
-uint64_t Parking::unpark() const {
+uint64_t Parking::unpark(uint64_t stop) const {
   std::ignore = memory_.open(kUnparkingMark);
   memory_.remove_files(kUnparkingMark);
   try {
     const uint64_t bytes = read_back();
     Counterfoils(memory_.open(kCounterfoilsFile))
         .vouch();  // Its ids had ended when it was parked, and the pool knows of any later one.
-    mark_as_on_disk(0);
+    mark_as_on_disk(stop);
     memory_.remove(kUnparkingMark);
     return bytes;
   } catch (...) {
     give_up_unparking(memory_);
     throw;
   }
+}
+
+void Parking::verify() const {
+  const Descriptor disk = open_file(path_, O_RDONLY);
+  std::vector<std::byte> room(kStretchBytes);
+  const auto is_sound = [&](const ParkedStretch& stretch) {
+    const ssize_t count = pread(disk.get(), room.data(), stretch.bytes, static_cast<off_t>(stretch.place));
+    return std::cmp_equal(count, stretch.bytes) &&
+           crc32c(Bytes(room).first(stretch.bytes)) == stretch.checksum;
+  };
+  read_pieces(path_, [&](const ParkedIndex& index) {
+    for (const ParkedFile& file : index.files) {
+      if (!std::ranges::all_of(file.stretches, is_sound)) throw DamagedParking("a part of it is wrong");
+    }
+  });
 }
 
 uint64_t Parking::read_back() const {

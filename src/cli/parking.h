@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "cli/memory_folder.h"
 #include "cli/parked_file.h"
 #include "server/shard.h"
@@ -17,12 +19,16 @@ class Parking {
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Keeping keeping() const;
-  /// Returns the bytes that it wrote, once they would outlast a loss of power.
-  uint64_t park(uint64_t stop, size_t stretches_in_piece = kStretchesInPiece) const;
+  /// Returns the bytes that it wrote, once they would outlast a loss of power. Throws if it is cancelled.
+  uint64_t park(uint64_t stop, size_t stretches_in_piece = kStretchesInPiece,
+                const std::stop_token& cancel = {}) const;
   /// There is a file, and the memory has nothing that may be newer.
   [[nodiscard]] bool is_due_back() const;
   /// Throws DamagedParking if it cannot read all that was parked. The memory is empty after any failure.
-  uint64_t unpark() const;
+  /// With `stop`, it then still counts as parked for that.
+  uint64_t unpark(uint64_t stop = 0) const;
+  /// Throws DamagedParking if unpark() would, and leaves the memory alone.
+  void verify() const;
   /// What park() or unpark() last did, even in an earlier process, unless discard() came after.
   [[nodiscard]] Parked state() const;
   /// Returns a call, for any thread, that ends that state at once. Deleting the file takes too long for a

@@ -133,8 +133,11 @@ class Stop {
         log_(fmt::format("stops without a drain, since it holds nothing: {}", problem.what()));
         return true;
       }
-      if (std::exchange(obstacle_, problem.what()) != problem.what())
-        log_(fmt::format("still serving, and will keep trying to drain: {}", obstacle_));
+      if (std::exchange(obstacle_, problem.what()) != problem.what()) {
+        const std::string text = fmt::format("still serving, and will keep trying to drain: {}", obstacle_);
+        log_(text);
+        report_status(text);
+      }
     }
     return false;
   }
@@ -223,14 +226,31 @@ void unpark(const Parking& parking, const Endpoint::Log& log) {
   }
 }
 
-void park(const Parking& parking, uint64_t stop, const Endpoint::Log& log) {
+/// No shard runs during parking, so none could be told.
+bool has_stop_ended(const Config& config, Bookmark seen) {
+  try {
+    return AdminClient(config, seen).status(1s).at("stop").is_null();
+  } catch (const std::exception& /*no_answer*/) {
+    return false;
+  }
+}
+
+void park(const Parking& parking, uint64_t stop, const std::function<bool()>& is_cancelled,
+          const Endpoint::Log& log) {
   log(fmt::format("the pool is stopped, so it parks its memory in {}", parking.path().string()));
+  const std::stop_source cancel;
   try {
     const Instant began = clock_now();
-    log(fmt::format("has parked {}", describe_copy(parking.park(stop), began)));
+    auto bytes = std::async(std::launch::async,
+                            [&] { return parking.park(stop, kStretchesInPiece, cancel.get_token()); });
+    while (bytes.wait_for(1s) == std::future_status::timeout) {
+      if (!cancel.stop_requested() && is_cancelled()) cancel.request_stop();
+    }
+    log(fmt::format("has parked {}", describe_copy(bytes.get(), began)));
   } catch (const std::runtime_error& problem) {
-    log(fmt::format("cannot park its memory, and will try again: {}", problem.what()));
     parking.discard();
+    if (cancel.stop_requested()) return log("parks no more, since the stop is cancelled");
+    log(fmt::format("cannot park its memory, and will try again: {}", problem.what()));
     std::this_thread::sleep_for(1s);
   }
 }
@@ -301,8 +321,10 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     }
     server.counterfoils().clear_if_put_back();  // Or reading it back would vouch for it.
     http.reset();
+    const Bookmark seen = seen_by(server);
     running.reset();
-    park(parking, told.stop, log);
+    park(
+        parking, told.stop, [&] { return has_stop_ended(config, seen); }, log);
   }
 }
 

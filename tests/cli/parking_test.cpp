@@ -82,6 +82,32 @@ TEST_F(ParkedMemory, IsParkedThoughItsFolderWasRemoved) {
   EXPECT_TRUE(contents_of(later, "a") == contents_of(memory, "a"));
 }
 
+TEST_F(ParkedMemory, SaysThatItsFilesAreDeletedOnlyIfItHadAny) {
+  write_with_holes("a", 1);
+  std::ignore = later.open("a");
+  EXPECT_FALSE(parking.keeping().is_deleted || unparking.keeping().is_deleted);
+  remove_all(memory.path());
+  EXPECT_TRUE(parking.keeping().is_deleted);
+}
+
+TEST_F(ParkedMemory, IsNotParkedOnceThatIsCancelled) {
+  write_with_holes("a", 6);
+  const std::stop_source cancel;
+  cancel.request_stop();
+  EXPECT_THROW(parking.park(7, kStretchesInPiece, cancel.get_token()), std::runtime_error);
+  EXPECT_EQ(parking.state().stop, 0);
+  EXPECT_THROW(parking.verify(), DamagedParking);
+}
+
+TEST_F(ParkedMemory, IsVerifiedWithoutBeingReadBack) {
+  write_with_holes("a", 6);
+  parking.park(7);
+  parking.verify();
+  write_fully(open_file(parking.path(), O_WRONLY), std::as_bytes(std::span("x")), "a");
+  EXPECT_THROW(parking.verify(), DamagedParking);
+  EXPECT_TRUE(contents_of(memory, "a").starts_with("a0"));
+}
+
 // Others use the disk too, so its room is compared only across a moment in which it has not changed.
 TEST_F(ParkedMemory, CountsItsOwnFileAsFreeRoom) {
   write_with_holes("a", 6);

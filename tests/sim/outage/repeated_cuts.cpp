@@ -11,7 +11,8 @@ class RepeatedCutsTrial final : private FilledPool {
  public:
   explicit RepeatedCutsTrial(World& world)
       : FilledPool(world,
-                   {.etcd_latency = world.random().one_of({1ms, 8ms}), .shard_capacity_pages = kShardPages}) {}
+                   {.etcd_latency = world.random().one_of({1ms, 8ms}), .shard_capacity_pages = kShardPages}) {
+  }
 
   void run() {
     start(random_.one_of({3U, 4U, 5U}));

@@ -1,0 +1,51 @@
+// Which folder a starting server takes.
+#include "cli/memory_folder.h"
+#include "tests/cli/outcomes.h"
+
+namespace pagepool {
+namespace {
+
+class LeftMemory : public testing::Test {
+ protected:
+  static std::string name_at(uint16_t port, const std::string& server = "s-1", PoolId pool = PoolId{1}) {
+    return folder_name_of(pool, {.server = server, .address = {"a", port}});
+  }
+  [[nodiscard]] MemoryFolder take(const std::string& name) const { return {tmpfs.path().string(), name, 0}; }
+  void leave(const std::string& name) const {
+    MemoryFolder folder = take(name);
+    std::ignore = folder.open("pages");
+    folder.set_kept(true);
+  }
+
+  const TemporaryFolder tmpfs{kDefaultMemoryDir};
+};
+
+TEST_F(LeftMemory, IsTakenUpAtAnotherPortOnlyByItsOwnServerAndOnlyIfItIsFree) {
+  leave(name_at(7000));
+  EXPECT_TRUE(take(name_at(7100, "s-2")).files().empty());
+  EXPECT_TRUE(take(name_at(7100, "s-1", PoolId{2})).files().empty());
+  const MemoryFolder moved = take(name_at(7100));
+  EXPECT_TRUE(moved.files().contains("pages"));
+  EXPECT_EQ(moved.path().filename(), name_at(7100));
+  EXPECT_TRUE(take(name_at(7200)).files().empty());
+}
+
+TEST_F(LeftMemory, OutlivesItsProcessThoughAnotherUserHasTakenItsName) {
+  const std::string squat = tmpfs / name_at(7000);
+  std::filesystem::create_directory(squat);
+  if (chown(squat.c_str(), geteuid() + 1, getegid()) != 0)
+    GTEST_SKIP() << "only root can act as another user";
+  leave(name_at(7000));
+  EXPECT_TRUE(std::filesystem::is_empty(squat));
+  EXPECT_TRUE(take(name_at(7000)).files().contains("pages"));
+  std::filesystem::remove(squat);
+  EXPECT_TRUE(take(name_at(7000)).files().contains("pages"));
+}
+
+TEST_F(LeftMemory, EndsWithItsProcessOnlyIfThatWasAskedFor) {
+  EXPECT_THROW(MemoryFolder(std::nullopt, name_at(7000), UINT64_MAX - 1), std::runtime_error);
+  EXPECT_TRUE(MemoryFolder(kNoMemoryDir, name_at(7000), UINT64_MAX - 1).path().empty());
+}
+
+}  // namespace
+}  // namespace pagepool
