@@ -110,7 +110,7 @@ std::filesystem::path take_up_left_folder(const std::filesystem::path& usual) {
 }
 
 /// Any user can take the usual name. A number that nobody can guess then stands for the port.
-std::filesystem::path make_folder(std::filesystem::path path) {
+std::filesystem::path make_own_folder(std::filesystem::path path) {
   if (mkdir(path.c_str(), 0700) == 0 || is_own(path)) return path;
   std::string name = server_of(path.filename());
   path.replace_filename(name.insert(name.find("--") + 1, std::to_string(random_value<uint64_t>())));
@@ -152,7 +152,7 @@ MemoryFolder::MemoryFolder(const std::optional<std::string>& dir, const std::str
           fmt::format("--memory-dir: {} must be a tmpfs that this user can write to, with {} free. With "
                       "'--memory-dir none', the pages end with the process",
                       dir_, format_size(bytes)));
-  if (path.empty()) path = make_folder(usual);
+  if (path.empty()) path = make_own_folder(usual);
   lock_ = open_file(path, O_DIRECTORY | O_NOFOLLOW);
   struct stat folder {};
   require(
