@@ -10,4 +10,4 @@
 
 **Test.** `ParkedMemory.HasNoDiskOnATmpfs`.
 
-**Cost, and what is left.** The refusal only says that the server cannot write to its `--park-dir`. An overlay or a block device that lies in memory is not recognised.
+**Cost, and what is left.** An overlay or a block device that lies in memory is not recognised.
