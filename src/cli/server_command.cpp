@@ -215,7 +215,6 @@ std::string describe_copy(uint64_t bytes, Instant began) {
 }
 
 void unpark(const Parking& parking, const Endpoint::Log& log) {
-  if (!parking.is_due_back()) return;
   report_ready();  // This takes minutes, and so may the other servers, which it then waits for.
   log(fmt::format("reads its memory back from {}", parking.path().string()));
   try {
@@ -223,6 +222,19 @@ void unpark(const Parking& parking, const Endpoint::Log& log) {
     log(fmt::format("has read {}", describe_copy(parking.unpark(), began)));
   } catch (const DamagedParking& problem) {
     log(fmt::format("starts empty, because its parked memory is damaged: {}", problem.what()));
+  }
+}
+
+/// For memory that may have been damaged since it was on disk. It goes only for a file that is sound.
+void read_again(const Parking& parking, const Endpoint::Log& log) {
+  const Parked parked = parking.state();
+  if (parked.stop == 0 && !parked.is_unparked) return;  // A shard has been admitted meanwhile.
+  log(fmt::format("distrusts its memory, so it reads {} again", parking.path().string()));
+  try {
+    parking.verify();
+    parking.unpark(parked.stop);
+  } catch (const DamagedParking& problem) {
+    log(fmt::format("its parked memory is damaged too: {}", problem.what()));
   }
 }
 
@@ -294,12 +306,13 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   MemoryFolder memory(options.memory_dir, folder, memory_needed({options.memory.bytes, profile.shards}));
   if (const std::string cost = cost_of_memory_dir(memory.dir()); !cost.empty()) log(cost);
   const Parking parking(options.park_dir, folder, memory);
-  unpark(parking, log);
+  const bool has_read_back = parking.is_due_back();
+  if (has_read_back) unpark(parking, log);
   std::optional<ServerProcess> running;
   const StopSignals signals([&] { reload_keys(call, config, *running, log); });
   // A port in use must fail the start before any shard has joined.
   if (options.http) std::ignore = listen_on(*options.http);
-  while (true) {
+  for (bool may_read_again = !has_read_back;;) {
     const Parked parked = parking.state();
     const ServerProcess& server =
         running.emplace(config, profile, !options.zone, options.listen.hostname, memory, parking);
@@ -309,6 +322,12 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
                     format_address(profile.address)));
     const bool is_on_disk = parked.stop != 0 || parked.is_unparked;
     if (is_on_disk) report_ready();  // It is no member for as long as the pool is stopped.
+    if (std::exchange(may_read_again, false) && is_on_disk && !every_shard(server, distrusts_nothing)) {
+      http.reset();
+      running.reset();
+      read_again(parking, log);
+      continue;
+    }
     Stop stop(config, server, profile.server, signals, log, is_on_disk);
     const Evicted told = attend(server, stop, memory, parking, log);
     const bool may_be_the_last = !parked.is_unparked && !every_shard(server, distrusts_nothing);

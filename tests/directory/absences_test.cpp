@@ -257,6 +257,57 @@ TEST_F(Absences, AStoppedPoolGoesOnWithoutAServerThatIsDeclaredDead) {
   EXPECT_EQ(status()["pages_lost"], 0);
 }
 
+TEST_F(Absences, AStopOutlastsMachinesThatRunOnlyInTurn) {
+  park_all();
+  for (int round = 0; round < 3; ++round) {
+    for (const char* name : kNames) {
+      revive(name, 0, true);
+      run_for(1s);
+      kill(name);
+    }
+    if (round == 1) kill_leader();
+    run_for(2s);
+    ASSERT_EQ(status()["stop"]["unparked"].size(), 4);
+    EXPECT_GE(status()["stop"]["silent"].size(), 3);
+  }
+  for (const char* name : kNames) revive(name, 0, true);
+  run_for(1s);
+  EXPECT_EQ(status()["stop"], nullptr);
+}
+
+TEST_F(Absences, ADeathEndsNoStopWhileAServerThatWasBackIsOff) {
+  park_all();
+  kill("s0");
+  for (const char* name : {"s1", "s2", "s3"}) revive(name, 0, true);
+  ask_again();
+  kill("s1");
+  ASSERT_EQ(admin({{"command", "declare_dead"}, {"server", "s0"}})["ok"], true);
+  ask_again();
+  EXPECT_EQ(status()["stop"]["silent"], Json({"s1"}));
+}
+
+TEST_F(Absences, MemoryThatWasReadBackCountsOnlyIfItsShardsTrustIt) {
+  park_all();
+  for (const char* name : kNames) {
+    revive(name, 0, true);
+    for (auto heir = shards.end() - 2; heir != shards.end(); ++heir) heir->join.retained_copies.clear();
+  }
+  ask_again();
+  EXPECT_EQ(status()["stop"]["damaged"].size(), 4);
+}
+
+TEST_F(Absences, AServerThatWaitsForItsMemoryParksNothingOverIt) {
+  for (const char* name : kNames) kill(name);
+  run_for(2s);
+  start_empty("s0");
+  run_for(3s);
+  ASSERT_EQ(server("s0").record.process, shard("s0").join.process);
+  ASSERT_EQ(admin({{"command", "stop"}})["ok"], true);
+  ask_again();
+  EXPECT_EQ(status()["stop"]["emptied"], Json({"s0"}));
+  EXPECT_EQ(shard("s0").told.errand, Errand::kNone);
+}
+
 TEST_F(Absences, NoRegionExpiresWhileThePoolIsStopped) {
   RegionCall expiry = drop_of("r");
   expiry.verb = RegionVerb::kSetExpiry;

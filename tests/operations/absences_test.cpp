@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <future>
@@ -132,6 +133,36 @@ TEST_F(ParkedPool, KeepsItsFilesThroughACrashAndLosesNoPageUnasked) {
     ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));
     rename(file_of(server).concat(".away"), file_of(server));
   }
+  start_and_read();
+}
+
+TEST_F(ParkedPool, ReadsItsFilesAgainIfItsMemoryWasDamagedAfterItParked) {
+  pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
+  pool.json({"get", "kept", files / "in"});
+  pool.json({"stop"});
+  for (const char* server : kServers) {
+    ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));
+    const std::filesystem::path memory = pool.memory_of(server) / "shard-0";
+    write_fully(open_file(memory, O_WRONLY), std::array<std::byte, 8>{}, memory);
+    pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
+    ASSERT_TRUE(eventually([&] {
+      const std::string log = pool.log(server);
+      return log.find("offering", log.find("distrusts its memory")) != std::string::npos;
+    }));
+  }
+  stop_and_switch_off();
+  start_and_read();
+}
+
+TEST_F(ParkedPool, FailsItsCheckOnceMemoryFilesAreDeletedButParksThem) {
+  pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
+  pool.json({"get", "kept", files / "in"});
+  for (const char* server : kServers) remove_all(pool.memory_of(server));
+  ASSERT_TRUE(eventually([&] { return pool.status()["servers_with_deleted_memory"].size() == 3; }));
+  const Finished check = pool.run({"status", "--check"});
+  EXPECT_EQ(check.code, 1);
+  EXPECT_THAT(check.out, testing::HasSubstr("MEMORY FILES DELETED"));
+  stop_and_switch_off();
   start_and_read();
 }
 

@@ -28,11 +28,11 @@ void require_level_4(AdminClient& admin) {
   if (admin.status().at("format").at("level") < kLevel4) throw std::runtime_error(kNeedsLevel4);
 }
 
-/// The servers that are at one of `steps` in a restart.
-json servers_at(const json& restart, std::initializer_list<const char*> steps) {
+/// The servers that are at one of `steps` in a restart or a stop.
+json servers_at(const json& absence, std::initializer_list<const char*> steps) {
   json names = json::array();
   for (const char* step : steps) {
-    if (restart.contains(step)) names.insert(names.end(), restart.at(step).begin(), restart.at(step).end());
+    if (absence.contains(step)) names.insert(names.end(), absence.at(step).begin(), absence.at(step).end());
   }
   return names;
 }
@@ -117,9 +117,9 @@ Exit stop_pool(const Invocation& call, bool cancels, const Consent& consent) {
            }).at("stop");
     line.erase();
   }
-  const std::string caveat = stop.contains("emptied") ? fmt::format(", but for that of {}, which is lost",
-                                                                    names_in(stop.at("emptied")))
-                                                      : "";
+  const json gone = servers_at(stop, {"emptied", "damaged"});
+  const std::string caveat =
+      gone.empty() ? "" : fmt::format(", but for that of {}, which is lost or damaged", names_in(gone));
   call.report(reply,
               fmt::format("The servers' memory is on disk{}. The machines may be switched off.", caveat));
   return Exit::kOk;

@@ -32,8 +32,11 @@ void check_disks(const Term& term) {
     const std::optional<Keeping>& keeping = term.watch.contact(first).keeping;
     if (!keeping && term.watch.has_lost_touch(first)) continue;
     if (!keeping) throw Rejection("busy", fmt::format("{} has yet to report on its disk", server.name()));
-    if (keeping->disk == 0)
-      throw Rejection("refused", fmt::format("{} cannot write to its --park-dir", server.name()));
+    if (keeping->disk == 0) {
+      throw Rejection("refused", fmt::format("the --park-dir of {} is on a tmpfs, which a power cut empties, "
+                                             "or cannot be written to. It must be a folder on a disk",
+                                             server.name()));
+    }
     Disk& disk = disks[keeping->disk];
     disk.servers.push_back(server.name());
     disk.free_bytes = std::min(disk.free_bytes, keeping->free_bytes);
@@ -125,15 +128,11 @@ Json Admin::stop(const Fields& fields) {
   const bool cancels = fields.flag_or("cancel", false);
   const bool begins = !cancels && !is_stopped(term_.table);
   if (begins) check_disks(term_);
-  std::vector<const ShardEntry*> doomed;
-  for (const auto& [id, server] : term_.table.servers()) {
-    if (server.record.absence.step == AbsenceStep::kEmptied)
-      doomed.insert(doomed.end(), server.evicted.begin(), server.evicted.end());
-  }
+  const std::vector<const ShardEntry*> doomed = emptied_shards(term_);
   Json reply{{"lost", describe_losses(doomed)["lost"]},
              {"pages_short_of_copies", begins ? term_.table.damaged_pages() : 0}};
   if (!fields.flag_or("dry_run", false)) {
-    term_.parked_server_runs = false;
+    term_.stop_call.on_stop_command(term_.outbox.latest_arrival(term_.now()));
     if (begins) PoolStop(term_).begin();
     if (cancels && is_stopped(term_.table)) PoolStop(term_).end("an operator says so");
     if (cancels && !reply["lost"].empty()) {
@@ -154,10 +153,15 @@ Json Admin::describe_absences() const {
   if (const std::string& obstacle = planner_.restarter.obstacle();
       !obstacle.empty() && !found["restart"].is_null())
     found["restart"]["blocked"] = obstacle;
-  // A server that is listed as parked may be reading its disk, after which the pool goes on and frees them
-  // all.
-  found["may_switch_off"] =
-      term_.parked_server_runs && found["stop"].contains("parked") && !found["stop"].contains("parking");
+  for (const ServerEntry* server : yet_to_answer(term_)) found["stop"]["silent"].push_back(server->name());
+  absl::btree_set<std::string> damaged;
+  for (const ShardEntry* shard : emptied_shards(term_)) {
+    if (shard->server->record.absence.step != AbsenceStep::kEmptied && !shard->record.dead &&
+        !shard->runs.empty())
+      damaged.insert(shard->server->name());
+  }
+  for (const std::string& name : damaged) found["stop"]["damaged"].push_back(name);
+  found["may_switch_off"] = may_switch_off(term_);
   return found;
 }
 

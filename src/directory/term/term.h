@@ -45,8 +45,6 @@ class Term {
   void add_event(std::string_view kind, std::string text, LinkId asker = kNoLink);
   /// The operator whose command is being run, who is then the asker of every event.
   LinkId commander{};
-  /// A parked server has called since the last `stop`. The pool cannot go on until that one is started again.
-  bool parked_server_runs = false;
   StopCall stop_call;
 
   /// The servers whose restart may put both copies of a page in one zone. A new leader must be told again.
