@@ -281,6 +281,7 @@ TEST_F(Absences, ADeathEndsNoStopWhileAServerThatWasBackIsOff) {
   for (const char* name : {"s1", "s2", "s3"}) revive(name, 0, true);
   ask_again();
   kill("s1");
+  run_for(4 * settings.takeover);
   ASSERT_EQ(admin({{"command", "declare_dead"}, {"server", "s0"}})["ok"], true);
   ask_again();
   EXPECT_EQ(status()["stop"]["silent"], Json({"s1"}));
