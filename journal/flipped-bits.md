@@ -36,12 +36,16 @@ The sums died with the process, and only the digest is left. One bit [cost the w
 fits as well, and swaps the two. So all bits are tried. A key must pass its page's checksum, and a free stamp or unused cell must come out as zeros. If that leaves two candidates, as it can for two records
 of one client, the memory counts as damaged.
 
+**A key that fails its page's checksum is no candidate.** Wrong too: random inputs to `tests/fuzz/memory.cpp` showed it 4 times in 96,000. If the page is damaged as well, that left
+one false candidate, which was taken. Such a key now blocks every unproven one.
+
 A label has its number twice. If they differ in one bit, the vacant one is taken. If both are vacant either will do, unless a draft or the redo slot may name one of the block's frames.
 
 ## Left
 
 - Two bits in one stamp, cell or record that has been used end the process. The next one finds the file damaged, or builds the heap anew, so there is no loop.
 - Two bits since the last check, an ambiguous bit, or one in an armed redo slot still cost the shard's copy.
+- A flip in the redo slot's `is_armed`, together with a kill in the middle of a change, can apply half of that change unnoticed. The same inputs show it in 0.4.0. It needs a checksum in the slot, so a new format.
 - A bit in the root's version cannot be told from a later format, so the server refuses the file.
 - Pointers, placements, leases, and the index that a search of records makes have no check.
 - A page that the kernel has poisoned [ends the process once](bugs/poisoned-page.md).

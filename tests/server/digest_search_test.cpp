@@ -75,6 +75,17 @@ TEST_F(LeftMemory, IsNotUsedIfEitherOfTwoRecordsMayHaveTheFlip) {
   EXPECT_EQ(sum(), damaged);
 }
 
+TEST_F(LeftMemory, IsNotUsedIfTheKeyOfADamagedPageHasTheFlip) {
+  for (uint64_t client = 2; client < 40; ++client)
+    ASSERT_TRUE(copies_.keep({9, ClientId{client}, 1, 1, Findings(client, 0)}));
+  for (const uint32_t page : {1, 2, 4}) {
+    frames_.data(kStampPages + page)[0] ^= std::byte{1};
+    frames_.map().stamp(kStampPages + page).key = 0;
+    EXPECT_FALSE(is_used()) << page;
+    frames_.map().stamp(kStampPages + page).key = page;
+  }
+}
+
 TEST_F(LeftMemory, IsUsedOnlyAsItWasLeft) {
   const uint32_t sound = sum();
   std::minstd_rand random(sound);

@@ -34,6 +34,7 @@ class Search {
       if (stamp.owner != Stamp::kLedger) return;
       for (Cell& cell : cells_in(frame)) try_cell(cell);
     });
+    if (proven_.empty() && may_be_in_a_key_) return false;
     const auto& best = proven_.empty() ? possible_ : proven_;
     if (best.size() == 1) best.front()();
     return best.size() == 1;
@@ -48,6 +49,7 @@ class Search {
     const uint64_t wanted = digest_of(cell) + shortfall_;
     for_each_neighbour(cell, [&](const auto& words) {
       if (digest_of_words(words) != wanted) return;
+      if (std::bit_cast<Cell>(words).kind == NoteKind::kMore && words[0] != 0) return;  // It has no owner.
       // No cell is written without words.
       (cell.size == 0 ? proven_ : possible_).emplace_back([&cell, words] {
         cell = std::bit_cast<Cell>(words);
@@ -79,11 +81,14 @@ class Search {
       possible_.emplace_back(undo);
     } else if (page_checksum(earlier.key, {map_.data(frame), kPageSize}) == earlier.checksum) {
       proven_.emplace_back(undo);
+    } else if (page_checksum(stamp.key, {map_.data(frame), kPageSize}) != stamp.checksum) {
+      may_be_in_a_key_ = true;
     }
   }
 
   const MemoryMap& map_;
   uint64_t shortfall_;
+  bool may_be_in_a_key_ = false;  ///< Of a page whose bytes are damaged too.
   /// Each undoes a flip that explains the digest. It is proven if what is there now cannot be right.
   std::vector<std::function<void()>> proven_, possible_;
 };
