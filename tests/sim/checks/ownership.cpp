@@ -49,7 +49,7 @@ void Ownership::check_change(Range range, const Placement& before, const Placeme
                "P2: both copies of {} are on one server: {}", describe(range), describe(after));
   }
   if (after.condition == Condition::kLost && before.condition != Condition::kLost) {
-    POOL_CHECK(pool_.admin().has_declared_dead(), "P2: {} is lost, and no operator has agreed",
+    POOL_CHECK(pool_.admin().has_agreed_to_a_loss(), "P2: {} is lost, and no operator has agreed",
                describe(range));
     // Each of these has every write.
     for (const ShardId whole :

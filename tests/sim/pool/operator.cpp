@@ -11,7 +11,10 @@ Operator::Operator(Wire& wire, Computer& computer, std::vector<Address> director
 }
 
 void Operator::call(const Json& command, Reply reply) {
-  if (command.at("command") == "declare_dead") has_declared_dead_ = true;
+  // A cancelled stop gives up the servers that have started empty, if pages wait for them alone.
+  if (command.at("command") == "declare_dead" ||
+      (command.at("command") == "stop" && command.value("cancel", false)))
+    has_agreed_to_a_loss_ = true;
   post([this, call = Call{command.dump(), std::move(reply)}] { calls_.push_back(call); });
 }
 

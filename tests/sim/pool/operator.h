@@ -19,7 +19,7 @@ class Operator final : public Actor, private Machine {
   void call(const Json& command, Reply reply = {});
   /// Runs the world until the command is answered.
   Json ask(const Json& command);
-  [[nodiscard]] bool has_declared_dead() const { return has_declared_dead_; }
+  [[nodiscard]] bool has_agreed_to_a_loss() const { return has_agreed_to_a_loss_; }
 
  private:
   struct Call {
@@ -36,7 +36,7 @@ class Operator final : public Actor, private Machine {
   size_t dials_ = 0;
   LinkId link_ = kNoLink;
   std::deque<Call> calls_;
-  bool has_declared_dead_ = false;
+  bool has_agreed_to_a_loss_ = false;
   bool asked_ = false;
   Instant retry_{};
 };
