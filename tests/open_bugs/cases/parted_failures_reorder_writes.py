@@ -3,20 +3,10 @@
 With --control they are rerun together.
 """
 
-import signal
-import subprocess
-import sys
-import time
-
 from tests.open_bugs.harness.checks import verdict
-from tests.open_bugs.harness.daemons import Local
-from tests.open_bugs.harness.programs import compile_client
+from tests.open_bugs.harness.outage import run_across_an_outage
 
 JOB = r"""
-#include <cstdio>
-#include <pagepool/pagepool.hpp>
-using namespace pagepool;
-void meet() { std::puts("ready"), std::fflush(stdout), std::getchar(); }
 int main(int count, char**) {
   Client client;
   const Region region = client.create_region("r", 1);
@@ -35,17 +25,5 @@ int main(int count, char**) {
 }
 """
 
-p = Local()
-p.servers(2)
-compile_client(JOB, p.folder / "job")
-words = [p.folder / "job", *sys.argv[1:]]
-job = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-job.stdout.readline()
-p.send(signal.SIGSTOP, "s0", "s1")
-p.crash("s0", "s1")
-time.sleep(0.3)
-job.stdin.write(b"\n")
-job.stdout.readline()
-p.start_again("s0", "s1")
-word = int(job.communicate(b"\n", timeout=20)[0])
+word = int(run_across_an_outage(JOB))
 verdict(word != 2, f"both writes succeeded, and the word holds {word}")
