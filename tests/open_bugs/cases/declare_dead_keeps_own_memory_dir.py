@@ -1,4 +1,4 @@
-"""A killed server with its own --memory-dir is declared dead on its machine. With --control it has none."""
+"""A killed server whose --memory-dir is below the top of a tmpfs is declared dead. --control: at the top."""
 
 import time
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""A client's process is put back to a snapshot, renews its lease, and writes.
+"""A client's process is put back to a snapshot, renews its lease, and writes. The first answer is late.
 
 The snapshot is its private memory, taken and put back while it waits at one place.
 With --control it writes nothing between the snapshot and the crash.
@@ -29,6 +29,7 @@ int main(void) {
   while (read(0, &letter, 1) == 1) {
     memset(page, letter, sizeof page);
     pagepool_request request = pagepool_write_request(&region, 0, page);
+    if (letter == '?') request = pagepool_read_request(&region, 0, page);
     for (int tries = 0; pagepool_run(client, &request) != PAGEPOOL_OK && tries < 30; ++tries) {
       if (request.status == PAGEPOOL_LEASE_EXPIRED) pagepool_renew(client);
     }
@@ -62,15 +63,17 @@ places, memory, image = stop(), os.open(process / "mem", os.O_RDWR), {}
 for first, end in re.findall(r"(\w+)-(\w+) rw-p ", (process / "maps").read_text()):
     image[int(first, 16)] = os.pread(memory, int(end, 16) - int(first, 16), int(first, 16))
 job.send_signal(signal.SIGCONT)
-for letter in "" if CONTROL else "bcd":
-    write(letter)
+if not CONTROL:
+    write("b")
 require(stop() == places, "a thread waits at another place than in the snapshot")
 time.sleep(7)  # Its lease runs out.
 for address, data in image.items():
     os.pwrite(memory, data, address)
 job.send_signal(signal.SIGCONT)
+require(write("?") == "ok", "the program could not read after its restore")
+p.send(signal.SIGSTOP, "s0", "s1", "s2")
+threading.Timer(0.25, p.send, [signal.SIGCONT, "s0", "s1", "s2"]).start()
 status = write("Z")
-require(status != "", "the program did not survive its restore")
 p.run("get", "r", p.folder / "out")
 held = (p.folder / "out").read_text()[0]
 verdict(status == "ok" and held != "Z", f"the write of Z gave {status}, and another client then reads {held}")
