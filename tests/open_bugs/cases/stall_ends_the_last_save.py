@@ -15,7 +15,7 @@ from tests.open_bugs.harness.programs import Agent
 p = Local()
 p.servers(3)
 Agent(p).start()
-data, old = p.folder / "etcd", p.folder / "old"
+data, old = p.folder / "etcd/etcd0/voter", p.folder / "old"
 p.signal("etcd0", signal.SIGSTOP)
 shutil.copytree(data, old)
 p.signal("etcd0", signal.SIGCONT)
