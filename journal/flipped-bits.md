@@ -16,7 +16,10 @@ is found again by reading all stamps, which stalls the shard once. The numbers o
 The first version ended the process for a damaged entry, and checked no entry that was erased. That would have cleared another page's stamp with a right digest, and so given zeros after a restart.
 Checking in `erase` would make dropping a region read every stamp in one turn, so the check is made as each frame is freed.
 
-It costs 4 bytes a page, and a CRC of 32 bytes at each look at a stamp. The time has not been measured. `kPageOverhead` stays at 72: with 76, a server that was given the most `--memory` that
+The whole CRC took the store's overhead to 1.01%, which `PageStoreTest.OverheadIsUnderOnePercent` refused. Its low 24 bits are kept: a search of all flips of up to three
+bits in a stamp and its sum found none that they miss. The low 16 miss some.
+
+It costs 3 bytes a page, and a CRC of 32 bytes at each look at a stamp. The time has not been measured. `kPageOverhead` stays at 72: with 75, a server that was given the most `--memory` that
 0.4.0 allows would refuse to start in the middle of an upgrade. The 0.1% comes out of the 1.6% that is set aside for copies not yet freed.
 
 Cells have a CRC too, since a change subtracts the old cell's hash from the digest. The digest itself is there three times: in the root, the counterfoil and the redo slot.

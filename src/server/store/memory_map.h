@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/endian/arithmetic.hpp>
 #include <memory>
 #include <span>
 #include <utility>
@@ -40,15 +41,19 @@ class MemoryMap {
   /// The stamp as this process found or last set it, even if a bit of it has flipped since.
   [[nodiscard]] const Stamp& sound_stamp(FrameId frame) const {
     Stamp& stored = stamp(frame);
-    const auto checksum = [&] { return crc32c(memory_of(stored)); };
-    if (checksum() != stamp_sum(frame)) undo_flipped_bit({memory_of(stored)}, stamp_sum(frame), checksum);
+    if (uint32_t kept = stamp_sum(frame); sum_of(stored) != kept) {
+      undo_flipped_bit({memory_of(stored)}, kept, [&] { return sum_of(stored); });
+      stamp_sum(frame) = kept;
+    }
     return stored;
   }
   void set_stamp(FrameId frame, const Stamp& value) const {
     stamp(frame) = value;
-    stamp_sum(frame) = crc32c(std::as_bytes(std::span(&value, 1)));
+    stamp_sum(frame) = sum_of(value);
   }
-  [[nodiscard]] uint32_t& stamp_sum(FrameId frame) const {
+  /// Three bytes of a CRC still show any three flips in a stamp. Four would take the overhead past 1%.
+  using StampSum = boost::endian::little_uint24_t;
+  [[nodiscard]] StampSum& stamp_sum(FrameId frame) const {
     return (*stamp_sums_[frame / kBlockPages])[frame % kBlockPages];
   }
   [[nodiscard]] Cell& cell(CellPlace place) const {
@@ -97,7 +102,7 @@ class MemoryMap {
     blocks[number] = block;
     stamp_sums_[number] = std::make_unique<StampSums>();
     for (FrameId frame = number * kBlockPages + kStampPages; frame % kBlockPages != 0; ++frame)
-      stamp_sum(frame) = crc32c(memory_of(stamp(frame)));
+      stamp_sum(frame) = sum_of(stamp(frame));
   }
   [[nodiscard]] std::byte* remove_block(uint32_t number) {
     stamp_sums_[number].reset();
@@ -107,7 +112,11 @@ class MemoryMap {
   std::vector<std::byte*> blocks;  ///< By number. Some are null.
 
  private:
-  using StampSums = std::array<uint32_t, kBlockPages>;
+  using StampSums = std::array<StampSum, kBlockPages>;
+
+  [[nodiscard]] static uint32_t sum_of(const Stamp& stamp) {
+    return crc32c(std::as_bytes(std::span(&stamp, 1))) & 0xffffffU;
+  }
 
   MutableBytes root_;
   std::vector<std::unique_ptr<StampSums>> stamp_sums_;  ///< Beside `blocks`. They are not stored.
