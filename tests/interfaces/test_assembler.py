@@ -63,6 +63,17 @@ def test_the_result_is_exact_through_faults(workshop, assembler):
         assert pool.run("status")["regions"] == 0
 
 
+def give_up(pool, server):
+    """That is refused until the directory has missed the server."""
+    while True:
+        try:
+            return pool.run("declare-dead", server, "--yes")
+        except Failure as refusal:
+            if "is in touch" not in str(refusal):
+                raise
+        time.sleep(0.05)
+
+
 def test_a_job_restarts_after_two_servers_are_lost_together(
     workshop, assembler, tmp_path,
 ):
@@ -78,6 +89,8 @@ def test_a_job_restarts_after_two_servers_are_lost_together(
                     pool.signal(server, signal.SIGSTOP)
                 for server in holders:
                     pool.signal(server, signal.SIGKILL)
+                for server in holders:
+                    give_up(pool, server)
                 for server in holders:
                     pool.restart(server)
 

@@ -47,6 +47,13 @@ TEST_F(TouchedMemory, OutlastsASignalAndServesOnceItHasItsTimeAgain) {
   EXPECT_TRUE(file_contents(files / "after") == file_contents(files / "before"));
 }
 
+TEST_F(TouchedMemory, IsNamedByAStartThatRunsOutOfTime) {
+  pool.signal("s0", SIGTERM);
+  ASSERT_TRUE(exits(pool, "s0"));
+  const Words start{"up", "--dir", pool.dir(), "--restart", "s0", "--timeout", "1s"};
+  EXPECT_THAT(pool.run(start), FailsWith(3, "pagepool declare-dead s0"));
+}
+
 TEST_F(TouchedMemory, IsWipedAndUsedAgainOnceAnOperatorGivesItUp) {
   for (const char* server : kServers)
     ASSERT_TRUE(eventually([&] { return pool.run({"declare-dead", server, "--yes"}).code == 0; }));

@@ -23,13 +23,24 @@ std::string last_words(const std::filesystem::path& log_file) {
 }
 
 /// Empty while no directory leads.
-nlohmann::json servers_of(AdminClient& admin) {
+nlohmann::json list_from(AdminClient& admin, const char* command, const char* field, Duration patience) {
   try {
-    return admin.status(100ms).at("servers");
+    return admin.call({{"command", command}}, patience).at(field);
   } catch (const Error& error) {
     if (error.status() != Status::unavailable) throw;
     return nlohmann::json::array();
   }
+}
+
+/// Only the directory knows why it keeps a server out.
+std::string why_unready(const PoolFolder& folder, const LocalProcess& process, AdminClient& admin) {
+  std::string why = last_words(folder.log_file(process));
+  if (process.command != "server") return why;
+  const nlohmann::json events = list_from(admin, "events", "events", 2s);
+  const auto latest = std::find_if(events.rbegin(), events.rend(), [&](const nlohmann::json& event) {
+    return event.value("text", "").starts_with(process.name + ' ');
+  });
+  return latest != events.rend() && latest->at("kind") == "server_waits" ? latest->value("text", "") : why;
 }
 
 bool has_joined(const nlohmann::json& servers, const LocalProcess& process) {
@@ -44,7 +55,7 @@ const LocalProcess* first_unready(std::span<const LocalProcess> processes, Admin
   for (const LocalProcess& process : processes) {
     if (!is_listening(parse_address(process.address))) return &process;
     if (process.command != "server") continue;
-    if (!servers) servers = servers_of(admin);
+    if (!servers) servers = list_from(admin, "status", "servers", 100ms);
     if (!has_joined(*servers, process)) return &process;
   }
   return nullptr;
@@ -69,7 +80,7 @@ void start_and_wait(const PoolFolder& folder, std::span<const LocalProcess> proc
     if (clock_now() >= deadline) {
       throw Error(Status::unavailable,
                   fmt::format("{} was not ready in {}. {}", unready->name, format_duration(timeout),
-                              last_words(folder.log_file(*unready))));
+                              why_unready(folder, *unready, admin)));
     }
   } while (!signals.wait(20ms));
   throw std::runtime_error("interrupted");
