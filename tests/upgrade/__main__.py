@@ -13,7 +13,7 @@ from tests.faults.__main__ import MOST_SECONDS, UNSHARE, run_inside
 from tests.faults.harness.pool import Site
 from tests.faults.planted import build_with
 from tests.planting.rebuild import Rebuilder
-from tests.upgrade import from_0_1_0, rolling
+from tests.upgrade import from_0_1_0, from_0_3_0, rolling
 from tests.upgrade.builds import RELEASE_0_1_0, RELEASE_0_3_0, base_commit, build_of
 from tests.upgrade.planted import BUG
 
@@ -25,6 +25,7 @@ SCENARIOS = {
     "with_its_memory": (rolling.with_its_memory, base_commit()),
     "from_0_3_0": (rolling.with_no_failed_access, RELEASE_0_3_0),
     "from_0_3_0_with_faults": (rolling.through_faults, RELEASE_0_3_0),
+    "growth_is_refused": (from_0_3_0.growth_is_refused, RELEASE_0_3_0),
     "get_and_put": (from_0_1_0.get_and_put, RELEASE_0_1_0),
     "old_store_opens": (from_0_1_0.old_store_opens, RELEASE_0_1_0),
 }
