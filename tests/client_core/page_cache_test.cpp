@@ -52,6 +52,15 @@ TEST_F(PageCache, ADroppedRegionsMemoryIsReleasedOnceNoReaderCanFindIt) {
   }
 }
 
+TEST_F(PageCache, ASweepPassesOverWhatWasNeverUsed) {
+  struct alignas(kPageSize) Large : std::array<std::byte, 1024 * PageCacheLayout::kLeastBytes> {};
+  const auto large = std::make_unique<Large>();
+  PageCacheWriter sparse(*large);
+  sparse.put(page_key(1, 0), 1, {});
+  std::ignore = sparse.keep_only({}, Instant{});
+  EXPECT_EQ(sparse.pages(), 0);
+}
+
 TEST_F(PageCache, GivesAnyRangeOfAPageAndTouchesNothingBeyondIt) {
   const PageKey key = page_key(1, 5);
   put(key);

@@ -16,6 +16,8 @@ constexpr size_t kWord = sizeof(PageCacheLayout::Word);
 constexpr size_t kQuarterBytes = kPageSize / 4;
 using Quarter = std::array<uint64_t, kQuarterBytes / kWord>;
 using QuarterSums = std::array<uint16_t, 4>;
+/// A sweep takes up to 1 MiB at a time, because its thread also keeps the deadlines of calls.
+constexpr size_t kSetsInStretch = 64;
 
 // Word by word and not with memcpy, because the writer may be replacing the page. Each load acquires, so that
 // the second look at the label cannot come before it.
@@ -139,6 +141,7 @@ void PageCacheWriter::put(PageKey key, uint64_t version, Bytes page) {
   Label& label = writable(layout_.labels(place.set)[place.way]);
   vacate(place);
   ++pages_[region_of(key)];
+  used_stretches_.insert(place.set - place.set % kSetsInStretch);
   label.key.store(key, std::memory_order_release);
   label.version.store(version, std::memory_order_release);
   const std::byte* from = page.empty() ? kUnwritten.data() : page.data();
@@ -164,13 +167,13 @@ void PageCacheWriter::vacate(PageCacheLayout::Place place) {
 }
 
 Instant PageCacheWriter::keep_only(const absl::btree_set<uint32_t>& sealed, Instant now) {
-  // Up to 1 MiB at a time, because this thread also keeps the deadlines of calls.
-  constexpr size_t kSetsAtOnce = 64;
   if (pages_.empty()) return kNever;
   if (now < sweep_at_) return sweep_at_;
   if (std::ranges::all_of(pages_, [&](const auto& counted) { return sealed.contains(counted.first); }))
     return sweep_at_ = now + 1s;
-  const size_t end = std::min(next_set_ + kSetsAtOnce, layout_.sets());
+  const auto stretch = used_stretches_.lower_bound(next_set_);
+  next_set_ = stretch != used_stretches_.end() ? *stretch : *used_stretches_.begin();
+  const size_t end = std::min(next_set_ + kSetsInStretch, layout_.sets());
   for (size_t way = 0; way < PageCacheLayout::kWays; ++way) sweep(sealed, way, end);
   next_set_ = end % layout_.sets();
   return sweep_at_ = now + 1ms;

@@ -114,6 +114,7 @@ class PageCacheWriter {
   Release release_;
   uint64_t serial_ = 0;
   absl::btree_map<uint32_t, uint64_t> pages_;  ///< How many each region has here. None has zero.
+  absl::btree_set<size_t> used_stretches_;     ///< The first sets of those that a sweep must visit.
   size_t next_set_ = 0;                        ///< To be swept.
   Instant sweep_at_{};
 };
