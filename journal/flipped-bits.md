@@ -36,18 +36,20 @@ The sums died with the process, and only the digest is left. One bit [cost the w
 | Try each bit of each stamp and cell against the digest | Chosen. It runs only on damaged memory, and took 0.09 s for a shard of 1 GiB, so by extrapolation 30 s for 320 GiB |
 
 **The first bit that fits is the right one.** That guess was wrong. The digest adds a hash of each 16 bytes, wherever they lie. If page 1's key becomes 0, then turning the real page 0 into page 1
-fits as well, and swaps the two. So all bits are tried. A key must pass its page's checksum, and a free stamp or unused cell must come out as zeros. If that leaves two candidates, as it can for two records
-of one client, the memory counts as damaged.
+fits as well, and swaps the two.
 
-**A key that fails its page's checksum is no candidate.** Wrong too: random inputs to `tests/fuzz/memory.cpp` showed it 4 times in 96,000. If the page is damaged as well, that left
-one false candidate, which was taken. Such a key now blocks every unproven one.
+**The only bit that fits is the right one.** Wrong too. Random inputs to `tests/fuzz/memory.cpp` had a false one taken 4 times in 96,000, where a damaged page had ruled out the true one. With that mended, two bits of one
+key passed for a flip elsewhere, once in 830,000. The hash is a product whose salts are multiples of one number, so small changes collide.
+
+So a flip needs other evidence. A key or a checksum must fit its page, an owner must become a member, a frame of the ledger must take the missing place, and what is unused must come out as zeros.
+A version is taken only if nothing else fits and every page passes its checksum, which reads the whole shard. A cell that has been used has no evidence, so the memory then counts as damaged.
 
 A label has its number twice. If they differ in one bit, the vacant one is taken. If both are vacant either will do, unless a draft or the redo slot may name one of the block's frames.
 
 ## Left
 
 - Two bits in one stamp, cell or record that has been used end the process. The next one finds the file damaged, or builds the heap anew, so there is no loop.
-- Two bits since the last check, an ambiguous bit, or one in an armed redo slot still cost the shard's copy.
+- Two bits since the last check, an ambiguous bit, or one in a used cell or an armed redo slot still cost the shard's copy.
 - A flip in the redo slot's `is_armed`, together with a kill in the middle of a change, can apply half of that change unnoticed. The same inputs show it in 0.4.0. It needs a checksum in the slot, so a new format.
 - A bit in the root's version cannot be told from a later format, so the server refuses the file.
 - Pointers, placements, leases, and the index that a search of records makes have no check.

@@ -75,33 +75,30 @@ TEST_F(LeftMemory, IsNotUsedIfEitherOfTwoRecordsMayHaveTheFlip) {
   EXPECT_EQ(sum(), damaged);
 }
 
-TEST_F(LeftMemory, IsNotUsedIfTheKeyOfADamagedPageHasTheFlip) {
-  for (uint64_t client = 2; client < 40; ++client)
-    ASSERT_TRUE(copies_.keep({9, ClientId{client}, 1, 1, Findings(client, 0)}));
-  for (const uint32_t page : {1, 2, 4}) {
-    frames_.data(kStampPages + page)[0] ^= std::byte{1};
-    frames_.map().stamp(kStampPages + page).key = 0;
-    EXPECT_FALSE(is_used()) << page;
-    frames_.map().stamp(kStampPages + page).key = page;
-  }
+TEST_F(LeftMemory, IsNotUsedOnTheDigestsWordAlone) {
+  frames_.map().root_cells()[5].words[2] ^= 1U << 20U;
+  EXPECT_FALSE(is_used());
+}
+
+TEST_F(LeftMemory, IsNotUsedForAVersionsFlipIfAKeyMayBeDamaged) {
+  frames_.data(kStampPages)[0] ^= std::byte{1};
+  frames_.map().stamp(kStampPages + 1).version.count ^= 1U;
+  EXPECT_FALSE(is_used());
 }
 
 TEST_F(LeftMemory, IsUsedOnlyAsItWasLeft) {
   const uint32_t sound = sum();
   std::minstd_rand random(sound);
-  int used = 0;
   for (size_t trial = 0; trial < 300; ++trial) {
     const MutableBytes part = trial % 2 == 0 ? stamps() : cells();
     std::vector<size_t> bits(1 + trial % 3);
     for (size_t& bit : bits) flip(part, bit = random() % (8 * part.size()));
-    if (is_used()) {
-      ++used;
-    } else {
+    if (!is_used()) {
+      ASSERT_TRUE(trial % 2 != 0 || bits.size() > 1) << trial;
       for (const size_t bit : bits) flip(part, bit);
     }
     ASSERT_EQ(sum(), sound) << trial;
   }
-  EXPECT_GT(used, 90);
 }
 
 }  // namespace

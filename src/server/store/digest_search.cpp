@@ -20,40 +20,58 @@ void for_each_neighbour(const StampOrCell& item, Visit visit) {
   }
 }
 
-/// The digest hashes each 16 bytes apart, wherever they are. So if a flip makes them equal to those of a
-/// sound stamp or cell, the same flip in that one explains the digest too.
+/// The digest's hash is nearly linear, so damage in one place can look like a flip in a sound stamp or cell.
+/// A flip that explains the digest therefore needs other evidence too.
 class Search {
  public:
   Search(const MemoryMap& map, uint64_t shortfall) : map_(map), shortfall_(shortfall) {}
 
   bool run() {
-    for (Cell& cell : map_.root_cells()) try_cell(cell);
+    for (uint64_t id = 0; Cell & cell : map_.root_cells()) try_cell(id++, cell);
     map_.for_each_frame([&](FrameId frame, const Stamp& stamp) {
-      if (!proven_.empty()) return;
-      try_stamp(frame, stamp);
       if (stamp.owner != Stamp::kLedger) return;
-      for (Cell& cell : cells_in(frame)) try_cell(cell);
+      groups_.push_back(stamp.key);
+      for (uint64_t id = stamp.key * MemoryMap::kFrameCells; Cell & cell : cells_in(frame))
+        try_cell(id++, cell);
     });
-    if (proven_.empty() && may_be_in_a_key_) return false;
-    const auto& best = proven_.empty() ? possible_ : proven_;
-    if (best.size() == 1) best.front()();
-    return best.size() == 1;
+    for (const auto& [id, cell] : blank_) {
+      if (std::ranges::count(linked_, id) == 0) proven_.emplace_back([unused = cell] { *unused = {}; });
+    }
+    map_.for_each_frame([&](FrameId frame, const Stamp& stamp) {
+      if (proven_.empty()) try_stamp(frame, stamp);
+    });
+    if (proven_.empty() && in_versions_.size() == 1 && !may_be_elsewhere_ && are_pages_intact())
+      proven_ = in_versions_;
+    if (proven_.size() == 1) proven_.front()();
+    return proven_.size() == 1;
   }
 
  private:
   [[nodiscard]] std::span<Cell> cells_in(FrameId frame) const {
     return {&map_.cell({frame, 0}), MemoryMap::kFrameCells};
   }
+  [[nodiscard]] bool is_intact(FrameId frame, const Stamp& stamp) const {
+    return page_checksum(stamp.key, {map_.data(frame), kPageSize}) == stamp.checksum;
+  }
+  [[nodiscard]] bool is_owned(const Stamp& stamp) const {
+    return std::ranges::count(members_, ShardId{stamp.owner}) > 0;
+  }
+  [[nodiscard]] bool are_pages_intact() const {
+    bool are_intact = true;
+    map_.for_each_frame([&](FrameId frame, const Stamp& stamp) {
+      are_intact = are_intact && (!is_owned(stamp) || is_intact(frame, stamp));
+    });
+    return are_intact;
+  }
 
-  void try_cell(Cell& cell) {
+  void try_cell(uint64_t id, Cell& cell) {
+    if (cell.has_next != 0 && cell.size != 0) linked_.push_back(cell.next);
+    if (cell.kind == NoteKind::kMember) members_.push_back(cell.owner);
     const uint64_t wanted = digest_of(cell) + shortfall_;
     for_each_neighbour(cell, [&](const auto& words) {
       if (digest_of_words(words) != wanted) return;
-      if (std::bit_cast<Cell>(words).kind == NoteKind::kMore && words[0] != 0) return;  // It has no owner.
-      // No cell is written without words.
-      (cell.size == 0 ? proven_ : possible_).emplace_back([&cell, words] {
-        cell = std::bit_cast<Cell>(words);
-      });
+      may_be_elsewhere_ = true;
+      if (words == words_of(Cell{})) blank_.emplace_back(id, &cell);
     });
   }
 
@@ -76,21 +94,33 @@ class Search {
     if (earlier.owner == 0 || earlier.owner == Stamp::kSheet) {
       if (earlier == Stamp{.owner = earlier.owner}) proven_.emplace_back(undo);
     } else if (earlier.owner == Stamp::kLedger) {
-      if (earlier == Stamp{.key = earlier.key, .owner = Stamp::kLedger}) possible_.emplace_back(undo);
-    } else if (earlier.key == stamp.key) {
-      possible_.emplace_back(undo);
-    } else if (page_checksum(earlier.key, {map_.data(frame), kPageSize}) == earlier.checksum) {
-      proven_.emplace_back(undo);
-    } else if (page_checksum(stamp.key, {map_.data(frame), kPageSize}) != stamp.checksum) {
-      may_be_in_a_key_ = true;
+      const size_t first = map_.root_cells().size() / MemoryMap::kFrameCells;
+      const Range places{first, first + groups_.size() + (stamp.owner == Stamp::kLedger ? 0 : 1)};
+      const bool is_missing = places.contains(earlier.key) && std::ranges::count(groups_, earlier.key) == 0;
+      if (earlier == Stamp{.key = earlier.key, .owner = Stamp::kLedger} &&
+          (is_missing || (stamp.owner == earlier.owner && stamp.key == earlier.key)))
+        proven_.emplace_back(undo);
+    } else if (earlier.key != stamp.key || earlier.checksum != stamp.checksum) {
+      if (is_intact(frame, earlier)) proven_.emplace_back(undo);
+    } else if (earlier.owner == stamp.owner) {
+      in_versions_.emplace_back(undo);
+    } else {
+      may_be_elsewhere_ = true;
+      if (is_owned(earlier) && !is_owned(stamp)) proven_.emplace_back(undo);
     }
   }
 
   const MemoryMap& map_;
   uint64_t shortfall_;
-  bool may_be_in_a_key_ = false;  ///< Of a page whose bytes are damaged too.
-  /// Each undoes a flip that explains the digest. It is proven if what is there now cannot be right.
-  std::vector<std::function<void()>> proven_, possible_;
+  std::vector<ShardId> members_;
+  std::vector<CellId> linked_;                     ///< The cells that another leads to.
+  std::vector<std::pair<uint64_t, Cell*>> blank_;  ///< Those that explain the digest if they were all zeros.
+  std::vector<PageKey> groups_;                    ///< The places of the ledger's frames.
+  /// Each undoes a flip that explains the digest, where what is there now cannot be right.
+  std::vector<std::function<void()>> proven_;
+  /// A version has no such proof, but is hashed with a key or a checksum that other stamps lack.
+  std::vector<std::function<void()>> in_versions_;
+  bool may_be_elsewhere_ = false;
 };
 
 }  // namespace
