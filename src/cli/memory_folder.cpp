@@ -183,6 +183,15 @@ Descriptor MemoryFolder::open(const std::string& name) {
   return copy;
 }
 
+uint64_t MemoryFolder::held_bytes() const {
+  uint64_t bytes = 0;
+  struct stat entry {};
+  for (const auto& [name, file] : files_) {
+    if (fstat(file.get(), &entry) == 0) bytes += entry.st_blocks * uint64_t{S_BLKSIZE};
+  }
+  return bytes;
+}
+
 bool MemoryFolder::is_full() const { return !path_.empty() && free_memory_in(path_) < kBlockSize; }
 
 void MemoryFolder::remove(const std::string& name) {

@@ -43,6 +43,8 @@ class MemoryFolder {
   [[nodiscard]] const std::string& dir() const { return dir_; }
   /// Empty if the files have no names, and so end with the process.
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  /// The memory that its files take.
+  [[nodiscard]] uint64_t held_bytes() const;
   /// Whether its tmpfs has no room for another block.
   [[nodiscard]] bool is_full() const;
   /// Whether the files stay when this object goes. At first they do only if an earlier process left them.

@@ -145,10 +145,12 @@ Keeping Parking::keeping() const {
   Keeping keeping{.outlives_process = !memory_.path().empty(), .is_supervised = is_a_unit()};
   struct stat entry {};
   for (const auto& [name, file] : memory_.files()) {
-    if (fstat(file.get(), &entry) == 0) keeping.needed_bytes += entry.st_blocks * kSector;
     // As when a user's files in /dev/shm are removed at logout.
-    if (entry.st_nlink == 0 && std::exchange(keeping.outlives_process, false)) keeping.is_deleted = true;
+    if (fstat(file.get(), &entry) == 0 && entry.st_nlink == 0 &&
+        std::exchange(keeping.outlives_process, false))
+      keeping.is_deleted = true;
   }
+  keeping.needed_bytes = memory_.held_bytes();
   keeping.needed_bytes += keeping.needed_bytes / 1024;  // For the index.
   const std::filesystem::path dir = path_.parent_path();
   struct statfs disk {};

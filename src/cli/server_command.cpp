@@ -43,7 +43,6 @@ Address advertised_address(const ServerOptions& options) {
 ShardProfile profile_of(const ServerOptions& options, const Resources& resources) {
   const uint32_t shards = options.shards.value_or(default_shards(resources));
   check_server_size({options.memory.bytes, shards}, resources);
-  check_address_space({options.memory.bytes, shards});
   if (options.listen.port + shards - 1 > UINT16_MAX) {
     throw Error(Status::invalid, "--listen: each shard takes a port, and the last would be past 65535");
   }
@@ -305,6 +304,7 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   const std::string folder = folder_name_of(config.credentials.pool, profile);
   MemoryFolder memory(options.memory_dir, folder, memory_needed({options.memory.bytes, profile.shards}));
   if (const std::string cost = cost_of_memory_dir(memory.dir()); !cost.empty()) log(cost);
+  check_address_space({options.memory.bytes, profile.shards}, memory.held_bytes());
   const Parking parking(options.park_dir, folder, memory);
   const bool has_read_back = parking.is_due_back();
   if (has_read_back) unpark(parking, log);

@@ -55,16 +55,16 @@ void check_server_size(ServerSize size, const Resources& resources) {
                       size.shards, most / kMiB));
 }
 
-void check_address_space(ServerSize size) {
+void check_address_space(ServerSize size, uint64_t held) {
   const uint64_t needed =
       memory_needed(size) + (uint64_t{2} * size.shards + kOtherThreads) * kThreadAddresses;
-  void* trial =
-      mmap(nullptr, needed, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  require(trial != MAP_FAILED,
-          fmt::format("--memory {} needs {}MiB of address space, which this process may not map. Raise "
-                      "`ulimit -v` and `ulimit -d`, or the limit of vm.overcommit_memory = 2",
-                      format_size(size.memory), needed / kMiB));
-  munmap(trial, needed);
+  void* trial = mmap(nullptr, needed, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  const bool fits =
+      trial != MAP_FAILED && mprotect(trial, needed - std::min(held, needed), PROT_READ | PROT_WRITE) == 0;
+  if (trial != MAP_FAILED) munmap(trial, needed);
+  require(fits, fmt::format("--memory {} needs {}MiB of address space, which this process may not map. Raise "
+                            "`ulimit -v` and `ulimit -d`, or the limit of vm.overcommit_memory = 2",
+                            format_size(size.memory), needed / kMiB));
 }
 
 double cores_of(const Resources& resources) {

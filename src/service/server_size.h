@@ -20,8 +20,9 @@ struct ServerSize {
 
 /// Throws Error(invalid), in terms of the command line, unless `resources` can run such a server.
 void check_server_size(ServerSize size, const Resources& resources);
-/// The same, unless this process may map all that such a server needs.
-void check_address_space(ServerSize size);
+/// The same, unless this process may map all that such a server needs. An earlier one has left `held`
+/// bytes of it, which strict overcommit has counted already.
+void check_address_space(ServerSize size, uint64_t held);
 
 /// How many cores the process can keep busy.
 [[nodiscard]] double cores_of(const Resources& resources);

@@ -1,6 +1,7 @@
 #include "service/server_size.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include "pagepool/pagepool.hpp"
 #include "runtime/system.h"
@@ -15,6 +16,20 @@ using testing::ThrowsMessage;
 
 constexpr uint64_t kMiB = uint64_t{1} << 20U;
 constexpr uint64_t kGiB = uint64_t{1} << 30U;
+
+// The limit on data counts the same mappings as strict overcommit.
+TEST(AddressSpace, MemoryThatAnEarlierProcessLeftIsNotAskedForAgain) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer cannot run under such a limit";
+#endif
+  rlimit before{};
+  ASSERT_EQ(getrlimit(RLIMIT_DATA, &before), 0);
+  const rlimit tight{8 * kGiB, before.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_DATA, &tight), 0);
+  EXPECT_THROW(check_address_space({16 * kGiB, 1}, 0), Error);
+  EXPECT_NO_THROW(check_address_space({16 * kGiB, 1}, 16 * kGiB));
+  setrlimit(RLIMIT_DATA, &before);
+}
 
 /// The /proc and /sys of a machine with 64 GiB.
 struct FakeMachine : testing::Test {
