@@ -5,10 +5,12 @@ from pathlib import Path
 
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require
+from tests.upgrade.programs import use
 
 
 def growth_is_refused(trial: Trial, new: Path) -> None:
     pool = trial.start()
+    use(trial, new)
     trial.load("h1")
     pool.command("region", "create", "graph", "--size", "1MiB")
     done = subprocess.run([new / "pagepool", "region", "grow", "graph", "--size", "2MiB"],
