@@ -8,7 +8,7 @@ from pathlib import Path
 from tests.open_bugs.harness.checks import CONTROL, judge, need, within
 from tests.open_bugs.harness.daemons import Local
 
-STAMP = (2 << 20) + 32 * 10  # Of a frame in the first block, by src/server/store/memory_format.h.
+STAMPS = range((2 << 20) + 32 * 10, 64 << 20, 2 << 20)  # One a block, by src/server/store/memory_format.h.
 
 p = Local()
 p.servers(2, memory="64MiB")
@@ -17,7 +17,8 @@ p.send(signal.SIGSTOP, "s0", "s1")
 p.crash("s0")
 p.kill("s1")
 file = os.open(next(Path("/dev/shm").glob("pagepool-*-s0/shard-0")), os.O_RDWR)
-os.pwrite(file, bytes([os.pread(file, 1, STAMP)[0] ^ (0b10 if CONTROL else 0b110)]), STAMP)
+stamp = next(at for at in STAMPS if any(os.pread(file, 8, at + 16)))  # Its page has been written.
+os.pwrite(file, bytes([os.pread(file, 1, stamp)[0] ^ (0b10 if CONTROL else 0b110)]), stamp)
 p.start_again("s0")
 p.server(2)  # Room for second copies.
 need("servers", lambda: p.states().get("s2") == "up" and p.states()["s1"] == "down")
