@@ -11,3 +11,5 @@
 **Test.** `ServerUnit.NeverTimesOutAStartAndStopsBeforeTheResolver`. No real shutdown was run.
 
 **Cost, and what is left.** A drain still waits while a remote resolver is down.
+
+**A drain that is really blocked** still holds up a reboot, since any limit would give up a copy. The unit's status now says why: `UnitStatus.SaysWhyAServerCannotDrain`.

@@ -11,3 +11,5 @@
 **Test.** `ParkedMemory.IsParkedThoughItsFolderWasRemoved`.
 
 **Cost, and what is left.** A stop still hangs if two containers' overlays share a disk that is too small for both.
+
+**Two overlays on one small disk** hung a stop too, since each has a device number of its own. Overlays and Btrfs subvolumes are now matched by the size of their disk, and that stop is refused. Two equal disks below them count as one. This was tried by hand with overlays, and has no test in the suite.

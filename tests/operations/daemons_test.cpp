@@ -73,6 +73,31 @@ TEST(MemoryHolder, KeepsNoFileOpenAndEndsWithItsServer) {
   EXPECT_TRUE(eventually([&] { return file_contents(holder / "maps").empty(); }));
 }
 
+TEST(UnitStatus, SaysWhyAServerCannotDrain) {
+  const LocalPool pool({"--directories", "1", "--servers", "1"});
+  const std::string path = pool.dir() / "notify";
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.copy(address.sun_path, sizeof address.sun_path - 1);
+  const Descriptor manager(socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0));
+  ASSERT_EQ(bind(manager.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  const auto comes_to_say = [&](std::string_view start) {
+    return eventually([&] {
+      std::array<char, 64> said{};
+      return recv(manager.get(), said.data(), said.size() - 1, 0) > 0 &&
+             std::string(said.data()).starts_with(start);
+    });
+  };
+  PortReservation ports(1);
+  Words words = pool.command({"server", "--name", "unit", "--zone", "unit", "--memory", "64MiB", "--shards",
+                              "1", "--listen", next_address(ports)});
+  words.insert(words.begin(), {"env", "NOTIFY_SOCKET=" + path});
+  const Child unit(words);
+  ASSERT_TRUE(comes_to_say("READY=1"));
+  pool.json({"bench", "--region", "data", "--size", "1MiB", "--fill-only"});
+  unit.signal(SIGTERM);
+  EXPECT_TRUE(comes_to_say("STATUS=still serving"));
+}
+
 TEST(Readiness, IsReportedByADirectoryAndByAServerThatHasJoinedButNotByOneThatIsRefused) {
   const LocalPool pool({"--directories", "1", "--servers", "2"});
   const std::string path = pool.dir() / "notify";
