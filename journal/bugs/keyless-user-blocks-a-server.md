@@ -6,7 +6,7 @@
 
 **Cause.** One predictable name, in a folder that all may write to.
 
-**Fix.** If another user has the name, a random number stands for the port. The next process [finds that folder](memory-is-left-behind.md), so the pages still last.
+**Fix.** If another user has the name, a random number follows the port. The next process at that port finds that folder, so the pages still last.
 
 **Test.** `LeftMemory.OutlivesItsProcessThoughAnotherUserHasTakenItsName`.
 

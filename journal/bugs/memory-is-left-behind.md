@@ -6,8 +6,8 @@
 
 **Cause.** Folders were found only by port, and only in two places.
 
-**Fix.** A starting server takes up a free folder of its pool, name and user at any port. `declare-dead` and `down` look at the top of every tmpfs. Dropping the port from the name would have renamed every folder of 0.4.0.
+**Fix.** `declare-dead` and `down` look at the top of every tmpfs. Dropping the port from the name would have renamed every folder of 0.4.0.
 
-**Test.** `LeftMemory.IsTakenUpAtAnotherPortOnlyByItsOwnServerAndOnlyIfItIsFree`. Other mounts have no test in the suite.
+**Test.** Tried on real processes. It has no test in the suite.
 
-**Cost, and what is left.** A `--memory-dir` below the top of its tmpfs is not searched. A parked file is still named by port. A server that is killed for lack of memory keeps its pages, as intended.
+**Cost, and what is left.** A `--memory-dir` below the top of its tmpfs is not searched. Memory at an earlier port stays until `declare-dead` or `down`: taking it up [lost pages](left-folder-is-parked-over-the-sound-file.md). A server that is killed for lack of memory keeps its pages, as intended.

@@ -43,10 +43,14 @@ std::string folder_suffix(const std::string& server) {
   return suffix;
 }
 
+size_t start_of_port(const std::string& name) { return name.find('-', name.find('-') + 1) + 1; }
+size_t end_of_port(const std::string& name) {
+  return std::min(name.find('-', start_of_port(name)), name.size());
+}
+
 /// A folder's name without its port.
 std::string server_of(std::string name) {
-  const size_t port = name.find('-', name.find('-') + 1) + 1;
-  return name.erase(port, name.find('-', port) - port);
+  return name.erase(start_of_port(name), end_of_port(name) - start_of_port(name));
 }
 
 /// Gives `take` the path of each folder in `dir` whose name starts with `prefix`, and the open folder.
@@ -93,27 +97,23 @@ bool is_own(const std::filesystem::path& path) {
   return lstat(path.c_str(), &entry) == 0 && entry.st_uid == geteuid();
 }
 
-/// The folder that an earlier process of this server has left, at any port. Empty if there is none.
-std::filesystem::path take_up_left_folder(const std::filesystem::path& usual) {
+/// The folder that an earlier process of this server has left, if any. One of another port may be stale.
+std::filesystem::path find_left_folder(const std::filesystem::path& usual) {
   if (is_own(usual)) return usual;
+  const std::string name = usual.filename();
   std::filesystem::path left;
-  for_each_folder(
-      usual.parent_path(), "pagepool-", [&](const std::filesystem::path& path, Descriptor& folder) {
-        std::error_code gone;
-        if (!left.empty() || server_of(path.filename()) != server_of(usual.filename()) || !is_own(path) ||
-            is_empty(path, gone) || flock(folder.get(), LOCK_EX | LOCK_NB) != 0)
-          return;
-        left =
-            renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, usual.c_str(), RENAME_NOREPLACE) == 0 ? usual : path;
-      });
+  for_each_folder(usual.parent_path(), name.substr(0, end_of_port(name)) + ".",
+                  [&](const std::filesystem::path& path, const Descriptor& /*folder*/) {
+                    if (server_of(path.filename()) == server_of(name) && is_own(path)) left = path;
+                  });
   return left;
 }
 
-/// Any user can take the usual name. A number that nobody can guess then stands for the port.
+/// Any user can take the usual name. A number that nobody can guess then follows the port.
 std::filesystem::path make_own_folder(std::filesystem::path path) {
   if (mkdir(path.c_str(), 0700) == 0 || is_own(path)) return path;
-  std::string name = server_of(path.filename());
-  path.replace_filename(name.insert(name.find("--") + 1, std::to_string(random_value<uint64_t>())));
+  std::string name = path.filename();
+  path.replace_filename(name.insert(end_of_port(name), fmt::format(".{:x}", random_value<uint64_t>())));
   if (mkdir(path.c_str(), 0700) != 0) throw_errno("cannot make " + path.string());
   return path;
 }
@@ -146,7 +146,7 @@ MemoryFolder::MemoryFolder(const std::optional<std::string>& dir, const std::str
     : dir_(dir.value_or(kDefaultMemoryDir)) {
   if (dir_ == kNoMemoryDir) return;
   const std::filesystem::path usual = std::filesystem::path(dir_) / name;
-  std::filesystem::path path = take_up_left_folder(usual);
+  std::filesystem::path path = find_left_folder(usual);
   // The pages that are there have taken their room already.
   require(!path.empty() || free_memory_in(dir_) >= bytes,
           fmt::format("--memory-dir: {} must be a tmpfs that this user can write to, with {} free. With "

@@ -27,7 +27,7 @@ inline constexpr const char* kNoMemoryDir = "none";
 /// The files that hold one server's pages. Only one process at a time has them.
 class MemoryFolder {
  public:
-  /// Takes the folder `name` in `dir`, or in the default, or one that its server has left at another port.
+  /// Takes the folder `name` in `dir`, or in the default, or one like it if another user has that name.
   /// Throws Error if it is in use or open to others, or if `dir` is no tmpfs with room for `bytes`.
   MemoryFolder(const std::optional<std::string>& dir, const std::string& name, uint64_t bytes);
   ~MemoryFolder();

@@ -20,14 +20,11 @@ class LeftMemory : public testing::Test {
   const TemporaryFolder tmpfs{kDefaultMemoryDir};
 };
 
-TEST_F(LeftMemory, IsTakenUpAtAnotherPortOnlyByItsOwnServerAndOnlyIfItIsFree) {
+// It may be older than the parked file, and would be parked over it.
+TEST_F(LeftMemory, IsNotTakenUpAtAnotherPort) {
   leave(name_at(7000));
-  EXPECT_TRUE(take(name_at(7100, "s-2")).files().empty());
-  EXPECT_TRUE(take(name_at(7100, "s-1", PoolId{2})).files().empty());
-  const MemoryFolder moved = take(name_at(7100));
-  EXPECT_TRUE(moved.files().contains("pages"));
-  EXPECT_EQ(moved.path().filename(), name_at(7100));
-  EXPECT_TRUE(take(name_at(7200)).files().empty());
+  EXPECT_TRUE(take(name_at(7100)).files().empty());
+  EXPECT_TRUE(take(name_at(7000)).files().contains("pages"));
 }
 
 TEST_F(LeftMemory, OutlivesItsProcessThoughAnotherUserHasTakenItsName) {
@@ -37,6 +34,8 @@ TEST_F(LeftMemory, OutlivesItsProcessThoughAnotherUserHasTakenItsName) {
     GTEST_SKIP() << "only root can act as another user";
   leave(name_at(7000));
   EXPECT_TRUE(std::filesystem::is_empty(squat));
+  for (const std::string& other : {name_at(700), name_at(7000, "1"), name_at(7000, "s-1", PoolId{2})})
+    EXPECT_TRUE(take(other).files().empty()) << other;
   EXPECT_TRUE(take(name_at(7000)).files().contains("pages"));
   std::filesystem::remove(squat);
   EXPECT_TRUE(take(name_at(7000)).files().contains("pages"));
