@@ -67,8 +67,10 @@ def is_caught_growing(name: str, mutated: Path) -> bool:
 
 
 def is_caught_by_a_test(name: str, mutated: Path, true: Path) -> bool:
-    output = subprocess.run([mutated, "--gtest_fail_fast"], capture_output=True, errors="replace").stdout
-    failure = re.search(r"(?m)^\[  FAILED  \] ([\w./]+)", output)
+    done = subprocess.run([mutated, "--gtest_fail_fast"], capture_output=True, errors="replace")
+    # A test also fails by breaking one of the product's invariants, which ends its program.
+    ending = r"\[ RUN      \] ([\w./]+)\n\Z" if "broken invariant" in done.stderr else "(?!)"
+    failure = re.search(r"(?m)^\[  FAILED  \] ([\w./]+)", done.stdout) or re.search(ending, done.stdout)
     if not failure:
         print(f"MISSED {name}", flush=True)
         return False
