@@ -126,6 +126,18 @@ TEST_F(TableCalls, AVisitorsErrorSealsNothing) {
   EXPECT_FALSE(region.is_sealed);
 }
 
+TEST_F(TableCalls, ACopyWithNewVersionsTakesWritersAndStillStopsTheirPredecessors) {
+  for (uint64_t position = 1; position <= 5; ++position) create().writer(0).add(Numbers{7}, position);
+  for (FakeRegion::Page& page : region.pages) page.version = 1;
+
+  HashTable::Writer first = create().writer(0);
+  EXPECT_EQ(first.position(), 5);
+  first.add(Numbers{8}, 6);
+  create().writer(0).add(Numbers{7}, 6);
+  EXPECT_EQ(status_of([&] { first.flush(); }), Status::conflict);
+  EXPECT_EQ(counts_in(create()), (Counts{{7, 6}}));
+}
+
 TEST_F(TableCalls, AHintThatDoesNotFitCanBeLowered) {
   EXPECT_EQ(status_of([&] { create({.expected_keys = 1'000'000'000}); }), Status::no_space);
   EXPECT_EQ(status_of([&] { create().seal(); }), Status::ok);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/mix.h"
+#include "client/driver.h"
 #include "client/table/log.h"
 #include "client/table/merging.h"
 
@@ -16,6 +17,18 @@ uint64_t outdate_header(const Storage& storage) {
   return storage.run(Request::fetch_add({}, 0, 0, 0)).version;
 }
 
+/// A holder is a version of the header. One that is above the present version came with a copy of the table's
+/// bytes, as by `put`, and would keep out every new holder.
+void clear_copied_holder(const Storage& storage, uint64_t offset) {
+  std::array<uint64_t, kPageSize / sizeof(uint64_t)> words{};
+  const auto page = std::as_writable_bytes(std::span(words));
+  for (;;) {
+    const Request read = storage.run(Request::read({}, offset / kPageSize, page));
+    if (std::exchange(words.at(offset % kPageSize / sizeof(uint64_t)), 0) <= storage.header().version) return;
+    std::ignore = storage.run(Request::write_if({}, read.page, page, read.version));
+  }
+}
+
 }  // namespace
 
 // A predecessor reads the header before it checks that it is the holder. So the second change of the header
@@ -23,9 +36,10 @@ uint64_t outdate_header(const Storage& storage) {
 Stream::Stream(Storage storage, uint32_t number)
     : storage_(std::move(storage)), number_(number), dice_(mix_bits(number)) {
   try {
+    const uint64_t holder_at = storage_.header().record_at(number_) + offsetof(WriterRecord, holder);
+    clear_copied_holder(storage_, holder_at);
     holder_ = outdate_header(storage_);
-    const uint64_t record = storage_.header().record_at(number_);
-    std::ignore = storage_.run(raise_word(record + offsetof(WriterRecord, holder), holder_));
+    std::ignore = storage_.run(raise_word(holder_at, holder_));
     outdate_header(storage_);
   } catch (const Error& error) {
     if (!storage_.is_overtaken(error)) throw;  // A job that is run again learns that it has nothing to add.
@@ -42,11 +56,13 @@ uint64_t Stream::look_up_position(const Header& header) const {
 
 void Stream::store(Bytes batch, uint64_t position) {
   const uint64_t pages = batch.size() / kPageSize;
-  for (;;) {
-    const Header header = reserve(pages);
-    const BatchAddress address{header.round << BatchAddress::kPageBits | header.reserved_pages};
-    if (write_batch(storage_, header.log, address, batch) && commit(address, pages, position)) break;
+  for (;; reserved_.reset()) {
+    if (!reserved_) reserved_ = reserve(pages);
+    const BatchAddress address{reserved_->round << BatchAddress::kPageBits | reserved_->reserved_pages};
+    if (write_batch(storage_, reserved_->log, address, batch) && commit(address, pages, position)) break;
   }
+  reserved_.reset();
+  vain_waits_ = 0;
   position_ = position;
 }
 
@@ -69,16 +85,33 @@ Header Stream::reserve(uint64_t pages) {
 }
 
 // A merge may rewrite every bucket, so it pays only once the log is about as large as they are.
-void Stream::make_room(SeenHeader header) const {
-  if (header.stored_pages < std::max(header.least_merged, header.buckets.size() * 3 / 4)) {
+void Stream::make_room(SeenHeader header) {
+  const uint64_t enough = std::max(header.least_merged, header.buckets.size() * 3 / 4);
+  if (header.reserved_pages < enough) {
     try {
       return storage_.try_to_double(header, &Header::log);
     } catch (const Error& error) {
       if (error.status() != Status::no_space || header.reserved_pages == 0) throw;
     }
   }
+  if (header.stored_pages < enough && changes_soon(header)) return;
   header.phase = Header::Phase::kMerging;
   storage_.replace(header);
+}
+
+// Their writers may be dead, so the wait ends. They may be slow, so it doubles, or no round might store any.
+bool Stream::changes_soon(const SeenHeader& header) {
+  using std::chrono::microseconds;
+  constexpr microseconds kForPage{250};
+  constexpr uint64_t kMostPages = 16384;
+  const uint64_t awaited = std::min(header.reserved_pages - header.stored_pages, kMostPages);
+  const auto patience = kForPage * static_cast<int64_t>(awaited << std::min(vain_waits_, 6U));
+  for (microseconds pause{1000}, waited = pause; waited <= patience; pause += pause / 2, waited += pause) {
+    Context::Impl::sleep_for(pause);
+    if (storage_.header().version != header.version) return true;
+  }
+  if (header.stored_pages == 0) ++vain_waits_;
+  return false;
 }
 
 bool Stream::commit(BatchAddress address, uint64_t pages, uint64_t position) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <random>
 
 #include "client/table/storage.h"
@@ -20,7 +21,9 @@ class Stream {
  private:
   /// Returns the header as it was before the pages were taken.
   [[nodiscard]] Header reserve(uint64_t pages);
-  void make_room(SeenHeader header) const;
+  void make_room(SeenHeader header);
+  /// Gives the batches that are being written a while to be stored, since closing the round wastes them.
+  [[nodiscard]] bool changes_soon(const SeenHeader& header);
   /// False if the batch's round has closed without it.
   [[nodiscard]] bool commit(BatchAddress address, uint64_t pages, uint64_t position);
   /// The writer's position, as of `header` or later. Throws `conflict` if another has taken the number over.
@@ -32,6 +35,8 @@ class Stream {
   uint32_t number_;
   uint64_t holder_ = 0;
   uint64_t position_ = 0;
+  std::optional<Header> reserved_;  ///< What reserve() gave for a batch that is not known to be stored.
+  unsigned vain_waits_ = 0;
   std::minstd_rand dice_;
 };
 
