@@ -69,6 +69,7 @@ void ClientCache::follow(Descriptor file) {
 
 const MappedMemory& ClientCache::memory(size_t own_size) {
   if (is_mapped_) return mappings_.back();
+  if (!file_ && own_size == 0) return none_;
   if (is_own_) mappings_.back().blank();
   const Descriptor file = std::move(file_);
   struct stat status {};

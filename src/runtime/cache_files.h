@@ -59,6 +59,7 @@ class ClientCache {
   ino_t inode_ = 0;
   bool is_mapped_ = false;
   bool is_own_ = false;
+  MappedMemory none_{0, 0, -1};       ///< A size of 0 may yet be raised.
   std::list<MappedMemory> mappings_;  ///< All but the last are blank, and take only addresses.
 };
 

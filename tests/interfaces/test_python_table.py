@@ -1,13 +1,18 @@
 """Hash tables on a real pool, from Python and the example."""
 
 import gzip
+import signal
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager
 
 import numpy
 import pytest
 
 import pagepool
 from examples.demo.ecoli import compare_with_jellyfish
+from examples.demo.pool import Pool
 from examples.demo.programs import run
 
 
@@ -130,3 +135,52 @@ def test_a_writer_goes_on_after_an_exception_where_a_signal_would_raise_one(crea
         sys.setprofile(interrupt)  # Raising removes it.
         writer.flush()
     assert writer.position == 0
+
+
+def test_a_sealed_table_takes_a_limit_for_its_cache_until_it_is_read(create):
+    create().writer(0).add([7], position=1)
+    create().seal()
+    table = create()
+    table.limit_cache(1 << 20)
+    assert table.look_up([7]).tolist() == [1]
+    with pytest.raises(pagepool.Invalid, match="first read"):
+        table.limit_cache(2 << 20)
+
+
+@contextmanager
+def stalled(pool, *processes):
+    for process in processes:
+        pool.signal(process, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process in processes:
+            pool.signal(process, signal.SIGCONT)
+
+
+def test_calls_wait_for_the_directory_as_long_as_for_a_page(workshop):
+    with Pool(workshop, 3, ["silence=30s", "host_lease=60s"]) as pool, ThreadPoolExecutor(3) as threads:
+        old = pagepool.HashTable.create("old", config=pool.config)
+        pagepool.HashTable.create("kept", config=pool.config)
+        with stalled(pool, "d0", "d1", "d2"):
+            calls = [threads.submit(pagepool.HashTable.create, "new", config=pool.config),
+                     threads.submit(pagepool.HashTable.open, "kept", config=pool.config),
+                     threads.submit(old.drop)]
+            assert not wait(calls, timeout=12).done  # A plain client gives up after 10 s.
+        assert [call.exception() for call in calls] == [None] * 3
+        assert pool.run("status")["regions"] == 2
+
+
+def test_an_outage_gives_unavailable_and_only_after_the_whole_timeout(workshop):
+    with Pool(workshop, 2, ["silence=30s", "host_lease=60s"]) as pool, ThreadPoolExecutor(2) as threads:
+        reader, table = (pagepool.HashTable.create("words", config=pool.config) for _ in range(2))
+
+        def seconds_to_fail(call):
+            start = time.monotonic()
+            with pytest.raises(pagepool.Unavailable):
+                call()
+            return time.monotonic() - start
+
+        with stalled(pool, "s0", "s1"):
+            calls = [lambda: reader.look_up([7]), lambda: table.writer(0)]
+            assert min(threads.map(seconds_to_fail, calls)) >= 60

@@ -10,6 +10,14 @@
 #include "runtime/require.h"
 
 namespace pagepool {
+namespace {
+
+HashTable with_default_cache(HashTable table) {
+  table.limit_cache(size_t{1} << 30U);
+  return table;
+}
+
+}  // namespace
 
 class HashTable::Impl {
  public:
@@ -72,11 +80,12 @@ HashTable HashTable::create(std::string_view name, const TableShape& shape, cons
   // A table's region has one page until that is written.
   if (pages->region().pages > 1 && hashing::Storage(pages).header().version == 0)
     throw Error(Status::exists, fmt::format("the region {} exists, and is not a table", name));
-  return create(pages, shape);
+  return with_default_cache(create(pages, shape));
 }
 
 HashTable HashTable::open(std::string_view name, const Options& options) {
-  return open(std::make_shared<hashing::RegionPages>(name, options, hashing::RegionPages::IfMissing::kFail));
+  return with_default_cache(
+      open(std::make_shared<hashing::RegionPages>(name, options, hashing::RegionPages::IfMissing::kFail)));
 }
 
 HashTable HashTable::create(std::shared_ptr<PageArray> pages, const TableShape& shape) {

@@ -2,13 +2,13 @@
 
 #include <fmt/core.h>
 
-#include <thread>
-
 #include "client/driver.h"
 #include "runtime/units.h"
 
 namespace pagepool::hashing {
 namespace {
+
+using Clock = std::chrono::steady_clock;
 
 Options for_table(Options options, std::chrono::microseconds patience) {
   options.timeout = patience;
@@ -16,35 +16,42 @@ Options for_table(Options options, std::chrono::microseconds patience) {
   return options;
 }
 
-}  // namespace
+/// Whether an access with this status may succeed if it is given more time.
+bool ran_out_of_time(Status status) {
+  return status == Status::retry || status == Status::in_doubt || status == Status::unavailable;
+}
 
+/// Makes `call` again while the pool is `unavailable`, until `patience` has passed.
 template <typename Call>
-auto RegionPages::with_lease(const Call& call) {
-  for (;; client_.renew()) {
+auto outlast(std::chrono::microseconds patience, const Call& call) {
+  for (const auto deadline = Clock::now() + patience;; Context::Impl::sleep_for(50ms)) {
     try {
       return call();
     } catch (const Error& error) {
-      if (error.status() != Status::lease_expired) throw;
+      if (error.status() != Status::unavailable || Clock::now() >= deadline) throw;
     }
   }
 }
 
+}  // namespace
+
 template <typename Call>
 auto RegionPages::insist(const Call& call) {
-  for (const auto deadline = std::chrono::steady_clock::now() + patience_;;) {
-    try {
-      return with_lease(call);
-    } catch (const Error& error) {
-      if (error.status() != Status::unavailable || std::chrono::steady_clock::now() > deadline) throw;
+  return outlast(patience_, [&] {
+    for (;; client_.renew()) {
+      try {
+        return call();
+      } catch (const Error& error) {
+        if (error.status() != Status::lease_expired) throw;
+      }
     }
-    std::this_thread::sleep_for(50ms);
-  }
+  });
 }
 
 RegionPages::RegionPages(std::string_view name, const Options& options, IfMissing if_missing)
     : patience_(std::clamp<std::chrono::microseconds>(options.timeout, 1min, 24h)),
-      client_(for_table(options, patience_)) {
-  client_.limit_cache(size_t{1} << 30U);
+      client_(outlast(patience_, [&] { return Client(for_table(options, patience_)); })) {
+  client_.limit_cache(0);
   region_ = insist([&] {
     try {
       if (if_missing == IfMissing::kCreate) return client_.create_region(name, 1);
@@ -56,18 +63,28 @@ RegionPages::RegionPages(std::string_view name, const Options& options, IfMissin
   known_pages_ = region_.pages;
 }
 
+// The table makes unfinished requests anew from copies, so their timeouts carry the time that is left.
 void RegionPages::run(std::span<Request> batch) {
+  const auto deadline = Clock::now() + (batch.front().timeout == 0us ? patience_ : batch.front().timeout);
   for (Request& request : batch) request.region = region_.id;
-  if (client_.run_anew(batch)) return;
+  const bool is_done = client_.run_anew(batch);
+  for (Request& request : batch) request.timeout = 0us;
+  if (is_done) return;
   Context::Impl::throw_if_interrupted();
-  bool has_lapsed = false;
+  const auto fail = [&](Status status, const Request& request) {
+    throw Error(status, fmt::format("table {}: {}", region_.name, client_.explain(request)));
+  };
   for (const Request& request : batch) {
-    if (request.status == Status::lease_expired) has_lapsed = true;
-    // What follows a failure on the same page gives `retry`.
-    if (request.finished() || has_lapsed) continue;
-    throw Error(request.status, fmt::format("table {}: {}", region_.name, client_.explain(request)));
+    // The task may have been suspended, which is no outage.
+    if (request.status == Status::lease_expired) return insist([&] { client_.renew(); });
+    if (!request.finished() && !ran_out_of_time(request.status)) fail(request.status, request);
   }
-  if (has_lapsed) insist([&] { client_.renew(); });
+  const auto late = std::ranges::find_if_not(batch, &Request::finished);
+  if (late == batch.end()) return;
+  Context::Impl::sleep_for(50ms);
+  const auto left = std::chrono::ceil<std::chrono::microseconds>(deadline - Clock::now());
+  if (left <= 0us) fail(Status::unavailable, *late);
+  for (Request& request : batch) request.timeout = request.finished() ? 0us : left;
 }
 
 void RegionPages::grow(uint64_t pages) {
@@ -85,7 +102,15 @@ void RegionPages::seal() {
 }
 
 void RegionPages::drop() {
-  with_lease([&] { client_.drop(region_); });
+  unsigned tries = 0;
+  insist([&] {
+    try {
+      ++tries;
+      client_.drop(region_);
+    } catch (const Error& error) {
+      if (error.status() != Status::no_region || tries == 1) throw;  // An earlier try may have worked unseen.
+    }
+  });
 }
 
 }  // namespace pagepool::hashing

@@ -12,6 +12,7 @@ class RegionPages final : public PageArray {
  public:
   enum class IfMissing : bool { kFail, kCreate };
 
+  /// It has no cache until limit_cache(), whose size the first read of a sealed region would fix.
   RegionPages(std::string_view name, const Options& options, IfMissing if_missing);
 
   void run(std::span<Request> batch) override;
@@ -24,10 +25,8 @@ class RegionPages final : public PageArray {
   void drop();
 
  private:
-  /// Makes `call` again after each lapse of the lease.
-  template <typename Call>
-  auto with_lease(const Call& call);
-  /// Also while the pool is `unavailable`, for as long as an access would wait.
+  /// Makes `call` again after each lapse of the lease, and while the pool is `unavailable`, for as long as an
+  /// access would wait.
   template <typename Call>
   auto insist(const Call& call);
 
