@@ -129,8 +129,9 @@ std::vector<std::string> find_contigs(const Assembly& assembly, Memory& table, c
   constexpr uint64_t kChunksPerWorker = 4;
   const auto start = Clock::now();
   const Walk plan = Walk::plan(job, job.thresholds, assembly.workers * kChunksPerWorker);
-  const std::unique_ptr<Memory> results =
-      allocate(assembly, Walk::region_for(table.region().name), plan.pages());
+  const std::string name = Walk::region_for(table.region().name);
+  if (!assembly.local) dynamic_cast<PoolMemory&>(table).drop_leftover(name);
+  const std::unique_ptr<Memory> results = allocate(assembly, name, plan.pages());
   plan.start(*results);
   if (assembly.local) {
     work_in_threads(assembly, [&] { walk(table, *results); });

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <exception>
+#include <thread>
 
 #include "interruption.h"
 #include "job.h"
@@ -39,6 +40,19 @@ auto through_pauses(Client& client, const Call& call) {
     } catch (const Error& error) {
       if (error.status() != Status::lease_expired) throw;
     }
+  }
+}
+
+/// The same, and also while a failover makes the pool `unavailable`. `call` must be safe to repeat.
+template <typename Call>
+auto through_outages(Client& client, const Call& call) {
+  for (const auto deadline = std::chrono::steady_clock::now() + kPatience;; throw_if_interrupted()) {
+    try {
+      return through_pauses(client, call);
+    } catch (const Error& error) {
+      if (error.status() != Status::unavailable || std::chrono::steady_clock::now() > deadline) throw;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
 }
 
@@ -94,11 +108,20 @@ PoolMemory::~PoolMemory() {
 }
 
 void PoolMemory::grow(uint64_t pages) {
-  if (pages > region_.pages) region_ = through_pauses(client_, [&] { return client_.grow(region_, pages); });
+  if (pages > region_.pages) region_ = through_outages(client_, [&] { return client_.grow(region_, pages); });
 }
 
 void PoolMemory::seal() {
-  through_pauses(client_, [&] { client_.seal(region_); });
+  through_outages(client_, [&] { client_.seal(region_); });
+}
+
+void PoolMemory::drop_leftover(const std::string& name) {
+  through_outages(client_, [&] {
+    for (const Region& leftover : client_.list_regions()) {
+      // Only while this job's own region is there can the other not be a successor's.
+      if (leftover.name == name && client_.open_region(region_.name).id == region_.id) client_.drop(leftover);
+    }
+  });
 }
 
 bool PoolMemory::save(const std::string& folder) {

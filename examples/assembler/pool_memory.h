@@ -22,6 +22,8 @@ class PoolMemory : public Memory {
   void run(std::span<Request> batch) override;
   void grow(uint64_t pages) override;
   void seal() override;
+  /// Drops the region `name`, if a killed job that had this one's name has left it.
+  void drop_leftover(const std::string& name);
   /// False if somebody wrote the region meanwhile. The folder then keeps its last checkpoint.
   [[nodiscard]] bool save(const std::string& folder);
 

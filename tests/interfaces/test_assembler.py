@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import re
 import signal
 import threading
 import time
@@ -151,6 +152,15 @@ def test_a_job_goes_on_in_a_folder_that_has_moved(
     saved.rename(moved)
     resume = ("--restore", moved, "--checkpoint", f"{moved}/.")
     assert assemble(workshop, pool, *resume) == wanted
+
+
+def test_a_job_drops_the_results_of_a_killed_walk(workshop, pool, reads, tmp_path):
+    saved = tmp_path / "saved"
+    wanted = assemble(workshop, pool, reads, "--checkpoint", saved)
+    events = run(*pool.command("events", "--kind", "region_created"))
+    pool.run("region", "create", re.findall(r"assemble-\S+-walk", events)[-1], "--size", "1MiB")
+    assert assemble(workshop, pool, "--restore", saved, "--checkpoint", saved) == wanted
+    assert pool.run("status")["regions"] == 0
 
 
 def test_a_job_under_nohup_outlives_a_hangup(workshop, pool, reads):

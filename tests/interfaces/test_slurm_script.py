@@ -1,0 +1,48 @@
+"""The guide's batch script, with stand-ins for commands that fail as a real cluster seldom will."""
+
+import os
+import re
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+GUIDE = Path(__file__).parents[2] / "docs/installing.md"
+Job = Callable[..., list[str]]
+
+
+@pytest.fixture
+def job(tmp_path: Path) -> Job:
+    """Runs the script and the job that it submits, and gives what was done with the region."""
+    def run(**stand_ins: str) -> list[str]:
+        usual = {"pagepool": "", "sbatch": "cat >second; chmod +x second", "squeue": "", "sleep": "",
+                 "srun": "echo use >>steps"}
+        for name, text in (usual | stand_ins).items():
+            note = "echo $2 >>steps" if name == "pagepool" else ""
+            (tmp_path / name).write_text(f"#!/bin/sh\n{note}\n{text}\n")
+            (tmp_path / name).chmod(0o700)
+        script = re.findall(r"(?ms)^#!/bin/sh$.*?^exec srun.*?$", GUIDE.read_text())[0]
+        variables = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURM_JOB_ID": "7", "SQUEUE_STATES": "R"}
+        subprocess.run(["sh", "-c", script], cwd=tmp_path, env=variables)
+        if (tmp_path / "second").exists():
+            subprocess.run("./second", cwd=tmp_path, env=variables | {"PAGEPOOL_JOB": "7"}, check=True)
+        return (tmp_path / "steps").read_text().split()
+    return run
+
+
+def test_a_filter_does_not_hide_a_requeued_job(job: Job) -> None:
+    assert job(squeue='[ -n "$SQUEUE_STATES" ] || echo 7') == ["create", "use"]
+
+
+def test_a_region_that_may_have_been_made_is_dropped_unused(job: Job) -> None:
+    assert job(pagepool="[ $2 = drop ] || exit 3") == ["create", "drop"]
+
+
+def test_a_region_that_was_there_before_is_left_alone(job: Job) -> None:
+    assert job(pagepool="exit 1") == ["create"]
+
+
+def test_the_drop_outlasts_an_outage_of_slurm_and_of_the_pool(job: Job) -> None:
+    steps = job(squeue="! mkdir asked", pagepool="[ $2 = create ] || ! mkdir tried || exit 3")
+    assert steps == ["create", "use", "drop", "drop"]
