@@ -172,15 +172,15 @@ def test_calls_wait_for_the_directory_as_long_as_for_a_page(workshop):
 
 
 def test_an_outage_gives_unavailable_and_only_after_the_whole_timeout(workshop):
-    with Pool(workshop, 2, ["silence=30s", "host_lease=60s"]) as pool, ThreadPoolExecutor(2) as threads:
-        reader, table = (pagepool.HashTable.create("words", config=pool.config) for _ in range(2))
+    # The third server keeps the lease from lapsing, and every write needs one of the other two.
+    with Pool(workshop, 3, ["silence=120s", "host_lease=120s"]) as pool, ThreadPoolExecutor(4) as threads:
+        tables = [pagepool.HashTable.create(name, config=pool.config) for name in "abcd"]
 
-        def seconds_to_fail(call):
+        def seconds_to_fail(table):
             start = time.monotonic()
             with pytest.raises(pagepool.Unavailable):
-                call()
+                table.writer(0)
             return time.monotonic() - start
 
         with stalled(pool, "s0", "s1"):
-            calls = [lambda: reader.look_up([7]), lambda: table.writer(0)]
-            assert min(threads.map(seconds_to_fail, calls)) >= 60
+            assert min(threads.map(seconds_to_fail, tables)) >= 60
