@@ -4,8 +4,8 @@
 
 **Cause.** The destructor saw no Python exception, and checked no signals.
 
-**Fix.** A block that raises calls `abandon()`, and the destructor checks signals.
+**Fix.** A block that Ctrl-C ends calls `abandon()`, and the destructor checks signals.
 
 **Cost and limits.** Ctrl-C during a freed writer's flush ends the program.
 
-**Test.** `test_a_freed_writer_flushes_unless_its_block_raised`.
+**Test.** `test_a_freed_writer_flushes_unless_ctrl_c_ended_its_block`.

@@ -115,14 +115,19 @@ def test_items_that_would_come_back_as_others_are_refused(create):
             table.writer(0).insert([1], numpy.ones(1, dtype), position=1)
 
 
-def test_a_freed_writer_flushes_unless_its_block_raised(create):
-    table = create()
-    with pytest.raises(KeyError), table.writer(0) as writer:
-        writer.add([1], position=1)
-        raise KeyError
+@pytest.mark.parametrize("kind, stored", [
+    (KeyboardInterrupt, 0), (SystemExit, 1), (GeneratorExit, 1), (EOFError, 1)])
+def test_a_freed_writer_flushes_unless_ctrl_c_ended_its_block(pool, kind, stored):
+    table = pagepool.HashTable.create(kind.__name__, config=pool.config)
+    try:
+        with table.writer(0) as writer:
+            writer.add([1], position=1)
+            raise kind
+    except kind:
+        pass
     del writer
     table.writer(1).add([2], position=1)
-    assert table.look_up([1, 2]).tolist() == [0, 1]
+    assert table.look_up([1, 2]).tolist() == [stored, 1]
 
 
 def test_a_writer_goes_on_after_an_exception_where_a_signal_would_raise_one(create):

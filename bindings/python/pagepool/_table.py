@@ -202,7 +202,7 @@ class Writer:
     def __exit__(self, kind: object, *exception: object) -> None:
         if kind is None:
             self.flush()
-        else:
+        elif kind is KeyboardInterrupt:
             self._writer.abandon()
 
     @property
