@@ -130,6 +130,12 @@ def test_a_freed_writer_flushes_unless_ctrl_c_ended_its_block(pool, kind, stored
     assert table.look_up([1, 2]).tolist() == [stored, 1]
 
 
+def test_a_writer_is_freed_in_peace_after_its_task_has_dropped_the_table(pool):
+    task = ("import pagepool, sys; table = pagepool.HashTable.create('dropped', config=sys.argv[1]);"
+            "writer = table.writer(0); writer.add([1], position=1); table.drop(); del writer; print('on')")
+    assert run(sys.executable, "-c", task, pool.config) == "on\n"
+
+
 def test_a_writer_goes_on_after_an_exception_where_a_signal_would_raise_one(create):
     def interrupt(frame, event, argument):
         if event == "c_return" and frame.f_globals["__name__"] == "pagepool._table":

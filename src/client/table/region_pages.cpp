@@ -111,6 +111,7 @@ void RegionPages::drop() {
       if (error.status() != Status::no_region || tries == 1) throw;  // An earlier try may have worked unseen.
     }
   });
+  is_dropped_ = true;
 }
 
 }  // namespace pagepool::hashing

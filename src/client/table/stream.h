@@ -13,6 +13,7 @@ class Stream {
   /// Takes the number over.
   Stream(Storage storage, uint32_t number);
 
+  [[nodiscard]] const Storage& storage() const { return storage_; }
   /// The position of the last batch that is known to be stored.
   [[nodiscard]] uint64_t position() const { return position_; }
   /// `batch` is whole pages. If this throws, the batch may be stored or not, and must be the next one given.

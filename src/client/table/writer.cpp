@@ -6,11 +6,14 @@
 #include "client/driver.h"
 #include "client/table/bucket.h"
 #include "client/table/items.h"
+#include "client/table/region_pages.h"
 
 namespace pagepool {
 
 HashTable::Writer::Impl::~Impl() {
   if (!owes_flush_ || std::uncaught_exceptions() > exceptions_ || getpid() != process_) return;
+  const auto* region = dynamic_cast<const hashing::RegionPages*>(&stream_.storage().pages());
+  if (region != nullptr && region->is_dropped()) return;
   const Uncancelled whole;
   try {
     flush();
