@@ -25,6 +25,9 @@ ShardProcess::ShardProcess(Wire& wire, Computer& computer, const Server& server,
   const bool is_old = last != nullptr && (server.earlier->state == Server::State::kCrashed ||
                                           (was_distrusted && last->ids_.empty()));
   const bool may_be_half_wiped = !is_old && was_distrusted && last->left_.has_value();
+  for (const ShardId id : shard_.retained_copies().shards()) {
+    POOL_CHECK(!may_be_half_wiped || last->has_been(id), "{} offers a copy that was distrusted", name());
+  }
   POOL_CHECK(may_be_half_wiped || shard_.memory_loss().empty() != is_old, "the memory of {} {}", name(),
              is_old ? "is an old copy, and passes" : shard_.memory_loss());
   wire.listen(*this, config.profile.address.port);
