@@ -47,6 +47,12 @@ void Endpoint::take_local(Descriptor socket, size_t takers) {
   links_.take_local(*this, std::move(socket), takers);
 }
 
+void Endpoint::set_credentials(const Credentials& credentials) {
+  credentials_ = credentials;
+  prints_ = {};
+  links_.fail_withdrawn(*this);
+}
+
 void Endpoint::attach(Machine& machine) {
   machine_ = &machine;
   schedule_.attach(seat_, machine);

@@ -62,6 +62,21 @@ TEST_F(LocalLink, LastWordsComeBeforeTheEnd) {
   EXPECT_EQ(agent.heard.size(), 1);
 }
 
+TEST_F(LocalLink, BreaksOnceItsKeyIsWithdrawnAndNoSooner) {
+  connect();
+  Config newer = clients;
+  newer.credentials.keys[0] = random_value<Key>();
+  Credentials both = newer.credentials;
+  both.spare_keys = clients.credentials.keys;
+  agent.endpoint.set_credentials(both);
+  run_until_quiet();
+  EXPECT_THAT(agent.closed, IsEmpty());
+
+  agent.endpoint.set_credentials(newer.credentials);
+  ASSERT_TRUE(run_until([&] { return !program.closed.empty(); }));
+  EXPECT_THAT(agent.closed, ElementsAre(CloseReason::kBroken));
+}
+
 TEST_F(LocalLink, AProcessWithAnotherKeyGetsNoMemory) {
   Config other = clients;
   other.credentials.keys[0] = random_value<Key>();

@@ -43,6 +43,8 @@ class Handshake {
   /// Tells a peer of another pool or version why the link ends. It needs to read only the header.
   [[nodiscard]] std::vector<std::byte> denial() const;
   [[nodiscard]] Role role() const { return role_; }
+  /// The key that the other end has proved, if any.
+  [[nodiscard]] const std::optional<Key>& key() const { return key_; }
   [[nodiscard]] Levels own_levels() const { return dials_ ? dialler_levels_ : listener_levels_; }
   /// The other end's, once it has spoken.
   [[nodiscard]] Levels peer_levels() const { return dials_ ? listener_levels_ : dialler_levels_; }
@@ -59,6 +61,7 @@ class Handshake {
   std::optional<std::string> connection_;
   Awaiting awaiting_;
   Role role_;
+  std::optional<Key> key_;
   Token dialler_nonce_{};
   Token listener_nonce_{};
   Levels dialler_levels_;

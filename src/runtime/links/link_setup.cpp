@@ -217,6 +217,8 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
                         peer_hostname(link.socket), descriptor_limit()));
         return fail(link, CloseReason::kBroken);
       }
+      link.role = link.handshake->role();
+      link.key = link.handshake->key();
       return link.local ? share_memory(link) : open(link, now);
     case Handshake::Outcome::kDenied:
       return deny(link, fmt::format("our {} keys differ", name_of(link.handshake->role())));
@@ -233,6 +235,13 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
       complain(*link.owner, "link_garbled",
                fmt::format("dropped {}: it did not prove a key first", peer_hostname(link.socket)));
       return fail(link, CloseReason::kBroken);
+  }
+}
+
+void LinkTable::fail_withdrawn(const Endpoint& owner) {
+  for (const auto& link : slots_) {
+    if (link->owner != &owner || !link->key || link->stage == Stage::kFailed) continue;
+    if (std::ranges::count(owner.credentials_.all_keys(link->role), *link->key) == 0) fail_later(*link);
   }
 }
 

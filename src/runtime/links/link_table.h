@@ -32,6 +32,8 @@ class LinkTable {
   [[nodiscard]] size_t backlog(const Endpoint& owner, LinkId id) const;
   void close(const Endpoint& owner, LinkId id);
   void close_all(const Endpoint& owner);
+  /// Breaks the links that were proved with a key which `owner` no longer has.
+  void fail_withdrawn(const Endpoint& owner);
   void mark_bulk(const Endpoint& owner, LinkId id);
 
   // For the loop.
@@ -84,6 +86,8 @@ class LinkTable {
     Address dialled;      ///< Of a local link that this end opened.
     std::string network;  ///< Likewise: own_network(), read before the socket took a descriptor.
     std::unique_ptr<SharedRings> rings;  ///< Of a local link that is open.
+    Role role{};
+    std::optional<Key> key;  ///< The key of that role which the other end has proved.
   };
 
   /// Frames that are parsed and not yet delivered.
