@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "service/etcd/alarms.h"
+#include "service/etcd/rejoin.h"
 #include "tests/etcd/etcd_trio.h"
 
 namespace pagepool {
@@ -75,6 +76,21 @@ TEST_F(Voters, OneThatIsRemovedStaysOutAfterAnotherIsAdded) {
   write_text(folder() / "pool.toml", old_file);
   start(2);
   EXPECT_TRUE(says(2, "d2 has been removed from the pool"));
+}
+
+TEST_F(Voters, OneThatIsRemovedAfterItsGuardChoseToRejoinGetsNoVote) {
+  const EtcdCluster old_file = cluster();
+  kill(2);
+  ASSERT_TRUE(succeeds("remove", {"d2"}));
+  bool has_begun = false;
+  ASSERT_TRUE(eventually([&] {
+    std::vector<EtcdGateway> others;
+    others.emplace_back(old_file.members[0].etcd_client, EtcdCertificate(old_file.secret), 10s);
+    EXPECT_FALSE(
+        rejoin_as_learner(old_file, old_file.members[2], std::move(others), [&] { has_begun = true; }));
+    return has_begun;
+  }));
+  EXPECT_THAT(member_names(old_file), UnorderedElementsAre("d0", "d1"));
 }
 
 TEST_F(Voters, NoneIsRemovedWhileOneThatStaysIsDown) {

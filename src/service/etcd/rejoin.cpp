@@ -8,6 +8,7 @@
 #include "runtime/system.h"
 #include "service/etcd/log_end.h"
 #include "service/etcd/member_process.h"
+#include "service/etcd/voters.h"
 
 namespace pagepool {
 namespace {
@@ -33,6 +34,8 @@ class MemberList {
     if (!reply) log_(fmt::format("member {}: {}", verb, others_.front().problem()));
     return reply;
   }
+
+  std::optional<bool> bars(const std::string& name) { return is_removed(others_.front(), name); }
 
   /// Adds an entry that changes nothing to the log. Returns an index that was committed before it.
   std::optional<uint64_t> extend_log() {
@@ -97,6 +100,13 @@ std::string initial_cluster(const json& members, const DirectoryEntry& own) {
   return text;
 }
 
+/// Asked once the learner is listed by name, so a removal that this does not see yet will find the member.
+bool may_vote(MemberList& membership, const json& learner) {
+  const std::optional<bool> is_barred = membership.bars(learner.at("name"));
+  if (is_barred == true) membership.change("remove", {{"ID", learner.at("ID")}});
+  return is_barred == false;
+}
+
 /// One try. etcd refuses to promote a learner that has not caught up.
 bool is_promoted(MemberList& membership, const json& id) {
   const auto list = membership.list();
@@ -104,7 +114,8 @@ bool is_promoted(MemberList& membership, const json& id) {
   return std::ranges::any_of(list->at("members"), [&](const json& listed) {
     // A member has a name once it has applied the log as far as its own start.
     if (listed.at("ID") != id || !listed.contains("name")) return false;
-    return !listed.value("isLearner", false) || membership.change("promote", {{"ID", id}});
+    if (!listed.value("isLearner", false)) return true;
+    return may_vote(membership, listed) && membership.change("promote", {{"ID", id}});
   });
 }
 

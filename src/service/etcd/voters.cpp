@@ -135,6 +135,10 @@ void remove_voters(const EtcdCluster& cluster, const std::vector<std::string>& n
   quorum.require_sound(staying);
   for (const std::string& name : names) quorum.call("/v3/kv/put", removal_key(name));
   for (const json& id : leaving) quorum.remove(id);
+  // One that was restarting may have taken a new id before its name was barred.
+  for (const json& listed : quorum.list()) {
+    if (std::ranges::count(names, member_name(listed)) > 0) quorum.remove(listed.at("ID"));
+  }
   // etcd writes down that an entry is committed only along with a later one. Until then a member that
   // restarts would wait for the votes of those that have gone.
   quorum.call("/v3/kv/deleterange", {{"key", to_base64("quorum")}});
