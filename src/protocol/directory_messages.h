@@ -247,6 +247,8 @@ struct Report {
   std::vector<ShardId> missed;
   uint64_t heartbeats = 0;  ///< How many it has had under this id. Its memory has the count already.
   Duration busy{};          ///< How much of `sampled` its thread has had work for. Level 4.
+  /// Its retained copies that hold nothing, and whose grants have run out.
+  std::vector<ShardId> spent_copies;
 };
 
 // The four requests below are answered only by the change that they cause, and are sent again on a new link.
