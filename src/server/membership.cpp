@@ -258,6 +258,7 @@ Report Membership::make_report() {
   report.missed = partners_.missed();
   report.withheld = takeover_.stranded();
   mender_.report_to(report.withheld);
+  report.spent_copies = context_.retained_copies.spent(context_.now);
   report.corrupt = mender_.beyond_repair();
   if (followed_ > settled_) report.followed = followed_;
   if (retired_writers.size() <= kMostRetiredWriters)

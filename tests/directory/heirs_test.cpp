@@ -148,7 +148,7 @@ TEST_F(Heirs, PagesThatPassToTheHeirTakeItsRoomOnce) {
   restart("s0", memory_of("s0"));
   const ShardEntry& heir = table().shard(shard("s0").join.shard);
   EXPECT_GT(heir.usage.copies, 0);
-  EXPECT_EQ(heir.reusing, heir.usage.copies);
+  EXPECT_EQ(table().shard(heir.record.heir_from).passed_on, heir.usage.copies);
 }
 
 TEST_F(Heirs, MemoryFromAHistoryThatTheDirectoryLacksIsTurnedAwayAndHaltsNothing) {

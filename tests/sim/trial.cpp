@@ -14,6 +14,7 @@
 #include "load/absences.h"
 #include "load/roll_calls.h"
 #include "load/undertaker.h"
+#include "outage/crash_loop.h"
 #include "outage/late_memory.h"
 #include "outage/lost_zone.h"
 #include "outage/planned.h"
@@ -291,6 +292,7 @@ constexpr std::array kKinds{
     Kind{.name = "planned-outage", .run = run_planned_outage_trial, .interval = 47, .first = 3},
     Kind{.name = "late-memory", .run = run_late_memory_trial, .interval = 43, .first = 5},
     Kind{.name = "repeated-cuts", .run = run_repeated_cuts_trial, .interval = 53, .first = 6},
+    Kind{.name = "crash-loop", .run = run_crash_loop_trial, .interval = 41, .first = 7},
     Kind{.name = "absences", .draw = draw_plan_with_absences, .interval = 29, .first = 4},
     Kind{.name = "agents", .draw = draw_plan_with_agents, .interval = 8, .first = 1},
     Kind{.name = "retuning", .draw = draw_plan_with_retuning, .interval = 13},

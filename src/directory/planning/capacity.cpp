@@ -122,8 +122,9 @@ bool fits_once_servers_return(const Table& table, size_t in_touch, uint64_t new_
     capacities.push_back(whole_capacity(server));
   }
   const uint64_t pages = table.pages() + new_pages;
-  return servers.size() > in_touch && !weigh(capacities, pages, 0) &&
-         !find_shortfall_of_zones(servers, pages);
+  // Until a repair or a move ends, its run may take the room of three copies or more.
+  const bool is_passing = servers.size() > in_touch || table.damaged_pages() > 0 || !table.moves().empty();
+  return is_passing && !weigh(capacities, pages, 0) && !find_shortfall_of_zones(servers, pages);
 }
 
 bool holds_only_copy(const Table& table, const ServerEntry& server) {

@@ -34,8 +34,8 @@ struct Shortfall {
 [[nodiscard]] std::optional<Shortfall> find_shortfall_of_zones(std::span<const ServerEntry* const> servers,
                                                                uint64_t pages);
 
-/// Whether `new_pages` more would fit if servers that are out of reach, sick or evicted were back. `in_touch`
-/// servers could take copies now.
+/// Whether `new_pages` more would fit if servers that are out of reach, sick or evicted were back, and
+/// all repairs and moves had ended. `in_touch` servers could take copies now.
 [[nodiscard]] bool fits_once_servers_return(const Table& table, size_t in_touch, uint64_t new_pages);
 
 /// Whether some page has no whole copy on any other member.

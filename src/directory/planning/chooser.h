@@ -18,6 +18,7 @@ struct Need {
   const Lineage* lineage =
       nullptr;  ///< Of a run that is being repaired. Its retained copies leave room for it.
   const Allowances* allowances = nullptr;
+  bool merges = false;  ///< Nobody can use the pages until it has a place.
 };
 
 /// What is wrong with a place for a copy, the worst first. The lowest is best.
@@ -27,6 +28,7 @@ struct Drawbacks {
   bool crowded = false;  ///< It has room only once it has freed something, such as its retained copies.
   bool cut_link = false;
   bool same_zone = false;
+  Duration avoided_for{};    ///< So that shards which were found full are tried in turn.
   bool new_partner = false;  ///< One of the pair has enough partners already.
   bool past_allowance = false;
 

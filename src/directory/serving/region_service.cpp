@@ -407,12 +407,16 @@ void RegionService::refuse(const Call& call, Status status, std::string message)
 
 void RegionService::refuse_for_room(const Call& call, uint64_t pages, std::string message) {
   const std::vector<const ServerEntry*> takers = chooser_.takers();
-  const auto reaches_the_rest = [&](const ServerEntry* one) {
-    return std::ranges::none_of(takers, [&](const ServerEntry* other) {
-      return term_.watch.cut_link(one->record.id, other->record.id) == Watch::CutLink::kFresh;
-    });
+  const auto is_avoided = [&](const ShardEntry* shard) {
+    return term_.now() < term_.watch.contact(shard->id()).avoided_until;
   };
-  if (!fits_once_servers_return(term_.table, std::ranges::count_if(takers, reaches_the_rest), pages))
+  const auto is_usable = [&](const ServerEntry* one) {
+    return std::ranges::none_of(one->members, is_avoided) &&
+           std::ranges::none_of(takers, [&](const ServerEntry* other) {
+             return term_.watch.cut_link(one->record.id, other->record.id) == Watch::CutLink::kFresh;
+           });
+  };
+  if (!fits_once_servers_return(term_.table, std::ranges::count_if(takers, is_usable), pages))
     return refuse(call, Status::no_space, std::move(message));
   refuse(call, Status::unavailable,
          is_stopped(term_.table) ? "the pool is stopped"

@@ -64,12 +64,13 @@ struct ShardEntry {
   ShardRecord record;
   ServerEntry* server = nullptr;
   Usage usage;
-  uint64_t retained_copy = 0;  ///< Pages whose lineage names it although it has no assigned copy.
-  uint64_t reusing = 0;        ///< Its retained copies' pages of runs in which it has a copy again.
-  uint64_t repairing = 0;      ///< Pages that it is filling or being filled with, after an eviction.
-  uint64_t witnessed = 0;      ///< Pages that a survivor serves with it as their witness.
-  uint64_t changed_at = 0;     ///< No run that names it, or did, has changed since this index.
-  RangeSet runs;               ///< All that name it.
+  uint64_t retained_copy = 0;   ///< Pages whose lineage names it although it has no assigned copy.
+  uint64_t retained_again = 0;  ///< Those of them that name an earlier shard of its memory too.
+  uint64_t passed_on = 0;       ///< Pages that name both it and a later shard of its memory.
+  uint64_t repairing = 0;       ///< Pages that it is filling or being filled with, after an eviction.
+  uint64_t witnessed = 0;       ///< Pages that a survivor serves with it as their witness.
+  uint64_t changed_at = 0;      ///< No run that names it, or did, has changed since this index.
+  RangeSet runs;                ///< All that name it.
   absl::btree_map<ShardId, uint64_t> partners;  ///< Pages of which one is primary and the other has a copy.
   absl::btree_map<ShardId, RangeSet> idle;      ///< Its primaries that may move, by their whole backup.
   RangeMap<Move> moves;                         ///< All that it has a part in.
@@ -224,6 +225,7 @@ class Table {
 
   void index(Way way, Range range, const Placement& placement);
   void index_shards(Way way, Range range, const Placement& placement);
+  void index_successions(Way way, Range range, const Placement& placement);
   void index_pairs(Way way, Range range, const Placement& placement);
   void index_move(Way way, Range range, const Move& move);
   void count(Way way, ShardId shard, uint64_t Usage::*field, Range range);
