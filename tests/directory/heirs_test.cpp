@@ -151,6 +151,28 @@ TEST_F(Heirs, PagesThatPassToTheHeirTakeItsRoomOnce) {
   EXPECT_EQ(table().shard(heir.record.heir_from).passed_on, heir.usage.copies);
 }
 
+TEST_F(Heirs, ARegionThatFitsIsMadeDuringAReturn) {
+  ASSERT_EQ(create("large", 1'300'000).status, Status::ok);
+  run_for(1s);
+  restart("s0", memory_of("s0"));
+  ASSERT_EQ(table().damaged_pages(), table().pages());
+  EXPECT_EQ(create("more", 50'000).status, Status::ok);
+}
+
+TEST_F(Heirs, ARegionThatFitsAfterTheRepairIsNotCalledTooLarge) {
+  add_server("s2", {.shards = 2});
+  run_for(1s);
+  ASSERT_EQ(create("large", 1'000'000).status, Status::ok);
+  run_for(1s);
+  restart("s0", memory_of("s0"));
+  restart("s1", memory_of("s1"));
+  for (FakeShard& each : shards) each.full = true;
+  copying = true;
+  run_for(1s);
+  EXPECT_EQ(create("more", 500'000).status, Status::unavailable);
+  EXPECT_EQ(create("more", 1'200'000).status, Status::no_space);
+}
+
 TEST_F(Heirs, MemoryFromAHistoryThatTheDirectoryLacksIsTurnedAwayAndHaltsNothing) {
   auto memory = memory_of("s0");
   for (Join& left : memory) left.position.index += 1000;
