@@ -43,8 +43,8 @@ Every batch takes two conditional writes of the one header, which bounds a table
 ## What the tests catch
 
 Killing or pausing a task before each of its requests passed at once, which proved little. Of 13 bugs planted by hand, ten were caught, and six of those only by the test that interleaves four tasks at random.
-Leaving out a successor's second change of the header survived, and now has a test. Two still survive. One ignores a conflict on a split's parent, a rule that the model has. The other drops
-the check of the round after reading a batch's index, which the next check repeats.
+Leaving out a successor's second change of the header survived, and now has a test. Two more survived every test of a whole job, and `OvertakenMerge.*` now catches each by running one step alone. One ignores a conflict on a split's parent, which then stays whole. The other drops
+the check of the round after reading a batch's index. We had thought that one harmless, since the next check repeats it, but memory is allocated in between by the sizes that were read.
 
 ## Each interface
 
