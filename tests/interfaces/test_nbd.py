@@ -48,14 +48,23 @@ def test_fio_verifies_through_a_drain_and_a_crash(workshop):
     resting = ("--offset=8M", "--size=8M", "--bs=9001")
     busy = ("--size=8M", "--bsrange=1000-20000", "--verify_backlog=256",
             "--time_based", "--runtime=300")
-    with Pool(workshop, 5) as pool, disk(workshop, pool, "faults") as fio:
+    log = workshop.scratch / "faults.log"
+
+    def await_verifying():
+        reads = log.read_text().count("...Read")
+        wait_until(lambda: log.read_text().count("...Read") > reads)
+
+    with (Pool(workshop, 5) as pool,
+          disk(workshop, pool, "faults", "--filter=log", f"logfile={log}") as fio):
         run(*fio(*resting))
         with started(*fio(*busy)) as job:
+            await_verifying()
             pool.run("drain", "s0", "--rate", "5MB/s", "--wait")
             pool.signal("s1", signal.SIGKILL)
             wait_until(lambda: pool.server("s1")["state"] == "down")
             time.sleep(1)
             assert job.poll() is None, job.communicate()
+            await_verifying()
             job.terminate()
             report, _ = job.communicate()
         assert "err= 0" in report and "READ:" in report
