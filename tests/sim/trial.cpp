@@ -2,6 +2,7 @@
 
 #include "checks/aftermath.h"
 #include "checks/guest_leases.h"
+#include "checks/needless_evictions.h"
 #include "crowd/trial.h"
 #include "faults/agent_faults.h"
 #include "faults/ambush.h"
@@ -44,6 +45,10 @@ class Trial {
         faults_(pool_, referee_, admin_, programs_),
         ambush_(pool_, faults_, programs_),
         cascade_(pool_, referee_, faults_, admin_, programs_) {
+    referee_.table().on_eviction([this](const ShardEntry& shard) {
+      if (plan_.faults.empty() && !plan_.cascades && !plan_.returns && !faults_.has_done_more_than_kill())
+        require_cause_of_eviction(pool_, shard);
+    });
     if (plan_.absences > 0) absences_.emplace(pool_);
     if (plan_.agent_faults == 0) return;
     agent_faults_.emplace(pool_, agents_.emplace(pool_), faults_, programs_);
@@ -163,10 +168,10 @@ class Trial {
   }
 
   /// Whether the servers that stay could hold two copies of everything, however the first copies lie.
-  [[nodiscard]] bool has_room(size_t unusable = 0) const {
+  [[nodiscard]] bool has_room() const {
     const uint64_t capacity = plan_.shape.shard_capacity_pages;
     const uint64_t servers_for_one_copy = (referee_.table().table().pages() + capacity - 1) / capacity;
-    return admin_.staying_servers() >= unusable + 2 * std::max<uint64_t>(servers_for_one_copy, 1);
+    return admin_.staying_servers() >= 2 * std::max<uint64_t>(servers_for_one_copy, 1);
   }
 
   void heal() {
@@ -187,11 +192,6 @@ class Trial {
                                   plan_.damages || plan_.has_bad_memory || plan_.kills > 0;
           POOL_CHECK(had_faults || status.at("evictions") <= stopped, "a server was evicted with no fault");
           if (admin_.tend_drains(status)) return "";
-          // A slow port may drop the probes of a sick server, which then stays sick and takes no copies.
-          const auto is_sick = [](const Json& server) { return server.at("state") == "sick"; };
-          if (plan_.has_bad_memory && plan_.shape.wire.port.bits_per_second != 0 &&
-              !has_room(std::ranges::count_if(status.at("servers"), is_sick)))
-            pool_.add_server();
           return "a drain has not finished: " + status.at("servers").dump();
         },
         kTendingInterval);
