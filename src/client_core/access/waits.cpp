@@ -12,6 +12,7 @@ constexpr Duration kLongestWaitForAgent = 100ms;
 void Waits::pause(Slot slot, Instant now) {
   Flight& flight = flights_[slot];
   flight.state = Flight::State::kPaused;
+  flight.place = 0;  // Or what is refused again and again would keep the front of the line for ever.
   // On a grid, so that one sweep serves many.
   const Instant end = now + flight.backoff.take_pause() - now.time_since_epoch() % 250us;
   flights_.set_due(slot, std::min(end, flight.deadline));
