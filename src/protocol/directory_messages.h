@@ -249,6 +249,7 @@ struct Report {
   Duration busy{};          ///< How much of `sampled` its thread has had work for. Level 4.
   /// Its retained copies that hold nothing, and whose grants have run out.
   std::vector<ShardId> spent_copies;
+  uint64_t carried = 0;  ///< Bytes that it has sent or received in `sampled`, but for copies. Level 5.
 };
 
 // The four requests below are answered only by the change that they cause, and are sent again on a new link.
