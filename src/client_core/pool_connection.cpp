@@ -72,6 +72,7 @@ void PoolConnection::on_all_unvouched(Instant now) {
   // Nobody can renew it any more, and the sooner the program is told, the sooner it asks for another.
   if (!shards_.may_leader_vouch()) return on_lapsed(now);
   if (leader_asked_at_ != 0) return;
+  shards_.advance_stamps(now);
   leader_asked_at_ = shards_.order();
   directory_.enrol_again(now);
 }

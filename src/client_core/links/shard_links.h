@@ -138,6 +138,9 @@ class ShardLinks {
   [[nodiscard]] bool may_leader_vouch() const {
     return !empty() && leaders_word_.holds(links_.begin()->first);
   }
+  /// Before the leader is asked to vouch. An agent compares its stamp with the shards', and its guests would
+  /// lose as much of their leases as those are older.
+  void advance_stamps(Instant now);
   /// The leader's latest stamp is from after order() was `order`, and it still led then.
   void take_leaders_word(uint64_t order, Instant now);
   /// The shards for which the leader or another shard last vouched, unless they have been taken.
@@ -167,6 +170,7 @@ class ShardLinks {
   void dial(ShardLink& link, Instant now);
   void close(ShardLink& link);
   void ask(ShardLink& link, Instant now);
+  [[nodiscard]] Instant clock_of(const ShardLink& link, Instant now) const;
   void make_ready(ShardLink& link, Instant now);
   void plan_renewal(ShardLink& link, Instant now);
   void hasten_renewal(ShardLink& link, Instant now);
