@@ -23,7 +23,7 @@ class Heirs : public Stage {
   }
   void restart(const std::string& name, const std::vector<Join>& memory, const std::string& hostname = "") {
     kill(name);
-    add_server(name, {.shards = 2, .hostname = hostname});
+    add_server(name, {.capacity_pages = capacity_after_restart, .shards = 2, .hostname = hostname});
     for (const Join& left : memory) {
       Join& join = shards[shards.size() - 2 + left.profile.shard_index].join;
       join.retained_copies = left.retained_copies;
@@ -39,6 +39,8 @@ class Heirs : public Stage {
   bool is_inherited(const Join& left) {
     return table().member(table().shard(left.shard).record.member.successor) != nullptr;
   }
+
+  uint64_t capacity_after_restart = ServerOptions{}.capacity_pages;
 };
 
 TEST_F(Heirs, NoPageIsLostWhenEveryServerIsKilledTwice) {
@@ -171,6 +173,18 @@ TEST_F(Heirs, ARegionThatFitsAfterTheRepairIsNotCalledTooLarge) {
   run_for(1s);
   EXPECT_EQ(create("more", 500'000).status, Status::unavailable);
   EXPECT_EQ(create("more", 1'200'000).status, Status::no_space);
+}
+
+TEST_F(Heirs, OneWithLessMemoryThanItsCopiesReservedIsNamedUntilThereIsRoom) {
+  kill("s1");
+  restart("s0", memory_of("s0"));
+  capacity_after_restart = 1024;
+  restart("s1", memory_of("s1"));
+  copying = true;
+  run_until_whole();
+  EXPECT_EQ(status()["servers_short_of_memory"], Json::array({"s1"}));
+  add_server("s2", {.shards = 2});
+  run_until([&] { return status()["servers_short_of_memory"].empty(); });
 }
 
 TEST_F(Heirs, MemoryFromAHistoryThatTheDirectoryLacksIsTurnedAwayAndHaltsNothing) {

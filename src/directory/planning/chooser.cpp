@@ -101,6 +101,7 @@ const std::vector<const ServerEntry*>& Chooser::ready_servers() {
     ready_.push_back(&server);
     largest_capacity_ = std::max(largest_capacity_, server.capacity);
   }
+  small_zones_ = small_zones(servers_that_take_copies(term_.table, nullptr), term_.table.pages());
   return ready_;
 }
 
@@ -162,6 +163,7 @@ std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need)
     if (other->server == &server || cut_link == Watch::CutLink::kFresh) return std::nullopt;
     drawbacks.cut_link = drawbacks.cut_link || cut_link == Watch::CutLink::kHealing;
   }
+  if (need.spares_small_zones && overfills_small_zone(server, need)) return std::nullopt;
   offer.shard = choose_shard(server, need, true);
   drawbacks.crowded = offer.shard == nullptr;
   if (drawbacks.crowded && need.urgent) offer.shard = choose_shard(server, need, false);
@@ -207,6 +209,14 @@ const ShardEntry* Chooser::choose_shard(const ServerEntry& server, const Need& n
   const bool is_close = counterpart != nullptr && fullness_with(*counterpart, 0) <=
                                                       fullness_with(*emptiest, 2 * need.pages) * kUnevenness;
   return is_close ? counterpart : emptiest;
+}
+
+// Writes would wait after a crash there, since its pages' new copies must stay out of the large zone.
+bool Chooser::overfills_small_zone(const ServerEntry& server, const Need& need) const {
+  const auto zone = small_zones_.find(server.zone());
+  if (zone == small_zones_.end()) return false;
+  const bool stays = need.replacing != nullptr && need.replacing->server->zone() == server.zone();
+  return !stays && need.pages > room_before_reserve(zone->second);
 }
 
 bool Chooser::has_room(const ShardEntry& shard, const Need& need, bool at_once) const {
