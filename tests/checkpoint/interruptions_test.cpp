@@ -316,6 +316,52 @@ TEST_F(Interruptions, AZeroedManifestCostsNothingBetweenTwoKills) {
   });
 }
 
+TEST_F(Interruptions, AZeroedManifestCostsNothingAfterAnyFailedRenameOrSync) {
+  save();
+  change(0);
+  for (const char* name : {"/^rename", "fsync"}) {
+    strike_each(name, "error=EIO", {"checkpoint", "table", folder}, [&](const Finished& /*result*/) {
+      const Contents kept = restored();
+      fs::resize_file(folder + "/pagepool-manifest", 0);
+      EXPECT_EQ(restored(), kept);
+      save();
+      change(0);
+    });
+  }
+}
+
+TEST_F(Interruptions, AKilledSaveCanBeRunAgainWithItsManifestMissing) {
+  save();
+  change(0);
+  strike_each("/^rename", "signal=KILL", {"checkpoint", "table", folder}, [&](const Finished& /*result*/) {
+    fs::remove(folder + "/pagepool-manifest");
+    EXPECT_TRUE(save().complete);
+    EXPECT_EQ(restored(), contents_of("table"));
+    change(0);
+  });
+}
+
+TEST_F(Interruptions, ALostManifestCostsNothingAfterAKillAndAnotherFault) {
+  const Words command{"checkpoint", "table", folder};
+  for (const int step : {6, 7}) {  // Just before it publishes, and just after.
+    const auto kill_a_save = [&] {
+      save();
+      change(0);
+      ASSERT_NE(traced({"-e", fmt::format("inject=/^rename:signal=KILL:when={}", step)}, command).code, 0);
+      ASSERT_EQ(restored() == contents_of("table"), step == 7);
+    };
+    kill_a_save();
+    for (const char* how : {"signal=KILL", "error=EIO"}) {
+      strike_each("/^rename", how, command, [&](const Finished& /*result*/) {
+        const Contents kept = restored();
+        fs::remove(folder + "/pagepool-manifest");
+        EXPECT_EQ(restored(), kept);
+        kill_a_save();
+      });
+    }
+  }
+}
+
 TEST_F(Interruptions, OneWrongReadCostsNoCheckpoint) {
   save();
   Contents last = original;

@@ -1,5 +1,6 @@
 #include "client/checkpoint/attempt.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <charconv>
@@ -29,6 +30,19 @@ void remove_uncommitted(const Path& files) {
   ::rmdir(files.c_str());
 }
 
+/// What has gone was taken by a later save, and what is another user's must not hold this one up.
+void throw_if_disk_failed(const Path& path) {
+  if (errno != ENOENT && errno != ESTALE && errno != EACCES && errno != EPERM && errno != EEXIST)
+    throw_errno("cannot write " + path.string());
+}
+
+/// Whether a commit will never publish. Of this rename and the one that publishes, only one can succeed.
+bool withdraw(const Path& commit) {
+  if (::rename(manifest_path(commit).c_str(), (commit / kWithdrawn).c_str()) == 0) return true;
+  throw_if_disk_failed(commit);
+  return names_in(commit).contains(std::string(kWithdrawn));
+}
+
 /// Puts aside what a commit that was killed has left: the checkpoints before its own if it got as far as to
 /// publish that, and otherwise its own. They go into its folder, so nothing moves once a later one has begun.
 /// `last` is the folder's checkpoint, which a mount may show late, and `own` the one that is being saved.
@@ -42,11 +56,8 @@ void put_leftovers_aside(const Path& commit, uint64_t last, uint64_t own) {
     if (!has_published(commit)) return;
     sync_folder(folder);
     leftovers = other_checkpoints(folder, last);
-  } else if (added != files_folder(folder, own)) {
-    // Of this rename and the one that publishes, only one can succeed.
-    if (::rename(manifest_path(commit).c_str(), (commit / kWithdrawn).c_str()) == 0 ||
-        names_in(commit).contains(std::string(kWithdrawn)))
-      leftovers = {added};
+  } else if (added != files_folder(folder, own) && withdraw(commit)) {
+    leftovers = {added};
   }
   std::erase(leftovers, files_folder(folder, own));
   for (const Path& files : leftovers)
@@ -64,6 +75,44 @@ void remove_leftovers(const Path& folder, uint64_t last, uint64_t own) {
   }
 }
 
+/// The spare goes into `commit`, so it stays once a later save has begun. The mark alone means nothing.
+void withdraw_spare(const Path& files, const Path& commit) {
+  if (!has_published_names(files)) return;
+  const int mark = ::open((files / kWithdrawn).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0444);
+  if (mark < 0) throw_if_disk_failed(files);
+  if (mark >= 0) ::close(mark);
+  if (::rename(spare_manifest_path(files).c_str(), (commit / "withdrawn-spare").c_str()) != 0)
+    return throw_if_disk_failed(files);
+  sync_folder(files);
+}
+
+/// Zero if the manifest's first copy cannot be read.
+uint64_t named_checkpoint(const Path& folder) {
+  try {
+    return read_manifest(manifest_path(folder)).id;
+  } catch (const Error&) {
+    return 0;
+  }
+}
+
+/// Only a commit folder tells which of two spares is meant. So before it goes, this leaves only that one.
+void settle(const Path& commit) {
+  const Path folder = commit.parent_path();
+  const std::vector<Path> adds = other_checkpoints(commit / kAdds, 0);
+  if (adds.empty()) return;
+  const Path added = folder / adds.front().filename();
+  std::vector<Path> losers{added};
+  if (has_published(commit) || !withdraw(commit)) {
+    if (!has_published(commit)) return;
+    losers = other_checkpoints(folder, 0);
+    std::erase(losers, added);
+    if (losers.empty() || !has_spare(added)) return;
+    sync_folder(folder);
+  }
+  std::erase(losers, files_folder(folder, named_checkpoint(folder)));
+  for (const Path& files : losers) withdraw_spare(files, commit);
+}
+
 /// In this order, or what is left of it could look as if it had published its manifest.
 void remove_commit(const Path& commit, std::error_code& error) {
   fs::remove_all(commit / kAdds, error);
@@ -79,33 +128,34 @@ void rename_file(const Path& from, const Path& to) {
 /// holds up nobody, and can neither publish nor remove anything when it wakes.
 class CommitFolder {
  public:
-  /// `follows` is the folder's checkpoint, if only what this removes may tell that. Otherwise it is zero.
-  CommitFolder(const Path& folder, const Sharing& sharing, uint64_t follows)
+  CommitFolder(const Path& folder, const Sharing& sharing)
       : sharing_(sharing), path_(folder / fmt::format("{}{:016x}", kCommitPrefix, random_value<uint64_t>())) {
     sharing_.make_subfolder(path_);
-    if (follows != 0) {
-      write_text(manifest_path(path_), "", sharing_.file_mode());  // The note counts until this name leaves.
-      note(kFollows, follows);
-    }
     for (const std::string& name : names_in(folder)) {
       if (name.starts_with(kCommitPrefix) && folder / name != path_) take_over_from(folder / name);
     }
   }
-  ~CommitFolder() { remove_commit(path_, error_); }
+  ~CommitFolder() {
+    try {
+      settle(path_);
+    } catch (const std::exception&) {
+      return;  // It stays as after a kill, and the next save settles it.
+    }
+    remove_commit(path_, error_);
+  }
   CommitFolder(const CommitFolder&) = delete;
   CommitFolder& operator=(const CommitFolder&) = delete;
 
   [[nodiscard]] const Path& path() const { return path_; }
-  /// Says that it `kAdds` or `kFollows` a checkpoint. It must come after the manifest, and never makes the
-  /// commit folder again.
-  void note(std::string_view relation, uint64_t id) const {
-    for (const Path& path : {path_ / relation, files_folder(path_ / relation, id)})
-      sharing_.make_subfolder(path);
+  /// It must come after the manifest, and never makes the commit folder again.
+  void note_added(uint64_t id) const {
+    for (const Path& path : {path_ / kAdds, files_folder(path_ / kAdds, id)}) sharing_.make_subfolder(path);
   }
 
  private:
   /// While any of it is left, its owner could still publish.
   void take_over_from(const Path& other) {
+    settle(other);
     std::error_code failure;
     remove_commit(other, failure);
     if (!failure || is_absent(other)) return;
@@ -164,10 +214,8 @@ Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool 
 std::optional<Manifest> Attempt::check_last() const {
   const Path path = manifest_path(folder_);
   const bool is_listed = names_in(folder_).contains(path.filename());
-  const auto has_spare = [&](const Path& files) {
-    return files != files_ && !is_absent(files / spare_manifest_path(folder_, 0).filename());
-  };
-  if (!is_listed && std::ranges::none_of(possible_checkpoints(folder_), has_spare)) return std::nullopt;
+  const auto is_another = [&](const Path& files) { return files != files_ && has_spare(files); };
+  if (!is_listed && std::ranges::none_of(possible_checkpoints(folder_), is_another)) return std::nullopt;
   for (const Instant end = clock_now() + patience_; is_listed && is_absent(path) && clock_now() < end;) {
     Context::Impl::sleep_for(kLongestPause);
   }
@@ -185,15 +233,6 @@ std::optional<Manifest> Attempt::check_last() const {
               fmt::format("{} holds a checkpoint of region {}. Today's region {} does not descend from it, "
                           "since it {}. Restore it or choose another folder. {}",
                           folder_.string(), last.region, plan_.manifest.region, reason, kHowToReplace));
-}
-
-uint64_t Attempt::last_if_unnamed() const {
-  try {
-    std::ignore = read_manifest(manifest_path(folder_));
-    return 0;
-  } catch (const Error&) {
-    return last_id_;
-  }
 }
 
 std::optional<Path> Attempt::find_file(uint32_t number) const {
@@ -295,7 +334,7 @@ std::vector<uint32_t> Attempt::find_damaged() {
 
 void Attempt::commit(uint64_t expires_in_s, const std::function<bool()>& is_unchanged) {
   plan_.manifest.expires_in_s = expires_in_s;
-  const CommitFolder own(folder_, sharing_, last_if_unnamed());
+  const CommitFolder own(folder_, sharing_);
   check_last();
   const std::vector<Path> older = other_checkpoints(folder_, plan_.manifest.id);
   if (!is_unchanged()) fail_as_written();
@@ -315,11 +354,13 @@ void Attempt::commit(uint64_t expires_in_s, const std::function<bool()>& is_unch
   for (const Path& copy : {own.path() / kSpare, manifest_path(own.path())})
     write_manifest(copy, plan_.manifest, sharing_.file_mode());
   // With such a file it may have been published before, whatever manifest this mount shows.
-  if (!has_published_names(files_)) own.note(kAdds, plan_.manifest.id);
+  const bool was_withdrawn = is_withdrawn(files_);
+  if (!has_published_names(files_) || was_withdrawn) own.note_added(plan_.manifest.id);
   for (const Path& path : paths) {
     if (path.extension() != ".pages") rename_file(path, Path(path).replace_extension("pages"));
   }
-  rename_file(own.path() / kSpare, spare_manifest_path(folder_, plan_.manifest.id));
+  rename_file(own.path() / kSpare, spare_manifest_path(files_));
+  if (was_withdrawn) ::unlink((files_ / kWithdrawn).c_str());
   sync_folder(files_);
   rename_file(manifest_path(own.path()), manifest_path(folder_));
   sync_folder(folder_);

@@ -45,8 +45,6 @@ class Attempt {
  private:
   /// The folder's checkpoint, if it has one and this one may replace it without being told to.
   std::optional<Manifest> check_last() const;
-  /// `last_id_` if the manifest's first copy cannot be read, and otherwise zero.
-  [[nodiscard]] uint64_t last_if_unnamed() const;
   [[nodiscard]] std::optional<Path> find_file(uint32_t number) const;
   [[nodiscard]] bool reads_back(const Path& path, uint32_t number);
   [[noreturn]] void fail_as_written() const;

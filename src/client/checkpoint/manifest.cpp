@@ -67,14 +67,11 @@ Manifest parse_manifest(const Path& path, const std::string& text) {
   return manifest;
 }
 
-/// Those of `candidates` that may be the folder's checkpoint, going by what killed commits have left.
+/// Those of `candidates` that may be the folder's checkpoint, going by what unfinished commits have left.
 std::vector<Path> not_ruled_out(const Path& folder, std::vector<Path> candidates) {
+  std::erase_if(candidates, is_withdrawn);
   for (const std::string& commit : names_in(folder)) {
     if (!commit.starts_with(kCommitPrefix)) continue;
-    for (const Path& last : other_checkpoints(folder / commit / kFollows, 0)) {
-      if (!names_in(folder / commit).contains(manifest_path(folder).filename())) continue;
-      std::erase_if(candidates, [&](const Path& files) { return files.filename() != last.filename(); });
-    }
     for (const Path& added : other_checkpoints(folder / commit / kAdds, 0)) {
       const bool is_published = has_published(folder / commit);
       std::erase_if(candidates, [&](const Path& files) {
@@ -100,7 +97,7 @@ std::optional<Manifest> find_spare(const Path& folder, const std::string& left, 
       is_absent(manifest_path(folder)) ? possible : with_published_names(folder);
   for (const Path& files : candidates) {
     try {
-      Manifest spare = read_manifest(files / spare_manifest_path(folder, 0).filename());
+      Manifest spare = read_manifest(spare_manifest_path(files));
       const std::string text = to_text(spare);
       const bool is_meant = candidates.size() == 1 || spare.id == earlier || possible == std::vector{files} ||
                             left.find(fmt::format("{:016x}", spare.id)) != std::string::npos ||
@@ -139,6 +136,12 @@ bool has_published_names(const Path& files) {
                              [](const std::string& name) { return name.ends_with(".pages"); });
 }
 
+bool has_spare(const Path& files) { return names_in(files).contains(spare_manifest_path(files).filename()); }
+
+bool is_withdrawn(const Path& files) {
+  return names_in(files).contains(std::string(kWithdrawn)) && !has_spare(files);
+}
+
 bool has_published(const Path& commit) {
   const std::set<std::string> names = names_in(commit);
   return names.contains(std::string(kAdds)) && !names.contains(manifest_path(commit).filename()) &&
@@ -175,7 +178,7 @@ Manifest find_manifest(const Path& folder, uint64_t earlier) {
 }
 
 void check_both_manifests(const Path& folder, const Manifest& found) {
-  const Path spare = spare_manifest_path(folder, found.id);
+  const Path spare = spare_manifest_path(files_folder(folder, found.id));
   for (const auto& [path, other] :
        {std::pair(manifest_path(folder), spare), {spare, manifest_path(folder)}}) {
     try {

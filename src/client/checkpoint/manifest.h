@@ -37,10 +37,9 @@ struct Manifest {
 };
 
 inline constexpr std::string_view kCommitPrefix = "pagepool-commit-";
-// In a commit folder: subfolders that name the checkpoint which it adds and the one before, the manifest's
-// second copy, and a manifest that was taken back.
+// In a commit folder: a subfolder that names the checkpoint which it adds, the manifest's second copy, and a
+// manifest that was taken back. Among a checkpoint's files, the last marks a second copy that was taken back.
 inline constexpr std::string_view kAdds = "adds";
-inline constexpr std::string_view kFollows = "follows";
 inline constexpr std::string_view kSpare = "spare";
 inline constexpr std::string_view kWithdrawn = "withdrawn";
 
@@ -48,9 +47,7 @@ inline constexpr std::string_view kWithdrawn = "withdrawn";
 /// Each checkpoint has its own, so that saving one never touches the files of the last.
 [[nodiscard]] Path files_folder(const Path& folder, uint64_t id);
 /// The second copy of the manifest. Releases before 0.4.0 wrote none.
-[[nodiscard]] inline Path spare_manifest_path(const Path& folder, uint64_t id) {
-  return files_folder(folder, id) / "manifest";
-}
+[[nodiscard]] inline Path spare_manifest_path(const Path& files) { return files / "manifest"; }
 /// `number` counts from 1.
 [[nodiscard]] Path file_path(const Path& folder, uint64_t id, size_t number);
 
@@ -60,6 +57,9 @@ inline constexpr std::string_view kWithdrawn = "withdrawn";
 [[nodiscard]] std::set<std::string> names_in(const Path& folder);
 /// Whether a save has got as far as to give one of these files the name that a manifest uses.
 [[nodiscard]] bool has_published_names(const Path& files);
+[[nodiscard]] bool has_spare(const Path& files);
+/// Whether a save has found that these files are not the folder's checkpoint, and has taken their spare.
+[[nodiscard]] bool is_withdrawn(const Path& files);
 /// Whether a commit folder shows that the checkpoint which it adds has been published.
 [[nodiscard]] bool has_published(const Path& commit);
 /// The folders of files of every checkpoint but `id`, finished or not.
