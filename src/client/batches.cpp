@@ -155,6 +155,7 @@ bool Client::Impl::run_unfinished(std::span<Request> batch, uint64_t rest_name) 
   const std::vector<Marked> overtaken = find_overtaken(batch);
   Lock held = driver_.lock();
   rests_.follow(rest_name, batch.data());
+  rests_.expect_copy_unless(rest_name, batch.data());
   const bool is_rest = rests_.find(batch) != nullptr;
   if (is_rest || !overtaken.empty()) {
     std::shared_ptr<Course> course = is_rest ? rests_.course_before(batch) : std::make_shared<Course>();
@@ -211,8 +212,10 @@ size_t Client::Impl::room_for(std::span<const Request> requests) {
 
 size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
   size_t count = room_for(requests);
-  if (rests_.follow(Rests::name_in(requests.first(count)), requests.data())) count = room_for(requests);
+  const uint64_t brought = Rests::name_in(requests.first(count));
+  if (rests_.follow(brought, requests.data())) count = room_for(requests);
   if (count == 0) return 0;
+  rests_.expect_copy_unless(brought, requests.data());
   const Rests::Rest* rest = rests_.find(requests);
   if (rest != nullptr && std::ranges::any_of(requests.first(count), &Request::ok)) {
     rest = nullptr;

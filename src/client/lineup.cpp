@@ -68,6 +68,7 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
 
 void Lineup::carry_on(std::shared_ptr<Course> course) {
   shared_ = std::move(course);
+  shared_->under_way += unstarted_;
   shared_->has_writes = shared_->has_writes || std::ranges::any_of(requests_, is_a_write);
   is_unordered_ = !shared_->has_writes;
   laps_.assign(requests_.size(), 0);
@@ -133,6 +134,7 @@ void Lineup::on_completed(Request& request) {
   states_[index_of(request)] = State::kNotOurs;
   course().writes -= is_a_write(request) ? 1 : 0;
   course().unordered_reads -= is_unordered_ ? 1 : 0;
+  if (shared_) --shared_->under_way;
   // A write may yet join the batch.
   if (is_unordered_ && !request.finished() && has_valid_fields(request))
     failed_for(request).insert(key_of(request));

@@ -24,6 +24,8 @@ struct Course {
   void append(const Course& more);
   /// Whether it has gained its first writes while reads that keep no order are under way.
   [[nodiscard]] bool awaits_reads() const { return has_writes && unordered_reads > 0; }
+  /// Whether any of its requests has failed, or may yet.
+  [[nodiscard]] bool holds_back() const { return under_way > 0 || laps.has_failures(); }
   /// How many of its writes have been left in doubt, or have yet to be settled.
   [[nodiscard]] size_t all_doubts() const { return doubts + laps.doubts() + unsettled.size(); }
   /// Whether its other writes end unsent.
@@ -41,6 +43,7 @@ struct Course {
   Laps laps;
   std::vector<Marked> overtaken;  ///< Only until it is appended to another.
   RerunSigns signs;
+  size_t under_way = 0;
   bool has_writes = false;
   size_t unordered_reads = 0;                      ///< Under way, from when it had no writes.
   absl::flat_hash_map<PageKey, size_t> unsettled;  ///< How many writes in doubt have yet to start.

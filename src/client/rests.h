@@ -14,10 +14,13 @@ namespace pagepool {
 /// Once all of it is taken, an empty rest stays as the batch's *end*, where a queue puts copies of its
 /// failures. New work that begins there is a batch of its own, and the end moves behind it.
 ///
-/// A rest that the program gives up stays until a call is given its address, so there are never more than
-/// the program has had room for requests. None is dereferenced.
+/// A rest that the program gives up stays until a call is given its address. It is then *displaced*, since a
+/// copy may yet come, and is known by its name alone. None is dereferenced.
 class Rests {
  public:
+  /// Only those count that have a failure, or a request under way, for a copy to stay behind.
+  static constexpr size_t kMostDisplaced = 1024;
+
   struct Rest {
     size_t size = 0;
     std::shared_ptr<Course> course;
@@ -40,18 +43,29 @@ class Rests {
 
   /// The rest with this name, if it has any requests left, now lies at `place`. Returns whether it has moved.
   bool follow(uint64_t name, const Request* place) {
-    if (name == 0) return false;
     const auto is_meant = [&](const auto& entry) {
       return entry.second.size > 0 && entry.second.course->laps.name() == name;
     };
-    if (const auto here = by_first_.find(place); here != by_first_.end() && is_meant(*here)) return false;
-    const auto found = std::ranges::find_if(by_first_, is_meant);
-    if (found == by_first_.end()) return false;
-    auto moved = by_first_.extract(found);
-    moved.key() = place;
-    by_first_.erase(place);
-    by_first_.insert(std::move(moved));
+    const auto here = by_first_.find(place);
+    if (here != by_first_.end() && is_meant(*here)) return false;
+    Node moved;
+    const auto search = [&](auto& rests) {
+      const auto found = name == 0 || moved ? rests.end() : std::ranges::find_if(rests, is_meant);
+      if (found != rests.end()) moved = rests.extract(found);
+    };
+    search(by_first_);
+    search(displaced_);
+    if (!moved) return false;
+    put(std::move(moved), place);
     return true;
+  }
+
+  /// Comes before a call takes requests from `place` that bring `name`. If they are not those that were left
+  /// there, they may be changed ones, which carry the batch on, or other work in an array that was copied.
+  void expect_copy_unless(uint64_t name, const Request* place) {
+    const Rest* rest = find({place, place});
+    if (rest == nullptr || rest->course->laps.name() == name) return;
+    displace(displaced_.extract(displaced_.emplace(nullptr, *rest)));
   }
 
   /// The one that `requests` begin with, or null. It is not empty.
@@ -71,28 +85,45 @@ class Rests {
   }
 
   /// Another batch has the address of the rest that `requests` begin with.
-  void drop(std::span<const Request> requests) { by_first_.erase(requests.data()); }
+  void drop(std::span<const Request> requests) { displace(by_first_.extract(requests.data())); }
 
   /// A call has taken `requests`. It needs no memory.
   void pass(std::span<const Request> requests) {
     if (by_first_.empty()) return;
     const Request* end = requests.data() + requests.size();
     auto own = by_first_.extract(requests.data());
-    by_first_.erase(by_first_.lower_bound(requests.data()), by_first_.lower_bound(end));
+    for (auto next = by_first_.lower_bound(requests.data()), last = by_first_.lower_bound(end); next != last;)
+      displace(by_first_.extract(next++));
     if (!own) return;
-    own.key() = end;
     own.mapped().size -= std::min(own.mapped().size, requests.size());
-    if (own.mapped().size == 0 && find({end, end}) != nullptr) return;
-    by_first_.erase(end);
-    by_first_.insert(std::move(own));
+    if (own.mapped().size > 0 || find({end, end}) == nullptr) put(std::move(own), end);
   }
 
  private:
+  using Node = std::map<const Request*, Rest>::node_type;
+
+  void put(Node rest, const Request* place) {
+    displace(by_first_.extract(place));
+    rest.key() = place;
+    by_first_.insert(std::move(rest));
+  }
+
+  void displace(Node rest) {
+    if (!rest || rest.mapped().size == 0 || !rest.mapped().course->holds_back()) return;
+    std::erase_if(displaced_, [&](const auto& entry) {
+      return entry.second.course == rest.mapped().course || !entry.second.course->holds_back();
+    });
+    if (displaced_.size() == kMostDisplaced) displaced_.erase(displaced_.begin());
+    rest.key() = nullptr;
+    displaced_.insert(std::move(rest));
+  }
+
   [[nodiscard]] static bool can_have_name(const Request& request) {
     return !request.finished() && request.status != Status::ambiguous;
   }
 
   std::map<const Request*, Rest> by_first_;
+  std::multimap<const Request*, Rest> displaced_;  ///< Oldest first. It is a map only to take those nodes.
 };
 
 }  // namespace pagepool

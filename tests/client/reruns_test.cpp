@@ -273,6 +273,29 @@ TEST_F(Reruns, ACopyOfARestKeepsItsPlaceInTheBatch) {
   EXPECT_THAT(versions(1), ElementsAre(19));
 }
 
+TEST_F(Reruns, ACopyOfARestKeepsItsPlaceHoweverItsArrayIsUsedAgain) {
+  uint64_t page = 0;
+  for (const size_t first : {0, 15, 16}) {
+    for (const bool blocks : {false, true}) {
+      std::vector array(40, add(++page));
+      array[0].timeout = -1s;
+      ASSERT_EQ(client.submit(std::span(array).first(17), {}), 16);
+      client.flush();
+      std::vector copy(array.begin(), array.begin() + 17);
+      std::ranges::fill(array, add(0));
+      const std::span others = std::span(array).subspan(first);
+      if (blocks) client.run(others);
+      if (!blocks) submit_all(client, others);
+      EXPECT_TRUE(std::ranges::all_of(others, &Request::ok));
+
+      submit_all(client, std::span(copy).subspan(16));
+      copy[0].timeout = {};
+      EXPECT_TRUE(client.run_unfinished(copy));
+      EXPECT_EQ(copy[16].version, 17) << "from " << first << (blocks ? " by run" : " by submit");
+    }
+  }
+}
+
 TEST_F(Reruns, ARestThatABlockingCallFinishedIsStillAPartOfItsBatch) {
   uint64_t added = 0;
   for (const auto finish : {&Client::run_unfinished, &Client::run_anew}) {
