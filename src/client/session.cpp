@@ -56,6 +56,7 @@ Client::Impl::Impl(const Options& options, const Config& config, const std::opti
   if (agent) profile.behind_agent = std::exchange(profile.directories, {*agent});
   profile.cache_memory = [this] { return cache_memory(); };
   profile.first_issuer = std::bind_front(first_issuer, config.credentials.pool);
+  profile.wall_clock = [] { return std::chrono::system_clock::now().time_since_epoch(); };
   const Lock held = driver_.lock();
   const bool has_started = driver_.attempt([&] {
     endpoint_ = std::make_unique<Endpoint>(driver_.loop(), config, Role::kClient,
