@@ -67,7 +67,7 @@ class WriteNumbers {
   // These two are places.
   uint64_t floor_ = 1;
   uint64_t next_ = 1;
-  std::deque<uint64_t> recent_;       ///< The number in each place from the floor up, or zero once it has ended.
+  std::deque<uint64_t> recent_;  ///< The number in each place from the floor up, or zero once it has ended.
   absl::btree_set<uint64_t> listed_;  ///< Stragglers and reruns, which do not hold the floor down.
 };
 
