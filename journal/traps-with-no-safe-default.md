@@ -25,10 +25,6 @@ The second call is a new write of the same bytes, and may land over what another
 But an equal call may be new work, such as setting a flag that another client has cleared. It would then succeed and write nothing, which is worse.
 A program that needs at most once must hold the requests, and so use `pagepool_run_batch`.
 
-## `put` takes a cut or damaged file
-
-Any bytes of any length are a valid raw file. A checksum beside it would not follow a copy or a pipe, and would refuse a file that another program had rightly changed. A checkpoint is the form that can be checked.
-
 ## A region's id comes from a file
 
 An id is a bare number, so nothing says which pool gave it out. Each leader skips a random span of ids, so an old one almost always gives `no_region`.

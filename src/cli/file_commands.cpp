@@ -9,6 +9,7 @@
 
 #include "cli/commands.h"
 #include "cli/guarded_draft.h"
+#include "cli/raw_stamp.h"
 #include "client/bulk/conveyor.h"
 #include "runtime/require.h"
 #include "runtime/units.h"
@@ -119,6 +120,7 @@ Exit put(const Invocation& call, const FileOptions& options) {
     const uint64_t size = file_size(path);
     foreseen = size - std::min<uint64_t>(size, ::lseek(file.get(), 0, SEEK_CUR));
     require_room(bulk, *foreseen, options.file);
+    if (foreseen == size) RawStamp::check(file, path, options.tail.has_value());
     if (!options.tail) refuse_tail(bulk, *foreseen, "Nothing was copied");
   }
 
@@ -167,6 +169,7 @@ void copy_out(const Bulk& bulk, const FileOptions& options, uint64_t size, const
   if (holes == Holes::kLeave) resize_file(file, size, path);
 
   const Range pages{0, pages_for(size)};
+  RawStamp stamp;
   const PageSums before = sum_pages(bulk, pages);
   read_written(bulk, pages, [&](const BlockPointer& filled) {
     Block& block = *filled;
@@ -174,11 +177,14 @@ void copy_out(const Bulk& bulk, const FileOptions& options, uint64_t size, const
       while (end < block.count && block.entries[end].page == block.entries[end - 1].page + 1) ++end;
       skip_to(block.entries[first].page * kPageSize);
       const size_t count = std::min<uint64_t>((end - first) * kPageSize, size - done);
-      write_fully(file, block.contents().subspan(first * kPageSize, count), path);
+      const Bytes bytes = block.contents().subspan(first * kPageSize, count);
+      write_fully(file, bytes, path);
+      if (holes == Holes::kLeave) stamp.add(done, bytes);
       done += count;
     }
   });
   skip_to(size);
+  if (holes == Holes::kLeave) stamp.attach_to(file);
   if (options.allow_writes) return;
   if (options.size ? sum_pages(bulk, pages) == before : is_unchanged(bulk, before)) return;
   throw Error(Status::conflict,

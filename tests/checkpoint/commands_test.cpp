@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <future>
 
@@ -74,6 +75,33 @@ TEST_F(Commands, GetGivesRawPagesWithHolesAndPutLoadsThem) {
   change(0);
   pool.json({"put", "table", file});
   EXPECT_TRUE(raw() == expected);
+}
+
+TEST_F(Commands, PutRefusesAFileFromGetThatIsCutOrDamagedButNotOneThatIsEdited) {
+  if (::setxattr(scratch.path().c_str(), "user.probe", "", 0, 0) != 0) GTEST_SKIP() << "it has no attributes";
+  const Region again = client.create_region("again", region.pages);
+  const auto put = [&] { return pool.run({"put", "again", file}); };
+  pool.json({"get", "table", file});
+  const fs::file_time_type written = fs::last_write_time(file);
+  for (const uint64_t page : {1, 2}) {  // The second is a hole.
+    for (const bool is_damaged : {true, false}) {
+      flip_bit(file, page * kPageSize);
+      fs::last_write_time(file, written);
+      if (!is_damaged) continue;
+      EXPECT_THAT(put().err, testing::HasSubstr("is damaged"));
+    }
+  }
+  fs::resize_file(file, 1000 * kPageSize);
+  EXPECT_THAT(put().err, testing::HasSubstr("has only 4096000 of"));
+  EXPECT_EQ(client.count_written(again), 0);
+  EXPECT_EQ(pool.run({"put", "table", file, "--tail", "keep"}).code, 0);
+
+  std::ofstream(file) << std::string(2 * kPageSize, 'x');
+  EXPECT_EQ(put().code, 0);
+  pool.json({"get", "table", file});
+  flip_bit(file, kPageSize);
+  fs::last_write_time(file, written + 1h);
+  EXPECT_EQ(put().code, 0);
 }
 
 TEST_F(Commands, GetAddsToAnOpenDescriptorByAnyOfItsNamesAndAddsNothingElse) {
