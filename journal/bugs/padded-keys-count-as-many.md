@@ -13,10 +13,12 @@ Python also took each byte of a `bytearray` for a key, and -1 in a column of amo
 
 **Tests.** `test_keys_may_be_records_unless_they_have_padding` and `test_integers_mean_the_same_in_any_form_and_other_things_are_refused`, which failed before.
 
-**C has no safe default.** The library gets a `const void*`. `struct {uint32_t a; uint8_t b;}` with stray padding and `struct {uint32_t a, b;}` can give it the very same
+**In C,** the library gets a `const void*`. `struct {uint32_t a; uint8_t b;}` with stray padding and `struct {uint32_t a, b;}` can give it the very same
 calls and bytes, and the first means one key where the second means many. So no rule in the library is right for both.
 
-| Idea, none built | Why not |
-|---|---|
-| A mask of the bytes that count, in the shape | Its default must be all bytes. Whoever knows to give it knows to fill the gap |
-| Macros around the calls, with `__builtin_clear_padding` | It needs GCC 11 and a typed pointer, so the same source would count differently by compiler, and behind any wrapper |
+So the header must look at the type. With GCC, macros around the three calls find padding by `__builtin_clear_padding`, and the call gives `invalid`. They refuse, and do not clear,
+so that no source counts differently by compiler. `test_c_keys_with_padding_are_refused` shows it. A mask in the shape was not built: whoever knows to give it knows to fill the gap.
+
+**Cost.** A program that cleared its padding itself, or whose keys have an incomplete type, must cast them to `const void*`.
+
+**Left open.** Clang has no such builtin for C. Keys behind a `void*` have no type, and a call with a comma between braces cannot be parted into its arguments.

@@ -206,6 +206,18 @@ def test_a_view_of_some_fields_over_plain_bytes_is_refused(region):
         region.read_range(0, 0, whole[["f0", "f1"]])
 
 
+@pytest.mark.parametrize("wrap", [
+    memoryview, pickle.PickleBuffer, as_strided, lambda array: array.data[:].cast("B"),
+    lambda array: numpy.asarray(memoryview(array))])
+def test_a_wrapper_hides_no_temporary_copy(region, wrap):
+    out = numpy.zeros((3, 4096), "u1")
+    with pytest.raises(pagepool.Invalid, match="temporary"):
+        region.read_many([0, 1], wrap(out[[0, 2]]))
+    region.read_many([0, 1], wrap(out[:2]))
+    named = memoryview(out[[0, 2]])
+    region.read_many([0, 1], named[:])
+
+
 def test_a_read_into_a_temporary_copy_is_refused(region):
     out = numpy.zeros((3, 4096), "u1")
     for rows in ([0, 2], numpy.arange(3) < 2):

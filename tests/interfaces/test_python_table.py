@@ -15,10 +15,19 @@ from examples.demo.ecoli import compare_with_jellyfish
 from examples.demo.pool import Pool
 from examples.demo.programs import run
 
+from .guide import CHECKOUT
+
 
 @pytest.fixture
 def create(pool, request):
     return lambda **shape: pagepool.HashTable.create(request.node.name, config=pool.config, **shape)
+
+
+def test_c_keys_with_padding_are_refused(workshop, pool, tmp_path):
+    run("gcc", "-std=c99", "-O2", "-pedantic", "-Wall", "-Wextra", "-Werror", f"-I{CHECKOUT}/include",
+        CHECKOUT / "tests/interfaces/padded_keys.c", f"-L{workshop.build}", f"-Wl,-rpath,{workshop.build}",
+        "-lpagepool", cwd=tmp_path)
+    assert run("env", f"PAGEPOOL_CONFIG={pool.config}", tmp_path / "a.out") == ""
 
 
 def test_a_table_grows_under_a_reader_and_a_successor(create, pool):

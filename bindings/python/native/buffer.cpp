@@ -31,6 +31,30 @@ py::object raw_view_of(py::handle object) {
       "V" + std::string(py::str(type.attr("itemsize"))));
 }
 
+/// The last is what a memoryview shares with its slices and casts.
+bool is_plain_wrapper(py::handle object) {
+  const std::string_view type = Py_TYPE(object.ptr())->tp_name;
+  return type == "memoryview" || type == "pickle.PickleBuffer" || type == "managedbuffer";
+}
+
+/// The object whose memory a view or a wrapper shows, if nothing else refers to that. Otherwise none.
+py::handle sole_base_of(py::handle view) {
+  py::object base;
+  if (py::hasattr(view, "__array_interface__")) {
+    base = py::getattr(view, "base", py::none());
+  } else if (is_plain_wrapper(view)) {
+    const py::list held = py::module_::import("gc").attr("get_referents")(view);
+    if (held.size() == 1) base = held[0];
+  }
+  // The other reference is the view's, which keeps it.
+  return base && Py_REFCNT(base.ptr()) == 2 ? py::handle(base.ptr()) : py::handle();
+}
+
+bool owns_its_data(py::handle object) {
+  return py::hasattr(object, "__array_interface__") && py::hasattr(object, "flags") &&
+         py::bool_(object.attr("flags").attr("owndata"));
+}
+
 }  // namespace
 
 bool is_all_zeros(std::span<const std::byte> bytes) {
@@ -52,16 +76,12 @@ void refuse_temporary(py::handle target) {
   // The caller's parameter, its stack and the tuple of arguments. From 3.14 on, a name need not count.
   constexpr Py_ssize_t kOurs = PY_VERSION_HEX < 0x030e0000 ? 3 : 0;
   if (Py_REFCNT(target.ptr()) > kOurs) return;
-  const py::handle given = target;
-  while (py::hasattr(target, "__array_interface__") && py::hasattr(target, "flags")) {
-    if (py::bool_(target.attr("flags").attr("owndata"))) {
-      if (Buffer(given, Use::kTarget).bytes().empty()) return;  // It first refuses any graver mistake.
-      throw Error(Status::invalid,
-                  "the array to fill is a temporary one, so nobody would see the result. NumPy makes a copy "
-                  "for out[mask] and out[[0, 2]]: fill a slice, or an array that has a name");
-    }
-    target = py::getattr(target, "base", py::none()).ptr();  // The view keeps it.
-    if (Py_REFCNT(target.ptr()) > 1) return;
+  for (py::handle link = target; link; link = sole_base_of(link)) {
+    if (!owns_its_data(link)) continue;
+    if (Buffer(target, Use::kTarget).bytes().empty()) return;  // It first refuses any graver mistake.
+    throw Error(Status::invalid,
+                "the array to fill is a temporary one, so nobody would see the result. NumPy makes a copy "
+                "for out[mask] and out[[0, 2]]: fill a slice, or an array that has a name");
   }
 }
 

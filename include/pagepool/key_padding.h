@@ -1,0 +1,48 @@
+/* Part of hash_table.h. Where a C compiler can tell that the keys' type has padding, as GCC can from
+ * version 11, these macros make the call give PAGEPOOL_INVALID. Each argument is still evaluated once. */
+#ifndef PAGEPOOL_KEY_PADDING_H
+#define PAGEPOOL_KEY_PADDING_H
+
+/* Stands in for such keys. */
+#define PAGEPOOL_PADDED_KEYS_ 1
+
+#if !defined(__cplusplus) && !defined(__clang__) && defined(__GNUC__) && defined(__has_builtin)
+#if __has_builtin(__builtin_clear_padding)
+#pragma GCC system_header
+
+/* A null pointer, or one to void, counts as a pointer to bytes. */
+#define PAGEPOOL_KEY_TYPE_(keys) \
+  __typeof__(((void)0, *_Generic((keys), int: "", long: "", void*: "", const void*: "", default: (keys))))
+
+#define PAGEPOOL_HAS_PADDING_(keys) \
+  __extension__({ \
+    PAGEPOOL_KEY_TYPE_(keys) pagepool_probes_[2]; \
+    __builtin_memset(pagepool_probes_, 0xff, sizeof pagepool_probes_); \
+    __builtin_clear_padding(&pagepool_probes_[0]); \
+    __builtin_memcmp(&pagepool_probes_[0], &pagepool_probes_[1], sizeof pagepool_probes_[0]) != 0; \
+  })
+
+static inline const void* pagepool_keys_unless_(int is_padded, const void* keys) {
+  return is_padded ? (const void*)PAGEPOOL_PADDED_KEYS_ : keys;
+}
+
+/* A comma between braces, as in (int[]){1, 2}, parts a macro's arguments. Such a call has more than five,
+ * and goes unchecked. */
+#define PAGEPOOL_CHECKED_(first, keys, ...) \
+  first, pagepool_keys_unless_(PAGEPOOL_HAS_PADDING_(keys), keys), __VA_ARGS__
+#define PAGEPOOL_UNCHECKED_(...) __VA_ARGS__
+#define PAGEPOOL_FIVE_() 0, PAGEPOOL_CHECKED_
+#define PAGEPOOL_SIXTH_(a, b, c, d, e, f, ...) f()
+#define PAGEPOOL_SECOND_(a, b, ...) b
+#define PAGEPOOL_CHOOSE_(...) PAGEPOOL_SECOND_(__VA_ARGS__)
+#define PAGEPOOL_ARGUMENTS_(...) \
+  PAGEPOOL_CHOOSE_(PAGEPOOL_SIXTH_(__VA_ARGS__, PAGEPOOL_FIVE_, 0), PAGEPOOL_UNCHECKED_, 0)(__VA_ARGS__)
+
+#define pagepool_table_look_up(...) (pagepool_table_look_up)(PAGEPOOL_ARGUMENTS_(__VA_ARGS__))
+#define pagepool_writer_add(...) (pagepool_writer_add)(PAGEPOOL_ARGUMENTS_(__VA_ARGS__))
+#define pagepool_writer_insert(...) (pagepool_writer_insert)(PAGEPOOL_ARGUMENTS_(__VA_ARGS__))
+
+#endif
+#endif
+
+#endif
