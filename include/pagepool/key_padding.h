@@ -14,11 +14,11 @@
 #define PAGEPOOL_KEY_TYPE_(keys) \
   __typeof__(((void)0, *_Generic((keys), int: "", long: "", void*: "", const void*: "", default: (keys))))
 
-#define PAGEPOOL_HAS_PADDING_(keys) \
-  __extension__({ \
-    PAGEPOOL_KEY_TYPE_(keys) pagepool_probes_[2]; \
-    __builtin_memset(pagepool_probes_, 0xff, sizeof pagepool_probes_); \
-    __builtin_clear_padding(&pagepool_probes_[0]); \
+#define PAGEPOOL_HAS_PADDING_(keys)                                                                \
+  __extension__({                                                                                  \
+    PAGEPOOL_KEY_TYPE_(keys) pagepool_probes_[2];                                                  \
+    __builtin_memset(pagepool_probes_, 0xff, sizeof pagepool_probes_);                             \
+    __builtin_clear_padding(&pagepool_probes_[0]);                                                 \
     __builtin_memcmp(&pagepool_probes_[0], &pagepool_probes_[1], sizeof pagepool_probes_[0]) != 0; \
   })
 

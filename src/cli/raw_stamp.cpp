@@ -61,18 +61,22 @@ void RawStamp::check(const Descriptor& file, const std::filesystem::path& path, 
   if (!(in >> given.size_ >> given.written_ns_ >> given.sum_ >> given.first_end_ >> given.first_sum_)) return;
   const auto [size, written_ns] = size_and_time_of(file);
   if (size < given.size_ && !may_be_cut &&
-      (size < given.first_end_ || stamp_of_start(file, path, given.first_end_ != 0 ? given.first_end_ : size).sum_ == given.first_sum_)) {
-    throw Error(Status::corrupt,
-                fmt::format("{} has only {} of the {} bytes that `get` wrote. Nothing was copied. If it was cut "
-                            "on purpose, say `--tail keep` or `--tail zero`",
-                            path.string(), size, given.size_));
+      (size < given.first_end_ ||
+       stamp_of_start(file, path, given.first_end_ != 0 ? given.first_end_ : size).sum_ ==
+           given.first_sum_)) {
+    throw Error(
+        Status::corrupt,
+        fmt::format("{} has only {} of the {} bytes that `get` wrote. Nothing was copied. If it was cut "
+                    "on purpose, say `--tail keep` or `--tail zero`",
+                    path.string(), size, given.size_));
   }
   if (size != given.size_ || written_ns != given.written_ns_) return;
   if (stamp_of_start(file, path, size).sum_ == given.sum_) return;
-  throw Error(Status::corrupt,
-              fmt::format("{} is damaged: it has the time at which `get` wrote it, but other bytes. Nothing was "
-                          "copied. To take it as it is, pipe it to `put NAME -`",
-                          path.string()));
+  throw Error(
+      Status::corrupt,
+      fmt::format("{} is damaged: it has the time at which `get` wrote it, but other bytes. Nothing was "
+                  "copied. To take it as it is, pipe it to `put NAME -`",
+                  path.string()));
 }
 
 }  // namespace pagepool

@@ -2,7 +2,10 @@
 #include <pagepool/hash_table.h>
 
 int main(void) {
-  const struct { uint32_t a; uint8_t b; } padded[1] = {{7, 7}};
+  const struct {
+    uint32_t a;
+    uint8_t b;
+  } padded[1] = {{7, 7}};
   const struct { uint32_t a, b; } whole[2] = {{7, 7}, {8, 8}}, *next = whole;
   const char rows[1][8] = {"row"};
   const pagepool_table_shape shape = {.key_size = 8, .value_size = 8, .counts = true};

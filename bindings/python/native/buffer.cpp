@@ -50,6 +50,17 @@ py::handle sole_base_of(py::handle view) {
   return base && Py_REFCNT(base.ptr()) == 2 ? py::handle(base.ptr()) : py::handle();
 }
 
+/// From 3.14 on, a local variable is passed with no reference of its own.
+constexpr bool kLendsLocals = PY_VERSION_HEX >= 0x030e0000;
+
+/// Whether the function that called the running method has a name for it.
+bool is_local_of_caller(py::handle object) {
+  const py::object caller = py::module_::import("sys").attr("_getframe")().attr("f_back");
+  if (caller.is_none()) return false;
+  const py::list values(caller.attr("f_locals").attr("values")());
+  return std::any_of(values.begin(), values.end(), [&](py::handle value) { return value.is(object); });
+}
+
 bool owns_its_data(py::handle object) {
   return py::hasattr(object, "__array_interface__") && py::hasattr(object, "flags") &&
          py::bool_(object.attr("flags").attr("owndata"));
@@ -73,11 +84,12 @@ void refuse_masked(py::handle object) {
 }
 
 void refuse_temporary(py::handle target) {
-  // The caller's parameter, its stack and the tuple of arguments. From 3.14 on, a name need not count.
-  constexpr Py_ssize_t kOurs = PY_VERSION_HEX < 0x030e0000 ? 3 : 0;
+  // The method's parameter, the tuple of arguments, and the method's stack.
+  constexpr Py_ssize_t kOurs = kLendsLocals ? 2 : 3;
   if (Py_REFCNT(target.ptr()) > kOurs) return;
   for (py::handle link = target; link; link = sole_base_of(link)) {
     if (!owns_its_data(link)) continue;
+    if (kLendsLocals && is_local_of_caller(target)) return;
     if (Buffer(target, Use::kTarget).bytes().empty()) return;  // It first refuses any graver mistake.
     throw Error(Status::invalid,
                 "the array to fill is a temporary one, so nobody would see the result. NumPy makes a copy "

@@ -181,6 +181,9 @@ PYBIND11_MODULE(_native, module) {
   pagepool::python::declare_checkpoints(module);
   pagepool::python::declare_client(module);
   pagepool::python::declare_batch(module);
-  module.def("refuse_temporary", &pagepool::python::refuse_temporary);
+  // With `args`, every version of pybind11 holds the target in one tuple.
+  module.def("refuse_temporary", [](const pybind11::args& given) {
+    for (const pybind11::handle target : given) pagepool::python::refuse_temporary(target);
+  });
   pagepool::python::declare_tables(module);
 }
