@@ -77,6 +77,20 @@ TEST_F(Daemon, GuestsShareItsSocketsAndEachHasItsOwnWrites) {
   EXPECT_EQ(first.read(region, 0, page).status, Status::no_region);
 }
 
+TEST_F(Daemon, AGuestHearsOfAGrowthUnasked) {
+  Client direct(options());
+  const Region region = direct.create_region("r", 4);
+  start_agent();
+  Client guest(options());
+  ASSERT_TRUE(is_guest(guest));
+  guest.open_region("r");
+  guest.list_regions();  // By its answer, the directory knows that the agent follows the region.
+  const Region grown = direct.grow(region, 4000);
+  guest.create_region("other", 1);  // Its answer comes after the news.
+  signal_directories(SIGKILL);
+  EXPECT_EQ(guest.read(grown, 3999, page).status, Status::ok);
+}
+
 TEST_F(Daemon, AWriteInDoubtIsResolvedThroughTheNextAgent) {
   start_agent();
   Client client(options());

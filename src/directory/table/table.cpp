@@ -205,7 +205,7 @@ void Table::take(const EventRecord& event) {
 void Table::take(const RegionRecord& record) {
   if (const auto old = regions_.find(record.region.id);
       old != regions_.end() && old->second.region.pages < record.region.pages)
-    layout_changes_.add(totals_.index, {keys_of(old->second.region).end, keys_of(record.region).end});
+    layout_changes_.add_growth(totals_.index, {keys_of(old->second.region).end, keys_of(record.region).end});
   regions_[record.region.id] = record;
   if (record.ready) region_ids_[record.region.name] = record.region.id;
   if (record.checkpoint != 0 && !record.restoring) std::erase(dropped_restores_, trace_of(record));
