@@ -43,6 +43,7 @@ class LayoutChanges {
   static constexpr size_t kMostEntries = 1U << 18U;
 
   uint64_t begins_at_ = 0;
+  uint64_t growths_ = 0;
   std::deque<Entry> entries_;
 };
 
