@@ -7,12 +7,6 @@
 #include "protocol/access_rules.h"
 
 namespace pagepool {
-namespace {
-
-/// If no server of the old pool has answered for so long, guests have nothing left to save.
-constexpr Duration kLongestWithoutServers = 1min;
-
-}  // namespace
 
 Agent::Agent(Network& network, const Settings& settings, ClientProfile profile, const Address& address,
              const Handshakes& handshakes)

@@ -264,6 +264,30 @@ TEST_F(Daemon, KeepsItsStateForALiveGuestThatHasNoLink) {
   EXPECT_THAT(agent->err(), HasSubstr("as client " + first.dump() + "\n"));
 }
 
+TEST_F(Daemon, KeepsItsGuestsOffThreadsThatItGainsWithNoDirectory) {
+  start_agent();
+  Client guest(options());
+  const Region region = guest.create_region("r", 256);
+  Child other(pool.command({"bench", "--region", "r", "--hosts", "1", "--duration", "0"}));
+  const auto writes = [&] {
+    uint64_t sum = 0;
+    for (uint64_t number = 0; number < region.pages; ++number) {
+      const Request read = guest.read(region, number, page);
+      if (!read.ok()) return uint64_t{0};
+      sum += read.version;
+    }
+    return sum;
+  };
+  ASSERT_TRUE(eventually([&] { return writes() > 0; }));
+  signal_directories(SIGKILL);
+  agent->signal(SIGTERM);
+  agent->wait();
+  agent.emplace(pool.command({"agent", "--threads", "2", "--state-dir", pool.dir()}));
+  const uint64_t before = writes();
+  ASSERT_GT(before, 0);
+  EXPECT_TRUE(eventually([&] { return writes() > before; }));
+}
+
 TEST_F(Daemon, AClientThatCannotJoinIsToldWhatAilsTheAgent) {
   // A signal takes a moment to stop every thread.
   const auto comes_to_say = [&](const char* words) {

@@ -110,7 +110,10 @@ void ShardLinks::close(ShardLink& link) {
 }
 
 void ShardLinks::fail(ShardLink& link, Instant now) {
+  const Duration patience = std::min(settings_.link_timeout, settings_.handshake_timeout);
+  const bool was_silent = link.question && now >= link.question->sent + patience / 2;
   close(link);
+  link.was_silent = was_silent;
   ++link.failures;
   const uint32_t counted = std::min(link.failures, link.kind().most_failures_counted);
   link.due = now + redial_pause(settings_, counted, nonce_);
@@ -306,6 +309,10 @@ Instant ShardLinks::on_turn(Instant now) {
   Instant wake = kNever;
   for (auto& [shard, link] : links_) wake = std::min(wake, tend(link, now));
   return wake_ = wake;
+}
+
+bool ShardLinks::any_was_silent() const {
+  return std::ranges::any_of(links_, [](const auto& entry) { return entry.second.was_silent; });
 }
 
 bool ShardLinks::all_tried() const {

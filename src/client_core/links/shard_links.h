@@ -48,7 +48,8 @@ struct ShardLink {
   uint32_t failures = 0;  ///< Since a Renew was last answered.
   uint32_t writes = 0;    ///< Since the last Renew.
   bool renew_again = false;
-  bool used = true;  ///< It has opened, or carried an access, since its last planned renewal.
+  bool was_silent = false;  ///< It last failed for want of an answer, so its server may only have stalled.
+  bool used = true;         ///< It has opened, or carried an access, since its last planned renewal.
   Duration lease_length{};
   Instant stamp{};       ///< The latest reading of its clock that the shard has sent.
   Instant stamp_read{};  ///< When we read that, on our clock.
@@ -131,6 +132,7 @@ class ShardLinks {
   [[nodiscard]] bool empty() const { return links_.empty(); }
   /// Whether every link has either failed or come up.
   [[nodiscard]] bool all_tried() const;
+  [[nodiscard]] bool any_was_silent() const;
   [[nodiscard]] bool all_ready() const { return ready_ == links_.size(); }
   /// Every member has said that it has no lease for this client, so none is left to vouch for the others.
   [[nodiscard]] bool all_unvouched() const { return unvouched_ > 0 && unvouched_ == links_.size(); }
