@@ -168,6 +168,11 @@ std::vector<Region> Client::Impl::call(RegionCall message) {
   return regions;
 }
 
+Region Client::Impl::create_for_table(Client& client, std::string_view name) {
+  RegionCall call{.verb = RegionVerb::kCreate, .name = std::string(name), .pages = 1, .unless_expired = true};
+  return client.impl_->call(std::move(call)).front();
+}
+
 bool Client::Impl::has_level(uint32_t level) {
   driver_.check_may_wait();
   const auto is_known = [&] {

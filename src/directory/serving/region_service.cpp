@@ -98,6 +98,18 @@ bool RegionService::means_stranger(const RegionCall& request) const {
          issuer_of(found->second) != request.issuer;
 }
 
+std::string RegionService::job_of(const Call& call) const {
+  const auto client = term_.table.clients().find(call.caller.client);
+  if (client == term_.table.clients().end()) return {};
+  return client->second.job.substr(0, client->second.job.find('/'));  // Its steps share their regions.
+}
+
+bool RegionService::means_expired(const Call& call) const {
+  const ExpiredRegion* expired = term_.table.expired_region(call.request.name);
+  const std::string job = job_of(call);
+  return expired != nullptr && (expired->job.empty() || job.empty() || expired->job == job);
+}
+
 void RegionService::open(const Call& call) {
   const std::string& name = call.request.name;
   const RegionRecord* record = record_named(name);
@@ -265,6 +277,8 @@ bool RegionService::finish_closing(const Call& call, RegionCloser& closer) {
     const char* const fate = call.link == kNoLink ? " is dropped, because it has expired" : " is dropped";
     term_.add_event(seals ? "region_sealed" : "region_dropped",
                     describe(region) + (seals ? " is sealed" : fate), call.link);
+    if (call.link == kNoLink && term_.format_level() >= kLevel5)
+      term_.record(ExpiredRegion{region.name, record->job});
     seals ? term_.seal_region(region.id) : term_.drop_region(region.id, call.caller);
     closer.end();
     term_.views.flush();
@@ -358,6 +372,12 @@ bool RegionService::begin_create(const Call& call) {
     refuse(call, Status::exists,
            named->restoring ? being_restored(request.name)
                             : fmt::format("a region named {} exists already", request.name));
+  } else if (request.unless_expired && means_expired(call)) {
+    refuse(call, Status::no_region,
+           fmt::format("{0} has expired, with all that tasks had stored in it. Restore it, or begin anew "
+                       "with 'pagepool region create {0} --size 4KiB', and run every task again. A later "
+                       "job need not, if each has its own PAGEPOOL_JOB",
+                       request.name));
   } else if (table.regions().size() >= kMostRegions || table.totals().newest_region == kMaxRegionId) {
     refuse(call, Status::no_space, kTableIsFull);
   } else if (has_room(call, request.pages)) {
@@ -366,6 +386,7 @@ bool RegionService::begin_create(const Call& call) {
                table.totals().newest_region);
     RegionRecord record{.region = {id, request.pages, request.name}, .checkpoint = request.checkpoint};
     record.term = table.position().term;
+    if (term_.format_level() >= kLevel5) record.job = job_of(call);
     times_.stamp_new(record, term_.outbox.peer(call.link)->caller);
     if (request.verb == RegionVerb::kRestore && request.expiry_s != 0)
       times_.stamp_expiry(record, std::min(request.expiry_s, kLongestExpirySeconds));

@@ -187,6 +187,8 @@ class Table {
   [[nodiscard]] const std::map<std::string, std::deque<EventRecord>>& events() const { return events_; }
   /// Whether it is being restored again after a drop, which took what earlier parts had restored.
   [[nodiscard]] bool is_begun_again(const RegionRecord& record) const;
+  /// Null unless the last region with this name has expired.
+  [[nodiscard]] const ExpiredRegion* expired_region(const std::string& name) const;
   [[nodiscard]] TimeLed time_led() const { return time_led_; }
   [[nodiscard]] const SettingsRecord& settings() const { return settings_; }
   [[nodiscard]] const RebalanceOrder& rebalance() const { return rebalance_; }
@@ -208,6 +210,7 @@ class Table {
   void take(const FinishRegion& finish);
   void take(const DropRegion& drop);
   void take(const DroppedRestore& dropped);
+  void take(const ExpiredRegion& expired);
   void take(const FencedNonce& fenced) { fenced_nonces_.add(fenced.nonce); }
   void take(const ForgetShard& forget);
   void take(const ForgetServer& forget) { servers_.erase(forget.id); }
@@ -220,6 +223,7 @@ class Table {
   void take(const EventRecord& event);
   void take(const TimeLed& time) { time_led_ = time; }
   void take(const SettingsRecord& record) { settings_ = record; }
+  void forget_expiry(const std::string& name);
   void unlist(ClientId client);
   void remember(RequestId caller, const Region& region);
 
@@ -242,6 +246,7 @@ class Table {
   absl::btree_set<PageKey> pins_;
   std::map<std::string, std::deque<EventRecord>> events_;
   std::vector<DroppedRestore> dropped_restores_;  ///< The latest, oldest first.
+  std::deque<ExpiredRegion> expired_regions_;     ///< Likewise.
   FencedNonces fenced_nonces_;
   Retirees retirees_;
   TimeLed time_led_;
