@@ -94,7 +94,7 @@ void copy_all(Way way, const MemoryFolder& memory, const std::filesystem::path& 
 
 /// Returns the size of the stretches.
 uint64_t write_pieces(const MemoryFolder& memory, const std::filesystem::path& path,
-                      size_t stretches_in_piece, const std::stop_token& cancel) {
+                      size_t stretches_in_piece, const std::stop_token& cancel, const std::vector<Vintage>& vintages) {
   const Descriptor disk = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
   ParkedIndex index;
   uint64_t start = 0;
@@ -122,6 +122,7 @@ uint64_t write_pieces(const MemoryFolder& memory, const std::filesystem::path& p
       ++stretches;
     });
   }
+  index.vintages = vintages;
   write_piece(true);
   sync_file(disk, path);
   sync_folder(path.parent_path());
@@ -168,13 +169,24 @@ Keeping Parking::keeping() const {
 }
 
 // It is written in place, since the disk may not hold two. Only the last trailer makes it count.
-uint64_t Parking::park(uint64_t stop, size_t stretches_in_piece, const std::stop_token& cancel) const {
+uint64_t Parking::park(uint64_t stop, size_t stretches_in_piece, const std::stop_token& cancel, const std::vector<Vintage>& vintages) const {
   discard();
   std::ignore = memory_.open(kOnDiskMark);  // Now, so that no finished file is given up for lack of it.
-  const uint64_t bytes = write_pieces(memory_, path_, stretches_in_piece, cancel);
+  const uint64_t bytes = write_pieces(memory_, path_, stretches_in_piece, cancel, vintages);
   read_pieces(path_, [](ParkedIndex& /*index*/) {});
   mark_as_on_disk(stop);
   return bytes;
+}
+
+std::optional<std::vector<Vintage>> Parking::vintages() const try {
+  std::optional<std::vector<Vintage>> found;
+  if (access(path_.c_str(), F_OK) != 0) return found;
+  read_pieces(path_, [&](ParkedIndex& index) {
+    if (!found) found = std::move(index.vintages);
+  });
+  return found;
+} catch (const DamagedParking&) {
+  return std::nullopt;
 }
 
 void Parking::mark_as_on_disk(uint64_t stop) const {

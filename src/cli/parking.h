@@ -21,7 +21,9 @@ class Parking {
   [[nodiscard]] Keeping keeping() const;
   /// Returns the bytes that it wrote, once they would outlast a loss of power. Throws if it is cancelled.
   uint64_t park(uint64_t stop, size_t stretches_in_piece = kStretchesInPiece,
-                const std::stop_token& cancel = {}) const;
+                const std::stop_token& cancel = {}, const std::vector<Vintage>& vintages = {}) const;
+  /// Those that the file was parked with. Nothing unless there is a file that was finished.
+  [[nodiscard]] std::optional<std::vector<Vintage>> vintages() const;
   /// There is a file, and the memory has nothing that may be newer.
   [[nodiscard]] bool is_due_back() const;
   /// Throws DamagedParking if it cannot read all that was parked. The memory is empty after any failure.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "protocol/codec.h"
+#include "server/vintages.h"
 #include "tests/cli/outcomes.h"
 
 namespace pagepool {
@@ -66,6 +67,22 @@ TEST_F(ParkedMemory, MayBeOnePieceWithMoreStretchesThanAMessageCanHold) {
   size_t found = 0;
   read_pieces(parking.path(), [&](ParkedIndex& piece) { found += piece.files.at(0).stretches.size(); });
   EXPECT_EQ(found, count);
+}
+
+TEST_F(ParkedMemory, ReplacesOrIsReplacedOnlyByWhatIsAsLateInEveryShard) {
+  const auto at = [](uint32_t shard, uint64_t heartbeats) {
+    return ShardStats{.vintage = {LifeId{1}, ShardId{shard}, heartbeats}};
+  };
+  write_with_holes("a", 6);
+  EXPECT_FALSE(parking.vintages());
+  parking.park(7, 2, {}, vintages_of(std::array{at(3, 9), at(4, 9)}));
+  const std::vector<Vintage> file = unparking.vintages().value();
+  EXPECT_EQ(which_prevails(std::array{at(3, 9), at(5, 0)}, file), Prevails::kMemory);
+  EXPECT_EQ(which_prevails(std::array{at(1, 99), at(2, 99)}, file), Prevails::kFile);
+  EXPECT_EQ(which_prevails(std::array{at(3, 9), at(4, 8)}, file), Prevails::kFile);
+  EXPECT_EQ(which_prevails(std::array{at(1, 9), at(5, 0)}, file), Prevails::kNeither);
+  EXPECT_EQ(which_prevails(std::array{at(3, 9), ShardStats{.keeps_distrusted_memory = true}}, file), Prevails::kNeither);
+  EXPECT_EQ(which_prevails(std::array{at(3, 9), at(4, 9)}, {}), Prevails::kNeither) << "a file of 0.4.0";
 }
 
 TEST_F(ParkedMemory, HasNoDiskOnATmpfs) {

@@ -334,6 +334,15 @@ TEST_F(Absences, OnlyAnOperatorStartsAPoolThatWouldLosePages) {
   EXPECT_TRUE(server("s0").is_complete());
 }
 
+TEST_F(Absences, ACancelLosesNoMoreThanItsDryRunSaid) {
+  park_all();
+  const Json agreed = admin({{"command", "stop"}, {"cancel", true}, {"dry_run", true}})["lost"];
+  for (const char* name : kNames) start_empty(name);
+  ask_again();
+  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"lost", agreed}})["code"], "refused");
+  EXPECT_EQ(status()["stop"]["emptied"].size(), 4);
+}
+
 TEST_F(Absences, OnlyMemoryThatWasParkedForTheLatestErrandCounts) {
   park_all();
   const uint64_t earlier = shard("s0").join.parked_for;

@@ -81,11 +81,14 @@ Exit restart_servers(const Invocation& call, const RestartOptions& options) {
 }
 
 Exit cancel_stop(const Invocation& call, AdminClient& admin, const Consent& consent) {
-  const json lost = admin.call({{"command", "stop"}, {"cancel", true}, {"dry_run", true}}).at("lost");
+  const json plan = admin.call({{"command", "stop"}, {"cancel", true}, {"dry_run", true}});
+  const json& lost = plan.at("lost");
   const std::string loss =
       fmt::format("Servers have started without their memory, so this loses {} for good.", list_pages(lost));
   if (!lost.empty()) consent.require(loss, "Start the pool?");
-  call.report(admin.call({{"command", "stop"}, {"cancel", true}}),
+  json request{{"command", "stop"}, {"cancel", true}};
+  if (plan.contains("waiting")) request["lost"] = lost;  // A leader of release 0.4.0 knows neither.
+  call.report(admin.call(request),
               fmt::format("The pool goes on with the servers that run.{}", lost.empty() ? "" : " " + loss));
   return Exit::kOk;
 }
@@ -118,6 +121,11 @@ Exit stop_pool(const Invocation& call, bool cancels, const Consent& consent) {
     line.erase();
   }
   const json gone = servers_at(stop, {"emptied", "damaged"});
+  if (const json lost = admin.call({{"command", "stop"}, {"dry_run", true}}).at("lost"); !lost.empty()) {
+    throw std::runtime_error(fmt::format(
+        "switching off may lose {}, because {} started without the latest memory. Start them with that "
+        "memory or disk, or if it is gone for good, run 'pagepool stop --cancel'", list_pages(lost), names_in(gone)));
+  }
   const std::string caveat =
       gone.empty() ? "" : fmt::format(", but for that of {}, which is lost or damaged", names_in(gone));
   call.report(reply,

@@ -123,14 +123,17 @@ Json Admin::restart(const Fields& fields) {
 }
 
 Json Admin::stop(const Fields& fields) {
-  fields.allow({"cancel", "dry_run"});
+  fields.allow({"cancel", "dry_run", "lost"});
   if (term_.format_level() < kLevel4) throw Rejection("refused", kNeedsLevel4);
   const bool cancels = fields.flag_or("cancel", false);
   const bool begins = !cancels && !is_stopped(term_.table);
   if (begins) check_disks(term_);
   const std::vector<const ShardEntry*> doomed = emptied_shards(term_);
-  Json reply{{"lost", describe_losses(doomed)["lost"]},
-             {"pages_short_of_copies", begins ? term_.table.damaged_pages() : 0}};
+  Json reply = describe_losses(doomed);
+  reply["pages_short_of_copies"] = begins ? term_.table.damaged_pages() : 0;
+  if (fields.has("lost") && exceeds(reply["lost"], fields.numbers("lost"))) {
+    throw Rejection("refused", "going on now costs more than was agreed, so nothing was changed. Run the command again to see what");
+  }
   if (!fields.flag_or("dry_run", false)) {
     term_.stop_call.on_stop_command(term_.outbox.latest_arrival(term_.now()));
     if (begins) PoolStop(term_).begin();

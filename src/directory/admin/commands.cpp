@@ -19,13 +19,6 @@ bool is_order(const Fields& fields) {
   return command == "cancel_drain" || command == "restart" || (command == "settings" && fields.has("set"));
 }
 
-/// Both give a number of pages for each region.
-bool exceeds(const Json& pages, std::map<std::string, uint64_t> agreed) {
-  // Names were agreed to as they were shown.
-  const auto shown = Json::parse(to_text(pages)).get<std::map<std::string, uint64_t>>();
-  return std::ranges::any_of(shown, [&](const auto& region) { return region.second > agreed[region.first]; });
-}
-
 }  // namespace
 
 std::optional<Json> Admin::call(const std::string& text) {

@@ -72,4 +72,16 @@ std::vector<const ShardEntry*> left_behind(const ServerEntry& server, const Join
   return left;
 }
 
+std::vector<const ShardEntry*> owed_by_siblings(const ServerEntry& server, const Join& join) {
+  std::vector<const ShardEntry*> owed;
+  if (!join.inherits || join.predecessor != kNoShard || !server.members.empty()) return owed;
+  const bool is_old = has_old_memory(server, join);
+  for (const ShardEntry* shard : server.evicted) {
+    if (shard->record.dead || shard->runs.empty() || shard->record.process == join.process) continue;
+    if (is_offered(*shard, join) && !is_old) return {};
+    if (shard->record.shard_index != join.profile.shard_index) owed.push_back(shard);
+  }
+  return owed;
+}
+
 }  // namespace pagepool::directory

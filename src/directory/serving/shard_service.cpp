@@ -56,7 +56,7 @@ bool is_shut_out(const Table& table, const Join& join) {
   const ServerEntry* named = table.server_named(join.profile.server);
   if (named == nullptr) return false;
   if (named->record.process == join.process)
-    return join.shard == kNoShard && !left_behind(*named, join).empty();
+    return join.shard == kNoShard && (!left_behind(*named, join).empty() || !owed_by_siblings(*named, join).empty());
   return !is_in_place_of(*named, join) && keeps_its_name(*named);
 }
 
@@ -203,26 +203,17 @@ void ShardService::explain_wait(const ServerEntry& server, const Join& join) {
 // What a new process lacks may yet exist: on a disk that is mounted late, or in another folder.
 bool ShardService::bury_predecessors(const ServerEntry& server, const Join& join) {
   const auto doomed = left_behind(server, join, term_.format_level() >= kLevel4);
-  if (doomed.empty()) return true;
+  std::vector<const ShardEntry*> missing = owed_by_siblings(server, join);
+  missing.insert(missing.end(), doomed.begin(), doomed.end());
+  if (missing.empty()) return true;
   Newcomer& newcomer = newcomers_[server.record.id];
   if (newcomer.roll_call == 0 || newcomer.process != join.process)
     newcomer = {join.process, begin_roll_call(term_)};
-  const transition::Fates listed = term_.fates();
-  // The table may list a partner that died a moment ago.
-  const transition::Fates shown = [&](ShardId id) {
-    const transition::Fate fate = listed(id);
-    if (fate == transition::Fate::kDead) return fate;
-    const ShardId holder =
-        fate == transition::Fate::kMember ? id : term_.table.shard(id).record.member.successor;
-    const bool has_answered =
-        term_.watch.is_in_touch(holder) && term_.watch.contact(holder).followed >= newcomer.roll_call;
-    return has_answered ? fate : transition::Fate::kAway;
-  };
-  if (!find_loss(term_, doomed, shown, &Loss::is_theirs)) {
+  if (!find_loss(term_, missing, fates_shown(term_, newcomer.roll_call), &Loss::is_theirs)) {
     for (const ShardEntry* shard : doomed) term_.declare_dead(*shard);
     return true;
   }
-  if (!newcomer.is_explained && find_loss(term_, doomed, listed, &Loss::is_theirs)) {
+  if (!newcomer.is_explained && find_loss(term_, missing, term_.fates(), &Loss::is_theirs)) {
     newcomer.is_explained = true;
     term_.outbox.note("server_waits_for_its_memory");
     term_.add_event(
