@@ -94,7 +94,8 @@ void copy_all(Way way, const MemoryFolder& memory, const std::filesystem::path& 
 
 /// Returns the size of the stretches.
 uint64_t write_pieces(const MemoryFolder& memory, const std::filesystem::path& path,
-                      size_t stretches_in_piece, const std::stop_token& cancel, const std::vector<Vintage>& vintages) {
+                      size_t stretches_in_piece, const std::stop_token& cancel,
+                      const std::vector<Vintage>& vintages) {
   const Descriptor disk = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
   ParkedIndex index;
   uint64_t start = 0;
@@ -169,7 +170,8 @@ Keeping Parking::keeping() const {
 }
 
 // It is written in place, since the disk may not hold two. Only the last trailer makes it count.
-uint64_t Parking::park(uint64_t stop, size_t stretches_in_piece, const std::stop_token& cancel, const std::vector<Vintage>& vintages) const {
+uint64_t Parking::park(uint64_t stop, size_t stretches_in_piece, const std::stop_token& cancel,
+                       const std::vector<Vintage>& vintages) const {
   discard();
   std::ignore = memory_.open(kOnDiskMark);  // Now, so that no finished file is given up for lack of it.
   const uint64_t bytes = write_pieces(memory_, path_, stretches_in_piece, cancel, vintages);

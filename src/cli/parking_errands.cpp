@@ -53,8 +53,9 @@ void replace_file(const Parking& parking, const std::vector<Vintage>& vintages, 
   const std::stop_source cancel;
   try {
     const Instant began = clock_now();
-    auto bytes = std::async(std::launch::async,
-                            [&] { return parking.park(stop, kStretchesInPiece, cancel.get_token(), vintages); });
+    auto bytes = std::async(std::launch::async, [&] {
+      return parking.park(stop, kStretchesInPiece, cancel.get_token(), vintages);
+    });
     while (bytes.wait_for(1s) == std::future_status::timeout) {
       if (!cancel.stop_requested() && has_stop_ended(admin)) cancel.request_stop();
     }
@@ -107,7 +108,8 @@ void park(const Parking& parking, std::span<const ShardStats> shards, uint64_t s
     return replace_file(parking, vintages_of(shards), stop, admin, log);
   }
   if (prevails == Prevails::kFile && replace_old_memory(parking, stop, log)) return;
-  log(fmt::format("does not park, because {} may have pages that its memory lacks. To park, move that file "
+  log(
+      fmt::format("does not park, because {} may have pages that its memory lacks. To park, move that file "
                   "away. To go on from the file, kill the server, remove its memory and start it again",
                   parking.path().string()));
   std::this_thread::sleep_for(1s);

@@ -285,7 +285,8 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
     if (std::exchange(may_read_again, false) && is_outdone(parking, stats_of(server))) {
       http.reset();
       // A shard may have been admitted meanwhile.
-      if (const auto shards = end_shards(running); is_outdone(parking, shards)) read_again(parking, shards, log);
+      if (const auto shards = end_shards(running); is_outdone(parking, shards))
+        read_again(parking, shards, log);
       continue;
     }
     Stop stop(config, server, profile.server, signals, log, is_on_disk);
@@ -299,7 +300,8 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
       become_installed_program();
     }
     // Or reading it back would vouch for it.
-    if (what_prevails(parking, stats_of(server)) == Prevails::kMemory) server.counterfoils().clear_if_put_back();
+    if (what_prevails(parking, stats_of(server)) == Prevails::kMemory)
+      server.counterfoils().clear_if_put_back();
     http.reset();
     const Bookmark seen = seen_by(server);
     park(parking, end_shards(running), told.stop, config, seen, log);

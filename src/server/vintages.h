@@ -23,7 +23,8 @@ enum class Prevails : uint8_t { kMemory, kFile, kNeither };
   return vintages;
 }
 
-[[nodiscard]] inline Prevails which_prevails(std::span<const ShardStats> shards, std::span<const Vintage> file) {
+[[nodiscard]] inline Prevails which_prevails(std::span<const ShardStats> shards,
+                                             std::span<const Vintage> file) {
   if (is_admitted(shards)) return Prevails::kMemory;
   if (shards.size() != file.size()) return Prevails::kNeither;
   bool needs_memory = false;
@@ -31,7 +32,8 @@ enum class Prevails : uint8_t { kMemory, kFile, kNeither };
   for (size_t index = 0; index < file.size(); ++index) {
     const Vintage& own = shards[index].vintage;
     const Vintage& parked = file[index];
-    if (own.shard != kNoShard && parked.shard != kNoShard && own.life != parked.life) return Prevails::kNeither;
+    if (own.shard != kNoShard && parked.shard != kNoShard && own.life != parked.life)
+      return Prevails::kNeither;
     const auto order = std::tie(own.shard, own.heartbeats) <=> std::tie(parked.shard, parked.heartbeats);
     needs_memory = needs_memory || std::is_gt(order) || shards[index].keeps_distrusted_memory;
     needs_file = needs_file || std::is_lt(order);

@@ -81,7 +81,8 @@ TEST_F(ParkedMemory, ReplacesOrIsReplacedOnlyByWhatIsAsLateInEveryShard) {
   EXPECT_EQ(which_prevails(std::array{at(1, 99), at(2, 99)}, file), Prevails::kFile);
   EXPECT_EQ(which_prevails(std::array{at(3, 9), at(4, 8)}, file), Prevails::kFile);
   EXPECT_EQ(which_prevails(std::array{at(1, 9), at(5, 0)}, file), Prevails::kNeither);
-  EXPECT_EQ(which_prevails(std::array{at(3, 9), ShardStats{.keeps_distrusted_memory = true}}, file), Prevails::kNeither);
+  EXPECT_EQ(which_prevails(std::array{at(3, 9), ShardStats{.keeps_distrusted_memory = true}}, file),
+            Prevails::kNeither);
   EXPECT_EQ(which_prevails(std::array{at(3, 9), at(4, 9)}, {}), Prevails::kNeither) << "a file of 0.4.0";
 }
 

@@ -66,7 +66,9 @@ class ParkedPool : public testing::Test {
       rename(file_of(server).concat(".old"), file_of(server));
     }
   }
-  void mount_latest(const std::string& server) const { rename(file_of(server).concat(".latest"), file_of(server)); }
+  void mount_latest(const std::string& server) const {
+    rename(file_of(server).concat(".latest"), file_of(server));
+  }
 
   static constexpr std::array kServers{"s0", "s1", "s2"};
   const TemporaryFolder files;

@@ -20,6 +20,7 @@
 #include "outage/lost_zone.h"
 #include "outage/planned.h"
 #include "outage/repeated_cuts.h"
+#include "outage/stale_memory.h"
 #include "outage/trial.h"
 #include "plan.h"
 #include "remade/trial.h"
@@ -286,6 +287,7 @@ struct Kind {
 
 constexpr std::array kKinds{
     Kind{.name = "plain", .draw = draw_plan},
+    Kind{.name = "stale-memory", .run = run_stale_memory_trial, .interval = 59, .first = 7},
     Kind{.name = "remade", .run = run_remade_trial, .interval = 4},
     Kind{.name = "sickness", .run = run_sickness_trial, .interval = 61},
     Kind{.name = "outage", .run = run_outage_trial, .interval = 23},

@@ -132,7 +132,9 @@ Json Admin::stop(const Fields& fields) {
   Json reply = describe_losses(doomed);
   reply["pages_short_of_copies"] = begins ? term_.table.damaged_pages() : 0;
   if (fields.has("lost") && exceeds(reply["lost"], fields.numbers("lost"))) {
-    throw Rejection("refused", "going on now costs more than was agreed, so nothing was changed. Run the command again to see what");
+    throw Rejection(
+        "refused",
+        "going on now costs more than was agreed, so nothing was changed. Run the command again to see what");
   }
   if (!fields.flag_or("dry_run", false)) {
     term_.stop_call.on_stop_command(term_.outbox.latest_arrival(term_.now()));

@@ -56,7 +56,8 @@ bool is_shut_out(const Table& table, const Join& join) {
   const ServerEntry* named = table.server_named(join.profile.server);
   if (named == nullptr) return false;
   if (named->record.process == join.process)
-    return join.shard == kNoShard && (!left_behind(*named, join).empty() || !owed_by_siblings(*named, join).empty());
+    return join.shard == kNoShard &&
+           (!left_behind(*named, join).empty() || !owed_by_siblings(*named, join).empty());
   return !is_in_place_of(*named, join) && keeps_its_name(*named);
 }
 

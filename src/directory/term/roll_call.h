@@ -17,8 +17,10 @@ namespace pagepool::directory {
   return [&term, roll_call, listed = term.fates()](ShardId id) {
     const transition::Fate fate = listed(id);
     if (fate == transition::Fate::kDead) return fate;
-    const ShardId holder = fate == transition::Fate::kMember ? id : term.table.shard(id).record.member.successor;
-    const bool has_answered = term.watch.is_in_touch(holder) && term.watch.contact(holder).followed >= roll_call;
+    const ShardId holder =
+        fate == transition::Fate::kMember ? id : term.table.shard(id).record.member.successor;
+    const bool has_answered =
+        term.watch.is_in_touch(holder) && term.watch.contact(holder).followed >= roll_call;
     return has_answered ? fate : transition::Fate::kAway;
   };
 }

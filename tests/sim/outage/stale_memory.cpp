@@ -16,7 +16,7 @@ class StaleMemoryTrial final : private FilledPool {
 
   void run() {
     start(random_.one_of({4U, 6U, 8U}), kShardPages);
-    const Placement first = table().placement(page_key(region_.id, 0));
+    const Placement first = referee_.table().placement(page_key(region_.id, 0));
     for (const ShardId id : {first.primary, first.backup}) stale_[table().shard(id).server->name()] = nullptr;
     for (auto& [name, stale] : stale_) {
       stale = &kill(name);
@@ -57,7 +57,8 @@ class StaleMemoryTrial final : private FilledPool {
   // A move to the backup is a swap.
   void share_a_page() {
     move_first_page(stale_.begin()->first);
-    move_first_page(std::string(table().shard(table().placement(page_key(region_.id, 0)).backup).server->name()));
+    move_first_page(std::string(
+        table().shard(referee_.table().placement(page_key(region_.id, 0)).backup).server->name()));
     move_first_page(stale_.rbegin()->first);
   }
 
@@ -96,8 +97,8 @@ class StaleMemoryTrial final : private FilledPool {
     world_.run_for(5s);
     for (Server* server : latest) {
       for (const ShardProcess* shard : kill(server->name()).shards) {
-        POOL_CHECK(!shard->shard().stats().has_been_member, "{} joins, though its server's latest memory is needed",
-                   shard->name());
+        POOL_CHECK(!shard->shard().stats().has_been_member,
+                   "{} joins, though its server's latest memory is needed", shard->name());
       }
       pool_.revive(*server);
     }
