@@ -1,13 +1,13 @@
 /* A server of two shards has the only copies of its pages. It starts any number of times with either of two memory
  * folders and either of two disks, is admitted shard by shard, and is told to park. Shard 1 may have no pages.
  *
- * Some one folder or file always has the latest memory of every shard that has pages. A place's content is the last
- * id of each shard in it: places 0 and 1 are the folders, and 2 and 3 the files. */
+ * Each shard's latest memory is always somewhere, and never beside the stale memory of its sibling. A place's content
+ * is the last id of each shard in it: places 0 and 1 are the folders, and 2 and 3 the files. */
 byte content[8], latest[2] = 2, newest = 2, folder, file = 2;
 bit has_pages[2], admitted[2];
 #define AT(place, n) content[2 * (place) + (n)]
 #define SERVES(place, n) (!has_pages[n] || AT(place, n) == latest[n])
-#define IS_WHOLE(place) (SERVES(place, 0) && SERVES(place, 1))
+#define IS_KEPT(n) (SERVES(0, n) || SERVES(1, n) || SERVES(2, n) || SERVES(3, n))
 #define IS_ADMITTED (admitted[0] && admitted[1])
 
 #ifdef WITHOUT_VINTAGES
@@ -40,6 +40,7 @@ end:
   :: d_step { IS_ADMITTED || COVERS(folder, file) ->
        copy(folder, file); AT(folder, 0) = 0; AT(folder, 1) = 0; end_process() }
   :: d_step { !IS_ADMITTED && COVERS(file, folder) -> copy(file, folder); end_process() }
-  :: assert(IS_WHOLE(0) || IS_WHOLE(1) || IS_WHOLE(2) || IS_WHOLE(3))
+  :: assert(IS_KEPT(0) && IS_KEPT(1))
+  :: assert(AT(1, 0) != 1 || AT(1, 1) == 1)
   od
 }

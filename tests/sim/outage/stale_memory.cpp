@@ -16,15 +16,17 @@ class StaleMemoryTrial final : private FilledPool {
 
   void run() {
     start(random_.one_of({4U, 6U, 8U}), kShardPages);
-    const Placement first = referee_.table().placement(page_key(region_.id, 0));
-    for (const ShardId id : {first.primary, first.backup}) stale_[table().shard(id).server->name()] = nullptr;
-    for (auto& [name, stale] : stale_) {
-      stale = &kill(name);
-      pool_.restart(*stale);
-      world_.run_for(3s);
+    for (Server* server : pool_.running_servers()) {
+      stale_[server->name()] = &kill(server->name());
+      pool_.restart(*server);
+      world_.run_for(1s);
       await_repair();
     }
-    share_a_page();
+    const Placement first = referee_.table().placement(page_key(region_.id, 0));
+    std::erase_if(stale_, [&](const auto& listed) {
+      return listed.first != table().shard(first.primary).server->name() &&
+             listed.first != table().shard(first.backup).server->name();
+    });
     renew_auditor();
     access_all(Operation::write, world_.now() + 20s);
     random_.percent(50) ? start_stale_in_a_stop() : start_stale_after_a_kill();
@@ -47,19 +49,6 @@ class StaleMemoryTrial final : private FilledPool {
     Server& server = **std::ranges::find(running, name, &Server::name);
     pool_.stop(server, Server::State::kKilled);
     return server;
-  }
-
-  void move_first_page(const std::string& server) {
-    const Json move{{"command", "move"}, {"region", "r0"}, {"page", 0}, {"to", server}};
-    await([&] { return pool_.admin().ask(move).value("done", false); }, "a page does not move");
-  }
-
-  // A move to the backup is a swap.
-  void share_a_page() {
-    move_first_page(stale_.begin()->first);
-    move_first_page(std::string(
-        table().shard(referee_.table().placement(page_key(region_.id, 0)).backup).server->name()));
-    move_first_page(stale_.rbegin()->first);
   }
 
   void start_stale_in_a_stop() {
