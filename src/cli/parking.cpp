@@ -12,6 +12,7 @@
 
 #include "base/mix.h"
 #include "cli/daemon.h"
+#include "cli/disk_kind.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/own_clock.h"
 #include "service/counterfoils.h"
@@ -158,7 +159,10 @@ Keeping Parking::keeping() const {
   struct statfs disk {};
   if (access(dir.c_str(), W_OK) != 0 || statfs(dir.c_str(), &disk) != 0 || stat(dir.c_str(), &entry) != 0)
     return keeping;
-  if (disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC) return keeping;
+  if (const std::pair<uint64_t, uint64_t> mount(entry.st_dev, disk.f_blocks); known_disk_ != mount) {
+    if (may_lie_in_memory(dir)) return keeping;
+    known_disk_ = mount;
+  }
   static const uint64_t boot = own_boot();
   // Each overlay and each subvolume has a device number of its own, but the size of the disk below it.
   const bool is_a_view = disk.f_type == OVERLAYFS_SUPER_MAGIC || disk.f_type == BTRFS_SUPER_MAGIC;

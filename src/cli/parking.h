@@ -44,6 +44,8 @@ class Parking {
 
   std::filesystem::path path_;
   MemoryFolder& memory_;
+  /// The device and size of the last file system that was found to be on a disk, which can take a write.
+  mutable std::pair<uint64_t, uint64_t> known_disk_;
 };
 
 }  // namespace pagepool

@@ -262,6 +262,9 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   }
   start_memory_holder();
   const std::string folder = folder_name_of(config.credentials.pool, profile);
+  // A file that was parked at this port comes first.
+  if (access(fmt::format("{}/{}{}", options.park_dir, folder, kParkedExtension).c_str(), F_OK) != 0)
+    move_memory_to_port(options.memory_dir.value_or(kDefaultMemoryDir), folder);
   MemoryFolder memory(options.memory_dir, folder, memory_needed({options.memory.bytes, profile.shards}));
   if (const std::string cost = cost_of_memory_dir(memory.dir()); !cost.empty()) log(cost);
   check_address_space({options.memory.bytes, profile.shards}, memory.held_bytes());

@@ -1,6 +1,9 @@
 #include "cli/parking.h"
 
 #include <fcntl.h>
+#include <sys/mount.h>
+
+#include <future>
 
 #include "protocol/codec.h"
 #include "server/vintages.h"
@@ -89,6 +92,24 @@ TEST_F(ParkedMemory, ReplacesOrIsReplacedOnlyByWhatIsAsLateInEveryShard) {
 TEST_F(ParkedMemory, HasNoDiskOnATmpfs) {
   EXPECT_NE(parking.keeping().disk, 0);
   EXPECT_EQ(Parking(tmpfs.path(), "s0", memory).keeping().disk, 0);
+}
+
+// The mounts belong to a thread, and end with it.
+TEST_F(ParkedMemory, HasADiskOnAnOverlayOnlyIfThatLiesOnOne) {
+  const auto has_disk_over = [&](const std::filesystem::path& base) -> std::optional<bool> {
+    for (const char* part : {"low", "up", "work", "park"}) create_directory(base / part);
+    const std::string layers = fmt::format("lowerdir={0}/low,upperdir={0}/up,workdir={0}/work", base.string());
+    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("overlay", (base / "park").c_str(), "overlay", 0, layers.c_str()) != 0)
+      return std::nullopt;
+    const bool has_disk = Parking(base / "park", "s0", memory).keeping().disk != 0;
+    umount((base / "park").c_str());
+    return has_disk;
+  };
+  const auto on_disk = std::async(std::launch::async, has_disk_over, disk.path()).get();
+  if (!on_disk) GTEST_SKIP() << "this user cannot mount an overlay here";
+  EXPECT_EQ(on_disk, true);
+  EXPECT_EQ(std::async(std::launch::async, has_disk_over, tmpfs.path()).get(), false);
 }
 
 TEST_F(ParkedMemory, IsParkedThoughItsFolderWasRemoved) {

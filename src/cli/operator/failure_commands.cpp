@@ -104,12 +104,23 @@ std::string describe_losses(const std::string& server, const json& losses) {
   return text;
 }
 
+/// Counts only on servers that answer a roll call, since one that the pool lists may have just died.
+json foresee_losses(AdminClient& admin, const std::string& server) {
+  json request{{"command", "declare_dead"}, {"server", server}, {"dry_run", true}};
+  json first = admin.call(request);
+  if (!first.contains("roll_call")) return first;  // From a leader of release 0.4.0.
+  const json status = admin.call({{"command", "status"}, {"roll_call", true}});
+  request["roll_call"] = status.at("roll_call");
+  const Instant deadline = clock_now() + 2ms * status.at("grace_ms").get<int64_t>();
+  return poll_until(admin, request, [&](const json& reply) { return reply.at("waiting").empty() || clock_now() > deadline; });
+}
+
 Exit declare_dead(const Invocation& call, const std::string& server, const Consent& consent) {
   const Config config = call.config();
   AdminClient admin(config);
   json request = {{"command", "declare_dead"}, {"server", server}};
   if (!consent.given) {
-    const json shown = admin.call({{"command", "declare_dead"}, {"server", server}, {"dry_run", true}});
+    const json shown = foresee_losses(admin, server);
     if (consent.must_ask() || !shown.at("lost").empty() || !shown.at("waiting").empty())
       consent.require(describe_losses(server, shown), "Declare it dead?");
     for (const char* harm : {"lost", "waiting"}) request[harm] = shown.at(harm);
