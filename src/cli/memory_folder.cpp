@@ -124,7 +124,8 @@ uint64_t room_in(const std::string& dir) { return dir == kNoMemoryDir ? UINT64_M
 
 void require_memory_in(const std::string& dir, uint64_t bytes, uint64_t with_others) {
   const uint64_t room = room_in(dir);
-  require(room == UINT64_MAX || (room >= bytes && (room >= with_others || std::filesystem::space(dir).capacity >= with_others)),
+  require(room == UINT64_MAX ||
+              (room >= bytes && (room >= with_others || std::filesystem::space(dir).capacity >= with_others)),
           fmt::format("--memory-dir: {} must be a tmpfs that this user can write to, with {} free. With "
                       "'--memory-dir none', the pages end with the process",
                       dir, format_size(with_others)));
@@ -213,14 +214,16 @@ void move_memory_to_port(const std::string& dir, const std::string& name) {
   if (dir == kNoMemoryDir || !find_left_folder(usual).empty()) return;
   std::filesystem::path latest;
   Descriptor lock;
-  for_each_folder(dir, name.substr(0, start_of_port(name)), [&](const std::filesystem::path& path, Descriptor& folder) {
-    std::error_code gone;
-    if (server_of(path.filename()) != server_of(name) || !is_own(path) || is_empty(path, gone) ||
-        last_write_time(path, gone) < last_write_time(latest, gone) || flock(folder.get(), LOCK_EX | LOCK_NB) != 0)
-      return;
-    latest = path;
-    lock = std::move(folder);
-  });
+  for_each_folder(dir, name.substr(0, start_of_port(name)),
+                  [&](const std::filesystem::path& path, Descriptor& folder) {
+                    std::error_code gone;
+                    if (server_of(path.filename()) != server_of(name) || !is_own(path) ||
+                        is_empty(path, gone) || last_write_time(path, gone) < last_write_time(latest, gone) ||
+                        flock(folder.get(), LOCK_EX | LOCK_NB) != 0)
+                      return;
+                    latest = path;
+                    lock = std::move(folder);
+                  });
   if (lock) std::ignore = renameat2(AT_FDCWD, latest.c_str(), AT_FDCWD, usual.c_str(), RENAME_NOREPLACE);
 }
 

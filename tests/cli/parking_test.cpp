@@ -98,7 +98,8 @@ TEST_F(ParkedMemory, HasNoDiskOnATmpfs) {
 TEST_F(ParkedMemory, HasADiskOnAnOverlayOnlyIfThatLiesOnOne) {
   const auto has_disk_over = [&](const std::filesystem::path& base) -> std::optional<bool> {
     for (const char* part : {"low", "up", "work", "park"}) create_directory(base / part);
-    const std::string layers = fmt::format("lowerdir={0}/low,upperdir={0}/up,workdir={0}/work", base.string());
+    const std::string layers =
+        fmt::format("lowerdir={0}/low,upperdir={0}/up,workdir={0}/work", base.string());
     if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
         mount("overlay", (base / "park").c_str(), "overlay", 0, layers.c_str()) != 0)
       return std::nullopt;

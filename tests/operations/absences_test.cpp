@@ -28,7 +28,8 @@ TEST(PoolOnATmpfs, IsNotStopped) {
 
 TEST(PoolWithoutLastingMemory, IsStartedOnlyIfThatIsAskedFor) {
   const TemporaryFolder disk{"/var/tmp"};
-  EXPECT_THAT(run_pagepool({"up", "--dir", disk / "pool", "--memory-dir", disk.path()}), FailsWith(2, "--memory-dir none"));
+  EXPECT_THAT(run_pagepool({"up", "--dir", disk / "pool", "--memory-dir", disk.path()}),
+              FailsWith(2, "--memory-dir none"));
   const LocalPool pool({"--servers", "2", "--memory", "32MiB", "--directories", "1", "--memory-dir", "none"});
   EXPECT_FALSE(exists(pool.memory_of("s0")));
 }

@@ -76,8 +76,13 @@ uint64_t memory_needed_by(std::span<const LocalProcess> processes) {
 }
 
 /// The `running` servers, of which the `fresh` ones are part, share one tmpfs.
-void give_memory_dir(const std::string& dir, std::span<const LocalProcess> running, std::span<LocalProcess> fresh) {
-  require_memory_in(dir, memory_needed_by(fresh), memory_needed_by(running));
+void give_memory_dir(const UpOptions& options, bool is_sparse, std::span<const LocalProcess> running,
+                     std::span<LocalProcess> fresh) {
+  std::string dir = options.memory_dir;
+  if (dir != kNoMemoryDir && !dir.empty()) dir = std::filesystem::absolute(dir);
+  const uint64_t one = memory_needed_by(fresh.back());
+  require_memory_in(dir, is_sparse ? one : memory_needed_by(fresh),
+                    is_sparse ? one : memory_needed_by(running));
   for (LocalProcess& process : fresh) {
     if (process.command == "server") process.arguments.insert(process.arguments.end(), {"--memory-dir", dir});
   }
@@ -195,7 +200,8 @@ void start_pool(const Invocation& call, const UpOptions& options) {
   const Resources resources = read_resources();
   const uint32_t shards = options.shards.value_or(cores_of(resources) >= 4.0 * servers ? 2 : 1);
   // With room for one more, to replace a server.
-  const uint64_t fitting = memory_that_fits(std::min(resources.memory, room_in(options.memory_dir)) / (servers + 1), std::max(shards, 1U));
+  const uint64_t fitting = memory_that_fits(
+      std::min(resources.memory, room_in(options.memory_dir)) / (servers + 1), std::max(shards, 1U));
   const uint64_t memory = std::clamp(fitting, uint64_t{16} << 20U, uint64_t{1} << 30U);
   LocalPlan plan{.next_server = shaped_by(options, {.memory = memory, .shards = shards})};
   Config config{.credentials = generate_credentials(), .settings = settings_of(options)};
@@ -208,7 +214,7 @@ void start_pool(const Invocation& call, const UpOptions& options) {
   const StopSignals signals;
   if (start_parked_pool(call, folder, options.timeout, signals)) return;
   make_room(folder, plan);
-  give_memory_dir(options.memory_dir, plan.processes, plan.processes);
+  give_memory_dir(options, plan.next_server.overcommit, plan.processes, plan.processes);
   folder.save(plan);
   try {
     write_text(folder.config_file(), format_config(config));
@@ -236,7 +242,7 @@ void add_server(const Invocation& call, const UpOptions& options) {
     return running_process(folder.pid_file(process)).has_value();
   });
   check_total_memory(running, server);
-  give_memory_dir(options.memory_dir, running, added);
+  give_memory_dir(options, server.overcommit, running, added);
   folder.save(plan);
   try {
     start_and_wait(folder, added, options.timeout, signals);

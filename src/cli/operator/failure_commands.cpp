@@ -112,7 +112,8 @@ json foresee_losses(AdminClient& admin, const std::string& server) {
   const json status = admin.call({{"command", "status"}, {"roll_call", true}});
   request["roll_call"] = status.at("roll_call");
   const Instant deadline = clock_now() + 2ms * status.at("grace_ms").get<int64_t>();
-  return poll_until(admin, request, [&](const json& reply) { return reply.at("waiting").empty() || clock_now() > deadline; });
+  return poll_until(admin, request,
+                    [&](const json& reply) { return reply.at("waiting").empty() || clock_now() > deadline; });
 }
 
 Exit declare_dead(const Invocation& call, const std::string& server, const Consent& consent) {

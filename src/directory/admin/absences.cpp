@@ -33,9 +33,10 @@ void check_disks(const Term& term) {
     if (!keeping && term.watch.has_lost_touch(first)) continue;
     if (!keeping) throw Rejection("busy", fmt::format("{} has yet to report on its disk", server.name()));
     if (keeping->disk == 0) {
-      throw Rejection("refused", fmt::format("the --park-dir of {} is on a tmpfs or RAM disk, which a power cut empties, "
-                                             "or cannot be written to. It must be a folder on a disk",
-                                             server.name()));
+      throw Rejection(
+          "refused", fmt::format("the --park-dir of {} is on a tmpfs or RAM disk, which a power cut empties, "
+                                 "or cannot be written to. It must be a folder on a disk",
+                                 server.name()));
     }
     Disk& disk = disks[keeping->disk];
     disk.servers.push_back(server.name());

@@ -145,7 +145,8 @@ Json Admin::declare_dead(const Fields& fields) {
 Json Admin::describe_losses(std::span<const ShardEntry* const> doomed, uint64_t roll_call) const {
   Json reply{{"lost", Json::object()}, {"waiting", Json::object()}};
   // A server that calls with its copies is not down, though a stopped pool does not admit it.
-  const transition::Fates fates = [&, listed = term_.fates(), shown = fates_shown(term_, roll_call)](ShardId id) {
+  const transition::Fates fates = [&, listed = term_.fates(),
+                                   shown = fates_shown(term_, roll_call)](ShardId id) {
     return listed(id) == transition::Fate::kAway && term_.watch.is_on_offer(term_.table.shard(id))
                ? transition::Fate::kInherited
                : shown(id);

@@ -24,7 +24,8 @@ bool is_in_place_of(const ServerEntry& server, const Join& join) {
   // One that has only waited for the memory of an earlier process holds the name for that.
   const bool has_only_waited = server.members.empty() && std::ranges::none_of(server.evicted, is_its);
   const auto matches = [&](const ShardEntry* shard) {
-    return is_its(shard) ? is_replaced(*shard, join) : has_only_waited && !shard->record.dead && is_offered(*shard, join);
+    return is_its(shard) ? is_replaced(*shard, join)
+                         : has_only_waited && !shard->record.dead && is_offered(*shard, join);
   };
   return server.record.profile.address == join.profile.address ||
          std::ranges::any_of(server.members, matches) || std::ranges::any_of(server.evicted, matches);
