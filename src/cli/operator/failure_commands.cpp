@@ -107,11 +107,10 @@ std::string describe_losses(const std::string& server, const json& losses) {
 /// Counts only on servers that answer a roll call, since one that the pool lists may have just died.
 json foresee_losses(AdminClient& admin, const std::string& server) {
   json request{{"command", "declare_dead"}, {"server", server}, {"dry_run", true}};
-  json first = admin.call(request);
-  if (!first.contains("roll_call")) return first;  // From a leader of release 0.4.0.
+  if (admin.status().at("format").at("level") < kLevel5) return admin.call(request);
   const json status = admin.call({{"command", "status"}, {"roll_call", true}});
   request["roll_call"] = status.at("roll_call");
-  const Instant deadline = clock_now() + 2ms * status.at("grace_ms").get<int64_t>();
+  const Instant deadline = clock_now() + 4ms * status.at("grace_ms").get<int64_t>();
   return poll_until(admin, request,
                     [&](const json& reply) { return reply.at("waiting").empty() || clock_now() > deadline; });
 }

@@ -116,7 +116,6 @@ Json Admin::declare_dead(const Fields& fields) {
   }
   const uint64_t roll_call = fields.number_or("roll_call", 0);
   Json reply = describe_losses(doomed, roll_call);
-  if (fields.flag_or("dry_run", false)) reply["roll_call"] = roll_call;
   for (const char* harm : {"lost", "waiting"}) {
     if (fields.has(harm) && exceeds(reply[harm], fields.numbers(harm))) {
       throw Rejection("refused", fmt::format("giving up on {} now costs more than was agreed, so nothing was "
