@@ -131,7 +131,7 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
   // A page replaces the one that is here. Only those of unfinished writes do not, and they may pass the
   // limit.
   const auto needs_room = [&](const PageHeader& page) {
-    return !reuses || !(pages.find(page.key) || context_.retained_copies.has_trace_of(page.key));
+    return !pages.find(page.key) && !(reuses && context_.retained_copies.has_trace_of(page.key));
   };
   if (context_.frames.full() && std::ranges::any_of(chunk.pages, needs_room)) return Receipt::kFull;
   std::vector<WriteRecord> records = chunk.records;
