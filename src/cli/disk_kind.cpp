@@ -13,16 +13,12 @@
 #include <algorithm>
 #include <fstream>
 
-#include "runtime/system.h"
-
 namespace pagepool {
 namespace {
 
 /// A container cannot see the folder behind its overlay. But only a disk can say where a file's blocks are.
 bool lacks_block_map(const std::filesystem::path& dir) {
-  std::string name = dir / ".pagepool-XXXXXX";
-  const Descriptor probe(mkostemp(name.data(), O_CLOEXEC));
-  if (probe) unlink(name.c_str());
+  const Descriptor probe = make_nameless_file(dir);
   fiemap map{.fm_length = FIEMAP_MAX_OFFSET};
   return ioctl(probe.get(), FS_IOC_FIEMAP, &map) != 0;
 }
@@ -42,6 +38,13 @@ bool is_device_in_memory(const std::filesystem::path& link) {
 }
 
 }  // namespace
+
+Descriptor make_nameless_file(const std::filesystem::path& dir) {
+  std::string name = dir / ".pagepool-XXXXXX";
+  Descriptor file(mkostemp(name.data(), O_CLOEXEC));
+  if (file) unlink(name.c_str());
+  return file;
+}
 
 bool may_lie_in_memory(const std::filesystem::path& dir) {
   struct statfs system {};

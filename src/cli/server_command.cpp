@@ -87,6 +87,7 @@ bool is_member(const ShardStats& stats) { return stats.shard != kNoShard && stat
 bool is_outside(const ShardStats& stats) { return stats.shard == kNoShard && stats.retained_copies == 0; }
 bool has_never_joined(const ShardStats& stats) { return !stats.has_been_member; }
 bool distrusts_nothing(const ShardStats& stats) { return !stats.keeps_distrusted_memory; }
+bool needs_no_disk(const ShardStats& stats) { return stats.asked_for_disk < clock_now() - 2s; }
 bool is_empty(const ShardStats& stats) { return stats.runs == 0 && stats.retained_copies == 0; }
 
 /// The latest point in the pool's history that a shard has heard of.
@@ -230,6 +231,7 @@ Evicted attend(const ServerProcess& server, Stop& stop, MemoryFolder& memory, co
                const Endpoint::Log& log) {
   for (bool ready = false, is_off_disk = false, is_full = false;;) {
     server.check_accepted();
+    parking.reserve(!every_shard(server, needs_no_disk));
     server.set_keeping(parking.keeping());
     server.counterfoils().renew();  // Or a mere `touch` would cost the next process its pages.
     reap_earlier_memory_holder();

@@ -170,6 +170,7 @@ void Shard::on_view(const View& view, Instant now) {
   position_ = view.position;
   life_ = view.life;
   is_probed_ = view.is_probed;
+  if (view.reserves_disk) asked_for_disk_ = now;
   disowned_ = false;
   config_.parked = {};
   adopt(settings_, view.settings);
@@ -240,6 +241,7 @@ ShardStats Shard::stats() const {
   stats.has_been_member = has_been_member();
   stats.keeps_distrusted_memory = keeps_distrusted_memory();
   stats.vintage = vintage();
+  stats.asked_for_disk = asked_for_disk_;
   if (!membership_) return stats;
   stats.shard = membership_->context().self;
   stats.runs = membership_->context().table.runs.size();

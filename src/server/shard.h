@@ -61,6 +61,7 @@ struct ShardStats {
   bool has_been_member = false;
   bool keeps_distrusted_memory = false;
   Vintage vintage;
+  Instant asked_for_disk = Instant::min();  ///< When it last had View::reserves_disk.
 };
 
 /// One thread's share of a memory server. It joins the pool as a shard, and as a new one after each eviction.
@@ -128,6 +129,7 @@ class Shard final : public Machine {
   Position position_ = recovered_.standing.seen.position;
   LifeId life_ = recovered_.standing.seen.life;
   Vintage last_vintage_;  ///< As of the end of the last membership, even in an earlier process.
+  Instant asked_for_disk_ = Instant::min();
   bool has_started_ = false;
   bool is_probed_ = false;
   bool disowned_ = false;

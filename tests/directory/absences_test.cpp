@@ -209,6 +209,18 @@ TEST_F(Absences, AStopIsRefusedIfTheServersOfOneDiskDoNotFitThereTogether) {
   EXPECT_EQ(evictions(), 0);
 }
 
+TEST_F(Absences, AStopGoesByTheRoomThatServersHaveReservedWhateverTheirDisksSeemToHave) {
+  const auto answer_if = [&](Reservation reservation, uint64_t free_bytes) {
+    keeping.reservation = reservation;
+    keeping.free_bytes = free_bytes;
+    run_for(1s);
+    return admin({{"command", "stop"}}).value("code", "");
+  };
+  EXPECT_EQ(answer_if(Reservation::kNone, 4000), "busy");
+  EXPECT_EQ(answer_if(Reservation::kRefused, 4000), "no_space");
+  EXPECT_EQ(answer_if(Reservation::kHeld, 1000), "");
+}
+
 TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
   park_all();
   kill_leader();

@@ -18,8 +18,19 @@ const char* name_of_step(AbsenceStep step) {
   return raw(step) < kNames.size() ? kNames.at(raw(step)) : "unknown";
 }
 
-/// Servers that share a disk need its room together.
-void check_disks(const Term& term) {
+[[noreturn]] void refuse_disk(const std::vector<std::string>& servers, uint64_t needed_bytes,
+                              uint64_t free_bytes) {
+  const uint64_t missing = needed_bytes > free_bytes ? needed_bytes - free_bytes : needed_bytes;
+  throw Rejection("no_space",
+                  fmt::format("the disk of {} is too small: its --park-dir needs {} MiB more",
+                              fmt::join(servers, ", "), (missing >> 20U) + 1),
+                  missing);
+}
+
+/// Servers that share a disk need its room together. Those that cannot reserve it are judged by its name.
+void check_disks(Term& term) {
+  const bool reserves = term.format_level() >= kLevel5;
+  if (reserves) term.views.reserve_disks();
   struct Disk {
     std::vector<std::string> servers;
     uint64_t free_bytes = UINT64_MAX;
@@ -38,18 +49,20 @@ void check_disks(const Term& term) {
                                  "or cannot be written to. It must be a folder on a disk",
                                  server.name()));
     }
+    const Reservation reservation =
+        reserves && !term.watch.has_lost_touch(first) ? keeping->reservation : Reservation::kUnsupported;
+    if (reservation == Reservation::kHeld) continue;
+    if (reservation == Reservation::kNone)
+      throw Rejection("busy", fmt::format("{} has yet to reserve room on its disk", server.name()));
+    if (reservation == Reservation::kRefused)
+      refuse_disk({server.name()}, keeping->needed_bytes, keeping->free_bytes);
     Disk& disk = disks[keeping->disk];
     disk.servers.push_back(server.name());
     disk.free_bytes = std::min(disk.free_bytes, keeping->free_bytes);
     disk.needed_bytes += keeping->needed_bytes;
   }
   for (const auto& [id, disk] : disks) {
-    if (disk.needed_bytes <= disk.free_bytes) continue;
-    const uint64_t missing = disk.needed_bytes - disk.free_bytes;
-    throw Rejection("no_space",
-                    fmt::format("the disk of {} is too small: its --park-dir needs {} MiB more",
-                                fmt::join(disk.servers, ", "), (missing >> 20U) + 1),
-                    missing);
+    if (disk.needed_bytes > disk.free_bytes) refuse_disk(disk.servers, disk.needed_bytes, disk.free_bytes);
   }
 }
 
