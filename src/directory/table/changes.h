@@ -93,6 +93,8 @@ struct ShardRecord {
   Levels levels;
   ShardId heir_from{};      ///< The oldest shard of an earlier process whose copies it has. Level 4.
   uint64_t heartbeats = 0;  ///< Its memory has had at least so many. Level 4.
+  /// The leader that evicted it had never heard it, so `heartbeats` may be too low. Level 5.
+  bool was_unheard = false;
 };
 
 /// Which call of which client asked for a change. Operators have no id.

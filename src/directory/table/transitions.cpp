@@ -75,21 +75,25 @@ bool is_lost(const Lineage& lineage, const Fates& fate) {
 std::vector<ShardId> sources_of(const Placement& run, const Fates& fate) {
   const Lineage& lineage = run.lineage;
   std::vector<ShardId> sources{lineage.survivor};
-  if (fate(lineage.survivor) == Fate::kInherited) {
+  const auto is_doubted = [&](ShardId shard) { return fate(shard) == Fate::kDoubted; };
+  const auto may_have_more = [&](ShardId shard) { return fate(shard) != Fate::kDead; };
+  if (fate(lineage.survivor) == Fate::kInherited || is_doubted(lineage.survivor)) {
     std::ranges::copy(lineage.survivor_successors, std::back_inserter(sources));
+    if (is_doubted(lineage.survivor))
+      std::ranges::copy_if(stand_ins(lineage), std::back_inserter(sources), may_have_more);
   } else {
     // A survivor that read without a lease may still be doing so, and nobody's grant bounds that.
     if (lineage.solo && fate(lineage.survivor) != Fate::kDead) return {};
     if (lineage.witness != kNoShard && fate(lineage.survivor) != Fate::kDead) return {};
     sources = stand_ins(lineage);
+    if (may_have_more(lineage.survivor) && std::ranges::any_of(sources, is_doubted)) return {};
   }
   std::erase(sources, run.primary);
   // A partial backup keeps its copy in any role, so the primary must have whatever its new backup has.
   if (lineage.is_partial_backup(run.incoming) && std::ranges::find(sources, run.incoming) == sources.end())
     sources.push_back(run.incoming);
-  const bool in_reach = std::ranges::all_of(sources, [&](ShardId shard) {
-    return fate(shard) == Fate::kInherited || fate(shard) == Fate::kMember;
-  });
+  const bool in_reach = std::ranges::all_of(
+      sources, [&](ShardId shard) { return fate(shard) != Fate::kAway && fate(shard) != Fate::kDead; });
   return in_reach ? sources : std::vector<ShardId>{};
 }
 
