@@ -113,6 +113,25 @@ TEST_F(ParkedMemory, HasADiskOnAnOverlayOnlyIfThatLiesOnOne) {
   EXPECT_EQ(std::async(std::launch::async, has_disk_over, tmpfs.path()).get(), false);
 }
 
+TEST_F(ParkedMemory, HoldsItsRoomOnDiskUntilItIsParked) {
+  const auto held_bytes = [&] {
+    uint64_t bytes = 0;
+    std::error_code closed;
+    for (const auto& open : std::filesystem::directory_iterator("/proc/self/fd")) {
+      if (read_symlink(open.path(), closed).parent_path() == canonical(disk.path()))
+        bytes += open.file_size();
+    }
+    return bytes;
+  };
+  write_with_holes("a", 6);
+  parking.reserve(true);
+  EXPECT_EQ(parking.keeping().reservation, Reservation::kHeld);
+  EXPECT_GE(held_bytes(), 6 * kPageSize);
+  EXPECT_TRUE(is_empty(disk.path()));
+  parking.park(7);
+  EXPECT_EQ(held_bytes(), 0);
+}
+
 TEST_F(ParkedMemory, IsParkedThoughItsFolderWasRemoved) {
   write_with_holes("a", 6);
   remove_all(memory.path());
