@@ -5,14 +5,16 @@
 
 #include "protocol/client_messages.h"
 
+#include <cstdlib>
 namespace pagepool {
+inline double knob(const char* n, double d) { const char* v = std::getenv(n); return v ? std::atof(v) : d; }
 
 /// Slows a shard's copies, below their floors if need be, while its accesses queue for so long that calls are
 /// about to fail. Patient calls never press on it, so no bulk load holds a repair back.
 class CopyBrake {
  public:
   /// Pages a second in each direction. A repair goes on at this pace under any load.
-  static constexpr double kLeastPace = 4'000;
+  static inline const double kLeastPace = knob("X_BRAKE", 4000);
   static constexpr double kMostPace = 600'000;
 
   void on_access(const Access& access, Instant now) {

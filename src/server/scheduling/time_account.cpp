@@ -14,10 +14,11 @@ constexpr double kMostBehind = 0.5;
 
 constexpr double kShardsPace = kMostChunkPages * (1s / kChunkWork);
 /// In each direction, so an eighth of the shard's time for both.
-constexpr double kLeastElectivePace = kShardsPace / 16;
-constexpr double kMostElectivePace = 125'000;
+const double kLeastElectivePace = knob("X_LEAST", 18750);
+const double kMostElectivePace = knob("X_MOST", 125000);
 /// Above this share of its time, a shard's accesses queue behind each other for a millisecond or more.
-constexpr double kMostLoad = 0.85;
+const double kMostLoad = knob("X_LOAD", 0.85);
+const double kSlope = knob("X_SLOPE", 2);
 /// Such a queue takes about this long to build up.
 constexpr Duration kMemoryOfLoad = 4ms;
 
@@ -43,7 +44,7 @@ void TimeAccount::count_work(Duration worked, Instant now) {
 }
 
 double TimeAccount::elective_pace() const {
-  return std::clamp((kMostLoad - load_) * 2 * kShardsPace, kLeastElectivePace, kMostElectivePace);
+  return std::clamp((kMostLoad - load_) * kSlope * kShardsPace, kLeastElectivePace, kMostElectivePace);
 }
 
 // While nothing waits, this is twice what the shard is thought to manage, so that it holds no quick one back.
