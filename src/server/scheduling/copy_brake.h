@@ -5,16 +5,14 @@
 
 #include "protocol/client_messages.h"
 
-#include <cstdlib>
 namespace pagepool {
-inline double knob(const char* n, double d) { const char* v = std::getenv(n); return v ? std::atof(v) : d; }
 
 /// Slows a shard's copies, below their floors if need be, while its accesses queue for so long that calls are
 /// about to fail. Patient calls never press on it, so no bulk load holds a repair back.
 class CopyBrake {
  public:
   /// Pages a second in each direction. A repair goes on at this pace under any load.
-  static inline const double kLeastPace = knob("X_BRAKE", 4000);
+  static constexpr double kLeastPace = 4'000;
   static constexpr double kMostPace = 600'000;
 
   void on_access(const Access& access, Instant now) {
@@ -32,13 +30,16 @@ class CopyBrake {
   static constexpr uint32_t kLeastAccesses = 16;
   static constexpr Duration kIdle = 1s;
   static constexpr double kCut = 0.4;
-  static constexpr double kGrowth = 1.05;
+  static constexpr double kGrowth = 1.02;
+  /// Copies seldom reach the most pace, so cuts from there would be long without effect.
+  static constexpr double kMostAfterCut = 12'000;
 
   void end_round(Instant now) {
     const bool pressed = pressed_ > accesses_ / 2;
+    pace_ = pace(now);
+    if (!pressed) pace_ = std::min(pace_ * kGrowth, kMostPace);
     // A stall presses one round, and is over by the next.
-    const double factor = !pressed ? kGrowth : was_pressed_ ? kCut : 1;
-    pace_ = std::clamp(pace(now) * factor, kLeastPace, kMostPace);
+    if (pressed && was_pressed_) pace_ = std::clamp(pace_ * kCut, kLeastPace, kMostAfterCut);
     was_pressed_ = pressed;
     began_ = now;
     accesses_ = pressed_ = 0;

@@ -13,12 +13,11 @@ constexpr Duration kLongestSpan = 10ms;
 constexpr double kMostBehind = 0.5;
 
 constexpr double kShardsPace = kMostChunkPages * (1s / kChunkWork);
-/// In each direction, so an eighth of the shard's time for both.
-const double kLeastElectivePace = knob("X_LEAST", 18750);
-const double kMostElectivePace = knob("X_MOST", 125000);
-/// Above this share of its time, a shard's accesses queue behind each other for a millisecond or more.
-const double kMostLoad = knob("X_LOAD", 0.85);
-const double kSlope = knob("X_SLOPE", 2);
+/// In each direction, so a twentieth of the shard's time for both.
+constexpr double kLeastElectivePace = 8'000;
+constexpr double kMostElectivePace = 125'000;
+/// Above this share of its time, a shard's accesses queue behind each other so often that p99 doubles.
+constexpr double kMostLoad = 0.7;
 /// Such a queue takes about this long to build up.
 constexpr Duration kMemoryOfLoad = 4ms;
 
@@ -44,7 +43,7 @@ void TimeAccount::count_work(Duration worked, Instant now) {
 }
 
 double TimeAccount::elective_pace() const {
-  return std::clamp((kMostLoad - load_) * kSlope * kShardsPace, kLeastElectivePace, kMostElectivePace);
+  return std::clamp((kMostLoad - load_) * 2 * kShardsPace, kLeastElectivePace, kMostElectivePace);
 }
 
 // While nothing waits, this is twice what the shard is thought to manage, so that it holds no quick one back.
