@@ -78,6 +78,21 @@ TEST_F(Overload, ACallThatTheShardHasPutAsideHasSpentItsPlace) {
   EXPECT_EQ(access_at(kA).key, key(2));
 }
 
+TEST_F(Overload, ACallThatHasLongBeenRefusedTriesSeldom) {
+  Request write = Request::write(region, 0, buffer);
+  write.timeout = 1min;
+  submit(write);
+  int in_second_second = 0;
+  for (Duration waited{}; waited < 2s; waited += 1ms) {
+    for (const auto& sent : network.take<Access>(link(kA))) {
+      tell(link(kA), Answer{sent.message.tag, Verdict::kUnavailable});
+      in_second_second += waited >= 1s ? 1 : 0;
+    }
+    pass(1ms);
+  }
+  EXPECT_NEAR(in_second_second, 20, 1);
+}
+
 TEST_F(Overload, AWriteInDoubtWaitsForAPlaceUntilItsDeadline) {
   const Page sent = buffer;
   Request write = Request::write(region, 1, sent);

@@ -45,7 +45,7 @@ bool Waits::wait_for_agent(Slot slot, Instant now) {
   const Flight& flight = flights_[slot];
   if (!flight.doubt && now >= flight.submitted + flight.span() / 2) return false;
   const Duration length = std::min(flight.attempt.ticket.sent - flight.submitted, kLongestWaitForAgent);
-  flights_.set_due(slot, std::min(next_beat(now + length, Backoff::kLongestPause, 0), flight.deadline));
+  flights_.set_due(slot, std::min(next_beat(now + length, Backoff::kUsualPause, 0), flight.deadline));
   return true;
 }
 
