@@ -30,5 +30,5 @@ A lower floor for all would slow every repair under a bulk load, which loses not
 
 Two drains are `make bench-drain BENCH_FLAGS='--runs 1 --drains two --pages 500000'`. The second of each pair has `resident_percent = 100`, which showed no gain on a quiet machine.
 
-We chose 70% and 8,000. Limits of 55% to 65% miss the floor that seed 14 of `pagepool-sim-links` demands of a saturated replacement. No pace brought the first multiple under 2:
+We chose 70% and 8,000, with a fall half as steep again, so that a shard with little load copies as fast as before. Limits of 55% to 65% miss the floor that seed 14 of `pagepool-sim-links` demands of a saturated replacement. No pace brought the first multiple under 2:
 with nothing being copied, five servers' p99 was 1.3 to 2.4 times that of six. **It costs** over half of such a drain's speed. A replacement was not timed again.

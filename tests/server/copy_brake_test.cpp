@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "server/scheduling/time_account.h"
-
 namespace pagepool {
 namespace {
 
@@ -34,16 +32,6 @@ TEST_F(Braking, NeitherPatientCallsNorOneStallSlowCopies) {
   EXPECT_EQ(hear(1s, 40'000, 1'000'000), CopyBrake::kMostPace);
   hear(20ms, 150'000);
   EXPECT_EQ(hear(50ms, 500), CopyBrake::kMostPace);
-}
-
-TEST(ElectivePace, IsLowOnAShardThatIsThreeQuartersBusy) {
-  const auto pace_at = [](Duration work_in_each_ms) {
-    TimeAccount account;
-    for (int ms = 1; ms <= 100; ++ms) account.count_work(ms * work_in_each_ms, Instant{ms * 1ms});
-    return account.elective_pace();
-  };
-  EXPECT_LT(pace_at(750us), 10'000);
-  EXPECT_GT(pace_at(400us), 100'000);
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ void TimeAccount::count_work(Duration worked, Instant now) {
 }
 
 double TimeAccount::elective_pace() const {
-  return std::clamp((kMostLoad - load_) * 2 * kShardsPace, kLeastElectivePace, kMostElectivePace);
+  return std::clamp((kMostLoad - load_) * 3 * kShardsPace, kLeastElectivePace, kMostElectivePace);
 }
 
 // While nothing waits, this is twice what the shard is thought to manage, so that it holds no quick one back.
