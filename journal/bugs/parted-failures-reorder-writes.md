@@ -1,0 +1,21 @@
+# A batch's failures landed out of order when each was run by itself
+
+**Found by** a tester of batches. Writes of 1 and 2 failed. Each was run again alone, the last first. Both were `ok`, and the word held 1.
+
+**Causes.** Nothing tied a batch's failures together once they were in separate calls. And writes that failed as one were handed back last first,
+so a completion that submitted each again reversed them without meaning to.
+
+**Fix.** Failures that end together are handed back in their call's order. The client keeps each failed write's place in its batch, and which bytes the later ones have since written.
+One that has been overtaken gives `ambiguous`, and only `run_anew` sends it. Writes to other bytes, and two additions or the like, may still go in any order.
+
+| Not chosen | Why |
+|---|---|
+| Hold the later write back | The program may have given up the earlier one without a word |
+| Call the earlier one `ok`, unsent | A read after that call must find it |
+| Send the earlier one unasked | The program was told that it had no effect |
+
+**Tests.** `PartedFailures.*` and `Doubts.WritesThatFailAsOneAreHandedBackInOrder`.
+
+**Cost.** A record for each failed write of a batch, up to 65,536 in a client. A loop with no bound on such a write no longer ends.
+
+**Left open.** New work that is queued ahead of a failure lands before it. That is another batch, just like another thread's, and to refuse a rerun after it would stop any two threads that write one page.
