@@ -10,6 +10,7 @@ One that has been overtaken gives `ambiguous`, and only `run_anew` sends it. Wri
 
 | Not chosen | Why |
 |---|---|
+| One mark for all of a batch's failures | Built first. Two equal writes then passed for each other. They still can in a batch that `submit` took in parts, where the page ends as it should all the same |
 | Hold the later write back | The program may have given up the earlier one without a word |
 | Call the earlier one `ok`, unsent | A read after that call must find it |
 | Send the earlier one unasked | The program was told that it had no effect |

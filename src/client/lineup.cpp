@@ -43,7 +43,6 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   own_.failed.clear();
   own_.siblings.clear();
   first_turn_ = overtakings_.take_turns(requests.size());
-  mark_ = 0;
   shared_.reset();
   written_.clear();
   requests_ = requests;
@@ -146,10 +145,7 @@ void Lineup::note_place(Request& ended) {
     place.siblings = known.lock();
     if (!place.siblings) known = place.siblings = std::make_shared<Siblings>();
   }
-  if (!shared_ && ended.status != Status::ambiguous) {
-    if (mark_ == 0) mark_ = new_mark();
-    set_mark(ended, mark_);
-  }
+  if (!shared_ && ended.status != Status::ambiguous) set_mark(ended, new_mark());
   overtakings_.keep(ended, std::move(place));
 }
 

@@ -103,7 +103,6 @@ class Lineup {
   Overtakings& overtakings_;
   absl::flat_hash_map<size_t, Overtakings::Place> places_;  ///< Of the failures under way, by index.
   uint64_t first_turn_ = 0;
-  uint64_t mark_ = 0;  ///< For its failures, if it is a whole batch and has had any.
   std::span<Request> requests_;
   std::thread::id thread_;
   absl::InlinedVector<State, 64> states_;

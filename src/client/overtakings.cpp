@@ -63,17 +63,18 @@ std::optional<Overtakings::Place> Overtakings::take(const Request& request) {
   const uint64_t mark = mark_in(request);
   const auto fingerprint = mark == 0 || kept_.empty() ? std::nullopt : fingerprint_of_write(request);
   if (!fingerprint) return std::nullopt;
-  // Of equal writes, it is the first that can still land, or else the last.
+  // Equal writes can share a mark. It is then the first of them that can land, or else the last.
   std::optional<Place> found;
   auto entry = kept_.lower_bound({mark, *fingerprint, 0});
   while (entry != kept_.end() && entry->first < std::tuple(mark, *fingerprint, UINT64_MAX)) {
     found = {entry->second, std::get<2>(entry->first)};
-    if (!found->siblings->has_overtaken(request, found->turn)) {
-      kept_.erase(entry);
+    if (!found->siblings->has_overtaken(request, found->turn) &&
+        !found->siblings->may_overtake(request, found->turn)) {
       break;
     }
     ++entry;
   }
+  if (found) kept_.erase({mark, *fingerprint, found->turn});
   return found;
 }
 
