@@ -141,9 +141,9 @@ void Lineup::note_place(Request& ended) {
   }
   if (ended.finished()) return;
   if (!place.siblings) {
-    std::weak_ptr<Siblings>& known = course().siblings[key_of(ended)];
+    std::weak_ptr<SiblingWrites>& known = course().siblings[key_of(ended)];
     place.siblings = known.lock();
-    if (!place.siblings) known = place.siblings = std::make_shared<Siblings>();
+    if (!place.siblings) known = place.siblings = std::make_shared<SiblingWrites>();
   }
   if (!shared_ && ended.status != Status::ambiguous) set_mark(ended, new_mark());
   overtakings_.keep(ended, std::move(place));

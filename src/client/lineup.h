@@ -35,7 +35,7 @@ struct Course {
   [[nodiscard]] size_t room_for_writes() const;
 
   size_t writes = 0;  ///< Under way.
-  absl::flat_hash_map<PageKey, std::weak_ptr<Siblings>> siblings;
+  absl::flat_hash_map<PageKey, std::weak_ptr<SiblingWrites>> siblings;
 
   // Only for one that is taken whole.
   FailedPages failed;

@@ -25,7 +25,7 @@ std::optional<uint64_t> fingerprint_of_write(Request request) {
 
 }  // namespace
 
-bool Siblings::has_overtaken(const Request& write, uint64_t turn) const {
+bool SiblingWrites::has_overtaken(const Request& write, uint64_t turn) const {
   bool found = false;
   landed_.for_each(bytes_written_by(write), [&](Range /*bytes*/, const Landed& last) {
     found = found || (commute(last.operation, write.operation) ? last.turn_of_another : last.turn) > turn;
@@ -33,12 +33,12 @@ bool Siblings::has_overtaken(const Request& write, uint64_t turn) const {
   return found;
 }
 
-bool Siblings::may_overtake(const Request& write, uint64_t turn) const {
+bool SiblingWrites::may_overtake(const Request& write, uint64_t turn) const {
   return std::any_of(under_way_.upper_bound(turn), under_way_.end(),
                      [&](const auto& later) { return !commute(later.second, write.operation); });
 }
 
-void Siblings::on_ended(const Request& write, uint64_t turn) {
+void SiblingWrites::on_ended(const Request& write, uint64_t turn) {
   under_way_.erase(turn);
   if (!write.ok() && !write.in_doubt) return;
   const Range bytes = bytes_written_by(write);

@@ -27,7 +27,7 @@ struct Landed {
 
 /// What has become of one batch's failed writes to one page. Each has a *turn*, which rises through the
 /// batch.
-class Siblings {
+class SiblingWrites {
  public:
   [[nodiscard]] bool has_overtaken(const Request& write, uint64_t turn) const;
   /// Whether a later one is under way, and could do so.
@@ -45,7 +45,7 @@ class Siblings {
 class Overtakings {
  public:
   struct Place {
-    std::shared_ptr<Siblings> siblings;
+    std::shared_ptr<SiblingWrites> siblings;
     uint64_t turn = 0;
   };
 
@@ -62,7 +62,7 @@ class Overtakings {
 
  private:
   std::atomic<uint64_t> turn_ = 1;
-  absl::btree_map<std::tuple<uint64_t, uint64_t, uint64_t>, std::shared_ptr<Siblings>>
+  absl::btree_map<std::tuple<uint64_t, uint64_t, uint64_t>, std::shared_ptr<SiblingWrites>>
       kept_;  ///< And by turn.
 };
 
