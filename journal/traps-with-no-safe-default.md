@@ -14,7 +14,7 @@ that a late first attempt could not have caused, and each write still lands at m
 | Refuse a rerun that lacks any of them | A program may run its failures one at a time, as one that is driven by completions does. Each call would be refused, so none could be settled |
 | Send only those that are run, under the old number | A shard that has the first attempt answers from its record, and the client cannot tell which of the two landed |
 | Send them under a new number | They land twice if the first attempt did |
-| First ask the shard to bar the old number, unless it has landed | This would work. But the bar must reach the backup, and outlast moves and merges, so it is a new kind of write |
+| First ask the shard to bar the old number, unless it has landed | Built for whole pages, as a `write_if` under the old number that cannot match. The omitted write stayed out. But a program that ran both again, the last first, got `ok` twice and the page held the first, where today it holds the last. At best that first write could be refused, so a program that runs all of its failures would lose what one that gives some up would gain |
 | Never send writes as one | Each write to a hot page would take a round trip of its own |
 
 `Combining.APartSettlesThemAllAndTheRestAreToldEvenAfterALaterWrite` shows that the others still get their true outcomes.

@@ -754,13 +754,13 @@ TEST_F(Doubts, ALoopOverABatchAppliesEachWriteOnceAndInOrder) {
 
 TEST_F(Doubts, WritesThatFailAsOneAreHandedBackInOrder) {
   std::vector batch(8, Request::fetch_add(region, 0, 0, 1));
-  for (Request& request : batch) request.timeout = 200ms;
+  batch.front().timeout = 200ms;
   signal_servers(SIGSTOP);
   std::vector<Request*> ended;
   ASSERT_EQ(client.submit(batch, [&](Request& request) { ended.push_back(&request); }), batch.size());
   client.flush();
   signal_servers(SIGCONT);
-  std::erase_if(ended, std::mem_fn(&Request::ok));
+  EXPECT_EQ(batch.back().status, Status::retry);
   EXPECT_TRUE(std::ranges::is_sorted(ended));
 }
 
