@@ -1,4 +1,4 @@
-"""A C program adds one key 20 times, with stray bytes in its padding. With --control those are zeros."""
+"""C adds one key 20 times through a `void*`, with stray bytes in its padding. --control has zeros."""
 
 import subprocess
 import sys
@@ -22,7 +22,7 @@ int main(int count, char** words) {
   while (++at <= 20) {
     memset(&key, count > 1 ? 0 : at, sizeof key);
     key.a = key.b = 7;
-    if (pagepool_writer_add(writer, &key, NULL, 1, at)) return 1;
+    if (pagepool_writer_add(writer, (void*)&key, NULL, 1, at)) return 1;
   }
   return pagepool_writer_close(writer);
 }

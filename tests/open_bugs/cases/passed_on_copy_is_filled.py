@@ -1,4 +1,4 @@
-"""A page is read into a memoryview of `out[mask]`, which is a copy. With --control, of a slice."""
+"""The program's own function reads a page into `out[mask]`, a copy. With --control, into a slice."""
 
 import numpy
 
@@ -11,5 +11,11 @@ p.servers(2)
 region = p.client(timeout=10).create_region("r", 1)
 region.write(0, b"x" * 4096)
 out, mask = numpy.zeros(8192, numpy.uint8), numpy.arange(8192) < 4096
-status = status_of(lambda: region.read(0, memoryview(out[:4096] if CONTROL else out[mask])))
+
+
+def fill(target):
+    region.read(0, target)
+
+
+status = status_of(lambda: fill(out[:4096] if CONTROL else out[mask]))
 verdict(status == "ok" and not out.any(), f"the read gave {status}, and filled {(out > 0).sum()} bytes")

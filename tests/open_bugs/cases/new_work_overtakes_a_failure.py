@@ -1,6 +1,6 @@
-"""A batch writes 1 and then 2 to a word while its page is away. Each is then rerun alone, the last first.
+"""A write of 1 fails while its page is away. A new write of 2 is run, and then the failure.
 
-With --control they are rerun together.
+With --control the failure goes first.
 """
 
 from tests.open_bugs.harness.checks import verdict
@@ -16,7 +16,7 @@ int main(int count, char**) {
   Request look = Request::read_range(region, 0, 0, std::as_writable_bytes(std::span(&word, 1)));
   while (!client.run_anew({&look, 1})) {}
   meet();
-  client.run(batch);
+  client.run(std::span(batch).first(1));
   meet();
   if (count == 1) while (!client.run_unfinished({&batch[1], 1})) {}
   while (!client.run_unfinished(std::span(batch).first(count))) {}

@@ -1,0 +1,7 @@
+# One bit in a label or a sheet costs a copy (open)
+
+**Found by** the tester of the core. With the partner's copy gone too, all 2,048 pages were `lost` after the `declare-dead` that `status` advised, in 2 of 2 runs of each form.
+
+**Cause.** `patrol()` checks no labels, and at the next start `undo_flip_in_label` gives up if both numbers are vacant and the block has a sheet. Bit 0 of a sheet's owner makes it `kLedger`, and `Search::try_stamp` handles only the opposite flip.
+
+**Fix.** None was tried, and no test shows it yet.
