@@ -107,7 +107,9 @@ std::string describe_losses(const std::string& server, const json& losses) {
 /// Counts only on servers that answer a roll call, since one that the pool lists may have just died.
 json foresee_losses(AdminClient& admin, const std::string& server) {
   json request{{"command", "declare_dead"}, {"server", server}, {"dry_run", true}};
-  if (admin.status().at("format").at("level") < kLevel5) return admin.call(request);
+  // A roll call is stored, so a request that is refused must not begin one.
+  json unconfirmed = admin.call(request);
+  if (admin.status().at("format").at("level") < kLevel5) return unconfirmed;
   const json status = admin.call({{"command", "status"}, {"roll_call", true}});
   request["roll_call"] = status.at("roll_call");
   const Instant deadline = clock_now() + 4ms * status.at("grace_ms").get<int64_t>();
