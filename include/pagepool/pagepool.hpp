@@ -235,8 +235,7 @@ class Client {
   bool run(std::span<Request> batch);
   /// A rerun, of any mix of requests. It leaves alone each that is `finished`, changed or not, so assign a
   /// new Request to try a conflict again. It also completes what submit() began, and calling it once more
-  /// after it has succeeded does nothing. A write gives `ambiguous` if a later failure of its batch has been
-  /// run first and has written the same bytes.
+  /// after it has succeeded does nothing.
   bool run_unfinished(std::span<Request> batch);
   /// New work: runs every request as if it had just been made. A write that was in doubt is abandoned.
   bool run_anew(std::span<Request> batch);

@@ -1,6 +1,6 @@
 # New work overtakes a failed write (open)
 
-**Found by** the author of [the fix that leaves it](parted-failures-reorder-writes.md).
+**Found by** the author of [an attempt to order failures](parted-failures-reorder-writes.md).
 
 New work that a program runs ahead of a failed write lands before it.
 

@@ -26,7 +26,7 @@ bool has_run_and_failed(const Request& request) { return request.ticket != 0 && 
 
 /// The requests of one run(), on its caller's stack.
 struct Client::Impl::Batch final : Lineup {
-  explicit Batch(Impl& owner) : Lineup(owner.overtakings_), client(owner) {}
+  explicit Batch(Impl& owner) : client(owner) {}
 
   void on_finished(Request& /*request*/) override {
     --client.taken_;

@@ -34,8 +34,6 @@ std::vector<Marked> find_overtaken(std::span<const Request> batch) {
   return overtaken;
 }
 
-uint64_t new_mark() { return new_name() * kLapsInMark; }
-
 uint64_t Laps::name() {
   if (name_ == 0) name_ = new_name();
   return name_;

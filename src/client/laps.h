@@ -30,9 +30,6 @@ using Marked = std::pair<PageKey, uint64_t>;
 /// The failures that lie behind one to their page which they must precede.
 [[nodiscard]] std::vector<Marked> find_overtaken(std::span<const Request> batch);
 
-/// A mark of its own, for a failure of a batch that was taken whole.
-[[nodiscard]] uint64_t new_mark();
-
 class Laps {
  public:
   /// Tells the batch from the others of this process. It is never zero.

@@ -41,8 +41,6 @@ size_t Course::room_for_writes() const {
 void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   states_.assign(requests.size(), State::kNotOurs);
   own_.failed.clear();
-  own_.siblings.clear();
-  first_turn_ = overtakings_.take_turns(requests.size());
   shared_.reset();
   written_.clear();
   requests_ = requests;
@@ -112,48 +110,10 @@ bool Lineup::yields_to_doubt(const Request& request) {
   return yielded.contains(key_of(request));
 }
 
-void Lineup::keep_first_order(Request& request) {
-  const auto place = request.status == Status::ambiguous ? std::nullopt : overtakings_.take(request);
-  // A doubt from before its batch goes first wherever it lies, and so overtakes nothing.
-  if (!place && starting_ == State::kInDoubt) places_.try_emplace(index_of(request));
-  if (!place) return;
-  places_.emplace(index_of(request), *place);
-  // The core never sends a write in doubt after a later one.
-  if (starting_ != State::kInDoubt && place->siblings->has_overtaken(request, place->turn)) {
-    request.status = Status::ambiguous;
-    failed_for(request).insert(key_of(request));
-  } else if (starting_ != State::kInDoubt && place->siblings->may_overtake(request, place->turn)) {
-    is_alone_ = false;
-    failed_for(request).insert(key_of(request));
-  } else if (!failed_for(request).contains(key_of(request))) {
-    place->siblings->on_started(request, place->turn);
-  }
-}
-
-void Lineup::note_place(Request& ended) {
-  Overtakings::Place place{.turn = first_turn_ + index_of(ended)};
-  if (const auto held = places_.extract(index_of(ended))) {
-    place = held.mapped();
-    if (!place.siblings) return;
-    place.siblings->on_ended(ended, place.turn);
-  } else if (is_alone_ || !is_a_write(ended) || ended.status == Status::ambiguous) {
-    return;
-  }
-  if (ended.finished()) return;
-  if (!place.siblings) {
-    std::weak_ptr<SiblingWrites>& known = course().siblings[key_of(ended)];
-    place.siblings = known.lock();
-    if (!place.siblings) known = place.siblings = std::make_shared<SiblingWrites>();
-  }
-  if (!shared_ && ended.status != Status::ambiguous) set_mark(ended, new_mark());
-  overtakings_.keep(ended, std::move(place));
-}
-
 void Lineup::start_next(ClientCore& core, Instant now) {
   core.foresee(requests_.subspan(next_));
   Request& request = requests_[next_];
   const bool writes = is_a_write(request);
-  if (writes && (mark_in(request) != 0 || starting_ == State::kInDoubt)) keep_first_order(request);
   const bool is_unsent = yields_to_doubt(request) || request.status == Status::ambiguous;
   if (writes && starting_ == State::kUnstarted && course().has_most_doubts())
     failed_for(request).insert(key_of(request));
@@ -184,7 +144,6 @@ void Lineup::on_completed(Request& request) {
   } else if (!request.finished() && request.status != Status::ambiguous) {
     shared_->laps.on_failed(request, laps_[index_of(request)], is_doubt);
   }
-  if (!request.finished() || !places_.empty()) note_place(request);
 }
 
 bool Lineup::abandon(size_t index) {

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "client/laps.h"
-#include "client/overtakings.h"
 #include "client/reruns.h"
 #include "client_core/client_core.h"
 
@@ -35,7 +34,6 @@ struct Course {
   [[nodiscard]] size_t room_for_writes() const;
 
   size_t writes = 0;  ///< Under way.
-  absl::flat_hash_map<PageKey, std::weak_ptr<SiblingWrites>> siblings;
 
   // Only for one that is taken whole.
   FailedPages failed;
@@ -80,7 +78,6 @@ class Lineup {
   [[nodiscard]] std::thread::id thread() const { return thread_; }
 
  protected:
-  explicit Lineup(Overtakings& overtakings) : overtakings_(overtakings) {}
   ~Lineup() = default;
 
   virtual void on_finished(Request& request) = 0;
@@ -96,13 +93,7 @@ class Lineup {
   void find_next();
   /// Whether the next request must end unsent, because a later part has a write in doubt on its page.
   [[nodiscard]] bool yields_to_doubt(const Request& request);
-  /// Refuses a failure that a later write of its first batch has overtaken, or holds it back while one may.
-  void keep_first_order(Request& request);
-  void note_place(Request& ended);
 
-  Overtakings& overtakings_;
-  absl::flat_hash_map<size_t, Overtakings::Place> places_;  ///< Of the failures under way, by index.
-  uint64_t first_turn_ = 0;
   std::span<Request> requests_;
   std::thread::id thread_;
   absl::InlinedVector<State, 64> states_;

@@ -296,66 +296,6 @@ TEST_F(Reruns, ACopyOfARestKeepsItsPlaceHoweverItsArrayIsUsedAgain) {
   }
 }
 
-/// A batch of writes to three words of a page has failed.
-class PartedFailures : public Reruns {
- protected:
-  PartedFailures() {
-    batch[0].timeout = -1s;
-    EXPECT_FALSE(client.run(batch));
-    batch[0].timeout = {};
-  }
-
-  Request set(uint32_t offset, size_t value) {
-    return Request::write_range(region, 0, offset, std::as_bytes(std::span(values).subspan(value, 1)));
-  }
-  Status finish(size_t index) {
-    client.run_unfinished({&batch[index], 1});
-    return batch[index].status;
-  }
-  uint64_t word() { return client.fetch_add(region, 0, 0, 0).previous; }
-
-  const std::array<uint64_t, 3> values{0, 1, 2};
-  std::vector<Request> batch{set(0, 1),
-                             set(0, 2),
-                             add(0),
-                             set(8, 1),
-                             Request::fetch_add(region, 0, 16, 1),
-                             Request::fetch_add(region, 0, 16, 2),
-                             set(0, 1)};
-};
-
-TEST_F(PartedFailures, OneThatALaterOneHasOvertakenIsSentOnlyAsNewWork) {
-  EXPECT_EQ(finish(1), Status::ok);
-  EXPECT_EQ(finish(0), Status::ambiguous);
-  EXPECT_EQ(client.run(batch[0]), Status::ambiguous);
-  submit_all(client, std::span(batch).first(1));
-  EXPECT_EQ(batch[0].status, Status::ambiguous);
-  EXPECT_EQ(word(), 2);
-  EXPECT_TRUE(client.run_anew(std::span(batch).first(1)));
-  EXPECT_EQ(word(), 1);
-}
-
-TEST_F(PartedFailures, NorDoesItLandBehindThatOneInOneCall) {
-  std::array reversed{batch[1], batch[0]};
-  for (int tries = 0; tries < 2; ++tries) EXPECT_FALSE(client.run_unfinished(reversed));
-  EXPECT_EQ(reversed[1].status, Status::ambiguous);
-  EXPECT_EQ(word(), 2);
-}
-
-TEST_F(PartedFailures, AnAdditionOvertakesAWrite) {
-  EXPECT_EQ(finish(2), Status::ok);
-  EXPECT_EQ(finish(1), Status::ambiguous);
-}
-
-TEST_F(PartedFailures, AnyOrderThatMakesNoDifferenceIsTaken) {
-  for (const size_t index : {5, 4, 3, 0, 1, 2, 6}) EXPECT_EQ(finish(index), Status::ok) << index;
-}
-
-TEST_F(PartedFailures, OneThatIsGivenUpHoldsUpNoEqualOne) {
-  EXPECT_TRUE(client.run_unfinished(std::span(batch).subspan(1)));
-  EXPECT_EQ(word(), 1);
-}
-
 TEST_F(Reruns, ARestThatABlockingCallFinishedIsStillAPartOfItsBatch) {
   uint64_t added = 0;
   for (const auto finish : {&Client::run_unfinished, &Client::run_anew}) {
@@ -750,18 +690,6 @@ TEST_F(Doubts, ALoopOverABatchAppliesEachWriteOnceAndInOrder) {
   for (uint64_t page = 0; page < taken.size(); ++page) {
     EXPECT_EQ(client.read(region, page, pages[0]).version, taken.at(page));
   }
-}
-
-TEST_F(Doubts, WritesThatFailAsOneAreHandedBackInOrder) {
-  std::vector batch(8, Request::fetch_add(region, 0, 0, 1));
-  batch.front().timeout = 200ms;
-  signal_servers(SIGSTOP);
-  std::vector<Request*> ended;
-  ASSERT_EQ(client.submit(batch, [&](Request& request) { ended.push_back(&request); }), batch.size());
-  client.flush();
-  signal_servers(SIGCONT);
-  EXPECT_EQ(batch.back().status, Status::retry);
-  EXPECT_TRUE(std::ranges::is_sorted(ended));
 }
 
 TEST_F(Doubts, AWriteInDoubtBesideNewWorkIsRefusedAndKeepsItsOutcome) {
