@@ -9,8 +9,7 @@
 namespace pagepool {
 
 void DirectorySession::send(RegionCall& call) {
-  tags_.catch_up();
-  if (call.tag == 0) call.tag = tags_.take();
+  if (call.tag == 0) call.tag = ++last_tag_;
   network_.send(link_, call);
 }
 

@@ -31,8 +31,7 @@ class MappingCache {
   [[nodiscard]] bool empty() const { return regions_.empty(); }
   /// The region must be open.
   [[nodiscard]] uint64_t pages_of(uint32_t region) const { return regions_.at(region).region.pages; }
-  /// These two do nothing unless the region is open.
-  void extend_to(PageKey last);
+  /// Does nothing unless the region is open.
   void seal(uint32_t region);
   [[nodiscard]] bool is_sealed(uint32_t region) const { return sealed_.contains(region); }
   [[nodiscard]] const absl::btree_set<uint32_t>& sealed() const { return sealed_; }

@@ -2,7 +2,6 @@
 
 import json
 import os
-import time
 
 from tests.faults.harness.pool import Json, Pool
 from tests.faults.harness.waiting import log, require, wait_for
@@ -15,10 +14,9 @@ def fill_scratch(pool: Pool, pages: int) -> None:
 
 
 class Bench:
-    """Runs on each of `machines` until it is stopped. None begins until all have checked the region.
-    Then the first begins `head_start` seconds before the others."""
+    """Runs on each of `machines` until it is stopped. None begins until all have checked the region."""
 
-    def __init__(self, pool: Pool, machines: list[str], *options: object, head_start: float = 0) -> None:
+    def __init__(self, pool: Pool, machines: list[str], *options: object) -> None:
         names = {machine: f"bench-{machine}-{len(pool.processes)}" for machine in machines}
         self.reports = [pool.site.folder / f"{name}.json" for name in names.values()]
         gates = [report.with_suffix(".gate") for report in self.reports]
@@ -29,11 +27,9 @@ class Bench:
                         "--region", SCRATCH, "--filled", "--gate", "--duration", 0, "--seed",
                         len(pool.processes), "--output", report, *options)
             for (machine, name), report, gate in zip(names.items(), self.reports, gates)]
-        for line, delay in (("connected", 0), ("opened the region", head_start)):
+        for line in ("connected", "opened the region"):
             self._await_all(line)
-            gates[0].write_text("\n")
-            time.sleep(delay)
-            for gate in gates[1:]:
+            for gate in gates:
                 gate.write_text("\n")
         self._await_all("running on")
 
