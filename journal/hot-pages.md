@@ -35,7 +35,7 @@ Six agents have at most six reads of the page under way, so its queue is short. 
 **Costs.** A read that finds a like one under way waits for up to one more round trip. Every read through an agent makes and erases an entry in a hash table. A shared read cannot go through the backup,
 so without `bare_metal` its primary asks the backup for a grant, once for all the reads that wait.
 
-**Tests that it emptied.** That story, `guests_fill_one_port` and `guests_read_one_page` overloaded a port with reads of one page, and now do not. They stay, and a twelfth story puts the same 768 guests on 1,024 pages of one server.
+**Tests that it emptied.** That story, `guests_fill_one_port` and `guests_read_one_page` overloaded a port with reads of one page, and now do not. Those loads stay, the first as `guests_share_one_page`. A twelfth story, `guests_fill_one_port` and `guests_read_one_server` put the same 768 guests on many pages of one server.
 
 ## Heat by shard
 

@@ -10,4 +10,4 @@
 
 **Test.** `LeftMemory.EndsWithItsProcessOnlyIfThatWasAskedFor`.
 
-**Cost, and what is left.** A container with a small /dev/shm needs that option, or a larger one. `pagepool up` still chooses `none` by itself, and prints a note.
+**Cost, and what is left.** A container with a small /dev/shm needs that option, or a larger one.

@@ -1,6 +1,6 @@
 # A kill that leaves four nearly saturated servers fails accesses
 
-**This is open.** It is the worst form of `repair-overloads-few-survivors`.
+It is the worst form of `repair-overloads-few-survivors`.
 
 In the last part of `make bench-tarnby`, four servers carry the load of six. Release 0.3.0 gets through with waits of 66 to 471 ms, and failed accesses in one run of six. The new code fell 7 to 10 s behind in seven runs of seven,
 and about 90,000 accesses failed in each. None was wrong. [The runs](../runs-up-to-0.4.0.md#the-last-runs-beside-030) have the rest. We found it late, because we had timed kills only among twelve survivors, and the slice only for its drains.
@@ -19,5 +19,8 @@ Test: `BusyThreads.DoNotLetARepairFillAKnownLink`. The first three rows are of t
 
 **So there is another.** The repair is now only a little quicker than the release's, and it collapsed once with no such floor at all. The survivors have next to no time to spare, and a write costs about a tenth more
 since memory outlives its process. That may be enough, but we have not shown it.
+
+**That cause** is that the survivors cannot carry the load beside a third of their links in copies. A standing queue then cuts every link to a few attempts, and the busiest machine falls behind until the repair ends.
+Copies now [yield to calls that are about to fail](../copies-yield-to-calls.md). Tests: `Braking.*`, and seed 13 of `pagepool-sim-overload`.
 
 To repeat it: `make bench-tarnby BENCH_FLAGS='--guests 2 --shard-pages 600000 --parts others kill'`, on a machine where p99 before the kill is over 0.5 ms.

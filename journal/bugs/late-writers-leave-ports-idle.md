@@ -1,6 +1,6 @@
 # Late writers leave ports idle (open)
 
-**Found by** a review of tests that had been eased. With a head start of 0.4 s, `deep_writers_fill_the_ports` missed its rate in 2 pools of 29.
+**Found by** [putting eased tests back](../eased-tests.md). With a `head_start` of 0.4 s, `deep_writers_fill_the_ports` missed its rate in 2 pools of 29.
 
 **Cause.** Not known.
 

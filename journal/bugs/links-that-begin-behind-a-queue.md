@@ -26,3 +26,7 @@ gains nothing while any near one is quick, or while all are distant. If every li
 
 **The scenario had a race too.** Each load reads the whole region before it begins. One that was started half a second late did so behind the others' flood, timed out, and never began.
 The loads now wait for each other at `--gate`. Their size, the duration and the limit are as they were.
+
+**Still open.** With one load 0.4 s ahead again, 2 of 29 runs on six cores of their own served 79% and 81%. In both, writes took 4 s on average and up to 13, which suggests one slow shard.
+An earlier build passed 24 of 24 runs with at most a simulator beside it, and failed 9 of the 17 that shared its cores with another scenario too. We did not sample the ports, so the cause may be this one or another.
+`late-writers-leave-ports-idle` is its case.

@@ -10,4 +10,4 @@
 
 **Test.** Tried on real processes. It has no test in the suite.
 
-**Cost, and what is left.** A `--memory-dir` below the top of its tmpfs is not searched. Memory at an earlier port stays until `declare-dead` or `down`: taking it up [lost pages](left-folder-is-parked-over-the-sound-file.md). A server that is killed for lack of memory keeps its pages, as intended.
+**Cost, and what is left.** A `--memory-dir` below the top of its tmpfs is not searched. Memory at an earlier port took [a second fix](memory-at-another-port-is-shut-out.md). A server that is killed for lack of memory keeps its pages, as intended.

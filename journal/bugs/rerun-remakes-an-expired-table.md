@@ -1,14 +1,20 @@
-# A task that is rerun after its table has expired makes an empty one (open)
+# A task that was rerun after its table had expired made an empty one
 
-**Found by** reading, in the independent test of hash tables. The task exits with 0, and the other tasks' counts are missing. Somebody must have given the table's region an expiry, or dropped it.
+**Found by** reading, in the independent test of hash tables. The task exited with 0, and the other tasks' counts were missing.
 
-**Cause.** `create` makes the table or joins it. A rerun task and the first task of a new job make the same calls, on a pool in the same state.
+**Cause.** `create` makes the table or joins it. A rerun task and the first task of a new job made the same calls, on a pool in the same state.
 
-| Idea, none built | Why not |
+**Fix.** The directory stores each region's job, and keeps the name and job of one that expires. A table's `create` is then refused, unless both jobs are known and differ.
+Any new region of that name ends the record, so a restore does, and so does `region create`, whose one page the table then takes.
+
+| Not chosen | Why |
 |---|---|
 | `seal` checks that every writer has been there | A table does not know how many of its 4,096 numbers are meant |
-| Refuse an expiry for tables | It is the only way to free a dead job's table unattended, and a drop does the same harm |
-| The directory bars an expired name | The next job of that name then fails until somebody steps in |
-| It bars the name only to the job that made it | **Left to try.** It needs a stored record, and helps only programs that have a `PAGEPOOL_JOB` |
+| Refuse an expiry for tables | It is the only way to free a dead job's table unattended |
+| Bar the name only to a job that is known to be the same | A program with no `PAGEPOOL_JOB` would still count wrongly |
+| Record only regions that a table made | A restored table has its expiry again, and no table made it |
+| Record drops too | A program may drop its table and make it again, and whoever drops one means its contents to go |
 
-A job is safe today if one step calls `create` and its tasks call `open`.
+**Tests.** `ExpiredTables.*`, and `test_a_table_that_has_expired_is_made_again_only_on_purpose`.
+
+**Cost.** It needs format level 5, and up to 4,096 records in the directory's table. A job with no `PAGEPOOL_JOB` that leaves its table to expire now fails at its next run, until somebody steps in.

@@ -16,4 +16,8 @@
 
 **Cost.** One commit a second, of at most 64 records, while any shard serves accesses.
 
-**What is left.** If the leader dies too, an image from the last second before that still passes, or one second more for each 64 shards. An image with its server still running is not checked at all: its process offers no count.
+**The second fix.** If the leader died too, an image from its last second still passed. Now an eviction records whether the leader had heard the shard. If not, a new process's copy of it is **doubted**, and a merge pulls every copy that is not dead.
+`LastCopies.ThatMayBeAnOldImageAreMergedOnlyWithTheirPartners` shows it. The cost: if two partners die with the leader and only one returns, their pages wait for `declare-dead`, unless `bare_metal` is set.
+
+**What is left.** An image passes if it was taken after the last heartbeat that the evicting leader heard, or if its partner's memory is gone. To all who are left, that is the same as a kill at the moment of the image: only the partner knew of the later writes.
+So the first could be fixed only by never resuming alone, and the second not at all. An image with its server still running is not checked: its process offers no count. A `Join` could offer that of its last id.

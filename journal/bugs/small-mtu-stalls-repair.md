@@ -17,6 +17,6 @@ There is no new field, and a directory without this fix ignores the report.
 `Pull` and `Pages` each have a new field, of level 3. Smaller segments on a link that has stalled would have slowed every copy after any pause. The tests are
 `Damage.AMendThatGetsNoAnswerAsksForItThroughAThirdServer` and the two after it, and the scenario `mend_over_a_path_that_loses_pages`.
 
-**What is left.** A server from which no path carries a page cannot mend one. A run that lists four partial backups is not given another.
+**What is left.** A server from which no path carries a page cannot mend one. A run that lists four members as partial backups is not given another.
 
 **Test.** `Repairs.APartnerThatAnswersHeartbeatsAndLosesPagesIsReported`, and `tests/directory/stalled_repair_test.cpp`.

@@ -10,4 +10,4 @@
 
 **Test.** `ParkedMemory.HasNoDiskOnATmpfs`.
 
-**Cost, and what is left.** An overlay or a block device that lies in memory is not recognised.
+**Cost, and what is left.** [An overlay in memory](stop-parks-on-an-overlay-in-memory.md) took a second fix.

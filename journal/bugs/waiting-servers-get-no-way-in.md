@@ -1,7 +1,9 @@
-# Servers with their memory are kept waiting (open)
+# At level 3, servers with their memory were kept waiting
 
-**Found by** the tester of the fixes to servers and zones. At level 3, two killed partners wait until `pagepool upgrade`. At any level, after one start without its memory, a server gets in only at its old port. Both are advised to use `declare-dead`, which is refused.
+**Found by** the tester of the fixes to servers and zones. Two killed partners waited until `pagepool upgrade`, and were advised to use `declare-dead`, which was refused.
 
-**Cause,** by reading. At level 3, `left_behind` dooms copies that `note_offer` counts as on offer. The waiting process takes the server's record, so `is_in_place_of` no longer knows the shards that the next one offers.
+**Cause.** At level 3, `left_behind` doomed copies that `note_offer` counted as on offer.
 
-**A fix to try.** Name `upgrade` in the advice, and match offers against every earlier process.
+**Fix.** There too, memory is inherited if pages depend on it. No heartbeats are stored at that level, so it is always [doubted](restored-machine-serves-old-pages.md).
+
+**Test.** `LastCopiesAtLevel3.AreInherited`.

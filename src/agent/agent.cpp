@@ -7,12 +7,6 @@
 #include "protocol/access_rules.h"
 
 namespace pagepool {
-namespace {
-
-/// If no server of the old pool has answered for so long, guests have nothing left to save.
-constexpr Duration kLongestWithoutServers = 1min;
-
-}  // namespace
 
 Agent::Agent(Network& network, const Settings& settings, ClientProfile profile, const Address& address,
              const Handshakes& handshakes)
@@ -158,8 +152,7 @@ void Agent::from_directory(LinkId link, const Frame& frame, Instant now) {
   if (frame.type == Members::kType || frame.type == Presence::kType)
     leases_.on_leaders_stamp(routes_.directory.stamp(), now);
   if (link == routes_.directory.enrolled_link())
-    std::ignore =
-        dispatch<LayoutNews>(frame, [&](const LayoutNews& news) { tunnel_.pass_on_drops(news.dropped); });
+    std::ignore = dispatch<LayoutNews>(frame, [&](const LayoutNews& news) { tunnel_.pass_on_news(news); });
   if (frame.type == Enrolled::kType) {
     guests_.for_each([&](const agent::Guest& guest) {
       if (is_of_another_life(guest.life)) guests_.drop(guest.link);

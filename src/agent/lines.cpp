@@ -28,7 +28,7 @@ Lines::Attempt Lines::take_first(LinkId link) {
   return take(link, first);
 }
 
-void Lines::remove(LinkId link, uint64_t turn, uint64_t tag) { take(link, {turn, tag}); }
+Lines::Attempt Lines::remove(LinkId link, uint64_t turn, uint64_t tag) { return take(link, {turn, tag}); }
 
 Lines::Attempt Lines::take(LinkId link, Place place) {
   Line& line = lines_.at(link);

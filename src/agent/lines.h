@@ -29,9 +29,9 @@ class Lines {
   [[nodiscard]] uint64_t add(LinkId link, const Access& access, Bytes payload, Instant now);
   /// The link must have a line.
   [[nodiscard]] Attempt take_first(LinkId link);
-  void remove(LinkId link, uint64_t turn, uint64_t tag);
-  /// An attempt has run out of time or been refused, with that turn or zero if it had been sent. The guest's
-  /// next attempt for the page comes no later.
+  Attempt remove(LinkId link, uint64_t turn, uint64_t tag);
+  /// An attempt has run out of time, with that turn or zero if it had been sent. The guest's next attempt for
+  /// the page comes no later.
   void keep_turn(ClientId guest, PageKey key, uint64_t turn, Instant now) {
     kept_.keep({guest, key}, std::max(turn, kFront), now);
   }

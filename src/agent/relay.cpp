@@ -1,7 +1,8 @@
 #include "agent/relay.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
-#include <span>
 
 #include "base/check.h"
 
@@ -58,6 +59,7 @@ void Relay::on_access(Guest& guest, Access access, Bytes payload, Instant now) {
                       .key = access.key,
                       .epoch = location.epoch,
                       .backup = location.backup,
+                      .ticket = {.sent = now},
                       .deadline = deadline,
                       .due = waits ? now + span / 2 : deadline - kNotice,
                       .fills_cache = fills_cache});
@@ -68,70 +70,96 @@ void Relay::on_access(Guest& guest, Access access, Bytes payload, Instant now) {
   ++guest.awaited;
   if (writes) Confirmer::on_write(guest, location, access.sequence);
   if (SharedReads::can_share(access) && routes_.directory.format_level() >= kLevel4) {
-    Passage& passage = passages_[Passages::slot_of(access.tag)];
-    const SharedReads::Kind kind = SharedReads::kind_of(link->id, access);
-    passage.rides = shared_.holds_back(kind, access);
+    Passage& passage = passage_of(access);
+    passage.kind = SharedReads::kind_of(link->id, access);
+    passage.rides = shared_.holds_back(passage.kind, access);
     if (passage.rides) return;
-    passage.holds_back = kind;
   }
-  // Only the agent says whom a read serves.
-  send_or_line_up(*link, access, writes ? payload : Bytes{}, waits, now);
+  if (!writes) payload = {};  // Only the agent says whom a read serves.
+  waits ? line_up(access, payload, now) : send(*link, access, payload, now);
 }
 
 bool Relay::must_wait(const ShardLink& link, bool writes, Instant now) const {
   return lines_.has_line(link.id) || !routes_.may_send(link, writes, now);
 }
 
-void Relay::send_or_line_up(ShardLink& link, Access& access, Bytes payload, bool waits, Instant now) {
-  if (!waits) return send(link, access, payload, now);
+void Relay::line_up(const Access& access, Bytes payload, Instant now) {
   routes_.network.note("attempt_waited_at_agent");
-  passages_[Passages::slot_of(access.tag)].turn = lines_.add(link.id, access, payload, now);
+  Passage& passage = passage_of(access);
+  passage.turn = lines_.add(passage.link, access, payload, now);
+  if (passage.shares()) shared_.on_lined_up(passage.kind, passage.tag);
 }
 
-void Relay::send_together(std::vector<Access> reads, Instant now) {
-  const auto passage_of = [&](const Access& read) -> Passage& {
-    return passages_[Passages::slot_of(read.tag)];
-  };
-  // Those that are late, or whose guest or link has gone, are given up in their own time.
-  std::erase_if(reads, [&](const Access& read) {
-    return !is_open(read) || now >= passage_of(read).deadline ||
-           guests_.find(passage_of(read).guest) == nullptr;
-  });
+void Relay::on_left_line(Passage& passage) {
+  passage.turn = 0;
+  if (passage.shares()) shared_.on_left_line(passage.kind, passage.tag);
+}
+
+bool Relay::is_wanted(const Access& read, Instant now) {
+  return is_open(read) && now < passage_of(read).deadline && guests_.find(passage_of(read).guest) != nullptr;
+}
+
+void Relay::resume(std::vector<Access> reads, Instant now) {
+  std::erase_if(reads, [&](const Access& read) { return !is_wanted(read, now); });
   ShardLink* link = reads.empty() ? nullptr : routes_.shards.find(passage_of(reads.front()).link);
   if (link == nullptr) return;
-  for (std::span rest(reads); !rest.empty();) {
-    const std::span some = rest.first(std::min(rest.size(), kMostSharers + 1));
-    rest = rest.subspan(some.size());
-    // The one with the most time left carries the others.
-    std::swap(some.front(), *std::ranges::max_element(
-                                some, {}, [&](const Access& read) { return passage_of(read).deadline; }));
-    Access& carrier = some.front();
-    std::vector<Sharer> sharers;
-    for (const Access& rider : some.subspan(1)) {
-      sharers.push_back({rider.guest, rider.guest_nonce});
-      carrier.lease_end = std::min(carrier.lease_end, rider.lease_end);
-    }
-    if (!sharers.empty()) shared_.set_riders(carrier.tag, {some.begin() + 1, some.end()});
-    Passage& passage = passage_of(carrier);
+  std::span rest(reads);
+  while (!rest.empty() && !must_wait(*link, false, now)) {
+    const size_t count = std::min(rest.size(), kMostSharers + 1);
+    send_together(*link, rest.first(count), now);
+    rest = rest.subspan(count);
+  }
+  for (const Access& read : rest) {
+    Passage& passage = passage_of(read);
     passage.rides = false;
-    passage.holds_back = SharedReads::kind_of(link->id, carrier);
-    shared_.on_begun(passage.holds_back);
-    carrier.patience_us = std::min(carrier.patience_us, patience_for(passage.deadline - now));
-    const bool waits = must_wait(*link, false, now);
-    passage.due = waits ? now + (passage.deadline - now) / 2 : passage.deadline - kNotice;
-    passages_.note_due(Passages::slot_of(carrier.tag), passage.due);
-    send_or_line_up(*link, carrier, std::as_bytes(std::span(sharers)), waits, now);
+    passage.due = now + (passage.deadline - now) / 2;
+    passages_.note_due(Passages::slot_of(read.tag), passage.due);
+    line_up(read, {}, now);
   }
 }
 
+void Relay::send_with_those_in_line(ShardLink& link, const Access& read, Instant now) {
+  absl::InlinedVector<Access, 1> reads{read};
+  while (reads.size() <= kMostSharers) {
+    const uint64_t tag = shared_.first_in_line(passage_of(read).kind);
+    if (tag == 0) break;
+    Passage& passage = passages_[Passages::slot_of(tag)];
+    const Access like = lines_.remove(link.id, passage.turn, tag).access;
+    on_left_line(passage);
+    passage.rides = true;
+    if (is_wanted(like, now)) reads.push_back(like);
+  }
+  send_together(link, reads, now);
+}
+
+void Relay::send_together(ShardLink& link, std::span<Access> reads, Instant now) {
+  // The one with the most time left carries the others.
+  Access& carrier = reads.front();
+  std::swap(carrier, *std::ranges::max_element(
+                         reads, {}, [&](const Access& read) { return passage_of(read).deadline; }));
+  std::vector<Sharer> sharers;
+  for (const Access& rider : reads.subspan(1)) {
+    sharers.push_back({rider.guest, rider.guest_nonce});
+    carrier.lease_end = std::min(carrier.lease_end, rider.lease_end);
+    passage_of(rider).rides = true;
+    passage_of(rider).due = passage_of(rider).deadline - kNotice;
+  }
+  if (!sharers.empty()) shared_.set_riders(carrier.tag, {reads.begin() + 1, reads.end()});
+  passage_of(carrier).rides = false;
+  carrier.patience_us = std::min(carrier.patience_us, patience_for(passage_of(carrier).deadline - now));
+  send(link, carrier, std::as_bytes(std::span(sharers)), now);
+}
+
 void Relay::send(ShardLink& link, Access& access, Bytes payload, Instant now) {
-  Passage& passage = passages_[Passages::slot_of(access.tag)];
+  Passage& passage = passage_of(access);
   POOL_CHECK(passage.tag == access.tag && passage.link == link.id && passage.turn == 0,
              "attempt {} is not ready to go on link {}", access.tag, raw(link.id));
   POOL_CHECK(access.guest != ClientId{}, "attempt {} would pass for the agent's own", access.tag);
   POOL_CHECK(access.epoch == passage.epoch, "attempt {} came under epoch {} and goes under {}", access.tag,
              raw(passage.epoch), raw(access.epoch));
   passage.due = passage.deadline - kNotice;
+  passage.holds_back = passage.shares();
+  if (passage.holds_back) shared_.on_sent(passage.kind);
   passage.ticket = sender_.send(link, passage.backup, access, payload, now);
 }
 
@@ -145,14 +173,14 @@ bool Relay::send_from_lines(Instant now) {
       POOL_CHECK(passage.tag == access.tag && passage.turn != 0,
                  "attempt {} has ended or gone, yet is in line", access.tag);
       if (now >= passage.due) keep_turn(passage, now);
-      passage.turn = 0;
+      on_left_line(passage);
       // Nothing from a guest's old link may come after what it says on a new one.
       if (now >= passage.due || guests_.find(passage.guest) == nullptr) {
         if (end(slot) != nullptr) bounce(passage.guest, passage.guest_tag, Cause::kNoRoom);
         continue;
       }
       access.patience_us = std::min(access.patience_us, patience_for(passage.deadline - now));
-      send(*link, access, payload, now);
+      passage.shares() ? send_with_those_in_line(*link, access, now) : send(*link, access, payload, now);
     }
   }
   return lines_.next_after(kNoLink) == kNoLink;
@@ -167,10 +195,10 @@ uint64_t Relay::begin(const Passage& passage) {
 
 Guest* Relay::end(Slot slot) {
   POOL_CHECK(passages_[slot].tag != 0, "the attempt in slot {} ends twice", slot);
-  if (passages_[slot].holds_back.link != kNoLink) {
+  if (passages_[slot].holds_back) {
     if (std::vector<Access> riders = shared_.take_riders(passages_[slot].tag); !riders.empty())
       shared_.release(std::move(riders));
-    shared_.on_ended(passages_[slot].holds_back);
+    shared_.on_ended(passages_[slot].kind);
   }
   passages_[slot].tag = 0;
   passages_.give_back(slot);
@@ -202,6 +230,7 @@ bool Relay::on_answer(ShardLink& link, Answer answer, Bytes payload, bool packed
     if (!is_open(rider)) continue;
     // Any other verdict is about the page. This one may be about one guest, so each asks for its own.
     if (answer.verdict == Verdict::kBusy) {
+      passage_of(rider).kind = {};
       shared_.release({rider});
     } else {
       routes_.network.note("read_shared");
@@ -213,7 +242,6 @@ bool Relay::on_answer(ShardLink& link, Answer answer, Bytes payload, bool packed
 
 void Relay::pass_on(Slot slot, Answer answer, Bytes payload, bool packed, bool named, Instant now) {
   const Passage passage = passages_[slot];
-  if (answer.verdict == Verdict::kBusy || answer.verdict == Verdict::kUnavailable) keep_turn(passage, now);
   if (end(slot) == nullptr) return;
   if (answer.verdict == Verdict::kNotHere) return on_not_here(passage, named, now);
   answer.tag = passage.guest_tag;
@@ -230,16 +258,19 @@ void Relay::on_not_here(const Passage& passage, bool named, Instant now) {
 }
 
 void Relay::keep_turn(const Passage& passage, Instant now) {
+  const ShardLink* link = routes_.shards.find(passage.link);
+  if (passage.turn == 0 && link != nullptr && link->allowance.has_passed(passage.ticket)) return;
   if (const Guest* guest = guests_.find(passage.guest))
     lines_.keep_turn(guest->client, passage.key, passage.turn, now);
 }
 
 void Relay::give_up(Slot slot) {
-  const Passage& passage = passages_[slot];
+  Passage& passage = passages_[slot];
   ShardLink* link = routes_.shards.find(passage.link);
   Cause cause = Cause::kUnanswered;
   if (passage.turn != 0) {
     lines_.remove(passage.link, passage.turn, passage.tag);
+    on_left_line(passage);
     cause = link != nullptr ? Cause::kNoRoom : Cause::kRedirected;
   } else if (link != nullptr && !passage.rides) {
     link->allowance.on_given_up(passage.ticket);
@@ -255,7 +286,7 @@ void Relay::on_links_changed() {
 
 Instant Relay::on_turn(Instant now) {
   const Instant due = give_up_overdue(now);
-  for (std::vector<Access>& reads : shared_.take_released()) send_together(std::move(reads), now);
+  for (std::vector<Access>& reads : shared_.take_released()) resume(std::move(reads), now);
   const Instant lines = send_from_lines(now) ? kNever : now + kLookForRoom;
   return std::min({due, lines, sender_.on_turn(now), shared_.has_released() ? now : kNever});
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "agent/confirmer.h"
 #include "agent/guest_leases.h"
@@ -44,6 +45,8 @@ class Relay {
  private:
   /// An attempt that is at a shard, in line for one, or to be served by another.
   struct Passage {
+    [[nodiscard]] bool shares() const { return kind.link != kNoLink; }
+
     uint64_t tag = 0;  ///< The agent's. Zero in a free slot.
     uint64_t guest_tag = 0;
     LinkId guest{};
@@ -56,15 +59,23 @@ class Relay {
     Instant due{};      ///< Halfway to its deadline while it is in line. Then just before that, and at it.
     uint64_t turn = 0;  ///< In its line, or zero once it has been sent.
     bool fills_cache = false;  ///< It reads a whole page, and was sent after the agent heard of the seal.
-    bool rides = false;  ///< It is a read that waits to share another attempt, or for that one's answer.
-    SharedReads::Kind holds_back{};  ///< The reads that wait for it to end, if this names a link.
+    bool rides = false;       ///< It is a read that waits to share another attempt, or for that one's answer.
+    bool holds_back = false;  ///< It has been sent, and like reads wait for it to end.
+    SharedReads::Kind kind{};
   };
   using Passages = Slots<Passage, uint64_t{1} << 24U>;
 
   [[nodiscard]] bool must_wait(const ShardLink& link, bool writes, Instant now) const;
-  void send_or_line_up(ShardLink& link, Access& access, Bytes payload, bool waits, Instant now);
+  void line_up(const Access& access, Bytes payload, Instant now);
+  void on_left_line(Passage& passage);
+  /// Sends like reads that were held back, or puts them in line.
+  void resume(std::vector<Access> reads, Instant now);
+  void send_with_those_in_line(ShardLink& link, const Access& read, Instant now);
   /// Makes one attempt for up to kMostSharers + 1 like reads.
-  void send_together(std::vector<Access> reads, Instant now);
+  void send_together(ShardLink& link, std::span<Access> reads, Instant now);
+  /// One that is late, or whose guest has gone, is given up in its own time.
+  [[nodiscard]] bool is_wanted(const Access& read, Instant now);
+  [[nodiscard]] Passage& passage_of(const Access& access) { return passages_[Passages::slot_of(access.tag)]; }
   [[nodiscard]] bool is_open(const Access& access) const {
     return passages_[Passages::slot_of(access.tag)].tag == access.tag;
   }

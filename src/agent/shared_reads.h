@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <utility>
@@ -12,6 +13,8 @@ namespace pagepool::agent {
 
 /// Holds back the reads of a page while a like one is under way, so that one later attempt can serve them
 /// all. None shares the attempt that is already under way, whose answer may be older than its call.
+///
+/// In a line each read has its own guest's turn, and the first to leave takes the like ones along.
 class SharedReads {
  public:
   /// Reads are alike if all of this is.
@@ -43,22 +46,30 @@ class SharedReads {
             read.operation};
   }
 
-  /// False if no like read is under way. This one then counts as under way.
+  /// False if no like read is under way.
   [[nodiscard]] bool holds_back(const Kind& kind, const Access& read) {
-    const auto [entry, is_first] = kinds_.try_emplace(kind);
-    if (is_first) {
-      entry->second.under_way = 1;
-    } else {
-      entry->second.held.push_back(read);
-    }
-    return !is_first;
+    const auto entry = kinds_.find(kind);
+    if (entry != kinds_.end()) entry->second.held.push_back(read);
+    return entry != kinds_.end();
   }
-  void on_begun(const Kind& kind) { ++kinds_[kind].under_way; }
+  void on_sent(const Kind& kind) { ++kinds_[kind].under_way; }
   void on_ended(const Kind& kind) {
     const auto entry = kinds_.find(kind);
     if (--entry->second.under_way > 0) return;
     if (!entry->second.held.empty()) released_.push_back(std::move(entry->second.held));
     kinds_.erase(entry);
+  }
+
+  void on_lined_up(const Kind& kind, uint64_t tag) { in_line_[kind].insert(tag); }
+  void on_left_line(const Kind& kind, uint64_t tag) {
+    const auto entry = in_line_.find(kind);
+    entry->second.erase(tag);
+    if (entry->second.empty()) in_line_.erase(entry);
+  }
+  /// The tag of the oldest such read that is in line, or zero.
+  [[nodiscard]] uint64_t first_in_line(const Kind& kind) const {
+    const auto entry = in_line_.find(kind);
+    return entry != in_line_.end() ? *entry->second.begin() : 0;
   }
 
   /// `riders` wait for the answer to the attempt with that tag.
@@ -80,6 +91,7 @@ class SharedReads {
   };
 
   absl::flat_hash_map<Kind, Reads> kinds_;
+  absl::flat_hash_map<Kind, absl::btree_set<uint64_t>> in_line_;
   absl::flat_hash_map<uint64_t, std::vector<Access>> riders_;
   std::vector<std::vector<Access>> released_;
 };

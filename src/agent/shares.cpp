@@ -21,6 +21,10 @@ size_t Shares::thread_of(uint32_t process, Instant now) {
   return threads_[process] = fewest - processes_of_.begin();
 }
 
+void Shares::assign(uint32_t process, size_t thread) {
+  if (threads_.emplace(process, thread).second) ++processes_of_[thread];
+}
+
 void Shares::forget_ended() {
   absl::erase_if(threads_, [&](const auto& entry) {
     const auto& [process, thread] = entry;

@@ -19,6 +19,8 @@ class Shares {
 
   /// A new process gets the thread that has the fewest. Those whose ids are not known all count as process 0.
   [[nodiscard]] size_t thread_of(uint32_t process, Instant now);
+  /// Gives a process its thread before it first calls.
+  void assign(uint32_t process, size_t thread);
 
  private:
   void forget_ended();

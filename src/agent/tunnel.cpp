@@ -153,10 +153,13 @@ void Tunnel::pass_on_settings(const std::vector<SettingValue>& values) {
   if (std::exchange(pool_settings_, values) != values) has_new_settings_ = true;
 }
 
-void Tunnel::pass_on_drops(const std::vector<uint32_t>& regions) {
-  if (regions.empty()) return;
+void Tunnel::pass_on_news(const LayoutNews& news) {
+  if (news.dropped.empty() && news.last_pages.empty()) return;
+  LayoutNews passed{.dropped = news.dropped, .last_pages = news.last_pages};
+  for (const PageKey last : news.last_pages)
+    passed.runs.push_back({{page_key(region_of(last), 0), last + 1}, kAtAgent});
   for (const auto& [link, channel] : by_link_) {
-    if (channel.enrolled) network_.send(link, LayoutNews{.dropped = regions});
+    if (channel.enrolled) network_.send(link, passed);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "agent/departures.h"
 #include "client_core/routing/routes.h"
 #include "protocol/agent_messages.h"
+#include "protocol/layout_messages.h"
 
 namespace pagepool::agent {
 
@@ -28,7 +29,7 @@ class Tunnel {
   void watch_processes(Departures::HasEnded has_ended) { departures_.watch_with(std::move(has_ended)); }
   /// Tells the guests, if they are new.
   void pass_on_settings(const std::vector<SettingValue>& values);
-  void pass_on_drops(const std::vector<uint32_t>& regions);
+  void pass_on_news(const LayoutNews& news);
   /// Follows the agent's own link to the directory, whether the pool has servers, and its seals.
   [[nodiscard]] Instant on_turn(Instant now);
 

@@ -120,8 +120,15 @@ std::filesystem::path make_own_folder(std::filesystem::path path) {
 
 }  // namespace
 
-std::string default_memory_dir(uint64_t bytes) {
-  return free_memory_in(kDefaultMemoryDir) >= bytes ? kDefaultMemoryDir : kNoMemoryDir;
+uint64_t room_in(const std::string& dir) { return dir == kNoMemoryDir ? UINT64_MAX : free_memory_in(dir); }
+
+void require_memory_in(const std::string& dir, uint64_t bytes, uint64_t with_others) {
+  const uint64_t room = room_in(dir);
+  require(room == UINT64_MAX ||
+              (room >= bytes && (room >= with_others || std::filesystem::space(dir).capacity >= with_others)),
+          fmt::format("--memory-dir: {} must be a tmpfs that this user can write to, with {} free. With "
+                      "'--memory-dir none', the pages end with the process",
+                      dir, format_size(with_others)));
 }
 
 std::string cost_of_memory_dir(const std::string& dir) {
@@ -148,10 +155,7 @@ MemoryFolder::MemoryFolder(const std::optional<std::string>& dir, const std::str
   const std::filesystem::path usual = std::filesystem::path(dir_) / name;
   std::filesystem::path path = find_left_folder(usual);
   // The pages that are there have taken their room already.
-  require(!path.empty() || free_memory_in(dir_) >= bytes,
-          fmt::format("--memory-dir: {} must be a tmpfs that this user can write to, with {} free. With "
-                      "'--memory-dir none', the pages end with the process",
-                      dir_, format_size(bytes)));
+  if (path.empty()) require_memory_in(dir_, bytes, bytes);
   if (path.empty()) path = make_own_folder(usual);
   lock_ = open_file(path, O_DIRECTORY | O_NOFOLLOW);
   struct stat folder {};
@@ -203,6 +207,24 @@ void MemoryFolder::remove_files(std::string_view except) {
   for (auto next = files_.begin(); next != files_.end();) {
     if (const std::string name = (next++)->first; name != except) remove(name);
   }
+}
+
+void move_memory_to_port(const std::string& dir, const std::string& name) {
+  const std::filesystem::path usual = std::filesystem::path(dir) / name;
+  if (dir == kNoMemoryDir || !find_left_folder(usual).empty()) return;
+  std::filesystem::path latest;
+  Descriptor lock;
+  for_each_folder(dir, name.substr(0, start_of_port(name)),
+                  [&](const std::filesystem::path& path, Descriptor& folder) {
+                    std::error_code gone;
+                    if (server_of(path.filename()) != server_of(name) || !is_own(path) ||
+                        is_empty(path, gone) || last_write_time(path, gone) < last_write_time(latest, gone) ||
+                        flock(folder.get(), LOCK_EX | LOCK_NB) != 0)
+                      return;
+                    latest = path;
+                    lock = std::move(folder);
+                  });
+  if (lock) std::ignore = renameat2(AT_FDCWD, latest.c_str(), AT_FDCWD, usual.c_str(), RENAME_NOREPLACE);
 }
 
 void remove_memory_of(PoolId pool) {

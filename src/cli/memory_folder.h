@@ -17,8 +17,12 @@ inline constexpr const char* kPackagedMemoryDir = "/run/pagepool";
 /// For --memory-dir: the pages end with the process.
 inline constexpr const char* kNoMemoryDir = "none";
 
-/// kDefaultMemoryDir if that has room for `bytes`, and otherwise kNoMemoryDir.
-[[nodiscard]] std::string default_memory_dir(uint64_t bytes);
+/// How much a `--memory-dir` has free for this user.
+[[nodiscard]] uint64_t room_in(const std::string& dir);
+/// Throws Error unless it has `bytes` free, and a size that holds `with_others`, of which they are a part.
+void require_memory_in(const std::string& dir, uint64_t bytes, uint64_t with_others);
+/// Unless there is a folder `name`, gives that name to the last one that its server has left at another port.
+void move_memory_to_port(const std::string& dir, const std::string& name);
 /// What an operator loses by keeping pages in `dir`, as a clause. Empty if nothing.
 [[nodiscard]] std::string cost_of_memory_dir(const std::string& dir);
 /// Tells a server's folder from those of all others that could share its machine.

@@ -26,6 +26,12 @@ std::optional<ParkedIndex> decode_index(Bytes encoded, uint64_t most_items) try 
   using codec::numbered::Reader;
   ParkedIndex index;
   protozero::pbf_reader files(reinterpret_cast<const char*>(encoded.data()), encoded.size());
+  for (auto vintages = files; vintages.next(2, protozero::pbf_wire_type::length_delimited);) {
+    Reader reader(codec::numbered::UnknownFields::kSkip);
+    const protozero::data_view one = vintages.get_view();
+    if (most_items-- == 0 || !reader.message({one.data(), one.size()}, index.vintages.emplace_back()))
+      return std::nullopt;
+  }
   while (files.next(1, protozero::pbf_wire_type::length_delimited)) {
     if (most_items-- == 0) return std::nullopt;
     ParkedFile& file = index.files.emplace_back();

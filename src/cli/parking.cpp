@@ -12,6 +12,7 @@
 
 #include "base/mix.h"
 #include "cli/daemon.h"
+#include "cli/disk_kind.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/own_clock.h"
 #include "service/counterfoils.h"
@@ -94,7 +95,8 @@ void copy_all(Way way, const MemoryFolder& memory, const std::filesystem::path& 
 
 /// Returns the size of the stretches.
 uint64_t write_pieces(const MemoryFolder& memory, const std::filesystem::path& path,
-                      size_t stretches_in_piece, const std::stop_token& cancel) {
+                      size_t stretches_in_piece, const std::stop_token& cancel,
+                      const std::vector<Vintage>& vintages) {
   const Descriptor disk = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
   ParkedIndex index;
   uint64_t start = 0;
@@ -122,10 +124,16 @@ uint64_t write_pieces(const MemoryFolder& memory, const std::filesystem::path& p
       ++stretches;
     });
   }
+  index.vintages = vintages;
   write_piece(true);
   sync_file(disk, path);
   sync_folder(path.parent_path());
   return total;
+}
+
+uint64_t room_taken_by(const std::filesystem::path& file) {
+  struct stat entry {};
+  return stat(file.c_str(), &entry) == 0 ? entry.st_blocks * uint64_t{S_BLKSIZE} : 0;
 }
 
 void give_up_unparking(MemoryFolder& memory) {
@@ -141,8 +149,8 @@ Parking::Parking(const std::filesystem::path& dir, const std::string& name, Memo
 }
 
 Keeping Parking::keeping() const {
-  constexpr uint64_t kSector = 512;
-  Keeping keeping{.outlives_process = !memory_.path().empty(), .is_supervised = is_a_unit()};
+  Keeping keeping{
+      .outlives_process = !memory_.path().empty(), .is_supervised = is_a_unit(), .reservation = reservation_};
   struct stat entry {};
   for (const auto& [name, file] : memory_.files()) {
     // As when a user's files in /dev/shm are removed at logout.
@@ -156,25 +164,58 @@ Keeping Parking::keeping() const {
   struct statfs disk {};
   if (access(dir.c_str(), W_OK) != 0 || statfs(dir.c_str(), &disk) != 0 || stat(dir.c_str(), &entry) != 0)
     return keeping;
-  if (disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC) return keeping;
+  if (const std::pair<uint64_t, uint64_t> mount(entry.st_dev, disk.f_blocks); known_disk_ != mount) {
+    if (may_lie_in_memory(dir)) return keeping;
+    known_disk_ = mount;
+  }
   static const uint64_t boot = own_boot();
   // Each overlay and each subvolume has a device number of its own, but the size of the disk below it.
   const bool is_a_view = disk.f_type == OVERLAYFS_SUPER_MAGIC || disk.f_type == BTRFS_SUPER_MAGIC;
   keeping.disk = mix_bits(boot + (is_a_view ? disk.f_blocks : entry.st_dev)) | 1U;
   keeping.free_bytes = disk.f_bavail * disk.f_frsize;
-  // Parking deletes that first.
-  if (stat(path_.c_str(), &entry) == 0) keeping.free_bytes += entry.st_blocks * kSector;
+  keeping.free_bytes += room_taken_by(path_);  // Parking deletes that first.
   return keeping;
 }
 
+void Parking::reserve(bool is_wanted) const {
+  if (is_wanted && (reservation_ == Reservation::kHeld || reservation_ == Reservation::kUnsupported)) return;
+  reserved_ = Descriptor();
+  reservation_ = is_wanted ? Reservation::kRefused : Reservation::kNone;
+  if (!is_wanted) return;
+  const Keeping now = keeping();
+  // An attempt that fails would fill the disk for a moment.
+  if (now.disk == 0 || now.needed_bytes > now.free_bytes) return;
+  const auto bytes = static_cast<off_t>(now.needed_bytes - std::min(now.needed_bytes, room_taken_by(path_)));
+  Descriptor file = make_nameless_file(path_.parent_path());
+  if (file && (bytes == 0 || fallocate(file.get(), 0, 0, bytes) == 0)) {
+    reserved_ = std::move(file);
+    reservation_ = Reservation::kHeld;
+  } else if (errno != ENOSPC && errno != EDQUOT) {
+    reservation_ = Reservation::kUnsupported;
+  }
+}
+
 // It is written in place, since the disk may not hold two. Only the last trailer makes it count.
-uint64_t Parking::park(uint64_t stop, size_t stretches_in_piece, const std::stop_token& cancel) const {
+uint64_t Parking::park(uint64_t stop, size_t stretches_in_piece, const std::stop_token& cancel,
+                       const std::vector<Vintage>& vintages) const {
   discard();
+  reserve(false);
   std::ignore = memory_.open(kOnDiskMark);  // Now, so that no finished file is given up for lack of it.
-  const uint64_t bytes = write_pieces(memory_, path_, stretches_in_piece, cancel);
+  const uint64_t bytes = write_pieces(memory_, path_, stretches_in_piece, cancel, vintages);
   read_pieces(path_, [](ParkedIndex& /*index*/) {});
   mark_as_on_disk(stop);
   return bytes;
+}
+
+std::optional<std::vector<Vintage>> Parking::vintages() const try {
+  std::optional<std::vector<Vintage>> found;
+  if (access(path_.c_str(), F_OK) != 0) return found;
+  read_pieces(path_, [&](ParkedIndex& index) {
+    if (!found) found = std::move(index.vintages);
+  });
+  return found;
+} catch (const DamagedParking&) {
+  return std::nullopt;
 }
 
 void Parking::mark_as_on_disk(uint64_t stop) const {

@@ -19,9 +19,13 @@ class Parking {
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Keeping keeping() const;
+  /// Takes the room that park() will need, or gives it back. keeping() has the outcome.
+  void reserve(bool is_wanted) const;
   /// Returns the bytes that it wrote, once they would outlast a loss of power. Throws if it is cancelled.
   uint64_t park(uint64_t stop, size_t stretches_in_piece = kStretchesInPiece,
-                const std::stop_token& cancel = {}) const;
+                const std::stop_token& cancel = {}, const std::vector<Vintage>& vintages = {}) const;
+  /// Those that the file was parked with. Nothing unless there is a file that was finished.
+  [[nodiscard]] std::optional<std::vector<Vintage>> vintages() const;
   /// There is a file, and the memory has nothing that may be newer.
   [[nodiscard]] bool is_due_back() const;
   /// Throws DamagedParking if it cannot read all that was parked. The memory is empty after any failure.
@@ -42,6 +46,10 @@ class Parking {
 
   std::filesystem::path path_;
   MemoryFolder& memory_;
+  /// The device and size of the last file system that was found to be on a disk, which can take a write.
+  mutable std::pair<uint64_t, uint64_t> known_disk_;
+  mutable Descriptor reserved_;  ///< A file with no name, so that its room is free once the process ends.
+  mutable Reservation reservation_ = Reservation::kNone;
 };
 
 }  // namespace pagepool

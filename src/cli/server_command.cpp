@@ -5,7 +5,7 @@
 #include "cli/key_check.h"
 #include "cli/memory_holder.h"
 #include "cli/operator/waiting.h"
-#include "cli/parking.h"
+#include "cli/parking_errands.h"
 #include "cli/server_process.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/links/sockets.h"
@@ -60,16 +60,34 @@ HttpPages pages_of(const ServerProcess& server) {
   return server_pages(watched);
 }
 
+std::vector<ShardStats> stats_of(const ServerProcess& server) {
+  std::vector<ShardStats> stats;
+  for (const auto& part : server.shards())
+    stats.push_back(part->loop.ask([&] { return part->shard.stats(); }).get());
+  return stats;
+}
+
+/// Ends the shards, and returns the state in which they leave the memory.
+std::vector<ShardStats> end_shards(std::optional<ServerProcess>& running) {
+  std::vector<ShardStats> stats;
+  for (const auto& part : running->shards()) {
+    part->loop.stop();
+    part->thread.join();
+    stats.push_back(part->shard.stats());
+  }
+  running.reset();
+  return stats;
+}
+
 bool every_shard(const ServerProcess& server, bool (*holds)(const ShardStats&)) {
-  return std::ranges::all_of(server.shards(), [&](const auto& part) {
-    return holds(part->loop.ask([&] { return part->shard.stats(); }).get());
-  });
+  return std::ranges::all_of(stats_of(server), holds);
 }
 
 bool is_member(const ShardStats& stats) { return stats.shard != kNoShard && stats.joined; }
 bool is_outside(const ShardStats& stats) { return stats.shard == kNoShard && stats.retained_copies == 0; }
 bool has_never_joined(const ShardStats& stats) { return !stats.has_been_member; }
 bool distrusts_nothing(const ShardStats& stats) { return !stats.keeps_distrusted_memory; }
+bool needs_no_disk(const ShardStats& stats) { return stats.asked_for_disk < clock_now() - 2s; }
 bool is_empty(const ShardStats& stats) { return stats.runs == 0 && stats.retained_copies == 0; }
 
 /// The latest point in the pool's history that a shard has heard of.
@@ -208,78 +226,22 @@ void reload_keys(const Invocation& call, Config& config, const ServerProcess& se
   }
 }
 
-std::string describe_copy(uint64_t bytes, Instant began) {
-  return fmt::format("{} in {:.2f} s", format_size(bytes),
-                     std::chrono::duration<double>(clock_now() - began).count());
-}
-
-void unpark(const Parking& parking, const Endpoint::Log& log) {
-  report_ready();  // This takes minutes, and so may the other servers, which it then waits for.
-  log(fmt::format("reads its memory back from {}", parking.path().string()));
-  try {
-    const Instant began = clock_now();
-    log(fmt::format("has read {}", describe_copy(parking.unpark(), began)));
-  } catch (const DamagedParking& problem) {
-    log(fmt::format("starts empty, because its parked memory is damaged: {}", problem.what()));
-  }
-}
-
-/// For memory that may have been damaged since it was on disk. It goes only for a file that is sound.
-void read_again(const Parking& parking, const Endpoint::Log& log) {
-  const Parked parked = parking.state();
-  if (parked.stop == 0 && !parked.is_unparked) return;  // A shard has been admitted meanwhile.
-  log(fmt::format("distrusts its memory, so it reads {} again", parking.path().string()));
-  try {
-    parking.verify();
-    parking.unpark(parked.stop);
-  } catch (const DamagedParking& problem) {
-    log(fmt::format("its parked memory is damaged too: {}", problem.what()));
-  }
-}
-
-/// No shard runs during parking, so none could be told.
-bool has_stop_ended(const Config& config, Bookmark seen) {
-  try {
-    return AdminClient(config, seen).status(1s).at("stop").is_null();
-  } catch (const std::exception& /*no_answer*/) {
-    return false;
-  }
-}
-
-void park(const Parking& parking, uint64_t stop, const std::function<bool()>& is_cancelled,
-          const Endpoint::Log& log) {
-  log(fmt::format("the pool is stopped, so it parks its memory in {}", parking.path().string()));
-  const std::stop_source cancel;
-  try {
-    const Instant began = clock_now();
-    auto bytes = std::async(std::launch::async,
-                            [&] { return parking.park(stop, kStretchesInPiece, cancel.get_token()); });
-    while (bytes.wait_for(1s) == std::future_status::timeout) {
-      if (!cancel.stop_requested() && is_cancelled()) cancel.request_stop();
-    }
-    log(fmt::format("has parked {}", describe_copy(bytes.get(), began)));
-  } catch (const std::runtime_error& problem) {
-    parking.discard();
-    if (cancel.stop_requested()) return log("parks no more, since the stop is cancelled");
-    log(fmt::format("cannot park its memory, and will try again: {}", problem.what()));
-    std::this_thread::sleep_for(1s);
-  }
-}
-
 /// Returns an errand, or none if the process is to exit and give back its memory.
 Evicted attend(const ServerProcess& server, Stop& stop, MemoryFolder& memory, const Parking& parking,
                const Endpoint::Log& log) {
-  for (bool ready = false, has_joined = false, is_full = false;;) {
+  for (bool ready = false, is_off_disk = false, is_full = false;;) {
     server.check_accepted();
+    parking.reserve(!every_shard(server, needs_no_disk));
     server.set_keeping(parking.keeping());
     server.counterfoils().renew();  // Or a mere `touch` would cost the next process its pages.
     reap_earlier_memory_holder();
     if (!std::exchange(is_full, memory.is_full()) && is_full)
       log(fmt::format("{} is full, so writes may fail until it has room", memory.dir()));
-    if (!has_joined && !every_shard(server, has_never_joined)) {
-      memory.set_kept(true);
-      parking.discard();
-      has_joined = true;
+    if (!is_off_disk) {
+      const std::vector<ShardStats> shards = stats_of(server);
+      if (!std::ranges::all_of(shards, has_never_joined)) memory.set_kept(true);
+      is_off_disk = is_admitted(shards);
+      if (is_off_disk) parking.discard();
     }
     if (!ready && every_shard(server, is_member)) {
       report_ready();
@@ -302,6 +264,9 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   }
   start_memory_holder();
   const std::string folder = folder_name_of(config.credentials.pool, profile);
+  // A file that was parked at this port comes first.
+  if (access(fmt::format("{}/{}{}", options.park_dir, folder, kParkedExtension).c_str(), F_OK) != 0)
+    move_memory_to_port(options.memory_dir.value_or(kDefaultMemoryDir), folder);
   MemoryFolder memory(options.memory_dir, folder, memory_needed({options.memory.bytes, profile.shards}));
   if (const std::string cost = cost_of_memory_dir(memory.dir()); !cost.empty()) log(cost);
   check_address_space({options.memory.bytes, profile.shards}, memory.held_bytes());
@@ -322,10 +287,11 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
                     format_address(profile.address)));
     const bool is_on_disk = parked.stop != 0 || parked.is_unparked;
     if (is_on_disk) report_ready();  // It is no member for as long as the pool is stopped.
-    if (std::exchange(may_read_again, false) && is_on_disk && !every_shard(server, distrusts_nothing)) {
+    if (std::exchange(may_read_again, false) && is_outdone(parking, stats_of(server))) {
       http.reset();
-      running.reset();
-      read_again(parking, log);
+      // A shard may have been admitted meanwhile.
+      if (const auto shards = end_shards(running); is_outdone(parking, shards))
+        read_again(parking, shards, log);
       continue;
     }
     Stop stop(config, server, profile.server, signals, log, is_on_disk);
@@ -338,12 +304,12 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
       log("restarts");
       become_installed_program();
     }
-    server.counterfoils().clear_if_put_back();  // Or reading it back would vouch for it.
+    // Or reading it back would vouch for it.
+    if (what_prevails(parking, stats_of(server)) == Prevails::kMemory)
+      server.counterfoils().clear_if_put_back();
     http.reset();
     const Bookmark seen = seen_by(server);
-    running.reset();
-    park(
-        parking, told.stop, [&] { return has_stop_ended(config, seen); }, log);
+    park(parking, end_shards(running), told.stop, config, seen, log);
   }
 }
 

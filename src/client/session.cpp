@@ -56,6 +56,7 @@ Client::Impl::Impl(const Options& options, const Config& config, const std::opti
   if (agent) profile.behind_agent = std::exchange(profile.directories, {*agent});
   profile.cache_memory = [this] { return cache_memory(); };
   profile.first_issuer = std::bind_front(first_issuer, config.credentials.pool);
+  profile.wall_clock = [] { return std::chrono::system_clock::now().time_since_epoch(); };
   const Lock held = driver_.lock();
   const bool has_started = driver_.attempt([&] {
     endpoint_ = std::make_unique<Endpoint>(driver_.loop(), config, Role::kClient,
@@ -165,6 +166,11 @@ std::vector<Region> Client::Impl::call(RegionCall message) {
   std::vector<Region> regions = ask(std::move(message)).regions;
   std::ranges::sort(regions, {}, &Region::name);
   return regions;
+}
+
+Region Client::Impl::create_for_table(Client& client, std::string_view name) {
+  RegionCall call{.verb = RegionVerb::kCreate, .name = std::string(name), .pages = 1, .unless_expired = true};
+  return client.impl_->call(std::move(call)).front();
 }
 
 bool Client::Impl::has_level(uint32_t level) {

@@ -37,6 +37,8 @@ class Client::Impl final : private Machine, private Interruptible {
   CallResult ask(RegionCall message);
   /// The same, for its regions in name order.
   std::vector<Region> call(RegionCall message);
+  /// Creates a table's region, of one page. Throws `no_region` if this job's may have expired.
+  static Region create_for_table(Client& client, std::string_view name);
   CallResult describe_regions() { return ask({.verb = RegionVerb::kDescribe}); }
   /// Whether the pool has reached this format level. Before it says no, it lets the directory's news arrive.
   [[nodiscard]] bool has_level(uint32_t level);

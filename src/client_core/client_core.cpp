@@ -5,7 +5,7 @@ namespace pagepool {
 ClientCore::ClientCore(Network& network, const Settings& settings, ClientProfile profile)
     : network_(network),
       connection_(network, settings, std::move(profile), *this),
-      writes_(connection_.profile().nonce),
+      writes_(connection_.profile().nonce, connection_.profile().wall_clock),
       sealed_(connection_.routes(), connection_.settings(), connection_.profile()),
       accesses_(connection_.routes(), connection_.settings(), sealed_, writes_,
                 connection_.profile().timeout) {}

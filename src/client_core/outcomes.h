@@ -40,6 +40,7 @@ struct ClientProfile {
   /// Who issued a region's id, as the program first heard through any client, or zero. An id that is new to
   /// it becomes `issuer`'s. Without it, the program is taken to keep no Region from another client.
   std::function<uint64_t(uint32_t region, uint64_t issuer)> first_issuer;
+  std::function<Duration()> wall_clock;  ///< For RisingNumbers.
 };
 
 /// A request that has its result and belongs to the program again.

@@ -72,6 +72,7 @@ void PoolConnection::on_all_unvouched(Instant now) {
   // Nobody can renew it any more, and the sooner the program is told, the sooner it asks for another.
   if (!shards_.may_leader_vouch()) return on_lapsed(now);
   if (leader_asked_at_ != 0) return;
+  shards_.advance_stamps(now);
   leader_asked_at_ = shards_.order();
   directory_.enrol_again(now);
 }
@@ -135,6 +136,7 @@ Instant PoolConnection::settle_renewals(Instant now) {
     result.status = Status::unavailable;
     result.message = shards_.knows_members() ? "no memory server answered"
                                              : "no directory answered at " + list_of(profile_.directories);
+    if (const auto& reason = directory_.disowned()) result.message += ", and " + *reason;
     return true;
   });
   if (!renewals_.empty()) return std::min(joined, renewals_.front().deadline);
@@ -295,7 +297,11 @@ Instant PoolConnection::begin_turn(Instant now) {
   if (const auto& reason = directory_.disowned()) {
     calls_.fail_all(Status::fenced, *reason);
     // While a server of its own pool gives it a lease, the program can still save its data.
-    if (lease_.wanted() && shards_.all_tried()) retire(now);
+    if (lease_.held()) gives_up_at_ = kNever;
+    if (lease_.wanted() && shards_.all_tried()) {
+      gives_up_at_ = std::min(gives_up_at_, now + kLongestWithoutServers);
+      if (!shards_.any_was_silent() || now >= gives_up_at_) retire(now);
+    }
   }
   if (lease_.state() == Lease::State::kRetired) {
     fail_calls(Status::fenced, directory_.disowned().value_or(kRetired));

@@ -149,6 +149,7 @@ struct View {
   bool is_probed = false;  ///< Other servers have shown that pages reach the shard.
   /// Of regions that have grown or are growing. All if `complete`. Level 4.
   std::vector<PageKey> region_ends;
+  bool reserves_disk = false;  ///< A stop is near, so the server is to take its room on disk. Level 5.
 };
 
 /// What a server is to do before it joins again. docs/protocol/absences.md.
@@ -187,6 +188,9 @@ enum class Stopping : uint8_t {
   kForGood,          ///< By systemd, which cannot take a stop back.
 };
 
+/// Of room on a server's disk, for View::reserves_disk.
+enum class Reservation : uint8_t { kUnsupported, kNone, kHeld, kRefused };
+
 /// What a server's pages can outlive.
 struct Keeping {
   bool outlives_process = false;
@@ -195,6 +199,7 @@ struct Keeping {
   uint64_t needed_bytes = 0;
   bool is_supervised = false;  ///< Its process is started again by itself if it ends.
   bool is_deleted = false;     ///< Its memory had files, and someone has removed them. Level 5.
+  Reservation reservation{};   ///< Level 5.
 };
 
 /// Stands for the Report of a shard in which all else is as in its last, and nothing has happened.
@@ -247,6 +252,9 @@ struct Report {
   std::vector<ShardId> missed;
   uint64_t heartbeats = 0;  ///< How many it has had under this id. Its memory has the count already.
   Duration busy{};          ///< How much of `sampled` its thread has had work for. Level 4.
+  /// Its retained copies that hold nothing, and whose grants have run out.
+  std::vector<ShardId> spent_copies;
+  uint64_t carried = 0;  ///< Bytes that it has sent or received in `sampled`, but for copies. Level 5.
 };
 
 // The four requests below are answered only by the change that they cause, and are sent again on a new link.
@@ -403,6 +411,7 @@ struct RegionCall {
   uint64_t expiry_s = 0;        ///< To set the expiry or finish a restore: from now, or zero for never.
   bool only_restoring = false;  ///< To drop: not if its restore has finished.
   uint64_t issuer = 0;          ///< Of the id in `key`, as the caller first heard, or zero.
+  bool unless_expired = false;  ///< To create: not in place of one that the caller's job may have filled.
 };
 
 struct LocatedRun {

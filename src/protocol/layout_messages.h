@@ -22,13 +22,14 @@ struct FollowLayouts {
   std::vector<KnownLayout> layouts;
 };
 
-/// An agent sends its guests one with only `dropped`.
+/// An agent sends its guests only drops and growths.
 struct LayoutNews {
   static constexpr MessageType kType{84};
   Position position;
   uint64_t mark = 0;  ///< Of the last FollowLayouts whose layouts it brings up to `position`.
   std::vector<LocatedRun> runs;
   std::vector<uint32_t> dropped;
+  std::vector<PageKey> last_pages;  ///< Of the regions that may have grown.
 };
 
 }  // namespace pagepool

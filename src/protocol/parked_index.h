@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "protocol/ids.h"
+
 namespace pagepool {
 
 struct ParkedStretch {
@@ -20,8 +22,16 @@ struct ParkedFile {
   std::vector<ParkedStretch> stretches;  ///< The rest is holes.
 };
 
+/// How far one shard's memory has come.
+struct Vintage {
+  LifeId life{};
+  ShardId shard{};          ///< The last id in it, if any.
+  uint64_t heartbeats = 0;  ///< Under that id.
+};
+
 struct ParkedIndex {
   std::vector<ParkedFile> files;
+  std::vector<Vintage> vintages;  ///< In the last piece, for each shard. Release 0.4.0 wrote none.
 };
 
 }  // namespace pagepool

@@ -258,6 +258,7 @@ Report Membership::make_report() {
   report.missed = partners_.missed();
   report.withheld = takeover_.stranded();
   mender_.report_to(report.withheld);
+  report.spent_copies = context_.retained_copies.spent(context_.now);
   report.corrupt = mender_.beyond_repair();
   if (followed_ > settled_) report.followed = followed_;
   if (retired_writers.size() <= kMostRetiredWriters)
@@ -268,7 +269,8 @@ Report Membership::make_report() {
   for (const Role role : kRoles)
     std::ranges::copy(context_.network.key_prints(role), std::back_inserter(report.key_prints));
   report.stopping = directory_.stopping();
-  heat_.fill(report, context_.time.busy(), context_.now);
+  const uint64_t sent = context_.network.bytes_sent() - counters.copy_bytes_out;
+  heat_.fill(report, context_.time.busy(), counters.foreground_bytes_in + sent, context_.now);
   reported_ = context_.now;
   return report;
 }

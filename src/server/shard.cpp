@@ -18,7 +18,10 @@ Shard::Shard(Network& network, BlockSource& blocks, ShardConfig config)
       directory_(network, settings_, config_.directories,
                  config_.profile.shards > 1 ? config_.siblings.get() : nullptr) {
   if (!recovered_.refusal.empty()) refuse_memory(recovered_.refusal);
-  if (retained_copies_.size() > 0) *config_.inherits = true;
+  if (retained_copies_.size() > 0) {
+    *config_.inherits = true;
+    last_vintage_ = {life_, retained_copies_.shards().back(), recovered_.standing.heartbeats};
+  }
   set_keeping(config_.keeping);
 }
 
@@ -107,6 +110,11 @@ Instant Shard::on_turn(Instant now) {
   return std::min(directory_.due(), shard != nullptr ? shard->on_turn() : kNever);
 }
 
+Vintage Shard::vintage() const {
+  if (!membership_) return last_vintage_;
+  return {life_, context()->self, context()->copies.notes.standing().heartbeats};
+}
+
 void Shard::join() {
   missed_ = {};
   Join join{config_.profile,
@@ -162,6 +170,7 @@ void Shard::on_view(const View& view, Instant now) {
   position_ = view.position;
   life_ = view.life;
   is_probed_ = view.is_probed;
+  if (view.reserves_disk) asked_for_disk_ = now;
   disowned_ = false;
   config_.parked = {};
   adopt(settings_, view.settings);
@@ -196,6 +205,7 @@ void Shard::on_evicted(Errand errand, Instant now) {
   network_.note("shard_learned_of_eviction");
   network_.log(fmt::format("the shard with id {} {}; it keeps its copies for merges and joins again",
                            raw(predecessor_), errand == Errand::kNone ? "was evicted" : "leaves as planned"));
+  last_vintage_ = vintage();
   membership_->retain_copies();
   membership_.reset();
 }
@@ -230,6 +240,8 @@ ShardStats Shard::stats() const {
                    .seen = {life_, position_}};
   stats.has_been_member = has_been_member();
   stats.keeps_distrusted_memory = keeps_distrusted_memory();
+  stats.vintage = vintage();
+  stats.asked_for_disk = asked_for_disk_;
   if (!membership_) return stats;
   stats.shard = membership_->context().self;
   stats.runs = membership_->context().table.runs.size();

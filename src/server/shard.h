@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/directory_messages.h"
+#include "protocol/parked_index.h"
 #include "server/links/directory_link.h"
 #include "server/missed_runs.h"
 #include "server/shard_context.h"
@@ -59,6 +60,8 @@ struct ShardStats {
   Bookmark seen;
   bool has_been_member = false;
   bool keeps_distrusted_memory = false;
+  Vintage vintage;
+  Instant asked_for_disk = Instant::min();  ///< When it last had View::reserves_disk.
 };
 
 /// One thread's share of a memory server. It joins the pool as a shard, and as a new one after each eviction.
@@ -100,6 +103,7 @@ class Shard final : public Machine {
   [[nodiscard]] bool keeps_distrusted_memory() const {
     return !recovered_.loss.empty() && !has_been_member();
   }
+  [[nodiscard]] Vintage vintage() const;
   void join();
   [[nodiscard]] const LocalRuns& known_runs() const;
   [[nodiscard]] bool has_cells_for(const View& view);
@@ -124,6 +128,8 @@ class Shard final : public Machine {
   ShardId predecessor_{};
   Position position_ = recovered_.standing.seen.position;
   LifeId life_ = recovered_.standing.seen.life;
+  Vintage last_vintage_;  ///< As of the end of the last membership, even in an earlier process.
+  Instant asked_for_disk_ = Instant::min();
   bool has_started_ = false;
   bool is_probed_ = false;
   bool disowned_ = false;

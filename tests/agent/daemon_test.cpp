@@ -77,6 +77,20 @@ TEST_F(Daemon, GuestsShareItsSocketsAndEachHasItsOwnWrites) {
   EXPECT_EQ(first.read(region, 0, page).status, Status::no_region);
 }
 
+TEST_F(Daemon, AGuestHearsOfAGrowthUnasked) {
+  Client direct(options());
+  const Region region = direct.create_region("r", 4);
+  start_agent();
+  Client guest(options());
+  ASSERT_TRUE(is_guest(guest));
+  guest.open_region("r");
+  guest.list_regions();  // By its answer, the directory knows that the agent follows the region.
+  const Region grown = direct.grow(region, 4000);
+  guest.create_region("other", 1);  // Its answer comes after the news.
+  signal_directories(SIGKILL);
+  EXPECT_EQ(guest.read(grown, 3999, page).status, Status::ok);
+}
+
 TEST_F(Daemon, AWriteInDoubtIsResolvedThroughTheNextAgent) {
   start_agent();
   Client client(options());
@@ -248,6 +262,30 @@ TEST_F(Daemon, KeepsItsStateForALiveGuestThatHasNoLink) {
     start_agent();
   }
   EXPECT_THAT(agent->err(), HasSubstr("as client " + first.dump() + "\n"));
+}
+
+TEST_F(Daemon, KeepsItsGuestsOffThreadsThatItGainsWithNoDirectory) {
+  start_agent();
+  Client guest(options());
+  const Region region = guest.create_region("r", 256);
+  Child other(pool.command({"bench", "--region", "r", "--hosts", "1", "--duration", "0"}));
+  const auto writes = [&] {
+    uint64_t sum = 0;
+    for (uint64_t number = 0; number < region.pages; ++number) {
+      const Request read = guest.read(region, number, page);
+      if (!read.ok()) return uint64_t{0};
+      sum += read.version;
+    }
+    return sum;
+  };
+  ASSERT_TRUE(eventually([&] { return writes() > 0; }));
+  signal_directories(SIGKILL);
+  agent->signal(SIGTERM);
+  agent->wait();
+  agent.emplace(pool.command({"agent", "--threads", "2", "--state-dir", pool.dir()}));
+  const uint64_t before = writes();
+  ASSERT_GT(before, 0);
+  EXPECT_TRUE(eventually([&] { return writes() > before; }));
 }
 
 TEST_F(Daemon, AClientThatCannotJoinIsToldWhatAilsTheAgent) {

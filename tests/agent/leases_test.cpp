@@ -38,10 +38,23 @@ class GuestsAtNewShards : public AgentStory {
     const Members members{true, {{kNew, address_of(kNew)}}};
     tell(directory(), members);
     tell(link(kNew), ClientWelcome{Standing::kNew, settings.host_lease, shard_clock() + 5h});
+    answer_enrolment(members);
+  }
+  void answer_enrolment(const Members& members) {
     tell(directory(), Enrolled{.client = ClientId{1},
                                .at = {.position = agent.stats().seen.position},
                                .stamp = leaders_clock()});
     tell(directory(), members);
+  }
+  /// The old shards fall silent, and are evicted only `wait` after the new one's welcome.
+  void replace_shards_after(Duration wait) {
+    tell(directory(), Members{false, {{kNew, address_of(kNew)}}});
+    tell(link(kNew), ClientWelcome{Standing::kNew, settings.host_lease, shard_clock() + 5h});
+    for (const Instant end = now + wait; now < end; now += 100ms)
+      tell(directory(), Presence{.stamp = leaders_clock()});
+    const Members members{true, {{kNew, address_of(kNew)}}};
+    tell(directory(), members);
+    answer_enrolment(members);
   }
   void replace_shards_in_turn() {
     tell(directory(), Members{false, {{kNew, address_of(kNew)}}});
@@ -78,6 +91,13 @@ TEST_F(GuestsAtNewShards, ButNotOneThatRanOutWhileTheMachinesClockStoodStill) {
   replace_shards();
   ASSERT_EQ(network.noted("host_vouched_for_by_leader"), 1);
   EXPECT_FALSE(is_renewed(guest));
+}
+
+TEST_F(GuestsAtNewShards, KeepThemThoughTheLeaderVouchesLongAfterTheWelcome) {
+  const LinkId guest = join(7);
+  replace_shards_after(settings.host_lease * 3 / 5);
+  ASSERT_EQ(network.noted("host_vouched_for_by_leader"), 1);
+  EXPECT_TRUE(is_renewed(guest));
 }
 
 TEST_F(GuestsAtNewShards, KeepThemIfTheOldOnesGoJustAfterVouching) {

@@ -141,6 +141,30 @@ TEST_F(Sharing, AnUnansweredAttemptThatIsRepeatedAsItsCallEndsGoesFirst) {
   EXPECT_EQ(network.take_one<Access>(link(kA)).key, read(4).key);
 }
 
+TEST_F(Sharing, ARefusedAttemptHasSpentItsTurn) {
+  for (uint64_t tag = 1; tag < 3; ++tag) tell(second, read_of_another_page(tag));
+  tell(link(kA),
+       Answer{
+           .tag = under_way.tag, .verdict = Verdict::kUnavailable, .allowance = Allowance{kPartsOfAttempt}});
+  under_way = network.take_one<Access>(link(kA));
+  tell(first, read(3));
+  answer(under_way);
+  EXPECT_EQ(network.take_one<Access>(link(kA)).guest, ClientId{8});
+}
+
+TEST_F(Sharing, AnAttemptThatTheShardHasPutAsideHasSpentItsTurn) {
+  tell(first, read(3));
+  tell(link(kA), Answer{.tag = under_way.tag, .allowance = Allowance{2 * kPartsOfAttempt}});
+  const Access put_aside = network.take_one<Access>(link(kA));
+  agent.on_turn(now += 90ms);
+  for (uint64_t tag = 1; tag < 3; ++tag) tell(second, read_of_another_page(tag));
+  answer(network.take_one<Access>(link(kA)));
+  agent.on_turn(now += 10ms);
+  tell(first, read(4));
+  answer(put_aside);
+  EXPECT_EQ(network.take_one<Access>(link(kA)).guest, ClientId{8});
+}
+
 TEST_F(Sharing, AnAttemptInLineKeepsTheEpochThatItCameUnder) {
   tell(second, read(1));
   tell(link(kA), Mapping{keys_of(region), {Epoch{11}, kA, kC}});

@@ -130,6 +130,29 @@ TEST_F(SharingReads, ManyGoInAsFewAttemptsAsHoldThem) {
   EXPECT_EQ(network.take<Answer>(second).size(), 2 * (kMostSharers + 1) + 1);
 }
 
+TEST_F(SharingReads, OneKeepsItsOwnTurnAndTakesALikeReadOfAFloodAlong) {
+  const auto read_of = [&](uint64_t page) {
+    Access access = read(1 + page);
+    access.key += page;
+    return access;
+  };
+  const auto next = [&] {
+    tell(link(kA), Answer{.tag = under_way.tag, .allowance = Allowance{kPartsOfAttempt}});
+  };
+  next();
+  for (uint64_t page = 1; page <= 6; ++page) tell(first, read_of(page));
+  tell(second, read_of(6));
+  std::ignore = network.take<Answer>(first);
+  for (const uint64_t page : {1, 2, 6, 3, 4, 5}) {
+    under_way = network.take_one<Access>(link(kA));
+    ASSERT_EQ(under_way.key, read_of(page).key);
+    next();
+    EXPECT_EQ(network.take_one<Answer>(first).tag, read_of(page).tag);
+    EXPECT_EQ(network.take<Answer>(second).size(), page == 6 ? 1 : 0);
+  }
+  EXPECT_TRUE(network.take<Access>(link(kA)).empty());
+}
+
 TEST_F(SharingReads, NoneWaitsInAPoolWhoseServersMayBeOlder) {
   set_level(kLevel4 - 1);
   tell(second, read(2));

@@ -58,6 +58,18 @@ TEST_F(LastSaves, NeedNoDirectoryForPagesThatAnotherClientAdded) {
   EXPECT_EQ(verify_checkpoint(folder).written, original.size() + 1);
 }
 
+TEST_F(LastSaves, NeedNoDirectoryAfterAGrowthThatTheSaverNeverUsed) {
+  Client saver({.config = pool.config(), .timeout = 30s, .directory_timeout = 5s});
+  saver.open_region("table");
+  saver.list_regions();  // By its answer, the directory knows that the saver follows the region.
+  const Region grown = client.grow(region, 2 * region.pages);
+  ASSERT_TRUE(client.write(grown, grown.pages - 1, page_of_words(7)).ok());
+  saver.create_region("other", 1);  // Its answer comes after the news.
+  pool.signal("d0", SIGKILL);
+  saver.checkpoint("table", folder);
+  EXPECT_EQ(verify_checkpoint(folder).written, original.size() + 1);
+}
+
 TEST_F(LastSaves, SucceedInAClientThatTheDirectoryHasDisowned) {
   for (const char* name : {"d0", "etcd0"}) pool.signal(name, SIGKILL);
   ASSERT_TRUE(eventually([&] {

@@ -20,11 +20,24 @@ class LeftMemory : public testing::Test {
   const TemporaryFolder tmpfs{kDefaultMemoryDir};
 };
 
-// It may be older than the parked file, and would be parked over it.
+// It may be older than the parked file, so a server decides whether to move it.
 TEST_F(LeftMemory, IsNotTakenUpAtAnotherPort) {
   leave(name_at(7000));
   EXPECT_TRUE(take(name_at(7100)).files().empty());
   EXPECT_TRUE(take(name_at(7000)).files().contains("pages"));
+}
+
+TEST_F(LeftMemory, MovesToAnotherPortOnlyForItsOwnServerAndOnlyIfItIsFree) {
+  const auto is_found_as = [&](const std::string& name) {
+    move_memory_to_port(tmpfs.path(), name);
+    return take(name).files().contains("pages");
+  };
+  leave(name_at(7000));
+  EXPECT_FALSE(is_found_as(name_at(7100, "s-2")));
+  EXPECT_FALSE(is_found_as(name_at(7100, "s-1", PoolId{2})));
+  EXPECT_TRUE(is_found_as(name_at(7100)));
+  const MemoryFolder in_use = take(name_at(7100));
+  EXPECT_FALSE(is_found_as(name_at(7200)));
 }
 
 TEST_F(LeftMemory, OutlivesItsProcessThoughAnotherUserHasTakenItsName) {

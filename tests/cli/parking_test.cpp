@@ -1,8 +1,12 @@
 #include "cli/parking.h"
 
 #include <fcntl.h>
+#include <sys/mount.h>
+
+#include <future>
 
 #include "protocol/codec.h"
+#include "server/vintages.h"
 #include "tests/cli/outcomes.h"
 
 namespace pagepool {
@@ -68,9 +72,64 @@ TEST_F(ParkedMemory, MayBeOnePieceWithMoreStretchesThanAMessageCanHold) {
   EXPECT_EQ(found, count);
 }
 
+TEST_F(ParkedMemory, ReplacesOrIsReplacedOnlyByWhatIsAsLateInEveryShard) {
+  const auto at = [](uint32_t shard, uint64_t heartbeats) {
+    return ShardStats{.vintage = {LifeId{1}, ShardId{shard}, heartbeats}};
+  };
+  write_with_holes("a", 6);
+  EXPECT_FALSE(parking.vintages());
+  parking.park(7, 2, {}, vintages_of(std::array{at(3, 9), at(4, 9)}));
+  const std::vector<Vintage> file = unparking.vintages().value();
+  EXPECT_EQ(which_prevails(std::array{at(3, 9), at(5, 0)}, file), Prevails::kMemory);
+  EXPECT_EQ(which_prevails(std::array{at(1, 99), at(2, 99)}, file), Prevails::kFile);
+  EXPECT_EQ(which_prevails(std::array{at(3, 9), at(4, 8)}, file), Prevails::kFile);
+  EXPECT_EQ(which_prevails(std::array{at(1, 9), at(5, 0)}, file), Prevails::kNeither);
+  EXPECT_EQ(which_prevails(std::array{at(3, 9), ShardStats{.keeps_distrusted_memory = true}}, file),
+            Prevails::kNeither);
+  EXPECT_EQ(which_prevails(std::array{at(3, 9), at(4, 9)}, {}), Prevails::kNeither) << "a file of 0.4.0";
+}
+
 TEST_F(ParkedMemory, HasNoDiskOnATmpfs) {
   EXPECT_NE(parking.keeping().disk, 0);
   EXPECT_EQ(Parking(tmpfs.path(), "s0", memory).keeping().disk, 0);
+}
+
+// The mounts belong to a thread, and end with it.
+TEST_F(ParkedMemory, HasADiskOnAnOverlayOnlyIfThatLiesOnOne) {
+  const auto has_disk_over = [&](const std::filesystem::path& base) -> std::optional<bool> {
+    for (const char* part : {"low", "up", "work", "park"}) create_directory(base / part);
+    const std::string layers =
+        fmt::format("lowerdir={0}/low,upperdir={0}/up,workdir={0}/work", base.string());
+    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("overlay", (base / "park").c_str(), "overlay", 0, layers.c_str()) != 0)
+      return std::nullopt;
+    const bool has_disk = Parking(base / "park", "s0", memory).keeping().disk != 0;
+    umount((base / "park").c_str());
+    return has_disk;
+  };
+  const auto on_disk = std::async(std::launch::async, has_disk_over, disk.path()).get();
+  if (!on_disk) GTEST_SKIP() << "this user cannot mount an overlay here";
+  EXPECT_EQ(on_disk, true);
+  EXPECT_EQ(std::async(std::launch::async, has_disk_over, tmpfs.path()).get(), false);
+}
+
+TEST_F(ParkedMemory, HoldsItsRoomOnDiskUntilItIsParked) {
+  const auto held_bytes = [&] {
+    uint64_t bytes = 0;
+    std::error_code closed;
+    for (const auto& open : std::filesystem::directory_iterator("/proc/self/fd")) {
+      if (read_symlink(open.path(), closed).parent_path() == canonical(disk.path()))
+        bytes += open.file_size();
+    }
+    return bytes;
+  };
+  write_with_holes("a", 6);
+  parking.reserve(true);
+  EXPECT_EQ(parking.keeping().reservation, Reservation::kHeld);
+  EXPECT_GE(held_bytes(), 6 * kPageSize);
+  EXPECT_TRUE(is_empty(disk.path()));
+  parking.park(7);
+  EXPECT_EQ(held_bytes(), 0);
 }
 
 TEST_F(ParkedMemory, IsParkedThoughItsFolderWasRemoved) {

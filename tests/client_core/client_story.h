@@ -139,12 +139,14 @@ class ClientStory : public testing::Test {
   const Region region{.id = 3, .pages = 1U << 20U, .name = "table"};
   FakeNetwork network;
   std::function<CacheMemory()> cache_memory = [] { return CacheMemory{}; };
+  Duration wall_clock{};
   ClientCore client{network,
                     settings,
                     {.directories = {directory_address(0), directory_address(1)},
                      .name = "tested",
                      .nonce = 0x1234'5678'9abc,
-                     .cache_memory = [this] { return cache_memory(); }}};
+                     .cache_memory = [this] { return cache_memory(); },
+                     .wall_clock = [this] { return wall_clock; }}};
   Instant now{1000s};
   Instant wake = kNever;
   Page buffer = page_of_bytes(1);

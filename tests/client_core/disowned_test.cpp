@@ -38,6 +38,33 @@ TEST_F(Outliving, ItCanSaveItsDataWhileItsOwnServersAnswer) {
   EXPECT_EQ(outcome(read), "ok");
 }
 
+TEST_F(Outliving, ItOutlastsAStallOfItsServers) {
+  disown();
+  pass(settings.host_lease, false);
+  renew();
+  pass(30s, false);
+  ASSERT_EQ(results.size(), 1);
+  ASSERT_EQ(results[0].status, Status::unavailable);
+  EXPECT_THAT(results[0].message, HasSubstr("made again"));
+  renew();
+  for (const ShardId shard : {kA, kB, kC}) welcome(shard, Standing::kNew);
+  answer_keep_alives();
+  submit(read);
+  answer(kA, access_at(kA), Verdict::kDone);
+  EXPECT_EQ(outcome(read), "ok");
+}
+
+TEST_F(Outliving, ServersThatStaySilentEndItToo) {
+  disown();
+  pass(settings.host_lease, false);
+  for (int tries = 0; tries < 2; ++tries) {
+    renew();
+    pass(kLongestWithoutServers, false);
+  }
+  ASSERT_EQ(results.size(), 2);
+  EXPECT_EQ(results[1].status, Status::fenced);
+}
+
 TEST_F(Outliving, ARenewalThatNoServerTakesEndsItWithTheCause) {
   disown();
   pass(settings.host_lease, false);

@@ -49,6 +49,50 @@ TEST_F(Overload, ACallThatIsRepeatedAfterItsTimeRanOutKeepsItsPlace) {
   EXPECT_EQ(access_at(kA).key, key(1));
 }
 
+TEST_F(Overload, ARefusedCallHasSpentItsPlace) {
+  learn(attempts(1));
+  Request write = Request::write(region, 0, buffer);
+  submit(write);
+  submit(reads[1]);
+  submit(reads[2]);
+  tell(link(kA),
+       Answer{.tag = access_at(kA).tag, .verdict = Verdict::kUnavailable, .allowance = attempts(1)});
+  const Access under_way = access_at(kA);
+  pass(5ms, false);
+  grant(under_way, attempts(1));
+  EXPECT_EQ(access_at(kA).key, key(2));
+}
+
+TEST_F(Overload, ACallThatTheShardHasPutAsideHasSpentItsPlace) {
+  learn(attempts(2));
+  submit(reads[0]);
+  const Access put_aside = access_at(kA);
+  pass(90ms, false);
+  submit(reads[1]);
+  submit(reads[2]);
+  grant(access_at(kA), attempts(1));
+  pass(10ms, false);
+  ASSERT_EQ(outcome(reads[0]), "retry");
+  submit(reads[0]);
+  grant(put_aside, attempts(1));
+  EXPECT_EQ(access_at(kA).key, key(2));
+}
+
+TEST_F(Overload, ACallThatHasLongBeenRefusedTriesSeldom) {
+  Request write = Request::write(region, 0, buffer);
+  write.timeout = 1min;
+  submit(write);
+  int in_second_second = 0;
+  for (Duration waited{}; waited < 2s; waited += 1ms) {
+    for (const auto& sent : network.take<Access>(link(kA))) {
+      tell(link(kA), Answer{sent.message.tag, Verdict::kUnavailable});
+      in_second_second += waited >= 1s ? 1 : 0;
+    }
+    pass(1ms);
+  }
+  EXPECT_NEAR(in_second_second, 20, 1);
+}
+
 TEST_F(Overload, AWriteInDoubtWaitsForAPlaceUntilItsDeadline) {
   const Page sent = buffer;
   Request write = Request::write(region, 1, sent);

@@ -46,6 +46,43 @@ TEST_F(Writes, OnlyOneThatMayHaveLandedTakesAnEarlierAttemptsOutcome) {
   EXPECT_EQ(outcome(write), "ok");
 }
 
+TEST_F(Writes, AProcessThatIsPutBackUsesNoNumberAgain) {
+  // Its clock has seen the gap, or has missed it.
+  for (const Duration shift : {Duration(5s), Duration(-1us)}) {
+    WriteNumbers numbers([&] { return wall_clock; });
+    std::ignore = numbers.take(now);
+    WriteNumbers snapshot = numbers;
+    wall_clock += 1s;
+    const uint64_t used = numbers.take(now + 1s).sequence;
+    wall_clock += shift;
+    EXPECT_EQ(snapshot.take(now + 1s + shift).sequence <=> used, shift <=> 0s);
+  }
+}
+
+TEST_F(Writes, NumbersAndTagsKeepUpWithTheWallClockAndNeverFall) {
+  wall_clock += 1s;
+  submit(write);
+  const Access first = access_at(kA);
+  EXPECT_GE(first.sequence, 1s / 1ns);
+  client.call(RegionVerb::kOpen, region.name, 0, now);
+  turn();
+  EXPECT_GE(network.take_one<RegionCall>(directory()).tag, 1s / 1ns);
+
+  uint64_t last = first.sequence;
+  for (const Duration step : {-1h, 2h}) {
+    wall_clock += step;
+    pass(1ms);
+    Request other = Request::write(region, 6, buffer);
+    submit(other);
+    const Access access = access_at(kA);
+    EXPECT_GT(access.sequence, std::exchange(last, access.sequence));
+    answer(kA, access, Verdict::kDone, 1);
+  }
+  pass(settings.host_lease);
+  EXPECT_FALSE(confirms(confirmation, first.sequence));
+  EXPECT_TRUE(confirms(confirmation, last));
+}
+
 TEST_F(Writes, OnePagesWritesGoOneAtATimeInOrder) {
   Request elsewhere = Request::write(region, 6, buffer);
   submit(write);

@@ -209,6 +209,18 @@ TEST_F(Absences, AStopIsRefusedIfTheServersOfOneDiskDoNotFitThereTogether) {
   EXPECT_EQ(evictions(), 0);
 }
 
+TEST_F(Absences, AStopGoesByTheRoomThatServersHaveReservedWhateverTheirDisksSeemToHave) {
+  const auto answer_if = [&](Reservation reservation, uint64_t free_bytes) {
+    keeping.reservation = reservation;
+    keeping.free_bytes = free_bytes;
+    run_for(1s);
+    return admin({{"command", "stop"}}).value("code", "");
+  };
+  EXPECT_EQ(answer_if(Reservation::kNone, 4000), "busy");
+  EXPECT_EQ(answer_if(Reservation::kRefused, 4000), "no_space");
+  EXPECT_EQ(answer_if(Reservation::kHeld, 1000), "");
+}
+
 TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
   park_all();
   kill_leader();
@@ -332,6 +344,15 @@ TEST_F(Absences, OnlyAnOperatorStartsAPoolThatWouldLosePages) {
   ask_again();
   EXPECT_EQ(status()["pages_lost"], 8192);
   EXPECT_TRUE(server("s0").is_complete());
+}
+
+TEST_F(Absences, ACancelLosesNoMoreThanItsDryRunSaid) {
+  park_all();
+  const Json agreed = admin({{"command", "stop"}, {"cancel", true}, {"dry_run", true}})["lost"];
+  for (const char* name : kNames) start_empty(name);
+  ask_again();
+  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"lost", agreed}})["code"], "refused");
+  EXPECT_EQ(status()["stop"]["emptied"].size(), 4);
 }
 
 TEST_F(Absences, OnlyMemoryThatWasParkedForTheLatestErrandCounts) {

@@ -133,6 +133,17 @@ TEST_F(Balancing, HotPagesLeaveAnOverloadedServerAndReturnWhenTheyCool) {
   run_until([&] { return table().runs().size() == runs; });
 }
 
+TEST_F(Balancing, HotPagesDoNotGoToOvercommittedServersThatAreNearlyFull) {
+  start(4, {.capacity_pages = 52'000, .overcommit = true});
+  create("r", 100'000);
+  written = {all_runs().front().range.first, all_runs().back().range.end};
+  heat_pages(8, 1000);
+  create("unwritten", 100'000);
+  accesses_per_page = 0.05;
+  run_for(30s);
+  EXPECT_EQ(copies_moved, 0);
+}
+
 TEST_F(Balancing, OtherPagesLeaveAHotShardThoughItsServerHasCoresToSpare) {
   start(4, {.shards = 8});
   create("r", 1'000'000);

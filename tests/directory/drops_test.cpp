@@ -40,6 +40,49 @@ TEST_F(Drops, AnExpiryDoesNotRunWhileTheDirectoryIsCutOff) {
   EXPECT_EQ(table().region_named("r"), nullptr);
 }
 
+class ExpiredTables : public Drops {
+ protected:
+  Status make(const std::string& job, bool unless_expired = true) {
+    const LinkId link = leader().connect(Role::kClient, now);
+    std::ignore = ask<Enrolled>(link, Enrol{.name = "task", .nonce = ++nonces_, .job = job});
+    const RegionCall call{.tag = 1, .name = "t", .pages = 1, .unless_expired = unless_expired};
+    return ask<RegionReply>(link, call).status;
+  }
+
+  void expire() {
+    RegionCall call = drop_of("t");
+    call.verb = RegionVerb::kSetExpiry;
+    call.expiry_s = 1;
+    ASSERT_EQ(ask<RegionReply>(leader().connect(Role::kOperator, now), call).status, Status::ok);
+    run_for(5s);
+    ASSERT_EQ(table().region_named("t"), nullptr);
+  }
+
+ private:
+  uint64_t nonces_ = 0;
+};
+
+TEST_F(ExpiredTables, OnlyAnotherJobMakesOneAgain) {
+  ASSERT_EQ(make("17/count"), Status::ok);
+  expire();
+  add_directory();
+  kill_leader();
+  for (const char* job : {"17/count", "17/again", "17", ""}) EXPECT_EQ(make(job), Status::no_region) << job;
+  Table copy;
+  table().describe([&](const Change& change) { copy.restore(change); });
+  EXPECT_NE(copy.expired_region("t"), nullptr);
+  EXPECT_EQ(make("18"), Status::ok);
+}
+
+TEST_F(ExpiredTables, OneWithNoJobIsMadeAgainOnlyOnPurposeAndADropBarsNothing) {
+  ASSERT_EQ(make(""), Status::ok);
+  expire();
+  for (const char* job : {"17", ""}) EXPECT_EQ(make(job), Status::no_region) << job;
+  ASSERT_EQ(make("", false), Status::ok);
+  ASSERT_EQ(ask<RegionReply>(leader().connect(Role::kOperator, now), drop_of("t")).status, Status::ok);
+  EXPECT_EQ(make(""), Status::ok);
+}
+
 TEST_F(Drops, NothingIsDroppedWhileAMemberCannotHearOfIt) {
   shard("s0").reaches_directory = false;
   EXPECT_EQ(drop(), Status::unavailable);

@@ -292,6 +292,20 @@ TEST_F(Sickness, ABusyServerThatStallsMostOfTheTimeIsSickUnlessItsPagesAreHot) {
   EXPECT_EQ(evictions(), 1);
 }
 
+TEST_F(Sickness, ABusyServerIsHotByItsBytesThoughOthersServeAsManyAccesses) {
+  begin(5);
+  accesses_per_page = 1;
+  stall = 600ms;
+  for (const char* name : {"s1", "s2", "s3", "s4"}) shard(name).report.carried = 2'000'000;
+  shard("s0").report.carried = 6'000'000;
+  shard("s0").busy = true;
+  tell_all_clients(&FakeClient::stalling, {"s0"});
+  health_rounds(8);
+  ASSERT_EQ(sick(), Json::array());
+  shard("s0").report.carried = 2'000'000;
+  EXPECT_LE(health_rounds_until("s0", "sick"), 10);
+}
+
 TEST_F(Sickness, AStarvedServerGoesThoughOnlyOneMachineHasClients) {
   start(4);
   ASSERT_EQ(create("r", 1024).status, Status::ok);

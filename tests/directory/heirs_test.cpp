@@ -23,7 +23,7 @@ class Heirs : public Stage {
   }
   void restart(const std::string& name, const std::vector<Join>& memory, const std::string& hostname = "") {
     kill(name);
-    add_server(name, {.shards = 2, .hostname = hostname});
+    add_server(name, {.capacity_pages = capacity_after_restart, .shards = 2, .hostname = hostname});
     for (const Join& left : memory) {
       Join& join = shards[shards.size() - 2 + left.profile.shard_index].join;
       join.retained_copies = left.retained_copies;
@@ -39,6 +39,8 @@ class Heirs : public Stage {
   bool is_inherited(const Join& left) {
     return table().member(table().shard(left.shard).record.member.successor) != nullptr;
   }
+
+  uint64_t capacity_after_restart = ServerOptions{}.capacity_pages;
 };
 
 TEST_F(Heirs, NoPageIsLostWhenEveryServerIsKilledTwice) {
@@ -148,7 +150,41 @@ TEST_F(Heirs, PagesThatPassToTheHeirTakeItsRoomOnce) {
   restart("s0", memory_of("s0"));
   const ShardEntry& heir = table().shard(shard("s0").join.shard);
   EXPECT_GT(heir.usage.copies, 0);
-  EXPECT_EQ(heir.reusing, heir.usage.copies);
+  EXPECT_EQ(table().shard(heir.record.heir_from).passed_on, heir.usage.copies);
+}
+
+TEST_F(Heirs, ARegionThatFitsIsMadeDuringAReturn) {
+  ASSERT_EQ(create("large", 1'300'000).status, Status::ok);
+  run_for(1s);
+  restart("s0", memory_of("s0"));
+  ASSERT_EQ(table().damaged_pages(), table().pages());
+  EXPECT_EQ(create("more", 50'000).status, Status::ok);
+}
+
+TEST_F(Heirs, ARegionThatFitsAfterTheRepairIsNotCalledTooLarge) {
+  add_server("s2", {.shards = 2});
+  run_for(1s);
+  ASSERT_EQ(create("large", 1'000'000).status, Status::ok);
+  run_for(1s);
+  restart("s0", memory_of("s0"));
+  restart("s1", memory_of("s1"));
+  for (FakeShard& each : shards) each.full = true;
+  copying = true;
+  run_for(1s);
+  EXPECT_EQ(create("more", 500'000).status, Status::unavailable);
+  EXPECT_EQ(create("more", 1'200'000).status, Status::no_space);
+}
+
+TEST_F(Heirs, OneWithLessMemoryThanItsCopiesReservedIsNamedUntilThereIsRoom) {
+  kill("s1");
+  restart("s0", memory_of("s0"));
+  capacity_after_restart = 1024;
+  restart("s1", memory_of("s1"));
+  copying = true;
+  run_until_whole();
+  EXPECT_EQ(status()["servers_short_of_memory"], Json::array({"s1"}));
+  add_server("s2", {.shards = 2});
+  run_until([&] { return status()["servers_short_of_memory"].empty(); });
 }
 
 TEST_F(Heirs, MemoryFromAHistoryThatTheDirectoryLacksIsTurnedAwayAndHaltsNothing) {

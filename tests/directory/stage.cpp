@@ -222,7 +222,8 @@ void Stage::report(FakeShard& shard) {
   const uint64_t followed = std::min(shard.join.position.index, shard.follows_to);
   report = {.settled = std::min(followed, shard.settles_to),
             .accesses = report.accesses,
-            .pages_sent = shard.pages_sent};
+            .pages_sent = shard.pages_sent,
+            .carried = report.carried};
   if (followed > report.settled) report.followed = followed;
   report.retired_writers = shard.retired_writers;
   report.queued = shard.busy;

@@ -41,6 +41,20 @@ TEST_F(StalledRepair, AFillGetsAnotherReceiverAndNobodyIsEvicted) {
   EXPECT_EQ(evictions(), 1);
 }
 
+TEST_F(StalledRepair, ReceiversThatWereKilledDoNotUseUpItsTries) {
+  for (int more = 0; more < 8; ++more) add_server("t" + std::to_string(more));
+  run_for(3s);
+  kill(name_of(run().primary));
+  for (size_t listed = 1; listed < 4; ++listed) {
+    run_until([&] { return run().lineage.partial_backups.size() == listed; });
+    kill(name_of(run().incoming));
+  }
+  run_until([&] { return run().lineage.partial_backups.size() == 4; });
+  const Placement before = run();
+  report_stall(name_of(before.primary), before.incoming);
+  EXPECT_NE(run().incoming, before.incoming);
+}
+
 TEST_F(StalledRepair, AFullPartialBackupStaysUntilThePrimaryHasCheckedItsPages) {
   const Placement before = lose_former_for_good();
   const auto report_full = [&](bool unchecked) {

@@ -90,6 +90,28 @@ TEST_F(Resuming, AMergeThatHasBothItsShardsKeepsThemIfNeitherCanWorkWithTheSucce
   EXPECT_NE(run.incoming, kNoShard);
 }
 
+TEST_F(Resuming, AnyNumberOfReturnsResumeAndSpentShardsLeaveALongList) {
+  for (uint32_t id = 10; id < 110; ++id) {
+    fates[ShardId{id - 1}] = Fate::kInherited;
+    ASSERT_TRUE(come_back(kBackup, ShardId{id}));
+  }
+  const ShardId last{109};
+  EXPECT_FALSE(prune(run, kBackup, last, fate_of, next()));
+  EXPECT_FALSE(prune(run, ShardId{10}, ShardId{110}, fate_of, next()));
+  for (uint32_t id = 10; id < 109; ++id) run = prune(run, ShardId{id}, last, fate_of, next()).value_or(run);
+  EXPECT_EQ(run.lineage.partial_backups.size(), 6);
+  EXPECT_EQ(run.lineage.survivor_successors, run.lineage.partial_backups);
+  EXPECT_EQ(run.sources.size(), 6);
+}
+
+TEST_F(Resuming, TheSurvivorsServerLeadsAMergeForWhichNobodyHasRoom) {
+  ASSERT_TRUE(come_back(kBackup, kThird));
+  ASSERT_TRUE(come_back(kPrimary, kFourth));
+  run = merge_failed(run, fate_of, recruit, next()).value_or(run);
+  EXPECT_EQ(run.primary, kThird);
+  EXPECT_FALSE(merge_failed(run, fate_of, recruit, next()));
+}
+
 TEST_F(Transitions, APublishMustPassEveryTest) {
   const pagepool::Run intent{{10, 20}, move_primary(run, kThird, 4, Epoch{5})};
   EXPECT_EQ(intent.placement.epoch, run.epoch);

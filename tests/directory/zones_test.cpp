@@ -112,5 +112,58 @@ TEST_F(TwoMachines, TheReserveLetsAMachineStandInForItsOwnServer) {
   EXPECT_EQ(status()["pages_short_of_copies"], 0);
 }
 
+using SecondZone = Stage;
+
+TEST_F(SecondZone, ASmallOneStopsNoRegionAndItsServersCrashNoWrite) {
+  start(8, {.capacity_pages = 8192, .zone = "a"});
+  ASSERT_EQ(create("r", 12'288).status, Status::ok);
+  for (const char* name : {"b0", "b1"}) add_server(name, {.capacity_pages = 8192, .zone = "b"});
+  run_for(40s);
+  EXPECT_EQ(status()["pages_in_one_zone_unasked"], 12'288 - 8192);
+  EXPECT_EQ(create("more", 4096).status, Status::ok);
+  EXPECT_EQ(server("b0").usage.copies + server("b1").usage.copies, 8192);
+  kill("b0");
+  run_until([&] { return server("b0").members.empty(); });
+  run_until_whole();
+
+  for (const char* name : {"b2", "b3"}) add_server(name, {.capacity_pages = 8192, .zone = "b"});
+  run_until([&] { return status()["pages_in_one_zone"] == 0; }, 60s);
+}
+
+TEST_F(SecondZone, ASmallOneLetsNoRegionExposeAPoolWhoseCopiesAreApart) {
+  start(8, {.capacity_pages = 8192, .zone = "a"});
+  for (const char* name : {"b0", "b1"}) add_server(name, {.capacity_pages = 8192, .zone = "b"});
+  run_for(3s);
+  ASSERT_EQ(create("r", 4096).status, Status::ok);
+  EXPECT_EQ(create("more", 8192).status, Status::no_space);
+}
+
+TEST_F(SecondZone, PartingCopiesDoesNotFillAnOvercommittedServer) {
+  start(4, {.capacity_pages = 8192, .zone = "a", .overcommit = true});
+  ASSERT_EQ(create("r", 10'000).status, Status::ok);
+  add_server("b0", {.capacity_pages = 8192, .zone = "b", .overcommit = true});
+  run_for(40s);
+  EXPECT_LE(shard("b0").report.pages_held, 8192);
+  EXPECT_GT(shard("b0").report.pages_held, 0.85 * 8192);
+}
+
+TEST_F(SecondZone, StatusTellsOfWrittenPagesInTheReserveAndOfTheWaitAfterACrash) {
+  start(2, {.capacity_pages = 8192, .zone = "a", .overcommit = true});
+  for (const char* name : {"b0", "b1"})
+    add_server(name, {.capacity_pages = 8192, .zone = "b", .overcommit = true});
+  run_for(3s);
+  written = {};
+  ASSERT_EQ(create("r", 10'000).status, Status::ok);
+  run_for(1s);
+  EXPECT_EQ(status()["reserve_missing_bytes"], 0);
+  written = kEverything;
+  run_for(2s);
+  EXPECT_EQ(status()["reserve_missing_bytes"], (10'000 - 8192) * kPageSize);
+  shard("b1").full = true;
+  kill("b0");
+  run_for(3s);
+  EXPECT_EQ(status()["zone_bound_servers"], Json::array({"b0"}));
+}
+
 }  // namespace
 }  // namespace pagepool

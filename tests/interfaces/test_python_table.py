@@ -49,6 +49,18 @@ def test_a_table_grows_under_a_reader_and_a_successor(create, pool):
         assert (numpy.sort(found) == distinct).all() and (values[found.argsort()] == counts).all()
 
 
+def test_a_table_that_has_expired_is_made_again_only_on_purpose(create, pool, request):
+    create()
+    with pagepool.Client(config=pool.config) as client:
+        client.open_region(request.node.name).set_expiry(1)
+        while request.node.name in client.list_regions():
+            time.sleep(0.05)
+        with pytest.raises(pagepool.NoRegion, match="has expired"):
+            create()
+        client.create_region(request.node.name, 1)
+    assert len(create().scan()[0]) == 0
+
+
 def test_long_keys_and_values_of_any_dtype(create):
     table = create(key_size=32, value_size=4, counts=False)
     keys = numpy.arange(24, dtype="u8").reshape(6, 4)

@@ -26,6 +26,14 @@ TEST(PoolOnATmpfs, IsNotStopped) {
   EXPECT_EQ(pool.status()["stop"], nullptr);
 }
 
+TEST(PoolWithoutLastingMemory, IsStartedOnlyIfThatIsAskedFor) {
+  const TemporaryFolder disk{"/var/tmp"};
+  EXPECT_THAT(run_pagepool({"up", "--dir", disk / "pool", "--memory-dir", disk.path()}),
+              FailsWith(2, "--memory-dir none"));
+  const LocalPool pool({"--servers", "2", "--memory", "32MiB", "--directories", "1", "--memory-dir", "none"});
+  EXPECT_FALSE(exists(pool.memory_of("s0")));
+}
+
 class ParkedPool : public testing::Test {
  protected:
   [[nodiscard]] std::filesystem::path file_of(const std::string& server) const {
@@ -45,6 +53,29 @@ class ParkedPool : public testing::Test {
     ASSERT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
     pool.json({"get", "kept", files / "out"});
     EXPECT_TRUE(file_contents(files / "out") == file_contents(files / "in"));
+  }
+
+  void start(const std::string& server) const {
+    pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
+  }
+
+  /// Leaves the pool switched off, with each server's file of an earlier stop in place. See mount_latest().
+  void mount_old_disks() const {
+    pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
+    pool.json({"get", "kept", files / "in"});
+    stop_and_switch_off();
+    for (const char* server : kServers) copy_file(file_of(server), file_of(server).concat(".old"));
+    start_and_read();
+    write_text(files / "in", std::string(1 << 20, 'x'));
+    pool.json({"put", "kept", files / "in"});
+    stop_and_switch_off();
+    for (const char* server : kServers) {
+      rename(file_of(server), file_of(server).concat(".latest"));
+      rename(file_of(server).concat(".old"), file_of(server));
+    }
+  }
+  void mount_latest(const std::string& server) const {
+    rename(file_of(server).concat(".latest"), file_of(server));
   }
 
   static constexpr std::array kServers{"s0", "s1", "s2"};
@@ -69,6 +100,33 @@ TEST_F(ParkedPool, IsStartedAgainByUpEvenIfOneDiskIsOld) {
   stop_and_switch_off();
   copy_file(files / "old", file_of("s0"), std::filesystem::copy_options::overwrite_existing);
   start_and_read();
+}
+
+// Without its mark, such memory is like a folder that was left long ago.
+TEST_F(ParkedPool, ReadsItsLatestFilesOverStaleMemory) {
+  mount_old_disks();
+  for (const char* server : kServers) start(server);
+  ASSERT_TRUE(eventually([&] { return !pool.status()["stop"].contains("parked"); }));
+  for (const char* server : kServers) {
+    ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));
+    remove(pool.memory_of(server) / "on-disk");
+    mount_latest(server);
+  }
+  start_and_read();
+}
+
+TEST_F(ParkedPool, GivesNoAllClearWhilePagesAreOnNoDiskThatItKnowsOf) {
+  pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
+  const auto page = pool.json({"locate", "kept", "0"});
+  pool.json({"stop"});
+  for (const std::string server : {page["primary"], page["backup"]}) {
+    pool.signal(server, SIGTERM);
+    ASSERT_TRUE(exits(pool, server));
+    remove(file_of(server));
+    start(server);
+  }
+  ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["emptied"].size() == 2; }));
+  EXPECT_THAT(pool.run({"stop", "--yes"}), FailsWith(1, "switching off may lose"));
 }
 
 TEST_F(ParkedPool, ParksAgainForALaterStopThoughNoServerHasJoinedMeanwhile) {

@@ -28,6 +28,9 @@ OVERLOAD_SIMULATOR = "pagepool-sim-overload"
 JUDGING_SIMULATOR = "pagepool-sim-judging"
 # For those in FOLDER/server and FOLDER/directory, which a seed shows only by luck.
 UNIT_TESTS = {"server": "server_test", "directory": "directory_test"}
+# Seeds show these soon enough, so the simulator must catch them too.
+ALSO_SIMULATED = ("directory/end-solo-unheard", "directory/merge-past-solo-survivor",
+                  "server/finish-small-write-on-damage")
 PROGRAMS = {"scale": LARGE_SIMULATOR, "links": LINKS_SIMULATOR, "overload": OVERLOAD_SIMULATOR,
             "judging": JUDGING_SIMULATOR, **UNIT_TESTS}
 # Those of the quick tests, which the true code is known to pass.
@@ -41,6 +44,7 @@ RETELLINGS = 300
 def mutants() -> dict[str, dict[str, str]]:
     """The changed sources of each."""
     patches = {str(patch.relative_to(FOLDER).with_suffix("")): patch for patch in FOLDER.rglob("*.patch")}
+    patches |= {Path(name).name: patches[name] for name in ALSO_SIMULATED}
     return {name: changed_sources(name, edits_in(patches[name].read_text())) for name in sorted(patches)}
 
 

@@ -38,6 +38,14 @@ TEST_F(Allowing, ANewLinkDoesNotGetWhatAnotherHasAlone) {
   EXPECT_EQ(allowed(), 8);
 }
 
+TEST_F(Allowing, ManyIdleLinksShareWhatTheyMayBeginWith) {
+  for (const auto& [links, attempts] : {std::pair{64U, 8}, {256U, 2}, {4000U, 1}, {1U, 8}}) {
+    need = {};
+    admission.age(need, links, now);
+    EXPECT_EQ(allowed(), attempts);
+  }
+}
+
 TEST_F(Allowing, AStandingQueueIsCutToItsTargetOnlyOnce) {
   hear(200ms, {report(50ms, 100)});
   EXPECT_NEAR(allowed(), 20, 1);

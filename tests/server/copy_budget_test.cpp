@@ -137,12 +137,12 @@ class LoadedShard : public testing::Test {
 TEST_F(LoadedShard, GivesADrainOnlyWhatLeavesItSomeSlack) {
   copy_for(2s, 10);
   EXPECT_GT(copy_for(100ms, 10), 0.45);
-  EXPECT_NEAR(0.6 + copy_for(100ms, 60), 0.78, 0.05);
+  EXPECT_NEAR(0.6 + copy_for(100ms, 60), 0.66, 0.03);
 }
 
 TEST_F(LoadedShard, StillDrainsWhenItHasNoSlack) {
   copy_for(2s, 100);
-  EXPECT_GT(copy_for(100ms, 100), 1.0 / 16);
+  EXPECT_NEAR(copy_for(100ms, 100), 0.032, 0.002);
 }
 
 TEST_F(LoadedShard, KeepsNoSlackFromARepair) {

@@ -177,5 +177,21 @@ TEST(RetainedCopies, APartialBackupLendsOnlyWhatItHeldUnderThatLineage) {
   EXPECT_EQ(frames.used(), 1U);
 }
 
+TEST(RetainedCopies, OnlyOneWithNoPageNoRecordAndNoGrantIsSpent) {
+  HeapBlocks blocks;
+  FramePool frames(blocks, 10);
+  Copies with_page(frames, ShardId{1});
+  ASSERT_TRUE(with_page.pages.put(1, {}, std::vector<std::byte>(kPageSize)));
+  Copies with_record(frames, ShardId{2});
+  ASSERT_TRUE(with_record.keep({.key = 1}));
+  RetainedCopies retained;
+  retained.retain(ShardId{1}, std::move(with_page), {});
+  retained.retain(ShardId{2}, std::move(with_record), {});
+  retained.retain(ShardId{3}, Copies(frames, ShardId{3}), Instant{2s});
+
+  EXPECT_TRUE(retained.spent(Instant{1s}).empty());
+  EXPECT_EQ(retained.spent(Instant{2s}), std::vector{ShardId{3}});
+}
+
 }  // namespace
 }  // namespace pagepool

@@ -2,6 +2,7 @@
 
 #include "checks/aftermath.h"
 #include "checks/guest_leases.h"
+#include "checks/needless_evictions.h"
 #include "crowd/trial.h"
 #include "faults/agent_faults.h"
 #include "faults/ambush.h"
@@ -14,10 +15,12 @@
 #include "load/absences.h"
 #include "load/roll_calls.h"
 #include "load/undertaker.h"
+#include "outage/crash_loop.h"
 #include "outage/late_memory.h"
 #include "outage/lost_zone.h"
 #include "outage/planned.h"
 #include "outage/repeated_cuts.h"
+#include "outage/stale_memory.h"
 #include "outage/trial.h"
 #include "plan.h"
 #include "remade/trial.h"
@@ -43,6 +46,10 @@ class Trial {
         faults_(pool_, referee_, admin_, programs_),
         ambush_(pool_, faults_, programs_),
         cascade_(pool_, referee_, faults_, admin_, programs_) {
+    referee_.table().on_eviction([this](const ShardEntry& shard) {
+      if (plan_.faults.empty() && !plan_.cascades && !plan_.returns && !faults_.has_done_more_than_kill())
+        require_cause_of_eviction(pool_, shard);
+    });
     if (plan_.absences > 0) absences_.emplace(pool_);
     if (plan_.agent_faults == 0) return;
     agent_faults_.emplace(pool_, agents_.emplace(pool_), faults_, programs_);
@@ -162,10 +169,10 @@ class Trial {
   }
 
   /// Whether the servers that stay could hold two copies of everything, however the first copies lie.
-  [[nodiscard]] bool has_room(size_t unusable = 0) const {
+  [[nodiscard]] bool has_room() const {
     const uint64_t capacity = plan_.shape.shard_capacity_pages;
     const uint64_t servers_for_one_copy = (referee_.table().table().pages() + capacity - 1) / capacity;
-    return admin_.staying_servers() >= unusable + 2 * std::max<uint64_t>(servers_for_one_copy, 1);
+    return admin_.staying_servers() >= 2 * std::max<uint64_t>(servers_for_one_copy, 1);
   }
 
   void heal() {
@@ -186,11 +193,6 @@ class Trial {
                                   plan_.damages || plan_.has_bad_memory || plan_.kills > 0;
           POOL_CHECK(had_faults || status.at("evictions") <= stopped, "a server was evicted with no fault");
           if (admin_.tend_drains(status)) return "";
-          // A slow port may drop the probes of a sick server, which then stays sick and takes no copies.
-          const auto is_sick = [](const Json& server) { return server.at("state") == "sick"; };
-          if (plan_.has_bad_memory && plan_.shape.wire.port.bits_per_second != 0 &&
-              !has_room(std::ranges::count_if(status.at("servers"), is_sick)))
-            pool_.add_server();
           return "a drain has not finished: " + status.at("servers").dump();
         },
         kTendingInterval);
@@ -285,12 +287,14 @@ struct Kind {
 
 constexpr std::array kKinds{
     Kind{.name = "plain", .draw = draw_plan},
+    Kind{.name = "stale-memory", .run = run_stale_memory_trial, .interval = 59, .first = 7},
     Kind{.name = "remade", .run = run_remade_trial, .interval = 4},
     Kind{.name = "sickness", .run = run_sickness_trial, .interval = 61},
     Kind{.name = "outage", .run = run_outage_trial, .interval = 23},
     Kind{.name = "planned-outage", .run = run_planned_outage_trial, .interval = 47, .first = 3},
     Kind{.name = "late-memory", .run = run_late_memory_trial, .interval = 43, .first = 5},
     Kind{.name = "repeated-cuts", .run = run_repeated_cuts_trial, .interval = 53, .first = 6},
+    Kind{.name = "crash-loop", .run = run_crash_loop_trial, .interval = 41, .first = 7},
     Kind{.name = "absences", .draw = draw_plan_with_absences, .interval = 29, .first = 4},
     Kind{.name = "agents", .draw = draw_plan_with_agents, .interval = 8, .first = 1},
     Kind{.name = "retuning", .draw = draw_plan_with_retuning, .interval = 13},

@@ -11,6 +11,10 @@ RunningAgent::RunningAgent(const Config& config, const Address& address, Size si
   std::vector<RegionReply> regions;
   for (const agent::SavedState& state : saved.threads)
     regions.insert(regions.end(), state.regions.begin(), state.regions.end());
+  // An added thread has no id until a directory gives it one, which may be never.
+  for (size_t index = 0; saved.threads.size() < size.threads && index < saved.threads.size(); ++index) {
+    for (const agent::GuestProcess& guest : saved.threads[index].guests) shares_.assign(guest.process, index);
+  }
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
   for (size_t index = 0; index < size.threads; ++index) {

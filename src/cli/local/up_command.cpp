@@ -25,6 +25,7 @@ struct UpOptions {
   std::optional<uint32_t> directories;
   std::vector<std::string> settings;
   std::optional<Size> memory;
+  std::string memory_dir = kDefaultMemoryDir;
   std::optional<uint32_t> shards;
   bool overcommit = false;
   std::optional<uint32_t> first_cpu;
@@ -75,8 +76,13 @@ uint64_t memory_needed_by(std::span<const LocalProcess> processes) {
 }
 
 /// The `running` servers, of which the `fresh` ones are part, share one tmpfs.
-void choose_memory_dir(std::span<const LocalProcess> running, std::span<LocalProcess> fresh) {
-  const std::string dir = default_memory_dir(memory_needed_by(running));
+void give_memory_dir(const UpOptions& options, bool is_sparse, std::span<const LocalProcess> running,
+                     std::span<LocalProcess> fresh) {
+  std::string dir = options.memory_dir;
+  if (dir != kNoMemoryDir && !dir.empty()) dir = std::filesystem::absolute(dir);
+  const uint64_t one = memory_needed_by(fresh.back());
+  require_memory_in(dir, is_sparse ? one : memory_needed_by(fresh),
+                    is_sparse ? one : memory_needed_by(running));
   for (LocalProcess& process : fresh) {
     if (process.command == "server") process.arguments.insert(process.arguments.end(), {"--memory-dir", dir});
   }
@@ -194,7 +200,8 @@ void start_pool(const Invocation& call, const UpOptions& options) {
   const Resources resources = read_resources();
   const uint32_t shards = options.shards.value_or(cores_of(resources) >= 4.0 * servers ? 2 : 1);
   // With room for one more, to replace a server.
-  const uint64_t fitting = memory_that_fits(resources.memory / (servers + 1), std::max(shards, 1U));
+  const uint64_t fitting = memory_that_fits(
+      std::min(resources.memory, room_in(options.memory_dir)) / (servers + 1), std::max(shards, 1U));
   const uint64_t memory = std::clamp(fitting, uint64_t{16} << 20U, uint64_t{1} << 30U);
   LocalPlan plan{.next_server = shaped_by(options, {.memory = memory, .shards = shards})};
   Config config{.credentials = generate_credentials(), .settings = settings_of(options)};
@@ -202,12 +209,12 @@ void start_pool(const Invocation& call, const UpOptions& options) {
   for (uint32_t i = 0; i < directories; ++i) plan_directory(plan, config, ports);
   for (uint32_t i = 0; i < servers; ++i) plan_server(plan, plan.next_server, ports);
   check_total_memory(plan.processes, plan.next_server);
-  choose_memory_dir(plan.processes, plan.processes);
 
   const PoolFolder folder(own_folder(options.dir, IfMissing::kMake));
   const StopSignals signals;
   if (start_parked_pool(call, folder, options.timeout, signals)) return;
   make_room(folder, plan);
+  give_memory_dir(options, plan.next_server.overcommit, plan.processes, plan.processes);
   folder.save(plan);
   try {
     write_text(folder.config_file(), format_config(config));
@@ -235,7 +242,7 @@ void add_server(const Invocation& call, const UpOptions& options) {
     return running_process(folder.pid_file(process)).has_value();
   });
   check_total_memory(running, server);
-  choose_memory_dir(running, added);
+  give_memory_dir(options, server.overcommit, running, added);
   folder.save(plan);
   try {
     start_and_wait(folder, added, options.timeout, signals);
@@ -303,6 +310,7 @@ void declare_up_and_down(const Command& program) {
       .required("--dir", options->dir, "The folder for pool.toml, etcd's data, NAME.pid and NAME.log")
       .option("--servers", options->servers, "How many memory servers: s0, s1 and so on [4]")
       .option("--memory", options->memory, "For each server [1GiB, or less if that would not fit]")
+      .option("--memory-dir", options->memory_dir, "A tmpfs where pages outlive their server, or 'none'")
       .option("--shards", options->shards, "Threads for each server [2, or 1 if cores are few]")
       .flag("--overcommit", options->overcommit, "Let regions reserve more than the servers' memory")
       .option("--directories", options->directories,

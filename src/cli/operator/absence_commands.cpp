@@ -81,13 +81,28 @@ Exit restart_servers(const Invocation& call, const RestartOptions& options) {
 }
 
 Exit cancel_stop(const Invocation& call, AdminClient& admin, const Consent& consent) {
-  const json lost = admin.call({{"command", "stop"}, {"cancel", true}, {"dry_run", true}}).at("lost");
+  const json plan = admin.call({{"command", "stop"}, {"cancel", true}, {"dry_run", true}});
+  const json& lost = plan.at("lost");
   const std::string loss =
       fmt::format("Servers have started without their memory, so this loses {} for good.", list_pages(lost));
   if (!lost.empty()) consent.require(loss, "Start the pool?");
-  call.report(admin.call({{"command", "stop"}, {"cancel", true}}),
+  json request{{"command", "stop"}, {"cancel", true}};
+  if (plan.contains("waiting")) request["lost"] = lost;  // A leader of release 0.4.0 knows neither.
+  call.report(admin.call(request),
               fmt::format("The pool goes on with the servers that run.{}", lost.empty() ? "" : " " + loss));
   return Exit::kOk;
+}
+
+json without_memory(const json& stop) { return servers_at(stop, {"emptied", "damaged"}); }
+
+/// What those servers lack may be in another folder, or in one that was touched, and would go with the power.
+void require_all_pages_on_disk(AdminClient& admin) {
+  const json plan = admin.call({{"command", "stop"}, {"dry_run", true}});
+  if (plan.at("lost").empty()) return;
+  throw std::runtime_error(fmt::format(
+      "switching off may lose {}, because {} started without the latest memory. Start them with that "
+      "memory or disk, or if it is gone for good, run 'pagepool stop --cancel'",
+      list_pages(plan.at("lost")), names_in(without_memory(plan.at("stop")))));
 }
 
 Exit stop_pool(const Invocation& call, bool cancels, const Consent& consent) {
@@ -110,6 +125,7 @@ Exit stop_pool(const Invocation& call, bool cancels, const Consent& consent) {
     stop = poll_until(admin, {{"command", "status"}}, [&](const json& status) {
              const json& now = status.at("stop");
              if (now.is_null()) throw std::runtime_error("the pool has started again, so switch nothing off");
+             if (!now.contains("parking") && !without_memory(now).empty()) require_all_pages_on_disk(admin);
              if (status.at("may_switch_off")) return true;
              line.show(now.contains("parking") ? "Still parking: " + names_in(now.at("parking"))
                                                : "Waiting to hear from a server that is still parked");
@@ -117,7 +133,7 @@ Exit stop_pool(const Invocation& call, bool cancels, const Consent& consent) {
            }).at("stop");
     line.erase();
   }
-  const json gone = servers_at(stop, {"emptied", "damaged"});
+  const json gone = without_memory(stop);
   const std::string caveat =
       gone.empty() ? "" : fmt::format(", but for that of {}, which is lost or damaged", names_in(gone));
   call.report(reply,

@@ -104,12 +104,25 @@ std::string describe_losses(const std::string& server, const json& losses) {
   return text;
 }
 
+/// Counts only on servers that answer a roll call, since one that the pool lists may have just died.
+json foresee_losses(AdminClient& admin, const std::string& server) {
+  json request{{"command", "declare_dead"}, {"server", server}, {"dry_run", true}};
+  // A roll call is stored, so a request that is refused must not begin one.
+  json unconfirmed = admin.call(request);
+  if (admin.status().at("format").at("level") < kLevel5) return unconfirmed;
+  const json status = admin.call({{"command", "status"}, {"roll_call", true}});
+  request["roll_call"] = status.at("roll_call");
+  const Instant deadline = clock_now() + 4ms * status.at("grace_ms").get<int64_t>();
+  return poll_until(admin, request,
+                    [&](const json& reply) { return reply.at("waiting").empty() || clock_now() > deadline; });
+}
+
 Exit declare_dead(const Invocation& call, const std::string& server, const Consent& consent) {
   const Config config = call.config();
   AdminClient admin(config);
   json request = {{"command", "declare_dead"}, {"server", server}};
   if (!consent.given) {
-    const json shown = admin.call({{"command", "declare_dead"}, {"server", server}, {"dry_run", true}});
+    const json shown = foresee_losses(admin, server);
     if (consent.must_ask() || !shown.at("lost").empty() || !shown.at("waiting").empty())
       consent.require(describe_losses(server, shown), "Declare it dead?");
     for (const char* harm : {"lost", "waiting"}) request[harm] = shown.at(harm);

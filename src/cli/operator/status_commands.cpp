@@ -29,6 +29,7 @@ Exit status(const Invocation& call, bool check) {
                        reply.value("missing_servers", json()).empty() &&
                        reply.value("pages_in_one_zone_unasked", uint64_t{0}) == 0 &&
                        reply.value("servers_with_deleted_memory", json()).empty() &&
+                       reply.value("servers_short_of_memory", json()).empty() &&
                        reply.value("servers_with_old_keys", json()).empty();
   return check && !is_well ? Exit::kFailed : Exit::kOk;
 }

@@ -83,6 +83,12 @@ TextRow health_lines(const json& status) {
                     "turn, and start it again.",
                     names_in(bare)));
   }
+  if (const json small = status.value("servers_short_of_memory", json()); !small.empty()) {
+    lines.push_back(
+        fmt::format("SHORT OF MEMORY: regions have reserved more than there is on {}, so writes can fail. "
+                    "Raise --memory, add a server or drop a region.",
+                    names_in(small)));
+  }
   if (const uint64_t lost = count(status, "pages_lost"); lost > 0) {
     lines.push_back(fmt::format("LOST: {} pages, in {}.", lost, names_in(status.at("lost_regions"))));
   }

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "client/driver.h"
+#include "client/session.h"
 #include "runtime/units.h"
 
 namespace pagepool::hashing {
@@ -54,7 +54,7 @@ RegionPages::RegionPages(std::string_view name, const Options& options, IfMissin
   client_.limit_cache(0);
   region_ = insist([&] {
     try {
-      if (if_missing == IfMissing::kCreate) return client_.create_region(name, 1);
+      if (if_missing == IfMissing::kCreate) return Client::Impl::create_for_table(client_, name);
     } catch (const Error& error) {
       if (error.status() != Status::exists) throw;
     }

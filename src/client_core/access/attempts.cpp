@@ -69,7 +69,7 @@ void Attempts::send(Slot slot, ShardLink& link, const Location& location, Instan
     access.offset = request.offset;
     access.operand = request.length;
   }
-  const Bytes payload = flight.writes() ? parts_.writes.prepare(slot, access) : Bytes{};
+  const Bytes payload = flight.writes() ? parts_.writes.prepare(slot, access, now) : Bytes{};
   attempt.ticket = parts_.sender.send(link, location.backup, access, payload, now);
 }
 

@@ -15,11 +15,15 @@ inline constexpr int kLastAttemptFraction = 8;
 /// How long an access waits between its attempts.
 class Backoff {
  public:
-  static constexpr Duration kLongestPause = 5ms;
+  static constexpr Duration kUsualPause = 5ms;
+  static constexpr Duration kLongestPause = 50ms;
+  static constexpr Duration kLongestFailover = 300ms;
 
-  /// A millisecond, and then twice the last.
+  /// A millisecond, and then twice the last up to the usual one. They grow again once a wait has outlasted a
+  /// failover.
   [[nodiscard]] Duration take_pause() {
-    const Duration pause = std::min<Duration>(paused_ + 1ms, kLongestPause);
+    const Duration most = std::clamp((paused_ - kLongestFailover) / 8, kUsualPause, kLongestPause);
+    const Duration pause = std::min<Duration>(paused_ + 1ms, most);
     paused_ += pause;
     return pause;
   }

@@ -67,9 +67,9 @@ Sending PendingWrites::sending_of_rerun(Slot slot) {
   return {doubt->payload, doubt->superseded(), has_page ? page_checksum(flight.key, doubt->payload) : 0};
 }
 
-Bytes PendingWrites::prepare(Slot slot, Access& access) {
+Bytes PendingWrites::prepare(Slot slot, Access& access, Instant now) {
   const Sending sending = sending_of(slot);
-  access.sequence = order_.number(slot);
+  access.sequence = order_.number(slot, now);
   access.checksum = sending.checksum;
   if (access.operation == Operation::write || is_small_write(access.operation))
     access.operand = sending.superseded;

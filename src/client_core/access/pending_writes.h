@@ -29,7 +29,7 @@ class PendingWrites {
   /// Whether it must wait for its number, because shards keep too many records of this client.
   [[nodiscard]] bool must_wait(Slot slot) const { return order_.must_wait(slot); }
   /// Adds the write's own fields to `access`, and returns the payload, which is valid until the next call.
-  [[nodiscard]] Bytes prepare(Slot slot, Access& access);
+  [[nodiscard]] Bytes prepare(Slot slot, Access& access, Instant now);
 
   /// Brings into the cache what a write in `slot` needs to begin or to end.
   [[gnu::always_inline]] void prefetch(Slot slot, PageKey key) const {

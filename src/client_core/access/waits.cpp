@@ -12,6 +12,7 @@ constexpr Duration kLongestWaitForAgent = 100ms;
 void Waits::pause(Slot slot, Instant now) {
   Flight& flight = flights_[slot];
   flight.state = Flight::State::kPaused;
+  flight.place = 0;  // Or what is refused again and again would keep the front of the line for ever.
   // On a grid, so that one sweep serves many.
   const Instant end = now + flight.backoff.take_pause() - now.time_since_epoch() % 250us;
   flights_.set_due(slot, std::min(end, flight.deadline));
@@ -44,7 +45,7 @@ bool Waits::wait_for_agent(Slot slot, Instant now) {
   const Flight& flight = flights_[slot];
   if (!flight.doubt && now >= flight.submitted + flight.span() / 2) return false;
   const Duration length = std::min(flight.attempt.ticket.sent - flight.submitted, kLongestWaitForAgent);
-  flights_.set_due(slot, std::min(next_beat(now + length, Backoff::kLongestPause, 0), flight.deadline));
+  flights_.set_due(slot, std::min(next_beat(now + length, Backoff::kUsualPause, 0), flight.deadline));
   return true;
 }
 

@@ -26,7 +26,7 @@ class Waits {
   [[nodiscard]] bool wait_for_allowance(Slot slot, ShardId shard, Instant now);
   [[nodiscard]] bool wait_for_agent(Slot slot, Instant now);
 
-  /// It has run out of time. The next call for its page is as old as it was.
+  /// It has run out of time before its turn. The next call for its page is as old as it was.
   void keep_place(Slot slot, Instant now) {
     if (const Flight& flight = flights_[slot]; flight.place != 0) kept_.keep(flight.key, flight.place, now);
   }

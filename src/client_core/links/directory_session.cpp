@@ -9,7 +9,8 @@
 namespace pagepool {
 
 void DirectorySession::send(RegionCall& call) {
-  if (call.tag == 0) call.tag = ++last_tag_;
+  tags_.catch_up();
+  if (call.tag == 0) call.tag = tags_.take();
   network_.send(link_, call);
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "client_core/common/lease.h"
+#include "client_core/common/rising_numbers.h"
 #include "client_core/links/shard_links.h"
 #include "client_core/outcomes.h"
 #include "protocol/directory_messages.h"
@@ -89,7 +90,7 @@ class DirectorySession {
   bool denied_ = false;
   size_t next_ = 0;  ///< Indexes the directory that is dialled, or will be.
   size_t failures_ = 0;
-  uint64_t last_tag_ = 0;
+  RisingNumbers tags_{profile_.wall_clock};
   uint64_t followed_ = 0;
   uint64_t remembered_ = UINT64_MAX;
   Instant due_ = Instant::min();  ///< When to dial, or to send Presence.

@@ -23,6 +23,9 @@ class LinkAllowance {
   /// An attempt that has been given up still counts, because the shard still has to work through it.
   [[nodiscard]] uint32_t awaited() const { return live_ + static_cast<uint32_t>(given_up_.size()); }
 
+  /// Whether the shard has answered something that was sent later. The attempt has then had its turn.
+  [[nodiscard]] bool has_passed(const Ticket& ticket) const { return ticket.sent < read_to_; }
+
   /// The shard has said this in a welcome, a renewal or an answer, however late.
   void set(Allowance allowance) {
     allowance_ = raw(allowance);
@@ -44,6 +47,7 @@ class LinkAllowance {
 
   void on_answered(const Ticket& ticket, Instant now) {
     --live_;
+    read_to_ = std::max(read_to_, ticket.sent);
     shortest_ = std::min(shortest_, now - ticket.sent);
     time(ticket, now);
   }
@@ -62,7 +66,10 @@ class LinkAllowance {
 
   /// The shard has read all that was sent before `asked`. What it has not answered waits for something else
   /// than its turn, and a write that was sent again is answered only once.
-  void on_caught_up(Instant asked) { given_up_.erase(given_up_.begin(), given_up_.lower_bound({asked, {}})); }
+  void on_caught_up(Instant asked) {
+    read_to_ = std::max(read_to_, asked);
+    given_up_.erase(given_up_.begin(), given_up_.lower_bound({asked, {}}));
+  }
 
  private:
   /// A client hears little while it pauses, and must notice within a second that a load has gone.
@@ -106,6 +113,7 @@ class LinkAllowance {
   absl::btree_multiset<std::pair<Instant, Allowance>> given_up_;  ///< Their tickets.
   Duration shortest_ = Duration::max();
   Instant paused_until_ = Instant::min();
+  Instant read_to_ = Instant::min();
   // The latest attempt to be answered.
   Duration round_trip_{};
   Allowance used_{};

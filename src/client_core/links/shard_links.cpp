@@ -110,7 +110,10 @@ void ShardLinks::close(ShardLink& link) {
 }
 
 void ShardLinks::fail(ShardLink& link, Instant now) {
+  const Duration patience = std::min(settings_.link_timeout, settings_.handshake_timeout);
+  const bool was_silent = link.question && now >= link.question->sent + patience / 2;
   close(link);
+  link.was_silent = was_silent;
   ++link.failures;
   const uint32_t counted = std::min(link.failures, link.kind().most_failures_counted);
   link.due = now + redial_pause(settings_, counted, nonce_);
@@ -132,14 +135,26 @@ void ShardLinks::ask(ShardLink& link, Instant now) {
   wake_ = std::min(wake_, now + settings_.link_timeout);
 }
 
+// The shard's clock has come at least this far. If ours stood still, we only ask for less.
+Instant ShardLinks::clock_of(const ShardLink& link, Instant now) const {
+  const Duration passed = now - link.stamp_read;
+  return link.stamp + passed - settings_.drift_over(passed);
+}
+
+void ShardLinks::advance_stamps(Instant now) {
+  for (auto& [shard, link] : links_) {
+    if (link.state != State::kUnvouched) continue;
+    link.stamp = clock_of(link, now);
+    link.stamp_read = now;
+  }
+}
+
 void ShardLinks::renew(ShardLink& link, Instant now) {
   link.renew_again = link.question.has_value();
   if (link.renew_again) return;
   link.writes = 0;
   ask(link, now);
-  // The shard's clock has come at least this far. If ours stood still, we only ask for less.
-  const Duration passed = now - link.stamp_read;
-  link.lease_end = link.stamp + passed - settings_.drift_over(passed) + link.lease_length;
+  link.lease_end = clock_of(link, now) + link.lease_length;
   network_.send(link.id, Renew{now, catch_up(link.confirmed, user_.confirmation()), link.lease_end,
                                link.kind().relays && lease_.wanted(), vouchers_});
 }
@@ -294,6 +309,10 @@ Instant ShardLinks::on_turn(Instant now) {
   Instant wake = kNever;
   for (auto& [shard, link] : links_) wake = std::min(wake, tend(link, now));
   return wake_ = wake;
+}
+
+bool ShardLinks::any_was_silent() const {
+  return std::ranges::any_of(links_, [](const auto& entry) { return entry.second.was_silent; });
 }
 
 bool ShardLinks::all_tried() const {

@@ -48,7 +48,8 @@ struct ShardLink {
   uint32_t failures = 0;  ///< Since a Renew was last answered.
   uint32_t writes = 0;    ///< Since the last Renew.
   bool renew_again = false;
-  bool used = true;  ///< It has opened, or carried an access, since its last planned renewal.
+  bool was_silent = false;  ///< It last failed for want of an answer, so its server may only have stalled.
+  bool used = true;         ///< It has opened, or carried an access, since its last planned renewal.
   Duration lease_length{};
   Instant stamp{};       ///< The latest reading of its clock that the shard has sent.
   Instant stamp_read{};  ///< When we read that, on our clock.
@@ -131,6 +132,7 @@ class ShardLinks {
   [[nodiscard]] bool empty() const { return links_.empty(); }
   /// Whether every link has either failed or come up.
   [[nodiscard]] bool all_tried() const;
+  [[nodiscard]] bool any_was_silent() const;
   [[nodiscard]] bool all_ready() const { return ready_ == links_.size(); }
   /// Every member has said that it has no lease for this client, so none is left to vouch for the others.
   [[nodiscard]] bool all_unvouched() const { return unvouched_ > 0 && unvouched_ == links_.size(); }
@@ -138,6 +140,9 @@ class ShardLinks {
   [[nodiscard]] bool may_leader_vouch() const {
     return !empty() && leaders_word_.holds(links_.begin()->first);
   }
+  /// Before the leader is asked to vouch. An agent compares its stamp with the shards', and its guests would
+  /// lose as much of their leases as those are older.
+  void advance_stamps(Instant now);
   /// The leader's latest stamp is from after order() was `order`, and it still led then.
   void take_leaders_word(uint64_t order, Instant now);
   /// The shards for which the leader or another shard last vouched, unless they have been taken.
@@ -167,6 +172,7 @@ class ShardLinks {
   void dial(ShardLink& link, Instant now);
   void close(ShardLink& link);
   void ask(ShardLink& link, Instant now);
+  [[nodiscard]] Instant clock_of(const ShardLink& link, Instant now) const;
   void make_ready(ShardLink& link, Instant now);
   void plan_renewal(ShardLink& link, Instant now);
   void hasten_renewal(ShardLink& link, Instant now);

@@ -26,6 +26,7 @@ bool LayoutFollower::on_news(const LayoutNews& news) {
   if (news.mark > openings_ || !MappingCache::is_valid(news.runs)) return false;
   directory_.on_told(news.position);
   for (const uint32_t region : news.dropped) mappings_.forget(region);
+  for (const PageKey last : news.last_pages) mappings_.extend_to(last);
   for (const auto& [range, location] : news.runs) mappings_.learn(range, location);
   mappings_.on_caught_up(news.mark, news.position);
   return true;

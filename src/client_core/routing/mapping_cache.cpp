@@ -38,6 +38,13 @@ void MappingCache::on_caught_up(uint64_t opening, Position position) {
   }
 }
 
+void MappingCache::extend_to(PageKey last) {
+  const auto opened = regions_.find(region_of(last));
+  if (opened == regions_.end() || page_of(last) >= kMaxRegionPages) return;
+  uint64_t& pages = opened->second.region.pages;
+  pages = std::max(pages, page_of(last) + 1);
+}
+
 void MappingCache::seal(uint32_t region) {
   if (regions_.contains(region) && sealed_.insert(region).second) ++seals_;
 }

@@ -31,7 +31,8 @@ class MappingCache {
   [[nodiscard]] bool empty() const { return regions_.empty(); }
   /// The region must be open.
   [[nodiscard]] uint64_t pages_of(uint32_t region) const { return regions_.at(region).region.pages; }
-  /// Does nothing unless the region is open.
+  /// These two do nothing unless the region is open.
+  void extend_to(PageKey last);
   void seal(uint32_t region);
   [[nodiscard]] bool is_sealed(uint32_t region) const { return sealed_.contains(region); }
   [[nodiscard]] const absl::btree_set<uint32_t>& sealed() const { return sealed_; }

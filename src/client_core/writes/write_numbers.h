@@ -6,6 +6,7 @@
 #include <deque>
 #include <utility>
 
+#include "client_core/common/rising_numbers.h"
 #include "protocol/client_messages.h"
 
 namespace pagepool {
@@ -19,39 +20,54 @@ class WriteNumbers {
   static constexpr size_t kMostStragglers = 4096;
   static constexpr uint64_t kMostAboveFloor = uint64_t{1} << 20U;
 
+  struct Number {
+    uint64_t sequence = 0;
+    uint64_t place = 0;  ///< Counts from 1 with no gaps. Zero for a rerun.
+  };
+
+  explicit WriteNumbers(RisingNumbers::WallClock clock) : numbers_(std::move(clock)) {}
+
   /// If so, new writes wait until some old ones have ended.
   [[nodiscard]] bool is_exhausted() const { return next_ - floor_ >= kMostAboveFloor; }
 
-  [[nodiscard]] uint64_t take() {
-    recent_.push_back(true);
-    ++next_;
+  [[nodiscard]] Number take(Instant now) {
+    if (std::exchange(taken_at_, now) != now) numbers_.catch_up();
+    const Number number{recent_.emplace_back(numbers_.take()), next_++};
     raise_floor();
-    return next_ - 1;
+    return number;
   }
   /// A write in doubt is under way again.
   void resume(uint64_t sequence) { listed_.insert(sequence); }
-  void end(uint64_t sequence) {
-    if (sequence < floor_ || !std::exchange(recent_[sequence - floor_], false)) listed_.erase(sequence);
+  void end(Number number) {
+    if (number.place < floor_) {
+      listed_.erase(number.sequence);
+    } else {
+      recent_[number.place - floor_] = 0;
+    }
     raise_floor();
   }
 
   /// Its `open` may go past the floor, and lacks the writes in doubt that are not under way.
   [[nodiscard]] Confirmation under_way() const {
-    return {.floor = floor_, .open = {listed_.begin(), listed_.end()}};
+    return {.floor = recent_.empty() ? numbers_.next() : recent_.front(),
+            .open = {listed_.begin(), listed_.end()}};
   }
 
  private:
   void raise_floor() {
     for (; floor_ != next_; ++floor_, recent_.pop_front()) {
-      if (!recent_.front()) continue;
+      if (recent_.front() == 0) continue;
       if (next_ - floor_ <= kStraggling || listed_.size() >= kMostStragglers) return;
-      listed_.insert(floor_);
+      listed_.insert(recent_.front());
     }
   }
 
+  RisingNumbers numbers_;
+  Instant taken_at_{};
+  // These two are places.
   uint64_t floor_ = 1;
   uint64_t next_ = 1;
-  std::deque<bool> recent_;           ///< For each number from the floor up, whether it holds the floor down.
+  std::deque<uint64_t> recent_;  ///< The number in each place from the floor up, or zero once it has ended.
   absl::btree_set<uint64_t> listed_;  ///< Stragglers and reruns, which do not hold the floor down.
 };
 

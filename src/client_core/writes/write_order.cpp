@@ -16,7 +16,7 @@ bool WriteOrder::enqueue(Slot slot, PageKey key) {
 
 Slot WriteOrder::dequeue(Slot slot) {
   const Write write = std::exchange(writes_[slot], {});
-  if (write.sequence != 0) numbers_.end(write.sequence);
+  if (write.sequence != 0) numbers_.end({write.sequence, write.place});
   if (write.ahead != kNoSlot) writes_[write.ahead].behind = write.behind;
   if (write.behind != kNoSlot) {
     writes_[write.behind].ahead = write.ahead;
@@ -28,11 +28,13 @@ Slot WriteOrder::dequeue(Slot slot) {
   return write.ahead == kNoSlot ? write.behind : kNoSlot;
 }
 
-uint64_t WriteOrder::number(Slot slot) {
+uint64_t WriteOrder::number(Slot slot, Instant now) {
   Write& write = writes_[slot];
   POOL_CHECK(write.ahead == kNoSlot, "a write to page {} overtakes an earlier one", write.key);
   if (write.sequence == 0) {
-    write.sequence = numbers_.take();
+    const auto [sequence, place] = numbers_.take(now);
+    write.sequence = sequence;
+    write.place = place;
     doubts_.abandon(write.key);
   }
   return write.sequence;

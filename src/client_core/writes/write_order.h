@@ -15,7 +15,7 @@ class WriteOrder {
  public:
   static constexpr size_t kMostDoubts = Doubts::kMost;
 
-  explicit WriteOrder(uint64_t nonce) : doubts_(nonce) {}
+  WriteOrder(uint64_t nonce, RisingNumbers::WallClock clock) : numbers_(std::move(clock)), doubts_(nonce) {}
 
   /// Joins the page's queue. True if it is at the front.
   [[nodiscard]] bool enqueue(Slot slot, PageKey key);
@@ -34,7 +34,7 @@ class WriteOrder {
     return writes_[slot].sequence == 0 && numbers_.is_exhausted();
   }
   /// The number of a write at the front that is about to be sent. A new one abandons the page's doubt.
-  [[nodiscard]] uint64_t number(Slot slot);
+  [[nodiscard]] uint64_t number(Slot slot, Instant now);
 
   /// Gives a rerun at the front the number that it had. False if that is forgotten, or has its outcome.
   [[nodiscard]] bool resume(Slot slot, const Request& request);
@@ -59,6 +59,7 @@ class WriteOrder {
   struct Write {
     PageKey key = 0;
     uint64_t sequence = 0;  ///< Zero until it is sent or resumed, and once it has left the queue.
+    uint64_t place = 0;     ///< As WriteNumbers gave it.
     std::unique_ptr<Doubt> resumed;
     Slot ahead = kNoSlot;
     Slot behind = kNoSlot;

@@ -18,8 +18,19 @@ const char* name_of_step(AbsenceStep step) {
   return raw(step) < kNames.size() ? kNames.at(raw(step)) : "unknown";
 }
 
-/// Servers that share a disk need its room together.
-void check_disks(const Term& term) {
+[[noreturn]] void refuse_disk(const std::vector<std::string>& servers, uint64_t needed_bytes,
+                              uint64_t free_bytes) {
+  const uint64_t missing = needed_bytes > free_bytes ? needed_bytes - free_bytes : needed_bytes;
+  throw Rejection("no_space",
+                  fmt::format("the disk of {} is too small: its --park-dir needs {} MiB more",
+                              fmt::join(servers, ", "), (missing >> 20U) + 1),
+                  missing);
+}
+
+/// Servers that share a disk need its room together. Those that cannot reserve it are judged by its name.
+void check_disks(Term& term) {
+  const bool reserves = term.format_level() >= kLevel5;
+  if (reserves) term.views.reserve_disks();
   struct Disk {
     std::vector<std::string> servers;
     uint64_t free_bytes = UINT64_MAX;
@@ -33,22 +44,25 @@ void check_disks(const Term& term) {
     if (!keeping && term.watch.has_lost_touch(first)) continue;
     if (!keeping) throw Rejection("busy", fmt::format("{} has yet to report on its disk", server.name()));
     if (keeping->disk == 0) {
-      throw Rejection("refused", fmt::format("the --park-dir of {} is on a tmpfs, which a power cut empties, "
-                                             "or cannot be written to. It must be a folder on a disk",
-                                             server.name()));
+      throw Rejection(
+          "refused", fmt::format("the --park-dir of {} is on a tmpfs or RAM disk, which a power cut empties, "
+                                 "or cannot be written to. It must be a folder on a disk",
+                                 server.name()));
     }
+    const Reservation reservation =
+        reserves && !term.watch.has_lost_touch(first) ? keeping->reservation : Reservation::kUnsupported;
+    if (reservation == Reservation::kHeld) continue;
+    if (reservation == Reservation::kNone)
+      throw Rejection("busy", fmt::format("{} has yet to reserve room on its disk", server.name()));
+    if (reservation == Reservation::kRefused)
+      refuse_disk({server.name()}, keeping->needed_bytes, keeping->free_bytes);
     Disk& disk = disks[keeping->disk];
     disk.servers.push_back(server.name());
     disk.free_bytes = std::min(disk.free_bytes, keeping->free_bytes);
     disk.needed_bytes += keeping->needed_bytes;
   }
   for (const auto& [id, disk] : disks) {
-    if (disk.needed_bytes <= disk.free_bytes) continue;
-    const uint64_t missing = disk.needed_bytes - disk.free_bytes;
-    throw Rejection("no_space",
-                    fmt::format("the disk of {} is too small: its --park-dir needs {} MiB more",
-                                fmt::join(disk.servers, ", "), (missing >> 20U) + 1),
-                    missing);
+    if (disk.needed_bytes > disk.free_bytes) refuse_disk(disk.servers, disk.needed_bytes, disk.free_bytes);
   }
 }
 
@@ -123,14 +137,19 @@ Json Admin::restart(const Fields& fields) {
 }
 
 Json Admin::stop(const Fields& fields) {
-  fields.allow({"cancel", "dry_run"});
+  fields.allow({"cancel", "dry_run", "lost"});
   if (term_.format_level() < kLevel4) throw Rejection("refused", kNeedsLevel4);
   const bool cancels = fields.flag_or("cancel", false);
   const bool begins = !cancels && !is_stopped(term_.table);
   if (begins) check_disks(term_);
   const std::vector<const ShardEntry*> doomed = emptied_shards(term_);
-  Json reply{{"lost", describe_losses(doomed)["lost"]},
-             {"pages_short_of_copies", begins ? term_.table.damaged_pages() : 0}};
+  Json reply = describe_losses(doomed);
+  reply["pages_short_of_copies"] = begins ? term_.table.damaged_pages() : 0;
+  if (fields.has("lost") && exceeds(reply["lost"], fields.numbers("lost"))) {
+    throw Rejection(
+        "refused",
+        "going on now costs more than was agreed, so nothing was changed. Run the command again to see what");
+  }
   if (!fields.flag_or("dry_run", false)) {
     term_.stop_call.on_stop_command(term_.outbox.latest_arrival(term_.now()));
     if (begins) PoolStop(term_).begin();

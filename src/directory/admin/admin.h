@@ -67,7 +67,7 @@ class Admin {
   /// `confirmed` says that there are none.
   [[nodiscard]] Json describe(const ServerEntry& server, bool confirmed) const;
   [[nodiscard]] Json describe(const ServerEntry& server, const DrainOrder& order, bool confirmed) const;
-  [[nodiscard]] Json describe_losses(std::span<const ShardEntry* const> doomed) const;
+  [[nodiscard]] Json describe_losses(std::span<const ShardEntry* const> doomed, uint64_t roll_call = 0) const;
   [[nodiscard]] Json describe(Range range, const Placement& run) const;
   [[nodiscard]] Json describe_sickness(const ServerEntry& server) const;
   /// Those that have said which keys they accept, and lack one that this directory uses.

@@ -19,13 +19,6 @@ bool is_order(const Fields& fields) {
   return command == "cancel_drain" || command == "restart" || (command == "settings" && fields.has("set"));
 }
 
-/// Both give a number of pages for each region.
-bool exceeds(const Json& pages, std::map<std::string, uint64_t> agreed) {
-  // Names were agreed to as they were shown.
-  const auto shown = Json::parse(to_text(pages)).get<std::map<std::string, uint64_t>>();
-  return std::ranges::any_of(shown, [&](const auto& region) { return region.second > agreed[region.first]; });
-}
-
 }  // namespace
 
 std::optional<Json> Admin::call(const std::string& text) {
@@ -96,7 +89,7 @@ Json Admin::layout(const Fields& fields) const {
 }
 
 Json Admin::declare_dead(const Fields& fields) {
-  fields.allow({"server", "dry_run", "lost", "waiting"});
+  fields.allow({"server", "dry_run", "lost", "waiting", "roll_call"});
   const ServerEntry& server = find_server(fields.text("server"));
   const uint64_t process = server.record.process;
   // A stopped pool has no members, but its servers keep calling.
@@ -121,7 +114,8 @@ Json Admin::declare_dead(const Fields& fields) {
   } else {
     doomed.insert(doomed.end(), server.members.begin(), server.members.end());
   }
-  Json reply = describe_losses(doomed);
+  const uint64_t roll_call = fields.number_or("roll_call", 0);
+  Json reply = describe_losses(doomed, roll_call);
   for (const char* harm : {"lost", "waiting"}) {
     if (fields.has(harm) && exceeds(reply[harm], fields.numbers(harm))) {
       throw Rejection("refused", fmt::format("giving up on {} now costs more than was agreed, so nothing was "
@@ -147,14 +141,14 @@ Json Admin::declare_dead(const Fields& fields) {
   return reply;
 }
 
-Json Admin::describe_losses(std::span<const ShardEntry* const> doomed) const {
+Json Admin::describe_losses(std::span<const ShardEntry* const> doomed, uint64_t roll_call) const {
   Json reply{{"lost", Json::object()}, {"waiting", Json::object()}};
   // A server that calls with its copies is not down, though a stopped pool does not admit it.
-  const transition::Fates fates = [&, listed = term_.fates()](ShardId id) {
-    const transition::Fate fate = listed(id);
-    return fate == transition::Fate::kAway && term_.watch.is_on_offer(term_.table.shard(id))
+  const transition::Fates fates = [&, listed = term_.fates(),
+                                   shown = fates_shown(term_, roll_call)](ShardId id) {
+    return listed(id) == transition::Fate::kAway && term_.watch.is_on_offer(term_.table.shard(id))
                ? transition::Fate::kInherited
-               : fate;
+               : shown(id);
   };
   find_loss(term_, doomed, fates, [&](const Loss& loss) {
     Json& pages = reply[loss.waits ? "waiting" : "lost"][term_.table.regions().at(loss.region).region.name];

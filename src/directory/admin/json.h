@@ -53,4 +53,7 @@ class Fields {
   Json object_;
 };
 
+/// Both give a number of pages for each region.
+[[nodiscard]] bool exceeds(const Json& pages, std::map<std::string, uint64_t> agreed);
+
 }  // namespace pagepool::directory

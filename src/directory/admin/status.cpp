@@ -1,6 +1,6 @@
 // What Admin tells operators of the pool.
 #include "directory/admin/admin.h"
-#include "directory/planning/capacity.h"
+#include "directory/planning/drain_conditions.h"
 #include "directory/planning/exposure.h"
 
 namespace pagepool::directory {
@@ -67,12 +67,17 @@ const char* kind_of_move(const Placement& run) {
   return run.target != kNoShard ? "primary" : "backup";
 }
 
-uint64_t reserve_missing_bytes(const Table& table) {
+uint64_t reserve_missing_bytes(const Term& term) {
+  const Table& table = term.table;
   const auto servers = servers_that_take_copies(table, nullptr);
   // Two servers keep no reserve, since a repair would have nowhere to go.
   if (servers.size() < 3) return 0;
-  return std::max(find_shortfall(table, servers, 0).value_or(Shortfall{}).missing_bytes,
-                  find_shortfall_of_zones(servers, table.pages()).value_or(Shortfall{}).missing_bytes);
+  uint64_t most = 0;
+  for (const auto& shortfall :
+       {find_shortfall(table, servers, 0), find_shortfall_of_zones(servers, table.pages()),
+        find_shortfall_of_zones(servers, written_pages(term), true)})
+    most = std::max(most, shortfall ? shortfall->missing_bytes : 0);
+  return most;
 }
 
 /// The absent servers on whose account pages may go without a backup that their own zone could give.
@@ -82,7 +87,9 @@ Json zone_bound_servers(const Term& term) {
     ++takers_by_zone[server->zone()];
   absl::btree_set<std::string> names;
   term.table.for_each_damaged([&](Range /*range*/, const Placement& run) {
-    if (!has_vacancy(run) || run.primary == kNoShard) return;
+    const bool is_refused = term.table.member(run.incoming) != nullptr &&
+                            term.now() < term.watch.contact(run.incoming).avoided_until;
+    if ((!has_vacancy(run) && !is_refused) || run.primary == kNoShard) return;
     const std::string& zone = term.table.shard(run.primary).server->zone();
     for (const ShardId id : {run.lineage.former, run.lineage.survivor}) {
       const ServerEntry& absent = *term.table.shard(id).server;
@@ -92,6 +99,19 @@ Json zone_bound_servers(const Term& term) {
     }
   });
   return std::vector(names.begin(), names.end());
+}
+
+/// Those that were started with less memory than their copies have reserved.
+Json servers_short_of_memory(const Table& table) {
+  const auto is_short = [](const ShardEntry* shard) {
+    return shard->usage.copies > shard->record.capacity_pages;
+  };
+  Json names = Json::array();
+  for (const auto& [id, server] : table.servers()) {
+    if (!server.record.profile.overcommit && std::ranges::any_of(server.members, is_short))
+      names.push_back(server.name());
+  }
+  return names;
 }
 
 Json servers_with_deleted_memory(const Term& term) {
@@ -120,7 +140,7 @@ Json Admin::status(uint64_t roll_call) const {
               {"pages_in_one_zone", pages_in_one_zone(table)},
               {"pages_in_one_zone_unasked", pages_in_one_zone_unasked(term_)},
               {"zone_bound_servers", zone_bound_servers(term_)},
-              {"reserve_missing_bytes", reserve_missing_bytes(table)},
+              {"reserve_missing_bytes", reserve_missing_bytes(term_)},
               {"roll_call", roll_call},
               {"grace_ms", term_.settings.grace() / 1ms},
               {"unconfirmed_servers", unconfirmed},
@@ -128,6 +148,7 @@ Json Admin::status(uint64_t roll_call) const {
               {"missing_servers", Json::array()},
               {"servers_with_old_keys", servers_with_old_keys()},
               {"servers_with_deleted_memory", servers_with_deleted_memory(term_)},
+              {"servers_short_of_memory", servers_short_of_memory(table)},
               {"bare_metal", term_.settings.bare_metal},
               {"evictions_stopped", alert.empty() ? Json() : Json(alert)},
               {"regions", table.regions().size()},

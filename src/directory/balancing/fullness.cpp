@@ -8,8 +8,6 @@ namespace pagepool::directory {
 namespace {
 
 constexpr double kBand = 0.049;
-/// Of an overcommitted shard's memory. No move fills one so far, so what leaves it does not come back.
-constexpr double kNearlyFull = 0.9;
 /// The emptiest servers that are tried for its runs.
 constexpr size_t kMostRelievers = 16;
 /// Bounds the time of a search in a large pool that cannot be evened out.

@@ -137,7 +137,7 @@ const ShardEntry* HotSpots::find_taker(const Spot& spot, Estimates& estimates) c
     const double added = spot.rate / round_.fair_load(*server);
     const double after = strain(server->members, estimates) + added;
     const auto offer = after <= kReplaced ? round_.offer(*server, *replica) : std::nullopt;
-    if (!offer ||
+    if (!offer || round_.pages_that_fit(*replica, *offer->shard) < spot.range.size() ||
         strain({&offer->shard, 1}, estimates) + added * static_cast<double>(server->members.size()) >
             kOverloadedShard)
       continue;
@@ -157,6 +157,7 @@ Range HotSpots::start(const Spot& spot) {
   if (taker == servers.end() || !replica || !round_.term.watch.is_ready(spot.from)) return {};
   const auto offer = round_.offer(**taker, *replica);
   if (!offer || !round_.term.watch.is_ready(replica->mate->id())) return {};
+  if (round_.pages_that_fit(*replica, *offer->shard) < spot.range.size()) return {};
   if (!round_.can_start(*replica, *offer->shard)) return spot.range;
   round_.term.outbox.note(spot.range.size() == 1 ? "hot_page_moved" : "hot_extent_moved");
   const Range rest = round_.start(*replica, *offer->shard);

@@ -37,6 +37,7 @@ void Loads::on_report(ShardId shard, const Report& report) {
   if (report.sampled <= Duration{}) return;
   OfShard& load = shards_.at(shard);
   load.busy += kWeightOfSample * (seconds(report.busy) / seconds(report.sampled) - load.busy);
+  load.carried += kWeightOfSample * (per_second(report.carried, report.sampled) - load.carried);
   blend(load.extents, report.extents, report.sampled);
   blend(load.hot_pages, report.hot_pages, report.sampled);
 }
@@ -52,9 +53,9 @@ const Loads::OfShard& Loads::of(ShardId shard) const {
   return found != shards_.end() ? found->second : none;
 }
 
-double Loads::rate(const ServerEntry& server) const {
+double Loads::rate(const ServerEntry& server, double OfShard::*measure) const {
   double total = 0;
-  for (const ShardEntry* shard : server.members) total += of(shard->id()).rate;
+  for (const ShardEntry* shard : server.members) total += of(shard->id()).*measure;
   return total;
 }
 

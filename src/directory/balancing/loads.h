@@ -18,7 +18,8 @@ class Loads {
     uint64_t counted = 0;
     Instant counted_at{};
     double rate = 0;
-    double busy = 0;  ///< The share of its time for which its thread has work.
+    double busy = 0;     ///< The share of its time for which its thread has work.
+    double carried = 0;  ///< Bytes a second.
     Rates extents;
     Rates hot_pages;
   };
@@ -32,7 +33,7 @@ class Loads {
   void run();
 
   [[nodiscard]] const OfShard& of(ShardId shard) const;
-  [[nodiscard]] double rate(const ServerEntry& server) const;
+  [[nodiscard]] double rate(const ServerEntry& server, double OfShard::*measure = &OfShard::rate) const;
 
  private:
   const Term& term_;

@@ -12,6 +12,12 @@ constexpr size_t kArrivals = 2;
 constexpr double kAmpleMemory = 0.5;
 constexpr double kMostMemory = 0.8;
 
+Need need_of(const Replica& replica) {
+  Need need = replica.need();
+  need.spares_small_zones = true;
+  return need;
+}
+
 }  // namespace
 
 bool Round::begin() {
@@ -41,10 +47,12 @@ double Round::fair_load(const ServerEntry& server) const {
 }
 
 std::optional<Offer> Round::offer(const ServerEntry& server, const Replica& replica) const {
-  const auto offer = chooser.offer(server, replica.need());
+  const auto offer = chooser.offer(server, need_of(replica));
   if (!offer || offer->drawbacks.cut_link) return std::nullopt;
   return offer;
 }
+
+const ShardEntry* Round::choose(const Replica& replica) const { return chooser.choose(need_of(replica)); }
 
 double Round::written_share(const ShardEntry& shard) const {
   return static_cast<double>(term.watch.contact(shard.id()).pages_held) /
@@ -58,11 +66,22 @@ uint64_t Round::most_written_in(const Replica& replica) const {
 
 bool Round::has_memory_for(const Replica& replica, const ShardEntry& to) const {
   if (to.usage.copies + replica.range.size() <= to.record.capacity_pages) return true;
-  const auto uncounted = uncounted_.find(to.id());
-  const uint64_t more = most_written_in(replica) + (uncounted != uncounted_.end() ? uncounted->second : 0);
+  const uint64_t more = most_written_in(replica) + uncounted_on(to);
   return more == 0 ||
          written_share(to) + static_cast<double>(more) / static_cast<double>(to.record.capacity_pages) <=
              std::clamp(written_share(*replica.holder), kAmpleMemory, kMostMemory);
+}
+
+uint64_t Round::pages_that_fit(const Replica& replica, const ShardEntry& to) const {
+  if (to.usage.copies + replica.range.size() <= to.record.capacity_pages) return replica.range.size();
+  const auto most = static_cast<uint64_t>(kNearlyFull * static_cast<double>(to.record.capacity_pages));
+  const uint64_t left = most - std::min(most, term.watch.contact(to.id()).pages_held + uncounted_on(to));
+  return most_written_in(replica) <= left ? replica.range.size() : left;
+}
+
+uint64_t Round::uncounted_on(const ShardEntry& shard) const {
+  const auto found = uncounted_.find(shard.id());
+  return found != uncounted_.end() ? found->second : 0;
 }
 
 bool Round::is_counted(const ShardEntry& shard) const {

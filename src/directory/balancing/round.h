@@ -5,6 +5,9 @@
 
 namespace pagepool::directory {
 
+/// Of an overcommitted shard's memory. No move fills one further, so what leaves it does not come back.
+inline constexpr double kNearlyFull = 0.9;
+
 /// What the reasons for rebalancing share: the servers that take part, the pages to leave alone, and a gentle
 /// way to start a move.
 class Round {
@@ -27,10 +30,14 @@ class Round {
 
   /// A place on `server` that makes nothing worse, unless that it adds a partner.
   [[nodiscard]] std::optional<Offer> offer(const ServerEntry& server, const Replica& replica) const;
+  /// The best place, or null. It may yet be one that offer() refuses.
+  [[nodiscard]] const ShardEntry* choose(const Replica& replica) const;
   /// The part of its memory that written pages take.
   [[nodiscard]] double written_share(const ShardEntry& shard) const;
   /// Whether `to` is sure not to be left short of memory, even if `replica` is all written pages.
   [[nodiscard]] bool has_memory_for(const Replica& replica, const ShardEntry& to) const;
+  /// How much of `replica` can go to `to`, which must not end up nearly full even if all of that is written.
+  [[nodiscard]] uint64_t pages_that_fit(const Replica& replica, const ShardEntry& to) const;
   /// Whether `shard` has yet to report how many written pages some moves have brought it.
   [[nodiscard]] bool awaits_count(const ShardEntry& shard) const { return uncounted_.contains(shard.id()); }
   /// No move that it has a part in is under way, or has ended since its last report.
@@ -54,6 +61,7 @@ class Round {
   void expire_holds();
 
  private:
+  [[nodiscard]] uint64_t uncounted_on(const ShardEntry& shard) const;
   [[nodiscard]] uint64_t most_written_in(const Replica& replica) const;
 
   std::vector<const ServerEntry*> servers_;

@@ -26,7 +26,7 @@ void Tidier::part_all() {
     for (const ShardEntry* shard : server->members) {
       for (const Replica& replica : round_.mover.replicas_on(*shard, false)) {
         if (differ(replica.mate->server, server)) continue;
-        const ShardEntry* to = round_.chooser.choose(replica.need());
+        const ShardEntry* to = round_.choose(replica);
         if (to != nullptr && differ(to->server, server)) attempt(replica, to);
       }
     }
@@ -69,15 +69,16 @@ void Tidier::send_home(Range range, const Placement& run, const Placement& home)
   }
   if (primary) return attempt(*replica, &table.shard(home.primary));
   // If the backup's home is on the primary's server, it first steps aside.
-  attempt(*replica, are_apart(home.backup, run.primary) ? &table.shard(home.backup)
-                                                        : round_.chooser.choose(replica->need()));
+  attempt(*replica,
+          are_apart(home.backup, run.primary) ? &table.shard(home.backup) : round_.choose(*replica));
 }
 
-void Tidier::attempt(const Replica& replica, const ShardEntry* to) {
+void Tidier::attempt(Replica replica, const ShardEntry* to) {
   if (to == nullptr || !round_.chooser.accepts(*to, replica.range.size())) return;
   if (to->server != replica.holder->server && !round_.offer(*to->server, replica)) return;
-  found_ = true;
-  if (round_.can_start(replica, *to)) round_.start(replica, *to);
+  replica.range.end = replica.range.first + round_.pages_that_fit(replica, *to);
+  found_ = found_ || !replica.range.empty() || round_.awaits_count(*to);
+  if (!replica.range.empty() && round_.can_start(replica, *to)) round_.start(replica, *to);
 }
 
 }  // namespace pagepool::directory

@@ -26,7 +26,7 @@ class Tidier {
   void gather_all();
   void gather(Range extent);
   void send_home(Range range, const Placement& run, const Placement& home);
-  void attempt(const Replica& replica, const ShardEntry* to);
+  void attempt(Replica replica, const ShardEntry* to);
 
   Round& round_;
   const Folder& folder_;

@@ -9,8 +9,10 @@ constexpr uint32_t kProbesToWatch = 4;
 constexpr size_t kControls = 3;
 /// In health rounds.
 constexpr uint64_t kReturnsRemembered = 60;
-/// Times the median server's accesses.
+/// Times the median server's accesses, or its bytes.
 constexpr double kHot = 2;
+/// A second. Heartbeats alone differ from server to server.
+constexpr double kLeastHotBytes = 1e6;
 /// The judge looks at every shard. Where events never cease, it rests many times as long as that takes.
 constexpr Duration kRestForEachShard = 15us;
 constexpr int64_t kShardsWithoutRest = 256;
@@ -144,16 +146,20 @@ void Health::check(const ServerEntry& server, SickReason complaint) {
 bool Health::is_starved(const ServerEntry& server) const {
   if (server.usage.copies == 0 || history_.of(server).stalls[0] < health_round_of(term_.settings) / 2)
     return false;
-  std::vector<double> rates;
-  double hottest = 0;
-  for (const auto& [id, other] : term_.table.servers()) {
-    if (other.members.empty() || other.usage.copies == 0) continue;
-    rates.push_back(loads_.rate(other));
-    if (&other == &server || (server.partners.contains(id) && term_.watch.is_busy(other)))
-      hottest = std::max(hottest, rates.back());
-  }
-  std::ranges::sort(rates);
-  return hottest <= kHot * rates[(rates.size() - 1) / 2];
+  const auto is_hot = [&](double Loads::OfShard::*measure, double least) {
+    std::vector<double> rates;
+    double hottest = 0;
+    for (const auto& [id, other] : term_.table.servers()) {
+      if (other.members.empty() || other.usage.copies == 0) continue;
+      rates.push_back(loads_.rate(other, measure));
+      if (&other == &server || (server.partners.contains(id) && term_.watch.is_busy(other)))
+        hottest = std::max(hottest, rates.back());
+    }
+    std::ranges::sort(rates);
+    return hottest > std::max(kHot * rates[(rates.size() - 1) / 2], least);
+  };
+  // A port is full with fewer whole pages than the others serve small operations.
+  return !is_hot(&Loads::OfShard::rate, 0) && !is_hot(&Loads::OfShard::carried, kLeastHotBytes);
 }
 
 SickReason Health::diagnose(const ServerEntry& server, SickReason complaint) const {

@@ -9,7 +9,7 @@ namespace {
 /// For how long a blame that may have been wrong is held against the next one.
 constexpr Duration kDoubt = 10min;
 /// Each backup that is given up stays in the lineage, and a merge may need them all.
-constexpr size_t kMostPartialBackups = 4;
+constexpr ptrdiff_t kMostPartialBackups = 4;
 
 }  // namespace
 
@@ -59,13 +59,14 @@ void Health::carry_out(const Action& action) {
 void Health::separate(const ServerEntry& one, const ServerEntry& other) {
   term_.outbox.note("servers_separated");
   term_.watch.record_cut_link(one.record.id, other.record.id);
+  const auto is_member = [&](ShardId shard) { return term_.table.member(shard) != nullptr; };
   RangeSet moves;
   RangeMap<bool> repairs;  // Whether it is the primary of a merge that must change.
   for_each_copying(term_.table, [&](Range range, const Placement& run, const auto& from, const auto& to) {
     if (pair_of(from, to) != pair_of(one, other)) return;
     if (run.has_two_copies()) {
       moves.assign(range, {});
-    } else if (run.lineage.partial_backups.size() < kMostPartialBackups) {
+    } else if (std::ranges::count_if(run.lineage.partial_backups, is_member) < kMostPartialBackups) {
       repairs.assign(range, term_.table.shard(run.primary).server == &to);
     }
   });

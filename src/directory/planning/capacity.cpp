@@ -84,15 +84,15 @@ std::optional<Shortfall> find_shortfall_of_memory(std::span<const ServerEntry* c
   return weigh(std::move(capacities), written_pages, 0);
 }
 
-std::optional<Shortfall> find_shortfall_of_zones(std::span<const ServerEntry* const> servers,
-                                                 uint64_t pages) {
+std::optional<Shortfall> find_shortfall_of_zones(std::span<const ServerEntry* const> servers, uint64_t pages,
+                                                 bool are_written) {
   struct Zone {
     uint64_t room = 0;
     uint64_t largest = 0;
   };
   std::map<std::string_view, Zone> zones;
   for (const ServerEntry* server : servers) {
-    const uint64_t room = std::min(whole_capacity(*server), pages);
+    const uint64_t room = std::min(are_written ? server->capacity : whole_capacity(*server), pages);
     Zone& zone = zones[server->zone()];
     zone = {zone.room + room, std::max(zone.largest, room)};
   }
@@ -113,6 +113,33 @@ std::optional<Shortfall> find_shortfall_of_zones(std::span<const ServerEntry* co
   return found;
 }
 
+ServersByZone small_zones(std::span<const ServerEntry* const> servers, uint64_t pages) {
+  if (!find_shortfall_of_zones(servers, pages)) return {};
+  ServersByZone zones;
+  for (const ServerEntry* server : servers) zones[server->zone()].push_back(server);
+  const auto needs_no_other = [&](const auto& zone) {
+    std::vector<uint64_t> capacities;
+    for (const ServerEntry* server : zone.second) capacities.push_back(whole_capacity(*server));
+    return !weigh(std::move(capacities), pages, 0);
+  };
+  return std::erase_if(zones, needs_no_other) > 0 ? zones : ServersByZone{};
+}
+
+uint64_t room_before_reserve(std::span<const ServerEntry* const> zone) {
+  if (zone.size() < 2) return kUnlimited;
+  const auto* largest =
+      std::ranges::max(zone, {}, [](const ServerEntry* one) { return whole_capacity(*one); });
+  uint64_t room = 0;
+  uint64_t copies = 0;
+  for (const ServerEntry* server : zone) {
+    copies += server->usage.planned_copies();
+    if (server == largest) continue;
+    if (whole_capacity(*server) == kUnlimited) return kUnlimited;
+    room += whole_capacity(*server);
+  }
+  return room - std::min(room, copies);
+}
+
 bool fits_once_servers_return(const Table& table, size_t in_touch, uint64_t new_pages) {
   std::vector<const ServerEntry*> servers;
   std::vector<uint64_t> capacities;
@@ -122,8 +149,9 @@ bool fits_once_servers_return(const Table& table, size_t in_touch, uint64_t new_
     capacities.push_back(whole_capacity(server));
   }
   const uint64_t pages = table.pages() + new_pages;
-  return servers.size() > in_touch && !weigh(capacities, pages, 0) &&
-         !find_shortfall_of_zones(servers, pages);
+  // Until a repair or a move ends, its run may take the room of three copies or more.
+  const bool is_passing = servers.size() > in_touch || table.damaged_pages() > 0 || !table.moves().empty();
+  return is_passing && !weigh(capacities, pages, 0) && !find_shortfall_of_zones(servers, pages);
 }
 
 bool holds_only_copy(const Table& table, const ServerEntry& server) {

@@ -30,12 +30,19 @@ struct Shortfall {
                                                                 uint64_t written_pages);
 
 /// Why `servers` cannot keep the copies of `pages` in two zones, if they span several and cannot. A zone of
-/// several servers must be able to without its largest.
+/// several servers must be able to without its largest. For pages that `are_written`, none is overcommitted.
 [[nodiscard]] std::optional<Shortfall> find_shortfall_of_zones(std::span<const ServerEntry* const> servers,
-                                                               uint64_t pages);
+                                                               uint64_t pages, bool are_written = false);
 
-/// Whether `new_pages` more would fit if servers that are out of reach, sick or evicted were back. `in_touch`
-/// servers could take copies now.
+using ServersByZone = std::map<std::string, std::vector<const ServerEntry*>>;
+/// The zones that are too small for a copy of each page, beside one that could hold both. Empty in any other
+/// pool.
+[[nodiscard]] ServersByZone small_zones(std::span<const ServerEntry* const> servers, uint64_t pages);
+/// The copies that a zone can yet take, and still stand in for any one of its servers.
+[[nodiscard]] uint64_t room_before_reserve(std::span<const ServerEntry* const> zone);
+
+/// Whether `new_pages` more would fit if servers that are out of reach, sick or evicted were back, and
+/// all repairs and moves had ended. `in_touch` servers could take copies now.
 [[nodiscard]] bool fits_once_servers_return(const Table& table, size_t in_touch, uint64_t new_pages);
 
 /// Whether some page has no whole copy on any other member.

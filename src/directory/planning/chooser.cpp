@@ -55,6 +55,22 @@ double fullness_with(const ShardEntry& shard, uint64_t pages) {
 
 uint64_t left_of(uint64_t capacity, uint64_t used) { return capacity - std::min(capacity, used); }
 
+/// Of the runs that name a predecessor of `shard`, and not `shard` itself.
+uint64_t inherited_pages(const ShardEntry& shard) {
+  uint64_t pages = 0;
+  for (const ShardEntry* former : shard.server->evicted) {
+    if (former->record.member.successor == shard.id())
+      pages += former->retained_copy + former->usage.copies - former->passed_on;
+  }
+  return pages;
+}
+
+bool inherits_run(const ShardEntry& shard, const Lineage* lineage) {
+  return lineage != nullptr && std::ranges::any_of(shard.server->evicted, [&](const ShardEntry* former) {
+           return former->record.member.successor == shard.id() && lineage->names(former->id());
+         });
+}
+
 }  // namespace
 
 bool may_pair(const ServerEntry& one, const ServerEntry& other) {
@@ -67,21 +83,12 @@ uint64_t unreserved_pages(const ShardEntry& shard) {
 }
 
 uint64_t room_for_repair(const ShardEntry& shard, const Lineage* lineage) {
-  uint64_t kept = 0;
-  for (const ShardEntry* former : shard.server->evicted) {
-    if (former->record.member.successor != shard.id()) continue;
-    if (lineage != nullptr && lineage->names(former->id())) return unreserved_pages(shard);
-    kept += former->retained_copy + former->usage.copies;
-  }
-  return left_of(unreserved_pages(shard), left_of(kept, shard.reusing));
+  if (inherits_run(shard, lineage)) return unreserved_pages(shard);
+  return left_of(unreserved_pages(shard), inherited_pages(shard) + shard.retained_again);
 }
 
 uint64_t free_pages(const ShardEntry& shard) {
-  uint64_t used = shard.usage.copies + shard.retained_copy;
-  for (const ShardEntry* former : shard.server->evicted) {
-    if (former->record.member.successor == shard.id()) used += former->retained_copy;
-  }
-  return left_of(shard.record.capacity_pages, used);
+  return left_of(unreserved_pages(shard), shard.retained_copy + inherited_pages(shard));
 }
 
 const std::vector<const ServerEntry*>& Chooser::ready_servers() {
@@ -94,6 +101,7 @@ const std::vector<const ServerEntry*>& Chooser::ready_servers() {
     ready_.push_back(&server);
     largest_capacity_ = std::max(largest_capacity_, server.capacity);
   }
+  small_zones_ = small_zones(servers_that_take_copies(term_.table, nullptr), term_.table.pages());
   return ready_;
 }
 
@@ -155,10 +163,13 @@ std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need)
     if (other->server == &server || cut_link == Watch::CutLink::kFresh) return std::nullopt;
     drawbacks.cut_link = drawbacks.cut_link || cut_link == Watch::CutLink::kHealing;
   }
+  if (need.spares_small_zones && overfills_small_zone(server, need)) return std::nullopt;
   offer.shard = choose_shard(server, need, true);
   drawbacks.crowded = offer.shard == nullptr;
   if (drawbacks.crowded && need.urgent) offer.shard = choose_shard(server, need, false);
   if (offer.shard == nullptr) return std::nullopt;
+  drawbacks.avoided_for =
+      std::max(term_.watch.contact(offer.shard->id()).avoided_until, term_.now()) - term_.now();
 
   if (need.allowances != nullptr) {
     const auto allowance = need.allowances->find(server.record.id);
@@ -200,9 +211,21 @@ const ShardEntry* Chooser::choose_shard(const ServerEntry& server, const Need& n
   return is_close ? counterpart : emptiest;
 }
 
+// Writes would wait after a crash there, since its pages' new copies must stay out of the large zone.
+bool Chooser::overfills_small_zone(const ServerEntry& server, const Need& need) const {
+  const auto zone = small_zones_.find(server.zone());
+  if (zone == small_zones_.end()) return false;
+  const bool stays = need.replacing != nullptr && need.replacing->server->zone() == server.zone();
+  return !stays && need.pages > room_before_reserve(zone->second);
+}
+
 bool Chooser::has_room(const ShardEntry& shard, const Need& need, bool at_once) const {
   const Contact& contact = term_.watch.contact(shard.id());
-  if (term_.now() < contact.avoided_until) return false;
+  // A shard that was full for one run has room for another whose pages it has, or whose role it has already.
+  const bool has_run = need.merges && (need.pages == 0 || need.lineage->names(shard.id()) ||
+                                       inherits_run(shard, need.lineage));
+  if (term_.now() < contact.avoided_until && !(has_run && need.urgent)) return false;
+  at_once = at_once && !has_run;
   if (shard.server->record.profile.overcommit)
     return !at_once || !need.repairs || contact.pages_held < shard.record.capacity_pages;
   return need.pages <= (at_once ? free_pages(shard) : room_for_repair(shard, need.lineage));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "directory/planning/capacity.h"
 #include "directory/term/term.h"
 
 namespace pagepool::directory {
@@ -18,6 +19,8 @@ struct Need {
   const Lineage* lineage =
       nullptr;  ///< Of a run that is being repaired. Its retained copies leave room for it.
   const Allowances* allowances = nullptr;
+  bool merges = false;              ///< Nobody can use the pages until it has a place.
+  bool spares_small_zones = false;  ///< No place is better than one in the reserve of such a zone.
 };
 
 /// What is wrong with a place for a copy, the worst first. The lowest is best.
@@ -27,6 +30,7 @@ struct Drawbacks {
   bool crowded = false;  ///< It has room only once it has freed something, such as its retained copies.
   bool cut_link = false;
   bool same_zone = false;
+  Duration avoided_for{};    ///< So that shards which were found full are tried in turn.
   bool new_partner = false;  ///< One of the pair has enough partners already.
   bool past_allowance = false;
 
@@ -64,11 +68,13 @@ class Chooser {
  private:
   [[nodiscard]] const ShardEntry* choose_shard(const ServerEntry& server, const Need& need,
                                                bool at_once) const;
+  [[nodiscard]] bool overfills_small_zone(const ServerEntry& server, const Need& need) const;
   [[nodiscard]] bool has_room(const ShardEntry& shard, const Need& need, bool at_once) const;
 
   const Term& term_;
   Trigger refresh_;
   std::vector<const ServerEntry*> ready_;
+  ServersByZone small_zones_;  ///< As of the last ready_servers().
   uint64_t largest_capacity_ = 1;
 };
 

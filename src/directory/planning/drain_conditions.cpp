@@ -13,14 +13,13 @@ uint64_t pages_held_by(const Term& term, const ServerEntry& server) {
   return held;
 }
 
-/// A copy that is moving may be held at both ends, and counts once.
+}  // namespace
+
 uint64_t written_pages(const Term& term) {
   uint64_t copies = term.watch.pages_held();
   for (const auto& [id, server] : term.table.servers()) copies = less(copies, server.usage.leaving);
   return std::min(copies / 2, term.table.pages());
 }
-
-}  // namespace
 
 std::optional<Shortfall> shortfall_without(const Term& term, std::span<const ServerEntry* const> leaving,
                                            bool allow_same_zone) {

@@ -6,6 +6,9 @@
 
 namespace pagepool::directory {
 
+/// A copy that is moving may be held at both ends, and counts once.
+[[nodiscard]] uint64_t written_pages(const Term& term);
+
 /// Why the pool cannot spare `leaving` and the servers that are being emptied already, if it cannot.
 [[nodiscard]] std::optional<Shortfall> shortfall_without(const Term& term,
                                                          std::span<const ServerEntry* const> leaving,

@@ -178,10 +178,10 @@ RegionMaker::Progress RegionMaker::finish_growth() {
 uint64_t RegionMaker::place(Range range) {
   // The last free pages of a pool may lie in pieces smaller than an extent.
   for (uint64_t pages = range.size(); pages > 0; pages /= 2) {
-    const ShardEntry* primary = chooser_.choose({.pages = pages, .allowances = &allowances_});
-    const ShardEntry* backup =
-        primary != nullptr ? chooser_.choose({.pages = pages, .beside = primary, .allowances = &allowances_})
-                           : nullptr;
+    Need need{.pages = pages, .allowances = &allowances_, .spares_small_zones = true};
+    const ShardEntry* primary = chooser_.choose(need);
+    need.beside = primary;
+    const ShardEntry* backup = primary != nullptr ? chooser_.choose(need) : nullptr;
     if (backup == nullptr) continue;
     // A shard's accesses go to its backups when it fails, so each pair takes turns as far as evenness allows.
     const int64_t lead = leads_[{primary->id(), backup->id()}] - leads_[{backup->id(), primary->id()}];

@@ -65,7 +65,7 @@ void RepairPlanner::replace(Range range, const Placement& placement, bool primar
   if (!replaced) return;
   if (!placement.has_two_copies()) term_.outbox.note(primary_is_full ? "merge_replaced" : "fill_replaced");
   if (has_vacancy(*replaced)) wanting_.assign(range, {});
-  term_.put_run(range, std::move(*replaced));
+  term_.put_run(range, list_successors(*replaced).value_or(*replaced));
 }
 
 void RepairPlanner::adopt(ShardId sender, const Adopt& request) {
@@ -113,6 +113,7 @@ PageKey RepairPlanner::repair_first(Range range) {
     }
     range.end = range.first + room;
   }
+  if (auto listed = list_successors(repaired ? *repaired : placement)) repaired = std::move(listed);
   if (!repaired) return range.end;
   if (repaired->condition != placement.condition) {
     term_.outbox.note(repaired->condition == Condition::kLost ? "run_lost" : "merge_begun");
@@ -121,6 +122,13 @@ PageKey RepairPlanner::repair_first(Range range) {
   if (repaired->lineage.witness != placement.lineage.witness) term_.outbox.note("witness_named");
   term_.put_run(range, std::move(*repaired));
   return range.end;
+}
+
+std::optional<Placement> RepairPlanner::list_successors(const Placement& run) const {
+  const auto successor_of = [&](ShardId shard) { return term_.table.shard(shard).record.member.successor; };
+  auto listed = transition::list_successors(run, successor_of, term_.fates(), term_.table.next_epoch());
+  if (listed) term_.outbox.note("partial_backup_resumed");
+  return listed;
 }
 
 bool RepairPlanner::trade_places(const Placement& run, uint64_t pages) {
@@ -162,7 +170,8 @@ ShardId RepairPlanner::recruit(uint64_t pages, ShardId beside, bool urgent, cons
                        .urgent = urgent,
                        .repairs = true,
                        .keep_zones_apart = beside != kNoShard && avoids_zone_of(beside, run),
-                       .lineage = &run.lineage});
+                       .lineage = &run.lineage,
+                       .merges = run.phase() == Phase::kMerging});
   return chosen != nullptr ? chosen->id() : kNoShard;
 }
 

@@ -33,6 +33,7 @@ class RepairPlanner {
   void fill_vacancies(uint64_t endings);
   /// Repairs the front of the first run in `range`, and returns the key after it.
   [[nodiscard]] PageKey repair_first(Range range);
+  [[nodiscard]] std::optional<Placement> list_successors(const Placement& run) const;
   /// For a run whose former replica is restarting, and whose only room is beside its primary. Gives up to
   /// `pages` of that room to another such run, whose place then falls free with no page copied.
   [[nodiscard]] bool trade_places(const Placement& run, uint64_t pages);

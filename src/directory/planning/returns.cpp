@@ -29,7 +29,9 @@ void Returns::run() {
     }
     const auto [range, run] = *table.runs().find(std::max(cursor_, next->range.first));
     cursor_ = range.end;
-    if (run.phase() == Phase::kMerging) {
+    if (run.lineage.is_partial_backup(former->first)) {
+      prune(former->first, *successor, range, run);
+    } else if (run.phase() == Phase::kMerging) {
       resume(former->first, *successor, range, run);
     } else if (run.lineage.former == former->first) {
       readmit(*successor, range, run);
@@ -49,8 +51,11 @@ void Returns::resume(ShardId retained, const ShardEntry& successor, Range range,
   const bool apart = must_avoid_zone(term_, run.lineage, successor.server->zone());
   const auto may_pair = [&](ShardId other) {
     return chooser_
-        .offer(*term_.table.shard(other).server,
-               {.beside = &successor, .urgent = true, .keep_zones_apart = apart})
+        .offer(*term_.table.shard(other).server, {.beside = &successor,
+                                                  .urgent = true,
+                                                  .keep_zones_apart = apart,
+                                                  .lineage = &run.lineage,
+                                                  .merges = true})
         .has_value();
   };
   auto after = transition::resume(run, retained, successor.id(), mate_of(retained, successor, run.lineage),
@@ -58,6 +63,15 @@ void Returns::resume(ShardId retained, const ShardEntry& successor, Range range,
   if (!after) return;
   term_.outbox.note("merge_resumed_in_place");
   term_.put_run(range, std::move(*after));
+}
+
+void Returns::prune(ShardId retained, const ShardEntry& successor, Range range, const Placement& run) {
+  if (std::ranges::count(term_.watch.contact(successor.id()).spent_copies, retained) == 0) return;
+  if (auto after =
+          transition::prune(run, retained, successor.id(), term_.fates(), term_.table.next_epoch())) {
+    term_.outbox.note("spent_copy_unlisted");
+    term_.put_run(range, std::move(*after));
+  }
 }
 
 ShardId Returns::mate_of(ShardId retained, const ShardEntry& successor, const Lineage& lineage) const {

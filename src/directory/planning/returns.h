@@ -15,12 +15,13 @@ class Returns {
   [[nodiscard]] bool is_behind() const { return !returned_.empty(); }
 
  private:
-  /// The successor of the evicted shard, if it has one and its whole server is ready.
   /// The successor of the other whole copy, if `successor` can work with it.
   [[nodiscard]] ShardId mate_of(ShardId retained, const ShardEntry& successor, const Lineage& lineage) const;
+  /// The successor of the evicted shard, if it has one and its whole server is ready.
   [[nodiscard]] const ShardEntry* ready_successor(const ShardEntry& former);
   void readmit(const ShardEntry& successor, Range range, const Placement& run);
   void resume(ShardId retained, const ShardEntry& successor, Range range, const Placement& run);
+  void prune(ShardId retained, const ShardEntry& successor, Range range, const Placement& run);
   [[nodiscard]] bool suits(const ShardEntry& successor, Range range, const Placement& run) const;
 
   Term& term_;

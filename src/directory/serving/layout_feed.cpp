@@ -52,7 +52,9 @@ Instant LayoutFeed::run() {
   const Instant now = term_.now();
   const Duration round = std::max(kHeartbeatsInNewsRound * term_.settings.heartbeat,
                                   std::ssize(followers_) * kRoundForEachFollower);
-  if (line_.empty() && round_.fires(now, round, emptied_servers())) begin_round();
+  // A growth waits for no round, since a client that has not heard of it cannot save the region by itself.
+  if (line_.empty() && round_.fires(now, round, emptied_servers() + term_.table.layout_changes().growths()))
+    begin_round();
   paid_to_ = std::max(paid_to_, now - kLongestNewsBurst);
   for (; !line_.empty() && paid_to_ <= now; line_.pop_front()) {
     const LinkId link = line_.front();
@@ -78,10 +80,11 @@ LayoutFeed::Changed LayoutFeed::catch_up(Follower& follower) {
       oldest = std::min(oldest, index);
     } else {
       changed.pages.assign(keys_of(found->second.region), {});
+      changed.grown.insert(region);
     }
   }
   const auto entries = changes.after(oldest);
-  for (const auto& [index, range] : entries) {
+  for (const auto& [index, range, is_growth] : entries) {
     const uint32_t region = region_of(range.first);
     const auto added = follower.added.find(region);
     const bool is_news = added != follower.added.end()
@@ -89,6 +92,7 @@ LayoutFeed::Changed LayoutFeed::catch_up(Follower& follower) {
                              : index > follower.index && follower.regions.contains(region);
     if (!is_news) continue;
     changed.pages.assign(range, {});
+    if (is_growth) changed.grown.insert(region);
     if (!table.regions().contains(region)) changed.dropped.insert(region);
   }
   paid_to_ += (std::ssize(follower.added) + std::ssize(entries)) * kTimeForLookup;
@@ -109,6 +113,10 @@ void LayoutFeed::tell(LinkId link, Follower& follower) {
       news.runs.push_back({range, location_of(run)});
     });
   });
+  for (const uint32_t region : changed.grown) {
+    if (!changed.dropped.contains(region))
+      news.last_pages.push_back(keys_of(term_.table.regions().at(region).region).end - 1);
+  }
   paid_to_ += kTimeForFollower + std::ssize(news.runs) * kTimeForRun;
   if (!std::exchange(follower.needs_position, false) && news.runs.empty() && news.dropped.empty()) return;
   term_.views.flush();  // Clients must know of the shards that a run names, and shards of the run.

@@ -34,6 +34,7 @@ class LayoutFeed {
   struct Changed {
     RangeSet pages;
     absl::btree_set<uint32_t> dropped;
+    absl::btree_set<uint32_t> grown;  ///< Or perhaps.
   };
 
   [[nodiscard]] uint64_t emptied_servers();

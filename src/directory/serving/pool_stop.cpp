@@ -3,6 +3,8 @@
 #include <absl/container/btree_set.h>
 #include <fmt/core.h>
 
+#include "directory/serving/predecessors.h"
+
 namespace pagepool::directory {
 namespace {
 
@@ -119,8 +121,9 @@ void PoolStop::on_join(LinkId link, const Join& join) {
   const Absence& absence = server.record.absence;
   const Arrival arrival = term_.outbox.peer(link)->arrival;
   if (term_.stop_call.is_late(server.record.id, join, arrival)) return;
-  const bool is_news =
-      term_.stop_call.hear(server.record.id, join, link, arrival, term_.outbox.latest_arrival(term_.now()));
+  const bool has_copies = !join.retained_copies.empty() && !has_old_memory(server, join);
+  const bool is_news = term_.stop_call.hear(server.record.id, join, has_copies, link, arrival,
+                                            term_.outbox.latest_arrival(term_.now()));
   if (step == AbsenceStep::kParking) {
     if (absence.step != step) order_parking(server);
     term_.outbox.send(link, errand_of(server));

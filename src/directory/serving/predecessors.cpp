@@ -20,8 +20,12 @@ bool is_offered(const ShardEntry& shard, const Join& join) {
 }
 
 bool is_in_place_of(const ServerEntry& server, const Join& join) {
+  const auto is_its = [&](const ShardEntry* shard) { return shard->record.process == server.record.process; };
+  // One that has only waited for the memory of an earlier process holds the name for that.
+  const bool has_only_waited = server.members.empty() && std::ranges::none_of(server.evicted, is_its);
   const auto matches = [&](const ShardEntry* shard) {
-    return shard->record.process == server.record.process && is_replaced(*shard, join);
+    return is_its(shard) ? is_replaced(*shard, join)
+                         : has_only_waited && !shard->record.dead && is_offered(*shard, join);
   };
   return server.record.profile.address == join.profile.address ||
          std::ranges::any_of(server.members, matches) || std::ranges::any_of(server.evicted, matches);
@@ -70,6 +74,18 @@ std::vector<const ShardEntry*> left_behind(const ServerEntry& server, const Join
       left.push_back(shard);
   }
   return left;
+}
+
+std::vector<const ShardEntry*> owed_by_siblings(const ServerEntry& server, const Join& join) {
+  std::vector<const ShardEntry*> owed;
+  if (!join.inherits || join.predecessor != kNoShard || !server.members.empty()) return owed;
+  const bool is_old = has_old_memory(server, join);
+  for (const ShardEntry* shard : server.evicted) {
+    if (shard->record.dead || shard->runs.empty() || shard->record.process == join.process) continue;
+    if (is_offered(*shard, join) && !is_old) return {};
+    if (shard->record.shard_index != join.profile.shard_index) owed.push_back(shard);
+  }
+  return owed;
 }
 
 }  // namespace pagepool::directory

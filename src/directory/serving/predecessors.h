@@ -15,5 +15,9 @@ namespace pagepool::directory {
 /// The shards whose process has ended, and whose copies the new one lacks. They must die before it joins.
 [[nodiscard]] std::vector<const ShardEntry*> left_behind(const ServerEntry& server, const Join& join,
                                                          bool may_inherit = true);
+/// If the joining shard brings no copy that is needed: the shards whose copies its siblings have yet to
+/// bring. It must not be the first to join while those may be the last, or wrong memory would become partly
+/// the latest.
+[[nodiscard]] std::vector<const ShardEntry*> owed_by_siblings(const ServerEntry& server, const Join& join);
 
 }  // namespace pagepool::directory

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "directory/planning/capacity.h"
+#include "directory/planning/exposure.h"
 #include "directory/serving/pool_stop.h"
 #include "protocol/names.h"
 #include "protocol/packed_layout.h"
@@ -95,6 +96,18 @@ bool RegionService::means_stranger(const RegionCall& request) const {
   const auto found = term_.table.regions().find(region_of(request.key));
   return request.issuer != 0 && found != term_.table.regions().end() &&
          issuer_of(found->second) != request.issuer;
+}
+
+std::string RegionService::job_of(const Call& call) const {
+  const auto client = term_.table.clients().find(call.caller.client);
+  if (client == term_.table.clients().end()) return {};
+  return client->second.job.substr(0, client->second.job.find('/'));  // Its steps share their regions.
+}
+
+bool RegionService::means_expired(const Call& call) const {
+  const ExpiredRegion* expired = term_.table.expired_region(call.request.name);
+  const std::string job = job_of(call);
+  return expired != nullptr && (expired->job.empty() || job.empty() || expired->job == job);
 }
 
 void RegionService::open(const Call& call) {
@@ -264,6 +277,8 @@ bool RegionService::finish_closing(const Call& call, RegionCloser& closer) {
     const char* const fate = call.link == kNoLink ? " is dropped, because it has expired" : " is dropped";
     term_.add_event(seals ? "region_sealed" : "region_dropped",
                     describe(region) + (seals ? " is sealed" : fate), call.link);
+    if (call.link == kNoLink && term_.format_level() >= kLevel5)
+      term_.record(ExpiredRegion{region.name, record->job});
     seals ? term_.seal_region(region.id) : term_.drop_region(region.id, call.caller);
     closer.end();
     term_.views.flush();
@@ -308,7 +323,11 @@ bool RegionService::has_room(const Call& call, uint64_t pages) {
   }
   const std::vector<const ServerEntry*> takers = chooser_.takers();
   auto shortfall = find_shortfall(term_.table, takers, pages);
-  if (!shortfall) shortfall = find_shortfall_of_zones(takers, term_.table.pages() + pages);
+  // A pool that has gained a zone too small for its pages goes on as it did without, and `status` says so.
+  const uint64_t held = term_.table.pages();
+  const bool lives_in_one_zone = !small_zones(takers, held).empty() && pages_in_one_zone(term_.table) > 0 &&
+                                 !small_zones(takers, held + pages).empty();
+  if (!shortfall && !lives_in_one_zone) shortfall = find_shortfall_of_zones(takers, held + pages);
   if (shortfall)
     refuse_for_room(call, pages, fmt::format("the region does not fit: {}", shortfall->explanation));
   return !shortfall;
@@ -353,6 +372,12 @@ bool RegionService::begin_create(const Call& call) {
     refuse(call, Status::exists,
            named->restoring ? being_restored(request.name)
                             : fmt::format("a region named {} exists already", request.name));
+  } else if (request.unless_expired && means_expired(call)) {
+    refuse(call, Status::no_region,
+           fmt::format("{0} has expired, with all that tasks had stored in it. Restore it, or begin anew "
+                       "with 'pagepool region create {0} --size 4KiB', and run every task again. A later "
+                       "job need not, if each has its own PAGEPOOL_JOB",
+                       request.name));
   } else if (table.regions().size() >= kMostRegions || table.totals().newest_region == kMaxRegionId) {
     refuse(call, Status::no_space, kTableIsFull);
   } else if (has_room(call, request.pages)) {
@@ -361,6 +386,7 @@ bool RegionService::begin_create(const Call& call) {
                table.totals().newest_region);
     RegionRecord record{.region = {id, request.pages, request.name}, .checkpoint = request.checkpoint};
     record.term = table.position().term;
+    if (term_.format_level() >= kLevel5) record.job = job_of(call);
     times_.stamp_new(record, term_.outbox.peer(call.link)->caller);
     if (request.verb == RegionVerb::kRestore && request.expiry_s != 0)
       times_.stamp_expiry(record, std::min(request.expiry_s, kLongestExpirySeconds));
@@ -407,12 +433,16 @@ void RegionService::refuse(const Call& call, Status status, std::string message)
 
 void RegionService::refuse_for_room(const Call& call, uint64_t pages, std::string message) {
   const std::vector<const ServerEntry*> takers = chooser_.takers();
-  const auto reaches_the_rest = [&](const ServerEntry* one) {
-    return std::ranges::none_of(takers, [&](const ServerEntry* other) {
-      return term_.watch.cut_link(one->record.id, other->record.id) == Watch::CutLink::kFresh;
-    });
+  const auto is_avoided = [&](const ShardEntry* shard) {
+    return term_.now() < term_.watch.contact(shard->id()).avoided_until;
   };
-  if (!fits_once_servers_return(term_.table, std::ranges::count_if(takers, reaches_the_rest), pages))
+  const auto is_usable = [&](const ServerEntry* one) {
+    return std::ranges::none_of(one->members, is_avoided) &&
+           std::ranges::none_of(takers, [&](const ServerEntry* other) {
+             return term_.watch.cut_link(one->record.id, other->record.id) == Watch::CutLink::kFresh;
+           });
+  };
+  if (!fits_once_servers_return(term_.table, std::ranges::count_if(takers, is_usable), pages))
     return refuse(call, Status::no_space, std::move(message));
   refuse(call, Status::unavailable,
          is_stopped(term_.table) ? "the pool is stopped"

@@ -58,6 +58,10 @@ class RegionService {
   [[nodiscard]] uint64_t issuer_of(const RegionRecord& record) const;
   /// Whether the call names a region of another history, whose id a region of this one has.
   [[nodiscard]] bool means_stranger(const RegionCall& request) const;
+  /// Empty if the caller has none.
+  [[nodiscard]] std::string job_of(const Call& call) const;
+  /// Whether the last region of that name has expired, and may have been the caller's job's.
+  [[nodiscard]] bool means_expired(const Call& call) const;
   [[nodiscard]] bool answer_again(const Call& call);
   void locate(const Call& call);
   void list(const Call& call);

@@ -44,6 +44,15 @@ bool keeps_its_name(const ServerEntry& server) {
   return !server.record.declared_dead && copies_left_on(server) > 0;
 }
 
+/// A leader of level 3 may know nothing of inherited memory, so there it is used only if pages depend on it.
+bool may_inherit(const Term& term, const ServerEntry& server, const Join& join) {
+  if (term.format_level() >= kLevel4) return true;
+  const transition::Fates sure = [listed = term.fates()](ShardId id) {
+    return listed(id) == transition::Fate::kDoubted ? transition::Fate::kAway : listed(id);
+  };
+  return find_loss(term, left_behind(server, join, false), sure, &Loss::is_theirs);
+}
+
 }  // namespace
 
 bool is_shut_out(const Table& table, const Join& join) {
@@ -56,7 +65,8 @@ bool is_shut_out(const Table& table, const Join& join) {
   const ServerEntry* named = table.server_named(join.profile.server);
   if (named == nullptr) return false;
   if (named->record.process == join.process)
-    return join.shard == kNoShard && !left_behind(*named, join).empty();
+    return join.shard == kNoShard &&
+           (!left_behind(*named, join).empty() || !owed_by_siblings(*named, join).empty());
   return !is_in_place_of(*named, join) && keeps_its_name(*named);
 }
 
@@ -202,27 +212,18 @@ void ShardService::explain_wait(const ServerEntry& server, const Join& join) {
 
 // What a new process lacks may yet exist: on a disk that is mounted late, or in another folder.
 bool ShardService::bury_predecessors(const ServerEntry& server, const Join& join) {
-  const auto doomed = left_behind(server, join, term_.format_level() >= kLevel4);
-  if (doomed.empty()) return true;
+  const auto doomed = left_behind(server, join, may_inherit(term_, server, join));
+  std::vector<const ShardEntry*> missing = owed_by_siblings(server, join);
+  missing.insert(missing.end(), doomed.begin(), doomed.end());
+  if (missing.empty()) return true;
   Newcomer& newcomer = newcomers_[server.record.id];
   if (newcomer.roll_call == 0 || newcomer.process != join.process)
     newcomer = {join.process, begin_roll_call(term_)};
-  const transition::Fates listed = term_.fates();
-  // The table may list a partner that died a moment ago.
-  const transition::Fates shown = [&](ShardId id) {
-    const transition::Fate fate = listed(id);
-    if (fate == transition::Fate::kDead) return fate;
-    const ShardId holder =
-        fate == transition::Fate::kMember ? id : term_.table.shard(id).record.member.successor;
-    const bool has_answered =
-        term_.watch.is_in_touch(holder) && term_.watch.contact(holder).followed >= newcomer.roll_call;
-    return has_answered ? fate : transition::Fate::kAway;
-  };
-  if (!find_loss(term_, doomed, shown, &Loss::is_theirs)) {
+  if (!find_loss(term_, missing, fates_shown(term_, newcomer.roll_call), &Loss::is_theirs)) {
     for (const ShardEntry* shard : doomed) term_.declare_dead(*shard);
     return true;
   }
-  if (!newcomer.is_explained && find_loss(term_, doomed, listed, &Loss::is_theirs)) {
+  if (!newcomer.is_explained && find_loss(term_, missing, term_.fates(), &Loss::is_theirs)) {
     newcomer.is_explained = true;
     term_.outbox.note("server_waits_for_its_memory");
     term_.add_event(
@@ -250,7 +251,7 @@ void ShardService::admit(LinkId link, const ServerEntry& server, const Join& joi
                    .capacity_pages = join.profile.capacity_pages,
                    .predecessor = join.predecessor,
                    .levels = term_.outbox.peer(link)->levels,
-                   .heir_from = oldest_offered(server, join)});
+                   .heir_from = term_.format_level() >= kLevel4 ? oldest_offered(server, join) : kNoShard});
   for (const ShardEntry* former : std::vector(server.evicted)) {
     if ((!is_of_shard(*former, join) && !is_offered(*former, join)) || former->record.dead) continue;
     ShardRecord record = former->record;

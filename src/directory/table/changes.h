@@ -93,6 +93,8 @@ struct ShardRecord {
   Levels levels;
   ShardId heir_from{};      ///< The oldest shard of an earlier process whose copies it has. Level 4.
   uint64_t heartbeats = 0;  ///< Its memory has had at least so many. Level 4.
+  /// The leader that evicted it had never heard it, so `heartbeats` may be too low. Level 5.
+  bool was_unheard = false;
 };
 
 /// Which call of which client asked for a change. Operators have no id.
@@ -144,6 +146,7 @@ struct RegionRecord {
   uint64_t term = 0;            ///< The one that gave it its id.
   uint64_t growing_to = 0;      ///< The size whose runs are being placed, if any. Level 4.
   std::vector<Growth> growths;  ///< Those that brought larger extents. Level 4.
+  std::string job;              ///< Its maker's. Level 5.
 };
 
 struct RebalanceOrder {
@@ -261,10 +264,16 @@ struct RetirementMark {
   std::vector<ClientId> writing;  ///< The Retirees that may have an unfinished write all the same. They rise.
 };
 
+/// A region that has expired, until another is made with its name. From format level 5.
+struct ExpiredRegion {
+  std::string name;
+  std::string job;
+};
+
 /// A record replaces the one with its id.
-using Change =
-    std::variant<Run, ServerRecord, ShardRecord, ClientRecord, RegionRecord, RebalanceOrder, FinishRegion,
-                 DropRegion, ForgetShard, ForgetServer, RetireClient, Pin, BeginTerm, Totals, EventRecord,
-                 TimeLed, SettingsRecord, DroppedRestore, FencedNonce, Retiree, RetirementMark>;
+using Change = std::variant<Run, ServerRecord, ShardRecord, ClientRecord, RegionRecord, RebalanceOrder,
+                            FinishRegion, DropRegion, ForgetShard, ForgetServer, RetireClient, Pin, BeginTerm,
+                            Totals, EventRecord, TimeLed, SettingsRecord, DroppedRestore, FencedNonce,
+                            Retiree, RetirementMark, ExpiredRegion>;
 
 }  // namespace pagepool

@@ -14,6 +14,13 @@ void mark(bool in, RangeMap<Value>& map, Range range, const Value& value = {}) {
   }
 }
 
+/// It reads only what never changes in a record, so a run leaves the indexes as it entered them.
+bool has_memory_of(const ShardRecord& later, const ShardRecord& earlier) {
+  const bool is_inherited = later.heir_from != kNoShard && earlier.member.id >= later.heir_from;
+  return earlier.server == later.server && earlier.shard_index == later.shard_index &&
+         (earlier.process == later.process || is_inherited);
+}
+
 }  // namespace
 
 std::optional<Move> move_of(const Placement& placement) {
@@ -38,6 +45,7 @@ void Table::index(Way way, Range range, const Placement& placement) {
   if (!placement.has_two_copies()) {
     tally(in, damaged_pages_, range);
     mark(in, damaged_, range);
+    index_successions(way, range, placement);
   } else if (const auto move = move_of(placement)) {
     index_move(way, range, *move);
   } else {
@@ -70,16 +78,23 @@ void Table::index_shards(Way way, Range range, const Placement& placement) {
     if (id == placement.primary) count(way, id, &Usage::primaries, range);
     if (has_vacancy(placement)) count(way, id, &Usage::unpaired, range);
     if (repairing) tally(in, shard.repairing, range);
-    if (placement.has_two_copies()) return;
-    for_each_named(placement, [&](ShardId other) {
-      const ShardRecord& earlier = shards_.at(other).record;
-      const bool is_inherited = earlier.server == shard.record.server && shard.record.heir_from != kNoShard &&
-                                other >= shard.record.heir_from;
-      if (other < id && (earlier.process == shard.record.process || is_inherited) &&
-          earlier.shard_index == shard.record.shard_index)
-        tally(in, shard.reusing, range);
-    });
   });
+}
+
+// Pages pass from a shard to its successor, so a run takes the room of one memory once.
+void Table::index_successions(Way way, Range range, const Placement& placement) {
+  std::vector<ShardEntry*> named;
+  for_each_named(placement, [&](ShardId id) { named.push_back(&shards_.at(id)); });
+  std::ranges::sort(named, {}, [](const ShardEntry* shard) {
+    return std::tuple(shard->record.server, shard->record.shard_index, shard->id());
+  });
+  for (size_t index = 1; index < named.size(); ++index) {
+    ShardEntry& earlier = *named[index - 1];
+    ShardEntry& later = *named[index];
+    if (!has_memory_of(later.record, earlier.record)) continue;
+    tally(way == Way::kIn, earlier.passed_on, range);
+    if (!placement.has_copy_on(later.id())) tally(way == Way::kIn, later.retained_again, range);
+  }
 }
 
 void Table::index_pairs(Way way, Range range, const Placement& placement) {

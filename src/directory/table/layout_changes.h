@@ -14,6 +14,7 @@ class LayoutChanges {
   struct Entry {
     uint64_t index = 0;
     Range range;
+    bool is_growth = false;
   };
 
   /// Nothing is known of the changes up to `index`.
@@ -24,7 +25,13 @@ class LayoutChanges {
     begins_at_ = entries_.front().index;
     entries_.pop_front();
   }
+  void add_growth(uint64_t index, Range range) {
+    add(index, range);
+    entries_.back().is_growth = true;
+    ++growths_;
+  }
 
+  [[nodiscard]] uint64_t growths() const { return growths_; }
   [[nodiscard]] bool goes_back_to(uint64_t index) const { return index != 0 && index >= begins_at_; }
   [[nodiscard]] uint64_t latest() const { return entries_.empty() ? begins_at_ : entries_.back().index; }
   [[nodiscard]] auto after(uint64_t index) const {
@@ -36,6 +43,7 @@ class LayoutChanges {
   static constexpr size_t kMostEntries = 1U << 18U;
 
   uint64_t begins_at_ = 0;
+  uint64_t growths_ = 0;
   std::deque<Entry> entries_;
 };
 

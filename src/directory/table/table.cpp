@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kRememberedCalls = 64;
 constexpr size_t kEventsOfEachKind = 200;
 constexpr size_t kRememberedRestores = 1024;
+constexpr size_t kRememberedExpiries = 4096;
 
 DroppedRestore trace_of(const RegionRecord& record) { return {record.region.name, record.checkpoint}; }
 
@@ -48,6 +49,7 @@ void Table::describe_members(const std::function<void(const Change&)>& yield) co
 void Table::describe_regions(const std::function<void(const Change&)>& yield) const {
   for (const auto& [id, region] : regions_) yield(region);
   std::ranges::for_each(dropped_restores_, std::cref(yield));
+  std::ranges::for_each(expired_regions_, std::cref(yield));
   for (const PageKey key : pins_) yield(Pin{key, true});
   for (const auto& [kind, events] : events_) std::ranges::for_each(events, std::cref(yield));
   if (time_led_.seconds > 0) yield(time_led_);
@@ -120,6 +122,11 @@ void Table::note_layout_change(const Run& run) {
 
 bool Table::is_begun_again(const RegionRecord& record) const {
   return record.restoring && std::ranges::count(dropped_restores_, trace_of(record)) > 0;
+}
+
+const ExpiredRegion* Table::expired_region(const std::string& name) const {
+  const auto found = std::ranges::find(expired_regions_, name, &ExpiredRegion::name);
+  return found != expired_regions_.end() ? &*found : nullptr;
 }
 
 void Table::take(const Run& run) {
@@ -205,7 +212,7 @@ void Table::take(const EventRecord& event) {
 void Table::take(const RegionRecord& record) {
   if (const auto old = regions_.find(record.region.id);
       old != regions_.end() && old->second.region.pages < record.region.pages)
-    layout_changes_.add(totals_.index, {keys_of(old->second.region).end, keys_of(record.region).end});
+    layout_changes_.add_growth(totals_.index, {keys_of(old->second.region).end, keys_of(record.region).end});
   regions_[record.region.id] = record;
   if (record.ready) region_ids_[record.region.name] = record.region.id;
   if (record.checkpoint != 0 && !record.restoring) std::erase(dropped_restores_, trace_of(record));
@@ -217,6 +224,7 @@ void Table::take(const FinishRegion& finish) {
   record.ready = true;
   take(record);
   remember(finish.caller, record.region);
+  forget_expiry(record.region.name);
 }
 
 void Table::take(const DropRegion& drop) {
@@ -235,6 +243,16 @@ void Table::take(const DroppedRestore& dropped) {
   std::erase(dropped_restores_, dropped);
   if (dropped_restores_.size() == kRememberedRestores) dropped_restores_.erase(dropped_restores_.begin());
   dropped_restores_.push_back(dropped);
+}
+
+void Table::take(const ExpiredRegion& expired) {
+  forget_expiry(expired.name);
+  if (expired_regions_.size() == kRememberedExpiries) expired_regions_.pop_front();
+  expired_regions_.push_back(expired);
+}
+
+void Table::forget_expiry(const std::string& name) {
+  std::erase_if(expired_regions_, [&](const ExpiredRegion& expired) { return expired.name == name; });
 }
 
 void Table::take(const ForgetShard& forget) {

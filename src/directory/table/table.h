@@ -64,12 +64,13 @@ struct ShardEntry {
   ShardRecord record;
   ServerEntry* server = nullptr;
   Usage usage;
-  uint64_t retained_copy = 0;  ///< Pages whose lineage names it although it has no assigned copy.
-  uint64_t reusing = 0;        ///< Its retained copies' pages of runs in which it has a copy again.
-  uint64_t repairing = 0;      ///< Pages that it is filling or being filled with, after an eviction.
-  uint64_t witnessed = 0;      ///< Pages that a survivor serves with it as their witness.
-  uint64_t changed_at = 0;     ///< No run that names it, or did, has changed since this index.
-  RangeSet runs;               ///< All that name it.
+  uint64_t retained_copy = 0;   ///< Pages whose lineage names it although it has no assigned copy.
+  uint64_t retained_again = 0;  ///< Those of them that name an earlier shard of its memory too.
+  uint64_t passed_on = 0;       ///< Pages that name both it and a later shard of its memory.
+  uint64_t repairing = 0;       ///< Pages that it is filling or being filled with, after an eviction.
+  uint64_t witnessed = 0;       ///< Pages that a survivor serves with it as their witness.
+  uint64_t changed_at = 0;      ///< No run that names it, or did, has changed since this index.
+  RangeSet runs;                ///< All that name it.
   absl::btree_map<ShardId, uint64_t> partners;  ///< Pages of which one is primary and the other has a copy.
   absl::btree_map<ShardId, RangeSet> idle;      ///< Its primaries that may move, by their whole backup.
   RangeMap<Move> moves;                         ///< All that it has a part in.
@@ -186,6 +187,8 @@ class Table {
   [[nodiscard]] const std::map<std::string, std::deque<EventRecord>>& events() const { return events_; }
   /// Whether it is being restored again after a drop, which took what earlier parts had restored.
   [[nodiscard]] bool is_begun_again(const RegionRecord& record) const;
+  /// Null unless the last region with this name has expired.
+  [[nodiscard]] const ExpiredRegion* expired_region(const std::string& name) const;
   [[nodiscard]] TimeLed time_led() const { return time_led_; }
   [[nodiscard]] const SettingsRecord& settings() const { return settings_; }
   [[nodiscard]] const RebalanceOrder& rebalance() const { return rebalance_; }
@@ -207,6 +210,7 @@ class Table {
   void take(const FinishRegion& finish);
   void take(const DropRegion& drop);
   void take(const DroppedRestore& dropped);
+  void take(const ExpiredRegion& expired);
   void take(const FencedNonce& fenced) { fenced_nonces_.add(fenced.nonce); }
   void take(const ForgetShard& forget);
   void take(const ForgetServer& forget) { servers_.erase(forget.id); }
@@ -219,11 +223,13 @@ class Table {
   void take(const EventRecord& event);
   void take(const TimeLed& time) { time_led_ = time; }
   void take(const SettingsRecord& record) { settings_ = record; }
+  void forget_expiry(const std::string& name);
   void unlist(ClientId client);
   void remember(RequestId caller, const Region& region);
 
   void index(Way way, Range range, const Placement& placement);
   void index_shards(Way way, Range range, const Placement& placement);
+  void index_successions(Way way, Range range, const Placement& placement);
   void index_pairs(Way way, Range range, const Placement& placement);
   void index_move(Way way, Range range, const Move& move);
   void count(Way way, ShardId shard, uint64_t Usage::*field, Range range);
@@ -240,6 +246,7 @@ class Table {
   absl::btree_set<PageKey> pins_;
   std::map<std::string, std::deque<EventRecord>> events_;
   std::vector<DroppedRestore> dropped_restores_;  ///< The latest, oldest first.
+  std::deque<ExpiredRegion> expired_regions_;     ///< Likewise.
   FencedNonces fenced_nonces_;
   Retirees retirees_;
   TimeLed time_led_;

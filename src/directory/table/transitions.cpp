@@ -5,6 +5,9 @@
 namespace pagepool::transition {
 namespace {
 
+/// Each return starts the fill again, so a server that keeps coming and going must not be asked for ever.
+constexpr size_t kMostPartialBackups = 6;
+
 bool is_evicted(ShardId shard, const Fates& fate) {
   return shard != kNoShard && fate(shard) != Fate::kMember;
 }
@@ -72,21 +75,25 @@ bool is_lost(const Lineage& lineage, const Fates& fate) {
 std::vector<ShardId> sources_of(const Placement& run, const Fates& fate) {
   const Lineage& lineage = run.lineage;
   std::vector<ShardId> sources{lineage.survivor};
-  if (fate(lineage.survivor) == Fate::kInherited) {
+  const auto is_doubted = [&](ShardId shard) { return fate(shard) == Fate::kDoubted; };
+  const auto may_have_more = [&](ShardId shard) { return fate(shard) != Fate::kDead; };
+  if (fate(lineage.survivor) == Fate::kInherited || is_doubted(lineage.survivor)) {
     std::ranges::copy(lineage.survivor_successors, std::back_inserter(sources));
+    if (is_doubted(lineage.survivor))
+      std::ranges::copy_if(stand_ins(lineage), std::back_inserter(sources), may_have_more);
   } else {
     // A survivor that read without a lease may still be doing so, and nobody's grant bounds that.
     if (lineage.solo && fate(lineage.survivor) != Fate::kDead) return {};
     if (lineage.witness != kNoShard && fate(lineage.survivor) != Fate::kDead) return {};
     sources = stand_ins(lineage);
+    if (may_have_more(lineage.survivor) && std::ranges::any_of(sources, is_doubted)) return {};
   }
   std::erase(sources, run.primary);
   // A partial backup keeps its copy in any role, so the primary must have whatever its new backup has.
   if (lineage.is_partial_backup(run.incoming) && std::ranges::find(sources, run.incoming) == sources.end())
     sources.push_back(run.incoming);
-  const bool in_reach = std::ranges::all_of(sources, [&](ShardId shard) {
-    return fate(shard) == Fate::kInherited || fate(shard) == Fate::kMember;
-  });
+  const bool in_reach = std::ranges::all_of(
+      sources, [&](ShardId shard) { return fate(shard) != Fate::kAway && fate(shard) != Fate::kDead; });
   return in_reach ? sources : std::vector<ShardId>{};
 }
 
@@ -182,8 +189,6 @@ std::optional<Placement> fill_failed(Placement run, const Fates& fate, const Rec
 }
 
 std::optional<Placement> readmit(Placement run, ShardId successor, const Fates& fate, Epoch next) {
-  // Each return starts the fill again, so a server that keeps coming and going must not be asked for ever.
-  constexpr size_t kMostPartialBackups = 6;
   const Lineage& lineage = run.lineage;
   if (!run.has_one_copy() || has_evicted_copy(run, fate) || lineage.is_partial_backup(successor) ||
       lineage.partial_backups.size() >= kMostPartialBackups)
@@ -195,11 +200,9 @@ std::optional<Placement> readmit(Placement run, ShardId successor, const Fates& 
 
 std::optional<Placement> resume(Placement run, ShardId retained, ShardId successor, ShardId mate,
                                 const std::function<bool(ShardId)>& may_pair, const Fates& fate, Epoch next) {
-  // Each return lists one more shard, and a merge that so many have interrupted may as well go elsewhere.
-  constexpr size_t kMostListed = 32;
   Lineage& lineage = run.lineage;
   if (run.phase() != Phase::kMerging || !lineage.was_whole(retained) || has_evicted_copy(run, fate) ||
-      lineage.is_partial_backup(successor) || lineage.partial_backups.size() >= kMostListed)
+      lineage.is_partial_backup(successor))
     return std::nullopt;
 
   // The two have all the pages between them, so the mate gets its role back if it has lost it while it
@@ -227,6 +230,38 @@ std::optional<Placement> resume(Placement run, ShardId retained, ShardId success
     run.incoming = partner;
   }
   run.sources = sources_of(run, fate);
+  run.epoch = next;
+  return run;
+}
+
+std::optional<Placement> list_successors(Placement run, const Successors& successor_of, const Fates& fate,
+                                         Epoch next) {
+  if (run.phase() != Phase::kMerging) return std::nullopt;
+  Lineage& lineage = run.lineage;
+  const size_t listed = lineage.partial_backups.size();
+  for (const ShardId member : {run.primary, run.incoming}) {
+    const auto precedes = [&](ShardId shard) { return successor_of(shard) == member; };
+    // resume() lists the successors of the whole copies, as it gives them their roles.
+    if (member == kNoShard || lineage.names(member) || precedes(lineage.former) || precedes(lineage.survivor))
+      continue;
+    if (std::ranges::any_of(stand_ins(lineage), precedes)) lineage.partial_backups.push_back(member);
+  }
+  if (lineage.partial_backups.size() == listed) return std::nullopt;
+  run.sources = sources_of(run, fate);
+  run.epoch = next;
+  return run;
+}
+
+std::optional<Placement> prune(Placement run, ShardId spent, ShardId successor, const Fates& fate,
+                               Epoch next) {
+  Lineage& lineage = run.lineage;
+  // A shorter list stays, because readmit() counts the returns by it.
+  if (lineage.partial_backups.size() <= kMostPartialBackups || has_evicted_copy(run, fate) ||
+      !lineage.is_partial_backup(spent) || !lineage.is_partial_backup(successor))
+    return std::nullopt;
+  std::erase(lineage.partial_backups, spent);
+  std::erase(lineage.survivor_successors, spent);
+  if (run.phase() == Phase::kMerging) run.sources = sources_of(run, fate);
   run.epoch = next;
   return run;
 }
@@ -289,7 +324,12 @@ std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId send
 
 std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next) {
   if (run.phase() != Phase::kMerging) return std::nullopt;
-  run.primary = recruit(kNoShard);
+  const ShardId failed = std::exchange(run.primary, recruit(kNoShard));
+  // The survivor's server has every page, and so needs no room.
+  for (const ShardId successor : run.lineage.survivor_successors) {
+    if (run.primary == kNoShard && successor != failed && !is_evicted(successor, fate))
+      run.primary = successor;
+  }
   if (run.primary == kNoShard) return std::nullopt;
   run.incoming = kNoShard;
   run.epoch = run.since = run.primary_since = next;

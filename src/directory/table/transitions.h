@@ -13,11 +13,14 @@ enum class Fate : uint8_t {
   kMember,
   kAway,       ///< Evicted, and its copies are out of reach.
   kInherited,  ///< Evicted, and its successor is a member.
+  kDoubted,    ///< The same, but its memory has passed to another process, and may be an old image.
   kDead,
 };
 
 /// Tells the fate of any shard that a run names.
 using Fates = std::function<Fate(ShardId)>;
+/// Tells Member::successor of any shard that a run names.
+using Successors = std::function<ShardId(ShardId)>;
 /// Finds a member for a new copy, on another server than `beside` if that is a shard. It may find none.
 using Recruit = std::function<ShardId(ShardId beside)>;
 
@@ -53,6 +56,14 @@ using Recruit = std::function<ShardId(ShardId beside)>;
 [[nodiscard]] std::optional<Placement> resume(Placement run, ShardId retained, ShardId successor,
                                               ShardId mate, const std::function<bool(ShardId)>& may_pair,
                                               const Fates& fate, Epoch next);
+/// Lists each shard that has a role in the merge and the memory of a partial backup, so that the pages which
+/// it is sent can replace those. Empty if there is none to list.
+[[nodiscard]] std::optional<Placement> list_successors(Placement run, const Successors& successor_of,
+                                                       const Fates& fate, Epoch next);
+/// `successor` has said that the retained copy of `spent` holds nothing, and that its grants have run out.
+/// Empty if it stays listed.
+[[nodiscard]] std::optional<Placement> prune(Placement run, ShardId spent, ShardId successor,
+                                             const Fates& fate, Epoch next);
 /// For a survivor that is known to have heard of `run`. Empty unless that gives it a backup after it had
 /// none, or a witness after it was solo.
 [[nodiscard]] std::optional<Placement> end_solo(const Placement& run, const Fates& fate, Epoch next);

@@ -7,7 +7,8 @@ bool StopCall::is_late(ServerId server, const Join& join, Arrival arrival) const
   return found != callers_.end() && found->second.process != join.process && arrival < found->second.latest;
 }
 
-bool StopCall::hear(ServerId server, const Join& join, LinkId link, Arrival arrival, Arrival now) {
+bool StopCall::hear(ServerId server, const Join& join, bool has_copies, LinkId link, Arrival arrival,
+                    Arrival now) {
   Caller& caller = callers_[server];
   if (caller.process != join.process) {
     caller = {join.process, join.profile.shards};
@@ -16,7 +17,7 @@ bool StopCall::hear(ServerId server, const Join& join, LinkId link, Arrival arri
   caller.latest = std::max(caller.latest, arrival);
   Word& word = caller.words[join.profile.shard_index];
   const bool had_answered = word.arrival > began_;
-  if (arrival > word.arrival) word = {link, arrival, !join.retained_copies.empty()};
+  if (arrival > word.arrival) word = {link, arrival, has_copies};
   return !had_answered;
 }
 

@@ -19,13 +19,13 @@ class StopCall {
   /// Whether a later process of that server has been heard.
   [[nodiscard]] bool is_late(ServerId server, const Join& join, Arrival arrival) const;
   /// A new process begins the call again. Returns false if this shard had answered already.
-  bool hear(ServerId server, const Join& join, LinkId link, Arrival arrival, Arrival now);
+  bool hear(ServerId server, const Join& join, bool has_copies, LinkId link, Arrival arrival, Arrival now);
 
   /// By every shard of one process.
   [[nodiscard]] bool is_answered_by(ServerId server) const;
   /// Whether the last process that was heard has run since the last `stop`.
   [[nodiscard]] bool is_held_by(ServerId server) const;
-  /// Whether that shard has said that it has recovered no copies.
+  /// Whether that shard has shown that it has no copies, or only old ones.
   [[nodiscard]] bool is_empty(ServerId server, uint32_t shard_index) const;
   /// The links that are too old to answer, each once.
   [[nodiscard]] std::vector<LinkId> take_old_links();

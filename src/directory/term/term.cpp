@@ -114,6 +114,7 @@ void Term::evict(const ShardEntry& shard, bool stalled) {
   record.member.stalled = stalled;
   if (format_level() >= kLevel4)
     record.heartbeats = std::max(record.heartbeats, watch.contact(shard.id()).heartbeats);
+  record.was_unheard = format_level() >= kLevel5 && !watch.contact(shard.id()).keeping;
   record.member.awaited = shard.server->is_sent_away();
   put_shard(record);
   if (const LinkId link = watch.contact(shard.id()).link; link != kNoLink) {
@@ -191,7 +192,11 @@ transition::Fates Term::fates() const {
     const ShardRecord& record = table.shard(id).record;
     if (!record.member.evicted) return Fate::kMember;
     if (record.dead) return Fate::kDead;
-    return table.member(record.member.successor) != nullptr ? Fate::kInherited : Fate::kAway;
+    const ShardEntry* successor = table.member(record.member.successor);
+    if (successor == nullptr) return Fate::kAway;
+    const bool may_be_an_image = successor->record.process != record.process && !settings.bare_metal;
+    return may_be_an_image && (record.was_unheard || format_level() < kLevel4) ? Fate::kDoubted
+                                                                               : Fate::kInherited;
   };
 }
 

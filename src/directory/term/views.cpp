@@ -138,6 +138,11 @@ void Views::set_closed_region(uint32_t region, bool to_seal) {
   for (const auto& [id, shard] : table_.shards()) answer(id);
 }
 
+void Views::reserve_disks() {
+  constexpr Duration kUntilTheNextCall = 3s;
+  reserves_until_ = watch_.now() + kUntilTheNextCall;
+}
+
 void Views::set_format_level(uint32_t level) {
   format_level_ = level;
   format_level_is_news_ = true;
@@ -367,6 +372,7 @@ void Views::send(ShardId shard, View view) {
   told.index = told.offered = table_.position().index;
   view.self = shard;
   view.is_probed = contact.probed;
+  view.reserves_disk = watch_.now() < reserves_until_;
   view.closed_region = closed_region_;
   view.closed_to_seal = closed_to_seal_;
   view.position = table_.position();

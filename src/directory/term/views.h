@@ -63,6 +63,8 @@ class Views {
   void set_closed_region(uint32_t region, bool to_seal = false);
   /// Tells every shard and client.
   void set_format_level(uint32_t level);
+  /// Has the servers hold room on their disks for a while.
+  void reserve_disks();
 
   void flush();
   /// The shard has a new link, on which its first View must be a complete one.
@@ -132,6 +134,7 @@ class Views {
   absl::btree_map<ShardId, Instant> beats_;
   uint32_t format_level_ = 0;
   bool format_level_is_news_ = false;
+  Instant reserves_until_ = Instant::min();
   uint32_t closed_region_ = 0;
   bool closed_to_seal_ = false;
   std::map<ShardId, Newcomer> joined_;

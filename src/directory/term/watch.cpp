@@ -64,6 +64,8 @@ void Watch::on_report(ShardId shard, const Report& report) {
   if (std::exchange(contact.accesses, report.accesses) != report.accesses) contact.served = now_;
   count_pages_sent(contact, report);
   contact.withheld = report.withheld;
+  if (report.spent_copies.size() > contact.spent_copies.size()) ++revision_;
+  contact.spent_copies = report.spent_copies;
   contact.key_prints = report.key_prints;
   contact.stopping = report.stopping;
   contact.keeping = report.keeping;

@@ -39,6 +39,7 @@ struct Contact {
   Bottleneck receiving{};
   std::vector<ShardId> suspects;
   std::vector<WithheldPages> withheld;
+  std::vector<ShardId> spent_copies;
   Instant avoided_until{};
   std::vector<uint64_t> key_prints;
   Stopping stopping{};

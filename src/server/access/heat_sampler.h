@@ -17,8 +17,9 @@ class HeatSampler {
     if ((dice_ >> 32U) % kOneIn == 0) sample(extent, key);
   }
 
-  /// Puts a sample into `report` if one is due, and starts the next. `busy` is as in TimeAccount.
-  void fill(Report& report, Duration busy, Instant now);
+  /// Puts a sample into `report` if one is due, and starts the next. `busy` is as in TimeAccount, and
+  /// `carried` too is a total.
+  void fill(Report& report, Duration busy, uint64_t carried, Instant now);
 
  private:
   static constexpr uint64_t kOneIn = 16;
@@ -29,6 +30,7 @@ class HeatSampler {
   uint64_t dice_ = 0;
   Instant started_ = kNever;
   Duration busy_at_start_{};
+  uint64_t carried_at_start_ = 0;
   absl::btree_map<PageKey, uint64_t> extents_;
   /// Each slot runs a majority vote among the pages that hash to it.
   std::array<Heat, 1U << kSlotBits> slots_{};

@@ -49,6 +49,7 @@ Range bytes_to_check(Bytes steps, const Placement& placement) {
 void Primary::on_access(Session& session, const Access& access, Bytes payload, ShardId attester) {
   parts_.holders.tell_news(session);
   session.clock.observe(access.sent, context_.now, context_.settings);
+  context_.time.on_access(access, context_.now);
   Admission& admission = parts_.sessions.admission();
   const bool admitted = admission.admits(access, session.need, context_.now);
   const Call call{session, access, payload, parts_.partners.pings(), admission.allowance_for(session.need),

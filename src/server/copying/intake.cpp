@@ -128,9 +128,10 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
     return Receipt::kStored;
   }
   const bool reuses = context_.retained_copies.size() > 0 && may_reuse(chunk.range);
+  // A page replaces the one that is here. Only those of unfinished writes do not, and they may pass the
+  // limit.
   const auto needs_room = [&](const PageHeader& page) {
-    const auto is_replaced = [&](const StoredPage& old) { return old.stamp.version <= page.version; };
-    return !reuses || std::ranges::none_of(context_.retained_copies.find(page.key), is_replaced);
+    return !pages.find(page.key) && !(reuses && context_.retained_copies.has_trace_of(page.key));
   };
   if (context_.frames.full() && std::ranges::any_of(chunk.pages, needs_room)) return Receipt::kFull;
   std::vector<WriteRecord> records = chunk.records;

@@ -61,7 +61,10 @@ class DirectoryLink {
   /// What each Report is to say of the server, whichever member sends it.
   [[nodiscard]] Stopping stopping() const { return stopping_; }
   void set_stopping(Stopping stopping) { stopping_ = stopping; }
-  void set_keeping(const Keeping& keeping) { keeping_ = keeping; }
+  void set_keeping(const Keeping& keeping) {
+    if (keeping.reservation != keeping_.reservation) last_state_.clear();  // No sibling can report that.
+    keeping_ = keeping;
+  }
 
  private:
   [[nodiscard]] bool is_detour() const { return detour_ends_ != kNever; }

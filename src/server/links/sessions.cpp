@@ -43,7 +43,7 @@ void Sessions::open(LinkId link, const ClientHello& hello) {
 }
 
 Allowance Sessions::review_allowance(Session& session) {
-  admission_.age(session.need, context_.now);
+  admission_.age(session.need, sessions_.size(), context_.now);
   return admission_.allowance_for(session.need);
 }
 

@@ -123,8 +123,9 @@ void Admission::grow(double factor, double headroom, Instant now) {
   next_growth_ = now + 2 * std::min(round_.round_trip(), kLongestRound);
 }
 
-void Admission::age(Need& need, Instant now) {
-  need.attempts = std::max(kFirstAttempts, need.attempts * kNeedKept);
+void Admission::age(Need& need, size_t links, Instant now) {
+  first_attempts_ = std::clamp(kFirstAttemptsOfAll / static_cast<double>(links), 1.0, kFirstAttempts);
+  need.attempts *= kNeedKept;
   if (now >= round_.ends + kCalm) attempts_ = kMostAwaited;
 }
 

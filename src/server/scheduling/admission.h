@@ -19,21 +19,24 @@ inline constexpr Duration kTargetQueue = 10ms;
 /// Copies are paced apart from this and lengthen the same queue, so accesses get what their floors leave.
 class Admission {
  public:
-  /// Enough for a burst to begin with, and few enough that hundreds of machines may all begin at once.
+  /// Enough for a burst to begin with.
   static constexpr double kFirstAttempts = 8;
+  /// All links may begin at once, and heartbeats then wait behind their answers. So many links share this.
+  static constexpr double kFirstAttemptsOfAll = 512;
 
   /// What one link has shown that it needs, and could use without a queue. So machines that begin together do
   /// not each get what one had alone.
   struct Need {
-    double attempts = kFirstAttempts;
+    double attempts = 0;
   };
 
   /// False if the access could not be answered in time, and is best refused at once.
   [[nodiscard]] bool admits(const Access& access, Need& need, Instant now);
   /// At each welcome and renewal, so that what is no longer used or no longer true is forgotten.
-  void age(Need& need, Instant now);
+  void age(Need& need, size_t links, Instant now);
   [[nodiscard]] Allowance allowance_for(const Need& need) const {
-    return Allowance{static_cast<uint32_t>(std::min(attempts_, need.attempts) * kPartsOfAttempt)};
+    return Allowance{static_cast<uint32_t>(std::min(attempts_, std::max(first_attempts_, need.attempts)) *
+                                           kPartsOfAttempt)};
   }
 
  private:
@@ -72,6 +75,7 @@ class Admission {
   void allow(double attempts);
 
   double attempts_ = kMostAwaited;  ///< The most for any link.
+  double first_attempts_ = kFirstAttempts;
   Round round_;
   bool was_slow_ = false;     ///< The last round.
   uint32_t standing_us_ = 0;  ///< The standing queue, or zero.

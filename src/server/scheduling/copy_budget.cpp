@@ -160,6 +160,7 @@ uint32_t CopyBudget::take(Direction direction, Priority priority, uint32_t wante
   }
   if (is_serving(now)) {
     double pace = std::max(shard.copy_pace(kFloors.at(raw(priority))), kLeastPace);
+    if (priority >= Priority::kRepair) pace = std::min(pace, shard.bearable_pace(now));
     if (priority >= Priority::kDrain) pace = std::min(pace, shard.elective_pace());
     booking.paid_to = std::max(booking.paid_to, now - lateness()) + time_for(pages, pace);
   }

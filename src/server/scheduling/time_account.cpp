@@ -13,11 +13,11 @@ constexpr Duration kLongestSpan = 10ms;
 constexpr double kMostBehind = 0.5;
 
 constexpr double kShardsPace = kMostChunkPages * (1s / kChunkWork);
-/// In each direction, so an eighth of the shard's time for both.
-constexpr double kLeastElectivePace = kShardsPace / 16;
+/// In each direction, so a twentieth of the shard's time for both.
+constexpr double kLeastElectivePace = 8'000;
 constexpr double kMostElectivePace = 125'000;
-/// Above this share of its time, a shard's accesses queue behind each other for a millisecond or more.
-constexpr double kMostLoad = 0.85;
+/// Above this share of its time, a shard's accesses queue behind each other so often that p99 doubles.
+constexpr double kMostLoad = 0.7;
 /// Such a queue takes about this long to build up.
 constexpr Duration kMemoryOfLoad = 4ms;
 
@@ -43,7 +43,7 @@ void TimeAccount::count_work(Duration worked, Instant now) {
 }
 
 double TimeAccount::elective_pace() const {
-  return std::clamp((kMostLoad - load_) * 2 * kShardsPace, kLeastElectivePace, kMostElectivePace);
+  return std::clamp((kMostLoad - load_) * 3 * kShardsPace, kLeastElectivePace, kMostElectivePace);
 }
 
 // While nothing waits, this is twice what the shard is thought to manage, so that it holds no quick one back.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "server/scheduling/copy_brake.h"
 
 namespace pagepool {
 
@@ -27,6 +28,7 @@ class TimeAccount {
   void on_turn(Instant due, Instant now);
   /// `worked` is Network::time_worked(). Spans leave out what is read before them and sent after them.
   void count_work(Duration worked, Instant now);
+  void on_access(const Access& access, Instant now) { brake_.on_access(access, now); }
 
   /// All spans so far.
   [[nodiscard]] Duration busy() const { return busy_; }
@@ -42,6 +44,8 @@ class TimeAccount {
   [[nodiscard]] double copy_pace(double floor) const;
   /// The same for copies that no data depends on. It falls before the shard gets behind.
   [[nodiscard]] double elective_pace() const;
+  /// The most for any copies, whatever their floor.
+  [[nodiscard]] double bearable_pace(Instant now) const { return brake_.pace(now); }
 
  private:
   Instant since_ = kNever;
@@ -49,6 +53,7 @@ class TimeAccount {
   Duration busy_{};
   std::chrono::duration<double> wait_{};
   double behind_ = 0;  ///< The share of recent time that went by in spans longer than kLeastQueue.
+  CopyBrake brake_;
   Duration worked_{};
   Instant counted_{};
   double load_ = 0;  ///< The share of the last few milliseconds in which its thread worked.

@@ -186,6 +186,22 @@ std::vector<StoredPage> RetainedCopies::find(PageKey key) const {
   return pages;
 }
 
+bool RetainedCopies::has_trace_of(PageKey key) const {
+  return std::ranges::any_of(retained_, [&](const auto& entry) {
+    return entry.second.copies->pages.find(key) || entry.second.unfinished.contains(key);
+  });
+}
+
+std::vector<ShardId> RetainedCopies::spent(Instant now) const {
+  std::vector<ShardId> shards;
+  for (const auto& [shard, retained] : retained_) {
+    const Copies& copies = *retained.copies;
+    const bool is_empty = copies.records.size() == 0 && !copies.pages.first_in(kEverything);
+    if (is_empty && retained.unfinished.empty() && now >= retained.usable_at) shards.push_back(shard);
+  }
+  return shards;
+}
+
 std::optional<PageKey> RetainedCopies::take_scrubbers_place() {
   const auto has_pages = [](const auto& entry) {
     return entry.second.copies->pages.first_in(kEverything).has_value();

@@ -62,6 +62,10 @@ class RetainedCopies {
 
   /// The copies of a page that take up memory here, whether or not they may be used.
   [[nodiscard]] std::vector<StoredPage> find(PageKey key) const;
+  /// Whether the page or an unfinished write to it is here.
+  [[nodiscard]] bool has_trace_of(PageKey key) const;
+  /// The shards from which no merge can get anything, and for whose grants none need wait.
+  [[nodiscard]] std::vector<ShardId> spent(Instant now) const;
   [[nodiscard]] std::vector<ShardId> shards() const;
   [[nodiscard]] size_t size() const { return retained_.size(); }
 

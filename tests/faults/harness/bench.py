@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 
 from tests.faults.harness.pool import Json, Pool
 from tests.faults.harness.waiting import log, require, wait_for
@@ -14,9 +15,10 @@ def fill_scratch(pool: Pool, pages: int) -> None:
 
 
 class Bench:
-    """Runs on each of `machines` until it is stopped. None begins until all have checked the region."""
+    """Runs on each of `machines` until it is stopped. None begins until all have checked the region.
+    Then the first begins `head_start` seconds before the others."""
 
-    def __init__(self, pool: Pool, machines: list[str], *options: object) -> None:
+    def __init__(self, pool: Pool, machines: list[str], *options: object, head_start: float = 0) -> None:
         names = {machine: f"bench-{machine}-{len(pool.processes)}" for machine in machines}
         self.reports = [pool.site.folder / f"{name}.json" for name in names.values()]
         gates = [report.with_suffix(".gate") for report in self.reports]
@@ -27,9 +29,11 @@ class Bench:
                         "--region", SCRATCH, "--filled", "--gate", "--duration", 0, "--seed",
                         len(pool.processes), "--output", report, *options)
             for (machine, name), report, gate in zip(names.items(), self.reports, gates)]
-        for line in ("connected", "opened the region"):
+        for line, delay in (("connected", 0), ("opened the region", head_start)):
             self._await_all(line)
-            for gate in gates:
+            gates[0].write_text("\n")
+            time.sleep(delay)
+            for gate in gates[1:]:
                 gate.write_text("\n")
         self._await_all("running on")
 

@@ -20,7 +20,6 @@ PLAIN: list[Scenario] = [
     evictions.two_servers_stall,
     evictions.writes_flood_every_port,
     evictions.writes_flood_one_pair,
-    evictions.guests_read_one_page,
     evictions.crash_beside_a_lossy_server,
     evictions.servers_start_together,
     evictions.region_created_during_a_cut,
@@ -42,6 +41,7 @@ PLAIN: list[Scenario] = [
     overload.deep_writers_fill_the_ports,
     overload.guests_fill_one_port,
     overload.guests_ride_out_pauses,
+    overload.guests_share_one_page,
     overload.repair_keeps_its_share,
     returns.backup_returns_with_a_dropped_write,
     returns.second_faults_in_returns,
@@ -106,7 +106,7 @@ PLAIN: list[Scenario] = [
 # They judge a rate or a tail, which would otherwise depend on what happens to run beside them.
 ALONE = {scenario.__name__ for scenario in (overload.deep_writers_fill_the_ports,
                                             overload.guests_fill_one_port, overload.guests_ride_out_pauses,
-                                            overload.repair_keeps_its_share)}
+                                            overload.guests_share_one_page, overload.repair_keeps_its_share)}
 
 SCENARIOS: dict[str, Scenario] = {
     **{f"{victim}_hurt_in_fill": partial(operations.hurt_in_fill, victim=victim)
@@ -116,6 +116,8 @@ SCENARIOS: dict[str, Scenario] = {
     "many_holders_drained_in_batches": partial(holders.drained, options=()),
     "many_holders_drained_page_by_page": partial(holders.drained, options=("--batch", "1")),
     **{scenario.__name__: scenario for scenario in PLAIN},
+    "guests_read_one_page": partial(evictions.guests_read_one_server, pages=1),
+    "guests_read_one_server": partial(evictions.guests_read_one_server, pages=1024),
     "directories_cut_off_briefly": partial(evictions.directories_cut_off, servers=20, beside=2, seconds=3),
     "directories_cut_off_for_long": partial(evictions.directories_cut_off, servers=16, beside=4, seconds=10),
     "both_replicas_return_to_a_full_pool": partial(returns.both_replicas_return, servers=25, absent=12,

@@ -10,13 +10,10 @@ from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require, wait_for
 from tests.faults.scenarios.returns import pages_sent
 
-# A server that was evicted for a stall of this machine would get other pages.
-PATIENT: dict[str, int | str] = {"silence": "3s", "link_timeout": "10s", "host_lease": "1min"}
-
 
 def processes_killed_in_a_drain(trial: Trial) -> None:
     """A partner, the drained server, and then all at once, under small writes. None loses its memory."""
-    pool = trial.start(Shape(settings={"host_lease": "1min"}))
+    pool = trial.start()
     trial.load("h1")
     trial.load("h2", "--small-batch", 16, "--reads", 0.2, "--rate", 1000)
     pool.command("drain", "s0", "--rate", "500KB/s")
@@ -43,14 +40,27 @@ def start_from_a_link(trial: Trial, shape: Shape) -> tuple[Pool, Path]:
     return trial.pool, installed
 
 
+def restart_when_quiet(pool: Pool, *options: str) -> bool:
+    """Whether it ends well. It is refused for as long as servers count as busy, as after their fill."""
+    before = pool.status()["restart"]
+    replies = []
+
+    def is_taken() -> bool:
+        replies.append(pool.attempt("restart", *options, "--wait"))
+        return bool(pool.status()["restart"] != before)
+
+    wait_for("the restart to be accepted", is_taken)
+    return replies[-1] is not None
+
+
 def servers_restarted_in_turn(trial: Trial) -> None:
     """They start a program that was installed meanwhile. Then there is none, and the restart stops."""
-    pool, installed = start_from_a_link(trial, Shape(servers=4, pages=32768, settings=PATIENT))
-    clients = trial.usual_load("--rate", 200, "--timeout-ms", 30_000)
+    pool, installed = start_from_a_link(trial, Shape(servers=4, pages=65536))
+    clients = trial.usual_load("--rate", 200)
     before = pool.pages_by_pair()
     installed.unlink()
     shutil.copy(trial.site.program, installed)
-    pool.command("restart", "--all", "--wait", "--force")  # On a slow machine, any load is too much.
+    require(restart_when_quiet(pool, "--all"), "the restart failed")
     for name in pool.servers:
         require((pool[name].proc / "exe").resolve() == installed, f"{name} still runs the old program")
     require(pool.pages_by_pair() == before, "pages have changed places")
@@ -62,8 +72,7 @@ def servers_restarted_in_turn(trial: Trial) -> None:
 
     installed.unlink()
     pool["s0"].meant_to_run = pool["s1"].meant_to_run = False
-    require(not pool.attempt("restart", "s0", "s1", "--patience", "1s", "--wait", "--force"),
-            "the restart went on")
+    require(not restart_when_quiet(pool, "s0", "s1", "--patience", "1s"), "the restart went on")
     (failed,) = pool.status()["restart"]["failed"]
     pool[failed].finish(terminate=False)
     pool["s0"].meant_to_run = pool["s1"].meant_to_run = True

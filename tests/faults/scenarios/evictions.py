@@ -87,13 +87,16 @@ def writes_flood_one_pair(trial: Trial) -> None:
            "--hot-share", 0.9, "--timeout-ms", 60_000)
 
 
-def guests_read_one_page(trial: Trial) -> None:
+def guests_read_one_server(trial: Trial, pages: int) -> None:
+    """Agents share the reads of one page. Those of many overload the server's port."""
     machines = [f"h{index}" for index in range(1, 13)]
-    start_behind_ports(trial, 8, machines)
+    pairs = start_behind_ports(trial, 8, machines).pages_by_pair()
+    hot = [page for (primary, _), held in pairs.items() if primary == "s0" for page in held][:pages]
     for machine in machines:
         start_agent(trial, machine)
     trial.network.limit_ports(trial.pool.servers, megabits=20)
-    endure(trial, machines, "--hosts", 64, "--depth", 64, "--reads", 1, "--hot-pages", 0, "--hot-share", 1)
+    endure(trial, machines, "--hosts", 64, "--depth", 64, "--reads", 1, "--hot-share", 1,
+           "--hot-pages", ",".join(map(str, hot)))
 
 
 def crash_beside_a_lossy_server(trial: Trial) -> None:

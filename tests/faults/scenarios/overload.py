@@ -61,22 +61,32 @@ def require_full_ports(trial: Trial, bench: Bench, possible: float) -> None:
     trial.finish()
 
 
-def deep_writers_fill_the_ports(trial: Trial) -> None:
-    """Together they have four seconds of writes in flight. Each write enters two ports."""
+def deep_writers_fill_the_ports(trial: Trial, head_start: float = 0) -> None:
+    """Together they have four seconds of writes in flight. Each write enters two ports.
+    With `head_start`, the links of two machines begin behind the queues that the first has made."""
     machines = ["h1", "h2", "h3"]
     pool = start_behind_ports(trial, 8, machines, 32_768)
     bench = Bench(pool, machines, "--hosts", 16, "--depth", 1024, "--reads", 0, "--timeout", "60s",
-                  "--patience", "60s")
+                  "--patience", "60s", head_start=head_start)
     require_full_ports(trial, bench, len(pool.servers) * PORT_PAGES / 2)
 
 
-def guests_fill_one_port(trial: Trial) -> None:
-    """768 guests read one page, one call at a time. To answer each apart would take over two timeouts."""
+def guests_read(trial: Trial, pages: int, *options: object) -> None:
+    """768 guests read, one call at a time. For one port to answer each would take over two timeouts."""
     machines = [f"h{index}" for index in range(1, 13)]
-    pool = start_behind_ports(trial, 4, machines, 64)
+    pool = start_behind_ports(trial, 4, machines, pages)
     for machine in machines:
         start_agent(trial, machine)
-    require_full_ports(trial, Bench(pool, machines, "--hosts", 64, "--pages", 1, "--reads", 1), PORT_PAGES)
+    require_full_ports(trial, Bench(pool, machines, "--hosts", 64, "--reads", 1, *options), PORT_PAGES)
+
+
+def guests_share_one_page(trial: Trial) -> None:
+    guests_read(trial, 64, "--pages", 1)
+
+
+def guests_fill_one_port(trial: Trial) -> None:
+    """They read so many pages of one server that an agent can seldom share a read."""
+    guests_read(trial, 8192, "--watch", "s0", "--focus", 1)
 
 
 def copies_per_second(pool: Pool, victim: str) -> float:

@@ -35,6 +35,7 @@ void CommittedTable::apply(const Change& change) {
   if (const auto* shard = std::get_if<ShardRecord>(&change)) {
     pool_.world().trace("== commit: n{} at {}{}{}", raw(shard->member.id), shard->member.address.hostname,
                         shard->member.evicted ? " evicted" : "", shard->dead ? " dead" : "");
+    if (shard->member.evicted && !is_evicted(shard->member.id)) on_eviction_(table_.shard(shard->member.id));
   }
   if (changed) {
     if (pool_.world().tracing()) {

@@ -22,6 +22,8 @@ class CommittedTable {
   explicit CommittedTable(Pool& pool);
 
   void listen(Listener listener) { listeners_.push_back(std::move(listener)); }
+  /// Calls `listener` for each shard that a commit evicts.
+  void on_eviction(std::function<void(const ShardEntry&)> listener) { on_eviction_ = std::move(listener); }
   /// Keeps the page's placements from now on. The checks judge the pages that are followed.
   void follow(PageKey key);
   /// Ignores later commits, for when etcd has been taken back in time.
@@ -50,6 +52,7 @@ class CommittedTable {
   Table table_;
   bool frozen_ = false;
   std::vector<Listener> listeners_;
+  std::function<void(const ShardEntry&)> on_eviction_ = [](const ShardEntry& /*shard*/) {};
   absl::btree_map<PageKey, Past> followed_;
 };
 

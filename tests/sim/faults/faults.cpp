@@ -22,6 +22,7 @@ void Faults::strike(Fault fault, Computer& victim) {
   if (ceased_ || actors.empty()) return;
   world_.trace("== fault #{} strikes {}", raw(fault), victim.name);
   world_.count("sim_fault");
+  if (fault != Fault::kKill) has_done_more_than_kill_ = true;
   switch (fault) {
     case Fault::kKill:
     case Fault::kPowerLoss:

@@ -57,6 +57,7 @@ class Faults {
   void cease();
   /// Whether the directory has yet to be told of one.
   [[nodiscard]] bool mourning() const { return unmourned_ > 0; }
+  [[nodiscard]] bool has_done_more_than_kill() const { return has_done_more_than_kill_; }
 
  private:
   [[nodiscard]] Duration draw_length();
@@ -91,6 +92,7 @@ class Faults {
   Random& random_;
   Time ends_{};
   bool ceased_ = false;
+  bool has_done_more_than_kill_ = false;
   uint32_t crashes_ = 0;
   uint32_t unmourned_ = 0;
   std::vector<std::string> gone_;

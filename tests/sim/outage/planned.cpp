@@ -42,8 +42,7 @@ class PlannedOutageTrial final : public Observer, private FilledPool {
   void restart_some() {
     const auto before = primaries();
     const Json names{"s0", "s1", "s2"};
-    const Json reply = pool_.admin().ask(
-        {{"command", "restart"}, {"servers", names}, {"patience_ms", 6000}, {"force", true}});
+    const Json reply = pool_.admin().ask({{"command", "restart"}, {"servers", names}, {"patience_ms", 6000}});
     POOL_CHECK(reply.at("ok") == true, "{}", reply.dump());
     const uint64_t mishap = random_.below(100);
     is_restarting_undisturbed_ = mishap >= 65;

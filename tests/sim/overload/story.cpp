@@ -34,6 +34,13 @@ Story draw_story(uint64_t seed, uint32_t servers) {
             .read_percent = 100,
             .one_page = true,
             .neighbours = 1024},
+      // The survivors can carry this, but not beside a repair's third.
+      Story{.limit = Limit::kShard,
+            .machines = 24,
+            .guests = 2,
+            .load = 0.66,
+            .fault = Fault::kCrash,
+            .repairs_long = true},
   };
   Story story;
   if (seed <= kFixed.size()) {

@@ -30,6 +30,7 @@ struct Story {
   /// Each message to or from a server is held for up to this long, however few there are.
   Duration jitter{};
   Fault fault{};
+  bool repairs_long = false;  ///< The pool has so many pages that the repair outlasts the failover.
 
   [[nodiscard]] std::string describe() const;
 };

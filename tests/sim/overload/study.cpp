@@ -11,6 +11,9 @@ constexpr PortOptions kPort{100'000'000, 250'000};  // 20 ms of queue.
 constexpr Work kWork{.for_frame = 5us, .for_page = 300us};
 /// For a failover, where it matters that hundreds of accesses are under way.
 constexpr Work kQuickerWork{.for_frame = 5us, .for_page = 30us};
+/// As on a real shard, a copy is far cheaper than an access.
+constexpr Work kWorkInRepair{.for_frame = 25us, .for_page = 5us};
+constexpr uint64_t kUsedPagesInRepair = 65'536;
 constexpr double kPagesPerSecond = 3000;
 constexpr uint64_t kPagesForServer = 1U << 20U;
 constexpr uint64_t kUsedPagesForServer = 512;
@@ -18,6 +21,7 @@ constexpr double kLightLoad = 0.25;
 
 Work work_of(const Story& story) {
   if (story.limit == Limit::kLink) return {};
+  if (story.repairs_long) return kWorkInRepair;
   return story.fault == Fault::kNone ? kWork : kQuickerWork;
 }
 
@@ -137,9 +141,9 @@ class Study {
   [[nodiscard]] std::vector<PageKey> choose_pages() const {
     const Range keys = keys_of(table().regions().begin()->second.region);
     const PageKey end = story_.one_page ? keys.first + story_.neighbours : keys.end;
+    const uint64_t used = story_.repairs_long ? kUsedPagesInRepair : kUsedPagesForServer;
     std::vector<PageKey> pages;
-    for (PageKey key = keys.first; key < end;
-         key += story_.one_page ? 1 : kPagesForServer / kUsedPagesForServer)
+    for (PageKey key = keys.first; key < end; key += story_.one_page ? 1 : kPagesForServer / used)
       pages.push_back(key);
     return pages;
   }
@@ -185,8 +189,9 @@ std::string broken_promises(const Story& story, const Findings& found) {
   if (story.pauses > 0s) {
     require(growth(found.during) <= 2.5, "a short timeout makes waits longer", growth(found.during));
   } else {
-    require(found.after.p99 <= found.before.p99 + 10ms, "waits stay long after the load",
-            growth(found.after));
+    // A long repair is still under way, and the bound on the longest wait holds instead.
+    require(story.repairs_long || found.after.p99 <= found.before.p99 + 10ms,
+            "waits stay long after the load", growth(found.after));
     require(found.after.failed == 0, "accesses fail after the load", static_cast<double>(found.after.failed));
   }
   return broken;

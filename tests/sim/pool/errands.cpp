@@ -1,5 +1,7 @@
 #include "pool/errands.h"
 
+#include "server/vintages.h"
+
 namespace pagepool::sim {
 
 Errands::Errands(Pool& pool) : pool_(pool) {
@@ -21,8 +23,24 @@ void Errands::run(Server& server) {
     const Evicted told = shard->shard().errand();
     if (!server.running() || told.errand == Errand::kNone) continue;
     pool_.stop(server, Server::State::kKilled);
-    start_after(pool_.world().random().spread(1ms, 800ms), server, {.stop = told.stop});
+    Server& ended = told.errand == Errand::kPark ? park(server) : server;
+    start_after(pool_.world().random().spread(1ms, 800ms), ended, {.stop = told.stop});
   }
+}
+
+// Where neither prevails, an operator moves the file away.
+Server& Errands::park(Server& ended) {
+  std::vector<ShardStats> shards;
+  for (const ShardProcess* shard : ended.shards) shards.push_back(shard->shard().stats());
+  File& file = files_[ended.name()];
+  if (which_prevails(shards, file.vintages) == Prevails::kFile) return on_disk(ended.name());
+  file = {&ended, vintages_of(shards)};
+  return ended;
+}
+
+Server& Errands::on_disk(const std::string& name) {
+  const Server* latest = &files_.at(name).parker->latest();
+  return *std::ranges::find_if(pool_.servers(), [&](const Server& server) { return &server == latest; });
 }
 
 void Errands::cycle_power(Server& server, Duration outage, Disk disk) {

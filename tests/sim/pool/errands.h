@@ -18,13 +18,23 @@ class Errands {
   void cycle_power(Server& server, Duration outage, Disk disk);
   /// Starts the next process, which has read the memory back from disk.
   Server& unpark(Server& ended);
+  /// The last process that had the memory which is in that server's parked file.
+  [[nodiscard]] Server& on_disk(const std::string& name);
 
  private:
+  struct File {
+    const Server* parker = nullptr;
+    std::vector<Vintage> vintages;
+  };
+
+  /// Returns the process whose memory the server goes on with.
+  Server& park(Server& ended);
   void run(Server& server);
   void start_after(Duration delay, Server& ended, Parked parked);
 
   Pool& pool_;
-  Parked parked_;  ///< For the server that is being started.
+  std::map<std::string, File> files_;  ///< None is ever deleted, as if each server were killed just before.
+  Parked parked_;                      ///< For the server that is being started.
 };
 
 }  // namespace pagepool::sim

@@ -63,6 +63,7 @@ void ShardProcess::on_step() {
 
 void ShardProcess::run_short_of_memory(uint32_t pages, Time end) {
   if (shard_.context() == nullptr) return;
+  has_run_short_ = true;
   FramePool& frames = shard_.context()->frames;
   std::vector<FramedPage> taken;
   const auto take = [&] {

@@ -30,6 +30,7 @@ class ShardProcess final : public Actor {
   Blocks& blocks() { return blocks_; }
   /// Leaves it memory for `pages` more, and for whatever it frees, until `end`.
   void run_short_of_memory(uint32_t pages, Time end);
+  [[nodiscard]] bool has_run_short() const { return has_run_short_; }
 
   /// The member that it is now, if any.
   [[nodiscard]] ShardId id() const { return shard_.context() != nullptr ? shard_.context()->self : kNoShard; }
@@ -61,6 +62,7 @@ class ShardProcess final : public Actor {
   std::vector<std::byte> unsent_;
   Shard shard_;
   std::vector<ShardId> ids_;
+  bool has_run_short_ = false;
 };
 
 [[nodiscard]] inline ShardProcess* as_shard(Actor& actor) {

@@ -1,0 +1,11 @@
+# A drain more than doubles p99
+
+**Found by** `make bench-tarnby` and `make bench-drain`. Onto five others p99 was 3 to 6 times as long, and with two drains at once over 20.
+
+**Cause.** Copies filled shards to 85%, and their least pace was more than such a drain asks of a shard, so even that limit seldom held.
+
+**Fix.** They slow as a shard nears 70%, down to 8,000 pages a second. [The figures and the cost](../copies-yield-to-calls.md#a-drain).
+
+**Tests.** `LoadedShard.GivesADrainOnly…` and `StillDrains…`. They had pinned the load and the least pace that caused this, and now pin the lower ones from both sides.
+
+**Left.** Onto five others p99 still about doubles, as it does once the drain is over. A machine that steals CPU makes it worse.

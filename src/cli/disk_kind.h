@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/system.h"
+
+namespace pagepool {
+
+/// As with O_TMPFILE, which an overlay may lack. Empty if it fails.
+[[nodiscard]] Descriptor make_nameless_file(const std::filesystem::path& dir);
+
+/// Whether files in `dir`, which must be writable, may end with the machine's power. That is so on a tmpfs,
+/// on a RAM disk, and on an overlay, a loop device or a mapped device that lies on either.
+[[nodiscard]] bool may_lie_in_memory(const std::filesystem::path& dir);
+
+}  // namespace pagepool
