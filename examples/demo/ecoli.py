@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .assembly import Assembler, Progress
 from .pool import Pool
-from .programs import Failure, Workshop, output_of, run, say, started
+from .programs import Failure, Workshop, output_of, pause, run, say, started
 
 WORKERS = 8
 SERVERS = 5
@@ -76,7 +76,7 @@ def cause_faults(pool: Pool, progress: Progress) -> None:
     worker = int(progress.wait_for(r"worker 1 is process (\d+)"))
     progress.wait_for(r"counting: (\d+)")
     say(f"Pausing worker 1 for {PAUSE_S} s and replacing s0")
-    os.kill(worker, signal.SIGSTOP)
+    pause(worker)
     try:
         with started(*replacement(pool)) as replace:
             time.sleep(0.2)

@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from .programs import Failure, Workshop, output_of, run, started
+from .programs import Failure, Workshop, output_of, pause, run, started
 
 # If process $0 is killed and leaves a pool in $2, takes that down with program $1.
 JANITOR = '''while kill -0 "$0"; do [ -f "$2/pool.toml" ] || exit; sleep 1; done; "$1" down --dir "$2"'''
@@ -63,7 +63,11 @@ class Pool:
             pool = tomllib.loads(self.config.read_text())["pool"]
             for folder in Path("/dev/shm").glob(f"pagepool-{pool}-*-{server}"):
                 shutil.rmtree(folder)
-        os.kill(int((self.folder / f"{server}.pid").read_text()), number)
+        process = int((self.folder / f"{server}.pid").read_text())
+        if number == signal.SIGSTOP:
+            pause(process)
+        else:
+            os.kill(process, number)
 
     @contextmanager
     def agent(self) -> Iterator[None]:

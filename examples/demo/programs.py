@@ -1,9 +1,12 @@
 """Runs other programs, and makes sure that none outlives the demo."""
 
 import json
+import os
+import signal
 import subprocess
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,6 +17,21 @@ class Failure(Exception):
 
 def say(text: str) -> None:
     print(text, flush=True)
+
+
+def has_running_thread(process: int) -> bool:
+    for thread in Path(f"/proc/{process}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if (thread / "stat").read_text().rpartition(") ")[2][0] not in "TZX":
+                return True
+    return False
+
+
+def pause(process: int) -> None:
+    """Returns once every thread has stopped, which can be well after the signal was sent."""
+    os.kill(process, signal.SIGSTOP)
+    while has_running_thread(process):
+        time.sleep(0.001)
 
 
 def run(*command: object, cwd: Path | None = None) -> str:
