@@ -67,7 +67,8 @@ struct Absence {
   Epoch since{};         ///< The primaries that it hands over get later epochs.
   uint64_t patience_ms = 0;
   uint64_t deadline_unix_ms = 0;
-  uint64_t stop = 0;  ///< As in Evicted.
+  uint64_t stop = 0;             ///< As in Evicted.
+  bool allow_same_zone = false;  ///< As in DrainOrder, for the temporary copies of a restart. Level 5.
 };
 
 struct ServerRecord {
