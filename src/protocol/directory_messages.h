@@ -256,6 +256,8 @@ struct Report {
   /// Its retained copies that hold nothing, and whose grants have run out.
   std::vector<ShardId> spent_copies;
   uint64_t carried = 0;  ///< Bytes that it has sent or received in `sampled`, but for copies. Level 5.
+  /// It closes its primaries' links for lack of memory, which they cannot tell from a cut. Level 5.
+  bool drops_writes = false;
 };
 
 // The four requests below are answered only by the change that they cause, and are sent again on a new link.
