@@ -97,9 +97,8 @@ void read_table(Script& script, const std::filesystem::path& /*path*/) {
   const std::string sound(reinterpret_cast<const char*>(page.data()), sizeof(hashing::Header));
   edited(script, sound).copy(reinterpret_cast<char*>(page.data()), page.size());
   const hashing::Header header = hashing::Storage(pages_of(region)).header();
-  POOL_CHECK(
-      header.magic != hashing::Header::kMagic || std::memcmp(&header, sound.data(), sizeof header) == 0,
-      "a damaged header is used");
+  POOL_CHECK(!header.is_table() || std::memcmp(&header, sound.data(), sizeof header) == 0,
+             "a damaged header is used");
 }
 
 /// A file in memory, under a name that parked memory may have.

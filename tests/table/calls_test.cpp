@@ -180,10 +180,23 @@ TEST_F(TableCalls, AHeaderThatSomethingElseHasWrittenIsCorrupt) {
 
 TEST(TableFormat, IsPinned) {
   const LongKey key{1, 2, 3, 4};
-  const hashing::BucketFormat<> format({.key_size = 20});
+  const hashing::BucketFormat<> format({{.key_size = 20}});
   const uint64_t hash = format.hash(reinterpret_cast<const std::byte*>(key.data()));
-  EXPECT_THAT((Numbers{hash, format.line_of(hash), format.line_size(), sizeof(hashing::Header)}),
+  EXPECT_THAT((Numbers{hash, format.line_of(hash), format.line_size(), offsetof(hashing::Header, seed)}),
               ElementsAre(6455851707495970801, 20, 192, 800));
+}
+
+// The first checksum is from a table that 0.4.0 made.
+TEST(TableFormat, EachOpensWithItsOwnChecksum) {
+  Numbers checksums;
+  for (const uint64_t magic : {hashing::Header::kFirstMagic, hashing::Header::kMagic}) {
+    FakeRegion region;
+    const hashing::Storage storage(pages_of(region));
+    storage.replace({hashing::Header::plan({.value_size = 4, .neighbour_bits = 4}, "words", magic)});
+    EXPECT_EQ(HashTable::open(pages_of(region)).shape().neighbour_bits, 4U);
+    checksums.push_back(storage.header().checksum);
+  }
+  EXPECT_THAT(checksums, ElementsAre(2802173123, 13380260104793009899U));
 }
 
 }  // namespace

@@ -90,7 +90,7 @@ Applier::Outcome Applier::try_updates(const Header& header, std::span<const Slic
   return Outcome::kDone;
 }
 
-bool Applier::fill(const TableShape& shape, std::span<const Slice> slices, std::span<const Record> records,
+bool Applier::fill(const Shape& shape, std::span<const Slice> slices, std::span<const Record> records,
                    Bucket& bucket) const {
   return with_format(shape, [slices, records, &bucket, bytes = bytes_.data()](const auto format) {
     for (const Record record : records) {

@@ -41,8 +41,8 @@ class Applier {
   [[nodiscard]] Outcome try_updates(const Header& header, std::span<const Slice> slices,
                                     std::span<const Update> updates, std::vector<Update>& again);
   /// False if they do not fit.
-  [[nodiscard]] bool fill(const TableShape& shape, std::span<const Slice> slices,
-                          std::span<const Record> records, Bucket& bucket) const;
+  [[nodiscard]] bool fill(const Shape& shape, std::span<const Slice> slices, std::span<const Record> records,
+                          Bucket& bucket) const;
 
   const Storage& storage_;
   // Kept between calls, since new memory costs more than the work does.

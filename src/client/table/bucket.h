@@ -39,7 +39,7 @@ struct Bucket {
 template <size_t kKeySize = 0>
 class BucketFormat {
  public:
-  explicit BucketFormat(const TableShape& shape)
+  explicit BucketFormat(const Shape& shape)
       : shape_(shape),
         line_size_((kFewestInLine * entry_size() / 64 + 1) * 64),
         lines_(sizeof(Bucket::lines) / line_size_),
@@ -56,10 +56,18 @@ class BucketFormat {
     const auto capacity = static_cast<double>(lines_ * slots_);
     return static_cast<uint64_t>(std::pow(std::sqrt(9 * group + capacity) - 3 * std::sqrt(group), 2));
   }
+  /// How many times their data the buckets take just after a doubling, if every group is whole and the first
+  /// bucket of a billion has filled. The root of a Poisson count has a deviation of one half.
+  [[nodiscard]] double worst_room() const {
+    const auto group = static_cast<double>(uint64_t{1} << shape_.group_bits());
+    const double too_many = std::floor(static_cast<double>(lines_ * slots_) / group) + 1;
+    const double groups = std::pow(std::max(std::sqrt(too_many) - 2.8, 0.1), 2);
+    return 2 * kPageSize / (groups * group * static_cast<double>(entry_size()));
+  }
 
   [[nodiscard]] uint64_t hash(const std::byte* key) const {
     constexpr uint64_t kOffset = 0x9e3779b97f4a7c15;
-    uint64_t hashed = mix_bits((word_of(key, 0) >> shape_.neighbour_bits) + kOffset);
+    uint64_t hashed = mix_bits((word_of(key, 0) >> shape_.group_bits()) + kOffset + shape_.seed);
     for (size_t at = 8; at < key_size(); at += 8) hashed = mix_bits((hashed ^ word_of(key, at)) + kOffset);
     return hashed;
   }
@@ -139,7 +147,7 @@ class BucketFormat {
     std::memcpy(value, &count, sizeof count);
   }
 
-  TableShape shape_;
+  Shape shape_;
   size_t line_size_;
   size_t lines_;
   size_t slots_;
@@ -150,7 +158,7 @@ inline constexpr std::array<std::byte, kLongestItem> kOne{std::byte{1}};
 
 /// Calls `use` with the quickest BucketFormat for the shape.
 template <typename Use>
-auto with_format(const TableShape& shape, const Use& use) {
+auto with_format(const Shape& shape, const Use& use) {
   if (shape.key_size == 8) return use(BucketFormat<8>(shape));
   if (shape.key_size == 16) return use(BucketFormat<16>(shape));
   if (shape.key_size == 32) return use(BucketFormat<32>(shape));

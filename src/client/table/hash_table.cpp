@@ -17,6 +17,31 @@ HashTable with_default_cache(HashTable table) {
   return table;
 }
 
+hashing::SeenHeader make_or_join(const hashing::Storage& storage, const hashing::Header& planned) {
+  hashing::SeenHeader header = storage.header();
+  // The plan is stored last, so that one which does not fit leaves the way open for a smaller one.
+  for (; header.version == 0 || header.magic == hashing::Header::kUnmadeMagic; header = storage.header()) {
+    if (header.version == 0) {
+      storage.replace({{.magic = hashing::Header::kUnmadeMagic}});
+    } else {
+      storage.pages().grow(planned.end);
+      storage.replace({planned, header.version});
+    }
+  }
+  if (!header.is_table()) throw Error(Status::exists, "the region exists, and is not a table");
+  const auto essence = [](const TableShape& of) {
+    return std::tuple(of.key_size, of.value_size, of.counts, of.writers, of.neighbour_bits);
+  };
+  if (essence(header.shape()) != essence(planned.shape())) {
+    throw Error(Status::exists,
+                fmt::format("the table exists with another shape: keys of {} bytes, {} of {}, {} writers and "
+                            "{} neighbour bits",
+                            header.key_size, header.counts != 0 ? "counts" : "values", header.value_size,
+                            header.writers, header.neighbour_bits));
+  }
+  return header;
+}
+
 }  // namespace
 
 class HashTable::Impl {
@@ -80,7 +105,11 @@ HashTable HashTable::create(std::string_view name, const TableShape& shape, cons
   // A table's region has one page until that is written.
   if (pages->region().pages > 1 && hashing::Storage(pages).header().version == 0)
     throw Error(Status::exists, fmt::format("the region {} exists, and is not a table", name));
-  return with_default_cache(create(pages, shape));
+  const uint64_t magic =
+      pages->allows_newest_format() ? hashing::Header::kMagic : hashing::Header::kFirstMagic;
+  const hashing::Storage storage(pages);
+  const hashing::Header header = make_or_join(storage, hashing::Header::plan(shape, name, magic));
+  return with_default_cache(HashTable(std::make_shared<Impl>(storage, header)));
 }
 
 HashTable HashTable::open(std::string_view name, const Options& options) {
@@ -91,39 +120,18 @@ HashTable HashTable::open(std::string_view name, const Options& options) {
 HashTable HashTable::create(std::shared_ptr<PageArray> pages, const TableShape& shape) {
   const hashing::Header planned = hashing::Header::plan(shape);
   hashing::Storage storage(std::move(pages));
-  hashing::SeenHeader header = storage.header();
-  // The plan is stored last, so that one which does not fit leaves the way open for a smaller one.
-  for (; header.version == 0 || header.magic == hashing::Header::kUnmadeMagic; header = storage.header()) {
-    if (header.version == 0) {
-      storage.replace({{.magic = hashing::Header::kUnmadeMagic}});
-    } else {
-      storage.pages().grow(planned.end);
-      storage.replace({planned, header.version});
-    }
-  }
-  if (header.magic != hashing::Header::kMagic)
-    throw Error(Status::exists, "the region exists, and is not a table");
-  const auto essence = [](const TableShape& of) {
-    return std::tuple(of.key_size, of.value_size, of.counts, of.writers, of.neighbour_bits);
-  };
-  if (essence(header.shape()) != essence(shape)) {
-    throw Error(Status::exists,
-                fmt::format("the table exists with another shape: keys of {} bytes, {} of {}, {} writers and "
-                            "{} neighbour bits",
-                            header.key_size, header.counts != 0 ? "counts" : "values", header.value_size,
-                            header.writers, header.neighbour_bits));
-  }
+  const hashing::Header header = make_or_join(storage, planned);
   return HashTable(std::make_shared<Impl>(std::move(storage), header));
 }
 
 HashTable HashTable::open(std::shared_ptr<PageArray> pages) {
   hashing::Storage storage(std::move(pages));
   const hashing::Header header = storage.header();
-  if (header.magic != hashing::Header::kMagic) throw Error(Status::no_region, "the region holds no table");
+  if (!header.is_table()) throw Error(Status::no_region, "the region holds no table");
   return HashTable(std::make_shared<Impl>(std::move(storage), header));
 }
 
-TableShape HashTable::shape() const { return impl_->first.shape(); }
+TableShape HashTable::shape() const { return impl_->first.given_shape(); }
 
 HashTable::Writer HashTable::writer(uint32_t number) const {
   require(number < impl_->first.writers,

@@ -6,8 +6,15 @@
 #include "runtime/require.h"
 
 namespace pagepool::hashing {
+namespace {
 
-Header Header::plan(const TableShape& shape) {
+/// The most room, in times the bytes of the keys and values.
+constexpr double kRoomOfTable = 9;
+constexpr double kRoomOfBuckets = 7;
+
+}  // namespace
+
+Header Header::plan(const TableShape& shape, std::string_view name, uint64_t magic) {
   require(shape.key_size >= 1 && shape.key_size <= kLongestItem, "a table's key has 1 to 32 bytes");
   require(shape.value_size <= kLongestItem, "a table's value has at most 32 bytes");
   require(!shape.counts || shape.value_size == 4 || shape.value_size == 8, "a count has 4 or 8 bytes");
@@ -15,9 +22,9 @@ Header Header::plan(const TableShape& shape) {
   require(shape.neighbour_bits <= 4, "neighbour_bits is at most 4");
   require(shape.expected_keys <= uint64_t{1} << 40U, "expected_keys is at most 2^40");
 
-  const uint64_t pages = shape.expected_keys / BucketFormat(shape).likely_keys() + 1;
+  const uint64_t pages = shape.expected_keys / BucketFormat({shape}).likely_keys() + 1;
   const uint64_t partitions = std::clamp<uint64_t>(std::bit_ceil(pages / 1024), 256, 16384);
-  Header header{.magic = kMagic,
+  Header header{.magic = magic,
                 .key_size = shape.key_size,
                 .value_size = shape.value_size,
                 .counts = shape.counts,
@@ -31,7 +38,20 @@ Header Header::plan(const TableShape& shape) {
                 .buckets = {(pages + partitions - 1) / partitions * partitions},
                 .log = {256}};
   header.lay_out();
+  if (magic == kFirstMagic) return header;
+
+  // Not by chance, so that a job which makes its table again gets the same shares.
+  for (const char letter : name) header.seed = mix_bits(header.seed + static_cast<unsigned char>(letter));
+  while (header.shape().group_bits() > 0 && BucketFormat(header.shape()).worst_room() > kRoomOfBuckets)
+    ++header.parted_bits;
   return header;
+}
+
+// A merge may rewrite every bucket, so it pays only once the log is about as large as they are. But the log
+// doubles, and gets only the room that they leave.
+uint64_t Header::pages_in_round() const {
+  const double share = std::clamp((kRoomOfTable / BucketFormat(shape()).worst_room() - 1) / 2, 0.125, 0.75);
+  return std::max(least_merged, static_cast<uint64_t>(static_cast<double>(buckets.size()) * share));
 }
 
 void Header::lay_out() {
@@ -40,7 +60,7 @@ void Header::lay_out() {
   end = log.starts[0] + log.size();
 }
 
-TableShape Header::shape() const {
+TableShape Header::given_shape() const {
   return {static_cast<uint32_t>(key_size), static_cast<uint32_t>(value_size),     counts != 0,
           static_cast<uint32_t>(writers),  static_cast<uint32_t>(neighbour_bits), expected_keys};
 }

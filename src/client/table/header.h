@@ -9,6 +9,15 @@
 
 namespace pagepool::hashing {
 
+/// With what the table has chosen for itself.
+struct Shape : TableShape {
+  uint64_t seed = 0;
+  uint64_t parted_bits = 0;
+
+  /// Keys that differ only in so many low bits have one hash.
+  [[nodiscard]] uint64_t group_bits() const { return neighbour_bits - parted_bits; }
+};
+
 /// An array of pages that doubles by taking new ones at the table's end, so that none ever moves.
 struct Area {
   uint64_t first_size = 0;
@@ -52,7 +61,8 @@ struct WriterRecord {
 
 /// The start of page 0, which changes only by conditional writes.
 struct Header {
-  static constexpr uint64_t kMagic = 0x31656c6261747070;  // "pptable1"
+  static constexpr uint64_t kFirstMagic = 0x31656c6261747070;  // "pptable1"
+  static constexpr uint64_t kMagic = 0x32656c6261747070;       // "pptable2"
   /// The region is meant for a table, and has yet to get its room.
   static constexpr uint64_t kUnmadeMagic = 0x30656c6261747070;
   /// Its first word hands out the work of a merge.
@@ -73,10 +83,14 @@ struct Header {
   };
 
   /// Throws `invalid` for a shape that is past the limits.
-  static Header plan(const TableShape& shape);
+  static Header plan(const TableShape& shape, std::string_view name = {}, uint64_t magic = kMagic);
   /// Places the areas, once the sizes are set.
   void lay_out();
-  [[nodiscard]] TableShape shape() const;
+  [[nodiscard]] bool is_table() const { return magic == kMagic || magic == kFirstMagic; }
+  [[nodiscard]] TableShape given_shape() const;
+  [[nodiscard]] Shape shape() const { return {given_shape(), seed, parted_bits}; }
+  /// The log grows until a round has this many pages.
+  [[nodiscard]] uint64_t pages_in_round() const;
 
   // Each gives a byte's offset in the table.
   [[nodiscard]] static uint64_t mark_at(uint64_t partition) {
@@ -101,7 +115,7 @@ struct Header {
   uint64_t expected_keys = 0;
   uint64_t partitions = 0;
   uint64_t most_batches = 0;  ///< In a round.
-  uint64_t least_merged = 0;  ///< The log grows until a round has this many pages.
+  uint64_t least_merged = 0;  ///< The least of pages_in_round().
   uint64_t batch_bytes = 0;   ///< A writer stores a batch once it has gathered so many.
 
   Phase phase = Phase::kOpen;
@@ -115,6 +129,10 @@ struct Header {
   Area buckets;
   Area log;
   uint64_t checksum = 0;  ///< Of all the rest. Storage sets and checks it.
+
+  // Zeros in the first format.
+  uint64_t seed = 0;         ///< Without it, one share of another table would crowd into one share here.
+  uint64_t parted_bits = 0;  ///< The highest neighbour bits, if a bucket would hold too few whole groups.
 };
 
 static_assert(std::has_unique_object_representations_v<Header> && sizeof(Header) <= kPageSize);

@@ -12,7 +12,7 @@ struct Split {
   uint64_t child_version = 0;
 };
 
-void divide(const TableShape& shape, Bucket& parent, Bucket& child) {
+void divide(const Shape& shape, Bucket& parent, Bucket& child) {
   const Bucket whole = parent;
   child = parent = {.batches = whole.batches, .depth = whole.depth + 1};
   with_format(shape, [&](const auto format) {
@@ -25,7 +25,7 @@ void divide(const TableShape& shape, Bucket& parent, Bucket& child) {
 }
 
 /// The child is written first, and counts only once its parent is. Returns those not known to be done.
-std::vector<Split> try_splits(const Storage& storage, const TableShape& shape, uint64_t depth,
+std::vector<Split> try_splits(const Storage& storage, const Shape& shape, uint64_t depth,
                               const std::vector<Split>& splits, std::span<Bucket> buckets) {
   std::vector<Request> reads;
   for (const Split& each : splits)

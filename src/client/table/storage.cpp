@@ -2,11 +2,15 @@
 
 #include <cstring>
 
+#include "base/mix.h"
+
 namespace pagepool::hashing {
 namespace {
 
+/// Zeros mix to zero, so the first format keeps its checksum.
 uint64_t checksum_of(const Header& header) {
-  return crc32c(std::as_bytes(std::span(&header, 1)).first(offsetof(Header, checksum)));
+  return crc32c(std::as_bytes(std::span(&header, 1)).first(offsetof(Header, checksum))) ^
+         mix_bits(header.seed ^ mix_bits(header.parted_bits));
 }
 
 }  // namespace
@@ -39,7 +43,7 @@ void Storage::read_bytes(uint64_t offset, MutableBytes into) const {
 SeenHeader Storage::header() const {
   Header header;
   const Request read = run(Request::read_range({}, 0, 0, std::as_writable_bytes(std::span(&header, 1))));
-  if (header.magic == Header::kMagic && header.checksum != checksum_of(header))
+  if (header.is_table() && header.checksum != checksum_of(header))
     throw Error(Status::corrupt, "something else has written the table's header");
   return {header, read.version};
 }

@@ -84,9 +84,8 @@ Header Stream::reserve(uint64_t pages) {
   }
 }
 
-// A merge may rewrite every bucket, so it pays only once the log is about as large as they are.
 void Stream::make_room(SeenHeader header) {
-  const uint64_t enough = std::max(header.least_merged, header.buckets.size() * 3 / 4);
+  const uint64_t enough = header.pages_in_round();
   if (header.reserved_pages < enough) {
     try {
       return storage_.try_to_double(header, &Header::log);

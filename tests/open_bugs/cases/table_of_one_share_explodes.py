@@ -1,4 +1,4 @@
-"""A table is filled with one share of another table's keys. With --control, with as many from all shares."""
+"""A table is made again, with one share of its keys. With --control, with as many from all shares."""
 
 import numpy
 import pagepool
@@ -18,8 +18,8 @@ share, amounts = counts.scan(1, 32)
 counts.drop()
 if CONTROL:
     share = keys[:len(share)]
-mine = pagepool.HashTable.create("mine", expected_keys=len(share))
+mine = pagepool.HashTable.create("counts", expected_keys=len(share))
 with mine.writer(0) as writer:
     writer.add(share, amounts, position=1)
 require((mine.look_up(share) == 1).all(), "WRONG DATA in the table")
-judge({"times_its_data": round(bytes_of("mine") / (2 * share.nbytes), 1)}, at_most={"times_its_data": 9})
+judge({"times_its_data": round(bytes_of("counts") / (2 * share.nbytes), 1)}, at_most={"times_its_data": 9})
