@@ -35,6 +35,47 @@ TEST_F(Repairs, AFullPartialBackupIsReportedAndTriedAgain) {
   EXPECT_FALSE(network_.take_one<Filled>(directory()).failed);
 }
 
+// A growth that is called off takes the end of the region's last run, and leaves its epoch.
+class ShortenedRun : public Repairs {
+ protected:
+  static constexpr Range kRest{kRun.first, kPage};
+
+  void shorten() { change({kRest.end, kRun.end}, {}); }
+};
+
+TEST_F(ShortenedRun, ItsRepairGoesOn) {
+  start(kept_by(kSelf, kThird, {kThird}, 1));
+  shorten();
+  confirm_pages(kThird);
+  EXPECT_EQ(network_.take_one<Filled>(directory()).range, kRest);
+}
+
+TEST_F(ShortenedRun, ItsRepairKeepsItsPlaceInTheLine) {
+  start(pair(kSelf, kSecond, 1));
+  for (uint64_t page = 0; page < 5; ++page) {
+    const PageKey first = kRun.first + page;
+    change({first, page < 4 ? first + 1 : kRun.end}, kept_by(kSelf, kThird, {kThird}, 2 + page));
+  }
+  shorten();
+  confirm_pages(kThird);
+  confirm_pages(kThird);
+  uint64_t repaired = 0;
+  for (const auto& [report, none] : network_.take<Filled>(directory())) repaired += report.range.size();
+  EXPECT_EQ(repaired, kRest.size());
+}
+
+TEST_F(ShortenedRun, ItsReportIsRepeatedToANewDirectory) {
+  const Placement run = kept_by(kSelf, kThird, {kThird}, 1);
+  start(run);
+  confirm_pages(kThird);
+  ASSERT_EQ(network_.take_one<Filled>(directory()).range, kRun);
+  View view{.complete = true, .self = kSelf, .position = {1, 1}, .horizon = run.epoch, .newest = kThird};
+  for (const ShardId shard : {kSelf, kSecond, kThird}) view.members.push_back({shard, address_of(shard)});
+  view.runs.push_back({kRest, run});
+  tell(directory(), view);
+  EXPECT_EQ(network_.take_one<Filled>(directory()).range, kRest);
+}
+
 TEST_F(Repairs, APartnerThatAnswersHeartbeatsAndLosesPagesIsReported) {
   start(pair(kSecond, kSelf, 1));
   back_up_writes({kPage});

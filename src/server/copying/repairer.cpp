@@ -8,19 +8,58 @@ namespace {
 constexpr int kRepairsAtOnce = 4;
 constexpr int kPagesCheckedInTurn = 128;
 
+/// What is left of `whole` without `cut`, which overlaps it.
+std::vector<Range> outside(Range whole, Range cut) {
+  std::vector<Range> parts;
+  if (whole.first < cut.first) parts.push_back({whole.first, cut.first});
+  if (cut.end < whole.end) parts.push_back({cut.end, whole.end});
+  return parts;
+}
+
+template <typename Item>
+std::vector<Item> take_overlapping(std::vector<Item>& items, Range range) {
+  const auto overlaps = [&](const Item& item) { return item.range.overlaps(range); };
+  std::vector<Item> taken;
+  std::ranges::copy_if(items, std::back_inserter(taken), overlaps);
+  std::erase_if(items, overlaps);
+  return taken;
+}
+
 }  // namespace
 
-void Repairer::on_change(Range range, const Placement& placement) {
-  const auto drop_from = [&](auto& jobs) {
-    for (auto it = jobs.upper_bound(range.first); it != jobs.end() && it->second.range.overlaps(range);)
-      it = jobs.erase(it);
+Repairer::Job Repairer::Job::part(Range within) const {
+  Job job = *this;
+  job.range = within;
+  job.fill.reset();
+  job.setbacks = 0;
+  job.checked_to = std::min(checked_to, within.end);
+  for (Source& source : job.sources)
+    source.merged_to = std::clamp(source.merged_to, within.first, within.end);
+  return job;
+}
+
+// The rest of a run keeps its epoch, so no later change would start its repair again.
+void Repairer::cut_out(Range range) {
+  const auto cut_from = [&](auto& jobs) {
+    for (auto it = jobs.upper_bound(range.first); it != jobs.end() && it->second.range.overlaps(range);
+         it = jobs.upper_bound(range.first)) {
+      const Job job = std::move(jobs.extract(it).mapped());
+      for (const Range rest : outside(job.range, range)) jobs.emplace(rest.end, job.part(rest));
+    }
   };
-  for (Line& line : lines_) drop_from(line.jobs);
-  drop_from(deferred_);
-  drop_from(unmended_);
-  const auto outdated = [&](const auto& item) { return item.range.overlaps(range); };
-  std::erase_if(active_, outdated);
-  std::erase_if(reported_, outdated);
+  for (Line& line : lines_) cut_from(line.jobs);
+  cut_from(deferred_);
+  cut_from(unmended_);
+  for (const Job& job : take_overlapping(active_, range)) {
+    for (const Range rest : outside(job.range, range)) active_.push_back(job.part(rest));
+  }
+  for (const Filled& filled : take_overlapping(reported_, range)) {
+    for (const Range rest : outside(filled.range, range)) reported_.emplace_back(filled).range = rest;
+  }
+}
+
+void Repairer::on_change(Range range, const Placement& placement) {
+  cut_out(range);
   follow_sharing(range, placement);
 
   if (placement.primary != context_.self || placement.incoming == kNoShard) return;
@@ -213,11 +252,7 @@ void Repairer::report_copied(const Job& job, Range copied) {
   for (const Range stretch : job.fill->unmended()) {
     if (!stretch.overlaps(copied)) continue;
     context_.network.note("damaged_page_kept_out_of_fill");
-    Job rest = job;
-    rest.range = stretch.clipped_to(copied);
-    rest.fill.reset();
-    rest.setbacks = 0;
-    for (Source& source : rest.sources) source.merged_to = rest.range.end;
+    Job rest = job.part(stretch.clipped_to(copied));
     if (copied.first < rest.range.first) report({{copied.first, rest.range.first}, job.epoch});
     copied.first = rest.range.end;
     unmended_.emplace(copied.first, std::move(rest));

@@ -61,6 +61,8 @@ class Repairer {
     bool resumes = false;    ///< So may this shard, in a merge.
     PageKey checked_to = 0;  ///< No partial backup has the only sound copy of a page before this.
 
+    /// The same job for some of its pages, whose fill starts again.
+    [[nodiscard]] Job part(Range within) const;
     [[nodiscard]] bool copies_little() const {
       return absentee == kNoShard && compares && (sources.empty() || resumes);
     }
@@ -71,6 +73,7 @@ class Repairer {
     PageKey admitted_to = 0;
   };
 
+  void cut_out(Range range);
   void plan_merge(Job& job, const Placement& placement) const;
   void follow_sharing(Range range, const Placement& placement);
   /// As in TransferPlan.
