@@ -255,6 +255,7 @@ Report Membership::make_report() {
   report.paced = transfers_.take_paced();
   report.heartbeats = heartbeats_;
   report.queued = queued_;
+  report.drops_writes = backup_.drops_writes();
   report.missed = partners_.missed();
   report.withheld = takeover_.stranded();
   mender_.report_to(report.withheld);

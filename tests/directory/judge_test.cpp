@@ -274,6 +274,19 @@ TEST_F(Judging, TheServerThatMostBadLinksShareIsBlamedThoughItIsTheAccuser) {
   EXPECT_FALSE(has_stayed("s0"));
 }
 
+TEST_F(Judging, ABackupThatDropsWritesIsBlamedThoughItsPrimaryHadMoreBadLinks) {
+  begin(5);
+  shard("s0").cannot_hear = {"s1"};
+  run_for(200ms);
+  shard("s0").cannot_hear = {"s3"};
+  shard("s3").drops_writes = true;
+  run_until([&] { return evictions() == 1; });
+  heal();
+  run_for(1s);
+  EXPECT_TRUE(has_stayed("s0"));
+  EXPECT_FALSE(has_stayed("s3"));
+}
+
 TEST_F(Judging, OneBadLinkCostsEachEndItsPlaceOnceAndThenRaisesAnAlert) {
   begin(2);
   for (int strike = 0; strike < 3; ++strike) {

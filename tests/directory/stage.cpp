@@ -227,6 +227,7 @@ void Stage::report(FakeShard& shard) {
   if (followed > report.settled) report.followed = followed;
   report.retired_writers = shard.retired_writers;
   report.queued = shard.busy;
+  report.drops_writes = shard.drops_writes;
   report.stopping = shard.stopping;
   report.keeping = keeping;
   report.withheld = shard.withheld;

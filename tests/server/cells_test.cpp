@@ -24,6 +24,22 @@ TEST(Cells, SpentRecordsLeaveANewProcessTheReserve) {
 
 using ShortOfCells = ShardStage;
 
+TEST_F(ShortOfCells, ABackupThatDropsAWriteSaysSoForAWhile) {
+  blocks_.is_exhausted = true;
+  start(pair(kSecond, kSelf, 1));
+  const auto says_so_after = [&](Duration span) {
+    pass(span);
+    return network_.take<Report>(directory()).back().message.drops_writes;
+  };
+  EXPECT_FALSE(says_so_after(kStageSettings.heartbeat));
+  const WriteRecord record{kPage, ClientId{1}, 1, 1};
+  tell(connect_peer(kSecond),
+       Replicate{1, 1, Epoch{1}, {Epoch{1}, 1}, page_checksum(kPage, filled(1)), record}, filled(1));
+  EXPECT_TRUE(says_so_after(kStageSettings.heartbeat));
+  change(kRun, pair(kSecond, kSelf, 1));
+  EXPECT_FALSE(says_so_after(kStageSettings.grace()));
+}
+
 TEST_F(ShortOfCells, AShardPutsOffAViewUntilThereIsMemory) {
   blocks_.is_exhausted = true;
   start(pair(kSelf, kSecond, 1));

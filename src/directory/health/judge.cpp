@@ -117,6 +117,12 @@ class Judge : Reports {
   [[nodiscard]] const ServerEntry* culprit_of(const Cut& cut) const {
     // Evicting the accuser would not help a server that cannot be told of it.
     if (!watch.is_in_touch(*cut.accused)) return cut.accused;
+    const auto drops_writes = [&](const ShardEntry* shard) {
+      return watch.contact(shard->id()).drops_writes;
+    };
+    for (const ServerEntry* end : {cut.accused, cut.accuser}) {
+      if (std::ranges::any_of(end->members, drops_writes)) return end;
+    }
     const auto [worse, better] = bad_links_of(*cut.accused) >= bad_links_of(*cut.accuser)
                                      ? std::pair(cut.accused, cut.accuser)
                                      : std::pair(cut.accuser, cut.accused);

@@ -71,6 +71,7 @@ void Watch::on_report(ShardId shard, const Report& report) {
   contact.keeping = report.keeping;
   contact.sending = report.sending;
   contact.receiving = report.receiving;
+  contact.drops_writes = report.drops_writes;
   contact.queued <<= 1;
   contact.queued[0] = report.queued;
 

@@ -37,6 +37,7 @@ struct Contact {
   Instant job_until{};
   Bottleneck sending{};
   Bottleneck receiving{};
+  bool drops_writes = false;
   std::vector<ShardId> suspects;
   std::vector<WithheldPages> withheld;
   std::vector<ShardId> spent_copies;

@@ -37,7 +37,7 @@ bool Backup::apply(LinkId link, ShardId from, const Replicate& write, Bytes payl
   const PageKey key = write.record.key;
   const Placement* placement = context_.table.placement_of(key);
   if (context_.table.is_behind(placement, write.epoch)) {
-    if (early_.size() >= kMaxEarly) return false;
+    if (early_.size() >= kMaxEarly) return drop_for_lack_of_room();
     context_.network.note("replica_ahead_of_table");
     early_.push_back({link, from, write, {payload.begin(), payload.end()}});
     return true;
@@ -49,7 +49,7 @@ bool Backup::apply(LinkId link, ShardId from, const Replicate& write, Bytes payl
   }
   if (follows_gap(write)) return true;
   const Stored stored = store(write, payload, *placement);
-  if (stored == Stored::kNoMemory) return false;
+  if (stored == Stored::kNoMemory) return drop_for_lack_of_room();
   if (stored == Stored::kNeedsPage) {
     context_.network.note("patches_did_not_fit");
     gaps_[key] = {write.epoch, write.id};
@@ -63,6 +63,11 @@ bool Backup::apply(LinkId link, ShardId from, const Replicate& write, Bytes payl
   write.form == Form::kPatches ? context_.network.pack(link, confirmation)
                                : context_.network.send(link, confirmation);
   return true;
+}
+
+bool Backup::drop_for_lack_of_room() {
+  drops_writes_until_ = context_.now + context_.settings.grace();
+  return false;
 }
 
 // A later write's page would include the missing one without its record. Promoted, this shard would then

@@ -28,6 +28,8 @@ class Backup {
   /// The pages in `range` with a write that its primary may not have finished, and so may not have kept. With
   /// each is the id of the last that came from `former`, or zero.
   [[nodiscard]] absl::btree_map<PageKey, uint64_t> unfinished_in(Range range, ShardId former) const;
+  /// Whether it has lately closed a link because it had no room for a write.
+  [[nodiscard]] bool drops_writes() const { return context_.now < drops_writes_until_; }
 
  private:
   static constexpr size_t kMaxEarly = 16384;
@@ -58,6 +60,8 @@ class Backup {
   enum class Stored : uint8_t { kDone, kNeedsPage, kNoMemory };
 
   [[nodiscard]] bool apply(LinkId link, ShardId from, const Replicate& write, Bytes payload);
+  /// Always false, for apply() to return.
+  [[nodiscard]] bool drop_for_lack_of_room();
   [[nodiscard]] bool follows_gap(const Replicate& write);
   [[nodiscard]] Stored store(const Replicate& write, Bytes payload, const Placement& placement);
   [[nodiscard]] bool must_check(const Replicate& write, const Placement& placement) const;
@@ -68,6 +72,7 @@ class Backup {
   std::vector<Early> early_;
   absl::btree_map<PageKey, Gap> gaps_;
   absl::btree_map<ShardId, Sender> primaries_;
+  Instant drops_writes_until_ = Instant::min();
 };
 
 }  // namespace pagepool
