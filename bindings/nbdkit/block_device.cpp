@@ -74,6 +74,31 @@ BlockDevice::Connection::~Connection() {
   device_.connections_.remove(this);
 }
 
+BlockDevice::BlockDevice(const Options& options, std::string_view region)
+    : timeout_(options.timeout),
+      client_(options),
+      region_(client_.open_region(region)),
+      may_have_predecessors_(!options.name.empty()) {
+  try {
+    fence_predecessors(TimeLimit(Options{}.directory_timeout));
+  } catch (const Error& error) {
+    if (error.status() != Status::unavailable) throw;  // Reads go on, and each write tries again.
+  }
+}
+
+// The kernel goes on sending what a killed process wrote.
+void BlockDevice::fence_predecessors(const TimeLimit& limit) {
+  if (!may_have_predecessors_) return;
+  const auto lease = hold_lease(limit);
+  try {
+    if (may_have_predecessors_) client_.take_over_name();
+  } catch (const Error& error) {
+    TimeLimit::require_in_time(error.status() != Status::interrupted, "an earlier nbdkit's writes");
+    throw;
+  }
+  may_have_predecessors_ = false;
+}
+
 bool BlockDevice::is_sealed() {
   try {
     const TimeLimit limit(kWaitForDirectory);
@@ -93,6 +118,7 @@ void BlockDevice::read(uint64_t offset, std::span<std::byte> into) {
 void BlockDevice::write(Connection& connection, uint64_t offset, std::span<const std::byte> from) {
   if (from.empty()) return;
   const TimeLimit limit(timeout_);
+  fence_predecessors(limit);
   std::unique_lock hold(mutex_);
   admit_write(connection, offset, offset + from.size());
   // Under the same lock, so that whatever is admitted later is behind it in the line.
@@ -117,6 +143,7 @@ void BlockDevice::write(Connection& connection, uint64_t offset, std::span<const
 
 void BlockDevice::flush(Connection& asker) {
   const TimeLimit limit(timeout_);
+  fence_predecessors(limit);
   std::unique_lock hold(mutex_);
   admit_flush(asker);
   hold.unlock();

@@ -65,8 +65,8 @@ class BlockDevice {
     ByteRanges others_wrote_;
   };
 
-  BlockDevice(const Options& options, std::string_view region)
-      : timeout_(options.timeout), client_(options), region_(client_.open_region(region)) {}
+  /// If it has a name, it neither writes nor flushes until its predecessors of that name are fenced.
+  BlockDevice(const Options& options, std::string_view region);
 
   [[nodiscard]] uint64_t size() const { return region_.pages * kPageSize; }
   /// As far as it knows, if the directory does not answer within a moment.
@@ -83,6 +83,7 @@ class BlockDevice {
   void admit_flush(Connection& asker);
   /// Throws if a call of another connection may have followed its hang-up, and that bars all its writes.
   static void require_current(Connection& connection);
+  void fence_predecessors(const TimeLimit& limit);
   void settle_doubts(const TimeLimit& limit);
   /// For requests that change nothing. It makes them again after each lapse, until all are `settled`.
   void run_through_lapses(const std::function<std::vector<Request>()>& make, bool (*settled)(const Request&),
@@ -93,6 +94,7 @@ class BlockDevice {
   std::chrono::microseconds timeout_;
   Client client_;
   Region region_;
+  std::atomic<bool> may_have_predecessors_;
   std::atomic<bool> sealed_ = false;
   WriteLine line_;
   std::timed_mutex renewing_;

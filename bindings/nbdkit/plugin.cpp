@@ -15,6 +15,7 @@
 #include <string>
 
 #include "block_device.h"
+#include "lasting_name.h"
 
 namespace pagepool {
 namespace {
@@ -131,6 +132,7 @@ int get_ready() {
     options.context = std::make_shared<Context>();
     const BlockDevice trial(options, plugin().region);
     plugin().options.config = keep_in_memory(options.config);
+    plugin().options.name = take_lasting_name();
   });
 }
 

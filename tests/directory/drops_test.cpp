@@ -83,6 +83,25 @@ TEST_F(ExpiredTables, OneWithNoJobIsMadeAgainOnlyOnPurposeAndADropBarsNothing) {
   EXPECT_EQ(make(""), Status::ok);
 }
 
+TEST_F(ExpiredTables, OnlyARestoreThatEndsLiftsTheBar) {
+  ASSERT_EQ(make(""), Status::ok);
+  expire();
+  const auto call = [&](const RegionCall& request) {
+    return ask<RegionReply>(leader().connect(Role::kOperator, now), request).status;
+  };
+  for (const bool ends : {false, true}) {
+    ASSERT_EQ(
+        call({.tag = 1, .verb = RegionVerb::kRestore, .name = "t", .pages = 1, .checkpoint = ends ? 8U : 7U}),
+        Status::ok);
+    const auto key = page_key(table().region_named("t")->id, 0);
+    if (ends) {
+      ASSERT_EQ(call({.tag = 1, .verb = RegionVerb::kFinishRestore, .name = "t", .key = key}), Status::ok);
+    }
+    ASSERT_EQ(call(drop_of("t")), Status::ok);
+    EXPECT_EQ(make(""), ends ? Status::ok : Status::no_region);
+  }
+}
+
 TEST_F(Drops, NothingIsDroppedWhileAMemberCannotHearOfIt) {
   shard("s0").reaches_directory = false;
   EXPECT_EQ(drop(), Status::unavailable);

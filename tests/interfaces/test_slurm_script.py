@@ -15,8 +15,8 @@ Job = Callable[..., list[str]]
 @pytest.fixture
 def job(tmp_path: Path) -> Job:
     """Runs the script and the job that it submits, and gives what was done with the region."""
-    def run(**stand_ins: str) -> list[str]:
-        usual = {"pagepool": "", "sbatch": "cat >second; chmod +x second", "squeue": "", "sleep": "",
+    def run(clean_ups: int = 1, **stand_ins: str) -> list[str]:
+        usual = {"pagepool": "", "sbatch": "cat >submitted; chmod +x submitted", "squeue": "", "sleep": "",
                  "srun": "echo use >>steps"}
         for name, text in (usual | stand_ins).items():
             note = "echo $2 >>steps" if name == "pagepool" else ""
@@ -25,7 +25,10 @@ def job(tmp_path: Path) -> Job:
         script = re.findall(r"(?ms)^#!/bin/sh$.*?^exec srun.*?$", GUIDE.read_text())[0]
         variables = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURM_JOB_ID": "7", "SQUEUE_STATES": "R"}
         subprocess.run(["sh", "-c", script], cwd=tmp_path, env=variables)
-        if (tmp_path / "second").exists():
+        for _ in range(clean_ups):
+            if not (tmp_path / "submitted").exists():
+                break
+            (tmp_path / "submitted").rename(tmp_path / "second")
             subprocess.run("./second", cwd=tmp_path, env=variables | {"PAGEPOOL_JOB": "7"}, check=True)
         return (tmp_path / "steps").read_text().split()
     return run
@@ -33,6 +36,10 @@ def job(tmp_path: Path) -> Job:
 
 def test_a_filter_does_not_hide_a_requeued_job(job: Job) -> None:
     assert job(squeue='[ -n "$SQUEUE_STATES" ] || echo 7') == ["create", "use"]
+
+
+def test_a_requeued_job_that_never_runs_again_has_its_region_dropped(job: Job) -> None:
+    assert job(2, squeue="! mkdir asked || echo 7") == ["create", "use", "drop"]
 
 
 def test_a_region_that_may_have_been_made_is_dropped_unused(job: Job) -> None:

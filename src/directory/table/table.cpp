@@ -213,7 +213,8 @@ void Table::take(const RegionRecord& record) {
   if (const auto old = regions_.find(record.region.id);
       old != regions_.end() && old->second.region.pages < record.region.pages)
     layout_changes_.add_growth(totals_.index, {keys_of(old->second.region).end, keys_of(record.region).end});
-  regions_[record.region.id] = record;
+  const bool was_restoring = std::exchange(regions_[record.region.id], record).restoring;
+  if (was_restoring && !record.restoring) forget_expiry(record.region.name);
   if (record.ready) region_ids_[record.region.name] = record.region.id;
   if (record.checkpoint != 0 && !record.restoring) std::erase(dropped_restores_, trace_of(record));
   totals_.newest_region = std::max(totals_.newest_region, record.region.id);
@@ -224,7 +225,7 @@ void Table::take(const FinishRegion& finish) {
   record.ready = true;
   take(record);
   remember(finish.caller, record.region);
-  forget_expiry(record.region.name);
+  if (!record.restoring) forget_expiry(record.region.name);
 }
 
 void Table::take(const DropRegion& drop) {
