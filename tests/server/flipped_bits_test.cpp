@@ -156,8 +156,41 @@ TEST_F(FlippedBits, ThoseInUnusedMemoryDoNotAddUp) {
   EXPECT_EQ(loss_after_a_kill(), "");
 }
 
-TEST_F(FlippedBits, TwoInOneStampEndTheProcess) {
+TEST_F(FlippedBits, ThoseInALabelDoNotAddUp) {
+  for (size_t bit = 0; bit < 8 * sizeof(BlockLabel); bit += 3) {
+    flip(memory_of(MemoryMap::label(blocks_.held.at(0))), bit);
+    frames_.patrol();
+  }
+  EXPECT_EQ(loss_after_a_kill(), "");
+}
+
+TEST_F(FlippedBits, NoneInTheRedoSlotChangesAWrite) {
+  put(kKey + 1, 99);
+  const MutableBytes slot = memory_of(frames_.map().root().redo).first(sizeof(MemoryChange) + 8);
+  for (size_t bit = 0, count = 1; bit < 8 * slot.size(); ++bit) {
+    flip(slot, bit);
+    put(kKey, ++count);
+    ASSERT_TRUE(holds(kKey, count)) << bit;
+    blocks_.between_stores = [&, is_first = true]() mutable {
+      if (std::exchange(is_first, false)) flip(slot, bit);
+    };
+    put(kKey, ++count);
+    blocks_.between_stores = nullptr;
+    ASSERT_TRUE(holds(kKey, count) && holds(kKey + 1, 99)) << bit;
+  }
+  EXPECT_EQ(loss_after_a_kill(), "");
+}
+
+TEST_F(FlippedBits, TwoInOneStampOrCellAreUndone) {
   frames_.map().stamp(kFrame).version.count ^= 6U;
+  frames_.map().root_cells()[0].words[0] ^= 6U;
+  EXPECT_TRUE(holds(kKey, 1));
+  copies_.notes.set_standing({.heartbeats = 1});
+  EXPECT_EQ(loss_after_a_kill(), "");
+}
+
+TEST_F(FlippedBits, MoreThanTheParityRestoresEndTheProcess) {
+  for (uint32_t place = 0; place < 3; ++place) frames_.map().stamp(kFrame + place).version.count ^= 6U;
   EXPECT_DEATH(put(kKey, 2), "several bits have flipped");
 }
 

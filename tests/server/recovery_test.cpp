@@ -5,7 +5,7 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
-#include "tests/server/heap_blocks.h"
+#include "tests/server/released_memory.h"
 
 namespace pagepool {
 namespace {
@@ -134,6 +134,35 @@ TEST(Recovery, AKillAtAnyStoreLeavesAChangeWholeOrUndone) {
   }
 }
 
+/// Kills a process at each of its stores, and lets `alter` have the memory before the next one starts.
+void expect_whole_changes_after(const std::function<void(HeapBlocks&, size_t stores)>& alter) {
+  std::vector<std::string> states;
+  HeapBlocks undisturbed;
+  make_changes(undisturbed, states);
+  for (int stores = 0;; ++stores) {
+    HeapBlocks blocks;
+    std::vector<std::string> reached;
+    if (!blocks.kill_after(stores, [&] { make_changes(blocks, reached); })) return;
+    alter(blocks, stores);
+    ASSERT_THAT(Process(blocks).inherited(), AnyOf(reached.back(), states.at(reached.size())))
+        << "after " << stores;
+  }
+}
+
+TEST(Recovery, AKillAndAFlipInTheRedoSlotLeaveAChangeWholeOrUndone) {
+  for (const size_t at : {offsetof(Root, redo), offsetof(Root, totals) + offsetof(MemoryTotals, have_passed),
+                          offsetof(Root, redo) + offsetof(MemoryChange::Shape, has_cell)})
+    expect_whole_changes_after(
+        [&](HeapBlocks& blocks, size_t /*stores*/) { blocks.root()[at] ^= std::byte{1}; });
+  expect_whole_changes_after([](HeapBlocks& blocks, size_t stores) {
+    blocks.root()[offsetof(Root, redo) + stores % (sizeof(MemoryChange) + 7)] ^= std::byte{1} << (stores % 8);
+  });
+}
+
+TEST(Recovery, AKillOfTheLastReleaseLeavesAChangeWholeOrUndone) {
+  expect_whole_changes_after([](HeapBlocks& blocks, size_t /*stores*/) { make_released(blocks); });
+}
+
 TEST(Recovery, ACopyFromAnyEarlierMomentLeavesNoCopy) {
   const auto change = [](HeapBlocks& blocks) {
     Process process(blocks);
@@ -208,7 +237,7 @@ TEST(Recovery, AMissingBlockIsNoticedAndTheMemoryCanBeUsedAgain) {
   EXPECT_EQ(Process(blocks).inherited(), state);
 }
 
-TEST(Recovery, DamageToAnythingButAPageIsHarmlessOrLeavesNoCopy) {
+TEST(Recovery, TwoBitsInAnythingButAPageOrTheVersionAreHarmless) {
   HeapBlocks sample;
   const std::string state = make_changes(sample);
   std::vector<std::pair<bool, size_t>> places;  // Whether it is in the root, and where.
@@ -216,7 +245,6 @@ TEST(Recovery, DamageToAnythingButAPageIsHarmlessOrLeavesNoCopy) {
     places.emplace_back(true, at);
   for (size_t at = 0; at < 16 * sizeof(Cell); at += 7) places.emplace_back(true, sizeof(Root) + at);
   for (size_t at = 0; at < 12 * sizeof(Stamp); at += 5) places.emplace_back(false, at);
-  size_t losses = 0;
   for (const auto& [is_in_root, at] : places) {
     for (const std::byte bits : {std::byte{1}, std::byte{3}}) {
       HeapBlocks blocks;
@@ -226,10 +254,9 @@ TEST(Recovery, DamageToAnythingButAPageIsHarmlessOrLeavesNoCopy) {
       const bool is_told = !next.found.loss.empty() || !next.found.refusal.empty();
       ASSERT_EQ(next.inherited(), is_told ? "and\n" : state) << at;
       ASSERT_EQ(next.retained.size(), is_told ? 0 : 2) << at;
-      losses += is_told && bits == std::byte{3} ? 1 : 0;  // One bit is undone.
+      ASSERT_EQ(is_told, is_in_root && at == offsetof(Root, version) && bits == std::byte{3}) << at;
     }
   }
-  EXPECT_GT(losses, places.size() / 2);
 }
 
 TEST(Recovery, MemoryOfAnotherShardOrFormatIsRefusedAndLeftAlone) {
@@ -340,7 +367,12 @@ TEST(Recovery, TheFormatIsThatOfVersion1) {
   EXPECT_EQ(digest_of(stamp) + digest_of(cell), 11992409160193192803U);
   HeapBlocks blocks;
   make_changes(blocks);
-  EXPECT_EQ(crc32c({blocks.held.at(0), kStampPages * kPageSize}, crc32c(blocks.root())), 4190486461U);
+  const auto sum = [&] {
+    return crc32c({blocks.held.at(0), kStampPages * kPageSize}, crc32c(blocks.root()));
+  };
+  EXPECT_EQ(sum(), 1571026436U);
+  make_released(blocks);
+  EXPECT_EQ(sum(), 4190486461U);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 
 namespace pagepool {
 
-/// For an earlier process's memory, whose stamps and cells add up to `shortfall` less than its digest. Flips
+/// For memory without an Annex, whose stamps and cells add up to `shortfall` less than its digest. Flips
 /// back the one bit that explains that. False, with no change, if none does or it cannot tell which.
 [[nodiscard]] bool undo_flip_by_digest(const MemoryMap& map, uint64_t shortfall);
 

@@ -24,9 +24,10 @@ bool try_undo_flipped_bit(std::initializer_list<MutableBytes> parts, uint32_t& k
 }
 
 void undo_flipped_bit(std::initializer_list<MutableBytes> parts, uint32_t& kept,
-                      absl::FunctionRef<uint32_t()> checksum) {
+                      absl::FunctionRef<uint32_t()> checksum, absl::FunctionRef<void()> restore) {
   if (try_undo_flipped_bit(parts, kept, checksum)) return;
   for (const MutableBytes part : parts) std::ranges::fill(part, std::byte{});
+  if (checksum() != kept) restore();
   POOL_CHECK(checksum() == kept, "several bits have flipped in this machine's memory");
 }
 

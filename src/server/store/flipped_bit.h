@@ -8,6 +8,9 @@
 
 namespace pagepool {
 
+/// Two hashes, or two values with their checksums, that differ in no more bits than this were once the same.
+inline constexpr int kMostFlips = 2;
+
 template <typename Object>
 [[nodiscard]] MutableBytes memory_of(Object& object) {
   return std::as_writable_bytes(std::span(&object, 1));
@@ -17,10 +20,11 @@ template <typename Object>
 /// explains it, if there is one.
 [[nodiscard]] bool try_undo_flipped_bit(std::initializer_list<MutableBytes> parts, uint32_t& kept,
                                         absl::FunctionRef<uint32_t()> checksum);
-/// The same, and parts that were all zeros get over any damage. If neither helps the process ends, and the
-/// next one judges the memory by its digest.
-[[gnu::cold]] void undo_flipped_bit(std::initializer_list<MutableBytes> parts, uint32_t& kept,
-                                    absl::FunctionRef<uint32_t()> checksum);
+/// The same, and parts that were all zeros get over any damage. Others are left to `restore`. If that fails
+/// too the process ends, and the next one judges the memory.
+[[gnu::cold]] void undo_flipped_bit(
+    std::initializer_list<MutableBytes> parts, uint32_t& kept, absl::FunctionRef<uint32_t()> checksum,
+    absl::FunctionRef<void()> restore = [] {});
 
 /// A number that is kept three times, so that each bit outvotes a flip.
 class Voted {

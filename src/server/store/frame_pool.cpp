@@ -63,7 +63,9 @@ bool FramePool::add_block() {
   const uint32_t index = vacant_.back();
   vacant_.pop_back();
   std::memset(data, 0, kStampPages * kPageSize);
-  MemoryMap::label(data).number = index;
+  BlockLabel unused = BlockLabel::of(index);
+  unused.complement = 0;
+  MemoryMap::label(data) = unused;
   redo_.fence();
   MemoryMap::label(data).complement = ~index;
   map_.add_block(index, data);
@@ -171,6 +173,8 @@ void FramePool::discard_one_stretch() {
 void FramePool::patrol() {
   ledger_.patrol();
   if (patrolled_ / kBlockPages >= map_.blocks.size()) patrolled_ = 0;
+  if (const uint32_t number = patrolled_ / kBlockPages; !is_vacant(number))
+    MemoryMap::label(map_.blocks[number]) = BlockLabel::of(number);
   for (const FrameId end = patrolled_ + 64; patrolled_ < end; ++patrolled_) {
     if (map_.has(patrolled_)) std::ignore = stamp(patrolled_);
   }
@@ -181,13 +185,20 @@ bool FramePool::is_vacant(uint32_t number) const {
   return number < kMostBlocks && !map_.has(number * kBlockPages + kStampPages);
 }
 
-// Only drafts and the redo slot name a frame, so for most blocks any vacant number will do.
-void FramePool::undo_flip_in_label(std::byte* block) const {
-  auto& [number, complement] = MemoryMap::label(block);
+void FramePool::undo_flips_in_label(std::byte* block) const {
+  auto& [number, complement, again, hash] = MemoryMap::label(block);
+  if (std::popcount(complement) <= kMostFlips) return;  // It is not in use.
+  for (const uint32_t meant : {number, ~complement, static_cast<uint32_t>(again)}) {
+    if (std::popcount(hash ^ BlockLabel::of(meant).hash) > kMostFlips) continue;
+    MemoryMap::label(block) = BlockLabel::of(meant);
+    return;
+  }
+  // In the memory of release 0.4.0 only drafts and the redo slot name a frame, so for most blocks any vacant
+  // number will do.
   if (!std::has_single_bit(number ^ ~complement)) return;
   const auto stamps = std::span(reinterpret_cast<const Stamp*>(block), kBlockPages).subspan(kStampPages);
   const bool may_be_named =
-      map_.root().redo.is_armed != 0 ||
+      map_.root().redo.change.shape.armed != 0 ||
       std::ranges::any_of(stamps, [](const Stamp& each) { return each.owner == Stamp::kSheet; });
   if (!is_vacant(number)) {
     number = ~complement;
@@ -206,14 +217,15 @@ void FramePool::inherit_blocks() {
     return MemoryMap::label(data).complement == ~MemoryMap::label(data).number;
   });
   for (std::byte* data : inherited) {
-    undo_flip_in_label(data);
-    auto& [number, complement] = MemoryMap::label(data);
-    if (complement != ~number || !is_vacant(number)) {
-      complement = 0;
+    undo_flips_in_label(data);
+    BlockLabel& label = MemoryMap::label(data);
+    if (label.complement != ~label.number || !is_vacant(label.number)) {
+      label.complement = 0;
       source_.release(data);
       continue;
     }
-    map_.add_block(number, data);
+    label = BlockLabel::of(label.number);
+    map_.add_block(label.number, data);
   }
   blocks_.resize(map_.blocks.size());
   sector_sums_.resize(map_.blocks.size());
@@ -249,6 +261,7 @@ void FramePool::wipe() {
   }
   std::memset(source_.root().data(), 0, source_.root().size());
   if (!redo_.matches_counterfoil()) *source_.counterfoil = 0;
+  redo_.resume({});
   ledger_.reset();
 }
 

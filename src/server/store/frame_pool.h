@@ -53,8 +53,8 @@ class FramePool {
   }
   /// Returns a little freed memory to the system, and says when there is more to do.
   [[nodiscard]] Instant tidy(Instant now);
-  /// Undoes flipped bits in the next few stamps and cells, used or not, so that they do not add up to more
-  /// than a new process can undo.
+  /// Undoes flipped bits in the next few labels, stamps and cells, used or not, so that they do not add up to
+  /// more than a new process can undo.
   void patrol();
 
   [[nodiscard]] std::byte* data(FrameId frame) const { return map_.data(frame); }
@@ -101,7 +101,7 @@ class FramePool {
   void relist_free(uint32_t index);
   [[nodiscard]] bool add_block();
   [[nodiscard]] bool is_vacant(uint32_t number) const;
-  void undo_flip_in_label(std::byte* block) const;
+  void undo_flips_in_label(std::byte* block) const;
   void release_block(uint32_t index);
   /// Frees at most the last `most` pages. Returns the batch, or the next if it is gone.
   Returned::iterator free_some(Returned::iterator batch, size_t most = SIZE_MAX);

@@ -36,7 +36,10 @@ void Ledger::add_group(FrameId frame) {
 const Cell& Ledger::at(CellId cell) const {
   Cell& stored = map_.cell(place_of(cell));
   uint32_t& sum = sums_[cell / kGroup][cell % kGroup];
-  if (sum_of(stored) != sum) undo_flipped_bit({memory_of(stored)}, sum, [&] { return sum_of(stored); });
+  if (sum_of(stored) != sum) {
+    undo_flipped_bit(
+        {memory_of(stored)}, sum, [&] { return sum_of(stored); }, [&] { restore_cells(map_); });
+  }
   return stored;
 }
 
@@ -158,7 +161,7 @@ void Ledger::pass(CellId note, ShardId heir) {
 void Ledger::settle_all() {
   for (const CellId note : passing_) {
     Cell cell = at(note);
-    if (map_.root().totals.have_passed != 0) cell.owner = cell.heir;
+    if (redo_.have_passed()) cell.owner = cell.heir;
     cell.is_passing = 0;
     cell.owner != kNoShard ? store(note, cell) : erase(note);
   }

@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 
+#include "base/mix.h"
 #include "protocol/ids.h"
 #include "protocol/names.h"
 #include "protocol/steps.h"
@@ -13,6 +14,7 @@
 namespace pagepool {
 
 inline constexpr uint64_t kMemoryMagic = 0x6c6f6f7065676170;  // "pagepool"
+/// No two versions may differ in one bit only, since that is taken for a flip.
 inline constexpr uint32_t kMemoryVersion = 1;
 
 /// A block's number times kBlockPages, plus the frame's place in the block.
@@ -47,8 +49,15 @@ inline constexpr uint32_t kStampPages = kBlockPages * sizeof(Stamp) / kPageSize;
 inline constexpr uint32_t kBlockFrames = kBlockPages - kStampPages;
 
 struct BlockLabel {
+  [[nodiscard]] static BlockLabel of(uint32_t number) { return {number, ~number, number, mix_bits(~number)}; }
+
   uint32_t number = 0;
   uint32_t complement = 0;  ///< Of `number`, if the block is in use.
+  // These settle which number is right. Release 0.4.0 leaves them zero.
+  uint64_t again = 0;
+  uint64_t hash = 0;
+
+  bool operator==(const BlockLabel&) const = default;
 };
 
 using CellId = uint32_t;
@@ -83,26 +92,62 @@ struct CellPlace {
 };
 
 struct MemoryTotals {
+  static constexpr uint64_t kPassed = UINT64_MAX;  ///< Release 0.4.0 stores 1.
+
   uint64_t digest = 0;  ///< The sum of digest_of() over all stamps and cells.
   uint64_t have_passed = 0;
 };
 
-/// One change to the memory, written out in full before any of it is made.
-struct RedoSlot {
-  enum class Payload : uint8_t { kNone, kPage, kPatches };
+struct MemoryChange {
+  static constexpr uint8_t kArmed = UINT8_MAX;  ///< Release 0.4.0 stores 1, and no checksum.
 
-  uint8_t is_armed = 0;  ///< The change counts, and may be half made.
-  uint8_t stamp_count = 0;
-  uint8_t has_cell = 0;
-  Payload payload{};  ///< What `bytes` do to the first of `frames`.
-  uint32_t size = 0;  ///< Of `bytes`.
+  enum class Payload : uint8_t { kNone, kPage, kPatches };
+  /// One store sets or clears all of it.
+  struct alignas(uint32_t) Shape {
+    uint8_t armed = 0;  ///< The change counts, and may be half made.
+    uint8_t stamp_count = 0;
+    uint8_t has_cell = 0;
+    Payload payload{};  ///< What RedoSlot::bytes do to the first of `frames`.
+  };
+
+  Shape shape;
+  uint32_t size = 0;  ///< Of RedoSlot::bytes.
   MemoryTotals totals;
   std::array<FrameId, 2> frames{};
   std::array<Stamp, 2> stamps{};
   CellPlace place;
-  std::array<uint64_t, 3> unused{};
+  uint32_t checksum = 0;  ///< Of the whole, with zero here.
+  std::array<uint32_t, 5> unused{};
   Cell cell;
+};
+
+/// One change to the memory, written out in full before any of it is made.
+struct RedoSlot {
+  MemoryChange change;
   std::array<std::byte, kMostStepBytes> bytes{};
+};
+
+/// Says which stamps, or which cells, are damaged and how: see follow_change().
+struct Parity {
+  std::array<uint64_t, 4> moments{};  ///< The sums of their CRCs, times powers of their places' weights.
+  std::array<uint64_t, 8> columns{};  ///< The exclusive or of their words.
+};
+
+struct Parities {
+  Parity stamps;
+  Parity cells;
+};
+
+/// Release 0.4.0 neither reads nor writes it, so it counts only while `digest` is the Root's.
+struct Annex {
+  Parities parities;
+  uint64_t digest = 0;
+};
+
+/// They lie between the root's cells and its sheets.
+struct Annexes {
+  Annex present;
+  Annex next;  ///< Part of the change in the RedoSlot.
 };
 
 /// Whose memory it is.
@@ -127,6 +172,7 @@ struct Root {
 };
 
 static_assert(sizeof(Stamp) == 32 && sizeof(Cell) == 64 && sizeof(Root) == 8704);
+static_assert(sizeof(Root) % kPageSize + sizeof(Annexes) <= kPageSize);
 static_assert(std::has_unique_object_representations_v<Root>);
 
 // These give the bytes of a stamp or a cell. A cast would store its small fields and load them as a word,
@@ -143,7 +189,7 @@ static_assert(std::has_unique_object_representations_v<Root>);
   return {owners, shape, words[0], words[1], words[2], words[3], words[4], words[5]};
 }
 
-/// A hash that is zero for zeros.
+/// A hash that is zero for zeros. It is nearly linear, so flips in two places can cancel.
 template <size_t kSize>
 [[nodiscard, gnu::always_inline]] inline uint64_t digest_of_words(const std::array<uint64_t, kSize>& words) {
   constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;

@@ -8,7 +8,7 @@
 
 #include "base/range_map.h"
 #include "server/store/flipped_bit.h"
-#include "server/store/memory_format.h"
+#include "server/store/parity.h"
 
 namespace pagepool {
 
@@ -25,6 +25,13 @@ class MemoryMap {
     return {reinterpret_cast<Cell*>(&root_[sizeof(Root)]),
             ((root_.size() - sizeof(Root)) / kPageSize - root_sheets()) * kFrameCells};
   }
+  [[nodiscard]] Annexes& annexes() const {
+    return *reinterpret_cast<Annexes*>(&root_[sizeof(Root) + root_cells().size_bytes()]);
+  }
+  /// False if release 0.4.0 made the last change.
+  [[nodiscard]] bool has_annex() const {
+    return std::popcount(annexes().present.digest ^ root().totals.digest) <= kMostFlips;
+  }
   [[nodiscard]] size_t root_sheets() const { return root_.size() / kPageSize / 8; }
   [[nodiscard]] PageBuffer& sheet(SheetId id) const {
     return *reinterpret_cast<PageBuffer*>(
@@ -38,11 +45,12 @@ class MemoryMap {
   [[nodiscard]] Stamp& stamp(FrameId frame) const {
     return reinterpret_cast<Stamp*>(blocks[frame / kBlockPages])[frame % kBlockPages];
   }
-  /// The stamp as this process found or last set it, even if a bit of it has flipped since.
+  /// The stamp as this process found or last set it, even if it has been damaged since.
   [[nodiscard]] const Stamp& sound_stamp(FrameId frame) const {
     Stamp& stored = stamp(frame);
     if (uint32_t kept = stamp_sum(frame); sum_of(stored) != kept) {
-      undo_flipped_bit({memory_of(stored)}, kept, [&] { return sum_of(stored); });
+      undo_flipped_bit(
+          {memory_of(stored)}, kept, [&] { return sum_of(stored); }, [&] { restore_stamps(*this); });
       stamp_sum(frame) = kept;
     }
     return stored;

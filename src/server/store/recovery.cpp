@@ -21,16 +21,24 @@ std::string describe(const Nameplate& plate) {
   return fmt::format("shard {} of {} with --shards {}", plate.shard_index, plate.server.data(), plate.shards);
 }
 
-void undo_flip_in_root(Root& root) {
-  if (std::has_single_bit(root.magic ^ kMemoryMagic)) root.magic = kMemoryMagic;
-  const auto checksum = [&] { return checksum_of(root.nameplate); };
-  if (root.magic == kMemoryMagic && root.version == kMemoryVersion && checksum() != root.nameplate_checksum)
-    std::ignore = try_undo_flipped_bit({memory_of(root.nameplate)}, root.nameplate_checksum, checksum);
+/// The checksum keeps any two sound nameplates at least six bits apart.
+void undo_flips_in_root(Root& root, const Nameplate& own) {
+  if (std::popcount(root.magic ^ kMemoryMagic) > kMostFlips) return;
+  root.magic = kMemoryMagic;
+  if (std::popcount(root.version ^ kMemoryVersion) > 1) return;
+  root.version = kMemoryVersion;
+  using Words = std::array<uint64_t, sizeof(Nameplate) / kWordSize>;
+  const auto found = std::bit_cast<Words>(root.nameplate);
+  int flips = std::popcount(root.nameplate_checksum ^ checksum_of(own));
+  for (size_t at = 0; const uint64_t word : std::bit_cast<Words>(own))
+    flips += std::popcount(word ^ found[at++]);
+  if (flips > kMostFlips) return;
+  root.nameplate = own;
+  root.nameplate_checksum = checksum_of(own);
 }
 
 /// A page whose stamp is missing would read as zeros, and a write whose record is missing could land twice.
-/// No page's checksum shows either. Returns the number of pages, if all stamps and cells are as they were
-/// left, or are once a flipped bit is undone.
+/// No page's checksum shows either. Returns the number of pages, if all stamps and cells fit the digest.
 std::optional<uint64_t> check_digest(FramePool& frames) {
   uint64_t digest = 0;
   uint64_t stamped = 0;
@@ -42,14 +50,36 @@ std::optional<uint64_t> check_digest(FramePool& frames) {
   });
   std::ranges::sort(of_ledger, {}, [&](FrameId frame) { return frames.stamp(frame).key; });
   digest += frames.ledger().reopen(of_ledger);
-  frames.redo().undo_flip_in_digest(digest);
+  frames.redo().undo_flips_in_digest(digest);
   if (digest != frames.map().root().totals.digest) {
     const uint64_t shortfall = frames.map().root().totals.digest - digest;
-    if (!frames.redo().matches_counterfoil() || !undo_flip_by_digest(frames.map(), shortfall))
+    if (frames.map().has_annex() || !frames.redo().matches_counterfoil() ||
+        !undo_flip_by_digest(frames.map(), shortfall))
       return std::nullopt;
     return check_digest(frames);
   }
   return stamped - of_ledger.size();
+}
+
+struct SoundMemory {
+  uint64_t pages = 0;
+  Parities parities;
+};
+
+/// Empty unless all stamps and cells are as they were left, or can be made so.
+std::optional<SoundMemory> check_memory(FramePool& frames) {
+  const MemoryMap& map = frames.map();
+  frames.redo().undo_flips_in_digest(map.annexes().present.digest);
+  if (!map.has_annex() || !frames.redo().matches_counterfoil()) {
+    const auto pages = check_digest(frames);
+    return pages ? std::optional(SoundMemory{*pages, parities_of(map)}) : std::nullopt;
+  }
+  const auto stamps = restore_stamps(map);
+  if (!stamps) return std::nullopt;
+  const auto cells = restore_cells(map);
+  if (!cells) return std::nullopt;
+  const auto pages = check_digest(frames);
+  return pages ? std::optional(SoundMemory{*pages, {*stamps, *cells}}) : std::nullopt;
 }
 
 MemberNotes::Standing retain_all(FramePool& frames, RetainedCopies& retained) {
@@ -99,7 +129,8 @@ void start_empty(FramePool& frames, const ShardProfile& profile) {
 
 Recovered recover_memory(FramePool& frames, RetainedCopies& retained, const ShardProfile& profile,
                          bool is_put_back) {
-  undo_flip_in_root(frames.map().root());
+  const Nameplate own = nameplate_of(profile);
+  undo_flips_in_root(frames.map().root(), own);
   const Root& root = frames.map().root();
   if (root.magic != 0 && root.magic != kMemoryMagic) return {"is not the memory of a pagepool server"};
   if (root.magic != 0 && root.version != kMemoryVersion) {
@@ -109,18 +140,19 @@ Recovered recover_memory(FramePool& frames, RetainedCopies& retained, const Shar
   frames.inherit_blocks();
   const bool is_new = root.magic == 0 && root.totals.digest == 0 && frames.map().blocks.empty();
   const bool has_root = root.magic != 0 && root.nameplate_checksum == checksum_of(root.nameplate);
-  const auto pages = has_root && frames.redo().recover() ? check_digest(frames) : std::nullopt;
-  const Nameplate own = nameplate_of(profile);
-  const bool is_own = pages && root.nameplate == own;
-  if (!is_put_back && is_own && frames.redo().matches_counterfoil())
+  const auto sound = has_root && frames.redo().recover() ? check_memory(frames) : std::nullopt;
+  const bool is_own = sound && root.nameplate == own;
+  if (!is_put_back && is_own && frames.redo().matches_counterfoil()) {
+    frames.redo().resume(sound->parities);
     return {.standing = retain_all(frames, retained)};
+  }
 
   std::string loss = is_new ? "" : "is damaged";
   if (is_own) {
     loss = "was put back from a copy, and may be old";
-  } else if (pages) {
+  } else if (sound) {
     loss = fmt::format("belongs to {}, and not to {}", describe(root.nameplate), describe(own));
-    if (*pages > 0) return {loss};
+    if (sound->pages > 0) return {loss};
   }
   if (is_new) start_empty(frames, profile);
   return {.loss = loss};

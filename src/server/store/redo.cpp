@@ -2,75 +2,112 @@
 
 namespace pagepool {
 
-void Redo::undo_flip_in_digest(uint64_t digest) {
+void Redo::undo_flips_in_digest(uint64_t digest) {
   uint64_t& stored = map_.root().totals.digest;
-  if (!std::has_single_bit(stored ^ *source_.counterfoil)) return;
-  if (stored == digest) *source_.counterfoil = digest;
-  if (*source_.counterfoil == digest) stored = slot_.totals.digest = digest;
+  if (matches_counterfoil() ||
+      std::popcount(stored ^ digest) + std::popcount(*source_.counterfoil ^ digest) > kMostFlips)
+    return;
+  stored = digest;
+  if (!matches_counterfoil()) *source_.counterfoil = digest;
 }
 
 void Redo::commit() {
-  if (!matches_counterfoil()) undo_flip_in_digest(slot_.totals.digest);
-  slot_.totals.digest = map_.root().totals.digest + std::exchange(digest_change_, 0);
+  undo_flips_in_digest(annex_.digest);
+  annex_.digest = map_.root().totals.digest + std::exchange(digest_change_, 0);
+  const auto take = [](Voted& part) { return static_cast<uint8_t>(std::exchange(part, 0)); };
+  change_.shape = {MemoryChange::kArmed, take(stamp_count_), take(has_cell_), Payload{take(payload_)}};
+  change_.size = static_cast<uint32_t>(bytes_.size());
+  change_.totals = {annex_.digest, have_passed_};
+  change_.checksum = 0;
+  change_.checksum = crc32c(memory_of(change_));
+  constexpr size_t kShape = sizeof(MemoryChange::Shape);
+  copy_bytes(memory_of(slot_.change).subspan(kShape), memory_of(change_).subspan(kShape));
+  annexes_.next = annex_;
   fence();
-  slot_.is_armed = 1;
-  fence();
+  set_shape(change_.shape);
   update_counterfoil();
   apply();
-  clear();
+  set_shape({});
+}
+
+void Redo::set_shape(MemoryChange::Shape shape) {
+  std::atomic_ref(slot_.change.shape).store(shape, std::memory_order_relaxed);
+  fence();
 }
 
 // It reads first, since a store that faults would count as a write to the counterfoil's file.
 void Redo::update_counterfoil() {
-  if (matches_counterfoil()) *source_.counterfoil = slot_.totals.digest;
+  if (matches_counterfoil()) *source_.counterfoil = change_.totals.digest;
   fence();
 }
 
 void Redo::apply() {
-  const Bytes bytes(slot_.bytes.data(), slot_.size);
-  if (slot_.payload != RedoSlot::Payload::kNone) {
-    const MutableBytes page(map_.data(slot_.frames[0]), kPageSize);
-    slot_.payload == RedoSlot::Payload::kPage ? copy_bytes(page, bytes) : apply_patches(bytes, page);
+  const MemoryChange::Shape shape = change_.shape;
+  if (shape.payload != Payload::kNone) {
+    const MutableBytes page(map_.data(change_.frames[0]), kPageSize);
+    if (shape.payload == Payload::kPage) {
+      std::memmove(page.data(), bytes_.data(), kPageSize);
+    } else {
+      apply_patches(bytes_, page);
+    }
     fence();
   }
-  for (size_t index = 0; index < slot_.stamp_count; ++index) {
-    map_.set_stamp(slot_.frames[index], slot_.stamps[index]);
+  for (size_t index = 0; index < shape.stamp_count; ++index) {
+    map_.set_stamp(change_.frames[index], change_.stamps[index]);
     fence();
   }
-  if (slot_.has_cell != 0) map_.cell(slot_.place) = slot_.cell;
-  map_.root().totals = slot_.totals;
+  if (shape.has_cell != 0) map_.cell(change_.place) = change_.cell;
+  annexes_.present = annex_;
+  map_.root().totals = change_.totals;
   fence();
-}
-
-void Redo::clear() {
-  slot_.is_armed = 0;
-  fence();
-  slot_.stamp_count = slot_.has_cell = 0;
-  slot_.payload = RedoSlot::Payload::kNone;
 }
 
 bool Redo::is_well_formed() const {
-  if (slot_.stamp_count > slot_.frames.size() || slot_.size > slot_.bytes.size() ||
-      (slot_.has_cell != 0 && !map_.has(slot_.place)))
+  const MemoryChange::Shape shape = change_.shape;
+  if (shape.stamp_count > change_.frames.size() || (shape.has_cell != 0 && !map_.has(change_.place)))
     return false;
-  for (const FrameId frame : std::span(slot_.frames).first(slot_.stamp_count)) {
+  for (const FrameId frame : std::span(change_.frames).first(shape.stamp_count)) {
     if (!map_.has(frame)) return false;
   }
-  if (slot_.payload == RedoSlot::Payload::kNone) return true;
-  return slot_.stamp_count > 0 &&
-         (slot_.payload == RedoSlot::Payload::kPage ? slot_.size == kPageSize
-                                                    : are_patches({slot_.bytes.data(), slot_.size}));
+  if (shape.payload == Payload::kNone) return true;
+  return shape.stamp_count > 0 &&
+         (shape.payload == Payload::kPage ? change_.size == kPageSize : change_.size <= slot_.bytes.size());
 }
 
 bool Redo::recover() {
-  if (slot_.is_armed != 0) {
+  change_ = slot_.change;
+  MemoryChange::Shape& shape = change_.shape;
+  const bool is_checked = std::popcount(shape.armed) > 4;
+  annex_ = is_checked ? annexes_.next : annexes_.present;
+  if (is_checked) {
+    uint32_t kept = std::exchange(change_.checksum, 0);
+    const auto checksum = [&] { return crc32c(memory_of(change_)); };
+    if (checksum() != kept && !try_undo_flipped_bit({memory_of(change_)}, kept, checksum)) return false;
     if (!is_well_formed()) return false;
+  }
+  // Release 0.4.0 arms with one bit, as a flip would. But a flip leaves the change without parts.
+  const bool counts =
+      is_checked || (shape.armed != 0 && shape.stamp_count + shape.has_cell > 0 && is_well_formed());
+  if (counts) {
+    bytes_ = Bytes(slot_.bytes).first(shape.payload != Payload::kNone ? change_.size : 0);
+    // Only the page is the worse for that, and its checksum shows it.
+    if (shape.payload != Payload::kPage && !are_patches(bytes_)) shape.payload = Payload::kNone;
+    undo_flips_in_digest(annexes_.present.digest);
     update_counterfoil();
     apply();
   }
-  clear();
-  slot_.totals = map_.root().totals;
+  set_shape({});
   return true;
+}
+
+void Redo::resume(const Parities& parities) {
+  MemoryTotals& totals = map_.root().totals;
+  set_passed(map_.has_annex() ? std::popcount(totals.have_passed) > 32 : totals.have_passed != 0);
+  totals.have_passed = have_passed_;
+  annex_ = {parities, totals.digest};
+  annexes_.present.parities = parities;
+  fence();
+  annexes_.present.digest = totals.digest;
 }
 
 }  // namespace pagepool

@@ -43,7 +43,7 @@ Blocks::Blocks(const Blocks* earlier) {
     std::memcpy(to, from, kStampPages * kPageSize);
     for (uint32_t slot = kStampPages; slot < kBlockPages; ++slot) {
       const FrameId frame = MemoryMap::label(to).number * kBlockPages + slot;
-      if (reinterpret_cast<const Stamp*>(to)[slot].owner != 0 || frame == redo.frames[0])
+      if (reinterpret_cast<const Stamp*>(to)[slot].owner != 0 || frame == redo.change.frames[0])
         std::memcpy(to + slot * kPageSize, from + slot * kPageSize, kPageSize);
     }
   }

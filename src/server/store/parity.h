@@ -1,0 +1,44 @@
+// Finds and restores damaged stamps and cells. journal/parity.md.
+#pragma once
+
+#include <optional>
+
+#include "base/mix.h"
+#include "server/store/memory_format.h"
+
+namespace pagepool {
+
+class MemoryMap;
+
+/// Where a stamp or a cell is, as its Parity sees that.
+struct Seat {
+  /// Neighbours take different columns, so that a whole line of the cache can be restored.
+  explicit Seat(FrameId frame) : weight(mix_bits(frame) | 1U), column(size_t{frame % 2} * 4) {}
+  explicit Seat(CellPlace place) : weight(mix_bits(~((uint64_t{place.frame} << 32U) | place.index)) | 1U) {}
+
+  uint64_t weight;
+  size_t column = 0;  ///< Of its first word.
+};
+
+/// Makes `parity` follow a change to the words of one stamp or cell.
+template <size_t kSize>
+[[gnu::always_inline]] inline void follow_change(Parity& parity, Seat seat,
+                                                 const std::array<uint64_t, kSize>& before,
+                                                 const std::array<uint64_t, kSize>& after) {
+  uint64_t term =
+      uint64_t{crc32c(std::as_bytes(std::span(after)))} - crc32c(std::as_bytes(std::span(before)));
+  for (uint64_t& moment : parity.moments) moment += std::exchange(term, term * seat.weight);
+  for (size_t at = 0; at < kSize; ++at) parity.columns[seat.column + at] ^= before[at] ^ after[at];
+}
+
+// Each of these reads all stamps.
+
+[[nodiscard]] Parities parities_of(const MemoryMap& map);
+/// Makes the stamps fit the present Annex again, and returns their parity. It restores any damage to one
+/// stamp or two neighbours, or to one beside a flipped bit in another. Empty, with no change, if there is
+/// more.
+std::optional<Parity> restore_stamps(const MemoryMap& map);
+/// The same for cells. The stamps, which say where those are, must be sound.
+std::optional<Parity> restore_cells(const MemoryMap& map);
+
+}  // namespace pagepool
