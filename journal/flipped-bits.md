@@ -48,9 +48,7 @@ A label has its number twice. If they differ in one bit, the vacant one is taken
 
 ## Left
 
-- Two bits in one stamp, cell or record that has been used end the process. The next one finds the file damaged, or builds the heap anew, so there is no loop.
-- Two bits since the last check, an ambiguous bit, or one in a used cell or an armed redo slot still cost the shard's copy.
-- A flip in the redo slot's `is_armed`, together with a kill in the middle of a change, can apply half of that change unnoticed. The same inputs show it in 0.4.0. It needs a checksum in the slot, so a new format.
-- A bit in the root's version cannot be told from a later format, so the server refuses the file.
+- The search now serves only files that 0.4.0 wrote last. Others have a [parity](parity.md), which restores more.
+- Two bits in one record or entry on the heap end the process. The next one builds the heap anew, so there is no loop.
 - Pointers, placements, leases, and the index that a search of records makes have no check.
 - A page that the kernel has poisoned [ends the process once](bugs/poisoned-page.md).

@@ -100,6 +100,12 @@ Instant Shard::on_turn(Instant now) {
   if (!refusal_.empty() || errand_.errand != Errand::kNone) return kNever;
   if (!std::exchange(has_started_, true)) start(now);
   read_bulletin(now);
+  if (membership_ && directory_.joined() && membership_->replicator().has_damaged_draft()) {
+    network_.note("left_for_damaged_draft");
+    network_.log(
+        fmt::format("an unfinished write is damaged in {}: check this machine's memory", blocks_.name));
+    on_evicted(Errand::kNone, now);
+  }
   if (directory_.redial_if_due(now, context())) join();
   meter_.set({.foreground_in = counters_.foreground_bytes_in,
               .foreground_out = network_.bytes_sent() - counters_.copy_bytes_out,

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "server/copying/comparison.h"
+#include "server/replication/replicator.h"
 #include "tests/server/shard_stage.h"
 
 namespace pagepool {
@@ -181,6 +182,28 @@ class KilledPrimary : public Kill {
 TEST_F(KilledPrimary, GivesAMergeTheAdoptedWritesAndNoLaterOne) {
   come_back({2});
   EXPECT_EQ(expect_version(2), 2);
+}
+
+class ResentDraft : public KilledPrimary {
+ protected:
+  auto joins_after_a_new_link() {
+    std::ignore = network_.take<Join>(directory());
+    shard_.on_close(partner(kSecond), CloseReason::kBroken, now_);
+    pass(1ms);
+    return network_.take<Join>(directory());
+  }
+};
+
+TEST_F(ResentDraft, KeepsItsShardInThePoolIfItIsSound) { EXPECT_TRUE(joins_after_a_new_link().empty()); }
+
+TEST_F(ResentDraft, MakesItsShardLeaveIfItIsDamagedAndOutdatesNoSoundPage) {
+  shard_.replicator()->first_to(kPage)->next->page->back() ^= std::byte{1};
+  const auto joins = joins_after_a_new_link();
+  ASSERT_EQ(joins.size(), 1);
+  EXPECT_EQ(joins[0].message.predecessor, kSelf);
+  welcome(without(kSelf, kSecond));
+  pass(kStageSettings.read_lease);
+  EXPECT_EQ(expect_version(1), 1);
 }
 
 TEST_F(KilledPrimary, GivesAMergeNoWriteThatWasNotAdopted) {

@@ -189,9 +189,12 @@ bool Replicator::pop(Queues::iterator queue) {
   return goes_on;
 }
 
+// A backup closes a link that brings it a damaged page.
 void Replicator::on_relinked(ShardId shard) {
   for (Write& write : in_order_) {
-    if (has(write.awaited, shard) && write.lacked_by != shard) send_to(shard, write);
+    if (!has(write.awaited, shard) || write.lacked_by == shard) continue;
+    if (write.page && !page_after(write).intact()) has_damaged_draft_ = true;
+    send_to(shard, write);
   }
 }
 

@@ -92,6 +92,10 @@ class Replicator {
   /// Whether a backup may have a damaged version in `range` that an unfinished write is about to replace.
   [[nodiscard]] bool any_released_in(Range range) const;
 
+  /// Whether the page of a write has gone bad in its draft. No backup takes it and one may have it, so it can
+  /// neither finish nor be dropped. An eviction settles such a write.
+  [[nodiscard]] bool has_damaged_draft() const { return has_damaged_draft_; }
+
   [[nodiscard]] bool any_in(Range range) const;
   /// The retired clients that have an unfinished write.
   [[nodiscard]] absl::btree_set<ClientId> retired_writers() const;
@@ -136,6 +140,7 @@ class Replicator {
   PageBuffer draft_{};
   uint64_t next_id_ = 1;
   size_t count_ = 0;
+  bool has_damaged_draft_ = false;
 };
 
 }  // namespace pagepool
