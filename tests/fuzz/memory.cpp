@@ -70,8 +70,12 @@ void run(Script script) {
     std::byte& hit = part[(line * 64 + script.byte()) % part.size()];
     hit ^= std::byte{script.byte()};
   }
+  // A change of which nothing was made yet may be left out. If any of it was, this memory is not used.
+  sim::Blocks disarmed(&*left);
+  MemoryMap(disarmed.root()).root().redo.change.shape = {};
   const std::string found = recover(damaged, writes);
-  POOL_CHECK(found.empty() || found == recover(*left, writes), "damaged memory is used");
+  POOL_CHECK(found.empty() || found == recover(*left, writes) || found == recover(disarmed, writes),
+             "damaged memory is used");
 }
 
 }  // namespace

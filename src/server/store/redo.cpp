@@ -102,7 +102,7 @@ bool Redo::recover() {
 
 void Redo::resume(const Parities& parities) {
   MemoryTotals& totals = map_.root().totals;
-  set_passed(map_.has_annex() ? std::popcount(totals.have_passed) > 32 : totals.have_passed != 0);
+  set_passed(std::popcount(totals.have_passed) > 32 || (totals.have_passed == 1 && !map_.has_annex()));
   totals.have_passed = have_passed_;
   annex_ = {parities, totals.digest};
   annexes_.present.parities = parities;
