@@ -1,4 +1,4 @@
-"""A machine is lost while its partner's process is down. Two bits of one stamp flip there. --control: one."""
+"""A machine is lost while its partner's process is down. A bit flips in three stamps there. --control: two."""
 
 import os
 import signal
@@ -17,8 +17,10 @@ p.send(signal.SIGSTOP, "s0", "s1")
 p.crash("s0")
 p.kill("s1")
 file = os.open(next(Path("/dev/shm").glob("pagepool-*-s0/shard-0")), os.O_RDWR)
-stamp = next(at for at in STAMPS if any(os.pread(file, 8, at + 16)))  # Its page has been written.
-os.pwrite(file, bytes([os.pread(file, 1, stamp)[0] ^ (0b10 if CONTROL else 0b110)]), stamp)
+written = [at for at in STAMPS if any(os.pread(file, 8, at + 16))]
+need("three written pages", lambda: len(written) >= 3)
+for stamp in written[: 2 if CONTROL else 3]:
+    os.pwrite(file, bytes([os.pread(file, 1, stamp)[0] ^ 0b10]), stamp)
 p.start_again("s0")
 p.server(2)  # Room for second copies.
 need("servers", lambda: p.states().get("s2") == "up" and p.states()["s1"] == "down")
