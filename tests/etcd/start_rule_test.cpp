@@ -64,14 +64,16 @@ bool comes_back_whole(const Restart& restart, const std::array<size_t, 3>& order
     if (seen.at(arriving).state == kAbsent)
       seen.at(arriving) = after_checking(restart, arriving, seen.at(arriving).name);
     for (const size_t self : order) {
-      if (seen.at(self).state == kWaiting && rule(seen, self).action == kResume)
-        seen.at(self) = {seen.at(self).name, kRunning};
+      if (seen.at(self).state != kWaiting) continue;
+      const StartStep::Action action = rule(seen, self).action;
+      if (action == kResume) seen.at(self) = {seen.at(self).name, kRunning};
+      if (action == kResumeWithAll) seen.at(self).state = kStarting;
     }
   }
   size_t voters = 0;
   size_t voters_behind = 0;
   for (size_t i = 0; i < 3; ++i) {
-    if (seen.at(i).state != kRunning) continue;
+    if (seen.at(i).state != kRunning && seen.at(i).state != kStarting) continue;
     ++voters;
     voters_behind += restart.disks.at(i) < restart.committed ? 1 : 0;
   }
@@ -102,6 +104,20 @@ TEST(StartRule, StartingFromAnyDiskOnceAllArePresentWouldLoseCommits) {
 TEST(StartRule, AQuorumOfOthersMeansRejoiningWhateverTheDiskHolds) {
   const Trio seen{{{"d0", kWaiting, {9, 999}}, {"d1", kServing}, {"d2", kAbsent}}};
   EXPECT_EQ(next_start_step(seen, 0).action, kRejoin);
+}
+
+TEST(StartRule, AllStartIfTheirLogsAreTheSameSoThatNoOneDiskIsNeeded) {
+  Trio seen{{{"d0", kWaiting, {2, 8}}, {"d1", kWaiting, {2, 8}}, {"d2", kWaiting, {2, 8}}}};
+  for (const size_t self : {2, 1, 0}) {
+    EXPECT_EQ(next_start_step(seen, self).action, kResumeWithAll);
+    seen.at(self).state = kStarting;
+  }
+}
+
+TEST(StartRule, OneThatIsAboutToStartCountsAsAVoterOnceLogsDiffer) {
+  const Trio seen{{{"d0", kStarting, {2, 8}}, {"d1", kWaiting, {2, 8}}, {"d2", kWaiting, {3, 12}}}};
+  EXPECT_EQ(next_start_step(seen, 1).action, kWait);
+  EXPECT_EQ(next_start_step(seen, 2).action, kResume);
 }
 
 TEST(StartRule, NobodyStartsUntilEveryDiskIsChecked) {

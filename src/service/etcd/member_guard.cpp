@@ -58,6 +58,10 @@ class Guard {
       if (step.action == Action::kOfferToFound) state_ = State::kFounding;
       if (step.action == Action::kFound) std::filesystem::remove_all(folders_.voter / "member");
       if (step.action == Action::kFound || step.action == Action::kResume) break;
+      if (step.action == Action::kResumeWithAll) {
+        let_others_compare();
+        break;
+      }
       if (step.action == Action::kRejoin && join_quorum(seen, step.reason)) break;
     }
     const std::scoped_lock lock(mutex_);
@@ -110,6 +114,15 @@ class Guard {
     nonce_ = read_text(file);
   }
 
+  /// Once etcd runs, nobody can see its log. A guard of release 0.4.0 may go on waiting.
+  void let_others_compare() {
+    state_ = State::kStarting;
+    const auto end = std::chrono::steady_clock::now() + 4 * cluster_.patience;
+    while (std::ranges::count(survey(), State::kWaiting, &MemberSighting::state) > 0 &&
+           std::chrono::steady_clock::now() < end)
+      std::this_thread::sleep_for(cluster_.patience / 10);
+  }
+
   void check_disk() {
     if (own_log().end.empty() && cluster_.place_of(own_) == 0) draw_nonce();
     const bool damaged = !own_log().end.empty() && is_disk_damaged(cluster_, own_);
@@ -137,6 +150,7 @@ class Guard {
                                    {"nonce", nonce_},
                                    {"checking", own.state == State::kChecking},
                                    {"damaged", own.state == State::kDamaged},
+                                   {"starting", own.state == State::kStarting},
                                    {"founding", own.state == State::kFounding}}
                         .dump()};
   }
@@ -145,6 +159,7 @@ class Guard {
     State state = State::kWaiting;
     if (described.value("checking", false)) state = State::kChecking;
     if (described.value("damaged", false)) state = State::kDamaged;
+    if (described.value("starting", false)) state = State::kStarting;
     if (described.value("founding", false)) state = State::kFounding;
     return {described.at("name"),
             state,

@@ -43,10 +43,22 @@ std::vector<MemberSighting> without_strangers(std::span<const MemberSighting> se
   return members;
 }
 
+bool have_one_log(std::span<const MemberSighting> members) {
+  return std::ranges::all_of(members, [&](const MemberSighting& member) {
+    return (member.state == kWaiting || member.state == kStarting) && !member.log.empty() &&
+           member.log == members.front().log;
+  });
+}
+
 }  // namespace
 
 StartStep next_start_step(std::span<const MemberSighting> seen, size_t self) {
-  const std::vector<MemberSighting> members = without_strangers(seen);
+  std::vector<MemberSighting> members = without_strangers(seen);
+  // Whoever is elected has every commit, and with all of them a slow disk is outvoted.
+  if (have_one_log(members)) return {kResumeWithAll, "no quorum is up and every log is the same: starting"};
+  for (MemberSighting& member : members) {
+    if (member.state == kStarting) member = {member.name, kRunning};
+  }
   const auto count = [&](auto matches) {
     return static_cast<size_t>(std::ranges::count_if(members, matches));
   };

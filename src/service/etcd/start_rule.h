@@ -17,13 +17,14 @@ struct MemberSighting {
     kDamaged,   ///< Wants to start, but etcd cannot start from its disk.
     kWaiting,   ///< Wants to start, or is still a learner.
     kFounding,  ///< Waiting, and has seen that every member's disk is empty.
+    kStarting,  ///< Has seen that every log ends where its own does, and is about to vote.
     kRunning,   ///< Votes, but is in no quorum.
     kServing,   ///< Has just served a linearizable read.
   };
 
   std::string name;
   State state = State::kAbsent;
-  LogEnd log;              ///< If it is checking or waiting.
+  LogEnd log;              ///< If it is checking, waiting or starting.
   uint64_t committed = 0;  ///< If it is damaged, the last index that its disk knows to be committed.
   uint64_t cluster = 0;    ///< As in StoredLog. 0 if it is not known.
 };
@@ -32,8 +33,9 @@ struct StartStep {
   enum class Action : uint8_t {
     kWait,
     kCheckDisk,
-    kRejoin,  ///< Give up the old identity and disk, and catch up as a learner.
-    kResume,  ///< Start from the disk.
+    kRejoin,         ///< Give up the old identity and disk, and catch up as a learner.
+    kResume,         ///< Start from the disk.
+    kResumeWithAll,  ///< The same, once the others have had time to see that their logs are this one.
     kOfferToFound,
     kFound,
   };
