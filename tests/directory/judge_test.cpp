@@ -77,23 +77,73 @@ class SmallerZone : public Judging {
     run_for(1s);
     create("r", 8192);
     run_for(3s);
-    client_ = leader().connect(Role::kClient, now);
-    std::ignore = ask<Enrolled>(client_, Enrol{.nonce = 1});
-    for (FakeShard& one : shards) one.reaches_directory = one.join.profile.zone == "b";
+    client_ = enrol();
+  }
+  LinkId enrol() {
+    const LinkId link = leader().connect(Role::kClient, now);
+    std::ignore = ask<Enrolled>(link, Enrol{.nonce = ++nonces_});
+    return link;
+  }
+  void cut_zones_apart() {
+    for (const char* name : {"b0", "b1"}) shard(name).cannot_hear = {"a0", "a1", "a2", "a3"};
+  }
+  void speak_for(Duration span) {
+    for (const Instant end = now + span; now < end; run_for(1s))
+      deliver(leader().directory, client_, Presence{}, now);
   }
   void go_on() {
-    for (const Instant end = now + 10s; now < end; run_for(1s))
-      deliver(leader().directory, client_, Presence{}, now);
+    for (FakeShard& one : shards) one.reaches_directory = one.join.profile.zone == "b";
+    speak_for(10s);
   }
 
  private:
   LinkId client_{};
+  uint64_t nonces_ = 0;
 };
 
 TEST_F(SmallerZone, TakesOverIfTheZonesAreCutApart) {
-  for (const char* name : {"b0", "b1"}) shard(name).cannot_hear = {"a0", "a1", "a2"};
+  cut_zones_apart();
   go_on();
   EXPECT_EQ(evictions(), 3);
+  EXPECT_EQ(status()["pages_unavailable"], 0);
+}
+
+TEST_F(SmallerZone, TakesOverThoughMostClientsWereKilledBefore) {
+  for (int count = 0; count < 3; ++count) enrol();
+  speak_for(3s);
+  cut_zones_apart();
+  go_on();
+  EXPECT_EQ(evictions(), 3);
+}
+
+TEST_F(SmallerZone, WaitsForClientsThatFellSilentWithTheZoneOnlyUntilTheyTimeOut) {
+  for (int count = 0; count < 3; ++count) enrol();
+  cut_zones_apart();
+  go_on();
+  EXPECT_EQ(evictions(), 0);
+  speak_for(settings.host_retirement);
+  EXPECT_EQ(evictions(), 3);
+}
+
+TEST_F(SmallerZone, DoesNotWaitForClientsThatHaveLeftSince) {
+  const std::array others{enrol(), enrol(), enrol()};
+  cut_zones_apart();
+  go_on();
+  for (const LinkId link : others) deliver(leader().directory, link, Leave{}, now);
+  speak_for(10s);
+  EXPECT_EQ(evictions(), 3);
+}
+
+TEST_F(SmallerZone, TakesOverWhileTheLargerReplacesAServer) {
+  copying = false;
+  add_server("a3", {.zone = "a"});
+  speak_for(2s);
+  admin({{"command", "drain"}, {"server", "a0"}, {"replacement", "a3"}});
+  speak_for(3s);
+  ASSERT_TRUE(server("a0").members[0]->partners.contains(shard("a3").join.shard));
+  cut_zones_apart();
+  go_on();
+  EXPECT_EQ(evictions(), 4);
   EXPECT_EQ(status()["pages_unavailable"], 0);
 }
 

@@ -63,8 +63,11 @@ bool Reports::is_missed(const ServerEntry& server) const {
 bool Reports::are_missed_of_no_use() const {
   const auto is_cut_off = [&](const ShardEntry* shard) {
     return std::ranges::all_of(shard->partners, [&](const auto& partner) {
-      return watch.is_in_touch(partner.first) &&
-             std::ranges::binary_search(watch.contact(partner.first).suspects, shard->id());
+      if (!watch.is_in_touch(partner.first)) {
+        const ServerEntry& other = *table.shard(partner.first).server;
+        return is_missed(other) && !shard->server->whole_pairs.contains(other.record.id);
+      }
+      return std::ranges::binary_search(watch.contact(partner.first).suspects, shard->id());
     });
   };
   return std::ranges::all_of(table.servers(), [&](const auto& listed) {
@@ -130,13 +133,28 @@ Cuts Reports::cuts(Duration least) const {
 }
 
 Minority::Minority(const Reports& reports)
-    : proof_from_(reports.watch.now() + health_round_of(reports.settings) + reports.settings.link_timeout),
-      clients_(std::ranges::count(reports.table.clients(), ClientId{},
-                                  [](const auto& client) { return client.second.agent; })) {}
+    : proof_from_(reports.watch.now() + health_round_of(reports.settings) + reports.settings.link_timeout) {
+  Duration fault{};
+  for (const auto& [id, server] : reports.table.servers()) {
+    if (reports.is_missed(server)) fault = std::max(fault, reports.watch.silence_of(server));
+  }
+  // A client speaks in each health round.
+  const Duration longest = fault + health_round_of(reports.settings) + reports.settings.grace();
+  const Watch& watch = reports.watch;
+  for (const auto& [id, client] : reports.table.clients()) {
+    if (client.agent == ClientId{} && watch.since(std::min(watch.last_sign_of(id), watch.now())) <= longest)
+      counted_.push_back(id);
+  }
+}
 
 void Minority::observe(const Reports& reports) {
   const bool were_of_no_use = std::exchange(are_missed_of_no_use_, reports.are_missed_of_no_use());
   if (were_of_no_use && !are_missed_of_no_use_) heard_.clear();
+  // One that has timed out may still use the missed servers, which have not heard of that.
+  std::erase_if(counted_, [&](ClientId id) {
+    return !heard_.contains(id) && !reports.table.clients().contains(id) &&
+           (are_missed_of_no_use_ || !reports.table.timed_out().contains(id));
+  });
 }
 
 void Minority::on_presence(const Reports& reports, const ClientRecord& client, const Presence& presence) {

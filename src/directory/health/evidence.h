@@ -38,7 +38,8 @@ struct Reports {
   /// It has copies, and the leader hears none of its shards. An empty one may well have been switched off.
   [[nodiscard]] bool is_missed(const ServerEntry& server) const;
   /// The servers that the leader misses can serve no page, and their eviction would take none out of service:
-  /// all their partners are in touch, and suspect them.
+  /// all their partners are in touch, and suspect them. Copies that they were making for each other do not
+  /// count.
   [[nodiscard]] bool are_missed_of_no_use() const;
   [[nodiscard]] bool has_partner_in_touch(const ShardEntry& shard) const;
   /// By most of its partners that are in touch. A full port silences many links, so if its server is busy, by
@@ -90,11 +91,12 @@ class Minority {
   /// A client that still reaches the servers which the leader misses shows that the fault is the leader's,
   /// unless those servers are of no use to it.
   void on_presence(const Reports& reports, const ClientRecord& client, const Presence& presence);
-  [[nodiscard]] bool hears_most_clients() const { return 2 * heard_.size() > clients_; }
+  [[nodiscard]] bool hears_most_clients() const { return 2 * heard_.size() > counted_.size(); }
 
  private:
   Instant proof_from_;  ///< By then a client that does not hear the leader has given up its link.
-  size_t clients_;      ///< Without guests, for whom their agents speak.
+  /// Those that ran when the servers fell silent. Without guests, for whom their agents speak.
+  std::vector<ClientId> counted_;
   absl::btree_set<ClientId> heard_;
   bool are_missed_of_no_use_ = false;
 };

@@ -24,6 +24,10 @@ void label(Peer& peer, const Enrol& enrol) {
 
 ClientService::ClientService(Term& term, CachePermits& caches)
     : term_(term), caches_(caches), index_(term.table), jobs_(term, index_), retirements_(term) {
+  term_.watch.last_sign_of = [this](ClientId client) {
+    const Attendance& attendance = attendance_.at(client);
+    return attendance.leased > attendance.heard + 2 * term_.settings.host_lease ? kNever : attendance.heard;
+  };
   attendance_.reserve(kMostClients);  // Or some later turn would move them all.
   for (const auto& [id, client] : term_.table.clients()) {
     attend(id, client.nonce);

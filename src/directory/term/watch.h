@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <bitset>
+#include <functional>
 
 #include "directory/table/table.h"
 #include "protocol/machine.h"
@@ -133,6 +134,10 @@ class Watch {
   enum class CutLink : uint8_t { kNone, kHealing, kFresh };
   void record_cut_link(ServerId one, ServerId other);
   [[nodiscard]] CutLink cut_link(ServerId one, ServerId other) const;
+
+  /// When a live client last showed that it runs, or kNever if it may well be running out of this leader's
+  /// hearing. The ClientService sets it.
+  std::function<Instant(ClientId)> last_sign_of;
 
  private:
   struct CutLinkRecord {
