@@ -67,6 +67,7 @@ def verdict_kept_from_the_source(trial: Trial) -> None:
     trial.network.cut(["h1"], [*DIRECTORIES, target, pool.locate(0)["backup"]])
     pool[target].pause()
     pool.attempt("move", REGION, "0", "--to", target, "--timeout", "300ms")
+    pool.await_move("primary")
     trial.network.drop(DIRECTORIES, [source])
     pool[target].resume()
     pool.command("move", REGION, "0", "--to", target)
