@@ -293,6 +293,21 @@ TEST_F(DamageOfTheReturned, ItReadsNoOtherPageAndLeavesThatToItsScrubber) {
   EXPECT_EQ(network_.noted("damaged_page_found"), 1);
 }
 
+TEST_F(DamageOfTheReturned, ItAsksForAPageThatItKeptDamagedUnawares) {
+  rejoin();
+  std::ignore = lacking();
+  pass(kStageSettings.heartbeat);
+  std::vector<Range> asked;
+  for (uint64_t link = 1; link <= raw(bulk(kSecond)); ++link) {
+    for (const auto& [pull, none] : network_.take<Pull>(LinkId{link})) asked.push_back(pull.range);
+  }
+  EXPECT_THAT(asked, ElementsAre(only(kPage)));
+  const PageHeader header{kPage, kStored, page_checksum(kPage, filled(1))};
+  tell(survivor_, Pages{1, Purpose::kMend, Epoch{2}, kSecond, only(kPage), {header}}, filled(1));
+  EXPECT_EQ(stored().stamp.version, kStored);
+  EXPECT_TRUE(stored().intact());
+}
+
 TEST_F(DamageOfTheReturned, ItAsksAgainForAPageThatAFillBroughtDamaged) {
   rejoin();
   const PageHeader header{kPage, kLater, page_checksum(kPage, filled(2)), true};
