@@ -24,7 +24,8 @@ ShardProcess::ShardProcess(Wire& wire, Computer& computer, const Server& server,
   const bool was_distrusted = last != nullptr && !last->shard_.memory_loss().empty();
   const bool is_old = last != nullptr && (server.earlier->state == Server::State::kCrashed ||
                                           (was_distrusted && last->ids_.empty()));
-  const bool may_be_half_wiped = !is_old && was_distrusted && last->left_.has_value();
+  // Such memory may count as damaged or as empty, but must yield nothing that it held.
+  const bool may_be_half_wiped = !is_old && was_distrusted && last->died_before_it_served_;
   for (const ShardId id : shard_.retained_copies().shards()) {
     POOL_CHECK(!may_be_half_wiped || last->has_been(id), "{} offers a copy that was distrusted", name());
   }
@@ -40,6 +41,7 @@ void ShardProcess::die_after_stores(uint32_t stores, const std::function<void()>
     if (left_ || !alive() || --stores > 0) return;
     world().trace("== {} dies here", name());
     left_.emplace(&blocks_);
+    died_before_it_served_ = ids_.empty();
     world().after(0ns, on_death);
   };
 }

@@ -63,6 +63,7 @@ class ShardProcess final : public Actor {
   Shard shard_;
   std::vector<ShardId> ids_;
   bool has_run_short_ = false;
+  bool died_before_it_served_ = false;  ///< By the end of the handler that first admitted it.
 };
 
 [[nodiscard]] inline ShardProcess* as_shard(Actor& actor) {
