@@ -37,7 +37,7 @@ void Ownership::check_owner(const ShardProcess& shard, PageKey key, Epoch epoch)
              describe_page(key), raw(epoch));
 }
 
-void Ownership::check_change(Range range, const Placement& before, const Placement& after) const {
+void Ownership::check_change(Range range, const Placement& before, const Placement& after) {
   if (!after.exists()) return;
   const bool same_copies = location_of(before) == location_of(after) && before.incoming == after.incoming;
   POOL_CHECK(same_copies || after.epoch > before.epoch, "P3: {} changes from {} to {} without a higher epoch",
@@ -49,7 +49,8 @@ void Ownership::check_change(Range range, const Placement& before, const Placeme
                "P2: both copies of {} are on one server: {}", describe(range), describe(after));
   }
   if (after.condition == Condition::kLost && before.condition != Condition::kLost) {
-    POOL_CHECK(pool_.admin().has_agreed_to_a_loss(), "P2: {} is lost, and no operator has agreed",
+    lost_pages_ += range.size();
+    POOL_CHECK(pool_.admin().has_agreed_to_lose(lost_pages_), "P2: {} is lost, and no operator has agreed",
                describe(range));
     // Each of these has every write.
     for (const ShardId whole :

@@ -14,12 +14,13 @@ class Ownership final : public ShardObserver {
  private:
   void on_shard_sent(ShardProcess& shard, Socket& socket, const Frame& frame) override;
   void check_owner(const ShardProcess& shard, PageKey key, Epoch epoch) const;
-  void check_change(Range range, const Placement& before, const Placement& after) const;
+  void check_change(Range range, const Placement& before, const Placement& after);
   void check_loss(PageKey key) const;
 
   Pool& pool_;
   const CommittedTable& table_;
   const Arrivals& arrivals_;
+  uint64_t lost_pages_ = 0;
 };
 
 }  // namespace pagepool::sim

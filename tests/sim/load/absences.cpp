@@ -5,7 +5,7 @@ namespace pagepool::sim {
 void Absences::order() {
   const uint64_t choice = random_.below(100);
   if (choice < 25) return pool_.admin().call({{"command", "stop"}});
-  if (choice < 30) return pool_.admin().call({{"command", "stop"}, {"cancel", true}});
+  if (choice < 30) return pool_.admin().cancel_stop();
   if (choice < 35) return pool_.admin().call({{"command", "restart"}, {"cancel", true}});
   pool_.admin().call({{"command", "restart"}, {"all", true}, {"patience_ms", random_.one_of({300U, 5000U})}});
 }
@@ -17,7 +17,7 @@ void Absences::tend() {
 void Absences::tend_stop(const Json& status) {
   const Json& stop = status.at("stop");
   if (!stop.is_null() && random_.percent(10)) {
-    pool_.admin().call({{"command", "stop"}, {"cancel", true}});
+    pool_.admin().cancel_stop();
   } else if (Errands::are_parked(status) && stop.contains("parked")) {
     for (Server* server : pool_.running_servers())
       errands_.cycle_power(*server, random_.up_to(300ms), Errands::Disk::kSound);

@@ -11,11 +11,16 @@ Operator::Operator(Wire& wire, Computer& computer, std::vector<Address> director
 }
 
 void Operator::call(const Json& command, Reply reply) {
-  // A cancelled stop gives up the servers that have started empty, if pages wait for them alone.
-  if (command.at("command") == "declare_dead" ||
-      (command.at("command") == "stop" && command.value("cancel", false)))
-    has_agreed_to_a_loss_ = true;
+  if (command.at("command") == "declare_dead") has_declared_dead_ = true;
   post([this, call = Call{command.dump(), std::move(reply)}] { calls_.push_back(call); });
+}
+
+void Operator::cancel_stop() {
+  call({{"command", "stop"}, {"cancel", true}, {"dry_run", true}}, [this](const Json& plan) {
+    if (plan.at("ok") != true) return;
+    for (const Json& pages : plan.at("lost")) pages_given_up_ += pages.get<uint64_t>();
+    call({{"command", "stop"}, {"cancel", true}, {"lost", plan.at("lost")}});
+  });
 }
 
 Json Operator::ask(const Json& command) {

@@ -19,7 +19,11 @@ class Operator final : public Actor, private Machine {
   void call(const Json& command, Reply reply = {});
   /// Runs the world until the command is answered.
   Json ask(const Json& command);
-  [[nodiscard]] bool has_agreed_to_a_loss() const { return has_agreed_to_a_loss_; }
+  /// As the command line does: it asks what that would lose, and agrees to no more.
+  void cancel_stop();
+  [[nodiscard]] bool has_agreed_to_lose(uint64_t pages) const {
+    return has_declared_dead_ || pages <= pages_given_up_;
+  }
 
  private:
   struct Call {
@@ -36,7 +40,8 @@ class Operator final : public Actor, private Machine {
   size_t dials_ = 0;
   LinkId link_ = kNoLink;
   std::deque<Call> calls_;
-  bool has_agreed_to_a_loss_ = false;
+  uint64_t pages_given_up_ = 0;
+  bool has_declared_dead_ = false;
   bool asked_ = false;
   Instant retry_{};
 };
