@@ -4,4 +4,4 @@
 
 **Cause.** Not known.
 
-**Fix.** None was tried, and no test shows it yet.
+**Fix.** None was tried. Its case tries four pools, so it does not always show.
