@@ -1,4 +1,4 @@
-"""A machine is lost while its partner's process is down. A bit flips in three stamps there. --control: two."""
+"""A machine is lost while its partner is down. A bit flips in three stamps there. --control: two."""
 
 import os
 import signal
