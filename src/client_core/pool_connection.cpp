@@ -283,7 +283,7 @@ bool PoolConnection::receive(const LayoutNews& news, Instant now) {
 void PoolConnection::on_close(LinkId link, CloseReason reason, Instant now) {
   check_lease(now);
   if (ShardLink* shard = shards_.find(link)) {
-    shards_.fail(*shard, now);
+    shards_.fail(*shard, now, reason);
   } else if (link == directory_.id() && directory_.fail(reason, now)) {
     fail_calls(Status::denied, fmt::format("{} at {} has another key, pool id or protocol version",
                                            profile_.is_guest() ? "this machine's agent" : "the directory",

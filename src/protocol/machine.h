@@ -21,8 +21,9 @@ enum class Role : uint8_t { kClient, kOperator, kServer };
 inline constexpr std::array kRoles{Role::kClient, Role::kOperator, Role::kServer};
 
 enum class CloseReason : uint8_t {
-  kBroken,  ///< Refused, reset, ended, garbled, or dropped because the peer stopped reading.
-  kDenied,  ///< The two ends disagree on the key, the pool or the protocol version.
+  kBroken,       ///< Refused, reset, ended, garbled, or dropped because the peer stopped reading.
+  kDenied,       ///< The two ends disagree on the key, the pool or the protocol version.
+  kUnreachable,  ///< A dial found no way to the peer, so that says nothing of the peer itself.
 };
 
 /// A state machine's effects. No call blocks, and none calls back into the machine.

@@ -54,6 +54,16 @@ TEST_F(Outliving, ItOutlastsAStallOfItsServers) {
   EXPECT_EQ(outcome(read), "ok");
 }
 
+TEST_F(Outliving, ItOutlastsATimeWithNoRouteToItsServers) {
+  disown();
+  pass(settings.host_lease, false);
+  renew();
+  for (const ShardId shard : {kA, kB, kC}) cut(link(shard), CloseReason::kUnreachable);
+  pass(30s, false);
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_EQ(results[0].status, Status::unavailable);
+}
+
 TEST_F(Outliving, ServersThatStaySilentEndItToo) {
   disown();
   pass(settings.host_lease, false);

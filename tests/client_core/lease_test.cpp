@@ -257,6 +257,14 @@ TEST_F(Leases, ALinkThatLeavesARenewalUnansweredIsRedialledWithAHigherGeneration
   EXPECT_GT(network.take_one<ClientHello>(link(kA)).generation, generation);
 }
 
+TEST_F(Leases, AGenerationPassesAnyThatWasUsedSinceASnapshot) {
+  join();
+  const uint64_t generation = network.take_one<ClientHello>(link(kA)).generation;
+  wall_clock += 1s;
+  pass(1s + settings.link_timeout, false);
+  EXPECT_GT(network.take_one<ClientHello>(link(kA)).generation, generation + 1'000'000);
+}
+
 TEST_F(Leases, AnInventedRenewalExtendsNothing) {
   join();
   const Instant end = client.lease().end();

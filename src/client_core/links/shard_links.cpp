@@ -86,7 +86,8 @@ void ShardLinks::dial(ShardLink& link, Instant now) {
   link.state = State::kDialled;
   by_link_.emplace(link.id, &link);
   ask(link, now);
-  link.generation = order_;
+  clock_steps_.catch_up();
+  link.generation = order_ + clock_steps_.next() - 1;
   network_.send(link.id, ClientHello{client_, link.shard, link.generation, life_, link.process, nonce_,
                                      lease_.held() || succeeds_an_agent_});
 }
@@ -109,11 +110,11 @@ void ShardLinks::close(ShardLink& link) {
   changed_ = true;
 }
 
-void ShardLinks::fail(ShardLink& link, Instant now) {
+void ShardLinks::fail(ShardLink& link, Instant now, CloseReason reason) {
   const Duration patience = std::min(settings_.link_timeout, settings_.handshake_timeout);
   const bool was_silent = link.question && now >= link.question->sent + patience / 2;
   close(link);
-  link.was_silent = was_silent;
+  link.was_silent = was_silent || reason == CloseReason::kUnreachable;
   ++link.failures;
   const uint32_t counted = std::min(link.failures, link.kind().most_failures_counted);
   link.due = now + redial_pause(settings_, counted, nonce_);

@@ -8,6 +8,7 @@
 
 #include "client_core/common/connection_user.h"
 #include "client_core/common/lease.h"
+#include "client_core/common/rising_numbers.h"
 #include "client_core/links/leaders_word.h"
 #include "client_core/links/link_allowance.h"
 #include "client_core/links/link_kind.h"
@@ -79,7 +80,8 @@ class ShardLinks {
         lease_(lease),
         user_(user),
         succeeds_an_agent_(profile.starts > 0),
-        order_(profile.starts << kOrderBits) {}
+        order_(profile.starts << kOrderBits),
+        clock_steps_(profile.wall_clock) {}
 
   /// Null unless it is a member, or its current link. Valid until the next update(), or another link's
   /// welcome.
@@ -102,7 +104,7 @@ class ShardLinks {
   }
   void on_write_sent(ShardLink& link, Instant now);
   /// Closes a link that is of no more use, and plans to dial it again.
-  void fail(ShardLink& link, Instant now);
+  void fail(ShardLink& link, Instant now, CloseReason reason = CloseReason::kBroken);
   /// Closes every link. They are dialled again, at once, when a lease is wanted.
   void close_all(Instant now);
   /// No link of the old id stays open.
@@ -195,6 +197,7 @@ class ShardLinks {
   absl::flat_hash_map<ShardId, ShardLink*> by_shard_;  ///< Never iterated.
   absl::flat_hash_map<LinkId, ShardLink*> by_link_;    ///< Never iterated.
   uint64_t order_;
+  RisingNumbers clock_steps_;  ///< Added to a hello's order, which a snapshot would put back.
   uint64_t renewed_ = 0;
   uint64_t closed_ = 0;
   size_t ready_ = 0;

@@ -160,6 +160,7 @@ void LinkTable::connect(Link& link, const Address& address) {
   if (answer.pending) {
     reminders_.emplace(now + kResolverPoll, Reminder{link.id, address});
   } else if (!answer.address) {
+    link.is_unreachable = !link.local;
     fail_dial(link, address, answer.why_not);
   } else if (adopt(link,
                    link.local ? connect_locally(address, link.owner->credentials_)
@@ -169,6 +170,7 @@ void LinkTable::connect(Link& link, const Address& address) {
     // A local link has yet to be handed its shared memory, which takes a descriptor too.
     if (!link.local) link.owner->local_fault_.clear(address);
   } else {
+    link.is_unreachable = means_no_route(errno);
     fail_dial(link, address, local_cause_of(errno));
   }
 }
@@ -190,8 +192,9 @@ void LinkTable::send_handshake(Link& link, Bytes bytes) {
   }
 }
 
-/// If the connection was refused, the read that follows finds out.
 void LinkTable::greet(Link& link) {
+  if (const int error = link.accepted || link.local ? 0 : take_error(link.socket); error != 0)
+    return fail(link, means_no_route(error) ? CloseReason::kUnreachable : CloseReason::kBroken);
   link.stage = Stage::kProving;
   std::optional<std::string> connection;
   if (link.local) connection = link.network + dialler_name(link.socket, true);
@@ -288,7 +291,8 @@ void LinkTable::run_chores() {
     }
   }
   for (const LinkId id : std::exchange(failed_, {})) {
-    if (Link* link = find(id)) fail(*link, CloseReason::kBroken);
+    if (Link* link = find(id))
+      fail(*link, link->is_unreachable ? CloseReason::kUnreachable : CloseReason::kBroken);
   }
 }
 

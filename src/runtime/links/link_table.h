@@ -71,6 +71,7 @@ class LinkTable {
     Stage stage{};
     Pacer pacer{};
     bool accepted = false;
+    bool is_unreachable = false;
     bool written = false;  ///< It is in written_.
     bool bulk = false;
     bool from_server = false;  ///< A server dialled it.

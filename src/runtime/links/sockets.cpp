@@ -122,6 +122,15 @@ Descriptor connect_to(const SocketAddress& address, Pacer pacer) {
   return socket;
 }
 
+int take_error(const Descriptor& socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  return error;
+}
+
+bool means_no_route(int error) { return error == ENETUNREACH || error == EHOSTUNREACH || error == ENETDOWN; }
+
 uint16_t local_port(const Descriptor& socket) {
   SocketAddress address{.size = sizeof address.storage};
   getsockname(socket.get(), generic(address.storage), &address.size);

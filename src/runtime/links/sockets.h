@@ -47,4 +47,8 @@ void leave_pace_to_caller(const Descriptor& socket);
 /// The peer's host, or its user if it is on a Unix socket.
 [[nodiscard]] std::string peer_hostname(const Descriptor& socket);
 
+/// Why its dial has failed, or 0.
+[[nodiscard]] int take_error(const Descriptor& socket);
+[[nodiscard]] bool means_no_route(int error);
+
 }  // namespace pagepool
