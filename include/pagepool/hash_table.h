@@ -57,7 +57,8 @@ pagepool_status pagepool_writer_insert(pagepool_writer* writer, const void* keys
                                        size_t count, uint64_t position);
 /* Returns once everything so far is stored. */
 pagepool_status pagepool_writer_flush(pagepool_writer* writer);
-/* Flushes, and frees the writer even if that fails. It may be NULL. */
+/* Flushes, and frees the writer even if that fails. It may be NULL. An exit with status 0 flushes the writers
+ * that are still open, and has status 1 if that fails. */
 pagepool_status pagepool_writer_close(pagepool_writer* writer);
 
 #ifdef __cplusplus

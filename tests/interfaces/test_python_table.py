@@ -2,6 +2,7 @@
 
 import gzip
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -151,6 +152,28 @@ def test_a_freed_writer_flushes_unless_ctrl_c_ended_its_block(pool, kind, stored
     assert table.look_up([1, 2]).tolist() == [stored, 1]
 
 
+TASK_WITH_A_THREAD = """
+import os, pagepool, signal, sys, threading
+begun = threading.Event()
+threading.Thread(target=lambda: begun.set() or threading.Event().wait(), daemon=True).start()
+begun.wait()  # Its frame now keeps the globals.
+table = pagepool.HashTable.create(sys.argv[1], config=sys.argv[2])
+writer = table.writer(0)
+writer.add([1], position=1)
+"""
+
+
+@pytest.mark.parametrize("name, ending, status, stored", [
+    ("left", "try:\n with writer: sys.exit(0)\nfinally: os._exit(0)", 0, 1),
+    ("unfreed", "", 0, 1),
+    ("failed", "sys.exit(3)", 3, 0),
+    ("too-late", "table.seal()", 1, 0)], ids=range(4))
+def test_a_task_that_exits_with_0_has_stored_its_keys(pool, name, ending, status, stored):
+    task = subprocess.run([sys.executable, "-c", TASK_WITH_A_THREAD + ending, name, pool.config])
+    assert task.returncode == status
+    assert pagepool.HashTable.open(name, config=pool.config).look_up([1]).tolist() == [stored]
+
+
 def test_a_writer_is_freed_in_peace_after_its_task_has_dropped_the_table(pool):
     task = ("import pagepool, sys; table = pagepool.HashTable.create('dropped', config=sys.argv[1]);"
             "writer = table.writer(0); writer.add([1], position=1); table.drop(); del writer; print('on')")
@@ -188,6 +211,38 @@ def stalled(pool, *processes):
     finally:
         for process in processes:
             pool.signal(process, signal.SIGCONT)
+
+
+INTERRUPTED_ENDING = """
+import weakref
+def interrupt(*_):
+    if freed() is None:
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        raise KeyboardInterrupt
+freed = weakref.ref(writer)
+signal.signal(signal.SIGALRM, interrupt)
+input("ready\\n")
+signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+try:
+    del writer
+    while True: os.getpid()
+except KeyboardInterrupt:
+    input("caught\\n")
+"""
+
+
+def test_a_signal_in_a_freed_writers_flush_is_raised_and_leaves_the_keys_to_the_exit(workshop):
+    with Pool(workshop, 3, ["silence=120s", "host_lease=120s"]) as pool:
+        words = [sys.executable, "-c", TASK_WITH_A_THREAD + INTERRUPTED_ENDING, "t", pool.config]
+        with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as task:
+            assert task.stdout.readline() == "ready\n"
+            with stalled(pool, "s0", "s1", "s2"):
+                print(file=task.stdin, flush=True)
+                assert task.stdout.readline() == "caught\n"
+            task.communicate("\n")
+        assert task.returncode == 0
+        assert pagepool.HashTable.open("t", config=pool.config).look_up([1]).tolist() == [1]
 
 
 def test_calls_wait_for_the_directory_as_long_as_for_a_page(workshop):

@@ -62,6 +62,18 @@ std::pair<Column, Column> scan(const HashTable& table, uint32_t part, uint32_t p
   return all;
 }
 
+/// A destructor cannot raise what a signal's handler raised in it. So that comes a moment later, as the
+/// signal might have.
+void raise_soon(py::error_already_set& raised) {
+  const auto raise = [](void* pending) {
+    const auto error = py::reinterpret_steal<py::object>(static_cast<PyObject*>(pending));
+    PyErr_SetObject(py::type::handle_of(error).ptr(), error.ptr());
+    return -1;
+  };
+  if (Py_AddPendingCall(raise, raised.value().inc_ref().ptr()) != 0)
+    raised.discard_as_unraisable("freeing a table's writer");
+}
+
 /// A writer that refuses a second call during the first, whether of another thread or of a signal's handler.
 class GuardedWriter {
  public:
@@ -71,7 +83,7 @@ class GuardedWriter {
       const Waiting waiting;
       writer_.reset();
     } catch (py::error_already_set& raised) {
-      raised.discard_as_unraisable("freeing a table's writer");
+      raise_soon(raised);
     }
   }
   GuardedWriter(const GuardedWriter&) = delete;

@@ -199,8 +199,8 @@ class Writer:
     def __enter__(self) -> Writer:
         return self
 
-    def __exit__(self, kind: object, *exception: object) -> None:
-        if kind is None:
+    def __exit__(self, kind: object, error: object, trace: object) -> None:
+        if kind is None or (isinstance(error, SystemExit) and not error.code):
             self.flush()
         elif kind is KeyboardInterrupt:
             self._writer.abandon()

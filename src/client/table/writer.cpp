@@ -6,38 +6,72 @@
 #include "client/driver.h"
 #include "client/table/bucket.h"
 #include "client/table/items.h"
-#include "client/table/region_pages.h"
+#include "client/table/live_writers.h"
 
 namespace pagepool {
+namespace {
+
+/// Nobody is left to tell, and a task that went on would pass for one that has stored its input.
+[[noreturn]] void end_as_failed() {
+  std::ignore = std::fflush(stdout);
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+HashTable::Writer::Impl::Impl(hashing::Storage storage, const hashing::Header& header, uint32_t number)
+    : header_(header),
+      stream_(std::move(storage), number),
+      region_(dynamic_cast<const hashing::RegionPages*>(&stream_.storage().pages())),
+      position_(stream_.position()) {
+  // A program's own pages may be gone by the time of its exit.
+  if (region_ != nullptr) hashing::add_live_writer(*this);
+}
 
 HashTable::Writer::Impl::~Impl() {
-  if (!owes_flush_ || std::uncaught_exceptions() > exceptions_ || getpid() != process_) return;
-  const auto* region = dynamic_cast<const hashing::RegionPages*>(&stream_.storage().pages());
-  if (region != nullptr && region->is_dropped()) return;
+  if (region_ != nullptr) hashing::remove_live_writer(*this);
+}
+
+bool HashTable::Writer::Impl::finish() {
+  if (getpid() != process_ || std::uncaught_exceptions() > exceptions_) return true;
+  const std::lock_guard held(in_call_);
+  return store_what_is_owed();
+}
+
+void HashTable::Writer::Impl::finish_at_exit() {
+  if (getpid() != process_) return;
+  const std::unique_lock held(in_call_, std::try_to_lock);
+  if (held && !store_what_is_owed()) end_as_failed();
+}
+
+bool HashTable::Writer::Impl::store_what_is_owed() {
+  if (!owes_flush_ || (region_ != nullptr && region_->is_dropped())) return true;
   const Uncancelled whole;
   try {
-    flush();
+    store();
+    return true;
   } catch (const std::exception& failure) {
     std::ignore = std::fprintf(
-        stderr, "pagepool: a table's writer was freed with keys that it cannot store: %s\n", failure.what());
+        stderr, "pagepool: a table's writer was left with keys that it cannot store: %s\n", failure.what());
     const auto* error = dynamic_cast<const Error*>(&failure);
-    if (error != nullptr && error->status() == Status::conflict)
-      return;  // They are its successor's to store.
-    // Nobody is left to tell, and a task that went on would pass for one that has stored its input.
-    std::ignore = std::fflush(stdout);
-    std::_Exit(EXIT_FAILURE);
+    if (error == nullptr) end_as_failed();
+    if (error->status() == Status::conflict) return true;  // They are its successor's to store.
+    if (error->status() != Status::interrupted || region_ == nullptr) end_as_failed();
+    owes_flush_ = true;
+    return false;
   }
 }
 
 void HashTable::Writer::Impl::take(Items<const std::byte> keys,
                                    const std::optional<Items<const std::byte>>& values, uint64_t position) {
+  const std::lock_guard held(in_call_);
   const size_t count = hashing::count_keys(keys, header_.key_size);
   if (values) hashing::require_items(*values, header_.value_size, count, "values");
   if (position <= position_) {
     throw Error(Status::invalid, fmt::format("the writer has reached position {}, so the next cannot be {}",
                                              position_, position));
   }
-  if (is_storing_ || keys_.size() + values_.size() + keys.bytes.size() > header_.batch_bytes) flush();
+  if (is_storing_ || keys_.size() + values_.size() + keys.bytes.size() > header_.batch_bytes) store();
 
   // With room for the keys, nothing can fail between the two insertions.
   keys_.reserve(std::max<size_t>(header_.batch_bytes, keys.bytes.size()));
@@ -84,6 +118,16 @@ void HashTable::Writer::Impl::sort_by_partition() {
 }
 
 void HashTable::Writer::Impl::flush() {
+  const std::lock_guard held(in_call_);
+  store();
+}
+
+void HashTable::Writer::Impl::abandon() {
+  const std::lock_guard held(in_call_);
+  owes_flush_ = false;
+}
+
+void HashTable::Writer::Impl::store() {
   owes_flush_ = false;
   if (position_ == stream_.position()) return;
   if (!is_storing_) sort_by_partition();
@@ -96,7 +140,10 @@ void HashTable::Writer::Impl::flush() {
 
 HashTable::Writer::Writer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 HashTable::Writer::Writer(Writer&& other) noexcept = default;
-HashTable::Writer::~Writer() = default;
+
+HashTable::Writer::~Writer() {
+  if (impl_ && !impl_->finish()) std::ignore = impl_.release();  // It stays among the live writers.
+}
 
 uint64_t HashTable::Writer::position() const { return impl_->position(); }
 

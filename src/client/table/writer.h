@@ -2,8 +2,10 @@
 
 #include <unistd.h>
 
+#include <mutex>
 #include <optional>
 
+#include "client/table/region_pages.h"
 #include "client/table/stream.h"
 
 namespace pagepool {
@@ -11,8 +13,7 @@ namespace pagepool {
 /// Gathers a task's calls into batches that are sorted by partition.
 class HashTable::Writer::Impl {
  public:
-  Impl(hashing::Storage storage, const hashing::Header& header, uint32_t number)
-      : header_(header), stream_(std::move(storage), number), position_(stream_.position()) {}
+  Impl(hashing::Storage storage, const hashing::Header& header, uint32_t number);
   ~Impl();
 
   [[nodiscard]] uint64_t position() const { return position_; }
@@ -21,13 +22,21 @@ class HashTable::Writer::Impl {
   void take(Items<const std::byte> keys, const std::optional<Items<const std::byte>>& values,
             uint64_t position);
   void flush();
-  void abandon() { owes_flush_ = false; }
+  void abandon();
+  /// The flush of a writer that is being freed. False if it was interrupted, and must be left to the exit.
+  [[nodiscard]] bool finish();
+  /// Leaves alone a writer that is in a call, whose task has plainly not ended.
+  void finish_at_exit();
 
  private:
+  [[nodiscard]] bool store_what_is_owed();
+  void store();
   void sort_by_partition();
 
   hashing::Header header_;  ///< Only for what never changes.
   hashing::Stream stream_;
+  const hashing::RegionPages* region_;  ///< Null if the pages are the program's own.
+  std::mutex in_call_;                  ///< Only against the exit, which any thread may begin.
   uint64_t position_;
   std::vector<std::byte> keys_;
   std::vector<std::byte> values_;  ///< Of the first keys. Those of the rest are 1.
