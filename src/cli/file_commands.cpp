@@ -179,12 +179,12 @@ void copy_out(const Bulk& bulk, const FileOptions& options, uint64_t size, const
       const size_t count = std::min<uint64_t>((end - first) * kPageSize, size - done);
       const Bytes bytes = block.contents().subspan(first * kPageSize, count);
       write_fully(file, bytes, path);
-      if (holes == Holes::kLeave) stamp.add(done, bytes);
+      stamp.add(done, bytes);
       done += count;
     }
   });
   skip_to(size);
-  if (holes == Holes::kLeave) stamp.attach_to(file);
+  stamp.attach_to(file, size);
   if (options.allow_writes) return;
   if (options.size ? sum_pages(bulk, pages) == before : is_unchanged(bulk, before)) return;
   throw Error(Status::conflict,

@@ -1,12 +1,14 @@
 #include "cli/raw_stamp.h"
 
 #include <fmt/core.h>
+#include <isa-l/crc64.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
-#include <sstream>
-#include <vector>
+#include <array>
 
 #include "pagepool/pagepool.hpp"
 #include "protocol/ids.h"
@@ -15,6 +17,21 @@ namespace pagepool {
 namespace {
 
 constexpr const char* kStampAttribute = "user.pagepool.stamp";
+
+/// It is stored up to its last mark.
+struct Attribute {
+  uint64_t size = 0;
+  int64_t written_ns = 0;
+  uint64_t sum = 0;
+  std::array<uint32_t, 720> marks{};  ///< Enough for any size.
+};
+
+/// There a write through a mapping need not change the file's time.
+bool is_in_memory(const Descriptor& file) {
+  struct statfs facts {};
+  if (::fstatfs(file.get(), &facts) != 0) throw_errno("cannot tell where the file is");
+  return facts.f_type == TMPFS_MAGIC;
+}
 
 /// Its size, and when it was last written.
 std::pair<uint64_t, int64_t> size_and_time_of(const Descriptor& file) {
@@ -40,38 +57,44 @@ void RawStamp::add(uint64_t offset, Bytes bytes) {
   for (size_t done = 0; done < bytes.size(); done += kPageSize) {
     const Bytes page = bytes.subspan(done, std::min<size_t>(kPageSize, bytes.size() - done));
     if (page[0] == std::byte{} && std::equal(page.begin() + 1, page.end(), page.begin())) continue;
-    sum_ += uint64_t{1} + page_checksum((offset + done) / kPageSize, page);
-    if (first_end_ != 0) continue;
-    first_end_ = offset + done + page.size();
-    first_sum_ = sum_;
+    sum_ ^= offset + done + 1;
+    for (Bytes rest = page; !rest.empty();) {
+      const size_t count = std::min<uint64_t>(rest.size(), next_mark_ - summed_);
+      sum_ = crc64_jones_norm(sum_, reinterpret_cast<const unsigned char*>(rest.data()), count);
+      rest = rest.subspan(count);
+      summed_ += count;
+      if (summed_ < next_mark_) continue;
+      marks_.push_back(static_cast<uint32_t>(sum_));
+      next_mark_ += next_mark_ / 16 + 1;
+    }
   }
 }
 
-void RawStamp::attach_to(const Descriptor& file) {
-  std::tie(size_, written_ns_) = size_and_time_of(file);
-  const std::string text = fmt::format("{} {} {} {} {}", size_, written_ns_, sum_, first_end_, first_sum_);
-  std::ignore = ::fsetxattr(file.get(), kStampAttribute, text.data(), text.size(), 0);
+void RawStamp::attach_to(const Descriptor& file, uint64_t size) const {
+  const auto [found, written_ns] = size_and_time_of(file);
+  std::ignore = ::fremovexattr(file.get(), kStampAttribute);
+  if (found != size) return;
+  Attribute stored{size, is_in_memory(file) ? INT64_MIN : written_ns, sum_};
+  std::ranges::copy(marks_, stored.marks.begin());
+  std::ignore = ::fsetxattr(file.get(), kStampAttribute, &stored,
+                            offsetof(Attribute, marks) + std::span(marks_).size_bytes(), 0);
 }
 
 void RawStamp::check(const Descriptor& file, const std::filesystem::path& path, bool may_be_cut) {
-  std::array<char, 128> text{};
-  std::ignore = ::fgetxattr(file.get(), kStampAttribute, text.data(), text.size() - 1);
-  RawStamp given;
-  std::istringstream in(text.data());
-  if (!(in >> given.size_ >> given.written_ns_ >> given.sum_ >> given.first_end_ >> given.first_sum_)) return;
+  Attribute given;
+  if (::fgetxattr(file.get(), kStampAttribute, &given, sizeof given) <= 0) return;
   const auto [size, written_ns] = size_and_time_of(file);
-  if (size < given.size_ && !may_be_cut &&
-      (size < given.first_end_ ||
-       stamp_of_start(file, path, given.first_end_ != 0 ? given.first_end_ : size).sum_ ==
-           given.first_sum_)) {
+  if (size < given.size && !may_be_cut) {
+    const std::vector<uint32_t> marks = stamp_of_start(file, path, size).marks_;
+    if (!std::equal(marks.begin(), marks.end(), given.marks.begin())) return;
     throw Error(
         Status::corrupt,
         fmt::format("{} has only {} of the {} bytes that `get` wrote. Nothing was copied. If it was cut "
                     "on purpose, say `--tail keep` or `--tail zero`",
-                    path.string(), size, given.size_));
+                    path.string(), size, given.size));
   }
-  if (size != given.size_ || written_ns != given.written_ns_) return;
-  if (stamp_of_start(file, path, size).sum_ == given.sum_) return;
+  if (size != given.size || written_ns != given.written_ns || is_in_memory(file)) return;
+  if (stamp_of_start(file, path, size).sum_ == given.sum) return;
   throw Error(
       Status::corrupt,
       fmt::format("{} is damaged: it has the time at which `get` wrote it, but other bytes. Nothing was "

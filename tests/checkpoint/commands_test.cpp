@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
@@ -102,6 +103,33 @@ TEST_F(Commands, PutRefusesAFileFromGetThatIsCutOrDamagedButNotOneThatIsEdited) 
   flip_bit(file, kPageSize);
   fs::last_write_time(file, written + 1h);
   EXPECT_EQ(put().code, 0);
+}
+
+TEST_F(Commands, PutTakesAFileFromGetThatIsWrittenAnewWithTheSameStart) {
+  if (::setxattr(scratch.path().c_str(), "user.probe", "", 0, 0) != 0) GTEST_SKIP() << "it has no attributes";
+  int regions = 0;
+  const auto put = [&] {
+    return pool.run({"put", client.create_region(std::to_string(++regions), region.pages).name, file});
+  };
+  pool.json({"get", "table", file});
+  std::ofstream(file) << raw().substr(0, 2 * kPageSize) << std::string(2 * kPageSize, 'x');
+  EXPECT_EQ(put().code, 0);
+  std::ofstream(file) << "short";
+  EXPECT_EQ(put().code, 0);
+  ASSERT_EQ(in_shell(R"("$@" >"$0")", {"get", "table", "-", "--size", "1MiB"}).code, 0);
+  EXPECT_EQ(put().code, 0);
+  fs::resize_file(file, 5000);
+  EXPECT_THAT(put().err, testing::HasSubstr("has only 5000 of the 1048576"));
+}
+
+TEST_F(Commands, PutTakesAFileFromGetThatIsEditedInMemoryAndKeepsItsTime) {
+  const Descriptor memory(::memfd_create("pages", 0));
+  const fs::path path = fmt::format("/proc/{}/fd/{}", ::getpid(), memory.get());
+  ASSERT_EQ(in_shell(R"("$@" "$0" && cp --preserve=all "$0" )" + path.string(), {"get", "table"}).code, 0);
+  const fs::file_time_type written = fs::last_write_time(path);
+  flip_bit(path, kPageSize);
+  fs::last_write_time(path, written);  // As a write through a mapping leaves it.
+  EXPECT_EQ(pool.run({"put", "table", path}).code, 0);
 }
 
 TEST_F(Commands, GetAddsToAnOpenDescriptorByAnyOfItsNamesAndAddsNothingElse) {
