@@ -26,7 +26,7 @@ bool has_run_and_failed(const Request& request) { return request.ticket != 0 && 
 
 /// The requests of one run(), on its caller's stack.
 struct Client::Impl::Batch final : Lineup {
-  explicit Batch(Impl& owner) : client(owner) {}
+  explicit Batch(Impl& owner) : Lineup(owner.kept_failures_), client(owner) {}
 
   void on_finished(Request& /*request*/) override {
     --client.taken_;
@@ -154,7 +154,7 @@ bool Client::Impl::run_unfinished(std::span<Request> batch, uint64_t rest_name) 
   running.line_up(batch, batch.size() == 1 && !Context::Impl::is_interruptible());
   const std::vector<Marked> overtaken = find_overtaken(batch);
   Lock held = driver_.lock();
-  rests_.follow(rest_name, batch.data());
+  rests_.follow(rest_name, batch);
   rests_.expect_copy_unless(rest_name, batch.data());
   const bool is_rest = rests_.find(batch) != nullptr;
   if (is_rest || !overtaken.empty()) {
@@ -213,7 +213,7 @@ size_t Client::Impl::room_for(std::span<const Request> requests) {
 size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
   size_t count = room_for(requests);
   const uint64_t brought = Rests::name_in(requests.first(count));
-  if (rests_.follow(brought, requests.data())) count = room_for(requests);
+  if (rests_.follow(brought, requests)) count = room_for(requests);
   if (count == 0) return 0;
   rests_.expect_copy_unless(brought, requests.data());
   const Rests::Rest* rest = rests_.find(requests);

@@ -8,16 +8,26 @@
 namespace pagepool {
 namespace {
 
-/// A mark is its batch's name times this, plus its lap. Both wrap round.
-constexpr uint64_t kLapsInMark = 256;
+constexpr uint64_t kLargestName = (uint64_t{1} << 28U) - 1;
+
+// A mark is its batch's name, its lap and a serial number. All wrap round. A batch with no laps has no name.
+constexpr uint64_t kSerialsInMark = 65536;
+constexpr uint64_t kLapsInMark = 16;
+constexpr uint64_t kMarksOfName = kLapsInMark * kSerialsInMark;
 
 uint64_t new_name() {
   static std::atomic<uint64_t> given = 0;
-  return given++ % (kLargestMark / kLapsInMark) + 1;
+  return given++ % kLargestName + 1;
+}
+
+uint64_t new_mark_in(uint64_t name, size_t lap) {
+  return (name % (kLargestMark / kMarksOfName) + 1) * kMarksOfName + lap % kLapsInMark * kSerialsInMark +
+         new_mark() % kSerialsInMark;
 }
 
 bool is_of_next_lap(uint64_t mark, uint64_t before) {
-  return mark / kLapsInMark == before / kLapsInMark && (mark - before) % kLapsInMark == 1;
+  return mark >= kMarksOfName && mark / kMarksOfName == before / kMarksOfName &&
+         (mark / kSerialsInMark - before / kSerialsInMark) % kLapsInMark == 1;
 }
 
 }  // namespace
@@ -32,6 +42,11 @@ std::vector<Marked> find_overtaken(std::span<const Request> batch) {
     if (is_of_next_lap(mark, std::exchange(latest[page], mark))) overtaken.emplace_back(page, mark);
   }
   return overtaken;
+}
+
+uint64_t new_mark() {
+  static std::atomic<uint64_t> given = 0;
+  return given++ % (kMarksOfName - 1) + 1;
 }
 
 uint64_t Laps::name() {
@@ -67,7 +82,9 @@ size_t Laps::enter(const Request& request) {
 }
 
 void Laps::on_failed(Request& request, size_t lap, bool is_doubt) {
-  const uint64_t mark = name() * kLapsInMark + lap % kLapsInMark;
+  // One that a sibling has held back must not ask the next batch to let it go first.
+  const bool was_held = laps_[lap].held.contains(page_key(request.region, request.page));
+  const uint64_t mark = was_held ? new_mark() : new_mark_in(name(), lap);
   set_mark(request, mark);
   failures_.emplace(Marked{page_key(request.region, request.page), mark}, Failure{lap, ++turns_});
   if (is_doubt) doubts_.insert(turns_);

@@ -19,8 +19,12 @@
 
 namespace pagepool {
 
+/// For each page, the lowest first turn of a failure that its Siblings have held back. Only an earlier failure may pass it.
+using HeldPages = absl::flat_hash_map<PageKey, uint64_t>;
+
 struct Lap {
   FailedPages failed;
+  HeldPages held;
   FailedPages yielded;  ///< A write to each has ended unsent, so as not to abandon a doubt in a later part.
 };
 
@@ -29,6 +33,9 @@ using Marked = std::pair<PageKey, uint64_t>;
 
 /// The failures that lie behind one to their page which they must precede.
 [[nodiscard]] std::vector<Marked> find_overtaken(std::span<const Request> batch);
+
+/// A mark that is of no lap.
+[[nodiscard]] uint64_t new_mark();
 
 class Laps {
  public:

@@ -40,7 +40,11 @@ size_t Course::room_for_writes() const {
 
 void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   states_.assign(requests.size(), State::kNotOurs);
-  own_.failed.clear();
+  own_.only_lap.failed.clear();
+  own_.only_lap.held.clear();
+  own_.siblings.clear();
+  first_turn_ = kept_.take_turns(requests.size());
+  has_unannounced_failures_ = false;
   shared_.reset();
   written_.clear();
   requests_ = requests;
@@ -56,6 +60,7 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
     states_[index] = is_rerun(request) ? State::kInDoubt : State::kUnstarted;
     if (states_[index] == State::kInDoubt) starting_ = State::kInDoubt;
     has_reads = has_reads || !is_write(request.operation);
+    has_unannounced_failures_ = has_unannounced_failures_ || mark_in(request) != 0;
     ++unstarted_;
   }
   for (size_t index = 0; has_reads && index < requests.size(); ++index) {
@@ -78,8 +83,11 @@ void Lineup::carry_on(std::shared_ptr<Course> course) {
   }
 }
 
-FailedPages& Lineup::failed_for(const Request& request) {
-  return shared_ ? shared_->laps[laps_[index_of(request)]].failed : own_.failed;
+Lap& Lineup::lap_of(const Request& request) { return shared_ ? shared_->laps[laps_[index_of(request)]] : own_.only_lap; }
+
+bool Lineup::keeps_order(const Request& request) const {
+  if (shared_) return !is_unordered_;
+  return is_a_write(request) ? !is_alone_ : std::ranges::binary_search(written_, key_of(request));
 }
 
 void Lineup::find_next() {
@@ -105,28 +113,77 @@ bool Lineup::yields_to_doubt(const Request& request) {
     return false;
   }
   if (request.status == Status::ambiguous) return false;
-  FailedPages& yielded = shared_->laps[laps_[index_of(request)]].yielded;
+  FailedPages& yielded = lap_of(request).yielded;
   if (has_doubt && is_a_write(request)) yielded.insert(key_of(request));
   return yielded.contains(key_of(request));
+}
+
+const KeptFailures::Place* Lineup::take_place(const Request& request) {
+  for (size_t index = 0; has_unannounced_failures_ && index < requests_.size(); ++index) {
+    if (states_[index] != State::kNotOurs) kept_.expect(requests_[index], first_turn_);
+  }
+  has_unannounced_failures_ = false;
+  if (request.status == Status::ambiguous) return nullptr;
+  if (auto place = kept_.take(request)) return &(places_[index_of(request)] = std::move(*place));
+  // A doubt from before its batch goes first wherever it lies, and so has no turn in it.
+  if (starting_ == State::kInDoubt) places_.try_emplace(index_of(request));
+  return nullptr;
+}
+
+bool Lineup::yields_to_siblings(Request& request, const KeptFailures::Place* place) {
+  if (starting_ == State::kInDoubt) return false;  // The core never sends one after a later write.
+  Lap& lap = lap_of(request);
+  const PageKey page = key_of(request);
+  if (place != nullptr && place->siblings->has_overtaken(request, place->turns)) {
+    request.status = Status::ambiguous;
+    lap.failed.insert(page);
+    return true;
+  }
+  const auto held = lap.held.empty() ? lap.held.end() : lap.held.find(page);
+  if (held != lap.held.end() && (place == nullptr || held->second < place->turns.first)) return true;
+  if (place == nullptr || lap.failed.contains(page) || !place->siblings->holds_back(request, place->turns, first_turn_))
+    return false;
+  lap.held[page] = place->turns.first;
+  return true;
+}
+
+void Lineup::leave_place(Request& ended) {
+  const uint64_t turn = first_turn_ + index_of(ended);
+  KeptFailures::Place place{.turns = {.first = turn}};
+  if (auto had = places_.extract(index_of(ended))) {
+    place = std::move(had.mapped());
+    if (!place.siblings) return;
+    place.siblings->on_ended(ended, place.turns);
+  } else if (!keeps_order(ended) || ended.status == Status::ambiguous) {
+    return;
+  }
+  if (!can_be_finished(ended)) return;
+  std::weak_ptr<Siblings>& joined = course().siblings[key_of(ended)];
+  if (!place.siblings) place.siblings = joined.expired() ? std::make_shared<Siblings>() : joined.lock();
+  if (joined.expired()) joined = place.siblings;
+  place.turns.latest = turn;
+  place.turns.handed_back = kept_.take_turns(1);
+  if (!shared_ && ended.status != Status::ambiguous) set_mark(ended, new_mark());
+  kept_.keep(ended, std::move(place));
 }
 
 void Lineup::start_next(ClientCore& core, Instant now) {
   core.foresee(requests_.subspan(next_));
   Request& request = requests_[next_];
   const bool writes = is_a_write(request);
-  const bool is_unsent = yields_to_doubt(request) || request.status == Status::ambiguous;
+  const KeptFailures::Place* place = take_place(request);
+  const bool is_unsent = yields_to_doubt(request) || request.status == Status::ambiguous || yields_to_siblings(request, place);
+  Fate* fate = is_unsent || place == nullptr ? nullptr : &place->siblings->on_started(request, place->turns);
+  if (course().is_forgotten && laps_[next_] == 0 && starting_ == State::kUnstarted) failed_for(request).insert(key_of(request));
   if (writes && starting_ == State::kUnstarted && course().has_most_doubts())
     failed_for(request).insert(key_of(request));
-  const bool keeps_order = shared_  ? !is_unordered_
-                           : writes ? !is_alone_
-                                    : std::ranges::binary_search(written_, key_of(request));
   states_[next_] = State::kStarted;
   --unstarted_;
   course().writes += writes ? 1 : 0;
   course().unordered_reads += is_unordered_ ? 1 : 0;
   find_next();
   if (is_unsent) return on_completed(request);
-  core.submit(request, now, std::bit_cast<uint64_t>(this), keeps_order ? &failed_for(request) : nullptr);
+  core.submit(request, now, std::bit_cast<uint64_t>(this), fate != nullptr || keeps_order(request) ? &failed_for(request) : nullptr, fate);
 }
 
 void Lineup::on_completed(Request& request) {
@@ -144,6 +201,7 @@ void Lineup::on_completed(Request& request) {
   } else if (!request.finished() && request.status != Status::ambiguous) {
     shared_->laps.on_failed(request, laps_[index_of(request)], is_doubt);
   }
+  if (!request.finished() || !places_.empty()) leave_place(request);
 }
 
 bool Lineup::abandon(size_t index) {

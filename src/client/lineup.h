@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/kept_failures.h"
 #include "client/laps.h"
 #include "client/reruns.h"
 #include "client_core/client_core.h"
@@ -34,9 +35,10 @@ struct Course {
   [[nodiscard]] size_t room_for_writes() const;
 
   size_t writes = 0;  ///< Under way.
+  absl::flat_hash_map<PageKey, std::weak_ptr<Siblings>> siblings;  ///< Those that a new failure joins.
 
   // Only for one that is taken whole.
-  FailedPages failed;
+  Lap only_lap;
   size_t doubts = 0;  ///< Whose outcomes can still be had.
 
   // Only for one that is taken in parts.
@@ -45,6 +47,7 @@ struct Course {
   RerunSigns signs;
   size_t under_way = 0;
   bool has_writes = false;
+  bool is_forgotten = false;  ///< Nobody knows any more on which pages its first part failed.
   size_t unordered_reads = 0;                      ///< Under way, from when it had no writes.
   absl::flat_hash_map<PageKey, size_t> unsettled;  ///< How many writes in doubt have yet to start.
 };
@@ -78,6 +81,7 @@ class Lineup {
   [[nodiscard]] std::thread::id thread() const { return thread_; }
 
  protected:
+  explicit Lineup(KeptFailures& kept) : kept_(kept) {}
   ~Lineup() = default;
 
   virtual void on_finished(Request& request) = 0;
@@ -89,11 +93,21 @@ class Lineup {
   [[nodiscard]] const Course& course() const { return shared_ ? *shared_ : own_; }
   [[nodiscard]] size_t index_of(const Request& request) const { return &request - requests_.data(); }
   /// The pages that hold `request` back, and that its failure joins.
-  [[nodiscard]] FailedPages& failed_for(const Request& request);
+  [[nodiscard]] FailedPages& failed_for(const Request& request) { return lap_of(request).failed; }
+  [[nodiscard]] Lap& lap_of(const Request& request);
+  [[nodiscard]] bool keeps_order(const Request& request) const;
   void find_next();
   /// Whether the next request must end unsent, because a later part has a write in doubt on its page.
   [[nodiscard]] bool yields_to_doubt(const Request& request);
+  /// Whether it must end unsent, to keep the order that it or another failure had in an earlier call.
+  [[nodiscard]] bool yields_to_siblings(Request& request, const KeptFailures::Place* place);
+  [[nodiscard]] const KeptFailures::Place* take_place(const Request& request);
+  void leave_place(Request& ended);
 
+  KeptFailures& kept_;
+  absl::flat_hash_map<size_t, KeptFailures::Place> places_;  ///< Of the failures that have started, by index.
+  uint64_t first_turn_ = 0;
+  bool has_unannounced_failures_ = false;
   std::span<Request> requests_;
   std::thread::id thread_;
   absl::InlinedVector<State, 64> states_;

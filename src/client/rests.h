@@ -18,7 +18,8 @@ namespace pagepool {
 /// copy may yet come, and is known by its name alone. None is dereferenced.
 class Rests {
  public:
-  /// Only those count that have a failure, or a request under way, for a copy to stay behind.
+  /// Only those count that have a failure, or a request under way, for a copy to stay behind. A copy of
+  /// an older one is held back once on every page.
   static constexpr size_t kMostDisplaced = 1024;
 
   struct Rest {
@@ -41,8 +42,9 @@ class Rests {
     return 0;
   }
 
-  /// The rest with this name, if it has any requests left, now lies at `place`. Returns whether it has moved.
-  bool follow(uint64_t name, const Request* place) {
+  /// The rest with this name, if it has any requests left, now begins `copy`. Returns whether it has moved.
+  bool follow(uint64_t name, std::span<const Request> copy) {
+    const Request* place = copy.data();
     const auto is_meant = [&](const auto& entry) {
       return entry.second.size > 0 && entry.second.course->laps.name() == name;
     };
@@ -55,6 +57,11 @@ class Rests {
     };
     search(by_first_);
     search(displaced_);
+    if (!moved && forgotten_.contains(name)) {
+      const auto course = std::make_shared<Course>();
+      course->is_forgotten = course->has_writes = true;
+      moved = displaced_.extract(displaced_.emplace(nullptr, Rest{copy.size(), course}));
+    }
     if (!moved) return false;
     put(std::move(moved), place);
     return true;
@@ -113,7 +120,10 @@ class Rests {
     std::erase_if(displaced_, [&](const auto& entry) {
       return entry.second.course == rest.mapped().course || !entry.second.course->holds_back();
     });
-    if (displaced_.size() == kMostDisplaced) displaced_.erase(displaced_.begin());
+    if (displaced_.size() == kMostDisplaced) {
+      const uint64_t name = displaced_.extract(displaced_.begin()).mapped().course->laps.name();
+      forgotten_ = {std::min(forgotten_.first, name), std::max(forgotten_.end, name + 1)};
+    }
     rest.key() = nullptr;
     displaced_.insert(std::move(rest));
   }
@@ -124,6 +134,7 @@ class Rests {
 
   std::map<const Request*, Rest> by_first_;
   std::multimap<const Request*, Rest> displaced_;  ///< Oldest first. It is a map only to take those nodes.
+  Range forgotten_{UINT64_MAX, 0};  ///< Spans the names of those for which it had no room.
 };
 
 }  // namespace pagepool

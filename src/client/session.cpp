@@ -46,6 +46,18 @@ ClientProfile profile_of(const Options& options, const Config& config) {
       .job = std::move(job)};
 }
 
+/// A call's failures that end together are handed back in its order, since a Completion may submit each
+/// again.
+void put_failures_in_order(std::span<Completed> ended) {
+  for (auto first = ended.begin(); first != ended.end();) {
+    const auto end = std::find_if(first, ended.end(), [&](const Completed& each) {
+      return each.cookie != first->cookie || each.request->finished();
+    });
+    std::ranges::sort(first, end, {}, &Completed::request);
+    first = std::max(end, first + 1);
+  }
+}
+
 }  // namespace
 
 Client::Impl::Impl(const Options& options, const Config& config, const std::optional<Address>& agent,
@@ -102,6 +114,7 @@ void Client::Impl::on_frame(LinkId link, const Frame& frame, Instant now) {
 Instant Client::Impl::on_turn(Instant now) {
   const Instant wake = core_->on_turn(now);
   core_->take_completed(completed_);
+  put_failures_in_order(completed_);
   for (const auto [request, cookie] : completed_) std::bit_cast<Lineup*>(cookie)->on_completed(*request);
   for (CallResult& result : core_->take_results()) {
     const auto call = std::ranges::find(calls_, result.call, &Call::id);

@@ -21,9 +21,9 @@ class ClientCore final : public Machine, private ConnectionUser {
   /// The driver bounds the number in flight, at kMostInFlight or fewer.
   /// The requests of a batch share a `batch`, which must stay in place too. A read that has one keeps its
   /// place among the page's writes, so give none to a read of a page that the batch does not write.
-  void submit(Request& request, Instant now, uint64_t cookie = 0, FailedPages* batch = nullptr) {
+  void submit(Request& request, Instant now, uint64_t cookie = 0, FailedPages* batch = nullptr, Fate* fate = nullptr) {
     connection_.check_lease(now);
-    accesses_.submit(request, cookie, batch, now);
+    accesses_.submit(request, cookie, batch, fate, now);
   }
   /// Says that `requests` will be submitted next, so that a batch's waits for memory overlap. Only a hint.
   void foresee(std::span<const Request> requests) const {

@@ -53,6 +53,17 @@ struct Completed {
 /// they would abandon its doubt, or be out of order when it is run again. Never iterated.
 using FailedPages = absl::flat_hash_set<PageKey>;
 
+/// The same for some requests to one page that are in different batches.
+struct Fate {
+  bool has_failed = false;
+};
+
+/// Whether a request that has ended may yet succeed if it is run again. A later write could cure `corrupt`.
+[[nodiscard]] inline bool can_be_finished(const Request& request) {
+  if (request.status == Status::in_doubt) return request.resolvable();
+  return !request.finished() && request.status != Status::sealed;
+}
+
 /// Names a call to renew() or a call on regions.
 enum class CallId : uint64_t {};
 

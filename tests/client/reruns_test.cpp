@@ -296,6 +296,25 @@ TEST_F(Reruns, ACopyOfARestKeepsItsPlaceHoweverItsArrayIsUsedAgain) {
   }
 }
 
+TEST_F(Reruns, ACopyOfARestKeepsItsPlaceHoweverManyOthersAreLeft) {
+  std::vector<Request> array(18);
+  std::vector<std::vector<Request>> copies;
+  for (uint64_t page = 0; page < 1100; ++page) {
+    std::ranges::fill(array, add(std::min<uint64_t>(page, 2)));
+    array[0].timeout = -1s;
+    ASSERT_EQ(client.submit(array, {}), 16);
+    client.flush();
+    copies.push_back(array);
+  }
+  submit_all(client, std::span(copies[0]).subspan(16));
+  client.run(std::span(copies[1]).subspan(16));
+  for (std::vector<Request>& copy : std::span(copies).first(2)) {
+    copy[0].timeout = {};
+    EXPECT_TRUE(client.run_unfinished(copy));
+    EXPECT_EQ(copy[16].version, 17);
+  }
+}
+
 TEST_F(Reruns, ARestThatABlockingCallFinishedIsStillAPartOfItsBatch) {
   uint64_t added = 0;
   for (const auto finish : {&Client::run_unfinished, &Client::run_anew}) {
@@ -690,6 +709,18 @@ TEST_F(Doubts, ALoopOverABatchAppliesEachWriteOnceAndInOrder) {
   for (uint64_t page = 0; page < taken.size(); ++page) {
     EXPECT_EQ(client.read(region, page, pages[0]).version, taken.at(page));
   }
+}
+
+TEST_F(Doubts, WritesThatFailAsOneAreHandedBackInOrder) {
+  std::vector batch(8, Request::fetch_add(region, 0, 0, 1));
+  batch.front().timeout = 200ms;
+  signal_servers(SIGSTOP);
+  std::vector<Request*> ended;
+  ASSERT_EQ(client.submit(batch, [&](Request& request) { ended.push_back(&request); }), batch.size());
+  client.flush();
+  signal_servers(SIGCONT);
+  EXPECT_EQ(batch.back().status, Status::retry);
+  EXPECT_TRUE(std::ranges::is_sorted(ended));
 }
 
 TEST_F(Doubts, AWriteInDoubtBesideNewWorkIsRefusedAndKeepsItsOutcome) {

@@ -21,13 +21,14 @@ Status Accesses::check(const Request& request) const {
   return Status::ok;
 }
 
-void Accesses::submit(Request& request, uint64_t cookie, FailedPages* batch, Instant now) {
+void Accesses::submit(Request& request, uint64_t cookie, FailedPages* batch, Fate* fate, Instant now) {
   request.version = request.previous = 0;
   request.status = Status::in_flight;
   if (const Status refusal = check(request); refusal != Status::ok) {
     request.status = refusal;
     Doubts::give_up(request);
     if (batch != nullptr && has_key(request)) batch->insert(page_key(request.region, request.page));
+    if (fate != nullptr) fate->has_failed = true;
     return flights_.complete(request, cookie);
   }
   if (sealed_.may_serve(request, in_flight()) && sealed_.serve(request, now)) {
@@ -40,6 +41,7 @@ void Accesses::submit(Request& request, uint64_t cookie, FailedPages* batch, Ins
                                : std::min<std::chrono::microseconds>(request.timeout, kLongestTimeout);
   const Instant deadline = now + timeout - timeout / kEarlyFraction;
   const Slot slot = flights_.begin(request, cookie, batch, now, deadline);
+  flights_[slot].fate = fate;
   if (!flights_[slot].takes_turns() || writes_.begin(slot)) attempts_.attempt(slot, now);
 }
 

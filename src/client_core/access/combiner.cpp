@@ -18,6 +18,7 @@ bool Combiner::can_go_as_one(Slot first, Slot second) const {
   const bool end_alike = std::chrono::abs(later.deadline - earlier.deadline) <
                          std::min(earlier.span(), later.span()) / kLastAttemptFraction;
   if (!end_alike || earlier.rerun || later.rerun || earlier.batch != later.batch) return false;
+  if (earlier.is_doomed() != later.is_doomed()) return false;
   if (earlier.request->operation == Operation::write && later.request->operation == Operation::write)
     return superseded(first) < kMostSuperseded;
   // Only a batch's writes can share a doubt, and a small write's outcome is too precious to do without that.

@@ -65,12 +65,14 @@ struct Flight {
   [[nodiscard]] Duration span() const { return deadline - submitted; }
   /// It must be asked as the flight's turn comes, before any wait. A failure after that is a later request's.
   [[nodiscard]] bool follows_failure() const {
-    return batch != nullptr && state == State::kQueued && batch->contains(key);
+    return batch != nullptr && state == State::kQueued && (batch->contains(key) || is_doomed());
   }
+  [[nodiscard]] bool is_doomed() const { return fate != nullptr && fate->has_failed; }
 
   Request* request = nullptr;
   uint64_t cookie = 0;
   FailedPages* batch = nullptr;
+  Fate* fate = nullptr;
   PageKey key = 0;
   Instant submitted{};
   Instant deadline{};

@@ -1,15 +1,6 @@
 #include "client_core/access/pending_writes.h"
 
 namespace pagepool {
-namespace {
-
-/// Whether a request that has ended may yet succeed if it is run again. A later write could cure `corrupt`.
-bool can_be_finished(const Request& request) {
-  if (request.status == Status::in_doubt) return request.resolvable();
-  return !request.finished() && request.status != Status::sealed;
-}
-
-}  // namespace
 
 bool PendingWrites::begin(Slot slot) {
   Flight& flight = flights_[slot];

@@ -1,0 +1,93 @@
+#include "client/siblings.h"
+
+#include <algorithm>
+
+#include "protocol/operations.h"
+
+namespace pagepool {
+namespace {
+
+/// A request is compared with this many of its nearest siblings, and taken to clash with the next.
+constexpr size_t kMostCompared = 512;
+
+bool commute(Operation one, Operation other) {
+  return (!is_write(one) && !is_write(other)) || (one == other && (is_on_word(one) || one == Operation::tally));
+}
+
+/// A read counts for its whole page, whose version it reports.
+Range bytes_used_by(const Request& request) {
+  if (!is_small_write(request.operation)) return {0, kPageSize};
+  return {request.offset, request.offset + (is_on_word(request.operation) ? kWordSize : request.length)};
+}
+
+}  // namespace
+
+Siblings::Sibling Siblings::Sibling::of(const Request& request, Turns turns) {
+  return {.operation = request.operation, .bytes = bytes_used_by(request), .turns = turns};
+}
+
+bool Siblings::Sibling::clashes_with(const Sibling& other) const {
+  return bytes.overlaps(other.bytes) && !commute(operation, other.operation);
+}
+
+bool Siblings::has_overtaken(const Request& request, Turns turns) const {
+  bool found = false;
+  landed_.for_each(bytes_used_by(request), [&](Range /*bytes*/, const Landed& last) {
+    found = found || (commute(last.operation, request.operation) ? last.turn_of_another : last.turn) > turns.first;
+  });
+  return found && is_write(request.operation);
+}
+
+bool Siblings::holds_back(const Request& request, Turns turns, uint64_t call) const {
+  if (all_commute_) return false;
+  const Sibling own = Sibling::of(request, turns);
+  const auto any_clashes = [&](auto nearest, auto end, auto counts) {
+    for (size_t compared = 0; nearest != end && compared <= kMostCompared; ++nearest, ++compared) {
+      if (counts(nearest->second) && (compared == kMostCompared || own.clashes_with(nearest->second))) return true;
+    }
+    return false;
+  };
+  const auto is_wanted = [&](const Sibling& earlier) {
+    return earlier.call == call || earlier.turns.latest > turns.latest ||
+           earlier.turns.handed_back > turns.handed_back;
+  };
+  const auto may_overtake = [&](const Sibling& later) { return is_write(own.operation) && is_write(later.operation); };
+  return any_clashes(std::reverse_iterator(with_program_.lower_bound(turns.first)), with_program_.rend(), is_wanted) ||
+         any_clashes(under_way_.upper_bound(turns.first), under_way_.end(), may_overtake);
+}
+
+void Siblings::on_failed(const Request& request, Turns turns) {
+  with_program_.emplace(turns.first, Sibling::of(request, turns));
+  if (last_operation_ && !commute(*last_operation_, request.operation)) all_commute_ = false;
+  last_operation_ = request.operation;
+}
+
+void Siblings::on_called(Turns turns, uint64_t call) {
+  if (const auto found = with_program_.find(turns.first); found != with_program_.end()) found->second.call = call;
+}
+
+Fate& Siblings::on_started(const Request& request, Turns turns) {
+  if (!fate_ || fate_->has_failed) fate_ = std::make_shared<Fate>();
+  const auto own = under_way_.emplace(turns.first, Sibling::of(request, turns)).first;
+  // An earlier one may have failed, and not yet have been handed back.
+  const bool follows_failure = own != under_way_.begin() && std::prev(own)->second.fate->has_failed;
+  own->second.fate = follows_failure ? std::prev(own)->second.fate : fate_;
+  return *own->second.fate;
+}
+
+void Siblings::on_ended(const Request& request, Turns turns) {
+  const uint64_t turn = turns.first;
+  under_way_.erase(turn);
+  if (!is_write(request.operation) || (!request.ok() && !request.in_doubt)) return;
+  const Range bytes = bytes_used_by(request);
+  std::vector<std::pair<Range, Landed>> parts{{bytes, {request.operation, turn}}};
+  landed_.for_each(bytes, [&](Range part, Landed last) {
+    if (last.operation != request.operation)
+      last.turn_of_another = std::max(last.turn_of_another, std::min(last.turn, turn));
+    if (turn > last.turn) last = {request.operation, turn, last.turn_of_another};
+    parts.emplace_back(part, last);
+  });
+  for (const auto& [part, last] : parts) landed_.assign(part, last);
+}
+
+}  // namespace pagepool
