@@ -46,11 +46,14 @@ auto through_pauses(Client& client, const Call& call) {
 /// The same, and also while a failover makes the pool `unavailable`. `call` must be safe to repeat.
 template <typename Call>
 auto through_outages(Client& client, const Call& call) {
-  for (const auto deadline = std::chrono::steady_clock::now() + kPatience;; throw_if_interrupted()) {
+  using Clock = std::chrono::steady_clock;
+  for (const auto deadline = Clock::now() + kPatience;; throw_if_interrupted()) {
+    const auto began = Clock::now();
     try {
       return through_pauses(client, call);
     } catch (const Error& error) {
-      if (error.status() != Status::unavailable || std::chrono::steady_clock::now() > deadline) throw;
+      // A try that began in time may have been suspended, so only a later one ends the job.
+      if (error.status() != Status::unavailable || began > deadline) throw;
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }

@@ -35,6 +35,7 @@ class RegionPages final : public PageArray {
   auto insist(const Call& call);
 
   std::chrono::microseconds patience_;
+  std::chrono::microseconds directory_timeout_;
   Client client_;
   Region region_;
   std::atomic<uint64_t> known_pages_ = 0;
