@@ -1,6 +1,7 @@
 #include "client_core/cache/page_cache.h"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include <numeric>
 #include <thread>
@@ -59,6 +60,24 @@ TEST_F(PageCache, ASweepPassesOverWhatWasNeverUsed) {
   sparse.put(page_key(1, 0), 1, {});
   std::ignore = sparse.keep_only({}, Instant{});
   EXPECT_EQ(sparse.pages(), 0);
+}
+
+TEST_F(PageCache, ALargeOneGivesBackPagesAndLabelsWithinSeconds) {
+  const size_t size = size_t{16} << 30U;
+  void* start =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  ASSERT_NE(start, MAP_FAILED);
+  madvise(start, size, MADV_NOHUGEPAGE);
+  size_t released = 0;
+  PageCacheWriter large({static_cast<std::byte*>(start), size},
+                        [&](MutableBytes part) { released += part.size(); });
+  // A page in each stretch of a 128th of it.
+  for (uint64_t page = 0; page < 128; ++page) large.put(page_key(1, 64 * page), 1, {});
+  Instant now{};
+  while (large.pages() > 0) now = large.keep_only({}, now);
+  EXPECT_LT(128 * now.time_since_epoch(), 6s);
+  EXPECT_EQ(released, 128 * (kPageSize + 64 * sizeof(PageCacheLayout::Set)));
+  munmap(start, size);
 }
 
 TEST_F(PageCache, GivesAnyRangeOfAPageAndTouchesNothingBeyondIt) {

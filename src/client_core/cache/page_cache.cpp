@@ -18,6 +18,8 @@ using Quarter = std::array<uint64_t, kQuarterBytes / kWord>;
 using QuarterSums = std::array<uint16_t, 4>;
 /// A sweep takes up to 1 MiB at a time, because its thread also keeps the deadlines of calls.
 constexpr size_t kSetsInStretch = 64;
+/// It pauses for a millisecond after each, or less if all of the cache would then take longer than this.
+constexpr Duration kLongestSweep = 5s;
 
 // Word by word and not with memcpy, because the writer may be replacing the page. Each load acquires, so that
 // the second look at the label cannot come before it.
@@ -167,6 +169,7 @@ void PageCacheWriter::vacate(PageCacheLayout::Place place) {
 }
 
 Instant PageCacheWriter::keep_only(const absl::btree_set<uint32_t>& sealed, Instant now) {
+  if (used_stretches_.empty()) pages_.clear();  // A damaged key leaves its page counted.
   if (pages_.empty()) return kNever;
   if (now < sweep_at_) return sweep_at_;
   if (std::ranges::all_of(pages_, [&](const auto& counted) { return sealed.contains(counted.first); }))
@@ -175,8 +178,18 @@ Instant PageCacheWriter::keep_only(const absl::btree_set<uint32_t>& sealed, Inst
   next_set_ = stretch != used_stretches_.end() ? *stretch : *used_stretches_.begin();
   const size_t end = std::min(next_set_ + kSetsInStretch, layout_.sets());
   for (size_t way = 0; way < PageCacheLayout::kWays; ++way) sweep(sealed, way, end);
+  release_labels_if_empty(end);
   next_set_ = end % layout_.sets();
-  return sweep_at_ = now + 1ms;
+  return sweep_at_ = now + std::min<Duration>(1ms, kLongestSweep * kSetsInStretch / layout_.sets());
+}
+
+void PageCacheWriter::release_labels_if_empty(size_t end) {
+  const std::span sets(&writable(layout_.labels(next_set_)), end - next_set_);
+  for (const PageCacheLayout::Set& set : sets) {
+    if (std::ranges::any_of(set, [](const Label& label) { return label.serial != 0; })) return;
+  }
+  used_stretches_.erase(next_set_);
+  if (sets.size() == kSetsInStretch && release_) release_(std::as_writable_bytes(sets));
 }
 
 // One way's pages are neighbours in memory, so a row of them is released together.

@@ -88,7 +88,7 @@ class PageCacheReader {
 
 class PageCacheWriter {
  public:
-  /// Returns memory to the system. It may read as anything afterwards.
+  /// Returns memory to the system. It then reads as zeros, or as before.
   using Release = std::function<void(MutableBytes)>;
 
   explicit PageCacheWriter(MutableBytes zeros, Release release = {})
@@ -108,6 +108,7 @@ class PageCacheWriter {
   [[nodiscard]] PageCacheLayout::Place place_for(PageKey key) const;
   void vacate(PageCacheLayout::Place place);
   void sweep(const absl::btree_set<uint32_t>& sealed, size_t way, size_t end);
+  void release_labels_if_empty(size_t end);
 
   PageCacheLayout layout_;
   PageCacheReader reader_;
