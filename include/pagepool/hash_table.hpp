@@ -21,7 +21,7 @@ struct TableShape {
   bool counts = true;            ///< Whether it takes add(). If not, it takes insert().
   std::uint32_t writers = 4096;  ///< How many numbers there are for writers, up to 2^20.
   /// Up to 4. Keys that differ only in so many low bits of their first byte are stored together, and cost one
-  /// read if they are looked up side by side.
+  /// read if they are looked up side by side. Groups of over about 100 bytes are parted.
   std::uint32_t neighbour_bits = 0;
   /// Only a hint, which spares the table the work of growing to that size.
   std::uint64_t expected_keys = 0;

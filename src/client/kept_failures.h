@@ -10,7 +10,8 @@
 
 namespace pagepool {
 
-/// The failures of a client's batches, until they are run again. Each is known by its mark, if it is unchanged.
+/// The failures of a client's batches, until they are run again. Each is known by its mark, if it is
+/// unchanged.
 class KeptFailures {
  public:
   struct Place {
@@ -22,7 +23,9 @@ class KeptFailures {
   static constexpr size_t kMost = 65536;
 
   /// The first of `count` turns, which are later than all before. Only this needs no lock.
-  [[nodiscard]] uint64_t take_turns(size_t count) { return turn_.fetch_add(count, std::memory_order_relaxed); }
+  [[nodiscard]] uint64_t take_turns(size_t count) {
+    return turn_.fetch_add(count, std::memory_order_relaxed);
+  }
   void keep(const Request& failure, Place place);
   /// The call whose first turn is `call` has this request, and has started none.
   void expect(const Request& request, uint64_t call);

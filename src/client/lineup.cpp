@@ -83,7 +83,9 @@ void Lineup::carry_on(std::shared_ptr<Course> course) {
   }
 }
 
-Lap& Lineup::lap_of(const Request& request) { return shared_ ? shared_->laps[laps_[index_of(request)]] : own_.only_lap; }
+Lap& Lineup::lap_of(const Request& request) {
+  return shared_ ? shared_->laps[laps_[index_of(request)]] : own_.only_lap;
+}
 
 bool Lineup::keeps_order(const Request& request) const {
   if (shared_) return !is_unordered_;
@@ -141,7 +143,8 @@ bool Lineup::yields_to_siblings(Request& request, const KeptFailures::Place* pla
   }
   const auto held = lap.held.empty() ? lap.held.end() : lap.held.find(page);
   if (held != lap.held.end() && (place == nullptr || held->second < place->turns.first)) return true;
-  if (place == nullptr || lap.failed.contains(page) || !place->siblings->holds_back(request, place->turns, first_turn_))
+  if (place == nullptr || lap.failed.contains(page) ||
+      !place->siblings->holds_back(request, place->turns, first_turn_))
     return false;
   lap.held[page] = place->turns.first;
   return true;
@@ -172,9 +175,11 @@ void Lineup::start_next(ClientCore& core, Instant now) {
   Request& request = requests_[next_];
   const bool writes = is_a_write(request);
   const KeptFailures::Place* place = take_place(request);
-  const bool is_unsent = yields_to_doubt(request) || request.status == Status::ambiguous || yields_to_siblings(request, place);
+  const bool is_unsent =
+      yields_to_doubt(request) || request.status == Status::ambiguous || yields_to_siblings(request, place);
   Fate* fate = is_unsent || place == nullptr ? nullptr : &place->siblings->on_started(request, place->turns);
-  if (course().is_forgotten && laps_[next_] == 0 && starting_ == State::kUnstarted) failed_for(request).insert(key_of(request));
+  if (course().is_forgotten && laps_[next_] == 0 && starting_ == State::kUnstarted)
+    failed_for(request).insert(key_of(request));
   if (writes && starting_ == State::kUnstarted && course().has_most_doubts())
     failed_for(request).insert(key_of(request));
   states_[next_] = State::kStarted;
@@ -183,7 +188,8 @@ void Lineup::start_next(ClientCore& core, Instant now) {
   course().unordered_reads += is_unordered_ ? 1 : 0;
   find_next();
   if (is_unsent) return on_completed(request);
-  core.submit(request, now, std::bit_cast<uint64_t>(this), fate != nullptr || keeps_order(request) ? &failed_for(request) : nullptr, fate);
+  core.submit(request, now, std::bit_cast<uint64_t>(this),
+              fate != nullptr || keeps_order(request) ? &failed_for(request) : nullptr, fate);
 }
 
 void Lineup::on_completed(Request& request) {

@@ -34,7 +34,7 @@ struct Course {
   /// How many more writes it may start before some of those under way have ended.
   [[nodiscard]] size_t room_for_writes() const;
 
-  size_t writes = 0;  ///< Under way.
+  size_t writes = 0;                                               ///< Under way.
   absl::flat_hash_map<PageKey, std::weak_ptr<Siblings>> siblings;  ///< Those that a new failure joins.
 
   // Only for one that is taken whole.
@@ -47,8 +47,8 @@ struct Course {
   RerunSigns signs;
   size_t under_way = 0;
   bool has_writes = false;
-  bool is_forgotten = false;  ///< Nobody knows any more on which pages its first part failed.
-  size_t unordered_reads = 0;                      ///< Under way, from when it had no writes.
+  bool is_forgotten = false;   ///< Nobody knows any more on which pages its first part failed.
+  size_t unordered_reads = 0;  ///< Under way, from when it had no writes.
   absl::flat_hash_map<PageKey, size_t> unsettled;  ///< How many writes in doubt have yet to start.
 };
 

@@ -134,7 +134,7 @@ class Rests {
 
   std::map<const Request*, Rest> by_first_;
   std::multimap<const Request*, Rest> displaced_;  ///< Oldest first. It is a map only to take those nodes.
-  Range forgotten_{UINT64_MAX, 0};  ///< Spans the names of those for which it had no room.
+  Range forgotten_{UINT64_MAX, 0};                 ///< Spans the names of those for which it had no room.
 };
 
 }  // namespace pagepool

@@ -70,7 +70,7 @@ class Client::Impl final : private Machine, private Interruptible {
   struct Batch;
   /// The requests of one submit(). Each keeps its place until its completion is about to run.
   struct Job final : Lineup, Submission {
-    explicit Job(Impl& owner) : client(owner) {}
+    explicit Job(Impl& owner) : Lineup(owner.kept_failures_), client(owner) {}
 
     void on_finished(Request& request) override;
     void before_completion() override;
@@ -164,6 +164,7 @@ class Client::Impl final : private Machine, private Interruptible {
   std::atomic<bool> has_jobs_ = false;
   std::list<Job> spare_jobs_;
   Rests rests_;
+  KeptFailures kept_failures_;
   std::vector<Call*> calls_;
   /// By name. Unlike the core's mappings, it keeps a region that has been dropped.
   std::map<std::string, Opened, std::less<>> last_opened_;

@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kMostCompared = 512;
 
 bool commute(Operation one, Operation other) {
-  return (!is_write(one) && !is_write(other)) || (one == other && (is_on_word(one) || one == Operation::tally));
+  return (!is_write(one) && !is_write(other)) ||
+         (one == other && (is_on_word(one) || one == Operation::tally));
 }
 
 /// A read counts for its whole page, whose version it reports.
@@ -33,7 +34,8 @@ bool Siblings::Sibling::clashes_with(const Sibling& other) const {
 bool Siblings::has_overtaken(const Request& request, Turns turns) const {
   bool found = false;
   landed_.for_each(bytes_used_by(request), [&](Range /*bytes*/, const Landed& last) {
-    found = found || (commute(last.operation, request.operation) ? last.turn_of_another : last.turn) > turns.first;
+    found = found ||
+            (commute(last.operation, request.operation) ? last.turn_of_another : last.turn) > turns.first;
   });
   return found && is_write(request.operation);
 }
@@ -43,7 +45,8 @@ bool Siblings::holds_back(const Request& request, Turns turns, uint64_t call) co
   const Sibling own = Sibling::of(request, turns);
   const auto any_clashes = [&](auto nearest, auto end, auto counts) {
     for (size_t compared = 0; nearest != end && compared <= kMostCompared; ++nearest, ++compared) {
-      if (counts(nearest->second) && (compared == kMostCompared || own.clashes_with(nearest->second))) return true;
+      if (counts(nearest->second) && (compared == kMostCompared || own.clashes_with(nearest->second)))
+        return true;
     }
     return false;
   };
@@ -51,8 +54,11 @@ bool Siblings::holds_back(const Request& request, Turns turns, uint64_t call) co
     return earlier.call == call || earlier.turns.latest > turns.latest ||
            earlier.turns.handed_back > turns.handed_back;
   };
-  const auto may_overtake = [&](const Sibling& later) { return is_write(own.operation) && is_write(later.operation); };
-  return any_clashes(std::reverse_iterator(with_program_.lower_bound(turns.first)), with_program_.rend(), is_wanted) ||
+  const auto may_overtake = [&](const Sibling& later) {
+    return is_write(own.operation) && is_write(later.operation) && !later.was_sent;
+  };
+  return any_clashes(std::reverse_iterator(with_program_.lower_bound(turns.first)), with_program_.rend(),
+                     is_wanted) ||
          any_clashes(under_way_.upper_bound(turns.first), under_way_.end(), may_overtake);
 }
 
@@ -63,7 +69,8 @@ void Siblings::on_failed(const Request& request, Turns turns) {
 }
 
 void Siblings::on_called(Turns turns, uint64_t call) {
-  if (const auto found = with_program_.find(turns.first); found != with_program_.end()) found->second.call = call;
+  if (const auto found = with_program_.find(turns.first); found != with_program_.end())
+    found->second.call = call;
 }
 
 Fate& Siblings::on_started(const Request& request, Turns turns) {
@@ -72,12 +79,15 @@ Fate& Siblings::on_started(const Request& request, Turns turns) {
   // An earlier one may have failed, and not yet have been handed back.
   const bool follows_failure = own != under_way_.begin() && std::prev(own)->second.fate->has_failed;
   own->second.fate = follows_failure ? std::prev(own)->second.fate : fate_;
+  own->second.was_sent = request.in_doubt;
   return *own->second.fate;
 }
 
 void Siblings::on_ended(const Request& request, Turns turns) {
   const uint64_t turn = turns.first;
-  under_way_.erase(turn);
+  const auto own = under_way_.extract(turn);
+  // A doubt counts as it arises. If that was in its first call, it went as new work, which may overtake.
+  if (!own || own.mapped().was_sent) return;
   if (!is_write(request.operation) || (!request.ok() && !request.in_doubt)) return;
   const Range bytes = bytes_used_by(request);
   std::vector<std::pair<Range, Landed>> parts{{bytes, {request.operation, turn}}};

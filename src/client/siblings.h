@@ -23,6 +23,15 @@ struct Turns {
   uint64_t handed_back = 0;  ///< Completions need not come in a call's order.
 };
 
+/// The write to some bytes that has the highest first turn.
+struct Landed {
+  Operation operation{};
+  uint64_t turn = 0;
+  uint64_t turn_of_another = 0;  ///< The highest with another operation.
+
+  bool operator==(const Landed&) const = default;
+};
+
 class Siblings {
  public:
   /// Whether a later one has written the same bytes, or may have.
@@ -47,14 +56,7 @@ class Siblings {
     Turns turns;
     uint64_t call = 0;  ///< The latest that has it.
     std::shared_ptr<Fate> fate;
-  };
-  /// The write to some bytes that has the highest first turn.
-  struct Landed {
-    Operation operation{};
-    uint64_t turn = 0;
-    uint64_t turn_of_another = 0;  ///< The highest with another operation.
-
-    bool operator==(const Landed&) const = default;
+    bool was_sent = false;  ///< By an earlier call.
   };
 
   // Both are by first turn.

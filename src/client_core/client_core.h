@@ -21,7 +21,8 @@ class ClientCore final : public Machine, private ConnectionUser {
   /// The driver bounds the number in flight, at kMostInFlight or fewer.
   /// The requests of a batch share a `batch`, which must stay in place too. A read that has one keeps its
   /// place among the page's writes, so give none to a read of a page that the batch does not write.
-  void submit(Request& request, Instant now, uint64_t cookie = 0, FailedPages* batch = nullptr, Fate* fate = nullptr) {
+  void submit(Request& request, Instant now, uint64_t cookie = 0, FailedPages* batch = nullptr,
+              Fate* fate = nullptr) {
     connection_.check_lease(now);
     accesses_.submit(request, cookie, batch, fate, now);
   }

@@ -723,6 +723,26 @@ TEST_F(Doubts, WritesThatFailAsOneAreHandedBackInOrder) {
   EXPECT_TRUE(std::ranges::is_sorted(ended));
 }
 
+TEST_F(Doubts, NewWorkThatEndsInDoubtInAQueueGetsNoEarlierFailureRefused) {
+  std::vector queue(34, Request::fetch_add(region, 1, 0, 1));
+  queue[0] = queue[1] = Request::fetch_or(region, 0, 0, 1);
+  queue[0].timeout = -1s;
+  ASSERT_EQ(client.submit(std::span(queue).first(17), {}), 16);
+  client.flush();
+  queue[17] = queue[0];
+  queue[17].timeout = {};
+  Request& new_work = queue[32] = Request::fetch_add(region, 0, 0, 2);
+  new_work.timeout = 1s;
+  ASSERT_EQ(client.submit(std::span(queue).subspan(16), {}), 16);
+  client.flush();
+  signal_servers(SIGSTOP);
+  submit_all(client, {&new_work, 1});
+  signal_servers(SIGCONT);
+  ASSERT_EQ(new_work.status, Status::in_doubt);
+  new_work.timeout = {};
+  for (Request* failure : {&new_work, &queue[1]}) EXPECT_TRUE(client.run_unfinished({failure, 1}));
+}
+
 TEST_F(Doubts, AWriteInDoubtBesideNewWorkIsRefusedAndKeepsItsOutcome) {
   std::array batch{leave_in_doubt(), Request::fetch_add(region, 1, 0, 1)};
   EXPECT_FALSE(client.run(batch));
