@@ -235,7 +235,8 @@ class Client {
   bool run(std::span<Request> batch);
   /// A rerun, of any mix of requests. It leaves alone each that is `finished`, changed or not, so assign a
   /// new Request to try a conflict again. It also completes what submit() began, and calling it once more
-  /// after it has succeeded does nothing.
+  /// after it has succeeded does nothing. A write gives `ambiguous` if it was skipped, and a later failure of
+  /// its batch has written the same bytes.
   bool run_unfinished(std::span<Request> batch);
   /// New work: runs every request as if it had just been made. A write that was in doubt is abandoned.
   bool run_anew(std::span<Request> batch);

@@ -10,6 +10,4 @@
 
 **Cost.** A request that `submit` has left has a `version` other than zero. A rest that has moved is found by a search of the client's rests.
 
-**What remains.** Two forms are the program's own order. It may run a page's later failure in one call and the earlier in another, or put new work ahead of a failure.
-Either looks just as if it had given up the earlier write, which it may do without a word. To hold the later write back would then block the page for good.
-To refuse the earlier one when it comes back [would stop queues of additions](drained-queue-loses-its-order.md).
+[Failures that the program parts](parted-failures-reorder-writes.md) had a fix of their own.

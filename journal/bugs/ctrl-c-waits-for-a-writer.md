@@ -6,6 +6,4 @@
 
 **Fix.** A block that Ctrl-C ends calls `abandon()`, and the destructor checks signals.
 
-**Cost and limits.** Ctrl-C during a freed writer's flush ends the program.
-
 **Test.** `test_a_freed_writer_flushes_unless_ctrl_c_ended_its_block`.

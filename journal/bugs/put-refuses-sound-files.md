@@ -1,7 +1,14 @@
-# `put` refuses sound files (open)
+# `put` refused sound files
 
 **Found by** the tester of the fixes. A file from `get` that was edited through a shared mapping on a tmpfs was called damaged. One that was written anew and shorter, as by `get r - --size 1MiB > f`, was called cut. Each message names a way round. Release 0.4.0 takes both.
 
 **Cause.** [The check for cut files](put-takes-a-cut-file.md), `RawStamp::check`, trusts the time of change and the first page. A mapping on a tmpfs need not change that time, and `O_TRUNC` keeps the stamp.
 
-**Fix.** None was tried, and no test shows it yet. The check stays, since a refusal is better than wrong data.
+**Fix.** The stamp has a checksum of the file's start each time that grows by a sixteenth, and a shorter file is cut only if it matches all that it reaches. `get` also stamps a file that is its output.
+On a tmpfs the time proves nothing, so other bytes are an edit there. The time of creation or the inode would not help, since `O_TRUNC` keeps both.
+
+**Tests.** `Commands.PutTakesAFileFromGetThatIsWrittenAnewWithTheSameStart` and `PutTakesAFileFromGetThatIsEditedInMemoryAndKeepsItsTime`.
+
+**Cost.** Damage is not found on a tmpfs, nor a cut in a file that was edited too. A stamp takes up to 2 KB for a TB.
+
+**Limit.** Another program's shorter file that repeats the old one, up to its last sixteenth, still counts as cut. One that repeats it wholly is the very same as a cut one.

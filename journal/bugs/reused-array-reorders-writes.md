@@ -7,6 +7,6 @@
 **Fix.** Either way the rest is kept under the name that its copies carry. That is needed only while its batch has a failure or a request under way.
 To refuse an unknown name would stop a program that keeps a copy as a pattern for new work.
 
-**Test.** `Reruns.ACopyOfARestKeepsItsPlaceHoweverItsArrayIsUsedAgain`.
+**Test.** `Reruns.ACopyOfARestKeepsItsPlaceHoweverItsArrayIsUsedAgain` and `ACopyOfARestKeepsItsPlaceHoweverManyOthersAreLeft`.
 
-**Cost.** A client keeps up to 1,024 such records, since it is never told that a rest is given up. Past that it forgets the oldest.
+**Cost.** A client keeps up to 1,024 such records, since it is never told that a rest is given up. Past that it at first forgot the oldest, whose copy then lost its order. Now it keeps the span of the forgotten names, and a copy with such a name gives `retry` once, on every page.

@@ -6,6 +6,6 @@
 
 **Fix.** It prints the error and exits with 1. After `conflict` it only prints, since the successor stores those keys. A later independent test saw it end a task that had dropped the table itself, so after `drop()` on the same handle it does nothing. A destructor that never stores was rejected: it would break every program that relies on the documented flush.
 
-**Cost and limits.** Other destructors do not run then. A writer that is never freed still stores nothing.
+**Cost and limits.** Other destructors do not run then.
 
 **Test.** `TableCalls.AWriterThatCannotStoreItsKeysAsItIsFreedEndsTheProgram`.
