@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "client/siblings.h"
+#include "client/sibling_failures.h"
 
 namespace pagepool {
 
@@ -15,7 +15,7 @@ namespace pagepool {
 class KeptFailures {
  public:
   struct Place {
-    std::shared_ptr<Siblings> siblings;
+    std::shared_ptr<SiblingFailures> siblings;
     Turns turns;
   };
 

@@ -19,7 +19,7 @@
 
 namespace pagepool {
 
-/// For each page, the lowest first turn of a failure that its Siblings have held back. Only an earlier
+/// For each page, the lowest first turn of a failure that its SiblingFailures have held back. Only an earlier
 /// failure may pass it.
 using HeldPages = absl::flat_hash_map<PageKey, uint64_t>;
 

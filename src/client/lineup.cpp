@@ -161,8 +161,9 @@ void Lineup::leave_place(Request& ended) {
     return;
   }
   if (!can_be_finished(ended)) return;
-  std::weak_ptr<Siblings>& joined = course().siblings[key_of(ended)];
-  if (!place.siblings) place.siblings = joined.expired() ? std::make_shared<Siblings>() : joined.lock();
+  std::weak_ptr<SiblingFailures>& joined = course().siblings[key_of(ended)];
+  if (!place.siblings)
+    place.siblings = joined.expired() ? std::make_shared<SiblingFailures>() : joined.lock();
   if (joined.expired()) joined = place.siblings;
   place.turns.latest = turn;
   place.turns.handed_back = kept_.take_turns(1);

@@ -34,8 +34,8 @@ struct Course {
   /// How many more writes it may start before some of those under way have ended.
   [[nodiscard]] size_t room_for_writes() const;
 
-  size_t writes = 0;                                               ///< Under way.
-  absl::flat_hash_map<PageKey, std::weak_ptr<Siblings>> siblings;  ///< Those that a new failure joins.
+  size_t writes = 0;                                                      ///< Under way.
+  absl::flat_hash_map<PageKey, std::weak_ptr<SiblingFailures>> siblings;  ///< Those that a new failure joins.
 
   // Only for one that is taken whole.
   Lap only_lap;

@@ -32,7 +32,7 @@ struct Landed {
   bool operator==(const Landed&) const = default;
 };
 
-class Siblings {
+class SiblingFailures {
  public:
   /// Whether a later one has written the same bytes, or may have.
   [[nodiscard]] bool has_overtaken(const Request& request, Turns turns) const;

@@ -1,4 +1,4 @@
-#include "client/siblings.h"
+#include "client/sibling_failures.h"
 
 #include <algorithm>
 
@@ -23,15 +23,15 @@ Range bytes_used_by(const Request& request) {
 
 }  // namespace
 
-Siblings::Sibling Siblings::Sibling::of(const Request& request, Turns turns) {
+SiblingFailures::Sibling SiblingFailures::Sibling::of(const Request& request, Turns turns) {
   return {.operation = request.operation, .bytes = bytes_used_by(request), .turns = turns};
 }
 
-bool Siblings::Sibling::clashes_with(const Sibling& other) const {
+bool SiblingFailures::Sibling::clashes_with(const Sibling& other) const {
   return bytes.overlaps(other.bytes) && !commute(operation, other.operation);
 }
 
-bool Siblings::has_overtaken(const Request& request, Turns turns) const {
+bool SiblingFailures::has_overtaken(const Request& request, Turns turns) const {
   bool found = false;
   landed_.for_each(bytes_used_by(request), [&](Range /*bytes*/, const Landed& last) {
     found = found ||
@@ -40,10 +40,10 @@ bool Siblings::has_overtaken(const Request& request, Turns turns) const {
   return found && is_write(request.operation);
 }
 
-bool Siblings::holds_back(const Request& request, Turns turns, uint64_t call) const {
+bool SiblingFailures::holds_back(const Request& request, Turns turns, uint64_t call) const {
   if (all_commute_) return false;
   const Sibling own = Sibling::of(request, turns);
-  const auto any_clashes = [&](auto nearest, auto end, auto counts) {
+  const auto any_clashes = [&](auto nearest, const auto& end, auto counts) {
     for (size_t compared = 0; nearest != end && compared <= kMostCompared; ++nearest, ++compared) {
       if (counts(nearest->second) && (compared == kMostCompared || own.clashes_with(nearest->second)))
         return true;
@@ -62,18 +62,18 @@ bool Siblings::holds_back(const Request& request, Turns turns, uint64_t call) co
          any_clashes(under_way_.upper_bound(turns.first), under_way_.end(), may_overtake);
 }
 
-void Siblings::on_failed(const Request& request, Turns turns) {
+void SiblingFailures::on_failed(const Request& request, Turns turns) {
   with_program_.emplace(turns.first, Sibling::of(request, turns));
   if (last_operation_ && !commute(*last_operation_, request.operation)) all_commute_ = false;
   last_operation_ = request.operation;
 }
 
-void Siblings::on_called(Turns turns, uint64_t call) {
+void SiblingFailures::on_called(Turns turns, uint64_t call) {
   if (const auto found = with_program_.find(turns.first); found != with_program_.end())
     found->second.call = call;
 }
 
-Fate& Siblings::on_started(const Request& request, Turns turns) {
+Fate& SiblingFailures::on_started(const Request& request, Turns turns) {
   if (!fate_ || fate_->has_failed) fate_ = std::make_shared<Fate>();
   const auto own = under_way_.emplace(turns.first, Sibling::of(request, turns)).first;
   // An earlier one may have failed, and not yet have been handed back.
@@ -83,7 +83,7 @@ Fate& Siblings::on_started(const Request& request, Turns turns) {
   return *own->second.fate;
 }
 
-void Siblings::on_ended(const Request& request, Turns turns) {
+void SiblingFailures::on_ended(const Request& request, Turns turns) {
   const uint64_t turn = turns.first;
   const auto own = under_way_.extract(turn);
   // A doubt counts as it arises. If that was in its first call, it went as new work, which may overtake.
