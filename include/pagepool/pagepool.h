@@ -20,7 +20,7 @@ typedef uint8_t pagepool_status;
 enum {
   PAGEPOOL_OK,            /* Done. A write is on two servers. */
   PAGEPOOL_CONFLICT,      /* A conditional write or a swap found something else and changed nothing. */
-  PAGEPOOL_RETRY,         /* It had no effect and never will. Try again. */
+  PAGEPOOL_RETRY,         /* That access had no effect and never will. Try again. */
   PAGEPOOL_UNAVAILABLE,   /* As PAGEPOOL_RETRY, but it may take long. */
   PAGEPOOL_IN_DOUBT,      /* A write was not answered. Run the same request again to get its outcome. */
   PAGEPOOL_LEASE_EXPIRED, /* Refused until pagepool_renew(). See the request's in_doubt. */

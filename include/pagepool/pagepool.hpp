@@ -153,7 +153,8 @@ class Client {
   void limit_cache(std::size_t bytes);
   /// Discards the region for every client, and returns once no server or cache can serve it. Throws
   /// `no_region`, also if a later region has its name, or `unavailable`, as it does while servers that could
-  /// still serve the region are out of touch.
+  /// still serve the region are out of touch. A client whose clock stood still may read its cache for a
+  /// lease.
   void drop(const Region& region);
   /// Drops the region that this client last opened or made under `name`. If there is none, its first drop
   /// means the region that has the name now. A repeat gives `no_region` until the client opens the name

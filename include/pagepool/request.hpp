@@ -85,7 +85,7 @@ enum class Status : std::uint8_t {
   return "unknown";
 }
 
-/// A named array of pages. Ids are never reused, so a dropped region stays dropped.
+/// A named array of pages. Ids recur only if the pool is made again or restored, so a drop is final.
 struct Region {
   std::uint32_t id = 0;
   std::uint64_t pages = 0;

@@ -73,11 +73,7 @@ Exit create(const Invocation& call, const RegionOptions& options) {
 
 Exit grow(const Invocation& call, const RegionOptions& options) {
   Client client({call.config_path});
-  const Region before = client.open_region(options.name);
-  const uint64_t pages = pages_for(options.size.bytes);
-  require(pages >= before.pages, fmt::format("--size: {} has {} already, and a region cannot shrink",
-                                             before.name, format_pages(before.pages)));
-  const Region region = client.grow(before, pages);
+  const Region region = client.grow(client.open_region(options.name), pages_for(options.size.bytes));
   call.report(describe(region), fmt::format("{} now has {} in {} pages.", region.name,
                                             format_size(region.pages * kPageSize), region.pages));
   return Exit::kOk;

@@ -10,6 +10,7 @@ using Growth = Connected;
 
 TEST_F(Growth, BytesAcrossTheOldEndAreWrittenByAClientThatWasNotTold) {
   EXPECT_EQ(pool.json({"region", "grow", "table", "--size", "4MiB"}).at("pages"), 2 * kPages);
+  EXPECT_EQ(pool.json({"region", "grow", "table", "--size", "3MiB"}).at("pages"), 2 * kPages);
   std::vector<uint8_t> written(3 * kPageSize);
   std::iota(written.begin(), written.end(), 1);
   const uint64_t offset = kPages * kPageSize - 5000;

@@ -26,7 +26,7 @@ struct PaceOptions {
       require(*rate == 0 || *rate >= kPageSize,
               "that is less than a page a second: give a unit, as in 400MB/s");
     });
-    command.option("--rate", rate_target, "The most to send, such as 400MB/s or 2Gbit/s; 0 lifts the limit")
+    command.option("--rate", rate_target, "The most to send, such as 400MB/s or 2Gbit/s; 0 is the default")
         .flag("--wait", wait, wait_help)
         .flag("--pause", pause, "Start no more moves until --resume")
         .flag("--resume", resume, "Go on after --pause");
