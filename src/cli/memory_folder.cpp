@@ -209,9 +209,10 @@ void MemoryFolder::remove_files(std::string_view except) {
   }
 }
 
-void move_memory_to_port(const std::string& dir, const std::string& name) {
+bool move_memory_to_port(const std::string& dir, const std::string& name,
+                         const std::filesystem::path& parked) {
   const std::filesystem::path usual = std::filesystem::path(dir) / name;
-  if (dir == kNoMemoryDir || !find_left_folder(usual).empty()) return;
+  if (dir == kNoMemoryDir || !find_left_folder(usual).empty()) return false;
   std::filesystem::path latest;
   Descriptor lock;
   for_each_folder(dir, name.substr(0, start_of_port(name)),
@@ -224,7 +225,9 @@ void move_memory_to_port(const std::string& dir, const std::string& name) {
                     latest = path;
                     lock = std::move(folder);
                   });
-  if (lock) std::ignore = renameat2(AT_FDCWD, latest.c_str(), AT_FDCWD, usual.c_str(), RENAME_NOREPLACE);
+  std::error_code absent;
+  return lock && last_write_time(latest, absent) > last_write_time(parked, absent) &&
+         renameat2(AT_FDCWD, latest.c_str(), AT_FDCWD, usual.c_str(), RENAME_NOREPLACE) == 0;
 }
 
 void remove_memory_of(PoolId pool) {

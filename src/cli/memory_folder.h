@@ -22,7 +22,9 @@ inline constexpr const char* kNoMemoryDir = "none";
 /// Throws Error unless it has `bytes` free, and a size that holds `with_others`, of which they are a part.
 void require_memory_in(const std::string& dir, uint64_t bytes, uint64_t with_others);
 /// Unless there is a folder `name`, gives that name to the last one that its server has left at another port.
-void move_memory_to_port(const std::string& dir, const std::string& name);
+/// False if there is none, or the file `parked` is newer.
+bool move_memory_to_port(const std::string& dir, const std::string& name,
+                         const std::filesystem::path& parked = {});
 /// What an operator loses by keeping pages in `dir`, as a clause. Empty if nothing.
 [[nodiscard]] std::string cost_of_memory_dir(const std::string& dir);
 /// Tells a server's folder from those of all others that could share its machine.

@@ -144,7 +144,7 @@ void give_up_unparking(MemoryFolder& memory) {
 }  // namespace
 
 Parking::Parking(const std::filesystem::path& dir, const std::string& name, MemoryFolder& memory)
-    : path_(dir / (name + kParkedExtension)), memory_(memory) {
+    : path_(path_of(dir, name)), memory_(memory) {
   if (memory_.files().contains(kUnparkingMark)) give_up_unparking(memory_);
 }
 
@@ -178,15 +178,15 @@ Keeping Parking::keeping() const {
 }
 
 void Parking::reserve(bool is_wanted) const {
-  if (is_wanted && (reservation_ == Reservation::kHeld || reservation_ == Reservation::kUnsupported)) return;
-  reserved_ = Descriptor();
+  if (is_wanted && reservation_ == Reservation::kUnsupported) return;
+  Descriptor file = std::exchange(reserved_, Descriptor());
   reservation_ = is_wanted ? Reservation::kRefused : Reservation::kNone;
   if (!is_wanted) return;
   const Keeping now = keeping();
   // An attempt that fails would fill the disk for a moment.
-  if (now.disk == 0 || now.needed_bytes > now.free_bytes) return;
+  if (now.disk == 0 || now.needed_bytes > now.free_bytes + (file ? size_of_file(file, path_) : 0)) return;
   const auto bytes = static_cast<off_t>(now.needed_bytes - std::min(now.needed_bytes, room_taken_by(path_)));
-  Descriptor file = make_nameless_file(path_.parent_path());
+  if (!file) file = make_nameless_file(path_.parent_path());
   if (file && (bytes == 0 || fallocate(file.get(), 0, 0, bytes) == 0)) {
     reserved_ = std::move(file);
     reservation_ = Reservation::kHeld;
@@ -228,6 +228,10 @@ Parked Parking::state() const {
   const uint64_t size = size_of_file(mark->second, kOnDiskMark);
   if (size == 0) return {};
   return {size - 1, size == 1};
+}
+
+void Parking::count_as_unparked() const {
+  if (state().stop != 0) mark_as_on_disk(0);
 }
 
 std::function<void()> Parking::unmarker() const {

@@ -17,9 +17,13 @@ class Parking {
  public:
   Parking(const std::filesystem::path& dir, const std::string& name, MemoryFolder& memory);
 
+  [[nodiscard]] static std::filesystem::path path_of(const std::filesystem::path& dir,
+                                                     const std::string& name) {
+    return dir / (name + kParkedExtension);
+  }
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] Keeping keeping() const;
-  /// Takes the room that park() will need, or gives it back. keeping() has the outcome.
+  /// Takes the room that park() would need now, or gives it back. keeping() has the outcome.
   void reserve(bool is_wanted) const;
   /// Returns the bytes that it wrote, once they would outlast a loss of power. Throws if it is cancelled.
   uint64_t park(uint64_t stop, size_t stretches_in_piece = kStretchesInPiece,
@@ -35,6 +39,8 @@ class Parking {
   void verify() const;
   /// What park() or unpark() last did, even in an earlier process, unless discard() came after.
   [[nodiscard]] Parked state() const;
+  /// Has memory that is parked count as read back, which would not change it.
+  void count_as_unparked() const;
   /// Returns a call, for any thread, that ends that state at once. Deleting the file takes too long for a
   /// shard.
   [[nodiscard]] std::function<void()> unmarker() const;

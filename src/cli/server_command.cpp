@@ -100,17 +100,55 @@ Bookmark seen_by(const ServerProcess& server) {
   return latest;
 }
 
+/// What the main thread does for the shards a few times a second, whatever else it waits for.
+class Chores {
+ public:
+  static constexpr Duration kInterval = 250ms;
+
+  Chores(const ServerProcess& server, MemoryFolder& memory, const Parking& parking, const Endpoint::Log& log)
+      : server_(server), memory_(memory), parking_(parking), log_(log) {}
+
+  void run_if_due() {
+    if (clock_now() >= due_) run();
+  }
+
+  void run() {
+    due_ = clock_now() + kInterval;
+    parking_.reserve(!every_shard(server_, needs_no_disk));
+    server_.set_keeping(parking_.keeping());
+    server_.counterfoils().renew();  // Or a mere `touch` would cost the next process its pages.
+    reap_earlier_memory_holder();
+    if (!std::exchange(is_full_, memory_.is_full()) && is_full_)
+      log_(fmt::format("{} is full, so writes may fail until it has room", memory_.dir()));
+    if (is_off_disk_) return;
+    const std::vector<ShardStats> shards = stats_of(server_);
+    if (!std::ranges::all_of(shards, has_never_joined)) memory_.set_kept(true);
+    is_off_disk_ = is_admitted(shards);
+    if (is_off_disk_) parking_.discard();
+  }
+
+ private:
+  const ServerProcess& server_;
+  MemoryFolder& memory_;
+  const Parking& parking_;
+  const Endpoint::Log& log_;
+  Instant due_{};
+  bool is_full_ = false;
+  bool is_off_disk_ = false;
+};
+
 /// A signal to stop, which holds until the server has exited or an operator has cancelled its drain.
 /// Under systemd no cancel ends it: the unit would stay "deactivating", and take neither a restart nor a
 /// reload.
 class Stop {
  public:
   Stop(const Config& config, const ServerProcess& server, const std::string& name, const StopSignals& signals,
-       const Endpoint::Log& log, bool is_on_disk)
+       Chores& chores, const Endpoint::Log& log, bool is_on_disk)
       : config_(config),
         server_(server),
         name_(name),
         signals_(signals),
+        chores_(chores),
         log_(log),
         is_on_disk_(is_on_disk) {}
 
@@ -172,7 +210,10 @@ class Stop {
     }
     admin.call(request);
     // A signal that came before the drain was last seen came before any cancel, which calls it off too.
-    await_drain(admin, name_, [&] { signalled_ = signals_.wait(0s); });
+    await_drain(admin, name_, [&] {
+      signalled_ = signals_.wait(0s);
+      chores_.run_if_due();
+    });
     request.update({{"dry_run", true}, {"existing", true}});
     admin.call(request);  // Refused if the drain that ended was a successor's.
   }
@@ -181,6 +222,7 @@ class Stop {
   const ServerProcess& server_;
   const std::string& name_;
   const StopSignals& signals_;
+  Chores& chores_;
   const Endpoint::Log& log_;
   bool is_on_disk_;  ///< Its memory is, as it was when its shards began.
   Instant began_ = clock_now();
@@ -227,22 +269,10 @@ void reload_keys(const Invocation& call, Config& config, const ServerProcess& se
 }
 
 /// Returns an errand, or none if the process is to exit and give back its memory.
-Evicted attend(const ServerProcess& server, Stop& stop, MemoryFolder& memory, const Parking& parking,
-               const Endpoint::Log& log) {
-  for (bool ready = false, is_off_disk = false, is_full = false;;) {
+Evicted attend(const ServerProcess& server, Stop& stop, Chores& chores) {
+  for (bool ready = false;;) {
     server.check_accepted();
-    parking.reserve(!every_shard(server, needs_no_disk));
-    server.set_keeping(parking.keeping());
-    server.counterfoils().renew();  // Or a mere `touch` would cost the next process its pages.
-    reap_earlier_memory_holder();
-    if (!std::exchange(is_full, memory.is_full()) && is_full)
-      log(fmt::format("{} is full, so writes may fail until it has room", memory.dir()));
-    if (!is_off_disk) {
-      const std::vector<ShardStats> shards = stats_of(server);
-      if (!std::ranges::all_of(shards, has_never_joined)) memory.set_kept(true);
-      is_off_disk = is_admitted(shards);
-      if (is_off_disk) parking.discard();
-    }
+    chores.run();
     if (!ready && every_shard(server, is_member)) {
       report_ready();
       ready = true;
@@ -264,13 +294,13 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
   }
   start_memory_holder();
   const std::string folder = folder_name_of(config.credentials.pool, profile);
-  // A file that was parked at this port comes first.
-  if (access(fmt::format("{}/{}{}", options.park_dir, folder, kParkedExtension).c_str(), F_OK) != 0)
-    move_memory_to_port(options.memory_dir.value_or(kDefaultMemoryDir), folder);
+  const bool has_moved = move_memory_to_port(options.memory_dir.value_or(kDefaultMemoryDir), folder,
+                                             Parking::path_of(options.park_dir, folder));
   MemoryFolder memory(options.memory_dir, folder, memory_needed({options.memory.bytes, profile.shards}));
   if (const std::string cost = cost_of_memory_dir(memory.dir()); !cost.empty()) log(cost);
   check_address_space({options.memory.bytes, profile.shards}, memory.held_bytes());
   const Parking parking(options.park_dir, folder, memory);
+  if (has_moved) parking.unmarker()();  // Its mark speaks of the other port's file.
   const bool has_read_back = parking.is_due_back();
   if (has_read_back) unpark(parking, log);
   std::optional<ServerProcess> running;
@@ -294,8 +324,9 @@ Exit serve(const Invocation& call, const ServerOptions& options) {
         read_again(parking, shards, log);
       continue;
     }
-    Stop stop(config, server, profile.server, signals, log, is_on_disk);
-    const Evicted told = attend(server, stop, memory, parking, log);
+    Chores chores(server, memory, parking, log);
+    Stop stop(config, server, profile.server, signals, chores, log, is_on_disk);
+    const Evicted told = attend(server, stop, chores);
     const bool may_be_the_last = !parked.is_unparked && !every_shard(server, distrusts_nothing);
     memory.set_kept(told.errand != Errand::kNone || may_be_the_last);
     if (told.errand == Errand::kNone) return Exit::kOk;

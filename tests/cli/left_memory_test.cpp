@@ -40,6 +40,18 @@ TEST_F(LeftMemory, MovesToAnotherPortOnlyForItsOwnServerAndOnlyIfItIsFree) {
   EXPECT_FALSE(is_found_as(name_at(7200)));
 }
 
+TEST_F(LeftMemory, MovesToAPortThatHasAParkedFileOnlyIfItIsNewer) {
+  const std::filesystem::path parked = tmpfs / "parked";
+  leave(name_at(7100));
+  write_text(parked, "");
+  const auto left_at = std::filesystem::last_write_time(tmpfs / name_at(7100));
+  last_write_time(parked, left_at + 1s);
+  EXPECT_FALSE(move_memory_to_port(tmpfs.path(), name_at(7000), parked));
+  last_write_time(parked, left_at - 1s);
+  EXPECT_TRUE(move_memory_to_port(tmpfs.path(), name_at(7000), parked));
+  EXPECT_TRUE(take(name_at(7000)).files().contains("pages"));
+}
+
 TEST_F(LeftMemory, OutlivesItsProcessThoughAnotherUserHasTakenItsName) {
   const std::string squat = tmpfs / name_at(7000);
   std::filesystem::create_directory(squat);

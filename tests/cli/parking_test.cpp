@@ -127,6 +127,9 @@ TEST_F(ParkedMemory, HoldsItsRoomOnDiskUntilItIsParked) {
   parking.reserve(true);
   EXPECT_EQ(parking.keeping().reservation, Reservation::kHeld);
   EXPECT_GE(held_bytes(), 6 * kPageSize);
+  write_with_holes("b", 60);
+  parking.reserve(true);
+  EXPECT_GE(held_bytes(), 66 * kPageSize);
   EXPECT_TRUE(is_empty(disk.path()));
   parking.park(7);
   EXPECT_EQ(held_bytes(), 0);

@@ -102,6 +102,29 @@ TEST_F(ParkedPool, IsStartedAgainByUpEvenIfOneDiskIsOld) {
   start_and_read();
 }
 
+TEST_F(ParkedPool, IsStartedAgainByUpThoughItsServersWereKilled) {
+  pool.json({"bench", "--region", "kept", "--size", "1MiB", "--fill-only", "--timeout", "60s"});
+  pool.json({"get", "kept", files / "in"});
+  pool.json({"stop", "--yes"});
+  for (const char* server : kServers)
+    ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));
+  start_and_read();
+}
+
+TEST_F(ParkedPool, IncludesAServerThatWasDrainingItself) {
+  pool.json({"bench", "--region", "kept", "--size", "16MiB", "--fill-only", "--timeout", "60s"});
+  pool.json({"get", "kept", files / "in"});
+  pool.json({"drain", "s0", "--rate", "10KB/s"});
+  pool.signal("s0", SIGTERM);
+  ASSERT_TRUE(eventually([&] { return pool.log("s0").find("draining before") != std::string::npos; }));
+  pool.json({"stop", "--yes"});
+  for (const char* server : {"s1", "s2"}) pool.signal(server, SIGTERM);
+  for (const char* server : kServers) ASSERT_TRUE(exits(pool, server) && exists(file_of(server)));
+  pool.json({"up", "--dir", pool.dir()});
+  pool.json({"get", "kept", files / "out"});
+  EXPECT_TRUE(file_contents(files / "out") == file_contents(files / "in"));
+}
+
 // Without its mark, such memory is like a folder that was left long ago.
 TEST_F(ParkedPool, ReadsItsLatestFilesOverStaleMemory) {
   mount_old_disks();

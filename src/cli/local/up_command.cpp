@@ -6,7 +6,7 @@
 #include "cli/local/ports.h"
 #include "cli/local/process.h"
 #include "cli/local/readiness.h"
-#include "cli/memory_folder.h"
+#include "cli/parking.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/require.h"
 #include "runtime/settings_table.h"
@@ -157,6 +157,11 @@ void make_room(const PoolFolder& folder, const LocalPlan& plan) {
   for (const LocalProcess& process : plan.processes) remove(folder.log_file(process));
 }
 
+std::optional<std::string> memory_dir_of(const LocalProcess& process) {
+  const auto flag = std::ranges::find(process.arguments, "--memory-dir");
+  return process.arguments.end() - flag > 1 ? std::optional(flag[1]) : std::nullopt;
+}
+
 void report(const Invocation& call, const PoolFolder& folder, std::span<const LocalProcess> started) {
   nlohmann::json processes = nlohmann::json::array();
   std::string text;
@@ -169,13 +174,20 @@ void report(const Invocation& call, const PoolFolder& folder, std::span<const Lo
     text += fmt::format("{:<6} {:<10} {}{}\n", process.name, process.command, process.address,
                         process.http.empty() ? "" : fmt::format("  http://{}/", process.http));
   }
-  const std::vector<std::string>& words = started.back().arguments;
-  if (const auto dir = std::ranges::find(words, "--memory-dir"); words.end() - dir > 1) {
-    if (const std::string cost = cost_of_memory_dir(dir[1]); !cost.empty())
+  if (const auto dir = memory_dir_of(started.back())) {
+    if (const std::string cost = cost_of_memory_dir(*dir); !cost.empty())
       text += fmt::format("Note: {}.\n", cost);
   }
   call.report({{"config", folder.config_file()}, {"processes", processes}},
               fmt::format("{}To use the pool, set PAGEPOOL_CONFIG={}", text, folder.config_file().string()));
+}
+
+/// A killed server's memory says that its machine has yet to be switched off, which would hold the stop.
+void pass_for_switched_on(const PoolFolder& folder, const LocalProcess& server) {
+  const std::string name = folder_name_of(load_config(folder.config_file()).credentials.pool,
+                                          {.server = server.name, .address = parse_address(server.address)});
+  MemoryFolder memory(memory_dir_of(server), name, 0);
+  Parking(folder.path(), name, memory).count_as_unparked();
 }
 
 /// False unless `pagepool stop` has parked the pool, and its servers have ended since.
@@ -186,6 +198,9 @@ bool start_parked_pool(const Invocation& call, const PoolFolder& folder, Duratio
   std::erase_if(processes,
                 [&](const LocalProcess& process) { return running_process(folder.pid_file(process)); });
   if (std::ranges::count(processes, "server", &LocalProcess::command) == 0) return false;
+  for (const LocalProcess& process : processes) {
+    if (process.command == "server") pass_for_switched_on(folder, process);
+  }
   start_and_wait(folder, processes, timeout, signals);
   report(call, folder, processes);
   return true;
