@@ -87,12 +87,15 @@ bool Client::Impl::is_busy(const Request& request) {
 // It gives up in the end, since the completion may be waiting for this thread.
 void Client::Impl::await_completion(Lock& lock, std::span<const Request> requests) {
   if (Context::Impl::in_completion()) return;
-  for (int looks = 0; looks < kMostLooksInSubmit && driver_.is_completing_any_of(requests); ++looks) {
-    lock.unlock();
-    std::this_thread::sleep_for(kLookAtCompletion);
-    lock.lock();
-    driver_.give_turn(lock);  // The completion may be holding up the thread that renews the lease.
-  }
+  for (int looks = 0; looks < kMostLooksInSubmit && driver_.is_completing_any_of(requests); ++looks)
+    pause_briefly(lock);
+}
+
+void Client::Impl::pause_briefly(Lock& lock) {
+  lock.unlock();
+  std::this_thread::sleep_for(kLookAtCompletion);
+  lock.lock();
+  driver_.give_turn(lock);  // A completion may be holding up the thread that renews the lease.
 }
 
 void Client::Impl::fail_submitted() {
@@ -131,13 +134,14 @@ bool Client::Impl::run(std::span<Request> batch, Origin origin, bool (*prepare)(
   const Uncancelled whole = begin_waiting_call();
   if (!take_back(batch)) return false;
   const uint64_t rest_name = Rests::name_in(batch);
+  const Rests::Names names = Rests::names_in(batch);
   BatchRun run(batch, origin);
   if (!prepare(run)) return false;
-  if (run_unfinished(batch, rest_name)) run.join_submitted();
+  if (run_unfinished(batch, rest_name, names)) run.join_submitted();
   return run.conclude();
 }
 
-bool Client::Impl::run_unfinished(std::span<Request> batch, uint64_t rest_name) {
+bool Client::Impl::run_unfinished(std::span<Request> batch, uint64_t rest_name, const Rests::Names& names) {
   if (guard().forked() || Context::Impl::in_completion()) {
     for (Request& request : batch) {
       if (request.finished()) continue;
@@ -157,12 +161,15 @@ bool Client::Impl::run_unfinished(std::span<Request> batch, uint64_t rest_name) 
   rests_.follow(rest_name, batch);
   rests_.expect_copy_unless(rest_name, batch.data());
   const bool is_rest = rests_.find(batch) != nullptr;
-  if (is_rest || !overtaken.empty()) {
-    std::shared_ptr<Course> course = is_rest ? rests_.course_before(batch) : std::make_shared<Course>();
+  std::shared_ptr<Course> course = is_rest ? rests_.course_before(batch) : nullptr;
+  if (!course && (!overtaken.empty() || !names.empty())) course = std::make_shared<Course>();
+  if (course) rests_.put_behind(names, *course);
+  rests_.pass(batch);
+  if (course) {
     course->laps.await(overtaken);
+    while (!has_failed() && !course->catch_up()) pause_briefly(held);
     running.carry_on(std::move(course));
   }
-  rests_.pass(batch);
   // A thread may always have one request in flight, so it never waits for a place that others keep taking.
   const auto can_start = [&] {
     return running.can_start() && (free_places() > 0 || running.unfinished == 0);
@@ -189,12 +196,14 @@ bool Client::Impl::run_unfinished(std::span<Request> batch, uint64_t rest_name) 
   }
   wait_for(0);
   for (size_t index = 0; has_failed() && index < batch.size(); ++index) running.abandon(index);
+  running.stop();
   return is_rest;
 }
 
 size_t Client::Impl::room_for(std::span<const Request> requests) {
   const Rests::Rest* rest = rests_.find(requests);
-  if (rest != nullptr && !has_failed() && rest->course->awaits_reads()) return 0;
+  if (rest != nullptr && !has_failed() && (!rest->course->catch_up() || rest->course->awaits_reads()))
+    return 0;
   const size_t places =
       closing_ ? 0 : std::min({free_places(), requests.size(), rest != nullptr ? rest->size : SIZE_MAX});
   const size_t most_written =
@@ -213,9 +222,10 @@ size_t Client::Impl::room_for(std::span<const Request> requests) {
 size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
   size_t count = room_for(requests);
   const uint64_t brought = Rests::name_in(requests.first(count));
-  if (rests_.follow(brought, requests)) count = room_for(requests);
-  if (count == 0) return 0;
-  rests_.expect_copy_unless(brought, requests.data());
+  const bool has_moved = rests_.follow(brought, requests);
+  if (has_moved) count = room_for(requests);
+  if (count == 0 && !has_moved) return 0;
+  const bool is_unnamed = rests_.expect_copy_unless(brought, requests.data());
   const Rests::Rest* rest = rests_.find(requests);
   if (rest != nullptr && std::ranges::any_of(requests.first(count), &Request::ok)) {
     rest = nullptr;
@@ -223,16 +233,17 @@ size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
     count = room_for(requests);
   }
   const bool has_failures = rest == nullptr && std::ranges::any_of(requests, has_run_and_failed);
-  if (rest == nullptr && count == requests.size() && !has_failures) {
+  if (rest == nullptr && count == requests.size() && !has_failures && Rests::names_in(requests).empty()) {
     judge_submitted(requests, {});
     return count;
   }
   const size_t judged = rest != nullptr ? rest->size : 0;
-  if (judged >= requests.size()) return count;
+  if (judged >= requests.size() && !has_moved && !is_unnamed) return count;
   std::span<Request> batch = requests.first(first_held(requests));
   if (driver_.is_completing_any_of(batch))
     batch = {batch.begin(), std::ranges::find_if(batch, [&](const Request& each) { return is_busy(each); })};
-  if (batch.size() <= judged) return count;
+  if (rest != nullptr && (has_moved || is_unnamed)) rests_.adopt(batch, has_moved);
+  if (batch.size() <= judged) return room_for(requests);
   const bool is_queue = has_failures && std::ranges::none_of(batch, &Request::ok);
   std::shared_ptr<Course> course = rest != nullptr || is_queue ? rests_.course_before(requests) : nullptr;
   if (!course) course = std::make_shared<Course>();
@@ -240,11 +251,13 @@ size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
   signs.has_open = signs.has_open || batch.size() < requests.size();
   const uint64_t name = course->laps.name();
   lock.unlock();  // It may be of any length, and the lease must be renewed meanwhile.
+  const Rests::Names names = Rests::names_in(batch.subspan(judged));
   const Course more(batch.subspan(judged));
   signs = judge_submitted(batch.subspan(judged), signs);
   Rests::set_name(batch.subspan(judged), name);
   lock.lock();
   course->append(more);
+  rests_.put_behind(names, *course);
   course->has_writes = course->has_writes || is_queue;  // So that a write which joins it need not wait.
   course->signs = signs;
   rests_.add(batch, course);

@@ -63,6 +63,14 @@ void Laps::await(std::span<const Marked> overtaken) {
   }
 }
 
+std::vector<Marked> Laps::holding() const {
+  std::vector<Marked> found;
+  for (const auto& [marked, failure] : failures_) {
+    if (failure.lap == current_lap(marked.first)) found.push_back(marked);
+  }
+  return found;
+}
+
 size_t Laps::current_lap(PageKey page) const {
   const auto current = current_.find(page);
   return current == current_.end() ? 0 : current->second;

@@ -53,7 +53,9 @@ class Laps {
   /// How many writes in doubt may yet be run again. A program gives its failures back in turn, so one that
   /// a later failure has overtaken was settled elsewhere, or given up.
   [[nodiscard]] size_t doubts() const { return doubts_.size(); }
-  [[nodiscard]] bool has_failures() const { return turns_ > 0; }
+  [[nodiscard]] bool has_failures() const { return turns_ > 0 || !failures_.empty(); }
+  /// The failures that hold back their pages now.
+  [[nodiscard]] std::vector<Marked> holding() const;
 
  private:
   struct Failure {

@@ -31,6 +31,22 @@ void Course::append(const Course& more) {
   has_writes = has_writes || more.has_writes;
 }
 
+void Course::stay_behind(const std::shared_ptr<Course>& origin) {
+  if (origin.get() == this || std::ranges::find(origins, origin) != origins.end()) return;
+  origins.push_back(origin);
+  for (const std::shared_ptr<Course>& earlier : origin->origins) stay_behind(earlier);
+}
+
+bool Course::catch_up() {
+  for (; !origins.empty() && origins.back()->under_way == 0; origins.pop_back()) {
+    const Course& origin = *origins.back();
+    laps.await(origin.laps.holding());
+    is_forgotten = is_forgotten || origin.is_forgotten;
+    has_writes = has_writes || origin.has_writes;
+  }
+  return origins.empty();
+}
+
 bool Course::has_most_doubts() const { return all_doubts() >= kMostDoubts; }
 
 size_t Course::room_for_writes() const {

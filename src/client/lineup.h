@@ -25,8 +25,12 @@ struct Course {
   void append(const Course& more);
   /// Whether it has gained its first writes while reads that keep no order are under way.
   [[nodiscard]] bool awaits_reads() const { return has_writes && unordered_reads > 0; }
+  /// A copy of the rest of `origin` has joined it, and must not pass that batch's failures.
+  void stay_behind(const std::shared_ptr<Course>& origin);
+  /// Takes over the failures of its origins. False while one of them has requests under way.
+  [[nodiscard]] bool catch_up();
   /// Whether any of its requests has failed, or may yet.
-  [[nodiscard]] bool holds_back() const { return under_way > 0 || laps.has_failures(); }
+  [[nodiscard]] bool holds_back() const { return under_way > 0 || laps.has_failures() || !origins.empty(); }
   /// How many of its writes have been left in doubt, or have yet to be settled.
   [[nodiscard]] size_t all_doubts() const { return doubts + laps.doubts() + unsettled.size(); }
   /// Whether its other writes end unsent.
@@ -44,6 +48,8 @@ struct Course {
   // Only for one that is taken in parts.
   Laps laps;
   std::vector<Marked> overtaken;  ///< Only until it is appended to another.
+  std::vector<std::shared_ptr<Course>> origins;
+  bool has_uncounted_copies = false;  ///< Other requests have taken the place of its rest.
   RerunSigns signs;
   size_t under_way = 0;
   bool has_writes = false;
@@ -72,6 +78,10 @@ class Lineup {
   /// Whether there is a next request, and it need not wait for others to end.
   [[nodiscard]] bool can_start() const;
   void start_next(ClientCore& core, Instant now);
+  /// The call ends, and will start no more.
+  void stop() {
+    if (shared_) shared_->under_way -= std::exchange(unstarted_, 0);
+  }
   /// The core has handed it back.
   void on_completed(Request& request);
   /// Ends a request if it is still the call's, because the Context has failed. False if it was not.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "client/lineup.h"
 
@@ -22,7 +23,10 @@ class Rests {
   /// an older one is held back once on every page.
   static constexpr size_t kMostDisplaced = 1024;
 
+  using Names = std::set<uint64_t>;
   struct Rest {
+    [[nodiscard]] bool may_have_copies() const { return size > 0 || course->has_uncounted_copies; }
+
     size_t size = 0;
     std::shared_ptr<Course> course;
   };
@@ -42,6 +46,23 @@ class Rests {
     return 0;
   }
 
+  /// The names of all the rests that they come from.
+  [[nodiscard]] static Names names_in(std::span<const Request> requests) {
+    Names names;
+    for (const Request& request : requests) {
+      if (request.version != 0 && can_have_name(request)) names.insert(request.version);
+    }
+    return names;
+  }
+
+  /// Makes `course` stay behind the batches whose rests have joined it.
+  void put_behind(const Names& names, Course& course) const {
+    for (const uint64_t name : names) {
+      if (name == course.laps.name()) continue;
+      if (const std::shared_ptr<Course> origin = course_named(name)) course.stay_behind(origin);
+    }
+  }
+
   /// The rest with this name, if it has any requests left, now begins `copy`. Returns whether it has moved.
   bool follow(uint64_t name, std::span<const Request> copy) {
     const Request* place = copy.data();
@@ -57,11 +78,8 @@ class Rests {
     };
     search(by_first_);
     search(displaced_);
-    if (!moved && forgotten_.contains(name)) {
-      const auto course = std::make_shared<Course>();
-      course->is_forgotten = course->has_writes = true;
+    if (const std::shared_ptr<Course> course = name == 0 || moved ? nullptr : course_named(name))
       moved = displaced_.extract(displaced_.emplace(nullptr, Rest{copy.size(), course}));
-    }
     if (!moved) return false;
     put(std::move(moved), place);
     return true;
@@ -69,10 +87,22 @@ class Rests {
 
   /// Comes before a call takes requests from `place` that bring `name`. If they are not those that were left
   /// there, they may be changed ones, which carry the batch on, or other work in an array that was copied.
-  void expect_copy_unless(uint64_t name, const Request* place) {
+  /// Returns whether they are not.
+  bool expect_copy_unless(uint64_t name, const Request* place) {
     const Rest* rest = find({place, place});
-    if (rest == nullptr || rest->course->laps.name() == name) return;
-    displace(displaced_.extract(displaced_.emplace(nullptr, *rest)));
+    if (rest == nullptr || rest->course->laps.name() == name) return false;
+    return by_first_.at(place).course->has_uncounted_copies = true;
+  }
+
+  /// Makes whatever lies in the place of a rest a part of it. Unless that `has_moved`, only the first can be
+  /// others.
+  void adopt(std::span<Request> requests, bool has_moved) const {
+    const Rest& rest = *find(requests);
+    const uint64_t name = rest.course->laps.name();
+    requests = requests.first(std::min(rest.size, requests.size()));
+    if (!has_moved) requests = {requests.begin(), std::ranges::find(requests, name, &Request::version)};
+    put_behind(names_in(requests), *rest.course);
+    set_name(requests, name);
   }
 
   /// The one that `requests` begin with, or null. It is not empty.
@@ -109,6 +139,22 @@ class Rests {
  private:
   using Node = std::map<const Request*, Rest>::node_type;
 
+  /// Null if no copy of its rest is left, or has anything to stay behind.
+  [[nodiscard]] std::shared_ptr<Course> course_named(uint64_t name) const {
+    std::shared_ptr<Course> course;
+    const auto search = [&](const auto& rests) {
+      for (const auto& [place, rest] : rests) {
+        if (rest.may_have_copies() && rest.course->laps.name() == name) course = rest.course;
+      }
+    };
+    search(by_first_);
+    search(displaced_);
+    if (course || !forgotten_.contains(name)) return course;
+    course = std::make_shared<Course>();
+    course->is_forgotten = course->has_writes = true;
+    return course;
+  }
+
   void put(Node rest, const Request* place) {
     displace(by_first_.extract(place));
     rest.key() = place;
@@ -116,7 +162,7 @@ class Rests {
   }
 
   void displace(Node rest) {
-    if (!rest || rest.mapped().size == 0 || !rest.mapped().course->holds_back()) return;
+    if (!rest || !rest.mapped().may_have_copies() || !rest.mapped().course->holds_back()) return;
     std::erase_if(displaced_, [&](const auto& entry) {
       return entry.second.course == rest.mapped().course || !entry.second.course->holds_back();
     });

@@ -118,12 +118,13 @@ class Client::Impl final : private Machine, private Interruptible {
   [[nodiscard]] bool is_busy(const Request& request);
   /// Gives a Completion of one of them, which may have handed it to this thread, a moment to return.
   void await_completion(Context::Impl::Lock& lock, std::span<const Request> requests);
+  void pause_briefly(Context::Impl::Lock& lock);
   /// Waits until it has none. False if it is interrupted, or inside a Completion, which cannot wait.
   [[nodiscard]] bool take_back(std::span<const Request> batch);
   /// An interruption ends only this thread's requests. False if it leaves others.
   [[nodiscard]] bool flush_unless_interrupted(Context::Impl::Lock& lock);
   /// Returns whether they were the rest of a batch that submit() began.
-  bool run_unfinished(std::span<Request> batch, uint64_t rest_name);
+  bool run_unfinished(std::span<Request> batch, uint64_t rest_name, const Rests::Names& names);
   /// How many of the first requests one submit() may start.
   [[nodiscard]] size_t room_for(std::span<const Request> requests);
   /// Judges those of `requests` that are not the rest of a batch, and returns room_for() them all. It may let

@@ -296,6 +296,40 @@ TEST_F(Reruns, ACopyOfARestKeepsItsPlaceHoweverItsArrayIsUsedAgain) {
   }
 }
 
+TEST_F(Reruns, ABatchThatIsPutWhereARestHadBeenKeepsItsOwnRestInPlace) {
+  std::vector array(40, add(0));
+  ASSERT_EQ(client.submit(array, {}), 16);
+  client.flush();
+  std::vector first_rest(array.begin() + 16, array.end());
+  const std::span second = std::span(array).subspan(16, 17);
+  std::ranges::fill(second, add(1));
+  second[0].timeout = -1s;
+  ASSERT_EQ(client.submit(second, {}), 16);
+  client.flush();
+  Request second_rest = second.back();
+  submit_all(client, first_rest);
+  submit_all(client, {&second_rest, 1});
+  EXPECT_THAT(versions(2), ElementsAre(40, 0));
+}
+
+TEST_F(Reruns, ACopyOfARestKeepsItsPlaceBehindOtherWorkInABacklog) {
+  for (uint64_t page = 1; page <= 6; ++page) {
+    std::vector other(page <= 2 ? 20 : 60, add(0));
+    if (page <= 4) std::ignore = client.submit(other, {});
+    client.flush();
+    std::vector backlog(other.begin() + (page <= 4 ? 16 : 59), other.end());
+    std::vector batch(17, add(page));
+    batch[0].timeout = -1s;
+    ASSERT_EQ(client.submit(batch, {}), 16);
+    backlog.push_back(batch.back());
+    if (page % 2 == 0) client.run(backlog);
+    if (page % 2 == 1) submit_all(client, backlog);
+    client.flush();
+    EXPECT_EQ(backlog.back().status, Status::retry) << page;
+    EXPECT_EQ(std::ranges::count_if(backlog, &Request::ok), backlog.size() - 1) << page;
+  }
+}
+
 TEST_F(Reruns, ACopyOfARestKeepsItsPlaceHoweverManyOthersAreLeft) {
   std::vector<Request> array(18);
   std::vector<std::vector<Request>> copies;
