@@ -61,6 +61,17 @@ TEST_F(Stalls, OnlyAPageThatComesBackIntactCounts) {
   EXPECT_EQ(network.take_one<Echoed>(directory()).shard, kA);
 }
 
+TEST_F(Stalls, ALinkThatAwaitsVouchingIsProbed) {
+  cut(link(kA));
+  welcome(kA, Standing::kNew);
+  tell(directory(), ProbeRequest{{kA}, 1});
+  const auto sent = network.take<Probe>(link(kA));
+  ASSERT_EQ(sent.size(), 1);
+  tell(link(kA), sent[0].message, sent[0].payload);
+  EXPECT_EQ(network.take_one<Echoed>(directory()).shard, kA);
+  EXPECT_TRUE(network.take<Renew>(link(kA)).empty());
+}
+
 TEST_F(Stalls, AClientWithoutALeaseProbesOnLinksThatAskForNone) {
   for (const Instant end = now + 2 * settings.host_lease; now < end;) std::ignore = next_troubles({});
   ASSERT_EQ(link(kA), kNoLink);

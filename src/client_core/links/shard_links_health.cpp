@@ -2,6 +2,12 @@
 #include "client_core/links/shard_links.h"
 
 namespace pagepool {
+namespace {
+
+/// Whether the shard has answered on it. That the client's lease is in doubt is no fault of the shard's.
+bool is_up(const ShardLink& link) { return link.state == ShardLink::State::kUnvouched || link.ready(); }
+
+}  // namespace
 
 void ShardLinks::probe(const ProbeRequest& probe, Instant now) {
   for (const ShardId shard : probe.shards) {
@@ -13,7 +19,7 @@ void ShardLinks::probe(const ProbeRequest& probe, Instant now) {
 }
 
 void ShardLinks::send_probe(ShardLink& link, Instant now) {
-  if (link.ready() && link.train.advance(network_, link.id)) link.gauge.on_asked(now);
+  if (is_up(link) && link.train.advance(network_, link.id)) link.gauge.on_asked(now);
 }
 
 ProbeTrain::Echo ShardLinks::on_echo(ShardLink& link, const Probe& probe, Bytes payload, Instant now) {
@@ -57,8 +63,8 @@ std::vector<Trouble> ShardLinks::take_troubles(Instant now) {
   excuse_own_pause(now);
   std::vector<Trouble> troubles;
   for (auto& [shard, link] : links_) {
-    const bool is_up = link.state == ShardLink::State::kUnvouched || link.ready();
-    const Trouble trouble{shard, link.gauge.take(now, stall_of(settings_)), !is_up && link.failures > 0};
+    const Trouble trouble{shard, link.gauge.take(now, stall_of(settings_)),
+                          !is_up(link) && link.failures > 0};
     if (trouble.stalled > Duration{} || trouble.unreachable) troubles.push_back(trouble);
   }
   if (troubles.size() > kMostTroubles) troubles.clear();
