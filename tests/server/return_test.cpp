@@ -55,6 +55,49 @@ class Return : public ShardStage {
   }
 };
 
+/// Each of 100 clients has left a record of 4 KiB on each of ten pages.
+class LargeRecords : public Return {
+ protected:
+  void SetUp() override {
+    start(pair(kSecond, kSelf, 1));
+    const LinkId primary = connect_peer(kSecond);
+    for (uint64_t id = 0; id < 1000; ++id) {
+      const PageKey key = kPage + id * 3 % 10;
+      const uint64_t client = 1 + id / 10;
+      const WriteRecord record{key, ClientId{client}, id + 1, client, Findings(512)};
+      tell(primary, Replicate{id + 1, 1, Epoch{1}, {Epoch{1}, client}, page_checksum(key, filled(1)), record},
+           filled(1));
+    }
+    tell(primary, Ping{1, now_, 0ms, 1001});
+  }
+};
+
+TEST_F(LargeRecords, AreSpreadOverChunks) {
+  change(kRun, short_of(kSecond, kSelf, kThird, 2), kSecond);
+  std::vector<size_t> counts;
+  for (int round = 0; round < 5; ++round) {
+    give_credit(kThird);
+    for (const auto& [chunk, pages] : network_.take<Pages>(bulk(kThird))) {
+      if (!chunk.records.empty()) counts.push_back(chunk.records.size());
+      tell(bulk(kThird), PagesReceived{chunk.transfer, chunk.range, 1, Receipt::kStored});
+    }
+  }
+  EXPECT_EQ(counts, std::vector<size_t>(10, 100));
+  EXPECT_EQ(network_.take_one<Filled>(directory()).range, kRun);
+}
+
+TEST_F(LargeRecords, AreReusedOverSeveralTurns) {
+  Versions versions = pack_versions(own().pages, kRun);
+  versions.epoch = Epoch{3};
+  const LinkId primary = come_back();
+  deliver(shard_, primary, versions, now_);
+  std::ignore = shard_.on_turn(now_);
+  EXPECT_LT(own().records.size(), 1000);
+  pass(1us);
+  EXPECT_EQ(own().records.size(), 1000);
+  EXPECT_TRUE(network_.take_one<PagesReceived>(primary).lacking.empty());
+}
+
 TEST_F(Return, ASuccessorKeepsOnlyThePagesWhoseWholeVersionsMatch) {
   start_as_backup({kPage, kPage + 1, kPage + 2, kPage + 3});
   const LinkId primary = come_back();

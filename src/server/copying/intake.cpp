@@ -53,7 +53,8 @@ void Intake::on_versions(LinkId link, ShardId from, const Versions& chunk) {
 }
 
 void Intake::on_turn() {
-  for (int64_t slices = context_.time.chunks_owed(busy_seen_); slices > 0 && !matching_.empty(); --slices) {
+  for (slices_left_ = context_.time.chunks_owed(busy_seen_); slices_left_ > 0 && !matching_.empty();
+       --slices_left_) {
     Matching& chunk = matching_.front();
     if (callers_.has(chunk.link)) {
       if (!match_slice(chunk)) continue;
@@ -76,10 +77,12 @@ bool Intake::match_slice(Matching& chunk) {
   std::span wanted(std::ranges::lower_bound(chunk.wanted, chunk.matched_to, {}, &PageVersion::key),
                    chunk.wanted.end());
   Range slice{chunk.matched_to, answer.range.end};
-  if (wanted.size() > kVersionsInSlice) {
-    slice.end = wanted[kVersionsInSlice].key;
-    wanted = wanted.first(kVersionsInSlice);
+  if (wanted.size() > kVersionsInSlice) slice.end = wanted[kVersionsInSlice].key;
+  if (const Range part = context_.retained_copies.prefix(slice); part != slice) {
+    slice = part;
+    slices_left_ = 1;  // It is the work of many.
   }
+  wanted = {wanted.begin(), std::ranges::lower_bound(wanted, slice.end, {}, &PageVersion::key)};
   reuse(slice, wanted, false);
   for (const uint32_t offset : lacking_of(copies_.pages, slice, wanted))
     answer.lacking.push_back(static_cast<uint32_t>(slice.first - answer.range.first) + offset);

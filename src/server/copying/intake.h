@@ -53,6 +53,7 @@ class Intake {
   Repairer& repairer_;
   std::deque<Matching> matching_;
   Duration busy_seen_{};
+  int64_t slices_left_ = 0;  ///< In this turn.
 };
 
 }  // namespace pagepool

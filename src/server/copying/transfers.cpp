@@ -11,6 +11,8 @@ constexpr uint32_t kMostPagesAsked = 32;
 constexpr size_t kMostUnmended = 16;
 /// Credit bounds only what is on a link, and versions then wait at the receiver to be matched.
 constexpr uint64_t kMostKeysUnmatched = 16384;
+/// Credit counts no write records.
+constexpr size_t kMostBacklog = size_t{16} << 20U;
 /// The first may be the fault of one connection, or of a pause.
 constexpr uint32_t kStallsToBeUnreachable = 2;
 
@@ -220,14 +222,16 @@ void Transfers::follow_comparison(Transfer& transfer) {
 bool Transfers::send_chunk(Transfer& transfer) {
   const TransferPlan& plan = transfer.plan_;
   const LinkId link = partners_.bulk_link(plan.to);
-  if (link == kNoLink) return false;
+  if (link == kNoLink || context_.network.backlog(link) > kMostBacklog) return false;
   const Copies& source = *source_of(plan);
   // Credit that is left over is kept for the next pages. The receiver would take it, unused, for a sign that
   // this shard has paused, and hold back the credit that is still to come.
   const bool is_left_over = transfer.sent_to_ == transfer.asked_to_;
   const Range rest{transfer.sent_to_, is_left_over ? transfer.allowed_to_ : transfer.asked_to_};
   if (rest.empty()) return false;
-  const Range range = plan.prefix(source.pages, rest, transfer.credits_[0]).range;
+  const Range credited = plan.prefix(source.pages, rest, transfer.credits_[0]).range;
+  const Range range = plan.purpose == Purpose::kCompare ? credited : source.records.prefix(credited);
+  if (range != credited) chunks_left_ = 1;  // It is the work of many.
   transfer.asked_to_ = std::max(transfer.asked_to_, range.end);
   if (plan.purpose == Purpose::kCompare) {
     send_versions(transfer, link, range);

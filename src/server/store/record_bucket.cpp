@@ -1,5 +1,7 @@
 #include "server/store/record_bucket.h"
 
+#include <absl/container/btree_map.h>
+
 #include "server/store/flipped_bit.h"
 
 namespace pagepool {
@@ -7,6 +9,10 @@ namespace {
 
 /// A pass that only compares keys takes this many records in the time of one lookup.
 constexpr size_t kRecordsPerItem = 16;
+
+uint16_t sum_of(PageKey key) {
+  return static_cast<uint16_t>(key ^ (key >> 16U) ^ (key >> 32U) ^ (key >> 48U));
+}
 
 }  // namespace
 
@@ -25,9 +31,16 @@ void KeptRecord::heal() {
                    sum, [this] { return checksum(); });
 }
 
+bool KeptRecord::is_in(Range range) {
+  if (key_sum != sum_of(key)) heal();
+  return range.contains(key);
+}
+
 void RecordBucket::add(const WriteRecord& record, CellId cell) {
   records_.push_back({record, cell});
   records_.back().sum = records_.back().checksum();
+  records_.back().key_sum = sum_of(record.key);
+  bytes_ += records_.back().bytes();
   prefetch_end();  // A store that misses the cache holds up all those after it.
 }
 
@@ -61,20 +74,45 @@ std::optional<WriteRecord> RecordBucket::find(PageKey key, ClientId client, uint
 void RecordBucket::append_to(std::vector<WriteRecord>& out, Range range) const {
   count_work(1 + size() / kRecordsPerItem);
   for (const auto part : {std::span(records_).first(kept_), std::span(records_).subspan(unswept_)}) {
-    std::ranges::for_each(part, &KeptRecord::heal);
-    std::ranges::copy_if(part, std::back_inserter(out),
-                         [&](const WriteRecord& record) { return range.contains(record.key); });
+    for (KeptRecord& record : part) {
+      if (!record.is_in(range)) continue;
+      record.heal();
+      out.push_back(record);
+    }
   }
+}
+
+std::optional<PageKey> RecordBucket::spend(size_t& allowance, Range range) const {
+  if (bytes_ < allowance) {
+    allowance -= bytes_;
+    return std::nullopt;
+  }
+  absl::btree_map<PageKey, size_t> by_page;
+  size_t total = 0;
+  for (const auto part : {std::span(records_).first(kept_), std::span(records_).subspan(unswept_)}) {
+    for (KeptRecord& record : part) {
+      if (!record.is_in(range)) continue;
+      by_page[record.key] += record.bytes();
+      total += record.bytes();
+      while (total - by_page.rbegin()->second >= allowance)
+        total -= by_page.extract(std::prev(by_page.end())).mapped();
+      if (total >= allowance) range.end = by_page.rbegin()->first + 1;
+    }
+  }
+  allowance -= std::min(allowance, total);
+  return allowance == 0 ? std::optional(range.end - 1) : std::nullopt;
 }
 
 void RecordBucket::extract(Range range, std::vector<KeptRecord>& out) {
   count_work(1 + size() / kRecordsPerItem);
   const bool had_gap = is_half_swept();
   close_gap();
-  std::ranges::for_each(records_, &KeptRecord::heal);
-  const auto is_in_range = [&](const WriteRecord& record) { return range.contains(record.key); };
-  std::ranges::copy_if(records_, std::back_inserter(out), is_in_range);
-  const size_t erased = std::erase_if(records_, is_in_range);
+  const size_t erased = std::erase_if(records_, [&](KeptRecord& record) {
+    if (!record.is_in(range)) return false;
+    out.emplace_back(record).heal();
+    bytes_ -= record.bytes();
+    return true;
+  });
   if (had_gap || erased > 0) indexes_.reset();
 }
 

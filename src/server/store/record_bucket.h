@@ -18,10 +18,15 @@ namespace pagepool {
 struct KeptRecord : WriteRecord {
   CellId cell = kNoCell;  ///< Of its note in the Ledger.
   uint32_t sum = 0;
+  uint16_t key_sum = 0;  ///< Shows a flipped bit in the key without reading the findings.
 
   [[nodiscard]] uint32_t checksum() const;
   /// Flips back a bit that has flipped since `sum` was set.
   void heal();
+  /// Heals the key first.
+  [[nodiscard]] bool is_in(Range range);
+  /// About what it takes in a message.
+  [[nodiscard]] size_t bytes() const { return sizeof(uint64_t) * (5 + findings.size()); }
 };
 
 /// The write records of some neighbouring pages, in the order of their coming. A hot page may have one from
@@ -37,6 +42,8 @@ class RecordBucket {
   /// The client's latest write to the page. Adds to `searched` how many records that had to index.
   [[nodiscard]] std::optional<WriteRecord> find(PageKey key, ClientId client, uint64_t& searched) const;
   void append_to(std::vector<WriteRecord>& out, Range range) const;
+  /// Takes the bytes of the first pages' records from `allowance`. Returns the page that uses it up, if any.
+  [[nodiscard]] std::optional<PageKey> spend(size_t& allowance, Range range) const;
   /// Moves the records in `range` to `out`.
   void extract(Range range, std::vector<KeptRecord>& out);
 
@@ -46,7 +53,11 @@ class RecordBucket {
     const size_t count = std::min(most, records_.size() - unswept_);
     for (const size_t end = unswept_ + count; unswept_ < end; ++unswept_) {
       records_[unswept_].heal();
-      if (!spent(records_[unswept_])) records_[kept_++] = records_[unswept_];
+      if (spent(records_[unswept_])) {
+        bytes_ -= records_[unswept_].bytes();
+      } else {
+        records_[kept_++] = records_[unswept_];
+      }
     }
     after_sweep();
     return count;
@@ -80,6 +91,7 @@ class RecordBucket {
   mutable std::vector<KeptRecord> records_;
   size_t kept_ = 0;
   size_t unswept_ = 0;
+  size_t bytes_ = 0;
   mutable std::unique_ptr<Indexes> indexes_;
 };
 

@@ -64,6 +64,11 @@ class RetainedCopies {
   [[nodiscard]] std::vector<StoredPage> find(PageKey key) const;
   /// Whether the page or an unfinished write to it is here.
   [[nodiscard]] bool has_trace_of(PageKey key) const;
+  /// The start of `range` whose records one turn may reuse.
+  [[nodiscard]] Range prefix(Range range) const {
+    for (const auto& [shard, retained] : retained_) range = retained.copies->records.prefix(range);
+    return range;
+  }
   /// The shards from which no merge can get anything, and for whose grants none need wait.
   [[nodiscard]] std::vector<ShardId> spent(Instant now) const;
   [[nodiscard]] std::vector<ShardId> shards() const;

@@ -81,10 +81,20 @@ std::vector<KeptRecord> WriteRecords::extract(Range range) {
   return records;
 }
 
+// Killed clients leave theirs until they are retired, and one can be as large as a page.
+Range WriteRecords::prefix(Range range) const {
+  size_t allowance = 64 * kPageSize;
+  for (auto it = buckets_.lower_bound(range.first / kBucketPages);
+       it != buckets_.end() && it->first * kBucketPages < range.end; ++it) {
+    if (const auto last = it->second->spend(allowance, range)) return {range.first, *last + 1};
+  }
+  return range;
+}
+
 Range WriteRecords::slice_of(Range range) const {
   auto it = buckets_.lower_bound(range.first / kBucketPages);
   for (size_t count = 0; it != buckets_.end() && count < kItemsInSlice; ++it) count += it->second->size();
-  return it == buckets_.end() ? range : range.clipped_to({0, it->first * kBucketPages});
+  return prefix(it == buckets_.end() ? range : range.clipped_to({0, it->first * kBucketPages}));
 }
 
 WriteRecords::Buckets::Iterator WriteRecords::leave(Buckets::Iterator bucket) {

@@ -48,6 +48,8 @@ class WriteRecords {
   [[nodiscard]] std::optional<WriteRecord> find_from(PageKey key, ClientId client, uint64_t sequence) const;
   void append_to(std::vector<WriteRecord>& out, Range range) const;
   void erase(Range range);
+  /// The start of `range` whose records one chunk may carry. It has at least one page.
+  [[nodiscard]] Range prefix(Range range) const;
   /// The start of `range` that one turn may erase.
   [[nodiscard]] Range slice_of(Range range) const;
 
