@@ -9,6 +9,9 @@ A batch sends its writes to a page as one, under one number. If that ends in dou
 The one that was left out is in doubt too, which means "perhaps, now or later": its first attempt may still be in a queue. So a program can see nothing
 that a late first attempt could not have caused, and each write still lands at most once. Only a program that has waited out that attempt, and then read the page, can be surprised.
 
+So no client can promise that it stays out. Whatever the rerun sends, a first attempt that arrives a moment earlier lands both, and gives the program the same answers and the same page as today.
+That holds even if writes are never sent as one, for any write that is left in doubt.
+
 | Option | Why not |
 |---|---|
 | Refuse a rerun that lacks any of them | A program may run its failures one at a time, as one that is driven by completions does. Each call would be refused, so none could be settled |

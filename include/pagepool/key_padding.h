@@ -11,8 +11,14 @@
 #pragma GCC system_header
 
 /* A null pointer, or one to void, counts as a pointer to bytes. */
+#define PAGEPOOL_TYPED_(keys) \
+  _Generic((keys), int : "", long : "", void* : "", const void* : "", default : (keys))
+/* A pointer to an array counts as one to its items. Only an array changes its type behind a comma. */
+#define PAGEPOOL_ITEMS_(to)                                                                                \
+  __builtin_choose_expr(__builtin_types_compatible_p(__typeof__(*(to)), __typeof__(((void)0, *(to)))), to, \
+                        *(to))
 #define PAGEPOOL_KEY_TYPE_(keys) \
-  __typeof__(((void)0, *_Generic((keys), int: "", long: "", void*: "", const void*: "", default: (keys))))
+  __typeof__(((void)0, *PAGEPOOL_ITEMS_(PAGEPOOL_ITEMS_(PAGEPOOL_ITEMS_(PAGEPOOL_TYPED_(keys))))))
 
 #define PAGEPOOL_HAS_PADDING_(keys)                                                                \
   __extension__({                                                                                  \

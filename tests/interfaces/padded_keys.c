@@ -7,6 +7,7 @@ int main(void) {
     uint8_t b;
   } padded[1] = {{7, 7}};
   const struct { uint32_t a, b; } whole[2] = {{7, 7}, {8, 8}}, *next = whole;
+  __typeof__(&padded[0]) addresses[1] = {padded};
   const char rows[1][8] = {"row"};
   const pagepool_table_shape shape = {.key_size = 8, .value_size = 8, .counts = true};
   pagepool_table* table = NULL;
@@ -18,6 +19,10 @@ int main(void) {
     return 1;
   wrong += pagepool_writer_add(writer, padded, NULL, 1, ++at) != PAGEPOOL_INVALID;
   wrong += pagepool_table_look_up(table, &padded[0], 1, &count, NULL) != PAGEPOOL_INVALID;
+  wrong += pagepool_writer_add(writer, &padded, NULL, 1, ++at) != PAGEPOOL_INVALID;
+  wrong += pagepool_writer_add(writer, (__typeof__(padded)(*)[1][at])padded, NULL, 1, 9) != PAGEPOOL_INVALID;
+  wrong += pagepool_writer_add(writer, &rows, NULL, 1, ++at) != PAGEPOOL_OK;
+  wrong += pagepool_writer_add(writer, addresses, NULL, 1, ++at) != PAGEPOOL_OK;
   wrong += pagepool_writer_add(writer, next++, NULL, 1, ++at) != PAGEPOOL_OK;
   wrong += pagepool_writer_add(writer, (const void*)whole, NULL, 1, ++at) != PAGEPOOL_OK;
   wrong += pagepool_writer_add(writer, (uint32_t[]){7, 7}, NULL, 1, ++at) != PAGEPOOL_OK;

@@ -218,6 +218,21 @@ def test_a_wrapper_hides_no_temporary_copy(region, wrap):
     region.read_many([0, 1], named[:])
 
 
+@pytest.mark.parametrize("out", [bytearray(8192), array.array("B", bytes(8192))], ids=["bytes", "array"])
+def test_a_slice_that_is_a_copy_is_refused_but_not_a_new_buffer(region, out):
+    pages = [0, 1]
+    for call in (lambda: region.read(0, out[4096:]),
+                 lambda: region.read(into=out[:4096], page=pages[0] + 1, timeout=float(9)),
+                 lambda: region.read_many(pages, out[:], timeout=9),
+                 lambda: region.compare_swap(0, 0, bytes(8), bytes(8), found=out[:8])):
+        with pytest.raises(pagepool.Invalid, match="memoryview"):
+            call()
+    region.read(0, memoryview(out)[4096:])
+    region.read_many(pages[:1], bytearray(4096))
+    region.read_many(into=bytearray(4096), pages=pages[:1])
+    region.compare_swap(0, 0, out[:8], out[:8], found=bytearray(8))
+
+
 def test_a_read_into_a_temporary_copy_is_refused(region):
     out = numpy.zeros((3, 4096), "u1")
     for rows in ([0, 2], numpy.arange(3) < 2):

@@ -61,6 +61,14 @@ bool is_local_of_caller(py::handle object) {
   return std::any_of(values.begin(), values.end(), [&](py::handle value) { return value.is(object); });
 }
 
+/// A new one is no mistake: it serves a read of the version alone.
+bool is_copy_by_slicing(py::handle object) {
+  const std::string_view type = Py_TYPE(object.ptr())->tp_name;
+  if (type != "bytearray" && type != "array.array") return false;
+  const py::object method = py::module_::import("sys").attr("_getframe")();
+  return py::bool_(py::module_::import("pagepool._slices").attr("was_given_a_slice")(method));
+}
+
 bool owns_its_data(py::handle object) {
   return py::hasattr(object, "__array_interface__") && py::hasattr(object, "flags") &&
          py::bool_(object.attr("flags").attr("owndata"));
@@ -87,6 +95,11 @@ void refuse_temporary(py::handle target) {
   // The method's parameter, the tuple of arguments, and the method's stack.
   constexpr Py_ssize_t kOurs = kLendsLocals ? 2 : 3;
   if (Py_REFCNT(target.ptr()) > kOurs) return;
+  if (is_copy_by_slicing(target)) {
+    throw Error(Status::invalid,
+                "a slice of a bytearray or an array.array is a temporary copy, so nobody would see the "
+                "result: fill memoryview(buffer)[a:b]");
+  }
   for (py::handle link = target; link; link = sole_base_of(link)) {
     if (!owns_its_data(link)) continue;
     if (kLendsLocals && is_local_of_caller(target)) return;

@@ -1,0 +1,9 @@
+# The check for padded keys missed a pointer to an array
+
+**Found by** the tester of clients and connectors. With GCC, `keys` was refused, but `&keys` or an array of rows made 20 keys of one.
+
+**Cause.** The comma that drops `const` also turns an array into a pointer, which has no padding.
+
+**Fix.** The macro first steps into up to three levels of arrays. Probing the whole array would put all of it on the stack.
+
+**Test.** `test_c_keys_with_padding_are_refused`.
