@@ -33,9 +33,9 @@ def _has_slice(code: CodeType, offset: int) -> bool:
                   if name in ("into", "found")), len(names))
     while later > 0:
         step = steps.pop()
-        if step.is_jump_target:
-            return False
         later -= dis.stack_effect(step.opcode, step.arg)
+        if step.is_jump_target or later < 0:  # One step may load two names.
+            return False
     index, last = steps[-2:]
     return last.opname == "BINARY_SLICE" or (
         last.opname in _SUBSCRIPTS
