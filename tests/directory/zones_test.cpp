@@ -102,6 +102,19 @@ TEST_F(TwoMachines, ARestartThatWouldShareAMachineNeedsConsent) {
   run_until_whole();
 }
 
+TEST_F(TwoMachines, ANewLeaderKnowsOfTheConsentToARestart) {
+  fill_into_the_reserve();
+  copying = false;
+  ASSERT_EQ(
+      admin({{"command", "restart"}, {"servers", Json::array({"a0"})}, {"allow_same_zone", true}})["ok"],
+      true);
+  kill_leader();
+  ASSERT_FALSE(server("a0").members.empty());
+  copying = true;
+  run_until([&] { return server("a0").members.empty(); });
+  run_until_whole();
+}
+
 TEST_F(TwoMachines, TheReserveLetsAMachineStandInForItsOwnServer) {
   const RegionReply refusal = create("r", kServerPages + 1);
   EXPECT_EQ(refusal.status, Status::no_space);

@@ -86,6 +86,16 @@ void check_load(const Term& term, const Loads& loads, const ServerEntry& server)
   }
 }
 
+void put_consent(Term& term, const ServerEntry& server, bool allow_same_zone) {
+  ServerRecord record = server.record;
+  term.restarts_in_one_zone.erase(record.id);
+  if (term.format_level() < kLevel5) {
+    if (allow_same_zone) term.restarts_in_one_zone.insert(record.id);
+  } else if (std::exchange(record.absence.allow_same_zone, allow_same_zone) != allow_same_zone) {
+    term.record(record);
+  }
+}
+
 }  // namespace
 
 Json Admin::restart(const Fields& fields) {
@@ -110,10 +120,6 @@ Json Admin::restart(const Fields& fields) {
       throw Rejection("refused", reason);
     if (!fields.flag_or("force", false)) check_load(term_, planner_.loads, *server);
   }
-  for (const ServerEntry* server : named) {
-    term_.restarts_in_one_zone.erase(server->record.id);
-    if (allow_same_zone) term_.restarts_in_one_zone.insert(server->record.id);
-  }
 
   const bool goes_on = !cancels && std::ranges::any_of(servers, [](const auto& listed) {
     return listed.second.is_to_restart();
@@ -133,6 +139,7 @@ Json Admin::restart(const Fields& fields) {
         *server,
         {.step = AbsenceStep::kQueued, .process = server->record.process, .patience_ms = patience_ms});
   }
+  for (const ServerEntry* server : named) put_consent(term_, *server, allow_same_zone);
   return describe_absences();
 }
 

@@ -19,7 +19,7 @@ bool has_settled_in(const Term& term, const ServerEntry& server) {
 
 bool may_crowd_a_zone(const Term& term, const ServerEntry& server) {
   return server.record.drain.allow_same_zone ||
-         (server.is_to_restart() && term.restarts_in_one_zone.contains(server.record.id));
+         (server.is_to_restart() && term.may_restart_in_one_zone(server));
 }
 
 bool keeps_zones_apart(const Term& term, const ShardEntry& shard) {
