@@ -102,6 +102,10 @@ struct Placement {
   [[nodiscard]] bool has_copy_on(ShardId shard) const {
     return shard == primary || shard == target || replicates_to(shard);
   }
+  /// It has no other part in the run.
+  [[nodiscard]] bool is_only_fallback(ShardId shard) const {
+    return std::ranges::find(fallback, shard) != fallback.end() && !lineage.names(shard);
+  }
   bool operator==(const Placement&) const = default;
 };
 

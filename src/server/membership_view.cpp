@@ -69,6 +69,7 @@ void Membership::on_view(const View& view, const MissedRuns& missed) {
   if (view.complete) {
     mover_.on_new_directory();
     repairer_.on_new_directory();
+    fallbacks_.on_new_directory();
   }
   // Those sent while it had no directory were lost, and `host_retirement` may be shorter now.
   if (view.complete || !view.settings.empty()) next_client_list_ = context_.now;
@@ -170,9 +171,7 @@ void Membership::learn_run(Range range, const Placement& placement) {
   if (placement.primary == context_.self && placement.has_two_copies() &&
       std::ranges::any_of(before, had_other_backup))
     holders_.announce({range, location_of(placement)});
-  replicator_.on_change(range);
-  takeover_.on_change(range);
-  repairer_.on_change(range, placement);
+  update_work(range, placement);
   // With a lease in hand before the first slice is published, its first reads do not wait for one.
   if (placement.target == context_.self) partners_.request_grant(placement.backup_of_target());
 }
@@ -183,9 +182,21 @@ void Membership::forget_runs(Range range) {
   table_.moving.erase(range);
   mover_.on_change(range, {});
   let_go(ends);
-  replicator_.on_change(range);
+  update_work(range, {});
+}
+
+void Membership::update_work(Range range, const Placement& placement) {
+  fallbacks_.on_change(range);
+  // The fallback would lack an unfinished write. So that goes to no new backup, and no fill's end shows it.
+  const bool has_fallback = !placement.fallback.empty() && placement.primary == context_.self;
+  if (!has_fallback) replicator_.on_change(range);
   takeover_.on_change(range);
-  repairer_.on_change(range, {});
+  if (!has_fallback || (!replicator_.any_in(range) && !takeover_.any_unsettled_in(range)))
+    return repairer_.on_change(range, placement);
+  fallbacks_.ask_to_drop(range);
+  Placement alone = placement;
+  alone.incoming = kNoShard;
+  repairer_.on_change(range, alone);
 }
 
 void Membership::let_go(const std::vector<LocalRuns::Entry>& forgotten) {

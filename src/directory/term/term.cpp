@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "directory/table/fallback.h"
 #include "directory/table/invariants.h"
 #include "protocol/setting_entries.h"
 
@@ -56,6 +57,8 @@ void Term::add_event(std::string_view kind, std::string text, LinkId asker) {
 }
 
 void Term::put_run(Range range, Placement placement) {
+  if (const auto* before = table.runs().find(range.first); before != nullptr && format_level() >= kLevel5)
+    placement.fallback = fallback_after(table, before->value, placement);
   check_run_change(table, range, placement);
   if (range != table.extent_of(range.first)) split_extents_.insert(placement.extent);
   Run run{range, std::move(placement)};

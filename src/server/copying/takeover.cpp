@@ -88,6 +88,7 @@ void Takeover::on_turn() {
     }
     const std::shared_ptr<Transfer>& copy = page.copy;
     if (copy ? copy->state() != Transfer::State::kDone : !is_indispensable(key)) return false;
+    if (copy && !context_.table.placement_of(key)->fallback.empty()) return false;
     context_.network.note(copy ? "unfinished_write_settled" : "unfinished_write_outlived_its_primary");
     context_.wake_parked();
     return true;
