@@ -191,9 +191,10 @@ void Membership::update_work(Range range, const Placement& placement) {
   const bool has_fallback = !placement.fallback.empty() && placement.primary == context_.self;
   if (!has_fallback) replicator_.on_change(range);
   takeover_.on_change(range);
-  if (!has_fallback || (!replicator_.any_in(range) && !takeover_.any_unsettled_in(range)))
-    return repairer_.on_change(range, placement);
-  fallbacks_.ask_to_drop(range);
+  if (!has_fallback) return repairer_.on_change(range, placement);
+  const bool is_outdated = replicator_.any_in(range) || takeover_.outdates_fallback(range, placement);
+  if (is_outdated) fallbacks_.ask_to_drop(range);
+  if (!is_outdated && !takeover_.any_unadopted_in(range)) return repairer_.on_change(range, placement);
   Placement alone = placement;
   alone.incoming = kNoShard;
   repairer_.on_change(range, alone);

@@ -26,27 +26,33 @@ std::vector<ShardId> with_successors(const Table& table, const std::vector<Shard
   return shards;
 }
 
-}  // namespace
-
-std::vector<ShardId> fallback_after(const Table& table, const Placement& before, const Placement& after) {
-  std::vector<ShardId> fallback = after.fallback;
-  if (before.fallback.empty() && enters_one_zone(table, before, after)) {
-    fallback = {after.lineage.former};
-    std::ranges::copy(before.lineage.partial_backups, std::back_inserter(fallback));
-  }
-  if (fallback.empty()) return {};
-  if (after.lineage.former == fallback.front()) fallback = with_successors(table, fallback, after.lineage);
-
-  const bool shows_unfinished_writes =
-      !after.lineage.adopted_writes.empty() || (before.phase() == Phase::kMerging && after.has_two_copies());
+bool keeps_fallback(const Table& table, const Placement& before, const Placement& after) {
+  const bool shows_other_writes =
+      (!after.lineage.adopted_writes.empty() && !after.is_in_fallbacks_lineage()) ||
+      (before.phase() == Phase::kMerging && after.has_two_copies());
   const bool is_apart = after.has_two_copies() && !share_a_zone(table, after.primary, after.backup);
   // A member frees its copy as the lineage ends.
   const auto keeps_its_copy = [&](ShardId id) {
     const ShardEntry& shard = table.shard(id);
     return shard.evicted() ? !shard.record.dead : after.lineage.is_partial_backup(id);
   };
-  if (shows_unfinished_writes || is_apart || !std::ranges::all_of(fallback, keeps_its_copy)) return {};
-  return fallback;
+  return !after.fallback.empty() && !shows_other_writes && !is_apart &&
+         std::ranges::all_of(after.fallback, keeps_its_copy);
+}
+
+}  // namespace
+
+void update_fallback(const Table& table, const Placement& before, Placement& after) {
+  if (before.fallback.empty() && enters_one_zone(table, before, after)) {
+    after.fallback = {after.lineage.former};
+    std::ranges::copy(before.lineage.partial_backups, std::back_inserter(after.fallback));
+  }
+  if (after.is_in_fallbacks_lineage()) after.fallback = with_successors(table, after.fallback, after.lineage);
+  if (before.is_in_fallbacks_lineage() && after.has_two_copies())
+    after.fallback_writes = before.lineage.adopted_writes;
+  if (keeps_fallback(table, before, after)) return;
+  after.fallback.clear();
+  after.fallback_writes.clear();
 }
 
 }  // namespace pagepool

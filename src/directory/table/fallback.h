@@ -5,8 +5,7 @@
 
 namespace pagepool {
 
-/// The fallback of a run that changes from `before` to `after`, which has the old one unless that is dropped.
-[[nodiscard]] std::vector<ShardId> fallback_after(const Table& table, const Placement& before,
-                                                  const Placement& after);
+/// Lists, updates or drops the fallback of a run that changes from `before` to `after`.
+void update_fallback(const Table& table, const Placement& before, Placement& after);
 
 }  // namespace pagepool

@@ -79,10 +79,12 @@ bool can_fall_back(const Placement& run, const Fates& fate) {
 /// The merge of a run whose own lineage is lost starts again from its fallback.
 void fall_back(Placement& run, const Fates& fate) {
   // It may have been the primary, and may still be reading.
-  if (run.lineage.former != run.fallback.front() && fate(run.lineage.former) == Fate::kAway) return;
+  if (!run.is_in_fallbacks_lineage() && fate(run.lineage.former) == Fate::kAway) return;
   run.lineage = {.former = run.fallback.front(),
                  .survivor = run.lineage.survivor,
-                 .partial_backups = {run.fallback.begin() + 1, run.fallback.end()}};
+                 .partial_backups = {run.fallback.begin() + 1, run.fallback.end()},
+                 .adopted_writes = run.is_in_fallbacks_lineage() ? run.lineage.adopted_writes
+                                                                 : std::exchange(run.fallback_writes, {})};
   run.primary = run.incoming = kNoShard;
 }
 

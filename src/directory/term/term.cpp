@@ -58,7 +58,7 @@ void Term::add_event(std::string_view kind, std::string text, LinkId asker) {
 
 void Term::put_run(Range range, Placement placement) {
   if (const auto* before = table.runs().find(range.first); before != nullptr && format_level() >= kLevel5)
-    placement.fallback = fallback_after(table, before->value, placement);
+    update_fallback(table, before->value, placement);
   check_run_change(table, range, placement);
   if (range != table.extent_of(range.first)) split_extents_.insert(placement.extent);
   Run run{range, std::move(placement)};

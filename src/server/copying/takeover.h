@@ -29,10 +29,10 @@ class Takeover {
   [[nodiscard]] bool withholds(PageKey key) const {
     return is_contested(key) || (!unsettled_.empty() && unsettled_.contains(key));
   }
-  [[nodiscard]] bool any_unsettled_in(Range range) const {
-    const auto first = unsettled_.lower_bound(range.first);
-    return first != unsettled_.end() && first->first < range.end;
-  }
+  /// Whether `range` has a withheld write that the fallback of `run` cannot be told to adopt.
+  [[nodiscard]] bool outdates_fallback(Range range, const Placement& run) const;
+  /// Whether it has one that is not adopted yet.
+  [[nodiscard]] bool any_unadopted_in(Range range) const;
   /// Whether it is withheld, and has no backup with room for it.
   [[nodiscard]] bool is_stranded(PageKey key) const {
     const auto found = unsettled_.find(key);

@@ -35,7 +35,7 @@ class ZonesInTurnTrial final : private FilledPool {
     const std::vector<Server*> second = stop_zone("z1", Server::State::kCrashed);
     for (Server* server : second) {
       world_.run_for(1s + random_.up_to(1s));
-      POOL_CHECK(declare_dead(*server), "{} cannot be declared dead", server->name());
+      declare_dead(*server);
     }
     world_.run_for(5s);
 
@@ -59,8 +59,9 @@ class ZonesInTurnTrial final : private FilledPool {
     return servers;
   }
 
-  bool declare_dead(const Server& server) {
-    return pool_.admin().ask({{"command", "declare_dead"}, {"server", server.name()}}).at("ok");
+  void declare_dead(const Server& server) {
+    const Json reply = pool_.admin().ask({{"command", "declare_dead"}, {"server", server.name()}});
+    POOL_CHECK(reply.at("ok") == true, "{}", reply.dump());
   }
 };
 
