@@ -16,6 +16,7 @@ constexpr size_t kMostWaitingCalls = 65536;
 constexpr size_t kMostRegions = 16384;
 constexpr size_t kMostRuns = 2'000'000;
 constexpr uint64_t kLongestExpirySeconds = uint64_t{3650} * 24 * 3600;
+constexpr size_t kCallsPerTurn = 256;
 constexpr size_t kLayoutRunsPerTurn = 32'768;
 /// A layout of fewer extents gains too little.
 constexpr uint64_t kFewestPackedExtents = 2048;
@@ -178,11 +179,23 @@ void RegionService::finish_restore(const Call& call) {
   term_.outbox.send(call.link, RegionReply{.tag = call.caller.tag});
 }
 
+// Many tasks make the same call at once. All but the first change nothing, and share a commit.
 bool RegionService::make_changes() {
   queue_expired();
-  if (changes_.empty()) return false;
-  const Call& call = changes_.front();
-  if (!maker_ && !closer_ && !begin(call)) return false;
+  for (size_t calls = 0; calls < kCallsPerTurn && !changes_.empty(); ++calls) {
+    if (!maker_ && !closer_ && !begin(changes_.front())) return false;
+    if (maker_ || closer_) return advance(changes_.front());
+    end_call();
+  }
+  return has_changes_waiting();
+}
+
+void RegionService::end_call() {
+  if (changes_.front().link == kNoLink) has_queued_expiry_ = false;
+  changes_.pop_front();
+}
+
+bool RegionService::advance(const Call& call) {
   POOL_CHECK(!maker_ || !closer_, "{} is being made and closed at once", call.request.name);
   if (closer_ && !finish_closing(call, *closer_)) return false;
   closer_.reset();
@@ -205,9 +218,8 @@ bool RegionService::make_changes() {
     }
     maker_.reset();
   }
-  if (call.link == kNoLink) has_queued_expiry_ = false;
-  changes_.pop_front();
-  return !changes_.empty() || !expired_.empty();
+  end_call();
+  return has_changes_waiting();
 }
 
 bool RegionService::begin(const Call& call) {

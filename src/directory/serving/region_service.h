@@ -37,6 +37,10 @@ class RegionService {
     uint32_t region = 0;
   };
 
+  [[nodiscard]] bool has_changes_waiting() const { return !changes_.empty() || !expired_.empty(); }
+  /// Goes on making or closing the first call's region. Answers as make_changes() does.
+  [[nodiscard]] bool advance(const Call& call);
+  void end_call();
   /// False if the call must wait.
   [[nodiscard]] bool begin(const Call& call);
   [[nodiscard]] bool begin_create(const Call& call);
