@@ -186,7 +186,40 @@ TEST_F(FailedOver, AnOldCopyKeepsNoNewMachineFromItsName) {
   run_until([&] { return server("a0").is_complete(); });
 }
 
+using ThreeZones = Stage;
+
+TEST_F(ThreeZones, AFailedZonesCopiesWaitForAThirdThatIsSlowToAnswer) {
+  start(0);
+  for (const std::string name : {"a0", "b0", "b1"}) add_server(name, {.zone = name.substr(0, 1)});
+  run_for(2s);
+  ASSERT_EQ(create("r", 4096).status, Status::ok);
+  add_server("c0", {.zone = "c"});
+  set_state("a0", FakeShard::State::kPaused);
+  run_until([&] { return table().server_named("c0") != nullptr && server("c0").is_complete(); });
+  set_state("c0", FakeShard::State::kPaused);
+  run_until([&] { return server("a0").members.empty(); });
+  run_for(20ms);
+  ASSERT_TRUE(server("c0").is_complete());
+  set_state("c0", FakeShard::State::kRunning);
+  run_until_whole();
+  EXPECT_EQ(status()["pages_in_one_zone"], 0);
+}
+
 using SecondZone = Stage;
+
+TEST_F(SecondZone, ASmallOneKeepsItsReserveThroughADrainAndARepair) {
+  start(8, {.capacity_pages = 8192, .zone = "a"});
+  ASSERT_EQ(create("r", 16'384).status, Status::ok);
+  for (const char* name : {"b0", "b1"}) add_server(name, {.capacity_pages = 8192, .zone = "b"});
+  run_for(40s);
+  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s0"}, {"use_reserve", true}})["ok"], true);
+  run_until([&] { return server("s0").usage.copies == 0; });
+  EXPECT_EQ(server("b0").usage.copies + server("b1").usage.copies, 8192);
+  kill("s1");
+  run_until([&] { return server("s1").members.empty(); });
+  run_until_whole();
+  EXPECT_EQ(server("b0").usage.copies + server("b1").usage.copies, 8192);
+}
 
 TEST_F(SecondZone, ASmallOneStopsNoRegionAndItsServersCrashNoWrite) {
   start(8, {.capacity_pages = 8192, .zone = "a"});

@@ -88,12 +88,8 @@ void check_load(const Term& term, const Loads& loads, const ServerEntry& server)
 
 void put_consent(Term& term, const ServerEntry& server, bool allow_same_zone) {
   ServerRecord record = server.record;
-  term.restarts_in_one_zone.erase(record.id);
-  if (term.format_level() < kLevel5) {
-    if (allow_same_zone) term.restarts_in_one_zone.insert(record.id);
-  } else if (std::exchange(record.absence.allow_same_zone, allow_same_zone) != allow_same_zone) {
-    term.record(record);
-  }
+  record.absence.stop = allow_same_zone ? kInOneZone : 0;
+  if (record.absence.stop != server.record.absence.stop) term.record(record);
 }
 
 }  // namespace

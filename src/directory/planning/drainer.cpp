@@ -104,6 +104,13 @@ Replica left_behind(const Table& table, Range range, const Move& move) {
   return {range, &table.shard(holder), &table.shard(move.from), !move.of_primary()};
 }
 
+/// A page that is in one zone is not parted at the cost of a small zone's reserve.
+Need sparing_need(const Replica& replica) {
+  Need need = replica.need();
+  need.spares_small_zones = !need.keep_zones_apart;
+  return need;
+}
+
 }  // namespace
 
 uint64_t drain_rate(const ServerEntry& server) {
@@ -292,8 +299,9 @@ const ShardEntry* Drainer::choose_target(const Replica& replica, Drain& drain) {
   }
   const ShardEntry* neighbours = target_of_neighbour(replica);
   if (neighbours != nullptr && (only == nullptr || neighbours->server == only)) return neighbours;
-  Need need = replica.need();
+  Need need = only != nullptr ? replica.need() : sparing_need(replica);
   if (const ShardEntry* apart = choose(need, only)) return apart;
+  if (std::exchange(need.spares_small_zones, false)) return choose(need, only);
   need.keep_zones_apart = false;
   const ShardEntry* beside = choose(need, only);
   if (replica.holder->server->record.drain.allow_same_zone) return beside;
@@ -318,7 +326,7 @@ const ShardEntry* Drainer::target_of_neighbour(const Replica& replica) const {
   const ShardId arriving = replica.is_primary ? left.target : left.incoming;
   const ShardEntry* shard = term_.table.member(arriving != kNoShard ? arriving : settled);
   if (shard == nullptr || !chooser_.accepts(*shard, replica.range.size())) return nullptr;
-  return chooser_.offer(*shard->server, replica.need()) ? shard : nullptr;
+  return chooser_.offer(*shard->server, sparing_need(replica)) ? shard : nullptr;
 }
 
 DrainProgress Drainer::progress(const ServerEntry& server) const {

@@ -17,14 +17,14 @@ bool has_settled_in(const Term& term, const ServerEntry& server) {
          term.watch.is_probed(server);
 }
 
-bool may_crowd_a_zone(const Term& term, const ServerEntry& server) {
+bool may_crowd_a_zone(const ServerEntry& server) {
   return server.record.drain.allow_same_zone ||
-         (server.is_to_restart() && term.may_restart_in_one_zone(server));
+         (server.is_to_restart() && server.record.absence.stop == kInOneZone);
 }
 
 bool keeps_zones_apart(const Term& term, const ShardEntry& shard) {
   const ServerEntry& server = *shard.server;
-  if (server.record.declared_dead || may_crowd_a_zone(term, server)) return false;
+  if (server.record.declared_dead || may_crowd_a_zone(server)) return false;
   // Its copies are gone, and its zone has all the room that it is going to have.
   if (shard.record.dead && has_settled_in(term, server)) return false;
   return shard.record.member.awaited || std::ranges::any_of(term.table.servers(), [&](const auto& listed) {

@@ -10,6 +10,11 @@ constexpr size_t kRunsPerTurn = 2048;
 /// How long a full shard gets no new copy, in multiples of Settings::grace().
 constexpr int kRestWhenFull = 8;
 
+Lineage last_whole_pair(const Placement& run) {
+  if (run.has_two_copies()) return {.former = run.primary, .survivor = run.backup};
+  return {.former = run.lineage.former, .survivor = run.lineage.survivor};
+}
+
 }  // namespace
 
 void RepairPlanner::run(uint64_t endings) {
@@ -164,21 +169,36 @@ bool RepairPlanner::trade_places(const Placement& run, uint64_t pages) {
 }
 
 ShardId RepairPlanner::recruit(uint64_t pages, ShardId beside, bool urgent, const Placement& run) {
-  const ShardEntry* chosen =
-      chooser_.choose({.pages = pages,
-                       .beside = term_.table.member(beside),
-                       .urgent = urgent,
-                       .repairs = true,
-                       .keep_zones_apart = beside != kNoShard && avoids_zone_of(beside, run),
-                       .lineage = &run.lineage,
-                       .merges = run.phase() == Phase::kMerging});
+  Need need{.pages = pages,
+            .beside = term_.table.member(beside),
+            .urgent = urgent,
+            .repairs = true,
+            .keep_zones_apart = beside != kNoShard && avoids_zone_of(beside, run),
+            .lineage = &run.lineage,
+            .merges = run.phase() == Phase::kMerging};
+  const auto zone_of = [&](ShardId id) { return term_.table.shard(id).server->zone(); };
+  const Lineage pair = last_whole_pair(run);
+  if (need.beside != nullptr && zone_of(pair.former) == zone_of(pair.survivor)) {
+    need.spares_small_zones = !need.keep_zones_apart && !need.merges;
+  } else if (need.beside != nullptr && !need.keep_zones_apart) {
+    need.keep_zones_apart = has_place_apart(need);
+  }
+  const ShardEntry* chosen = chooser_.choose(need);
+  if (chosen == nullptr && std::exchange(need.spares_small_zones, false)) chosen = chooser_.choose(need);
   return chosen != nullptr ? chosen->id() : kNoShard;
+}
+
+// A member that is not ready will soon be so, or be evicted.
+bool RepairPlanner::has_place_apart(Need need) const {
+  need.keep_zones_apart = true;
+  return std::ranges::any_of(term_.table.servers(), [&](const auto& listed) {
+    return listed.second.is_complete() && listed.second.takes_copies() && chooser_.offer(listed.second, need);
+  });
 }
 
 bool RepairPlanner::avoids_zone_of(ShardId shard, const Placement& run) const {
   const std::string& zone = term_.table.shard(shard).server->zone();
-  return run.has_two_copies() ? must_avoid_zone(term_, {.former = run.primary, .survivor = run.backup}, zone)
-                              : must_avoid_zone(term_, run.lineage, zone);
+  return must_avoid_zone(term_, last_whole_pair(run), zone);
 }
 
 void RepairPlanner::forget_unnamed() {

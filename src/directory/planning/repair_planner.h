@@ -40,6 +40,8 @@ class RepairPlanner {
   [[nodiscard]] ShardId recruit(uint64_t pages, ShardId beside, bool urgent, const Placement& run);
   /// Whether a new copy of `run` must stay out of the zone of `shard`, which has the other.
   [[nodiscard]] bool avoids_zone_of(ShardId shard, const Placement& run) const;
+  /// Whether a member outside the zone of `need.beside` could take the copy.
+  [[nodiscard]] bool has_place_apart(Need need) const;
   void forget_unnamed();
 
   Term& term_;

@@ -96,7 +96,7 @@ std::string Restarter::find_obstacle(const ServerEntry& server, bool draining) c
   }
   if (term_.watch.contact(server.members.front()->id()).stopping != Stopping::kNo)
     return fmt::format("{} is stopping", server.name());
-  return why_not_restart(term_, server, term_.may_restart_in_one_zone(server));
+  return why_not_restart(term_, server, server.record.absence.stop == kInOneZone);
 }
 
 void Restarter::hand_over(const ServerEntry& server, bool draining) {

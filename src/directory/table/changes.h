@@ -67,9 +67,12 @@ struct Absence {
   Epoch since{};         ///< The primaries that it hands over get later epochs.
   uint64_t patience_ms = 0;
   uint64_t deadline_unix_ms = 0;
-  uint64_t stop = 0;             ///< As in Evicted.
-  bool allow_same_zone = false;  ///< As in DrainOrder, for the temporary copies of a restart. Level 5.
+  uint64_t stop = 0;  ///< As in Evicted. A restart has kInOneZone or zero.
 };
+
+/// A restart may put both copies of a page in one zone. It has no field of its own, because the restart that
+/// upgrades a pool must store it at level 4.
+inline constexpr uint64_t kInOneZone = UINT64_MAX;
 
 struct ServerRecord {
   ServerId id{};

@@ -47,13 +47,6 @@ class Term {
   LinkId commander{};
   StopCall stop_call;
 
-  /// Absence::allow_same_zone, below the format level that stores it.
-  absl::btree_set<ServerId> restarts_in_one_zone;
-
-  [[nodiscard]] bool may_restart_in_one_zone(const ServerEntry& server) const {
-    return server.record.absence.allow_same_zone || restarts_in_one_zone.contains(server.record.id);
-  }
-
   /// Whether it is drained until an operator says otherwise.
   [[nodiscard]] bool stays_drained(const ServerEntry& server) const {
     return server.is_draining() && !server.record.drain.until_restart;

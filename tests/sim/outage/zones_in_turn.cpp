@@ -60,8 +60,11 @@ class ZonesInTurnTrial final : private FilledPool {
   }
 
   void declare_dead(const Server& server) {
-    const Json reply = pool_.admin().ask({{"command", "declare_dead"}, {"server", server.name()}});
-    POOL_CHECK(reply.at("ok") == true, "{}", reply.dump());
+    const Time deadline = world_.now() + 5s;
+    while (pool_.admin().ask({{"command", "declare_dead"}, {"server", server.name()}}).at("ok") != true) {
+      POOL_CHECK(world_.now() < deadline, "{} cannot be declared dead", server.name());
+      world_.run_for(1s);
+    }
   }
 };
 
