@@ -26,9 +26,8 @@ says that its reserve is in use, and makes writes wait after a crash.
 **What went wrong on the way.** `RoomMaker` made room only on the survivor itself, so a zone with free room on the survivor's neighbours waited for ever.
 Two older tests drained a zone down to its last servers, which now uses the reserve. They pass `use_reserve`, and still require the refusal that names the zone.
 
-**Left open.** If a whole zone stalls, the pool fails over into the other, and the loss of that one then loses pages which the first still has.
+**Left open.** If a whole zone stalls, the pool fails over into the other, and the loss of that one then lost pages which the first still had, until it became their [fallback](fallback.md).
 The tester of this change found two outages that it causes. A small second zone that is added to a pool refuses all new regions, and rebalancing fills it past its reserve.
 With `--overcommit` the reserve does not count written pages. In both, one crash then stopped some writes until an operator acted. [The first is fixed](small-second-zone.md).
-Consent to `restart --allow-same-zone` is in the leader's memory, so a new leader waits until it is given again.
 
 **Checks.** `zones.pml`, `TwoMachines.*`, and the simulator's `lost-zone` trials, which catch the planted `backup-in-survivors-zone`.

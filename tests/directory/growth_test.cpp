@@ -52,6 +52,16 @@ TEST_F(Growing, ASizeThatIsReachedAlreadyChangesNothing) {
   expect_size(200);
 }
 
+TEST_F(Growing, CallsThatChangeNothingShareACommit) {
+  begin(100);
+  const LinkId link = leader().connect(Role::kOperator, now);
+  for (int task = 0; task < 2560; ++task) deliver(leader().directory, link, growth_to(200), now);
+  const Instant asked = now;
+  EXPECT_EQ(create("other", 1).status, Status::ok);
+  EXPECT_LT(now - asked, 1s);
+  EXPECT_EQ(leader().network.take<RegionReply>(link).size(), 2560);
+}
+
 TEST_F(Growing, ManyStepsFromOnePageMakeFewRuns) {
   begin(1);
   uint64_t pages = 1;
