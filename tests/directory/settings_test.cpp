@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "directory/serving/pool_settings.h"
 #include "protocol/cache_messages.h"
 #include "protocol/setting_entries.h"
 #include "tests/directory/mixed_stage.h"
@@ -46,6 +47,23 @@ class PoolWideSettings : public MixedStage {
   }
   Duration permit(LinkId link) { return ask<Permit>(link, AskPermit{{table().region_named("r")->id}}).term; }
 };
+
+TEST_F(PoolWideSettings, ShowThatBareMetalWasSetThoughAnOldLeaderHasLeftItOut) {
+  const auto is_restored = [&] {
+    SettingsRecord record = table().settings();
+    EXPECT_FALSE(directory::has_forgotten_bare_metal(record));
+    std::erase_if(record.values, [](const SettingValue& each) { return each.name == "bare_metal"; });
+    return directory::has_forgotten_bare_metal(record);
+  };
+  settings.bare_metal = false;
+  start(2);
+  EXPECT_FALSE(is_restored());
+  for (const uint64_t value : {1, 0, 1, 0}) {
+    ASSERT_EQ(set({{"bare_metal", value}}).at("ok"), true);
+    run_for(1s);
+    EXPECT_EQ(is_restored(), value == 1);
+  }
+}
 
 TEST_F(PoolWideSettings, OutlastTheirLeaderWhateverTheNextOnesFileSays) {
   start(2);

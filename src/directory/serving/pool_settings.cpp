@@ -9,6 +9,7 @@ namespace pagepool::directory {
 namespace {
 
 constexpr size_t kMostFormer = 256;
+constexpr const char* kBareMetal = "bare_metal";
 
 std::optional<std::string> find_hazard(const Settings& now, const Settings& next) {
   if (auto contradiction = find_contradiction(next)) return contradiction;
@@ -31,6 +32,15 @@ std::optional<std::string> find_hazard(const Settings& now, const Settings& next
 
 }  // namespace
 
+// Such a pool began without it, and every release notes each value that it replaces.
+bool has_forgotten_bare_metal(const SettingsRecord& record) {
+  const auto was = [&](uint64_t value) {
+    return std::ranges::count(record.former, SettingValue{kBareMetal, value}) > 0;
+  };
+  return std::ranges::count(record.values, kBareMetal, &SettingValue::name) == 0 && was(0) && !was(1) &&
+         record.former.size() < kMostFormer;
+}
+
 std::optional<std::string> PoolSettings::change(const Settings& next) {
   if (auto hazard = find_hazard(term_.settings, next)) return hazard;
   SettingsRecord record{pool_values(next), term_.longest(), term_.table.settings().former};
@@ -44,6 +54,7 @@ std::optional<std::string> PoolSettings::change(const Settings& next) {
       record.former.push_back(old);
   }
   if (changes.empty()) return std::nullopt;
+  if (next.bare_metal) std::erase(record.former, SettingValue{kBareMetal, 1});
   term_.put_settings(record);
   term_.add_event("settings_changed", changes);
   term_.outbox.note("settings_changed");
@@ -53,6 +64,11 @@ std::optional<std::string> PoolSettings::change(const Settings& next) {
 }
 
 void PoolSettings::run() {
+  if (!std::exchange(has_run_, true) && has_forgotten_bare_metal(term_.table.settings())) {
+    Settings meant = term_.settings;
+    meant.bare_metal = true;
+    std::ignore = change(meant);
+  }
   const LeaseLengths earlier = term_.table.settings().earlier;
   if (earlier == LeaseLengths{} || !trigger_.fires(term_.now(), term_.watch.tick())) return;
   if (earlier_grants_end_ == kNever && is_known_to_all()) {

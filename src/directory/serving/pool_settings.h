@@ -6,6 +6,9 @@
 
 namespace pagepool::directory {
 
+/// Whether `bare_metal` was set when a leader of release 0.3.0 stored only the settings that it knows.
+[[nodiscard]] bool has_forgotten_bare_metal(const SettingsRecord& record);
+
 /// Keeps the pool-wide settings in the table, and changes them while the pool runs.
 ///
 /// Whoever grants a lease names its length in the grant, so two parties never count one differently. Only the
@@ -26,6 +29,7 @@ class PoolSettings {
   uint64_t changed_at_;  ///< An index that is no earlier than the last change.
   Instant earlier_grants_end_ = kNever;
   Trigger trigger_;
+  bool has_run_ = false;
 };
 
 }  // namespace pagepool::directory
