@@ -49,6 +49,7 @@ struct Course {
   Laps laps;
   std::vector<Marked> overtaken;  ///< Only until it is appended to another.
   std::vector<std::shared_ptr<Course>> origins;
+  Range home{};                       ///< The addresses of the array in which it began.
   bool has_uncounted_copies = false;  ///< Other requests have taken the place of its rest.
   RerunSigns signs;
   size_t under_way = 0;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <memory>
-#include <set>
 
 #include "client/lineup.h"
 
@@ -23,7 +23,7 @@ class Rests {
   /// an older one is held back once on every page.
   static constexpr size_t kMostDisplaced = 1024;
 
-  using Names = std::set<uint64_t>;
+  using Names = std::map<uint64_t, const Request*>;  ///< Each with the first request that carries it.
   struct Rest {
     [[nodiscard]] bool may_have_copies() const { return size > 0 || course->has_uncounted_copies; }
 
@@ -50,16 +50,18 @@ class Rests {
   [[nodiscard]] static Names names_in(std::span<const Request> requests) {
     Names names;
     for (const Request& request : requests) {
-      if (request.version != 0 && can_have_name(request)) names.insert(request.version);
+      if (request.version != 0 && can_have_name(request)) names.try_emplace(request.version, &request);
     }
     return names;
   }
 
-  /// Makes `course` stay behind the batches whose rests have joined it.
+  /// Makes `course` stay behind the batches whose rests have joined it. One that is still at home comes
+  /// with its batch's failures, which other calls may have finished since.
   void put_behind(const Names& names, Course& course) const {
-    for (const uint64_t name : names) {
+    for (const auto& [name, place] : names) {
       if (name == course.laps.name()) continue;
-      if (const std::shared_ptr<Course> origin = course_named(name)) course.stay_behind(origin);
+      const std::shared_ptr<Course> origin = course_named(name);
+      if (origin && !origin->home.contains(address_of(place))) course.stay_behind(origin);
     }
   }
 
@@ -118,6 +120,10 @@ class Rests {
   }
 
   void add(std::span<const Request> batch, std::shared_ptr<Course> course) {
+    const Range array{address_of(batch.data()), address_of(batch.data() + batch.size())};
+    Range& home = course->home;
+    if (home.size() == 0) home = array;
+    if (home.first <= array.first && array.first <= home.end) home.end = std::max(home.end, array.end);
     by_first_.insert_or_assign(batch.data(), Rest{batch.size(), std::move(course)});
   }
 
@@ -138,6 +144,8 @@ class Rests {
 
  private:
   using Node = std::map<const Request*, Rest>::node_type;
+
+  [[nodiscard]] static uint64_t address_of(const Request* place) { return std::bit_cast<uint64_t>(place); }
 
   /// Null if no copy of its rest is left, or has anything to stay behind.
   [[nodiscard]] std::shared_ptr<Course> course_named(uint64_t name) const {

@@ -330,6 +330,17 @@ TEST_F(Reruns, ACopyOfARestKeepsItsPlaceBehindOtherWorkInABacklog) {
   }
 }
 
+TEST_F(Reruns, AWholeBatchDoesNotWaitForAFailureThatWasFinishedAlone) {
+  std::vector batch(17, add(0));
+  batch[15].timeout = -1s;
+  ASSERT_EQ(client.submit(batch, {}), 16);
+  client.flush();
+  batch[15].timeout = 1min;
+  client.run(batch[15]);
+  EXPECT_TRUE(client.run_unfinished(batch));
+  EXPECT_THAT(versions(1), ElementsAre(17));
+}
+
 TEST_F(Reruns, ACopyOfARestKeepsItsPlaceHoweverManyOthersAreLeft) {
   std::vector<Request> array(18);
   std::vector<std::vector<Request>> copies;
