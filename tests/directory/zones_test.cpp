@@ -1,6 +1,7 @@
 // Two machines run two servers each. Whatever one server does, the loss of a machine must lose no page.
 #include <gmock/gmock.h>
 
+#include "directory/table/transitions.h"
 #include "tests/directory/stage.h"
 
 namespace pagepool {
@@ -163,6 +164,14 @@ TEST_F(FailedOver, AWrittenRunNeverGoesBackToItsOldCopy) {
   deliver(leader().directory, shard(name_of(run.primary)).link, DropFallback{range}, now);
   lose_the_other_machine();
   EXPECT_EQ(status()["pages_lost"], range.size());
+}
+
+TEST_F(FailedOver, RunsWhoseOldCopiesAdoptedOtherWritesDoNotFold) {
+  const Placement left = all_runs().front().value;
+  Placement right = left;
+  ASSERT_TRUE(transition::can_fold(left, right));
+  right.fallback_writes = {7};
+  EXPECT_FALSE(transition::can_fold(left, right));
 }
 
 TEST_F(FailedOver, AnOldCopyStaysUntilItsRunIsInTwoZonesAgain) {

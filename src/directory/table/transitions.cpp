@@ -362,7 +362,8 @@ std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Re
 
 bool can_fold(const Placement& left, const Placement& right) {
   return is_idle(left) && is_idle(right) && left.extent == right.extent && left.primary == right.primary &&
-         left.backup == right.backup && left.fallback == right.fallback;
+         left.backup == right.backup && left.fallback == right.fallback &&
+         left.fallback_writes == right.fallback_writes;
 }
 
 Placement fold(Placement left, const Placement& right, Epoch next) {
