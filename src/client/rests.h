@@ -122,7 +122,7 @@ class Rests {
   void add(std::span<const Request> batch, std::shared_ptr<Course> course) {
     const Range array{address_of(batch.data()), address_of(batch.data() + batch.size())};
     Range& home = course->home;
-    if (home.size() == 0) home = array;
+    if (home.empty()) home = array;
     if (home.first <= array.first && array.first <= home.end) home.end = std::max(home.end, array.end);
     by_first_.insert_or_assign(batch.data(), Rest{batch.size(), std::move(course)});
   }
