@@ -14,6 +14,11 @@ The runs had six cores of a shared machine of 32, at a load average of 10 to 140
 
 `bad-memory` trials add no server for one that stays sick. That had hidden one seed in 26,000, which 3,000 seeds cannot rule out. Planned restarts are not forced, and 3,300 seeds pass.
 
+**A cancelled stop** counted as consent to any loss for the rest of its trial. The simulated operator now asks first, as the command line does, and agrees only to that many pages. 2,000 seeds of `absences` pass.
+A dry run that was made to name no loss failed at seeds 176 and 262 of that kind. A search over all kinds had not found it after 500 s, so CI does not plant it.
+
+**Half-wiped memory** was excused after any death in a handler. Now only a death before the end of the first admission counts. No planted bug tells the two checks apart.
+
 **Planted bugs that had gone to unit tests** were built into the simulator again.
 
 | Bug | Kind of trial | First seed that shows it |
@@ -50,11 +55,18 @@ Without `--force` the first restart was refused as too busy, just after the scen
 | `every_process_killed`, `crash_then_pause` | 22 of 22 each |
 | [fio through a drain and a crash](bugs/fio-ended-before-it-began.md), once mended | 30 of 30 |
 
-So only fio's cause is known.
+Every timed test then ran once under each sanitizer, at a load average of 100 to 160. Only `primary_paused_with_its_clock` failed, under ASan.
+The scenario took 1.3 s to learn of an eviction, and so cut its reader off for 4.5 s of a lease of 5 s. The lease lapsed, which the scenario does not allow for. It is unchanged.
+
+`verdict_kept_from_the_source` once waited a minute for its move. By reading, it had cut the source off before the move was ordered. It now waits until `status` lists the move.
+
+Why all seven once failed together is still not known.
 
 ## Not restored
 
 - `PlannedRestart.*` keeps `--force` and ten minutes. It also runs under the sanitizers, where we did not try it without them.
 - The timed C++ tests keep etcd in memory. The fault scenarios have it on a disk.
 - A returning server [reads no page](a-return-reads-no-page.md). The old test would need that undone, which leaves a large shard with one copy for minutes after each stall.
+  `DamageOfTheReturned.ItAsksForAPageThatItKeptDamagedUnawares` requires that the scrubber has such a page replaced.
+- The fuzzers of memory and files keep a tenth of the inputs. One run of 90 s each passed, with 8,714 and 28,947.
 - The scenarios that judge a rate still run alone. The counts above show that they fail far more often on shared cores.
