@@ -54,6 +54,10 @@ class Agent:
         self.process.send_signal(number)
         self.process.wait()
 
+    def cache_mib(self) -> int:
+        files = Path(f"/proc/{self.process.pid}/fd").iterdir()
+        return next(file.stat().st_blocks for file in files if "pagepool-cache" in file.readlink().name) >> 11
+
     __enter__ = start
 
     def __exit__(self, *exception: object) -> None:
