@@ -71,6 +71,14 @@ bool inherits_run(const ShardEntry& shard, const Lineage* lineage) {
          });
 }
 
+/// The run's repair needs its retained copy, so it has not been called safe to switch off.
+bool is_former_replica(const ServerEntry& server, const Need& need) {
+  return need.lineage != nullptr && !need.merges &&
+         std::ranges::any_of(server.evicted, [&](const ShardEntry* shard) {
+           return shard->id() == need.lineage->former && !shard->record.dead;
+         });
+}
+
 }  // namespace
 
 bool may_pair(const ServerEntry& one, const ServerEntry& other) {
@@ -155,7 +163,8 @@ std::optional<Offer> Chooser::offer(const ServerEntry& server, const Need& need)
     return std::nullopt;
   drawbacks.draining = server.is_draining();
   // A server that may have been called safe to switch off is never refilled.
-  if (drawbacks.draining && (!need.urgent || server.usage.copies == 0)) return std::nullopt;
+  if (drawbacks.draining && (!need.urgent || (server.usage.copies == 0 && !is_former_replica(server, need))))
+    return std::nullopt;
 
   for (const ShardEntry* other : {need.beside, need.replacing}) {
     if (other == nullptr) continue;
