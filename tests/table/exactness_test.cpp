@@ -101,14 +101,16 @@ class Interleaving {
 
  private:
   void run(FakeRegion& region, size_t self, const Task& task) {
-    std::unique_lock held(mutex_);
+    // The turn keeps other tasks out. The mutex is not held meanwhile, since a writer takes one of its own.
     const auto before = [&] {
+      std::unique_lock held(mutex_);
       if (running_ == self && steps_left_-- == 0) pass_on();
       turns_[self].wait(held, [&] { return running_ == self; });
       return dice_() % 16 == 0;
     };
     EXPECT_THAT(status_of([&] { task(HashTable::open(pages_of(region, before))); }),
                 testing::AnyOf(Status::ok, Status::conflict));
+    const std::scoped_lock held(mutex_);
     std::erase(unfinished_, self);
     if (!unfinished_.empty()) pass_on();
   }
