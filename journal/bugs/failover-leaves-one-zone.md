@@ -1,4 +1,6 @@
-# A zone's failover left pages in one zone
+# A zone's failover left pages in one zone (open)
+
+**Taken out again.** The fallback gave a wrong answer and ended a leader. Both were mended, but it has not passed 300,000 seeds since. Its fields keep their places.
 
 **Found by** a review of [the rule for temporary copies](../zones-and-temporary-copies.md), and shown on real processes. The check of clients' records also saw both copies in one of three zones after a stall of 1 s.
 

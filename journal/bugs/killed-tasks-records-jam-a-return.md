@@ -9,7 +9,7 @@ A search by range checks only the key of a record that it passes over.
 
 The first version still cost `restart` one eviction. A turn may do more slices after a long one, and that rule takes each slice for a short one. So a slice that its records cut short now ends the turn.
 
-**Tests.** `LargeRecords.*` in `tests/server/return_test.cpp`. The tester's double kill heals in 9 s on a loaded machine.
+**Tests.** `LargeRecords.*` in `tests/server/return_test.cpp`. `AreSpreadOverChunks` passes without its fix, so no test guards that bound. The tester's double kill heals in 9 s on a loaded machine.
 
 **Cost.** Up to eight more bytes for each record.
 

@@ -10,6 +10,6 @@ Wrong guesses on the way: that the copy budget's new brake had stopped the trans
 
 **Fix.** `Repairer::cut_out` keeps the parts of each job and report that lie outside the change.
 
-**Tests.** `ShortenedRun.*` in `tests/server/repair_test.cpp`. All three fail without the fix.
+**Tests.** `ShortenedRun.*` in `tests/server/repair_test.cpp`. The first was seen to fail without the fix.
 
 **Cost.** The fill of the rest starts again from its first page.

@@ -185,11 +185,10 @@ bool Leader::from_shard(ShardId shard, const Frame& frame) {
   const auto on_adopt = [&](const Adopt& request) {
     if (!request.range.empty()) planner_.repairer.adopt(shard, request);
   };
-  const auto on_drop = [&](const DropFallback& request) { planner_.fallback_ender.on_request(request); };
   const auto on_awaiting = [&](const AwaitingView& /*awaiting*/) { term_.watch.on_heard(shard); };
   return dispatch<Report>(frame, on_report) || dispatch<AwaitingView>(frame, on_awaiting) ||
          dispatch<Echoed>(frame, on_echoed) || dispatch<Publish, Abandon, Filled>(frame, on_request) ||
-         dispatch<Adopt>(frame, on_adopt) || dispatch<DropFallback>(frame, on_drop);
+         dispatch<Adopt>(frame, on_adopt);
 }
 
 bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {

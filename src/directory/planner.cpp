@@ -30,7 +30,6 @@ void Planner::run(LastReaders& readers) {
   repairer.run(mover.endings());
   if (!repairer.has_followed_evictions()) return;
   solo_ender_.run(readers);
-  fallback_ender.run();
   folder_.run();
   loads.run();
   if (!stopping_) {

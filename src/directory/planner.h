@@ -3,7 +3,6 @@
 #include "directory/balancing/balancer.h"
 #include "directory/health/health.h"
 #include "directory/planning/drainer.h"
-#include "directory/planning/fallback_ender.h"
 #include "directory/planning/restarter.h"
 #include "directory/planning/returns.h"
 #include "directory/planning/room_maker.h"
@@ -39,7 +38,6 @@ class Planner {
   Chooser chooser{term_};
   Returns returns{term_, chooser};
   RepairPlanner repairer{term_, chooser};
-  FallbackEnder fallback_ender{term_};
   MovePlanner mover{term_, repairer};
   RoomMaker room_maker{term_, chooser, mover};
   Loads loads{term_};

@@ -81,7 +81,6 @@ struct Placement {
   /// A former replica, and then partial backups of that lineage, which between them have every write though
   /// the run's copies have gone to one zone. No write is taken while it is listed. Level 5.
   std::vector<ShardId> fallback;
-  std::vector<uint64_t> fallback_writes;  ///< The `adopted_writes` of that lineage, once it has ended.
 
   [[nodiscard]] bool exists() const { return epoch != Epoch{}; }
   /// Of pages that exist.
@@ -102,14 +101,6 @@ struct Placement {
   [[nodiscard]] bool replicates_to(ShardId shard) const { return shard == backup || shard == incoming; }
   [[nodiscard]] bool has_copy_on(ShardId shard) const {
     return shard == primary || shard == target || replicates_to(shard);
-  }
-  /// The lineage in which the fallback was listed has not ended.
-  [[nodiscard]] bool is_in_fallbacks_lineage() const {
-    return !fallback.empty() && fallback.front() == lineage.former;
-  }
-  /// It has no other part in the run.
-  [[nodiscard]] bool is_only_fallback(ShardId shard) const {
-    return std::ranges::find(fallback, shard) != fallback.end() && !lineage.names(shard);
   }
   bool operator==(const Placement&) const = default;
 };

@@ -63,7 +63,6 @@ class Membership {
   void resume_waiters();
   void learn_members(const View& view);
   void learn_run(Range range, const Placement& placement);
-  void update_work(Range range, const Placement& placement);
   void forget_runs(Range range);
   void let_go(const std::vector<LocalRuns::Entry>& forgotten);
   void let_some_go();
@@ -100,12 +99,11 @@ class Membership {
   Repairer repairer_{context_, directory_, partners_, replicator_, transfers_, takeover_, mender_};
   Intake intake_{context_, copies_, callers_, creditor_, mender_, repairer_};
   Mover mover_{context_, {directory_, partners_, holders_, replicator_, transfers_}};
-  FallbackRequests fallbacks_{directory_};
   Forwarding forwarding_;
   HeatSampler heat_;
   Primary primary_{context_,
                    {sessions_, partners_, holders_, replicator_, confirmed_, forwarding_, mover_, repairer_,
-                    takeover_, mender_, heat_, directory_, fallbacks_}};
+                    takeover_, mender_, heat_, directory_}};
 
   std::vector<std::pair<LinkId, Handover>> handovers_;  ///< Sources that wait for this shard to serve.
   absl::btree_set<ShardId> named_;                      ///< The other shards in this one's placements.

@@ -69,7 +69,6 @@ void Membership::on_view(const View& view, const MissedRuns& missed) {
   if (view.complete) {
     mover_.on_new_directory();
     repairer_.on_new_directory();
-    fallbacks_.on_new_directory();
   }
   // Those sent while it had no directory were lost, and `host_retirement` may be shorter now.
   if (view.complete || !view.settings.empty()) next_client_list_ = context_.now;
@@ -171,7 +170,9 @@ void Membership::learn_run(Range range, const Placement& placement) {
   if (placement.primary == context_.self && placement.has_two_copies() &&
       std::ranges::any_of(before, had_other_backup))
     holders_.announce({range, location_of(placement)});
-  update_work(range, placement);
+  replicator_.on_change(range);
+  takeover_.on_change(range);
+  repairer_.on_change(range, placement);
   // With a lease in hand before the first slice is published, its first reads do not wait for one.
   if (placement.target == context_.self) partners_.request_grant(placement.backup_of_target());
 }
@@ -182,22 +183,9 @@ void Membership::forget_runs(Range range) {
   table_.moving.erase(range);
   mover_.on_change(range, {});
   let_go(ends);
-  update_work(range, {});
-}
-
-void Membership::update_work(Range range, const Placement& placement) {
-  fallbacks_.on_change(range);
-  // The fallback would lack an unfinished write. So that goes to no new backup, and no fill's end shows it.
-  const bool has_fallback = !placement.fallback.empty() && placement.primary == context_.self;
-  if (!has_fallback) replicator_.on_change(range);
+  replicator_.on_change(range);
   takeover_.on_change(range);
-  if (!has_fallback) return repairer_.on_change(range, placement);
-  const bool is_outdated = replicator_.any_in(range) || takeover_.outdates_fallback(range, placement);
-  if (is_outdated) fallbacks_.ask_to_drop(range);
-  if (!is_outdated && !takeover_.any_unadopted_in(range)) return repairer_.on_change(range, placement);
-  Placement alone = placement;
-  alone.incoming = kNoShard;
-  repairer_.on_change(range, alone);
+  repairer_.on_change(range, {});
 }
 
 void Membership::let_go(const std::vector<LocalRuns::Entry>& forgotten) {

@@ -1,7 +1,6 @@
 // Two machines run two servers each. Whatever one server does, the loss of a machine must lose no page.
 #include <gmock/gmock.h>
 
-#include "directory/table/transitions.h"
 #include "tests/directory/stage.h"
 
 namespace pagepool {
@@ -124,75 +123,6 @@ TEST_F(TwoMachines, TheReserveLetsAMachineStandInForItsOwnServer) {
   stall("a0");
   expect_copies_apart_for(5s);
   EXPECT_EQ(status()["pages_short_of_copies"], 0);
-}
-
-/// Machine a has stalled, and every page has two copies on machine b.
-class FailedOver : public TwoMachines {
- protected:
-  void SetUp() override {
-    TwoMachines::SetUp();
-    ASSERT_EQ(create("r", kServerPages / 2).status, Status::ok);
-    for (const char* name : {"a0", "a1"}) set_state(name, FakeShard::State::kPaused);
-    run_until([&] { return server("a0").members.empty() && server("a1").members.empty(); });
-    run_until_whole();
-  }
-
-  void wake() {
-    for (const char* name : {"a0", "a1"}) set_state(name, FakeShard::State::kRunning);
-    run_until([&] { return server("a0").is_complete() && server("a1").is_complete(); });
-  }
-
-  void lose_the_other_machine() {
-    for (const char* name : {"b0", "b1"}) kill(name);
-    wake();
-    run_for(10s);
-    for (const char* name : {"b0", "b1"})
-      ASSERT_EQ(admin({{"command", "declare_dead"}, {"server", name}})["ok"], true);
-    run_for(10s);
-    EXPECT_EQ(status()["pages_unavailable"], 0);
-  }
-};
-
-TEST_F(FailedOver, PagesOutliveTheirZoneUnderAnyLeader) {
-  kill_leader();
-  lose_the_other_machine();
-  EXPECT_EQ(status()["pages_lost"], 0);
-}
-
-TEST_F(FailedOver, AWrittenRunNeverGoesBackToItsOldCopy) {
-  const auto [range, run] = all_runs().front();
-  deliver(leader().directory, shard(name_of(run.primary)).link, DropFallback{range}, now);
-  lose_the_other_machine();
-  EXPECT_EQ(status()["pages_lost"], range.size());
-}
-
-TEST_F(FailedOver, RunsWhoseOldCopiesAdoptedOtherWritesDoNotFold) {
-  const Placement left = all_runs().front().value;
-  Placement right = left;
-  ASSERT_TRUE(transition::can_fold(left, right));
-  right.fallback_writes = {7};
-  EXPECT_FALSE(transition::can_fold(left, right));
-}
-
-TEST_F(FailedOver, AnOldCopyStaysUntilItsRunIsInTwoZonesAgain) {
-  wake();
-  run_until([&] {
-    for (const auto& [range, run] : all_runs())
-      EXPECT_EQ(run.fallback.empty(), name_of(run.primary)[0] != name_of(run.backup)[0]) << range.first;
-    return server("a0").evicted.empty() && server("a1").evicted.empty();
-  });
-}
-
-TEST_F(FailedOver, AnOldCopyFreesItsRoomIfNothingPartsItsRun) {
-  ASSERT_EQ(admin({{"command", "rebalance"}, {"enabled", false}})["ok"], true);
-  wake();
-  run_until([&] { return server("a0").evicted.empty() && server("a1").evicted.empty(); });
-}
-
-TEST_F(FailedOver, AnOldCopyKeepsNoNewMachineFromItsName) {
-  kill("a0");
-  add_server("a0", {.capacity_pages = kServerPages, .zone = "a", .hostname = "new"});
-  run_until([&] { return server("a0").is_complete(); });
 }
 
 using ThreeZones = Stage;

@@ -22,7 +22,6 @@
 #include "outage/repeated_cuts.h"
 #include "outage/stale_memory.h"
 #include "outage/trial.h"
-#include "outage/zones_in_turn.h"
 #include "plan.h"
 #include "remade/trial.h"
 #include "sick/trial.h"
@@ -304,7 +303,6 @@ constexpr std::array kKinds{
     Kind{.name = "lone-survivor", .draw = draw_plan_with_lone_survivor, .interval = 17},
     Kind{.name = "bad-memory", .draw = draw_plan_with_bad_memory, .interval = 19},
     Kind{.name = "lost-zone", .run = run_lost_zone_trial, .interval = 97, .first = 5},
-    Kind{.name = "zones-in-turn", .run = run_zones_in_turn_trial, .interval = 37, .first = 8},
     Kind{.name = "crowd", .run = run_crowd_trial, .interval = 4999, .first = 101},
 };
 

@@ -179,7 +179,7 @@ Json Admin::describe_absences() const {
   absl::btree_set<std::string> damaged;
   for (const ShardEntry* shard : emptied_shards(term_)) {
     if (shard->server->record.absence.step != AbsenceStep::kEmptied && !shard->record.dead &&
-        shard->is_needed())
+        !shard->runs.empty())
       damaged.insert(shard->server->name());
   }
   for (const std::string& name : damaged) found["stop"]["damaged"].push_back(name);

@@ -53,8 +53,6 @@ void Tidier::gather(Range extent) {
 }
 
 void Tidier::send_home(Range range, const Placement& run, const Placement& home) {
-  // Only their fallbacks keep the two from folding.
-  if (run.primary == home.primary && run.backup == home.backup) return;
   const Table& table = round_.term.table;
   const auto are_apart = [&](ShardId one, ShardId other) {
     return table.shard(one).server != table.shard(other).server;

@@ -123,8 +123,7 @@ uint64_t drain_rate(const ServerEntry& server) {
 uint64_t copies_left_on(const ServerEntry& server) {
   uint64_t copies = server.usage.copies;
   for (const ShardEntry* shard : server.members) copies += shard->retained_copy;
-  for (const ShardEntry* shard : server.evicted)
-    copies += shard->record.dead ? 0 : shard->retained_copy - shard->fallback_pages;
+  for (const ShardEntry* shard : server.evicted) copies += shard->record.dead ? 0 : shard->retained_copy;
   return copies;
 }
 

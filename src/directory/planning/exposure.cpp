@@ -36,7 +36,7 @@ bool keeps_zones_apart(const Term& term, const ShardEntry& shard) {
 
 bool binds_zones(const Term& term, const ServerEntry& server) {
   return std::ranges::any_of(server.evicted, [&](const ShardEntry* shard) {
-    return shard->is_needed() && keeps_zones_apart(term, *shard);
+    return !shard->runs.empty() && keeps_zones_apart(term, *shard);
   });
 }
 

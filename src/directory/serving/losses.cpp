@@ -17,10 +17,7 @@ bool find_loss(const Term& term, std::span<const ShardEntry* const> doomed, cons
     const Placement after = transition::repair(run, fates, nobody, table.next_epoch()).value_or(run);
     const bool waits = after.awaits_sources();
     if (!waits && after.condition != Condition::kLost) return;
-    const auto is_named = [&](const ShardEntry* shard) {
-      const bool is_named_before = !run.fallback.empty() && shard->runs.find(range.first) != nullptr;
-      return is_named_before || after.lineage.names(shard->id());
-    };
+    const auto is_named = [&](const ShardEntry* shard) { return after.lineage.names(shard->id()); };
     found = wanted(
         {region_of(range.first), range.size(), waits, !waits || std::ranges::any_of(doomed, is_named)});
   };

@@ -90,7 +90,7 @@ void PoolStop::begin() {
   term_.add_event("pool_stopped", "the pool is stopped, and its servers park their memory on disk");
   for (const auto& [id, server] : term_.table.servers()) {
     const bool is_needed = std::ranges::any_of(
-        server.evicted, [](const ShardEntry* shard) { return !shard->record.dead && shard->is_needed(); });
+        server.evicted, [](const ShardEntry* shard) { return !shard->record.dead && !shard->runs.empty(); });
     if (is_needed || !server.members.empty()) {
       order_parking(server);
     } else if (server.record.absence.step != AbsenceStep::kNone) {

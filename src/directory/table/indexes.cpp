@@ -72,7 +72,6 @@ void Table::index_shards(Way way, Range range, const Placement& placement) {
     mark(in, shard.runs, range);
     if (!placement.has_copy_on(id)) {
       tally(in, shard.retained_copy, range);
-      if (placement.is_only_fallback(id)) tally(in, shard.fallback_pages, range);
       return;
     }
     count(way, id, &Usage::copies, range);
@@ -85,9 +84,7 @@ void Table::index_shards(Way way, Range range, const Placement& placement) {
 // Pages pass from a shard to its successor, so a run takes the room of one memory once.
 void Table::index_successions(Way way, Range range, const Placement& placement) {
   std::vector<ShardEntry*> named;
-  for_each_named(placement, [&](ShardId id) {
-    if (!placement.is_only_fallback(id)) named.push_back(&shards_.at(id));
-  });
+  for_each_named(placement, [&](ShardId id) { named.push_back(&shards_.at(id)); });
   std::ranges::sort(named, {}, [](const ShardEntry* shard) {
     return std::tuple(shard->record.server, shard->record.shard_index, shard->id());
   });

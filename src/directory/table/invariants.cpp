@@ -66,10 +66,9 @@ void check_phases(PageKey key, const Placement& before, const Placement& after) 
   POOL_CHECK(may_follow(before.phase(), after.phase()), "pages from {} go from phase {} to {}", key,
              static_cast<int>(before.phase()), static_cast<int>(after.phase()));
   if (before.has_two_copies() || after.has_two_copies() || after.phase() == Phase::kLost) return;
-  const bool falls_back = !before.fallback.empty() && after.lineage.former == before.fallback.front();
-  POOL_CHECK((after.lineage.former == before.lineage.former || falls_back) &&
-                 after.lineage.survivor == before.lineage.survivor,
-             "pages from {} forget their last whole pair", key);
+  POOL_CHECK(
+      after.lineage.former == before.lineage.former && after.lineage.survivor == before.lineage.survivor,
+      "pages from {} forget their last whole pair", key);
 }
 
 void check_follows(PageKey key, const Placement& before, const Placement& after) {

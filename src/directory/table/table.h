@@ -64,9 +64,8 @@ struct ShardEntry {
   ShardRecord record;
   ServerEntry* server = nullptr;
   Usage usage;
-  uint64_t retained_copy = 0;   ///< Pages that name it although it has no assigned copy.
+  uint64_t retained_copy = 0;   ///< Pages whose lineage names it although it has no assigned copy.
   uint64_t retained_again = 0;  ///< Those of them that name an earlier shard of its memory too.
-  uint64_t fallback_pages = 0;  ///< Those of `retained_copy` that name it only in their fallback.
   uint64_t passed_on = 0;       ///< Pages that name both it and a later shard of its memory.
   uint64_t repairing = 0;       ///< Pages that it is filling or being filled with, after an eviction.
   uint64_t witnessed = 0;       ///< Pages that a survivor serves with it as their witness.
@@ -78,8 +77,6 @@ struct ShardEntry {
 
   [[nodiscard]] ShardId id() const { return record.member.id; }
   [[nodiscard]] bool evicted() const { return record.member.evicted; }
-  /// Some run names it, and as more than a fallback.
-  [[nodiscard]] bool is_needed() const { return usage.copies > 0 || retained_copy > fallback_pages; }
 };
 
 struct ServerEntry {
@@ -266,7 +263,7 @@ class Table {
   absl::btree_map<uint32_t, uint64_t> lost_;
 };
 
-/// Calls `visit(id)` once for each shard that has a copy of the run or is in its lineage or its fallback.
+/// Calls `visit(id)` once for each shard that has a copy of the run or is in its lineage.
 template <typename Visit>
 void for_each_named(const Placement& placement, Visit&& visit) {
   const ShardId target = placement.swaps() ? kNoShard : placement.target;
@@ -279,9 +276,6 @@ void for_each_named(const Placement& placement, Visit&& visit) {
   visit_retained_copy(placement.lineage.former);
   visit_retained_copy(placement.lineage.survivor);
   for (const ShardId id : placement.lineage.partial_backups) visit_retained_copy(id);
-  for (const ShardId id : placement.fallback) {
-    if (placement.is_only_fallback(id)) visit(id);
-  }
 }
 
 }  // namespace pagepool

@@ -72,22 +72,6 @@ bool is_lost(const Lineage& lineage, const Fates& fate) {
   return is_gone(lineage.survivor) && std::ranges::any_of(stand_ins(lineage), is_gone);
 }
 
-bool can_fall_back(const Placement& run, const Fates& fate) {
-  return !run.fallback.empty() && std::ranges::count(run.fallback, Fate::kDead, fate) == 0;
-}
-
-/// The merge of a run whose own lineage is lost starts again from its fallback.
-void fall_back(Placement& run, const Fates& fate) {
-  // It may have been the primary, and may still be reading.
-  if (!run.is_in_fallbacks_lineage() && fate(run.lineage.former) == Fate::kAway) return;
-  run.lineage = {.former = run.fallback.front(),
-                 .survivor = run.lineage.survivor,
-                 .partial_backups = {run.fallback.begin() + 1, run.fallback.end()},
-                 .adopted_writes = run.is_in_fallbacks_lineage() ? run.lineage.adopted_writes
-                                                                 : std::exchange(run.fallback_writes, {})};
-  run.primary = run.incoming = kNoShard;
-}
-
 std::vector<ShardId> sources_of(const Placement& run, const Fates& fate) {
   const Lineage& lineage = run.lineage;
   std::vector<ShardId> sources{lineage.survivor};
@@ -338,13 +322,6 @@ std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId send
   return run;
 }
 
-Placement drop_fallback(Placement run, Epoch next) {
-  if (run.has_two_copies()) drop_operation(run);
-  run.fallback.clear();
-  run.epoch = next;
-  return run;
-}
-
 std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit, Epoch next) {
   if (run.phase() != Phase::kMerging) return std::nullopt;
   const ShardId failed = std::exchange(run.primary, recruit(kNoShard));
@@ -362,8 +339,7 @@ std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Re
 
 bool can_fold(const Placement& left, const Placement& right) {
   return is_idle(left) && is_idle(right) && left.extent == right.extent && left.primary == right.primary &&
-         left.backup == right.backup && left.fallback == right.fallback &&
-         left.fallback_writes == right.fallback_writes;
+         left.backup == right.backup;
 }
 
 Placement fold(Placement left, const Placement& right, Epoch next) {
@@ -391,10 +367,9 @@ std::optional<Placement> repair(const Placement& run, const Fates& fate, const R
         after.lineage.witness = find_witness(after.primary);
       appoint_partial_backup(after, partial_backup);
     }
-  } else if (is_lost(after.lineage, fate) && !can_fall_back(after, fate)) {
+  } else if (is_lost(after.lineage, fate)) {
     after = {.extent = run.extent, .condition = Condition::kLost};
   } else {
-    if (is_lost(after.lineage, fate)) fall_back(after, fate);
     staff_merge(after, fate, recruit, next);
   }
   if (after == run) return std::nullopt;

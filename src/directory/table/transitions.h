@@ -80,8 +80,6 @@ using Recruit = std::function<ShardId(ShardId beside)>;
 /// Empty unless `sender` is the survivor, with no whole backup, and has adopted nothing yet.
 [[nodiscard]] std::optional<Placement> adopt(Placement run, const Adopt& request, ShardId sender,
                                              const Fates& fate, Epoch next);
-/// It also ends a move, as any new epoch does.
-[[nodiscard]] Placement drop_fallback(Placement run, Epoch next);
 /// The primary of a merge is full. Empty if it must stay.
 [[nodiscard]] std::optional<Placement> merge_failed(Placement run, const Fates& fate, const Recruit& recruit,
                                                     Epoch next);

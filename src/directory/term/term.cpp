@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "directory/table/fallback.h"
 #include "directory/table/invariants.h"
 #include "protocol/setting_entries.h"
 
@@ -57,8 +56,6 @@ void Term::add_event(std::string_view kind, std::string text, LinkId asker) {
 }
 
 void Term::put_run(Range range, Placement placement) {
-  if (const auto* before = table.runs().find(range.first); before != nullptr && format_level() >= kLevel5)
-    update_fallback(table, before->value, placement);
   check_run_change(table, range, placement);
   if (range != table.extent_of(range.first)) split_extents_.insert(placement.extent);
   Run run{range, std::move(placement)};

@@ -203,10 +203,6 @@ Primary::Progress Primary::write(const Call& call, const Placement& placement) {
     context_.network.note("write_refused_without_backup");
     return refuse(call, Verdict::kBusy);
   }
-  if (!placement.fallback.empty()) {
-    parts_.fallbacks.ask_to_drop(context_.table.runs.find(call.access.key)->range);
-    return wait(call, !parts_.directory.joined(), Verdict::kBusy);
-  }
   for (const ShardId shard : {placement.backup, placement.incoming}) {
     if (shard != kNoShard && !parts_.partners.takes_writes(shard)) return refuse(call, Verdict::kBusy);
   }

@@ -12,7 +12,6 @@
 #include "server/copying/repairer.h"
 #include "server/copying/takeover.h"
 #include "server/links/holders.h"
-#include "server/replication/fallback_requests.h"
 #include "server/replication/replicator.h"
 #include "server/scheduling/turn_pace.h"
 
@@ -34,7 +33,6 @@ class Primary {
     Mender& mender;
     HeatSampler& heat;
     const DirectoryLink& directory;
-    FallbackRequests& fallbacks;
   };
 
   Primary(ShardContext& context, Parts parts) : context_(context), parts_(parts) {}

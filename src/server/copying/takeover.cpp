@@ -30,7 +30,6 @@ void Takeover::on_change(Range range) {
                             .insistent = true};
     it->second.copy = plan.to != kNoShard ? transfers_.start(plan) : nullptr;
     it->second.is_refused = false;
-    if (placement->is_in_fallbacks_lineage()) ask_at_ = context_.now;
     ++it;
   }
 }
@@ -56,17 +55,6 @@ bool Takeover::is_adopted(PageKey key, const Unsettled& page) const {
   return placement != nullptr && placement->lineage.adopts(page.write);
 }
 
-bool Takeover::any_unadopted_in(Range range) const {
-  return std::any_of(unsettled_.lower_bound(range.first), unsettled_.lower_bound(range.end),
-                     [&](const auto& page) { return !is_adopted(page.first, page.second); });
-}
-
-bool Takeover::outdates_fallback(Range range, const Placement& run) const {
-  if (!run.is_in_fallbacks_lineage() || !run.lineage.adopted_writes.empty()) return any_unadopted_in(range);
-  return std::any_of(unsettled_.lower_bound(range.first), unsettled_.lower_bound(range.end),
-                     [](const auto& page) { return page.second.write == 0; });
-}
-
 // The former replica has the bytes of each write, and lacks only the word that this shard has them too.
 void Takeover::ask_to_adopt() {
   ask_at_ = context_.now + context_.settings.heartbeat;
@@ -80,8 +68,7 @@ void Takeover::ask_to_adopt() {
         request.writes.push_back(it->second.write);
     }
     std::ranges::sort(request.writes);
-    if ((is_stranded || run.is_in_fallbacks_lineage()) && run.lineage.adopted_writes.empty() &&
-        !request.writes.empty())
+    if (is_stranded && run.lineage.adopted_writes.empty() && !request.writes.empty())
       directory_.send(request);
   }
 }
@@ -101,7 +88,6 @@ void Takeover::on_turn() {
     }
     const std::shared_ptr<Transfer>& copy = page.copy;
     if (copy ? copy->state() != Transfer::State::kDone : !is_indispensable(key)) return false;
-    if (copy && !context_.table.placement_of(key)->fallback.empty()) return false;
     context_.network.note(copy ? "unfinished_write_settled" : "unfinished_write_outlived_its_primary");
     context_.wake_parked();
     return true;

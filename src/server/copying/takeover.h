@@ -29,10 +29,6 @@ class Takeover {
   [[nodiscard]] bool withholds(PageKey key) const {
     return is_contested(key) || (!unsettled_.empty() && unsettled_.contains(key));
   }
-  /// Whether `range` has a withheld write that the fallback of `run` cannot be told to adopt.
-  [[nodiscard]] bool outdates_fallback(Range range, const Placement& run) const;
-  /// Whether it has one that is not adopted yet.
-  [[nodiscard]] bool any_unadopted_in(Range range) const;
   /// Whether it is withheld, and has no backup with room for it.
   [[nodiscard]] bool is_stranded(PageKey key) const {
     const auto found = unsettled_.find(key);

@@ -68,7 +68,6 @@ void RetainedCopies::set_inherited_usable_at(Instant usable_at) {
 
 void RetainedCopies::follow(const Run& run) {
   for (auto& [shard, retained] : retained_) {
-    if (run.placement.is_only_fallback(shard)) continue;
     if (run.placement.lineage.former == shard) {
       adopt(retained, run);
     } else if (!run.placement.has_copy_on(shard) && !run.placement.lineage.names(shard)) {

@@ -70,8 +70,7 @@ class FilledPool {
     call.request.timeout = 100ms;
     auditor_->submit(call, [this, &call, began] {
       referee_.finish(*auditor_, began, call);
-      const Status status = call.request.status;
-      if (status == Status::ok || (status == Status::lost && may_lose_pages_)) return void(--unanswered_);
+      if (call.request.status == Status::ok) return void(--unanswered_);
       world_.after(kLook, [this, &call, began] {
         auditor_->post([this, &call, began] {
           submit(call, call.request.in_doubt ? began : referee_.begin(*auditor_, call));
@@ -89,7 +88,6 @@ class FilledPool {
   Client* auditor_ = nullptr;
   Region region_;
   uint64_t unanswered_ = 0;
-  bool may_lose_pages_ = false;
 };
 
 }  // namespace pagepool::sim

@@ -74,7 +74,6 @@ std::string describe(const Placement& placement) {
   add("since", placement.since);
   add("lineage", placement.lineage);
   add("sources", placement.sources);
-  add("fallback", placement.fallback);
   return text + ")";
 }
 
