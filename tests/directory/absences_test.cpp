@@ -339,7 +339,7 @@ TEST_F(Absences, OnlyAnOperatorStartsAPoolThatWouldLosePages) {
   for (const char* name : kNames) start_empty(name);
   ask_again();
   EXPECT_EQ(status()["stop"]["emptied"].size(), 4);
-  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}})["lost"]["r"], 8192);
+  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"servers", kNames}})["lost"]["r"], 8192);
   EXPECT_EQ(status()["stop"], nullptr);
   ask_again();
   EXPECT_EQ(status()["pages_lost"], 8192);
@@ -353,6 +353,30 @@ TEST_F(Absences, ACancelLosesNoMoreThanItsDryRunSaid) {
   ask_again();
   EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"lost", agreed}})["code"], "refused");
   EXPECT_EQ(status()["stop"]["emptied"].size(), 4);
+}
+
+TEST_F(Absences, ACancelGivesUpNoServerThatStartedEmptyAfterItsDryRun) {
+  park_all();
+  for (const char* name : {"s2", "s3"}) kill(name);
+  for (const char* name : {"s0", "s1"}) start_empty(name);
+  ask_again();
+  const Json plan = admin({{"command", "stop"}, {"cancel", true}, {"dry_run", true}});
+  ASSERT_EQ(plan.value("servers", Json()), Json({"s0", "s1"}));
+  start_empty("s2");
+  ask_again();
+  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"servers", plan["servers"]}})["code"], "refused");
+  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"waiting", Json::object()}})["code"], "refused");
+  EXPECT_EQ(status()["stop"]["emptied"].size(), 3);
+}
+
+TEST_F(Absences, ACancelThatNamesNoServerGivesUpNone) {
+  park_all();
+  for (const char* name : kNames) start_empty(name);
+  ask_again();
+  ASSERT_EQ(admin({{"command", "stop"}, {"cancel", true}})["ok"], true);
+  ask_again();
+  EXPECT_EQ(status()["stop"], nullptr);
+  EXPECT_EQ(status()["pages_lost"], 0);
 }
 
 TEST_F(Absences, OnlyMemoryThatWasParkedForTheLatestErrandCounts) {

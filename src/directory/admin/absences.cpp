@@ -92,6 +92,30 @@ void put_consent(Term& term, const ServerEntry& server, bool allow_same_zone) {
   if (record.absence.stop != server.record.absence.stop) term.record(record);
 }
 
+absl::btree_set<std::string> servers_of(std::span<const ShardEntry* const> doomed) {
+  absl::btree_set<std::string> names;
+  for (const ShardEntry* shard : doomed) {
+    if (!shard->record.dead) names.insert(shard->server->name());
+  }
+  return names;
+}
+
+/// Servers may have started empty since the dry run. One whose partners are off adds nothing to `lost`.
+void check_consent(const Fields& agreed, const Json& cost) {
+  const auto has_grown = [&](const char* harm) {
+    return agreed.has(harm) && exceeds(cost.at(harm), agreed.numbers(harm));
+  };
+  const auto is_left_out = [&](const Json& server) {
+    return agreed.has("servers") &&
+           std::ranges::count(agreed.texts("servers"), server.get<std::string>()) == 0;
+  };
+  if (has_grown("lost") || has_grown("waiting") || std::ranges::any_of(cost.at("servers"), is_left_out)) {
+    throw Rejection(
+        "refused",
+        "going on now costs more than was agreed, so nothing was changed. Run the command again to see what");
+  }
+}
+
 }  // namespace
 
 Json Admin::restart(const Fields& fields) {
@@ -140,7 +164,7 @@ Json Admin::restart(const Fields& fields) {
 }
 
 Json Admin::stop(const Fields& fields) {
-  fields.allow({"cancel", "dry_run", "lost"});
+  fields.allow({"cancel", "dry_run", "lost", "waiting", "servers"});
   if (term_.format_level() < kLevel4) throw Rejection("refused", kNeedsLevel4);
   const bool cancels = fields.flag_or("cancel", false);
   const bool begins = !cancels && !is_stopped(term_.table);
@@ -148,16 +172,13 @@ Json Admin::stop(const Fields& fields) {
   const std::vector<const ShardEntry*> doomed = emptied_shards(term_);
   Json reply = describe_losses(doomed);
   reply["pages_short_of_copies"] = begins ? term_.table.damaged_pages() : 0;
-  if (fields.has("lost") && exceeds(reply["lost"], fields.numbers("lost"))) {
-    throw Rejection(
-        "refused",
-        "going on now costs more than was agreed, so nothing was changed. Run the command again to see what");
-  }
+  reply["servers"] = reply["lost"].empty() ? Json::array() : Json(servers_of(doomed));
+  check_consent(fields, reply);
   if (!fields.flag_or("dry_run", false)) {
     term_.stop_call.on_stop_command(term_.outbox.latest_arrival(term_.now()));
     if (begins) PoolStop(term_).begin();
     if (cancels && is_stopped(term_.table)) PoolStop(term_).end("an operator says so");
-    if (cancels && !reply["lost"].empty()) {
+    if (cancels && fields.has("servers") && !reply["servers"].empty()) {
       for (const ShardEntry* shard : doomed) term_.declare_dead(*shard);
     }
   }
