@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "directory/log/format.h"
 #include "runtime/links/sockets.h"
 #include "runtime/system.h"
 #include "service/etcd/alarms.h"
@@ -28,6 +29,10 @@ class BadDisks : public EtcdTrio {
     ASSERT_TRUE(eventually([&] { return !is_listening({kLoopback, cluster().members[0].etcd_peer.port}); }));
     kill(0);
     kill(1);
+    flip_in_database_0();
+  }
+
+  void flip_in_database_0() const {
     std::string database = file_contents(voter(0) / "member/snap/db");
     ASSERT_NE(database.find("sound value"), std::string::npos);
     for (size_t at = 0; (at = database.find("sound value")) != std::string::npos;) database[at] ^= 1;
@@ -86,6 +91,56 @@ TEST_F(BadDisks, TheThirdKeepsItsDiskWhileTwoDifferAndARestartCuresTheDamagedOne
   start(0);
   ASSERT_TRUE(says(0, "rejoining as a learner"));
   EXPECT_TRUE(comes_to_differ(0, false));
+}
+
+class FarBehind : public BadDisks {
+ protected:
+  /// Starts members 0 and 1. Each then lacks the log from before its last few entries.
+  void start_the_others() {
+    for (const size_t member : {0, 1}) {
+      Words command = unguarded_command(member);
+      command.insert(command.end(), {"--snapshot-count=2", "--backend-batch-interval=10ms"});
+      others_.emplace_back(command);
+    }
+    ASSERT_TRUE(eventually([&] { return gateway(0).has_quorum() && gateway(1).has_quorum(); }));
+  }
+
+  void SetUp() override {
+    kill_all();
+    start_the_others();
+    put(head_, sound_);
+    for (int count = 0; count < 10; ++count) put("other", "written while member 2 is away");
+    ASSERT_TRUE(eventually([&] { return gateway(0).has_quorum() && gateway(1).has_quorum(); }));
+    ASSERT_TRUE(eventually([&] {
+      return file_contents(voter(0) / "member/snap/db").find("written while") != std::string::npos;
+    }));
+    others_.clear();
+    kill_all();
+  }
+
+  void catch_up_while_member_0_leads() {
+    start_the_others();
+    ASSERT_TRUE(eventually([&] {
+      const auto status = gateway(0).post("/v3/maintenance/status", nlohmann::json::object());
+      if (!status) return false;
+      const nlohmann::json& id = status->at("header").at("member_id");
+      std::ignore = gateway(1).post("/v3/maintenance/transfer-leadership", {{"targetID", id}});
+      return status->value("leader", "") == id;
+    }));
+    start(2);
+    ASSERT_TRUE(all_serve());
+  }
+
+  const std::string head_ = StoreKeys(load_config(folder() / "pool.toml").credentials.pool).head();
+  const std::string sound_ = encode_head({.leader = "sound value"});
+  std::deque<Child> others_;
+};
+
+TEST_F(FarBehind, AMemberIsNotSentADamagedDatabase) {
+  flip_in_database_0();
+  catch_up_while_member_0_leads();
+  EXPECT_EQ(get(head_), sound_);
+  EXPECT_TRUE(comes_to_differ(0, true));
 }
 
 TEST_F(BadDisks, ALongerLogOfADiscardedPoolCountsAsEmpty) {
