@@ -221,6 +221,24 @@ TEST_F(Absences, AStopGoesByTheRoomThatServersHaveReservedWhateverTheirDisksSeem
   EXPECT_EQ(answer_if(Reservation::kHeld, 1000), "");
 }
 
+TEST_F(Absences, AStopDoesNotWaitForAnEmptyServerThatHasJustEnded) {
+  keeping.free_bytes = 5000;
+  add_server("empty");
+  run_for(1s);
+  kill("empty");
+  run_for(100ms);
+  ASSERT_FALSE(server("empty").members.empty());
+  park_all();
+  EXPECT_EQ(status()["may_switch_off"], true);
+}
+
+TEST_F(Absences, AStopWaitsForSilentServersWithCopies) {
+  for (const char* name : {"s0", "s1"}) set_state(name, FakeShard::State::kPaused);
+  run_for(2 * settings.grace());
+  ASSERT_FALSE(server("s0").members.empty());
+  EXPECT_EQ(admin({{"command", "stop"}})["stop"]["parking"], Json(kNames));
+}
+
 TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
   park_all();
   kill_leader();
@@ -396,6 +414,32 @@ TEST_F(AbsencesAtLevel3, AreRefused) {
   run_for(2s);
   for (const char* command : {"restart", "stop"})
     EXPECT_EQ(admin({{"command", command}})["error"], kNeedsLevel4);
+}
+
+using BlockedRestart = Stage;
+
+TEST_F(BlockedRestart, LetsTheRebalancerMakeTheRoomThatItWaitsFor) {
+  const auto name = [](int index) { return "s" + std::to_string(index); };
+  const auto add = [&](int index) {
+    add_server(name(index), {.capacity_pages = 16384, .zone = name(index / 2)});
+  };
+  start(0);
+  keeping = {.outlives_process = true};
+  for (int index = 0; index < 6; ++index) add(index);
+  run_for(2s);
+  ASSERT_EQ(create("r", 34816).status, Status::ok);
+  run_for(1s);
+  copying = false;
+  ASSERT_EQ(admin({{"command", "restart"}, {"servers", {"s0"}}})["ok"], true);
+  const auto step_is = [&](AbsenceStep step) { return server("s0").record.absence.step == step; };
+  run_until([&] { return step_is(AbsenceStep::kHandingOver); });
+  for (const int index : {4, 5}) kill(name(index));
+  run_for(100ms);
+  copying = true;
+  run_for(10s);
+  for (const int index : {4, 5}) add(index);
+  run_until([&] { return step_is(AbsenceStep::kAway); }, 60s);
+  EXPECT_EQ(status()["restart"]["away"], Json({"s0"})) << status()["restart"];
 }
 
 }  // namespace
