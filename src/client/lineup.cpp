@@ -41,10 +41,23 @@ bool Course::catch_up() {
   for (; !origins.empty() && origins.back()->under_way == 0; origins.pop_back()) {
     const Course& origin = *origins.back();
     laps.await(origin.laps.holding());
+    for (const auto& [page, failures] : origin.siblings) {
+      if (!failures.expired() && siblings[page].expired()) siblings[page] = failures;
+    }
     is_forgotten = is_forgotten || origin.is_forgotten;
     has_writes = has_writes || origin.has_writes;
   }
   return origins.empty();
+}
+
+bool Course::may_fail_outside(std::span<const Marked> call) const {
+  const auto is_left_out = [&](const auto& entry) {
+    const PageKey page = entry.first;
+    const std::shared_ptr<SiblingFailures> failures = entry.second.lock();
+    const std::span<const Marked> on_page = std::ranges::equal_range(call, page, {}, &Marked::first);
+    return failures && !on_page.empty() && !failures->are_all_among(on_page);
+  };
+  return under_way > 0 || !origins.empty() || std::ranges::any_of(siblings, is_left_out);
 }
 
 bool Course::has_most_doubts() const { return all_doubts() >= kMostDoubts; }

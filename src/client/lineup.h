@@ -31,6 +31,8 @@ struct Course {
   [[nodiscard]] bool catch_up();
   /// Whether any of its requests has failed, or may yet.
   [[nodiscard]] bool holds_back() const { return under_way > 0 || laps.has_failures() || !origins.empty(); }
+  /// Whether a page of `call`, which is sorted, has or may yet have a failure of it that `call` lacks.
+  [[nodiscard]] bool may_fail_outside(std::span<const Marked> call) const;
   /// How many of its writes have been left in doubt, or have yet to be settled.
   [[nodiscard]] size_t all_doubts() const { return doubts + laps.doubts() + unsettled.size(); }
   /// Whether its other writes end unsent.

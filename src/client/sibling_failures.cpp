@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/reruns.h"
 #include "protocol/operations.h"
 
 namespace pagepool {
@@ -24,7 +25,7 @@ Range bytes_used_by(const Request& request) {
 }  // namespace
 
 SiblingFailures::Sibling SiblingFailures::Sibling::of(const Request& request, Turns turns) {
-  return {.operation = request.operation, .bytes = bytes_used_by(request), .turns = turns};
+  return {.operation = request.operation, .bytes = bytes_used_by(request), .turns = turns, .mark = mark_in(request)};
 }
 
 bool SiblingFailures::Sibling::clashes_with(const Sibling& other) const {
@@ -60,6 +61,13 @@ bool SiblingFailures::holds_back(const Request& request, Turns turns, uint64_t c
   return any_clashes(std::reverse_iterator(with_program_.lower_bound(turns.first)), with_program_.rend(),
                      is_wanted) ||
          any_clashes(under_way_.upper_bound(turns.first), under_way_.end(), may_overtake);
+}
+
+bool SiblingFailures::are_all_among(std::span<const Marked> requests) const {
+  const auto is_among = [&](const auto& entry) {
+    return std::ranges::binary_search(requests, entry.second.mark, {}, &Marked::second);
+  };
+  return under_way_.empty() && std::ranges::all_of(with_program_, is_among);
 }
 
 void SiblingFailures::on_failed(const Request& request, Turns turns) {

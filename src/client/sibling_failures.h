@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "base/range_map.h"
+#include "client/laps.h"
 #include "client_core/outcomes.h"
 
 namespace pagepool {
@@ -38,6 +39,8 @@ class SiblingFailures {
   [[nodiscard]] bool has_overtaken(const Request& request, Turns turns) const;
   /// Whether it must end unsent for now, in the call whose first turn is `call`.
   [[nodiscard]] bool holds_back(const Request& request, Turns turns, uint64_t call) const;
+  /// Whether each that may yet land is one of those requests to its page, which are sorted.
+  [[nodiscard]] bool are_all_among(std::span<const Marked> requests) const;
 
   void on_failed(const Request& request, Turns turns);
   void on_called(Turns turns, uint64_t call);
@@ -54,6 +57,7 @@ class SiblingFailures {
     Operation operation{};
     Range bytes;
     Turns turns;
+    uint64_t mark = 0;
     uint64_t call = 0;  ///< The latest that has it.
     std::shared_ptr<Fate> fate;
     bool was_sent = false;  ///< By an earlier call.

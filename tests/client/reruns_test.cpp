@@ -341,6 +341,40 @@ TEST_F(Reruns, AWholeBatchDoesNotWaitForAFailureThatWasFinishedAlone) {
   EXPECT_THAT(versions(1), ElementsAre(17));
 }
 
+TEST_F(Reruns, ARestBehindOtherWorkDoesNotOvertakeAFailureInSilence) {
+  const Page last = page_of_words(17);
+  for (uint64_t page = 1; page <= 8; ++page) {
+    SCOPED_TRACE(page);
+    std::vector array(17, add(0));
+    array[15] = Request::write(region, page, buffer);
+    array[15].timeout = -1s;
+    array[16] = Request::write(region, page, last);
+    ASSERT_EQ(client.submit(array, {}), 16);
+    client.flush();
+    Request failure = array[15];
+    std::ranges::fill(std::span(array).first(16), add(page <= 4 ? 0 : page));
+    std::vector copy = array;
+    const std::span call(page % 4 < 2 ? array : copy);
+    if (page % 2 == 0) client.run(call);
+    if (page % 2 == 1) submit_all(client, call);
+    EXPECT_EQ(call[16].status, Status::retry);
+
+    EXPECT_TRUE(client.run_unfinished(call));
+    failure.timeout = {};
+    EXPECT_EQ(client.run(failure), Status::ambiguous);
+    EXPECT_EQ(client.fetch_add(region, page, 0, 0).previous, 17);
+  }
+}
+
+TEST_F(Reruns, RunAnewOnAWholeBatchDoesNotWaitForItsFailures) {
+  std::vector batch(17, add(0));
+  batch[15].timeout = -1s;
+  ASSERT_EQ(client.submit(batch, {}), 16);
+  client.flush();
+  batch[15].timeout = {};
+  EXPECT_TRUE(client.run_anew(batch));
+}
+
 TEST_F(Reruns, ACopyOfARestKeepsItsPlaceHoweverManyOthersAreLeft) {
   std::vector<Request> array(18);
   std::vector<std::vector<Request>> copies;
