@@ -108,7 +108,7 @@ void Lineup::carry_on(std::shared_ptr<Course> course) {
   laps_.assign(requests_.size(), 0);
   for (size_t index = 0; index < requests_.size(); ++index) {
     if (states_[index] != State::kNotOurs && requests_[index].status != Status::ambiguous)
-      laps_[index] = shared_->laps.enter(requests_[index]);
+      laps_[index] = shared_->laps.enter(requests_[index], kept_.rank_of(requests_[index]));
   }
 }
 

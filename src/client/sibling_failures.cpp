@@ -42,6 +42,13 @@ bool SiblingFailures::has_overtaken(const Request& request, Turns turns) const {
 }
 
 bool SiblingFailures::holds_back(const Request& request, Turns turns, uint64_t call) const {
+  const auto is_wanted = [&](const Sibling& earlier) {
+    return earlier.call == call || earlier.turns.latest > turns.latest ||
+           earlier.turns.handed_back > turns.handed_back;
+  };
+  // Any write to its page would abandon a doubt.
+  const auto doubt = doubt_ < turns.first ? with_program_.find(doubt_) : with_program_.end();
+  if (doubt != with_program_.end() && is_write(request.operation) && is_wanted(doubt->second)) return true;
   if (all_commute_) return false;
   const Sibling own = Sibling::of(request, turns);
   const auto any_clashes = [&](auto nearest, const auto& end, auto counts) {
@@ -50,10 +57,6 @@ bool SiblingFailures::holds_back(const Request& request, Turns turns, uint64_t c
         return true;
     }
     return false;
-  };
-  const auto is_wanted = [&](const Sibling& earlier) {
-    return earlier.call == call || earlier.turns.latest > turns.latest ||
-           earlier.turns.handed_back > turns.handed_back;
   };
   const auto may_overtake = [&](const Sibling& later) {
     return is_write(own.operation) && is_write(later.operation) && !later.was_sent;
@@ -74,6 +77,7 @@ void SiblingFailures::on_failed(const Request& request, Turns turns) {
   with_program_.emplace(turns.first, Sibling::of(request, turns));
   if (last_operation_ && !commute(*last_operation_, request.operation)) all_commute_ = false;
   last_operation_ = request.operation;
+  if (request.in_doubt) doubt_ = turns.first;
 }
 
 void SiblingFailures::on_called(Turns turns, uint64_t call) {

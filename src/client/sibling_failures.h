@@ -69,6 +69,7 @@ class SiblingFailures {
   std::shared_ptr<Fate> fate_;
   RangeMap<Landed> landed_;  ///< It counts those in doubt.
   std::optional<Operation> last_operation_;
+  uint64_t doubt_ = 0;  ///< The first turn of the last one to end in doubt.
   bool all_commute_ = true;
 };
 

@@ -574,6 +574,20 @@ TEST_F(Queues, CopiesThatAreSubmittedOneByOneStayBehindEachOther) {
   expect_order(queue, 2);
 }
 
+TEST_F(Queues, OneEndsThoughALaterFailureHasComeBackOnceMoreThanAnEarlier) {
+  queue = {numbered(1), numbered(2)};
+  queue.reserve(100);
+  for (int round = 0; round < 2; ++round) {
+    queue[next].timeout = -1s;
+    take(2);
+  }
+  std::swap(queue[next], queue[next + 1]);
+  queue[next].timeout = -1s;
+  take(1);
+  while (next < queue.size() && queue.size() < 50) take(queue.size() - next);
+  expect_order(queue, 2);
+}
+
 TEST_F(Queues, NewWorkAtItsEndIsNotHeldBackByAFailureThatWasGivenUp) {
   drain_with_the_first_behind();
   queue.resize(next);
@@ -800,6 +814,21 @@ TEST_F(Doubts, WritesThatFailAsOneAreHandedBackInOrder) {
   signal_servers(SIGCONT);
   EXPECT_EQ(batch.back().status, Status::retry);
   EXPECT_TRUE(std::ranges::is_sorted(ended));
+}
+
+TEST_F(Doubts, AnAdditionThatIsRerunAloneDoesNotAbandonAnEarlierOneOfItsBatch) {
+  ASSERT_TRUE(client.fetch_add(region, 0, 0, 1).ok());
+  std::vector batch(2, Request::fetch_add(region, 0, 0, 1));
+  batch[0].timeout = -1s;
+  EXPECT_FALSE(client.run(batch));
+  signal_servers(SIGSTOP);
+  batch[0].timeout = 200ms;
+  client.run(batch[0]);
+  signal_servers(SIGCONT);
+  batch[0].timeout = {};
+  client.run(batch[1]);
+  EXPECT_TRUE(client.run_unfinished(batch));
+  EXPECT_EQ(client.fetch_add(region, 0, 0, 0).previous, 3);
 }
 
 TEST_F(Doubts, NewWorkThatEndsInDoubtInAQueueGetsNoEarlierFailureRefused) {
