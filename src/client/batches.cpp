@@ -233,7 +233,8 @@ size_t Client::Impl::admit(Lock& lock, std::span<Request> requests) {
     count = room_for(requests);
   }
   const bool has_failures = rest == nullptr && std::ranges::any_of(requests, has_run_and_failed);
-  if (rest == nullptr && count == requests.size() && !has_failures && Rests::names_in(requests, {}).firsts.empty()) {
+  if (rest == nullptr && count == requests.size() && !has_failures &&
+      Rests::names_in(requests, {}).firsts.empty()) {
     judge_submitted(requests, {});
     return count;
   }

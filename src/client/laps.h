@@ -79,7 +79,7 @@ class Laps {
   absl::node_hash_map<size_t, Lap> laps_;           ///< The core points into them.
   absl::flat_hash_map<PageKey, size_t> current_;    ///< Of the pages that have left the first.
   absl::btree_multimap<Marked, Failure> failures_;  ///< Until they come back.
-  absl::flat_hash_map<PageKey, Rank> openers_;  ///< Of their current laps.
+  absl::flat_hash_map<PageKey, Rank> openers_;      ///< Of their current laps.
   uint64_t turns_ = 0;
   absl::btree_set<uint64_t> doubts_;  ///< Their turns.
 };

@@ -76,6 +76,7 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   has_unannounced_failures_ = false;
   shared_.reset();
   written_.clear();
+  repeated_.clear();
   requests_ = requests;
   thread_ = std::this_thread::get_id();
   is_alone_ = is_alone;
@@ -156,6 +157,7 @@ const KeptFailures::Place* Lineup::take_place(const Request& request) {
   has_unannounced_failures_ = false;
   if (request.status == Status::ambiguous) return nullptr;
   if (auto place = kept_.take(request)) return &(places_[index_of(request)] = std::move(*place));
+  if (mark_in(request) == kAheadOfFailures) repeated_.insert(index_of(request));
   // A doubt from before its batch goes first wherever it lies, and so has no turn in it.
   if (starting_ == State::kInDoubt) places_.try_emplace(index_of(request));
   return nullptr;
@@ -182,6 +184,8 @@ bool Lineup::yields_to_siblings(Request& request, const KeptFailures::Place* pla
 void Lineup::leave_place(Request& ended) {
   const uint64_t turn = first_turn_ + index_of(ended);
   KeptFailures::Place place{.turns = {.first = turn}};
+  if (repeated_.contains(index_of(ended)))
+    place.turns.first = KeptFailures::mirror_of(first_turn_, requests_.size()) + index_of(ended);
   if (auto had = places_.extract(index_of(ended))) {
     place = std::move(had.mapped());
     if (!place.siblings) return;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <set>
 
 #include "client_core/writes/doubts.h"
@@ -177,10 +178,16 @@ bool BatchRun::reopen() {
     stays[index] = request.finished() && pasts[index] != Past::kSucceeded && written_later.contains(page);
   }
   take_digests();
+  std::map<std::pair<uint32_t, uint64_t>, bool> failed;  // Whether it has a write from its first failure on.
   for (size_t index = 0; index < batch_.size(); ++index) {
     if (stays[index]) continue;
+    Request& request = batch_[index];
+    const std::pair page{request.region, request.page};
+    if (!request.finished() || failed.contains(page)) failed[page] |= is_write(request.operation);
+    const bool is_ahead = request.finished() && !(failed.contains(page) && failed.at(page));
     if (digests_[index] == kUntouched) digests_[index] = 0;
-    reset(batch_[index]);
+    reset(request);
+    if (is_ahead) set_mark(request, kAheadOfFailures);
   }
   return true;
 }

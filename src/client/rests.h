@@ -59,7 +59,8 @@ class Rests {
     }
     if (names.firsts.empty()) return names;
     for (const Request& request : call)
-      names.call.emplace_back(page_key(request.region, request.page), request.finished() ? 0 : mark_in(request));
+      names.call.emplace_back(page_key(request.region, request.page),
+                              request.finished() ? 0 : mark_in(request));
     std::ranges::sort(names.call);
     return names;
   }
@@ -70,7 +71,8 @@ class Rests {
     for (const auto& [name, place] : names.firsts) {
       if (name == course.laps.name()) continue;
       const std::shared_ptr<Course> origin = course_named(name);
-      if (origin && (!origin->home.contains(address_of(place)) || origin->may_fail_outside(names.call))) course.stay_behind(origin);
+      if (origin && (!origin->home.contains(address_of(place)) || origin->may_fail_outside(names.call)))
+        course.stay_behind(origin);
     }
   }
 

@@ -25,7 +25,10 @@ Range bytes_used_by(const Request& request) {
 }  // namespace
 
 SiblingFailures::Sibling SiblingFailures::Sibling::of(const Request& request, Turns turns) {
-  return {.operation = request.operation, .bytes = bytes_used_by(request), .turns = turns, .mark = mark_in(request)};
+  return {.operation = request.operation,
+          .bytes = bytes_used_by(request),
+          .turns = turns,
+          .mark = mark_in(request)};
 }
 
 bool SiblingFailures::Sibling::clashes_with(const Sibling& other) const {

@@ -831,6 +831,21 @@ TEST_F(Doubts, AnAdditionThatIsRerunAloneDoesNotAbandonAnEarlierOneOfItsBatch) {
   EXPECT_EQ(client.fetch_add(region, 0, 0, 0).previous, 3);
 }
 
+TEST_F(Doubts, AReadThatFailsOnlyInARerunStaysAheadOfItsBatchsFailures) {
+  Page found{};
+  ASSERT_TRUE(client.read(region, 0, found).ok());
+  std::array batch{Request::read(region, 0, found), Request::fetch_add(region, 0, 0, 1)};
+  batch[1].timeout = -1s;
+  EXPECT_FALSE(client.run(batch));
+  signal_servers(SIGSTOP);
+  batch[0].timeout = 200ms;
+  EXPECT_FALSE(client.run(batch));
+  signal_servers(SIGCONT);
+  batch[0].timeout = batch[1].timeout = {};
+  EXPECT_TRUE(client.run(batch) || client.run(batch));
+  EXPECT_EQ(batch[0].version, 0);
+}
+
 TEST_F(Doubts, NewWorkThatEndsInDoubtInAQueueGetsNoEarlierFailureRefused) {
   std::vector queue(34, Request::fetch_add(region, 1, 0, 1));
   queue[0] = queue[1] = Request::fetch_or(region, 0, 0, 1);
