@@ -239,6 +239,13 @@ TEST_F(Absences, AStopWaitsForSilentServersWithCopies) {
   EXPECT_EQ(admin({{"command", "stop"}})["stop"]["parking"], Json(kNames));
 }
 
+TEST_F(Absences, ARefusedStopNamesTheRoomThatAllServersOfADiskLack) {
+  keeping.reservation = Reservation::kRefused;
+  keeping.free_bytes = 900;
+  run_for(1s);
+  EXPECT_EQ(admin({{"command", "stop"}})["missing_bytes"], 3100);
+}
+
 TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
   park_all();
   kill_leader();

@@ -35,6 +35,7 @@ void check_disks(Term& term) {
     std::vector<std::string> servers;
     uint64_t free_bytes = UINT64_MAX;
     uint64_t needed_bytes = 0;
+    bool has_refused = false;
   };
   absl::btree_map<uint64_t, Disk> disks;
   for (const auto& [id, server] : term.table.servers()) {
@@ -46,7 +47,7 @@ void check_disks(Term& term) {
     if (keeping->disk == 0) {
       throw Rejection(
           "refused", fmt::format("the --park-dir of {} is on a tmpfs or RAM disk, which a power cut empties, "
-                                 "or cannot be written to. It must be a folder on a disk",
+                                 "or cannot be written to or traced to a disk. It must be a folder on one",
                                  server.name()));
     }
     const Reservation reservation =
@@ -54,15 +55,15 @@ void check_disks(Term& term) {
     if (reservation == Reservation::kHeld) continue;
     if (reservation == Reservation::kNone)
       throw Rejection("busy", fmt::format("{} has yet to reserve room on its disk", server.name()));
-    if (reservation == Reservation::kRefused)
-      refuse_disk({server.name()}, keeping->needed_bytes, keeping->free_bytes);
     Disk& disk = disks[keeping->disk];
+    disk.has_refused = disk.has_refused || reservation == Reservation::kRefused;
     disk.servers.push_back(server.name());
     disk.free_bytes = std::min(disk.free_bytes, keeping->free_bytes);
     disk.needed_bytes += keeping->needed_bytes;
   }
   for (const auto& [id, disk] : disks) {
-    if (disk.needed_bytes > disk.free_bytes) refuse_disk(disk.servers, disk.needed_bytes, disk.free_bytes);
+    if (disk.has_refused || disk.needed_bytes > disk.free_bytes)
+      refuse_disk(disk.servers, disk.needed_bytes, disk.free_bytes);
   }
 }
 
