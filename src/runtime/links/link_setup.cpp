@@ -172,8 +172,10 @@ void LinkTable::connect(Link& link, const Address& address) {
     // A local link has yet to be handed its shared memory, which takes a descriptor too.
     if (!link.local) link.owner->local_fault_.clear(address);
   } else {
-    link.is_unreachable = means_no_route(errno);
-    fail_dial(link, address, local_cause_of(errno));
+    const int error = errno;
+    const std::string local_cause = local_cause_of(error);
+    link.is_unreachable = means_no_route(error) || !local_cause.empty();
+    fail_dial(link, address, local_cause);
   }
 }
 
