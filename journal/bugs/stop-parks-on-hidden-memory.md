@@ -10,7 +10,7 @@
 | An overlay | The table of mounts names its upper folder, which counts if it has the same size |
 | An overlay in a container, which cannot see that folder | Refused if any mounted file system that is large enough lies in memory. /sys shows the host's, so an ordinary container passes |
 | FUSE | Followed if its source is a path, and otherwise refused |
-| A loop device | Refused too if its file is deleted or out of sight |
+| A loop device | Refused too if its file is deleted or out of sight. One in a private folder is judged by that folder, after a tester found it refused |
 
 **Cost.** `stop` refuses sshfs, fuse-overlayfs and the like, and a container whose disk is a loop file of its host. Those need a volume on a disk.
 

@@ -87,8 +87,10 @@ bool is_device_in_memory(const fs::path& link, int layers) {
   if (exists(device / "partition", absent)) device = device.parent_path();
   const std::string name = device.filename();
   if (name.starts_with("ram") || name.starts_with("zram")) return true;
-  if (std::string image; std::getline(std::ifstream(device / "loop/backing_file"), image))
-    return is_in_memory(image, layers + 1);
+  if (std::string image; std::getline(std::ifstream(device / "loop/backing_file"), image)) {
+    const bool is_private = access(image.c_str(), F_OK) != 0 && errno == EACCES;
+    return is_in_memory(is_private ? fs::path(image).parent_path() : fs::path(image), layers + 1);
+  }
   return std::ranges::any_of(entries_of(device / "slaves"),
                              [&](const fs::path& below) { return is_device_in_memory(below, layers); });
 }
