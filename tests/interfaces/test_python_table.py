@@ -246,6 +246,25 @@ def test_a_task_that_takes_its_writer_again_keeps_its_keys(create):
     assert create().look_up([1]).tolist() == [3]
 
 
+def test_a_writer_whose_failure_was_raised_does_not_fail_its_successor(create, pool, monkeypatch):
+    monkeypatch.setenv("PAGEPOOL_JOB", "doomed")
+    writer = create().writer(0)
+    writer.add([1], position=1)
+    pool.run("fence", "--job", "doomed")
+    with pytest.raises(pagepool.Fenced):
+        writer.flush()
+    with create().writer(0) as successor:
+        successor.add([2], position=1)
+    assert create().look_up([1, 2]).tolist() == [0, 1]
+
+
+def test_a_forked_child_may_exit_in_its_parents_block(pool):
+    ending = "with writer:\n if os.fork() == 0: sys.exit(0)\n print(os.wait()[1])"
+    task = ("import os, pagepool, sys\n"
+            "writer = pagepool.HashTable.create('left', config=sys.argv[1]).writer(0)\n")
+    assert run(sys.executable, "-c", task + ending, pool.config) == "0\n"
+
+
 def test_a_forked_child_is_refused_its_parents_writer(pool):
     ending = ("if os.fork() == 0:\n try: writer.add([1], position=2)\n"
               " except pagepool.Invalid: print('refused', flush=True)\n os._exit(0)\nos.wait()")

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import os
 import sys
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from importlib import import_module
 from mmap import mmap
@@ -14,7 +14,7 @@ from weakref import WeakValueDictionary
 
 from . import _native
 from ._client import _encoded, _microseconds
-from ._errors import Conflict, Invalid, NoRegion
+from ._errors import Conflict, Error, Invalid, NoRegion
 
 _INTEGER_SIZES = (1, 2, 4, 8)
 
@@ -160,7 +160,8 @@ class HashTable:
         """Takes over the writer with this number, such as the task's rank."""
         number = _number(number, 32, "a writer's number")
         # In `writer = table.writer(0)`, the last is freed too late to flush.
-        if last := _latest_writers.get((self._place, number)):
+        last = _latest_writers.get((self._place, number))
+        if last and not last._has_failed:
             with suppress(Conflict, Invalid, NoRegion):
                 last.flush()
         writer = Writer(self, self._table.writer(number))
@@ -219,7 +220,10 @@ class Writer:
     def __init__(self, table: HashTable, writer: _native.Writer) -> None:
         self._table = table
         self._writer = writer
+        self._process = os.getpid()
         self._is_in_block = False
+        # Its caller has been told that it could not store its keys.
+        self._has_failed = False
         # Where a call began that must store its keys, and has not yet.
         self._resume_at: int | None = None
 
@@ -229,6 +233,8 @@ class Writer:
 
     def __exit__(self, kind: object, error: object, trace: object) -> None:
         self._is_in_block = False
+        if os.getpid() != self._process:
+            return  # The keys are the parent's to store.
         if kind is KeyboardInterrupt:
             self._writer.abandon()
         elif (kind is None or _is_child()
@@ -261,19 +267,31 @@ class Writer:
 
     def flush(self) -> None:
         """Returns once everything up to `position` is stored."""
-        self._writer.flush()
+        with self._noting_failure():
+            self._writer.flush()
         self._resume_at = None
+
+    @contextmanager
+    def _noting_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except Error as error:
+            self._has_failed |= not isinstance(error, Invalid)
+            raise
+        self._has_failed = False
 
     def _give(
         self, call: Callable[..., None], position: int, *arrays: Any,
     ) -> None:
         position = _number(position, 64, "a position")
         if self._resume_at is None and (self._is_in_block or not _is_child()):
-            return call(*arrays, position)
+            with self._noting_failure():
+                return call(*arrays, position)
         taken = self._writer.position()
         if self._resume_at in (None, taken):
             self._resume_at = taken
-            call(*arrays, position)
+            with self._noting_failure():
+                call(*arrays, position)
         elif position != taken:
             raise Invalid(f"the call that reaches position {taken} may be "
                           "stored already: make that one again first")
