@@ -10,6 +10,6 @@
 
 `multiprocessing.util.Finalize` was not chosen: a `Pool`'s `with` block kills its workers, and no finalizer runs.
 
-**Cost.** A child's call outside a `with` block is a batch of its own, which takes several round trips. Calls of 100 keys fell from 37,000 to 880 a second, in one run on a loaded machine.
+**Cost.** A child's call outside a `with` block is a batch of its own, which takes several round trips. Calls of 100 keys fell from 37,000 to 880 a second, in one run on a loaded machine. Any `add` in Python took 12 µs there, against 7.
 
 **Left open.** A program's own `_exit` runs no code. A program's own `PageArray` may be gone by its exit.

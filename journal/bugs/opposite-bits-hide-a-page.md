@@ -12,4 +12,4 @@
 
 **Test.** `FlippedBits.NoOppositePairInAChunksBitmapHidesAPage`.
 
-**Left.** Two flips in one entry of the index can still end the process.
+**Left.** Flips in the index's pointers, or the same flip in two of a chunk's three numbers, are not checked.

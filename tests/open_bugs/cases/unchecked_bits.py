@@ -1,4 +1,4 @@
-"""In a primary's index, the bits of a written page and an unwritten one flip. --control: the first."""
+"""A bit flips in a pointer of a primary's index. With --control, in the bitmap before it."""
 
 import os
 import re
@@ -24,7 +24,8 @@ for bounds in re.findall(r"(\w+)-(\w+) rw-p ", Path(f"/proc/{p.pid(primary)}/map
     places += [first + each.start() for each in re.finditer(re.escape(WRITTEN.to_bytes(8, "little")), data)]
 require(bool(places), "the index was not found")
 for place in places:
-    os.pwrite(memory, (WRITTEN ^ (0b01 if CONTROL else 0b11)).to_bytes(8, "little"), place)
+    at = place if CONTROL else place + 64 + 5
+    os.pwrite(memory, bytes([os.pread(memory, 1, at)[0] ^ 1]), at)
 found = bytearray(b"?" * 4096)
 status = status_of(lambda: region.read(0, found))
 status_of(lambda: region.read(1, bytearray(4096)))
