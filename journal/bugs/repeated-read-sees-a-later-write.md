@@ -4,7 +4,11 @@
 
 **Cause.** `run` repeats a read that had succeeded. If it then failed, it took its place behind the batch's older failures, and a write passed it.
 
-**Fix.** Such a read or conflict gets a turn before all others.
-The first version left out one that lay behind any failure, and 42 of 7,064 batches still showed it, since that failure can be another read. With that mended, none of 6,572 did.
+**A first fix** gave such a read a turn before all others. It missed one behind a failed read, and then `submit`, which repeats reads too.
+That form failed `MixedCalls.*` once in 120 runs, in its seed 91.
+
+**Fix.** A read or conflict that either call repeats does not join the failures of an earlier run. Its calls keep its order.
+
+**Left.** If the program then runs it apart from those failures, nothing keeps their order.
 
 **Test.** `Doubts.AReadThatFailsOnlyInARerunStaysAheadOfItsBatchsFailures`.

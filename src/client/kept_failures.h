@@ -26,10 +26,6 @@ class KeptFailures {
   [[nodiscard]] uint64_t take_turns(size_t count) {
     return turn_.fetch_add(count, std::memory_order_relaxed);
   }
-  /// The first of as many other turns, which are earlier than all that have been given.
-  [[nodiscard]] static uint64_t mirror_of(uint64_t first, size_t count) {
-    return 2 * kFirstTurn - first - count;
-  }
   void keep(const Request& failure, Place place);
   /// The call whose first turn is `call` has this request, and has started none.
   void expect(const Request& request, uint64_t call);
@@ -38,15 +34,13 @@ class KeptFailures {
   [[nodiscard]] std::optional<Place> take(const Request& request);
 
  private:
-  static constexpr uint64_t kFirstTurn = uint64_t{1} << 62U;
-
   using Name = std::pair<uint64_t, uint64_t>;  ///< Its mark and its fingerprint.
   using ByName = absl::btree_map<Name, Place>;
 
   [[nodiscard]] ByName::iterator find(const Request& request);
   Place remove(ByName::iterator entry);
 
-  std::atomic<uint64_t> turn_ = kFirstTurn;
+  std::atomic<uint64_t> turn_ = 1;
   ByName by_name_;
   absl::btree_map<uint64_t, Name> by_latest_turn_;
 };

@@ -157,7 +157,7 @@ const KeptFailures::Place* Lineup::take_place(const Request& request) {
   has_unannounced_failures_ = false;
   if (request.status == Status::ambiguous) return nullptr;
   if (auto place = kept_.take(request)) return &(places_[index_of(request)] = std::move(*place));
-  if (mark_in(request) == kAheadOfFailures) repeated_.insert(index_of(request));
+  if (mark_in(request) == kRepeated) repeated_.insert(index_of(request));
   // A doubt from before its batch goes first wherever it lies, and so has no turn in it.
   if (starting_ == State::kInDoubt) places_.try_emplace(index_of(request));
   return nullptr;
@@ -184,8 +184,6 @@ bool Lineup::yields_to_siblings(Request& request, const KeptFailures::Place* pla
 void Lineup::leave_place(Request& ended) {
   const uint64_t turn = first_turn_ + index_of(ended);
   KeptFailures::Place place{.turns = {.first = turn}};
-  if (repeated_.contains(index_of(ended)))
-    place.turns.first = KeptFailures::mirror_of(first_turn_, requests_.size()) + index_of(ended);
   if (auto had = places_.extract(index_of(ended))) {
     place = std::move(had.mapped());
     if (!place.siblings) return;
@@ -195,8 +193,12 @@ void Lineup::leave_place(Request& ended) {
   }
   if (!can_be_finished(ended)) return;
   std::weak_ptr<SiblingFailures>& joined = course().siblings[key_of(ended)];
-  if (!place.siblings)
-    place.siblings = joined.expired() ? std::make_shared<SiblingFailures>() : joined.lock();
+  if (!place.siblings) {
+    place.siblings = joined.lock();
+    // Among the failures of an earlier run, one that is repeated would come last, wherever it lies.
+    if (!place.siblings || (place.siblings->has_had_reruns() && repeated_.contains(index_of(ended))))
+      place.siblings = std::make_shared<SiblingFailures>();
+  }
   if (joined.expired()) joined = place.siblings;
   place.turns.latest = turn;
   place.turns.handed_back = kept_.take_turns(1);

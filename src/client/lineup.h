@@ -120,7 +120,7 @@ class Lineup {
 
   KeptFailures& kept_;
   absl::flat_hash_map<size_t, KeptFailures::Place> places_;  ///< Of the failures that have started, by index.
-  absl::flat_hash_set<size_t> repeated_;                     ///< Those that came with kAheadOfFailures.
+  absl::flat_hash_set<size_t> repeated_;                     ///< Those that came with kRepeated.
   uint64_t first_turn_ = 0;
   bool has_unannounced_failures_ = false;
   std::span<Request> requests_;

@@ -41,10 +41,14 @@ class SiblingFailures {
   [[nodiscard]] bool holds_back(const Request& request, Turns turns, uint64_t call) const;
   /// Whether each that may yet land is one of those requests to its page, which are sorted.
   [[nodiscard]] bool are_all_among(std::span<const Marked> requests) const;
+  [[nodiscard]] bool has_had_reruns() const { return has_had_reruns_; }
 
   void on_failed(const Request& request, Turns turns);
   void on_called(Turns turns, uint64_t call);
-  void forget(Turns turns) { with_program_.erase(turns.first); }
+  void forget(Turns turns) {
+    with_program_.erase(turns.first);
+    has_had_reruns_ = true;
+  }
   /// What it returns lasts until on_ended().
   [[nodiscard]] Fate& on_started(const Request& request, Turns turns);
   void on_ended(const Request& request, Turns turns);
@@ -71,6 +75,7 @@ class SiblingFailures {
   std::optional<Operation> last_operation_;
   uint64_t doubt_ = 0;  ///< The first turn of the last one to end in doubt.
   bool all_commute_ = true;
+  bool has_had_reruns_ = false;
 };
 
 }  // namespace pagepool
