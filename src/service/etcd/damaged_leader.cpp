@@ -20,12 +20,26 @@ struct TableReach {
   auto operator<=>(const TableReach&) const = default;
 };
 
+/// A running member finds keys by an index in its memory. So until it restarts, an entry whose key has
+/// flipped still comes in its place.
+bool has_flipped_log_key(const StoreKeys& keys, const StoreRead& read, const StoreAnswer& answer) {
+  if (read.keys.end != keys.log_and_head(0).end) return false;
+  return std::ranges::any_of(answer.found, [&](const KeyValue& stored) {
+    if (stored.key == keys.head()) return false;
+    const auto entry = decode_entry(stored.value);
+    return !entry || stored.key != keys.log(entry->after.index);
+  });
+}
+
 /// Loads the pool's table from this member alone. Empty if it does not answer.
 std::optional<TableReach> reach_of(EtcdGateway& member, PoolId pool) {
   Table table;
-  LogReader reader(StoreKeys(pool), table);
+  const StoreKeys keys(pool);
+  LogReader reader(keys, table);
   while (const auto reply = member.post("/v3/kv/range", request_of(reader.next_read()))) {
-    const LogReader::Progress progress = reader.on_answer(answer_from(*reply, StoreOutcome::kDone));
+    const StoreAnswer answer = answer_from(*reply, StoreOutcome::kDone);
+    if (has_flipped_log_key(keys, reader.next_read(), answer)) return TableReach{};
+    const LogReader::Progress progress = reader.on_answer(answer);
     if (progress == LogReader::Progress::kStuck) return TableReach{};
     if (progress == LogReader::Progress::kCurrent)
       return TableReach{true, reader.head().position.term, reader.head().commits};
