@@ -100,3 +100,5 @@ rests 59%. It keeps 95% at two timeouts. Credit that the shard hands out in turn
 
 Under the simulator's harshest pauses, p99 with the default timeout is still 1.9 times that with a long one, where the windows gave
 4.9. A call that a pause makes fail goes to the back of the line. With no limit at all it was 1.2 to 2.2 times.
+
+The 59% is an old figure. After 0.4.0, story 6 of `pagepool-sim-overload` with 1,200 machines kept 95.6% in one run. With 1,800 the simulator stops at its bound on one turn's work.

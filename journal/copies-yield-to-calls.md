@@ -33,7 +33,7 @@ Two drains are `make bench-drain BENCH_FLAGS='--runs 1 --drains two --pages 5000
 We chose 70% and 8,000, with a fall half as steep again, so that a shard with little load copies as fast as before. Limits of 55% to 65% miss the floor that seed 14 of `pagepool-sim-links` demands of a saturated replacement. No pace brought the first multiple under 2:
 with nothing being copied, five servers' p99 was 1.3 to 2.4 times that of six. **It costs** over half of such a drain's speed. A replacement was not timed again.
 
-## The final values have no valid run
+## The first runs of the final values were not valid
 
-Three runs met a disturbed machine, and two did not finish. In the third, 7% of the CPU was stolen and p99 was 3.5 s before any copy. The longest wait after its kill was 0.41 s, the repair took 16 s, and 55,876 accesses failed in the whole run.
+[Later ones were](cost-of-the-fixes.md). Three runs met a disturbed machine, and two did not finish. In the third, 7% of the CPU was stolen and p99 was 3.5 s before any copy. The longest wait after its kill was 0.41 s, the repair took 16 s, and 55,876 accesses failed in the whole run.
 Two drains there gave 7.1, with 3% stolen. There are no pairs with 0891cfe: we called the script by a path that it lacks.

@@ -1,41 +1,27 @@
-# What the fixes of 0.3.0 cost an access
+# What the fixes since 0.4.0 cost
 
-The fixes added checks to the path of every access: a batch's order for each page, the guard against ambiguous reruns, and the bounce of a read that a backup cannot pass on.
-76919eb has none of them, and 0e6047c has them. The two ran alternately, three times each, on an idle virtual machine with 32 cores of an AMD EPYC.
+**The question.** Each fix recorded its own cost, mostly from a loaded machine. Nobody had timed them together.
 
-The pool was `pagepool up --servers 4 --shards 2 --memory 1GiB`, and each load was `pagepool bench --duration 3s --timeout 2s` on a filled region of 256 MiB, with its usual 80% of reads.
+ad3050a2 and be8eeecd ran alternately, three times each, on one otherwise idle AMD EPYC virtual machine of 32 cores. The hypervisor took 0.6% of 0.4.0's first run, which makes that one invalid, and at most 0.1% of the others.
+Accesses are those of `pagepool bench` on 1 GiB, over loopback to four servers of one shard: `--blocking` for 3 s, and `--hosts 16 --threads 16 --batch 256` for 4 s. The rest is
+`make bench-tarnby BENCH_FLAGS='--guests 2 --shard-pages 600000 --parts control replace others kill'`.
 
-| Load, in thousands of accesses a second | Before | After | Medians |
+| | 0.4.0 | be8eeecd | Medians |
 |---|---|---|---|
-| `--blocking` | 9.0, 8.9, 10.4 | 8.6, 8.6, 9.4 | 4% slower |
-| `--depth 16` | 119, 134, 132 | 139, 138, 146 | 6% quicker |
-| `--batch 256` | 362, 417, 398 | 358, 390, 382 | 4% slower |
-| `--hosts 8 --threads 4 --depth 16` | 472, 498, 508 | 501, 529, 517 | 4% quicker |
+| A lone read, p50, µs | 114, 92, 99 | 95, 92, 101 | Within the spread |
+| A lone write | 229, 180, 197 | 184, 190, 213 | Within the spread |
+| Batches of 80% reads, thousands a second | 776, 925, 905 | 832, 861, 829 | 8% fewer |
+| Batches of writes | 390, 426, 423 | 323, 371, 373 | 12% fewer |
+| A replacement, thousand copies a second | 38, 43, 38 | 23, 29, 25 | A third slower |
+| Its p99, over that before | 1.63, 1.79, 1.40 | 1.17, 1.43, 0.79 | |
+| A drain onto five others | 59, 61, 61 | 30, 32, 27 | Half as fast |
+| Its p99, over that before | 9.6, 3.5, 4.0 | 2.6, 2.7, 1.5 | |
+| Over that afterwards | 4.3, 3.2, 1.7 | 1.4, 1.0, 0.8 | |
+| A kill among four survivors: the longest wait, ms | 6,808, 2,333, 667 | 357, 221, 364 | |
+| p99 in its repair, ms | 5,570, 1,812, 264 | 19, 18, 37 | |
+| Its repair, s | 11.8, 10.4, 10.8 | 14.6, 14.1, 16.8 | A third longer |
+| Runs that failed the benchmark's checks | 2 | 0 | |
 
-The runs of one commit differ by more than that, but the blocking calls and the batches were slower in each of the three pairs. Guests, small operations and the block device were not timed.
+**Why.** Drains and repairs [yield to calls](copies-yield-to-calls.md), on purpose. We did not trace the cost of writes. The parity of the memory file is the likely cause, since it added about 20% to the store's part of a write.
 
-## Later fixes
-
-`submit` now hashes each write, and clients follow their layouts. 8bf6182 has neither, and e96c747 has both. The method is the same.
-
-| Load, in thousands of accesses a second | Before | After | Medians |
-|---|---|---|---|
-| `--blocking` | 9.6, 9.0, 8.8 | 9.7, 8.9, 9.4 | 4% quicker |
-| `--depth 16` | 145, 137, 115 | 149, 133, 136 | 1% slower |
-| `--batch 256` | 330, 353, 351 | 335, 333, 308 | 5% slower |
-| `--hosts 8 --threads 4 --depth 16` | 505, 483, 444 | 525, 453, 485 | The same |
-
-Each difference is within the spread of one commit's runs.
-
-## The last fixes
-
-905761b adds the new safety rules and the client's look at the clock to e96c747. The loads are the same, but these are median waits. Each run's pool was not shut down, so idle ones may have run beside later runs.
-
-| Median read, in microseconds | Before | After | Medians |
-|---|---|---|---|
-| `--blocking` | 97, 86, 83 | 89, 91, 93 | 6% slower |
-| `--depth 16` | 102, 97, 102 | 89, 89, 93 | 13% quicker |
-| `--batch 256` | 614, 664, 631 | 664, 590, 672 | 5% slower |
-| `--hosts 8 --threads 4 --depth 16` | 236, 225, 248 | 225, 217, 209 | 8% quicker |
-
-The two slower ones are within the spread. In the last load the longest read rose in each pair, from 4 to 6 ms to 11 to 16 ms, while p99.9 did not. That was not traced.
+**What it did not buy.** A drain onto the others [still more than doubles p99](bugs/drain-doubles-the-tail.md). Much of that stays once the drain is over, because five servers then carry the load of six, so a slower drain cannot remove it.

@@ -36,4 +36,4 @@ directory must reach two members, and a paused one costs a timeout once. `/healt
 
 ## What is left
 
-The third member tells the truth only if it can catch up from the log. One that is over 5,000 entries behind is sent the leader's database, damaged or not.
+The third member tells the truth only if it can catch up from the log. One that is over 5,000 entries behind is sent the leader's database, which is [now checked first](bugs/bad-bit-spreads-in-etcd.md).

@@ -1,6 +1,6 @@
 # A failed zone's copies are kept until their run is written
 
-**Taken out again.** The fallback gave a wrong answer and ended a leader. Both were mended, but in seed 143419926 it still lost pages, and it has not passed 300,000 seeds. Its fields keep their places.
+**Taken out again.** The fallback gave a wrong answer and ended a leader. Both were mended, but in seed 143419926 it still lost pages, and it has not passed 300,000 seeds. Its field and its message were never released, and are gone too.
 
 **Problem.** One of two zones stalled and was failed over. The other was lost, the first went on, and its pages were lost though nothing had been written.
 The first zone still had them, but nobody could tell that they were current.

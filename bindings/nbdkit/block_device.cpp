@@ -40,6 +40,15 @@ std::vector<Request> split(const Region& region, uint64_t offset, std::span<Byte
   return requests;
 }
 
+void take_over_for_a_moment(Client& namesake) {
+  try {
+    namesake.renew();
+    namesake.take_over_name();
+  } catch (const Error& error) {
+    if (error.status() != Status::fenced) throw;  // A new twin has the name, and has fenced them all.
+  }
+}
+
 /// After this answer to a barrier, no earlier write can change its page.
 bool bars_the_page(const Request& barrier) {
   return barrier.finished() || barrier.status == Status::sealed || barrier.status == Status::lost;
@@ -74,11 +83,16 @@ BlockDevice::Connection::~Connection() {
   device_.connections_.remove(this);
 }
 
-BlockDevice::BlockDevice(const Options& options, std::string_view region)
+BlockDevice::BlockDevice(const Options& options, std::string_view region,
+                         std::span<const std::string> other_names)
     : timeout_(options.timeout),
       client_(options),
       region_(client_.open_region(region)),
       may_have_predecessors_(!options.name.empty()) {
+  for (Options other = options; const std::string& name : other_names) {
+    other.name = name;
+    namesakes_.emplace_back(other);
+  }
   try {
     fence_predecessors(TimeLimit(Options{}.directory_timeout));
   } catch (const Error& error) {
@@ -92,6 +106,7 @@ void BlockDevice::fence_predecessors(const TimeLimit& limit) {
   const auto lease = hold_lease(limit);
   try {
     if (may_have_predecessors_) client_.take_over_name();
+    for (; !namesakes_.empty(); namesakes_.pop_front()) take_over_for_a_moment(namesakes_.front());
   } catch (const Error& error) {
     TimeLimit::require_in_time(error.status() != Status::interrupted, "an earlier nbdkit's writes");
     throw;

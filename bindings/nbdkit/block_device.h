@@ -65,8 +65,9 @@ class BlockDevice {
     ByteRanges others_wrote_;
   };
 
-  /// If it has a name, it neither writes nor flushes until its predecessors of that name are fenced.
-  BlockDevice(const Options& options, std::string_view region);
+  /// If it has a name, it neither writes nor flushes until its predecessors are fenced: those of that name,
+  /// and of `other_names`.
+  BlockDevice(const Options& options, std::string_view region, std::span<const std::string> other_names = {});
 
   [[nodiscard]] uint64_t size() const { return region_.pages * kPageSize; }
   /// As far as it knows, if the directory does not answer within a moment.
@@ -95,6 +96,7 @@ class BlockDevice {
   Client client_;
   Region region_;
   std::atomic<bool> may_have_predecessors_;
+  std::list<Client> namesakes_;  ///< One for each other name that is yet to be taken over.
   std::atomic<bool> sealed_ = false;
   WriteLine line_;
   std::timed_mutex renewing_;

@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <fstream>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "block_device.h"
@@ -23,6 +24,7 @@ namespace {
 struct Plugin {
   /// Disks do not ask to be tried again, so the library must wait out any drain or failover.
   Options options{.timeout = std::chrono::minutes(1)};
+  std::optional<LastingName> name;
   std::string region;
   /// Lets several connections to a Unix socket write and flush, as multi-conn needs. It is off because a
   /// tunnel to that socket would hide a hang-up. Turn it on if there is none:
@@ -132,14 +134,19 @@ int get_ready() {
     options.context = std::make_shared<Context>();
     const BlockDevice trial(options, plugin().region);
     plugin().options.config = keep_in_memory(options.config);
-    plugin().options.name = take_lasting_name();
+    plugin().options.name = plugin().name.emplace().own();
   });
 }
 
 int after_fork() {
   // From here on that bounds the renewal of a lease, which is part of an access.
   plugin().options.directory_timeout = std::chrono::ceil<std::chrono::milliseconds>(plugin().options.timeout);
-  return guarded([] { plugin().device = std::make_unique<BlockDevice>(plugin().options, plugin().region); });
+  return guarded([] {
+    LastingName& name = plugin().name.value();
+    plugin().device =
+        std::make_unique<BlockDevice>(plugin().options, plugin().region, name.hold_predecessors());
+    name.release();
+  });
 }
 
 int admit_peer(int /*read_only*/) {

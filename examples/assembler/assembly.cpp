@@ -130,8 +130,9 @@ std::vector<std::string> find_contigs(const Assembly& assembly, Memory& table, c
   const auto start = Clock::now();
   const Walk plan = Walk::plan(job, job.thresholds, assembly.workers * kChunksPerWorker);
   const std::string name = Walk::region_for(table.region().name);
-  if (!assembly.local) dynamic_cast<PoolMemory&>(table).drop_leftover(name);
-  const std::unique_ptr<Memory> results = allocate(assembly, name, plan.pages());
+  const std::unique_ptr<Memory> results =
+      assembly.local ? allocate(assembly, name, plan.pages())
+                     : dynamic_cast<PoolMemory&>(table).create_another(assembly.config, name, plan.pages());
   plan.start(*results);
   if (assembly.local) {
     work_in_threads(assembly, [&] { walk(table, *results); });

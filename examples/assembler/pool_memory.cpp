@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <exception>
 #include <thread>
+#include <utility>
 
 #include "interruption.h"
 #include "job.h"
@@ -43,20 +44,27 @@ auto through_pauses(Client& client, const Call& call) {
   }
 }
 
-/// The same, and also while a failover makes the pool `unavailable`. `call` must be safe to repeat.
+/// Makes `call` again while a failover makes the pool `unavailable`. It must be safe to repeat.
 template <typename Call>
-auto through_outages(Client& client, const Call& call) {
+auto through_outages(const Call& call) {
   using Clock = std::chrono::steady_clock;
+  bool has_failed = false;
   for (const auto deadline = Clock::now() + kPatience;; throw_if_interrupted()) {
     const auto began = Clock::now();
     try {
-      return through_pauses(client, call);
+      return call();
     } catch (const Error& error) {
       // A try that began in time may have been suspended, so only a later one ends the job.
       if (error.status() != Status::unavailable || began > deadline) throw;
+      if (!std::exchange(has_failed, true)) fmt::print(stderr, "the job is waiting: {}\n", error.what());
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
+}
+
+template <typename Call>
+auto through_outages(Client& client, const Call& call) {
+  return through_outages([&] { return through_pauses(client, call); });
 }
 
 Region create(Client& client, const std::string& name, uint64_t pages) {
@@ -89,7 +97,8 @@ PoolMemory::PoolMemory(const std::string& config, const std::string& name, const
 }
 
 PoolMemory::PoolMemory(const std::string& config, const std::string& name)
-    : client_(patient(config)), region_(client_.open_region(name)) {
+    : client_(through_outages([&] { return Client(patient(config)); })),
+      region_(through_outages(client_, [&] { return client_.open_region(name); })) {
   client_.limit_cache(kCacheBytes);
 }
 
@@ -118,11 +127,19 @@ void PoolMemory::seal() {
   through_outages(client_, [&] { client_.seal(region_); });
 }
 
-void PoolMemory::drop_leftover(const std::string& name) {
-  through_outages(client_, [&] {
+std::unique_ptr<PoolMemory> PoolMemory::create_another(const std::string& config, const std::string& name,
+                                                       uint64_t pages) {
+  bool has_tried = false;
+  return through_outages(client_, [&] {
     for (const Region& leftover : client_.list_regions()) {
       // Only while this job's own region is there can the other not be a successor's.
       if (leftover.name == name && client_.open_region(region_.name).id == region_.id) client_.drop(leftover);
+    }
+    try {
+      return std::make_unique<PoolMemory>(config, name, pages);
+    } catch (const Error& error) {
+      if (!std::exchange(has_tried, true) || error.status() != Status::exists) throw;
+      throw Error(Status::unavailable, error.what());  // An earlier try may have worked late.
     }
   });
 }

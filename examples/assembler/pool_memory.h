@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "memory.h"
@@ -22,8 +23,9 @@ class PoolMemory : public Memory {
   void run(std::span<Request> batch) override;
   void grow(uint64_t pages) override;
   void seal() override;
-  /// Drops the region `name`, if a killed job that had this one's name has left it.
-  void drop_leftover(const std::string& name);
+  /// Creates the region `name`, in place of any that a killed job with this one's name has left.
+  [[nodiscard]] std::unique_ptr<PoolMemory> create_another(const std::string& config, const std::string& name,
+                                                           uint64_t pages);
   /// False if somebody wrote the region meanwhile. The folder then keeps its last checkpoint.
   [[nodiscard]] bool save(const std::string& folder);
 

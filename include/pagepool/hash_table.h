@@ -1,7 +1,7 @@
 /* The hash table for C. hash_table.hpp gives each call's full contract.
  *
  * An array of keys, amounts or values holds `count` of them end to end. Every byte of a key counts,
- * so a struct that is one must have no padding. With GCC, a pointer to one that has gives PAGEPOOL_INVALID.
+ * so a struct that is one must have no padding. In C with GCC, one that has gives PAGEPOOL_INVALID.
  */
 #ifndef PAGEPOOL_HASH_TABLE_H
 #define PAGEPOOL_HASH_TABLE_H

@@ -128,10 +128,10 @@ class HashTable::Writer {
   class Impl;
 
   Writer(Writer&& other) noexcept;
-  /// Flushes, unless an exception is in flight or a flush has failed. If it cannot, it prints why, and ends
-  /// the program with status 1 unless a successor has taken over. Call flush() first to handle a failure.
-  /// An exit with status 0 does the same for a named table's writer that is not freed, or was interrupted
-  /// here.
+  /// Flushes, unless an exception is in flight or a flush has failed uninterrupted. If it cannot, it prints
+  /// why, and ends the program with status 1 unless a successor has taken over. Call flush() first to handle
+  /// a failure. An exit with status 0 does the same for a named table's writer that is not freed, or was
+  /// interrupted here. It waits 10 s for another thread's call.
   ~Writer();
 
   /// Where to go on from. At first the table has exactly the input up to here, which is 0 for a new writer.

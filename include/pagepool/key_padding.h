@@ -17,12 +17,22 @@
 #define PAGEPOOL_ITEMS_(to)                                                                                \
   __builtin_choose_expr(__builtin_types_compatible_p(__typeof__(*(to)), __typeof__(((void)0, *(to)))), to, \
                         *(to))
-#define PAGEPOOL_KEY_TYPE_(keys) \
-  __typeof__(((void)0, *PAGEPOOL_ITEMS_(PAGEPOOL_ITEMS_(PAGEPOOL_ITEMS_(PAGEPOOL_TYPED_(keys))))))
+/* Each step repeats its argument, so this names the type after three. */
+#define PAGEPOOL_STEP_IN_(to, name) \
+  typedef __typeof__(((void)0, PAGEPOOL_ITEMS_(PAGEPOOL_ITEMS_(PAGEPOOL_ITEMS_(to))))) name
 
+/* The type of a variable array is evaluated, unlike the branch of a condition that is not taken. */
 #define PAGEPOOL_HAS_PADDING_(keys)                                                                \
   __extension__({                                                                                  \
-    PAGEPOOL_KEY_TYPE_(keys) pagepool_probes_[2];                                                  \
+    typedef __typeof__(0 ? PAGEPOOL_TYPED_(keys) : 0) pagepool_0_;                                 \
+    PAGEPOOL_STEP_IN_((pagepool_0_)0, pagepool_3_);                                                \
+    PAGEPOOL_STEP_IN_((pagepool_3_)0, pagepool_6_);                                                \
+    PAGEPOOL_STEP_IN_((pagepool_6_)0, pagepool_9_);                                                \
+    PAGEPOOL_STEP_IN_((pagepool_9_)0, pagepool_12_);                                               \
+    __typeof__(((void)0, *(pagepool_12_)0)) pagepool_probes_[2];                                   \
+    _Static_assert(                                                                                \
+        __builtin_types_compatible_p(__typeof__(*(pagepool_12_)0), __typeof__(*pagepool_probes_)), \
+        "the keys lie in arrays over twelve deep: give the first key's address");                  \
     __builtin_memset(pagepool_probes_, 0xff, sizeof pagepool_probes_);                             \
     __builtin_clear_padding(&pagepool_probes_[0]);                                                 \
     __builtin_memcmp(&pagepool_probes_[0], &pagepool_probes_[1], sizeof pagepool_probes_[0]) != 0; \

@@ -1,4 +1,4 @@
-# A drain more than doubles p99
+# A drain more than doubles p99 (open)
 
 **Found by** `make bench-tarnby` and `make bench-drain`. Onto five others p99 was 3 to 6 times as long, and with two drains at once over 20.
 
@@ -8,4 +8,4 @@
 
 **Tests.** `LoadedShard.GivesADrainOnly…` and `StillDrains…`. They had pinned the load and the least pace that caused this, and now pin the lower ones from both sides.
 
-**Left.** Onto five others p99 still about doubles, as it does once the drain is over. A machine that steals CPU makes it worse.
+**Left.** Onto five others p99 still about doubles, as it does once the drain is over. A machine that steals CPU makes it worse. [Three runs at the final pace](../cost-of-the-fixes.md) gave 2.6, 2.7 and 1.5.

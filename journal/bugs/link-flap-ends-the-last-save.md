@@ -6,7 +6,7 @@
 
 **Fix.** Such a dial closes as `kUnreachable`, as does one whose name cannot be resolved, and gets the same minute.
 
-**Left open.** A dial that fails for want of descriptors still counts as a refusal.
+The same now holds for a dial that this machine fails, as for want of descriptors. `Links.RunningOutOfDescriptorsNeitherSpinsNorLosesTheListener` shows that.
 
 **Cost.** One `getsockopt` for each dial.
 

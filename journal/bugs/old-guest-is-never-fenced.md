@@ -1,6 +1,9 @@
-# A guest of a discarded pool got `retry` for ever
+# After etcd was restored, an old guest never got `fenced` (open)
 
-Found by the independent check of a7e4860. A disowned client retires once every shard has failed it. A guest's one shard is its agent, which
-had joined the new pool and ignored the life in the guest's hello.
+**Found by** the tester of [the fix for a long stall](stall-ends-the-last-save.md). The old servers were killed, and the agent started afresh. With new servers the guest's `renew()` gave `ok` and its accesses `retry`, as in 0.4.0. With none it gave `unavailable`, where 0.4.0 gave `fenced`. No wrong page was seen.
 
-The agent now closes such a link, as a shard does. It costs nothing. Test: `TakingGuests.AGuestOfAnEarlierPoolGetsNoWelcome`.
+**Cause,** by reading. A restore keeps the pool's life, so the fresh agent takes the old guest. With no lease of its own it stays silent, and the guest cannot tell that from a stall.
+
+**Not done.** The guest would have to say that it is disowned, which needs a new field. To give it its minute back would cost its last save in a long stall.
+
+**Test.** `make open-bugs BUGS=old-guest-is-never-fenced`.

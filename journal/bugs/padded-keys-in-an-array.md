@@ -4,6 +4,6 @@
 
 **Cause.** The comma that drops `const` also turns an array into a pointer, which has no padding.
 
-**Fix.** The macro first steps into up to three levels of arrays. Probing the whole array would put all of it on the stack.
+**Fix.** The macro first steps into up to twelve levels of arrays, and deeper ones do not compile. It first stopped at three, in silence. Probing the whole array would put all of it on the stack.
 
 **Test.** `test_c_keys_with_padding_are_refused`.

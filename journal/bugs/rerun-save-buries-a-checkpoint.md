@@ -20,4 +20,4 @@ The copy is renamed into that commit folder, so a paused process can take nothin
 
 **Cost.** Two renames and up to two syncs, in a save that fails as it commits or follows a killed one.
 
-**Limit.** A save cannot take a copy that it has no right to, nor settle a commit that gets its manifest in the instant of the takeover. If it then fails too, and all of the first manifest is lost, a restore is refused.
+Another user's copy, and the instant of a takeover, took [a second fix](failed-save-hides-the-spare-manifest.md).

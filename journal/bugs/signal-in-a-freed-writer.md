@@ -6,6 +6,6 @@
 
 **Fix.** The writer stays alive, so [a clean exit](exit-in-a-with-block-drops-keys.md) still stores its keys. Python raises the handler's exception just after the destructor, by a pending call.
 
-**Test.** `test_a_signal_in_a_freed_writers_flush_is_raised_and_leaves_the_keys_to_the_exit`.
+**Test.** It went with [a later fix](freed-writer-lets-its-task-go-on.md).
 
 **Cost.** That writer's memory and client stay until the exit.

@@ -8,6 +8,16 @@ although an added one has no id until a directory gives it one.
 **Fix.** Servers that refuse the connection still end the client at once, since they cannot return without their directory. Silent ones get a minute, in which `renew()` gives `unavailable`
 and names the restore. With no limit, a program whose old servers were switched off would never be told to start again. An agent that gains threads keeps each old guest on the one that it had.
 
-**Tests.** `Outliving.ItOutlastsAStallOfItsServers`, `ServersThatStaySilentEndItToo` and `Daemon.KeepsItsGuestsOffThreadsThatItGainsWithNoDirectory`.
+**Tests.** `Outliving.ItOutlastsAStallOfItsServers` and `Daemon.KeepsItsGuestsOffThreadsThatItGainsWithNoDirectory`.
 
 **Cost.** If the old machines are off, an agent with old guests joins the new pool a minute later. Added threads serve only processes that come later.
+
+## A stall of over a minute
+
+The minute traded data for a clear error, and a stall of 66 s still cost the save. Now it runs only once half of the shards refuse the connection, which shows that the old pool is being taken down. The agent had a minute of its own, and now goes by its connection's.
+
+**Tests.** `Outliving.ItOutlastsAStallOfAnyLength`, `AServerThatStaysSilentEndsItOnceMostHaveRefused` and `AbsentGuests.TheNextAgentWaitsTooUntilItsServersRefuseIt`.
+
+**Cost.** While most old machines are off, old programs get `unavailable`, with the cause, and their agent joins the new pool only once they have ended.
+
+**Left open.** A small region can lie wholly on the silent half, which still gets only a minute. With no limit there, one dead machine would keep every old program waiting after any restore. `make open-bugs BUGS=stall-ends-the-last-save`.

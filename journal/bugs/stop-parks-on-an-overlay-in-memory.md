@@ -8,4 +8,4 @@
 
 **Test.** `ParkedMemory.HasADiskOnAnOverlayOnlyIfThatLiesOnOne`.
 
-**Cost, and what is left.** An overlay on a disk without such maps is refused too, so mount a volume. FUSE, btrfs on a RAM disk, an overlay on one, and a virtual disk in its host's memory still pass.
+**Cost, and what is left.** An overlay on a disk without such maps is refused too, so mount a volume. [Other layers](stop-parks-on-hidden-memory.md) took a third fix.

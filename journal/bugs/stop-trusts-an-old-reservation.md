@@ -9,3 +9,5 @@
 **Fix.** The server extends its room four times a second, and reports a refusal if it cannot.
 
 **Test.** `ParkedMemory.HoldsItsRoomOnDiskUntilItIsParked`.
+
+**Left open.** No room is held for what is written after the last extension. `make open-bugs BUGS=stop-outgrows-its-room`.

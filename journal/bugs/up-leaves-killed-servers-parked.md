@@ -7,3 +7,5 @@
 **Fix.** `up` changes the mark to say that the memory was read back, as it would after a power cycle. Removing the memory would have thrown away a copy before the file was checked.
 
 **Test.** `ParkedPool.IsStartedAgainByUpThoughItsServersWereKilled`.
+
+**Left open.** A server that was killed before it had parked does so when it is started again, and then holds the stop. `make open-bugs BUGS=up-waits-for-a-killed-stop`.

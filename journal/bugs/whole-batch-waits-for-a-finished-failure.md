@@ -10,4 +10,4 @@
 
 **Tests.** `Reruns.AWholeBatchDoesNotWaitForAFailureThatWasFinishedAlone`, and `MixedCalls.*`.
 
-**Left.** By reading: a program that moves its failures away, and puts other work ahead of the rest in the same array, is not held back. A true copy can be held back once for a failure that is finished.
+That let [a rest behind other work](rest-behind-other-work-reorders.md) overtake a failure.

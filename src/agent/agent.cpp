@@ -95,7 +95,7 @@ Agent::Stats Agent::stats() const {
           .most_guests = most_guests(),
           .end = end(),
           .is_disowned = routes_.directory.disowned().has_value(),
-          .can_relay = (guests_.size() > 0 || guests_due_by_ || awaits_processes_) &&
+          .can_relay = (guests_.size() > 0 || guests_due_by_ || !processes_.empty()) &&
                        connection_.lease().state() != Lease::State::kRetired,
           .seen = routes_.directory.enrolment().at};
 }
@@ -283,8 +283,6 @@ void Agent::await_guests(Instant now) {
     processes_checked_ = now;
     processes_.remove_ended();
   }
-  unserved_since_ = connection_.lease().held() ? std::nullopt : std::optional(unserved_since_.value_or(now));
-  awaits_processes_ = !processes_.empty() && now < unserved_since_.value_or(now) + kLongestWithoutServers;
 }
 
 Instant Agent::on_turn(Instant now) {

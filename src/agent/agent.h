@@ -118,9 +118,6 @@ class Agent final : public Machine {
   std::optional<Instant> guests_due_by_;
   agent::GuestProcesses processes_;
   Instant processes_checked_{};
-  /// The first turn at which it had no lease, while that lasts. So a stall of its own does not count.
-  std::optional<Instant> unserved_since_;
-  bool awaits_processes_ = false;
   size_t descriptors_ = SIZE_MAX;
   uint64_t links_closed_ = 0;
   uint64_t memberships_ = 0;  ///< How often it has been told of members.

@@ -1,10 +1,12 @@
 #include "cli/disk_kind.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <linux/btrfs.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
+#include <mntent.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -12,29 +14,136 @@
 
 #include <algorithm>
 #include <fstream>
+#include <memory>
+#include <vector>
 
 namespace pagepool {
 namespace {
 
-/// A container cannot see the folder behind its overlay. But only a disk can say where a file's blocks are.
-bool lacks_block_map(const std::filesystem::path& dir) {
+namespace fs = std::filesystem;
+
+/// A mount that hides its own source seems to lie on itself.
+constexpr int kMostLayers = 8;
+
+struct Mount {
+  std::string type;
+  fs::path source;  ///< For an overlay, the folder that takes its writes.
+};
+
+bool is_in_memory(const fs::path& path, int layers);
+
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::vector<fs::path> entries;
+  std::error_code absent;
+  for (fs::directory_iterator entry(folder, absent), end; entry != end; entry.increment(absent))
+    entries.push_back(entry->path());
+  return entries;
+}
+
+Mount mount_of(const fs::path& path) {
+  Mount found;
+  struct stat own {};
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/thread-self/mounts", "re"), endmntent);
+  if (!table || stat(path.c_str(), &own) != 0) return found;
+  std::error_code absent;
+  const std::string inside = canonical(path, absent) / "";
+  std::vector<char> line(1U << 16U);
+  for (mntent entry{};
+       getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size())) != nullptr;) {
+    if (!inside.starts_with((fs::path(entry.mnt_dir) / "").string())) continue;
+    struct stat top {};
+    if (stat(entry.mnt_dir, &top) != 0 || top.st_dev != own.st_dev) continue;
+    found = {entry.mnt_type, entry.mnt_fsname};
+    if (const char* option = hasmntopt(&entry, "upperdir")) {
+      const std::string_view rest = std::string_view(option).substr(std::size("upperdir"));
+      found.source = rest.substr(0, rest.find(','));
+    }
+  }
+  return found;
+}
+
+uint64_t bytes_of(const struct statfs& system) { return system.f_blocks * system.f_frsize; }
+
+/// In a container, that name may mean nothing, or another folder.
+bool leads_below(const fs::path& source, const struct statfs& system) {
+  struct statfs below {};
+  std::error_code absent;
+  return source.is_absolute() && statfs(source.c_str(), &below) == 0 &&
+         (!is_directory(source, absent) || bytes_of(below) == bytes_of(system));
+}
+
+/// Only a block device can say where a file's blocks are.
+bool lacks_block_map(const fs::path& dir) {
   const Descriptor probe = make_nameless_file(dir);
   fiemap map{.fm_length = FIEMAP_MAX_OFFSET};
   return ioctl(probe.get(), FS_IOC_FIEMAP, &map) != 0;
 }
 
 /// `link` leads to a block device's folder in /sys.
-bool is_device_in_memory(const std::filesystem::path& link) {
+bool is_device_in_memory(const fs::path& link, int layers) {
   std::error_code absent;
-  std::filesystem::path device = canonical(link, absent);
+  fs::path device = canonical(link, absent);
   if (absent) return false;
   if (exists(device / "partition", absent)) device = device.parent_path();
   const std::string name = device.filename();
   if (name.starts_with("ram") || name.starts_with("zram")) return true;
-  if (std::string image; std::getline(std::ifstream(device / "loop/backing_file"), image))
-    return may_lie_in_memory(std::filesystem::path(image).parent_path());
-  return std::ranges::any_of(std::filesystem::directory_iterator(device / "slaves", absent),
-                             [](const auto& below) { return is_device_in_memory(below.path()); });
+  if (std::string image; std::getline(std::ifstream(device / "loop/backing_file"), image)) {
+    const bool is_private = access(image.c_str(), F_OK) != 0 && errno == EACCES;
+    return is_in_memory(is_private ? fs::path(image).parent_path() : fs::path(image), layers + 1);
+  }
+  return std::ranges::any_of(entries_of(device / "slaves"),
+                             [&](const fs::path& below) { return is_device_in_memory(below, layers); });
+}
+
+bool is_device_in_memory(dev_t number, int layers) {
+  return is_device_in_memory(fmt::format("/sys/dev/block/{}:{}", major(number), minor(number)), layers);
+}
+
+bool is_btrfs_in_memory(const fs::path& dir, int layers) {
+  const Descriptor folder(open(dir.c_str(), O_RDONLY | O_CLOEXEC));
+  btrfs_ioctl_fs_info_args facts{};
+  if (ioctl(folder.get(), BTRFS_IOC_FS_INFO, &facts) != 0) return true;
+  std::string id = fmt::format("{:02x}", fmt::join(facts.fsid, ""));
+  for (const size_t dash : {8, 13, 18, 23}) id.insert(dash, 1, '-');
+  return std::ranges::any_of(entries_of(fs::path("/sys/fs/btrfs") / id / "devices"),
+                             [&](const fs::path& device) { return is_device_in_memory(device, layers); });
+}
+
+/// Whether any mounted file system with room for so much has a device in memory. /sys shows the host's too.
+bool may_any_be_in_memory(uint64_t bytes, int layers) {
+  const auto may_be_it = [&](const fs::path& system) {
+    std::vector<fs::path> devices = entries_of(system / "devices");
+    if (devices.empty()) devices = {"/sys/class/block" / system.filename()};
+    uint64_t room = 0;
+    for (const fs::path& device : devices) {
+      if (uint64_t sectors = 0; std::ifstream(device / "size") >> sectors) room += sectors * S_BLKSIZE;
+    }
+    return room >= bytes && std::ranges::any_of(devices, [&](const fs::path& device) {
+             return is_device_in_memory(device, layers);
+           });
+  };
+  return std::ranges::any_of(entries_of("/sys/fs"), [&](const fs::path& kind) {
+    return std::ranges::any_of(entries_of(kind), may_be_it);
+  });
+}
+
+bool is_in_memory(const fs::path& path, int layers) {
+  struct statfs system {};
+  struct stat entry {};
+  if (layers > kMostLayers || statfs(path.c_str(), &system) != 0 || stat(path.c_str(), &entry) != 0)
+    return true;
+  if (S_ISBLK(entry.st_mode)) return is_device_in_memory(entry.st_rdev, layers);
+  if (!S_ISDIR(entry.st_mode)) return is_in_memory(path.parent_path(), layers);
+  if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) return true;
+  if (system.f_type == BTRFS_SUPER_MAGIC) return is_btrfs_in_memory(path, layers);
+  const bool is_overlay = system.f_type == OVERLAYFS_SUPER_MAGIC;
+  if (!is_overlay && (system.f_type != FUSE_SUPER_MAGIC || major(entry.st_dev) != 0))
+    return is_device_in_memory(entry.st_dev, layers);
+
+  const Mount mount = mount_of(path);
+  if (mount.type == "virtiofs") return false;  // Like a virtual disk, it is for its host to know.
+  if (leads_below(mount.source, system)) return is_in_memory(mount.source, layers + 1);
+  return !is_overlay || lacks_block_map(path) || may_any_be_in_memory(bytes_of(system), layers);
 }
 
 }  // namespace
@@ -46,13 +155,6 @@ Descriptor make_nameless_file(const std::filesystem::path& dir) {
   return file;
 }
 
-bool may_lie_in_memory(const std::filesystem::path& dir) {
-  struct statfs system {};
-  struct stat entry {};
-  if (statfs(dir.c_str(), &system) != 0 || stat(dir.c_str(), &entry) != 0) return false;
-  if (system.f_type == OVERLAYFS_SUPER_MAGIC) return lacks_block_map(dir);
-  return system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC ||
-         is_device_in_memory(fmt::format("/sys/dev/block/{}:{}", major(entry.st_dev), minor(entry.st_dev)));
-}
+bool may_lie_in_memory(const std::filesystem::path& dir) { return is_in_memory(dir, 0); }
 
 }  // namespace pagepool

@@ -230,6 +230,15 @@ bool move_memory_to_port(const std::string& dir, const std::string& name,
          renameat2(AT_FDCWD, latest.c_str(), AT_FDCWD, usual.c_str(), RENAME_NOREPLACE) == 0;
 }
 
+bool has_memory_of(PoolId pool, const std::string& dir) {
+  bool found = false;
+  for_each_folder(dir, folder_prefix(pool),
+                  [&](const std::filesystem::path& path, const Descriptor& /*folder*/) {
+                    found = found || (is_own(path) && !is_empty(path));
+                  });
+  return found;
+}
+
 void remove_memory_of(PoolId pool) {
   remove_memory_if(pool, [](const std::string& /*name*/, const Descriptor& /*folder*/) { return true; });
 }

@@ -64,6 +64,8 @@ class MemoryFolder {
   bool is_kept_ = false;
 };
 
+/// Whether `pool`'s servers have left memory in `dir`.
+[[nodiscard]] bool has_memory_of(PoolId pool, const std::string& dir);
 /// Gives back the memory that `pool`'s servers have left on this machine.
 void remove_memory_of(PoolId pool);
 /// The same for one server, unless a process is using it. False if there was none.

@@ -49,6 +49,11 @@ void KeptFailures::expect(const Request& request, uint64_t call) {
     entry->second.siblings->on_called(entry->second.turns, call);
 }
 
+Rank KeptFailures::rank_of(const Request& request) {
+  const auto entry = find(request);
+  return entry == by_name_.end() ? Rank{} : Rank{entry->second.siblings.get(), entry->second.turns.first};
+}
+
 std::optional<KeptFailures::Place> KeptFailures::take(const Request& request) {
   const auto entry = find(request);
   if (entry == by_name_.end()) return std::nullopt;

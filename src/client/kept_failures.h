@@ -29,6 +29,7 @@ class KeptFailures {
   void keep(const Request& failure, Place place);
   /// The call whose first turn is `call` has this request, and has started none.
   void expect(const Request& request, uint64_t call);
+  [[nodiscard]] Rank rank_of(const Request& request);
   /// For a request that is about to start.
   [[nodiscard]] std::optional<Place> take(const Request& request);
 

@@ -76,13 +76,18 @@ size_t Laps::current_lap(PageKey page) const {
   return current == current_.end() ? 0 : current->second;
 }
 
-size_t Laps::enter(const Request& request) {
+size_t Laps::enter(const Request& request, Rank rank) {
   const PageKey page = page_key(request.region, request.page);
   const Marked marked{page, mark_in(request)};
   const auto failure = failures_.lower_bound(marked);
   if (failure != failures_.end() && failure->first == marked) {
     size_t& lap = current_[page];
-    lap = std::max(lap, failure->second.lap + 1);
+    Rank& opener = openers_[page];
+    // A later one that is a lap ahead would fail each lap for its sake, before it came.
+    if (lap == failure->second.lap || rank.precedes(opener)) {
+      ++lap;
+      opener = rank;
+    }
     doubts_.erase(doubts_.begin(), doubts_.upper_bound(failure->second.turn));
     failures_.erase(failure);
   }

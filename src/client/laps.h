@@ -38,6 +38,16 @@ using Marked = std::pair<PageKey, uint64_t>;
 /// A mark that is of no lap.
 [[nodiscard]] uint64_t new_mark();
 
+class SiblingFailures;
+
+/// A failure's place in its first batch. New work has none.
+struct Rank {
+  [[nodiscard]] bool precedes(Rank other) const { return among == other.among && turn < other.turn; }
+
+  const SiblingFailures* among = nullptr;  ///< It is only compared.
+  uint64_t turn = 0;
+};
+
 class Laps {
  public:
   /// Tells the batch from the others of this process. It is never zero.
@@ -45,7 +55,7 @@ class Laps {
   /// Holds back the page of each until it comes, unless it failed in this batch, which then does so already.
   void await(std::span<const Marked> overtaken);
   /// The lap of the batch's next request. It is asked once for each, in the order of the array.
-  [[nodiscard]] size_t enter(const Request& request);
+  [[nodiscard]] size_t enter(const Request& request, Rank rank);
   [[nodiscard]] Lap& operator[](size_t lap) { return laps_[lap]; }
   /// Marks a request that has failed in `lap`.
   void on_failed(Request& request, size_t lap, bool is_doubt);
@@ -69,6 +79,7 @@ class Laps {
   absl::node_hash_map<size_t, Lap> laps_;           ///< The core points into them.
   absl::flat_hash_map<PageKey, size_t> current_;    ///< Of the pages that have left the first.
   absl::btree_multimap<Marked, Failure> failures_;  ///< Until they come back.
+  absl::flat_hash_map<PageKey, Rank> openers_;      ///< Of their current laps.
   uint64_t turns_ = 0;
   absl::btree_set<uint64_t> doubts_;  ///< Their turns.
 };

@@ -23,7 +23,10 @@ class Rests {
   /// an older one is held back once on every page.
   static constexpr size_t kMostDisplaced = 1024;
 
-  using Names = std::map<uint64_t, const Request*>;  ///< Each with the first request that carries it.
+  struct Names {
+    std::map<uint64_t, const Request*> firsts;  ///< Each with the first request that carries it.
+    std::vector<Marked> call;                   ///< All that came with them, sorted.
+  };
   struct Rest {
     [[nodiscard]] bool may_have_copies() const { return size > 0 || course->has_uncounted_copies; }
 
@@ -46,22 +49,30 @@ class Rests {
     return 0;
   }
 
-  /// The names of all the rests that they come from.
-  [[nodiscard]] static Names names_in(std::span<const Request> requests) {
+  /// The names, other than `own`, of all the rests that a `part` of `call` comes from.
+  [[nodiscard]] static Names names_in(std::span<const Request> part, std::span<const Request> call,
+                                      uint64_t own = 0) {
     Names names;
-    for (const Request& request : requests) {
-      if (request.version != 0 && can_have_name(request)) names.try_emplace(request.version, &request);
+    for (const Request& request : part) {
+      if (request.version != 0 && request.version != own && can_have_name(request))
+        names.firsts.try_emplace(request.version, &request);
     }
+    if (names.firsts.empty()) return names;
+    for (const Request& request : call)
+      names.call.emplace_back(page_key(request.region, request.page),
+                              request.finished() ? 0 : mark_in(request));
+    std::ranges::sort(names.call);
     return names;
   }
 
-  /// Makes `course` stay behind the batches whose rests have joined it. One that is still at home comes
-  /// with its batch's failures, which other calls may have finished since.
+  /// Makes `course` stay behind the batches whose rests have joined it. One that is still at home as a rule
+  /// comes with its batch's failures, which other calls may have finished since.
   void put_behind(const Names& names, Course& course) const {
-    for (const auto& [name, place] : names) {
+    for (const auto& [name, place] : names.firsts) {
       if (name == course.laps.name()) continue;
       const std::shared_ptr<Course> origin = course_named(name);
-      if (origin && !origin->home.contains(address_of(place))) course.stay_behind(origin);
+      if (origin && (!origin->home.contains(address_of(place)) || origin->may_fail_outside(names.call)))
+        course.stay_behind(origin);
     }
   }
 
@@ -98,12 +109,12 @@ class Rests {
 
   /// Makes whatever lies in the place of a rest a part of it. Unless that `has_moved`, only the first can be
   /// others.
-  void adopt(std::span<Request> requests, bool has_moved) const {
-    const Rest& rest = *find(requests);
+  void adopt(std::span<Request> call, bool has_moved) const {
+    const Rest& rest = *find(call);
     const uint64_t name = rest.course->laps.name();
-    requests = requests.first(std::min(rest.size, requests.size()));
+    std::span<Request> requests = call.first(std::min(rest.size, call.size()));
     if (!has_moved) requests = {requests.begin(), std::ranges::find(requests, name, &Request::version)};
-    put_behind(names_in(requests), *rest.course);
+    put_behind(names_in(requests, call, name), *rest.course);
     set_name(requests, name);
   }
 

@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "base/range_map.h"
+#include "client/laps.h"
 #include "client_core/outcomes.h"
 
 namespace pagepool {
@@ -38,10 +39,16 @@ class SiblingFailures {
   [[nodiscard]] bool has_overtaken(const Request& request, Turns turns) const;
   /// Whether it must end unsent for now, in the call whose first turn is `call`.
   [[nodiscard]] bool holds_back(const Request& request, Turns turns, uint64_t call) const;
+  /// Whether each that may yet land is one of those requests to its page, which are sorted.
+  [[nodiscard]] bool are_all_among(std::span<const Marked> requests) const;
+  [[nodiscard]] bool has_had_reruns() const { return has_had_reruns_; }
 
   void on_failed(const Request& request, Turns turns);
   void on_called(Turns turns, uint64_t call);
-  void forget(Turns turns) { with_program_.erase(turns.first); }
+  void forget(Turns turns) {
+    with_program_.erase(turns.first);
+    has_had_reruns_ = true;
+  }
   /// What it returns lasts until on_ended().
   [[nodiscard]] Fate& on_started(const Request& request, Turns turns);
   void on_ended(const Request& request, Turns turns);
@@ -54,6 +61,7 @@ class SiblingFailures {
     Operation operation{};
     Range bytes;
     Turns turns;
+    uint64_t mark = 0;
     uint64_t call = 0;  ///< The latest that has it.
     std::shared_ptr<Fate> fate;
     bool was_sent = false;  ///< By an earlier call.
@@ -65,7 +73,9 @@ class SiblingFailures {
   std::shared_ptr<Fate> fate_;
   RangeMap<Landed> landed_;  ///< It counts those in doubt.
   std::optional<Operation> last_operation_;
+  uint64_t doubt_ = 0;  ///< The first turn of the last one to end in doubt.
   bool all_commute_ = true;
+  bool has_had_reruns_ = false;
 };
 
 }  // namespace pagepool

@@ -78,9 +78,6 @@ struct Placement {
   uint32_t slice = 0;  ///< With `target`, the most pages to freeze at a time.
   Lineage lineage;
   std::vector<ShardId> sources;  ///< When merging, the shards to pull from. Empty while one is away.
-  /// A former replica, and then partial backups of that lineage, which between them have every write though
-  /// the run's copies have gone to one zone. No write is taken while it is listed. Level 5.
-  std::vector<ShardId> fallback;
 
   [[nodiscard]] bool exists() const { return epoch != Epoch{}; }
   /// Of pages that exist.

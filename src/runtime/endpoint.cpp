@@ -54,6 +54,12 @@ void Endpoint::attach(Machine& machine) {
 
 void Endpoint::touch() { schedule_.touch(seat_); }
 
+void Endpoint::set_credentials(const Credentials& credentials) {
+  credentials_ = credentials;
+  prints_ = {};
+  links_.break_withdrawn(*this);
+}
+
 LinkId Endpoint::dial(const Address& address) { return links_.dial(*this, address, Pacer::kSystem); }
 
 LinkId Endpoint::dial_paced(const Address& address) { return links_.dial(*this, address, Pacer::kCaller); }

@@ -44,11 +44,8 @@ class Endpoint final : public Network {
   /// Asks for a turn at the next settle(), after the machine was called from outside the loop.
   void touch();
 
-  /// For the links that open from now on. It must have a key for each role that the old one had.
-  void set_credentials(const Credentials& credentials) {
-    credentials_ = credentials;
-    prints_ = {};
-  }
+  /// It must have a key for each role that the old one had. The links of any key that it lacks are broken.
+  void set_credentials(const Credentials& credentials);
 
   /// From now on its local listener only accepts. `taker` gets each socket, and the id of the process that
   /// dialled if that is known, and must bring it to some endpoint's take_local().

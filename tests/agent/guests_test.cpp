@@ -183,7 +183,7 @@ TEST_F(AbsentGuests, ItDoesNotWaitForAClientThatHasLeft) {
   EXPECT_FALSE(goes_on(agent));
 }
 
-TEST_F(AbsentGuests, TheNextAgentWaitsTooUntilItHasFoundNoServerForAMinute) {
+TEST_F(AbsentGuests, TheNextAgentWaitsTooUntilItsServersRefuseIt) {
   const agent::SavedState saved = agent.state().value_or(agent::SavedState{});
   FakeNetwork links;
   Agent next(links, settings, {.directories = {{"directory", 1}}, .nonce = saved.nonce, .starts = 1},
@@ -195,7 +195,18 @@ TEST_F(AbsentGuests, TheNextAgentWaitsTooUntilItHasFoundNoServerForAMinute) {
   next.on_turn(now + 59s);
   ASSERT_TRUE(next.stats().is_disowned);
   EXPECT_TRUE(goes_on(next));
-  next.on_turn(now + 61s);
+  const Instant stall_end = now + 10min;
+  for (now += 1min; now < stall_end; now += 1s) next.on_turn(now);
+  EXPECT_TRUE(goes_on(next));
+  for (; now < stall_end + 10s; now += 100ms) {
+    for (const auto& member : saved.members.members) {
+      const LinkId link = links.link_to(member.address);
+      if (link == kNoLink) continue;
+      links.close(link);
+      next.on_close(link, CloseReason::kBroken, now);
+    }
+    next.on_turn(now);
+  }
   EXPECT_FALSE(goes_on(next));
 }
 

@@ -19,6 +19,21 @@ struct Interruptions : Saved {
     return Child(words).wait();
   }
 
+  /// Runs a save that `options` stop once, and calls `meanwhile` then.
+  void pause_a_save(Words options, const std::function<void()>& meanwhile) {
+    fs::remove(trace);
+    options.emplace_back("-f");
+    auto paused = std::async(std::launch::async, [&] {
+      return traced(options, {"checkpoint", "table", folder});
+    });
+    while (!fs::exists(trace) || file_contents(trace).find("stopped by") == std::string::npos) {
+      ASSERT_EQ(paused.wait_for(5ms), std::future_status::timeout);
+    }
+    const pid_t saver = std::stoi(file_contents(trace));
+    EXPECT_NO_THROW(meanwhile());
+    kill(saver, SIGCONT);
+  }
+
   /// Every read of `file` fails, but not those of a new file under its name.
   Finished with_bad_sectors(const fs::path& file, const Words& command) {
     const fs::path bad = scratch / "bad";
@@ -185,19 +200,10 @@ TEST_F(Interruptions, ASaveThatIsPausedAtAnyRenameCannotUndoALaterOne) {
   save();
   for (int step = 1; step <= 6; ++step) {
     change(0);
-    fs::remove(trace);
-    const Words options{"-e", "/^rename", "-e", fmt::format("inject=/^rename:signal=STOP:when={}", step),
-                        "-f"};
-    auto paused = std::async(std::launch::async, [&] {
-      return traced(options, {"checkpoint", "table", folder});
+    pause_a_save({"-e", "/^rename", "-e", fmt::format("inject=/^rename:signal=STOP:when={}", step)}, [&] {
+      change(0);
+      EXPECT_EQ(thrown_by([&] { save(); }), Status::ok);
     });
-    while (!fs::exists(trace) || file_contents(trace).find("stopped by") == std::string::npos) {
-      ASSERT_EQ(paused.wait_for(5ms), std::future_status::timeout) << "step " << step;
-    }
-    change(0);
-    EXPECT_EQ(thrown_by([&] { save(); }), Status::ok);
-    kill(std::stoi(file_contents(trace)), SIGCONT);
-    paused.wait();
     EXPECT_EQ(restored(), contents_of("table")) << "step " << step;
   }
 }
@@ -360,6 +366,31 @@ TEST_F(Interruptions, ALostManifestCostsNothingAfterAKillAndAnotherFault) {
       });
     }
   }
+}
+
+TEST_F(Interruptions, ALostManifestCostsNothingAfterAFailedSaveTookOverFromAPausedOne) {
+  for (int step = 1, notes = 0; notes == 0 && !HasFailure(); ++step) {
+    save();
+    change(0);
+    pause_a_save({"-e", "/^mkdir", "-e", fmt::format("inject=/^mkdir:signal=STOP:when={}", step)}, [&] {
+      if (file_contents(trace).find("/adds/") != std::string::npos) ++notes;
+      const Finished second =
+          traced({"-e", "inject=write:poke_enter=@arg2=01"}, {"checkpoint", "table", folder});
+      EXPECT_THAT(second.err, testing::HasSubstr("does not read back"));
+    });
+    const Contents last = restored();
+    fs::remove(folder + "/pagepool-manifest");
+    EXPECT_EQ(restored(), last) << "step " << step;
+  }
+}
+
+TEST_F(Interruptions, ACommitCanNoteNoCheckpointOnceItsSuccessorHasLookedForOne) {
+  save();
+  const std::string adds = folder + "/pagepool-commit-0000000000000001/adds";
+  fs::create_directories(adds);
+  // A save looks as it begins, and again as it takes over.
+  pause_a_save({"-P", adds, "-e", "inject=openat:signal=STOP:when=2"},
+               [&] { EXPECT_FALSE(fs::exists(adds)); });
 }
 
 TEST_F(Interruptions, OneWrongReadCostsNoCheckpoint) {

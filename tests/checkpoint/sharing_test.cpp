@@ -57,6 +57,30 @@ TEST_F(SharedFolders, ASaveNamesAnOldCheckpointThatItCannotRemove) {
   EXPECT_THAT(pool.run({"checkpoint", "table", folder}).err, testing::Not(testing::HasSubstr("WARNING")));
 }
 
+TEST_F(SharedFolders, ALostManifestCostsNothingBesideAnOldCheckpointThatOnlyItsOwnerCanRemove) {
+  Words words;
+  if (::geteuid() == 0)
+    words = {"setpriv", "--inh-caps=-all", "--bounding-set=-dac_override,-dac_read_search"};
+  std::ranges::copy(pool.command({"checkpoint", "table", folder}), std::back_inserter(words));
+  for (const unsigned mode : {0500, 0}) {
+    save();
+    const fs::path last = spare().parent_path();
+    fs::permissions(last, static_cast<fs::perms>(mode));
+    for (int saves = 0; saves < 2; ++saves) {
+      change(0);
+      const Finished result = Child(words).wait();
+      EXPECT_EQ(result.code, 0) << result.err;
+      EXPECT_THAT(result.err, testing::HasSubstr("could not be removed"));
+      fs::remove(folder + "/pagepool-manifest");
+      EXPECT_EQ(restored(), contents_of("table"));
+    }
+    fs::permissions(last, fs::perms::owner_all);
+    fs::remove_all(last);
+    save();
+    EXPECT_EQ(files().size(), 2U);
+  }
+}
+
 TEST_F(SharedFolders, APartThatReadsItsFileBackShowsTheLastPartThatItIsAtWork) {
   bool has_looked = false;
   const auto look = [&, whole = 0](uint64_t done, uint64_t total) mutable {

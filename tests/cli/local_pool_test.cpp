@@ -4,6 +4,7 @@
 #include <csignal>
 #include <future>
 
+#include "cli/local/process.h"
 #include "tests/cli/outcomes.h"
 
 namespace pagepool {
@@ -76,6 +77,22 @@ TEST(Up, AddsAServerAndRestartsProcesses) {
   }
   EXPECT_EQ(pool.json({"region", "list"}).at("regions").at(0).at("name"), "kept");
   EXPECT_TRUE(eventually([&] { return servers_up(pool) == 3; }));
+}
+
+TEST(Up, DoesNotDiscardAKilledPoolWhosePagesAreStillInMemory) {
+  const LocalPool pool(kSmall);
+  pool.json({"region", "create", "kept", "--size", "1MiB"});
+  Words again{"up", "--dir", pool.dir()};
+  for (const char* name : {"etcd0", "d0", "s0", "s1"}) {
+    const ProcessHandle process(pool.dir() / (std::string(name) + ".pid"));
+    process.kill();
+    ASSERT_TRUE(process.ends_within(60s));
+    again.insert(again.end(), {"--restart", name});
+  }
+  ASSERT_TRUE(fails_with(pool.run({"up", "--dir", pool.dir(), "--servers", "2", "--memory", "64MiB"}),
+                         Exit::kFailed, "--restart etcd0 --restart d0 --restart s0 --restart s1"));
+  pool.json(again);
+  EXPECT_EQ(pool.json({"region", "list"}).at("regions").at(0).at("name"), "kept");
 }
 
 TEST(Up, PoolsThatStartTogetherDoNotCollide) {

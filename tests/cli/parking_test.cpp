@@ -1,6 +1,7 @@
 #include "cli/parking.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mount.h>
 
 #include <future>
@@ -94,14 +95,17 @@ TEST_F(ParkedMemory, HasNoDiskOnATmpfs) {
   EXPECT_EQ(Parking(tmpfs.path(), "s0", memory).keeping().disk, 0);
 }
 
-// The mounts belong to a thread, and end with it.
+/// From now on this thread's mounts belong to it, and end with it.
+bool has_own_mounts() {
+  return unshare(CLONE_NEWNS) == 0 && mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0;
+}
+
 TEST_F(ParkedMemory, HasADiskOnAnOverlayOnlyIfThatLiesOnOne) {
   const auto has_disk_over = [&](const std::filesystem::path& base) -> std::optional<bool> {
     for (const char* part : {"low", "up", "work", "park"}) create_directory(base / part);
     const std::string layers =
         fmt::format("lowerdir={0}/low,upperdir={0}/up,workdir={0}/work", base.string());
-    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
-        mount("overlay", (base / "park").c_str(), "overlay", 0, layers.c_str()) != 0)
+    if (!has_own_mounts() || mount("overlay", (base / "park").c_str(), "overlay", 0, layers.c_str()) != 0)
       return std::nullopt;
     const bool has_disk = Parking(base / "park", "s0", memory).keeping().disk != 0;
     umount((base / "park").c_str());
@@ -111,6 +115,67 @@ TEST_F(ParkedMemory, HasADiskOnAnOverlayOnlyIfThatLiesOnOne) {
   if (!on_disk) GTEST_SKIP() << "this user cannot mount an overlay here";
   EXPECT_EQ(on_disk, true);
   EXPECT_EQ(std::async(std::launch::async, has_disk_over, tmpfs.path()).get(), false);
+}
+
+class Layers : public ParkedMemory {
+ protected:
+  /// Whether `script`, run in `base`, makes ./park a disk.
+  bool makes_a_disk(const TemporaryFolder& base, const std::string& script) {
+    const TemporaryFolder own(base.path());
+    const auto run = [&](const std::string& commands) {
+      const Finished result = Child({"sh", "-ec", "cd \"$0\"; " + commands, own.path()}).wait();
+      EXPECT_EQ(result.code, 0) << result.err;
+    };
+    const auto look = [&] {
+      if (!has_own_mounts()) return false;
+      run("mkdir below park; " + script);
+      const bool has_disk = Parking(own.path() / "park", "s0", memory).keeping().disk != 0;
+      run("umount -l park");
+      return has_disk;
+    };
+    return std::async(std::launch::async, look).get();
+  }
+
+  void expect_to_be_followed(const std::string& script) {
+    EXPECT_TRUE(makes_a_disk(disk, script)) << script;
+    EXPECT_FALSE(makes_a_disk(tmpfs, script)) << script;
+  }
+
+  void SetUp() override {
+    if (access("/dev/loop-control", W_OK) != 0 || !std::async(std::launch::async, has_own_mounts).get())
+      GTEST_SKIP() << "this user cannot mount a loop device here";
+  }
+};
+
+TEST_F(Layers, AreADiskOnlyIfTheyCanBeFollowedToOne) {
+  // One run's file systems would cast doubt on another's overlays.
+  const Descriptor turn = open_file("/dev/loop-control", O_RDONLY);
+  ASSERT_EQ(flock(turn.get(), LOCK_EX), 0);
+  const std::string ext4 = "truncate -s 16M image; mkfs.ext4 -q image; mount -o loop image below; ";
+  const std::string overlay =
+      "mkdir below/low below/up below/work; "
+      "mount -t overlay -o lowerdir=below/low,upperdir=$PWD/below/up,workdir=below/work overlay park; ";
+  expect_to_be_followed(ext4 + overlay);
+  const std::string as_in_a_container = overlay + "umount -l below";
+  EXPECT_FALSE(makes_a_disk(tmpfs, ext4 + as_in_a_container));
+  // It is larger than any that another test has in memory.
+  EXPECT_TRUE(makes_a_disk(disk,
+                           "truncate -s 64G image; mkfs.ext4 -q -T largefile4 -O ^has_journal image; "
+                           "mount -o loop image below; " +
+                               as_in_a_container));
+  EXPECT_FALSE(makes_a_disk(disk, ext4 + "mount --bind below park; rm image"));
+
+  const std::string kinds = file_contents("/proc/filesystems");
+  if (kinds.find("btrfs") != std::string::npos) {
+    const std::string btrfs = "truncate -s 128M image; mkfs.btrfs -q image; mount -o loop image below; ";
+    expect_to_be_followed(btrfs + "mount --bind below park");
+    EXPECT_FALSE(makes_a_disk(tmpfs, btrfs + as_in_a_container));
+  }
+  if (access("/dev/fuse", W_OK) == 0) {
+    expect_to_be_followed("bindfs below park");
+    EXPECT_FALSE(makes_a_disk(tmpfs, "bindfs park park"));
+    EXPECT_FALSE(makes_a_disk(tmpfs, "bindfs -o fsname=unknown below park"));
+  }
 }
 
 TEST_F(ParkedMemory, HoldsItsRoomOnDiskUntilItIsParked) {

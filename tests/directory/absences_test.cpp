@@ -221,6 +221,31 @@ TEST_F(Absences, AStopGoesByTheRoomThatServersHaveReservedWhateverTheirDisksSeem
   EXPECT_EQ(answer_if(Reservation::kHeld, 1000), "");
 }
 
+TEST_F(Absences, AStopDoesNotWaitForAnEmptyServerThatHasJustEnded) {
+  keeping.free_bytes = 5000;
+  add_server("empty");
+  run_for(1s);
+  kill("empty");
+  run_for(100ms);
+  ASSERT_FALSE(server("empty").members.empty());
+  park_all();
+  EXPECT_EQ(status()["may_switch_off"], true);
+}
+
+TEST_F(Absences, AStopWaitsForSilentServersWithCopies) {
+  for (const char* name : {"s0", "s1"}) set_state(name, FakeShard::State::kPaused);
+  run_for(2 * settings.grace());
+  ASSERT_FALSE(server("s0").members.empty());
+  EXPECT_EQ(admin({{"command", "stop"}})["stop"]["parking"], Json(kNames));
+}
+
+TEST_F(Absences, ARefusedStopNamesTheRoomThatAllServersOfADiskLack) {
+  keeping.reservation = Reservation::kRefused;
+  keeping.free_bytes = 900;
+  run_for(1s);
+  EXPECT_EQ(admin({{"command", "stop"}})["missing_bytes"], 3100);
+}
+
 TEST_F(Absences, AStoppedPoolAdmitsNobodyUntilAllAreBack) {
   park_all();
   kill_leader();
@@ -339,7 +364,7 @@ TEST_F(Absences, OnlyAnOperatorStartsAPoolThatWouldLosePages) {
   for (const char* name : kNames) start_empty(name);
   ask_again();
   EXPECT_EQ(status()["stop"]["emptied"].size(), 4);
-  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}})["lost"]["r"], 8192);
+  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"servers", kNames}})["lost"]["r"], 8192);
   EXPECT_EQ(status()["stop"], nullptr);
   ask_again();
   EXPECT_EQ(status()["pages_lost"], 8192);
@@ -353,6 +378,30 @@ TEST_F(Absences, ACancelLosesNoMoreThanItsDryRunSaid) {
   ask_again();
   EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"lost", agreed}})["code"], "refused");
   EXPECT_EQ(status()["stop"]["emptied"].size(), 4);
+}
+
+TEST_F(Absences, ACancelGivesUpNoServerThatStartedEmptyAfterItsDryRun) {
+  park_all();
+  for (const char* name : {"s2", "s3"}) kill(name);
+  for (const char* name : {"s0", "s1"}) start_empty(name);
+  ask_again();
+  const Json plan = admin({{"command", "stop"}, {"cancel", true}, {"dry_run", true}});
+  ASSERT_EQ(plan.value("servers", Json()), Json({"s0", "s1"}));
+  start_empty("s2");
+  ask_again();
+  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"servers", plan["servers"]}})["code"], "refused");
+  EXPECT_EQ(admin({{"command", "stop"}, {"cancel", true}, {"waiting", Json::object()}})["code"], "refused");
+  EXPECT_EQ(status()["stop"]["emptied"].size(), 3);
+}
+
+TEST_F(Absences, ACancelThatNamesNoServerGivesUpNone) {
+  park_all();
+  for (const char* name : kNames) start_empty(name);
+  ask_again();
+  ASSERT_EQ(admin({{"command", "stop"}, {"cancel", true}})["ok"], true);
+  ask_again();
+  EXPECT_EQ(status()["stop"], nullptr);
+  EXPECT_EQ(status()["pages_lost"], 0);
 }
 
 TEST_F(Absences, OnlyMemoryThatWasParkedForTheLatestErrandCounts) {
@@ -372,6 +421,32 @@ TEST_F(AbsencesAtLevel3, AreRefused) {
   run_for(2s);
   for (const char* command : {"restart", "stop"})
     EXPECT_EQ(admin({{"command", command}})["error"], kNeedsLevel4);
+}
+
+using BlockedRestart = Stage;
+
+TEST_F(BlockedRestart, LetsTheRebalancerMakeTheRoomThatItWaitsFor) {
+  const auto name = [](int index) { return "s" + std::to_string(index); };
+  const auto add = [&](int index) {
+    add_server(name(index), {.capacity_pages = 16384, .zone = name(index / 2)});
+  };
+  start(0);
+  keeping = {.outlives_process = true};
+  for (int index = 0; index < 6; ++index) add(index);
+  run_for(2s);
+  ASSERT_EQ(create("r", 34816).status, Status::ok);
+  run_for(1s);
+  copying = false;
+  ASSERT_EQ(admin({{"command", "restart"}, {"servers", {"s0"}}})["ok"], true);
+  const auto step_is = [&](AbsenceStep step) { return server("s0").record.absence.step == step; };
+  run_until([&] { return step_is(AbsenceStep::kHandingOver); });
+  for (const int index : {4, 5}) kill(name(index));
+  run_for(100ms);
+  copying = true;
+  run_for(10s);
+  for (const int index : {4, 5}) add(index);
+  run_until([&] { return step_is(AbsenceStep::kAway); }, 60s);
+  EXPECT_EQ(status()["restart"]["away"], Json({"s0"})) << status()["restart"];
 }
 
 }  // namespace

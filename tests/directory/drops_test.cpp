@@ -43,9 +43,12 @@ TEST_F(Drops, AnExpiryDoesNotRunWhileTheDirectoryIsCutOff) {
 class ExpiredTables : public Drops {
  protected:
   Status make(const std::string& job, bool unless_expired = true) {
+    return call_as(job, {.tag = 1, .name = "t", .pages = 1, .unless_expired = unless_expired});
+  }
+
+  Status call_as(const std::string& job, const RegionCall& call) {
     const LinkId link = leader().connect(Role::kClient, now);
     std::ignore = ask<Enrolled>(link, Enrol{.name = "task", .nonce = ++nonces_, .job = job});
-    const RegionCall call{.tag = 1, .name = "t", .pages = 1, .unless_expired = unless_expired};
     return ask<RegionReply>(link, call).status;
   }
 
@@ -62,16 +65,42 @@ class ExpiredTables : public Drops {
   uint64_t nonces_ = 0;
 };
 
-TEST_F(ExpiredTables, OnlyAnotherJobMakesOneAgain) {
+TEST_F(ExpiredTables, NoJobMakesOneAgain) {
   ASSERT_EQ(make("17/count"), Status::ok);
+  ASSERT_EQ(make("18"), Status::exists);
   expire();
   add_directory();
   kill_leader();
-  for (const char* job : {"17/count", "17/again", "17", ""}) EXPECT_EQ(make(job), Status::no_region) << job;
+  for (const char* job : {"17/count", "17/again", "17", "18", "19", ""})
+    EXPECT_EQ(make(job), Status::no_region) << job;
   Table copy;
   table().describe([&](const Change& change) { copy.restore(change); });
   EXPECT_NE(copy.expired_region("t"), nullptr);
-  EXPECT_EQ(make("18"), Status::ok);
+}
+
+TEST_F(ExpiredTables, ADropBarsEachJobThatHasUsedItButTheDroppers) {
+  ASSERT_EQ(make("17/count"), Status::ok);
+  for (const char* job : {"18", "19", ""}) ASSERT_EQ(make(job), Status::exists);
+  add_directory();
+  kill_leader();
+  ASSERT_EQ(call_as("19/end", drop_of("t")), Status::ok);
+  for (const char* job : {"17/count", "17", "18"}) EXPECT_EQ(make(job), Status::no_region) << job;
+  ASSERT_EQ(make("19"), Status::ok);
+  for (const char* newcomer : {"20", ""}) {
+    ASSERT_EQ(make("19"), Status::exists);
+    ASSERT_EQ(ask<RegionReply>(leader().connect(Role::kOperator, now), drop_of("t")).status, Status::ok);
+    EXPECT_EQ(make("19"), Status::no_region);
+    EXPECT_EQ(make(newcomer), Status::ok);
+  }
+}
+
+TEST(ExpiredRegions, DropsDoNotCrowdThemOut) {
+  Table table;
+  table.restore(ExpiredRegion{"expired"});
+  for (int drop = 0; drop <= 4096; ++drop) table.restore(ExpiredRegion{std::to_string(drop), {"17"}});
+  EXPECT_NE(table.expired_region("expired"), nullptr);
+  EXPECT_EQ(table.expired_region("0"), nullptr);
+  EXPECT_NE(table.expired_region("1"), nullptr);
 }
 
 TEST_F(ExpiredTables, OneWithNoJobIsMadeAgainOnlyOnPurposeAndADropBarsNothing) {

@@ -2,10 +2,13 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <fstream>
 
+#include "directory/log/format.h"
 #include "runtime/links/sockets.h"
 #include "runtime/system.h"
 #include "service/etcd/alarms.h"
+#include "service/etcd/damaged_leader.h"
 #include "tests/etcd/etcd_trio.h"
 
 namespace pagepool {
@@ -28,6 +31,10 @@ class BadDisks : public EtcdTrio {
     ASSERT_TRUE(eventually([&] { return !is_listening({kLoopback, cluster().members[0].etcd_peer.port}); }));
     kill(0);
     kill(1);
+    flip_in_database_0();
+  }
+
+  void flip_in_database_0() const {
     std::string database = file_contents(voter(0) / "member/snap/db");
     ASSERT_NE(database.find("sound value"), std::string::npos);
     for (size_t at = 0; (at = database.find("sound value")) != std::string::npos;) database[at] ^= 1;
@@ -86,6 +93,80 @@ TEST_F(BadDisks, TheThirdKeepsItsDiskWhileTwoDifferAndARestartCuresTheDamagedOne
   start(0);
   ASSERT_TRUE(says(0, "rejoining as a learner"));
   EXPECT_TRUE(comes_to_differ(0, false));
+}
+
+class FarBehind : public BadDisks {
+ protected:
+  /// Starts members 0 and 1. Each then lacks the log from before its last few entries.
+  void start_the_others() {
+    for (const size_t member : {0, 1}) {
+      Words command = unguarded_command(member);
+      command.insert(command.end(), {"--snapshot-count=2", "--backend-batch-interval=10ms"});
+      others_.emplace_back(command);
+    }
+    ASSERT_TRUE(eventually([&] { return gateway(0).has_quorum() && gateway(1).has_quorum(); }));
+  }
+
+  void SetUp() override {
+    kill_all();
+    start_the_others();
+    put(head_, sound_);
+    for (int count = 0; count < 10; ++count) put("other", "written while member 2 is away");
+    ASSERT_TRUE(eventually([&] { return gateway(0).has_quorum() && gateway(1).has_quorum(); }));
+    ASSERT_TRUE(eventually([&] {
+      return file_contents(voter(0) / "member/snap/db").find("written while") != std::string::npos;
+    }));
+    others_.clear();
+    kill_all();
+  }
+
+  [[nodiscard]] bool member_0_takes_the_lead() const {
+    const auto status = gateway(0).post("/v3/maintenance/status", nlohmann::json::object());
+    if (!status) return false;
+    const nlohmann::json& id = status->at("header").at("member_id");
+    std::ignore = gateway(1).post("/v3/maintenance/transfer-leadership", {{"targetID", id}});
+    return status->value("leader", "") == id;
+  }
+
+  /// Of each copy of `text`, in place.
+  void flip_while_member_0_runs(const std::string& text) const {
+    const auto file = voter(0) / "member/snap/db";
+    others_.front().signal(SIGSTOP);
+    const std::string database = file_contents(file);
+    for (size_t at = 0; (at = database.find(text, at + 1)) != std::string::npos;)
+      std::fstream(file).seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(text[0] ^ 1));
+    others_.front().signal(SIGCONT);
+  }
+
+  void catch_up_while_member_0_leads() {
+    start_the_others();
+    ASSERT_TRUE(eventually([&] { return member_0_takes_the_lead(); }));
+    start(2);
+    ASSERT_TRUE(all_serve());
+  }
+
+  const PoolId pool_ = load_config(folder() / "pool.toml").credentials.pool;
+  const std::string head_ = StoreKeys(pool_).head();
+  const std::string sound_ = encode_head({.leader = "sound value"});
+  std::deque<Child> others_;
+};
+
+TEST_F(FarBehind, AMemberIsNotSentADamagedDatabase) {
+  flip_in_database_0();
+  catch_up_while_member_0_leads();
+  EXPECT_EQ(get(head_), sound_);
+  EXPECT_TRUE(comes_to_differ(0, true));
+}
+
+TEST_F(FarBehind, ALeaderIsDeposedForAKeyThatFlipsWhileItRuns) {
+  start_the_others();
+  const std::string key = StoreKeys(pool_).log(0);
+  put(key, encode_entry({}, ""));
+  EXPECT_TRUE(eventually([&] {
+    if (!member_0_takes_the_lead()) return false;
+    flip_while_member_0_runs(key.substr(key.find("log/")));
+    return depose_damaged_leader(cluster(), cluster().members[2], pool_);
+  }));
 }
 
 TEST_F(BadDisks, ALongerLogOfADiscardedPoolCountsAsEmpty) {

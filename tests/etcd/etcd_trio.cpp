@@ -46,6 +46,12 @@ Words EtcdTrio::start_command(size_t member) const {
   return pagepool_command({"etcd", "--config", folder_ / "pool.toml", "--name", name(member)});
 }
 
+Words EtcdTrio::with_etcd_in(const std::filesystem::path& programs, size_t member) const {
+  Words words{"sh", "-c", R"(PATH="$0:$PATH" exec "$@")", programs};
+  std::ranges::copy(start_command(member), std::back_inserter(words));
+  return words;
+}
+
 Words EtcdTrio::unguarded_command(size_t member) const {
   const DirectoryEntry& own = cluster_.members.at(member);
   const std::string tls = MemberFolders(own.etcd_data).tls;

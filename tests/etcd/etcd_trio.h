@@ -26,6 +26,8 @@ class EtcdTrio : public testing::Test {
   [[nodiscard]] const EtcdCluster& cluster() const { return cluster_; }
   [[nodiscard]] EtcdClient& client() { return client_; }
   [[nodiscard]] Words start_command(size_t member) const;
+  /// The same, with the folder `programs` first in its PATH.
+  [[nodiscard]] Words with_etcd_in(const std::filesystem::path& programs, size_t member) const;
   /// etcd itself, on the member's disk and ports.
   [[nodiscard]] Words unguarded_command(size_t member) const;
 

@@ -54,12 +54,6 @@ class MemberGuard : public EtcdTrio {
     return with_etcd_in(folder(), member);
   }
 
-  [[nodiscard]] Words with_etcd_in(const std::filesystem::path& programs, size_t member) const {
-    Words words{"sh", "-c", R"(PATH="$0:$PATH" exec "$@")", programs};
-    std::ranges::copy(start_command(member), std::back_inserter(words));
-    return words;
-  }
-
   [[nodiscard]] nlohmann::json listed_members() const {
     return gateway(0).post("/v3/cluster/member/list", nlohmann::json::object()).value().at("members");
   }

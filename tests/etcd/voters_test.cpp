@@ -29,6 +29,23 @@ class Voters : public EtcdTrio {
     });
   }
   size_t in_file() { return load_config(folder() / "pool.toml").directories.size(); }
+  [[nodiscard]] static bool logs(const Child& member, const std::string& words) {
+    return eventually([&] { return member.err().find(words) != std::string::npos; });
+  }
+  /// Starts member 2 by the present file. Returns once it has given up its vote and been added as a learner,
+  /// which has no name until release_learner().
+  void hold_learner(std::optional<Child>& member) {
+    write_text(folder() / "etcd", R"(#!/bin/sh
+case "$*" in *state=existing*) : >"$0.held"; while [ -e "$0.held" ]; do sleep 0.02; done; esac
+PATH=${PATH#*:} exec etcd "$@"
+)",
+               0700);
+    member.emplace(with_etcd_in(folder(), 2));
+    ASSERT_TRUE(eventually([&] { return exists(folder() / "etcd.held"); })) << member->err();
+  }
+  void release_learner() {
+    for (const char* file : {"etcd", "etcd.held"}) remove(folder() / file);
+  }
 };
 
 TEST_F(Voters, ThreeBecomeOneThatRestartsAloneAndThenTwo) {
@@ -75,6 +92,38 @@ TEST_F(Voters, OneThatIsRemovedStaysOutAfterAnotherIsAdded) {
   write_text(folder() / "pool.toml", old_file);
   start(2);
   EXPECT_TRUE(says(2, "d2 has been removed from the pool"));
+}
+
+TEST_F(Voters, OneThatIsRemovedAsItRejoinsGetsNoVote) {
+  kill(2);
+  std::optional<Child> member;
+  ASSERT_NO_FATAL_FAILURE(hold_learner(member));
+  ASSERT_TRUE(succeeds("remove", {"d2"}));
+  release_learner();
+  EXPECT_TRUE(logs(*member, "d2 has been removed from the pool")) << member->err();
+  EXPECT_THAT(member_names(cluster()), UnorderedElementsAre("d0", "d1"));
+}
+
+TEST_F(Voters, OneWhoseNameHasPassedOnStaysOutEvenWhileItsSuccessorRejoins) {
+  kill(2);
+  const std::string old_file = read_text(folder() / "pool.toml");
+  Config config = load_config(folder() / "pool.toml");
+  PortReservation ports(2);
+  config.directories[2].etcd_client.port = ports.take(1);
+  config.directories[2].etcd_peer.port = ports.take(1);
+  config.directories[2].etcd_data = folder() / "new";
+  write_text(folder() / "pool.toml", format_config(config));
+  std::optional<Child> successor;
+  ASSERT_NO_FATAL_FAILURE(hold_learner(successor));
+
+  write_text(folder() / "pool.toml", old_file);
+  start(2);
+  ASSERT_TRUE(says(2, "d2 has been replaced"));
+  release_learner();
+  ASSERT_TRUE(logs(*successor, "starting etcd")) << successor->err();
+  kill(2);
+  start(2);
+  EXPECT_TRUE(says(2, "d2 has been replaced"));
 }
 
 TEST_F(Voters, NoneIsRemovedWhileOneThatStaysIsDown) {

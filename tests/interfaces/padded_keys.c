@@ -21,6 +21,8 @@ int main(void) {
   wrong += pagepool_table_look_up(table, &padded[0], 1, &count, NULL) != PAGEPOOL_INVALID;
   wrong += pagepool_writer_add(writer, &padded, NULL, 1, ++at) != PAGEPOOL_INVALID;
   wrong += pagepool_writer_add(writer, (__typeof__(padded)(*)[1][at])padded, NULL, 1, 9) != PAGEPOOL_INVALID;
+  wrong += pagepool_writer_add(writer, (__typeof__(padded)(*)[1][1][1][1][1])padded, NULL, 1, 9) !=
+           PAGEPOOL_INVALID;
   wrong += pagepool_writer_add(writer, &rows, NULL, 1, ++at) != PAGEPOOL_OK;
   wrong += pagepool_writer_add(writer, addresses, NULL, 1, ++at) != PAGEPOOL_OK;
   wrong += pagepool_writer_add(writer, next++, NULL, 1, ++at) != PAGEPOOL_OK;

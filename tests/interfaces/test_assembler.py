@@ -228,6 +228,23 @@ def test_a_job_goes_on_after_a_pause_in_a_save(workshop, reads, tmp_path):
         assert pool.run("status")["regions"] == 0
 
 
+def test_a_walk_begins_once_the_directory_is_back(workshop, reads, tmp_path):
+    with Pool(workshop, 3, ["silence=60s", "host_lease=60s"]) as pool:
+        # The walk's region has a client of its own, which reads the file again.
+        with stopped(workshop, pool, tmp_path / "trace", "openat", 2, [reads],
+                     ("-P", pool.config)) as (job, wake):
+            assert any("counted in" in line for line in job.stderr)
+            for directory in ("d0", "d1", "d2"):
+                pool.signal(directory, signal.SIGSTOP)
+            wake()
+            has_waited = any("is waiting" in line for line in job.stderr)
+            for directory in ("d0", "d1", "d2"):
+                pool.signal(directory, signal.SIGCONT)
+            assert has_waited
+            assert output_of(job) == assemble(workshop, pool, reads, "--local")
+        assert pool.run("status")["regions"] == 0
+
+
 def test_an_old_job_leaves_its_successor_alone(workshop, reads, tmp_path):
     saved = tmp_path / "saved"
     with Pool(workshop, 3, SHORT_LEASE) as pool:

@@ -253,30 +253,37 @@ def test_another_machine_is_served_only_if_that_is_asked_for(workshop, tmp_path,
     assert greeting.strip() == repr(b"NBDMAGIC" if is_served else b"")
 
 
-def test_a_restart_fences_the_killed_nbdkit_and_spares_a_living_twin(workshop, tmp_path):
-    path, pid = tmp_path / "socket", tmp_path / "pid"
+def test_a_restart_fences_each_killed_or_replaced_nbdkit_and_spares_a_living_twin(workshop, tmp_path):
     settings = ["silence=30s", "link_timeout=10s", "host_lease=120s"]
     with Pool(workshop, 2, settings) as pool, ExitStack() as stack:
         pool.run("region", "create", "disk", "--size", "1MiB")
-        command = nbdkit(workshop, "-f", "-U", path, "-P", pid, f"config={pool.config}", "region=disk")
+        command = nbdkit(workshop, "-f", "-U", "socket", "-P", "pid", f"config={pool.config}", "region=disk")
 
-        def serve():
-            for file in (path, pid):
-                file.unlink(missing_ok=True)
-            process = stack.enter_context(started(*command))
-            wait_until(pid.exists)
-            link = Link(str(path))
+        def serve(place):
+            folder = tmp_path / place
+            folder.mkdir(exist_ok=True)
+            for file in folder.iterdir():
+                file.unlink()
+            process = stack.enter_context(started("env", "-C", folder, *command))
+            wait_until((folder / "pid").exists)
+            link = Link(str(folder / "socket"))
             stack.callback(link.socket.close)
             link.open()
             assert link.call(Link.WRITE, b"new") is not None
             return process, link
 
-        (killed, _), (_, twin) = serve(), serve()
-        killed.kill()
-        killed.wait()
-        serve()
-        # Unless it is fenced, the killed one is listed until its lease ends.
-        assert sum(":nbdkit-" in host["name"] for host in pool.run("hosts")["hosts"]) == 2
+        def count_unfenced():  # A killed one is otherwise listed until its lease ends.
+            return sum(":nbdkit-" in host["name"] for host in pool.run("hosts")["hosts"])
+
+        (first, _), (_, twin), (second, _) = serve("a"), serve("b"), serve("c")
+        for killed in (first, second):
+            killed.kill()
+            killed.wait()
+        _, replaced = serve("a")
+        assert count_unfenced() == 2
+        serve("a")
+        assert count_unfenced() == 2
+        assert replaced.call(Link.WRITE, b"old") is None
         assert twin.call(Link.WRITE, b"new") is not None
 
 

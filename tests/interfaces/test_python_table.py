@@ -24,11 +24,15 @@ def create(pool, request):
     return lambda **shape: pagepool.HashTable.create(request.node.name, config=pool.config, **shape)
 
 
-def test_c_keys_with_padding_are_refused(workshop, pool, tmp_path):
+def compiled(workshop, pool, folder, source):
     run("gcc", "-std=c99", "-O2", "-pedantic", "-Wall", "-Wextra", "-Werror", f"-I{CHECKOUT}/include",
-        CHECKOUT / "tests/interfaces/padded_keys.c", f"-L{workshop.build}", f"-Wl,-rpath,{workshop.build}",
-        "-lpagepool", cwd=tmp_path)
-    assert run("env", f"PAGEPOOL_CONFIG={pool.config}", tmp_path / "a.out") == ""
+        CHECKOUT / "tests/interfaces" / source, f"-L{workshop.build}", f"-Wl,-rpath,{workshop.build}",
+        "-lpagepool", cwd=folder)
+    return "env", f"PAGEPOOL_CONFIG={pool.config}", folder / "a.out"
+
+
+def test_c_keys_with_padding_are_refused(workshop, pool, tmp_path):
+    assert run(*compiled(workshop, pool, tmp_path, "padded_keys.c")) == ""
 
 
 def test_a_table_grows_under_a_reader_and_a_successor(create, pool):
@@ -37,8 +41,8 @@ def test_a_table_grows_under_a_reader_and_a_successor(create, pool):
         reader, first = create(), create().writer(7)
         first.add(keys[:1000], position=1000)
         first.flush()
-        first.add(keys[1000:2000], position=2000)
         with create().writer(7) as second:
+            first.add(keys[1000:2000], position=2000)
             second.add(keys[second.position:], position=len(keys))
         with pytest.raises(pagepool.Conflict):
             first.flush()
@@ -60,6 +64,19 @@ def test_a_table_that_has_expired_is_made_again_only_on_purpose(create, pool, re
             create()
         client.create_region(request.node.name, 1)
     assert len(create().scan()[0]) == 0
+
+
+def test_a_table_that_was_dropped_under_a_job_is_not_made_again_by_it(create, pool, request, monkeypatch):
+    with pagepool.Client(config=pool.config) as operator:
+        for job in ("17", "18"):
+            monkeypatch.setenv("PAGEPOOL_JOB", job)
+            create()
+        operator.drop_region(request.node.name)
+    with pytest.raises(pagepool.NoRegion, match="was dropped"):
+        create()
+    monkeypatch.setenv("PAGEPOOL_JOB", "19")
+    create().drop()
+    create()
 
 
 def test_long_keys_and_values_of_any_dtype(create):
@@ -174,6 +191,86 @@ def test_a_task_that_exits_with_0_has_stored_its_keys(pool, name, ending, status
     assert pagepool.HashTable.open(name, config=pool.config).look_up([1]).tolist() == [stored]
 
 
+WORKERS = """
+import multiprocessing, pagepool, sys
+def begin():
+    global writer
+    writer = pagepool.HashTable.create(sys.argv[1], config=sys.argv[2]).writer(0)
+def count(position):
+    writer.add([1], position=position)
+def count_to_the_end(position):
+    try:
+        with writer:
+            count(position)
+            raise EOFError
+    except EOFError:
+        pass
+if __name__ == "__main__":
+    for work, positions in ((count, [1, 2]), (count_to_the_end, [3])):
+        with multiprocessing.get_context(sys.argv[1]).Pool(1, begin) as workers:
+            workers.map(work, positions)
+"""
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_a_child_of_multiprocessing_has_stored_its_keys(pool, tmp_path, method):
+    (tmp_path / "job.py").write_text(WORKERS)
+    run(sys.executable, tmp_path / "job.py", method, pool.config)
+    assert pagepool.HashTable.open(method, config=pool.config).look_up([1]).tolist() == [3]
+
+
+def test_a_childs_call_that_could_not_store_is_made_again(create, monkeypatch):
+    def fail():
+        raise KeyError
+
+    table = create()
+    writer = table.writer(0)
+    monkeypatch.setattr("multiprocessing.parent_process", object)
+    with monkeypatch.context() as patch, pytest.raises(KeyError):
+        patch.setattr(writer, "flush", fail)
+        writer.add([1], position=1)
+    assert writer.position == 0
+    with pytest.raises(pagepool.Invalid):
+        writer.add([1, 2], position=2)
+    writer.add([1], position=1)
+    with writer:
+        writer.add([2], position=2)
+        assert table.look_up([1, 2]).tolist() == [1, 0]
+
+
+def test_a_task_that_takes_its_writer_again_keeps_its_keys(create):
+    for position in (1, 2, 3):
+        writer = create().writer(0)
+        writer.add([1], position=position)
+    writer.flush()
+    assert create().look_up([1]).tolist() == [3]
+
+
+def test_a_writer_whose_failure_was_raised_does_not_fail_its_successor(create, pool, monkeypatch):
+    monkeypatch.setenv("PAGEPOOL_JOB", "doomed")
+    writer = create().writer(0)
+    writer.add([1], position=1)
+    pool.run("fence", "--job", "doomed")
+    with pytest.raises(pagepool.Fenced):
+        writer.flush()
+    with create().writer(0) as successor:
+        successor.add([2], position=1)
+    assert create().look_up([1, 2]).tolist() == [0, 1]
+
+
+def test_a_forked_child_may_exit_in_its_parents_block(pool):
+    ending = "with writer:\n if os.fork() == 0: sys.exit(0)\n print(os.wait()[1])"
+    task = ("import os, pagepool, sys\n"
+            "writer = pagepool.HashTable.create('left', config=sys.argv[1]).writer(0)\n")
+    assert run(sys.executable, "-c", task + ending, pool.config) == "0\n"
+
+
+def test_a_forked_child_is_refused_its_parents_writer(pool):
+    ending = ("if os.fork() == 0:\n try: writer.add([1], position=2)\n"
+              " except pagepool.Invalid: print('refused', flush=True)\n os._exit(0)\nos.wait()")
+    assert run(sys.executable, "-c", TASK_WITH_A_THREAD + ending, "inherited", pool.config) == "refused\n"
+
+
 def test_a_writer_is_freed_in_peace_after_its_task_has_dropped_the_table(pool):
     task = ("import pagepool, sys; table = pagepool.HashTable.create('dropped', config=sys.argv[1]);"
             "writer = table.writer(0); writer.add([1], position=1); table.drop(); del writer; print('on')")
@@ -213,36 +310,84 @@ def stalled(pool, *processes):
             pool.signal(process, signal.SIGCONT)
 
 
-INTERRUPTED_ENDING = """
+INTERRUPTED_TASK = TASK_WITH_A_THREAD + """
 import weakref
+def is_waiting():
+    try:
+        return freed() is None or freed().position is None
+    except pagepool.Invalid:
+        return True
 def interrupt(*_):
-    if freed() is None:
-        signal.signal(signal.SIGALRM, lambda *_: None)
-        signal.setitimer(signal.ITIMER_REAL, 0)
-        raise KeyboardInterrupt
-freed = weakref.ref(writer)
+    error = errors.pop() if is_waiting() else None
+    if errors:
+        signal.setitimer(signal.ITIMER_REAL, 0.05)
+    else:
+        os.write(1, b"raised\\n")
+    if error:
+        raise error
+freed, errors = weakref.ref(writer), eval(sys.argv[3])
 signal.signal(signal.SIGALRM, interrupt)
 input("ready\\n")
-signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
-try:
-    del writer
-    while True: os.getpid()
-except KeyboardInterrupt:
-    input("caught\\n")
+signal.setitimer(signal.ITIMER_REAL, 0.05)
 """
 
 
-def test_a_signal_in_a_freed_writers_flush_is_raised_and_leaves_the_keys_to_the_exit(workshop):
+@pytest.mark.parametrize("errors, ending, status", [
+    ("[KeyError]", "del writer; os._exit(3)", 3),
+    ("[SystemExit(3)]", "del writer\nwhile True: os.getpid()", 3),
+    ("[KeyError] * 2", "del writer; os._exit(3)", 1),
+    ("[SystemExit]", "with writer: pass", 0)], ids=range(4))
+def test_a_signal_in_a_flush_loses_no_keys_in_silence(workshop, errors, ending, status):
     with Pool(workshop, 3, ["silence=120s", "host_lease=120s"]) as pool:
-        words = [sys.executable, "-c", TASK_WITH_A_THREAD + INTERRUPTED_ENDING, "t", pool.config]
+        words = [sys.executable, "-c", INTERRUPTED_TASK + ending, "t", pool.config, errors]
         with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as task:
             assert task.stdout.readline() == "ready\n"
             with stalled(pool, "s0", "s1", "s2"):
                 print(file=task.stdin, flush=True)
-                assert task.stdout.readline() == "caught\n"
-            task.communicate("\n")
+                assert task.stdout.readline() == "raised\n"
+        assert task.returncode == status
+        assert status == 1 or pagepool.HashTable.open("t", config=pool.config).look_up([1]).tolist() == [1]
+
+
+BUSY_ENDING = """
+import ctypes
+input("ready\\n")
+threading.Thread(target=writer.flush, daemon=True).start()
+try:
+    while True: writer.position
+except pagepool.Invalid:
+    pass
+# This runs once the interpreter is gone, and before the library's handler.
+libc = ctypes.CDLL(None)
+libc.__cxa_atexit(libc.close, ctypes.c_void_p(1), None)
+"""
+
+
+@pytest.mark.parametrize("pool_returns", [True, False])
+def test_an_exit_waits_for_a_busy_writer_or_fails(workshop, pool_returns):
+    with Pool(workshop, 3, ["silence=120s", "host_lease=120s"]) as pool:
+        words = [sys.executable, "-c", TASK_WITH_A_THREAD + BUSY_ENDING, "t", pool.config]
+        with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as task:
+            assert task.stdout.readline() == "ready\n"
+            with stalled(pool, "s0", "s1", "s2"):
+                print(file=task.stdin, flush=True)
+                assert task.stdout.read() == ""
+                if not pool_returns:
+                    assert task.wait() == 1
+                    return
         assert task.returncode == 0
         assert pagepool.HashTable.open("t", config=pool.config).look_up([1]).tolist() == [1]
+
+
+def test_an_exit_from_inside_a_call_fails_and_does_not_hang(workshop, tmp_path):
+    with Pool(workshop, 3, ["silence=120s", "host_lease=120s"]) as pool:
+        words = ["timeout", "100", *compiled(workshop, pool, tmp_path, "exit_in_a_call.c")]
+        with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                              stderr=subprocess.STDOUT) as task:
+            task.stdout.readline()
+            with stalled(pool, "s0", "s1", "s2"):
+                task.stdin.close()
+                assert b"a call was under way" in task.stdout.read() and task.wait() == 1
 
 
 def test_calls_wait_for_the_directory_as_long_as_for_a_page(workshop):

@@ -209,6 +209,7 @@ TEST_F(ParkedPool, KeepsItsFilesThroughACrashAndLosesNoPageUnasked) {
     pool.json({"up", "--dir", pool.dir(), "--restart", server, "--timeout", "0"});
   ASSERT_TRUE(eventually([&] { return pool.status()["stop"]["emptied"].size() == kServers.size(); }));
   EXPECT_THAT(pool.run({"stop", "--cancel"}), FailsWith(1, "--yes"));
+  EXPECT_THAT(pool.run({"stop", "--cancel"}), FailsWith(1, "Giving up on s0, s1, s2 loses"));
 
   for (const char* server : kServers) {
     ASSERT_TRUE(kill(pool.pid(server), SIGKILL) == 0 && exits(pool, server));

@@ -45,6 +45,31 @@ TEST_F(Authentication, AKeyWithOneWrongBitIsDenied) {
   EXPECT_EQ(expect_denied(wrong, Role::kClient), "our host keys differ");
 }
 
+TEST_F(Authentication, AWithdrawnKeyLosesItsLinksAndNoOtherDoes) {
+  Config next = config;
+  next.credentials.keys = generate_credentials().keys;
+  Credentials both = next.credentials;
+  both.spare_keys = config.credentials.keys;
+  server.endpoint.set_credentials(both);
+  Listener old_client(loop, config, Role::kClient);
+  Listener new_client(loop, next, Role::kClient);
+  Listener old_server(loop, config, Role::kServer);
+  const LinkId kept = new_client.endpoint.dial(address);
+  std::ignore = old_client.endpoint.dial(address);
+  std::ignore = server.endpoint.dial({kLoopback, old_server.endpoint.listen({kLoopback, 0})});
+  ASSERT_TRUE(run_until([&] { return server.accepted.size() == 2 && old_server.accepted.size() == 1; }));
+
+  server.endpoint.set_credentials(both);
+  run_until_quiet();
+  EXPECT_THAT(server.closed, IsEmpty());
+
+  server.endpoint.set_credentials(next.credentials);
+  ASSERT_TRUE(run_until([&] { return !old_client.closed.empty() && !old_server.closed.empty(); }));
+  new_client.endpoint.send(kept, Numbered{1});
+  ASSERT_TRUE(run_until([&] { return !server.heard.empty(); }));
+  EXPECT_THAT(server.closed, ElementsAre(CloseReason::kBroken, CloseReason::kBroken));
+}
+
 TEST_F(Authentication, AClientsKeyIsNotAServers) {
   Config wrong = config;
   wrong.credentials.keys[raw(Role::kServer)] = config.credentials.key(Role::kClient);

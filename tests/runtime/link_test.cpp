@@ -328,7 +328,7 @@ TEST_F(Links, RunningOutOfDescriptorsNeitherSpinsNorLosesTheListener) {
 
   EXPECT_LT(events, 10);
   EXPECT_GT(server.noted("out_of_descriptors"), 0);
-  EXPECT_THAT(client.closed, ElementsAre(CloseReason::kBroken));
+  EXPECT_THAT(client.closed, ElementsAre(CloseReason::kUnreachable));
   waiting.prove(Role::kClient);
 }
 

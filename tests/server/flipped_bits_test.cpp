@@ -80,6 +80,15 @@ TEST_F(FlippedBits, NoneInAChunksBitmapHidesOrInventsAPage) {
   }
 }
 
+TEST_F(FlippedBits, NoOppositePairInAChunksBitmapHidesAPage) {
+  for (size_t step = 1; step < 512; ++step) {
+    const PageKey other = (kKey + step) % 512;
+    for (const PageKey key : {kKey, other}) flip(memory_of(chunk().present), key);
+    ASSERT_TRUE(holds(kKey, 1)) << other;
+    ASSERT_FALSE(copies_.pages.find(other)) << other;
+  }
+}
+
 TEST_F(FlippedBits, NoneInAChunksNumberHidesItsPages) {
   put(kKey + PageKey{256} * 512, 2);  // Its chunk takes the same place in the table of recent ones.
   for (size_t bit = 0; bit < 8 * chunks_number().size(); ++bit) {

@@ -74,6 +74,15 @@ class LargeRecords : public Return {
 
 TEST_F(LargeRecords, AreSpreadOverChunks) {
   change(kRun, short_of(kSecond, kSelf, kThird, 2), kSecond);
+  // A new sender asks for one page at a time, and a credit for each would spread them anyway.
+  Credit credit;
+  for (int round = 0; round < 5; ++round) {
+    pass(10ms);
+    for (const auto& [ask, none] : network_.take<Ask>(bulk(kThird)))
+      credit = {ask.transfer, credit.pages + ask.pages};
+  }
+  ASSERT_GT(credit.pages, 1);
+  tell(bulk(kThird), credit);
   std::vector<size_t> counts;
   for (int round = 0; round < 5; ++round) {
     give_credit(kThird);

@@ -184,6 +184,11 @@ TEST(TableFormat, IsPinned) {
   const uint64_t hash = format.hash(reinterpret_cast<const std::byte*>(key.data()));
   EXPECT_THAT((Numbers{hash, format.line_of(hash), format.line_size(), offsetof(hashing::Header, seed)}),
               ElementsAre(6455851707495970801, 20, 192, 800));
+  const hashing::Shape named = hashing::Header::plan({.key_size = 20}, "words").shape();
+  const auto* bytes = reinterpret_cast<const std::byte*>(key.data());
+  const hashing::BucketFormat<> parted(hashing::Header::plan({.neighbour_bits = 4}, "words").shape());
+  EXPECT_THAT((Numbers{named.seed, hashing::BucketFormat<>(named).hash(bytes), parted.hash(bytes)}),
+              ElementsAre(16443122822764258697U, 11164265718674446076U, 16065074636251143253U));
 }
 
 // The first checksum is from a table that 0.4.0 made.

@@ -1,5 +1,8 @@
 #include "tables.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include "buffer.h"
 #include "pagepool/hash_table.hpp"
 #include "without_gil.h"
@@ -74,17 +77,35 @@ void raise_soon(py::error_already_set& raised) {
     raised.discard_as_unraisable("freeing a table's writer");
 }
 
+[[noreturn]] void end_as_interrupted() {
+  std::ignore = std::fputs("pagepool: a second signal ended a freed table writer's flush\n", stderr);
+  std::_Exit(EXIT_FAILURE);
+}
+
+/// Only that one gets signals. Another that asked for the GIL during the exit would never end its call, for
+/// which the exit waits.
+bool is_main_thread() { return syscall(SYS_gettid) == getpid(); }
+
 /// A writer that refuses a second call during the first, whether of another thread or of a signal's handler.
 class GuardedWriter {
  public:
   explicit GuardedWriter(Writer writer) : writer_(std::make_unique<Writer>(std::move(writer))) {}
+  /// Python goes on after this whatever happens, so a handler's exception waits until the keys are stored.
   ~GuardedWriter() {
-    try {
-      const Waiting waiting;
+    std::optional<py::error_already_set> raised;
+    {
+      const InterruptCheck check([&, thread = PyThreadState_Get()] {
+        if (!is_main_thread()) return false;
+        const WithGil held(thread);
+        if (PyErr_CheckSignals() == 0) return false;
+        if (raised) end_as_interrupted();
+        raised.emplace();
+        return false;
+      });
+      const WithoutGil released;
       writer_.reset();
-    } catch (py::error_already_set& raised) {
-      raise_soon(raised);
     }
+    if (raised) raise_soon(*raised);
   }
   GuardedWriter(const GuardedWriter&) = delete;
   GuardedWriter& operator=(const GuardedWriter&) = delete;
@@ -118,6 +139,10 @@ class GuardedWriter {
     Writer& writer = idle();
     is_busy_ = true;
     const std::unique_ptr<bool, void (*)(bool*)> turn(&is_busy_, [](bool* is_busy) { *is_busy = false; });
+    if (!is_main_thread()) {
+      const WithoutGil released;
+      return call(writer);
+    }
     const Waiting waiting;
     call(writer);
   }

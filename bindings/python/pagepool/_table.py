@@ -3,22 +3,34 @@
 from __future__ import annotations
 
 import os
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from importlib import import_module
 from mmap import mmap
 from typing import Any
+from weakref import WeakValueDictionary
 
 from . import _native
 from ._client import _encoded, _microseconds
-from ._errors import Invalid
+from ._errors import Conflict, Error, Invalid, NoRegion
 
 _INTEGER_SIZES = (1, 2, 4, 8)
+
+_latest_writers: WeakValueDictionary[object, Writer] = WeakValueDictionary()
 
 
 @cache
 def _numpy() -> Any:
     """The rest of the package works without it."""
     return import_module("numpy")
+
+
+def _is_child() -> bool:
+    """One of `multiprocessing` ends by _exit() or a signal, with no flush."""
+    parent = getattr(sys.modules.get("multiprocessing"), "parent_process", None)
+    return parent is not None and parent() is not None
 
 
 def _dtype(size: int) -> str:
@@ -107,8 +119,12 @@ class HashTable:
     for other sizes raw items, which view() turns into any dtype.
     """
 
-    def __init__(self, table: _native.HashTable) -> None:
+    def __init__(
+        self, table: _native.HashTable, name: str,
+        config: str | os.PathLike[str],
+    ) -> None:
         self._table = table
+        self._place = name, os.fspath(config) or os.getenv("PAGEPOOL_CONFIG")
         self.key_size = table.shape().key_size
         self.value_size = table.shape().value_size
 
@@ -128,7 +144,7 @@ class HashTable:
             _number(expected_keys, 64, "expected_keys"))
         return cls(_native.HashTable.create(
             _encoded(name), shape, os.fsencode(config),
-            _microseconds(timeout)))
+            _microseconds(timeout)), name, config)
 
     @classmethod
     def open(
@@ -137,12 +153,20 @@ class HashTable:
     ) -> HashTable:
         """Raises NoRegion unless the table has been made."""
         return cls(_native.HashTable.open(
-            _encoded(name), os.fsencode(config), _microseconds(timeout)))
+            _encoded(name), os.fsencode(config),
+            _microseconds(timeout)), name, config)
 
     def writer(self, number: int) -> Writer:
         """Takes over the writer with this number, such as the task's rank."""
         number = _number(number, 32, "a writer's number")
-        return Writer(self, self._table.writer(number))
+        # In `writer = table.writer(0)`, the last is freed too late to flush.
+        last = _latest_writers.get((self._place, number))
+        if last and not last._has_failed:
+            with suppress(Conflict, Invalid, NoRegion):
+                last.flush()
+        writer = Writer(self, self._table.writer(number))
+        _latest_writers[self._place, number] = writer
+        return writer
 
     def look_up(self, keys: Any) -> Any:
         """The value of each key, or zeros if it is missing."""
@@ -189,42 +213,86 @@ class Writer:
 
     Each call names the `position` in the input that it reaches, which must be
     above the last. Calls are gathered in batches, and a batch is stored
-    together with its position, wholly or not at all.
+    together with its position, wholly or not at all. A child of
+    `multiprocessing` gathers calls only inside a `with` block.
     """
 
     def __init__(self, table: HashTable, writer: _native.Writer) -> None:
         self._table = table
         self._writer = writer
+        self._process = os.getpid()
+        self._is_in_block = False
+        # Its caller has been told that it could not store its keys.
+        self._has_failed = False
+        # Where a call began that must store its keys, and has not yet.
+        self._resume_at: int | None = None
 
     def __enter__(self) -> Writer:
+        self._is_in_block = True
         return self
 
     def __exit__(self, kind: object, error: object, trace: object) -> None:
-        if kind is None or (isinstance(error, SystemExit) and not error.code):
-            self.flush()
-        elif kind is KeyboardInterrupt:
+        self._is_in_block = False
+        if os.getpid() != self._process:
+            return  # The keys are the parent's to store.
+        if kind is KeyboardInterrupt:
             self._writer.abandon()
+        elif (kind is None or _is_child()
+              or (isinstance(error, SystemExit) and not error.code)):
+            try:
+                self.flush()
+            except KeyboardInterrupt:
+                self._writer.abandon()
+                raise
 
     @property
     def position(self) -> int:
         """Where to go on from: at first, and after any exception."""
-        return self._writer.position()
+        taken = self._writer.position()
+        return taken if self._resume_at is None else self._resume_at
 
     def add(self, keys: Any, amounts: Any = None, *, position: int) -> None:
         """Adds its amount, or else 1, to the count of each key."""
         keys = _items(keys, self._table.key_size, "a key")
-        position = _number(position, 64, "a position")
         if amounts is None:
-            return self._writer.add_ones(keys, position)
+            return self._give(self._writer.add_ones, position, keys)
         amounts = _items(amounts, self._table.value_size, "an amount")
-        self._writer.add(keys, amounts, position)
+        self._give(self._writer.add, position, keys, amounts)
 
     def insert(self, keys: Any, values: Any = (), *, position: int) -> None:
         """Gives each key its value. Of two, the one stored later stays."""
-        self._writer.insert(_items(keys, self._table.key_size, "a key"),
-                            _items(values, self._table.value_size, "a value"),
-                            _number(position, 64, "a position"))
+        self._give(self._writer.insert, position,
+                   _items(keys, self._table.key_size, "a key"),
+                   _items(values, self._table.value_size, "a value"))
 
     def flush(self) -> None:
         """Returns once everything up to `position` is stored."""
-        self._writer.flush()
+        with self._noting_failure():
+            self._writer.flush()
+        self._resume_at = None
+
+    @contextmanager
+    def _noting_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except Error as error:
+            self._has_failed |= not isinstance(error, Invalid)
+            raise
+        self._has_failed = False
+
+    def _give(
+        self, call: Callable[..., None], position: int, *arrays: Any,
+    ) -> None:
+        position = _number(position, 64, "a position")
+        if self._resume_at is None and (self._is_in_block or not _is_child()):
+            with self._noting_failure():
+                return call(*arrays, position)
+        taken = self._writer.position()
+        if self._resume_at in (None, taken):
+            self._resume_at = taken
+            with self._noting_failure():
+                call(*arrays, position)
+        elif position != taken:
+            raise Invalid(f"the call that reaches position {taken} may be "
+                          "stored already: make that one again first")
+        self.flush()

@@ -137,7 +137,28 @@ void plan_directory(LocalPlan& plan, Config& config, PortReservation& ports) {
   config.directories.push_back(entry);
 }
 
-/// Clears away a pool that has died, but nothing that runs and nothing that `up` did not make.
+std::optional<std::string> memory_dir_of(const LocalProcess& process) {
+  const auto flag = std::ranges::find(process.arguments, "--memory-dir");
+  return process.arguments.end() - flag > 1 ? std::optional(flag[1]) : std::nullopt;
+}
+
+void require_no_memory_left(const PoolFolder& folder) {
+  if (!folder.has_pool() || !exists(folder.config_file())) return;
+  const PoolId pool = load_config(folder.config_file()).credentials.pool;
+  bool has_memory = false;
+  std::string restarts;
+  for (const LocalProcess& process : folder.plan().processes) {
+    has_memory = has_memory || has_memory_of(pool, memory_dir_of(process).value_or(kDefaultMemoryDir));
+    restarts += " --restart " + process.name;
+  }
+  if (!has_memory) return;
+  throw Error(Status::exists,
+              fmt::format("the pool in {} has ended, but its pages are still in memory. To go "
+                          "on with it, give only --dir and{}. To discard it, run `pagepool down`",
+                          folder.path().string(), restarts));
+}
+
+/// Clears away a pool whose memory is gone, but nothing that runs and nothing that `up` did not make.
 void make_room(const PoolFolder& folder, const LocalPlan& plan) {
   for (const LocalProcess& process :
        folder.has_pool() ? folder.plan().processes : std::vector<LocalProcess>{}) {
@@ -145,6 +166,7 @@ void make_room(const PoolFolder& folder, const LocalPlan& plan) {
     throw Error(Status::exists, fmt::format("a pool is running in {}: use --add, or `pagepool down` first",
                                             folder.path().string()));
   }
+  require_no_memory_left(folder);
   folder.discard();
   const auto require_absent = [](const std::filesystem::path& path) {
     if (exists(path))
@@ -155,11 +177,6 @@ void make_room(const PoolFolder& folder, const LocalPlan& plan) {
     if (process.command == "etcd") require_absent(folder.data_folder(process));
   }
   for (const LocalProcess& process : plan.processes) remove(folder.log_file(process));
-}
-
-std::optional<std::string> memory_dir_of(const LocalProcess& process) {
-  const auto flag = std::ranges::find(process.arguments, "--memory-dir");
-  return process.arguments.end() - flag > 1 ? std::optional(flag[1]) : std::nullopt;
 }
 
 void report(const Invocation& call, const PoolFolder& folder, std::span<const LocalProcess> started) {

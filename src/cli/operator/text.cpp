@@ -210,6 +210,17 @@ std::string list_pages(const json& regions) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+std::string describe_losses(const std::string& servers, const json& losses) {
+  std::string text = losses.at("lost").empty() ? fmt::format("Giving up on {} loses no page now.", servers)
+                                               : fmt::format("Giving up on {} loses {} for good.", servers,
+                                                             list_pages(losses.at("lost")));
+  if (!losses.value("waiting", json::object()).empty()) {
+    text += fmt::format(" It leaves {} to depend on other servers that are down.",
+                        list_pages(losses.at("waiting")));
+  }
+  return text;
+}
+
 std::string format_time(std::chrono::system_clock::time_point time) {
   return fmt::format("{:%F %T}", fmt::localtime(std::chrono::system_clock::to_time_t(time)));
 }

@@ -19,6 +19,8 @@ using TextRow = std::vector<std::string>;
 [[nodiscard]] std::string format_pages(uint64_t pages);
 /// For an object that gives a number of pages for each region.
 [[nodiscard]] std::string list_pages(const nlohmann::json& regions);
+/// What a dry run says that giving up on `servers` would cost.
+[[nodiscard]] std::string describe_losses(const std::string& servers, const nlohmann::json& losses);
 /// In the local time zone, to the second.
 [[nodiscard]] std::string format_time(std::chrono::system_clock::time_point time);
 /// Bytes a second, in the decimal units in which rates are typed: "400 MB/s".

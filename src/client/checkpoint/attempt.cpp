@@ -75,15 +75,40 @@ void remove_leftovers(const Path& folder, uint64_t last, uint64_t own) {
   }
 }
 
+void make_mark(const Path& path) {
+  const Descriptor mark(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0444));
+  if (!mark) throw_if_disk_failed(path.parent_path());
+}
+
+/// The mark comes out of `commit`, so none appears once a later save has begun.
+void mark_from_outside(const Path& files, const Path& commit) {
+  const std::vector<Path> marks = outer_marks(files);
+  if (marks.empty()) return;
+  make_mark(commit / "mark");
+  if (::rename((commit / "mark").c_str(), marks.front().c_str()) != 0) return throw_if_disk_failed(files);
+  sync_folder(files.parent_path());
+}
+
+/// Removes those of files that have gone, and those of `own`.
+void remove_outer_marks(const Path& own) {
+  const Path folder = own.parent_path();
+  const std::set<std::string> names = names_in(folder);
+  for (const std::string& name : names) {
+    const size_t end = name.find(fmt::format(".{}-", kWithdrawn));
+    if (!name.starts_with("pagepool-") || end == std::string::npos) continue;
+    if (const std::string files = name.substr(0, end); files == own.filename() || !names.contains(files))
+      ::unlink((folder / name).c_str());
+  }
+}
+
 /// The spare goes into `commit`, so it stays once a later save has begun. The mark alone means nothing.
 void withdraw_spare(const Path& files, const Path& commit) {
-  if (!has_published_names(files)) return;
-  const int mark = ::open((files / kWithdrawn).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0444);
-  if (mark < 0) throw_if_disk_failed(files);
-  if (mark >= 0) ::close(mark);
-  if (::rename(spare_manifest_path(files).c_str(), (commit / "withdrawn-spare").c_str()) != 0)
-    return throw_if_disk_failed(files);
-  sync_folder(files);
+  make_mark(files / kWithdrawn);
+  if (::rename(spare_manifest_path(files).c_str(), (commit / "withdrawn-spare").c_str()) == 0)
+    return sync_folder(files);
+  const bool is_anothers = errno == EACCES || errno == EPERM;
+  throw_if_disk_failed(files);
+  if (is_anothers) mark_from_outside(files, commit);
 }
 
 /// Zero if the manifest's first copy cannot be read.
@@ -105,10 +130,12 @@ void settle(const Path& commit) {
   if (has_published(commit) || !withdraw(commit)) {
     if (!has_published(commit)) return;
     losers = other_checkpoints(folder, 0);
-    std::erase(losers, added);
+    std::erase_if(losers,
+                  [&](const Path& files) { return files == added || !may_have_been_published(files); });
     if (losers.empty() || !has_spare(added)) return;
     sync_folder(folder);
   }
+  ::unlink((commit / kSpare).c_str());  // Its owner may still be about to put that among the files.
   std::erase(losers, files_folder(folder, named_checkpoint(folder)));
   for (const Path& files : losers) withdraw_spare(files, commit);
 }
@@ -147,14 +174,17 @@ class CommitFolder {
   CommitFolder& operator=(const CommitFolder&) = delete;
 
   [[nodiscard]] const Path& path() const { return path_; }
-  /// It must come after the manifest, and never makes the commit folder again.
-  void note_added(uint64_t id) const {
-    for (const Path& path : {path_ / kAdds, files_folder(path_ / kAdds, id)}) sharing_.make_subfolder(path);
-  }
+  /// It must come before anything else is put there, and never makes the commit folder again.
+  void prepare_note() const { sharing_.make_subfolder(path_ / kAdds); }
+  /// It must come after the manifest, and fails once another has begun to take over.
+  void note_added(uint64_t id) const { sharing_.make_subfolder(files_folder(path_ / kAdds, id)); }
 
  private:
   /// While any of it is left, its owner could still publish.
   void take_over_from(const Path& other) {
+    // These succeed only if it has noted no checkpoint, and then it never can. So settle() misses none.
+    if (::rmdir(other.c_str()) == 0) return;
+    ::rmdir((other / kAdds).c_str());
     settle(other);
     std::error_code failure;
     remove_commit(other, failure);
@@ -214,7 +244,9 @@ Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool 
 std::optional<Manifest> Attempt::check_last() const {
   const Path path = manifest_path(folder_);
   const bool is_listed = names_in(folder_).contains(path.filename());
-  const auto is_another = [&](const Path& files) { return files != files_ && has_spare(files); };
+  const auto is_another = [&](const Path& files) {
+    return files != files_ && (is_private(files) || has_spare(files));
+  };
   if (!is_listed && std::ranges::none_of(possible_checkpoints(folder_), is_another)) return std::nullopt;
   for (const Instant end = clock_now() + patience_; is_listed && is_absent(path) && clock_now() < end;) {
     Context::Impl::sleep_for(kLongestPause);
@@ -351,6 +383,7 @@ void Attempt::commit(uint64_t expires_in_s, const std::function<bool()>& is_unch
              plan_.manifest.sums.written);
   POOL_CHECK(std::ranges::count(older, files_) == 0, "{} would be removed once it is published",
              files_.string());
+  own.prepare_note();
   for (const Path& copy : {own.path() / kSpare, manifest_path(own.path())})
     write_manifest(copy, plan_.manifest, sharing_.file_mode());
   // With such a file it may have been published before, whatever manifest this mount shows.
@@ -361,6 +394,7 @@ void Attempt::commit(uint64_t expires_in_s, const std::function<bool()>& is_unch
   }
   rename_file(own.path() / kSpare, spare_manifest_path(files_));
   if (was_withdrawn) ::unlink((files_ / kWithdrawn).c_str());
+  remove_outer_marks(files_);
   sync_folder(files_);
   rename_file(manifest_path(own.path()), manifest_path(folder_));
   sync_folder(folder_);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <charconv>
 #include <functional>
@@ -67,6 +68,12 @@ Manifest parse_manifest(const Path& path, const std::string& text) {
   return manifest;
 }
 
+bool is_marked_from_outside(const Path& files) {
+  const std::set<std::string> names = names_in(files.parent_path());
+  return std::ranges::any_of(outer_marks(files),
+                             [&](const Path& mark) { return names.contains(mark.filename()); });
+}
+
 /// Those of `candidates` that may be the folder's checkpoint, going by what unfinished commits have left.
 std::vector<Path> not_ruled_out(const Path& folder, std::vector<Path> candidates) {
   std::erase_if(candidates, is_withdrawn);
@@ -84,7 +91,8 @@ std::vector<Path> not_ruled_out(const Path& folder, std::vector<Path> candidates
 
 std::vector<Path> with_published_names(const Path& folder) {
   std::vector<Path> found = other_checkpoints(folder, 0);
-  std::erase_if(found, std::not_fn(has_published_names));
+  std::erase_if(found, is_marked_from_outside);
+  std::erase_if(found, std::not_fn(may_have_been_published));
   return found;
 }
 
@@ -120,6 +128,8 @@ Path file_path(const Path& folder, uint64_t id, size_t number) {
 
 bool is_absent(const Path& path) { return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT; }
 
+bool is_private(const Path& files) { return ::access(files.c_str(), R_OK) != 0 && errno == EACCES; }
+
 std::set<std::string> names_in(const Path& folder) {
   std::set<std::string> names;
   std::error_code error;
@@ -136,10 +146,24 @@ bool has_published_names(const Path& files) {
                              [](const std::string& name) { return name.ends_with(".pages"); });
 }
 
+bool may_have_been_published(const Path& files) { return is_private(files) || has_published_names(files); }
+
 bool has_spare(const Path& files) { return names_in(files).contains(spare_manifest_path(files).filename()); }
 
+std::vector<Path> outer_marks(const Path& files) {
+  std::vector<Path> marks;
+  for (const Path& dated : {spare_manifest_path(files), files}) {
+    struct stat facts {};
+    if (::stat(dated.c_str(), &facts) != 0) continue;
+    marks.emplace_back(
+        fmt::format("{}.{}-{}-{}", files.string(), kWithdrawn, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec));
+  }
+  return marks;
+}
+
 bool is_withdrawn(const Path& files) {
-  return names_in(files).contains(std::string(kWithdrawn)) && !has_spare(files);
+  if (is_marked_from_outside(files)) return true;
+  return !is_private(files) && names_in(files).contains(std::string(kWithdrawn)) && !has_spare(files);
 }
 
 bool has_published(const Path& commit) {

@@ -53,12 +53,18 @@ inline constexpr std::string_view kWithdrawn = "withdrawn";
 
 /// False if it merely cannot be reached.
 [[nodiscard]] bool is_absent(const Path& path);
+/// Whether this user may not list them.
+[[nodiscard]] bool is_private(const Path& files);
 /// Empty if the folder has gone.
 [[nodiscard]] std::set<std::string> names_in(const Path& folder);
 /// Whether a save has got as far as to give one of these files the name that a manifest uses.
 [[nodiscard]] bool has_published_names(const Path& files);
+[[nodiscard]] bool may_have_been_published(const Path& files);
 [[nodiscard]] bool has_spare(const Path& files);
-/// Whether a save has found that these files are not the folder's checkpoint, and has taken their spare.
+/// The files that would withdraw a spare which only another user may take, best first. Each has a time in
+/// its name, so it is void once that checkpoint is saved again.
+[[nodiscard]] std::vector<Path> outer_marks(const Path& files);
+/// Whether a save has found that these files are not the folder's checkpoint, and has withdrawn their spare.
 [[nodiscard]] bool is_withdrawn(const Path& files);
 /// Whether a commit folder shows that the checkpoint which it adds has been published.
 [[nodiscard]] bool has_published(const Path& commit);

@@ -2,6 +2,7 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <thread>
 
 #include "client/driver.h"
 #include "client/table/bucket.h"
@@ -11,10 +12,19 @@
 namespace pagepool {
 namespace {
 
+/// The call may never end, as when a signal's handler exits from inside it.
+constexpr Duration kWaitForCallAtExit = 10s;
+
 /// Nobody is left to tell, and a task that went on would pass for one that has stored its input.
 [[noreturn]] void end_as_failed() {
   std::ignore = std::fflush(stdout);
   std::_Exit(EXIT_FAILURE);
+}
+
+[[noreturn]] void end_in_a_call() {
+  std::ignore = std::fputs(
+      "pagepool: a call was under way at the exit, so a table's writer cannot store its keys\n", stderr);
+  end_as_failed();
 }
 
 }  // namespace
@@ -33,15 +43,31 @@ HashTable::Writer::Impl::~Impl() {
 }
 
 bool HashTable::Writer::Impl::finish() {
-  if (getpid() != process_ || std::uncaught_exceptions() > exceptions_) return true;
+  if (guard_.forked() || std::uncaught_exceptions() > exceptions_) return true;
   const std::lock_guard held(in_call_);
   return store_what_is_owed();
 }
 
 void HashTable::Writer::Impl::finish_at_exit() {
-  if (getpid() != process_) return;
-  const std::unique_lock held(in_call_, std::try_to_lock);
-  if (held && !store_what_is_owed()) end_as_failed();
+  if (guard_.forked() || region_->is_dropped()) return;
+  const std::lock_guard first(exit_first_);
+  is_exiting_ = true;
+  Duration waited{};
+  for (; !in_call_.try_lock(); waited += 10ms) {
+    if (waited >= kWaitForCallAtExit) end_in_a_call();
+    std::this_thread::sleep_for(10ms);
+  }
+  const std::lock_guard held(in_call_, std::adopt_lock);
+  if (waited > 0s && is_storing_) owes_flush_ = true;  // That call failed, and its thread may never say so.
+  if (owes_flush_ && Uncancelled::is_held()) end_in_a_call();  // A flush would wait for this very thread.
+  if (!store_what_is_owed()) end_as_failed();
+}
+
+std::unique_lock<std::mutex> HashTable::Writer::Impl::begin_call() {
+  if (region_ != nullptr) guard_.check();
+  std::unique_lock first(exit_first_, std::defer_lock);
+  if (is_exiting_) first.lock();
+  return std::unique_lock(in_call_);
 }
 
 bool HashTable::Writer::Impl::store_what_is_owed() {
@@ -57,14 +83,13 @@ bool HashTable::Writer::Impl::store_what_is_owed() {
     if (error == nullptr) end_as_failed();
     if (error->status() == Status::conflict) return true;  // They are its successor's to store.
     if (error->status() != Status::interrupted || region_ == nullptr) end_as_failed();
-    owes_flush_ = true;
     return false;
   }
 }
 
 void HashTable::Writer::Impl::take(Items<const std::byte> keys,
                                    const std::optional<Items<const std::byte>>& values, uint64_t position) {
-  const std::lock_guard held(in_call_);
+  const auto held = begin_call();
   const size_t count = hashing::count_keys(keys, header_.key_size);
   if (values) hashing::require_items(*values, header_.value_size, count, "values");
   if (position <= position_) {
@@ -84,6 +109,7 @@ void HashTable::Writer::Impl::take(Items<const std::byte> keys,
   keys_.insert(keys_.end(), keys.bytes.begin(), keys.bytes.end());
   position_ = position;
   owes_flush_ = true;
+  if (is_exiting_ && !store_what_is_owed()) end_as_failed();
 }
 
 void HashTable::Writer::Impl::sort_by_partition() {
@@ -118,7 +144,7 @@ void HashTable::Writer::Impl::sort_by_partition() {
 }
 
 void HashTable::Writer::Impl::flush() {
-  const std::lock_guard held(in_call_);
+  const auto held = begin_call();
   store();
 }
 
@@ -132,7 +158,13 @@ void HashTable::Writer::Impl::store() {
   if (position_ == stream_.position()) return;
   if (!is_storing_) sort_by_partition();
   is_storing_ = true;
-  stream_.store(batch_, position_);
+  try {
+    stream_.store(batch_, position_);
+  } catch (const Error& error) {
+    // Python's caller sees only its handler's exception.
+    owes_flush_ = error.status() == Status::interrupted && region_ != nullptr;
+    throw;
+  }
   is_storing_ = false;
   keys_.clear();
   values_.clear();

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <unistd.h>
-
+#include <atomic>
 #include <mutex>
 #include <optional>
 
+#include "client/fork_guard.h"
 #include "client/table/region_pages.h"
 #include "client/table/stream.h"
 
@@ -25,10 +25,11 @@ class HashTable::Writer::Impl {
   void abandon();
   /// The flush of a writer that is being freed. False if it was interrupted, and must be left to the exit.
   [[nodiscard]] bool finish();
-  /// Leaves alone a writer that is in a call, whose task has plainly not ended.
+  /// Waits for another thread's call. Each later call stores its keys before it returns.
   void finish_at_exit();
 
  private:
+  [[nodiscard]] std::unique_lock<std::mutex> begin_call();
   [[nodiscard]] bool store_what_is_owed();
   void store();
   void sort_by_partition();
@@ -37,6 +38,8 @@ class HashTable::Writer::Impl {
   hashing::Stream stream_;
   const hashing::RegionPages* region_;  ///< Null if the pages are the program's own.
   std::mutex in_call_;                  ///< Only against the exit, which any thread may begin.
+  std::mutex exit_first_;               ///< Keeps a thread that calls without pause from starving the exit.
+  std::atomic<bool> is_exiting_ = false;
   uint64_t position_;
   std::vector<std::byte> keys_;
   std::vector<std::byte> values_;  ///< Of the first keys. Those of the rest are 1.
@@ -44,7 +47,7 @@ class HashTable::Writer::Impl {
   bool is_storing_ = false;  ///< `batch_` may be stored already, so nothing can join it.
   bool owes_flush_ = false;  ///< It has keys, and its caller has no reason to think that they are lost.
   int exceptions_ = std::uncaught_exceptions();
-  pid_t process_ = getpid();  ///< A child's copy owes nothing.
+  ForkGuard guard_;  ///< A child's copy owes nothing.
 };
 
 }  // namespace pagepool

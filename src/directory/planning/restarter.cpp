@@ -103,7 +103,15 @@ void Restarter::hand_over(const ServerEntry& server, bool draining) {
   if (drops_order(server)) return;
   const uint64_t roll_call = std::exchange(roll_call_, 0);
   obstacle_ = find_obstacle(server, draining);
-  if (!obstacle_.empty()) return;
+  if (!obstacle_.empty()) {
+    // Perhaps only the rebalancer can make the room, and that waits for a hand-over.
+    if (obstacle_ == why_not_restart(term_, server, server.record.absence.stop == kInOneZone)) {
+      Absence absence = server.record.absence;
+      absence.step = AbsenceStep::kQueued;
+      term_.put_absence(server, absence);
+    }
+    return;
+  }
   // A limited move can take hours, and the eviction would cancel it anyway.
   mover_.cancel_if([&](Range /*range*/, const Move& move) {
     return !move.swaps || term_.table.shard(move.from).server != &server;

@@ -91,7 +91,11 @@ void PoolStop::begin() {
   for (const auto& [id, server] : term_.table.servers()) {
     const bool is_needed = std::ranges::any_of(
         server.evicted, [](const ShardEntry* shard) { return !shard->record.dead && !shard->runs.empty(); });
-    if (is_needed || !server.members.empty()) {
+    // One that has drained and ended stays a member for some seconds, and would never park.
+    const bool takes_part = std::ranges::any_of(server.members, [&](const ShardEntry* shard) {
+      return !shard->runs.empty() || !term_.watch.has_lost_touch(shard->id());
+    });
+    if (is_needed || takes_part) {
       order_parking(server);
     } else if (server.record.absence.step != AbsenceStep::kNone) {
       term_.put_absence(server, {});

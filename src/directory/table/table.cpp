@@ -248,7 +248,10 @@ void Table::take(const DroppedRestore& dropped) {
 
 void Table::take(const ExpiredRegion& expired) {
   forget_expiry(expired.name);
-  if (expired_regions_.size() == kRememberedExpiries) expired_regions_.pop_front();
+  // Drops have a count of their own, so that they push out no expiry.
+  const auto is_alike = [&](const ExpiredRegion& old) { return old.jobs.empty() == expired.jobs.empty(); };
+  if (std::ranges::count_if(expired_regions_, is_alike) == kRememberedExpiries)
+    expired_regions_.erase(std::ranges::find_if(expired_regions_, is_alike));
   expired_regions_.push_back(expired);
 }
 

@@ -187,7 +187,7 @@ class Table {
   [[nodiscard]] const std::map<std::string, std::deque<EventRecord>>& events() const { return events_; }
   /// Whether it is being restored again after a drop, which took what earlier parts had restored.
   [[nodiscard]] bool is_begun_again(const RegionRecord& record) const;
-  /// Null unless the last region with this name has expired.
+  /// Null unless the last region with this name has expired, or was dropped under a job.
   [[nodiscard]] const ExpiredRegion* expired_region(const std::string& name) const;
   [[nodiscard]] TimeLed time_led() const { return time_led_; }
   [[nodiscard]] const SettingsRecord& settings() const { return settings_; }

@@ -97,12 +97,13 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
     listener_levels_ = challenge.levels;
     auto key = key_proved_by(challenge.proof, "listener");
     if (!key) key = key_proved_by(challenge.spare_proof, "listener");
-    step = key ? Step{Outcome::kProved, framed(credentials_.pool, Response{proof(*key, "dialler")})}
+    step = key ? Step{Outcome::kProved, framed(credentials_.pool, Response{proof(*key, "dialler")}),
+                      fingerprint(*key)}
                : Step{Outcome::kDenied, denial()};
   };
   const auto on_response = [&](const Response& response) {
-    step =
-        key_proved_by(response.proof, "dialler") ? Step{Outcome::kProved} : Step{Outcome::kDenied, denial()};
+    const auto key = key_proved_by(response.proof, "dialler");
+    step = key ? Step{Outcome::kProved, {}, fingerprint(*key)} : Step{Outcome::kDenied, denial()};
   };
   const auto on_denial = [&](const Denial& denial) {
     step = {dials_ && denial.no_common_level ? Outcome::kNoCommonLevel : Outcome::kDenied};

@@ -29,6 +29,7 @@ class Handshake {
   struct Step {
     Outcome outcome{};
     std::vector<std::byte> reply;  ///< To send, whatever the outcome.
+    uint64_t key_print = 0;        ///< Of the key that was proved.
   };
 
   /// A dialler names its role. A listener learns the role from the Greeting.

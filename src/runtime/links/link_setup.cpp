@@ -25,6 +25,8 @@ constexpr Duration kWaitForEachMore = 250us;
 constexpr size_t kMostStrangersInReserve = 32;
 constexpr Duration kAcceptPause = 50ms;
 constexpr Duration kResolverPoll = 1ms;
+/// A shard that closed thousands of links in one turn would miss its heartbeats.
+constexpr Duration kBetweenWithdrawals = 200us;
 
 size_t descriptor_limit() {
   rlimit descriptors{};
@@ -170,8 +172,10 @@ void LinkTable::connect(Link& link, const Address& address) {
     // A local link has yet to be handed its shared memory, which takes a descriptor too.
     if (!link.local) link.owner->local_fault_.clear(address);
   } else {
-    link.is_unreachable = means_no_route(errno);
-    fail_dial(link, address, local_cause_of(errno));
+    const int error = errno;
+    const std::string local_cause = local_cause_of(error);
+    link.is_unreachable = means_no_route(error) || !local_cause.empty();
+    fail_dial(link, address, local_cause);
   }
 }
 
@@ -220,6 +224,8 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
                         peer_hostname(link.socket), descriptor_limit()));
         return fail(link, CloseReason::kBroken);
       }
+      link.role = link.handshake->role();
+      link.key_print = step.key_print;
       return link.local ? share_memory(link) : open(link, now);
     case Handshake::Outcome::kDenied:
       return deny(link, fmt::format("our {} keys differ", name_of(link.handshake->role())));
@@ -271,6 +277,19 @@ void LinkTable::deny(Link& link, std::string_view cause) {
   fail(link, CloseReason::kDenied);
 }
 
+bool LinkTable::has_withdrawn_key(const Link& link) {
+  return link.key_print != 0 && std::ranges::count(link.owner->key_prints(link.role), link.key_print) == 0;
+}
+
+void LinkTable::break_withdrawn(const Endpoint& owner) {
+  Instant due = clock_now();
+  for (const auto& link : slots_) {
+    if (link->owner != &owner || !has_withdrawn_key(*link)) continue;
+    reminders_.emplace(due, Reminder{link->id});
+    due += kBetweenWithdrawals;
+  }
+}
+
 void LinkTable::on_reminder(const Reminder& reminder) {
   Link* link = find(reminder.id);
   if (link == nullptr) return;
@@ -278,6 +297,10 @@ void LinkTable::on_reminder(const Reminder& reminder) {
     watch(*link, EPOLLIN);
   } else if (link->stage == Stage::kResolving) {
     connect(*link, reminder.address);
+  } else if (has_withdrawn_key(*link)) {
+    link->owner->note("key_withdrawn");
+    // Not a denial, since the peer may have the new key too.
+    fail(*link, CloseReason::kBroken);
   }
 }
 

@@ -32,6 +32,8 @@ class LinkTable {
   [[nodiscard]] size_t backlog(const Endpoint& owner, LinkId id) const;
   void close(const Endpoint& owner, LinkId id);
   void close_all(const Endpoint& owner);
+  /// Breaks the links whose key `owner` no longer has.
+  void break_withdrawn(const Endpoint& owner);
   void mark_bulk(const Endpoint& owner, LinkId id);
 
   // For the loop.
@@ -70,6 +72,7 @@ class LinkTable {
     Descriptor socket;
     Stage stage{};
     Pacer pacer{};
+    Role role{};  ///< Whose key it proved.
     bool accepted = false;
     bool is_unreachable = false;
     bool written = false;  ///< It is in written_.
@@ -82,8 +85,9 @@ class LinkTable {
     SendQueue output;
     FrameReader input;
     std::unique_ptr<Handshake> handshake;
-    Address dialled;      ///< Of a local link that this end opened.
-    std::string network;  ///< Likewise: own_network(), read before the socket took a descriptor.
+    uint64_t key_print = 0;  ///< Of the key that it proved.
+    Address dialled;         ///< Of a local link that this end opened.
+    std::string network;     ///< Likewise: own_network(), read before the socket took a descriptor.
     std::unique_ptr<SharedRings> rings;  ///< Of a local link that is open.
   };
 
@@ -101,7 +105,7 @@ class LinkTable {
     size_t input_size = 0;  ///< The next read must leave this much of shared_input_ alone.
   };
 
-  /// A link to look at again: to resume listening, or to ask the resolver again.
+  /// A link to look at again: to resume listening, to ask the resolver again, or to check its key.
   struct Reminder {
     LinkId id;
     Address address;
@@ -150,6 +154,7 @@ class LinkTable {
   void continue_handshake(Link& link, const Frame& frame, Instant now);
   void open(Link& link, Instant now);
   void deny(Link& link, std::string_view cause);
+  [[nodiscard]] static bool has_withdrawn_key(const Link& link);
   void on_reminder(const Reminder& reminder);
   void complain(Endpoint& owner, std::string_view event, std::string_view line);
 

@@ -31,13 +31,14 @@ uint64_t PageStore::Chunk::slot_of(size_t place) const {
 PageStore::Chunk& PageStore::sound(Chunk& chunk, uint64_t number) const {
   size_t count = 0;
   for (const uint64_t word : chunk.present) count += std::popcount(word);
-  if (count == chunk.entries.size()) return chunk;
+  if (count == chunk.entries.size() && chunk.sum() == chunk.kept_sum) return chunk;
   chunk.present = {};
   for (Entry& entry : chunk.entries) {
     const uint64_t slot = stamp_of(entry).key % kChunkPages;
     heal(number * kChunkPages + slot, entry);
     chunk.present[slot / 64] |= uint64_t{1} << (slot % 64);
   }
+  chunk.kept_sum = chunk.sum();
   return chunk;
 }
 
@@ -194,6 +195,7 @@ bool PageStore::put(PageKey key, PageStamp stamp, Bytes data, Rider rider) {
       entries.reserve(std::min(entries.size() / 8 * 9 + 8, kChunkPages));
     entries.insert(entries.begin() + static_cast<ptrdiff_t>(place), {.frame = *frame});
     chunk.present[slot / 64] |= uint64_t{1} << (slot % 64);
+    chunk.kept_sum = chunk.sum();
   }
   Entry& entry = entries[place];
   if (!is_new) heal(key, entry);
@@ -257,6 +259,7 @@ void PageStore::erase(Range range) {
     for (uint64_t slot = part.first - base; slot < part.end - base; ++slot) {
       chunk.present[slot / 64] &= ~(uint64_t{1} << (slot % 64));
     }
+    chunk.kept_sum = chunk.sum();
     ++it;
   }
 }

@@ -38,7 +38,10 @@ void PageStore::recover(FramePool& frames, std::span<PageStore* const> stores) {
   });
   for_each_block(frames, stores, [](std::span<Found> pages) {
     for (auto& [chunk, frame, place] : pages) {
-      if (chunk->entries.empty()) chunk->entries.resize(chunk->rank(kChunkPages));
+      if (chunk->entries.empty()) {
+        chunk->entries.resize(chunk->rank(kChunkPages));
+        chunk->kept_sum = chunk->sum();
+      }
       place = static_cast<uint32_t>(chunk->rank(place));
       __builtin_prefetch(&chunk->entries[place]);
     }

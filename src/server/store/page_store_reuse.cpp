@@ -33,6 +33,7 @@ class PageStore::OpenChunk {
       }
       ++slot;
     }
+    chunk.kept_sum = chunk.sum();
     if (chunk.entries.empty()) {
       store_.chunks_.erase(number_);
     } else {

@@ -34,7 +34,15 @@ struct Passage {
   asio::steady_timer deadline{outside.get_executor(), EtcdFront::kHandshakeTime};
   std::vector<char> inward;
   std::vector<char> outward;
+  std::function<EtcdFront::Verdict()> begin_check;
 };
+
+void await_verdict(const std::shared_ptr<Passage>& passage, const EtcdFront::Verdict& verdict,
+                   const std::function<void()>& go_on) {
+  if (const auto has_passed = verdict()) return *has_passed ? go_on() : passage->close();
+  passage->deadline.expires_after(10ms);
+  passage->deadline.async_wait([=](error_code /*cancelled*/) { await_verdict(passage, verdict, go_on); });
+}
 
 /// Copies one way until either end fails, and then closes both.
 template <typename From, typename To>
@@ -44,7 +52,13 @@ void pump(const std::shared_ptr<Passage>& passage, From& from, To& to, std::vect
     error ? passage->close() : pump(passage, from, to, buffer);
   };
   from.async_read_some(asio::buffer(buffer), [&, passage, on_written](error_code error, size_t size) {
-    error ? passage->close() : asio::async_write(to, asio::buffer(buffer, size), on_written);
+    if (error) return passage->close();
+    const auto go_on = [&, size, on_written] {
+      asio::async_write(to, asio::buffer(buffer, size), on_written);
+    };
+    // etcd awaits each answer, so a request begins a record.
+    const bool brings_database = std::string_view(buffer.data(), size).starts_with("POST /raft/snapshot ");
+    brings_database && passage->begin_check ? await_verdict(passage, passage->begin_check(), go_on) : go_on();
   });
 }
 
@@ -64,8 +78,10 @@ int choose_protocol(SSL* /*link*/, const unsigned char** chosen, unsigned char* 
 
 class EtcdFront::Port {
  public:
-  Port(asio::io_context& events, asio::ssl::context& tls, const Address& address, const std::string& socket)
+  Port(asio::io_context& events, asio::ssl::context& tls, const std::function<Verdict()>& begin_check,
+       const Address& address, const std::string& socket)
       : tls_(tls),
+        begin_check_(begin_check),
         etcd_(socket),
         port_(
             events, address, kMostStrangers,
@@ -75,6 +91,7 @@ class EtcdFront::Port {
  private:
   void admit(LinkId id, OpenPort::Socket caller) {
     const auto passage = std::make_shared<Passage>(std::move(caller), tls_);
+    passage->begin_check = begin_check_;
     unproved_[id] = passage;
     passage->deadline.async_wait([this, id](error_code /*cancelled*/) { drop(id); });
     passage->outside.async_handshake(asio::ssl::stream_base::server, [this, id, passage](error_code error) {
@@ -105,6 +122,7 @@ class EtcdFront::Port {
   }
 
   asio::ssl::context& tls_;
+  const std::function<Verdict()>& begin_check_;
   UnixStream::endpoint etcd_;
   std::map<LinkId, std::shared_ptr<Passage>> unproved_;
   OpenPort port_;
@@ -113,6 +131,7 @@ class EtcdFront::Port {
 struct EtcdFront::Parts {
   Descriptor sockets;
   asio::ssl::context tls{asio::ssl::context::tls_server};
+  std::function<Verdict()> begin_check;
   asio::io_context events{1};
   std::list<Port> ports;
 };
@@ -133,9 +152,11 @@ EtcdFront::~EtcdFront() = default;
 
 void EtcdFront::listen(const Address& address, const char* socket) {
   // The folder's own path may be longer than a socket's can be.
-  parts_->ports.emplace_back(parts_->events, parts_->tls, address,
+  parts_->ports.emplace_back(parts_->events, parts_->tls, parts_->begin_check, address,
                              fmt::format("/proc/self/fd/{}/{}", parts_->sockets.get(), socket));
 }
+
+void EtcdFront::check_databases_by(std::function<Verdict()> begin) { parts_->begin_check = std::move(begin); }
 
 void EtcdFront::run() { parts_->events.run(); }
 void EtcdFront::stop() { parts_->events.stop(); }

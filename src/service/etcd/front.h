@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
+#include <optional>
 
 #include "runtime/config.h"
 #include "service/etcd/certificate.h"
@@ -27,6 +29,10 @@ class EtcdFront {
 
   /// Before run(). Throws Error(invalid) if the address cannot be had.
   void listen(const Address& address, const char* socket);
+  /// Whether a check has passed, or nothing yet. It must not block.
+  using Verdict = std::function<std::optional<bool>()>;
+  /// Before run(). Each database that a leader sends waits for the check that this begins.
+  void check_databases_by(std::function<Verdict()> begin);
   /// Serves on the calling thread, until another calls stop().
   void run();
   void stop();

@@ -98,6 +98,8 @@ class Guard {
 
   void discard_disk() {
     const std::scoped_lock lock(mutex_);
+    std::error_code ignored;  // A full disk must still be emptied.
+    if (exists(folders_.voter / "member", ignored)) create_directory(folders_.used, ignored);
     log_ = StoredLog{};
     state_ = State::kWaiting;
     std::filesystem::remove_all(folders_.voter);
@@ -246,19 +248,35 @@ class Guard {
     }
   }
 
+  /// False if `quorum` does not say. Throws if this directory has been removed or replaced.
+  bool is_welcome(EtcdGateway& quorum) {
+    const std::optional<bool> is_barred = is_removed(quorum, own_.name);
+    if (!is_barred) return false;
+    if (*is_barred) throw Error(Status::invalid, fmt::format("{} has been removed from the pool", own_.name));
+    const std::optional<NameHolder> holder = holder_of(quorum, own_.name);
+    if (!holder) return false;
+    if (holder->peer_url.empty() || holder->peer_url == url_of(own_.etcd_peer)) return true;
+    // A name passes only to a new disk, or with its holder's. So it cannot pass to and fro.
+    const StoredLog log = own_log();
+    if (log.end.empty() ? !exists(folders_.used) : log.member == holder->member) return true;
+    throw Error(Status::invalid,
+                fmt::format("{} has been replaced by the member at {}. To replace that one instead, turn it "
+                            "off and empty {}",
+                            own_.name, holder->peer_url, own_.etcd_data.string()));
+  }
+
   /// A learner is given the leader's database, so this disk is given up only for one that is borne out.
   bool join_quorum(const std::vector<MemberSighting>& seen, const std::string& reason) {
     const auto serving = std::ranges::find(seen, State::kServing, &MemberSighting::state);
     EtcdMembers members(cluster_, cluster_.patience * 4);
-    const std::optional<bool> is_barred = is_removed(members[serving - seen.begin()], own_.name);
-    if (!is_barred) return false;
-    if (*is_barred) throw Error(Status::invalid, fmt::format("{} has been removed from the pool", own_.name));
+    EtcdGateway& quorum = members[serving - seen.begin()];
+    if (!is_welcome(quorum)) return false;
     members.ask_last(cluster_.place_of(own_));
     const auto leader = members.leader_known_to(serving - seen.begin());
     const Opinion opinion = leader ? members.opinion_of(*leader, all_pool_keys()) : Opinion{};
     if (opinion.seconded) {
       say(reason);
-      return rejoin();
+      return rejoin(quorum);
     }
     if (!opinion.is_against()) return false;
     // One of those two is the one bad disk, so this one is sound, and can tell which.
@@ -269,10 +287,11 @@ class Guard {
     return can_tell;
   }
 
-  bool rejoin() {
+  bool rejoin(EtcdGateway& quorum) {
     const auto series = series_of_others();
     if (!series) return false;
     check_etcd_will_join(*series);
+    hold_name(quorum, own_);
     std::vector<EtcdGateway> others;
     for (const DirectoryEntry& member : cluster_.members) {
       if (member.name != own_.name)

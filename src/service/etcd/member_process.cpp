@@ -1,5 +1,6 @@
 #include "service/etcd/member_process.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <grp.h>
@@ -13,6 +14,7 @@
 #include "runtime/descriptors.h"
 #include "runtime/system.h"
 #include "runtime/units.h"
+#include "service/etcd/damaged_leader.h"
 
 namespace pagepool {
 namespace {
@@ -61,7 +63,9 @@ Arguments clean_environment() {
   Arguments kept;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view text = *entry;
-    if (text.starts_with("PATH=") || text.starts_with("ETCD_UNSUPPORTED_ARCH=")) kept.emplace_back(text);
+    if (text.starts_with("PATH=") || text.starts_with("PAGEPOOL_CONFIG=") ||
+        text.starts_with("ETCD_UNSUPPORTED_ARCH="))
+      kept.emplace_back(text);
   }
   return kept;
 }
@@ -81,6 +85,21 @@ pid_t start_child(Arguments arguments, const std::filesystem::path& folder, Desc
   if (getppid() == parent && chdir(folder.c_str()) == 0)
     execvpe(pointers[0], pointers.data(), variables.data());
   _exit(127);
+}
+
+/// It runs this command line again, since the front is a fork and cannot use the resolver's threads.
+EtcdFront::Verdict begin_check_of_leader() try {
+  Arguments command = absl::StrSplit(read_text("/proc/self/cmdline"), '\0');
+  command.front() = "/proc/self/exe";
+  command.back() = kDeposeFlag;
+  return [child = start_child(std::move(command), ".")]() -> std::optional<bool> {
+    int status = -1;
+    if (waitpid(child, &status, WNOHANG) == 0) return std::nullopt;
+    return status != 0;
+  };
+} catch (const Error&) {
+  // A lack of processes or descriptors must not end the front, and etcd with it.
+  return [] { return true; };
 }
 
 /// Runs `front` in a child process. This process is killed when the returned descriptor's pipe closes.
@@ -140,6 +159,7 @@ void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const A
   EtcdFront front(certificate_of(own, cluster.secret), sockets);
   front.listen(own.etcd_client, EtcdFront::kClientSocket);
   front.listen(own.etcd_peer, EtcdFront::kPeerSocket);
+  front.check_databases_by(begin_check_of_leader);
   const Descriptor lifeline = fork_front(front);
   if (chdir(sockets.c_str()) == 0)
     execvpe("etcd", pointers_to(arguments).data(), pointers_to(environment).data());

@@ -24,7 +24,8 @@ struct MemberFolders {
         sockets(root / "sockets"),
         voter(root / "voter"),
         learner(root / "learner"),
-        trial(root / "trial") {}
+        trial(root / "trial"),
+        used(root / "used") {}
 
   std::filesystem::path tls;
   std::filesystem::path sockets;  ///< etcd's working folder. See front.h.
@@ -32,6 +33,7 @@ struct MemberFolders {
   /// Renamed to `voter` on promotion, so a learner's log never counts as a voter's.
   std::filesystem::path learner;
   std::filesystem::path trial;  ///< For disk_check.h, while it runs.
+  std::filesystem::path used;   ///< Empty. It tells a disk that was given up from a new one.
 };
 
 /// If root runs a member whose disk is another user's, this process becomes that user. So it leaves no file

@@ -8,6 +8,7 @@
 #include "runtime/system.h"
 #include "service/etcd/log_end.h"
 #include "service/etcd/member_process.h"
+#include "service/etcd/voters.h"
 
 namespace pagepool {
 namespace {
@@ -33,6 +34,8 @@ class MemberList {
     if (!reply) log_(fmt::format("member {}: {}", verb, others_.front().problem()));
     return reply;
   }
+
+  std::optional<bool> bars(const std::string& name) { return is_removed(others_.front(), name); }
 
   /// Adds an entry that changes nothing to the log. Returns an index that was committed before it.
   std::optional<uint64_t> extend_log() {
@@ -104,7 +107,9 @@ bool is_promoted(MemberList& membership, const json& id) {
   return std::ranges::any_of(list->at("members"), [&](const json& listed) {
     // A member has a name once it has applied the log as far as its own start.
     if (listed.at("ID") != id || !listed.contains("name")) return false;
-    return !listed.value("isLearner", false) || membership.change("promote", {{"ID", id}});
+    // From then on `directories remove` finds it, so only an earlier removal need be looked for.
+    return !listed.value("isLearner", false) ||
+           (membership.bars(listed.at("name")) == false && membership.change("promote", {{"ID", id}}));
   });
 }
 
@@ -136,8 +141,12 @@ bool rejoin_as_learner(const EtcdCluster& cluster, const DirectoryEntry& own, st
         child_command(cluster, own, folders.learner, initial_cluster(added->at("members"), own), true), own,
         certificate_of(own, cluster.secret));
     std::optional<uint64_t> promoted_by;
-    while (!is_promoted(membership, added->at("member").at("ID")) ||
-           !knows_of_promotion(membership, folders.learner, promoted_by)) {
+    const json& id = added->at("member").at("ID");
+    while (!is_promoted(membership, id) || !knows_of_promotion(membership, folders.learner, promoted_by)) {
+      if (membership.bars(own.name) == true) {
+        membership.change("remove", {{"ID", id}});
+        return false;
+      }
       if (!learner.alive()) return false;
       std::this_thread::sleep_for(cluster.patience / 6);
     }

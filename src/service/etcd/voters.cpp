@@ -7,6 +7,7 @@
 #include "pagepool/pagepool.hpp"
 #include "runtime/system.h"
 #include "runtime/units.h"
+#include "service/etcd/member_process.h"
 
 namespace pagepool {
 namespace {
@@ -18,6 +19,7 @@ constexpr Duration kLongestChange = 30s;
 constexpr const char* kRemovals = "pagepool/removed/";
 
 json removal_key(const std::string& name) { return {{"key", to_base64(kRemovals + name)}}; }
+json holder_key(const std::string& name) { return {{"key", to_base64("pagepool/holder/" + name)}}; }
 
 std::string member_name(const json& listed) { return listed.value("name", ""); }
 
@@ -84,6 +86,25 @@ std::optional<bool> is_removed(EtcdGateway& member, const std::string& name) {
   return reply ? std::optional(reply->contains("kvs")) : std::nullopt;
 }
 
+std::optional<NameHolder> holder_of(EtcdGateway& member, const std::string& name) {
+  const auto list = member.post("/v3/cluster/member/list", json::object());
+  if (!list) return std::nullopt;
+  for (const json& listed : list->at("members")) {
+    if (member_name(listed) == name)
+      return NameHolder{listed.at("peerURLs").at(0), std::stoull(listed.at("ID").get<std::string>())};
+  }
+  const auto reply = member.post("/v3/kv/range", holder_key(name));
+  if (!reply) return std::nullopt;
+  const StoreAnswer held = answer_from(*reply, StoreOutcome::kDone);
+  return held.found.empty() ? NameHolder{} : NameHolder{held.found[0].value};
+}
+
+void hold_name(EtcdGateway& member, const DirectoryEntry& own) {
+  json request = holder_key(own.name);
+  request["value"] = to_base64(url_of(own.etcd_peer));
+  std::ignore = member.post("/v3/kv/put", request);
+}
+
 std::string vote_outside_file(const EtcdCluster& cluster, const json& listed) {
   for (const json& member : listed) {
     const std::string name = member_name(member);
@@ -122,18 +143,18 @@ std::vector<std::string> removed_names(const EtcdCluster& cluster) {
 
 void remove_voters(const EtcdCluster& cluster, const std::vector<std::string>& names) {
   Quorum quorum(cluster);
+  const auto stays = [&](const json& listed) { return std::ranges::count(names, member_name(listed)) == 0; };
   json staying = json::array();
-  std::vector<json> leaving;
-  for (const json& listed : quorum.list()) {
-    if (std::ranges::count(names, member_name(listed)) == 0) {
-      staying.push_back(listed);
-    } else {
-      // Those that are down go first, or they could be left as the majority.
-      leaving.insert(quorum.serves(listed) ? leaving.end() : leaving.begin(), listed.at("ID"));
-    }
-  }
+  std::ranges::copy_if(quorum.list(), std::back_inserter(staying), stays);
   quorum.require_sound(staying);
   for (const std::string& name : names) quorum.call("/v3/kv/put", removal_key(name));
+  // A member that rejoins is either named in this later list, or sees its removal before it is promoted.
+  std::vector<json> leaving;
+  for (const json& listed : quorum.list()) {
+    // Those that are down go first, or they could be left as the majority.
+    if (!stays(listed))
+      leaving.insert(quorum.serves(listed) ? leaving.end() : leaving.begin(), listed.at("ID"));
+  }
   for (const json& id : leaving) quorum.remove(id);
   // etcd writes down that an entry is committed only along with a later one. Until then a member that
   // restarts would wait for the votes of those that have gone.

@@ -8,6 +8,18 @@ namespace pagepool {
 
 /// Whether an operator has removed the directory `name`. Empty if `member` does not say.
 [[nodiscard]] std::optional<bool> is_removed(EtcdGateway& member, const std::string& name);
+
+/// The machine that has a directory's name.
+struct NameHolder {
+  std::string peer_url;  ///< Empty if none has had it.
+  uint64_t member = 0;   ///< 0 while it rejoins.
+};
+/// Empty if `member` does not say. Its list must be fresh, as after is_removed().
+[[nodiscard]] std::optional<NameHolder> holder_of(EtcdGateway& member, const std::string& name);
+/// Keeps the name for `own` while it rejoins, when etcd does not list it. A full etcd cannot, and must not
+/// keep a member out for that.
+void hold_name(EtcdGateway& member, const DirectoryEntry& own);
+
 /// How the file of `cluster` differs from what `member` knows. Empty if it does not.
 [[nodiscard]] std::string difference_from_file(const EtcdCluster& cluster, EtcdGateway& member);
 /// The same, by a list of members as etcd gives it on either port.

@@ -19,7 +19,9 @@ void Operator::cancel_stop() {
   call({{"command", "stop"}, {"cancel", true}, {"dry_run", true}}, [this](const Json& plan) {
     if (plan.at("ok") != true) return;
     for (const Json& pages : plan.at("lost")) pages_given_up_ += pages.get<uint64_t>();
-    call({{"command", "stop"}, {"cancel", true}, {"lost", plan.at("lost")}});
+    Json order{{"command", "stop"}, {"cancel", true}, {"lost", plan.at("lost")}};
+    if (!plan.at("servers").empty()) order["servers"] = plan.at("servers");
+    call(order);
   });
 }
 

@@ -1,0 +1,15 @@
+# Some exits still dropped a writer's keys (partly open)
+
+**Found by** the tester of clients and connectors, as what [an earlier fix](exit-in-a-with-block-drops-keys.md) left. Each task exited with 0 and printed nothing.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A child of `multiprocessing` ends by `_exit`, or by its `Pool`'s SIGTERM | There, each call outside a `with` block stores its keys. One that fails is made again with the same position | `test_a_child_of_multiprocessing_has_stored_its_keys`, `test_a_childs_call_that_could_not_store_is_made_again` |
+| A forked child's copy of its parent's writer gathered keys that it could never store | It gives `invalid`, as its client does | `test_a_forked_child_is_refused_its_parents_writer` |
+| The exit passed over a writer that another thread was calling | It waits 10 s for that call, or has status 1. Later calls store their keys at once. Python's other threads no longer ask for the GIL in such a call, since they would never get it | `test_an_exit_waits_for_a_busy_writer_or_fails` |
+
+`multiprocessing.util.Finalize` was not chosen: a `Pool`'s `with` block kills its workers, and no finalizer runs.
+
+**Cost.** A child's call outside a `with` block is a batch of its own, which takes several round trips. Calls of 100 keys fell from 37,000 to 880 a second, in one run on a loaded machine. Any `add` in Python took 12 µs there, against 7.
+
+**Left open.** A program's own `_exit` runs no code. A program's own `PageArray` may be gone by its exit.
