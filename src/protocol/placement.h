@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/codec/shapes.h"
 #include "protocol/ids.h"
 
 namespace pagepool {
@@ -78,6 +79,7 @@ struct Placement {
   uint32_t slice = 0;  ///< With `target`, the most pages to freeze at a time.
   Lineage lineage;
   std::vector<ShardId> sources;  ///< When merging, the shards to pull from. Empty while one is away.
+  codec::Unused fallback;
 
   [[nodiscard]] bool exists() const { return epoch != Epoch{}; }
   /// Of pages that exist.

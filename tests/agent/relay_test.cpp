@@ -245,7 +245,7 @@ TEST_F(Relaying, PresencesAreAnsweredAtOnceAndGoToTheDirectoryTogether) {
 }
 
 TEST_F(Relaying, AtLevel4PresencesGoInOneListAndEachJobsWaitsInOneSum) {
-  tell(directory(), Members{.format_level = kLevel4});
+  tell(directory(), Members{.format_level = kLevels.oldest});
   const std::array<std::pair<const char*, Presence>, 5> said{{{"17", {false, {1}}},
                                                               {"17", {.waits = {2, 3}, .stamp = now + 1h}},
                                                               {"18", {false, {4}}},

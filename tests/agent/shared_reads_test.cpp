@@ -13,7 +13,7 @@ class SharingReads : public AgentStory {
     second = join(8);
     pass(200ms);
     third = join(9);
-    set_level(kLevel4);
+    set_level(kLevels.oldest);
     tell(first, read(1));
     under_way = network.take_one<Access>(link(kA));
   }
@@ -151,12 +151,6 @@ TEST_F(SharingReads, OneKeepsItsOwnTurnAndTakesALikeReadOfAFloodAlong) {
     EXPECT_EQ(network.take<Answer>(second).size(), page == 6 ? 1 : 0);
   }
   EXPECT_TRUE(network.take<Access>(link(kA)).empty());
-}
-
-TEST_F(SharingReads, NoneWaitsInAPoolWhoseServersMayBeOlder) {
-  set_level(kLevel4 - 1);
-  tell(second, read(2));
-  EXPECT_EQ(network.take<Access>(link(kA)).size(), 1);
 }
 
 }  // namespace

@@ -414,15 +414,6 @@ TEST_F(Absences, OnlyMemoryThatWasParkedForTheLatestErrandCounts) {
   EXPECT_EQ(status()["stop"]["parking"], Json({"s0"}));
 }
 
-using AbsencesAtLevel3 = MixedStage;
-
-TEST_F(AbsencesAtLevel3, AreRefused) {
-  add_directory_with({3, 3});
-  run_for(2s);
-  for (const char* command : {"restart", "stop"})
-    EXPECT_EQ(admin({{"command", command}})["error"], kNeedsLevel4);
-}
-
 using BlockedRestart = Stage;
 
 TEST_F(BlockedRestart, LetsTheRebalancerMakeTheRoomThatItWaitsFor) {

@@ -13,7 +13,7 @@ class DetourStory : public ShardStage {
     tell(directory(), complete_view());
   }
 
-  static View complete_view(uint32_t level = kLevel4) {
+  static View complete_view(uint32_t level = kLevels.oldest) {
     View view{.complete = true, .self = kSelf, .position = {1, 1}, .newest = kThird, .format_level = level};
     for (const ShardId shard : {kSelf, kSecond, kThird})
       view.members.push_back({.id = shard, .address = address_of(shard), .process = raw(shard)});

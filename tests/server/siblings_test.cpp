@@ -34,7 +34,7 @@ class OneHeartbeat : public testing::Test {
 
   static ShardId id_of(uint32_t index) { return ShardId{index + 1}; }
 
-  void start(uint32_t level = kLevel4) {
+  void start(uint32_t level = kLevels.oldest) {
     level_ = level;
     const ShardConfig config{settings, {.shards = kShards, .capacity_pages = 1000}, {{"directory", 1}}, 1};
     for (uint32_t index = 0; index < kShards; ++index) {
