@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatch
 from pathlib import Path
 
-from tests.open_bugs.bugs import README, Bug, cases_on_disk, disagreements, open_bugs, readme_for
+from tests.open_bugs.bugs import Bug, cases_on_disk, disagreements, open_bugs, write_pages
 from tests.open_bugs.outcomes import Outcome, outcome_of, run_fails
 from tests.support import share
 
@@ -91,14 +91,14 @@ def main() -> int:
     parser.add_argument("--build", type=lambda text: Path(text).resolve(), default="build")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
     parser.add_argument("--control", action="store_true", help="leave out each trigger, where a case can")
-    parser.add_argument("--write-readme", action="store_true", help="only rewrite the known issues")
+    parser.add_argument("--write-pages", action="store_true", help="only rewrite the known issues")
     share.declare(parser)
     arguments = parser.parse_args()
     bugs = open_bugs()
-    if arguments.write_readme:
-        README.write_text(readme_for(bugs, README.read_text()))
+    if arguments.write_pages:
+        write_pages(bugs)
         return 0
-    if problems := disagreements(bugs, README.read_text(), cases_on_disk()):
+    if problems := disagreements(bugs, cases_on_disk()):
         sys.exit("\n".join(problems))
     chosen = [
         bug for bug in bugs if bug.has_case and any(fnmatch(bug.name, each) for each in arguments.patterns)

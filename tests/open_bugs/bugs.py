@@ -1,4 +1,4 @@
-"""The list of open bugs, and the README's section that is made from it."""
+"""The list of open bugs, which has a file for each, and the pages that are made from it."""
 
 import re
 import textwrap
@@ -8,12 +8,21 @@ from pathlib import Path
 from typing import NamedTuple
 
 FOLDER = Path(__file__).parent
-README = FOLDER.parents[1] / "README.md"
-SECTION = re.compile(r"(?s)(?<=<!-- From tests/open_bugs/bugs.toml -->\n).*?(?=\n## )")
+ROOT = FOLDER.parents[1]
+SECTION = re.compile(r"(?s)(?<=<!-- From tests/open_bugs/list -->\n).*?(?=<!-- End of the list -->)")
+# The folders of `list`, worst first.
+HEADINGS = {
+    "losses": "Lost data and wrong answers",
+    "hangs": "Holes, crashes and hangs",
+    "outages": "The pool does not heal, or causes an outage",
+    "other": "Other broken promises",
+}
+# Each page that lists bugs, with the kinds that it lists and the mark of their headings.
+PAGES = {"README.md": (["losses"], "###"), "docs/known-issues.md": (list(HEADINGS), "##")}
 
 
 class Bug(NamedTuple):
-    group: str
+    kind: str
     name: str
     text: str
     has_case: bool = True
@@ -25,40 +34,42 @@ class Bug(NamedTuple):
 
 
 def open_bugs() -> list[Bug]:
-    groups = tomllib.loads((FOLDER / "bugs.toml").read_text())
-    return [
-        Bug(group, name, **({"text": entry} if isinstance(entry, str) else entry))
-        for group, entries in groups.items()
-        for name, entry in entries.items()
-    ]
+    files = sorted(FOLDER.glob("list/*/*.toml"), key=lambda file: (list(HEADINGS).index(file.parent.name), file))
+    return [Bug(file.parent.name, file.stem, **tomllib.loads(file.read_text())) for file in files]
 
 
-def known_issues(bugs: list[Bug]) -> str:
+def known_issues(bugs: list[Bug], heading_mark: str) -> str:
     lines = []
-    for group, members in groupby(bugs, lambda bug: bug.group):
-        lines += ["", f"### {group}", ""]
+    for kind, members in groupby(bugs, lambda bug: bug.kind):
+        lines += ["", f"{heading_mark} {HEADINGS[kind]}", ""]
         for bug in members:
             mark = f"`{bug.name}`" if bug.has_case else "No test yet."
             lines += textwrap.wrap(
                 f"- {bug.text} {mark}", 160, subsequent_indent="  ", break_on_hyphens=False
             )
-    return "\n".join(lines or ["", "None."]) + "\n"
+    return "\n".join(lines or ["", "No open bug is known to lose data or to give a wrong answer."]) + "\n\n"
 
 
-def readme_for(bugs: list[Bug], readme: str) -> str:
-    text, places = SECTION.subn(lambda _: known_issues(bugs), readme)
+def page_for(bugs: list[Bug], page: str) -> str:
+    kinds, heading_mark = PAGES[page]
+    section = known_issues([bug for bug in bugs if bug.kind in kinds], heading_mark)
+    text, places = SECTION.subn(lambda _: section, (ROOT / page).read_text())
     if places != 1:
-        raise ValueError("the README has no place for the known issues")
+        raise ValueError(f"{page} has no place for the known issues")
     return text
 
 
-def disagreements(bugs: list[Bug], readme: str, cases: set[str]) -> list[str]:
+def write_pages(bugs: list[Bug]) -> None:
+    for page in PAGES:
+        (ROOT / page).write_text(page_for(bugs, page))
+
+
+def disagreements(bugs: list[Bug], cases: set[str]) -> list[str]:
     listed = {bug.module for bug in bugs if bug.has_case}
     found = [f"{name} is listed and has no case" for name in sorted(listed - cases)]
     found += [f"{name} has a case and is not listed" for name in sorted(cases - listed)]
-    if readme_for(bugs, readme) != readme:
-        found.append("the README's known issues are not those of bugs.toml: run `make known-issues`")
-    return found
+    stale = [page for page in PAGES if page_for(bugs, page) != (ROOT / page).read_text()]
+    return found + [f"{page} does not list the open bugs: run `make known-issues`" for page in stale]
 
 
 def cases_on_disk() -> set[str]:

@@ -1,16 +1,21 @@
-from tests.open_bugs.bugs import README, Bug, cases_on_disk, disagreements, open_bugs
+from tests.open_bugs.bugs import Bug, cases_on_disk, disagreements, open_bugs
 from tests.open_bugs.outcomes import Outcome, outcome_of, run_fails
 
 
-def test_the_list_the_cases_and_the_readme_agree():
-    assert disagreements(open_bugs(), README.read_text(), cases_on_disk()) == []
+def test_the_list_the_cases_and_the_pages_agree():
+    assert disagreements(open_bugs(), cases_on_disk()) == []
 
 
 def test_each_kind_of_disagreement_is_found():
-    bugs, readme, cases = open_bugs(), README.read_text(), cases_on_disk()
-    assert len(disagreements([*bugs, Bug("Other", "new-bug", "It fails.")], readme, cases)) == 2
-    assert len(disagreements(bugs, readme, cases | {"unlisted"})) == 1
-    assert len(disagreements([*bugs, Bug("Other", "new-bug", "It fails.")], readme, cases | {"new_bug"})) == 1
+    bugs, cases = open_bugs(), cases_on_disk()
+    assert len(disagreements([*bugs, Bug("other", "new-bug", "It fails.")], cases)) == 2
+    assert len(disagreements(bugs, cases | {"unlisted"})) == 1
+    assert len(disagreements([*bugs, Bug("other", "new-bug", "It fails.")], cases | {"new_bug"})) == 1
+
+
+def test_a_loss_must_be_in_the_readme_too():
+    found = disagreements([Bug("losses", "new-bug", "It fails.", has_case=False), *open_bugs()], cases_on_disk())
+    assert [problem.split()[0] for problem in found] == ["README.md", "docs/known-issues.md"]
 
 
 def test_only_a_verdict_is_an_expected_failure():

@@ -1,9 +1,9 @@
 # make open-bugs     run the case of each open bug, which is expected to fail; or BUGS=NAME. Needs the superuser
-# make known-issues  write the README's known issues from tests/open_bugs/bugs.toml
+# make known-issues  write docs/known-issues.md and the README's list from tests/open_bugs/list
 
 .PHONY: open-bugs known-issues
 open-bugs: all packages-faults packages-interfaces packages-open-bugs
 	/usr/bin/python3 -m tests.open_bugs --build $(BUILD) --jobs $(TEST_JOBS) $(SHARE) $(BUGS)
 
 known-issues:
-	/usr/bin/python3 -m tests.open_bugs --write-readme
+	/usr/bin/python3 -m tests.open_bugs --write-pages
