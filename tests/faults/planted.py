@@ -67,6 +67,7 @@ BUGS = [
         "if (!routes.has_room(*link, flight.writes())) return waits.wait_for_room(slot, link->shard, now); "
         "if (!link->allowance.is_used_up(now))", "if (true)", "the batch got",
         also=(Edit("src/client/batches.cpp", "kStartsInTurn = 4096", "kStartsInTurn = 1U << 30U"),
+              Edit("src/client/batches.cpp", "kLongestTurn = 1ms", "kLongestTurn = 1h"),
               Edit("src/client/lineup.h", "kMostAtStake = Doubts::kMost", "kMostAtStake = 1U << 30U"))),
     Bug("repeats_its_doubts", "doubts_left_by_idle_clients", "src/client_core/links/shard_links.cpp",
         "catch_up(link.confirmed, user_.confirmation())", "user_.confirmation()", "idle traffic went"),
