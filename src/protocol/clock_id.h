@@ -8,7 +8,7 @@ namespace pagepool {
 /// stand still, such as a virtual machine's.
 enum class ClockId : uint64_t {};
 
-/// What every process of release 0.3.0 calls a clock that seems steady. So it shows nothing to be shared.
+/// A clock that seems steady and has no name. So it shows nothing to be shared.
 inline constexpr ClockId kSteadyClock{};
 
 /// Its process found no sign that it can stop. A hypervisor may be hiding, though.

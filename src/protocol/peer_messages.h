@@ -79,7 +79,7 @@ struct Pong {
   bool full = false;  ///< The sender has no room for a page that it does not hold yet.
   ClockId clock{};
   Duration wait{};       ///< How long messages have lately waited for the sender's thread.
-  uint64_t applied = 0;  ///< The index of the sender's latest View. An older server sends zero.
+  uint64_t applied = 0;  ///< The index of the sender's latest View.
 };
 
 struct ClientConfirmation {

@@ -136,7 +136,7 @@ struct Member {
   /// Evicted, and may soon be back: it may only have paused, or its pages have outlived its process.
   bool stalled = false;
   bool dead = false;     ///< Evicted, and its copies are gone for good. The table has it in the ShardRecord.
-  bool awaited = false;  ///< Evicted for a planned restart, which has yet to end or fail. Level 4.
+  bool awaited = false;  ///< Evicted for a planned restart, which has yet to end or fail.
 };
 
 }  // namespace pagepool

@@ -4,10 +4,18 @@
 namespace pagepool {
 namespace {
 
-using Relaying = AgentStory;
+class Relaying : public AgentStory {
+ protected:
+  /// It verifies, so it never rides with a like read, and each one here is an attempt of its own.
+  [[nodiscard]] Access read(uint64_t tag) const {
+    Access access = AgentStory::read(tag);
+    access.verify = true;
+    return access;
+  }
+};
 
 /// The machine may have one attempt at A, and the first guest has it.
-class Sharing : public AgentStory {
+class Sharing : public Relaying {
  protected:
   void SetUp() override {
     first = join(7);
@@ -223,9 +231,9 @@ TEST_F(Relaying, AGuestLearnsTheLeadersTimeAndItsPresenceKeepsItsAge) {
   tell(guest, old);
   EXPECT_EQ(network.take_one<Presence>(guest).stamp, now + 2h);
   pass(settings.host_lease / 5);
-  const auto carried = network.take<Carried>(directory());
-  ASSERT_EQ(carried.size(), 1);
-  EXPECT_EQ(carried[0].payload, framed(network.pool(), old));
+  const auto present = network.take_one<GuestsPresent>(directory()).guests;
+  ASSERT_EQ(present.size(), 1);
+  EXPECT_EQ(present[0].stamp, old.stamp);
 }
 
 TEST_F(Relaying, PresencesAreAnsweredAtOnceAndGoToTheDirectoryTogether) {
@@ -239,13 +247,13 @@ TEST_F(Relaying, PresencesAreAnsweredAtOnceAndGoToTheDirectoryTogether) {
     EXPECT_EQ(network.take<Presence>(guest).size(), 1);
     pass(400ms);
   }
-  EXPECT_TRUE(network.take<Carried>(directory()).empty());
+  EXPECT_TRUE(network.take<GuestsPresent>(directory()).empty());
   pass(200ms);
-  EXPECT_EQ(network.take<Carried>(directory()).size(), 2);
+  EXPECT_EQ(network.take_one<GuestsPresent>(directory()).guests.size(), 2);
+  EXPECT_TRUE(network.take<Carried>(directory()).empty());
 }
 
-TEST_F(Relaying, AtLevel4PresencesGoInOneListAndEachJobsWaitsInOneSum) {
-  tell(directory(), Members{.format_level = kLevels.oldest});
+TEST_F(Relaying, PresencesGoInOneListAndEachJobsWaitsInOneSum) {
   const std::array<std::pair<const char*, Presence>, 5> said{{{"17", {false, {1}}},
                                                               {"17", {.waits = {2, 3}, .stamp = now + 1h}},
                                                               {"18", {false, {4}}},

@@ -13,16 +13,8 @@ class SharingReads : public AgentStory {
     second = join(8);
     pass(200ms);
     third = join(9);
-    set_level(kLevels.oldest);
     tell(first, read(1));
     under_way = network.take_one<Access>(link(kA));
-  }
-
-  void set_level(uint32_t level) {
-    Members members{true, {{kA, address_of(kA)}, {kB, address_of(kB)}, {kC, address_of(kC)}}};
-    members.position = {1, 1};
-    members.format_level = level;
-    tell(directory(), members);
   }
 
   void answer(const Access& access, Verdict verdict = Verdict::kDone, uint64_t version = 0) {

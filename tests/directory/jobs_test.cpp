@@ -1,48 +1,34 @@
 // Which clients a fence or a takeover reaches, when clients have jobs beside their names.
 #include <gmock/gmock.h>
 
-#include "tests/directory/mixed_stage.h"
+#include "tests/directory/stage.h"
 
 namespace pagepool {
 namespace {
 
 using testing::HasSubstr;
 
-constexpr Levels kOld{3, 3};
-constexpr Levels kNew{3, 4};
-
-/// A pool at format level 3, whose directories and servers have level 4 too.
-class Jobs : public MixedStage {
+class Jobs : public Stage {
  protected:
   struct Task {
     Enrol enrol;
-    Levels levels;
     LinkId link{};
   };
 
   void SetUp() override {
     settings.host_retirement = 20s;
-    add_directory_with(kOld);
+    for (int count = 0; count < 3; ++count) add_directory();
     run_until([&] { return find_leader() != nullptr; });
-    for (int count = 0; count < 3; ++count) add_directory_with(kNew);
-    kill_leader();
     for (const char* name : {"s0", "s1", "s2"}) add_server(name);
     run_for(1s);
-    ASSERT_EQ(status()["format"]["level"], 3);
   }
 
-  void upgrade() {
-    ASSERT_EQ(admin({{"command", "upgrade"}, {"level", 4}, {"abandon_timed_out", true}})["format"]["level"],
-              4);
-    run_for(1s);
-  }
-  Task join(const std::string& job, const std::string& name, Levels levels = kNew) {
-    Task task{{.name = name, .nonce = ++nonces_, .job = job}, levels};
+  Task join(const std::string& job, const std::string& name) {
+    Task task{{.name = name, .nonce = ++nonces_, .job = job}};
     enrol(task);
     return task;
   }
   void enrol(Task& task) {
-    handshakes.caller = task.levels;
     task.link = leader().connect(Role::kClient, now);
     const Enrolled enrolled = ask<Enrolled>(task.link, task.enrol);
     if (task.enrol.client == ClientId{}) task.enrol.client = enrolled.client;
@@ -69,7 +55,6 @@ class Jobs : public MixedStage {
 };
 
 TEST_F(Jobs, AFenceGoesByTheJobAndByTheNameOnlyForAClientWithNone) {
-  upgrade();
   const std::array members{join("17", "17-0"), join("17", "18/0"), join("17/step", "a"), join("", "17/1")};
   const std::array others{join("18", "17/64"), join("170", "17-0"), join("", "17-0")};
   time_out();
@@ -80,7 +65,6 @@ TEST_F(Jobs, AFenceGoesByTheJobAndByTheNameOnlyForAClientWithNone) {
 }
 
 TEST_F(Jobs, ATakeoverSparesOnlyNamesakesOfOtherJobs) {
-  upgrade();
   const Task own = join("17", "task");
   const Task jobless = join("", "task");
   const Task other = join("18", "task");
@@ -92,56 +76,7 @@ TEST_F(Jobs, ATakeoverSparesOnlyNamesakesOfOtherJobs) {
   EXPECT_TRUE(is_fenced(other));
 }
 
-TEST_F(Jobs, ATakeoverFencesANamesakeWhoseJobIsUntold) {
-  const Task forgotten = join("17", "task");
-  kill_leader();
-  const Task old = join("", "task", kOld);
-  const Task other = join("18", "task");
-  take_over(join("17", "task"));
-  EXPECT_TRUE(is_fenced(forgotten));
-  EXPECT_TRUE(is_fenced(old));
-  EXPECT_FALSE(is_fenced(other));
-  take_over(join("", "task", kOld));
-  EXPECT_TRUE(is_fenced(other));
-}
-
-TEST_F(Jobs, BelowLevel4NoneIsStoredAndAFenceSaysWhomItCouldNotPlace) {
-  Task named = join("17", "17-0");
-  const Task unnamed = join("17", "17/node:123");
-  join("", "18/node:124", kOld);
-  for (const auto& [id, client] : table().clients()) EXPECT_TRUE(client.job.empty() && !client.has_told_job);
-  kill_leader();
-  const Json first = fence("17");
-  EXPECT_TRUE(is_fenced(unnamed));
-  EXPECT_FALSE(is_fenced(named));
-  EXPECT_EQ(first["untold"], 2);
-  EXPECT_EQ(first["untold_names"], Json::array({"17-0", "18/node:124"}));
-
-  enrol(named);
-  EXPECT_EQ(admin({{"command", "fence"}, {"job", "17"}})["done"], false) << "no shard has heard of it yet";
-  EXPECT_EQ(fence("17")["untold_names"], Json::array({"18/node:124"}));
-  EXPECT_TRUE(is_fenced(named));
-}
-
-TEST_F(Jobs, ANameThatOnlyLooksLikeTheLibrarysPlacesNobody) {
-  const std::vector<std::string> names{"rank:3", "node:agent:7.1", "x/rank:3", "assembler/3"};
-  for (const std::string& name : names) join("", name, kOld);
-  EXPECT_EQ(fence("17")["untold_names"], Json(names));
-}
-
-TEST_F(Jobs, ThoseToldBeforeAnUpgradeAreStoredAfterIt) {
-  const Task asleep = join("17", "a");
-  join("", "abandoned", kOld);
-  time_out();
-  const Task awake = join("17", "b");
-  upgrade();
-  kill_leader();
-  EXPECT_EQ(fence("17")["untold"], 0);
-  EXPECT_TRUE(is_fenced(asleep));
-  EXPECT_TRUE(is_fenced(awake));
-}
-
-TEST_F(Jobs, OneThatIsToldAfterATimeoutCountsForTheEarlierIdToo) {
+TEST_F(Jobs, AClientKeepsItsJobThroughATimeout) {
   Task task = join("18", "17/64");
   time_out();
   kill_leader();
@@ -151,7 +86,6 @@ TEST_F(Jobs, OneThatIsToldAfterATimeoutCountsForTheEarlierIdToo) {
 }
 
 TEST_F(Jobs, ANameThatSeveralJobsUseIsFencedOnlyWithItsJob) {
-  upgrade();
   const Task suspended = join("18", "task");
   time_out();
   const Task running = join("17", "task");

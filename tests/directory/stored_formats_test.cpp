@@ -70,6 +70,9 @@ TEST_F(StoreOfFirstRelease, IsLeftAloneWhileItsProgramsStillDial) {
   run_until([&] { return process.directory.leads(); }, 5s);
 }
 
+constexpr const char* kAdviceAtLevelTwo =
+    "'pagepool upgrade' with release 0.3.0 and then with release 0.5.0 first";
+
 /// Store version 2 was written at level 2.
 class StoreAtLevelTwo : public MixedStage {
  protected:
@@ -91,8 +94,7 @@ TEST_F(StoreAtLevelTwo, IsLeftAloneWhileServersThatAlsoHaveLevelThreeStillDial) 
   FakeProcess& process = add_directory_with(kLevels);
   dial_for(20s, process, Role::kServer, {2, 3});
   EXPECT_EQ(etcd.keys, before);
-  EXPECT_THAT(process.network.lines(),
-              testing::ElementsAre(HasSubstr("'pagepool upgrade' with release 0.3.0")));
+  EXPECT_THAT(process.network.lines(), testing::ElementsAre(HasSubstr(kAdviceAtLevelTwo)));
 }
 
 TEST_F(StoreAtLevelTwo, IsLeftToItsLeader) {
@@ -102,7 +104,7 @@ TEST_F(StoreAtLevelTwo, IsLeftToItsLeader) {
   run_for(20s);
   EXPECT_TRUE(old.directory.leads());
   EXPECT_EQ(decode_head(etcd.keys[head_key]).value_or(Head{}).level, 2);
-  EXPECT_THAT(process.network.lines(), testing::Contains(HasSubstr("'pagepool upgrade' with release 0.3.0")));
+  EXPECT_THAT(process.network.lines(), testing::Contains(HasSubstr(kAdviceAtLevelTwo)));
 }
 
 TEST_F(StoreAtLevelTwo, OpensOnceOnlyNewServersAndOldClientsDial) {
@@ -114,6 +116,13 @@ TEST_F(StoreAtLevelTwo, OpensOnceOnlyNewServersAndOldClientsDial) {
   ASSERT_TRUE(process.directory.leads());
   EXPECT_EQ(status()["format"]["level"], kLevels.oldest);
   EXPECT_FALSE(table().settings().values.empty());
+}
+
+TEST(AdviceToAnOldPool, NamesEachReleaseThatItMustPassThrough) {
+  EXPECT_THAT(why_not_at(1, kLevels), testing::EndsWith("or stop it all"));
+  EXPECT_THAT(why_not_at(2, kLevels), testing::EndsWith(kAdviceAtLevelTwo));
+  for (const uint32_t level : {3U, 4U})
+    EXPECT_THAT(why_not_at(level, kLevels), testing::EndsWith("'pagepool upgrade' with release 0.5.0 first"));
 }
 
 TEST(StoredValues, AreStillWrittenAsTheProgramOfThisVersionReadsThem) {

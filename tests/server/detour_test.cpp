@@ -4,8 +4,6 @@
 namespace pagepool {
 namespace {
 
-constexpr Levels kOfRelease040{3, 4};
-
 class DetourStory : public ShardStage {
  protected:
   void SetUp() override {
@@ -13,8 +11,8 @@ class DetourStory : public ShardStage {
     tell(directory(), complete_view());
   }
 
-  static View complete_view(uint32_t level = kLevels.oldest) {
-    View view{.complete = true, .self = kSelf, .position = {1, 1}, .newest = kThird, .format_level = level};
+  static View complete_view() {
+    View view{.complete = true, .self = kSelf, .position = {1, 1}, .newest = kThird};
     for (const ShardId shard : {kSelf, kSecond, kThird})
       view.members.push_back({.id = shard, .address = address_of(shard), .process = raw(shard)});
     return view;
@@ -38,7 +36,7 @@ class DetourStory : public ShardStage {
   LinkId ask_for_detour(ShardId from) {
     const LinkId link = connect(Role::kServer);
     tell(link, PeerHello{from, kSelf, {}, raw(kSelf), raw(from)});
-    tell(link, Detour{kOfRelease040});
+    tell(link, Detour{});
     return link;
   }
 };
@@ -47,7 +45,7 @@ TEST_F(DetourStory, AMemberJoinsThroughTheFirstServerThatHasALeader) {
   lose_directory();
   cut(link_to(kSecond));
   await_timeout();
-  EXPECT_EQ(network_.take_one<Detour>(link_to(kThird)).levels, kOfRelease040);
+  EXPECT_EQ(network_.take<Detour>(link_to(kThird)).size(), 1);
   EXPECT_EQ(network_.take_one<Join>(link_to(kThird)).shard, kSelf);
   tell(link_to(kThird), complete_view());
   EXPECT_FALSE(network_.take<Report>(link_to(kThird)).empty());
@@ -59,12 +57,6 @@ TEST_F(DetourStory, ItGoesBackToTheDirectWay) {
   pass(kLongestDetour);
   EXPECT_EQ(link_to(kSecond), kNoLink);
   EXPECT_NE(directory(), kNoLink);
-}
-
-TEST_F(DetourStory, NoneIsTriedWhileOlderServersMayBeMembers) {
-  tell(directory(), complete_view(3));
-  lose_directory();
-  EXPECT_EQ(link_to(kSecond), kNoLink);
 }
 
 TEST_F(DetourStory, AGuidePassesMessagesBothWaysUntilEitherEndCloses) {

@@ -3,7 +3,6 @@
 
 #include <deque>
 
-#include "protocol/levels.h"
 #include "server/shard.h"
 #include "tests/server/heap_blocks.h"
 #include "tests/support/fake_network.h"
@@ -34,8 +33,7 @@ class OneHeartbeat : public testing::Test {
 
   static ShardId id_of(uint32_t index) { return ShardId{index + 1}; }
 
-  void start(uint32_t level = kLevels.oldest) {
-    level_ = level;
+  void start() {
     const ShardConfig config{settings, {.shards = kShards, .capacity_pages = 1000}, {{"directory", 1}}, 1};
     for (uint32_t index = 0; index < kShards; ++index) {
       std::ignore = threads.emplace_back(config).shard.on_turn(now);
@@ -49,7 +47,6 @@ class OneHeartbeat : public testing::Test {
   View completed(uint32_t index, View view) {
     view.self = id_of(index);
     view.position = position;
-    view.format_level = level_;
     view.newest_client = kClient;
     view.serial = threads[index].serial = ++serials_;
     return view;
@@ -102,7 +99,6 @@ class OneHeartbeat : public testing::Test {
     }
   }
 
-  uint32_t level_ = 0;
   uint64_t serials_ = 0;
 };
 
@@ -113,12 +109,6 @@ TEST_F(OneHeartbeat, ServesAServerInWhichNothingHappens) {
     EXPECT_THAT(reporters, ElementsAre(0));
     EXPECT_THAT(lines, ElementsAre(1, 2));
   }
-}
-
-TEST_F(OneHeartbeat, IsNotUsedAtLevelThree) {
-  start(3);
-  EXPECT_THAT(reporters, ElementsAre(0, 1, 2));
-  EXPECT_THAT(lines, IsEmpty());
 }
 
 TEST_F(OneHeartbeat, LeavesOutAShardThatHangs) {

@@ -14,7 +14,8 @@ using nlohmann::json;
 std::string describe_format(const json& format) {
   std::string text = fmt::format("Format level {}.", printable(format.at("level")));
   if (format.at("level") < kLevels.oldest)
-    return fmt::format("{} Before any process gets this release, {}.", text, kUpgradeInBetween);
+    return fmt::format("{} Before any process gets this release, {}.", text,
+                       upgrade_in_between(format.at("level")));
   if (format.at("level") == format.at("newest")) return text;
   return fmt::format("{} 'pagepool upgrade' raises it to {}, once every process has that level.", text,
                      printable(format.at("newest")));

@@ -153,10 +153,10 @@ bool ReplicatedLog::waits_for_outdated_programs(Instant now) {
   if (!watched_head_ || level >= levels_.oldest) return false;
   const Instant seen = std::max(outdated_seen_, handshakes_.outdated_caller);
   if (seen >= watched_since_ && !std::exchange(told_of_outdated_, true)) {
-    network_.log(fmt::format(
-        "not leading while the pool runs at format level {}, which is too old for this program. {}", level,
-        level + 1 == levels_.oldest ? fmt::format("Go back, and {}", kUpgradeInBetween)
-                                    : "Go back to its release to save its pages, or stop it all"));
+    network_.log(
+        fmt::format("not leading while the pool runs at format level {}, which is too old for this program. "
+                    "Go back, and {}",
+                    level, upgrade_in_between(level)));
   }
   return now < std::max(watched_since_, seen) + kTakeoversToBeDialled * settings_.takeover;
 }

@@ -8,8 +8,8 @@ namespace pagepool::directory {
 /// up nobody else's fence. Once a retirement has reached every shard it is final, so no later fault makes a
 /// takeover wait for it again.
 ///
-/// The table keeps this from format level 4. Below that, a new leader takes it that a client of any name has
-/// just been retired.
+/// The table keeps this. If release 0.3.0 stored it, it does not, and the first leader takes it that a client
+/// of any name has just been retired.
 class Retirements {
  public:
   explicit Retirements(Term& term);
