@@ -7,8 +7,8 @@ namespace {
 class Relaying : public AgentStory {
  protected:
   /// It verifies, so it never rides with a like read, and each one here is an attempt of its own.
-  [[nodiscard]] Access read(uint64_t tag) const {
-    Access access = AgentStory::read(tag);
+  [[nodiscard]] Access lone_read(uint64_t tag) const {
+    Access access = read(tag);
     access.verify = true;
     return access;
   }
@@ -20,10 +20,10 @@ class Sharing : public Relaying {
   void SetUp() override {
     first = join(7);
     second = join(8);
-    tell(first, read(1));
+    tell(first, lone_read(1));
     answer(network.take_one<Access>(link(kA)));
     EXPECT_EQ(network.take_one<Answer>(first).allowance, kNoLimit);
-    tell(first, read(2));
+    tell(first, lone_read(2));
     under_way = network.take_one<Access>(link(kA));
   }
 
@@ -32,7 +32,7 @@ class Sharing : public Relaying {
   }
 
   [[nodiscard]] Access read_of_another_page(uint64_t tag) const {
-    Access access = read(tag);
+    Access access = lone_read(tag);
     ++access.key;
     return access;
   }
@@ -45,10 +45,10 @@ class Sharing : public Relaying {
 TEST_F(Relaying, TwoGuestsWithOneTagEachGetTheirOwnAnswer) {
   const LinkId first = join(7);
   const LinkId second = join(8);
-  Access forged = read(1);
+  Access forged = lone_read(1);
   forged.guest = ClientId{7};
   forged.guest_nonce = 70;
-  tell(first, read(1));
+  tell(first, lone_read(1));
   tell(second, forged);
   const auto sent = network.take<Access>(link(kA));
   ASSERT_EQ(sent.size(), 2);
@@ -61,7 +61,7 @@ TEST_F(Relaying, TwoGuestsWithOneTagEachGetTheirOwnAnswer) {
 
 TEST_F(Relaying, AMalformedAccessCostsOnlyItsGuestsLink) {
   const LinkId guest = join(7);
-  Access write = read(1);
+  Access write = lone_read(1);
   write.operation = Operation::write;
   tell(guest, write);
   EXPECT_FALSE(network.is_open(guest));
@@ -70,7 +70,7 @@ TEST_F(Relaying, AMalformedAccessCostsOnlyItsGuestsLink) {
 
 TEST_F(Relaying, AnAttemptWhoseLinkBreaksIsCalledUnansweredAndIsNotSentAgain) {
   const LinkId guest = join(7);
-  tell(guest, read(1));
+  tell(guest, lone_read(1));
   agent.on_close(link(kA), CloseReason::kBroken, now);
   agent.on_turn(now);
   EXPECT_EQ(network.take_one<Bounced>(guest).cause, Bounced::Cause::kUnanswered);
@@ -80,20 +80,20 @@ TEST_F(Relaying, AnAttemptWhoseLinkBreaksIsCalledUnansweredAndIsNotSentAgain) {
 TEST_F(Relaying, OneGuestsRedirectionServesAll) {
   const LinkId first = join(7);
   const LinkId second = join(8);
-  tell(first, read(1));
+  tell(first, lone_read(1));
   tell(link(kA), Mapping{keys_of(region), {Epoch{11}, kC, kB}});
   tell(link(kA), Answer{network.take_one<Access>(link(kA)).tag, Verdict::kNotHere});
   EXPECT_EQ(network.take_one<Bounced>(first).cause, Bounced::Cause::kRedirected);
-  tell(second, read(1));
+  tell(second, lone_read(1));
   EXPECT_EQ(network.take_one<Access>(link(kC)).epoch, Epoch{11});
 }
 
 TEST_F(Relaying, AFloodIsRefusedAndItsNeighbourIsServed) {
   const LinkId flooder = join(7);
   const LinkId neighbour = join(8);
-  for (uint64_t tag = 1; tag <= 10'000; ++tag) tell(flooder, read(tag));
+  for (uint64_t tag = 1; tag <= 10'000; ++tag) tell(flooder, lone_read(tag));
   EXPECT_EQ(network.take<Access>(link(kA)).size(), 2 * kMostGuestAttempts);
-  tell(neighbour, read(1));
+  tell(neighbour, lone_read(1));
   EXPECT_EQ(network.take_one<Access>(link(kA)).guest, ClientId{8});
 }
 
@@ -101,19 +101,19 @@ TEST_F(Relaying, OneGuestsTimeoutsDoNotHoldBackAnother) {
   const LinkId unlucky = join(7);
   const LinkId neighbour = join(8);
   for (uint64_t tag = 1; tag <= 8; ++tag) {
-    tell(unlucky, read(tag));
+    tell(unlucky, lone_read(tag));
     pass(150ms);
   }
-  tell(unlucky, read(9));
+  tell(unlucky, lone_read(9));
   std::ignore = network.take<Access>(link(kA));
-  tell(neighbour, read(1));
-  tell(neighbour, read(2));
+  tell(neighbour, lone_read(1));
+  tell(neighbour, lone_read(2));
   EXPECT_EQ(network.take<Access>(link(kA)).size(), 2);
 }
 
 TEST_F(Sharing, GuestsTakeTurnsHoweverManyAttemptsTheyHave) {
-  for (uint64_t tag = 3; tag < 100; ++tag) tell(first, read(tag));
-  for (uint64_t tag = 1; tag < 3; ++tag) tell(second, read(tag));
+  for (uint64_t tag = 3; tag < 100; ++tag) tell(first, lone_read(tag));
+  for (uint64_t tag = 1; tag < 3; ++tag) tell(second, lone_read(tag));
   for (const uint64_t guest : {7, 8, 7, 8, 7, 7}) {
     answer(under_way);
     under_way = network.take_one<Access>(link(kA));
@@ -122,7 +122,7 @@ TEST_F(Sharing, GuestsTakeTurnsHoweverManyAttemptsTheyHave) {
 }
 
 TEST_F(Sharing, AnAttemptThatGetsNoTurnInHalfItsTimeIsNeverSent) {
-  tell(second, read(1));
+  tell(second, lone_read(1));
   pass(50ms);
   EXPECT_EQ(network.take_one<Bounced>(second).cause, Bounced::Cause::kNoRoom);
   answer(under_way);
@@ -130,23 +130,23 @@ TEST_F(Sharing, AnAttemptThatGetsNoTurnInHalfItsTimeIsNeverSent) {
 }
 
 TEST_F(Sharing, AnAttemptThatIsRepeatedAfterItsTimeInLineKeepsItsTurn) {
-  tell(second, read(1));
+  tell(second, lone_read(1));
   agent.on_turn(now += 20ms);
   tell(second, read_of_another_page(2));
   agent.on_turn(now += 30ms);
   ASSERT_EQ(network.take_one<Bounced>(second).tag, 1);
-  tell(second, read(3));
+  tell(second, lone_read(3));
   answer(under_way);
-  EXPECT_EQ(network.take_one<Access>(link(kA)).key, read(3).key);
+  EXPECT_EQ(network.take_one<Access>(link(kA)).key, lone_read(3).key);
 }
 
 TEST_F(Sharing, AnUnansweredAttemptThatIsRepeatedAsItsCallEndsGoesFirst) {
   agent.on_turn(now += 90ms);
   tell(first, read_of_another_page(3));
   agent.on_turn(now += 10ms);
-  tell(first, read(4));
+  tell(first, lone_read(4));
   answer(under_way);
-  EXPECT_EQ(network.take_one<Access>(link(kA)).key, read(4).key);
+  EXPECT_EQ(network.take_one<Access>(link(kA)).key, lone_read(4).key);
 }
 
 TEST_F(Sharing, ARefusedAttemptHasSpentItsTurn) {
@@ -155,40 +155,40 @@ TEST_F(Sharing, ARefusedAttemptHasSpentItsTurn) {
        Answer{
            .tag = under_way.tag, .verdict = Verdict::kUnavailable, .allowance = Allowance{kPartsOfAttempt}});
   under_way = network.take_one<Access>(link(kA));
-  tell(first, read(3));
+  tell(first, lone_read(3));
   answer(under_way);
   EXPECT_EQ(network.take_one<Access>(link(kA)).guest, ClientId{8});
 }
 
 TEST_F(Sharing, AnAttemptThatTheShardHasPutAsideHasSpentItsTurn) {
-  tell(first, read(3));
+  tell(first, lone_read(3));
   tell(link(kA), Answer{.tag = under_way.tag, .allowance = Allowance{2 * kPartsOfAttempt}});
   const Access put_aside = network.take_one<Access>(link(kA));
   agent.on_turn(now += 90ms);
   for (uint64_t tag = 1; tag < 3; ++tag) tell(second, read_of_another_page(tag));
   answer(network.take_one<Access>(link(kA)));
   agent.on_turn(now += 10ms);
-  tell(first, read(4));
+  tell(first, lone_read(4));
   answer(put_aside);
   EXPECT_EQ(network.take_one<Access>(link(kA)).guest, ClientId{8});
 }
 
 TEST_F(Sharing, AnAttemptInLineKeepsTheEpochThatItCameUnder) {
-  tell(second, read(1));
+  tell(second, lone_read(1));
   tell(link(kA), Mapping{keys_of(region), {Epoch{11}, kA, kC}});
   answer(under_way);
   EXPECT_EQ(network.take_one<Access>(link(kA)).epoch, Epoch{10});
 }
 
 TEST_F(Sharing, AnAttemptInLineEndsWithItsGuestsLink) {
-  tell(second, read(1));
+  tell(second, lone_read(1));
   std::ignore = greet(8);
   answer(under_way);
   EXPECT_TRUE(network.take<Access>(link(kA)).empty());
 }
 
 TEST_F(Sharing, AnAttemptInLineIsNotInDoubtWhenTheShardsLinkBreaks) {
-  tell(second, read(1));
+  tell(second, lone_read(1));
   agent.on_close(link(kA), CloseReason::kBroken, now);
   agent.on_turn(now);
   EXPECT_EQ(network.take_one<Bounced>(first).cause, Bounced::Cause::kUnanswered);
@@ -207,7 +207,7 @@ TEST_F(Relaying, ConfirmationsGoToTheShardsThatHaveTheRecords) {
   // Each guest's first lease had each shard asked about it once, and each renewal repeats one guest.
   for (const ShardId shard : {kA, kB, kC}) EXPECT_LE(guests_told(shard), guests.size() + 1);
   const std::array<std::byte, kPageSize> page{};
-  Access write = read(1);
+  Access write = lone_read(1);
   write.operation = Operation::write;
   write.sequence = 1;
   for (const LinkId guest : guests) {

@@ -11,7 +11,6 @@ namespace pagepool {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 /// Three real shards, with the leader played by the test. Shard 0 is the first to speak.
 class OneHeartbeat : public testing::Test {
