@@ -15,6 +15,6 @@ Any new region of that name ends the record, so a restore does, and so does `reg
 | Record only regions that a table made | A restored table has its expiry again, and no table made it |
 | Record drops too | A program may drop its table and make it again, and whoever drops one means its contents to go |
 
-**Tests.** `ExpiredTables.*`, and `test_a_table_that_has_expired_is_made_again_only_on_purpose`.
+**Tests.** `LostTables.*`, and `test_a_table_that_has_expired_is_made_again_only_on_purpose`.
 
 **Cost.** It needs format level 5, and up to 4,096 records in the directory's table. A job with no `PAGEPOOL_JOB` that leaves its table to expire now fails at its next run, until somebody steps in.

@@ -8,4 +8,4 @@
 
 **Cost.** A job that leaves its table to expire fails at its next run under that name, until somebody runs `region create`. Before the expiry, that run would have joined the old table.
 
-**Test.** `ExpiredTables.NoJobMakesOneAgain`. It replaces a test that required another job to be let through.
+**Test.** `LostTables.NoJobMakesAnExpiredOneAgain`. It replaces a test that required another job to be let through.

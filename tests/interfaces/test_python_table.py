@@ -79,6 +79,18 @@ def test_a_table_that_was_dropped_under_a_job_is_not_made_again_by_it(create, po
     create()
 
 
+@pytest.mark.parametrize("job", ["", "17"])
+def test_a_table_that_two_tasks_shared_is_not_made_again_after_their_own_drop(pool, monkeypatch, job):
+    monkeypatch.setenv("PAGEPOOL_JOB", job)
+    name = f"shared{job}"
+    for _ in range(2):
+        pagepool.HashTable.create(name, config=pool.config).drop()
+    pagepool.HashTable.create(name, config=pool.config)
+    pagepool.HashTable.open(name, config=pool.config).drop()
+    with pytest.raises(pagepool.NoRegion, match="was dropped"):
+        pagepool.HashTable.create(name, config=pool.config)
+
+
 def test_long_keys_and_values_of_any_dtype(create):
     table = create(key_size=32, value_size=4, counts=False)
     keys = numpy.arange(24, dtype="u8").reshape(6, 4)

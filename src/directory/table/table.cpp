@@ -50,6 +50,7 @@ void Table::describe_regions(const std::function<void(const Change&)>& yield) co
   for (const auto& [id, region] : regions_) yield(region);
   std::ranges::for_each(dropped_restores_, std::cref(yield));
   std::ranges::for_each(expired_regions_, std::cref(yield));
+  std::ranges::for_each(dropped_regions_.in_order(), std::cref(yield));
   for (const PageKey key : pins_) yield(Pin{key, true});
   for (const auto& [kind, events] : events_) std::ranges::for_each(events, std::cref(yield));
   if (time_led_.seconds > 0) yield(time_led_);
@@ -214,7 +215,10 @@ void Table::take(const RegionRecord& record) {
       old != regions_.end() && old->second.region.pages < record.region.pages)
     layout_changes_.add_growth(totals_.index, {keys_of(old->second.region).end, keys_of(record.region).end});
   const bool was_restoring = std::exchange(regions_[record.region.id], record).restoring;
-  if (was_restoring && !record.restoring) forget_expiry(record.region.name);
+  if (was_restoring && !record.restoring) {
+    forget_expiry(record.region.name);
+    dropped_regions_.roll_back_to(record.region.name);
+  }
   if (record.ready) region_ids_[record.region.name] = record.region.id;
   if (record.checkpoint != 0 && !record.restoring) std::erase(dropped_restores_, trace_of(record));
   totals_.newest_region = std::max(totals_.newest_region, record.region.id);
@@ -225,7 +229,10 @@ void Table::take(const FinishRegion& finish) {
   record.ready = true;
   take(record);
   remember(finish.caller, record.region);
-  if (!record.restoring) forget_expiry(record.region.name);
+  if (record.restoring) return;
+  forget_expiry(record.region.name);
+  // Another job's table says nothing of the jobs that are barred.
+  if (record.users.first == ClientId{}) dropped_regions_.forget(record.region.name);
 }
 
 void Table::take(const DropRegion& drop) {
@@ -248,10 +255,7 @@ void Table::take(const DroppedRestore& dropped) {
 
 void Table::take(const ExpiredRegion& expired) {
   forget_expiry(expired.name);
-  // Drops have a count of their own, so that they push out no expiry.
-  const auto is_alike = [&](const ExpiredRegion& old) { return old.jobs.empty() == expired.jobs.empty(); };
-  if (std::ranges::count_if(expired_regions_, is_alike) == kRememberedExpiries)
-    expired_regions_.erase(std::ranges::find_if(expired_regions_, is_alike));
+  if (expired_regions_.size() == kRememberedExpiries) expired_regions_.pop_front();
   expired_regions_.push_back(expired);
 }
 

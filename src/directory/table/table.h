@@ -9,6 +9,7 @@
 
 #include "directory/table/changes.h"
 #include "directory/table/client_lookup.h"
+#include "directory/table/dropped_regions.h"
 #include "directory/table/fenced_nonces.h"
 #include "directory/table/layout_changes.h"
 #include "directory/table/retirees.h"
@@ -187,8 +188,9 @@ class Table {
   [[nodiscard]] const std::map<std::string, std::deque<EventRecord>>& events() const { return events_; }
   /// Whether it is being restored again after a drop, which took what earlier parts had restored.
   [[nodiscard]] bool is_begun_again(const RegionRecord& record) const;
-  /// Null unless the last region with this name has expired, or was dropped under a job.
+  /// Null unless the last region with this name has expired.
   [[nodiscard]] const ExpiredRegion* expired_region(const std::string& name) const;
+  [[nodiscard]] const DroppedRegions& dropped_regions() const { return dropped_regions_; }
   [[nodiscard]] TimeLed time_led() const { return time_led_; }
   [[nodiscard]] const SettingsRecord& settings() const { return settings_; }
   [[nodiscard]] const RebalanceOrder& rebalance() const { return rebalance_; }
@@ -211,6 +213,7 @@ class Table {
   void take(const DropRegion& drop);
   void take(const DroppedRestore& dropped);
   void take(const ExpiredRegion& expired);
+  void take(const DroppedRegion& dropped) { dropped_regions_.add(dropped); }
   void take(const FencedNonce& fenced) { fenced_nonces_.add(fenced.nonce); }
   void take(const ForgetShard& forget);
   void take(const ForgetServer& forget) { servers_.erase(forget.id); }
@@ -247,6 +250,7 @@ class Table {
   std::map<std::string, std::deque<EventRecord>> events_;
   std::vector<DroppedRestore> dropped_restores_;  ///< The latest, oldest first.
   std::deque<ExpiredRegion> expired_regions_;     ///< Likewise.
+  DroppedRegions dropped_regions_;
   FencedNonces fenced_nonces_;
   Retirees retirees_;
   TimeLed time_led_;
