@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `ExpiredTables.OnlyARestoreThatEndsLiftsTheBar`.
+**Test.** `LostTables.OnlyARestoreThatEndsLiftsTheBar`.
