@@ -47,7 +47,8 @@ class LostTables : public MixedStage {
     request.verb = RegionVerb::kSetExpiry;
     request.expiry_s = 1;
     ASSERT_EQ(operate(request), Status::ok);
-    run_until([&] { return table().region_named(name) == nullptr; });
+    run_for(5s);
+    ASSERT_EQ(table().region_named(name), nullptr);
   }
 
   void begin_restore(const std::string& name, uint64_t pages = 1) {
