@@ -27,12 +27,14 @@ class LostTables : public MixedStage {
   }
 
   Status operate(const RegionCall& request) { return call(leader().connect(Role::kOperator, now), request); }
-  static RegionCall making(const std::string& name) { return {.name = name, .pages = 1, .for_table = true}; }
+  static RegionCall making(const std::string& name) {
+    return {.name = name, .pages = 1, .unless_expired = true};
+  }
   Status make(const std::string& job, const std::string& name = "t") {
     return call(task_of(job), making(name));
   }
   Status open(const std::string& job, bool for_table = true) {
-    return call(task_of(job), {.verb = RegionVerb::kOpen, .name = "t", .for_table = for_table});
+    return call(task_of(job), {.verb = RegionVerb::kOpen, .name = "t", .unless_expired = for_table});
   }
 
   void share(const std::string& job, const std::string& name = "t") {
