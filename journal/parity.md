@@ -46,5 +46,5 @@ A pool's rate was not measured again.
 
 ## Left
 
-- Damage to three stamps or three cells since the last check, or to several bits in each of two, still costs the shard's copy.
+- Damage to three stamps or three cells since the last check, or to several bits in each of two, still [costs the shard's copy](bugs/three-bits-cost-a-shard.md).
 - Two bits in the root's version look like a later format.

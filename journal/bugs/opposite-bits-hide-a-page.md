@@ -12,4 +12,4 @@
 
 **Test.** `FlippedBits.NoOppositePairInAChunksBitmapHidesAPage`.
 
-**Left.** Flips in the index's pointers, or the same flip in two of a chunk's three numbers, are not checked.
+**Left.** Flips in the index's pointers, or the same flip in two of a chunk's three numbers, are [left to ECC](unchecked-bits.md).

@@ -8,4 +8,4 @@
 
 **Tests.** `LeftMemory.GetsOverTwoFlipsThatKeepTheDigest`, `LeftMemory.IsNotUsedIfMoreDamageKeepsTheDigest`, and the planted bug `memory-without-parity`.
 
-**Left.** A file that 0.4.0 wrote last is still judged by its digest, at that one start.
+**Left.** A file that 0.4.0 wrote last has [no parity](old-memory-has-no-parity.md), at that one start.

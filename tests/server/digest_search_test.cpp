@@ -58,6 +58,24 @@ class LeftMemory : public testing::Test {
     }
   }
 
+  /// Each is two bits of stamps().
+  std::vector<std::array<size_t, 2>> pairs_that_keep_the_digest() {
+    std::multimap<uint64_t, size_t> bits_by_change;
+    for (size_t bit = 0; bit < 8 * stamps().size(); ++bit) {
+      const Stamp& stamp = frames_.map().stamp(static_cast<FrameId>(kStampPages + bit / 8 / sizeof(Stamp)));
+      flip(stamps(), bit);
+      const uint64_t flipped = digest_of(stamp);
+      flip(stamps(), bit);
+      bits_by_change.emplace(flipped - digest_of(stamp), bit);
+    }
+    std::vector<std::array<size_t, 2>> pairs;
+    for (const auto& [change, bit] : bits_by_change) {
+      if (const auto opposite = bits_by_change.find(-change); opposite != bits_by_change.end())
+        pairs.push_back({bit, opposite->second});
+    }
+    return pairs;
+  }
+
   bool is_released_ = false;
   HeapBlocks blocks_;
   FramePool frames_{blocks_, 1000};
@@ -145,24 +163,34 @@ TEST_F(LeftMemory, GetsOverAnyBitOfTheStampOrTheLabelOfASheet) {
 
 TEST_F(LeftMemory, GetsOverTwoFlipsThatKeepTheDigest) {
   const uint32_t sound = sum();
-  std::multimap<uint64_t, size_t> bits_by_change;
-  for (size_t bit = 0; bit < 8 * stamps().size(); ++bit) {
-    const Stamp& stamp = frames_.map().stamp(static_cast<FrameId>(kStampPages + bit / 8 / sizeof(Stamp)));
-    flip(stamps(), bit);
-    const uint64_t flipped = digest_of(stamp);
-    flip(stamps(), bit);
-    bits_by_change.emplace(flipped - digest_of(stamp), bit);
+  const auto pairs = pairs_that_keep_the_digest();
+  ASSERT_FALSE(pairs.empty());
+  for (const auto& pair : pairs) {
+    for (const size_t bit : pair) flip(stamps(), bit);
+    ASSERT_TRUE(is_used()) << pair[0];
+    ASSERT_EQ(sum(), sound) << pair[0];
   }
-  size_t pairs = 0;
-  for (const auto& [change, bit] : bits_by_change) {
-    const auto opposite = bits_by_change.find(-change);
-    if (opposite == bits_by_change.end()) continue;
-    ++pairs;
-    for (const size_t each : {bit, opposite->second}) flip(stamps(), each);
-    ASSERT_TRUE(is_used()) << bit;
-    ASSERT_EQ(sum(), sound) << bit;
+}
+
+TEST_F(ReleasedMemory, IsNotUsedIfAKeyHasOneOfTwoFlipsThatKeepTheDigest) {
+  auto pairs = pairs_that_keep_the_digest();
+  std::erase_if(pairs, [](const auto& pair) {
+    return pair[0] / (8 * sizeof(Stamp)) >= 8 || pair[0] % (8 * sizeof(Stamp)) >= 8 * sizeof(PageKey);
+  });
+  ASSERT_FALSE(pairs.empty());
+  for (const auto& pair : pairs) {
+    for (const size_t bit : pair) flip(stamps(), bit);
+    ASSERT_FALSE(is_used()) << pair[0];
+    for (const size_t bit : pair) flip(stamps(), bit);
   }
-  EXPECT_GT(pairs, 0);
+  EXPECT_TRUE(is_used());
+}
+
+TEST_F(ReleasedMemory, IsUsedThoughAPageIsDamagedUnlessThatMayBeItsKey) {
+  frames_.data(kStampPages)[4] ^= std::byte{1};
+  EXPECT_TRUE(is_used());
+  frames_.data(kStampPages + 1)[3] ^= std::byte{1};
+  EXPECT_FALSE(is_used()) << "to a CRC, a flip in the first four bytes is one in its seed, which is the key";
 }
 
 TEST_F(LeftMemory, GetsOverTwoBitsOfStampsAndCells) {
@@ -196,6 +224,17 @@ TEST_F(LeftMemory, IsNotUsedIfMoreDamageKeepsTheDigest) {
   for (FrameId frame = kStampPages; frame < kStampPages + 4; ++frame) frames_.map().stamp(frame).key ^= 1U;
   const uint32_t damaged = sum();
   EXPECT_FALSE(is_used());
+  EXPECT_EQ(sum(), damaged);
+}
+
+TEST_F(LeftMemory, IsKeptUnusedIfThreeStampsAreDamaged) {
+  for (FrameId frame = kStampPages; frame < kStampPages + 6; frame += 2)
+    frames_.map().stamp(frame).key ^= 256U;
+  const uint32_t damaged = sum();
+  FramePool frames(blocks_, 1000);
+  RetainedCopies retained;
+  EXPECT_EQ(recover_memory(frames, retained, {}).loss, "is damaged");
+  EXPECT_EQ(frames.used(), 0);
   EXPECT_EQ(sum(), damaged);
 }
 

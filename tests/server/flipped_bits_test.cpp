@@ -19,7 +19,7 @@ class FlippedBits : public testing::Test {
   static void flip(MutableBytes bytes, size_t bit) { bytes[bit / 8] ^= std::byte{1} << (bit % 8); }
   static Version version(uint64_t count) { return {Epoch{1}, count}; }
   static KeptRecord& first_of(RecordBucket& bucket) { return bucket.records_.front(); }
-  auto& chunk() { return *copies_.pages.chunks_.find(0); }
+  auto& chunk(uint64_t number = 0) { return *copies_.pages.chunks_.find(number); }
   MutableBytes chunks_number() {
     const auto& number = copies_.pages.chunks_.lower_bound(0)->first;
     return memory_of(const_cast<std::remove_cvref_t<decltype(number)>&>(number));  // NOLINT(*-const-cast)
@@ -201,6 +201,23 @@ TEST_F(FlippedBits, TwoInOneStampOrCellAreUndone) {
 TEST_F(FlippedBits, MoreThanTheParityRestoresEndTheProcess) {
   for (uint32_t place = 0; place < 3; ++place) frames_.map().stamp(kFrame + place).version.count ^= 6U;
   EXPECT_DEATH(put(kKey, 2), "several bits have flipped");
+}
+
+TEST_F(FlippedBits, APointerThatLeadsToOtherEntriesGivesNoOtherPage) {
+  put(kKey + 512, 2);
+  chunk().entries = chunk(1).entries;
+  EXPECT_TRUE(holds(kKey, 1));
+  EXPECT_TRUE(holds(kKey + 512, 2));
+}
+
+TEST_F(FlippedBits, APointerThatLeadsToAnotherChunkOrToZerosEndsTheProcess) {
+  put(kKey + 512 + 1, 2);
+  const auto sound = std::exchange(chunk(), chunk(1));
+  EXPECT_DEATH(std::ignore = copies_.pages.find(kKey), "leads elsewhere");
+  chunk() = {};
+  EXPECT_DEATH(std::ignore = copies_.pages.find(kKey), "leads elsewhere");
+  EXPECT_EQ(loss_after_a_kill(), "");
+  chunk() = sound;
 }
 
 TEST_F(FlippedBits, NoneInAWriteRecordChangesWhatAResendGets) {

@@ -123,7 +123,30 @@ class Search {
   bool may_be_elsewhere_ = false;
 };
 
+/// Whether flips in the key, and perhaps one in the checksum, are all that is wrong with a page that fails
+/// it.
+bool fits_another_key(const Stamp& stamp, Bytes page) {
+  constexpr uint64_t kPastTheSeed = uint64_t{1} << 32U;  // The key's halves are folded into one.
+  for (uint64_t one = 1; one < kPastTheSeed; one <<= 1U) {
+    if (std::popcount(page_checksum(stamp.key ^ one, page) ^ stamp.checksum) < kMostFlips) return true;
+    for (uint64_t other = 1; other < one; other <<= 1U) {
+      if (page_checksum(stamp.key ^ one ^ other, page) == stamp.checksum) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+bool has_flipped_key(const MemoryMap& map, std::span<const ShardId> members) {
+  bool is_found = false;
+  map.for_each_frame([&](FrameId frame, const Stamp& stamp) {
+    if (is_found || stamp.is_suspect != 0 || std::ranges::count(members, ShardId{stamp.owner}) == 0) return;
+    const Bytes page(map.data(frame), kPageSize);
+    is_found = page_checksum(stamp.key, page) != stamp.checksum && fits_another_key(stamp, page);
+  });
+  return is_found;
+}
 
 bool undo_flip_by_digest(const MemoryMap& map, uint64_t shortfall) { return Search(map, shortfall).run(); }
 

@@ -28,7 +28,14 @@ uint64_t PageStore::Chunk::slot_of(size_t place) const {
   return word * 64 + std::countr_zero(bits);
 }
 
+PageStore::Chunk& PageStore::find_or_add(uint64_t number) {
+  if (Chunk* known = chunks_.find(number)) return *known;
+  return chunks_.find_or_add(number) = {.tag = Chunk::tag_of(number)};
+}
+
 PageStore::Chunk& PageStore::sound(Chunk& chunk, uint64_t number) const {
+  POOL_CHECK(chunk.tag == Chunk::tag_of(number), "the index of page {} leads elsewhere",
+             number * kChunkPages);
   size_t count = 0;
   for (const uint64_t word : chunk.present) count += std::popcount(word);
   if (count == chunk.entries.size() && chunk.sum() == chunk.kept_sum) return chunk;
@@ -182,7 +189,7 @@ std::vector<PageVersion> PageStore::versions_in(Range range) const {
 
 bool PageStore::put(PageKey key, PageStamp stamp, Bytes data, Rider rider) {
   POOL_CHECK(data.size() == kPageSize, "page {} has {} bytes", key, data.size());
-  Chunk& chunk = sound(chunks_.find_or_add(key / kChunkPages), key / kChunkPages);
+  Chunk& chunk = sound(find_or_add(key / kChunkPages), key / kChunkPages);
   const uint64_t slot = key % kChunkPages;
   std::vector<Entry>& entries = chunk.entries;
   const size_t place = chunk.rank(slot);

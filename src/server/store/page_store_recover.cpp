@@ -17,7 +17,7 @@ void PageStore::for_each_block(FramePool& frames, std::span<PageStore* const> st
       if (other != stores.end()) store = *other;
     }
     if (stamp.owner == raw(store->owner_)) {
-      Chunk& chunk = store->chunks_.find_or_add(stamp.key / kChunkPages);
+      Chunk& chunk = store->find_or_add(stamp.key / kChunkPages);
       prefetch_object(chunk);
       found.push_back({&chunk, frame, static_cast<uint32_t>(stamp.key % kChunkPages)});
       if (stamp.is_suspect != 0) store->suspects_.insert(stamp.key);

@@ -24,7 +24,7 @@ class PageStore::OpenChunk {
 
   /// Puts the changes in the store.
   void close() {
-    Chunk chunk;
+    Chunk chunk{.tag = Chunk::tag_of(number_)};
     chunk.entries.reserve(std::ranges::count_if(slots_, [](const auto& slot) { return slot.has_value(); }));
     for (uint64_t slot = 0; const std::optional<Entry>& entry : slots_) {
       if (entry) {

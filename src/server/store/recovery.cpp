@@ -72,7 +72,8 @@ std::optional<SoundMemory> check_memory(FramePool& frames) {
   frames.redo().undo_flips_in_digest(map.annexes().present.digest);
   if (!map.has_annex() || !frames.redo().matches_counterfoil()) {
     const auto pages = check_digest(frames);
-    return pages ? std::optional(SoundMemory{*pages, parities_of(map)}) : std::nullopt;
+    if (!pages || (!map.has_annex() && has_flipped_key(map, frames.ledger().members()))) return std::nullopt;
+    return SoundMemory{*pages, parities_of(map)};
   }
   const auto stamps = restore_stamps(map);
   if (!stamps) return std::nullopt;

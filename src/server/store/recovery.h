@@ -18,8 +18,8 @@ struct Recovered {
 };
 
 /// Makes a retained copy of what each id of an earlier process owned, or prepares new memory. It reads every
-/// stamp and note, and no page. Wherever it is killed, it can be run again. `is_put_back`: its counterfoil is
-/// void.
+/// stamp and note, and no page unless release 0.4.0 wrote the memory last. Wherever it is killed, it can be
+/// run again. `is_put_back`: its counterfoil is void.
 [[nodiscard]] Recovered recover_memory(FramePool& frames, RetainedCopies& retained,
                                        const ShardProfile& profile, bool is_put_back = false);
 /// Wipes the memory. What a shard distrusts may still be the last copy, so this waits until it is admitted.
