@@ -37,6 +37,16 @@ TEST_F(Heartbeats, APartnerIsAliveWhileAnyLinkBringsAnything) {
   EXPECT_EQ(beat_for(700ms, [] {}).suspects, std::vector{kSecond});
 }
 
+TEST_F(Heartbeats, ACallersLinkEndsWithTheViewThatEvictsIt) {
+  const LinkId evicted = connect_peer(kThird);
+  const LinkId member = connect_peer(kSecond);
+  change(kRun, pair(kSelf, kSecond, 1), kThird);
+  EXPECT_FALSE(network_.is_open(evicted));
+  EXPECT_TRUE(network_.is_open(member));
+  pass(kStageSettings.host_lease + kStageSettings.heartbeat);
+  EXPECT_FALSE(network_.is_open(member));
+}
+
 TEST_F(Heartbeats, APartnerIsReportedTheMomentThatItIsMissed) {
   pass(kStageSettings.heartbeat / 2);
   answer_heartbeats();
