@@ -25,6 +25,19 @@ TEST_F(DirectoryCalls, ACreateIsRepeatedUnchangedAtTheNextLeader) {
   EXPECT_GT(network.take_one<RegionCall>(directory()).tag, first.tag);
 }
 
+TEST_F(DirectoryCalls, AGuestKeepsItsPlaceInLineForAsLongAsItsCallsWait) {
+  const Address agent{"@agent"};
+  const ClientProfile profile{.directories = {agent}, .name = "guest", .nonce = 1};
+  ClientCore guest(network, settings, profile);
+  std::ignore = guest.on_turn(now);
+  const LinkId first = network.link_to(agent);
+  ASSERT_GT(profile.directory_timeout, 2 * settings.link_timeout);
+  std::ignore = guest.on_turn(now + profile.directory_timeout - 1ms);
+  EXPECT_TRUE(network.is_open(first));
+  std::ignore = guest.on_turn(now + profile.directory_timeout);
+  EXPECT_FALSE(network.is_open(first));
+}
+
 TEST_F(DirectoryCalls, ARefusalReachesTheProgramWithItsReason) {
   client.renew(now);
   turn();
