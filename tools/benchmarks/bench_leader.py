@@ -8,7 +8,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
-from pathlib import Path
 
 from harness import machine, processes, program
 from harness.machine import Cores
@@ -24,9 +23,7 @@ HEADLINES = ("idle_leader_share", "join_leader_ms", "join_ms", "new_leader_s", "
 
 
 def thread_seconds(pid: int) -> float:
-    """Finer than the ticks of processes.cpu_seconds."""
-    tasks = Path(f"/proc/{pid}/task").glob("*/schedstat")
-    return sum(int(task.read_text().split()[0]) for task in tasks) / 1e9
+    return sum(processes.thread_seconds(pid))
 
 
 def is_settled(pool: Pool, servers: int) -> bool:

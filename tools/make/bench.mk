@@ -1,5 +1,5 @@
 # make bench-tarnby, bench-drain, bench-reads, bench-failover, bench-soak, bench-peers, bench-scale, bench-small,
-# bench-leader, bench-gap, bench-restart, bench-copy, bench-alike: see docs/benchmarks.md.
+# bench-leader, bench-gap, bench-restart, bench-copy, bench-alike, bench-counts: see docs/benchmarks.md.
 # BENCH_FLAGS goes to the script, as in: make bench-drain BENCH_FLAGS='--parts uniform hotspot'
 
 BENCH_FLAGS ?=
@@ -50,3 +50,8 @@ bench-leader: bench-program
 bench-copy: bench-program
 	cmake --build $(BUILD) -j $(JOBS) --target bare-copy
 	$(BENCH) tools/benchmarks/bench_copy.py $(BENCH_FLAGS)
+
+.PHONY: bench-counts
+bench-counts: bench-program
+	cmake --build $(BUILD) -j $(JOBS) --target stand-ins
+	$(BENCH) tools/benchmarks/bench_counts.py $(BENCH_FLAGS)

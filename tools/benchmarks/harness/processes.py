@@ -49,13 +49,15 @@ def await_line(process: "subprocess.Popen[str]", start: str) -> None:
         raise Failure(f"a process ended with code {process.wait()} before it said '{start}'")
 
 
-def wait_until(condition: Callable[[], object], what: str, timeout_s: float = 300) -> float:
+def wait_until(
+    condition: Callable[[], object], what: str, timeout_s: float = 300, pause_s: float = 0.01
+) -> float:
     """Returns the time at which the condition was seen to hold."""
     deadline = time.monotonic() + timeout_s
     while not condition():
         if time.monotonic() > deadline:
             raise Failure(f"waited {timeout_s} s for {what}")
-        time.sleep(0.01)
+        time.sleep(pause_s)
     return time.monotonic()
 
 
@@ -86,6 +88,11 @@ def cpu_seconds(pids: Iterable[int], only_system: bool = False) -> float:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         ticks += sum(map(int, fields[12:15:2] if only_system else fields[11:15]))
     return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def thread_seconds(pid: int) -> list[float]:
+    """Of each thread. Finer than the ticks of cpu_seconds."""
+    return [int(task.read_text().split()[0]) / 1e9 for task in Path(f"/proc/{pid}/task").glob("*/schedstat")]
 
 
 def cores_used(groups: Sequence[Sequence[int]], seconds: float) -> list[float]:
