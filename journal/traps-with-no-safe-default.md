@@ -37,16 +37,3 @@ To refuse every id that the process had not opened would not help: the harm need
 
 It joins that batch, and gives `retry` if the batch has a failure of its page that never came back. The library cannot tell this from a queue that has had new work at its end, whose failures
 must stay behind the earlier ones. The next try goes through, as `Queues.AnotherBatchsFailureAtItsEndIsHeldBackOnceAtMost` shows.
-
-## Virtual machines share a host
-
-A guest can tell that it is virtual, but not on which host it runs, and a live migration changes that without a word. So two guests on one host look the same as two on different hosts.
-
-| Default for virtual machines without `--zone` | Why not |
-|---|---|
-| All share one zone | In a pool of one zone any two servers may be partners, as today. Beside one bare machine, that one would have to hold a copy of every page |
-| They are refused, or fail `status --check` | The manual of 0.4.0 says to give `--zone` only for two or more zones. Every such pool in a cloud would fail at its upgrade |
-| Guess the host from round trips or the processor | A wrong guess either way is silent, and one that changes moves pages |
-| Ask the cloud's metadata service | Each has its own, a private hypervisor has none, and a server should not dial what it was not told to |
-
-`Join::is_virtual` was set aside for this at level 5, and is gone again.

@@ -360,15 +360,16 @@ void declare_server(const Command& program) {
       .option("--http", options->http, "Where it serves metrics and its health check")
       .option("--shards", options->shards,
               "Threads, each with its share of the memory [half the cores or CPU quota, from 1 to 4]")
-      .option(
-          "--zone", options->zone,
-          "A page's two copies go to different zones where they can [one for the servers of each machine]")
+      .option("--zone", options->zone,
+              "What it may fail with, such as a rack. A page's two copies go to different zones where they "
+              "can. A virtual machine must have one [one for the servers of each machine]")
       .flag("--overcommit", options->overcommit,
             "Let regions reserve more than --memory. Writes then can fail")
       .footer(
           "On SIGTERM it drains itself, then exits. While the drain is refused, it says why and keeps "
           "serving.\nOn SIGHUP it reads its keys again.\n\n"
-          "Example:\n  pagepool server --config pool.toml --memory 600GiB --listen 10.0.0.7:7000")
+          "Example:\n  pagepool server --config pool.toml --memory 600GiB --listen 10.0.0.7:7000 --zone "
+          "rack1")
       .run([options](const Invocation& call) { return serve(call, *options); });
 }
 

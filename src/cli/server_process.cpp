@@ -77,6 +77,7 @@ ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, 
   }
   shard_config.on_errand = StopSignals::wake;
   shard_config.zone_is_default = zone_is_default;
+  shard_config.machine.may_be_virtual = may_be_virtual();
   shard_config.budget->plan_trial();
   ShardProfile& own = shard_config.profile;
   own.capacity_pages /= profile.shards;

@@ -20,6 +20,7 @@ constexpr auto kEntries = std::to_array<SettingEntry>({
     {"host_retirement", &Settings::host_retirement, kPool, kMillisecond, 365 * kDay},
     {"read_lease", &Settings::read_lease, kPool, 0, kDay},
     {"bare_metal", &Settings::bare_metal, kPool, 0, 1},
+    {"require_zones", &Settings::require_zones, kPool, 0, 1},
     {"clock_drift_percent", &Settings::clock_drift_percent, kPool, 0, 40},
     {"heartbeat", &Settings::heartbeat, kPool, kMillisecond, kDay},
     {"silence", &Settings::silence, kPool, kMillisecond, kDay},
@@ -84,8 +85,8 @@ std::vector<SettingValue> pool_values(const Settings& settings) {
 }
 
 void adopt(Settings& settings, std::span<const SettingValue> values) {
-  // A pool that release 0.3.0 made has stored no such value, and a file must not stand in for it.
-  if (!values.empty()) settings.bare_metal = false;
+  // A pool that is older than one of these has stored no value for it, and a file must not stand in.
+  if (!values.empty()) settings.bare_metal = settings.require_zones = false;
   for (const auto& [name, value] : values) {
     const SettingEntry* entry = setting_named(name);
     if (entry != nullptr && entry->is_pool_wide() && entry->allows(value)) entry->put(settings, value);

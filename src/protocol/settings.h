@@ -57,6 +57,9 @@ struct Settings {
   /// read leases, and save their hop through the backup. It is off because no process can check it, and a
   /// wrong word lets old pages be read. See journal/bugs/hidden-hypervisor.md.
   bool bare_metal = false;
+  /// Whether a server in a virtual machine must be given its zone, since it cannot tell which others share
+  /// its host. It is off in a pool that an earlier release made. See journal/zones-of-virtual-machines.md.
+  bool require_zones = true;
 
   /// How long the pool waits where every sign of a failure agrees, and its servers have long been punctual.
   [[nodiscard]] Duration brief_silence() const { return std::max(silence - 100ms, 2 * heartbeat); }

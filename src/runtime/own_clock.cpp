@@ -20,17 +20,6 @@ constexpr std::string_view kFirstUserNamespace = "user:[4026531837]";
 /// No checkpoint and restore is quicker.
 constexpr Duration kLeastRestore = 1ms;
 
-bool may_be_virtual() {
-#ifdef __x86_64__
-  constexpr unsigned kHypervisorBit = 1U << 31U;
-  unsigned unused = 0;
-  unsigned features = 0;
-  return __get_cpuid(1, &unused, &unused, &features, &unused) == 0 || (features & kHypervisorBit) != 0;
-#else
-  return true;
-#endif
-}
-
 constexpr const char* kOwnNamespaces = "/proc/self/ns";
 
 std::string own_namespace(const char* kind, const std::filesystem::path& folder = kOwnNamespaces) {
@@ -67,6 +56,17 @@ ClockId identify(const std::string& origin) {
 }
 
 }  // namespace
+
+bool may_be_virtual() {
+#ifdef __x86_64__
+  constexpr unsigned kHypervisorBit = 1U << 31U;
+  unsigned unused = 0;
+  unsigned features = 0;
+  return __get_cpuid(1, &unused, &unused, &features, &unused) == 0 || (features & kHypervisorBit) != 0;
+#else
+  return true;
+#endif
+}
 
 bool reads_kernel_clock(const std::filesystem::path& namespaces) {
   std::error_code error;

@@ -29,6 +29,8 @@ class OwnClock {
   Instant checked_ = Instant::min();
 };
 
+/// Whether the processor reports a hypervisor, or is of a kind that cannot be asked.
+[[nodiscard]] bool may_be_virtual();
 /// Whether the process whose /proc/PID/ns is `namespaces` surely reads the kernel's clock with no offset.
 [[nodiscard]] bool reads_kernel_clock(const std::filesystem::path& namespaces);
 

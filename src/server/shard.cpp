@@ -137,6 +137,7 @@ void Shard::join() {
   join.parked_for = config_.parked.stop;
   join.is_unparked = config_.parked.is_unparked;
   join.zone_is_default = config_.zone_is_default;
+  join.machine = config_.machine;
   if (membership_) {
     join.client_digest = membership_->context().table.roster.digest().parts();
     join.member_digest = membership_->context().table.member_digest.parts();

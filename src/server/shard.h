@@ -36,6 +36,7 @@ struct ShardConfig {
   uint64_t boot = 0;                                                  ///< As in Join.
   bool is_put_back = false;  ///< The file of counterfoils may be a copy, so no memory is trusted.
   bool zone_is_default = false;
+  MachineFacts machine;
   /// One for all shards of a server, which must all be made before any joins. As in Join.
   std::shared_ptr<std::atomic<bool>> inherits = std::make_shared<std::atomic<bool>>();
   Keeping keeping;

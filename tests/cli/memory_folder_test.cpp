@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "runtime/own_clock.h"
 #include "tests/cli/outcomes.h"
 
 namespace pagepool {
@@ -9,7 +10,7 @@ class ServersMemory : public testing::Test {
  protected:
   /// Starts s0 again by hand, and waits for it to end.
   [[nodiscard]] Finished second_s0(const Words& options = {}) const {
-    Words words{"server", "--name", "s0", "--memory", "64MiB", "--listen", address};
+    Words words{"server", "--name", "s0", "--zone", "s0", "--memory", "64MiB", "--listen", address};
     words.insert(words.end(), options.begin(), options.end());
     return pool.run(words);
   }
@@ -57,6 +58,18 @@ TEST_F(ServersMemory, IsRefusedToOtherShardsEvenIfEmptyAndIsLeftAsItWas) {
   for (const char* shards : {"1", "3"})
     EXPECT_TRUE(fails_with(second_s0({"--shards", shards}), Exit::kUsage, "--shards 2"));
   pool.json({"up", "--dir", pool.dir(), "--restart", "s0"});
+}
+
+TEST_F(ServersMemory, OutlastsAStartWithNoZoneWhichOnlyBareMetalAllows) {
+  crash_s0();
+  Child server(
+      pool.command({"server", "--name", "s0", "--memory", "64MiB", "--shards", "2", "--listen", address}));
+  if (may_be_virtual()) {
+    EXPECT_TRUE(fails_with(server.wait(), Exit::kFailed, "Give it --zone"));
+    EXPECT_FALSE(is_empty(pool.memory_of("s0")));
+    pool.json({"up", "--dir", pool.dir(), "--restart", "s0"});
+  }
+  EXPECT_TRUE(eventually([&] { return s0().at("state") == "up"; }));
 }
 
 TEST_F(ServersMemory, IsRefusedIfInUseOrOpenToOthersOrNotOnATmpfs) {

@@ -1,5 +1,8 @@
 // Servers in containers have hostnames of their own, and fail with their machine all the same.
-#include "tests/directory/stage.h"
+#include <gmock/gmock.h>
+
+#include "protocol/setting_entries.h"
+#include "tests/directory/mixed_stage.h"
 
 namespace pagepool {
 namespace {
@@ -16,6 +19,52 @@ class Containers : public Stage {
     run_for(1s);
   }
 };
+
+class VirtualMachines : public MixedStage {
+ protected:
+  /// Why it is refused. Empty if it joins.
+  std::string refusal_of(const std::string& name, bool has_zone, bool is_virtual = true) {
+    add_server(name, {.zone = name});
+    shard(name).join.zone_is_default = !has_zone;
+    shard(name).join.machine.may_be_virtual = is_virtual;
+    run_for(1s);
+    return shard(name).refusal;
+  }
+};
+
+TEST_F(VirtualMachines, JoinANewPoolOnlyWithAZoneUnderEveryLeader) {
+  start(0);
+  EXPECT_THAT(refusal_of("first", false), testing::HasSubstr("Give it --zone"));
+  EXPECT_EQ(table().server_named("first"), nullptr);
+  EXPECT_EQ(refusal_of("told", true), "");
+  EXPECT_EQ(refusal_of("metal", false, false), "");
+  kill_leader();
+  run_for(5s);
+  EXPECT_THAT(refusal_of("late", false), testing::HasSubstr("Give it --zone"));
+}
+
+TEST_F(VirtualMachines, ThatHaveBeenMembersOutlastAnEvictionOnceZonesAreRequired) {
+  settings.require_zones = false;
+  start(3);
+  ASSERT_EQ(refusal_of("early", false), "");
+  ASSERT_EQ(admin({{"command", "settings"}, {"set", {{"require_zones", 1}}}}).at("ok"), true);
+  set_state("early", FakeShard::State::kPaused);
+  run_until([&] { return server("early").members.empty(); });
+  set_state("early", FakeShard::State::kRunning);
+  run_until([&] { return !server("early").members.empty(); });
+  EXPECT_THAT(refusal_of("late", false), testing::HasSubstr("Give it --zone"));
+}
+
+TEST_F(VirtualMachines, NeedNoZoneInAPoolThatIsOlderThanTheSettingWhateverTheFileSays) {
+  std::vector<SettingValue> stored = pool_values(settings);
+  ASSERT_EQ(std::erase(stored, SettingValue{"require_zones", 1}), 1);
+  adopt(settings, stored);
+  add_directory_with({kLevel6 - 1, kLevel6 - 1});
+  run_until([&] { return find_leader() != nullptr; });
+  EXPECT_EQ(refusal_of("old", false), "");
+  EXPECT_THAT(admin({{"command", "settings"}, {"set", {{"require_zones", 1}}}}).at("error"),
+              testing::HasSubstr("'pagepool upgrade' first"));
+}
 
 TEST_F(Containers, OfOneMachineNeverHoldBothCopiesOfAPage) {
   for (const char* name : {"a0", "a1"}) add(name, 1);

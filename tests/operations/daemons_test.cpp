@@ -116,8 +116,8 @@ TEST(Readiness, IsReportedByADirectoryAndByAServerThatHasJoinedButNotByOneThatIs
   };
   PortReservation ports(2);
   const auto server = [&](const char* name) {
-    return as_unit(
-        {"server", "--name", name, "--memory", "16MiB", "--shards", "1", "--listen", next_address(ports)});
+    return as_unit({"server", "--name", name, "--zone", name, "--memory", "16MiB", "--shards", "1",
+                    "--listen", next_address(ports)});
   };
   EXPECT_THAT(Child(server("s0")).wait(), FailsWith(1, "in use"));
   EXPECT_FALSE(has_reported());

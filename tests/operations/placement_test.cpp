@@ -124,7 +124,7 @@ TEST_F(TheLastServerOfASecondZone, LeavesOnlyOnRequestAndThePoolSaysSo) {
 }
 
 TEST(Zones, OneThatIsNotChosenIsThatOfTheMachinesOtherServers) {
-  const LocalPool pool({"--directories", "1", "--servers", "2"});
+  const LocalPool pool({"--directories", "1", "--servers", "2", "--set", "require_zones=false"});
   PortReservation ports(1);
   const Child server(pool.command(
       {"server", "--name", "guest", "--memory", "16MiB", "--shards", "1", "--listen", next_address(ports)}));

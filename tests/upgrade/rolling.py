@@ -108,6 +108,7 @@ def with_its_memory(trial: Trial, new: Path) -> None:
     trial.load("h4")
     trial.stop(old_programs)
     raise_level(trial)
+    require(not pool.command("settings")["settings"]["require_zones"], "the upgraded pool requires zones")
     trial.finish()
 
 

@@ -42,7 +42,13 @@ Settings settings_in(const FileTerms& terms, const Term& term) {
   return file;
 }
 
-std::optional<std::string> find_conflict(const FileTerms& own, const Term& term) {
+std::optional<std::string> find_conflict(const Join& join, const Term& term) {
+  if (term.settings.require_zones && join.machine.may_be_virtual && join.zone_is_default) {
+    return "it may be in a virtual machine, whose host could also run the server with a page's other copy. "
+           "Give it --zone with the name of its host, rack or availability zone, the same for all servers "
+           "that can fail together";
+  }
+  const FileTerms& own = join.terms;
   if (own.settings.empty()) return std::nullopt;
   const auto& prints = own.host_key_prints;
   if (!prints.empty() &&
