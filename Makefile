@@ -1,7 +1,8 @@
 # make            build build/pagepool, the libraries and the nbdkit plugin
 # make all        build those, and the examples and tests too
-# make test       build and run every test
-# make check      before a merge: lint what has changed since main, and run the quicker tests
+# make test       build, and run the quick tests
+# make check      all that CI runs: every test in three builds, the scenarios, the models and more
+# make premerge   before a merge: lint what has changed since main, and run the tests that it touches
 # make lint       check the format and lint of all C++, Python and shell; or SINCE=REVISION, of what has changed
 # make sanitize   run the tests under ASan with UBSan, and under TSan
 # Each first installs those Debian packages in packages/ that it needs. More targets are in tools/make/.
@@ -16,11 +17,11 @@ CTEST_FLAGS ?=
 CTEST = ctest --test-dir $(BUILD) --output-on-failure $(or $(CTEST_FLAGS),--no-tests=error)
 # The labels of the tests that start no pool and have no deadline, so that a busy machine cannot fail them.
 UNTIMED = '^(assembler|checker|client_core|directory|protocol|server|sim)$$'
-# With PERCENT, `make faults` and `make mutants` run only that share of their lists, chosen by SEED.
+# With PERCENT, `make check`, `make faults` and `make mutants` run only that share of their lists, chosen by SEED.
 SHARE = $(PERCENT:%=--percent %) $(SEED:%=--seed %)
 
 .DEFAULT_GOAL := product
-.PHONY: product all packages configure check test test-untimed test-timed lint format sanitize clean
+.PHONY: product all some packages configure check premerge test test-untimed test-timed lint format sanitize clean
 
 packages:
 	@tools/scripts/install-packages packages/*.txt
@@ -41,10 +42,18 @@ product: configure
 all: configure
 	cmake --build $(BUILD) -j $(JOBS)
 
-check:
-	$(MAKE) lint SINCE=$(or $(SINCE),main)
-	$(MAKE) test-untimed
-	$(CTEST) -j $(TEST_JOBS) -L '^(client|runtime|service)$$'
+some: configure
+	cmake --build $(BUILD) -j $(JOBS) --target $(TARGETS)
+
+check: packages
+	@/usr/bin/python3 -m tests.ci --jobs $(JOBS) $(SHARE)
+
+premerge: packages
+	@/usr/bin/python3 -m tests.ci.premerge --jobs $(JOBS) $(SINCE:%=--since %) $(PREMERGE_FLAGS)
+
+# How tests/ci reads the lists in these files.
+print-%:
+	@: $(info $($*))
 
 # In turn, even under `make -j`.
 test: test-untimed

@@ -23,7 +23,9 @@ class Pool:
         self, workshop: Workshop, servers: int, settings: Sequence[str] = (),
     ) -> None:
         self._program = workshop.build / "pagepool"
-        self._options = ["--servers", servers, "--memory", "1GiB",
+        # By the machine's cores, even where this process is kept to a few of them.
+        shards = 2 if (os.cpu_count() or 1) >= 4 * servers else 1
+        self._options = ["--servers", servers, "--memory", "1GiB", "--shards", shards,
                          *(f"--set={setting}" for setting in settings)]
         self.folder = Path(tempfile.mkdtemp(dir=workshop.scratch))
         self.config = self.folder / "pool.toml"

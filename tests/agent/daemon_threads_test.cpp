@@ -75,7 +75,7 @@ TEST_F(TwoThreads, EachHasANameThatCanBeFenced) {
 
 TEST(AgentThreads, ThereIsOneForEveryFourCoresUpToFour) {
   const LocalPool pool({"--servers", "2", "--memory", "64MiB"});
-  const Child agent(pool.command({"agent", "--state-dir", pool.dir()}));
+  const Child agent(pagepool_command({"agent", "--config", pool.config(), "--state-dir", pool.dir()}));
   ASSERT_TRUE(eventually([&] { return agent.err().find("joined") != std::string::npos; }));
   const Resources resources = read_resources();
   const double cores = std::min(static_cast<double>(resources.cores), resources.cpu_quota);

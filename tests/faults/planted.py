@@ -118,6 +118,7 @@ def main() -> int:
     parser.add_argument("patterns", nargs="*", default=["*"], help="names of bugs, with wildcards")
     parser.add_argument("--build", type=lambda path: Path(path).resolve(), default="build")
     parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--step", choices=["build", "run"], help="do only this one")
     share.declare(parser)
     arguments = parser.parse_args()
     (sanitizer,) = re.findall(r"PAGEPOOL_SANITIZE:\w+=(.*)", (arguments.build / "CMakeCache.txt").read_text())
@@ -127,11 +128,14 @@ def main() -> int:
         parser.error("no bug for this build matches")
     bugs = share.take(bugs, arguments)
 
-    rebuilder = Rebuilder(arguments.build)
     with ThreadPoolExecutor(arguments.jobs) as pool:
         # All are built first, so that no scenario competes with a compiler.
-        folders = list(pool.map(lambda bug: build_with(bug, rebuilder), bugs))
-        caught = sum(pool.map(is_caught, bugs, folders))
+        if arguments.step != "run":
+            rebuilder = Rebuilder(arguments.build)
+            list(pool.map(lambda bug: build_with(bug, rebuilder), bugs))
+        if arguments.step == "build":
+            return 0
+        caught = sum(pool.map(lambda bug: is_caught(bug, arguments.build / "planted" / bug.name), bugs))
     print(f"{caught} of {len(bugs)} planted bugs were caught")
     return 0 if caught == len(bugs) else 1
 

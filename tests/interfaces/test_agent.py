@@ -13,7 +13,8 @@ ROOT = Path(__file__).parents[2]
 
 @contextmanager
 def agent_of(pool):
-    with started(*pool.command("agent")) as agent:
+    threads = min(4, (os.cpu_count() + 3) // 4)  # The default, but for the cores that CI keeps a test to.
+    with started(*pool.command("agent", "--threads", threads)) as agent:
         assert any("joined" in line for line in agent.stderr)
         yield agent
 

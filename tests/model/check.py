@@ -2,6 +2,7 @@
 """Runs the Spin searches in checks.toml, and fails unless each ends as that file says."""
 
 import argparse
+import operator
 import os
 import re
 import shutil
@@ -46,7 +47,7 @@ def outcome_of(report: str) -> str:
 def run(search: Search, output: Path) -> bool:
     folder = output / search.name
     shutil.rmtree(folder, ignore_errors=True)
-    shutil.copytree(HERE, folder, ignore=shutil.ignore_patterns("*.md", "*.py", "*.toml"))
+    shutil.copytree(HERE, folder, ignore=shutil.ignore_patterns("*.md", "*.py", "*.toml", "__pycache__"))
 
     def call(*command: str) -> str:
         return subprocess.run(command, cwd=folder, check=True, stdout=subprocess.PIPE, text=True).stdout
@@ -72,10 +73,12 @@ def main() -> int:
     jobs = max(1, min(len(os.sched_getaffinity(0)), memory // MEGABYTES_A_SEARCH, 8))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pattern", nargs="?", default="", help="run only searches with this in their name")
+    parser.add_argument("--exactly", action="store_true", help="the pattern is a whole name")
     parser.add_argument("--output", type=Path, default=HERE.parents[1] / "build/model")
     parser.add_argument("--jobs", type=int, default=jobs)
     arguments = parser.parse_args()
-    chosen = [search for search in searches() if arguments.pattern in search.name]
+    matches = operator.eq if arguments.exactly else operator.contains
+    chosen = [search for search in searches() if matches(search.name, arguments.pattern)]
     if not chosen:
         parser.error(f"no search has {arguments.pattern!r} in its name")
     with ThreadPoolExecutor(arguments.jobs) as pool:

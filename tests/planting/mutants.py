@@ -150,7 +150,10 @@ def main() -> int:
         except subprocess.CalledProcessError:
             print(f"MISSED {name}: it does not build", flush=True)
             return False
-        return hunt.catches(name, mutated)
+        if not hunt.catches(name, mutated):
+            return False
+        mutated.unlink()  # Together they would take over 10 GB.
+        return True
 
     with ThreadPoolExecutor(arguments.jobs) as pool:
         caught = sum(pool.map(is_caught, names))

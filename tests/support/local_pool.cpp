@@ -33,11 +33,26 @@ bool has_running_thread(pid_t pid) {
   return false;
 }
 
+/// The program sizes itself by the cores that it may use, and CI keeps a test to two or three. So that shards
+/// and threads still meet each other, a test asks for the sizes that suit the machine, up to 20 cores.
+long machine_cores() { return std::min(sysconf(_SC_NPROCESSORS_ONLN), 20L); }
+
+Words with_default(Words words, const std::string& option, long value) {
+  if (std::ranges::count(words, option) == 0) words.insert(words.end(), {option, std::to_string(value)});
+  return words;
+}
+
+Words with_shards(const Words& options) {
+  const auto given = std::ranges::find(options, "--servers");
+  const long servers = given == options.end() ? 4 : std::stol(given[1]);
+  return with_default(options, "--shards", machine_cores() >= 4 * servers ? 2 : 1);
+}
+
 }  // namespace
 
 LocalPool::LocalPool(const Words& options, const std::filesystem::path& parent) : folder_(parent) {
   Child({"setsid", "--fork", "sh", "-c", kJanitor, std::to_string(getpid()), PAGEPOOL_PROGRAM, dir()}).wait();
-  start(options);
+  start(with_shards(options));
 }
 
 nlohmann::json LocalPool::start(Words options) const {
@@ -76,6 +91,10 @@ void LocalPool::check_logs() const {
 }
 
 Words LocalPool::command(Words arguments) const {
+  if (arguments.at(0) == "agent")
+    arguments = with_default(arguments, "--threads", std::min((machine_cores() + 3) / 4, 4L));
+  if (arguments.at(0) == "server")
+    arguments = with_default(arguments, "--shards", std::clamp(machine_cores() / 2, 1L, 4L));
   arguments.insert(arguments.begin(), {"--config", config()});
   return pagepool_command(arguments);
 }

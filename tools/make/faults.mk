@@ -2,7 +2,10 @@
 # make soak     run random operator actions and faults for MINUTES
 MINUTES ?= 30
 
-.PHONY: faults soak
+.PHONY: planted faults soak
+planted: all
+	/usr/bin/python3 -m tests.faults.planted --build $(BUILD) --jobs $(JOBS) $(SHARE) --step build
+
 faults: all packages-faults packages-interfaces
 	/usr/bin/python3 -m tests.faults --build $(BUILD) --jobs $(TEST_JOBS) $(SHARE)
 	/usr/bin/python3 -m tests.faults.planted --build $(BUILD) --jobs $(TEST_JOBS) $(SHARE)
