@@ -16,6 +16,8 @@ from .programs import Failure, Workshop, output_of, pause, run, started
 
 # If process $0 is killed and leaves a pool in $2, takes that down with program $1.
 JANITOR = '''while kill -0 "$0"; do [ -f "$2/pool.toml" ] || exit; sleep 1; done; "$1" down --dir "$2"'''
+# Daemons get the sizes that they would choose for the whole machine, even in a test that has few cores.
+CORES = min(os.cpu_count() or 1, 20)
 
 
 class Pool:
@@ -23,8 +25,7 @@ class Pool:
         self, workshop: Workshop, servers: int, settings: Sequence[str] = (),
     ) -> None:
         self._program = workshop.build / "pagepool"
-        # By the machine's cores, even where this process is kept to a few of them.
-        shards = 2 if (os.cpu_count() or 1) >= 4 * servers else 1
+        shards = 2 if CORES >= 4 * servers else 1
         self._options = ["--servers", servers, "--memory", "1GiB", "--shards", shards,
                          *(f"--set={setting}" for setting in settings)]
         self.folder = Path(tempfile.mkdtemp(dir=workshop.scratch))
@@ -71,10 +72,13 @@ class Pool:
         else:
             os.kill(process, number)
 
+    def agent_command(self) -> list[object]:
+        return self.command("agent", "--threads", min(4, (CORES + 3) // 4))
+
     @contextmanager
     def agent(self) -> Iterator[None]:
         """Programs that start in the block share this machine's agent."""
-        with started(*self.command("agent")) as agent:
+        with started(*self.agent_command()) as agent:
             assert agent.stderr
             if not any("joined" in line for line in agent.stderr):
                 raise Failure("the agent did not start")

@@ -13,8 +13,7 @@ ROOT = Path(__file__).parents[2]
 
 @contextmanager
 def agent_of(pool):
-    threads = min(4, (os.cpu_count() + 3) // 4)  # The default, but for the cores that CI keeps a test to.
-    with started(*pool.command("agent", "--threads", threads)) as agent:
+    with started(*pool.agent_command()) as agent:
         assert any("joined" in line for line in agent.stderr)
         yield agent
 
