@@ -22,6 +22,7 @@ TREES = {"plain": "", "asan": "-asan", "tsan": "-tsan"}
 # For a timed test. A script in Python may also compile, or run many programs at once.
 CORES_A_TEST = {"plain": 2, "asan": 3, "tsan": 3}
 CORES_A_SCRIPT = 4
+USUAL_SECONDS = {"plain": 1.5, "asan": 2, "tsan": 2.5}
 CORES_A_SCENARIO = 4
 # These test what the program makes of many cores.
 WIDE_TESTS = {"AgentThreads.ThereIsOneForEveryFourCoresUpToFour": 20}
@@ -67,7 +68,7 @@ def job_of(test: dict[str, Any], tree: str) -> Job:
         raise ValueError(f"the queue does not know the property {min(unknown)} of the test {test['name']}")
     command = test.get("command", ["sh", "-c", "echo FAIL it was not built; false"])
     labels = properties.get("LABELS", [])
-    job = Job(tree, test["name"], command, Kind.TIMED, CORES_A_TEST[tree], seconds=2,
+    job = Job(tree, test["name"], command, Kind.TIMED, CORES_A_TEST[tree], USUAL_SECONDS[tree],
               most_seconds=properties.get("TIMEOUT", 1500), directory=Path(properties["WORKING_DIRECTORY"]),
               environment=dict(each.split("=", 1) for each in properties.get("ENVIRONMENT", [])),
               skip_pattern="|".join(properties.get("SKIP_REGULAR_EXPRESSION", [])))
@@ -77,7 +78,7 @@ def job_of(test: dict[str, Any], tree: str) -> Job:
         job = replace(job, source=command[-1], cores=CORES_A_SCRIPT, seconds=60)
     if any(re.search(from_makefile("UNTIMED"), label) for label in labels):
         threads = int(command[command.index("--jobs") + 1]) if "--jobs" in command else 1
-        job = replace(job, kind=Kind.UNTIMED, cores=threads, seconds=0.1 if job.symbol else 30)
+        job = replace(job, kind=Kind.UNTIMED, cores=threads, seconds=3 if job.symbol else 60)
     elif "faults" in labels:
         job = replace(job, kind=Kind.SCENARIO, cores=CORES_A_SCENARIO, seconds=30)
         if "tests.faults" in command:

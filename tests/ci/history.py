@@ -38,7 +38,7 @@ def with_times(jobs: list[Job]) -> list[Job]:
     times = known_times()
 
     def timed(job: Job) -> Job:
-        seconds, busy = times.get(job.name, (job.seconds, 0))
+        seconds, busy = times.get(job.name) or times.get(f"plain/{job.title}") or (job.seconds, 0)
         is_busy = job.kind == Kind.SCENARIO and busy > BUSY_SHARE * job.cores
         return replace(job, seconds=seconds, cores=job.cores * 2 if is_busy else job.cores)
 

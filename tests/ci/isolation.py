@@ -15,8 +15,12 @@ HIDDEN = ("MAKEFLAGS", "MAKELEVEL", "MFLAGS", "JOBS", "SEED", "PERCENT")
 
 def in_namespaces(job: Job) -> list[str]:
     """When the job ends, the kernel ends every process that it has left."""
-    unshare = ["unshare", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"]
-    steps = ["ip link set lo up", "mount -t tmpfs -o size=100% memory /dev/shm"]
+    unshare = ["unshare", "--mount", "--pid", "--mount-proc", "--kill-child"]
+    steps = ["mount -t tmpfs -o size=100% memory /dev/shm"]
+    # Untimed jobs open no socket. Removing thousands of networks takes a lock that a scenario's cuts need.
+    if job.kind != Kind.UNTIMED:
+        unshare.append("--net")
+        steps.append("ip link set lo up")
     if job.scratch:
         steps += [f"mount --mkdir -t tmpfs memory {shlex.quote(str(job.scratch))}", "export TMPDIR=/dev/shm"]
     if os.geteuid() == 0:
