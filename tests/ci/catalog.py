@@ -24,8 +24,11 @@ CORES_A_TEST = {"plain": 2, "asan": 3, "tsan": 3}
 CORES_A_SCRIPT = 4
 USUAL_SECONDS = {"plain": 1.5, "asan": 2, "tsan": 2.5}
 CORES_A_SCENARIO = 4
-# These test what the program makes of many cores.
-WIDE_TESTS = {"AgentThreads.ThereIsOneForEveryFourCoresUpToFour": 20}
+# By a test's label or name.
+LEAST_CORES = {
+    "operations": 4,  # They keep a load running, and require that none of its accesses fails.
+    "AgentThreads.ThereIsOneForEveryFourCoresUpToFour": 20,
+}
 CORES_FOR_MUTANTS = 8
 SEEDS_A_JOB = 200
 # A property that is not here would be ignored, so a test that has one is refused.
@@ -83,7 +86,8 @@ def job_of(test: dict[str, Any], tree: str) -> Job:
         job = replace(job, kind=Kind.SCENARIO, cores=CORES_A_SCENARIO, seconds=30)
         if "tests.faults" in command:
             job = replace(job, command=[*command, "--output", OWN_FOLDER])
-    return replace(job, cores=max(job.cores, properties.get("PROCESSORS", 1), WIDE_TESTS.get(job.title, 1)))
+    least = [properties.get("PROCESSORS", 1), *(LEAST_CORES.get(name, 1) for name in [job.title, *labels])]
+    return replace(job, cores=max(job.cores, *least))
 
 
 def tests(tree: str, suite: str = "") -> list[Job]:
