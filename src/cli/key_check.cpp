@@ -37,8 +37,7 @@ void require_keys_everywhere(const Config& config) {
   if (const json& lacking = reply.at("lacking"); !lacking.empty())
     throw std::runtime_error(fmt::format("the new keys have not been loaded on {}", names_in(lacking)));
   if (const json& unknown = reply.at("unknown"); !unknown.empty()) {
-    throw std::runtime_error(
-        fmt::format("there is no word from {}, which may be down or of release 0.3.0", names_in(unknown)));
+    throw std::runtime_error(fmt::format("there is no word from {}, which may be down", names_in(unknown)));
   }
 }
 

@@ -21,27 +21,13 @@ RegionInfo info_of(Region region, RegionFacts facts) {
   return info;
 }
 
-std::vector<RegionInfo> describe_at_level_2(Client& client) {
-  std::vector<RegionInfo> all;
-  const std::vector<Region> sealed = client.list_sealed_regions();
-  for (const Region& region : client.list_regions())
-    all.push_back({region, std::ranges::count(sealed, region.id, &Region::id) > 0});
-  for (const Region& region : client.list_unfinished_restores()) all.push_back({region, false, true});
-  return all;
-}
-
 }  // namespace
 
 std::vector<RegionInfo> Client::describe_regions() {
   std::vector<RegionInfo> all;
-  try {
-    CallResult result = impl_->describe_regions();
-    for (size_t at = 0; at < result.regions.size(); ++at)
-      all.push_back(info_of(std::move(result.regions[at]), std::move(result.facts[at])));
-  } catch (const Error& error) {
-    if (error.status() != Status::invalid) throw;
-    all = describe_at_level_2(*this);
-  }
+  CallResult result = impl_->describe_regions();
+  for (size_t at = 0; at < result.regions.size(); ++at)
+    all.push_back(info_of(std::move(result.regions[at]), std::move(result.facts[at])));
   std::ranges::sort(all, {}, [](const RegionInfo& info) { return std::string_view(info.region.name); });
   return all;
 }

@@ -118,6 +118,32 @@ TEST_F(StoreAtLevelTwo, OpensOnceOnlyNewServersAndOldClientsDial) {
   EXPECT_FALSE(table().settings().values.empty());
 }
 
+/// Its one client has never told its job.
+class OpenedAtLevelTwo : public StoreAtLevelTwo {
+ protected:
+  void SetUp() override {
+    StoreAtLevelTwo::SetUp();
+    settings.host_retirement = 1h;
+    add_directory_with(kLevels);
+    run_until([&] { return find_leader() != nullptr; });
+    ASSERT_EQ(table().clients().size(), 1);
+  }
+
+  Json members_of(const char* job) {
+    return admin({{"command", "fence"}, {"job", job}, {"dry_run", true}})["hosts"];
+  }
+};
+
+TEST_F(OpenedAtLevelTwo, AClientMayBeInAnyJobUntilItTellsItsOwn) {
+  EXPECT_EQ(members_of("17"), 1);
+  const ClientRecord client = table().clients().begin()->second;
+  deliver(leader().directory, leader().connect(Role::kClient, now),
+          Enrol{.name = client.name, .nonce = client.nonce, .client = client.id, .job = "18"}, now);
+  run_for(1s);
+  EXPECT_EQ(members_of("17"), 0);
+  EXPECT_EQ(members_of("18"), 1);
+}
+
 TEST(AdviceToAnOldPool, NamesEachReleaseThatItMustPassThrough) {
   EXPECT_THAT(why_not_at(1, kLevels), testing::EndsWith("or stop it all"));
   EXPECT_THAT(why_not_at(2, kLevels), testing::EndsWith(kAdviceAtLevelTwo));
