@@ -13,8 +13,9 @@ from tests.faults.__main__ import MOST_SECONDS, UNSHARE, run_inside
 from tests.faults.harness.pool import Site
 from tests.faults.planted import build_with
 from tests.planting.rebuild import Rebuilder
-from tests.upgrade import from_0_1_0, from_0_3_0, rolling
-from tests.upgrade.builds import RELEASE_0_1_0, RELEASE_0_3_0, base_commit, build_of
+from tests.upgrade import commands, from_0_1_0, rolling, stopped
+from tests.upgrade.builds import (RELEASE_0_1_0, RELEASE_0_3_0, RELEASE_0_4_0, RELEASE_0_5_0, base_commit,
+                                  build_of)
 from tests.upgrade.planted import BUG
 
 CORES_A_TRIAL = 8
@@ -23,11 +24,14 @@ SCENARIOS = {
     "with_no_failed_access": (rolling.with_no_failed_access, base_commit()),
     "through_faults": (rolling.through_faults, base_commit()),
     "with_its_memory": (rolling.with_its_memory, base_commit()),
-    "from_0_3_0": (rolling.with_no_failed_access, RELEASE_0_3_0),
-    "from_0_3_0_with_faults": (rolling.through_faults, RELEASE_0_3_0),
-    "growth_is_refused": (from_0_3_0.growth_is_refused, RELEASE_0_3_0),
+    "cancel_a_stop": (commands.cancel_a_stop_with_losses, base_commit()),
+    "parked_by_0_5_0": (stopped.parked_files_open, RELEASE_0_5_0),
+    "memory_of_0_5_0": (stopped.memory_files_open, RELEASE_0_5_0),
+    "parked_by_0_4_0": (stopped.parked_files_open, RELEASE_0_4_0),
+    "memory_of_0_4_0": (stopped.memory_files_open, RELEASE_0_4_0),
+    "stored_by_0_3_0": (stopped.store_and_checkpoint_open, RELEASE_0_3_0),
     "get_and_put": (from_0_1_0.get_and_put, RELEASE_0_1_0),
-    "old_store_opens": (from_0_1_0.old_store_opens, RELEASE_0_1_0),
+    "old_store_opens": (stopped.old_store_opens, RELEASE_0_1_0),
 }
 
 

@@ -1,0 +1,42 @@
+"""counts.py LIBRARY WRITERS: fills a hash table through the C library of any release, and checks it.
+
+All writers but the last must have finished before. Then every key must have been counted once by each.
+"""
+
+import ctypes
+import sys
+from ctypes import byref, c_bool, c_size_t, c_uint32, c_uint64, c_void_p
+
+KEYS = 200_000
+BATCH = 50_000
+
+
+class Shape(ctypes.Structure):
+    _fields_ = [("key_size", c_uint32), ("value_size", c_uint32), ("counts", c_bool), ("writers", c_uint32),
+                ("neighbour_bits", c_uint32), ("expected_keys", c_uint64)]
+
+
+def main(library: ctypes.CDLL, writers: int) -> None:
+    def call(name: str, *arguments: object) -> None:
+        if status := getattr(library, f"pagepool_{name}")(*arguments):
+            sys.exit(f"{name} gave status {status}")
+
+    table, writer, position = c_void_p(), c_void_p(), c_uint64()
+    keys, counts = (c_uint64 * KEYS)(*range(KEYS)), (c_uint64 * KEYS)()
+    call("table_create", b"counts", byref(Shape(8, 8, True, 8)), None, byref(table))
+    for number in range(writers):
+        call("writer_open", table, number, byref(writer), byref(position))
+        if number < writers - 1 and position.value != KEYS:
+            sys.exit(f"writer {number} is at {position.value}")
+        for start in range(position.value, KEYS, BATCH):
+            call("writer_add", writer, byref(keys, 8 * start), None, c_size_t(BATCH), c_uint64(start + BATCH))
+            call("writer_flush", writer)
+        call("writer_close", writer)
+    call("table_look_up", table, keys, c_size_t(KEYS), counts, None)
+    library.pagepool_table_close(table)
+    if set(counts) != {writers}:
+        sys.exit(f"the counts are {set(counts)}, and not {writers}")
+
+
+if __name__ == "__main__":
+    main(ctypes.CDLL(sys.argv[1]), int(sys.argv[2]))
