@@ -6,4 +6,4 @@
 
 **Fix.** There too, memory is inherited if pages depend on it. No heartbeats are stored at that level, so it is always [doubted](restored-machine-serves-old-pages.md).
 
-**Test.** `LastCopiesAtLevel3.AreInherited`.
+**Test.** `LastCopiesAtLevel5.AreInherited`.
