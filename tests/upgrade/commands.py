@@ -18,7 +18,7 @@ def cancel_a_stop_with_losses(trial: Trial, new: Path) -> None:
         file.unlink()
     for name in pool.servers:
         pool[name].start()
-    wait_for("both to start empty", lambda: bool(pool.status()["stop"].get("emptied") == pool.servers))
+    wait_for("empty starts", lambda: sorted(pool.status()["stop"].get("emptied", [])) == pool.servers)
     require(pool.attempt("stop", "--cancel") is None, "pages were given up without consent")
     pool.command("stop", "--cancel", "--yes")
     wait_for("the loss to be declared", lambda: int(pool.status()["pages_lost"]) == pool.shape.pages)
