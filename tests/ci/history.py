@@ -22,9 +22,10 @@ def record(results: list[Result], label: str) -> Path:
     path = RUNS / f"{time.strftime('%Y%m%d-%H%M%S')}-{label}.csv"
     with path.open("w", newline="") as file:
         table = csv.writer(file)
-        table.writerow(["job", "verdict", "began", "seconds", "cores", "cpu_seconds"])
+        table.writerow(["job", "verdict", "began", "seconds", "cores", "cpu_seconds", "stolen_seconds"])
         table.writerows([each.job.name, each.verdict.value, f"{each.began:.1f}", f"{each.seconds:.2f}",
-                         each.cores, f"{each.cpu_seconds:.2f}"] for each in results)
+                         each.cores, f"{each.cpu_seconds:.2f}", f"{each.stolen_seconds:.2f}"]
+                        for each in results)
     return path
 
 

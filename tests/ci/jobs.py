@@ -67,8 +67,9 @@ class Result:
     began: float = 0
     seconds: float = 0
     cores: int = 0
-    # How long its cores were busy, added up.
+    # How long its cores were busy, and how long a hypervisor kept them from running, added up.
     cpu_seconds: float = 0
+    stolen_seconds: float = 0
 
     @property
     def failed(self) -> bool:

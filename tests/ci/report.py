@@ -19,6 +19,7 @@ def show(result: Result) -> Result:
             f"({result.seconds:.1f} s)")
     if result.failed:
         lines = result.output().splitlines()[-MOST_LINES:]
+        text += f". Its cores were busy {result.cpu_seconds:.1f} s, and stolen {result.stolen_seconds:.1f} s"
         text = "\n".join([text, f"$ {shlex.join(result.job.command)}", *lines, f"--- End of {result.log}"])
     print(text, flush=True)
     return result

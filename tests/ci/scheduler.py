@@ -14,12 +14,12 @@ from tests.ci.jobs import CACHE, Job, Kind, Result, Verdict
 MOST_BUILDS = 8
 
 
-def busy_seconds(cores: list[int]) -> float:
-    """A job's own accounts would miss the daemons that it kills. Work of a low priority is another's."""
+def seconds_of(cores: list[int]) -> tuple[float, float]:
+    """How long they have been busy, and stolen. A job's own accounts would miss the daemons that it kills."""
     rows = {name: ticks for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines())}
-    user, system, interrupts, soft_interrupts = 0, 2, 5, 6
-    return sum(int(rows[f"cpu{core}"][column]) for core in cores
-               for column in (user, system, interrupts, soft_interrupts)) / 100
+    user, _, system, _, _, interrupts, soft_interrupts, stolen, *_ = (
+        sum(map(int, column)) / 100 for column in zip(*(rows[f"cpu{core}"] for core in cores)))
+    return user + system + interrupts + soft_interrupts, stolen
 
 
 class Queue:
@@ -69,13 +69,15 @@ class Queue:
         log = self.logs / job.group / (re.sub(r"[^\w.+-]", "_", job.title)[:200] + ".log")
         log.parent.mkdir(parents=True, exist_ok=True)
         log.touch()
-        began, busy = self.now(), busy_seconds(own)
+        cores = own or self.cores
+        began, before = self.now(), seconds_of(cores)
         if job.inputs and (self.passes / job.inputs).exists():
             return Result(job, Verdict.REMEMBERED, log, began)
-        verdict = isolation.run(job, own or self.cores, log)
+        verdict = isolation.run(job, cores, log)
         if job.inputs and verdict == Verdict.PASSED:
             (self.passes / job.inputs).touch()
-        return Result(job, verdict, log, began, self.now() - began, len(own), busy_seconds(own) - busy)
+        busy, stolen = (now - then for now, then in zip(seconds_of(cores), before))
+        return Result(job, verdict, log, began, self.now() - began, len(own), busy, stolen)
 
 
 def make(cores: int, *targets: str) -> Job:
