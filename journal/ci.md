@@ -131,3 +131,32 @@ The plain build stays as it was, at 2,060 s: it is the one that shows a missing 
 CI once refused this work for [one test that failed now and then](bugs/interrupted-batch-test.md). Before any other change, the timed tests were run once in each of the three
 builds in a shuffled order, and the scenarios for ten minutes, 130 runs. None failed, though builds kept the load average at 20 to 120. That is too few runs to see
 a test that fails once in a hundred, and a whole run of CI did then find [another](bugs/leave-sent-to-a-deposed-leader.md).
+
+## One queue
+
+CI had grown back to 25 to 29 minutes, and three of eight runs failed on a timed test. The timed tests ran eight at a time on 20 cores that they shared, and the seven `Faults.*` tests had the
+highest cost, so they began in the same instant. Each phase also ended with a tail, and a failure was printed only when its stage ended.
+
+Now the builds run side by side, and every other check is a job in one queue, on cores that no other job has.
+
+| Choice | Taken | Why not the other |
+|---|---|---|
+| CTest's resource groups, or a queue of our own | Our own, of under 100 lines | CTest hands out slots but pins nothing, and knows one build. The scenarios, cases and searches are not its tests |
+| Builds in the queue, or before it | Before | They fill every core anyway, the list of tests comes from them, and they write gigabytes to the disk that etcd syncs |
+| Letting a small job pass a wide one that waits | No | It needs good estimates, or the wide job starves. Jobs of one width are mostly next to each other |
+| `ctest -R NAME` for each test, or its command | Its command | CTest reads 2,000 tests each time. A property that the queue does not know is refused, so none is ignored |
+| The scenarios' etcd in memory | No | That would ease them. The mutants and models moved to memory instead, and the planted bugs are built first |
+| A shorter start for a pool | Not done | It is etcd's election, and its timeout is one of the product's limits |
+
+**Pinning nearly dropped a check in silence.** `pagepool up` gives a server two shards if it may use four cores for each server, and an agent has a thread for every four cores. On 20 shared cores the tests had
+two shards and four threads. On two or three of their own they would have had one of each, and passed, with no two shards of a server for TSan to watch. So the tests' pools now ask for the
+sizes that suit the machine, and the one test of the default itself gets 20 cores.
+
+Pinning also loses what sharing gave: a burst could borrow a neighbour's idle cores. One test of each suite ran on two cores of a machine with a load average of 80. Of 176, one failed for it: a `BusyPool` had
+failed accesses. So the suite `operations` has four cores.
+
+A job's CPU time is read from its cores' counters. `wait4` would miss the daemons, which are killed with their namespace. The same counters give the time that the hypervisor took, which was 23% while the machine was overloaded.
+
+The mutants' programs are up to 80 MB each, so each is now deleted once it is caught.
+
+On two cores the builds and linters alone are about 50 minutes, by their CPU time, and the timed tests were 100 more. So `PERCENT` now takes a share of those too.

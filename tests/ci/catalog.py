@@ -11,7 +11,7 @@ from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
-from tests.ci.jobs import OWN_FOLDER, ROOT, Job, Kind
+from tests.ci.jobs import LOGS, ROOT, Job, Kind
 from tests.faults import planted
 from tests.faults.scenarios import ALONE, SCENARIOS
 from tests.model import check
@@ -83,9 +83,10 @@ def job_of(test: dict[str, Any], tree: str) -> Job:
         threads = int(command[command.index("--jobs") + 1]) if "--jobs" in command else 1
         job = replace(job, kind=Kind.UNTIMED, cores=threads, seconds=3 if job.symbol else 60)
     elif "faults" in labels:
-        job = replace(job, kind=Kind.SCENARIO, cores=CORES_A_SCENARIO, seconds=30)
+        cores = CORES_A_SCENARIO if tree == "plain" else 2 * CORES_A_SCENARIO
+        job = replace(job, kind=Kind.SCENARIO, cores=cores, seconds=30)
         if "tests.faults" in command:
-            job = replace(job, command=[*command, "--output", OWN_FOLDER])
+            job = replace(job, command=[*command, "--output", LOGS])
     least = [properties.get("PROCESSORS", 1), *(LEAST_CORES.get(name, 1) for name in [job.title, *labels])]
     return replace(job, cores=max(job.cores, *least))
 
@@ -109,7 +110,7 @@ def with_newer_etcd(plain: list[Job]) -> Iterator[Job]:
 
 
 def scenario(name: str) -> Job:
-    command = module("tests.faults", name, "--build", build_of("plain"), "--output", OWN_FOLDER)
+    command = module("tests.faults", name, "--build", build_of("plain"), "--output", LOGS)
     kind = Kind.ALONE if name in ALONE else Kind.SCENARIO
     return defined_by(Job("faults", name, command, kind, CORES_A_SCENARIO, seconds=20), SCENARIOS[name])
 

@@ -13,8 +13,9 @@ RUNS = CACHE / "runs"
 TIMES = Path(__file__).with_name("times.txt")
 # The order of shorter jobs makes no difference, so the file leaves them out.
 LEAST_SECONDS = 4
-# A scenario that keeps more than this share of its cores busy gets twice as many.
-BUSY_SHARE = 0.6
+# For a scenario, whose bursts take far more than its average.
+MOST_BUSY_CORES = 2.2
+CORES_WHEN_BUSY = 8
 
 
 def record(results: list[Result], label: str) -> Path:
@@ -40,8 +41,8 @@ def with_times(jobs: list[Job]) -> list[Job]:
 
     def timed(job: Job) -> Job:
         seconds, busy = times.get(job.name) or times.get(f"plain/{job.title}") or (job.seconds, 0)
-        is_busy = job.kind == Kind.SCENARIO and busy > BUSY_SHARE * job.cores
-        return replace(job, seconds=seconds, cores=job.cores * 2 if is_busy else job.cores)
+        is_busy = job.kind == Kind.SCENARIO and busy > MOST_BUSY_CORES
+        return replace(job, seconds=seconds, cores=max(job.cores, CORES_WHEN_BUSY) if is_busy else job.cores)
 
     return list(map(timed, jobs))
 

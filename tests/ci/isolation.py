@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from tests.ci.jobs import OWN_FOLDER, Job, Kind, Verdict
+from tests.ci.jobs import LOGS, Job, Kind, Verdict
 
 # A job sizes itself by its own cores, and is no part of the `make` that started the queue.
 HIDDEN = ("MAKEFLAGS", "MAKELEVEL", "MFLAGS", "JOBS", "SEED", "PERCENT")
@@ -35,7 +35,7 @@ def in_namespaces(job: Job) -> list[str]:
 def run(job: Job, cores: list[int], log: Path) -> Verdict:
     command = ["setpriv", "--pdeathsig=KILL", "taskset", "-c", ",".join(map(str, cores)),
                *(in_namespaces(job) if job.kind != Kind.BUILD else []), "env", "--default-signal",
-               *(word.replace(OWN_FOLDER, str(log.with_suffix(""))) for word in job.command)]
+               *(word.replace(LOGS, str(log.parent)) for word in job.command)]
     inherited = {name: value for name, value in os.environ.items() if name not in HIDDEN}
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as temporary, log.open("a") as output:
         os.chmod(temporary, 0o1777)  # Some tests act as another user.

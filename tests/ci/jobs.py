@@ -7,8 +7,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "pagepool"
-# In a command, this stands for a folder of the job's own, beside its log.
-OWN_FOLDER = "{folder}"
+# In a command, this stands for the folder that has the logs of the job's group.
+LOGS = "{logs}"
 
 
 class Kind(Enum):
