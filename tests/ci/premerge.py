@@ -2,16 +2,18 @@
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 from fnmatch import fnmatch
+from functools import cache
 from pathlib import Path
 
 from tests.ci import catalog, history, report
-from tests.ci.changes import Changes
+from tests.ci.changes import Changes, definitions
 from tests.ci.jobs import ROOT, Job, Kind, Result, Verdict
 from tests.ci.scheduler import Queue, make
 from tests.support.reports import reports_in
@@ -47,7 +49,10 @@ SEEDS = 200
 MOST_USUAL_SECONDS = 12
 MOST_STARVED_SECONDS = 100
 BUSY_LOOPS = 2
-STARVE = ["sh", "-c", "setsid sh -c 'while :; do :; done' & " * BUSY_LOOPS + 'exec "$@"', "-"]
+# The loops are in the test's session, and Linux shares a core between sessions. So daemons start quickly.
+STARVE = ["sh", "-c", "while :; do :; done & " * BUSY_LOOPS + 'exec "$@"', "-"]
+# In a test's text, these mean that it races the clock.
+SHORT_DEADLINE = re.compile(r"\b\d+[mu]s\b|milliseconds|SIGSTOP")
 
 
 def suites_for(files: set[str]) -> list[str]:
@@ -95,13 +100,20 @@ def candidates(suites: list[str], changes: Changes) -> Iterator[Job]:
     for tree in ("asan", "tsan", "plain"):
         jobs = [job for suite in suites_in(tree, suites, changes) for job in catalog.tests(tree, suite)]
         for job in history.with_times(jobs):
-            if tree == "asan" and job.kind == Kind.TIMED and job.seconds <= MOST_USUAL_SECONDS:
+            if tree == "asan" and job.kind == Kind.TIMED and job.symbol and job.seconds <= MOST_USUAL_SECONDS:
                 yield starved(job)
-            yield job
+            # Two fit in four cores. CI's third is a margin, which a developer's few cores cannot spare.
+            yield replace(job, cores=2) if job.cores == 3 else job
     if "sim" in suites:
         yield from catalog.seeds(1, SEEDS)
     others = history.with_times([*catalog.scenarios(), *catalog.bug_cases(), *catalog.models()])
     yield from (job for job in others if job.source in changes.files)
+
+
+@cache
+def racing_tests(file: str) -> set[str]:
+    text = (ROOT / file).read_text()
+    return {test for test, line in zip(definitions(text), text.splitlines()) if SHORT_DEADLINE.search(line)}
 
 
 def plan(jobs: list[Job], changes: Changes) -> tuple[list[Job], list[Job]]:
@@ -112,10 +124,11 @@ def plan(jobs: list[Job], changes: Changes) -> tuple[list[Job], list[Job]]:
         return is_quick or changes.include(job)
 
     def nearness(job: Job) -> tuple[int, bool, int, float]:
-        """One starved run under ASan shows the most for its cores, so each test gets that first."""
-        turn = {"starved": 0, "asan": 2, "plain": 3}.get(job.group, 1)
         is_in_changed_file, commits = job.source in changes.files, changes.companions[job.source]
-        turn += 0 if is_in_changed_file or commits else 2
+        if job.group == "starved":
+            turn = 0 if job.source and job.symbol in racing_tests(job.source) else 5
+        else:
+            turn = {"asan": 2, "plain": 4}.get(job.group, 1) + (0 if is_in_changed_file or commits else 2)
         return turn, not is_in_changed_file, -commits, job.seconds
 
     required = sorted(filter(is_required, jobs), key=lambda job: (not changes.include(job), -job.seconds))
