@@ -4,6 +4,11 @@
 #include "pagepool/hash_table.h"
 #include "pagepool/hash_table.hpp"
 
+// These stand for the checks that callers get.
+#undef pagepool_table_look_up
+#undef pagepool_writer_add
+#undef pagepool_writer_insert
+
 struct pagepool_table : pagepool::HashTable {};
 
 struct pagepool_writer {
@@ -26,6 +31,30 @@ std::span<Byte> array_of(Void* items, size_t count, size_t size, const char* nam
                           "fill its gaps with fields, or pack it");
   }
   return {static_cast<Byte*>(count * size == 0 ? items : required(items, name)), count * size};
+}
+
+pagepool_status scan_by(decltype(&pagepool::HashTable::scan) scan, pagepool_table* table, uint32_t part,
+                        uint32_t parts, pagepool_visitor visit, void* user) {
+  return guarded([&] {
+    required(visit, "visit");
+    const auto pass_on = [&](const pagepool::HashTable::Entries& entries) {
+      if (!visit(user, entries.keys, entries.values, entries.size))
+        throw pagepool::Error(pagepool::Status::retry, "the program stopped the call");
+    };
+    std::invoke(scan, required(table, "table"), pass_on, part, parts);
+  });
+}
+
+pagepool_status open_writer(pagepool_table* table, uint32_t number, pagepool_writer** writer,
+                            uint64_t* position, std::optional<const char*> input = {}) {
+  return guarded([&] {
+    *required(writer, "writer") = nullptr;
+    required(position, "position");
+    required(table, "table");
+    *writer = new pagepool_writer{
+        input ? table->writer(number, required(*input, "input")) : table->writer(number), table->shape()};
+    *position = (*writer)->writer.position();
+  });
 }
 
 }  // namespace
@@ -74,14 +103,12 @@ pagepool_status pagepool_table_look_up(pagepool_table* table, const void* keys, 
 
 pagepool_status pagepool_table_scan(pagepool_table* table, uint32_t part, uint32_t parts,
                                     pagepool_visitor visit, void* user) {
-  return guarded([&] {
-    required(visit, "visit");
-    const auto pass_on = [&](const pagepool::HashTable::Entries& entries) {
-      if (!visit(user, entries.keys, entries.values, entries.size))
-        throw pagepool::Error(pagepool::Status::retry, "the program stopped the call");
-    };
-    required(table, "table")->scan(pass_on, part, parts);
-  });
+  return scan_by(&pagepool::HashTable::scan, table, part, parts, visit, user);
+}
+
+pagepool_status pagepool_table_scan_stored(pagepool_table* table, uint32_t part, uint32_t parts,
+                                           pagepool_visitor visit, void* user) {
+  return scan_by(&pagepool::HashTable::scan_stored, table, part, parts, visit, user);
 }
 
 pagepool_status pagepool_table_seal(pagepool_table* table) {
@@ -98,12 +125,12 @@ pagepool_status pagepool_table_drop(pagepool_table* table) {
 
 pagepool_status pagepool_writer_open(pagepool_table* table, uint32_t number, pagepool_writer** writer,
                                      uint64_t* position) {
-  return guarded([&] {
-    *required(writer, "writer") = nullptr;
-    required(position, "position");
-    *writer = new pagepool_writer{required(table, "table")->writer(number), table->shape()};
-    *position = (*writer)->writer.position();
-  });
+  return open_writer(table, number, writer, position);
+}
+
+pagepool_status pagepool_writer_open_input(pagepool_table* table, uint32_t number, const char* input,
+                                           pagepool_writer** writer, uint64_t* position) {
+  return open_writer(table, number, writer, position, input);
 }
 
 pagepool_status pagepool_writer_add(pagepool_writer* writer, const void* keys, const void* amounts,

@@ -1,7 +1,8 @@
 /* The hash table for C. hash_table.hpp gives each call's full contract.
  *
  * An array of keys, amounts or values holds `count` of them end to end. Every byte of a key counts,
- * so a struct that is one must have no padding. In C with GCC, one that has gives PAGEPOOL_INVALID.
+ * so a struct that is one must have no padding. In C with GCC, one that has gives PAGEPOOL_INVALID, and
+ * in C++ it does not compile. Behind a void* nothing can tell.
  */
 #ifndef PAGEPOOL_HASH_TABLE_H
 #define PAGEPOOL_HASH_TABLE_H
@@ -38,16 +39,25 @@ pagepool_status pagepool_table_look_up(pagepool_table* table, const void* keys, 
                                        bool* found);
 /* False ends the scan with PAGEPOOL_RETRY. */
 typedef bool (*pagepool_visitor)(void* user, const void* keys, const void* values, size_t count);
-/* Visits each key of share `part`, from 1, of `parts`. */
+/* Visits each key of share `part`, from 1, of `parts`. Like sealing, it gives PAGEPOOL_CONFLICT while any
+ * writer has taken keys and not flushed. */
 pagepool_status pagepool_table_scan(pagepool_table* table, uint32_t part, uint32_t parts,
                                     pagepool_visitor visit, void* user);
+/* The same for only what is stored so far, whatever writers still hold. */
+pagepool_status pagepool_table_scan_stored(pagepool_table* table, uint32_t part, uint32_t parts,
+                                           pagepool_visitor visit, void* user);
 /* Makes the table read-only for good, after which it is read from a cache of 1 GiB or as limited. */
 pagepool_status pagepool_table_seal(pagepool_table* table);
 pagepool_status pagepool_table_limit_cache(pagepool_table* table, size_t bytes);
 /* Discards the table for every task. */
 pagepool_status pagepool_table_drop(pagepool_table* table);
 
-/* Takes over the writer with this number. The table has exactly its input up to `*position`. */
+/* Takes over the writer with this number. The table has exactly its input up to `*position`. `input` names
+ * that by its content and the task's share of it. If the number has had another, this gives PAGEPOOL_EXISTS.
+ */
+pagepool_status pagepool_writer_open_input(pagepool_table* table, uint32_t number, const char* input,
+                                           pagepool_writer** writer, uint64_t* position);
+/* The same, where $PAGEPOOL_JOB stands for the input. */
 pagepool_status pagepool_writer_open(pagepool_table* table, uint32_t number, pagepool_writer** writer,
                                      uint64_t* position);
 /* Each names the position that it reaches. If `amounts` is NULL, each key's count rises by 1. */

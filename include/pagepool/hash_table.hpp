@@ -95,16 +95,27 @@ class HashTable {
 
   /// Takes over the writer with this number, such as the task's rank. Once it returns, an earlier holder can
   /// store nothing more: its flushes throw `conflict`.
+  ///
+  /// `input`, of up to 255 bytes, names all that the writer's positions depend on: the content of its files,
+  /// say, and its share of them. The number belongs to its first input for good. Any other gets `exists`.
+  [[nodiscard]] Writer writer(std::uint32_t number, std::string_view input) const;
+  /// The same, where the caller's job, or its having none, stands for the input. So nothing tells a rerun
+  /// from other input in the same job.
   [[nodiscard]] Writer writer(std::uint32_t number) const;
 
   /// Fills `values` with those of `keys`, and with zeros for keys that are missing. `found`, unless it is
-  /// empty, says which are there. Like scan(), it sees all that was stored before it began.
+  /// empty, says which are there. It sees all that was stored before it began, even if a writer is
+  /// unfinished.
   void look_up(KeyItems keys, Items<std::byte> values, std::span<bool> found = {}) const;
-  /// Visits each key of share `part`, from 1, of `parts`. A key's share never changes.
+  /// Visits each key of share `part`, from 1, of `parts`. A key's share never changes. It sees all that
+  /// writers had taken before it began, or throws `conflict` because one is unfinished.
   void scan(const std::function<void(const Entries&)>& visit, std::uint32_t part = 1,
             std::uint32_t parts = 1) const;
-  /// Makes the table read-only for good, after which it is read from a cache. Call it once every writer has
-  /// flushed. Tasks that call it together share the work.
+  /// The same for only what was stored before it began, whatever writers still hold: to show progress, say.
+  void scan_stored(const std::function<void(const Entries&)>& visit, std::uint32_t part = 1,
+                   std::uint32_t parts = 1) const;
+  /// Makes the table read-only for good, after which it is read from a cache. Throws `conflict`, and changes
+  /// nothing, if a writer is unfinished. Tasks that call it together share the work.
   void seal() const;
 
   /// As Client::limit_cache(), where the default is 1 GiB. This and drop() need a region of the table's own.
@@ -123,6 +134,9 @@ class HashTable {
 /// Each call names the `position` in the input that it reaches, which must be above the last: a count of
 /// records, say, or an offset in a file. Calls are gathered in batches, and a batch is stored together with
 /// its position, wholly or not at all.
+///
+/// From its first call after a flush until its next flush, the table knows the writer as unfinished. If its
+/// task dies meanwhile it stays so, until a successor has flushed.
 class HashTable::Writer {
  public:
   class Impl;
@@ -144,7 +158,7 @@ class HashTable::Writer {
   void add(KeyItems keys, Items<const std::byte> amounts, std::uint64_t position);
   /// Gives each key its value. Of two for one key, the one that is stored later stays.
   void insert(KeyItems keys, Items<const std::byte> values, std::uint64_t position);
-  /// Returns once everything up to position() is stored.
+  /// Returns once everything up to position() is stored, and the writer is finished.
   void flush();
   /// Keeps the destructor from flushing, until more is added.
   void abandon();

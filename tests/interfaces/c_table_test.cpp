@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <utility>
 
 #include "pagepool/hash_table.h"
 #include "tests/support/local_pool.h"
@@ -31,16 +32,29 @@ TEST(TableFromC, CountsResumesAndIsReadSealed) {
     EXPECT_EQ(pagepool_writer_close(writer), PAGEPOOL_OK);
   }
 
-  ASSERT_EQ(pagepool_table_seal(table), PAGEPOOL_OK);
-  std::array<bool, 3> found{};
-  ASSERT_EQ(pagepool_table_look_up(table, "TAACCCATG", 3, numbers.data(), found.data()), PAGEPOOL_OK);
-  EXPECT_THAT(numbers, testing::ElementsAre(21, 0, 42));
-  EXPECT_THAT(found, testing::ElementsAre(true, false, true));
   size_t keys = 0;
   const auto visit = [](void* user, const void* /*keys*/, const void* /*values*/, size_t count) {
     *static_cast<size_t*>(user) += count;
     return true;
   };
+  pagepool_writer* named = nullptr;
+  pagepool_writer* refused = nullptr;
+  uint64_t position = 1;
+  ASSERT_EQ(pagepool_writer_open_input(table, 3, "liver", &named, &position), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_open_input(table, 3, "kidney", &refused, &position), PAGEPOOL_EXISTS);
+  EXPECT_EQ(pagepool_writer_open_input(table, 3, nullptr, &refused, &position), PAGEPOOL_INVALID);
+  EXPECT_EQ(pagepool_writer_add(named, nullptr, nullptr, 0, 1), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_table_seal(table), PAGEPOOL_CONFLICT);
+  EXPECT_EQ(pagepool_table_scan(table, 1, 1, visit, &keys), PAGEPOOL_CONFLICT);
+  EXPECT_EQ(pagepool_table_scan_stored(table, 1, 1, visit, &keys), PAGEPOOL_OK);
+  EXPECT_EQ(std::exchange(keys, 0), 2);
+  EXPECT_EQ(pagepool_writer_close(named), PAGEPOOL_OK);
+
+  ASSERT_EQ(pagepool_table_seal(table), PAGEPOOL_OK);
+  std::array<bool, 3> found{};
+  ASSERT_EQ(pagepool_table_look_up(table, "TAACCCATG", 3, numbers.data(), found.data()), PAGEPOOL_OK);
+  EXPECT_THAT(numbers, testing::ElementsAre(21, 0, 42));
+  EXPECT_THAT(found, testing::ElementsAre(true, false, true));
   EXPECT_EQ(pagepool_table_scan(table, 1, 1, visit, &keys), PAGEPOOL_OK);
   EXPECT_EQ(keys, 2);
   EXPECT_EQ(pagepool_table_drop(table), PAGEPOOL_OK);

@@ -71,14 +71,14 @@ TEST_F(TableCalls, AmountsMixWithOnesAndACountStopsAtItsHighest) {
   EXPECT_THAT(counts, ElementsAre(7, UINT32_MAX, 1, 0));
 }
 
-TEST_F(TableCalls, ASealedTableRefusesWhatWasNotFlushedAndStillTellsPositions) {
+TEST_F(TableCalls, ASealedTableRefusesKeysAndStillTellsPositions) {
   const HashTable table = create();
   HashTable::Writer writer = table.writer(3);
   writer.add(Numbers{}, 5);
   writer.flush();
-  writer.add(Numbers{1}, 6);
   table.seal();
-  EXPECT_EQ(status_of([&] { writer.flush(); }), Status::sealed);
+  EXPECT_EQ(status_of([&] { writer.add(Numbers{1}, 6); }), Status::sealed);
+  EXPECT_EQ(status_of([&] { table.writer(3).add(Numbers{1}, 6); }), Status::sealed);
   EXPECT_EQ(create().writer(3).position(), 5);
 }
 
@@ -100,7 +100,7 @@ TEST_F(TableCalls, AWriterIsFreedInPeaceOnceItHasFailedOrWasSucceededOrAbandoned
     writers[2].add(Numbers{2}, 1);
     writers[2].abandon();
   }
-  EXPECT_EQ(counts_in(table), (Counts{{1, 1}}));
+  EXPECT_EQ(stored_counts_in(table), (Counts{{1, 1}}));
 }
 
 TEST_F(TableCalls, ATableWhoseRegionWasSealedUnderItGivesAllThatWasFlushed) {
@@ -184,6 +184,9 @@ TEST(TableFormat, IsPinned) {
   const uint64_t hash = format.hash(reinterpret_cast<const std::byte*>(key.data()));
   EXPECT_THAT((Numbers{hash, format.line_of(hash), format.line_size(), offsetof(hashing::Header, seed)}),
               ElementsAre(6455851707495970801, 20, 192, 800));
+  EXPECT_THAT((Numbers{offsetof(hashing::Header, log), offsetof(hashing::Header, ledger),
+                       sizeof(hashing::Owner), sizeof(hashing::Debt)}),
+              ElementsAre(480, 784, 256, 16));
   const hashing::Shape named = hashing::Header::plan({.key_size = 20}, "words").shape();
   const auto* bytes = reinterpret_cast<const std::byte*>(key.data());
   const hashing::BucketFormat<> parted(hashing::Header::plan({.neighbour_bits = 4}, "words").shape());

@@ -61,7 +61,7 @@ void strike_at_every_step(const std::function<void(const HashTable&)>& strike) {
       ASSERT_THAT(error.status(), testing::AnyOf(Status::conflict, Status::sealed)) << "at step " << step;
     }
     const std::vector positions{others.writer(0).position(), others.writer(1).position()};
-    ASSERT_TRUE(counts_in(others) == counts_at(positions)) << "at step " << step;
+    ASSERT_TRUE(stored_counts_in(others) == counts_at(positions)) << "at step " << step;
     for (const uint32_t number : {0, 1}) finish(others.writer(number), number, 2);
     others.seal();
     ASSERT_TRUE(counts_in(others) == expected) << "at step " << step;
@@ -140,7 +140,7 @@ void write_and_read_back(const HashTable& table) {
     std::vector<uint64_t> counts(keys.size());
     table.look_up(keys, counts);
     for (size_t i = 0; i < keys.size(); ++i) ASSERT_GE(counts[i], least.at(keys[i][0]));
-    Counts scanned = counts_in(table, 2);
+    Counts scanned = stored_counts_in(table, 2);
     for (const auto& [key, count] : least) ASSERT_GE(scanned[key], count);
   }
 }
@@ -151,7 +151,7 @@ TEST(Exactness, RivalsAndReadersAreInterleavedAndOutcomesAreHidden) {
   };
   // It comes late, and a successor must not meet a batch of its predecessor's.
   const Interleaving::Task succeeding = [](const HashTable& table) {
-    counts_in(table);
+    stored_counts_in(table);
     finish(table.writer(0), 0, 3);
   };
   const Counts expected = counts_at({kRecords, kRecords, kRecords});

@@ -94,12 +94,14 @@ inline void make_tiny_table(FakeRegion& region) {
   header.most_batches = 3;
   header.batch_bytes = kPageSize;
   header.lay_out();
+  header.add_ledger();
   region.pages.resize(header.end);
   hashing::Storage(pages_of(region)).replace({header});
 }
 
 /// By the first word of each key. It fails the test if a key comes twice.
-inline Counts counts_in(const HashTable& table, uint32_t parts = 1) {
+inline Counts counts_in(const HashTable& table, uint32_t parts = 1,
+                        decltype(&HashTable::scan) scan = &HashTable::scan) {
   Counts counts;
   const auto note = [&, words = table.shape().key_size / 8](const HashTable::Entries& entries) {
     for (size_t i = 0; i < entries.size; ++i) {
@@ -108,8 +110,12 @@ inline Counts counts_in(const HashTable& table, uint32_t parts = 1) {
         ADD_FAILURE() << "key " << key << " is scanned twice";
     }
   };
-  for (uint32_t part = 1; part <= parts; ++part) table.scan(note, part, parts);
+  for (uint32_t part = 1; part <= parts; ++part) (table.*scan)(note, part, parts);
   return counts;
+}
+
+inline Counts stored_counts_in(const HashTable& table, uint32_t parts = 1) {
+  return counts_in(table, parts, &HashTable::scan_stored);
 }
 
 /// The status of the Error that `call` throws, or `ok`.

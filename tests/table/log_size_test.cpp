@@ -44,7 +44,7 @@ TEST_F(TableLog, DoesNotGrowToHoldABatchOfEveryWriter) {
   writers.front().flush();
   writers.back().flush();
   EXPECT_LE(header().log.size(), 2 * header().least_merged);
-  EXPECT_EQ(counts_in(table), (Counts{{0, 200'000}}));
+  EXPECT_EQ(stored_counts_in(table), (Counts{{0, 200'000}}));
 }
 
 }  // namespace

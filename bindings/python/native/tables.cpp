@@ -1,5 +1,6 @@
 #include "tables.h"
 
+#include <pybind11/stl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -55,13 +56,14 @@ class Column {
   size_t size_ = 0;
 };
 
+template <auto kScan>
 std::pair<Column, Column> scan(const HashTable& table, uint32_t part, uint32_t parts) {
   std::pair<Column, Column> all;
   const auto keep = [&, shape = table.shape()](const HashTable::Entries& entries) {
     all.first.append(entries.keys, entries.size * shape.key_size);
     all.second.append(entries.values, entries.size * shape.value_size);
   };
-  table.scan(keep, part, parts);
+  (table.*kScan)(keep, part, parts);
   return all;
 }
 
@@ -151,11 +153,12 @@ class GuardedWriter {
   bool is_busy_ = false;  ///< The GIL guards it.
 };
 
-std::unique_ptr<GuardedWriter> take_writer(const HashTable& table, uint32_t number) {
+std::unique_ptr<GuardedWriter> take_writer(const HashTable& table, uint32_t number,
+                                           const std::optional<std::string>& input) {
   std::optional<Writer> writer;
   {
     const Waiting waiting;
-    writer.emplace(table.writer(number));
+    writer.emplace(input ? table.writer(number, *input) : table.writer(number));
   }
   return std::make_unique<GuardedWriter>(std::move(*writer));
 }
@@ -185,7 +188,8 @@ void declare_tables(py::module_& module) {
       .def("shape", &HashTable::shape)
       .def("writer", &take_writer)
       .def("look_up", &look_up)
-      .def("scan", &scan, waits)
+      .def("scan", &scan<&HashTable::scan>, waits)
+      .def("scan_stored", &scan<&HashTable::scan_stored>, waits)
       .def("seal", &HashTable::seal, waits)
       .def("limit_cache", &HashTable::limit_cache, waits)
       .def("drop", &HashTable::drop, waits);

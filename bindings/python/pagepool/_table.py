@@ -156,15 +156,23 @@ class HashTable:
             _encoded(name), os.fsencode(config),
             _microseconds(timeout)), name, config)
 
-    def writer(self, number: int) -> Writer:
-        """Takes over the writer with this number, such as the task's rank."""
+    def writer(self, number: int, input: str | None = None) -> Writer:
+        """Takes over the writer with this number, such as the task's rank.
+
+        `input` names all that its positions depend on: the content of its
+        files, say, and its share of them. Raises Exists if the number has had
+        another. Without one, $PAGEPOOL_JOB stands for it.
+        """
+        if not isinstance(input, (str, type(None))):
+            raise Invalid(f"an input's name must be a str, unlike {input!r}")
         number = _number(number, 32, "a writer's number")
         # In `writer = table.writer(0)`, the last is freed too late to flush.
         last = _latest_writers.get((self._place, number))
         if last and not last._has_failed:
             with suppress(Conflict, Invalid, NoRegion):
                 last.flush()
-        writer = Writer(self, self._table.writer(number))
+        writer = Writer(self, self._table.writer(
+            number, None if input is None else _encoded(input)))
         _latest_writers[self._place, number] = writer
         return writer
 
@@ -177,18 +185,21 @@ class HashTable:
         return self._look_up(keys)[1]
 
     def scan(self, part: int = 1, parts: int = 1) -> tuple[Any, Any]:
-        """The keys and the values of share `part`, from 1, of `parts`."""
-        keys, values = self._table.scan(
-            _number(part, 32, "part"), _number(parts, 32, "parts"))
-        found = _numpy().frombuffer(keys, _dtype(self.key_size))
-        return found, _numpy().ndarray(
-            len(found), _dtype(self.value_size), values)
+        """The keys and the values of share `part`, from 1, of `parts`.
+
+        Raises Conflict while any writer has taken keys and not flushed.
+        """
+        return self._scan(self._table.scan, part, parts)
+
+    def scan_stored(self, part: int = 1, parts: int = 1) -> tuple[Any, Any]:
+        """Like scan(), of only what is stored, whatever writers still hold."""
+        return self._scan(self._table.scan_stored, part, parts)
 
     def seal(self) -> None:
         """Makes the table read-only for good, so that reads are cached.
 
-        Call it once every writer has flushed. Tasks that call it together
-        share the work.
+        Raises Conflict while any writer has taken keys and not flushed. Tasks
+        that call it together share the work.
         """
         self._table.seal()
 
@@ -199,6 +210,16 @@ class HashTable:
     def drop(self) -> None:
         """Discards the table for every task."""
         self._table.drop()
+
+    def _scan(
+        self, call: Callable[[int, int], tuple[Any, Any]], part: int,
+        parts: int,
+    ) -> tuple[Any, Any]:
+        keys, values = call(
+            _number(part, 32, "part"), _number(parts, 32, "parts"))
+        found = _numpy().frombuffer(keys, _dtype(self.key_size))
+        return found, _numpy().ndarray(
+            len(found), _dtype(self.value_size), values)
 
     def _look_up(self, keys: Any) -> tuple[Any, Any]:
         keys = _items(keys, self.key_size, "a key")

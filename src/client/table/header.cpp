@@ -14,6 +14,12 @@ constexpr double kRoomOfBuckets = 7;
 
 }  // namespace
 
+Owner Owner::of(Kind kind, std::string_view name) {
+  Owner owner{.kind = kind};
+  name.copy(owner.name.data(), owner.name.size());
+  return owner;
+}
+
 Header Header::plan(const TableShape& shape, std::string_view name, uint64_t magic) {
   require(shape.key_size >= 1 && shape.key_size <= kLongestItem, "a table's key has 1 to 32 bytes");
   require(shape.value_size <= kLongestItem, "a table's value has at most 32 bytes");
@@ -58,6 +64,11 @@ void Header::lay_out() {
   buckets.starts[0] = address_at(most_batches) / kPageSize + 1;
   log.starts[0] = buckets.starts[0] + buckets.size();
   end = log.starts[0] + log.size();
+}
+
+void Header::add_ledger() {
+  ledger = end;
+  end = (debt_at(writers) + kPageSize - 1) / kPageSize;
 }
 
 TableShape Header::given_shape() const {

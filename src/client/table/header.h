@@ -1,7 +1,8 @@
 // Where a hash table keeps what. docs/protocol/hash-table.md has the rules. This is a stored format: a
-// checkpoint holds it, so a change needs another magic number.
+// checkpoint holds it, so a change that earlier releases cannot ignore needs another magic number.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
@@ -22,7 +23,7 @@ struct Shape : TableShape {
 struct Area {
   uint64_t first_size = 0;
   uint64_t doublings = 0;
-  std::array<uint64_t, 37> starts{};
+  std::array<uint64_t, 36> starts{};
 
   [[nodiscard]] uint64_t size() const { return first_size << doublings; }
   /// The page at `column` within the `row`th stretch of `first_size` pages.
@@ -59,6 +60,31 @@ struct WriterRecord {
   uint64_t position = 0;
 };
 
+/// A writer is unfinished while its stored position is below this one.
+struct Debt {
+  /// It has taken keys, and has not been asked to flush since.
+  static constexpr uint64_t kOpenEnded = UINT64_MAX;
+
+  uint64_t holder = 0;  ///< The one that may change it.
+  uint64_t position = 0;
+};
+
+/// Whose a writer's positions are.
+struct Owner {
+  enum class Kind : uint8_t {
+    kNobody,  ///< The number is unused, or only release 0.5.0 and earlier ones have used it.
+    kInput,
+    kJob,  ///< The program named no input. The name is empty if it had no job either.
+  };
+
+  /// The name must fit.
+  static Owner of(Kind kind, std::string_view name);
+  bool operator==(const Owner&) const = default;
+
+  Kind kind = Kind::kNobody;
+  std::array<char, 255> name{};  ///< Filled up with zeros.
+};
+
 /// The start of page 0, which changes only by conditional writes.
 struct Header {
   static constexpr uint64_t kFirstMagic = 0x31656c6261747070;  // "pptable1"
@@ -86,6 +112,8 @@ struct Header {
   static Header plan(const TableShape& shape, std::string_view name = {}, uint64_t magic = kMagic);
   /// Places the areas, once the sizes are set.
   void lay_out();
+  /// Places the ledger at the table's end.
+  void add_ledger();
   [[nodiscard]] bool is_table() const { return magic == kMagic || magic == kFirstMagic; }
   [[nodiscard]] TableShape given_shape() const;
   [[nodiscard]] Shape shape() const { return {given_shape(), seed, parted_bits}; }
@@ -102,6 +130,15 @@ struct Header {
   /// Batches are numbered from 1, and this one is of the present round.
   [[nodiscard]] uint64_t address_at(uint64_t batch) const {
     return record_at(writers) + (batch - earlier_batches - 1) * sizeof(BatchAddress);
+  }
+  [[nodiscard]] uint64_t owner_at(uint64_t writer) const {
+    return ledger * kPageSize + writer * sizeof(Owner);
+  }
+  [[nodiscard]] uint64_t debt_at(uint64_t writer) const { return owner_at(writers) + writer * sizeof(Debt); }
+
+  /// A writer's stored position, from a record that was read after this header.
+  [[nodiscard]] uint64_t position_of(uint64_t writer, const WriterRecord& record) const {
+    return std::max(record.position, last.writer == writer ? last.position : 0);
   }
   [[nodiscard]] uint64_t depth() const { return buckets.doublings; }
   [[nodiscard]] uint64_t columns_in_partition() const { return buckets.first_size / partitions; }
@@ -126,8 +163,12 @@ struct Header {
   uint64_t stored_pages = 0;
   LastBatch last;
   uint64_t end = 0;  ///< The table's size in pages.
+  // To release 0.5.0 the word after each area is its start after a doubling that no table reaches. So it
+  // keeps those two words when it writes the header, unlike any after the last field.
   Area buckets;
+  uint64_t spare = 0;
   Area log;
+  uint64_t ledger = 0;    ///< The first page of the writers' owners and debts, or 0 if there are none yet.
   uint64_t checksum = 0;  ///< Of all the rest. Storage sets and checks it.
 
   // Zeros in the first format.

@@ -8,6 +8,7 @@
 #include "client/driver.h"
 #include "client/table/log.h"
 #include "client/table/merging.h"
+#include "client/table/owners.h"
 
 namespace pagepool::hashing {
 namespace {
@@ -20,38 +21,77 @@ uint64_t outdate_header(const Storage& storage) {
 /// A holder is a version of the header. One that is above the present version came with a copy of the table's
 /// bytes, as by `put`, and would keep out every new holder.
 void clear_copied_holder(const Storage& storage, uint64_t offset) {
-  std::array<uint64_t, kPageSize / sizeof(uint64_t)> words{};
-  const auto page = std::as_writable_bytes(std::span(words));
+  Cell<uint64_t> holder(offset);
+  for (holder.read(storage); holder.value() > storage.header().version; holder.read(storage))
+    holder.replace(storage, 0);
+}
+
+/// Gives a ledger to a table of an earlier release, unless it takes no more keys.
+Header header_with_ledger(const Storage& storage) {
   for (;;) {
-    const Request read = storage.run(Request::read({}, offset / kPageSize, page));
-    if (std::exchange(words.at(offset % kPageSize / sizeof(uint64_t)), 0) <= storage.header().version) return;
-    std::ignore = storage.run(Request::write_if({}, read.page, page, read.version));
+    SeenHeader header = storage.header();
+    if (header.ledger != 0 || header.phase >= Header::Phase::kSealing) return header;
+    header.add_ledger();
+    storage.pages().grow(header.end);
+    storage.replace(header);
   }
 }
 
+[[noreturn]] void fail_as_sealed() { throw Error(Status::sealed, "the table is sealed"); }
+
 }  // namespace
+
+Stream::Stream(Storage storage, uint32_t number, const Owner& owner)
+    : storage_(std::move(storage)), number_(number), dice_(mix_bits(number)) {
+  try {
+    take_over(owner);
+  } catch (const Error& error) {
+    if (!storage_.is_overtaken(error)) throw;
+  }
+  const Header header = storage_.header();
+  if (header.phase >= Header::Phase::kSealing) {
+    // A job that is run again learns that it has nothing to add, and another job must not think so.
+    require_owner(storage_, header, number_, owner);
+    debtor_.reset();
+  }
+  position_ = look_up_position(header);
+}
 
 // A predecessor reads the header before it checks that it is the holder. So the second change of the header
 // stops any that had passed that check, and only then is its position final.
-Stream::Stream(Storage storage, uint32_t number)
-    : storage_(std::move(storage)), number_(number), dice_(mix_bits(number)) {
-  try {
-    const uint64_t holder_at = storage_.header().record_at(number_) + offsetof(WriterRecord, holder);
-    clear_copied_holder(storage_, holder_at);
-    holder_ = outdate_header(storage_);
-    std::ignore = storage_.run(raise_word(holder_at, holder_));
-    outdate_header(storage_);
-  } catch (const Error& error) {
-    if (!storage_.is_overtaken(error)) throw;  // A job that is run again learns that it has nothing to add.
-  }
-  position_ = look_up_position(storage_.header());
+void Stream::take_over(const Owner& owner) {
+  const Header header = header_with_ledger(storage_);
+  if (header.phase >= Header::Phase::kSealing) return;
+  claim_number(storage_, header, number_, owner);
+  const uint64_t holder_at = header.record_at(number_) + offsetof(WriterRecord, holder);
+  clear_copied_holder(storage_, holder_at);
+  holder_ = outdate_header(storage_);
+  debtor_.emplace(storage_, header, number_, holder_);
+  std::ignore = storage_.run(raise_word(holder_at, holder_));
+  outdate_header(storage_);
 }
 
 uint64_t Stream::look_up_position(const Header& header) const {
   const WriterRecord record = storage_.read<WriterRecord>(header.record_at(number_), 1).front();
-  if (record.holder != holder_ && header.phase != Header::Phase::kSealed)
-    throw Error(Status::conflict, fmt::format("another task has taken over the table's writer {}", number_));
-  return std::max(record.position, header.last.writer == number_ ? header.last.position : 0);
+  if (record.holder != holder_ && debtor_ && header.phase != Header::Phase::kSealed) fail_as_succeeded();
+  return header.position_of(number_, record);
+}
+
+void Stream::fail_as_succeeded() const {
+  throw Error(Status::conflict, fmt::format("another task has taken over the table's writer {}", number_));
+}
+
+// One that has been succeeded goes on, and is told when it stores its keys.
+void Stream::begin() {
+  if (debtor_ && debtor_->has_said(Debt::kOpenEnded)) return;
+  // A debt in a sealed table could never be paid.
+  if (!debtor_ || storage_.header().phase >= Header::Phase::kSealing) fail_as_sealed();
+  debtor_->owe(Debt::kOpenEnded);
+}
+
+void Stream::end_at(uint64_t position) {
+  if (!debtor_ || debtor_->is_paid_at(position)) return;
+  if (!debtor_->owe(position) && position != position_) fail_as_succeeded();
 }
 
 void Stream::store(Bytes batch, uint64_t position) {
@@ -69,7 +109,7 @@ void Stream::store(Bytes batch, uint64_t position) {
 Header Stream::reserve(uint64_t pages) {
   for (unsigned conflicts = 0;;) {
     const SeenHeader header = storage_.header();
-    if (header.phase >= Header::Phase::kSealing) throw Error(Status::sealed, "the table is sealed");
+    if (header.phase >= Header::Phase::kSealing) fail_as_sealed();
     SeenHeader next = header;
     next.reserved_pages += pages;
     if (header.phase == Header::Phase::kMerging) {

@@ -29,9 +29,10 @@ constexpr Duration kWaitForCallAtExit = 10s;
 
 }  // namespace
 
-HashTable::Writer::Impl::Impl(hashing::Storage storage, const hashing::Header& header, uint32_t number)
+HashTable::Writer::Impl::Impl(hashing::Storage storage, const hashing::Header& header, uint32_t number,
+                              const hashing::Owner& owner)
     : header_(header),
-      stream_(std::move(storage), number),
+      stream_(std::move(storage), number, owner),
       region_(dynamic_cast<const hashing::RegionPages*>(&stream_.storage().pages())),
       position_(stream_.position()) {
   // A program's own pages may be gone by the time of its exit.
@@ -74,7 +75,7 @@ bool HashTable::Writer::Impl::store_what_is_owed() {
   if (!owes_flush_ || (region_ != nullptr && region_->is_dropped())) return true;
   const Uncancelled whole;
   try {
-    store();
+    store(/*is_last=*/true);
     return true;
   } catch (const std::exception& failure) {
     std::ignore = std::fprintf(
@@ -96,7 +97,9 @@ void HashTable::Writer::Impl::take(Items<const std::byte> keys,
     throw Error(Status::invalid, fmt::format("the writer has reached position {}, so the next cannot be {}",
                                              position_, position));
   }
-  if (is_storing_ || keys_.size() + values_.size() + keys.bytes.size() > header_.batch_bytes) store();
+  if (is_storing_ || keys_.size() + values_.size() + keys.bytes.size() > header_.batch_bytes)
+    store(/*is_last=*/false);
+  stream_.begin();
 
   // With room for the keys, nothing can fail between the two insertions.
   keys_.reserve(std::max<size_t>(header_.batch_bytes, keys.bytes.size()));
@@ -145,7 +148,7 @@ void HashTable::Writer::Impl::sort_by_partition() {
 
 void HashTable::Writer::Impl::flush() {
   const auto held = begin_call();
-  store();
+  store(/*is_last=*/true);
 }
 
 void HashTable::Writer::Impl::abandon() {
@@ -153,13 +156,14 @@ void HashTable::Writer::Impl::abandon() {
   owes_flush_ = false;
 }
 
-void HashTable::Writer::Impl::store() {
+void HashTable::Writer::Impl::store(bool is_last) {
   owes_flush_ = false;
-  if (position_ == stream_.position()) return;
-  if (!is_storing_) sort_by_partition();
-  is_storing_ = true;
+  const bool has_batch = position_ != stream_.position();
+  if (has_batch && !is_storing_) sort_by_partition();
+  is_storing_ = has_batch;
   try {
-    stream_.store(batch_, position_);
+    if (is_last) stream_.end_at(position_);
+    if (has_batch) stream_.store(batch_, position_);
   } catch (const Error& error) {
     // Python's caller sees only its handler's exception.
     owes_flush_ = error.status() == Status::interrupted && region_ != nullptr;

@@ -13,7 +13,7 @@ namespace pagepool {
 /// Gathers a task's calls into batches that are sorted by partition.
 class HashTable::Writer::Impl {
  public:
-  Impl(hashing::Storage storage, const hashing::Header& header, uint32_t number);
+  Impl(hashing::Storage storage, const hashing::Header& header, uint32_t number, const hashing::Owner& owner);
   ~Impl();
 
   [[nodiscard]] uint64_t position() const { return position_; }
@@ -31,7 +31,8 @@ class HashTable::Writer::Impl {
  private:
   [[nodiscard]] std::unique_lock<std::mutex> begin_call();
   [[nodiscard]] bool store_what_is_owed();
-  void store();
+  /// Stores what is gathered, and leaves the writer finished if that is its `last` batch for now.
+  void store(bool is_last);
   void sort_by_partition();
 
   hashing::Header header_;  ///< Only for what never changes.

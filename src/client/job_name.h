@@ -1,0 +1,21 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdlib>
+
+#include "protocol/names.h"
+#include "runtime/require.h"
+
+namespace pagepool {
+
+/// The job that a program has given, or else inherited. It is empty if there is none.
+[[nodiscard]] inline std::string job_name(const Options& options) {
+  const char* inherited = std::getenv("PAGEPOOL_JOB");  // NOLINT(concurrency-mt-unsafe): we never set it.
+  std::string job = options.job.empty() && inherited != nullptr ? inherited : options.job;
+  require(job.empty() || is_valid_name(job), fmt::format("a job's name, as in PAGEPOOL_JOB, {}", kNameRule));
+  require(is_utf8(job), "a job's name, as in PAGEPOOL_JOB, must be UTF-8");
+  return job;
+}
+
+}  // namespace pagepool
