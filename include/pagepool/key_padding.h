@@ -1,12 +1,56 @@
 /* Part of hash_table.h. Where a C compiler can tell that the keys' type has padding, as GCC can from
- * version 11, these macros make the call give PAGEPOOL_INVALID. Each argument is still evaluated once. */
+ * version 11, these macros make the call give PAGEPOOL_INVALID. Each argument is still evaluated once.
+ * In C++ such a call does not compile. */
 #ifndef PAGEPOOL_KEY_PADDING_H
 #define PAGEPOOL_KEY_PADDING_H
 
 /* Stands in for such keys. */
 #define PAGEPOOL_PADDED_KEYS_ 1
 
-#if !defined(__cplusplus) && !defined(__clang__) && defined(__GNUC__) && defined(__has_builtin)
+#if defined(__cplusplus) && __cplusplus >= 201103L && defined(__GNUC__)
+extern "C++" {
+#include <type_traits>
+
+namespace pagepool {
+
+/* Any pointer to keys, unless their type may have padding. The compiler cannot tell for a struct with floats.
+ */
+struct UnpaddedKeys {
+  UnpaddedKeys(const void* keys) : bytes(keys) {}  // NOLINT(google-explicit-constructor)
+  template <typename Keys>
+  UnpaddedKeys(const Keys* keys) : bytes(keys) {  // NOLINT(google-explicit-constructor)
+    using Key = typename std::remove_all_extents<Keys>::type;
+    static_assert(__has_unique_object_representations(Key) || std::is_same<Key, float>::value ||
+                      std::is_same<Key, double>::value,
+                  "the keys' type may have padding, whose stray bytes would make one key count as many: "
+                  "fill its gaps with fields, or if it has none cast the pointer to const void*");
+  }
+
+  const void* bytes;
+};
+
+}  // namespace pagepool
+
+inline pagepool_status pagepool_look_up_unpadded(pagepool_table* table, pagepool::UnpaddedKeys keys,
+                                                 size_t count, void* values, bool* found) {
+  return pagepool_table_look_up(table, keys.bytes, count, values, found);
+}
+inline pagepool_status pagepool_add_unpadded(pagepool_writer* writer, pagepool::UnpaddedKeys keys,
+                                             const void* amounts, size_t count, uint64_t position) {
+  return pagepool_writer_add(writer, keys.bytes, amounts, count, position);
+}
+inline pagepool_status pagepool_insert_unpadded(pagepool_writer* writer, pagepool::UnpaddedKeys keys,
+                                                const void* values, size_t count, uint64_t position) {
+  return pagepool_writer_insert(writer, keys.bytes, values, count, position);
+}
+}
+
+/* Overloads would make the functions' addresses ambiguous. */
+#define pagepool_table_look_up(...) pagepool_look_up_unpadded(__VA_ARGS__)
+#define pagepool_writer_add(...) pagepool_add_unpadded(__VA_ARGS__)
+#define pagepool_writer_insert(...) pagepool_insert_unpadded(__VA_ARGS__)
+
+#elif !defined(__cplusplus) && !defined(__clang__) && defined(__GNUC__) && defined(__has_builtin)
 #if __has_builtin(__builtin_clear_padding)
 #pragma GCC system_header
 
