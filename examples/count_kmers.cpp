@@ -1,25 +1,43 @@
-// count_kmers READS RANK RANKS counts one task's share of the 31-mers. If it dies, run it again.
+// count_kmers READS... RANK RANKS counts one task's share of the 31-mers. If it dies, run it again.
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
 #include <iostream>
 #include <pagepool/hash_table.hpp>
 
+#include "assembler/fingerprint.h"
 #include "assembler/kmer.h"
 #include "assembler/sequences.h"
 
 namespace assembler = pagepool::assembler;
 
 int main(int argc, char** argv) try {
-  if (argc != 4) throw std::invalid_argument("give READS RANK RANKS");
-  const uint32_t rank = std::stoul(argv[2]), ranks = std::stoul(argv[3]);
-  auto writer = pagepool::HashTable::create("kmers", {.writers = ranks}).writer(rank);
-  std::vector<uint64_t> kmers;
+  uint32_t rank = 0;
+  uint32_t ranks = 0;
+  if (argc < 4 || !absl::SimpleAtoi(argv[argc - 2], &rank) || !absl::SimpleAtoi(argv[argc - 1], &ranks) ||
+      rank >= ranks)
+    throw std::invalid_argument("give READS... RANK RANKS, with a RANK from 0 that is below RANKS");
+
+  // The input must be known before any of it is added, and a pipe can be read only once.
+  assembler::Fingerprint all;
+  std::vector<std::string> share;
   uint64_t reads = 0;
-  assembler::for_each_sequence(argv[1], [&](std::string_view bases) {
-    const uint64_t position = 4 * reads + 2;  // The read's line in plain FASTQ.
-    if (reads++ % ranks != rank || position <= writer.position()) return;
-    kmers.clear();
-    assembler::for_each_kmer(bases, 31, [&](assembler::Strand kmer) { kmers.push_back(kmer.canonical()); });
-    writer.add(kmers, position);
+  assembler::for_each_sequence({argv + 1, argv + argc - 2}, [&](std::string_view bases) {
+    all.add(bases);
+    if (reads++ % ranks == rank) share.emplace_back(bases);
   });
+
+  auto writer = pagepool::HashTable::create("kmers", {.writers = ranks})
+                    .writer(rank, fmt::format("{}, share {} of {}", all.text(), rank, ranks));
+  std::vector<uint64_t> kmers;
+  for (uint64_t i = 0; i < share.size(); ++i) {
+    const uint64_t position = 4 * (i * ranks + rank) + 2;  // The read's line in plain FASTQ.
+    if (position <= writer.position()) continue;
+    kmers.clear();
+    assembler::for_each_kmer(share[i], 31,
+                             [&](assembler::Strand kmer) { kmers.push_back(kmer.canonical()); });
+    writer.add(kmers, position);
+  }
   writer.flush();
 } catch (const std::exception& error) {
   std::cerr << "count_kmers: " << error.what() << '\n';

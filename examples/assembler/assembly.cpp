@@ -7,7 +7,6 @@
 #include <filesystem>
 #include <fstream>
 #include <future>
-#include <iostream>
 #include <list>
 #include <system_error>
 #include <thread>
@@ -15,6 +14,7 @@
 
 #include "interruption.h"
 #include "local_memory.h"
+#include "output_file.h"
 #include "pool_memory.h"
 #include "sequences.h"
 #include "table.h"
@@ -32,21 +32,12 @@ double seconds_since(Clock::time_point start) {
   return std::chrono::duration<double>(Clock::now() - start).count();
 }
 
-template <typename Write>
-void write_file(const std::string& path, std::ios::openmode mode, const Write& write) {
-  std::ofstream file;
-  if (path != "-") file.open(path, mode);
-  std::ostream& stream = path == "-" ? std::cout : file;
-  if (stream) write(stream);
-  if (!stream.flush()) throw std::system_error(errno, std::generic_category(), "cannot write " + path);
-}
-
 /// A bad path should not come to light only after the work.
 void check_outputs(const Assembly& assembly) {
   std::vector<std::string> taken = assembly.inputs;
   for (const std::string& path : {assembly.contigs_path, assembly.counts_path}) {
     if (path.empty() || path == "-") continue;
-    write_file(path, std::ios::app, [](std::ostream& /*file*/) {});
+    OutputFile::check(path);
     const auto same = [&](const std::string& other) { return std::filesystem::equivalent(path, other); };
     if (std::filesystem::is_regular_file(path) && std::ranges::any_of(taken, same)) {
       throw std::runtime_error(path + " is named twice and would be overwritten");
@@ -159,13 +150,15 @@ std::string summary(const std::vector<std::string>& longest_first) {
   return "no contigs (try a lower --min-count or --min-length)";
 }
 
-void write_fasta(std::ostream& file, const std::vector<std::string>& contigs) {
+void write_fasta(OutputFile file, const std::vector<std::string>& contigs) {
   constexpr size_t kLineLength = 80;
   size_t number = 0;
   for (const std::string_view contig : contigs) {
-    file << ">contig_" << ++number << " length=" << contig.size() << '\n';
-    for (size_t at = 0; at < contig.size(); at += kLineLength) file << contig.substr(at, kLineLength) << '\n';
+    file.write(fmt::format(">contig_{} length={}\n", ++number, contig.size()));
+    for (size_t at = 0; at < contig.size(); at += kLineLength)
+      file.write(fmt::format("{}\n", contig.substr(at, kLineLength)));
   }
+  file.close();
 }
 
 std::filesystem::path manifest_in(const std::filesystem::path& folder) {
@@ -247,8 +240,7 @@ std::unique_ptr<Memory> begin(const Assembly& assembly, std::string bases) {
 void assemble(const Assembly& assembly) {
   const auto start = Clock::now();
   refuse_another_jobs_folder(assembly);
-  std::string bases;
-  for (const std::string& path : assembly.inputs) read_sequences(path, bases);
+  std::string bases = read_sequences(assembly.inputs);
   check_outputs(assembly);
 
   const std::unique_ptr<Memory> memory =
@@ -260,14 +252,15 @@ void assemble(const Assembly& assembly) {
   count(assembly, *memory, job);
 
   const std::vector<std::string> contigs = find_contigs(assembly, *memory, job);
-  write_file(assembly.contigs_path, std::ios::out, [&](std::ostream& file) { write_fasta(file, contigs); });
+  write_fasta(OutputFile(assembly.contigs_path), contigs);
   fmt::print(stderr, "{}\nassembled in {:.2f} s\n", summary(contigs), seconds_since(start));
 
   if (assembly.counts_path.empty()) return;
-  write_file(assembly.counts_path, std::ios::out, [&](std::ostream& file) {
-    scan_table(*memory, job,
-               [&](Kmer kmer, uint32_t count) { file << spell(kmer, job.k) << ' ' << count << '\n'; });
+  OutputFile file(assembly.counts_path);
+  scan_table(*memory, job, [&](Kmer kmer, uint32_t count) {
+    file.write(fmt::format("{} {}\n", spell(kmer, job.k), count));
   });
+  file.close();
 }
 
 }  // namespace pagepool::assembler

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <stdexcept>
 #include <system_error>
@@ -21,6 +22,9 @@ constexpr std::string_view kPadding = "\0\n\r\t "sv;
 /// bgzip's members have this extra field in their headers.
 constexpr std::string_view kBgzipField = "\6\0BC\2\0"sv;
 constexpr size_t kExtraFieldAt = 10;
+/// How files begin that are packed in other ways.
+constexpr std::array kOtherFormats{std::pair("BZh"sv, "bzip2"), std::pair("\xFD\x37zXZ"sv, "xz"),
+                                   std::pair("\x28\xB5\x2F\xFD"sv, "zstd"), std::pair("PK\3\4"sv, "zip")};
 constexpr std::string_view kTruncated = "the gzip file is truncated";
 
 }  // namespace
@@ -29,6 +33,10 @@ InputFile::InputFile(const std::string& path)
     : path_(path), file_(std::fopen(path.c_str(), "rbe"), &std::fclose), unpacked_(kBlockSize, '\0') {
   if (!file_) throw std::system_error(errno, std::generic_category(), "cannot open " + path);
   gzipped_ = fill(kGzipMagic.size()) && unread_.starts_with(kGzipMagic);
+  for (const auto& [magic, format] : kOtherFormats) {
+    if (unread_.starts_with(magic))
+      fail(fmt::format("it is packed with {}; unpack it, or pack it with gzip", format));
+  }
   if (inflateInit2(&stream_, kGzipOnly) != Z_OK) throw std::bad_alloc();
 }
 

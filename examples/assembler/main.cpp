@@ -31,7 +31,7 @@ int run(int argc, char** argv) {
   auto* reads =
       app.add_option("reads", assembly.inputs, "FASTA or FASTQ files, plain or gzipped")->default_str("");
   app.add_option("-o,--output", assembly.contigs_path,
-                 "Where the contigs go, as FASTA; - is standard output");
+                 "Where the contigs go, as FASTA, gzipped for .gz; - is standard output");
   app.add_option("--counts", assembly.counts_path, "Also write each k-mer and its count to this file");
   app.add_option("--config", assembly.config, "The pool's TOML file (default: $PAGEPOOL_CONFIG)");
   auto* local = app.add_flag("--local", assembly.local, "Use local memory and threads instead of the pool");

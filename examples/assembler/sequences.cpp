@@ -2,9 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <array>
+#include <stdexcept>
 
 #include "kmer.h"
 #include "line_reader.h"
@@ -83,20 +84,41 @@ void read_fastq(LineReader& lines, const SequenceVisitor& visit) {
   }
 }
 
-}  // namespace
-
-void for_each_sequence(const std::string& path, const SequenceVisitor& visit) {
+/// False if it is empty.
+bool read_file(const std::string& path, const SequenceVisitor& visit) {
   LineReader lines(path);
   auto first = lines.next();
   while (first && first->starts_with(';')) first = lines.next();
-  if (!first) lines.fail("the file holds no sequences");
-  if (first->starts_with('>')) return read_fasta(lines, visit);
-  if (first->starts_with('@')) return read_fastq(lines, visit);
-  lines.fail("FASTA must begin with '>' and FASTQ with '@'");
+  if (!first) return false;
+  if (first->starts_with('>')) {
+    read_fasta(lines, visit);
+  } else if (first->starts_with('@')) {
+    read_fastq(lines, visit);
+  } else {
+    lines.fail("FASTA must begin with '>' and FASTQ with '@'");
+  }
+  return true;
 }
 
-void read_sequences(const std::string& path, std::string& bases) {
-  for_each_sequence(path, [&](std::string_view sequence) { bases.append(sequence).push_back(kGap); });
+}  // namespace
+
+// A trimmer often leaves an empty file for the reads that have lost their mates.
+void for_each_sequence(const std::vector<std::string>& paths, const SequenceVisitor& visit) {
+  std::vector<std::string_view> empty;
+  for (const std::string& path : paths) {
+    if (!read_file(path, visit)) empty.push_back(path);
+  }
+  if (empty.empty()) return;
+  const std::string notice =
+      fmt::format("{} {} no sequences", fmt::join(empty, ", "), empty.size() == 1 ? "holds" : "hold");
+  if (empty.size() == paths.size()) throw std::runtime_error(notice);
+  fmt::print(stderr, "{}\n", notice);
+}
+
+std::string read_sequences(const std::vector<std::string>& paths) {
+  std::string bases;
+  for_each_sequence(paths, [&](std::string_view sequence) { bases.append(sequence).push_back(kGap); });
+  return bases;
 }
 
 }  // namespace pagepool::assembler

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "fingerprint.h"
+
 namespace pagepool::assembler {
 namespace {
 
@@ -55,8 +57,11 @@ HashTable open_table(Memory& memory, const Job& job) {
 bool count_chunk(Memory& memory, const Job& job, uint64_t chunk) {
   constexpr size_t kBasesAtOnce = 4096;
   const std::string bases = job.load_chunk(memory, chunk);
+  Fingerprint content;
+  content.add(bases);
+  const std::string input = fmt::format("{}, chunk {} of {}", content.text(), chunk, job.chunks());
   try {
-    HashTable::Writer writer = open_table(memory, job).writer(static_cast<uint32_t>(chunk));
+    HashTable::Writer writer = open_table(memory, job).writer(static_cast<uint32_t>(chunk), input);
     for (std::array<uint64_t, kBasesAtOnce> keys{}; writer.position() < bases.size();) {
       size_t count = 0;
       for_each_kmer(std::string_view(bases).substr(writer.position(), kBasesAtOnce + job.k - 1), job.k,

@@ -39,13 +39,11 @@ struct Sequences : testing::Test {
 
   /// The bases, or the error.
   [[nodiscard]] std::string read() const {
-    std::string bases;
     try {
-      read_sequences(path, bases);
+      return read_sequences({path});
     } catch (const std::exception& error) {
       return error.what();
     }
-    return bases;
   }
 
   const std::string path = testing::TempDir() + "reads-" + std::to_string(getpid());
@@ -122,10 +120,19 @@ TEST_F(Sequences, NamesWhatIsWrongAndWhere) {
            {"@a\nACGT\n+\nIIIII\n", "line 4: the qualities do not match"},
            {"@a\nAC\n+\nII\n>b\nAC\n", "line 5: a FASTQ record must begin with '@'"},
            {"\xFF\xFE>\0a\0"s, "UTF-16"},
+           {"BZh91AY&SY\0"s, "packed with bzip2"},
+           {"\xFD\x37zXZ\0"s, "packed with xz"},
+           {"\x28\xB5\x2F\xFD\0"s, "packed with zstd"},
+           {"PK\3\4\0"s, "packed with zip"},
        }) {
     save(text, "wT");
     EXPECT_THAT(read(), HasSubstr(problem));
   }
+}
+
+TEST_F(Sequences, AnEmptyFileBesideAnotherAddsNothing) {
+  save(">a\nACGT\n", "w");
+  EXPECT_EQ(read_sequences({"/dev/null", path, "/dev/null", path}), "ACGTNACGTN");
 }
 
 TEST_F(Sequences, RefusesATruncatedGzipFileAndAMissingOne) {

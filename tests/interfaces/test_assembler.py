@@ -103,6 +103,8 @@ def test_a_job_restarts_after_two_servers_are_lost_together(
     (("-k", 20), "must be odd"),
     (("--workers", 0), "--workers"),
     (("-o", "/nonexistent/contigs"), "cannot write /nonexistent/contigs"),
+    (("-o", "/dev/full"), "cannot write /dev/full: No space"),
+    (("-o", "contigs.fa.xz"), "only .gz"),
     (("absent.fq",), "cannot open absent.fq"),
 ])
 def test_a_bad_argument_is_named(workshop, reads, options, cause):
@@ -113,6 +115,17 @@ def test_a_bad_argument_is_named(workshop, reads, options, cause):
 def test_the_reads_are_never_overwritten(workshop, reads):
     with pytest.raises(Failure, match="would be overwritten"):
         run(workshop.build / "assemble", "--local", reads, "-o", reads)
+
+
+def test_results_may_be_gzipped_or_go_to_a_named_pipe(workshop, reads, tmp_path):
+    words = "timeout", 600, workshop.build / "assemble", "--local", reads
+    plain = run(*words, "--counts", tmp_path / "counts.gz")
+    assert plain.startswith(">contig_1 ")
+    os.mkfifo(tmp_path / "pipe")
+    with started(*words, "-o", tmp_path / "contigs.fa.gz", "--counts", tmp_path / "pipe") as job:
+        assert (tmp_path / "pipe").read_bytes() == gzip.decompress((tmp_path / "counts.gz").read_bytes())
+        output_of(job)
+    assert gzip.decompress((tmp_path / "contigs.fa.gz").read_bytes()).decode() == plain
 
 
 def assemble(workshop, pool, *words):
