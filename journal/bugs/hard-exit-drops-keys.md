@@ -1,4 +1,4 @@
-# Some exits still dropped a writer's keys (partly open)
+# Some exits still dropped a writer's keys
 
 **Found by** the tester of clients and connectors, as what [an earlier fix](exit-in-a-with-block-drops-keys.md) left. Each task exited with 0 and printed nothing.
 
@@ -12,4 +12,7 @@
 
 **Cost.** A child's call outside a `with` block is a batch of its own, which takes several round trips. Calls of 100 keys fell from 37,000 to 880 a second, in one run on a loaded machine. Any `add` in Python took 12 µs there, against 7.
 
-**Left open.** A program's own `_exit` runs no code. A program's own `PageArray` may be gone by its exit.
+**What that left.** A program's own `_exit` runs no code, and its own `PageArray` may be gone by its exit. A task that forgot its flush, and then sealed, scanned and dropped its table, got 520,000 of a million keys and exited with 0.
+
+**The rule that ends those.** A writer tells the table that it [owes keys](../writers-ledger.md#debts) before it gathers any, and `seal` and `scan` are refused until it or a successor has flushed.
+`TableDebts.*`, `test_a_task_that_ends_unflushed_is_named_until_it_is_run_again` and `table_debts.pml` check it.

@@ -21,4 +21,4 @@ so that no source counts differently by compiler. `test_c_keys_with_padding_are_
 
 **Cost.** A program that cleared its padding itself, or whose keys have an incomplete type, must cast them to `const void*`.
 
-**Left open.** Clang has no such builtin for C. Keys behind a `void*` have no type, and a call with a comma between braces cannot be parted into its arguments.
+**[What remains](untyped-padded-keys-count-as-many.md).** Clang has no such builtin for C. Keys behind a `void*` have no type, and a call with a comma between braces cannot be parted into its arguments.

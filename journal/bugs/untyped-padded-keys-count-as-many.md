@@ -1,10 +1,24 @@
-# Padded keys of no known type count as many (open)
+# Padded keys of no known type count as many
 
-**Found by** the author of [the fix that leaves it](padded-keys-count-as-many.md).
+**Found by** the author of [the fix that leaves it](padded-keys-count-as-many.md). Its check needed GCC, C and the key's type.
 
-The check for padding needs GCC and the key's type.
+**Fixed for C++.** A caller of the C header gets a `static_assert`, with either compiler. Macros route the three calls through a converting constructor. Overloads were rejected, since they make `&pagepool_writer_add` ambiguous.
+A struct with floats is refused too, since the compiler cannot tell it from one with gaps, and needs a cast.
 
-**No fix is possible** through a `void*`. A padded key with stray bytes, and whole keys that differ in those bytes, give the library the same calls and the same memory.
-One program means one key and the other many, so any rule miscounts or refuses a correct program. Clang has the type, but no builtin that finds padding in C.
+**The rest is outside the fault model: a key is its bytes.** Take two C programs that pass a `const void*` to eight bytes. One means `struct {uint32_t a; uint8_t b;}` and leaves three bytes to chance. The other means
+`struct {uint32_t a, b;}`, and its second field happens to hold those same bytes. The library gets the same calls and the same memory from both. The first means one key and the second many, so any rule miscounts
+one of them, or refuses a correct program.
 
-**Test.** `make open-bugs BUGS=untyped-padded-keys-count-as-many`.
+| Way round | Why not |
+|---|---|
+| A mask in the shape | Whoever knows to give it knows to fill the gap |
+| Guess from the data, as by bytes that look random | K-mers and hashes look just so |
+| Check C under Clang | It has the type, but no builtin that finds padding in C |
+| Check a compound literal under GCC | Its commas part a macro's arguments, so the keys cannot be picked out |
+| Take `void*` out of the C calls | Every caller would cast to bytes instead, and the callers that are checked today would no longer be |
+
+The Clang and literal rows are limits of a header, not of all software: a compiler's plugin could see those types. The library cannot.
+
+**The safe default** is to refuse wherever the type can be seen: Python, both headers in C++, and C with GCC. The manual says what a program must provide elsewhere.
+
+**Tests.** `test_cpp_cannot_give_padded_keys_to_the_c_calls` and `test_c_keys_with_padding_are_refused`.
