@@ -13,7 +13,7 @@ from tests.faults.__main__ import MOST_SECONDS, UNSHARE, run_inside
 from tests.faults.harness.pool import Site
 from tests.faults.planted import build_with
 from tests.planting.rebuild import Rebuilder
-from tests.upgrade import commands, from_0_1_0, rolling, stopped
+from tests.upgrade import commands, from_0_1_0, rolling, stopped, tables
 from tests.upgrade.builds import (RELEASE_0_1_0, RELEASE_0_3_0, RELEASE_0_4_0, RELEASE_0_5_0, base_commit,
                                   build_of)
 from tests.upgrade.planted import BUG
@@ -25,6 +25,7 @@ SCENARIOS = {
     "through_faults": (rolling.through_faults, base_commit()),
     "with_its_memory": (rolling.with_its_memory, base_commit()),
     "cancel_a_stop": (commands.cancel_a_stop_with_losses, base_commit()),
+    "shared_table": (tables.shared_by_both_libraries, RELEASE_0_5_0),
     "parked_by_0_5_0": (stopped.parked_files_open, RELEASE_0_5_0),
     "memory_of_0_5_0": (stopped.memory_files_open, RELEASE_0_5_0),
     "parked_by_0_4_0": (stopped.parked_files_open, RELEASE_0_4_0),
