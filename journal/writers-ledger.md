@@ -49,6 +49,11 @@ Finished means flushed, not that the input has ended. A task that never began, o
 None was added, and none proved needless. Release 0.5.0 says that an exit with status 0 flushes or fails, which needs the handler, its wait for a busy writer, and the flush in a child of `multiprocessing`.
 Those also guard programs that only call `look_up`, which is never refused.
 
+## What the tests catch
+
+`table_debts.pml` fails without each of its eight rules. In the code, two planted bugs survived at first: a debt lowered after its batch, and one that any holder could change.
+The loop that strikes a task at each step took a run that its strike had cut short for the task's whole length, and stopped there. It now goes on until a run is not struck, and catches both.
+
 ## Cost
 
 One C program on each library in turn, five times, with three servers on four cores of a very busy machine. These are medians and ranges.

@@ -30,17 +30,18 @@ struct TableDebts : testing::Test {
 
   /// On a new table each time, `task` gets a handle that calls `strike` before one of its requests.
   void at_every_step(const std::function<void(const HashTable&)>& task, const std::function<void()>& strike) {
-    for (uint64_t step = 1, steps = 1; step <= steps && !HasFailure(); ++step) {
+    for (uint64_t step = 1; !HasFailure(); ++step) {
       SCOPED_TRACE(step);
       region = {};
       make_tiny_table(region);
-      steps = UINT32_MAX;
+      uint64_t steps = UINT32_MAX;
       const HashTable table = HashTable::open(pages_of(region, [&] {
         if (++steps == step) strike();
         return false;
       }));
       steps = 0;
       task(table);
+      if (steps < step) return;
     }
   }
 

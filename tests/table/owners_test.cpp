@@ -59,10 +59,10 @@ TEST_F(TableOwners, EveryByteOfANameCountsAndABadOneIsRefused) {
 }
 
 TEST_F(TableOwners, OfTwoInputsThatRaceForANumberOneIsRefused) {
-  for (uint64_t step = 1, steps = 1; step <= steps; ++step) {
+  for (uint64_t step = 1;; ++step) {
     region = {};
     make_tiny_table(region);
-    steps = 0;
+    uint64_t steps = 0;
     Status rival = Status::exists;
     const HashTable slow = HashTable::open(pages_of(region, [&] {
       if (++steps != step) return false;
@@ -74,6 +74,7 @@ TEST_F(TableOwners, OfTwoInputsThatRaceForANumberOneIsRefused) {
     }));
     const Status own = status_of([&] { std::ignore = slow.writer(0, "own"); });
     EXPECT_THAT((std::array{own, rival}), testing::UnorderedElementsAre(Status::ok, Status::exists)) << step;
+    if (steps < step) return;
   }
 }
 
