@@ -90,7 +90,7 @@ def test_a_client_has_its_own_job_or_the_environments(pool, monkeypatch):
 def test_every_status_has_a_class():
     header = (CHECKOUT / "include/pagepool/request.hpp").read_text()
     statuses = set(re.findall(r"case Status::(\w+):", header))
-    statuses -= {"ok", "ambiguous", "in_flight"}  # Python cannot reuse or submit a request.
+    statuses -= {"ok", "in_flight"}  # Python cannot submit a request.
     for status in statuses:
         kind = getattr(pagepool, status.title().replace("_", ""))
         assert issubclass(kind, pagepool.Error) and kind.status == status

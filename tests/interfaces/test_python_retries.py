@@ -85,6 +85,23 @@ def test_a_batch_that_partly_landed_does_not_promise_no_effect(pool, table):
     assert table.fetch_add_many([near, far], 0, 0) == [1, 1]
 
 
+def test_retry_never_puts_old_bytes_over_newer_ones(pool, table):
+    with servers_stopped(pool, [pool.run("locate", table.name, "0")["primary"]]):
+        late = pagepool.Client(pool.config, timeout=30)  # It has no link on which to leave a doubt.
+        region = late.open_region(table.name)
+        with pytest.raises(pagepool.Unavailable) as raised:
+            region.write_range_many([0, 0], [0, 8], b"oldwordsoldwords", timeout=0.1)
+    with late:
+        region.write_range(0, 8, b"NEWWORDS")
+        for _ in range(2):
+            with pytest.raises(pagepool.Ambiguous, match="access 1 .* written the same bytes") as refused:
+                raised.value.retry()
+            assert list(refused.value.statuses) == ["ok", "ambiguous"] and not refused.value.in_doubt
+    found = bytearray(16)
+    table.read_range(0, 0, found)
+    assert found == b"oldwordsNEWWORDS"
+
+
 def test_one_stall_leaves_no_more_doubts_than_retry_can_settle(pool, client):  # noqa: F811
     pages = range(3 * PAGES)
     name = client.create_region(f"wide-{client.id}", len(pages)).name

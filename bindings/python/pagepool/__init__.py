@@ -2,9 +2,9 @@
 
 from ._client import CheckpointResult, Client, Region, verify_checkpoint
 from ._errors import (
-    Conflict, Corrupt, Denied, Error, Exists, Fenced, InDoubt, Interrupted,
-    Invalid, LeaseExpired, Lost, NoRegion, NoSpace, OutOfRange, Retry, Sealed,
-    Unavailable, Unfinished,
+    Ambiguous, Conflict, Corrupt, Denied, Error, Exists, Fenced, InDoubt,
+    Interrupted, Invalid, LeaseExpired, Lost, NoRegion, NoSpace, OutOfRange,
+    Retry, Sealed, Unavailable, Unfinished,
 )
 from ._native import PAGE_SIZE
 from ._table import HashTable, Writer
@@ -14,5 +14,5 @@ __all__ = [
     "Exists", "Fenced", "InDoubt", "Invalid", "LeaseExpired", "Lost",
     "NoRegion", "NoSpace", "OutOfRange", "Retry", "Sealed", "Unavailable",
     "CheckpointResult", "verify_checkpoint", "Interrupted", "Unfinished",
-    "HashTable", "Writer",
+    "HashTable", "Writer", "Ambiguous",
 ]

@@ -10,7 +10,9 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeVar, Union
 
 from . import _native
-from ._errors import BY_STATUS, Error, Interrupted, Invalid, Unfinished
+from ._errors import (
+    BY_STATUS, Ambiguous, Error, Interrupted, Invalid, Unfinished,
+)
 from ._native import Batch, CheckpointOptions, Operation
 
 if TYPE_CHECKING:
@@ -65,6 +67,11 @@ def _gravity(status: str) -> int:
 def _failure_of(batch: Batch, client: _native.Client) -> Error:
     statuses = batch.statuses()
     status = max(statuses, key=_gravity)
+    if status == Ambiguous.status:  # The library's words are about C++ calls.
+        return Ambiguous(
+            f"access {statuses.index(status)} of the call was not sent: this "
+            "client has since written the same bytes, or forgotten the "
+            "failure. To write them anyway, make a new call")
     cause = batch.explain(client, statuses.index(status))
     if status in _WITHOUT_EFFECT and batch.may_have_landed():
         return Unfinished(f"{cause}. Part of the batch may have landed, and "

@@ -29,7 +29,8 @@ class Error(Exception):
 
         Only pages that are not "ok" or "conflict" are tried again. A write
         sends the bytes that it had at first and takes effect at most once,
-        which making the call again would not ensure.
+        which making the call again would not ensure. It raises Ambiguous if
+        this client has written those bytes since.
         """
         if self._again is None:
             raise Invalid("only an access can be retried")
@@ -132,6 +133,16 @@ class Sealed(Error):
     In a batch, the writes whose `statuses` are "ok" landed before the seal.
     """
     status = "sealed"
+
+
+class Ambiguous(Error):
+    """retry() did not send a failed write, and never will.
+
+    This client has since sent a newer write to the same bytes, or has
+    forgotten the failure. Only making the call again sends it. In a batch,
+    the writes whose `statuses` are "ok" have landed.
+    """
+    status = "ambiguous"
 
 
 class Interrupted(Error):
