@@ -198,7 +198,8 @@ pagepool_status pagepool_run(pagepool_client* client, pagepool_request* request)
  * once. A call that could be either such a rerun or new work gives PAGEPOOL_AMBIGUOUS. The next two say which
  * is meant. */
 pagepool_status pagepool_run_batch(pagepool_client* client, pagepool_request* requests, size_t count);
-/* A rerun. Leaves alone each request that is PAGEPOOL_OK or PAGEPOOL_CONFLICT, changed or not. */
+/* A rerun. Leaves alone each request that is PAGEPOOL_OK or PAGEPOOL_CONFLICT, changed or not. A failed write
+ * gives PAGEPOOL_AMBIGUOUS, in every rerun, once this client has sent a newer write to the same bytes. */
 pagepool_status pagepool_run_unfinished(pagepool_client* client, pagepool_request* requests, size_t count);
 /* New work. Runs every request as if it had just been made. */
 pagepool_status pagepool_run_anew(pagepool_client* client, pagepool_request* requests, size_t count);

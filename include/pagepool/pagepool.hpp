@@ -236,8 +236,9 @@ class Client {
   bool run(std::span<Request> batch);
   /// A rerun, of any mix of requests. It leaves alone each that is `finished`, changed or not, so assign a
   /// new Request to try a conflict again. It also completes what submit() began, and calling it once more
-  /// after it has succeeded does nothing. A write gives `ambiguous` if it was skipped, and a later failure of
-  /// its batch has written the same bytes.
+  /// after it has succeeded does nothing. A failed write gives `ambiguous`, in every rerun, once this client
+  /// has sent a newer write to the same bytes. So bound the loop, and run failures before new work on their
+  /// bytes.
   bool run_unfinished(std::span<Request> batch);
   /// New work: runs every request as if it had just been made. A write that was in doubt is abandoned.
   bool run_anew(std::span<Request> batch);
@@ -252,10 +253,9 @@ class Client {
   /// there too.
   ///
   /// All of `requests` are one batch. A call that begins where this one stopped carries it on, and adds to it
-  /// whatever more it is given. Each page keeps its order across the cut, so a batch of reads that gains a
-  /// write goes on only once they are done. Those that are left no longer say `ok`. Once all are taken, only
-  /// a call that brings failures carries it on. Those of a page keep their first order: one that comes too
-  /// early gives `retry`.
+  /// whatever more it is given. Each page keeps its order across the cut. Those that are left no longer say
+  /// `ok`. Failures start oldest first, and ahead of any new work beside them. One that comes before its turn
+  /// gives `retry`, and one that a newer write has overtaken gives `ambiguous`, as in run_unfinished().
   ///
   /// A batch that is all `ok` runs anew, so after a failure submit only those that failed. An unchanged write
   /// that landed gives `ambiguous` instead if it is beside any request that is not `ok`, even a new one, or

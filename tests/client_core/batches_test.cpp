@@ -1,5 +1,6 @@
 // The order that a batch keeps on each page.
 #include "tests/client_core/client_story.h"
+#include "tests/client_core/one_call.h"
 
 namespace pagepool {
 namespace {
@@ -7,11 +8,11 @@ namespace {
 class Batches : public Joined {
  protected:
   void start(std::initializer_list<Request*> requests) {
-    for (Request* request : requests) client.submit(*request, now, 0, &failed);
+    for (Request* request : requests) client.submit(*request, now, 0, &batch);
     turn();
   }
 
-  FailedPages failed;
+  OneCall batch;
   Page found{};
   Request add = Request::fetch_add(region, 5, 0, 1);
   Request write = Request::write(region, 5, buffer);

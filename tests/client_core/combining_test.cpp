@@ -1,4 +1,5 @@
 #include "tests/client_core/client_story.h"
+#include "tests/client_core/one_call.h"
 
 namespace pagepool {
 namespace {
@@ -21,10 +22,10 @@ class Combining : public Joined {
   }
 
   void run(std::initializer_list<size_t> part) {
-    failed.clear();
+    batch.failed.clear();
     for (const size_t index : part) {
       std::erase(finished, &writes[index]);
-      client.submit(writes[index], now, 0, &failed);
+      client.submit(writes[index], now, 0, &batch);
     }
     turn();
   }
@@ -51,7 +52,7 @@ class Combining : public Joined {
 
   std::array<Page, 5> pages{};
   std::vector<Request> writes;
-  FailedPages failed;
+  OneCall batch;
   Access combined;
 };
 

@@ -1,4 +1,5 @@
 #include "tests/client_core/client_story.h"
+#include "tests/client_core/one_call.h"
 
 namespace pagepool {
 namespace {
@@ -39,8 +40,8 @@ TEST_F(PastTheEnd, AWriteBehindItsBatchsFailureIsNotSentOnceTheRegionHasGrown) {
   Request earlier = Request::fetch_add(region, region.pages, 0, 1);
   Request later = Request::write(region, region.pages, buffer);
   later.timeout = 1h;
-  FailedPages failed;
-  for (Request* each : {&earlier, &later}) client.submit(*each, now, 0, &failed);
+  OneCall batch;
+  for (Request* each : {&earlier, &later}) client.submit(*each, now, 0, &batch);
   pass(100ms);
   EXPECT_EQ(outcome(earlier), "unavailable");
 

@@ -1,4 +1,5 @@
 #include "tests/client_core/client_story.h"
+#include "tests/client_core/one_call.h"
 
 namespace pagepool {
 namespace {
@@ -121,9 +122,9 @@ TEST_F(Sealed, AFencedClientStopsAndSaysSo) {
 }
 
 TEST_F(Sealed, ARefusalEndsTheDoubtOfEveryWriteThatWentAsOne) {
-  FailedPages failed;
+  OneCall batch;
   std::vector<Request> writes(3, Request::write(region, 1, buffer));
-  for (Request& write : writes) client.submit(write, now, 0, &failed);
+  for (Request& write : writes) client.submit(write, now, 0, &batch);
   turn();
   answer(kA, access_at(kA), Verdict::kDone, 1);
   std::ignore = access_at(kA);

@@ -1,6 +1,7 @@
 #include <deque>
 
 #include "tests/client_core/client_story.h"
+#include "tests/client_core/one_call.h"
 
 namespace pagepool {
 namespace {
@@ -279,7 +280,7 @@ TEST_F(Writes, AWriteInDoubtOfARetiredClientIsNotResolvable) {
 }
 
 TEST_F(Writes, ABatchSendsNothingMoreToAPageOnWhichOneOfItsWritesFailed) {
-  FailedPages batch;
+  OneCall batch;
   Request second = Request::write(region, 5, buffer);
   Request third = second;
   later.timeout = 5s;

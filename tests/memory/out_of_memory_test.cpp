@@ -121,8 +121,33 @@ TEST_F(OutOfMemory, OnTheLibrarysThreadEachSubmittedRequestStillCompletesOnce) {
     client.flush();
     if (completed != started) std::abort();
   };
+  // A thread's first submit() allocates more, which would shift the first failures past those of a later one.
+  ASSERT_FALSE(adds_truthfully(kPlenty, submit));
   for (int64_t allocations = 0; adds_truthfully(allocations, submit);) allocations = after(allocations);
   EXPECT_GT(doubts, 0);
+}
+
+TEST_F(OutOfMemory, AFailureThatWasOvertakenIsStillRefusedAfterACallHasThrown) {
+  int thrown = 0;
+  bool has_struck = true;
+  for (int64_t allocations = 0; has_struck; ++allocations) {
+    Client client(options());
+    const Region region = client.create_region("r" + std::to_string(allocations), 1);
+    Request older = Request::fetch_or(region, 0, 0, 1);
+    older.timeout = -1s;
+    ASSERT_EQ(client.run(older), Status::invalid);
+    older.timeout = {};
+    ASSERT_TRUE(client.fetch_add(region, 0, 0, 1).ok());
+    try {
+      const Shortage shortage(allocations);
+      client.run_unfinished({&older, 1});
+      has_struck = Shortage::has_struck();
+    } catch (const std::bad_alloc&) {
+      ++thrown;
+    }
+    EXPECT_THAT(client.run(older), testing::AnyOf(Status::ambiguous, Status::fenced)) << allocations;
+  }
+  EXPECT_GT(thrown, 0);
 }
 
 TEST_F(OutOfMemory, AnIdleClientSaysSoAtItsNextCallAndANewOneGoesOn) {

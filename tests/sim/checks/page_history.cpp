@@ -52,7 +52,7 @@ PageHistory::Call PageHistory::begin(uint64_t client, Request& request, Request:
   Call call{.floor = floor_, .fences = static_cast<uint32_t>(fenced_.size())};
   if (!is_write(request.operation)) return call;
   call.write = static_cast<uint32_t>(writes_.size());
-  Write write{.client = client, .earliest = floor_ + 1};
+  Write write{.client = client, .earliest = floor_ + 1, .turn = ++turns_};
   if (is_small_write(request.operation)) {
     make_addition(call.write, request, buffer);
     write.addition = static_cast<uint32_t>(std::ranges::find(additions_, call.write) - additions_.begin());
@@ -69,6 +69,23 @@ PageHistory::Call PageHistory::begin(uint64_t client, Request& request, Request:
   writes_.push_back(write);
   unplaced_.push_back(call.write);
   return call;
+}
+
+PageHistory::Call PageHistory::begin_again(const Call& failed) {
+  Write& write = writes_[failed.write];
+  write.refused = false;
+  write.earliest = floor_ + 1;
+  write.latest = std::ranges::count(fenced_, write.client) > 0 ? 0 : kOpenEnded;
+  write.turn = ++turns_;
+  unplaced_.push_back(failed.write);
+  if (std::ranges::count(begun_again_, failed.write) == 0) begun_again_.push_back(failed.write);
+  return {floor_, failed.write, static_cast<uint32_t>(fenced_.size())};
+}
+
+bool PageHistory::has_newer_write(const Call& call) const {
+  return std::ranges::any_of(std::span(writes_).subspan(call.write + 1), [&](const Write& newer) {
+    return newer.was_sent && newer.client == writes_[call.write].client;
+  });
 }
 
 void PageHistory::make_addition(uint32_t number, Request& request, Request::Page buffer) {
@@ -124,6 +141,9 @@ void PageHistory::see_findings(const Request& request) {
 void PageHistory::finish(const Call& call, Request request) {
   request = counted_from_one(request);
   const bool writes = is_write(request.operation);
+  if (writes && (request.ok() || request.in_doubt)) writes_[call.write].was_sent = true;
+  POOL_CHECK(request.status != Status::ambiguous || (writes && has_newer_write(call)),
+             "write {} to page {} is refused, and no newer one was sent", call.write, describe_page(key_));
   if (request.status == Status::ok || request.status == Status::conflict) see_version(call, request.version);
   if (request.status == Status::conflict) {
     POOL_CHECK(request.operation == Operation::compare_swap || request.operation == Operation::tally ||
@@ -148,6 +168,20 @@ void PageHistory::fence(uint64_t client) { fenced_.push_back(client); }
 
 void PageHistory::review() const {
   for (const WordSight& sight : word_sights_) check_word(sight);
+  for (const uint32_t number : begun_again_) check_age(number);
+}
+
+// Only a whole page is sure to have bytes in common with another write.
+void PageHistory::check_age(uint32_t number) const {
+  const Write& write = writes_[number];
+  if (!write.landed) return;
+  for (const Write& newer : std::span(writes_).subspan(number + 1)) {
+    const bool clashes =
+        newer.client == write.client && (write.addition == kNobody || newer.addition == kNobody);
+    POOL_CHECK(!clashes || !newer.landed || newer.latest >= write.earliest,
+               "write {} to page {} has landed after write {}, which its client made later", number,
+               describe_page(key_), &newer - writes_.data());
+  }
 }
 
 void PageHistory::see_version(const Call& call, uint64_t version) {
@@ -246,8 +280,8 @@ void PageHistory::place(uint32_t number) {
   for (const uint32_t other : unplaced_) {
     Write& rival = writes_[other];
     if (rival.client != write.client) continue;
-    if (other < number) rival.latest = std::min(rival.latest, version - 1);
-    if (other > number) rival.earliest = std::max(rival.earliest, version + 1);
+    if (rival.turn < write.turn) rival.latest = std::min(rival.latest, version - 1);
+    if (rival.turn > write.turn) rival.earliest = std::max(rival.earliest, version + 1);
   }
 }
 

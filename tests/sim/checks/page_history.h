@@ -31,6 +31,10 @@ class PageHistory {
 
   /// Starts a call by `client`. Chooses a write's contents, in `buffer`, or an addition's place and bytes.
   [[nodiscard]] Call begin(uint64_t client, Request& request, Request::Page buffer);
+  /// Starts a write that has failed with no effect once more, unchanged. It keeps its number.
+  [[nodiscard]] Call begin_again(const Call& failed);
+  /// Whether its client has begun a later write that has landed or been in doubt.
+  [[nodiscard]] bool has_newer_write(const Call& call) const;
   /// Judges a result. A write in doubt may be finished again, with its first Call.
   void finish(const Call& call, Request request);
   /// From now on, no write by `client` may land.
@@ -52,6 +56,8 @@ class PageHistory {
     uint32_t addition = kNobody;  ///< Its index among the additions, if it is one.
     uint64_t earliest = 0;        ///< The versions that it may have made.
     uint64_t latest = kOpenEnded;
+    uint64_t turn = 0;      ///< Rises with each write that begins, or begins again.
+    bool was_sent = false;  ///< It has given `ok`, or been in doubt.
     bool landed = false;
     bool refused = false;
     bool placed = false;
@@ -75,16 +81,19 @@ class PageHistory {
   void see_version(const Call& call, uint64_t version);
   void land(uint32_t number, uint64_t earliest, uint64_t latest);
   void place(uint32_t number);
+  void check_age(uint32_t number) const;
   void refuse(uint32_t number);
   void check_gaps() const;
 
   PageKey key_;
   uint64_t skipped_;  ///< The versions kept here are lower by this than those that programs see.
   uint64_t floor_ = 0;
-  std::vector<Write> writes_;        ///< Number 0 stands for the zeros that a page starts with.
-  std::vector<uint32_t> additions_;  ///< Their numbers.
-  std::vector<uint32_t> makers_;     ///< By version: the number of the write that made it, if known.
-  std::vector<uint32_t> unplaced_;   ///< Writes that may have landed, at a version that is not known.
+  uint64_t turns_ = 0;
+  std::vector<uint32_t> begun_again_;  ///< The numbers of those writes.
+  std::vector<Write> writes_;          ///< Number 0 stands for the zeros that a page starts with.
+  std::vector<uint32_t> additions_;    ///< Their numbers.
+  std::vector<uint32_t> makers_;       ///< By version: the number of the write that made it, if known.
+  std::vector<uint32_t> unplaced_;     ///< Writes that may have landed, at a version that is not known.
   std::vector<uint64_t> fenced_;
   std::vector<WordSight> word_sights_;
   std::array<uint64_t, kPageSize / sizeof(uint64_t)> last_seen_{};  ///< What swaps expect.

@@ -10,7 +10,8 @@ constexpr uint64_t kClusterPages = 6;
 
 bool Program::is_final(Status status) {
   return status == Status::ok || status == Status::conflict || status == Status::lost ||
-         status == Status::corrupt || status == Status::no_region || status == Status::sealed;
+         status == Status::corrupt || status == Status::no_region || status == Status::sealed ||
+         status == Status::ambiguous;
 }
 
 std::vector<PageKey> sample_of(const Region& region) {
@@ -278,7 +279,7 @@ std::chrono::milliseconds Program::draw_timeout() {
 
 void Program::submit(Handle open) {
   open->call.request.timeout = open->insists ? 1s : draw_timeout();
-  client_->submit(open->call, [this, open] { on_result(open); });
+  client_->line_up({&open->call}, [this, open](size_t /*index*/) { on_result(open); });
 }
 
 void Program::judge(Handle open) {

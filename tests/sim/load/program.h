@@ -71,13 +71,19 @@ class Program {
     size_t pages_left = 0;
   };
   using Handle = std::list<Open>::iterator;
+  /// A write in one run of its batch.
+  struct Member {
+    Handle open;
+    bool was_in_doubt = false;
+    bool may_be_refused = false;  ///< A newer write to its page had been sent before the run.
+    bool is_alone = false;        ///< It is new and all of its call, and so in no batch.
+  };
   struct Batch {
-    std::vector<Handle> unfinished;
-    FailedPages failed;
+    std::vector<Handle> unfinished;  ///< Oldest first.
     size_t running = 0;
     uint32_t runs = 0;
-    bool is_hasty = false;  ///< Its first write has next to no time, in its first run.
-    std::vector<std::pair<const Request*, bool>> in_order;  ///< This run's, and whether each was in doubt.
+    bool is_hasty = false;         ///< Its first write has next to no time, in its first run.
+    std::vector<Member> in_order;  ///< This run's, oldest first.
   };
 
   [[nodiscard]] static bool is_final(Status status);
@@ -95,6 +101,7 @@ class Program {
   void forget(Handle open);
   void on_result(Handle open);
   void start_batch(PageKey key, uint32_t small_percent, bool is_hasty = false);
+  [[nodiscard]] std::vector<Member> choose_members(Batch& batch);
   void run_batch(const std::shared_ptr<Batch>& batch);
   void check_order(const Batch& batch) const;
   void end_run(const std::shared_ptr<Batch>& batch);

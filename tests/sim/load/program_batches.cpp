@@ -20,44 +20,67 @@ void Program::start_batch(PageKey key, uint32_t small_percent, bool is_hasty) {
   run_batch(batch);
 }
 
-void Program::run_batch(const std::shared_ptr<Batch>& batch) {
-  std::span<const Handle> part = batch->unfinished;
-  if (batch->runs++ > 0 && random_.percent(50)) {
+std::vector<Program::Member> Program::choose_members(Batch& batch) {
+  std::span<const Handle> part = batch.unfinished;
+  const bool is_first = batch.runs++ == 0;
+  if (!is_first && random_.percent(50)) {
     part = part.subspan(random_.below(part.size()));
     part = part.first(1 + random_.below(part.size()));
   }
-  const std::chrono::microseconds timeout = draw_timeout();
-  batch->failed.clear();
-  batch->running = part.size();
-  batch->in_order.clear();
+  const size_t size = part.size();
+  std::vector<Member> members;
+  std::vector<Handle> changed;
   for (const Handle open : part) {
-    Request& request = open->call.request;
-    const bool reruns = request.in_doubt && !random_.percent(5);
-    if (!reruns) {
-      // This gives it other contents, so one that is in doubt has changed and is a new write.
-      if (request.in_doubt) given_up_.insert(open->call.key());
-      open->began = referee_.begin(*client_, open->call);
+    PageHistory& history = referee_.history(open->call.key());
+    const bool is_in_doubt = open->call.request.in_doubt;
+    if (is_first || random_.percent(is_in_doubt ? 5 : 20)) {
+      changed.push_back(open);
+      continue;
     }
-    request.timeout = std::exchange(batch->is_hasty, false) ? kHastyTimeout : timeout;
-    batch->in_order.emplace_back(&request, reruns);
-    const auto done = [this, batch, open, reruns] {
-      const Request& result = open->call.request;
-      POOL_CHECK(reruns || result.status != Status::in_doubt || result.resolvable(),
-                 "{} leaves a batch's write in a doubt that no rerun can end", client_->name());
-      judge(open);
-      if (--batch->running == 0) end_run(batch);
-    };
-    client_->submit(open->call, done, &batch->failed);
+    members.push_back({open, is_in_doubt, history.has_newer_write(open->began)});
+    if (is_in_doubt) continue;
+    open->began = history.begin_again(open->began);
+    open->call.began = pool_.world().now();
   }
+  // Each of these is given other contents, which makes it a new write and the newest.
+  for (const Handle open : changed) {
+    if (open->call.request.in_doubt) given_up_.insert(open->call.key());
+    open->began = referee_.begin(*client_, open->call);
+    members.push_back({.open = open, .is_alone = size == 1});
+    std::erase(batch.unfinished, open);
+    batch.unfinished.push_back(open);
+  }
+  return members;
+}
+
+void Program::run_batch(const std::shared_ptr<Batch>& batch) {
+  batch->in_order = choose_members(*batch);
+  batch->running = batch->in_order.size();
+  const std::chrono::microseconds timeout = draw_timeout();
+  std::vector<PageCall*> calls;
+  for (const Member& member : batch->in_order) {
+    member.open->call.request.timeout = std::exchange(batch->is_hasty, false) ? kHastyTimeout : timeout;
+    calls.push_back(&member.open->call);
+  }
+  client_->line_up(std::move(calls), [this, batch](size_t index) {
+    const Member& member = batch->in_order[index];
+    const Request& result = member.open->call.request;
+    POOL_CHECK(
+        member.was_in_doubt || member.is_alone || result.status != Status::in_doubt || result.resolvable(),
+        "{} leaves a batch's write in a doubt that no rerun can end", client_->name());
+    judge(member.open);
+    if (--batch->running == 0) end_run(batch);
+  });
 }
 
 void Program::check_order(const Batch& batch) const {
   bool may_land_later = false;
-  for (const auto& [request, reruns] : batch.in_order) {
-    POOL_CHECK(!may_land_later || reruns || !request->ok(), "{} lets a batch's write pass one that failed",
-               client_->name());
-    may_land_later =
-        may_land_later || (request->in_doubt ? request->resolvable() : !is_final(request->status));
+  for (const auto& [open, was_in_doubt, may_be_refused, is_alone] : batch.in_order) {
+    const Request& request = open->call.request;
+    POOL_CHECK(!may_land_later || was_in_doubt || !request.ok(),
+               "{} lets a batch's write pass one that failed", client_->name());
+    may_land_later = may_land_later ||
+                     (request.in_doubt ? request.resolvable() : !is_final(request.status) && !may_be_refused);
   }
 }
 

@@ -19,13 +19,43 @@ Client::Client(Wire& wire, Computer& computer, const Settings& settings, std::ve
   run(client_);
 }
 
-void Client::submit(PageCall& call, AccessDone done, FailedPages* batch) {
+void Client::start(PageCall& call, const Request& request, absl::FunctionRef<void()> send) {
   call.submitted = world().now();
-  call.deadline = clock() + call.request.timeout;
-  accesses_.emplace(++submitted_, std::move(done));
+  call.deadline = clock() + request.timeout;
   const size_t before = client_.in_flight();
-  client_.submit(call.request, clock(), submitted_, batch);
-  call.cached = client_.in_flight() == before && call.request.ok() && !is_write(call.request.operation);
+  send();
+  call.cached = client_.in_flight() == before && request.ok() && !is_write(request.operation);
+}
+
+void Client::submit(PageCall& call, AccessDone done) {
+  accesses_.emplace(++submitted_, std::move(done));
+  start(call, call.request, [&] { client_.submit(call.request, clock(), submitted_); });
+}
+
+void Client::line_up(std::vector<PageCall*> calls, std::function<void(size_t)> done) {
+  auto owned = std::make_unique<Submission>(permits_);
+  Submission& submission = *owned;
+  submissions_.emplace(submission.cookie(), std::move(owned));
+  for (const PageCall* call : calls)
+    std::ignore = reopen_submitted(submission.copies.emplace_back(call->request));
+  submission.unfinished = calls.size();
+  submission.calls = std::move(calls);
+  submission.done = std::move(done);
+  submission.line_up(submission.copies, submission.copies.size() == 1);
+  submission.enter(0, true);
+  while (submission.has_unstarted()) {
+    const size_t next = submission.next();
+    start(*submission.calls[next], submission.copies[next], [&] { submission.start_next(client_, clock()); });
+  }
+}
+
+void Client::complete(Submission& submission, Request& request) {
+  submission.on_completed(request);
+  conclude_submitted(request, 0);
+  const size_t index = &request - submission.copies.data();
+  submission.calls[index]->request = request;
+  submission.done(index);
+  if (submission.unfinished == 0) submissions_.erase(submission.cookie());
 }
 
 void Client::renew(CallDone done) {
@@ -45,6 +75,10 @@ void Client::leave() {
 void Client::on_step() {
   client_.take_completed(completed_);
   for (const Completed& completed : completed_) {
+    if (const auto lined_up = submissions_.find(completed.cookie); lined_up != submissions_.end()) {
+      complete(*lined_up->second, *completed.request);
+      continue;
+    }
     const auto access = accesses_.extract(completed.cookie);
     POOL_CHECK(!access.empty(), "{} completes a request twice", name());
     access.mapped()();

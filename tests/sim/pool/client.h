@@ -1,10 +1,12 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <list>
 #include <map>
 
-#include "client_core/client_core.h"
+#include "client_core/order/lineup.h"
 #include "world/actor.h"
 
 namespace pagepool::sim {
@@ -35,8 +37,11 @@ class Client final : public Actor {
   /// How often the program has called renew().
   [[nodiscard]] uint64_t renewals() const { return renewals_; }
 
-  /// `call` must stay in place until `done` has run or the client is dead.
-  void submit(PageCall& call, AccessDone done, FailedPages* batch = nullptr);
+  /// Gives a new request straight to the core. `call` must stay in place until `done` has run or the client
+  /// is dead.
+  void submit(PageCall& call, AccessDone done);
+  /// The same by way of the library's order, as one call of its submit(). `done` is given each one's index.
+  void line_up(std::vector<PageCall*> calls, std::function<void(size_t)> done);
   void renew(CallDone done);
   void call(RegionVerb verb, const std::string& name, uint64_t pages, CallDone done) {
     call({.verb = verb, .name = name, .pages = pages}, std::move(done));
@@ -45,6 +50,19 @@ class Client final : public Actor {
   void leave();
 
  private:
+  /// It runs copies of its calls' requests, since a Lineup takes an array.
+  struct Submission final : Lineup {
+    explicit Submission(Permits& permits) : Lineup(permits) {}
+    void on_finished(Request& /*request*/) override { --unfinished; }
+
+    std::vector<PageCall*> calls;
+    std::vector<Request> copies;
+    std::function<void(size_t)> done;
+    size_t unfinished = 0;
+  };
+
+  void start(PageCall& call, const Request& request, absl::FunctionRef<void()> send);
+  void complete(Submission& submission, Request& request);
   void on_step() override;
 
   /// Two sets, so that pages are often pushed out.
@@ -55,6 +73,8 @@ class Client final : public Actor {
   uint64_t submitted_ = 0;
   uint64_t renewals_ = 0;
   std::map<uint64_t, AccessDone> accesses_;
+  Permits permits_{0};
+  std::map<uint64_t, std::unique_ptr<Submission>> submissions_;  ///< By address, and so never iterated.
   std::map<CallId, CallDone> calls_;
   std::vector<Completed> completed_;
 };

@@ -79,6 +79,19 @@ TEST_F(PageHistoryTest, CatchesARefusedWriteThatIsRead) {
   EXPECT_DEATH(read(refused.page, 1), "was refused");
 }
 
+TEST_F(PageHistoryTest, CatchesAFailureThatLandsOverANewerWriteOfItsClient) {
+  Call& older = write(Status::retry);
+  write(Status::ok, 1, 2);
+  older.began = history_.begin_again(older.began);
+  EXPECT_DEATH(finish(older, Status::ambiguous), "no newer one was sent");
+  finish(older, Status::retry);
+  write(Status::ok, 2);
+  older.began = history_.begin_again(older.began);
+  history_.review();
+  finish(older, Status::ok, 3);
+  EXPECT_DEATH(history_.review(), "which its client made later");
+}
+
 TEST_F(PageHistoryTest, CatchesARefusalOfAWriteThatWasRead) {
   Call& doubt = write(Status::in_doubt);
   read(doubt.page, 1);

@@ -1,4 +1,4 @@
-#include "client/lineup.h"
+#include "client_core/order/lineup.h"
 
 #include <algorithm>
 #include <numeric>
@@ -104,8 +104,18 @@ void Lineup::start_next(ClientCore& core, Instant now) {
   writes_ += writes ? 1 : 0;
   find_next();
   if (request.status == Status::ambiguous) return on_completed(request);
-  core.submit(request, now, std::bit_cast<uint64_t>(this), is_ordered ? &batch_ : nullptr,
-              is_ordered || writes ? static_cast<Gate*>(this) : nullptr);
+  Gate* gate = this;
+  core.submit(request, now, cookie(), is_ordered || writes ? gate : nullptr, !is_ordered);
+}
+
+void Lineup::skip_next() {
+  Request& request = requests_[next()];
+  // One in doubt keeps the permit that it has.
+  if (starting_ == State::kUnstarted && (is_a_write(request) || keeps_order(request))) on_ended(request);
+  states_[next()] = State::kNotOurs;
+  --unstarted_;
+  permits_.on_left(1);
+  find_next();
 }
 
 Status Lineup::on_turn(const Request& request) {
@@ -145,15 +155,6 @@ void Lineup::on_completed(Request& request) {
   writes_ -= is_a_write(request) ? 1 : 0;
   doubts_ += request.in_doubt && (request.resolvable() || request.status != Status::in_doubt) ? 1 : 0;
   if (!request.finished()) permits_.on_handed_back(mark_in(request));
-}
-
-void Lineup::stop() {
-  for (size_t index = 0; unstarted_ > 0 && index < requests_.size(); ++index) {
-    if (states_[index] == State::kUnstarted &&
-        (is_a_write(requests_[index]) || keeps_order(requests_[index])))
-      on_ended(requests_[index]);
-  }
-  permits_.on_left(std::exchange(unstarted_, 0));
 }
 
 bool Lineup::abandon(size_t index) {

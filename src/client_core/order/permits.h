@@ -10,7 +10,8 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
+
+#include <unordered_map>
 
 #include "client_core/outcomes.h"
 
@@ -47,6 +48,8 @@ class Permits {
   [[nodiscard]] uint64_t on_failed(const Request& request, Place place, uint64_t turn, bool has_passed);
   void on_handed_back(uint64_t mark);
   void cancel(uint64_t mark);
+  /// Whether a write with this mark would be refused.
+  [[nodiscard]] bool has_cancelled(uint64_t mark) const { return is_own(mark) && !by_mark_.contains(mark); }
   /// How many writes have been left in doubt after that time, up to `most`.
   [[nodiscard]] size_t doubts_since(uint64_t since, size_t most) const;
 
@@ -75,6 +78,7 @@ class Permits {
     absl::btree_set<std::pair<Shape, uint64_t>> unsent;  ///< The writes that are not in doubt, with numbers.
   };
 
+  [[nodiscard]] bool is_own(uint64_t mark) const;
   void set_failed_now(uint64_t mark, Permit& permit, bool is_doubt);
 
   uint64_t nonce_;
@@ -82,8 +86,9 @@ class Permits {
   uint64_t marks_given_ = 0;
   size_t in_calls_ = 0;
   size_t most_in_calls_ = 0;
-  absl::flat_hash_map<uint64_t, Permit> by_mark_;
-  absl::flat_hash_map<PageKey, Page> by_page_;
+  // Abseil's hash tables cannot even be destroyed once they have failed to grow. These are never iterated.
+  std::unordered_map<uint64_t, Permit> by_mark_;
+  std::unordered_map<PageKey, Page> by_page_;
   absl::btree_map<uint64_t, uint64_t> by_age_;  ///< Their marks, by `failed_at`.
   absl::btree_set<uint64_t> doubts_;            ///< Their `failed_at`.
 };

@@ -1,15 +1,16 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <bit>
 #include <span>
 #include <thread>
+#include <unordered_map>
 #include <vector>
 
-#include "client/permits.h"
-#include "client/reruns.h"
 #include "client_core/client_core.h"
+#include "client_core/order/permits.h"
+#include "client_core/order/reruns.h"
 
 namespace pagepool {
 
@@ -34,17 +35,20 @@ class Lineup : private Gate {
   void enter(uint64_t cut_at, bool is_queue);
 
   [[nodiscard]] bool has_unstarted() const { return unstarted_ > 0; }
+  /// The index of the first of those to start.
+  [[nodiscard]] size_t next() const { return order_.empty() ? next_ : order_[next_]; }
   /// Whether there is a next request, and it need not wait for others to end.
   [[nodiscard]] bool can_start() const;
   void start_next(ClientCore& core, Instant now);
-  /// The call ends. Those that it has not started have failed.
-  void stop();
+  /// The next one fails unsent, because the call has been interrupted.
+  void skip_next();
   /// The core has handed it back.
   void on_completed(Request& request);
   /// Ends a request if it is still the call's, because the Context has failed. False if it was not.
   bool abandon(size_t index);
 
   [[nodiscard]] std::span<Request> requests() const { return requests_; }
+  [[nodiscard]] uint64_t cookie() const { return std::bit_cast<uint64_t>(this); }
   [[nodiscard]] std::thread::id thread() const { return thread_; }
 
  protected:
@@ -65,7 +69,6 @@ class Lineup : private Gate {
   [[nodiscard]] size_t index_of(const Request& request) const { return &request - requests_.data(); }
   [[nodiscard]] Permits::Place place_of(const Request& request) const;
   [[nodiscard]] bool keeps_order(const Request& request) const;
-  [[nodiscard]] size_t next() const { return order_.empty() ? next_ : order_[next_]; }
   void find_next();
 
   [[nodiscard]] uint64_t number_of(const Request& request) const override { return place_of(request).number; }
@@ -76,10 +79,9 @@ class Lineup : private Gate {
   std::span<Request> requests_;
   std::thread::id thread_;
   absl::InlinedVector<State, 64> states_;
-  std::vector<Permits::Place> places_;  ///< Empty unless some have failed before.
-  std::vector<size_t> order_;           ///< In which they start. Empty if that is the array's.
-  absl::flat_hash_map<PageKey, Lowest> failed_;
-  FailedPages batch_;  ///< It only tells the core which requests are together.
+  std::vector<Permits::Place> places_;          ///< Empty unless some have failed before.
+  std::vector<size_t> order_;                   ///< In which they start. Empty if that is the array's.
+  std::unordered_map<PageKey, Lowest> failed_;  ///< Not Abseil's, for the same reason as in Permits.
   uint64_t first_number_ = 0;
   uint64_t cut_at_ = 0;
   bool has_marks_ = false;

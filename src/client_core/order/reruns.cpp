@@ -1,4 +1,4 @@
-#include "client/reruns.h"
+#include "client_core/order/reruns.h"
 
 #include <algorithm>
 #include <bit>
@@ -124,7 +124,8 @@ bool has_outcome(const Request& request) {
 /// Makes the request unfinished. A write in doubt keeps what it needs to be sent as the same write.
 void reset(Request& request) {
   if (has_outcome(request)) request.previous = 0;  // What a word held must not pass for a mark.
-  if (mark_in(request) != 0 && past_of(request) == Past::kNone) set_mark(request, 0);
+  // A failure has no ticket if its last call threw, and is then taken to be unchanged.
+  if (mark_in(request) != 0 && request.ticket != 0 && past_of(request) == Past::kNone) set_mark(request, 0);
   request.status = request.in_doubt ? Status::in_doubt : Status::retry;
   if (!request.in_doubt) request.ticket = request.version = 0;
 }

@@ -1,6 +1,6 @@
-#include "client/permits.h"
+#include "client_core/order/permits.h"
 
-#include "client/reruns.h"
+#include "client_core/order/reruns.h"
 #include "protocol/operations.h"
 
 namespace pagepool {
@@ -17,10 +17,13 @@ bool Permits::Shape::clashes_with(Shape other) const {
   return first < other.end && other.first < end && !commute;
 }
 
+// A client's marks follow on from its nonce.
+bool Permits::is_own(uint64_t mark) const {
+  return mark != 0 && (mark - 1 + kLargestMark - nonce_ % kLargestMark) % kLargestMark < marks_given_;
+}
+
 Permits::Place Permits::claim(uint64_t mark, Place fresh) {
-  // A client's marks follow on from its nonce. Another client's failure is new to this one.
-  if (mark == 0 || (mark - 1 + kLargestMark - nonce_ % kLargestMark) % kLargestMark >= marks_given_)
-    return fresh;
+  if (!is_own(mark)) return fresh;  // Another client's failure is new to this one.
   const auto found = by_mark_.find(mark);
   if (found == by_mark_.end()) return {fresh.number, mark};
   Permit& permit = found->second;
@@ -29,8 +32,7 @@ Permits::Place Permits::claim(uint64_t mark, Place fresh) {
 }
 
 Status Permits::on_turn(const Request& request, Place place) {
-  if (place.mark != 0 && is_write(request.operation) && !by_mark_.contains(place.mark))
-    return Status::ambiguous;
+  if (is_write(request.operation) && has_cancelled(place.mark)) return Status::ambiguous;
   const auto page = place.since == 0 ? by_page_.end() : by_page_.find(page_key(request.region, request.page));
   if (page != by_page_.end()) {
     const auto& marks = is_write(request.operation) ? page->second.marks : page->second.writes;
@@ -47,6 +49,8 @@ void Permits::on_written(const Request& write, uint64_t number) {
   const auto page = by_page_.empty() ? by_page_.end() : by_page_.find(page_key(write.region, write.page));
   if (page == by_page_.end()) return;
   const auto& [marks, writes, unsent] = page->second;
+  // So failures that are run again in order cost no search, however many of them a page has.
+  if (writes.empty() || writes.begin()->first > number) return;
   std::vector<uint64_t> overtaken;
   for (auto each = unsent.begin(); each != unsent.end();) {
     const auto [shape, its_number] = *each++;
