@@ -77,12 +77,22 @@ TEST_F(SmallOperations, BatchesOnOnePageKeepTheirOrderAndLandOnceThroughDoubts) 
     }
   });
   uint64_t sum = 0;
+  // Only a livelock reaches it: a batch takes under a second.
+  const auto give_up = std::chrono::steady_clock::now() + 2min;
   for (int shared_doubts = 0; shared_doubts < 2;) {
     Request add = Request::fetch_add(region_, 5, 0, 1);
     add.timeout = 20ms;
     std::vector<Request> batch(kBatch, add);
-    while (!client_.run(batch))
-      shared_doubts += std::ranges::count(batch, true, &Request::in_doubt) > 1 ? 1 : 0;
+    for (int runs = 1; !client_.run(batch); ++runs) {
+      const auto doubts = std::ranges::count(batch, true, &Request::in_doubt);
+      shared_doubts += doubts > 1 ? 1 : 0;
+      ASSERT_TRUE(std::chrono::steady_clock::now() < give_up)
+          << "after " << runs << " runs of batch " << sum / kBatch + 1 << ", "
+          << std::ranges::count_if(batch, &Request::ok) << " additions have landed and " << doubts
+          << " are in doubt";
+    }
+    ASSERT_TRUE(shared_doubts >= 2 || std::chrono::steady_clock::now() < give_up)
+        << sum / kBatch + 1 << " batches have landed, and " << shared_doubts << " runs shared a doubt";
     for (const Request& done : batch) {
       ASSERT_EQ(done.previous, sum);
       ASSERT_EQ(done.version, ++sum);
