@@ -1,5 +1,7 @@
 # The order of failures that a program parts
 
+[Order by permits](order-by-permits.md) supersedes this.
+
 A batch's writes to a page fail, and the program runs them again in separate calls. [They landed in any order](bugs/parted-failures-reorder-writes.md).
 The library is never told that a failure has been given up, so a later one cannot just wait for it.
 

@@ -1,10 +1,10 @@
-# New work overtakes a failed write (open)
+# New work overtakes a failed write
 
 **Found by** the author of [the fix that leaves it](parted-failures-reorder-writes.md).
 
 New work that a program runs ahead of a failed write lands before it.
 
-**No fix is possible.** Take these calls: a write of 1 fails with no effect, a write of 2 is run, and the first is run again. One program means 1 to come first. Another has two threads or two
+**We first held that no fix is possible.** Take these calls: a write of 1 fails with no effect, a write of 2 is run, and the first is run again. One program means 1 to come first. Another has two threads or two
 tasks with no order between them, or sets a flag and retries until that works. The library gets the same calls from both, and any thread may make them.
 
 | Rule | What it breaks |
@@ -15,4 +15,7 @@ tasks with no order between them, or sets a flag and retries until that works. T
 
 Each write takes effect within its own call, so the page's history is linearizable. A program that needs the order gives both writes to one call.
 
-**Test.** `make open-bugs BUGS=new-work-overtakes-a-failure`.
+**Fix.** The third rule, by [permits](../order-by-permits.md). The argument showed that no rule suits both programs, but their costs differ. The second program gets an error that says what to do.
+Without the rule, the first got a wrong value in silence.
+
+**Tests.** `Overtaking.NewWorkGetsALoneFailureRefused`, the three after it, and `test_retry_never_puts_old_bytes_over_newer_ones`.

@@ -10,3 +10,6 @@ And writes that failed as one were handed back last first, so a completion that 
 **Tests.** `PartedFailures.*`, `Doubts.WritesThatFailAsOneAreHandedBackInOrder` and `Doubts.NewWorkThatEndsInDoubtInAQueueGetsNoEarlierFailureRefused`.
 
 **Cost.** Up to 65,536 records in a client, past which the oldest failure is as new work. A loop with no bound on a write that it has overtaken does not end.
+
+**The remainder,** a forgotten failure that was sent as new work, ended with [permits](../order-by-permits.md): it is refused. A read that a rerun repeats is a new read, and finds the page as it is then.
+`Overtaking.FailuresThatTheClientHasForgottenAreRefusedInAnyOrder` forces it.
