@@ -35,6 +35,7 @@ A mistake there costs a needless `retry` or refusal, or lets a read pass a write
 | 600 wild ones with a server paused every 12 ms: within and across batches | 19 and 275 | 0 and 0 |
 
 They are now `RandomPrograms.*`. On the earlier library, those tests find reordered writes in 227 of 500 wild programs, and in 39 of 100 with pauses.
+With the sparing rule taken out, 136 of 500 fair programs have a request refused, and 84 a read out of order.
 
 The simulator used to have a set of failed pages that the library no longer used, and gave each failed write new contents before it ran it again. Its programs now go through `Lineup` and `Permits`,
 and run four failures in five unchanged. `PageHistory` requires that none lands after a newer write of its client, and that none is refused without one.
