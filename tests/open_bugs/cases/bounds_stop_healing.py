@@ -9,11 +9,14 @@ import subprocess
 
 from tests.open_bugs.harness.checks import CONTROL, need, verdict, within
 from tests.open_bugs.harness.daemons import Local
-from tests.open_bugs.harness.outage import PRELUDE
 from tests.open_bugs.harness.programs import compile_client
 
 JOB = r"""
+#include <cstdio>
 #include <deque>
+#include <pagepool/pagepool.hpp>
+using namespace pagepool;
+void meet() { std::puts("ready"), std::fflush(stdout), std::getchar(); }
 int main(int, char** words) {
   const Options options{.timeout = std::chrono::seconds(10), .context = std::make_shared<Context>()};
   std::deque<Client> clients;
@@ -35,7 +38,7 @@ p = Local(silence="3s")  # So that every write comes before the eviction.
 p.servers(2)
 p.run("region", "create", "r", "--size", "128MiB")
 backup = p.locate(0)["backup"]
-compile_client(PRELUDE + JOB, p.folder / "job")
+compile_client(JOB, p.folder / "job")
 words = ["env", "PAGEPOOL_JOB=job", str(p.folder / "job"), "900" if CONTROL else "1100"]
 job = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 job.stdout.readline()
