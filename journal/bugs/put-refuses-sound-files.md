@@ -11,4 +11,4 @@ On a tmpfs the time proves nothing, so other bytes are an edit there. The time o
 
 **Cost.** Damage is not found on a tmpfs, nor a cut in a file that was edited too. A stamp takes up to 2 KB for a TB.
 
-**Limit.** Another program's shorter file that repeats the old one, up to its last sixteenth, still counts as cut. One that repeats it wholly is the very same as a cut one.
+**Replaced.** Another program's shorter file that repeated the old one still counted as cut, and could not be told from one. So those checksums are gone, and [the region's size decides](put-takes-a-cut-copy.md).

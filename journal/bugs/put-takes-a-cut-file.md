@@ -17,4 +17,4 @@ A shorter file with the same first page was cut, and needs `--tail`. Anything el
 
 **Cost.** `put` reads an unedited file from `get` twice.
 
-**Left open.** A pipe, `scp` or a plain `cp` drops the attribute, where `cp -a` and `rsync -X` keep it. A cut copy is then the very same as a short file, so no rule can refuse only one of them.
+**Left then,** and [since refused by the region's size](put-takes-a-cut-copy.md). A pipe, `scp` or a plain `cp` drops the attribute, where `cp -a` and `rsync -X` keep it. A cut copy is then the very same as a short file, so no rule can refuse only one of them.

@@ -70,6 +70,7 @@ void run_or_fail(const Bulk& bulk, Request request) {
   if (bulk.client.run(request) != Status::ok) bulk.fail(request);
 }
 
+/// Throws unless `bytes` reach the region's last page, and only zeros follow them.
 void refuse_tail(const Bulk& bulk, uint64_t bytes, std::string_view outcome) {
   const auto refuse = [&](uint64_t page) {
     throw Error(Status::conflict,
@@ -84,6 +85,11 @@ void refuse_tail(const Bulk& bulk, uint64_t bytes, std::string_view outcome) {
     if (!is_zeros(rest)) refuse(bytes / kPageSize);
   }
   for_each_in_tail(bulk, bytes, refuse);
+  if (pages_for(bytes) >= bulk.region.pages) return;
+  throw Error(Status::conflict,
+              fmt::format("the file has {} bytes and region {} has {}, so it may have been cut. {}. If it is "
+                          "whole, say `--tail keep` or `--tail zero`",
+                          bytes, bulk.region.name, bulk.region.pages * kPageSize, outcome));
 }
 
 /// Leaves the rest of the page as it is. As in list_pages(), zeros do not make it a written one.
@@ -120,7 +126,7 @@ Exit put(const Invocation& call, const FileOptions& options) {
     const uint64_t size = file_size(path);
     foreseen = size - std::min<uint64_t>(size, ::lseek(file.get(), 0, SEEK_CUR));
     require_room(bulk, *foreseen, options.file);
-    if (foreseen == size) RawStamp::check(file, path, options.tail.has_value());
+    if (foreseen == size) RawStamp::check(file, path);
     if (!options.tail) refuse_tail(bulk, *foreseen, "Nothing was copied");
   }
 
@@ -249,7 +255,7 @@ void declare_put_and_get(const Command& program) {
         .footer("The file is raw pages, with no versions or checksums. To save a job, see `checkpoint`.");
   };
   declare("put", "Copy a file into a region, from page 0", "The file, or - for stdin")
-      .option("--tail", options->tail, "If there is data past the file's end: keep it, or zero it")
+      .option("--tail", options->tail, "If the file is shorter than the region: keep the rest, or zero it")
       .run([options](const Invocation& call) { return put(call, *options); });
   declare("get", "Copy a region into a file",
           "The file, which appears only once it is whole, or - for stdout")

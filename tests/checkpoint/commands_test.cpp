@@ -93,11 +93,13 @@ TEST_F(Commands, PutRefusesAFileFromGetThatIsCutOrDamagedButNotOneThatIsEdited) 
     }
   }
   fs::resize_file(file, 1000 * kPageSize);
-  EXPECT_THAT(put().err, testing::HasSubstr("has only 4096000 of"));
+  EXPECT_THAT(put().err, testing::HasSubstr("may have been cut"));
   EXPECT_EQ(client.count_written(again), 0);
   EXPECT_EQ(pool.run({"put", "table", file, "--tail", "keep"}).code, 0);
+  fs::last_write_time(file, written);  // It has lost its end, and nobody wrote to it.
+  EXPECT_THAT(pool.run({"put", "table", file, "--tail", "keep"}).err, testing::HasSubstr("is damaged"));
 
-  std::ofstream(file) << std::string(2 * kPageSize, 'x');
+  std::ofstream(file) << std::string(region.pages * kPageSize, 'x');
   EXPECT_EQ(put().code, 0);
   pool.json({"get", "table", file});
   flip_bit(file, kPageSize);
@@ -106,20 +108,44 @@ TEST_F(Commands, PutRefusesAFileFromGetThatIsCutOrDamagedButNotOneThatIsEdited) 
 }
 
 TEST_F(Commands, PutTakesAFileFromGetThatIsWrittenAnewWithTheSameStart) {
-  if (::setxattr(scratch.path().c_str(), "user.probe", "", 0, 0) != 0) GTEST_SKIP() << "it has no attributes";
-  int regions = 0;
-  const auto put = [&] {
-    return pool.run({"put", client.create_region(std::to_string(++regions), region.pages).name, file});
-  };
   pool.json({"get", "table", file});
-  std::ofstream(file) << raw().substr(0, 2 * kPageSize) << std::string(2 * kPageSize, 'x');
-  EXPECT_EQ(put().code, 0);
-  std::ofstream(file) << "short";
-  EXPECT_EQ(put().code, 0);
-  ASSERT_EQ(in_shell(R"("$@" >"$0")", {"get", "table", "-", "--size", "1MiB"}).code, 0);
-  EXPECT_EQ(put().code, 0);
-  fs::resize_file(file, 5000);
-  EXPECT_THAT(put().err, testing::HasSubstr("has only 5000 of the 1048576"));
+  const std::string start = raw().substr(0, 2 * kPageSize);
+  std::ofstream(file) << start;
+  client.create_region("two", 2);
+  pool.json({"put", "two", file});
+  EXPECT_TRUE(pool.run({"get", "two", "-"}).out == start);
+}
+
+TEST_F(Commands, PutRefusesAnyFileOrPipeThatEndsBeforeTheLastPage) {
+  const Region three = client.create_region("three", 3);
+  const auto through_a_pipe = [&](const Words& command) { return in_shell(R"(cat "$0" | "$@")", command); };
+  for (const size_t size : {size_t{0}, 2 * kPageSize}) {
+    write_text(file, std::string(size, 'x'));
+    EXPECT_TRUE(fails_with(pool.run({"put", "three", file}), Exit::kFailed, "been cut. Nothing was copied"));
+    EXPECT_EQ(client.count_written(three), 0);
+    EXPECT_TRUE(
+        fails_with(through_a_pipe({"put", "three", "-"}), Exit::kFailed, "been cut. The file was copied"));
+  }
+  for (const char* tail : {"keep", "zero"}) {
+    EXPECT_EQ(pool.run({"put", "three", file, "--tail", tail}).code, 0);
+    EXPECT_EQ(through_a_pipe({"put", "three", "-", "--tail", tail}).code, 0);
+  }
+  write_text(file, std::string(2 * kPageSize + 1, 'x'));
+  EXPECT_EQ(pool.run({"put", "three", file}).code, 0);
+  EXPECT_EQ(through_a_pipe({"put", "three", "-"}).code, 0);
+}
+
+TEST_F(Commands, PutChecksAStampThatHasMoreBehindIt) {
+  pool.json({"get", "table", file});
+  std::array<char, 2000> stamp{};
+  if (::getxattr(file.c_str(), "user.pagepool.stamp", stamp.data(), stamp.size()) < 0 && errno == ENOTSUP)
+    GTEST_SKIP() << "it has no attributes";
+  ASSERT_EQ(::setxattr(file.c_str(), "user.pagepool.stamp", stamp.data(), stamp.size(), XATTR_REPLACE), 0);
+  pool.json({"put", "table", file});
+  const fs::file_time_type written = fs::last_write_time(file);
+  flip_bit(file, kPageSize);
+  fs::last_write_time(file, written);
+  EXPECT_THAT(pool.run({"put", "table", file}).err, testing::HasSubstr("is damaged"));
 }
 
 TEST_F(Commands, PutTakesAFileFromGetThatIsEditedInMemoryAndKeepsItsTime) {
@@ -204,7 +230,7 @@ TEST_F(Commands, PutOfAShortFileAsksWhatIsToBecomeOfTheTail) {
   EXPECT_TRUE(raw() == text + before.substr(text.size()));
   pool.json({"put", "table", file, "--tail", "zero"});
   EXPECT_TRUE(raw() == text + std::string(before.size() - text.size(), '\0'));
-  pool.json({"put", "table", file});
+  EXPECT_TRUE(fails_with(pool.run({"put", "table", file}), Exit::kFailed, "may have been cut"));
 }
 
 TEST_F(Commands, TheRestOfTheLastPageIsAPartOfTheTail) {

@@ -12,7 +12,7 @@ struct Regions : testing::Test {
   Regions() {
     write_text(in, contents);
     pool.json({"region", "create", "data", "--size", std::to_string(kRegionSize)});
-    pool.json({"put", "data", in});
+    pool.json({"put", "data", in, "--tail", "zero"});
   }
 
   void expect_unchanged() const {
