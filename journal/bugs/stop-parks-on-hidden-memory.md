@@ -1,4 +1,4 @@
-# A stop parked on layers that hid memory (partly open)
+# A stop parked on layers that hid memory
 
 **Found by** the author of [the fix for an overlay](stop-parks-on-an-overlay-in-memory.md). `stop` gave the all-clear on FUSE, btrfs or an overlay over a RAM disk.
 
@@ -14,6 +14,18 @@
 
 **Cost.** `stop` refuses sshfs, fuse-overlayfs and the like, and a container whose disk is a loop file of its host. Those need a volume on a disk.
 
-**Left open.** A virtual disk, virtiofs or a network's storage may lie in another machine's memory. The guest sees the same device and the same answer to a flush either way, so nothing inside it can tell. To refuse them all would leave no `stop` on any virtual machine. A device also passes if /sys is hidden, which is how the case stands in for a virtual disk.
+## What cannot be traced
 
-**Tests.** `Layers.AreADiskOnlyIfTheyCanBeFollowedToOne`, and `make open-bugs BUGS=stop-parks-on-hidden-memory`.
+Three ways still ended in "a disk" when they found nothing: a device that /sys does not show, a btrfs or an overlay with no device in sight, and any other file system with no device.
+Each is now refused. Only the well-known network file systems pass without a device.
+
+**Cost.** ZFS is refused, since only its own tools can name its devices, and so is a container with no /sys. Neither ZFS nor a network file system was tried.
+
+## Beyond software
+
+A virtual disk, virtiofs or a network's storage may lie in another machine's memory, and a real disk may keep a write in its cache and say that it is flushed. The server sees the same device, the same answer
+to a flush and the same bytes on reading back either way. Only the power cut tells them apart. To refuse all that could lie would leave no `stop` at all.
+
+**An operator must** give each server a `--park-dir` that keeps flushed data while every machine is off, the hosts of virtual disks included. A checkpoint elsewhere covers a doubt.
+
+**Tests.** `Layers.AreADiskOnlyIfTheyCanBeFollowedToOne` and `AreNoDiskIfTheyCannotBeTraced`.

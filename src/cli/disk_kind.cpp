@@ -13,6 +13,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <memory>
 #include <vector>
@@ -24,6 +25,10 @@ namespace fs = std::filesystem;
 
 /// A mount that hides its own source seems to lie on itself.
 constexpr int kMostLayers = 8;
+
+/// File systems that, like a virtual disk, are for the machine that serves them to know.
+constexpr auto kOfOtherMachines = std::to_array<std::string_view>(
+    {"virtiofs", "9p", "nfs", "nfs4", "cifs", "smb3", "ceph", "lustre", "gpfs", "beegfs"});
 
 struct Mount {
   std::string type;
@@ -83,7 +88,7 @@ bool lacks_block_map(const fs::path& dir) {
 bool is_device_in_memory(const fs::path& link, int layers) {
   std::error_code absent;
   fs::path device = canonical(link, absent);
-  if (absent) return false;
+  if (absent) return true;
   if (exists(device / "partition", absent)) device = device.parent_path();
   const std::string name = device.filename();
   if (name.starts_with("ram") || name.starts_with("zram")) return true;
@@ -99,32 +104,37 @@ bool is_device_in_memory(dev_t number, int layers) {
   return is_device_in_memory(fmt::format("/sys/dev/block/{}:{}", major(number), minor(number)), layers);
 }
 
+/// `devices` are all that a file system may lie on. If none was found, it could be anywhere.
+bool is_any_in_memory(const std::vector<fs::path>& devices, int layers) {
+  return devices.empty() || std::ranges::any_of(devices, [&](const fs::path& device) {
+           return is_device_in_memory(device, layers);
+         });
+}
+
 bool is_btrfs_in_memory(const fs::path& dir, int layers) {
   const Descriptor folder(open(dir.c_str(), O_RDONLY | O_CLOEXEC));
   btrfs_ioctl_fs_info_args facts{};
   if (ioctl(folder.get(), BTRFS_IOC_FS_INFO, &facts) != 0) return true;
   std::string id = fmt::format("{:02x}", fmt::join(facts.fsid, ""));
   for (const size_t dash : {8, 13, 18, 23}) id.insert(dash, 1, '-');
-  return std::ranges::any_of(entries_of(fs::path("/sys/fs/btrfs") / id / "devices"),
-                             [&](const fs::path& device) { return is_device_in_memory(device, layers); });
+  return is_any_in_memory(entries_of(fs::path("/sys/fs/btrfs") / id / "devices"), layers);
 }
 
-/// Whether any mounted file system with room for so much has a device in memory. /sys shows the host's too.
-bool may_any_be_in_memory(uint64_t bytes, int layers) {
-  const auto may_be_it = [&](const fs::path& system) {
-    std::vector<fs::path> devices = entries_of(system / "devices");
-    if (devices.empty()) devices = {"/sys/class/block" / system.filename()};
-    uint64_t room = 0;
-    for (const fs::path& device : devices) {
-      if (uint64_t sectors = 0; std::ifstream(device / "size") >> sectors) room += sectors * S_BLKSIZE;
+/// The devices of each mounted file system that has room for so much. /sys shows the host's too.
+std::vector<fs::path> devices_with_room_for(uint64_t bytes) {
+  std::vector<fs::path> found;
+  for (const fs::path& kind : entries_of("/sys/fs")) {
+    for (const fs::path& system : entries_of(kind)) {
+      std::vector<fs::path> devices = entries_of(system / "devices");
+      if (devices.empty()) devices = {"/sys/class/block" / system.filename()};
+      uint64_t room = 0;
+      for (const fs::path& device : devices) {
+        if (uint64_t sectors = 0; std::ifstream(device / "size") >> sectors) room += sectors * S_BLKSIZE;
+      }
+      if (room >= bytes) found.insert(found.end(), devices.begin(), devices.end());
     }
-    return room >= bytes && std::ranges::any_of(devices, [&](const fs::path& device) {
-             return is_device_in_memory(device, layers);
-           });
-  };
-  return std::ranges::any_of(entries_of("/sys/fs"), [&](const fs::path& kind) {
-    return std::ranges::any_of(entries_of(kind), may_be_it);
-  });
+  }
+  return found;
 }
 
 bool is_in_memory(const fs::path& path, int layers) {
@@ -137,13 +147,13 @@ bool is_in_memory(const fs::path& path, int layers) {
   if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) return true;
   if (system.f_type == BTRFS_SUPER_MAGIC) return is_btrfs_in_memory(path, layers);
   const bool is_overlay = system.f_type == OVERLAYFS_SUPER_MAGIC;
-  if (!is_overlay && (system.f_type != FUSE_SUPER_MAGIC || major(entry.st_dev) != 0))
-    return is_device_in_memory(entry.st_dev, layers);
+  if (!is_overlay && major(entry.st_dev) != 0) return is_device_in_memory(entry.st_dev, layers);
 
   const Mount mount = mount_of(path);
-  if (mount.type == "virtiofs") return false;  // Like a virtual disk, it is for its host to know.
+  if (std::ranges::count(kOfOtherMachines, mount.type) > 0) return false;
   if (leads_below(mount.source, system)) return is_in_memory(mount.source, layers + 1);
-  return !is_overlay || lacks_block_map(path) || may_any_be_in_memory(bytes_of(system), layers);
+  return !is_overlay || lacks_block_map(path) ||
+         is_any_in_memory(devices_with_room_for(bytes_of(system)), layers);
 }
 
 }  // namespace

@@ -178,6 +178,19 @@ TEST_F(Layers, AreADiskOnlyIfTheyCanBeFollowedToOne) {
   }
 }
 
+TEST_F(Layers, AreNoDiskIfTheyCannotBeTraced) {
+  const std::string bound = "mount --bind below park; ";
+  const std::string in_a_container =
+      "mkdir below/low below/up below/work; mount --bind below below; "
+      "mount -t overlay -o lowerdir=below/low,upperdir=$PWD/below/up,workdir=below/work overlay park; "
+      "mount -t tmpfs hidden below; ";
+  EXPECT_TRUE(makes_a_disk(disk, bound));
+  EXPECT_FALSE(makes_a_disk(disk, bound + "mount -t tmpfs hidden /sys"));
+  EXPECT_FALSE(makes_a_disk(disk, in_a_container + "mount -t tmpfs hidden /sys"));
+  EXPECT_FALSE(makes_a_disk(disk, "mount -t mqueue none park"))
+      << "it has no device, and is of no known kind";
+}
+
 TEST_F(ParkedMemory, HoldsItsRoomOnDiskUntilItIsParked) {
   const auto held_bytes = [&] {
     uint64_t bytes = 0;
