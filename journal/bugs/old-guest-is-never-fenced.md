@@ -6,4 +6,6 @@
 
 **Not done.** The guest would have to say that it is disowned, which needs a new field. To give it its minute back would cost its last save in a long stall.
 
+**Since widened.** A client with no agent waits too while any old server is only silent, as when its machine is off. It used to give up after a minute, which [cost its last save](stall-ends-the-last-save.md#no-limit-at-all). Nothing tells such a server from a stalled one, so only an operator's word could end that wait, and a disowned client hears no directory. End the program.
+
 **Test.** `make open-bugs BUGS=old-guest-is-never-fenced`.

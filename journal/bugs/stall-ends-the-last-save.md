@@ -16,8 +16,15 @@ and names the restore. With no limit, a program whose old servers were switched 
 
 The minute traded data for a clear error, and a stall of 66 s still cost the save. Now it runs only once half of the shards refuse the connection, which shows that the old pool is being taken down. The agent had a minute of its own, and now goes by its connection's.
 
-**Tests.** `Outliving.ItOutlastsAStallOfAnyLength`, `AServerThatStaysSilentEndsItOnceMostHaveRefused` and `AbsentGuests.TheNextAgentWaitsTooUntilItsServersRefuseIt`.
+**Tests.** `Outliving.ItOutlastsAStallOfAnyLength` and `AbsentGuests.TheNextAgentWaitsTooUntilItsServersRefuseIt`.
 
 **Cost.** While most old machines are off, old programs get `unavailable`, with the cause, and their agent joins the new pool only once they have ended.
 
-**Left open.** A small region can lie wholly on the silent half, which still gets only a minute. With no limit there, one dead machine would keep every old program waiting after any restore. `make open-bugs BUGS=stall-ends-the-last-save`.
+## No limit at all
+
+A small region can lie wholly on the silent half, which still got only a minute. So the minute is gone: a disowned client gives up only when every server of its pool has refused it.
+A stalled server and one that is switched off look the same, and waiting for the second costs time, where giving up on the first costs data.
+
+**Test.** `Outliving.ItOutlastsOneSilentServerThoughTheOthersRefuse`.
+
+**Cost.** One old machine that stays off now [keeps every old program waiting](old-guest-is-never-fenced.md), until someone ends it. Its `renew()` names the cause.
