@@ -40,15 +40,6 @@ std::vector<Request> split(const Region& region, uint64_t offset, std::span<Byte
   return requests;
 }
 
-void take_over_for_a_moment(Client& namesake) {
-  try {
-    namesake.renew();
-    namesake.take_over_name();
-  } catch (const Error& error) {
-    if (error.status() != Status::fenced) throw;  // A new twin has the name, and has fenced them all.
-  }
-}
-
 /// After this answer to a barrier, no earlier write can change its page.
 bool bars_the_page(const Request& barrier) {
   return barrier.finished() || barrier.status == Status::sealed || barrier.status == Status::lost;
@@ -83,35 +74,17 @@ BlockDevice::Connection::~Connection() {
   device_.connections_.remove(this);
 }
 
-BlockDevice::BlockDevice(const Options& options, std::string_view region,
-                         std::span<const std::string> other_names)
-    : timeout_(options.timeout),
-      client_(options),
-      region_(client_.open_region(region)),
-      may_have_predecessors_(!options.name.empty()) {
-  for (Options other = options; const std::string& name : other_names) {
-    other.name = name;
-    namesakes_.emplace_back(other);
-  }
-  try {
-    fence_predecessors(TimeLimit(Options{}.directory_timeout));
-  } catch (const Error& error) {
-    if (error.status() != Status::unavailable) throw;  // Reads go on, and each write tries again.
-  }
+BlockDevice::BlockDevice(const Options& options, std::string_view region)
+    : timeout_(options.timeout), client_(options), region_(client_.open_region(region)) {}
+
+void BlockDevice::take_over_name() {
+  const auto lease = hold_lease(TimeLimit(timeout_));
+  client_.take_over_name();
 }
 
-// The kernel goes on sending what a killed process wrote.
-void BlockDevice::fence_predecessors(const TimeLimit& limit) {
-  if (!may_have_predecessors_) return;
-  const auto lease = hold_lease(limit);
-  try {
-    if (may_have_predecessors_) client_.take_over_name();
-    for (; !namesakes_.empty(); namesakes_.pop_front()) take_over_for_a_moment(namesakes_.front());
-  } catch (const Error& error) {
-    TimeLimit::require_in_time(error.status() != Status::interrupted, "an earlier nbdkit's writes");
-    throw;
-  }
-  may_have_predecessors_ = false;
+void BlockDevice::require_unfenced() {
+  const auto lease = hold_lease(TimeLimit(timeout_));
+  client_.open_region(region_.name);
 }
 
 bool BlockDevice::is_sealed() {
@@ -133,7 +106,6 @@ void BlockDevice::read(uint64_t offset, std::span<std::byte> into) {
 void BlockDevice::write(Connection& connection, uint64_t offset, std::span<const std::byte> from) {
   if (from.empty()) return;
   const TimeLimit limit(timeout_);
-  fence_predecessors(limit);
   std::unique_lock hold(mutex_);
   admit_write(connection, offset, offset + from.size());
   // Under the same lock, so that whatever is admitted later is behind it in the line.
@@ -158,7 +130,6 @@ void BlockDevice::write(Connection& connection, uint64_t offset, std::span<const
 
 void BlockDevice::flush(Connection& asker) {
   const TimeLimit limit(timeout_);
-  fence_predecessors(limit);
   std::unique_lock hold(mutex_);
   admit_flush(asker);
   hold.unlock();

@@ -40,6 +40,7 @@ class BlockDevice {
     Connection(const Connection&) = delete;
     Connection& operator=(const Connection&) = delete;
 
+    [[nodiscard]] BlockDevice& device() const { return device_; }
     [[nodiscard]] bool is_remote() const { return peer_ == Peer::remote; }
     /// Changes only these bytes, whoever else writes to the rest of their pages. Writes that share a page
     /// take effect in the order of the calls. After a hang-up it throws if another connection may have
@@ -65,14 +66,17 @@ class BlockDevice {
     ByteRanges others_wrote_;
   };
 
-  /// If it has a name, it neither writes nor flushes until its predecessors are fenced: those of that name,
-  /// and of `other_names`.
-  BlockDevice(const Options& options, std::string_view region, std::span<const std::string> other_names = {});
+  BlockDevice(const Options& options, std::string_view region);
 
+  [[nodiscard]] const Region& region() const { return region_; }
   [[nodiscard]] uint64_t size() const { return region_.pages * kPageSize; }
   /// As far as it knows, if the directory does not answer within a moment.
   [[nodiscard]] bool is_sealed();
   void read(uint64_t offset, std::span<std::byte> into);
+  /// As Client::take_over_name().
+  void take_over_name();
+  /// Asks the directory, and throws `fenced` if this device is.
+  void require_unfenced();
 
  private:
   class TimeLimit;
@@ -84,7 +88,6 @@ class BlockDevice {
   void admit_flush(Connection& asker);
   /// Throws if a call of another connection may have followed its hang-up, and that bars all its writes.
   static void require_current(Connection& connection);
-  void fence_predecessors(const TimeLimit& limit);
   void settle_doubts(const TimeLimit& limit);
   /// For requests that change nothing. It makes them again after each lapse, until all are `settled`.
   void run_through_lapses(const std::function<std::vector<Request>()>& make, bool (*settled)(const Request&),
@@ -95,8 +98,6 @@ class BlockDevice {
   std::chrono::microseconds timeout_;
   Client client_;
   Region region_;
-  std::atomic<bool> may_have_predecessors_;
-  std::list<Client> namesakes_;  ///< One for each other name that is yet to be taken over.
   std::atomic<bool> sealed_ = false;
   WriteLine line_;
   std::timed_mutex renewing_;

@@ -12,11 +12,9 @@
 #include <filesystem>
 #include <fstream>
 #include <memory>
-#include <optional>
 #include <string>
 
-#include "block_device.h"
-#include "lasting_name.h"
+#include "region_export.h"
 
 namespace pagepool {
 namespace {
@@ -24,8 +22,11 @@ namespace {
 struct Plugin {
   /// Disks do not ask to be tried again, so the library must wait out any drain or failover.
   Options options{.timeout = std::chrono::minutes(1)};
-  std::optional<LastingName> name;
   std::string region;
+  /// Lets several nbdkits write to the region. It is off because none of them then fences a killed one, whose
+  /// last write may still be on its way. Turn it on for writers that share a disk by design:
+  /// journal/one-writing-nbdkit.md.
+  bool is_shared = false;
   /// Lets several connections to a Unix socket write and flush, as multi-conn needs. It is off because a
   /// tunnel to that socket would hide a hang-up. Turn it on if there is none:
   /// journal/bugs/nbd-tunnel-hides-a-hang-up.md.
@@ -33,7 +34,7 @@ struct Plugin {
   // NBD has no keys, so whoever reaches a port has the region.
   bool serves_other_users = false;
   bool serves_other_machines = false;
-  std::unique_ptr<BlockDevice> device;
+  std::unique_ptr<RegionExport> served;
 };
 
 Plugin& plugin() {
@@ -100,6 +101,8 @@ int configure(const char* key, const char* value) {
         throw Error(Status::invalid, "timeout= takes a whole number of seconds, at least 1");
       }
       plugin().options.timeout = std::chrono::seconds(seconds);
+    } else if (name == "shared") {
+      plugin().is_shared = parse_switch(name, value);
     } else if (name == "direct") {
       plugin().is_direct = parse_switch(name, value);
     } else if (name == "other_users") {
@@ -108,7 +111,7 @@ int configure(const char* key, const char* value) {
       plugin().serves_other_machines = parse_switch(name, value);
     } else {
       throw Error(Status::invalid, "unknown parameter " + name +
-                                       "; give config=, region=, timeout=, direct=, "
+                                       "; give config=, region=, timeout=, shared=, direct=, "
                                        "other_users= or other_machines=");
     }
   });
@@ -134,7 +137,6 @@ int get_ready() {
     options.context = std::make_shared<Context>();
     const BlockDevice trial(options, plugin().region);
     plugin().options.config = keep_in_memory(options.config);
-    plugin().options.name = plugin().name.emplace().own();
   });
 }
 
@@ -142,10 +144,11 @@ int after_fork() {
   // From here on that bounds the renewal of a lease, which is part of an access.
   plugin().options.directory_timeout = std::chrono::ceil<std::chrono::milliseconds>(plugin().options.timeout);
   return guarded([] {
-    LastingName& name = plugin().name.value();
-    plugin().device =
-        std::make_unique<BlockDevice>(plugin().options, plugin().region, name.hold_predecessors());
-    name.release();
+    using enum RegionExport::Writers;
+    plugin().options.context = std::make_shared<Context>();
+    plugin().served = std::make_unique<RegionExport>(plugin().options, plugin().region,
+                                                     plugin().is_shared ? kShared : kOne);
+    plugin().options.context.reset();
   });
 }
 
@@ -162,14 +165,24 @@ int admit_peer(int /*read_only*/) {
   });
 }
 
-void* open_connection(int /*read_only*/) {
+void* open_connection(int read_only) {
   std::unique_ptr<Connection> handle;
-  guarded([&] { handle = std::make_unique<Connection>(*plugin().device, has_hung_up, find_peer()); });
+  guarded([&] {
+    RegionExport& served = *plugin().served;
+    BlockDevice& device = read_only != 0 || served.is_sealed() ? served.reader() : served.writer();
+    handle = std::make_unique<Connection>(device, has_hung_up, find_peer());
+  });
   return handle.release();
 }
 
-int read_bytes(void* /*handle*/, void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
-  return guarded([&] { plugin().device->read(offset, {static_cast<std::byte*>(buffer), count}); });
+int can_write(void* handle) {
+  return &static_cast<Connection*>(handle)->device() != &plugin().served->reader() ? 1 : 0;
+}
+
+int read_bytes(void* handle, void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
+  return guarded([&] {
+    static_cast<Connection*>(handle)->device().read(offset, {static_cast<std::byte*>(buffer), count});
+  });
 }
 
 int write_bytes(void* handle, const void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
@@ -197,20 +210,21 @@ nbdkit_plugin describe() noexcept {
       "region=NAME          The region to serve (required).\n"
       "config=FILE          The pool's TOML file (default: $PAGEPOOL_CONFIG).\n"
       "timeout=SECONDS      How long a request may wait before it is an I/O error (default: 60).\n"
+      "shared=true          Write beside other nbdkits that say so too, instead of taking over from them.\n"
       "direct=true          No tunnel leads to the Unix socket, so several connections may write.\n"
       "other_users=true     Serve every user of this machine on loopback, with no key.\n"
       "other_machines=true  Serve anyone who can reach nbdkit, with no key.";
   callbacks.config = configure;
   callbacks.get_ready = get_ready;
   callbacks.after_fork = after_fork;
-  callbacks.cleanup = [] { plugin().device.reset(); };
+  callbacks.cleanup = [] { plugin().served.reset(); };
   callbacks.preconnect = admit_peer;
   callbacks.open = open_connection;
   callbacks.close = [](void* handle) {
     std::unique_ptr<Connection>(static_cast<Connection*>(handle)).reset();
   };
-  callbacks.get_size = [](void* /*handle*/) { return static_cast<int64_t>(plugin().device->size()); };
-  callbacks.can_write = [](void* /*handle*/) { return plugin().device->is_sealed() ? 0 : 1; };
+  callbacks.get_size = [](void* /*handle*/) { return static_cast<int64_t>(plugin().served->size()); };
+  callbacks.can_write = can_write;
   callbacks.block_size = block_size;
   callbacks.pread = read_bytes;
   callbacks.pwrite = write_bytes;  // nbdkit turns requests to write zeros into these. Trim is not offered.

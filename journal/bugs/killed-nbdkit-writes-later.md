@@ -7,8 +7,8 @@
 **Fix.** nbdkit names its client after its machine and command line, and takes that name over before it writes or flushes. An abstract socket keeps living twins apart.
 Resetting sockets at exit was not chosen, since the write may be with an agent or a stalled server already. Fencing every nbdkit of a region would break those that share one.
 
-**Left open.** A successor with another command line or machine is not known to be one. A second killed twin [was mended later](overlapped-nbdkit-is-not-fenced.md).
+**Replaced.** A successor with another command line or machine was not known to be one, nor was [a second killed twin](overlapped-nbdkit-is-not-fenced.md). The name now [comes from the region](../one-writing-nbdkit.md).
 
 **Cost.** After a restart, writes wait as `take_over_name` does: while any region has unavailable pages. `pagepool hosts` no longer shows nbdkit's process id.
 
-**Test.** `test_a_restart_fences_each_killed_or_replaced_nbdkit_and_spares_a_living_twin`.
+**Test.** The scenario `nbd_killed_in_a_write`.

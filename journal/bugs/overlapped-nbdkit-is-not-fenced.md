@@ -8,6 +8,6 @@
 
 **Cost.** Three more clients join and leave at each start. An nbdkit whose socket is replaced gives its remaining clients I/O errors.
 
-**Left open.** A fifth twin, and a living predecessor in another mount namespace.
+**Replaced.** That left a fifth twin, and a living predecessor in another mount namespace. The name now [comes from the region](../one-writing-nbdkit.md).
 
-**Test.** `test_a_restart_fences_each_killed_or_replaced_nbdkit_and_spares_a_living_twin`. It replaces one whose living twin had the same socket.
+**Test.** `test_a_new_nbdkit_takes_over_from_any_job_for_good`.

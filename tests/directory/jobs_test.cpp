@@ -64,6 +64,16 @@ TEST_F(Jobs, AFenceGoesByTheJobAndByTheNameOnlyForAClientWithNone) {
   for (const Task& task : others) EXPECT_FALSE(is_fenced(task)) << task.enrol.job;
 }
 
+TEST_F(Jobs, ANameForAllJobsIsTakenOverInEach) {
+  const Task earlier = join("17", "*/task");
+  const Task neighbour = join("17", "*/other");
+  const Task own = join("18", "*/task");
+  const Task later = join("19", "*/task");
+  take_over(own);
+  EXPECT_TRUE(is_fenced(earlier));
+  for (const Task& task : {neighbour, own, later}) EXPECT_FALSE(is_fenced(task)) << task.enrol.job;
+}
+
 TEST_F(Jobs, ATakeoverSparesOnlyNamesakesOfOtherJobs) {
   const Task own = join("17", "task");
   const Task jobless = join("", "task");

@@ -8,6 +8,7 @@ import socket
 import struct
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -253,38 +254,97 @@ def test_another_machine_is_served_only_if_that_is_asked_for(workshop, tmp_path,
     assert greeting.strip() == repr(b"NBDMAGIC" if is_served else b"")
 
 
-def test_a_restart_fences_each_killed_or_replaced_nbdkit_and_spares_a_living_twin(workshop, tmp_path):
-    settings = ["silence=30s", "link_timeout=10s", "host_lease=120s"]
-    with Pool(workshop, 2, settings) as pool, ExitStack() as stack:
-        pool.run("region", "create", "disk", "--size", "1MiB")
-        command = nbdkit(workshop, "-f", "-U", "socket", "-P", "pid", f"config={pool.config}", "region=disk")
+class Exports:
+    """nbdkits that serve one region, each with a socket of its own."""
 
-        def serve(place):
-            folder = tmp_path / place
-            folder.mkdir(exist_ok=True)
-            for file in folder.iterdir():
-                file.unlink()
-            process = stack.enter_context(started("env", "-C", folder, *command))
-            wait_until((folder / "pid").exists)
-            link = Link(str(folder / "socket"))
-            stack.callback(link.socket.close)
-            link.open()
-            assert link.call(Link.WRITE, b"new") is not None
-            return process, link
+    def __init__(self, workshop, pool, folder, stack):
+        self.workshop, self.pool, self.folder, self.stack = workshop, pool, folder, stack
+        self.region = folder.name
+        self.processes = {}
+        pool.run("region", "create", self.region, "--size", "1MiB")
 
-        def count_unfenced():  # A killed one is otherwise listed until its lease ends.
-            return sum(":nbdkit-" in host["name"] for host in pool.run("hosts")["hosts"])
+    def start(self, name, *options, job=""):
+        """Returns once it has joined the pool, which it does before it greets anyone."""
+        pid = self.folder / f"{name}.pid"
+        self.processes[name] = self.stack.enter_context(started(
+            "env", f"PAGEPOOL_JOB={job}", *nbdkit(
+                self.workshop, "-f", "-U", self.folder / name, "-P", pid, f"config={self.pool.config}",
+                f"region={self.region}", *options)))
+        wait_until(pid.exists)
+        Link(str(self.folder / name)).socket.close()
 
-        (first, _), (_, twin), (second, _) = serve("a"), serve("b"), serve("c")
-        for killed in (first, second):
-            killed.kill()
-            killed.wait()
-        _, replaced = serve("a")
-        assert count_unfenced() == 2
-        serve("a")
-        assert count_unfenced() == 2
-        assert replaced.call(Link.WRITE, b"old") is None
-        assert twin.call(Link.WRITE, b"new") is not None
+    def connect(self, name):
+        link = Link(str(self.folder / name))
+        self.stack.callback(link.socket.close)
+        link.open()
+        return link
+
+    def serve(self, name, *options, job=""):
+        self.start(name, *options, job=job)
+        return self.connect(name)
+
+
+@pytest.fixture
+def exports(workshop, pool, tmp_path):
+    with ExitStack() as stack:
+        yield Exports(workshop, pool, tmp_path, stack)
+
+
+def writes(link):
+    return link.call(Link.WRITE, b"any") is not None
+
+
+@pytest.mark.parametrize("old_kind, new_kind", [
+    ("shared=false", "shared=false"), ("shared=false", "shared=true"), ("shared=true", "shared=false")])
+def test_a_new_nbdkit_takes_over_from_any_job_for_good(exports, old_kind, new_kind):
+    exports.start("idle", old_kind, job="16")
+    old = exports.serve("old", old_kind, job="17")
+    assert writes(old)
+    new = exports.serve("new", new_kind, "timeout=61", job="18")
+    assert new.call(Link.WRITE, b"new") is not None
+    for link in (old, exports.connect("old")):
+        assert not writes(link)
+        assert link.call(Link.READ, size=3) is None
+    with pytest.raises(struct.error):
+        exports.connect("idle")
+    assert new.call(Link.READ, size=3) == b"new"
+    assert writes(new)
+
+
+def test_shared_nbdkits_all_write_whichever_is_connected_to_first(exports):
+    sole = exports.serve("sole")
+    names = [f"shared{number}" for number in range(6)]
+    for name in names:
+        exports.start(name, "shared=true")
+    links = [exports.connect(names.pop())]
+    assert not writes(sole)
+    with ThreadPoolExecutor(len(names)) as threads:
+        links += threads.map(exports.connect, names)
+    assert all(writes(link) for link in links)
+
+
+@pytest.mark.parametrize("options", [["-r"], ["-r", "shared=true"], ["--filter=cow"]])
+def test_an_nbdkit_that_only_reads_neither_fences_nor_is_fenced(exports, options):
+    early = exports.serve("early", *options)
+    writer = exports.serve("writer")
+    late = exports.serve("late", *options)
+    assert writer.call(Link.WRITE, b"new") is not None
+    for reader in (early, late, exports.connect("early")):
+        assert reader.call(Link.READ, size=3) == b"new"
+
+
+def test_nbdkits_of_a_sealed_region_all_read(exports):
+    first = exports.serve("first")
+    assert first.call(Link.WRITE, b"new") is not None
+    exports.pool.run("region", "seal", exports.region)
+    for link in (exports.serve("second"), exports.serve("third"), first):
+        assert link.call(Link.READ, size=3) == b"new"
+
+
+def test_a_fence_of_its_job_stops_an_nbdkit(exports):
+    link = exports.serve("only", job="disk-job")
+    exports.pool.run("fence", "--job", "disk-job")
+    assert not writes(link)
 
 
 def is_read_only(path):
@@ -324,6 +384,7 @@ def test_it_serves_as_a_user_who_cannot_read_the_pools_file(workshop, pool):
     ("regoin=disk", "unknown parameter regoin"),
     ("timeout=soon", "timeout="),
     ("direct=perhaps", "direct="),
+    ("shared=perhaps", "shared="),
     ("timeout=5", "region=NAME"),
 ])
 def test_a_bad_parameter_is_named(workshop, pool, parameter, cause):

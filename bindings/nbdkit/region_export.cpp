@@ -1,0 +1,64 @@
+#include "region_export.h"
+
+#include <fmt/core.h>
+
+#include <random>
+#include <thread>
+
+namespace pagepool {
+namespace {
+
+using Writers = RegionExport::Writers;
+
+Options as_writer(Options options, const Region& region, Writers writers) {
+  options.name = fmt::format("*/nbdkit-{}{}", region.id, writers == Writers::kShared ? "-shared" : "");
+  return options;
+}
+
+Writers other_than(Writers writers) { return writers == Writers::kOne ? Writers::kShared : Writers::kOne; }
+
+}  // namespace
+
+RegionExport::RegionExport(const Options& options, std::string_view region, Writers writers)
+    : writers_(writers),
+      reader_(options, region),
+      writer_(as_writer(options, reader_.region(), writers), region),
+      of_other_kind_(as_writer(options, reader_.region(), other_than(writers))),
+      namesake_(of_other_kind_) {
+  if (writer_.region().id != reader_.region().id)
+    throw Error(Status::no_region, fmt::format("region {} was dropped as nbdkit started", region));
+}
+
+BlockDevice& RegionExport::writer() {
+  const auto deadline = std::chrono::steady_clock::now() + of_other_kind_.timeout;
+  const std::unique_lock hold(taking_over_, deadline);
+  if (!hold) throw Error(Status::unavailable, "timed out waiting for an earlier nbdkit's writes");
+  if (has_taken_over_) return writer_;
+  fence_other_kind(deadline);
+  if (writers_ == Writers::kOne) writer_.take_over_name();
+  namesake_.reset();
+  has_taken_over_ = true;
+  return writer_;
+}
+
+// A later export of this kind fences our namesake too, and may not have outwaited the writes yet. So we join
+// again and wait ourselves, which fences its namesake in turn. A random pause lets one of us finish.
+void RegionExport::fence_other_kind(WriteLine::Deadline deadline) {
+  std::random_device random;
+  for (uint32_t longest_ms = 20;; longest_ms = std::min(2 * longest_ms, 2000U)) {
+    if (!namesake_) namesake_.emplace(of_other_kind_);
+    writer_.require_unfenced();
+    try {
+      namesake_->renew();
+      return namesake_->take_over_name();
+    } catch (const Error& error) {
+      if (error.status() != Status::fenced) throw;
+    }
+    namesake_.reset();
+    if (std::chrono::steady_clock::now() >= deadline)
+      throw Error(Status::unavailable, "timed out waiting for other nbdkits to start");
+    std::this_thread::sleep_for(std::chrono::milliseconds(random() % longest_ms));
+  }
+}
+
+}  // namespace pagepool

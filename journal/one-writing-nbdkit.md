@@ -1,0 +1,49 @@
+# A region has one writing nbdkit
+
+**Problem.** The kernel goes on sending what a killed nbdkit wrote, and that can replace what its successor has flushed. Two fixes
+[guessed the predecessor](bugs/overlapped-nbdkit-is-not-fenced.md) from the machine, the command line and the listening address, in 136 lines.
+Each wrong guess was a lost write, and a move to another machine was always one.
+
+**Rule.** A writer's name comes from the region's id, and a new writer takes that name over. Several writers must each say `shared=true`.
+
+## Across jobs
+
+A takeover spares namesakes of other jobs, and a job that is submitted again has a new id.
+
+| Option | |
+|---|---|
+| The writer has no job, or a fixed one | `pagepool fence --job` would no longer stop a job's nbdkit |
+| A client with no job joins just before the writer, and takes over for it | Two starts can interleave, so that each writer is later than both helpers. Closing that took four clients on paper |
+| A flag on the call | A new field, level 6, and a new call in three languages |
+| A name that begins with `*/` is one name for all jobs (chosen) | One condition in the directory. A leader of 0.5.0 lacks it, but directories are upgraded before programs |
+
+## When it takes over
+
+nbdkit tells a plugin of `-r` only with each connection, and a client's name is fixed when it joins.
+
+| Option | |
+|---|---|
+| At the start | A read-only export would fence the writer |
+| At the first write | The successor could read, see its predecessor's write land, and then write what it had made of the old bytes |
+| Join and take over at the first connection | An old export that had been idle would take the region from a newer one |
+| Join at the start, and take over at the first connection that may write (chosen) | Exports rank by their starts. Read-only connections need a second client, which nobody fences |
+
+For the second row's reason, that connection now waits for the takeover. Before, reads went on meanwhile.
+
+## Shared writers
+
+They have a second name, which they never take over. Each export also holds a client with the other kind's name until it has taken that over. So the kinds never write together.
+
+A later shared export fences an earlier one's client of that name too. To count that as done would be wrong, since the later one may still be waiting for the
+dead writer's pages. So the earlier one joins again, checks that its own writer stands, and waits for itself. That fences the other's client in turn, so each pauses for a random time.
+
+A shared export cannot fence a killed shared one: the two look like neighbours, and a client has only one name. Its unanswered write is then in doubt as any program's is, until it is fenced.
+
+## A predecessor of 0.5.0
+
+Its name says nothing of its region, so only the old guess could find it. That was not kept for one upgrade: the step is to end the old one cleanly, or fence it.
+A pool at level 6 has no such client.
+
+**Cost.** Two clients for each nbdkit, on one thread, and a third until its first writable connection. That connection needs a directory. A second nbdkit that is started with no `-r`, only to look, stops the first one's writes.
+
+**Tests.** The scenario `nbd_killed_in_a_write`, the tests that use `Exports` in `tests/interfaces/test_nbd.py`, and `Jobs.ANameForAllJobsIsTakenOverInEach`.
