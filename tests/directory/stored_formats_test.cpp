@@ -115,7 +115,7 @@ TEST_F(StoreAtLevelTwo, OpensOnceOnlyNewServersAndOldClientsDial) {
   }
   ASSERT_TRUE(process.directory.leads());
   EXPECT_EQ(status()["format"]["level"], kLevels.oldest);
-  EXPECT_FALSE(table().settings().values.empty());
+  EXPECT_THAT(table().settings().values, testing::Contains(SettingValue{"require_zones", 0}));
 }
 
 /// Its one client has never told its job.
