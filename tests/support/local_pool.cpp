@@ -91,9 +91,10 @@ void LocalPool::check_logs() const {
 }
 
 Words LocalPool::command(Words arguments) const {
-  if (arguments.at(0) == "agent")
+  const std::string verb = arguments.empty() ? "" : arguments.front();
+  if (verb == "agent")
     arguments = with_default(arguments, "--threads", std::min((machine_cores() + 3) / 4, 4L));
-  if (arguments.at(0) == "server")
+  if (verb == "server")
     arguments = with_default(arguments, "--shards", std::clamp(machine_cores() / 2, 1L, 4L));
   arguments.insert(arguments.begin(), {"--config", config()});
   return pagepool_command(arguments);
