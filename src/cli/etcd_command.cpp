@@ -12,15 +12,15 @@ void declare_etcd(const Command& program) {
   struct Options {
     std::string name;
     bool alone = false;
-    bool deposes = false;
+    bool checks_database = false;
   };
   auto options = std::make_shared<Options>();
   program.subcommand("etcd", "Run a directory's etcd member, once it is safe for it to vote")
       .required("--name", options->name, "The directory's name in the pool's file")
       .flag("--alone", options->alone,
             "After most members are lost for good: start a new cluster from this disk")
-      .flag(kDeposeFlag, options->deposes,
-            "Only replace a leader whose data is damaged. A member runs this itself")
+      .flag(kCheckDatabaseFlag, options->checks_database,
+            "Only check a database that etcd's leader has sent. A member runs this itself")
       .footer(
           "Always start members with this command: one with an empty or old disk can vote commits away.\n"
           "While the others have a quorum and agree, the member discards its disk and rejoins as a learner.\n"
@@ -30,9 +30,9 @@ void declare_etcd(const Command& program) {
       .run([options](const Invocation& call) -> Exit {
         ignore_stray_signals();
         const Config config = call.config();
-        if (options->deposes) {
+        if (options->checks_database) {
           const EtcdCluster cluster(config, daemon_log("etcd " + options->name));
-          return depose_damaged_leader(cluster, config.directory(options->name), config.credentials.pool)
+          return may_take_database(cluster, config.directory(options->name), Descriptor(STDIN_FILENO))
                      ? Exit::kOk
                      : Exit::kFailed;
         }

@@ -67,6 +67,10 @@ std::optional<LogEntry> decode_entry(std::string_view value) {
   return decode<LogEntry>(value, version_1::convert_entry);
 }
 
+bool has_unknown_field(std::string_view head) {
+  return unseal(head).version == kFormatVersion && !decode_head(head);
+}
+
 std::string why_unreadable(const KeyValue& stored) {
   const uint16_t version = unseal(stored.value).version;
   if (version > kFormatVersion) {

@@ -64,6 +64,8 @@ class StoreKeys {
 /// from a part of it would be wrong, and the next snapshot would drop the rest for good.
 [[nodiscard]] std::optional<Head> decode_head(std::string_view value);
 [[nodiscard]] std::optional<LogEntry> decode_entry(std::string_view value);
+/// Whether a head is sound, and yet does not decode.
+[[nodiscard]] bool has_unknown_field(std::string_view head);
 /// Tells an operator why a value did not decode.
 [[nodiscard]] std::string why_unreadable(const KeyValue& stored);
 

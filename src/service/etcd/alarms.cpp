@@ -58,6 +58,7 @@ MemberHealth health_of(const EtcdCluster& cluster, const DirectoryEntry& own, Ke
   if (!member.has_quorum()) return {};
   MemberHealth health{.in_quorum = true};
   const Opinion opinion = members.opinion_of(cluster.place_of(own), std::move(compared));
+  health.is_seconded = opinion.seconded;
   if (opinion.is_against()) health.differs_from = opinion.differing;
   for (const json& alarm : alarms_at(member)) health.alarms.push_back(alarm.value("alarm", ""));
   if (const auto status = member.post("/v3/maintenance/status", json::object()))

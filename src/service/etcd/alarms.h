@@ -19,6 +19,7 @@ void reclaim_space(const EtcdCluster& cluster);
 
 struct MemberHealth {
   bool in_quorum = false;
+  bool is_seconded = false;  ///< Another member was seen to hold the same in all that was compared.
   std::string differs_from;  ///< A member that holds other data, unless a third holds the same as this one.
   std::vector<std::string> alarms;  ///< Those of the whole cluster, such as "NOSPACE".
   uint64_t database_bytes = 0;

@@ -10,6 +10,7 @@ namespace pagepool {
 
 EtcdCluster::EtcdCluster(const Config& config, Endpoint::Log log)
     : members(config.directories),
+      pool(config.credentials.pool),
       token(fmt::format("pagepool-{}", raw(config.credentials.pool))),
       patience(config.settings.takeover / 2),
       log(std::move(log)) {

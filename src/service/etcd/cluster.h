@@ -16,6 +16,7 @@ struct EtcdCluster {
   [[nodiscard]] size_t place_of(const DirectoryEntry& member) const;
 
   std::vector<DirectoryEntry> members;
+  PoolId pool{};
   std::string token;  ///< Tells this pool's cluster from others.
   /// Each takes both the operator's key and the servers'.
   EtcdSecrets secret;

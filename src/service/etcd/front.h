@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "runtime/config.h"
+#include "runtime/system.h"
 #include "service/etcd/certificate.h"
 
 namespace pagepool {
@@ -21,18 +22,20 @@ class EtcdFront {
   static constexpr const char* kClientSocket = "client:0";
   static constexpr const char* kPeerSocket = "peer:0";
 
-  /// Makes the folder `sockets` anew, for its owner alone. The member's etcd must not be running.
-  EtcdFront(const EtcdCertificate& certificate, const std::filesystem::path& sockets);
+  /// Whether a check has passed, or nothing yet. It must not block.
+  using Verdict = std::function<std::optional<bool>()>;
+  /// Begins the check of a file with the body of the request in which a leader has sent its database.
+  using BeginCheck = std::function<Verdict(const Descriptor&)>;
+
+  /// Makes the folder `sockets` anew, for its owner alone. The member's etcd must not be running. A leader's
+  /// database is kept there, and etcd hears of it only once it has passed.
+  EtcdFront(const EtcdCertificate& certificate, const std::filesystem::path& sockets, BeginCheck begin_check);
   ~EtcdFront();
   EtcdFront(const EtcdFront&) = delete;
   EtcdFront& operator=(const EtcdFront&) = delete;
 
   /// Before run(). Throws Error(invalid) if the address cannot be had.
   void listen(const Address& address, const char* socket);
-  /// Whether a check has passed, or nothing yet. It must not block.
-  using Verdict = std::function<std::optional<bool>()>;
-  /// Before run(). Each database that a leader sends waits for the check that this begins.
-  void check_databases_by(std::function<Verdict()> begin);
   /// Serves on the calling thread, until another calls stop().
   void run();
   void stop();

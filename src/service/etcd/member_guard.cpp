@@ -15,6 +15,7 @@
 #include "service/etcd/peer_port.h"
 #include "service/etcd/rejoin.h"
 #include "service/etcd/start_rule.h"
+#include "service/etcd/table_check.h"
 #include "service/etcd/version.h"
 #include "service/etcd/voters.h"
 #include "service/http/http_server.h"
@@ -46,12 +47,13 @@ class Guard {
     // Whether these reach their own Unix socket depends on the gRPC that they were built with.
     if (version_.series == 4 && version_.patch >= 28) try_etcd();
     for (;; std::this_thread::sleep_for(cluster_.patience / 10)) {
-      const std::vector<MemberSighting> seen = survey();
+      std::vector<MemberSighting> seen = survey();
       if (removed_.exchange(false)) {
         say("the others have removed this member: giving up its disk");
         discard_disk();
         continue;
       }
+      check_stuck_members(seen);
       const StartStep step = next_start_step(seen, cluster_.place_of(own_));
       if (step.action != Action::kRejoin) say(step.reason + stray_vote(seen));
       if (step.action == Action::kCheckDisk) check_disk();
@@ -127,9 +129,33 @@ class Guard {
 
   void check_disk() {
     if (own_log().end.empty() && cluster_.place_of(own_) == 0) draw_nonce();
-    const bool damaged = !own_log().end.empty() && is_disk_damaged(cluster_, own_);
-    if (damaged) cluster_.log("etcd cannot start from " + folders_.voter.string());
-    state_ = damaged ? State::kDamaged : State::kWaiting;
+    state_ = !own_log().end.empty() && is_damaged() ? State::kDamaged : State::kWaiting;
+  }
+
+  bool is_damaged() {
+    if (is_disk_damaged(cluster_, own_)) {
+      cluster_.log("etcd cannot start from " + folders_.voter.string());
+      return true;
+    }
+    const TableCheck table = check_table_on_disk(folders_.voter, cluster_.pool);
+    if (table.is_damaged()) {
+      cluster_.log(
+          fmt::format("the pool's table does not load from {}: {}", folders_.voter.string(), table.problem));
+    }
+    return table.is_damaged();
+  }
+
+  /// Those that run, if they are enough for a quorum and have none.
+  void check_stuck_members(std::vector<MemberSighting>& seen) {
+    const auto running =
+        static_cast<size_t>(std::ranges::count(seen, State::kRunning, &MemberSighting::state));
+    if (state_ != State::kWaiting || running <= seen.size() / 2) return;
+    EtcdMembers members(cluster_, cluster_.patience * 4);
+    for (size_t member = 0; member < seen.size(); ++member) {
+      seen[member].has_damaged_table =
+          seen[member].state == State::kRunning &&
+          check_table(members[member], cluster_.pool, Reading::kAlone).is_damaged();
+    }
   }
 
   MemberSighting own_sighting() {
@@ -265,7 +291,8 @@ class Guard {
                             own_.name, holder->peer_url, own_.etcd_data.string()));
   }
 
-  /// A learner is given the leader's database, so this disk is given up only for one that is borne out.
+  /// A learner is given the leader's database, so this disk is given up only for one that loads, and that
+  /// a second member bears out.
   bool join_quorum(const std::vector<MemberSighting>& seen, const std::string& reason) {
     const auto serving = std::ranges::find(seen, State::kServing, &MemberSighting::state);
     EtcdMembers members(cluster_, cluster_.patience * 4);
@@ -273,16 +300,26 @@ class Guard {
     if (!is_welcome(quorum)) return false;
     members.ask_last(cluster_.place_of(own_));
     const auto leader = members.leader_known_to(serving - seen.begin());
-    const Opinion opinion = leader ? members.opinion_of(*leader, all_pool_keys()) : Opinion{};
-    if (opinion.seconded) {
-      say(reason);
-      return rejoin(quorum);
+    if (!leader) return false;
+    const std::string& source = seen[*leader].name;
+    const TableCheck table = check_table(members[*leader], cluster_.pool, Reading::kThroughQuorum);
+    std::string fault = fmt::format("the pool's table does not load from {} ({})", source, table.problem);
+    if (table.loads()) {
+      const Opinion opinion = members.opinion_of(*leader, all_pool_keys());
+      if (opinion.seconded) {
+        say(reason);
+        return rejoin(quorum);
+      }
+      if (!opinion.is_against()) return false;
+      fault = fmt::format("the data of {} and {} differ", source, opinion.differing);
+    } else if (!table.is_damaged()) {
+      say(fault + ": waiting");
+      return false;
     }
-    if (!opinion.is_against()) return false;
-    // One of those two is the one bad disk, so this one is sound, and can tell which.
+    // The one bad disk is another's, so this one is sound, and can tell what is right.
     const bool can_tell = state_ != State::kDamaged && own_sighting().cluster == serving->cluster;
     say(fmt::format(
-        "the data of {} and {} differ: {}", seen[*leader].name, opinion.differing,
+        "{}: {}", fault,
         can_tell ? "starting from this disk" : "waiting, as this disk cannot tell which is right"));
     return can_tell;
   }

@@ -70,7 +70,8 @@ Arguments clean_environment() {
   return kept;
 }
 
-pid_t start_child(Arguments arguments, const std::filesystem::path& folder, Descriptor output = {}) {
+pid_t start_child(Arguments arguments, const std::filesystem::path& folder, Descriptor output = {},
+                  const Descriptor& input = {}) {
   Arguments environment = clean_environment();
   const auto variables = pointers_to(environment);
   const auto pointers = pointers_to(arguments);
@@ -80,6 +81,7 @@ pid_t start_child(Arguments arguments, const std::filesystem::path& folder, Desc
   if (child < 0) throw_errno("cannot start etcd");
   if (child > 0) return child;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (input) dup2(input.get(), STDIN_FILENO);
   if (output) dup2(output.get(), STDOUT_FILENO);
   for (const int number : inherited) close(number);
   if (getppid() == parent && chdir(folder.c_str()) == 0)
@@ -88,18 +90,18 @@ pid_t start_child(Arguments arguments, const std::filesystem::path& folder, Desc
 }
 
 /// It runs this command line again, since the front is a fork and cannot use the resolver's threads.
-EtcdFront::Verdict begin_check_of_leader() try {
+EtcdFront::Verdict begin_check_of_database(const Descriptor& request_body) try {
   Arguments command = absl::StrSplit(read_text("/proc/self/cmdline"), '\0');
   command.front() = "/proc/self/exe";
-  command.back() = kDeposeFlag;
-  return [child = start_child(std::move(command), ".")]() -> std::optional<bool> {
+  command.back() = kCheckDatabaseFlag;
+  return [child = start_child(std::move(command), ".", {}, request_body)]() -> std::optional<bool> {
     int status = -1;
     if (waitpid(child, &status, WNOHANG) == 0) return std::nullopt;
-    return status != 0;
+    return status == 0;
   };
 } catch (const Error&) {
-  // A lack of processes or descriptors must not end the front, and etcd with it.
-  return [] { return true; };
+  // A lack of processes or descriptors must not end the front, and etcd with it. The leader sends again.
+  return [] { return false; };
 }
 
 /// Runs `front` in a child process. This process is killed when the returned descriptor's pipe closes.
@@ -156,10 +158,9 @@ void become_voter(const EtcdCluster& cluster, const DirectoryEntry& own, const A
   arguments.insert(arguments.end(), more_flags.begin(), more_flags.end());
   Arguments environment = clean_environment();
   const std::filesystem::path sockets = MemberFolders(own.etcd_data).sockets;
-  EtcdFront front(certificate_of(own, cluster.secret), sockets);
+  EtcdFront front(certificate_of(own, cluster.secret), sockets, begin_check_of_database);
   front.listen(own.etcd_client, EtcdFront::kClientSocket);
   front.listen(own.etcd_peer, EtcdFront::kPeerSocket);
-  front.check_databases_by(begin_check_of_leader);
   const Descriptor lifeline = fork_front(front);
   if (chdir(sockets.c_str()) == 0)
     execvpe("etcd", pointers_to(arguments).data(), pointers_to(environment).data());
@@ -175,7 +176,7 @@ Arguments child_command(const EtcdCluster& cluster, const DirectoryEntry& own,
 
 EtcdChild::EtcdChild(Arguments command, const DirectoryEntry& own, const EtcdCertificate& certificate,
                      const char* socket)
-    : front_(certificate, MemberFolders(own.etcd_data).sockets) {
+    : front_(certificate, MemberFolders(own.etcd_data).sockets, begin_check_of_database) {
   front_.listen(own.etcd_peer, socket);
   pid_ = start_child(std::move(command), MemberFolders(own.etcd_data).sockets);
   serving_ = std::thread([this] { front_.run(); });

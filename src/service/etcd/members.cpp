@@ -8,6 +8,7 @@ namespace {
 using nlohmann::json;
 
 constexpr uint32_t kKeysComparedAtOnce = 128;
+constexpr uint32_t kKeysListedAtOnce = 16 * kKeysComparedAtOnce;
 
 uint64_t revision_in(const json& reply) { return std::stoull(reply.at("header").value("revision", "0")); }
 
@@ -75,15 +76,40 @@ Opinion EtcdMembers::opinion_of(size_t member, const StoreRead& read, const json
   return opinion;
 }
 
+// etcd walks the whole of a read's range, whatever its limit. So all reads but the first have a near end.
 Opinion EtcdMembers::opinion_of(size_t member, KeyRange keys) {
-  StoreRead read{std::move(keys), kKeysComparedAtOnce};
-  while (const auto reply = gateways_[member].post("/v3/kv/range", request_of(read))) {
-    Opinion opinion = opinion_of(member, read, *reply);
+  StoreRead read{keys, kKeysComparedAtOnce};
+  std::deque<std::string> ends;
+  for (bool has_begun = false;; has_begun = true) {
+    const auto reply = gateways_[member].post("/v3/kv/range", request_of(read));
+    Opinion opinion = reply ? opinion_of(member, read, *reply) : Opinion{};
+    opinion.is_cut_short = has_begun && !opinion.seconded;
+    if (!opinion.seconded) return opinion;
     const StoreAnswer answer = answer_from(*reply, StoreOutcome::kDone);
-    if (!opinion.seconded || !answer.more || answer.found.empty()) return opinion;
-    read.keys.first = answer.found.back().key + '\0';
+    const bool has_more = answer.more && !answer.found.empty();
+    if (!has_more && read.keys.end == keys.end) return opinion;
+    keys.first = has_more ? answer.found.back().key + '\0' : read.keys.end;
+    std::erase_if(ends, [&](const std::string& end) { return end <= keys.first; });
+    if (ends.empty()) ends = ends_of_stretches(member, keys);
+    if (ends.empty()) return {.is_cut_short = true};
+    read.keys = {keys.first, ends.front()};
   }
-  return {};
+}
+
+std::deque<std::string> EtcdMembers::ends_of_stretches(size_t member, const KeyRange& keys) {
+  json request = request_of({keys, kKeysListedAtOnce + 1});
+  request["keys_only"] = true;
+  const auto reply = gateways_[member].post("/v3/kv/range", request);
+  if (!reply) return {};
+  const StoreAnswer listed = answer_from(*reply, StoreOutcome::kDone);
+  std::deque<std::string> ends;
+  for (size_t place = kKeysComparedAtOnce; place < listed.found.size(); place += kKeysComparedAtOnce) {
+    // A key that has flipped is out of its place.
+    const std::string& key = listed.found[place].key;
+    if ((ends.empty() ? keys.first : ends.back()) < key && key < keys.end) ends.push_back(key);
+  }
+  if (!listed.more || ends.empty()) ends.push_back(keys.end);
+  return ends;
 }
 
 void EtcdMembers::ask_last(size_t member) {

@@ -2,6 +2,7 @@
 // flipped bit can make a member answer differently from the rest for good, and etcd does not notice.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,8 +22,9 @@ namespace pagepool {
 
 /// What other members say of one member's data.
 struct Opinion {
-  bool seconded = false;  ///< Another member holds the same, or there is no other voter.
-  std::string differing;  ///< The name of one that holds something else, if any.
+  bool seconded = false;      ///< Another member holds the same, or there is no other voter.
+  std::string differing;      ///< The name of one that holds something else, if any.
+  bool is_cut_short = false;  ///< Only the first part of the keys was seconded.
 
   [[nodiscard]] bool is_against() const { return !seconded && !differing.empty(); }
 };
@@ -42,6 +44,8 @@ class EtcdMembers {
   void ask_last(size_t member);
 
  private:
+  /// Parts the start of `keys` into stretches that one read compares. Empty if `member` does not answer.
+  [[nodiscard]] std::deque<std::string> ends_of_stretches(size_t member, const KeyRange& keys);
   [[nodiscard]] std::optional<bool> agrees(size_t other, size_t member, const StoreRead& read,
                                            const nlohmann::json& reply);
   [[nodiscard]] std::optional<uint64_t> revision_at(size_t member);

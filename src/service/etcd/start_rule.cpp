@@ -96,6 +96,11 @@ StartStep next_start_step(std::span<const MemberSighting> seen, size_t self) {
                         surest.name)};
   }
   if (own.state == kDamaged) return {kWait, "this disk is damaged: waiting for the others to form a quorum"};
+  // That is the one bad disk, so this one is sound. A member that is far behind refuses that one's database,
+  // and would never make a quorum with it.
+  const auto spoilt = std::ranges::find(members, true, &MemberSighting::has_damaged_table);
+  if (spoilt != members.end() && !own.log.empty())
+    return {kResume, fmt::format("the data of {} is damaged: starting from this disk", spoilt->name)};
   const size_t newer = count([&](const MemberSighting& member) {
     return std::tie(member.log, member.name) > std::tie(own.log, own.name);
   });

@@ -24,9 +24,10 @@ struct MemberSighting {
 
   std::string name;
   State state = State::kAbsent;
-  LogEnd log;              ///< If it is checking, waiting or starting.
-  uint64_t committed = 0;  ///< If it is damaged, the last index that its disk knows to be committed.
-  uint64_t cluster = 0;    ///< As in StoredLog. 0 if it is not known.
+  LogEnd log;                      ///< If it is checking, waiting or starting.
+  uint64_t committed = 0;          ///< If it is damaged, the last index that its disk knows to be committed.
+  uint64_t cluster = 0;            ///< As in StoredLog. 0 if it is not known.
+  bool has_damaged_table = false;  ///< If it is running: the pool's table is shown not to load from it.
 };
 
 struct StartStep {

@@ -114,7 +114,7 @@ Metrics directory_metrics(const Endpoint& endpoint, const Directory& directory) 
 void add_etcd(Metrics& metrics, const MemberHealth& etcd) {
   metrics.add("etcd_member_up",
               "1 if the etcd member beside this directory is in a quorum, and agrees with it.",
-              etcd.in_quorum && etcd.differs_from.empty());
+              etcd.is_seconded);
   if (!etcd.in_quorum) return;
   metrics.add("etcd_alarms", "Alarms that keep etcd from committing.", etcd.alarms.size());
   metrics.add("etcd_database_bytes", "The size of that member's database.", etcd.database_bytes);
@@ -126,6 +126,8 @@ HttpReply health_of(const MemberHealth& etcd) {
     return {.status = 503, .body = "its data differs from that of " + etcd.differs_from + "\n"};
   if (!etcd.alarms.empty()) return {.status = 503, .body = "alarm " + etcd.alarms.front() + "\n"};
   if (!etcd.wrong_voters.empty()) return {.status = 503, .body = etcd.wrong_voters + "\n"};
+  if (!etcd.is_seconded)
+    return {.status = 503, .body = "its comparison with another member did not finish\n"};
   return {.body = "in a quorum\n"};
 }
 

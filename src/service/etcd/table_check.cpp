@@ -1,0 +1,84 @@
+#include "service/etcd/table_check.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "directory/log/reader.h"
+#include "runtime/cache_files.h"
+#include "service/etcd/database_file.h"
+#include "service/etcd/members.h"
+
+namespace pagepool {
+namespace {
+
+using Outcome = TableCheck::Outcome;
+
+/// A running member finds keys by an index in its memory. So until it restarts, an entry whose key has
+/// flipped still comes in its place.
+bool has_flipped_log_key(const StoreKeys& keys, const StoreRead& read, const StoreAnswer& answer) {
+  if (read.keys.end != keys.log_and_head(0).end) return false;
+  return std::ranges::any_of(answer.found, [&](const KeyValue& stored) {
+    if (stored.key == keys.head()) return false;
+    const auto entry = decode_entry(stored.value);
+    return !entry || stored.key != keys.log(entry->after.index);
+  });
+}
+
+TableCheck load_table(PoolId pool, const std::function<std::optional<StoreAnswer>(const StoreRead&)>& read) {
+  Table table;
+  const StoreKeys keys(pool);
+  LogReader reader(keys, table);
+  while (const auto answer = read(reader.next_read())) {
+    const bool has_flipped_key = has_flipped_log_key(keys, reader.next_read(), *answer);
+    const LogReader::Progress progress = reader.on_answer(*answer);
+    if (reader.head().level > kLevels.newest || has_unknown_field(reader.stored_head().value_or("")))
+      return {Outcome::kUnknown, "a later release wrote it: upgrade this program"};
+    if (progress == LogReader::Progress::kStuck) return {Outcome::kDamaged, reader.problem()};
+    if (has_flipped_key) return {Outcome::kDamaged, "a key of the directory's log is damaged"};
+    if (progress == LogReader::Progress::kCurrent)
+      return {Outcome::kLoads, {}, reader.head().position.term, reader.head().commits};
+  }
+  return {Outcome::kUnknown, "it does not answer"};
+}
+
+TableCheck check_file(const Descriptor& file, PoolId pool,
+                      std::string_view (*database_in)(std::string_view)) {
+  const MappedMemory mapped(size_of_file(file, "etcd's database"), PROT_READ, file.get());
+  if (mapped.bytes().empty()) return {Outcome::kUnknown, "etcd's database cannot be read"};
+  const auto keys = keys_in_database(
+      database_in({reinterpret_cast<const char*>(mapped.bytes().data()), mapped.bytes().size()}));
+  if (!keys) return {Outcome::kDamaged, "etcd's database is malformed"};
+  return load_table(pool, [&](const StoreRead& read) {
+    StoreAnswer answer{.outcome = StoreOutcome::kDone};
+    auto next = keys->lower_bound(read.keys.first);
+    const auto end = keys->lower_bound(read.keys.end);
+    for (; next != end && answer.found.size() < read.limit; ++next)
+      answer.found.push_back({std::string(next->first), std::string(next->second)});
+    answer.more = next != end;
+    return answer;
+  });
+}
+
+}  // namespace
+
+TableCheck check_table(EtcdGateway& member, PoolId pool, Reading reading) {
+  return load_table(pool, [&](const StoreRead& read) -> std::optional<StoreAnswer> {
+    nlohmann::json request = request_of(read);
+    request["serializable"] = reading == Reading::kAlone;
+    const auto reply = member.post("/v3/kv/range", request);
+    if (!reply) return std::nullopt;
+    return answer_from(*reply, StoreOutcome::kDone);
+  });
+}
+
+TableCheck check_table_on_disk(const std::filesystem::path& data_dir, PoolId pool) {
+  const std::filesystem::path database = data_dir / "member/snap/db";
+  if (!exists(database)) return {Outcome::kLoads};
+  return check_file(open_file(database, O_RDONLY), pool, [](std::string_view file) { return file; });
+}
+
+TableCheck check_table_in_request(const Descriptor& body, PoolId pool) {
+  return check_file(body, pool, database_in_request);
+}
+
+}  // namespace pagepool
