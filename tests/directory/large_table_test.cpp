@@ -16,7 +16,6 @@ std::string encoding_of(const Table& table) {
 /// The table as etcd has it, and a writer that goes on from there.
 struct StoredTable {
   StoredTable(MemoryStore& store, uint64_t snapshot_log_bytes) : etcd(store) {
-    LogReader reader(keys, table);
     for (bool is_behind = true; is_behind;) {
       const StoreAnswer answer = etcd.run({}, reader.next_read());
       size_t bytes = 0;
@@ -25,8 +24,8 @@ struct StoredTable {
       is_behind = reader.on_answer(answer) == LogReader::Progress::kBehind;
     }
     EXPECT_EQ(reader.problem(), "");
-    log = std::make_unique<LogWriter>(keys, table, reader.head(), reader.stored_head(), snapshot_log_bytes,
-                                      kLevels);
+    log = std::make_unique<LogWriter>(keys, table, reader.log_keys(), reader.head(), reader.stored_head(),
+                                      snapshot_log_bytes, kLevels);
   }
 
   void commit() {
@@ -57,6 +56,7 @@ struct StoredTable {
   const StoreKeys keys{PoolId{1}};
   MemoryStore& etcd;
   Table table;
+  LogReader reader{keys, table};
   std::unique_ptr<LogWriter> log;
   size_t largest_read = 0;
 };

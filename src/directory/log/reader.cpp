@@ -19,6 +19,8 @@ bool is_same(Position left, Position right) { return left.term == right.term && 
 
 void LogReader::start_over() {
   table_ = Table{};
+  log_keys_ = {};
+  snapshots_ = {};
   stage_ = Stage::kHead;
 }
 
@@ -26,11 +28,13 @@ StoreRead LogReader::next_read() const {
   if (stage_ == Stage::kLog) return {keys_.log_and_head(table_.position().index), limit_};
   if (stage_ == Stage::kHead) return {{keys_.head(), keys_.log_and_head(0).end}, 1};
   const SnapshotName& snapshot = head_.snapshot;
+  if (stage_ == Stage::kOldestKey) return {{keys_.log(0), keys_.log(snapshot.index)}, 1};
   return {{keys_.chunk(snapshot.index, chunks_read_), keys_.chunk(snapshot.index, snapshot.chunks)},
           std::min(limit_, kMostChunks)};
 }
 
 LogReader::Progress LogReader::on_answer(const StoreAnswer& answer) {
+  if (stage_ == Stage::kOldestKey) return on_oldest_key(answer);
   if (answer.outcome != StoreOutcome::kDone) {
     limit_ = std::max(limit_ / 4, 2U);
     return Progress::kBehind;
@@ -47,7 +51,15 @@ LogReader::Progress LogReader::on_head(const StoreAnswer& answer) {
   if (loading_ == head_.snapshot.index) return give_up("part of the directory's log is missing from etcd");
   loading_ = head_.snapshot.index;
   chunks_read_ = 0;
-  stage_ = head_.snapshot.chunks > 0 ? Stage::kSnapshot : Stage::kLog;
+  stage_ = head_.snapshot.chunks > 0 ? Stage::kOldestKey : Stage::kLog;
+  return Progress::kBehind;
+}
+
+// The table does not need that key. Without it, a later deletion is only larger.
+LogReader::Progress LogReader::on_oldest_key(const StoreAnswer& answer) {
+  const auto oldest = answer.found.empty() ? std::nullopt : decode_entry(answer.found.front().value);
+  log_keys_.forget_below(oldest ? oldest->after.index : head_.snapshot.index);
+  stage_ = Stage::kSnapshot;
   return Progress::kBehind;
 }
 
@@ -69,12 +81,18 @@ LogReader::Progress LogReader::on_log(const StoreAnswer& answer) {
     const auto entry = decode_entry(stored.value);
     if (!entry) return give_up(why_unreadable(stored));
     if (!is_same(entry->after, table_.position())) return on_gap();
+    log_keys_.add(entry->after.index);
     for (const Change& change : entry->changes) table_.apply(change);
   }
   if (answer.more) return Progress::kBehind;
   if (!take_head(answer)) return give_up(why_unreadable(answer.found.back()));
   if (!is_same(head_.position, table_.position())) return on_gap();
   loading_.reset();
+  if (head_.snapshot.index != snapshots_[1]) {
+    // A leader begins a snapshot only when it has deleted what the last one replaced.
+    log_keys_.forget_below(snapshots_[0]);
+    snapshots_ = {snapshots_[1], head_.snapshot.index};
+  }
   return Progress::kCurrent;
 }
 

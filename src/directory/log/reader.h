@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
+
 #include "directory/log/format.h"
+#include "directory/log/log_keys.h"
 #include "directory/table/table.h"
 
 namespace pagepool {
@@ -27,13 +30,16 @@ class LogReader {
   /// The head's bytes, if the store has one.
   [[nodiscard]] const std::optional<std::string>& stored_head() const { return stored_head_; }
   [[nodiscard]] const std::string& problem() const { return problem_; }
+  /// A writer that goes on from the table keeps these up to date too.
+  [[nodiscard]] LogKeys& log_keys() { return log_keys_; }
 
  private:
-  enum class Stage : uint8_t { kHead, kSnapshot, kLog };
+  enum class Stage : uint8_t { kHead, kOldestKey, kSnapshot, kLog };
   static constexpr uint32_t kMostLogKeys = 1024;
   static constexpr uint32_t kMostChunks = 32;
 
   [[nodiscard]] Progress on_head(const StoreAnswer& answer);
+  [[nodiscard]] Progress on_oldest_key(const StoreAnswer& answer);
   [[nodiscard]] Progress on_chunks(const StoreAnswer& answer);
   [[nodiscard]] Progress on_log(const StoreAnswer& answer);
   [[nodiscard]] bool take_head(const StoreAnswer& answer);
@@ -42,6 +48,8 @@ class LogReader {
 
   StoreKeys keys_;
   Table& table_;
+  LogKeys log_keys_;
+  std::array<uint64_t, 2> snapshots_{};  ///< The indexes of the last two that it has seen.
   Stage stage_ = Stage::kHead;
   Head head_;
   std::optional<std::string> stored_head_;

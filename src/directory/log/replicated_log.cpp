@@ -135,7 +135,8 @@ void ReplicatedLog::consider_takeover(Instant now) {
   }
   head.leader = name_;
   own_term_ = terms_() | 1U;
-  writer_.emplace(keys_, table_, std::move(head), watched_head_, settings_.snapshot_log_bytes, levels_);
+  writer_.emplace(keys_, table_, reader_.log_keys(), std::move(head), watched_head_,
+                  settings_.snapshot_log_bytes, levels_);
   writer_->record(BeginTerm{{own_term_, table_.position().index}});
   writer_->raise_level(watched_head_ ? levels_.oldest : levels_.newest);
 }

@@ -18,10 +18,11 @@ ClientId client_changed_by(const Change& change) {
 
 }  // namespace
 
-LogWriter::LogWriter(StoreKeys keys, Table& table, Head head, std::optional<std::string> stored_head,
-                     uint64_t snapshot_log_bytes, Levels supported)
+LogWriter::LogWriter(StoreKeys keys, Table& table, LogKeys& log_keys, Head head,
+                     std::optional<std::string> stored_head, uint64_t snapshot_log_bytes, Levels supported)
     : keys_(std::move(keys)),
       table_(table),
+      log_keys_(log_keys),
       head_(std::move(head)),
       stored_head_(std::move(stored_head)),
       snapshot_log_bytes_(snapshot_log_bytes),
@@ -58,13 +59,13 @@ void LogWriter::begin() {
   StoreTransaction transaction{keys_.head(), stored_head_};
   prove_leadership();
   add_batch(transaction);
-  const bool snapshot_due = head_.logged_bytes >= std::max(snapshot_log_bytes_, head_.snapshot.bytes / 4);
   // Only with an empty queue is the table what this commit makes it.
   if (!chunks_.empty()) {
     add_chunk(transaction);
-  } else if (snapshot_due && queue_.empty() && head_.position.index > head_.snapshot.index) {
+  } else if (queue_.empty() && !is_deleting() && is_snapshot_due()) {
     cut_snapshot(transaction);
   }
+  add_deletions(transaction);
   head_.commits = committed_ + 1;
   head_.resigned = resigning_ && queue_.empty();
   stored_head_ = encode_head(head_);
@@ -84,12 +85,21 @@ void LogWriter::finish() {
   ++committed_;
 }
 
+// etcd's reads, deletions and compactions take time by the number of keys, however small they are.
+bool LogWriter::is_snapshot_due() const {
+  const SnapshotName& last = head_.snapshot;
+  return head_.position.index > last.index &&
+         (head_.logged_bytes >= std::max(snapshot_log_bytes_, last.bytes / 4) ||
+          log_keys_.count_from(last.index) >= std::max(kKeysBetweenSnapshots, size_t{4} * last.chunks));
+}
+
 void LogWriter::add_batch(StoreTransaction& transaction) {
   const Batch& batch = queue_.front();
   if (!batch.changes.empty()) {
     const KeyValue& put = transaction.puts.emplace_back(
         KeyValue{keys_.log(batch.after.index), encode_entry(batch.after, batch.changes)});
     head_.logged_bytes += put.key.size() + put.value.size();
+    log_keys_.add(batch.after.index);
     head_.position = batch.until;
   }
   head_.level = std::max(head_.level, batch.level);
@@ -153,13 +163,29 @@ void LogWriter::add_chunk(StoreTransaction& transaction) {
   chunks_.pop_front();
   if (!chunks_.empty()) return;
 
-  transaction.deletes.push_back({keys_.chunk(0, 0), keys_.chunk(snapshot_.index, 0)});
+  replaced_ = std::exchange(head_.snapshot, snapshot_);
+  old_chunks_ = 0;
   // The log stays for one more snapshot, so that a standby that is a moment behind need not load this one.
-  if (head_.snapshot.index > 0)
-    transaction.deletes.push_back({keys_.log(0), keys_.log(head_.snapshot.index)});
-  head_.snapshot = snapshot_;
+  if (replaced_.index > 0) old_log_ = 0;
   completes_snapshot_ = true;
   head_.logged_bytes -= logged_before_snapshot_;
+}
+
+// The first of each reaches back to the start, for what an earlier leader may have left.
+void LogWriter::add_deletions(StoreTransaction& transaction) {
+  if (old_log_) {
+    const uint64_t end = log_keys_.take_first(kKeysDeletedAtOnce, replaced_.index);
+    transaction.deletes.push_back({keys_.log(*old_log_), keys_.log(end)});
+    old_log_ = end < replaced_.index ? std::optional(end) : std::nullopt;
+  }
+  if (old_chunks_) {
+    const uint32_t end = *old_chunks_ + kKeysDeletedAtOnce;
+    const bool is_last = end >= replaced_.chunks;
+    transaction.deletes.push_back(
+        {keys_.chunk(*old_chunks_ > 0 ? replaced_.index : 0, *old_chunks_),
+         is_last ? keys_.chunk(head_.snapshot.index, 0) : keys_.chunk(replaced_.index, end)});
+    old_chunks_ = is_last ? std::nullopt : std::optional(end);
+  }
 }
 
 }  // namespace pagepool

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "directory/log/format.h"
+#include "directory/log/log_keys.h"
 #include "directory/table/table.h"
 
 namespace pagepool {
@@ -11,9 +12,14 @@ namespace pagepool {
 /// Commits are numbered from 1, and each is conditional on the one before.
 class LogWriter {
  public:
+  /// A snapshot is due after this many keys of the log, or four for each chunk of the last if that is more.
+  static constexpr size_t kKeysBetweenSnapshots = 4096;
+  /// Of the log, and as many of a snapshot. etcd writes a record for each, and serves nothing meanwhile.
+  static constexpr uint32_t kKeysDeletedAtOnce = 256;
+
   /// `head` is the last one of the previous term, and `stored_head` its bytes.
-  LogWriter(StoreKeys keys, Table& table, Head head, std::optional<std::string> stored_head,
-            uint64_t snapshot_log_bytes, Levels supported);
+  LogWriter(StoreKeys keys, Table& table, LogKeys& log_keys, Head head,
+            std::optional<std::string> stored_head, uint64_t snapshot_log_bytes, Levels supported);
 
   /// Applies `change` to the table and queues it.
   void record(const Change& change);
@@ -30,7 +36,7 @@ class LogWriter {
   /// The number of the commit that completes what has been asked for so far.
   [[nodiscard]] uint64_t ticket() const { return committed_ + (transaction_ ? 1 : 0) + queue_.size(); }
   [[nodiscard]] uint64_t committed() const { return committed_; }
-  [[nodiscard]] bool has_work() const { return !queue_.empty() || !chunks_.empty(); }
+  [[nodiscard]] bool has_work() const { return !queue_.empty() || !chunks_.empty() || is_deleting(); }
   [[nodiscard]] bool is_backed_up() const { return queue_.size() > 1; }
 
   /// Prepares the next transaction. There must be none in flight.
@@ -52,6 +58,8 @@ class LogWriter {
     uint32_t level = 0;  ///< If it raises the format level.
   };
 
+  [[nodiscard]] bool is_deleting() const { return old_log_ || old_chunks_; }
+  [[nodiscard]] bool is_snapshot_due() const;
   void add_batch(StoreTransaction& transaction);
   void cut_snapshot(StoreTransaction& transaction);
   void save(const Change& change);
@@ -60,9 +68,11 @@ class LogWriter {
   /// False once it has taken everything.
   [[nodiscard]] bool save_next();
   void add_chunk(StoreTransaction& transaction);
+  void add_deletions(StoreTransaction& transaction);
 
   StoreKeys keys_;
   Table& table_;
+  LogKeys& log_keys_;
   Head head_;
   std::optional<std::string> stored_head_;
   uint64_t snapshot_log_bytes_;
@@ -81,6 +91,11 @@ class LogWriter {
   RangeSet unsaved_clients_;  ///< Likewise, by their ids.
   std::deque<uint64_t> unsaved_nonces_;
   uint64_t logged_before_snapshot_ = 0;
+
+  // What is yet to be deleted, now that a snapshot has replaced `replaced_`.
+  SnapshotName replaced_;
+  std::optional<uint64_t> old_log_;     ///< From this index on.
+  std::optional<uint32_t> old_chunks_;  ///< From this chunk on.
 };
 
 }  // namespace pagepool
