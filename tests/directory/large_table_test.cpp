@@ -30,7 +30,9 @@ struct StoredTable {
 
   void commit() {
     log->begin();
+    const size_t before = etcd.keys.size();
     EXPECT_EQ(etcd.run({}, log->transaction().value()).outcome, StoreOutcome::kDone);
+    if (etcd.keys.size() < before) most_deleted = std::max(most_deleted, before - etcd.keys.size());
     log->finish();
   }
 
@@ -59,6 +61,7 @@ struct StoredTable {
   LogReader reader{keys, table};
   std::unique_ptr<LogWriter> log;
   size_t largest_read = 0;
+  size_t most_deleted = 0;  ///< By one commit, beyond those that it added.
 };
 
 class LargeTable : public Stage {
@@ -225,6 +228,60 @@ TEST_F(LargeTable, ASnapshotIsOfOneMomentThoughTheTableChanges) {
   EXPECT_GT(stored.log->head().snapshot.chunks, 4);
   EXPECT_TRUE(encoding_of(stored.snapshot()) == whole);
   EXPECT_TRUE(encoding_of(StoredTable(etcd, 1).table) == encoding_of(stored.table));
+}
+
+class ManyKeys : public testing::Test {
+ protected:
+  /// As a new leader, with no snapshot ever due by its bytes.
+  void lead(size_t commits, size_t changes_in_each, const Change& change = TimeLed{1}) {
+    StoredTable stored(etcd, UINT64_MAX);
+    for (size_t done = 0; done < commits; ++done) {
+      for (size_t count = 0; count < changes_in_each; ++count) stored.log->record(change);
+      stored.commit();
+      most_keys = std::max(most_keys, etcd.keys.size());
+    }
+    while (stored.log->has_work()) stored.commit();
+    EXPECT_LE(stored.most_deleted, 2 * LogWriter::kKeysDeletedAtOnce);
+    EXPECT_TRUE(encoding_of(StoredTable(etcd, UINT64_MAX).table) == encoding_of(stored.table));
+    snapshot = stored.log->head().snapshot;
+  }
+
+  static constexpr size_t kBetween = LogWriter::kKeysBetweenSnapshots;
+  MemoryStore etcd;
+  size_t most_keys = 0;
+  SnapshotName snapshot;
+};
+
+TEST_F(ManyKeys, TheLogIsBoundedAndGoesAFewHundredAtATimeWhoeverWroteIt) {
+  for (const size_t changes : {1, 7, 1}) {
+    lead(3 * kBetween, changes);
+    for (int leaders = 0; leaders < 10; ++leaders) lead(kBetween / 3, changes);
+  }
+  EXPECT_LT(most_keys, 2 * kBetween + kBetween / 8);
+}
+
+TEST_F(ManyKeys, DeletionKeepsUpWithLargeCommits) {
+  lead(4 * kBetween, LogWriter::kKeysDeletedAtOnce + 50);
+  EXPECT_LT(most_keys, 2 * kBetween + kBetween / 8);
+}
+
+TEST_F(ManyKeys, ALogThatAnEarlierReleaseLeftLongGoesLikewise) {
+  const StoreKeys keys(PoolId{1});
+  constexpr uint64_t kLong = 50'000;
+  for (uint64_t index = 0; index < kLong; ++index)
+    etcd.keys[keys.log(index)] = encode_entry({0, index}, encode_change(TimeLed{1}));
+  etcd.keys[keys.head()] = encode_head({.position = {0, kLong}});
+  lead(1, 1);
+  lead(kBetween, 1);
+  EXPECT_LT(etcd.keys.size(), kBetween + 10);
+}
+
+TEST_F(ManyKeys, ALargeSnapshotGoesLikewise) {
+  lead(4 * LogWriter::kKeysDeletedAtOnce, 1, DroppedRegion{.name = std::string(32U << 10U, 'n')});
+  lead(3 * kBetween, 1);
+  ASSERT_GE(snapshot.chunks, 4 * LogWriter::kKeysDeletedAtOnce);
+  const StoreKeys keys(PoolId{1});
+  EXPECT_EQ(std::distance(etcd.keys.upper_bound(keys.head()), etcd.keys.end()), snapshot.chunks);
 }
 
 TEST_F(LargeTable, ALongLogOfLargeCommitsIsReadAFewMegabytesAtATime) {

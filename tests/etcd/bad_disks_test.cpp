@@ -1,4 +1,5 @@
 // Disks that etcd starts from without complaint, and that would still spoil the others.
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <deque>
@@ -31,14 +32,14 @@ class BadDisks : public EtcdTrio {
     ASSERT_TRUE(eventually([&] { return !is_listening({kLoopback, cluster().members[0].etcd_peer.port}); }));
     kill(0);
     kill(1);
-    flip_in_database_0();
+    flip_in_database(0);
   }
 
-  void flip_in_database_0() const {
-    std::string database = file_contents(voter(0) / "member/snap/db");
+  void flip_in_database(size_t member) const {
+    std::string database = file_contents(voter(member) / "member/snap/db");
     ASSERT_NE(database.find("sound value"), std::string::npos);
     for (size_t at = 0; (at = database.find("sound value")) != std::string::npos;) database[at] ^= 1;
-    write_text(voter(0) / "member/snap/db", database);
+    write_text(voter(member) / "member/snap/db", database);
   }
 
   void start_all() {
@@ -52,7 +53,7 @@ class BadDisks : public EtcdTrio {
   [[nodiscard]] bool comes_to_differ(size_t member, bool differs) const {
     return eventually([&] {
       const MemberHealth health = health_of(cluster(), cluster().members.at(member), all_pool_keys());
-      return health.in_quorum && health.differs_from.empty() != differs;
+      return health.in_quorum && (differs ? !health.differs_from.empty() : health.is_seconded);
     });
   }
 };
@@ -95,6 +96,29 @@ TEST_F(BadDisks, TheThirdKeepsItsDiskWhileTwoDifferAndARestartCuresTheDamagedOne
   EXPECT_TRUE(comes_to_differ(0, false));
 }
 
+TEST_F(BadDisks, AComparisonReachesTheLastOfManyKeys) {
+  for (int commits = 0; commits < 25; ++commits) {
+    StoreTransaction many{"never"};
+    for (int key = 0; key < 100; ++key)
+      many.puts.push_back({fmt::format("pagepool/a/{}/{}", commits, key), "v"});
+    commit(many);
+  }
+  flip_a_bit_on_member_0();
+  std::deque<Child> unguarded;
+  for (size_t member = 0; member < 3; ++member) unguarded.emplace_back(unguarded_command(member));
+  EXPECT_TRUE(comes_to_differ(0, true));
+  EXPECT_TRUE(comes_to_differ(1, false));
+}
+
+TEST_F(BadDisks, AComparisonThatGetsNoAnswerIsNoAgreement) {
+  EtcdCluster cut_off = cluster();
+  cut_off.members[1].etcd_client.port = cut_off.members[2].etcd_client.port = spare_port();
+  MemberHealth health;
+  ASSERT_TRUE(eventually(
+      [&] { return (health = health_of(cut_off, cut_off.members[0], all_pool_keys())).in_quorum; }));
+  EXPECT_FALSE(health.is_seconded);
+}
+
 class FarBehind : public BadDisks {
  protected:
   /// Starts members 0 and 1. Each then lacks the log from before its last few entries.
@@ -108,16 +132,30 @@ class FarBehind : public BadDisks {
   }
 
   void SetUp() override {
-    kill_all();
+    take_member_2_away();
+    kill(0);
+    kill(1);
     start_the_others();
     put(head_, sound_);
     for (int count = 0; count < 10; ++count) put("other", "written while member 2 is away");
     ASSERT_TRUE(eventually([&] { return gateway(0).has_quorum() && gateway(1).has_quorum(); }));
-    ASSERT_TRUE(eventually([&] {
-      return file_contents(voter(0) / "member/snap/db").find("written while") != std::string::npos;
-    }));
+    for (const size_t member : {0, 1}) {
+      ASSERT_TRUE(eventually([&] {
+        return file_contents(voter(member) / "member/snap/db").find("written while") != std::string::npos;
+      }));
+    }
     others_.clear();
-    kill_all();
+    kill(0);
+    kill(1);
+  }
+
+  virtual void take_member_2_away() { kill(2); }
+
+  /// As it has it, whatever the others have.
+  [[nodiscard]] std::string head_at(size_t member) const {
+    const auto reply =
+        gateway(member).post("/v3/kv/range", {{"key", to_base64(head_)}, {"serializable", true}});
+    return reply && reply->contains("kvs") ? from_base64(reply->at("kvs").at(0).at("value")) : "";
   }
 
   [[nodiscard]] bool member_0_takes_the_lead() const {
@@ -145,15 +183,82 @@ class FarBehind : public BadDisks {
     ASSERT_TRUE(all_serve());
   }
 
-  const PoolId pool_ = load_config(folder() / "pool.toml").credentials.pool;
+  const PoolId pool_ = cluster().pool;
   const std::string head_ = StoreKeys(pool_).head();
   const std::string sound_ = encode_head({.leader = "sound value"});
   std::deque<Child> others_;
 };
 
 TEST_F(FarBehind, AMemberIsNotSentADamagedDatabase) {
-  flip_in_database_0();
+  flip_in_database(0);
   catch_up_while_member_0_leads();
+  EXPECT_EQ(get(head_), sound_);
+  EXPECT_TRUE(comes_to_differ(0, true));
+}
+
+TEST_F(FarBehind, AMemberKeepsItsDiskThoughTwoAgreeOnTheDamage) {
+  flip_in_database(0);
+  flip_in_database(1);
+  start_the_others();
+  start(2);
+  ASSERT_TRUE(says(2, "is damaged): starting from this disk"));
+  ASSERT_TRUE(says(2, "refusing the leader's database"));
+  EXPECT_FALSE(exists(MemberFolders(disk(2)).used));
+}
+
+// Member 1 serves no client until member 2 has taken its database.
+TEST_F(FarBehind, ADiskWhoseTableDoesNotLoadIsLeftOutOfAColdStart) {
+  flip_in_database(0);
+  start_all();
+  ASSERT_TRUE(says(0, "the pool's table does not load"));
+  ASSERT_TRUE(all_serve());
+  for (size_t member = 0; member < 3; ++member) EXPECT_EQ(head_at(member), sound_) << member;
+}
+
+TEST_F(FarBehind, ATableOfALaterReleaseIsNotTakenForDamage) {
+  start_the_others();
+  put(head_, encode_head({.level = kLevels.newest + 1}));
+  start(2);
+  EXPECT_TRUE(says(2, "upgrade this program): waiting"));
+}
+
+class PausedFarBehind : public FarBehind {
+ protected:
+  void take_member_2_away() override {
+    signal(2, SIGSTOP);
+    ::kill(front_of(2), SIGSTOP);
+  }
+
+  void wake_member_2_while_only_member_0_runs() {
+    start_the_others();
+    others_.pop_back();
+    // With no commit in its next term, it serves no linearizable read.
+    ASSERT_TRUE(eventually([&] {
+      const auto status = gateway(0).post("/v3/maintenance/status", nlohmann::json::object());
+      return status && !status->contains("leader");
+    }));
+    ::kill(front_of(2), SIGCONT);
+    signal(2, SIGCONT);
+  }
+};
+
+TEST_F(PausedFarBehind, ASoundDatabaseIsTakenWithNoSecondOpinion) {
+  wake_member_2_while_only_member_0_runs();
+  ASSERT_TRUE(eventually([&] { return gateway(2).has_quorum(); }));
+  EXPECT_EQ(head_at(2), sound_);
+}
+
+TEST_F(PausedFarBehind, ADamagedOneIsRefusedAndTheThirdThenStartsFromItsDisk) {
+  flip_in_database(0);
+  wake_member_2_while_only_member_0_runs();
+  ASSERT_TRUE(eventually(
+      [&] { return process(2).err().find("refusing") != std::string::npos || !head_at(2).empty(); }));
+  ASSERT_EQ(head_at(2), "");
+  kill(1);
+  start(1);
+  ASSERT_TRUE(says(1, "the data of d0 is damaged: starting from this disk"));
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(head_at(2), sound_);
   EXPECT_EQ(get(head_), sound_);
   EXPECT_TRUE(comes_to_differ(0, true));
 }
@@ -165,7 +270,7 @@ TEST_F(FarBehind, ALeaderIsDeposedForAKeyThatFlipsWhileItRuns) {
   EXPECT_TRUE(eventually([&] {
     if (!member_0_takes_the_lead()) return false;
     flip_while_member_0_runs(key.substr(key.find("log/")));
-    return depose_damaged_leader(cluster(), cluster().members[2], pool_);
+    return depose_damaged_leader(cluster(), cluster().members[2]) == LeaderVerdict::kDeposed;
   }));
 }
 

@@ -1,5 +1,7 @@
 #include "tests/etcd/etcd_trio.h"
 
+#include <fmt/core.h>
+
 #include <iostream>
 
 namespace pagepool {
@@ -73,6 +75,13 @@ void EtcdTrio::kill(size_t member) {
   members_.at(member).reset();
   await_release(cluster_.members.at(member).etcd_client.port);
   await_release(cluster_.members.at(member).etcd_peer.port);
+}
+
+// The first child relays the log.
+pid_t EtcdTrio::front_of(size_t member) {
+  const std::string children =
+      file_contents(fmt::format("/proc/{0}/task/{0}/children", process(member).pid()));
+  return std::stoi(children.substr(children.find(' ')));
 }
 
 bool EtcdTrio::says(size_t member, const std::string& words) const {

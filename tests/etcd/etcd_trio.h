@@ -36,6 +36,7 @@ class EtcdTrio : public testing::Test {
   void kill(size_t member);
   void signal(size_t member, int number) const { members_.at(member)->signal(number); }
   [[nodiscard]] Child& process(size_t member) { return members_.at(member).value(); }
+  [[nodiscard]] pid_t front_of(size_t member);
   [[nodiscard]] bool says(size_t member, const std::string& words) const;
   [[nodiscard]] EtcdGateway gateway(size_t member) const;
   /// Waits until each of the three serves a linearizable read.

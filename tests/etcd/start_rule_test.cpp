@@ -132,6 +132,17 @@ TEST(StartRule, ADamagedMemberNeverStartsFromItsDisk) {
   EXPECT_EQ(next_start_step(seen, 1).action, kResume);
 }
 
+TEST(StartRule, ASoundDiskJoinsTwoThatAreStuckOnlyIfOneOfThoseIsTheBadOne) {
+  Trio seen{{{"d0", kRunning}, {"d1", kWaiting, {2, 8}}, {"d2", kRunning}}};
+  EXPECT_EQ(next_start_step(seen, 1).action, kWait);
+  seen[0].has_damaged_table = true;
+  EXPECT_EQ(next_start_step(seen, 1).action, kResume);
+  for (const auto state : {kWaiting, kDamaged}) {
+    seen[1] = {"d1", state};
+    EXPECT_EQ(next_start_step(seen, 1).action, kWait);
+  }
+}
+
 TEST(StartRule, ADiskOfAnotherClusterCountsAsEmpty) {
   Trio seen{
       {{"d0", kWaiting, {2, 8}, 0, 7}, {"d1", kWaiting, {2, 7}, 0, 7}, {"d2", kWaiting, {9, 999}, 0, 5}}};

@@ -11,8 +11,6 @@
 namespace pagepool {
 namespace {
 
-using Outcome = TableCheck::Outcome;
-
 /// A running member finds keys by an index in its memory. So until it restarts, an entry whose key has
 /// flipped still comes in its place.
 bool has_flipped_log_key(const StoreKeys& keys, const StoreRead& read, const StoreAnswer& answer) {
@@ -32,22 +30,22 @@ TableCheck load_table(PoolId pool, const std::function<std::optional<StoreAnswer
     const bool has_flipped_key = has_flipped_log_key(keys, reader.next_read(), *answer);
     const LogReader::Progress progress = reader.on_answer(*answer);
     if (reader.head().level > kLevels.newest || has_unknown_field(reader.stored_head().value_or("")))
-      return {Outcome::kUnknown, "a later release wrote it: upgrade this program"};
-    if (progress == LogReader::Progress::kStuck) return {Outcome::kDamaged, reader.problem()};
-    if (has_flipped_key) return {Outcome::kDamaged, "a key of the directory's log is damaged"};
+      return {TableCheck::Outcome::kUnknown, "a later release wrote it: upgrade this program"};
+    if (progress == LogReader::Progress::kStuck) return {TableCheck::Outcome::kDamaged, reader.problem()};
+    if (has_flipped_key) return {TableCheck::Outcome::kDamaged, "a key of the directory's log is damaged"};
     if (progress == LogReader::Progress::kCurrent)
-      return {Outcome::kLoads, {}, reader.head().position.term, reader.head().commits};
+      return {TableCheck::Outcome::kLoads, {}, reader.head().position.term, reader.head().commits};
   }
-  return {Outcome::kUnknown, "it does not answer"};
+  return {TableCheck::Outcome::kUnknown, "it does not answer"};
 }
 
 TableCheck check_file(const Descriptor& file, PoolId pool,
                       std::string_view (*database_in)(std::string_view)) {
   const MappedMemory mapped(size_of_file(file, "etcd's database"), PROT_READ, file.get());
-  if (mapped.bytes().empty()) return {Outcome::kUnknown, "etcd's database cannot be read"};
+  if (mapped.bytes().empty()) return {TableCheck::Outcome::kUnknown, "etcd's database cannot be read"};
   const auto keys = keys_in_database(
       database_in({reinterpret_cast<const char*>(mapped.bytes().data()), mapped.bytes().size()}));
-  if (!keys) return {Outcome::kDamaged, "etcd's database is malformed"};
+  if (!keys) return {TableCheck::Outcome::kDamaged, "etcd's database is malformed"};
   return load_table(pool, [&](const StoreRead& read) {
     StoreAnswer answer{.outcome = StoreOutcome::kDone};
     auto next = keys->lower_bound(read.keys.first);
@@ -73,7 +71,7 @@ TableCheck check_table(EtcdGateway& member, PoolId pool, Reading reading) {
 
 TableCheck check_table_on_disk(const std::filesystem::path& data_dir, PoolId pool) {
   const std::filesystem::path database = data_dir / "member/snap/db";
-  if (!exists(database)) return {Outcome::kLoads};
+  if (!exists(database)) return {TableCheck::Outcome::kLoads};
   return check_file(open_file(database, O_RDONLY), pool, [](std::string_view file) { return file; });
 }
 
