@@ -4,19 +4,40 @@
 
 **How it showed.** With one bit flipped in the leader's database, a third member that caught up took the damage. Two members then agreed on it, and the health check advised restarting the sound one.
 
-**Cause.** etcd sends its whole database to a member that its log no longer reaches.
+**Cause.** etcd sends its whole database to a member that its log no longer reaches. The first fix asked for a second opinion, and let the database in if there was none. So the damage still spread while the sound member was down.
+
+**The rule.** No member gives up its disk, or takes a database, unless the pool's table loads from the source. That needs no second opinion.
 
 | Option | Verdict |
 |---|---|
 | Have the guard wait if its disk is far behind | The pool would stay down even when the leader is the sound one. A member that was only cut off has no guard |
 | Keep a longer log | It only moves the limit, and a restarted leader has none |
-| Hold the database at the receiver's front, and check the leader first | Chosen |
+| Load the table through the leader's client port, and refuse if it is damaged | Built. It refused the damage, but the pool never recovered: see below. It also cannot ask a leader that has committed nothing since it started, since that serves no client. To refuse then keeps a sound pool down, and to accept lets the damage in |
+| Keep the database at the receiver's front, and load the table from those bytes | Chosen. It checks what etcd is about to install, whoever sent it |
 
-**Fix.** The check asks for a second opinion on the leader. If a member differs, it loads the pool's table from each. One that loads beats one that does not, and a later head an earlier one.
-If the leader loses, its database is refused and it is asked to hand over. In any doubt the database is let in, since the quorum may depend on it.
+**Why refusing alone did not recover.** The damaged leader and the member that refuses its database both run, and can commit nothing. The sound member's guard counts two voters, and says "waiting for members with newer logs to form a quorum" for ever.
+If the leader still serves reads, the guard waits instead for a second opinion, which a member that is behind cannot give. That second way is by reading.
+Now the guard loads the table from those that run. If one is damaged, that is the one bad disk, so its own is sound and it starts from it. The two then differ, and the next check makes the sound one lead.
 
-**Test.** `FarBehind.AMemberIsNotSentADamagedDatabase`.
+A guard also loads the table from its own disk before a cold start, so a damaged disk does not vote. The second opinion stays, for damage that leaves a table which loads.
 
-**Cost.** Such a catch-up first reads the pool's keys from two members, and waits out a timeout for each that is silent.
+**Tests.** `FarBehind.*`, `PausedFarBehind.*`, `DatabaseFile.*` and `HeldDatabases.*`, on etcd 3.4 and 3.5.
 
-**Left.** While the sound member is down too, nothing shows the damage. Nor does damage to a key that the table does not need.
+**Cost.** The project reads bbolt's file format, in 150 lines. A catch-up writes the database twice and loads the table once, and a rejoin loads it twice.
+If no member's table loads, as after someone deletes one of the pool's keys, a cold start needs `--alone`. No directory could lead there anyway.
+
+## What no software can end
+
+A flip can leave a member with an older table that is whole. It hides the latest commit, the member then fails each later commit's condition, and its table stands still.
+Its keys are then a true earlier state of the pool, and every checksum in them is right.
+
+The likeliest such flip is in the key of the head's latest revision. That was first thought to leave no trace, but the later head stays under the flipped key, so the check looks under each key that is one bit away.
+Others leave none among the keys, such as a flip that lowers the count of revisions on bbolt's last page. So does any, once that page is written over.
+
+Nothing in that table says that a later one exists. Only another holder of the later commits can say so. While a second member with them answers, the comparison finds the difference, and the later head wins.
+If none does, the receiver sees a sound table and no second opinion. That is just what it sees when the leader is sound and the third machine is gone. It must accept then, or one failed machine and one slow member would stop the directory until the machine was replaced.
+
+So it takes a flipped bit, a member that is far behind and a third that is down, all at once.
+The outcome is that of an etcd restored from an old copy: a directory halts once it or any server has seen a change that etcd lacks.
+
+Damage to a key that the table does not need can still be copied. Nothing reads that key.

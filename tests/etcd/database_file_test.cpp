@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "directory/log/format.h"
+#include "service/etcd/table_check.h"
 #include "tests/etcd/etcd_trio.h"
 
 namespace pagepool {
@@ -42,6 +44,20 @@ TEST_F(DatabaseFile, GivesTheLatestValueOfEachKeyThatIsLeft) {
 
 TEST_F(DatabaseFile, ANewOneHasNoKeys) {
   EXPECT_EQ(keys_in_database(database_of_member_0()), DatabaseKeys{});
+}
+
+TEST_F(DatabaseFile, AFlippedKeyThatBringsBackAnOlderHeadIsDamage) {
+  const std::string head = StoreKeys(cluster().pool).head();
+  std::string flipped = head;
+  flipped[0] ^= 1;
+  put(head, encode_head({.commits = 2}));
+  put(flipped, encode_head({.commits = 1}));
+  std::ignore = database_of_member_0();
+  EXPECT_TRUE(check_table_on_disk(voter(0), cluster().pool).loads());
+  start(0);
+  put(flipped, encode_head({.commits = 3}));
+  std::ignore = database_of_member_0();
+  EXPECT_TRUE(check_table_on_disk(voter(0), cluster().pool).is_damaged());
 }
 
 TEST_F(DatabaseFile, DamageIsNeverFollowedOutOfTheFile) {

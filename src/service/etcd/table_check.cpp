@@ -39,6 +39,26 @@ TableCheck load_table(PoolId pool, const std::function<std::optional<StoreAnswer
   return {TableCheck::Outcome::kUnknown, "it does not answer"};
 }
 
+/// A bit that flips in the key of the head's latest revision brings back the head before. That one loads, if
+/// the commit changed nothing else.
+bool has_stray_later_head(const DatabaseKeys& keys, std::string key) {
+  const auto age_of = [&](std::string_view name) {
+    const auto found = keys.find(name);
+    const Head head = found != keys.end() ? decode_head(found->second).value_or(Head{}) : Head{};
+    return std::pair(head.position.index, head.commits);
+  };
+  const auto own = age_of(key);
+  for (char& byte : key) {
+    const char sound = byte;
+    for (unsigned bit = 0; bit < 8; ++bit) {
+      byte = static_cast<char>(static_cast<uint8_t>(sound) ^ (1U << bit));
+      if (age_of(key) > own) return true;
+    }
+    byte = sound;
+  }
+  return false;
+}
+
 TableCheck check_file(const Descriptor& file, PoolId pool,
                       std::string_view (*database_in)(std::string_view)) {
   const MappedMemory mapped(size_of_file(file, "etcd's database"), PROT_READ, file.get());
@@ -46,7 +66,7 @@ TableCheck check_file(const Descriptor& file, PoolId pool,
   const auto keys = keys_in_database(
       database_in({reinterpret_cast<const char*>(mapped.bytes().data()), mapped.bytes().size()}));
   if (!keys) return {TableCheck::Outcome::kDamaged, "etcd's database is malformed"};
-  return load_table(pool, [&](const StoreRead& read) {
+  TableCheck table = load_table(pool, [&](const StoreRead& read) {
     StoreAnswer answer{.outcome = StoreOutcome::kDone};
     auto next = keys->lower_bound(read.keys.first);
     const auto end = keys->lower_bound(read.keys.end);
@@ -55,6 +75,9 @@ TableCheck check_file(const Descriptor& file, PoolId pool,
     answer.more = next != end;
     return answer;
   });
+  if (table.loads() && has_stray_later_head(*keys, StoreKeys(pool).head()))
+    return {TableCheck::Outcome::kDamaged, "the key of the directory's latest commit is damaged"};
+  return table;
 }
 
 }  // namespace
