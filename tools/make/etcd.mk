@@ -1,7 +1,7 @@
 # make test-etcd   run the tests that depend on etcd's version against 3.5, and an upgrade to it from 3.4
 
 NEWER_ETCD = $(abspath $(BUILD))/etcd-3.5/usr/bin
-ETCD_TESTS = '^(BadDisks|DatabaseFile|EtcdSpace|EtcdTrio|FarBehind|MemberGuard)\.'
+ETCD_TESTS = '^(BadDisks|DatabaseFile|EtcdSpace|EtcdTrio|FarBehind|MemberGuard|PausedFarBehind)\.'
 ETCD_UPGRADE_TESTS = MembersMoveToANewerSeries
 
 $(NEWER_ETCD)/etcd:
