@@ -5,7 +5,6 @@
 #include <endian.h>
 #include <unistd.h>
 
-#include <cstring>
 #include <functional>
 #include <protozero/pbf_reader.hpp>
 #include <stdexcept>
@@ -62,7 +61,7 @@ std::string_view part_of(std::string_view bytes, uint64_t offset, uint64_t size)
 template <typename T>
 T read_as(std::string_view bytes, uint64_t offset = 0) {
   T value;
-  std::memcpy(&value, part_of(bytes, offset, sizeof value).data(), sizeof value);
+  part_of(bytes, offset, sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
   return value;
 }
 
