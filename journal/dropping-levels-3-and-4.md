@@ -22,7 +22,7 @@ commits that wrote those are not built. The hash tables are filled through `ctyp
 
 | Wrong guess | What was true | Now |
 |---|---|---|
-| At level 5 every client has a stored job | A stopped pool of level 3 opens at 5 with its clients' records. `fence --job` would have missed such a client, and reported success | It counts as in every job until it joins again and tells its own. `OpenedAtLevelTwo` tests that |
+| At level 5 every client has a stored job | A stopped pool of level 3 opens at 5 with its clients' records. `fence --job` would have missed such a client, and reported success | It counts as in every job until it joins again and tells its own. `OpenedAtLevelTwo` tests that. A leader of 0.5.0 spares it, and the command then fails: `fence_at_level_3` |
 | Only a leader of 0.4.0 leaves `servers` out of a stop's dry run | So does 0.5.0's, so `stop --cancel` would have failed on a missing key whenever pages were lost | The command agrees by `lost` alone there. The trial `cancel_a_stop` tests that |
 | The agent's tests ran at the newest level | They ran at 2, the default of `Members`. So ten had never met shared reads or listed presences | Those of scheduling use reads that verify, which never share |
 
