@@ -13,3 +13,5 @@ on the two, so after a crash of one [a third of the pages took no write](bugs/zo
 A zone is small if the zones' reserve cannot be met, and another zone could hold both copies of everything. New regions are let past that reserve
 only while some pages are in one zone already. A pool that passes its check is never made to fail it by a region, so one whose pages all fit in the
 small zone is limited to that zone's room.
+
+**Later.** New regions pass that reserve [only with `allow_one_zone`](only-an-operator-joins-zones.md).

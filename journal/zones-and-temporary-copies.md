@@ -1,5 +1,7 @@
 # Zones bind temporary copies too
 
+The exceptions below have since gone: [only an operator's word](only-an-operator-joins-zones.md) ends the wait.
+
 **Problem.** Zones were a preference that each caller had to remember. Drains and moves checked them. A repair took any room, since
 "two copies in one zone are better than one". That is false while the evicted replica still has its pages: a run is rebuilt from the
 survivor alone, or from the former replica together with *every* partial backup. So a partial backup beside the survivor turns the loss

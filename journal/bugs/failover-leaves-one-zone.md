@@ -1,12 +1,11 @@
-# A zone's failover left pages in one zone (open)
+# A zone's failover left pages in one zone
 
-**Taken out again.** The fallback gave a wrong answer and ended a leader. Both were mended, but it has not passed 300,000 seeds since. Its fields keep their places.
+**Found by** a review of [the rule for temporary copies](../zones-and-temporary-copies.md), and shown on real processes. One of two zones stalled and was failed over. The other was lost, the first went on, and 8,192 pages were lost though nothing had been written.
 
-**Found by** a review of [the rule for temporary copies](../zones-and-temporary-copies.md), and shown on real processes. The check of clients' records also saw both copies in one of three zones after a stall of 1 s.
+**Cause.** The rule gave way once a zone had no members. A backup in the survivor's zone then ended the use of the stalled zone's copies.
 
-**Cause.** A backup in the survivor's zone ended the use of the stalled zone's copies. And once a whole zone had failed, other zones were only preferred, so one that was slow to answer was passed over.
-That is one way to the second sighting, whose own run was not traced.
+**A fix that failed.** [Keeping the old copies as a fallback](../fallback.md) gave a wrong answer and ended a leader, and was taken out. Its fields keep their places.
 
-**Fix and cost.** [The old copies stay as a fallback](../fallback.md). A repair waits for a third zone that has room, until that answers or is evicted.
+**Fix and cost.** [Only an operator's word puts both copies in one zone](../only-an-operator-joins-zones.md). A pool of two zones that loses one takes no writes until then.
 
-**Tests.** `FailedOver.*`, `ThreeZones.*`, and the simulator's `zones-in-turn` trials.
+**Tests.** `OneMachineAway.*`, `ThreeZones.*`, `zones.pml`, and the simulator's `lost-zone` trials, which catch the planted `failover-into-one-zone`.

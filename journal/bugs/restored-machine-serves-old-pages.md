@@ -4,20 +4,33 @@
 
 **How it showed.** Two partners and the leader were killed together. One started from an image of its memory, with the same inodes and times, and served pages that had been rewritten since.
 
-**Cause.** Only the count of heartbeats shows such an image, and that was stored only at an eviction. A new leader that had never heard the server stored zero.
+**Cause.** A new process was believed unless a count of heartbeats showed its memory to be old. An image that was taken after the last count passes that test.
 
 | Option | Verdict |
 |---|---|
-| Merge from both replicas after every kill | Exact if one is current, but a lone server could never resume without an operator. Not built |
 | Store a count with each write | Puts etcd on the path of every write. Not built |
-| Store the counts each second while the pool is in use | Chosen. It needs no new format |
+| Store the counts each second while the pool is in use | The first fix. It costs one commit a second, of at most 64 records, and left that second |
+| Doubt a new process if the evicting leader had never heard the old one | The second fix. It left the last heartbeat, and served a doubted copy once its partner was dead |
+| Always doubt a new process, and take `declare-dead` of its partner as the word | The case still read old pages. That command says nothing of the machine that is left, and a partner that starts empty is buried with no command at all |
+| Always doubt it, and ask for a word of its own (chosen) | Below |
 
-**Test.** `Heirs.AnOldImageIsKnownThoughTheLeaderDiedWithItsServer`, `old_image.pml`, and the planted bug `heartbeats-die-with-the-leader`.
+**The rule.** Without `bare_metal`, the copy of an id that was at work when its process ended is **doubted**. A merge uses it only together with every other copy, so each write is looked for on both servers that stored it.
+If one is away or dead, the run waits for `pagepool declare-current`. The flag is the field of the second fix, now set at every eviction, so a leader of 0.5.0 obeys it and the word too, though it serves a doubted copy whose partner is dead.
 
-**Cost.** One commit a second, of at most 64 records, while any shard serves accesses.
+**Planned absences are not doubted.** The plain rule would need an operator for each disk lost in a `stop`, and for each machine lost in a `restart`. So a shard that leaves for an errand puts `kFinalCount` in its memory.
+An image with that mark was taken after the id's last write. `Join::is_unparked` would not have done: a restored machine that starts during a stop parks its image.
+My first version marked the memory at any eviction, which would have cleared an image that wakes and hears of its own. It also missed the shards whose process a sibling's errand ends first.
 
-**The second fix.** If the leader died too, an image from its last second still passed. Now an eviction records whether the leader had heard the shard. If not, a new process's copy of it is **doubted**, and a merge pulls every copy that is not dead.
-`LastCopies.ThatMayBeAnOldImageAreMergedOnlyWithTheirPartners` shows it. The cost: if two partners die with the leader and only one returns, their pages wait for `declare-dead`, unless `bare_metal` is set.
+**The counts stay.** They are no longer what keeps an image from being served alone. But they refuse an image that is more than a second old, even after a wrong `declare-current`, with a wrong `bare_metal`, or when both partners went back.
 
-**What is left.** An image passes if it was taken after the last heartbeat that the evicting leader heard, or if its partner's memory is gone. To all who are left, that is the same as a kill at the moment of the image: only the partner knew of the later writes.
-So the first could be fixed only by never resuming alone, and the second not at all. An image with its server still running is not checked: its process offers no count. A `Join` could offer that of its last id.
+**Cost.** If two partners are killed and one stays down, or a survivor is killed in the repair of a lost machine, their pages wait for an operator. They used to resume by themselves.
+
+**What is outside the fault model.** Every server that stored a write goes back to an image from before it, or one does and an operator declares it current.
+Take a kill of those servers at time T, and a later kill with a return to images of T. Both leave the same bytes in every memory and in etcd, unless a count was stored in between. Only the clients knew more, and they may be gone.
+So no rule can tell the two apart, and one that refused the second would refuse to heal after any kill of two partners. To close the second that is left, etcd would have to store something for each write.
+
+**An image whose server still runs** is a pause that takes back memory, with the same process and id. If it has been evicted meanwhile, it rejoins with fewer heartbeats than the leader had heard, and is doubted.
+That misses an image which is younger than the time that it takes to rejoin, and one that no directory has evicted. To doubt every server that rejoins would close the first, and make each pause beside a crash wait for an operator.
+Partners could compare counts to narrow the second. Neither is built, so the manual forbids resuming such an image.
+
+**Tests.** `Doubts.*`, `DoubtedMemory.*`, `WokenServer.*`, `Heirs.*`, `doubted_copy.pml` and `old_image.pml`. The simulator's `old-image` trials put back real images, and its operator gives the word only where a copy is dead, so kills alone must heal without it.

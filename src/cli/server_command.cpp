@@ -277,7 +277,7 @@ Evicted attend(const ServerProcess& server, Stop& stop, Chores& chores) {
       report_ready();
       ready = true;
     }
-    if (const Evicted told = server.errand(); told.errand != Errand::kNone) return told;
+    if (const Evicted told = server.take_errand(); told.errand != Errand::kNone) return told;
     if (stop.is_done()) return {};
   }
 }

@@ -119,10 +119,12 @@ void ServerProcess::set_keeping(const Keeping& keeping) const {
   for (const auto& each : shards_) each->loop.ask([&] { each->shard.set_keeping(keeping); }).get();
 }
 
-Evicted ServerProcess::errand() const {
+Evicted ServerProcess::take_errand() const {
   for (const auto& each : shards_) {
     const Evicted told = each->loop.ask([&] { return each->shard.errand(); }).get();
-    if (told.errand != Errand::kNone) return told;
+    if (told.errand == Errand::kNone) continue;
+    for (const auto& any : shards_) any->loop.ask([&] { any->shard.leave(told, clock_now()); }).get();
+    return told;
   }
   return {};
 }

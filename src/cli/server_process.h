@@ -42,8 +42,9 @@ class ServerProcess {
   void set_credentials(const Credentials& credentials) const;
   void set_stopping(Stopping stopping) const;
   void set_keeping(const Keeping& keeping) const;
-  /// What the directory has told any shard to do. StopSignals::wake() is called when it does.
-  [[nodiscard]] Evicted errand() const;
+  /// What the directory has told any shard to do, for which all then leave the pool. StopSignals::wake() is
+  /// called when there is something.
+  [[nodiscard]] Evicted take_errand() const;
   /// Throws if the pool will not have this server: Error(denied) if that is for its key.
   void check_accepted() const;
 

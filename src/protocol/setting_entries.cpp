@@ -25,6 +25,7 @@ constexpr auto kEntries = std::to_array<SettingEntry>({
     {"heartbeat", &Settings::heartbeat, kPool, kMillisecond, kDay},
     {"silence", &Settings::silence, kPool, kMillisecond, kDay},
     {"return_wait", &Settings::return_wait, kPool, 0, kDay},
+    {"allow_one_zone", &Settings::allow_one_zone, kPool, 0, 1},
     {"revoke_deadline", &Settings::revoke_deadline, kPool, 1, kDay},
     {"copy_timeout", &Settings::copy_timeout, kPool, kMillisecond, kDay},
     {"move_range_pages", &Settings::move_range_pages, kPool},
@@ -86,7 +87,7 @@ std::vector<SettingValue> pool_values(const Settings& settings) {
 
 void adopt(Settings& settings, std::span<const SettingValue> values) {
   // A pool that is older than one of these has stored no value for it, and a file must not stand in.
-  if (!values.empty()) settings.bare_metal = settings.require_zones = false;
+  if (!values.empty()) settings.bare_metal = settings.require_zones = settings.allow_one_zone = false;
   for (const auto& [name, value] : values) {
     const SettingEntry* entry = setting_named(name);
     if (entry != nullptr && entry->is_pool_wide() && entry->allows(value)) entry->put(settings, value);

@@ -53,6 +53,10 @@ struct Settings {
   uint32_t move_slice_pages = 1024;
   /// The least that the directory logs between two snapshots.
   uint32_t snapshot_log_bytes = 128U << 10U;
+  /// The operator's word that repairs and new regions may put both copies of a page in one zone, if no other
+  /// has room. Writes then go on when one of two zones fails. It is off because the loss of the zone that is
+  /// left would lose them. See journal/only-an-operator-joins-zones.md.
+  bool allow_one_zone = false;
   /// The operator's word that no hypervisor hides under a process of the pool. Reads on bare metal then use
   /// read leases, and save their hop through the backup. It is off because no process can check it, and a
   /// wrong word lets old pages be read. See journal/bugs/hidden-hypervisor.md.

@@ -3,6 +3,7 @@
 
 #include "base/overloaded.h"
 #include "protocol/access_rules.h"
+#include "protocol/heartbeat_count.h"
 #include "server/access/attest.h"
 
 namespace pagepool {
@@ -274,6 +275,11 @@ Report Membership::make_report() {
   heat_.fill(report, context_.time.busy(), counters.foreground_bytes_in + sent, context_.now);
   reported_ = context_.now;
   return report;
+}
+
+void Membership::note_end() {
+  heartbeats_ = kFinalCount;
+  note_standing(copies_.notes.standing().seen);
 }
 
 }  // namespace pagepool

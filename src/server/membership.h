@@ -46,6 +46,8 @@ class Membership {
     context_.retained_copies.retain(context_.self, std::move(copies_), callers_.all_leases_end(),
                                     replicator_.unfinished());
   }
+  /// Shows a later process that this memory has every write of the id, which must do no more work.
+  void note_end();
 
   [[nodiscard]] const ShardContext& context() const { return context_; }
   [[nodiscard]] size_t clients() const { return sessions_.size(); }

@@ -72,8 +72,7 @@ void Shard::on_frame(LinkId link, const Frame& frame, Instant now) {
         if (Membership* shard = membership_at(now)) shard->on_probe_request(probe);
       },
       [&](const Evicted& evicted) {
-        on_evicted(evicted.errand, now);
-        errand_ = evicted;
+        leave(evicted, now);
         if (errand_.errand != Errand::kNone) config_.on_errand();
       },
       [&](const Refused& refused) { refusal_ = refused.reason; },
@@ -131,7 +130,7 @@ void Shard::join() {
             position_,
             life_,
             {network_.key_prints(Role::kClient), pool_values(config_.settings)}};
-  join.heartbeats = recovered_.standing.heartbeats;
+  join.heartbeats = vintage().heartbeats;
   join.inherits = *config_.inherits;
   join.boot = config_.boot;
   join.parked_for = config_.parked.stop;
@@ -205,6 +204,11 @@ void Shard::read_bulletin(Instant now) {
   network_.send_packs();
 }
 
+void Shard::leave(const Evicted& told, Instant now) {
+  on_evicted(told.errand, now);
+  errand_ = told;
+}
+
 void Shard::on_evicted(Errand errand, Instant now) {
   if (!membership_) return directory_.drop(now);
   directory_.rejoin(now);
@@ -212,6 +216,8 @@ void Shard::on_evicted(Errand errand, Instant now) {
   network_.note("shard_learned_of_eviction");
   network_.log(fmt::format("the shard with id {} {}; it keeps its copies for merges and joins again",
                            raw(predecessor_), errand == Errand::kNone ? "was evicted" : "leaves as planned"));
+  // An errand comes only on a live link. Any other eviction may be that of an image which has woken.
+  if (errand != Errand::kNone) membership_->note_end();
   last_vintage_ = vintage();
   membership_->retain_copies();
   membership_.reset();

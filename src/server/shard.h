@@ -83,6 +83,8 @@ class Shard final : public Machine {
   void set_keeping(const Keeping& keeping) { directory_.set_keeping(keeping); }
   /// What its server is to do, if anything. The shard then joins no more.
   [[nodiscard]] const Evicted& errand() const { return errand_; }
+  /// Does as the directory has told it, or a sibling: an errand may end the process before all have heard.
+  void leave(const Evicted& told, Instant now);
 
   /// If not empty, why the pool will not have this shard. It has stopped trying.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }

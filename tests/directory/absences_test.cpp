@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "directory/serving/shard_service.h"
+#include "protocol/heartbeat_count.h"
 #include "tests/directory/mixed_stage.h"
 
 namespace pagepool {
@@ -36,6 +37,7 @@ class Absences : public Stage {
       join.inherits = true;
       join.parked_for = parked_for;
       join.is_unparked = is_unparked;
+      if (parked_for != 0 || is_unparked) join.heartbeats = kFinalCount;
       for (const ShardEntry* former : server(name).evicted) {
         if (former->record.shard_index == join.profile.shard_index)
           join.retained_copies.push_back(former->id());

@@ -30,7 +30,7 @@ TEST_F(Placing, AServersPrimariesHaveTheirBackupsOnAllOfItsPartners) {
   for (const auto& [pair, count] : pages) EXPECT_NEAR(count, 4096.0 / 12, 100);
 }
 
-TEST_F(Placing, ReplicasShareAZoneOnlyWhileNoOtherHasRoom) {
+TEST_F(Placing, ReplicasShareAZoneOnlyWhileTheOtherIsGivenUp) {
   start(3);
   for (const char* name : {"b0", "b1", "b2"}) add_server(name, {.zone = "b"});
   run_for(100ms);
@@ -43,6 +43,10 @@ TEST_F(Placing, ReplicasShareAZoneOnlyWhileNoOtherHasRoom) {
   };
   EXPECT_TRUE(are_apart());
   for (const char* name : {"b0", "b1", "b2"}) kill(name);
+  run_for(3s);
+  EXPECT_EQ(status()["pages_short_of_copies"], 8192);
+  for (const char* name : {"b0", "b1", "b2"})
+    ASSERT_EQ(admin({{"command", "declare_dead"}, {"server", name}})["ok"], true);
   run_for(3s);
   EXPECT_EQ(status()["pages_short_of_copies"], 0);
   add_server("b0", {.zone = "b"});

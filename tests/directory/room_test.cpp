@@ -25,9 +25,24 @@ class Room : public Stage {
     }
   }
 
+  bool is_last_of_two_zones(const ServerEntry& lost) {
+    std::set<std::string> zones;
+    for (const ServerEntry* other : directory::servers_that_take_copies(table(), nullptr))
+      zones.insert(other->zone());
+    return zones.size() == 1 && !zones.contains(lost.zone());
+  }
+
+  void give_up(const std::string& name) {
+    run_for(5s);
+    EXPECT_EQ(status()["pages_in_one_zone"], 0);
+    EXPECT_EQ(status()["zone_bound_servers"], Json::array({name}));
+    ASSERT_EQ(admin({{"command", "declare_dead"}, {"server", name}})["ok"], true);
+  }
+
   void lose(const std::string& name) {
     kill(name);
     run_until([&] { return server(name).members.empty(); });
+    if (is_last_of_two_zones(server(name))) give_up(name);
     run_until_whole();
     for (const auto& [range, run] : all_runs()) EXPECT_NE(name_of(run.primary), name_of(run.backup));
     for (const auto& [id, shard] : table().shards())

@@ -6,6 +6,8 @@
 namespace pagepool {
 namespace {
 
+Json allow_one_zone() { return {{"command", "settings"}, {"set", {{"allow_one_zone", 1U}}}}; }
+
 class TwoMachines : public Stage {
  protected:
   static constexpr uint64_t kServerPages = 4096;
@@ -83,12 +85,63 @@ TEST_F(TwoMachines, GivingTheServerUpLetsCopiesShareAMachineAndFailsTheCheck) {
   EXPECT_EQ(status()["pages_in_one_zone_unasked"], kServerPages / 4);
 }
 
-TEST_F(TwoMachines, AWholeMachineStillFailsOver) {
-  ASSERT_EQ(create("r", kServerPages / 2).status, Status::ok);
-  for (const char* name : {"a0", "a1"}) kill(name);
-  run_until([&] { return server("a0").members.empty() && server("a1").members.empty(); });
+class OneMachineAway : public TwoMachines {
+ protected:
+  void SetUp() override {
+    TwoMachines::SetUp();
+    ASSERT_EQ(create("r", kServerPages / 2).status, Status::ok);
+    for (const char* name : {"a0", "a1"}) set_state(name, FakeShard::State::kPaused);
+    run_until([&] { return server("a0").members.empty() && server("a1").members.empty(); });
+    expect_copies_apart_for(settings.return_wait + 10s);
+  }
+};
+
+TEST_F(OneMachineAway, ItsPagesAreServedAloneAndStatusNamesItsServers) {
+  for (const auto& [range, run] : all_runs()) EXPECT_EQ(run.phase(), Phase::kAlone);
+  EXPECT_EQ(status()["pages_unavailable"], 0);
+  EXPECT_EQ(status()["zone_bound_servers"], Json::array({"a0", "a1"}));
+}
+
+TEST_F(OneMachineAway, NoRegionIsMadeInTheOther) {
+  const RegionReply refusal = create("more", 1);
+  EXPECT_EQ(refusal.status, Status::unavailable);
+  EXPECT_THAT(refusal.message, testing::HasSubstr("Bring back a0"));
+}
+
+TEST_F(OneMachineAway, ItsReturnHealsThePool) {
+  for (const char* name : {"a0", "a1"}) set_state(name, FakeShard::State::kRunning);
+  expect_copies_apart_for(10s);
+  EXPECT_EQ(status()["every_page_has_two_copies"], true);
+}
+
+TEST_F(OneMachineAway, ThePoolGoesOnOnceEachServerIsDeclaredDead) {
+  ASSERT_EQ(admin({{"command", "declare_dead"}, {"server", "a0"}})["ok"], true);
+  run_for(5s);
+  EXPECT_EQ(status()["zone_bound_servers"], Json::array({"a1"}));
+  EXPECT_EQ(create("more", 1).status, Status::unavailable);
+  ASSERT_EQ(admin({{"command", "declare_dead"}, {"server", "a1"}})["ok"], true);
   run_until_whole();
   EXPECT_EQ(status()["pages_in_one_zone_unasked"], 0);
+  EXPECT_EQ(create("more", 1).status, Status::ok);
+}
+
+TEST_F(OneMachineAway, ThePoolGoesOnOnceOneZoneIsAllowed) {
+  ASSERT_EQ(admin(allow_one_zone())["ok"], true);
+  run_until_whole();
+  EXPECT_EQ(create("more", 1).status, Status::ok);
+  for (const char* name : {"a0", "a1"}) set_state(name, FakeShard::State::kRunning);
+  run_until([&] { return status()["pages_in_one_zone"] == 0; }, 60s);
+}
+
+TEST_F(TwoMachines, AServerThatComesBackEmptyAndSmallerIsNoConsent) {
+  fill_into_the_reserve();
+  kill("a0");
+  add_server("a0", {.capacity_pages = kServerPages / 8, .zone = "a"});
+  expect_copies_apart_for(10s);
+  EXPECT_EQ(status()["pages_short_of_copies"], kServerPages / 8);
+  EXPECT_EQ(status()["zone_bound_servers"], Json::array({"a0"}));
+  ASSERT_EQ(admin(allow_one_zone())["ok"], true);
+  run_until_whole();
 }
 
 TEST_F(TwoMachines, ARestartThatWouldShareAMachineNeedsConsent) {
@@ -144,6 +197,18 @@ TEST_F(ThreeZones, AFailedZonesCopiesWaitForAThirdThatIsSlowToAnswer) {
   EXPECT_EQ(status()["pages_in_one_zone"], 0);
 }
 
+TEST_F(ThreeZones, TheReserveStandsInForAZonesOnlyServer) {
+  start(4, {.capacity_pages = 4096, .zone = "a"});
+  for (const std::string name : {"b0", "c0"}) add_server(name, {.capacity_pages = 4096, .zone = name});
+  run_for(3s);
+  EXPECT_EQ(create("r", 4097).status, Status::no_space);
+  ASSERT_EQ(create("r", 4096).status, Status::ok);
+  kill("b0");
+  run_until([&] { return server("b0").members.empty(); });
+  run_until_whole();
+  EXPECT_EQ(status()["pages_in_one_zone"], 0);
+}
+
 using SecondZone = Stage;
 
 TEST_F(SecondZone, ASmallOneKeepsItsReserveThroughADrainAndARepair) {
@@ -160,13 +225,20 @@ TEST_F(SecondZone, ASmallOneKeepsItsReserveThroughADrainAndARepair) {
   EXPECT_EQ(server("b0").usage.copies + server("b1").usage.copies, 8192);
 }
 
-TEST_F(SecondZone, ASmallOneStopsNoRegionAndItsServersCrashNoWrite) {
+TEST_F(SecondZone, ASmallOneStopsRegionsUntilOneZoneIsAllowedAndItsServersCrashNoWrite) {
   start(8, {.capacity_pages = 8192, .zone = "a"});
   ASSERT_EQ(create("r", 12'288).status, Status::ok);
   for (const char* name : {"b0", "b1"}) add_server(name, {.capacity_pages = 8192, .zone = "b"});
   run_for(40s);
   EXPECT_EQ(status()["pages_in_one_zone_unasked"], 12'288 - 8192);
+  const RegionReply refusal = create("more", 4096);
+  EXPECT_EQ(refusal.status, Status::no_space);
+  EXPECT_THAT(refusal.message, testing::HasSubstr("allow_one_zone"));
+  Json setting = allow_one_zone();
+  ASSERT_EQ(admin(setting)["ok"], true);
   EXPECT_EQ(create("more", 4096).status, Status::ok);
+  setting["set"]["allow_one_zone"] = 0U;
+  ASSERT_EQ(admin(setting)["ok"], true);
   EXPECT_EQ(server("b0").usage.copies + server("b1").usage.copies, 8192);
   kill("b0");
   run_until([&] { return server("b0").members.empty(); });

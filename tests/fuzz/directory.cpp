@@ -12,9 +12,10 @@
 namespace pagepool::fuzz {
 namespace {
 
-constexpr std::array kCommands{"status", "locate", "move",         "drain",  "cancel_drain", "rebalance",
-                               "hosts",  "fence",  "declare_dead", "layout", "restart",      "stop",
-                               "events", "top",    "settings",     "keys",   "upgrade"};
+constexpr std::array kCommands{"status",    "locate",  "move",           "drain",        "cancel_drain",
+                               "rebalance", "hosts",   "fence",          "declare_dead", "layout",
+                               "restart",   "stop",    "events",         "top",          "settings",
+                               "keys",      "upgrade", "declare_current"};
 constexpr std::array kFields{"region",
                              "page",
                              "to",

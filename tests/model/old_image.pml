@@ -1,21 +1,15 @@
 /* A machine goes back to an image of its memory, after any number of changes of leader. Current memory must be
- * taken. An image must not be, if it lacks a write after which a count of heartbeats was stored. Nor may it be
- * used without its partner, unless the write came after the last heartbeat that any leader heard. */
+ * taken. An image must not be, if it lacks a write after which a count of heartbeats was stored. For one that passes,
+ * see doubted_copy.pml. */
 byte beats, heard, stored, image;
-bit has_image, is_old, is_heard_old, is_covered, was_ever_heard_old;
-
-#ifdef WITHOUT_DOUBT
-#define IS_DOUBTED false
-#else
-#define IS_DOUBTED (heard == 0)
-#endif
+bit has_image, is_old, is_heard_old, is_covered;
 
 inline store() { if :: heard > stored -> stored = heard :: else fi }
 
 init {
   do
   :: d_step { beats < BEATS -> beats++ }
-  :: d_step { beats < BEATS -> beats++; heard = beats; is_heard_old = is_old; was_ever_heard_old = is_old }
+  :: d_step { beats < BEATS -> beats++; heard = beats; is_heard_old = is_old }
   :: d_step { !has_image -> has_image = 1; image = beats }
   :: d_step { has_image -> is_old = 1 } /* A write. */
   :: d_step { heard = 0; is_heard_old = 0 } /* A new leader. */
@@ -35,6 +29,5 @@ init {
   store();
 #endif
   assert(beats >= stored);
-  assert(!is_covered || image < stored);
-  assert(!was_ever_heard_old || image < stored || IS_DOUBTED)
+  assert(!is_covered || image < stored)
 }

@@ -1,6 +1,7 @@
 // A shard is killed, and a new one starts with its memory.
 #include <gmock/gmock.h>
 
+#include "protocol/heartbeat_count.h"
 #include "server/copying/comparison.h"
 #include "server/replication/replicator.h"
 #include "tests/server/shard_stage.h"
@@ -106,6 +107,25 @@ TEST(KillInHandler, AFillStoresEachPageWithItsRecords) {
   int stores = 0;
   while (KillInHandler().is_killed_as_it_is_filled(stores)) ++stores;
   EXPECT_GT(stores, 2);
+}
+
+TEST_F(Kill, MemoryShowsThatItsIdLeftForAnErrand) {
+  back_up_a_write();
+  shard_.leave({Errand::kPark, 1}, now_);
+  const Vintage parked = shard_.stats().vintage;
+  start_again();
+  EXPECT_EQ(network_.take_one<Join>(directory()).heartbeats, kFinalCount);
+  EXPECT_EQ(shard_.stats().vintage.heartbeats, parked.heartbeats);
+}
+
+TEST_F(Kill, AnyOtherEvictionLeavesItsCountOfHeartbeats) {
+  back_up_a_write();
+  pass(kStageSettings.heartbeat);
+  tell(directory(), Evicted{});
+  pass(1s);
+  EXPECT_EQ(network_.take<Join>(directory()).back().message.heartbeats, 2);
+  start_again();
+  EXPECT_EQ(network_.take_one<Join>(directory()).heartbeats, 2);
 }
 
 TEST_F(Kill, TheNewProcessOffersItsCopiesUnderANewId) {

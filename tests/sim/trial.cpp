@@ -18,6 +18,7 @@
 #include "outage/crash_loop.h"
 #include "outage/late_memory.h"
 #include "outage/lost_zone.h"
+#include "outage/old_image.h"
 #include "outage/planned.h"
 #include "outage/repeated_cuts.h"
 #include "outage/stale_memory.h"
@@ -31,6 +32,8 @@ namespace {
 
 /// How long a pool without faults gets for any one thing.
 constexpr Duration kPatience = 60s;
+/// How long its operator waits for room in a second zone.
+constexpr Duration kPatienceForZones = 5s;
 constexpr Duration kTendingInterval = 250ms;
 constexpr uint32_t kGrayPercent = 5;
 
@@ -178,10 +181,13 @@ class Trial {
   void heal() {
     plan_.load.longest_pause = 300ms;
     ambush_.set_poke_percent(plan_.poke_percent / 4);
+    const Time gives_up_zones = world_.now() + kPatienceForZones;
     await(
         [&]() -> std::string {
           pool_.restart_directories();
           give_up_lost_memory(pool_, referee_.table());
+          vouch_for_last_copies(pool_, referee_.table());
+          if (world_.now() >= gives_up_zones) give_up_second_zone(pool_);
           if (absences_ && !absences_->have_ended()) return "a restart or a stop has not ended";
           while (!has_room()) pool_.add_server();
           if (faults_.mourning()) return "a dead server cannot be declared dead";
@@ -303,6 +309,7 @@ constexpr std::array kKinds{
     Kind{.name = "lone-survivor", .draw = draw_plan_with_lone_survivor, .interval = 17},
     Kind{.name = "bad-memory", .draw = draw_plan_with_bad_memory, .interval = 19},
     Kind{.name = "lost-zone", .run = run_lost_zone_trial, .interval = 97, .first = 5},
+    Kind{.name = "old-image", .run = run_old_image_trial, .interval = 67, .first = 9},
     Kind{.name = "crowd", .run = run_crowd_trial, .interval = 4999, .first = 101},
 };
 

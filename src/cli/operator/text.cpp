@@ -106,14 +106,22 @@ TextRow health_lines(const json& status) {
           names_in(awaited));
     }
   }
+  if (const json doubted = status.value("doubted_servers", json()); !doubted.empty()) {
+    lines.push_back(
+        fmt::format("DOUBTED: the memory of {} may be an old image, and some pages have no other copy to "
+                    "compare it with. Run 'pagepool declare-current' for each whose machine has not gone "
+                    "back to a snapshot.",
+                    names_in(doubted)));
+  }
   if (const uint64_t short_of = count(status, "pages_short_of_copies"); short_of > 0) {
     lines.push_back(
         fmt::format("AT RISK: {} pages ({}) lack a second copy.", short_of, format_pages(short_of)));
   }
   if (const json bound = status.value("zone_bound_servers", json()); !bound.empty()) {
     lines.push_back(
-        fmt::format("WAITING: some pages of {} have no room in a second zone. Bring each back, or add a "
-                    "server. 'pagepool declare-dead' lets both copies share a zone.",
+        fmt::format("WAITING FOR A SECOND ZONE: pages that had a copy on {} take no writes. Bring each back, "
+                    "or add a server to its zone. To go on with both copies in one zone, run 'pagepool "
+                    "declare-dead' for each, or 'pagepool settings --set allow_one_zone=true'.",
                     names_in(bound)));
   }
   if (in_one_zone > 0) {
@@ -215,7 +223,7 @@ std::string describe_losses(const std::string& servers, const json& losses) {
                                                : fmt::format("Giving up on {} loses {} for good.", servers,
                                                              list_pages(losses.at("lost")));
   if (!losses.value("waiting", json::object()).empty()) {
-    text += fmt::format(" It leaves {} to depend on other servers that are down.",
+    text += fmt::format(" It leaves {} to depend on other servers that are down, or whose memory is doubted.",
                         list_pages(losses.at("waiting")));
   }
   return text;

@@ -49,6 +49,7 @@ class Admin {
   [[nodiscard]] Json keys(const Fields& fields) const;
   [[nodiscard]] Json upgrade(const Fields& fields);
   [[nodiscard]] Json declare_dead(const Fields& fields);
+  [[nodiscard]] Json declare_current(const Fields& fields);
 
   [[nodiscard]] const ServerEntry& find_server(const std::string& name) const;
   [[nodiscard]] const Region& find_region(const std::string& name) const;

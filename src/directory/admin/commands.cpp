@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "directory/admin/admin.h"
+#include "directory/serving/doubts.h"
 #include "directory/serving/losses.h"
 #include "directory/serving/pool_stop.h"
 #include "directory/term/roll_call.h"
@@ -16,7 +17,8 @@ bool is_order(const Fields& fields) {
   if (command == "rebalance")
     return std::ranges::any_of(std::array{"enabled", "paused", "rate", "now"},
                                [&](const char* name) { return fields.has(name); });
-  return command == "cancel_drain" || command == "restart" || (command == "settings" && fields.has("set"));
+  return command == "cancel_drain" || command == "restart" || command == "declare_current" ||
+         (command == "settings" && fields.has("set"));
 }
 
 }  // namespace
@@ -55,6 +57,7 @@ Json Admin::run(const Fields& fields) {
   if (command == "hosts") return clients(fields);
   if (command == "fence") return fence(fields);
   if (command == "declare_dead") return declare_dead(fields);
+  if (command == "declare_current") return declare_current(fields);
   if (command == "events") return events(fields);
   if (command == "top") {
     fields.allow({});
@@ -139,6 +142,19 @@ Json Admin::declare_dead(const Fields& fields) {
   planner_.repairer.run(planner_.mover.endings());
   PoolStop(term_).end_if_all_are_back();
   return reply;
+}
+
+Json Admin::declare_current(const Fields& fields) {
+  fields.allow({"server", "servers"});
+  const Servers named = find_servers(fields);
+  for (const ServerEntry* server : named) {
+    if (!server->is_complete() || !term_.watch.is_in_touch(*server)) {
+      throw Rejection("refused",
+                      fmt::format("{} is not in service: start it with its memory first", server->name()));
+    }
+  }
+  for (const ServerEntry* server : named) directory::declare_current(term_, *server);
+  return Json::object();
 }
 
 Json Admin::describe_losses(std::span<const ShardEntry* const> doomed, uint64_t roll_call) const {

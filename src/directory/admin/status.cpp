@@ -2,6 +2,7 @@
 #include "directory/admin/admin.h"
 #include "directory/planning/drain_conditions.h"
 #include "directory/planning/exposure.h"
+#include "directory/serving/doubts.h"
 
 namespace pagepool::directory {
 namespace {
@@ -163,6 +164,7 @@ Json Admin::status(uint64_t roll_call) const {
               {"p99", Json::array()}};
   add_troubled(status, table, "unavailable", unavailable_by_region(term_));
   status["awaited_servers"] = status["pages_unavailable"] > 0 ? awaited_servers(term_) : Json::array();
+  status["doubted_servers"] = doubted_servers(term_);
   add_troubled(status, table, "lost", table.lost_by_region());
   status["every_page_has_two_copies"] =
       unconfirmed.empty() && status["pages_short_of_copies"] == 0 && status["pages_lost"] == 0;

@@ -102,8 +102,8 @@ std::optional<Shortfall> find_shortfall_of_zones(std::span<const ServerEntry* co
   for (const auto& [name, zone] : zones) {
     const uint64_t useful = std::min(zone.room, pages);
     copies += useful;
-    // The loss of a zone's only server is the loss of the zone, whose copies may then go anywhere.
-    if (zone.room > zone.largest)
+    // No reserve could stand in for the only server of one of two zones.
+    if (zone.room > zone.largest || zones.size() > 2)
       at_stake = std::max(at_stake, useful - std::min(zone.room - zone.largest, pages));
   }
   if (copies - at_stake >= 2 * pages) return std::nullopt;

@@ -29,8 +29,9 @@ struct Shortfall {
 [[nodiscard]] std::optional<Shortfall> find_shortfall_of_memory(std::span<const ServerEntry* const> servers,
                                                                 uint64_t written_pages);
 
-/// Why `servers` cannot keep the copies of `pages` in two zones, if they span several and cannot. A zone of
-/// several servers must be able to without its largest. For pages that `are_written`, none is overcommitted.
+/// Why `servers` cannot keep the copies of `pages` in two zones, if they span several and cannot. They must
+/// be able to without any one, unless that leaves a single zone. For pages that `are_written`, none is
+/// overcommitted.
 [[nodiscard]] std::optional<Shortfall> find_shortfall_of_zones(std::span<const ServerEntry* const> servers,
                                                                uint64_t pages, bool are_written = false);
 

@@ -1,50 +1,65 @@
 #include "directory/planning/exposure.h"
 
+#include <fmt/core.h>
+
 #include "directory/planning/zones.h"
 
 namespace pagepool::directory {
 namespace {
 
-/// As Chooser::offer() judges it for a repair.
-bool could_stand_in(const ServerEntry& server) {
-  return !server.members.empty() && server.record.health.reason != SickReason::kCutFromServers &&
-         (!server.is_draining() || server.usage.copies > 0);
-}
-
-bool has_settled_in(const Term& term, const ServerEntry& server) {
-  const auto is_ready = [&](const ShardEntry* shard) { return term.watch.is_ready(shard->id()); };
-  return server.is_complete() && std::ranges::all_of(server.members, is_ready) &&
-         term.watch.is_probed(server);
-}
-
-bool may_crowd_a_zone(const ServerEntry& server) {
-  return server.record.drain.allow_same_zone ||
+bool is_consented_for(const ServerEntry& server) {
+  return server.record.declared_dead || server.record.drain.allow_same_zone ||
          (server.is_to_restart() && server.record.absence.stop == kInOneZone);
 }
 
-bool keeps_zones_apart(const Term& term, const ShardEntry& shard) {
-  const ServerEntry& server = *shard.server;
-  if (server.record.declared_dead || may_crowd_a_zone(server)) return false;
-  // Its copies are gone, and its zone has all the room that it is going to have.
-  if (shard.record.dead && has_settled_in(term, server)) return false;
-  return shard.record.member.awaited || std::ranges::any_of(term.table.servers(), [&](const auto& listed) {
-           return listed.second.zone() == server.zone() && could_stand_in(listed.second);
-         });
+bool awaits_repair(const ServerEntry& server) {
+  return std::ranges::any_of(server.evicted, [](const ShardEntry* shard) { return !shard->runs.empty(); });
+}
+
+/// A server that drained itself in order to stop is expected back.
+bool is_given_up(const Term& term, const ServerEntry& server) {
+  return server.record.declared_dead || server.record.drain.allow_same_zone || term.stays_drained(server);
 }
 
 }  // namespace
 
 bool binds_zones(const Term& term, const ServerEntry& server) {
-  return std::ranges::any_of(server.evicted, [&](const ShardEntry* shard) {
-    return !shard->runs.empty() && keeps_zones_apart(term, *shard);
-  });
+  return !term.settings.allow_one_zone && awaits_repair(server) && !is_consented_for(server);
 }
 
 bool must_avoid_zone(const Term& term, const Lineage& lineage, std::string_view zone) {
   return std::ranges::any_of(std::array{lineage.former, lineage.survivor}, [&](ShardId id) {
     const ShardEntry& shard = term.table.shard(id);
-    return shard.evicted() && shard.server->zone() != zone && keeps_zones_apart(term, shard);
+    return shard.evicted() && shard.server->zone() != zone && binds_zones(term, *shard.server);
   });
+}
+
+bool may_crowd_for_repairs(const Term& term) {
+  return std::ranges::any_of(term.table.servers(), [&](const auto& listed) {
+    return awaits_repair(listed.second) && !binds_zones(term, listed.second);
+  });
+}
+
+bool must_part_new_pages(const Term& term) {
+  absl::btree_set<std::string_view> zones;
+  for (const auto& [id, server] : term.table.servers()) {
+    if (!is_given_up(term, server)) zones.insert(server.zone());
+  }
+  return zones.size() > 1 && !term.settings.allow_one_zone;
+}
+
+std::optional<std::string> find_missing_zone(const Term& term, std::span<const ServerEntry* const> takers) {
+  const auto is_elsewhere = [&](const ServerEntry* one) { return one->zone() != takers.front()->zone(); };
+  if (takers.empty() || std::ranges::any_of(takers, is_elsewhere) || !must_part_new_pages(term))
+    return std::nullopt;
+  const auto& servers = term.table.servers();
+  const auto absent = std::ranges::find_if(servers, [&](const auto& listed) {
+    return is_elsewhere(&listed.second) && !is_given_up(term, listed.second);
+  });
+  return fmt::format(
+      "a page's copies belong in two zones, and only {} is in service. Bring back {} in {}, declare each "
+      "server outside {} dead, or set allow_one_zone",
+      takers.front()->zone(), absent->second.name(), absent->second.zone(), takers.front()->zone());
 }
 
 uint64_t pages_in_one_zone(const Table& table) {
@@ -68,7 +83,7 @@ uint64_t pages_in_one_zone_unasked(const Term& term) {
   for (const auto& [id, server] : table.servers()) {
     if (server.takes_copies()) zones.insert(server.zone());
   }
-  if (zones.size() < 2) return 0;
+  if (zones.size() < 2 || term.settings.allow_one_zone) return 0;
   uint64_t allowed = 0;
   for (const auto& [id, server] : table.servers()) {
     if (server.record.drain.allow_same_zone) allowed += server.record.drain.copies;

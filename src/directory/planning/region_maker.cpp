@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "directory/planning/exposure.h"
 #include "directory/planning/zones.h"
 
 namespace pagepool::directory {
@@ -127,6 +128,7 @@ void RegionMaker::begin(uint64_t first) {
   }
   const uint64_t coarsest = extent_pages_of(term_.table.pages(), shards);
   allowances_ = allowances_for(term_.table, servers, pages, extent_pages, coarsest);
+  keeps_zones_apart_ = must_part_new_pages(term_);
   next_ = page_key(region().id, first);
   term_.record(record_);
 }
@@ -178,7 +180,10 @@ RegionMaker::Progress RegionMaker::finish_growth() {
 uint64_t RegionMaker::place(Range range) {
   // The last free pages of a pool may lie in pieces smaller than an extent.
   for (uint64_t pages = range.size(); pages > 0; pages /= 2) {
-    Need need{.pages = pages, .allowances = &allowances_, .spares_small_zones = true};
+    Need need{.pages = pages,
+              .keep_zones_apart = keeps_zones_apart_,
+              .allowances = &allowances_,
+              .spares_small_zones = true};
     const ShardEntry* primary = chooser_.choose(need);
     need.beside = primary;
     const ShardEntry* backup = primary != nullptr ? chooser_.choose(need) : nullptr;

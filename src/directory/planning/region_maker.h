@@ -43,6 +43,7 @@ class RegionMaker {
   RegionRecord record_;
   RequestId caller_;
   Allowances allowances_;
+  bool keeps_zones_apart_ = false;
   PageKey next_ = 0;
   uint64_t announced_ = 0;  ///< The index at which shards hear of a growth.
   Instant patience_end_{};

@@ -65,6 +65,7 @@ void RoomMaker::make_room(const ServerEntry& survivor, uint64_t pages, Need limi
 }
 
 void RoomMaker::bring_to(const ServerEntry& survivor, uint64_t pages, const Need& limits) {
+  const bool may_crowd = !limits.keep_zones_apart && (!limits.urgent || may_crowd_for_repairs(term_));
   for (Replica replica : candidates_for(survivor)) {
     if (pages == 0) return;
     if (!limits.urgent && replica.holder->server->is_draining()) continue;
@@ -75,7 +76,7 @@ void RoomMaker::bring_to(const ServerEntry& survivor, uint64_t pages, const Need
     Need need = replica.need();
     need.pages = 1;
     need.urgent = limits.urgent;
-    need.keep_zones_apart = need.keep_zones_apart && limits.keep_zones_apart;
+    need.keep_zones_apart = need.keep_zones_apart && !may_crowd;
     const auto offer = chooser_.offer(survivor, need);
     if (!offer) continue;
     const uint64_t room = survivor.record.profile.overcommit ? pages : unreserved_pages(*offer->shard);

@@ -76,17 +76,16 @@ std::vector<ShardId> sources_of(const Placement& run, const Fates& fate) {
   const Lineage& lineage = run.lineage;
   std::vector<ShardId> sources{lineage.survivor};
   const auto is_doubted = [&](ShardId shard) { return fate(shard) == Fate::kDoubted; };
-  const auto may_have_more = [&](ShardId shard) { return fate(shard) != Fate::kDead; };
   if (fate(lineage.survivor) == Fate::kInherited || is_doubted(lineage.survivor)) {
     std::ranges::copy(lineage.survivor_successors, std::back_inserter(sources));
-    if (is_doubted(lineage.survivor))
-      std::ranges::copy_if(stand_ins(lineage), std::back_inserter(sources), may_have_more);
+    // Each of its writes has one other copy, which alone can show that an image lacks it.
+    if (is_doubted(lineage.survivor)) std::ranges::copy(stand_ins(lineage), std::back_inserter(sources));
   } else {
     // A survivor that read without a lease may still be doing so, and nobody's grant bounds that.
     if (lineage.solo && fate(lineage.survivor) != Fate::kDead) return {};
     if (lineage.witness != kNoShard && fate(lineage.survivor) != Fate::kDead) return {};
     sources = stand_ins(lineage);
-    if (may_have_more(lineage.survivor) && std::ranges::any_of(sources, is_doubted)) return {};
+    if (std::ranges::any_of(sources, is_doubted)) return {};
   }
   std::erase(sources, run.primary);
   // A partial backup keeps its copy in any role, so the primary must have whatever its new backup has.

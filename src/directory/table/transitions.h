@@ -13,7 +13,7 @@ enum class Fate : uint8_t {
   kMember,
   kAway,       ///< Evicted, and its copies are out of reach.
   kInherited,  ///< Evicted, and its successor is a member.
-  kDoubted,    ///< The same, but its memory has passed to another process, and may be an old image.
+  kDoubted,    ///< The same, but its memory may be an old image of its machine.
   kDead,
 };
 

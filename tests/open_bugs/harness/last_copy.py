@@ -24,5 +24,6 @@ class LastCopy(Local):
             self.server(2)
             need("new server", lambda: self.states().get("s2") == "up")
         need("eviction", lambda: self.states()["s1"] == "down")
+        need("word", lambda: self.attempt("declare-current", "s0").returncode == 0)
         time.sleep(1)
         within(8, lambda: self.status()["pages_unavailable"] == 0)

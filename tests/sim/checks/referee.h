@@ -12,6 +12,7 @@
 #include "checks/records.h"
 #include "checks/scan_check.h"
 #include "checks/sound_copies.h"
+#include "checks/zones.h"
 
 namespace pagepool::sim {
 
@@ -73,6 +74,7 @@ class Referee {
   std::optional<SoundCopies> sound_copies_;
   std::optional<Records> records_;
   std::optional<MoveOrder> move_order_;
+  Zones zones_{table_};
   std::map<PageKey, PageHistory> histories_;
   ScanCheck scans_{histories_};
   std::map<PageKey, std::vector<Time>> damage_;

@@ -20,4 +20,31 @@ void give_up_lost_memory(Pool& pool, const CommittedTable& table) {
   }
 }
 
+void vouch_for_last_copies(Pool& pool, const CommittedTable& table) {
+  std::set<std::string> bereaved;
+  table.table().for_each_damaged([&](Range /*range*/, const Placement& run) {
+    if (!run.awaits_sources()) return;
+    std::vector<const ShardEntry*> named;
+    for (const auto& [id, shard] : table.table().shards()) {
+      if (run.lineage.names(id)) named.push_back(&shard);
+    }
+    if (std::ranges::none_of(named, [](const ShardEntry* shard) { return shard->record.dead; })) return;
+    for (const ShardEntry* shard : named) bereaved.insert(shard->server->name());
+  });
+  if (bereaved.empty()) return;
+  const Json status = pool.admin().ask({{"command", "status"}});
+  for (const Json& name : status.at("doubted_servers")) {
+    if (!bereaved.contains(name)) continue;
+    pool.world().count("sim_memory_declared_current");
+    std::ignore = pool.admin().ask({{"command", "declare_current"}, {"server", name}});
+  }
+}
+
+void give_up_second_zone(Pool& pool) {
+  if (pool.admin().ask({{"command", "status"}}).at("zone_bound_servers").empty()) return;
+  pool.world().count("sim_one_zone_allowed");
+  const Json reply = pool.admin().ask({{"command", "settings"}, {"set", {{"allow_one_zone", 1U}}}});
+  POOL_CHECK(reply.at("ok") == true, "{}", reply.dump());
+}
+
 }  // namespace pagepool::sim

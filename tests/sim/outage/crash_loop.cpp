@@ -1,6 +1,7 @@
 #include "outage/crash_loop.h"
 
 #include "checks/aftermath.h"
+#include "load/undertaker.h"
 #include "outage/filled_pool.h"
 
 namespace pagepool::sim {
@@ -9,9 +10,9 @@ namespace {
 class CrashLoopTrial final : private FilledPool {
  public:
   explicit CrashLoopTrial(World& world)
-      : FilledPool(world,
-                   {.etcd_latency = world.random().one_of({1ms, 8ms}), .shard_capacity_pages = kShardPages}) {
-  }
+      : FilledPool(world, {.etcd_latency = world.random().one_of({1ms, 8ms}),
+                           .virtual_percent = world.random().one_of({0U, 100U}),
+                           .shard_capacity_pages = kShardPages}) {}
 
   void run() {
     const uint32_t servers = random_.one_of({2U, 3U, 3U, 5U});
@@ -30,7 +31,11 @@ class CrashLoopTrial final : private FilledPool {
     }
     if (lost != nullptr) declare_dead(*lost);
 
-    std::ignore = world_.run_until([&] { return unrepaired(pool_, referee_.table()).empty(); }, 20s, kLook);
+    const auto is_repaired = [&] {
+      vouch_for_last_copies(pool_, referee_.table());
+      return unrepaired(pool_, referee_.table()).empty();
+    };
+    std::ignore = world_.run_until(is_repaired, 20s, kLook);
     const std::string harm = unrepaired(pool_, referee_.table());
     POOL_CHECK(harm.empty(), "after the last kill, {}", harm);
     renew_auditor();

@@ -4,7 +4,8 @@
 
 namespace pagepool::sim {
 
-/// One server of a pool with two zones is away, and the whole of the other zone loses its memory.
+/// A pool with two zones loses one. Meanwhile one server of the other is away, or all are, or none. No page
+/// may be lost, and none may have both copies in one zone before an operator has said so.
 void run_lost_zone_trial(World& world);
 
 }  // namespace pagepool::sim

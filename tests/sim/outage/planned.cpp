@@ -14,6 +14,7 @@ class PlannedOutageTrial final : public Observer, private FilledPool {
   explicit PlannedOutageTrial(World& world)
       : FilledPool(world, {.settings = {.return_wait = world.random().one_of({0s, 3s})},
                            .etcd_latency = world.random().one_of({1ms, 8ms}),
+                           .virtual_percent = world.random().one_of({0U, 100U}),
                            .shard_capacity_pages = kShardPages}) {}
 
   void run() {

@@ -10,9 +10,9 @@ namespace {
 class RepeatedCutsTrial final : private FilledPool {
  public:
   explicit RepeatedCutsTrial(World& world)
-      : FilledPool(world,
-                   {.etcd_latency = world.random().one_of({1ms, 8ms}), .shard_capacity_pages = kShardPages}) {
-  }
+      : FilledPool(world, {.etcd_latency = world.random().one_of({1ms, 8ms}),
+                           .virtual_percent = world.random().one_of({0U, 100U}),
+                           .shard_capacity_pages = kShardPages}) {}
 
   void run() {
     start(random_.one_of({3U, 4U, 5U}));

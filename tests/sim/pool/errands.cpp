@@ -22,6 +22,7 @@ void Errands::run(Server& server) {
   for (const ShardProcess* shard : server.shards) {
     const Evicted told = shard->shard().errand();
     if (!server.running() || told.errand == Errand::kNone) continue;
+    for (ShardProcess* any : server.shards) any->leave(told);
     pool_.stop(server, Server::State::kKilled);
     Server& ended = told.errand == Errand::kPark ? park(server) : server;
     start_after(pool_.world().random().spread(1ms, 800ms), ended, {.stop = told.stop});

@@ -23,10 +23,16 @@ class ShardProcess final : public Actor {
   }
   /// The next process gets that copy.
   void put_copy_back();
+  /// The same with all that the kernel knows of it, as in a virtual machine that goes back to a snapshot.
+  void go_back_to_image() {
+    left_.emplace(&copy_.value());
+    leaves_image_ = true;
+  }
   MutableBytes append(LinkId link, size_t size) override;
 
   [[nodiscard]] const Server& server() const { return server_; }
   [[nodiscard]] const Shard& shard() const { return shard_; }
+  void leave(const Evicted& told) { shard_.leave(told, clock()); }
   Blocks& blocks() { return blocks_; }
   /// Leaves it memory for `pages` more, and for whatever it frees, until `end`.
   void run_short_of_memory(uint32_t pages, Time end);
@@ -63,7 +69,8 @@ class ShardProcess final : public Actor {
   Shard shard_;
   std::vector<ShardId> ids_;
   bool has_run_short_ = false;
-  bool died_before_it_served_ = false;  ///< By the end of the handler that first admitted it.
+  bool died_before_it_served_ = false;
+  bool leaves_image_ = false;  ///< By the end of the handler that first admitted it.
 };
 
 [[nodiscard]] inline ShardProcess* as_shard(Actor& actor) {

@@ -121,6 +121,12 @@ class RemadeTrial final : private Observer {
 
   void run_new_pool() {
     add_servers(static_cast<uint32_t>(std::min<size_t>(survivors_.size(), 2)));
+    // A restored pool makes no region while it has only one of its zones.
+    std::set<std::string> zones;
+    for (const Server* server : pool_.running_servers()) {
+      if (std::ranges::count(survivors_, server) == 0) zones.insert(server->profile.zone);
+    }
+    if (zones.size() == 1) add_servers(1);
     add_tenants(new_);
     for (Tenant& tenant : new_) tenant.keep(old_.front().region().value_or(Region{}));
     settle_in(new_);

@@ -1,0 +1,16 @@
+// Memory that has passed to a new process may be an old image of a virtual machine.
+// docs/protocol/recovery.md.
+#pragma once
+
+#include "directory/term/term.h"
+
+namespace pagepool::directory {
+
+/// ShardRecord::may_be_old of `former`, whose copies the joining shard has, in a pool at that format level.
+[[nodiscard]] bool may_be_old(const ShardRecord& former, const Join& join, uint32_t level);
+/// The servers whose word from an operator would end the wait of some pages.
+[[nodiscard]] std::vector<std::string> doubted_servers(const Term& term);
+/// Takes an operator's word that the memory which the server has now is the latest that it had.
+void declare_current(Term& term, const ServerEntry& server);
+
+}  // namespace pagepool::directory
