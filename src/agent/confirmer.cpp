@@ -39,7 +39,7 @@ void Confirmer::tell(const ShardLink& link, uint64_t turn) {
     if (!is_owed && !has_turn) return;
     Confirmation fresh = catch_up(told.confirmation, guest.confirmed);
     listed += fresh.open.size();
-    if (fresh.floor != 0) news.guests.push_back({guest.client, guest.nonce, std::move(fresh)});
+    if (fresh.floor != 0) news.guests.push_back({guest.client, guest.proof, std::move(fresh)});
   });
   if (news.guests.empty()) return;
   news.pass_on = !shards_.all_ready();

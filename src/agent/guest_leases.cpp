@@ -96,7 +96,7 @@ void GuestLeases::on_renewed(ShardId shard, uint64_t asked, Instant stamp, Insta
 
 void GuestLeases::check_standing(const Guest& guest, Guest::Renewal& renewal, const ShardLink& link) {
   renewal.checked[link.id] = shards_.order();
-  network_.send(link.id, GuestConfirmations{{{guest.client, guest.nonce}}});
+  network_.send(link.id, GuestConfirmations{{{guest.client, guest.proof}}});
 }
 
 std::vector<ShardLink*> GuestLeases::ready_links() const {

@@ -14,7 +14,7 @@
 
 namespace pagepool::agent {
 
-/// One client of this machine, and its link for accesses. Its id and nonce are only what it claims: shards
+/// One client of this machine, and its link for accesses. Its id and proof are only what it claims: shards
 /// check them at each use.
 struct Guest {
   struct Renewal {
@@ -34,7 +34,8 @@ struct Guest {
 
   LinkId link{};
   ClientId client{};
-  uint64_t nonce = 0;
+  uint64_t nonce = 0;  ///< It stays the same when the client gets a new id.
+  uint64_t proof = 0;
   LifeId life{};
 
   bool welcomed = false;
@@ -59,7 +60,11 @@ class Guests {
     if (const auto old = by_nonce_.find(hello.nonce); old != by_nonce_.end()) drop(old->second);
     POOL_CHECK(!by_link_.contains(link), "link {} has two guests", raw(link));
     by_nonce_[hello.nonce] = link;
-    return by_link_[link] = {.link = link, .client = hello.client, .nonce = hello.nonce, .life = hello.life};
+    return by_link_[link] = {.link = link,
+                             .client = hello.client,
+                             .nonce = hello.nonce,
+                             .proof = proof_of(hello),
+                             .life = hello.life};
   }
 
   /// Valid until that guest is dropped.

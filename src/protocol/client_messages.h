@@ -34,9 +34,15 @@ struct ClientHello {
   uint64_t generation = 0;  ///< Higher for each link that this client dials.
   LifeId life{};            ///< The life that handed out both ids.
   uint64_t process = 0;     ///< From the Member that `shard` names.
-  uint64_t nonce = 0;       ///< As in Enrol. It proves `client`.
+  uint64_t nonce = 0;       ///< As in Enrol.
   bool has_lease = false;   ///< It or its guests may, and will need vouching for after kNew.
+  uint64_t ticket = 0;      ///< As in Enrolled. Level 6.
 };
+
+/// What shows a shard that the sender was given `hello.client`.
+[[nodiscard]] inline uint64_t proof_of(const ClientHello& hello) {
+  return hello.ticket != 0 ? hello.ticket : hello.nonce;
+}
 
 enum class Standing : uint8_t {
   kContinued,  ///< The client's lease here has not lapsed.
@@ -112,7 +118,7 @@ struct Access {
   ClockId clock{};      ///< Which clock `sent` was read from.
   ClientId
       guest{};  ///< From an agent: whose access this is. `sequence` and `lease_end` are then that client's.
-  uint64_t guest_nonce = 0;  ///< As in Enrol. It proves `guest`.
+  uint64_t guest_nonce = 0;  ///< proof_of() its hello, so perhaps a ticket.
   // What the shard steers its allowance by.
   uint32_t shortest_us = 0;  ///< The link's shortest round trip.
   uint32_t queued_us = 0;    ///< How much longer the latest one took.

@@ -55,6 +55,8 @@ class Network {
   /// For each key of a role that this process accepts, a number that tells it from others and does not give
   /// it away. The one in use comes first.
   [[nodiscard]] virtual std::vector<uint64_t> key_prints(Role /*role*/) const { return {}; }
+  /// A random number that nothing which this or any other process has said gives away.
+  [[nodiscard]] virtual uint64_t draw_secret() = 0;
   /// Counts a rare branch. `event` is a string literal in snake_case.
   virtual void note(std::string_view event) = 0;
   /// Tells the operator something.

@@ -1,1 +1,1 @@
-pagepool_layer(runtime pagepool_protocol Threads::Threads OpenSSL::Crypto tomlplusplus::tomlplusplus absl::strings)
+pagepool_layer(runtime pagepool_protocol Threads::Threads tomlplusplus::tomlplusplus absl::strings)

@@ -72,6 +72,8 @@ void Endpoint::mark_bulk(LinkId link) { links_.mark_bulk(*this, link); }
 
 MutableBytes Endpoint::append(LinkId link, size_t size) { return links_.append(*this, link, size); }
 
+uint64_t Endpoint::draw_secret() { return random_value<uint64_t>(); }
+
 std::vector<uint64_t> Endpoint::key_prints(Role role) const {
   std::vector<uint64_t>& prints = prints_.at(raw(role));
   if (!prints.empty()) return prints;

@@ -128,6 +128,26 @@ TEST_F(TakingGuests, ADisownedAgentWaitsForAGuestWhoseLinkHasBroken) {
   EXPECT_EQ(network.take<Access>(link(kA)).size(), 1);
 }
 
+TEST_F(TakingGuests, AGuestsAccessHasItsTicket) {
+  const LinkId guest = accept();
+  tell(guest, ClientHello{.client = ClientId{7}, .shard = kAgentShard, .nonce = 70, .ticket = 71});
+  ASSERT_TRUE(renew(guest, {.anew = true}));
+  tell(guest, read(1));
+  EXPECT_EQ(network.take_one<Access>(link(kA)).guest_nonce, 71);
+}
+
+TEST_F(TakingGuests, TheNextAgentShowsShardsItsTicketBeforeAnyDirectoryAnswers) {
+  tell(directory(), Enrolled{.client = ClientId{1}, .ticket = 11});
+  const agent::SavedState saved = agent.state().value_or(agent::SavedState{});
+  FakeNetwork links;
+  Agent next(links, settings,
+             {.directories = {{"directory", 1}}, .name = "agent", .nonce = saved.nonce, .starts = 1},
+             {"@agent"}, handshakes);
+  next.resume(saved, now);
+  next.on_turn(now);
+  EXPECT_EQ(links.take_one<ClientHello>(links.link_to(address_of(kA))).ticket, 11);
+}
+
 TEST_F(TakingGuests, TheAgentAfterADisownedOneWaitsForItsGuests) {
   join(7);
   tell(directory(), Disowned{"etcd was wiped"});

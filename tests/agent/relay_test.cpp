@@ -253,6 +253,17 @@ TEST_F(Relaying, PresencesAreAnsweredAtOnceAndGoToTheDirectoryTogether) {
   EXPECT_TRUE(network.take<Carried>(directory()).empty());
 }
 
+TEST_F(Relaying, AtLevel6ALapsedGuestIsInTheListToo) {
+  tell(directory(), Members{.format_level = kLevel6});
+  const LinkId guest = accept();
+  tell(guest, Enrol{"guest", raw(guest)});
+  tell(directory(), network.take_one<Carried>(directory()), framed(network.pool(), Enrolled{ClientId{7}}));
+  tell(guest, Presence{true});
+  pass(settings.host_lease / 5);
+  EXPECT_TRUE(network.take_one<GuestsPresent>(directory()).guests.at(0).expired);
+  EXPECT_TRUE(network.take<Carried>(directory()).empty());
+}
+
 TEST_F(Relaying, PresencesGoInOneListAndEachJobsWaitsInOneSum) {
   const std::array<std::pair<const char*, Presence>, 5> said{{{"17", {false, {1}}},
                                                               {"17", {.waits = {2, 3}, .stamp = now + 1h}},

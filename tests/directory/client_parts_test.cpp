@@ -1,20 +1,23 @@
 // How much of the list of clients a shard is sent when it joins again.
 #include "protocol/client_digest.h"
-#include "tests/directory/stage.h"
+#include "tests/directory/listed_clients.h"
+#include "tests/directory/mixed_stage.h"
 
 namespace pagepool {
 namespace {
 
-class ClientLists : public Stage {
+class ClientLists : public MixedStage, public testing::WithParamInterface<uint32_t> {
  protected:
   static constexpr uint64_t kClients = 2000;
 
   void SetUp() override {
-    start(3);
+    start_at(GetParam(), 3);
     for (uint64_t nonce = 1; nonce <= kClients; ++nonce)
       deliver(leader().directory, leader().connect(Role::kClient, now), Enrol{"rank", nonce}, now);
     run_for(100ms);
-    for (const LiveClient& client : join_with({}).enrolled) known.flip_live(client.id, client.nonce);
+    const View all = join_with({});
+    for (const ClientId client : enrolled_by(all)) known.flip_live(ids_of(client));
+    for (const LiveClient& client : all.enrolled) known.flip_nonce(client.id, client.nonce);
   }
 
   View join_with(const std::vector<uint64_t>& digest) {
@@ -27,21 +30,23 @@ class ClientLists : public Stage {
   ClientDigest known;
 };
 
-TEST_F(ClientLists, AShardWithNoDigestIsSentAllAndANewLeaderSendsNoneThatItHas) {
+INSTANTIATE_TEST_SUITE_P(Level, ClientLists, testing::Values(kLevel6 - 1, kLevel6));
+
+TEST_P(ClientLists, AShardWithNoDigestIsSentAllAndANewLeaderSendsNoneThatItHas) {
   kill_leader();
-  EXPECT_EQ(join_with({}).enrolled.size(), kClients);
+  EXPECT_EQ(enrolled_by(join_with({})).size(), kClients);
   const View view = join_with(known.parts());
-  EXPECT_TRUE(view.complete && view.enrolled.empty());
+  EXPECT_TRUE(view.complete && enrolled_by(view).empty());
   EXPECT_EQ(view.kept_client_parts, UINT64_MAX);
 }
 
-TEST_F(ClientLists, AShardThatMissedAFenceIsSentThatPartAlone) {
+TEST_P(ClientLists, AShardThatMissedAFenceIsSentThatPartAlone) {
   const ClientId fenced{700};
   admin({{"command", "fence"}, {"host", raw(fenced)}});
   const View view = join_with(known.parts());
   EXPECT_EQ(view.kept_client_parts, ~(uint64_t{1} << part_of(fenced)));
-  EXPECT_EQ(view.enrolled.size(), 511);
-  EXPECT_EQ(std::ranges::count(view.enrolled, fenced, &LiveClient::id), 0);
+  EXPECT_EQ(enrolled_by(view).size(), 511);
+  EXPECT_EQ(std::ranges::count(enrolled_by(view), fenced), 0);
 }
 
 }  // namespace

@@ -89,6 +89,14 @@ TEST_F(Guests, AListWithAnOldStampLetsNoCallThrough) {
   EXPECT_TRUE(table().regions().empty());
 }
 
+TEST_F(Guests, AListCanSayThatALeaseHasLapsed) {
+  ask_through<Enrolled>(1, Enrol{"lapsed", 2});
+  deliver(leader().directory, link, GuestsPresent{{{1, now, true}}}, now);
+  EXPECT_EQ(clients()[1]["state"], "expired");
+  EXPECT_TRUE(carry(1, RegionCall{1, RegionVerb::kCreate, "r", 1}).at(0).empty());
+  EXPECT_TRUE(table().regions().empty());
+}
+
 TEST_F(Guests, AnAgentGetsALayoutOnce) {
   create("r", 1000);
   ask_through<Enrolled>(1, Enrol{"first", 2});

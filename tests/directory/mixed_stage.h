@@ -18,6 +18,17 @@ class MixedStage : public Stage {
     return process;
   }
 
+  /// As start(), in a pool that was made at `level` and whose programs are now all of this release.
+  void start_at(uint32_t level, size_t servers, const ServerOptions& options = {}) {
+    FakeProcess& first = add_directory_with({level, level});
+    run_until([&] { return find_leader() != nullptr; });
+    first.running = false;
+    start(0);
+    run_until([&] { return find_leader() != nullptr; });
+    for (size_t index = 0; index < servers; ++index) add_server("s" + std::to_string(index), options);
+    run_for(1s);
+  }
+
   Handshakes handshakes;
 };
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/member_digest.h"
+#include "tests/directory/listed_clients.h"
 #include "tests/directory/stage.h"
 
 namespace pagepool {
@@ -85,13 +86,13 @@ TEST_F(Speaker, IsToldOfAClientThatHasLeftForAllButEachIsToldOfAFence) {
   run_for(4 * kStep);
   for (const size_t index : {0, 1, 2}) EXPECT_THAT(views_for(index), IsEmpty());
   const View answer = speak({line_of(1), line_of(2)});
-  EXPECT_THAT(answer.retired, ElementsAre(leaver));
+  EXPECT_THAT(retired_by(answer), ElementsAre(leaver));
   EXPECT_TRUE(answer.is_unhurried);
-  EXPECT_THAT(speak({line_of(1), line_of(2)}).retired, ElementsAre(leaver)) << "until they have followed";
+  EXPECT_THAT(retired_by(speak({line_of(1), line_of(2)})), ElementsAre(leaver)) << "until they have followed";
 
   admin({{"command", "fence"}, {"host", raw(fenced)}});
   const View own = views_for(1).at(0);
-  EXPECT_THAT(own.retired, ElementsAre(leaver, fenced));
+  EXPECT_THAT(retired_by(own), ElementsAre(leaver, fenced));
   EXPECT_FALSE(own.is_unhurried);
 }
 
@@ -101,7 +102,7 @@ TEST_F(Speaker, ThatNeverSpeaksAgainCostsItsSiblingsNoNews) {
   std::ignore = views_for(1);
   deliver(leader().directory, client_link, Leave{}, now);
   run_for(1s);
-  EXPECT_THAT(views_for(1).at(0).retired, ElementsAre(leaver));
+  EXPECT_THAT(retired_by(views_for(1).at(0)), ElementsAre(leaver));
 }
 
 TEST_F(Speaker, IsNotAnsweredForASiblingThatHasAViewOfItsOwnComing) {
@@ -126,12 +127,12 @@ TEST_F(Speaker, InALargePoolIsAllThatHearsOfANewClientBeforeThatGetsItsId) {
   deliver(leader().directory, link, Enrol{"task", 100}, now);
   run_for(2 * kStep);
   EXPECT_THAT(leader().network.take<Enrolled>(link), IsEmpty());
-  EXPECT_EQ(speak({line_of(1), line_of(2)}).enrolled.size(), 1);
+  EXPECT_EQ(enrolled_by(speak({line_of(1), line_of(2)})).size(), 1);
   run_until([&] { return !leader().network.take<Enrolled>(link).empty(); }, 2 * settings.heartbeat);
   EXPECT_THAT(views_for(1), IsEmpty());
 
   std::ignore = enrol();
-  EXPECT_EQ(views_for(1).at(0).enrolled.size(), 2) << "its server was silent, so it is told itself";
+  EXPECT_EQ(enrolled_by(views_for(1).at(0)).size(), 2) << "its server was silent, so it is told itself";
 }
 
 using NewLeader = Stage;

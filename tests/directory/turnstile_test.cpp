@@ -1,16 +1,16 @@
 // A job's processes join and leave all at once, in a pool of 512 shards.
 #include "protocol/agent_messages.h"
-#include "tests/directory/stage.h"
+#include "tests/directory/mixed_stage.h"
 
 namespace pagepool {
 namespace {
 
-class JobAtOnce : public Stage {
+class JobAtOnce : public MixedStage {
  protected:
   static constexpr uint64_t kGuests = 3000;
 
-  void SetUp() override {
-    start(8, {.shards = 64});
+  void start_job_at(uint32_t level) {
+    start_at(level, 8, {.shards = 64});
     agent_ = leader().connect(Role::kClient, now);
     std::ignore = ask<Enrolled>(agent_, Enrol{"agent", kGuests + 1});
     for (uint64_t guest = 1; guest <= kGuests; ++guest) carry(guest, Enrol{"task", guest});
@@ -27,6 +27,7 @@ class JobAtOnce : public Stage {
 };
 
 TEST_F(JobAtOnce, JoinsAndLeavesAtThePaceOfItsNews) {
+  start_job_at(kLevel6 - 1);
   run_for(settings.heartbeat);
   EXPECT_LT(others(), kGuests / 3);
   run_until([&] { return others() == kGuests; }, 300ms);
@@ -35,7 +36,18 @@ TEST_F(JobAtOnce, JoinsAndLeavesAtThePaceOfItsNews) {
   run_until([&] { return others() == 0; }, 100ms);
 }
 
+TEST_F(JobAtOnce, WithTicketsGoesFasterButNeverAllInOneTurn) {
+  start_job_at(kLevel6);
+  EXPECT_LT(others(), kGuests / 3);
+  run_until([&] { return others() == kGuests; }, 60ms);
+  run_for(100ms);
+  for (uint64_t guest = 1; guest <= kGuests; ++guest) carry(guest, Leave{});
+  EXPECT_GT(others(), kGuests * 2 / 3);
+  run_until([&] { return others() == 0; }, 60ms);
+}
+
 TEST_F(JobAtOnce, HoldsUpNoDirectClientAndEnrolsNoGuestThatHasGone) {
+  start_job_at(kLevel6);
   const size_t before = others();
   deliver(leader().directory, leader().connect(Role::kClient, now), Enrol{"direct", kGuests + 2}, now);
   EXPECT_EQ(others(), before + 1);

@@ -57,6 +57,25 @@ TEST_F(ManyClients, ConfirmationsReachEachNewLinkUntilTheirClientsAreRetired) {
   EXPECT_EQ(passed_on(link).size(), 700);
 }
 
+TEST_F(ManyClients, AFenceOfARangeEndsJustItsSessionsAndIsReportedAtOnce) {
+  start(pair(kSelf, kSecond, 1));
+  const std::vector<LinkId> clients = lease_all();
+  const LinkId link = partner(kSecond);
+  ASSERT_EQ(passed_on(link).size(), kClients);
+  std::ignore = network_.take<Report>(directory());
+
+  View view{.self = kSelf, .position = {1, 2}, .horizon = Epoch{1}, .newest = kThird};
+  view.newest_client = kNewestClient;
+  view.ranges.retired = {101, 600};
+  tell(directory(), view);
+  EXPECT_EQ(network_.take_one<Report>(directory()).settled, 2);
+  for (uint64_t client = 1; client <= kClients; ++client)
+    ASSERT_EQ(network_.is_open(clients.at(client - 1)), client <= 100 || client > 700) << client;
+  network_.close(link);
+  shard_.on_close(link, CloseReason::kBroken, now_);
+  EXPECT_EQ(passed_on(network_.link_to(address_of(kSecond))).size(), 400);
+}
+
 TEST_F(ManyClients, TheDirectoryHearsOfEveryLease) {
   start(pair(kSelf, kSecond, 1));
   pass(Settings{}.host_retirement / 8 - 1s);

@@ -174,6 +174,20 @@ TEST_F(OneHeartbeat, BringsNewsOfClientsToEveryShardAndSaysThatItHas) {
   EXPECT_EQ(settled_in_line, 11);
 }
 
+TEST_F(OneHeartbeat, TellsEveryShardOfRangesOfClients) {
+  start();
+  position.index = 11;
+  const ClientId newcomer{raw(kClient) + 1};
+  const TicketKey key{1, 2};
+  View news = for_siblings_of(0);
+  news.ranges = {{{ids_of(newcomer), key}}, {raw(newcomer), 1}, {raw(kClient), 1}};
+  tell(0, news);
+  std::ignore = threads[2].shard.on_turn(now);
+  const ClientRoster& roster = threads[2].shard.context()->table.roster;
+  EXPECT_TRUE(roster.is_retired(kClient));
+  EXPECT_TRUE(roster.is_live(newcomer, ticket_of(newcomer, key)));
+}
+
 TEST_F(OneHeartbeat, TakesNoShardPastAViewThatIsStillOnItsWay) {
   start();
   position.index = 11;

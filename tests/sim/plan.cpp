@@ -110,6 +110,12 @@ Plan draw_plan_with_retuning(Random& random) {
   return plan;
 }
 
+Plan draw_plan_with_upgrade(Random& random) {
+  Plan plan = random.percent(70) ? draw_plan_with_agents(random) : draw_plan(random);
+  plan.shape.first_levels = {kLevels.oldest, kLevels.oldest};
+  return plan;
+}
+
 Plan draw_plan_with_lone_survivor(Random& random) {
   Plan plan = draw_any_plan(random);
   plan.cascades = true;

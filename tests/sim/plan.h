@@ -33,6 +33,8 @@ struct Plan {
 [[nodiscard]] Plan draw_plan_with_agents(Random& random);
 /// Either of those, with changes of the settings.
 [[nodiscard]] Plan draw_plan_with_retuning(Random& random);
+/// Mostly with agents. The pool is made at the oldest format level, which an operator raises amid the faults.
+[[nodiscard]] Plan draw_plan_with_upgrade(Random& random);
 /// Any other faults, or none, and kills that leave the memory.
 [[nodiscard]] Plan draw_plan_with_kills(Random& random);
 /// With restarts that keep the memory, and stops of the pool.

@@ -84,7 +84,23 @@ class Trial {
     await([&] { return std::string(std::ranges::all_of(programs_, state) ? "" : what); }, 10ms);
   }
 
+  [[nodiscard]] bool upgrades() const { return plan_.shape.first_levels != kLevels; }
+
+  void replace_first_directories() {
+    await([&] { return pool_.leader() == nullptr ? "no directory leads" : ""; });
+    for (DirectoryProcess* directory : pool_.directories()) directory->kill();
+    pool_.restart_directories();
+  }
+
+  void raise_level() {
+    pool_.admin().call({{"command", "upgrade"}, {"level", kLevels.newest}}, [this](const Json& reply) {
+      POOL_CHECK(reply.at("ok") == true, "the upgrade is refused: {}", reply.dump());
+      world_.count("sim_level_raised");
+    });
+  }
+
   void start() {
+    if (upgrades()) replace_first_directories();
     for (uint32_t index = 0; index < plan_.servers; ++index) pool_.add_server();
     await([&] {
       return std::ranges::count(pool_.shards(), kNoShard, &ShardProcess::id) > 0 ? "a shard has not joined"
@@ -115,6 +131,7 @@ class Trial {
     for (uint32_t index = 0; index < plan_.retunings; ++index) {
       world_.after(random_.up_to(plan_.storm + 1s), [this] { admin_.retune(); });
     }
+    if (upgrades()) world_.after(random_.up_to(plan_.storm), [this] { raise_level(); });
     for (uint32_t index = 0; index < plan_.absences; ++index) {
       world_.after(random_.up_to(plan_.storm), [this] { absences_->order(); });
     }
@@ -304,6 +321,7 @@ constexpr std::array kKinds{
     Kind{.name = "absences", .draw = draw_plan_with_absences, .interval = 29, .first = 4},
     Kind{.name = "agents", .draw = draw_plan_with_agents, .interval = 8, .first = 1},
     Kind{.name = "retuning", .draw = draw_plan_with_retuning, .interval = 13},
+    Kind{.name = "upgrade", .draw = draw_plan_with_upgrade, .interval = 37, .first = 2},
     Kind{.name = "damage", .draw = draw_plan_with_damage, .interval = 11, .last = 1},
     Kind{.name = "kills", .draw = draw_plan_with_kills, .interval = 15, .first = 2},
     Kind{.name = "lone-survivor", .draw = draw_plan_with_lone_survivor, .interval = 17},

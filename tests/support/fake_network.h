@@ -74,6 +74,7 @@ class FakeNetwork final : public Network {
   [[nodiscard]] size_t backlog(LinkId id) const override { return links_.at(id).backlog; }
   ClockId clock_id(Instant /*now*/) override { return clock_id_; }
   void set_clock_id(ClockId id) { clock_id_ = id; }
+  uint64_t draw_secret() override { return ++secrets_drawn_; }
   void note(std::string_view event) override { notes_.insert(event); }
   void log(std::string_view line) override { lines_.emplace_back(line); }
   [[nodiscard]] MutableBytes append(LinkId id, size_t size) override {
@@ -84,6 +85,7 @@ class FakeNetwork final : public Network {
   }
 
  private:
+  static inline thread_local uint64_t secrets_drawn_ = 0;  ///< By all, so that no two draw the same.
   ClockId clock_id_ = kSteadyClock;
   std::map<LinkId, Link> links_;
   std::multiset<std::string_view> notes_;

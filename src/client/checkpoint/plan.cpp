@@ -3,8 +3,8 @@
 #include <bit>
 
 #include "base/check.h"
+#include "base/sha256.h"
 #include "client/bulk/scans.h"
-#include "runtime/sha256.h"
 
 namespace pagepool::checkpoints {
 namespace {

@@ -44,7 +44,9 @@ class DirectorySession {
 
   [[nodiscard]] bool on_enrolled(const Enrolled& enrolled, Instant now);
   /// What it has been told of its id and of the pool's history.
-  [[nodiscard]] Enrolled enrolment() const { return {.client = client_, .at = seen_, .first = first_}; }
+  [[nodiscard]] Enrolled enrolment() const {
+    return {.client = client_, .at = seen_, .first = first_, .ticket = shards_.ticket()};
+  }
   /// Takes over the enrolment() of an earlier process with this nonce.
   void resume(const Enrolled& enrolled);
   /// The directory has named shards or regions as they were at `position`.

@@ -10,6 +10,7 @@ class ForwardingNetwork : public Network {
   [[nodiscard]] ClockId clock_id(Instant now) final { return network_.clock_id(now); }
   [[nodiscard]] Duration date(Instant now) const final { return network_.date(now); }
   [[nodiscard]] std::vector<uint64_t> key_prints(Role role) const final { return network_.key_prints(role); }
+  [[nodiscard]] uint64_t draw_secret() final { return network_.draw_secret(); }
   void note(std::string_view event) final { network_.note(event); }
   void log(std::string_view line) final { network_.log(line); }
 

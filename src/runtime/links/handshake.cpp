@@ -3,7 +3,7 @@
 #include <openssl/crypto.h>
 
 #include "base/check.h"
-#include "runtime/sha256.h"
+#include "base/sha256.h"
 #include "runtime/system.h"
 
 namespace pagepool {

@@ -4,13 +4,13 @@
 
 #include <cerrno>
 
+#include "base/sha256.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/links/local_fault.h"
 #include "runtime/links/socket_list.h"
 #include "runtime/links/sockets.h"
 #include "runtime/links/unproved.h"
 #include "runtime/own_clock.h"
-#include "runtime/sha256.h"
 
 namespace pagepool {
 namespace {

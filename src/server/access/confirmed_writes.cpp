@@ -65,10 +65,14 @@ bool ConfirmedWrites::catch_up_a_link() {
 }
 
 void ConfirmedWrites::forget_some() {
-  for (size_t count = 0; count < kItemsInSlice && !retired_.empty(); ++count, retired_.pop_front()) {
-    by_client_.erase(retired_.front());
-    passed_on_.erase(retired_.front());
-    records_.forget(retired_.front());
+  for (size_t count = 0; count < kItemsInSlice && !retired_.empty();) {
+    Range& rest = retired_.front();
+    const Range some = rest.clipped_to({0, rest.first + kItemsInSlice - count});
+    passed_on_.erase(passed_on_.lower_bound(ClientId{some.first}),
+                     passed_on_.lower_bound(ClientId{some.end}));
+    count += std::max({size_t{1}, by_client_.erase(some), records_.forget(some)});
+    rest.first = some.end;
+    if (rest.empty()) retired_.pop_front();
   }
 }
 

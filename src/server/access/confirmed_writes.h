@@ -29,7 +29,7 @@ class ConfirmedWrites {
   /// reach them.
   void pass_on(Partners& partners, const absl::btree_set<ShardId>& shards);
 
-  void on_retired(ClientId client) { retired_.push_back(client); }
+  void on_retired(Range clients) { retired_.push_back(clients); }
   /// Starts a pass over the write records.
   void start_sweep();
   /// Does the next slice of what those three have started.
@@ -44,7 +44,7 @@ class ConfirmedWrites {
   ShardContext& context_;
   WriteRecords& records_;
   ClientMap<Confirmation> by_client_;
-  std::deque<ClientId> retired_;  ///< Those that have yet to be forgotten.
+  std::deque<Range> retired_;  ///< Those that have yet to be forgotten.
   absl::btree_set<ClientId> news_;
   absl::btree_set<ClientId> news_under_way_;
   absl::btree_map<ClientId, Confirmation> passed_on_;

@@ -103,11 +103,10 @@ std::vector<ClientId> Sessions::next_of_list() {
   return leased;
 }
 
-void Sessions::on_retired(ClientId client) {
-  const auto known = clients_.find(client);
-  if (known == clients_.end()) return;
-  end(known->second.link);
-  clients_.erase(client);
+void Sessions::on_retired(Range clients) {
+  auto known = clients_.lower_bound(ClientId{clients.first});
+  for (; known != clients_.end() && clients.contains(raw(known->first)); known = clients_.erase(known))
+    end(known->second.link);
 }
 
 void Sessions::prune() {

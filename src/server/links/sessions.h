@@ -47,7 +47,7 @@ class Sessions {
   [[nodiscard]] bool is_running(Instant lease_end) const;
   void end(LinkId link);
   /// Ends its session, if it has one.
-  void on_retired(ClientId client);
+  void on_retired(Range clients);
   /// Ends those of the next few sessions that have lapsed.
   void prune();
 

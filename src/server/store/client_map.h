@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/turn_work.h"
+#include "base/range_map.h"
 #include "protocol/ids.h"
 #include "server/store/chunk_index.h"
 
@@ -30,12 +30,26 @@ class ClientMap {
     return blocks_.find_or_add(raw(client) / kBlockIds)[client];
   }
 
-  void erase(ClientId client) {
-    count_work();
-    Block* block = blocks_.find(raw(client) / kBlockIds);
-    if (block == nullptr) return;
-    block->erase(client);
-    if (block->empty()) blocks_.erase(raw(client) / kBlockIds);
+  /// Calls `visit(client, value)` for each that it erases. Returns how many ids it looked up, which is none
+  /// in a block that has no client.
+  size_t erase(Range ids, auto visit) {
+    size_t looks = 0;
+    while (!ids.empty()) {
+      const auto next = blocks_.lower_bound(ids.first / kBlockIds);
+      if (next == blocks_.end()) break;
+      const uint64_t number = next->first;
+      const Range part = ids.clipped_to({number * kBlockIds, (number + 1) * kBlockIds});
+      for (uint64_t id = part.first; id < part.end; ++id, ++looks) {
+        if (const auto gone = next->second->extract(ClientId{id})) visit(gone.key(), gone.mapped());
+      }
+      if (next->second->empty()) blocks_.erase(number);
+      ids.first = (number + 1) * kBlockIds;
+    }
+    count_work(looks);
+    return looks;
+  }
+  size_t erase(Range ids) {
+    return erase(ids, [](ClientId /*client*/, const Value& /*value*/) {});
   }
 
   /// Erases the clients of the next block that are `gone`. After the last block it starts again.
@@ -48,12 +62,6 @@ class ClientMap {
     absl::erase_if(*next->second, [&](const auto& entry) { return gone(entry.first); });
     if (next->second->empty()) blocks_.erase(number);
     swept_to_ = number + 1;
-  }
-
-  /// Calls `visit(block)` for each block. None is empty.
-  template <typename Visit>
-  void for_each_block(Visit visit) const {
-    for (auto it = blocks_.lower_bound(0); it != blocks_.end(); ++it) visit(std::as_const(*it->second));
   }
 
  private:

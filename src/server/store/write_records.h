@@ -77,8 +77,8 @@ class WriteRecords {
     return is_in_pass_;
   }
 
-  /// For a client that is retired. Its records go with the next pass.
-  void forget(ClientId client) { highest_.erase(client); }
+  /// For clients that are retired. Their records go with the next pass. Returns how many ids it looked up.
+  size_t forget(Range clients) { return highest_.erase(clients); }
   /// The same for those of the next few clients that are `retired`.
   template <typename Retired>
   void sweep_clients(Retired retired) {

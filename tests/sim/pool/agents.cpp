@@ -64,8 +64,9 @@ void Agents::start(Computer& computer) {
 
 void Agents::on_sent(Socket& from, const Frame& frame) {
   if (from.owner->job() != Job::kClient) return;
-  if_holds<ClientHello>(
-      frame, [&](const ClientHello& hello) { by_nonce_[hello.nonce] = static_cast<Client*>(from.owner); });
+  if_holds<ClientHello>(frame, [&](const ClientHello& hello) {
+    by_proof_[proof_of(hello)] = static_cast<Client*>(from.owner);
+  });
 }
 
 }  // namespace pagepool::sim

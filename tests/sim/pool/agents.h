@@ -40,7 +40,7 @@ class Agents final : public Observer {
   /// Its latest start.
   [[nodiscard]] AgentProcess& on(const Computer& computer) { return *latest_.at(computer.name); }
   [[nodiscard]] const Client& guest_of(const Access& access) const {
-    return *by_nonce_.at(access.guest_nonce);
+    return *by_proof_.at(access.guest_nonce);
   }
 
  private:
@@ -50,7 +50,7 @@ class Agents final : public Observer {
   std::map<std::string, std::optional<agent::SavedState>> files_;
   std::deque<AgentProcess> starts_;
   std::map<std::string, AgentProcess*> latest_;
-  std::map<uint64_t, const Client*> by_nonce_;
+  std::map<uint64_t, const Client*> by_proof_;
 };
 
 /// The client that made `access`, which `sender` sent to a shard.

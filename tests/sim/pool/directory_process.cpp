@@ -18,10 +18,11 @@ class Stopwatch {
 
 }  // namespace
 
-DirectoryProcess::DirectoryProcess(Wire& wire, Computer& computer, Etcd& etcd, const Settings& settings)
+DirectoryProcess::DirectoryProcess(Wire& wire, Computer& computer, Etcd& etcd, const Settings& settings,
+                                   Levels levels)
     : Actor(wire, computer, Job::kDirectory, computer.name),
       etcd_(etcd),
-      directory_(*this, *this, settings, computer.name, wire.world().random().next()) {
+      directory_(*this, *this, settings, computer.name, wire.world().random().next(), kOneProgram, levels) {
   wire.listen(*this, kDirectoryPort);
   run(*this);
 }

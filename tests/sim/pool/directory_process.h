@@ -11,7 +11,8 @@ inline constexpr uint16_t kDirectoryPort = 7000;
 /// One start of a directory.
 class DirectoryProcess final : public Actor, private Store, private Machine {
  public:
-  DirectoryProcess(Wire& wire, Computer& computer, Etcd& etcd, const Settings& settings);
+  DirectoryProcess(Wire& wire, Computer& computer, Etcd& etcd, const Settings& settings,
+                   Levels levels = kLevels);
 
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] bool leads() const { return alive() && directory_.leads(); }

@@ -60,6 +60,7 @@ class Actor : public Network {
   [[nodiscard]] size_t backlog(LinkId link) const override;
   [[nodiscard]] Duration time_worked() const override { return time_worked_; }
   ClockId clock_id(Instant /*now*/) override { return computer_.clock_id; }
+  uint64_t draw_secret() override { return world().draw_secret(); }
   void note(std::string_view event) override;
   void log(std::string_view line) override;
   MutableBytes append(LinkId link, size_t size) override;

@@ -25,6 +25,8 @@ class World {
 
   [[nodiscard]] Time now() const { return now_; }
   Random& random() { return random_; }
+  /// No two are the same. It leaves random() alone.
+  uint64_t draw_secret() { return ++secrets_drawn_; }
 
   /// Actions due at the same time run in the order in which they were given.
   void at(Time when, std::function<void()> action);
@@ -64,6 +66,7 @@ class World {
   Random random_;
   bool tracing_;
   Time now_{};
+  uint64_t secrets_drawn_ = 0;
   uint64_t scheduled_ = 0;
   uint64_t digest_ = 0;
   std::vector<Event> heap_;

@@ -1,4 +1,4 @@
-#include "runtime/sha256.h"
+#include "base/sha256.h"
 
 // Their successors all look the algorithm up in the global state.
 #define OPENSSL_SUPPRESS_DEPRECATED

@@ -1,0 +1,41 @@
+// From level 6, shards are told of clients as ranges of ids. A job's ids are consecutive, so its start or end
+// takes a few bytes.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/range_map.h"
+#include "protocol/tickets.h"
+
+namespace pagepool {
+
+/// For each range, how far it starts from the end of the one before, modulo 2^64, and then its size.
+using PackedIds = std::vector<uint64_t>;
+
+/// The key of each live client among `ids`.
+struct KeyOfTickets {
+  Range ids;
+  TicketKey key;
+};
+
+/// The part of a View that stands beside its lists of clients.
+struct ClientRanges {
+  std::vector<KeyOfTickets> keys;  ///< For `enrolled`. In a complete View, for the parts that are kept too.
+  PackedIds enrolled;              ///< Those with tickets.
+  PackedIds retired;
+  PackedIds timed_out;
+};
+
+[[nodiscard]] constexpr Range ids_of(ClientId client) { return {raw(client), raw(client) + 1}; }
+
+/// Joins it to the last one, if they are neighbours.
+void append_ids(std::vector<Range>& all, Range ids);
+
+[[nodiscard]] PackedIds pack_ids(std::span<const Range> all);
+/// Fills in whichever form the pool's level has.
+void put_ids(std::span<const Range> all, uint32_t level, std::vector<ClientId>& listed, PackedIds& packed);
+/// Of both forms.
+[[nodiscard]] std::vector<Range> unpack_ids(const PackedIds& packed, std::span<const ClientId> listed = {});
+
+}  // namespace pagepool
