@@ -53,7 +53,7 @@ The last column's leaving is bound by the leader's own work, 22 to 45 µs for ea
 |---|---|
 | A guest keeps its place in line, and does not dial again after `link_timeout` | In the trial, 25,600 guests had dialled 113,600 more times. Not measured again |
 | Evicted callers are looked for when members change, and not at each heartbeat | Not measured by itself |
-| A lapsed guest's keep-alive goes in its agent's list | LAPSED |
+| A lapsed guest's keep-alive goes in its agent's list | With 16,000 lapsed guests and 40 servers, the leader got 2,170 messages a second instead of 18,027. Below level 6 it is as before, since a leader of 0.5.0 would miss the lapse |
 | A burst is at most 512 clients | Not measured by itself. Without it, the cheaper pace would let 2,900 into one turn |
 
 ## Costs
