@@ -34,7 +34,8 @@ class Bug(NamedTuple):
 
 
 def open_bugs() -> list[Bug]:
-    files = sorted(FOLDER.glob("list/*/*.toml"), key=lambda file: (list(HEADINGS).index(file.parent.name), file))
+    kinds = list(HEADINGS)
+    files = sorted(FOLDER.glob("list/*/*.toml"), key=lambda file: (kinds.index(file.parent.name), file))
     return [Bug(file.parent.name, file.stem, **tomllib.loads(file.read_text())) for file in files]
 
 

@@ -14,7 +14,8 @@ def test_each_kind_of_disagreement_is_found():
 
 
 def test_a_loss_must_be_in_the_readme_too():
-    found = disagreements([Bug("losses", "new-bug", "It fails.", has_case=False), *open_bugs()], cases_on_disk())
+    loss = Bug("losses", "new-bug", "It fails.", has_case=False)
+    found = disagreements([loss, *open_bugs()], cases_on_disk())
     assert [problem.split()[0] for problem in found] == ["README.md", "docs/known-issues.md"]
 
 
