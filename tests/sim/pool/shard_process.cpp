@@ -22,9 +22,7 @@ ShardProcess::ShardProcess(Wire& wire, Computer& computer, const Server& server,
   const ShardProcess* last =
       server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index] : nullptr;
   const bool was_distrusted = last != nullptr && !last->shard_.memory_loss().empty();
-  const bool is_old =
-      last != nullptr && !last->leaves_image_ &&
-      (server.earlier->state == Server::State::kCrashed || (was_distrusted && last->ids_.empty()));
+  const bool is_old = last != nullptr && (last->leaves_old_copy_ || (was_distrusted && last->ids_.empty()));
   // Such memory may count as damaged or as empty, but must yield nothing that it held.
   const bool may_be_half_wiped = !is_old && was_distrusted && last->died_before_it_served_;
   for (const ShardId id : shard_.retained_copies().shards()) {
@@ -50,6 +48,7 @@ void ShardProcess::die_after_stores(uint32_t stores, const std::function<void()>
 void ShardProcess::put_copy_back() {
   *copy_.value().counterfoil = *memory_left()->counterfoil;
   left_.emplace(&*copy_);
+  leaves_old_copy_ = true;
 }
 
 MutableBytes ShardProcess::append(LinkId link, size_t size) {

@@ -24,10 +24,7 @@ class ShardProcess final : public Actor {
   /// The next process gets that copy.
   void put_copy_back();
   /// The same with all that the kernel knows of it, as in a virtual machine that goes back to a snapshot.
-  void go_back_to_image() {
-    left_.emplace(&copy_.value());
-    leaves_image_ = true;
-  }
+  void go_back_to_image() { left_.emplace(&copy_.value()); }
   MutableBytes append(LinkId link, size_t size) override;
 
   [[nodiscard]] const Server& server() const { return server_; }
@@ -69,8 +66,8 @@ class ShardProcess final : public Actor {
   Shard shard_;
   std::vector<ShardId> ids_;
   bool has_run_short_ = false;
-  bool died_before_it_served_ = false;
-  bool leaves_image_ = false;  ///< By the end of the handler that first admitted it.
+  bool died_before_it_served_ = false;  ///< By the end of the handler that first admitted it.
+  bool leaves_old_copy_ = false;
 };
 
 [[nodiscard]] inline ShardProcess* as_shard(Actor& actor) {
