@@ -21,7 +21,7 @@ If one is away or dead, the run waits for `pagepool declare-current`. The flag i
 An image with that mark was taken after the id's last write. `Join::is_unparked` would not have done: a restored machine that starts during a stop parks its image.
 My first version marked the memory at any eviction, which would have cleared an image that wakes and hears of its own. It also missed the shards whose process a sibling's errand ends first.
 
-**The counts stay.** They are no longer what keeps an image from being served alone. But they refuse an image that is more than a second old, even after a wrong `declare-current`, with a wrong `bare_metal`, or when both partners went back.
+**The counts stay.** They are no longer what keeps an image from being served alone. But they refuse an image from before the last count, which takes a second for each 64 shards, even after a wrong `declare-current`, with a wrong `bare_metal`, or when both partners went back.
 
 **Cost.** If two partners are killed and one stays down, or a survivor is killed in the repair of a lost machine, their pages wait for an operator. They used to resume by themselves.
 
@@ -31,6 +31,10 @@ So no rule can tell the two apart, and one that refused the second would refuse 
 
 **An image whose server still runs** is a pause that takes back memory, with the same process and id. If it has been evicted meanwhile, it rejoins with fewer heartbeats than the leader had heard, and is doubted.
 That misses an image which is younger than the time that it takes to rejoin, and one that no directory has evicted. To doubt every server that rejoins would close the first, and make each pause beside a crash wait for an operator.
-Partners could compare counts to narrow the second. Neither is built, so the manual forbids resuming such an image.
+Partners could compare counts to narrow the second. Neither is built. The partner knows better here, so this is not outside the fault model: it stays open as `running-image-serves-old-pages`.
+A leader could also evict a member that joins with too few heartbeats. That needs slack, since siblings go on reporting for it while its `Join` is under way.
+
+**The rule trusts `bare_metal` too far.** That setting says only that no hypervisor *hides*, so it is true of honest virtual machines, whose images are then believed. That stays open as `honest-vm-is-not-doubted`.
+The doubt should end only if the server's `Join` also says that it found no hypervisor.
 
 **Tests.** `Doubts.*`, `DoubtedMemory.*`, `WokenServer.*`, `Heirs.*`, `doubted_copy.pml` and `old_image.pml`. The simulator's `old-image` trials put back real images, and its operator gives the word only where a copy is dead, so kills alone must heal without it.
