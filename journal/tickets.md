@@ -32,7 +32,7 @@ A nonce is there so that an old shard does not take a new client for the one tha
 
 ## What each change gains
 
-16 idle cores, three to six runs each, and all of them are given as ranges. "Layouts" is a trial that encodes a large layout once for all agents, and is not part of this change.
+16 idle cores, three to six runs each, and all of them are given as ranges. "Layouts" encodes a long layout once for all agents, until any run changes. It was timed as a trial, and `LayoutSender` is the same code, tidied. During a drain it gains little, since runs change all the time.
 
 | | Before | Tickets and ranges | With layouts too |
 |---|---|---|---|
