@@ -160,3 +160,20 @@ A job's CPU time is read from its cores' counters. `wait4` would miss the daemon
 The mutants' programs are up to 80 MB each, so each is now deleted once it is caught.
 
 On two cores the builds and linters alone are about 50 minutes, by their CPU time, and the timed tests were 100 more. So `PERCENT` now takes a share of those too.
+
+A script compared the queue's list with what the phases ran, asking CTest and each runner as their commands did. Both had the same 5,915 jobs.
+
+## Before a merge
+
+The trial was to put back the livelock of [`run_unfinished`](../src/client/batches.cpp), by reverting its two fixes. The test that hangs is in a file that those commits do not touch.
+
+| Order of the affected tests | Result, on four cores of a machine with a load average of 130 |
+|---|---|
+| All starved, by how often their file was committed with the changed code. The busy loops had sessions of their own | Stopped, far from that test. Each took 15 to 25 s, most of it to start a starved pool |
+| First those whose text has a short deadline or a pause. The loops share the test's session | Each took 7 to 14 s. The test was the 30th or so, and hung. The run failed after 290 s |
+
+The rule about deadlines was written knowing that test, so this is no blind trial. The build before it took 17 minutes on that machine, as a header of the client had changed: six minutes needs a warm cache.
+Linting that change took 380 s, and 13 s again with clang-tidy's passes remembered.
+
+One of the `Faults.*` tests failed under ASan on four cores that compilers also had: for a minute its clients never had a quarter of a second with no timeout. That fits the guess about why all seven once
+failed together. They now have eight cores under a sanitizer.
