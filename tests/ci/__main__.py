@@ -6,6 +6,7 @@ import subprocess
 import sys
 from dataclasses import replace
 from fnmatch import fnmatch
+from itertools import product
 
 from tests.ci import catalog, history, report
 from tests.ci.changes import Changes
@@ -13,8 +14,11 @@ from tests.ci.jobs import ROOT, Job, Kind
 from tests.ci.scheduler import Queue, make
 from tests.support import share
 
-# Untimed work that is longer than this starts early, or the run would end with it alone.
-LONG_SECONDS = 100
+# Each ends before the next begins. Untimed work slows timed jobs even from other cores, which may be
+# threads of the same ones. And scenarios need a quiet disk, to which some tests write much.
+STAGES = [Kind.ALONE, Kind.SCENARIO, Kind.TIMED, Kind.UNTIMED]
+# The most that a whole run waits for a hypervisor to give the cores back.
+PATIENCE_SECONDS = 900
 
 
 def builds(cores: int, arguments: argparse.Namespace) -> list[Job]:
@@ -37,14 +41,9 @@ def checks(arguments: argparse.Namespace) -> list[Job]:
 
 
 def in_order(jobs: list[Job], changes: Changes) -> list[Job]:
-    """Scenarios stay together, so that few of them meet a test which writes much to the disk."""
-    def place(job: Job) -> tuple[int, bool, float]:
-        is_changed = changes.include(job)
-        is_early = is_changed or (job.kind == Kind.UNTIMED and job.seconds > LONG_SECONDS)
-        rank = {Kind.ALONE: 0, Kind.SCENARIO: 2}.get(job.kind, 1 if is_early else 3)
-        return rank, not is_changed, -job.seconds
-
-    return sorted(jobs, key=place)
+    """A job that holds no cores delays no other, so it leads its stage."""
+    return sorted(jobs, key=lambda job: (STAGES.index(job.kind), job.cores > 0, not changes.include(job),
+                                         -job.seconds))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -72,7 +71,8 @@ def main() -> int:
         print(*(f"{job.kind.name.lower():8} {job.cores} {job.name}" for job in chosen(arguments)), sep="\n")
         return 0
     cores = sorted(os.sched_getaffinity(0))[:arguments.jobs]
-    queue = Queue(cores, catalog.build_of("plain") / "ci", report.show)
+    queue = Queue(cores, catalog.build_of("plain") / "ci", report.show,
+                  patience=PATIENCE_SECONDS * arguments.percent / 100)
     # It has the shortest steps, so it fills the gaps that the builds leave.
     lint = make(len(cores), "lint")
     lint = replace(lint, command=["nice", "-n", "19", *lint.command])
@@ -81,8 +81,8 @@ def main() -> int:
         os.sync()  # Or etcd's first commits would wait behind what the compilers have written.
     if not any(result.failed for result in queue.results if result.job != lint):
         jobs = chosen(arguments)
-        for _ in range(arguments.repeat):
-            queue.run(jobs)
+        for _, stage in product(range(arguments.repeat), STAGES):
+            queue.run(job for job in jobs if job.kind == stage)
     print(f"Each job's time and result: {history.record(queue.results, f'seed-{arguments.seed}')}")
     return report.conclude(queue.results, f"Seed {arguments.seed}, {arguments.percent}% of the long lists, "
                                           f"{queue.now():.0f} s in all.")

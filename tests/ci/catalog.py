@@ -19,17 +19,10 @@ from tests.open_bugs.bugs import open_bugs
 from tests.upgrade import __main__ as upgrade
 
 TREES = {"plain": "", "asan": "-asan", "tsan": "-tsan"}
-# For a timed test. A script in Python may also compile, or run many programs at once.
-CORES_A_TEST = {"plain": 2, "asan": 3, "tsan": 3}
-CORES_A_SCRIPT = 4
+# Half as many would do on a machine of our own, but journal/ci.md says what a shared one makes of that.
+CORES_A_TIMED_JOB = 4
 USUAL_SECONDS = {"plain": 1.5, "asan": 2, "tsan": 2.5}
-CORES_A_SCENARIO = 4
-# By a test's label or name.
-LEAST_CORES = {
-    "operations": 4,  # They keep a load running, and require that none of its accesses fails.
-    "AgentThreads.ThereIsOneForEveryFourCoresUpToFour": 20,
-}
-CORES_FOR_MUTANTS = 8
+WIDE_TESTS = {"AgentThreads.ThereIsOneForEveryFourCoresUpToFour": 20}
 SEEDS_A_JOB = 200
 # A property that is not here would be ignored, so a test that has one is refused.
 PROPERTIES = {"COST", "ENVIRONMENT", "LABELS", "PROCESSORS", "SKIP_REGULAR_EXPRESSION", "TIMEOUT",
@@ -71,24 +64,23 @@ def job_of(test: dict[str, Any], tree: str) -> Job:
         raise ValueError(f"the queue does not know the property {min(unknown)} of the test {test['name']}")
     command = test.get("command", ["sh", "-c", "echo FAIL it was not built; false"])
     labels = properties.get("LABELS", [])
-    job = Job(tree, test["name"], command, Kind.TIMED, CORES_A_TEST[tree], USUAL_SECONDS[tree],
+    job = Job(tree, test["name"], command, Kind.TIMED, CORES_A_TIMED_JOB, USUAL_SECONDS[tree],
               most_seconds=properties.get("TIMEOUT", 1500), directory=Path(properties["WORKING_DIRECTORY"]),
               environment=dict(each.split("=", 1) for each in properties.get("ENVIRONMENT", [])),
               skip_pattern="|".join(properties.get("SKIP_REGULAR_EXPRESSION", [])))
     if named := re.search(r"--gtest_filter=(?:\w+/)?(\w+)(?:/\w+)?(\.\w+)", " ".join(command)):
         job = replace(job, symbol=named[1] + named[2], source=google_tests().get(named[1] + named[2], ""))
     elif "pytest" in command:
-        job = replace(job, source=command[-1], cores=CORES_A_SCRIPT, seconds=60)
+        job = replace(job, source=command[-1], seconds=60)
     if any(re.search(from_makefile("UNTIMED"), label) for label in labels):
         threads = int(command[command.index("--jobs") + 1]) if "--jobs" in command else 1
         job = replace(job, kind=Kind.UNTIMED, cores=threads, seconds=3 if job.symbol else 60)
     elif "faults" in labels:
-        cores = CORES_A_SCENARIO if tree == "plain" else 2 * CORES_A_SCENARIO
+        cores = CORES_A_TIMED_JOB if tree == "plain" else 2 * CORES_A_TIMED_JOB
         job = replace(job, kind=Kind.SCENARIO, cores=cores, seconds=30)
         if "tests.faults" in command:
             job = replace(job, command=[*command, "--output", LOGS])
-    least = [properties.get("PROCESSORS", 1), *(LEAST_CORES.get(name, 1) for name in [job.title, *labels])]
-    return replace(job, cores=max(job.cores, *least))
+    return replace(job, cores=max(job.cores, properties.get("PROCESSORS", 1), WIDE_TESTS.get(job.title, 1)))
 
 
 def tests(tree: str, suite: str = "") -> list[Job]:
@@ -112,7 +104,7 @@ def with_newer_etcd(plain: list[Job]) -> Iterator[Job]:
 def scenario(name: str) -> Job:
     command = module("tests.faults", name, "--build", build_of("plain"), "--output", LOGS)
     kind = Kind.ALONE if name in ALONE else Kind.SCENARIO
-    return defined_by(Job("faults", name, command, kind, CORES_A_SCENARIO, seconds=20), SCENARIOS[name])
+    return defined_by(Job("faults", name, command, kind, CORES_A_TIMED_JOB, seconds=20), SCENARIOS[name])
 
 
 def scenarios() -> list[Job]:
@@ -123,7 +115,7 @@ def planted_bugs() -> list[Job]:
     """They need `make planted` first. Those for a sanitizer are among its tests."""
     return [Job("planted", bug.name,
                 module("tests.faults.planted", bug.name, "--build", build_of("plain"), "--step=run"),
-                scenario(bug.scenario).kind, CORES_A_SCENARIO, seconds=20)
+                scenario(bug.scenario).kind, CORES_A_TIMED_JOB, seconds=20)
             for bug in planted.BUGS if not bug.sanitizer]
 
 
@@ -142,7 +134,7 @@ def binary_interface() -> Job:
 def bug_cases() -> list[Job]:
     return [Job("open-bugs", bug.name,
                 module("tests.open_bugs", bug.name, "--build", build_of("plain"), "--jobs", 1),
-                Kind.TIMED, CORES_A_SCENARIO, seconds=15, skip_pattern="^skipped ",
+                Kind.TIMED, CORES_A_TIMED_JOB, seconds=15, skip_pattern="^skipped ",
                 source=f"tests/open_bugs/cases/{bug.module}.py") for bug in open_bugs() if bug.has_case]
 
 
@@ -165,9 +157,9 @@ def models() -> Iterator[Job]:
 
 
 def mutants(*options: object) -> Job:
-    """They are one job, since they share what they compile."""
+    """They are one job, since they share what they compile. It takes what the others leave of every core."""
     command = module("tests.planting.mutants", "--build", build_of("plain"), *options)
-    return Job("mutants", "all", command, Kind.UNTIMED, CORES_FOR_MUTANTS, seconds=400,
+    return Job("mutants", "all", ["nice", "-n", "19", *command], Kind.UNTIMED, cores=0, seconds=1000,
                scratch=build_of("plain") / "mutated")
 
 

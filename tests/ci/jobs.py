@@ -25,6 +25,7 @@ class Job:
     title: str
     command: list[str]
     kind: Kind
+    # With none of its own, it runs on all.
     cores: int = 1
     # A guess, for a job that times.txt lacks.
     seconds: float = 1
@@ -33,7 +34,7 @@ class Job:
     environment: dict[str, str] = field(default_factory=dict)
     # Output that matches means that the test skipped itself.
     skip_pattern: str = ""
-    # A folder that is in memory while the job runs, so that compilers do not hold up etcd's fsync.
+    # A folder that is in memory while the job runs, for a job that writes much and keeps none of it.
     scratch: Path | None = None
     # A hash of all that its result depends on. A job that has passed with this hash is not run again.
     inputs: str = ""

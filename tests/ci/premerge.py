@@ -102,8 +102,9 @@ def candidates(suites: list[str], changes: Changes) -> Iterator[Job]:
         for job in history.with_times(jobs):
             if tree == "asan" and job.kind == Kind.TIMED and job.symbol and job.seconds <= MOST_USUAL_SECONDS:
                 yield starved(job)
-            # Two fit in four cores. CI's third is a margin, which a developer's few cores cannot spare.
-            yield replace(job, cores=2) if job.cores == 3 else job
+            # A developer's few cores cannot spare CI's margin, except for tests that keep a load running.
+            is_light = job.kind == Kind.TIMED and job.symbol and job.directory.name != "operations"
+            yield replace(job, cores=2) if is_light else job
     if "sim" in suites:
         yield from catalog.seeds(1, SEEDS)
     others = history.with_times([*catalog.scenarios(), *catalog.bug_cases(), *catalog.models()])

@@ -10,26 +10,20 @@ from pathlib import Path
 
 from tests.ci import isolation
 from tests.ci.jobs import CACHE, Job, Kind, Result, Verdict
+from tests.ci.steal import Watch, seconds_of
 
 MOST_BUILDS = 8
 
 
-def seconds_of(cores: list[int]) -> tuple[float, float]:
-    """How long they have been busy, and stolen. A job's own accounts would miss the daemons that it kills."""
-    rows = {name: ticks for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines())}
-    user, _, system, _, _, interrupts, soft_interrupts, stolen, *_ = (
-        sum(map(int, column)) / 100 for column in zip(*(rows[f"cpu{core}"] for core in cores)))
-    return user + system + interrupts + soft_interrupts, stolen
-
-
 class Queue:
     def __init__(self, cores: list[int], logs: Path, report: Callable[[Result], Result],
-                 passes: Path = CACHE / "passes") -> None:
+                 passes: Path = CACHE / "passes", patience: float = 0) -> None:
         """`report` gets each result as soon as there is one, and has the last word on it."""
         self.cores = cores
         self.logs = logs
         self.report = report
         self.passes = passes
+        self.watch = Watch(cores, patience)
         self.results: list[Result] = []
         self._began = time.monotonic()
         shutil.rmtree(logs, ignore_errors=True)
@@ -58,6 +52,11 @@ class Queue:
                 count = self.cores_for(job)
                 while len(free) < count and is_wanted(job):
                     collect()
+                if job.kind not in (Kind.BUILD, Kind.UNTIMED) and self.watch.is_alarmed():
+                    since = time.monotonic()
+                    while running:
+                        collect()
+                    self.watch.wait_for_calm(since)
                 if is_wanted(job):
                     free.sort()
                     own, free[:] = free[:count], free[count:]

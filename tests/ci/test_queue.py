@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.ci import catalog, premerge, report
+from tests.ci import catalog, premerge, report, steal
 from tests.ci.__main__ import in_order
 from tests.ci.changes import Changes
 from tests.ci.jobs import Job, Kind, Result, Verdict
@@ -62,6 +62,24 @@ def test_a_job_has_its_own_network_and_memory_and_leaves_no_process(queue, tmp_p
     assert verdicts(queue) == {"first": Verdict.PASSED, "second": Verdict.PASSED}
     (network,) = queue.results[1].output().split()
     assert network != os.readlink("/proc/self/ns/net")
+
+
+@pytest.mark.parametrize("stolen_looks, patience", [(3, 600), (10**9, 0.5)])
+def test_a_timed_job_waits_for_stolen_cores_but_not_for_ever(queue, monkeypatch, stolen_looks, patience):
+    readings = []
+
+    def seconds_of(cores):
+        readings.append(cores)
+        return len(readings), min(len(readings), 2 * stolen_looks)
+
+    for name, value in (("seconds_of", seconds_of), ("WINDOW_SECONDS", 1e-6), ("PAUSE_SECONDS", 0)):
+        monkeypatch.setattr(steal, name, value)
+    queue.watch = steal.Watch(CORES, patience)
+    queue.run([shell("untimed", "true", Kind.UNTIMED)])
+    assert len(readings) == 1
+    queue.run([shell("timed", "true")])
+    assert verdicts(queue)["timed"] == Verdict.PASSED
+    assert len(readings) > 2 * stolen_looks or queue.watch.patience <= 0
 
 
 def test_only_a_pass_is_remembered_and_only_for_its_inputs(queue):
