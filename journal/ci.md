@@ -153,7 +153,7 @@ two shards and four threads. On two or three of their own they would have had on
 sizes that suit the machine, and the one test of the default itself gets 20 cores.
 
 Pinning also loses what sharing gave: a burst could borrow a neighbour's idle cores. One test of each suite ran on two cores of a machine with a load average of 80. Of 176, one failed for it: a `BusyPool` had
-failed accesses. So the suite `operations` has four cores.
+failed accesses. So the suite `operations` got four cores, and other tests two, or three under a sanitizer.
 
 A job's CPU time is read from its cores' counters. `wait4` would miss the daemons, which are killed with their namespace. The same counters give the time that the hypervisor took, which was 23% while the machine was overloaded.
 
@@ -163,6 +163,33 @@ On two cores the builds and linters alone are about 50 minutes, by their CPU tim
 
 A script compared the queue's list with what the phases ran, asking CTest and each runner as their commands did. Both had the same 5,915 jobs.
 
+## The first whole run, and stolen cores
+
+It ran on a VM of 32 cores that shares its host, with an almost cold ccache. It missed 15 minutes by far, and showed that our own jobs are not the only neighbours.
+
+| Work | Figures |
+|---|---|
+| Builds and linters | 641 s, and about 15,300 s of CPU for the builds. The same work had taken 374 s on an earlier machine |
+| The five scenarios that run alone | 82 s |
+| The mutants | About 1,000 s on eight cores, since new messages had spoiled their recorded seeds |
+| 200 seeds of the simulator | 60 to 80 s, where we had guessed 25 |
+| Scenarios | 5 of 109 failed, all within seven minutes in which the hypervisor took 40 to 50% of the cores' time. None failed outside them, at 1 to 10% |
+
+We do not know whether our own load brought that on. The builds kept every core busy and lost 9%, which suggests that it came from others.
+
+A failed run costs far more than a slow one, so the queue became gentler than that run's, and than the phases:
+
+| Change | Cost |
+|---|---|
+| Four cores for every timed job, so at most eight at once | The timed tests take about half as long again |
+| Scenarios, other timed jobs and untimed jobs no longer overlap | Three tails. A failing unit test is known only near the end |
+| No timed job starts while over a quarter of the time is stolen | Up to 15 minutes of waiting. Jobs that are running when it begins are still exposed. It has met only a planted reading, never a real hypervisor |
+
+Running a job again when its cores were stolen was the alternative. But a fault test that is run until it passes hides the bugs that only a slow machine shows.
+
+The roofline on this machine is above 15 minutes even with a warm cache: the seeds alone are 7,000 core seconds, the mutants 8,000, the scenarios 14,000 and the timed tests over 20,000, against 28,800.
+To get there, lower `CORES_A_TIMED_JOB` for the tests whose recorded CPU is low, record the mutants' seeds after each change to a message, and use a machine whose cores are its own.
+
 ## Before a merge
 
 The trial was to put back the livelock of [`run_unfinished`](../src/client/batches.cpp), by reverting its two fixes. The test that hangs is in a file that those commits do not touch.
@@ -170,7 +197,7 @@ The trial was to put back the livelock of [`run_unfinished`](../src/client/batch
 | Order of the affected tests | Result, on four cores of a machine with a load average of 130 |
 |---|---|
 | All starved, by how often their file was committed with the changed code. The busy loops had sessions of their own | Stopped, far from that test. Each took 15 to 25 s, most of it to start a starved pool |
-| First those whose text has a short deadline or a pause. The loops share the test's session | Each took 7 to 14 s. The test was the 30th or so, and hung. The run failed after 290 s |
+| First those whose text has a short deadline or a pause. The loops share the test's session | Each took 7 to 14 s. That test hung. The run failed after 290 s |
 
 The rule about deadlines was written knowing that test, so this is no blind trial. The build before it took 17 minutes on that machine, as a header of the client had changed: six minutes needs a warm cache.
 Linting that change took 380 s, and 13 s again with clang-tidy's passes remembered.
