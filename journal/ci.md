@@ -171,8 +171,9 @@ It ran on a VM of 32 cores that shares its host, with an almost cold ccache. It 
 |---|---|
 | Builds and linters | 641 s, and about 15,300 s of CPU for the builds. The same work had taken 374 s on an earlier machine |
 | The five scenarios that run alone | 82 s |
-| The mutants | About 1,000 s on eight cores, since new messages had spoiled their recorded seeds |
+| The mutants | 901 s on eight cores |
 | 200 seeds of the simulator | 60 to 80 s, where we had guessed 25 |
+| Timed tests | None failed, on two to four cores with untimed work beside them. The run was stopped at 2,730 s, with all of TSan's done and about 1,000 others left |
 | Scenarios | 5 of 109 failed, all within seven minutes in which the hypervisor took 40 to 50% of the cores' time. None failed outside them, at 1 to 10% |
 
 We do not know whether our own load brought that on. The builds kept every core busy and lost 9%, which suggests that it came from others.
@@ -183,12 +184,14 @@ A failed run costs far more than a slow one, so the queue became gentler than th
 |---|---|
 | Four cores for every timed job, so at most eight at once | The timed tests take about half as long again |
 | Scenarios, other timed jobs and untimed jobs no longer overlap | Three tails. A failing unit test is known only near the end |
-| No timed job starts while over a quarter of the time is stolen | Up to 15 minutes of waiting. Jobs that are running when it begins are still exposed. It has met only a planted reading, never a real hypervisor |
+| No timed job starts while over a quarter of the time is stolen | Up to 15 minutes of waiting. Jobs that are running when it begins are still exposed. It has held jobs for a few seconds, and has not yet met a long spell |
 
 Running a job again when its cores were stolen was the alternative. But a fault test that is run until it passes hides the bugs that only a slow machine shows.
 
-The roofline on this machine is above 15 minutes even with a warm cache: the seeds alone are 7,000 core seconds, the mutants 8,000, the scenarios 14,000 and the timed tests over 20,000, against 28,800.
-To get there, lower `CORES_A_TIMED_JOB` for the tests whose recorded CPU is low, record the mutants' seeds after each change to a message, and use a machine whose cores are its own.
+From those times we expect about 50 minutes with a cold cache, and 40 with a warm one. No whole run has had this layout yet.
+
+The roofline on this machine is above 15 minutes even with a warm cache: the seeds alone are 7,000 core seconds, the mutants 7,000, the scenarios about 11,000 and the timed tests over 20,000, against 28,800.
+To get there, lower `CORES_A_TIMED_JOB` for the tests whose recorded CPU is low, and use a machine whose cores are its own.
 
 ## Before a merge
 

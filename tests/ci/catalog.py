@@ -22,7 +22,10 @@ TREES = {"plain": "", "asan": "-asan", "tsan": "-tsan"}
 # Half as many would do on a machine of our own, but journal/ci.md says what a shared one makes of that.
 CORES_A_TIMED_JOB = 4
 USUAL_SECONDS = {"plain": 1.5, "asan": 2, "tsan": 2.5}
-WIDE_TESTS = {"AgentThreads.ThereIsOneForEveryFourCoresUpToFour": 20}
+WIDE_TESTS = {
+    "AgentThreads.ThereIsOneForEveryFourCoresUpToFour": 20,
+    "interfaces.assembler": 8,  # On four, under TSan, it takes half of its limit.
+}
 SEEDS_A_JOB = 200
 # A property that is not here would be ignored, so a test that has one is refused.
 PROPERTIES = {"COST", "ENVIRONMENT", "LABELS", "PROCESSORS", "SKIP_REGULAR_EXPRESSION", "TIMEOUT",

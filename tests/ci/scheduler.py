@@ -46,17 +46,20 @@ class Queue:
                 free.extend(running.pop(future))
                 self.results.append(self.report(future.result()))
 
+        def run_on(seconds: float) -> bool:
+            end = self.now() + seconds
+            while running and self.now() < end:
+                collect(max(0, end - self.now()))
+            return bool(running)
+
         with ThreadPoolExecutor(len(self.cores) + MOST_BUILDS) as threads:
             for job in jobs:
                 collect(timeout=0)
                 count = self.cores_for(job)
                 while len(free) < count and is_wanted(job):
                     collect()
-                if job.kind not in (Kind.BUILD, Kind.UNTIMED) and self.watch.is_alarmed():
-                    since = time.monotonic()
-                    while running:
-                        collect()
-                    self.watch.wait_for_calm(since)
+                if job.kind not in (Kind.BUILD, Kind.UNTIMED):
+                    self.watch.wait_for_calm(run_on)
                 if is_wanted(job):
                     free.sort()
                     own, free[:] = free[:count], free[count:]

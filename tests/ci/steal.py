@@ -2,12 +2,13 @@
 
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 # Of the time that the cores wanted. Scenarios passed at a tenth, and one in fifteen failed at a half.
 MOST_STOLEN = 0.25
 WINDOW_SECONDS = 5
-PAUSE_SECONDS = 15
+PAUSE_SECONDS = 5
 
 
 def seconds_of(cores: list[int]) -> tuple[float, float]:
@@ -33,19 +34,24 @@ class Watch:
         self._start_window()
         return stolen > MOST_STOLEN * (busy + stolen)
 
-    def is_alarmed(self) -> bool:
-        return self.patience > 0 and time.monotonic() - self._since >= WINDOW_SECONDS and self._is_stolen()
+    def _spin(self) -> None:
+        """Only a busy core can be stolen."""
+        spin = ["timeout", str(WINDOW_SECONDS), "sh", "-c", "while :; do :; done"]
+        for loop in [subprocess.Popen(["taskset", "-c", str(core), *spin]) for core in self.cores]:
+            loop.wait()
 
-    def wait_for_calm(self, since: float) -> None:
-        """Nothing else may be running. Only a busy core can be stolen, so each look keeps them all busy."""
+    def wait_for_calm(self, run_on: Callable[[float], bool]) -> None:
+        """`run_on` waits that many seconds for the jobs that have started, and says whether any is left."""
+        since = time.monotonic()
+        if self.patience <= 0 or since - self._since < WINDOW_SECONDS or not self._is_stolen():
+            return
         while time.monotonic() - since < self.patience:
-            self._start_window()
-            spin = ["timeout", str(WINDOW_SECONDS), "sh", "-c", "while :; do :; done"]
-            for loop in [subprocess.Popen(["taskset", "-c", str(core), *spin]) for core in self.cores]:
-                loop.wait()
+            if not run_on(WINDOW_SECONDS):
+                time.sleep(PAUSE_SECONDS)
+                self._start_window()
+                self._spin()
             if not self._is_stolen():
                 break
-            time.sleep(PAUSE_SECONDS)
         held = time.monotonic() - since
         self.patience -= held
         print(f"A hypervisor was taking the cores, so no job started for {held:.0f} s.", flush=True)

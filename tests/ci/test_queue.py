@@ -77,7 +77,7 @@ def test_a_timed_job_waits_for_stolen_cores_but_not_for_ever(queue, monkeypatch,
     queue.watch = steal.Watch(CORES, patience)
     queue.run([shell("untimed", "true", Kind.UNTIMED)])
     assert len(readings) == 1
-    queue.run([shell("timed", "true")])
+    queue.run([shell("beside", "sleep 0.1", Kind.UNTIMED), shell("timed", "true")])
     assert verdicts(queue)["timed"] == Verdict.PASSED
     assert len(readings) > 2 * stolen_looks or queue.watch.patience <= 0
 
