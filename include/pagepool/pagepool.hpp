@@ -222,8 +222,8 @@ class Client {
   ///
   /// Running a batch that failed again, whole and unchanged, is a rerun: a write that landed keeps its
   /// result, one in doubt is settled, and the rest are sent again. So are reads and conflicts, unless a later
-  /// write to their page may have landed. Its failures may also be run by themselves. Once run() has
-  /// succeeded on the whole batch, it is new work the next time.
+  /// request to their page has failed or landed: then they keep their results. Its failures may also be run
+  /// by themselves. Once run() has succeeded on the whole batch, it is new work the next time.
   ///
   /// Any other use of a write that landed in a batch that failed, or that was submitted, could mean either,
   /// and so could a write in doubt beside new or changed requests. Then nothing is sent, and every request

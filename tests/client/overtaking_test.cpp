@@ -50,6 +50,13 @@ class Overtaking : public testing::Test {
     const InterruptCheck check([] { return true; });
     std::ignore = thrown_by([&] { client.flush(); });
   }
+  void leave_in_doubt(Request& write) {
+    signal_servers(SIGSTOP);
+    EXPECT_EQ(client.submit({&write, 1}, {}), 1);
+    interrupt();
+    signal_servers(SIGCONT);
+    EXPECT_EQ(write.status, Status::in_doubt);
+  }
 
   static constexpr std::array<uint64_t, 4> kValues{0, 1, 2, 3};
 
@@ -72,11 +79,7 @@ TEST_F(Overtaking, NewWorkGetsALoneFailureRefused) {
 TEST_F(Overtaking, SoDoesNewWorkThatIsOnlyInDoubt) {
   std::array writes{set(1), set(2)};
   fail(std::span(writes).first(1));
-  signal_servers(SIGSTOP);
-  EXPECT_EQ(client.submit(std::span(writes).last(1), {}), 1);
-  interrupt();
-  signal_servers(SIGCONT);
-  ASSERT_EQ(writes[1].status, Status::in_doubt);
+  leave_in_doubt(writes[1]);
   EXPECT_EQ(finish(writes[0]), Status::ambiguous);
   EXPECT_EQ(finish(writes[1]), Status::ok);
   EXPECT_EQ(word(), 2);
@@ -115,6 +118,26 @@ TEST_F(Overtaking, OfTwoCopiesOfAFailureOneLands) {
   EXPECT_EQ(finish(copy), Status::ok);
   EXPECT_EQ(finish(original), Status::ambiguous);
   EXPECT_EQ(word(), 1);
+}
+
+TEST_F(Overtaking, ACopyThatIsOnlyInDoubtGetsTheOthersRefused) {
+  Request original = add(0);
+  fail({&original, 1});
+  Request copy = original;
+  leave_in_doubt(copy);
+  EXPECT_EQ(finish(original), Status::ambiguous);
+  EXPECT_EQ(finish(copy), Status::ok);
+  EXPECT_EQ(word(), 1);
+}
+
+TEST_F(Overtaking, ACopyThatIsInDoubtLetsNoOtherLandOverNewWork) {
+  std::array writes{set(1), set(2)};
+  fail(std::span(writes).first(1));
+  Request copy = writes[0];
+  leave_in_doubt(copy);
+  EXPECT_EQ(finish(writes[1]), Status::ok);
+  EXPECT_EQ(finish(writes[0]), Status::ambiguous);
+  EXPECT_EQ(word(), 2);
 }
 
 TEST_F(Overtaking, FailuresThatTheClientHasForgottenAreRefusedInAnyOrder) {

@@ -64,7 +64,8 @@ void Permits::on_written(const Request& write, uint64_t number) {
 }
 
 uint64_t Permits::on_failed(const Request& request, Place place, uint64_t turn, bool has_passed) {
-  if (place.mark == 0) {
+  // A write that may have landed has used up its mark, which copies of its earlier failure still carry.
+  if (place.mark == 0 || (has_passed && request.in_doubt)) {
     place.mark = (nonce_ % kLargestMark + marks_given_++) % kLargestMark + 1;
   } else if (!has_passed && !by_mark_.contains(place.mark)) {
     return place.mark;
