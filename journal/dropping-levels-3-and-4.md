@@ -35,3 +35,16 @@ commits that wrote those are not built. The hash tables are filled through `ctyp
 | The API's `stop` gives up only the `servers` that it is passed | Kept. The old meaning could give up a server that nobody had agreed to, and an old command now gives up none |
 | Marks of withdrawal beside a checkpoint's files | Kept. 0.5.0 skips names that are not a checkpoint's |
 | The key `pagepool/holder/NAME` in etcd | Kept. It is outside every pool's log |
+
+## The tests that were replaced
+
+A model that had not written the change judged them, by reading.
+
+| Tests | Verdict |
+|---|---|
+| `Relaying` and `Sharing` | As strict: their reads never shared before either. One test of `SharingReads` covers turns among reads that do |
+| `Jobs`, `LastCopiesAtLevel5` and the two of advice | As strict. The two checks that `untold` is 0 now test a constant, but those beside them say who is fenced |
+| Those deleted for detours, heartbeats, shared reads, absences and growth | Justified: each required what a pool does below level 5 |
+| `Detour`'s levels are no longer checked | Justified: only 0.4.0 read them |
+| The four deleted `Jobs` tests | Justified, with a gap. `OpenedAtLevelTwo` has only a dry run on a live client, so nothing fences one that timed out with its job untold. Both kinds are in one index |
+| The two rolling trials from 0.3.0 | Justified. The same two run from 0.5.0, and a stopped trial opens 0.3.0's data |

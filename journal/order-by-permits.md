@@ -70,6 +70,22 @@ The second reader, a model that had not written the change, judged each.
 | The case `failure-overtakes-a-first-try` | One more try | Justified, since the read is rightly told `retry`. Its test requires that status |
 | The case `new-work-overtakes-a-failure` | Its loop ends at `ambiguous` | Justified: that is the rule. Its test requires that status |
 
+## What a third reader found
+
+This one was a model too. It found [one wrong answer](bugs/copy-in-doubt-frees-another.md), and one change that no document told of:
+`run` now keeps a read or conflict that has a later failure on its page. A repeated swap is a new request, so it would cancel that failure's permit.
+
+An independent history checker had reported falling versions in three runs of three. It had logged those kept results as new ones, by the header's old rule.
+All 190 were identical to their first results, and without them the histories passed. All 44 refusals followed a newer write to the same bytes by a thread of the same client.
+
+| Replaced | Verdict |
+|---|---|
+| `AWriteThatJoinsABatchOfReadsWaitsForThem` | As strict. A write that was sent to the stopped servers would end `in_doubt`, and it must end `retry` |
+| `ARestBehindOtherWorkDoesNotOvertakeAFailureInSilence` | As strict. The two rounds that give `ok` still require the refusal and the last value |
+| `OneCall`, in five files of `client_core` | As strict for the core: no expectation changed. The rule that it stands for is now `Lineup`'s, which the simulator and the client's tests drive |
+| The simulator lets a lone new write lose its outcome | Justified. The library lets such a write go as one with a later one, and the old simulator did not |
+| It lets a write pass a failure once any newer write to the page was sent | Wider than it need be, since it does not ask for the same bytes, and `check_age` compares only with whole pages. So the order of two small writes rests on `RandomPrograms.*` then |
+
 ## Costs
 
 - A queue that lets new work pass a failed write to the same bytes gets `ambiguous` for the old one. So do two threads that race on the same bytes through one client. A loop with no bound then never ends.
