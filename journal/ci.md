@@ -176,9 +176,11 @@ It ran on a VM of 32 cores that shares its host, with an almost cold ccache. It 
 | Timed tests | None failed, on two to four cores with untimed work beside them. The run was stopped at 2,730 s, with all of TSan's done and about 1,000 others left |
 | Scenarios | 5 of 109 failed, all within seven minutes in which the hypervisor took 40 to 50% of the cores' time. None failed outside them, at 1 to 10% |
 
-We do not know whether our own load brought that on. The builds kept every core busy and lost 9%, which suggests that it came from others.
+We first took that for other machines' load alone, and then for our untimed jobs'. But the time was stolen from cores that sleep and wake often, and hardly at all from busy ones at the same moment.
+It seems that on a busy host each waking waits its turn. `server_loses_packets` failed three times of three, with 25 to 45% of its cores' time stolen, and 0.5.0's programs fared no better in the 40 s that they were given.
+With a loop at `SCHED_IDLE` on each of its cores, 0.1 s was stolen, and it passed in 20 s. So the queue keeps the cores awake during timed jobs. That has been tried on four cores, and not on 32.
 
-A failed run costs far more than a slow one, so the queue became gentler than that run's, and than the phases:
+A failed run costs far more than a slow one, so the queue also became gentler than that run's, and than the phases:
 
 | Change | Cost |
 |---|---|
