@@ -66,3 +66,17 @@ One C program on each library in turn, five times, with three servers on four co
 | Scan one share of 256, unsealed, ms | 1.4 (1.1 to 2.1) | 2.1 (1.1 to 5.3) |
 
 A flush costs a read and two writes more, however many batches came before it, so the third row should be noise. A scan or a seal reads 32 bytes for each writer's number. The ledger takes 272, which is 1.1 MiB by default.
+
+## The second reading
+
+A model that had not written the ledger judged what it leaves silent.
+
+| Case | Verdict |
+|---|---|
+| Other input with no name, and the tables and tasks of 0.5.0 | [Open](bugs/unnamed-input-gets-old-counts.md). The library cannot tell, but it can refuse |
+| More tasks than before | [Open](bugs/tasks-mix-two-inputs.md), with tasks that have different files |
+| A task that never began, died after a flush or raised an exception | [Open](bugs/seal-passes-a-failed-task.md) |
+| `look_up` beside an unfinished writer | No loss. It promises what is stored, and a seal first makes that everything that was taken |
+
+The five scans that became `scan_stored` compare the same counts as before, and each run of `strike_at_every_step` still ends with a seal and a `scan`.
+`ASealedTableRefusesKeysAndStillTellsPositions` was less strict than the test that it replaced: nothing checked any more that a flush into a sealed table fails. `ACallThatRacesWithASealIsRefusedOrLeavesAnError` now does.

@@ -23,9 +23,12 @@ One client's table holds only what its own rerun adds again, so a script that fi
 | Lift all of a job's bars at any restore | A job that restores a reference table as it starts would have none |
 | Lift only what was made after the save | The directory is not told of saves |
 
-**What remains.** A rerun that comes over a week *and* over 65,536 drops late is taken for a new job. A pool stores no drop until it is at level 6.
+**What remains** is [open](new-job-remakes-a-dropped-table.md). Among it, a rerun that comes over a week *and* over 65,536 drops late is taken for a new job. A pool stores no drop until it is at level 6.
 
 **Cost.** One commit when a second client or a further job joins a table, and about 40 bytes of the directory's table for each drop. Making a region searches those records.
 Several tasks that use one name for sample after sample are refused. That was unsafe before too, since a late rerun joined the next sample's table.
 
 **Tests.** `LostTables.*`, `RoomForDrops.*`, `LostTablesAtLevel5.*` and `test_a_table_that_two_tasks_shared_is_not_made_again_after_their_own_drop`.
+
+A model that had not written them compared those with `ExpiredTables.*`, which they replaced. Each old refusal is still asserted, and more. The exception is `DropsDoNotCrowdThemOut`:
+by the new rule, drops do crowd out an expiry that is a week old. No test pinned that week, so `NewOnesAreRefusedRatherThanARecentDropForgotten` now dates its drops six days away.

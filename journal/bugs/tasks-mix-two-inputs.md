@@ -1,0 +1,13 @@
+# A table mixes shares of different inputs (open)
+
+**Found by** the independent test of the writers' ledger, on real processes.
+
+| Steps | Result, with status 0 |
+|---|---|
+| Two tasks of `count_kmers` get a pair's files, of 1,001 reads each, in different orders | Half of the k-mers count twice, and the rest are missing |
+| Each gets one file of the pair | Half are missing |
+| With the default `writers`, two tasks are run again as four, of which two are refused, and then as two | 180,000 counts for 120,000 records |
+
+**Cause.** [Each writer has its own name](../writers-ledger.md#owners), and none is compared with another. So the ledger holds two digests, or shares of 2 and of 4, and nothing reads that.
+
+**Software can end it,** with a name for the whole input and its number of shares, beside each writer's. It was not tried.
