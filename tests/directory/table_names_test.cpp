@@ -221,7 +221,7 @@ TEST_F(LostTables, NewOnesAreRefusedRatherThanARecentDropForgotten) {
   drop();
   share("17", "last");
   ASSERT_EQ(operate({.name = "plain", .pages = 1}), Status::ok);
-  store_drops(TableNames::kMostDrops - 1, Barred::kItsJobs, remembered().front().unix_s);
+  store_drops(TableNames::kMostDrops - 1, Barred::kItsJobs, remembered().front().unix_s + 6 * 24 * 3600);
   for (const char* name : {"new", "plain"}) EXPECT_EQ(make("18", name), Status::no_space) << name;
   EXPECT_EQ(make("18", "last"), Status::exists);
   drop("last");

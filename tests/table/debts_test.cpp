@@ -159,15 +159,19 @@ TEST_F(TableDebts, AScanThatMeetsAFlushHasItsKeysOrFails) {
 TEST_F(TableDebts, ACallThatRacesWithASealIsRefusedOrLeavesAnError) {
   std::optional<HashTable::Writer> writer;
   Status added = Status::sealed;
+  unsigned races = 0;
   const auto sealer = [&](const HashTable& table) {
     writer.emplace(open().writer(0));
     added = Status::sealed;
-    std::ignore = status_of([&] { table.seal(); });
+    const bool has_raced = status_of([&] { table.seal(); }) == Status::ok && added == Status::ok;
+    races += has_raced ? 1 : 0;
     EXPECT_EQ(scan(), added == Status::ok ? Status::conflict : Status::ok);
-    writer->abandon();
+    EXPECT_EQ(status_of([&] { writer->flush(); }), has_raced ? Status::sealed : Status::ok);
+    EXPECT_EQ(scan(), has_raced ? Status::conflict : Status::ok);
     writer.reset();
   };
   at_every_step(sealer, [&] { added = status_of([&] { writer->add(Keys{{1}}, 1); }); });
+  EXPECT_GT(races, 0);
 }
 
 TEST_F(TableDebts, ARegionThatIsSealedByOtherMeansKeepsTheError) {
