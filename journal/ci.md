@@ -178,9 +178,10 @@ It ran on a VM of 32 cores that shares its host, with an almost cold ccache. It 
 
 We first took that for other machines' load alone, and then for our untimed jobs'. But the time was stolen from cores that sleep and wake often, and hardly at all from busy ones at the same moment.
 It seems that on a busy host each waking waits its turn. `server_loses_packets` failed three times of three, with 25 to 45% of its cores' time stolen, and 0.5.0's programs fared no better in the 40 s that they were given.
-With a loop at `SCHED_IDLE` on each of its cores, 0.1 s was stolen, and it passed in 20 s. So the queue keeps the cores awake during timed jobs. That has been tried on four cores, and not on 32.
+With a loop at `SCHED_IDLE` on each of its cores, 0.1 s was stolen, and it passed in 20 s. 01b15b47 made the queue do that on every core, and was taken out again: it had met one scenario on four cores, it changes what a poller that yields
+sees in every timed job, and it burns a host that others share. It needs a census on 32 cores before it is trusted.
 
-A failed run costs far more than a slow one, so the queue also became gentler than that run's, and than the phases:
+A failed run costs far more than a slow one, so the queue became gentler than that run's, and than the phases:
 
 | Change | Cost |
 |---|---|

@@ -8,7 +8,7 @@ from dataclasses import replace
 from fnmatch import fnmatch
 from itertools import product
 
-from tests.ci import catalog, history, report, steal
+from tests.ci import catalog, history, report
 from tests.ci.changes import Changes
 from tests.ci.jobs import ROOT, Job, Kind
 from tests.ci.scheduler import Queue, make
@@ -82,8 +82,7 @@ def main() -> int:
     if not any(result.failed for result in queue.results if result.job != lint):
         jobs = chosen(arguments)
         for _, stage in product(range(arguments.repeat), STAGES):
-            with steal.kept_awake(cores if stage != Kind.UNTIMED else []):
-                queue.run(job for job in jobs if job.kind == stage)
+            queue.run(job for job in jobs if job.kind == stage)
     print(f"Each job's time and result: {history.record(queue.results, f'seed-{arguments.seed}')}")
     return report.conclude(queue.results, f"Seed {arguments.seed}, {arguments.percent}% of the long lists, "
                                           f"{queue.now():.0f} s in all.")

@@ -46,9 +46,11 @@ class Queue:
                 free.extend(running.pop(future))
                 self.results.append(self.report(future.result()))
 
-        def pause(seconds: float) -> None:
-            time.sleep(seconds)
-            collect(timeout=0)
+        def run_on(seconds: float) -> bool:
+            end = self.now() + seconds
+            while running and self.now() < end:
+                collect(max(0, end - self.now()))
+            return bool(running)
 
         with ThreadPoolExecutor(len(self.cores) + MOST_BUILDS) as threads:
             for job in jobs:
@@ -57,7 +59,7 @@ class Queue:
                 while len(free) < count and is_wanted(job):
                     collect()
                 if job.kind not in (Kind.BUILD, Kind.UNTIMED):
-                    self.watch.wait_for_calm(pause)
+                    self.watch.wait_for_calm(run_on)
                 if is_wanted(job):
                     free.sort()
                     own, free[:] = free[:count], free[count:]

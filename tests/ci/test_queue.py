@@ -70,16 +70,16 @@ def test_a_timed_job_waits_for_stolen_cores_but_not_for_ever(queue, monkeypatch,
 
     def seconds_of(cores):
         readings.append(cores)
-        return 0, 1000 * min(len(readings), stolen_looks)
+        return len(readings), min(len(readings), 2 * stolen_looks)
 
-    monkeypatch.setattr(steal, "seconds_of", seconds_of)
-    monkeypatch.setattr(steal, "WINDOW_SECONDS", 1e-6)
+    for name, value in (("seconds_of", seconds_of), ("WINDOW_SECONDS", 1e-6), ("PAUSE_SECONDS", 0)):
+        monkeypatch.setattr(steal, name, value)
     queue.watch = steal.Watch(CORES, patience)
     queue.run([shell("untimed", "true", Kind.UNTIMED)])
     assert len(readings) == 1
     queue.run([shell("beside", "sleep 0.1", Kind.UNTIMED), shell("timed", "true")])
     assert verdicts(queue)["timed"] == Verdict.PASSED
-    assert len(readings) > stolen_looks or queue.watch.patience <= 0
+    assert len(readings) > 2 * stolen_looks or queue.watch.patience <= 0
 
 
 def test_only_a_pass_is_remembered_and_only_for_its_inputs(queue):
