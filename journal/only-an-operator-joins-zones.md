@@ -27,3 +27,14 @@ So among three or more zones it covers that server too, which halves what that s
 **Left as it is.** A server that is started with another `--zone` takes its copies there, and `status --check` then fails. A pool that has only ever seen one zone cannot know that a second is meant to come.
 
 **Checks.** `zones.pml`, with each path as a removed rule. The simulator checks every commit of every trial (`checks/zones.cpp`), and catches three planted bugs.
+
+**The changed tests,** as read by a model that did not write them, for this rule and for [doubted memory](bugs/restored-machine-serves-old-pages.md).
+
+| Test | Verdict |
+|---|---|
+| `Placing`, `Room`, `SecondZone`, `OneMachineAway`, `zones.pml` | As strict or stricter. They require the wait before they give the word |
+| `lost-zone` | Stricter, since it now checks zones after the loss too. Its old shape gets half of its seeds |
+| `old_image.pml` | Its dropped assertion is covered by `doubted_copy.pml` |
+| The simulator's `heal` | Weaker. It sets `allow_one_zone` once `status` names a wait after 5 s, even if the second zone has room. That can hide a repair which is stuck |
+| `vouch_for_last_copies` | Weaker. It goes by what the table calls dead, also in trials that lose no memory. So it would hide a kill that gets a sound copy buried |
+| The deleted case of a restored machine | `DoubtedMemory.*` puts back no image, so only the simulator checks that now |

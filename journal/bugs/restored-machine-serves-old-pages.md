@@ -37,4 +37,12 @@ A leader could also evict a member that joins with too few heartbeats. That need
 **The rule trusts `bare_metal` too far.** That setting says only that no hypervisor *hides*, so it is true of honest virtual machines, whose images are then believed. That stays open as `honest-vm-is-not-doubted`.
 The doubt should end only if the server's `Join` also says that it found no hypervisor.
 
+**The challenge,** by a model that did not write the rule, on real processes with 1,024 rewritten pages.
+
+| Claim | Outcome |
+|---|---|
+| Two servers that go back together, or a false `declare-current`, cannot be told from kills | It stands for the worst case, in which nobody who knew more is left. A third server or a client that stays up does know more, and is not asked. With no leader no count is stored, so the image may be of any age |
+| An image whose server still runs may be left to the manual | Refuted. The memory file is in RAM, so this is the ordinary snapshot. With the leader restarted meanwhile, an image over 3 s old gave 352 old pages, and `status --check` passed. With the leader up it gave none. The process's memory was put back through `/proc`, so its connections stayed, which a real restore would break |
+| `bare_metal` rules out images | Refuted: 336 and 352 old pages, and none without the setting |
+
 **Tests.** `Doubts.*`, `DoubtedMemory.*`, `WokenServer.*`, `Heirs.*`, `doubted_copy.pml` and `old_image.pml`. The simulator's `old-image` trials put back real images, and its operator gives the word only where a copy is dead, so kills alone must heal without it.
