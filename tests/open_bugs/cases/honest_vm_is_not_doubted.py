@@ -1,6 +1,6 @@
-"""`bare_metal` is set, which is true if each server finds its hypervisor. Two partners are killed with no leader.
+"""`bare_metal` is set, which is true if no hypervisor hides. Two partners are killed with no leader.
 
-One starts from an image of its memory, with the same inodes and times. With --control `bare_metal` is not set.
+One starts from an image of its memory, with the same inodes and times. With --control nothing is set.
 """
 
 import mmap

@@ -1,6 +1,6 @@
 """One server goes back to a snapshot in which it was running, while no directory leads. Its partners stay up.
 
-The snapshot is its private memory and its memory file, taken and put back while its threads wait at one place.
+The snapshot is its private memory and its memory file, taken and put back while it waits at one place.
 With --control nothing is put back.
 """
 
