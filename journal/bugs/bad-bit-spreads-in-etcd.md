@@ -32,12 +32,29 @@ A flip can leave a member with an older table that is whole. It hides the latest
 Its keys are then a true earlier state of the pool, and every checksum in them is right.
 
 The likeliest such flip is in the key of the head's latest revision. That was first thought to leave no trace, but the later head stays under the flipped key, so the check looks under each key that is one bit away.
-Others leave none among the keys, such as a flip that lowers the count of revisions on bbolt's last page. So does any, once that page is written over.
+Others leave none among the keys, and none at all once their page is written over.
 
 Nothing in that table says that a later one exists. Only another holder of the later commits can say so. While a second member with them answers, the comparison finds the difference, and the later head wins.
 If none does, the receiver sees a sound table and no second opinion. That is just what it sees when the leader is sound and the third machine is gone. It must accept then, or one failed machine and one slow member would stop the directory until the machine was replaced.
 
-So it takes a flipped bit, a member that is far behind and a third that is down, all at once.
+So it takes a flipped bit, a member that is far behind and a third whose disk never comes back, all at once.
 The outcome is that of an etcd restored from an old copy: a directory halts once it or any server has seen a change that etcd lacks.
 
 Damage to a key that the table does not need can still be copied. Nothing reads that key.
+
+## The challenge
+
+A model that had not written this refuted the argument as it first stood, on real processes. It flipped one bit in the name of the leader's bucket of keys, while one member was far behind and the third was down.
+The receiver found no keys, and an empty table loads. When the third came back, two members agreed, so it gave up the only sound disk. The whole table was lost.
+
+| What the argument had missed | Now |
+|---|---|
+| A sound database always has that bucket | One without it is malformed |
+| A lowered count was its example of a flip with no trace. But a page's first key follows its last element | A page where it does not is malformed |
+| The holder of the later commits comes back, and never looked at its own table | It keeps a disk whose table is later than the quorum's, and waits for `--alone` |
+
+The last rule covers every such flip, as long as that disk returns. It costs one more load of the table in each rejoin. Only the database is read, so commits of its last 5 s, which are only in the log, do not count.
+
+**Not tried.** The damaged leader's own write-ahead log still has the hidden commits, with checksums. So software could tell more than this does, by comparing each member's database with its log.
+
+**Tests.** `DatabaseFile.AFlipThatHidesTheBucketOrAPagesLastKeysIsDamage` and `BadDisks.OneWithALaterTableThanTheQuorumsIsKeptAndCanStartTheClusterAnew`.

@@ -96,6 +96,25 @@ TEST_F(BadDisks, TheThirdKeepsItsDiskWhileTwoDifferAndARestartCuresTheDamagedOne
   EXPECT_TRUE(comes_to_differ(0, false));
 }
 
+TEST_F(BadDisks, OneWithALaterTableThanTheQuorumsIsKeptAndCanStartTheClusterAnew) {
+  const std::string key = StoreKeys(cluster().pool).head();
+  const std::string later = encode_head({.commits = 2});
+  put(key, later);
+  ASSERT_TRUE(all_serve());
+  signal(2, SIGTERM);  // A clean stop writes the database.
+  process(2).wait();
+  put(key, encode_head({.commits = 1}));
+  start(2);
+  ASSERT_TRUE(says(2, "has a later table"));
+  kill_all();
+  start(2, {"--alone"});
+  ASSERT_TRUE(eventually([&] { return gateway(2).has_quorum(); }));
+  start(0);
+  start(1);
+  ASSERT_TRUE(all_serve());
+  EXPECT_EQ(get(key), later);
+}
+
 TEST_F(BadDisks, AComparisonReachesTheLastOfManyKeys) {
   for (int commits = 0; commits < 25; ++commits) {
     StoreTransaction many{"never"};

@@ -60,6 +60,24 @@ TEST_F(DatabaseFile, AFlippedKeyThatBringsBackAnOlderHeadIsDamage) {
   EXPECT_TRUE(check_table_on_disk(voter(0), cluster().pool).is_damaged());
 }
 
+TEST_F(DatabaseFile, AFlipThatHidesTheBucketOrAPagesLastKeysIsDamage) {
+  put("first", "value");
+  put("second", "value");
+  put("third", std::string(2000, 'v'));  // The bucket then has a page of its own.
+  const std::string sound = database_of_member_0();
+  ASSERT_NE(keys_in_database(sound), std::nullopt);
+
+  std::string file = sound;
+  for (size_t at = 0; (at = file.find("key", at)) != std::string::npos;) file[at + 1] ^= 1;
+  EXPECT_EQ(keys_in_database(file), std::nullopt);
+
+  constexpr size_t kCountAt = 10;
+  file = sound;
+  for (size_t at = 0; (at = file.find("third", at + 1)) != std::string::npos;)
+    --file[at / 4096 * 4096 + kCountAt];
+  EXPECT_EQ(keys_in_database(file), std::nullopt);
+}
+
 TEST_F(DatabaseFile, DamageIsNeverFollowedOutOfTheFile) {
   write_and_delete(4, 20);
   std::string file = database_of_member_0();

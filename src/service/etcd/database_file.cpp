@@ -82,6 +82,13 @@ Meta latest_meta(std::string_view file) {
   return *second;
 }
 
+/// The first key follows the last element.
+template <typename Element>
+void check_count(const PageHeader& header, std::string_view elements) {
+  if (header.count > 0 && read_as<Element>(elements).offset != header.count * sizeof(Element))
+    throw std::out_of_range("a wrong count");
+}
+
 /// Throws std::out_of_range at anything malformed.
 class Trees {
  public:
@@ -90,11 +97,14 @@ class Trees {
   explicit Trees(std::string_view file) : file_(file), meta_(latest_meta(file)) {}
 
   void for_each_in(std::string_view name, const Visit& visit) {
+    bool is_found = false;
     walk(page(meta_.buckets.root), [&](std::string_view key, std::string_view value) {
       if (key != name) return;
+      is_found = true;
       const uint64_t root = read_as<Bucket>(value).root;
       walk(root != 0 ? page(root) : value.substr(sizeof(Bucket)), visit);
     });
+    if (!is_found) throw std::out_of_range("no such bucket");
   }
 
  private:
@@ -113,11 +123,13 @@ class Trees {
       const auto header = read_as<PageHeader>(bytes);
       const std::string_view elements = bytes.substr(sizeof header);
       if (header.kind == PageHeader::kBranch) {
+        check_count<BranchElement>(header, elements);
         for (size_t place = header.count; place-- > 0;)
           ahead.push_back(page(read_as<BranchElement>(elements, place * sizeof(BranchElement)).child));
         continue;
       }
       if (header.kind != PageHeader::kLeaf) throw std::out_of_range("not a tree's page");
+      check_count<LeafElement>(header, elements);
       for (size_t at = 0; at < header.count * sizeof(LeafElement); at += sizeof(LeafElement)) {
         const auto leaf = read_as<LeafElement>(elements, at);
         visit(part_of(elements, at + leaf.offset, leaf.key_size),

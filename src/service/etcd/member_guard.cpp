@@ -94,6 +94,11 @@ class Guard {
     return *log_;
   }
 
+  const TableCheck& own_table() {
+    if (!table_) table_ = check_table_on_disk(folders_.voter, cluster_.pool);
+    return *table_;
+  }
+
   void say(const std::string& line) {
     if (std::exchange(said_, line) != line) cluster_.log(line);
   }
@@ -137,7 +142,7 @@ class Guard {
       cluster_.log("etcd cannot start from " + folders_.voter.string());
       return true;
     }
-    const TableCheck table = check_table_on_disk(folders_.voter, cluster_.pool);
+    const TableCheck& table = own_table();
     if (table.is_damaged()) {
       cluster_.log(
           fmt::format("the pool's table does not load from {}: {}", folders_.voter.string(), table.problem));
@@ -291,8 +296,8 @@ class Guard {
                             own_.name, holder->peer_url, own_.etcd_data.string()));
   }
 
-  /// A learner is given the leader's database, so this disk is given up only for one that loads, and that
-  /// a second member bears out.
+  /// A learner is given the leader's database, so this disk is given up only for one that loads, that
+  /// a second member bears out, and that is no older than its own.
   bool join_quorum(const std::vector<MemberSighting>& seen, const std::string& reason) {
     const auto serving = std::ranges::find(seen, State::kServing, &MemberSighting::state);
     EtcdMembers members(cluster_, cluster_.patience * 4);
@@ -304,8 +309,16 @@ class Guard {
     const std::string& source = seen[*leader].name;
     const TableCheck table = check_table(members[*leader], cluster_.pool, Reading::kThroughQuorum);
     std::string fault = fmt::format("the pool's table does not load from {} ({})", source, table.problem);
+    const bool is_of_cluster = own_sighting().cluster == serving->cluster;
     if (table.loads()) {
       const Opinion opinion = members.opinion_of(*leader, all_pool_keys());
+      if (opinion.seconded && is_of_cluster && own_table().is_later_than(table)) {
+        say(fmt::format(
+            "this disk has a later table than the others, which have lost commits: waiting. Stop every "
+            "member and use --alone here, or to give those commits up, empty {}",
+            own_.etcd_data.string()));
+        return false;
+      }
       if (opinion.seconded) {
         say(reason);
         return rejoin(quorum);
@@ -317,7 +330,7 @@ class Guard {
       return false;
     }
     // The one bad disk is another's, so this one is sound, and can tell what is right.
-    const bool can_tell = state_ != State::kDamaged && own_sighting().cluster == serving->cluster;
+    const bool can_tell = state_ != State::kDamaged && is_of_cluster;
     say(fmt::format(
         "{}: {}", fault,
         can_tell ? "starting from this disk" : "waiting, as this disk cannot tell which is right"));
@@ -344,6 +357,7 @@ class Guard {
   EtcdCertificate certificate_;
   bool tried_etcd_ = false;
   std::string said_;
+  std::optional<TableCheck> table_;
   std::atomic<bool> removed_ = false;
   std::mutex mutex_;
   std::string nonce_;

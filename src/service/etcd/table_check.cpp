@@ -33,8 +33,9 @@ TableCheck load_table(PoolId pool, const std::function<std::optional<StoreAnswer
       return {TableCheck::Outcome::kUnknown, "a later release wrote it: upgrade this program"};
     if (progress == LogReader::Progress::kStuck) return {TableCheck::Outcome::kDamaged, reader.problem()};
     if (has_flipped_key) return {TableCheck::Outcome::kDamaged, "a key of the directory's log is damaged"};
+    const Head& head = reader.head();
     if (progress == LogReader::Progress::kCurrent)
-      return {TableCheck::Outcome::kLoads, {}, reader.head().position.term, reader.head().commits};
+      return {TableCheck::Outcome::kLoads, {}, head.position.term, head.commits, head.position.index};
   }
   return {TableCheck::Outcome::kUnknown, "it does not answer"};
 }
@@ -59,12 +60,10 @@ bool has_stray_later_head(const DatabaseKeys& keys, std::string key) {
   return false;
 }
 
-TableCheck check_file(const Descriptor& file, PoolId pool,
-                      std::string_view (*database_in)(std::string_view)) {
-  const MappedMemory mapped(size_of_file(file, "etcd's database"), PROT_READ, file.get());
-  if (mapped.bytes().empty()) return {TableCheck::Outcome::kUnknown, "etcd's database cannot be read"};
-  const auto keys = keys_in_database(
-      database_in({reinterpret_cast<const char*>(mapped.bytes().data()), mapped.bytes().size()}));
+TableCheck unreadable() { return {TableCheck::Outcome::kUnknown, "etcd's database cannot be read"}; }
+
+TableCheck check_database(std::string_view database, PoolId pool) {
+  const auto keys = keys_in_database(database);
   if (!keys) return {TableCheck::Outcome::kDamaged, "etcd's database is malformed"};
   TableCheck table = load_table(pool, [&](const StoreRead& read) {
     StoreAnswer answer{.outcome = StoreOutcome::kDone};
@@ -92,14 +91,23 @@ TableCheck check_table(EtcdGateway& member, PoolId pool, Reading reading) {
   });
 }
 
-TableCheck check_table_on_disk(const std::filesystem::path& data_dir, PoolId pool) {
-  const std::filesystem::path database = data_dir / "member/snap/db";
-  if (!exists(database)) return {TableCheck::Outcome::kLoads};
-  return check_file(open_file(database, O_RDONLY), pool, [](std::string_view file) { return file; });
+// A bad sector would kill a process that had mapped the file.
+TableCheck check_table_on_disk(const std::filesystem::path& data_dir, PoolId pool) try {
+  const std::filesystem::path path = data_dir / "member/snap/db";
+  if (!exists(path)) return {TableCheck::Outcome::kLoads};
+  std::string database(file_size(path), '\0');
+  database.resize(read_fully(open_file(path, O_RDONLY), std::as_writable_bytes(std::span(database)), path));
+  return database.empty() ? unreadable() : check_database(database, pool);
+} catch (const std::runtime_error&) {
+  return unreadable();
 }
 
 TableCheck check_table_in_request(const Descriptor& body, PoolId pool) {
-  return check_file(body, pool, database_in_request);
+  const MappedMemory mapped(size_of_file(body, "etcd's database"), PROT_READ, body.get());
+  if (mapped.bytes().empty()) return unreadable();
+  return check_database(
+      database_in_request({reinterpret_cast<const char*>(mapped.bytes().data()), mapped.bytes().size()}),
+      pool);
 }
 
 }  // namespace pagepool

@@ -12,7 +12,7 @@ namespace pagepool {
 
 struct TableCheck {
   enum class Outcome : uint8_t {
-    kUnknown,  ///< The member does not answer, or the table is of a later release.
+    kUnknown,  ///< It cannot be read, or the table is of a later release.
     kDamaged,
     kLoads,
   };
@@ -22,9 +22,13 @@ struct TableCheck {
   // Of its head, if it loads.
   uint64_t term = 0;
   uint64_t commits = 0;
+  uint64_t index = 0;
 
   [[nodiscard]] bool loads() const { return outcome == Outcome::kLoads; }
   [[nodiscard]] bool is_damaged() const { return outcome == Outcome::kDamaged; }
+  [[nodiscard]] bool is_later_than(const TableCheck& other) const {
+    return std::pair(index, commits) > std::pair(other.index, other.commits);
+  }
 };
 
 enum class Reading : bool { kThroughQuorum, kAlone };
