@@ -28,4 +28,11 @@ to a flush and the same bytes on reading back either way. Only the power cut tel
 
 **An operator must** give each server a `--park-dir` that keeps flushed data while every machine is off, the hosts of virtual disks included. A checkpoint elsewhere covers a doubt.
 
-**Tests.** `Layers.AreADiskOnlyIfTheyCanBeFollowedToOne` and `AreNoDiskIfTheyCannotBeTraced`.
+## The challenge
+
+A model that had not written this tried to refute it. It stands for another machine's storage and for a disk that lies. But one layer on the server's own machine ignored flushes, and said so in the table of mounts:
+an overlay that is mounted `volatile`. `stop` gave the all-clear there, and a copy of the disk from that moment lacked the parked files. That is now refused.
+
+Two others could be told and are not refused, and neither was tried. ext4 with `nobarrier` is sound on a controller with a battery. The kernel's test devices `null_blk` and `scsi_debug` lie in memory under names of their own.
+
+**Tests.** `Layers.AreADiskOnlyIfTheyCanBeFollowedToOne`, `AreNoDiskIfTheyCannotBeTraced` and `AreNoDiskIfTheyIgnoreFlushes`.

@@ -33,6 +33,7 @@ constexpr auto kOfOtherMachines = std::to_array<std::string_view>(
 struct Mount {
   std::string type;
   fs::path source;  ///< For an overlay, the folder that takes its writes.
+  bool ignores_flushes = false;
 };
 
 bool is_in_memory(const fs::path& path, int layers);
@@ -58,7 +59,8 @@ Mount mount_of(const fs::path& path) {
     if (!inside.starts_with((fs::path(entry.mnt_dir) / "").string())) continue;
     struct stat top {};
     if (stat(entry.mnt_dir, &top) != 0 || top.st_dev != own.st_dev) continue;
-    found = {entry.mnt_type, entry.mnt_fsname};
+    found = {entry.mnt_type, entry.mnt_fsname,
+             hasmntopt(&entry, "volatile") != nullptr || hasmntopt(&entry, "fsync=volatile") != nullptr};
     if (const char* option = hasmntopt(&entry, "upperdir")) {
       const std::string_view rest = std::string_view(option).substr(std::size("upperdir"));
       found.source = rest.substr(0, rest.find(','));
@@ -150,6 +152,7 @@ bool is_in_memory(const fs::path& path, int layers) {
   if (!is_overlay && major(entry.st_dev) != 0) return is_device_in_memory(entry.st_dev, layers);
 
   const Mount mount = mount_of(path);
+  if (mount.ignores_flushes) return true;
   if (std::ranges::count(kOfOtherMachines, mount.type) > 0) return false;
   if (leads_below(mount.source, system)) return is_in_memory(mount.source, layers + 1);
   return !is_overlay || lacks_block_map(path) ||

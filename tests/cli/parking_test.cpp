@@ -191,6 +191,15 @@ TEST_F(Layers, AreNoDiskIfTheyCannotBeTraced) {
       << "it has no device, and is of no known kind";
 }
 
+TEST_F(Layers, AreNoDiskIfTheyIgnoreFlushes) {
+  const std::string overlay =
+      "truncate -s 16M image; mkfs.ext4 -q image; mount -o loop image below; "
+      "mkdir below/low below/up below/work; "
+      "mount -t overlay overlay park -o lowerdir=below/low,upperdir=$PWD/below/up,workdir=below/work";
+  EXPECT_TRUE(makes_a_disk(disk, overlay));
+  EXPECT_FALSE(makes_a_disk(disk, overlay + ",volatile"));
+}
+
 TEST_F(ParkedMemory, HoldsItsRoomOnDiskUntilItIsParked) {
   const auto held_bytes = [&] {
     uint64_t bytes = 0;
