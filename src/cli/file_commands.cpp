@@ -126,7 +126,7 @@ Exit put(const Invocation& call, const FileOptions& options) {
     const uint64_t size = file_size(path);
     foreseen = size - std::min<uint64_t>(size, ::lseek(file.get(), 0, SEEK_CUR));
     require_room(bulk, *foreseen, options.file);
-    if (foreseen == size) RawStamp::check(file, path);
+    if (foreseen == size) RawStamp::check(file, path, options.tail.has_value());
     if (!options.tail) refuse_tail(bulk, *foreseen, "Nothing was copied");
   }
 

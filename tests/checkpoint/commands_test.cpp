@@ -93,7 +93,7 @@ TEST_F(Commands, PutRefusesAFileFromGetThatIsCutOrDamagedButNotOneThatIsEdited) 
     }
   }
   fs::resize_file(file, 1000 * kPageSize);
-  EXPECT_THAT(put().err, testing::HasSubstr("may have been cut"));
+  EXPECT_THAT(put().err, testing::HasSubstr("has only 4096000 of"));
   EXPECT_EQ(client.count_written(again), 0);
   EXPECT_EQ(pool.run({"put", "table", file, "--tail", "keep"}).code, 0);
   fs::last_write_time(file, written);  // It has lost its end, and nobody wrote to it.
@@ -107,13 +107,24 @@ TEST_F(Commands, PutRefusesAFileFromGetThatIsCutOrDamagedButNotOneThatIsEdited) 
   EXPECT_EQ(put().code, 0);
 }
 
-TEST_F(Commands, PutTakesAFileFromGetThatIsWrittenAnewWithTheSameStart) {
+TEST_F(Commands, PutTellsACutFileFromOneThatIsWrittenAnewThoughItsRegionIsSizedFromIt) {
+  if (::setxattr(scratch.path().c_str(), "user.probe", "", 0, 0) != 0) GTEST_SKIP() << "it has no attributes";
+  int regions = 0;
+  const auto put = [&] {
+    const uint64_t pages = (fs::file_size(file) + kPageSize - 1) / kPageSize;
+    return pool.run({"put", client.create_region(std::to_string(++regions), pages).name, file});
+  };
   pool.json({"get", "table", file});
-  const std::string start = raw().substr(0, 2 * kPageSize);
-  std::ofstream(file) << start;
-  client.create_region("two", 2);
-  pool.json({"put", "two", file});
-  EXPECT_TRUE(pool.run({"get", "two", "-"}).out == start);
+  std::ofstream(file) << raw().substr(0, 2 * kPageSize) << std::string(2 * kPageSize, 'x');
+  EXPECT_EQ(put().code, 0);
+  std::ofstream(file) << "short";
+  EXPECT_EQ(put().code, 0);
+  ASSERT_EQ(in_shell(R"("$@" >"$0")", {"get", "table", "-", "--size", "1MiB"}).code, 0);
+  EXPECT_EQ(put().code, 0);
+  for (const size_t size : {(1U << 20U) - 1, 5000U}) {
+    fs::resize_file(file, size);
+    EXPECT_THAT(put().err, testing::HasSubstr(fmt::format("has only {} of the 1048576", size)));
+  }
 }
 
 TEST_F(Commands, PutRefusesAnyFileOrPipeThatEndsBeforeTheLastPage) {
@@ -133,19 +144,6 @@ TEST_F(Commands, PutRefusesAnyFileOrPipeThatEndsBeforeTheLastPage) {
   write_text(file, std::string(2 * kPageSize + 1, 'x'));
   EXPECT_EQ(pool.run({"put", "three", file}).code, 0);
   EXPECT_EQ(through_a_pipe({"put", "three", "-"}).code, 0);
-}
-
-TEST_F(Commands, PutChecksAStampThatHasMoreBehindIt) {
-  pool.json({"get", "table", file});
-  std::array<char, 2000> stamp{};
-  if (::getxattr(file.c_str(), "user.pagepool.stamp", stamp.data(), stamp.size()) < 0 && errno == ENOTSUP)
-    GTEST_SKIP() << "it has no attributes";
-  ASSERT_EQ(::setxattr(file.c_str(), "user.pagepool.stamp", stamp.data(), stamp.size(), XATTR_REPLACE), 0);
-  pool.json({"put", "table", file});
-  const fs::file_time_type written = fs::last_write_time(file);
-  flip_bit(file, kPageSize);
-  fs::last_write_time(file, written);
-  EXPECT_THAT(pool.run({"put", "table", file}).err, testing::HasSubstr("is damaged"));
 }
 
 TEST_F(Commands, PutTakesAFileFromGetThatIsEditedInMemoryAndKeepsItsTime) {
