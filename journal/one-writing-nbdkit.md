@@ -38,6 +38,7 @@ A later shared export fences an earlier one's client of that name too. To count 
 dead writer's pages. So the earlier one joins again, checks that its own writer stands, and waits for itself. That fences the other's client in turn, so each pauses for a random time.
 
 A shared export cannot fence a killed shared one: the two look like neighbours, and a client has only one name. Its unanswered write is then in doubt as any program's is, until it is fenced.
+That is [an open bug](bugs/shared-nbdkit-writes-later.md).
 
 ## A predecessor of 0.5.0
 

@@ -28,3 +28,5 @@ A stalled server and one that is switched off look the same, and waiting for the
 **Test.** `Outliving.ItOutlastsOneSilentServerThoughTheOthersRefuse`.
 
 **Cost.** One old machine that stays off now [keeps every old program waiting](old-guest-is-never-fenced.md), until someone ends it. Its `renew()` names the cause.
+
+**Checked** by a model that had not written it. The new test is stricter than the one that it replaced, and `Outliving.ARenewalThatNoServerTakesEndsItWithTheCause` still requires the end.
