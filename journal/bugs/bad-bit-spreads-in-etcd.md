@@ -45,7 +45,7 @@ Damage to a key that the table does not need can still be copied. Nothing reads 
 ## The challenge
 
 A model that had not written this refuted the argument as it first stood, on real processes. It flipped one bit in the name of the leader's bucket of keys, while one member was far behind and the third was down.
-The receiver found no keys, and an empty table loads. When the third came back, two members agreed, so it gave up the only sound disk. The whole table was lost.
+The receiver found no keys, and an empty table loads. When the third came back, two members agreed, so it gave up the only sound disk. The whole table was lost. In a second run it kept that disk and was outvoted, and the directories halted too.
 
 | What the argument had missed | Now |
 |---|---|
