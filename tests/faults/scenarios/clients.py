@@ -125,15 +125,17 @@ def answers_lost_across_a_move(trial: Trial) -> None:
         trial.network.drop([source], [patient.machine])
         since = time.monotonic_ns()
         time.sleep(0.5)
+        began = time.monotonic_ns()
         if crash:
             pool[source].kill()
             pool[source].start()
         else:
             pool.command("drain", source, "--wait")
-        moved = time.monotonic_ns()
         time.sleep(2)
+        healed = time.monotonic_ns()
         trial.network.heal()
         trial.settle()
-        require(any(answer.answered and since < answer.invoked < since + 2e8 < moved < answer.returned
-                    for answer in patient.returns()), "no write was resent")
+        # No answer of the source gets through before `healed`, so these came from the pages' new servers.
+        require(any(answer.answered and since < answer.invoked < since + 2e8 and
+                    began < answer.returned < healed for answer in patient.returns()), "no write was resent")
     trial.finish()
