@@ -63,6 +63,10 @@ The last column's leaving is bound by the leader's own work, 22 to 45 µs for ea
 - The digest of clients that have timed out still takes a hash for each id and shard, so that it stays level 5's.
 - Clients that leave in no order cost about two bytes for each server, each time that the news is sent.
 
+## The independent check
+
+A second model found the replaced tests as strict. On real processes it restored etcd, and ran 3,711 clients through fences, timeouts, new leaders and an upgrade, with no wrong answer. It did not try over 32,768 ids.
+
 ## Left
 
 A leader whose running process is put back from an image, together with its etcd, keeps its term and its key. If it then gives out an id again, shards that are cut off from it take both clients. A nonce told them

@@ -122,6 +122,8 @@ def answers_lost_across_a_move(trial: Trial) -> None:
     trial.usual_load()
     for crash in (False, True):
         source = pool.fullest()
+        pages = {page for (primary, _), run in pool.pages_by_pair().items() if primary == source
+                 for page in run}
         trial.network.drop([source], [patient.machine])
         since = time.monotonic_ns()
         time.sleep(0.5)
@@ -136,6 +138,6 @@ def answers_lost_across_a_move(trial: Trial) -> None:
         trial.network.heal()
         trial.settle()
         # No answer of the source gets through before `healed`, so these came from the pages' new servers.
-        require(any(answer.answered and since < answer.invoked < since + 2e8 and
+        require(any(answer.answered and answer.page in pages and since < answer.invoked < since + 2e8 and
                     began < answer.returned < healed for answer in patient.returns()), "no write was resent")
     trial.finish()
