@@ -11,22 +11,12 @@ using transition::Fate;
 
 // Only the last id of a memory can have been at work when an image was taken. The earlier ones were judged
 // when it was admitted.
-bool may_be_old(const ShardRecord& former, const Join& join, const Term& term) {
-  // The setting says only that no hypervisor hides.
-  if (term.settings.bare_metal && !join.machine.may_be_virtual) return false;
+bool may_be_old(const ShardRecord& former, const Join& join, uint32_t level) {
   // A running process that has gone back with its machine has fewer heartbeats than the leader has heard.
   if (former.process == join.process && former.member.id == join.predecessor)
-    return term.format_level() >= kLevel6 && join.heartbeats < former.heartbeats;
+    return level >= kLevel6 && join.heartbeats < former.heartbeats;
   const bool is_last = join.predecessor == kNoShard && former.member.id == join.retained_copies.back();
   return is_last ? join.heartbeats != kFinalCount : former.may_be_old;
-}
-
-// Its siblings go on reporting for it while an honest Join is under way, so that may be a little behind.
-bool has_gone_back(const Term& term, const ShardEntry& member, const Join& join) {
-  const uint64_t known = std::max(member.record.heartbeats, term.watch.contact(member.id()).heartbeats);
-  const auto slack = static_cast<uint64_t>(term.settings.grace() / term.settings.heartbeat);
-  return term.format_level() >= kLevel6 && join.machine.may_be_virtual && known > slack &&
-         join.heartbeats < known - slack;
 }
 
 // It asks the repair rule itself, so that nobody is advised to give a word that would change nothing.

@@ -6,10 +6,8 @@
 
 namespace pagepool::directory {
 
-/// ShardRecord::may_be_old of `former`, whose copies the joining shard has.
-[[nodiscard]] bool may_be_old(const ShardRecord& former, const Join& join, const Term& term);
-/// Whether a member that joins again has had too few heartbeats, and so has woken from an old image.
-[[nodiscard]] bool has_gone_back(const Term& term, const ShardEntry& member, const Join& join);
+/// ShardRecord::may_be_old of `former`, whose copies the joining shard has, in a pool at that format level.
+[[nodiscard]] bool may_be_old(const ShardRecord& former, const Join& join, uint32_t level);
 /// The servers whose word from an operator would end the wait of some pages.
 [[nodiscard]] std::vector<std::string> doubted_servers(const Term& term);
 /// Takes an operator's word that the memory which the server has now is the latest that it had.

@@ -32,7 +32,7 @@ class CrashLoopTrial final : private FilledPool {
     if (lost != nullptr) declare_dead(*lost);
 
     const auto is_repaired = [&] {
-      if (lost != nullptr) vouch_for_last_copies(pool_, referee_.table());
+      vouch_for_last_copies(pool_, referee_.table());
       return unrepaired(pool_, referee_.table()).empty();
     };
     std::ignore = world_.run_until(is_repaired, 20s, kLook);
