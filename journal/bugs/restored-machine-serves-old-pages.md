@@ -46,3 +46,6 @@ The doubt should end only if the server's `Join` also says that it found no hype
 | `bare_metal` rules out images | Refuted: 336 and 352 old pages, and none without the setting |
 
 **Tests.** `Doubts.*`, `DoubtedMemory.*`, `WokenServer.*`, `Heirs.*`, `doubted_copy.pml` and `old_image.pml`. The simulator's `old-image` trials put back real images, and its operator gives the word only where a copy is dead, so kills alone must heal without it.
+
+be1b2926 is a trial that doubts an honest virtual machine under `bare_metal`, and evicts a member that rejoins with too few heartbeats. Both cases pass with it. It was taken out because it has no model,
+and because a `Join` that has lain on an old link could evict a healthy server.
