@@ -43,7 +43,11 @@ void vouch_for_last_copies(Pool& pool, const CommittedTable& table) {
 void give_up_second_zone(Pool& pool) {
   if (pool.admin().ask({{"command", "status"}}).at("zone_bound_servers").empty()) return;
   pool.world().count("sim_one_zone_allowed");
-  const Json reply = pool.admin().ask({{"command", "settings"}, {"set", {{"allow_one_zone", 1U}}}});
+  Json values{{"allow_one_zone", 1U}};
+  // Some plans start with a lease past the retirement, which the command refuses to leave standing.
+  if (const Settings& first = pool.settings(); first.host_retirement < first.host_lease)
+    values["host_retirement"] = static_cast<uint64_t>(2 * first.host_lease.count());
+  const Json reply = pool.admin().ask({{"command", "settings"}, {"set", values}});
   POOL_CHECK(reply.at("ok") == true, "{}", reply.dump());
 }
 
