@@ -9,7 +9,7 @@ redirections after 30 ms where the client did after eight pauses.
 
 ## The choice
 
-`Accesses` is now seven classes that depend one way. [Architecture](../docs/architecture.md#folders) lists them. What only writes
+`Accesses` is now seven classes that depend one way. [Architecture](../docs/internals/architecture.md#folders) lists them. What only writes
 need has left `Flight` for `Combiner`, and a place in line has left it for `Waits`.
 
 A `PoolConnection` holds what a client and an agent share. It calls its user back through `ConnectionUser`. The other design was to let

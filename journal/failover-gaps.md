@@ -74,7 +74,7 @@ Only one case is quicker, that of a server which nobody hears at all.
 
 Stalls are remembered for the whole pool, and not for each server. One noisy server then slows every failover, but only to
 what it was before, and a server's first long stall is forgiven if others have had shorter ones. A stall of over 150 ms that
-comes with no warning may still evict a server. That is why the [cheap return](../docs/protocol/recovery.md#a-server-that-comes-back) came first.
+comes with no warning may still evict a server. That is why the [cheap return](../docs/internals/protocol/recovery.md#a-server-that-comes-back) came first.
 
 The heartbeat had to halve too, or a stall of 100 ms just before a report would have looked like 200 ms of silence. An idle pool
 then took 0.18 cores without etcd, where release 0.1.0 took 0.08.

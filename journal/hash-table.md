@@ -10,7 +10,7 @@ counts were too high, with no error. The assembler did the same work in seconds,
 **Streams.** Servers apply each update, and know a batch by its stream and number, so that a successor can send it again. The trial is in the commit "Time the hash table beside Valkey and a trial of streams".
 It sends that design's traffic: one round of tallies between two marks. It leaves out the servers' records of streams, so it is not exact, and the whole design would cost more. It has no vectors either, which might have won back five times on few servers.
 
-**Whole pages.** Writers store sorted batches in a log, and anyone merges those into buckets that remember their last batch. [The rules](../docs/protocol/hash-table.md) need nothing of the servers.
+**Whole pages.** Writers store sorted batches in a log, and anyone merges those into buckets that remember their last batch. [The rules](../docs/internals/protocol/hash-table.md) need nothing of the servers.
 
 `make bench-table`, with 8 tasks on a quiet machine of 32 cores. CPU is that of tasks and servers together. The times of whole pages include the last merge and the seal. Three runs, or one where there is no range.
 

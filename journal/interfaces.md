@@ -1,6 +1,6 @@
 # The interfaces' gaps
 
-`make bench-interfaces` gave the table in `docs/programming.md`. The machine was busy throughout, and the same figure
+`make bench-interfaces` gave the table in `docs/reference/programming.md`. The machine was busy throughout, and the same figure
 varied by up to four times between runs, so only large gaps and alternated pairs mean anything.
 
 **C and Python cost little.** A C request has the layout of a C++ one, and Python builds its requests in C++ over the

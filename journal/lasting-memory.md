@@ -2,7 +2,7 @@
 
 **The problem.** Pages were in anonymous memory. One bug or `kill -9` that ended two partners lost their pages, though both machines still had the bytes, and
 each restart copied a whole server. A stalled server could already [come back](returns.md) with its pages. The aim was to make a kill look like a stall.
-The difference is that a kill stops a handler half way. [The manual](../docs/protocol/memory.md) has the rules.
+The difference is that a kill stops a handler half way. [The manual](../docs/internals/protocol/memory.md) has the rules.
 
 ## What is in the file
 

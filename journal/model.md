@@ -1,7 +1,7 @@
 # Modelling the protocol
 
 The replication rules rested on reasoning, which had already had to be corrected twice. They were modelled from
-docs/protocol.md alone, without the server's code.
+docs/internals/protocol.md alone, without the server's code.
 
 ## What it found
 
@@ -13,7 +13,7 @@ rule was added.
 | A node gets a write as `incoming` of a backup move, is named a witness while paused, and is evicted without having discarded that copy. A merge brings the dropped write's record back, so a resend is told "done" for an update that is lost | `WITNESS_CHECK` | 6.0 M |
 | A promoted node that only refrains from *serving* can fill a backup and be evicted within one grant. Its successor granted nothing, and serves at once | `WAIT_BEFORE_FILLED` | 0.25 M |
 | An eviction is committed before the runs change, so for a moment no lineage names the remnant, and its heir frees it | `KEEPING_NAMED_REMNANT` | 23 |
-| The check against the host's clock fails if both clocks stand still | An assumption in docs/promises.md | 1.3 M |
+| The check against the host's clock fails if both clocks stand still | An assumption in docs/reference/promises.md | 1.3 M |
 
 The cheap check against a stopped clock holds under that assumption.
 

@@ -17,7 +17,7 @@ A program may run a batch's failures again in any calls that it likes. Four roun
 ## The rule
 
 The client numbers each request as it takes it. A failure gets a permit, which keeps that number. A write that lands or ends in doubt cancels the permits of older writes to its bytes.
-At the front of its page's line, a failed write with no permit is refused. That is [the first promise](../docs/batches.md#order), by construction.
+At the front of its page's line, a failed write with no permit is refused. That is [the first promise](../docs/reference/batches.md#order), by construction.
 
 One more rule spares programs the refusal: a request gives `retry` if the nearest older failure of its page has been in use more recently than itself. That is the second promise, and only tests show it.
 A mistake there costs a needless `retry` or refusal, or lets a read pass a write that has not landed. It was wrong four times, and none of those reordered two writes.

@@ -1,7 +1,7 @@
 # Restarting servers, and stopping the pool
 
 A rolling upgrade drained each server and refilled it: on paper 16 hours and 80 TB for 64 servers of 1.25 TB. A planned power cut had no procedure.
-Once [memory outlives its process](../docs/protocol/memory.md), both can be a crash that the directory arranges. [The rules](../docs/protocol/absences.md) are in the manual.
+Once [memory outlives its process](../docs/internals/protocol/memory.md), both can be a crash that the directory arranges. [The rules](../docs/internals/protocol/absences.md) are in the manual.
 
 ## Where the memory lives
 

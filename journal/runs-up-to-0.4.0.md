@@ -3,7 +3,7 @@
 [The manual](../docs/performance.md) keeps the latest figure for each thing. These are the runs behind them, with the earlier releases and the other shapes.
 
 Each figure is measured with default settings, and with every answer checked. None was wrong. **A figure in bold misses its
-target.** Several figures in one cell are separate runs. [Benchmarks](../docs/benchmarks.md) has each method in full, and the [glossary](../docs/glossary.md) the words.
+target.** Several figures in one cell are separate runs. [Benchmarks](../docs/internals/benchmarks.md) has each method in full, and the [glossary](../docs/reference/glossary.md) the words.
 
 Each table says which code it is of. "Release 0.2.0" is commit a7e4860 or a build on the way to it. **"Release 0.3.0" is commit 76919eb or a build on the way
 to it,** which lacks many of the [changelog's](../CHANGELOG.md) fixes. Those tables have not been measured on later code. In [four plain loads](cost-of-the-fixes.md), the fixes
@@ -43,7 +43,7 @@ Every run was valid, no access failed, and no healthy server was evicted. p99 is
 | p99 until then, ms | 2.7, 5.0, 4.6 | 5.5, 5.0, 15 | |
 | Longest wait, ms | **69, 100, 104** | **88, 104, 469** | 50 |
 
-Release 0.3.0 has smaller multiples because its tail is long with no drain. A replacement is bound by the [share of the link](../docs/copies.md#the-pace) that copies may take. In a drain onto the
+Release 0.3.0 has smaller multiples because its tail is long with no drain. A replacement is bound by the [share of the link](../docs/reference/copies.md#the-pace) that copies may take. In a drain onto the
 others the server's five partners send. The runs cannot tell the two releases apart after a kill.
 
 **With today's pace,** commit 5a38d78f made these single runs on a quiet machine. No access failed. The slice is `make bench-tarnby` with `--guests 2 --shard-pages 600000`, and the rack is `make bench-drain`.
@@ -52,7 +52,7 @@ others the server's five partners send. The runs cannot tell the two releases ap
 |---|---|---|---|---|
 | The slice, replaced | 42.2 | 9.6 | **1.42** | 11 |
 | Onto five others | 67 | **6.1** | **4.9** | 8 |
-| Simulated at a tenth of Tarnby's rates, with no CPU cost: sent by 32 partners at [their rate](../docs/copies.md#a-rate) | 211 | 2.4 | 1.04 | |
+| Simulated at a tenth of Tarnby's rates, with no CPU cost: sent by 32 partners at [their rate](../docs/reference/copies.md#a-rate) | 211 | 2.4 | 1.04 | |
 | The rack, replaced | **96, 98** | **10.6, 10.3** | **1.59, 1.33** | **34, 19** |
 | With mostly writes | 62 | | **1.35** | **27** |
 | With dependent reads, which slow by **16%** | 99 | | **1.28** | **30** |
@@ -253,7 +253,7 @@ hypervisor's for 40, 104 and 10 s in all. In the second run the pool's batches r
 A busy shard polls, which buys latency with CPU. With `busy_poll = "0s"` the same load takes 7.5 to 8.0 cores, and p50 rises from 137–174 µs
 to 219–266 µs, over five alternating rounds. The [journal](cpu-for-each-access.md) has what is known of the misses.
 
-**Between virtual machines** a read goes [through the backup](../docs/protocol/replication.md#attested-reads), since it cannot use a lease. These are medians
+**Between virtual machines** a read goes [through the backup](../docs/internals/protocol/replication.md#attested-reads), since it cannot use a lease. These are medians
 in µs, from three runs of `make bench-reads` with release 0.3.0. Plain TCP misses the target too, over the same two and three hops.
 
 | | Under leases, or straight | Through the backup | Multiple | Target |
@@ -304,7 +304,7 @@ Three targets are **missed**: 5 million additions a second, 2.5 million inserts,
 
 `make bench-table`, with 8 tasks on a quiet machine of 32 cores. These are medians and ranges of three runs.
 
-| | A [hash table](../docs/hash-tables.md) | Valkey with replicas |
+| | A [hash table](../docs/reference/hash-tables.md) | Valkey with replicas |
 |---|---|---|
 | Seconds to count E. coli's 79 million k-mers | 2.9 (2.6 to 2.9) | 35.3 (34.2 to 37.0) |
 | Thousands of updates for each CPU second, among 100 million keys | 1,610 (1,326 to 1,670) | 372 (319 to 391) |
@@ -350,7 +350,7 @@ A region of 40 TB with 10,000 scattered pages is saved in 0.7 s, and restored in
 
 ## The agent
 
-`make bench-scale BENCH_FLAGS="--parts agent agent_favoured"` runs processes on 14 cores with their own connections, and then through an [agent](../docs/agent.md) that takes its time from
+`make bench-scale BENCH_FLAGS="--parts agent agent_favoured"` runs processes on 14 cores with their own connections, and then through an [agent](../docs/reference/agent.md) that takes its time from
 the same 14. The targets are for 64 processes with a core each, which this machine lacks. So there are two loads: a few processes with a core each, and 64 that share.
 These runs are of release 0.3.0, with warm-ups and windows cut from 3 s to 1.2 or 1.3. The hypervisor took next to nothing.
 
@@ -395,7 +395,7 @@ its rare branches. Twelve servers survive, under 140,000 accesses a second from 
 |---|---|---|---|
 | Longest wait after a kill on the rack, ms | 16, 11, 22 | 29, 37, 33 | 50 |
 | Over loopback, where the read lease is the limit. No call failed | 20, 21, 22 | | 25 |
-| After a pause, among [punctual](../docs/protocol/suspicion.md#a-server-that-does-not-answer) servers | 123, 122, 116 | **307, 292, 280** | 150 |
+| After a pause, among [punctual](../docs/internals/protocol/suspicion.md#a-server-that-does-not-answer) servers | 123, 122, 116 | **307, 292, 280** | 150 |
 | p99 in the repair after a kill, over what the survivors settle at: the rack | **2.6, 2.4, 2.1** | **2.3, 2.2, 2.3** | 2 |
 | Loopback | 1.5, 1.1, 1.2 | | 2 |
 
@@ -428,7 +428,7 @@ The rest was last measured with release 0.2.0, over loopback.
 
 ## Outages
 
-These come from `python3 -m tests.faults`, with release 0.3.0. They are single runs on a busy machine. In the first table, [the judge](../docs/health.md)
+These come from `python3 -m tests.faults`, with release 0.3.0. They are single runs on a busy machine. In the first table, [the judge](../docs/reference/health.md)
 evicted no healthy server.
 
 | Fault | From its end until the last call that failed began |
@@ -487,7 +487,7 @@ load beside them, with the default timeout, had nearly all of its calls fail for
 
 ## Size
 
-These are single runs. [Sizing](../docs/sizing.md) extrapolates to Tarnby's size.
+These are single runs. [Sizing](../docs/reference/sizing.md) extrapolates to Tarnby's size.
 
 | | Release | Measured | Target |
 |---|---|---|---|
@@ -496,7 +496,7 @@ These are single runs. [Sizing](../docs/sizing.md) extrapolates to Tarnby's size
 | The check for damage, on one shard, idle or under 20,000 accesses a second. It takes 1.5% of a core when idle | 0.2.0 | 21,800 pages a second. Extrapolated, 29 minutes for 1.25 TB on 8 shards | 30 minutes |
 | CPU of an idle pool with 16 shards, from `make bench-failover`. etcd takes 0.14 | 0.2.0 | **0.23 cores** | 0.10 |
 
-**Tarnby's counts.** 64 servers of eight shards, 400 agents and 25,600 guests ran on 167 [separate machines](../docs/benchmarks.md#separate-machines), with default settings. Those were virtual, and allowed only
+**Tarnby's counts.** 64 servers of eight shards, 400 agents and 25,600 guests ran on 167 [separate machines](../docs/internals/benchmarks.md#separate-machines), with default settings. Those were virtual, and allowed only
 40,000 accesses a second to 1.2 million pages of a 40 TB region. The hypervisor took half the cores of some servers. The [journal](full-count.md) has the rest.
 
 | | Measured | Target |

@@ -40,7 +40,7 @@ Simulated, the eviction came after 208 to 221 ms, and the backlog took 55 to 96 
 | Option | Verdict |
 |---|---|
 | `silence` of 100 ms for all | It evicts for a stall of 100 ms whenever none came in the last minute. It also shortens the grace, and needs twice the heartbeats |
-| 100 ms only for [punctual servers](../docs/protocol/suspicion.md#a-server-that-does-not-answer) | Chosen. Suspicion and every other rule keep their times |
+| 100 ms only for [punctual servers](../docs/internals/protocol/suspicion.md#a-server-that-does-not-answer) | Chosen. Suspicion and every other rule keep their times |
 
 The pool's slowness could not serve as the evidence. It is sampled at the judge's ticks, and two reports within one look like 50 ms of lateness: an idle pool showed that 54 times in 23 minutes, and no true lateness over 22 ms.
 

@@ -19,7 +19,7 @@ All runs are of `bench_drain.py` on a 32-core VM that ran nothing else, and each
 
 | Cause | Share, before the change | Change | After |
 |---|---|---|---|
-| Frozen pages | About 0.06% of accesses on the rack and 0.15% over loopback, for 10 ms each. That was 69 to 72% of those above p99.9 over loopback, and nothing at p99 | [Reads go on](../docs/protocol/moves.md#reading-frozen-pages) | Only writes wait: 0.02 to 0.05% |
+| Frozen pages | About 0.06% of accesses on the rack and 0.15% over loopback, for 10 ms each. That was 69 to 72% of those above p99.9 over loopback, and nothing at p99 | [Reads go on](../docs/internals/protocol/moves.md#reading-frozen-pages) | Only writes wait: 0.02 to 0.05% |
 | A read waits for a round trip to a backup: the incoming one, or the new one when the client had used the old | 6 to 9% of accesses on the rack. Near p99, 170 to 250 µs of 1,600 to 2,100 | An incoming backup counts only once it is reported whole, and clients get news of backups | 0.3 to 0.6%, and 10 to 20 µs |
 | Queueing behind other accesses | Near p99, 900 to 1,300 µs in the rack's drain onto the others. Its shards are 62 to 65% busy before, 75% after, and were 80 to 82% in between | Backups leave first, while their senders have the least load | 74 to 77% busy |
 | Copies' share of the shards | Over loopback at 560,000 to 640,000 pages a second, shards went from 28% busy to 57%. `Ask`, `Credit` and receipts were a third of that | Chunks of 15 pages, and at most 125,000 pages a second for each shard | 45% busy at 400,000 |

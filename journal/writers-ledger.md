@@ -3,7 +3,7 @@
 ## The problem
 
 A table knew only each writer's position. So [a second input](bugs/second-input-gets-the-first-ones-counts.md) took the first one's position for its own progress, and a task that
-[ended unflushed](bugs/hard-exit-drops-keys.md) left no trace. Three rounds of exit hooks had each left a remainder. [The rules](../docs/protocol/hash-table.md#owners-and-debts) now store both facts.
+[ended unflushed](bugs/hard-exit-drops-keys.md) left no trace. Three rounds of exit hooks had each left a remainder. [The rules](../docs/internals/protocol/hash-table.md#owners-and-debts) now store both facts.
 
 ## Where it lies
 

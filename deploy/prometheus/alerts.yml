@@ -1,4 +1,4 @@
-# docs/operations.md says what to do about each alert. Scrape every process as job "pagepool".
+# docs/reference/operations.md says what to do about each alert. Scrape every process as job "pagepool".
 groups:
   - name: pagepool
     rules:

@@ -11,5 +11,5 @@ Hashing every page was rejected: a region that fits would push its own pages out
 
 **Test.** `PageCacheStrides.PagesAtAnyStrideAreKeptWhileThereIsRoom`.
 
-**The case.** It read eight bytes of each page, and still fetched them all again after the fix, as did its control. That is the other rule of [the cache](../../docs/sealing.md#the-cache): a small read of a region that is
+**The case.** It read eight bytes of each page, and still fetched them all again after the fix, as did its control. That is the other rule of [the cache](../../docs/reference/sealing.md#the-cache): a small read of a region that is
 larger than the cache does not fetch its page at first. The guide's summary had not followed that rule, and now does. With reads of whole pages, the case fetched 1,024 again before the fix, 3 after it, and none in the control.

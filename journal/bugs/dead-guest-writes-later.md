@@ -8,6 +8,6 @@ A survivor with no backup keeps a write unfinished for any length of time. Dropp
 
 The wait is a command that retires nobody. Fencing by name a second time could have caught a successor that joined in between.
 
-P4 bounds when a server *takes* a write, and not when it finishes. `docs/promises.md` now says so.
+P4 bounds when a server *takes* a write, and not when it finishes. `docs/reference/promises.md` now says so.
 
 Tests: `Fence.OfANameThatHasGoneWaitsForAServerThatMayStillTakeItsWrites`, `Jobs.AClientThatHasGoneCanBeWaitedForWithoutItsName`.

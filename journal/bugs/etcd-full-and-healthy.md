@@ -4,6 +4,6 @@
 
 **Cause.** Nothing looked at etcd's alarms.
 
-**Fix.** It was made in the work for 0.3.0. The checks and metrics [report the alarm](../../docs/etcd.md#running-out-of-space), and a directory reclaims space and clears it. That had [a bug of its own](etcd-space-freed-but-no-leader.md).
+**Fix.** It was made in the work for 0.3.0. The checks and metrics [report the alarm](../../docs/reference/etcd.md#running-out-of-space), and a directory reclaims space and clears it. That had [a bug of its own](etcd-space-freed-but-no-leader.md).
 
 **Test.** `EtcdSpace.AFullDatabaseIsReportedAndMendedOnceThereIsRoom`.

@@ -17,6 +17,6 @@ by looking for a way in which a program could know that the write will never lan
 
 To ask for the outcome without sending the write would need a new message, and would leave the first write unsent whenever the answer was no.
 
-So this is documented behaviour, and it has left the list. [The manual](../../docs/batches.md#writes-in-doubt) says what happens, and how to shut such a write out.
+So this is documented behaviour, and it has left the list. [The manual](../../docs/reference/batches.md#writes-in-doubt) says what happens, and how to shut such a write out.
 
 **Tests.** `Combining.APartSettlesThemAllAndTheRestAreToldEvenAfterALaterWrite` and `Combining.AfterALapseTheyAreSentOnlyWhenTheProgramRunsOneAgain`.

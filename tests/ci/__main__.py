@@ -1,4 +1,4 @@
-"""Builds everything, and runs every check from one queue. docs/testing.md describes it."""
+"""Builds everything, and runs every check from one queue. docs/internals/testing.md describes it."""
 
 import argparse
 import os

@@ -37,7 +37,7 @@ END
   pagepool events --kind region_dropped | grep '(ring, [0-9]*/'
 }
 
-# The batch script of docs/installing.md, with a small region and task.c for its program.
+# The batch script of docs/reference/installing.md, with a small region and task.c for its program.
 prepare_script() {
   # shellcheck disable=SC2046  # The flags are several words.
   gcc /checks/task.c $(pkg-config --cflags --libs pagepool) -o /tmp/your-program

@@ -8,12 +8,12 @@ from examples.demo.programs import run
 CHECKOUT = Path(__file__).resolve().parents[2]
 
 
-def blocks(language, page="programming.md"):
+def blocks(language, page="reference/programming.md"):
     text = (CHECKOUT / "docs" / page).read_text()
     return re.findall(rf"^```{language}\n(.*?)^```", text, re.M | re.S)
 
 
-def check_output(language, pool, *command, page="programming.md"):
+def check_output(language, pool, *command, page="reference/programming.md"):
     """Runs an example, whose comments say what it prints."""
     [source] = blocks(language, page)
     promised = re.findall(r"(?://|/\*|#) prints (\S+)", source)

@@ -8,7 +8,8 @@ import pytest
 from .guide import CHECKOUT, blocks, check_output
 
 
-@pytest.mark.parametrize("page", ["../README.md", "python.md", "small-operations.md", "hash-tables.md"])
+@pytest.mark.parametrize("page", [
+    "../README.md", "reference/python.md", "reference/small-operations.md", "reference/hash-tables.md"])
 def test_the_program_prints_what_it_says(page, workshop, pool, tmp_path):
     (tmp_path / "program.py").write_text(*blocks("python", page))
     check_output("python", pool, f"PYTHONPATH={workshop.build / 'python'}", sys.executable,

@@ -46,7 +46,7 @@ def test_pkg_config_serves_a_strict_c_compiler(prefix, pool, tmp_path):
 
 
 def test_the_loop_over_a_batch_of_swaps_outlasts_pauses(prefix, pool, tmp_path):
-    page = "small-operations.md"
+    page = "reference/small-operations.md"
     [description] = prefix.glob("lib/*/pkgconfig/pagepool.pc")
     flags = run("pkg-config", "--cflags", "--libs", description).split()
     (tmp_path / "swaps.cpp").write_text(*blocks("cpp", page))

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-GUIDE = Path(__file__).parents[2] / "docs/installing.md"
+GUIDE = Path(__file__).parents[2] / "docs/reference/installing.md"
 Job = Callable[..., list[str]]
 
 

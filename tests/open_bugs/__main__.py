@@ -1,4 +1,4 @@
-"""Runs the case of each open bug, which is expected to fail. See docs/testing.md."""
+"""Runs the case of each open bug, which is expected to fail. See docs/internals/testing.md."""
 
 import argparse
 import os

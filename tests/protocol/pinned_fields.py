@@ -1,7 +1,7 @@
 """Fails if a field, an enumerator or an alternative that is sent or stored has moved, changed or gone.
 
 A field's number is its place in its struct, which the compiler cannot guard. So pinned_fields.txt holds one
-fact a line, as read from the sources, and each must stay true. docs/formats.md has the rules.
+fact a line, as read from the sources, and each must stay true. docs/internals/formats.md has the rules.
 """
 
 import argparse
@@ -120,7 +120,7 @@ def main() -> int:
     facts = list(Schema(read_sources()).facts)
     found = faults(pinned, facts)
     if found:
-        found.append(f"Add only at the end. docs/formats.md says when a line of {PINNED.name} may change.")
+        found.append(f"Add only at the end. docs/internals/formats.md says when {PINNED.name} may change.")
     elif arguments.pin:
         PINNED.write_text("\n".join(sorted(facts, key=lambda fact: fact.split()[0])) + "\n")
     elif arguments.complete:

@@ -1,4 +1,4 @@
-"""The steps of "Upgrading" in docs/operations.md, under recorded load."""
+"""The steps of "Upgrading" in docs/reference/operations.md, under recorded load."""
 
 import time
 from collections import Counter

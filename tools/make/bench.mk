@@ -1,5 +1,5 @@
 # make bench-tarnby, bench-drain, bench-reads, bench-failover, bench-soak, bench-peers, bench-scale, bench-small,
-# bench-leader, bench-gap, bench-restart, bench-copy, bench-alike, bench-counts: see docs/benchmarks.md.
+# bench-leader, bench-gap, bench-restart, bench-copy, bench-alike, bench-counts: see docs/internals/benchmarks.md.
 # BENCH_FLAGS goes to the script, as in: make bench-drain BENCH_FLAGS='--parts uniform hotspot'
 
 BENCH_FLAGS ?=

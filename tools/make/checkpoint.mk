@@ -1,4 +1,4 @@
-# make bench-checkpoint: see docs/checkpoints.md. It takes BENCH_FLAGS, as the targets in bench.mk do.
+# make bench-checkpoint: see docs/reference/checkpoints.md. It takes BENCH_FLAGS, as the targets in bench.mk do.
 
 .PHONY: bench-checkpoint
 

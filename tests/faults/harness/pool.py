@@ -1,7 +1,7 @@
 """Three directories with their etcd members, and some servers, each on its own machine.
 
 It starts each daemon as an operator does, and not through `pagepool up`, which knows one machine and one
-release. So the scenarios also test the steps of docs/operations.md.
+release. So the scenarios also test the steps of docs/reference/operations.md.
 """
 
 import json

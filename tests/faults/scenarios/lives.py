@@ -24,7 +24,7 @@ def start_used(trial: Trial) -> Pool:
 
 
 def make_again(pool: Pool, survivor: str | None = None) -> None:
-    """As docs/operations.md says. The servers join one at a time, so that their ids are always the same."""
+    """As docs/reference/operations.md says. The servers join in turn, so their ids are always the same."""
     names = [*(f"etcd-{name}" for name in DIRECTORIES), *DIRECTORIES, *pool.servers]
     processes = [pool[name] for name in names if name != survivor]
     for process in reversed(processes):

@@ -9,7 +9,7 @@ from tests.open_bugs.harness.daemons import Local
 from tests.open_bugs.harness.pool import resident_mb
 from tests.open_bugs.harness.programs import compile_client
 
-STATED_MIB = round(32 * 1.034) + 144 + 32  # By docs/sizing.md.
+STATED_MIB = round(32 * 1.034) + 144 + 32  # By docs/reference/sizing.md.
 TASK = r"""
 #include <csignal>
 #include <pagepool/pagepool.hpp>
