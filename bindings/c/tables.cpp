@@ -25,11 +25,6 @@ using pagepool::c::required;
 template <typename Byte, typename Void>
 std::span<Byte> array_of(Void* items, size_t count, size_t size, const char* name) {
   if (count > SIZE_MAX / 64) throw pagepool::Error(pagepool::Status::invalid, "the count is too large");
-  if (reinterpret_cast<uintptr_t>(items) == PAGEPOOL_PADDED_KEYS_) {
-    throw pagepool::Error(pagepool::Status::invalid,
-                          "the keys' type has padding, whose stray bytes would make one key count as many: "
-                          "fill its gaps with fields, or pack it");
-  }
   return {static_cast<Byte*>(count * size == 0 ? items : required(items, name)), count * size};
 }
 

@@ -1,8 +1,9 @@
 /* The hash table for C. hash_table.hpp gives each call's full contract.
  *
- * An array of keys, amounts or values holds `count` of them end to end. Every byte of a key counts,
- * so a struct that is one must have no padding. In C with GCC, one that has gives PAGEPOOL_INVALID, and
- * in C++ it does not compile. Behind a void* nothing can tell.
+ * An array of keys, amounts or values holds `count` of them end to end. Every byte of a key counts, so it
+ * must have no padding and hold no address, and a call compiles only if its keys' type is known to be so. C
+ * cannot see into a struct, so name its fields: PAGEPOOL_STRUCT_KEYS(keys, contig, offset). Behind a void*
+ * nothing can tell.
  */
 #ifndef PAGEPOOL_HASH_TABLE_H
 #define PAGEPOOL_HASH_TABLE_H
@@ -75,6 +76,6 @@ pagepool_status pagepool_writer_close(pagepool_writer* writer);
 }
 #endif
 
-#include "pagepool/key_padding.h"
+#include "pagepool/key_checks.h"
 
 #endif

@@ -11,6 +11,7 @@
 #include <type_traits>
 
 #include "pagepool/pagepool.hpp"
+#include "pagepool/plain_key.hpp"
 
 namespace pagepool {
 
@@ -42,13 +43,14 @@ struct Items {
   std::span<Byte> bytes;
 };
 
-/// Keys are compared as bytes, so their type must have no padding and no floats.
-template <typename Range>
-concept KeyRange = std::has_unique_object_representations_v<std::ranges::range_value_t<Range>>;
-
+/// Keys are compared as bytes, so their type must have no padding, no floats and no address.
 struct KeyItems : Items<const std::byte> {
   KeyItems() = default;
-  KeyItems(const KeyRange auto& range) : Items(range) {}  // NOLINT(google-explicit-constructor)
+  template <std::ranges::contiguous_range Range>
+  KeyItems(const Range& range) : Items(range) {  // NOLINT(google-explicit-constructor)
+    static_assert(IsPlainKey<std::ranges::range_value_t<Range>>::value,
+                  PAGEPOOL_NOT_PLAIN_ "If it has neither, give std::as_bytes() of the keys");
+  }
 };
 
 /// What a table lies in, if not a region of its own: part of a region, say, or local memory.

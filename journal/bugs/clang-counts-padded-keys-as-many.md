@@ -1,4 +1,4 @@
-# Padded keys of a known type still count as many in C (open)
+# Padded keys of a known type still count as many in C
 
 **Found by** the independent test of the writers' ledger, on real processes.
 
@@ -6,4 +6,18 @@ One key of `struct {uint32_t contig; uint8_t strand;}` became ten under Clang 22
 
 **Cause.** The header passes what it cannot check. [The argument](untyped-padded-keys-count-as-many.md#the-challenge) that no software can tell holds only behind a `void*`.
 
-**Software can end it.** The header can refuse each struct that it cannot check, until the caller casts it, as it does in C++ for a struct with floats.
+**Fix.** The default is turned round: a call compiles only if its keys are known to be plain bytes. In C those are numbers and arrays of them, under any compiler.
+A struct goes through `PAGEPOOL_STRUCT_KEYS(keys, fields...)`, which checks that the fields named are numbers and fill it.
+
+| Option | |
+|---|---|
+| Keep GCC's `__builtin_clear_padding`, and add Clang's `__builtin_dump_struct` | Two mechanisms that refuse only at run time. GCC's cannot see a pointer in a struct |
+| Refuse every struct until it is cast | The cast checks nothing, so users of GCC would lose a check |
+| Name the fields (chosen) | One mechanism, which finds [addresses](string-views-count-as-addresses.md) too |
+
+The macros now name their first two arguments, so commas in the amounts do no harm. Keys that are a compound literal need parentheses, and the first error says so.
+In strict C99, glibc replaces `_Static_assert` with a macro that drops the message, so the header puts the keyword back.
+
+**Cost.** C programs with struct keys must name the fields once at each call. A program that was built with an older header and padded keys got `invalid`, and now crashes.
+
+**Tests.** `tests/interfaces/test_key_types.py`, and `test_c_keys_count_alike_in_each_form`.

@@ -17,7 +17,7 @@ Python also took each byte of a `bytearray` for a key, and -1 in a column of amo
 calls and bytes, and the first means one key where the second means many. So no rule in the library is right for both.
 
 So the header must look at the type. With GCC, macros around the three calls find padding by `__builtin_clear_padding`, and the call gives `invalid`. They refuse, and do not clear,
-so that no source counts differently by compiler. `test_c_keys_with_padding_are_refused` shows it. A mask in the shape was not built: whoever knows to give it knows to fill the gap.
+so that no source counts differently by compiler. [A later rule](clang-counts-padded-keys-as-many.md) replaced them. A mask in the shape was not built: whoever knows to give it knows to fill the gap.
 
 **Cost.** A program that cleared its padding itself, or whose keys have an incomplete type, must cast them to `const void*`.
 

@@ -6,4 +6,6 @@
 
 **Fix.** The macro first steps into up to twelve levels of arrays, and deeper ones do not compile. It first stopped at three, in silence. Probing the whole array would put all of it on the stack.
 
-**Test.** `test_c_keys_with_padding_are_refused`.
+**Replaced.** [Only numbers pass now](clang-counts-padded-keys-as-many.md), so an array that is too deep is refused.
+
+**Test.** `test_the_c_calls_take_only_plain_keys`.

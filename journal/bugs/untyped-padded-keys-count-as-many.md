@@ -21,11 +21,11 @@ The Clang and literal rows are limits of a header, not of all software: a compil
 
 **The safe default** is to refuse wherever the type can be seen: Python, both headers in C++, and C with GCC. The manual says what a program must provide elsewhere.
 
-**Tests.** `test_cpp_cannot_give_padded_keys_to_the_c_calls` and `test_c_keys_with_padding_are_refused`.
+**Tests.** `tests/interfaces/test_key_types.py`.
 
 ## The challenge
 
 A model that had not written the argument tried to refute it. It holds for a `void*`, and for stray bytes that no type shows, such as those after a string's end.
 
 It fails wherever the call has the type. In C, Clang's `__builtin_classify_type` tells a struct from an integer, so the header can refuse one that it cannot check. With `__builtin_dump_struct`, a macro even found the three
-bytes of padding in the struct above: they are those whose change does not alter the dump. So [those cases are open](clang-counts-padded-keys-as-many.md).
+bytes of padding in the struct above: they are those whose change does not alter the dump. So [those cases are now refused](clang-counts-padded-keys-as-many.md).

@@ -31,8 +31,8 @@ def compiled(workshop, pool, folder, source):
     return "env", f"PAGEPOOL_CONFIG={pool.config}", folder / "a.out"
 
 
-def test_c_keys_with_padding_are_refused(workshop, pool, tmp_path):
-    assert run(*compiled(workshop, pool, tmp_path, "padded_keys.c")) == ""
+def test_c_keys_count_alike_in_each_form(workshop, pool, tmp_path):
+    assert run(*compiled(workshop, pool, tmp_path, "plain_keys.c")) == ""
 
 
 def test_a_table_grows_under_a_reader_and_a_successor(create, pool):
@@ -133,6 +133,8 @@ def test_keys_may_be_records_unless_they_have_padding(create):
         for dtype in (padded, [("inner", padded, (1,))]):
             with pytest.raises(pagepool.Invalid, match="padding"):
                 writer.add(numpy.zeros(2, dtype), position=2)
+        with pytest.raises(pagepool.Invalid, match="addresses"):
+            writer.add(numpy.array([(7, "ACGT")], "u8, O"), position=2)
     assert table.look_up([bytes(16)]).tolist() == [2]
 
 

@@ -13,8 +13,6 @@ import pagepool
 from examples.demo.pool import Pool
 from examples.demo.programs import Failure, Workshop, run
 
-from .guide import CHECKOUT
-
 KMERS_IN_READ = 70
 
 
@@ -129,29 +127,3 @@ def test_a_task_that_ends_unflushed_is_named_until_it_is_run_again(name: str, en
 def test_a_task_that_forgets_to_flush_cannot_read_and_drop_half_a_table(name: str, call: str) -> None:
     with pytest.raises(Failure, match="\n.*Conflict.*has not flushed"):
         run(sys.executable, "-c", f"{TASK}table.{call}()\ntable.drop()", name)
-
-
-CALLER = """
-#include <pagepool/hash_table.h>
-struct Padded { uint32_t a; uint8_t b; } padded[1][2];
-struct Whole { uint32_t a, b; } whole[1][2];
-double real[1];
-auto address = &pagepool_writer_add;
-void call(pagepool_table* table, pagepool_writer* writer) { (void)table, (void)writer; %s; }
-"""
-CALLS = ["::pagepool_writer_add(writer, %s, NULL, 1, 1)", "pagepool_writer_insert(writer, %s, NULL, 1, 1)",
-         "pagepool_table_look_up(table, %s, 1, NULL, NULL)"]
-
-
-@pytest.mark.parametrize("compiler", ["g++", "clang++-22"])
-def test_cpp_cannot_give_padded_keys_to_the_c_calls(compiler: str, tmp_path: Path) -> None:
-    def compile_calls(*calls: str) -> None:
-        (tmp_path / "caller.cpp").write_text(CALLER % "; ".join(calls))
-        run(compiler, "-std=c++11", "-fsyntax-only", "-pedantic", "-Wall", "-Wextra", "-Werror",
-            f"-I{CHECKOUT}/include", tmp_path / "caller.cpp")
-
-    sound = ["whole[0]", "&whole", "real", '"text"', "(void*)padded", "NULL", "nullptr"]
-    compile_calls(*(call % keys for call in CALLS for keys in sound))
-    for call, keys in zip(CALLS, ["padded[0]", "padded", "&padded"]):
-        with pytest.raises(Failure, match="one key count as many"):
-            compile_calls(call % keys)

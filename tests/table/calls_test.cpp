@@ -10,12 +10,6 @@ namespace {
 using testing::ElementsAre;
 using Numbers = std::vector<uint64_t>;
 
-struct Padded {
-  uint64_t kmer = 0;
-  uint8_t strand = 0;
-};
-static_assert(std::convertible_to<Numbers, KeyItems> && !std::convertible_to<std::vector<Padded>, KeyItems>);
-
 struct TableCalls : testing::Test {
   HashTable create(const TableShape& shape = {}) { return HashTable::create(pages_of(region), shape); }
 

@@ -84,6 +84,9 @@ def _items(given: Any, size: int, what: str) -> Any:
     if what == "a key" and _has_padding(array.dtype):
         raise Invalid("a key cannot have padding, whose stray bytes would "
                       "make it many keys: fill the gaps with fields of zeros")
+    if array.dtype.hasobject:
+        raise Invalid(f"{what} cannot have a field of objects, "
+                      "which holds only their addresses")
     if _is_reordered(array.dtype):
         raise Invalid(f"the fields of {what} lie in another order than they "
                       "are named in: convert it with astype() to a dtype "
