@@ -23,9 +23,16 @@ class Return(NamedTuple):
     def answered(self) -> bool:
         return self.status in ("ok", "conflict")
 
+    def may_overtake(self, other: "Return") -> bool:
+        """Whether this write may have been sent to the other's page while the other waited for a rerun."""
+        return ("read" not in (self.operation, other.operation) and self.page == other.page and self != other
+                and self.invoked < other.returned and other.invoked < self.returned)
+
 
 class Client:
-    def __init__(self, machine: str, process: Process, history: Path) -> None:
+    def __init__(self, machine: str, process: Process, history: Path, threads_race: bool = False) -> None:
+        """With `threads_race`, its threads write the same pages through one client, and retry."""
+        self.threads_race = threads_race
         self.machine = machine
         self.process = process
         self.history = history
@@ -52,6 +59,12 @@ class Client:
                 _, _, _, operation, page, value, _, _, version, status, _, invoked, returned = line.split()
                 yield Return(operation, int(page), int(value), int(version), status, int(invoked),
                              int(returned))
+
+    def status_of(self, answer: Return) -> str:
+        """`ambiguous` is `overtaken` if the history shows that cause."""
+        is_overtaken = (answer.status == "ambiguous" and self.threads_race
+                        and any(other.may_overtake(answer) for other in self.returns()))
+        return "overtaken" if is_overtaken else answer.status
 
     def latest_ms(self) -> float:
         """The most by which a call returned after its deadline while the process was running."""

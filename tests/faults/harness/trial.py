@@ -20,7 +20,7 @@ class Trial:
         self.site = site
         self.network = Network()
         self.clients: list[Client] = []
-        self.allowed = {"ok", "conflict", "retry", "unavailable", "in_doubt"}
+        self.allowed = {"ok", "conflict", "retry", "unavailable", "in_doubt", "overtaken"}
 
     def start(self, shape: Shape = Shape()) -> Pool:
         self.pool = Pool(self.site, shape, self.network)
@@ -104,7 +104,7 @@ class Trial:
         log(verdict.stdout)
         require(verdict.returncode == 0, "not linearizable: " + verdict.stdout.partition("\n")[0])
 
-        statuses = Counter(answer.status for client in self.clients for answer in client.returns())
+        statuses = Counter(client.status_of(answer) for client in self.clients for answer in client.returns())
         latest = max(client.latest_ms() for client in self.clients)
         log(f"statuses {dict(statuses)}; the latest return was {latest:.0f} ms past its deadline")
         require(statuses.keys() <= self.allowed, f"statuses {statuses.keys() - self.allowed} had no cause")

@@ -64,4 +64,4 @@ class ThroughPython:
                 call.counter = max(version - 1, 0)
             elif call.operation == "read":
                 call.saw(bytes(data[index * PAGE.size:(index + 1) * PAGE.size]))
-            self.history.end(call, status, in_doubt and status not in ("retry", "unavailable"))
+            self.history.end(call, status, in_doubt and status not in ("retry", "unavailable", "ambiguous"))

@@ -33,7 +33,7 @@ def record_through(trial: Trial, machine: str, interface: str) -> Client:
     process = trial.pool.launch(name, machine, "env", f"PYTHONPATH={build}/python",
                                 f"LD_LIBRARY_PATH={build}", sys.executable, "-m", "tests.faults.interfaces",
                                 interface, history, len(trial.clients) + 1, *HOT_PAGES)
-    trial.clients.append(Client(machine, process, history))
+    trial.clients.append(Client(machine, process, history, threads_race=interface == "python"))
     return trial.clients[-1]
 
 
