@@ -196,6 +196,31 @@ From those times we expect about 50 minutes with a cold cache, and 40 with a war
 The roofline on this machine is above 15 minutes even with a warm cache: the seeds alone are 7,000 core seconds, the mutants 7,000, the scenarios about 11,000 and the timed tests over 20,000, against 28,800.
 To get there, lower `CORES_A_TIMED_JOB` for the tests whose recorded CPU is low, and use a machine whose cores are its own.
 
+## The second whole run: ask for less
+
+It took 4,416 s, and 7 of its 7,015 jobs failed. All seven were scenarios. Six had 54 to 66% of their cores' time stolen, and the seventh 28%. None of 2,700 timed tests failed, at up to 67%.
+
+Holding every job back had made it worse. The probe spun, saw under a quarter stolen, and let eight scenarios start in the same instant. Those then lost over half.
+We had also misread the cause. Here are sleepers that wake every 0.5 ms, one to a core, with about five cores of other work beside them. Each figure is two runs of 2.5 s.
+
+| Cores | A loop keeps them awake | Cores got | Cores stolen | Lateness at p99, ms |
+|---|---|---|---|---|
+| 8 | No | 5 to 6 | 0.7 to 1.5 | 1.8 to 2.3 |
+| 8 | Yes | 12 to 13 | 0.9 to 1.4 | 0.4 to 2.5 |
+| 16 | No | 5 to 6 | 1.3 to 1.7 | 1.8 to 2.2 |
+| 16 | Yes | 17 | 4.6 | 2.8 to 3.4 |
+| 32 | No | 5 | 5 to 7 | 2.7 to 3.0 |
+| 32 | Yes | 18 to 20 | 13 | 10 |
+
+So the host had about 19 cores for us, and what is stolen grows with what we ask for. Keeping all 32 awake is the worst choice. Polling in the kernel, through `/dev/cpu_dma_latency`, gained nothing on a busy machine.
+Seven scenarios at once, with other work beside them, lost half of their time, and the same three failed with the loops and without.
+
+Now a scenario starts beside others only after a window in which those lost under a fifth. The running scenarios are the probe, and starts are three seconds apart. Scenarios go last, so that the queue
+knows how long it may spread them. One always runs, so a host with no room at all can still fail it.
+
+One of the seven was no timing. `other_interfaces` has four Python threads that write the same pages through one client, and retry. Since permits, a retry that another thread has overtaken gives `ambiguous`,
+as documented, and the scenario knew no cause for that status. Losing answers for 1.3 s in place of 0.3 showed it twice. The scenario now accepts it only beside another thread's write to that page, and the checker requires that it never landed.
+
 ## Before a merge
 
 The trial was to put back the livelock of [`run_unfinished`](../src/client/batches.cpp), by reverting its two fixes. The test that hangs is in a file that those commits do not touch.

@@ -16,9 +16,9 @@ from tests.support import share
 
 # Each ends before the next begins. Untimed work slows timed jobs even from other cores, which may be
 # threads of the same ones. And scenarios need a quiet disk, to which some tests write much.
-STAGES = [Kind.ALONE, Kind.SCENARIO, Kind.TIMED, Kind.UNTIMED]
-# The most that a whole run waits for a hypervisor to give the cores back.
-PATIENCE_SECONDS = 900
+STAGES = [Kind.UNTIMED, Kind.TIMED, Kind.SCENARIO, Kind.ALONE]
+# Stolen cores fail scenarios, which may be spread out for that until a run is this old.
+PATIENCE_SECONDS = 78 * 60
 
 
 def builds(cores: int, arguments: argparse.Namespace) -> list[Job]:
@@ -71,18 +71,18 @@ def main() -> int:
         print(*(f"{job.kind.name.lower():8} {job.cores} {job.name}" for job in chosen(arguments)), sep="\n")
         return 0
     cores = sorted(os.sched_getaffinity(0))[:arguments.jobs]
-    queue = Queue(cores, catalog.build_of("plain") / "ci", report.show,
-                  patience=PATIENCE_SECONDS * arguments.percent / 100)
+    queue = Queue(cores, catalog.build_of("plain") / "ci", report.show)
     # It has the shortest steps, so it fills the gaps that the builds leave.
     lint = make(len(cores), "lint")
     lint = replace(lint, command=["nice", "-n", "19", *lint.command])
     if not arguments.patterns:
         queue.run([*builds(len(cores), arguments), lint])
-        os.sync()  # Or etcd's first commits would wait behind what the compilers have written.
     if not any(result.failed for result in queue.results if result.job != lint):
         jobs = chosen(arguments)
         for _, stage in product(range(arguments.repeat), STAGES):
-            queue.run(job for job in jobs if job.kind == stage)
+            os.sync()  # Or etcd's first commits would wait behind what the last stage has written.
+            queue.run((job for job in jobs if job.kind == stage),
+                      patience=PATIENCE_SECONDS - queue.now() if stage == Kind.SCENARIO else 0)
     print(f"Each job's time and result: {history.record(queue.results, f'seed-{arguments.seed}')}")
     return report.conclude(queue.results, f"Seed {arguments.seed}, {arguments.percent}% of the long lists, "
                                           f"{queue.now():.0f} s in all.")

@@ -8,22 +8,20 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
-from tests.ci import isolation
+from tests.ci import isolation, steal
 from tests.ci.jobs import CACHE, Job, Kind, Result, Verdict
-from tests.ci.steal import Watch, seconds_of
 
 MOST_BUILDS = 8
 
 
 class Queue:
     def __init__(self, cores: list[int], logs: Path, report: Callable[[Result], Result],
-                 passes: Path = CACHE / "passes", patience: float = 0) -> None:
+                 passes: Path = CACHE / "passes") -> None:
         """`report` gets each result as soon as there is one, and has the last word on it."""
         self.cores = cores
         self.logs = logs
         self.report = report
         self.passes = passes
-        self.watch = Watch(cores, patience)
         self.results: list[Result] = []
         self._began = time.monotonic()
         shutil.rmtree(logs, ignore_errors=True)
@@ -36,8 +34,14 @@ class Queue:
         """How many it keeps from other jobs."""
         return {Kind.BUILD: 0, Kind.ALONE: len(self.cores)}.get(job.kind, min(job.cores, len(self.cores)))
 
-    def run(self, jobs: Iterable[Job], is_wanted: Callable[[Job], bool] = lambda job: True) -> None:
-        """No job overtakes another, so one that needs many cores is not kept waiting by small ones."""
+    def run(self, jobs: Iterable[Job], is_wanted: Callable[[Job], bool] = lambda job: True,
+            patience: float = 0) -> None:
+        """No job overtakes another, so one that needs many cores is not kept waiting by small ones.
+
+        While cores are stolen fewer jobs run at once, but enough for all to start within `patience` seconds.
+        """
+        jobs = list(jobs)
+        latest, work = time.monotonic(), sum(job.seconds for job in jobs)
         free = list(self.cores)
         running: dict[Future[Result], list[int]] = {}
 
@@ -58,8 +62,8 @@ class Queue:
                 count = self.cores_for(job)
                 while len(free) < count and is_wanted(job):
                     collect()
-                if job.kind not in (Kind.BUILD, Kind.UNTIMED):
-                    self.watch.wait_for_calm(run_on)
+                steal.wait_for_room(self.cores, run_on, latest)
+                latest += patience * job.seconds / work
                 if is_wanted(job):
                     free.sort()
                     own, free[:] = free[:count], free[count:]
@@ -72,13 +76,13 @@ class Queue:
         log.parent.mkdir(parents=True, exist_ok=True)
         log.touch()
         cores = own or self.cores
-        began, before = self.now(), seconds_of(cores)
+        began, before = self.now(), steal.seconds_of(cores)
         if job.inputs and (self.passes / job.inputs).exists():
             return Result(job, Verdict.REMEMBERED, log, began)
         verdict = isolation.run(job, cores, log)
         if job.inputs and verdict == Verdict.PASSED:
             (self.passes / job.inputs).touch()
-        busy, stolen = (now - then for now, then in zip(seconds_of(cores), before))
+        busy, stolen = (now - then for now, then in zip(steal.seconds_of(cores), before))
         return Result(job, verdict, log, began, self.now() - began, len(own), busy, stolen)
 
 

@@ -1,14 +1,12 @@
-"""Notices when a hypervisor keeps this machine's cores from running, which makes timed jobs fail."""
+"""A hypervisor whose host is full takes more of this machine's time, the more of it the machine asks for."""
 
-import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-# Of the time that the cores wanted. Scenarios passed at a tenth, and one in fifteen failed at a half.
-MOST_STOLEN = 0.25
-WINDOW_SECONDS = 5
-PAUSE_SECONDS = 5
+# Of the time that the cores wanted. Scenarios pass at a tenth, and one in five fails at a half.
+MOST_STOLEN = 0.2
+WINDOW_SECONDS = 3
 
 
 def seconds_of(cores: list[int]) -> tuple[float, float]:
@@ -19,39 +17,15 @@ def seconds_of(cores: list[int]) -> tuple[float, float]:
     return user + nice + system + interrupts + soft_interrupts, stolen
 
 
-class Watch:
-    def __init__(self, cores: list[int], patience: float) -> None:
-        """`patience` is how many seconds it may hold jobs back, in all."""
-        self.cores = cores
-        self.patience = patience
-        self._start_window()
+def wait_for_room(cores: list[int], run_on: Callable[[float], bool], latest: float) -> None:
+    """Returns once the running jobs have had a window with little stolen, or have ended, or at `latest`.
 
-    def _start_window(self) -> None:
-        self._since, self._before = time.monotonic(), seconds_of(self.cores)
-
-    def _is_stolen(self) -> bool:
-        busy, stolen = (now - then for now, then in zip(seconds_of(self.cores), self._before))
-        self._start_window()
-        return stolen > MOST_STOLEN * (busy + stolen)
-
-    def _spin(self) -> None:
-        """Only a busy core can be stolen."""
-        spin = ["timeout", str(WINDOW_SECONDS), "sh", "-c", "while :; do :; done"]
-        for loop in [subprocess.Popen(["taskset", "-c", str(core), *spin]) for core in self.cores]:
-            loop.wait()
-
-    def wait_for_calm(self, run_on: Callable[[float], bool]) -> None:
-        """`run_on` waits that many seconds for the jobs that have started, and says whether any is left."""
-        since = time.monotonic()
-        if self.patience <= 0 or since - self._since < WINDOW_SECONDS or not self._is_stolen():
+    `run_on` waits that many seconds for those jobs, and says whether any is left.
+    """
+    while time.monotonic() < latest:
+        before = seconds_of(cores)
+        if not run_on(WINDOW_SECONDS):
             return
-        while time.monotonic() - since < self.patience:
-            if not run_on(WINDOW_SECONDS):
-                time.sleep(PAUSE_SECONDS)
-                self._start_window()
-                self._spin()
-            if not self._is_stolen():
-                break
-        held = time.monotonic() - since
-        self.patience -= held
-        print(f"A hypervisor was taking the cores, so no job started for {held:.0f} s.", flush=True)
+        busy, stolen = (now - then for now, then in zip(seconds_of(cores), before))
+        if stolen <= MOST_STOLEN * (busy + stolen):
+            return

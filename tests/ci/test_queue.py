@@ -1,5 +1,6 @@
 """The queue keeps jobs apart, loses none, and fails when one fails."""
 
+import itertools
 import os
 import subprocess
 from dataclasses import replace
@@ -64,22 +65,25 @@ def test_a_job_has_its_own_network_and_memory_and_leaves_no_process(queue, tmp_p
     assert network != os.readlink("/proc/self/ns/net")
 
 
-@pytest.mark.parametrize("stolen_looks, patience", [(3, 600), (10**9, 0.5)])
-def test_a_timed_job_waits_for_stolen_cores_but_not_for_ever(queue, monkeypatch, stolen_looks, patience):
-    readings = []
+@pytest.mark.parametrize("stolen_share, patience, overlaps", [(0.5, 6000, False), (0.1, 6000, True),
+                                                              (0.5, 0.01, True)])
+def test_jobs_go_one_by_one_while_cores_are_stolen_and_there_is_time(queue, monkeypatch, tmp_path,
+                                                                     stolen_share, patience, overlaps):
+    looks = itertools.count()
 
     def seconds_of(cores):
-        readings.append(cores)
-        return len(readings), min(len(readings), 2 * stolen_looks)
+        look = next(looks)
+        if look == 20 and not overlaps:
+            (tmp_path / "go").touch()
+        return look * (1 - stolen_share), look * stolen_share
 
-    for name, value in (("seconds_of", seconds_of), ("WINDOW_SECONDS", 1e-6), ("PAUSE_SECONDS", 0)):
-        monkeypatch.setattr(steal, name, value)
-    queue.watch = steal.Watch(CORES, patience)
-    queue.run([shell("untimed", "true", Kind.UNTIMED)])
-    assert len(readings) == 1
-    queue.run([shell("beside", "sleep 0.1", Kind.UNTIMED), shell("timed", "true")])
-    assert verdicts(queue)["timed"] == Verdict.PASSED
-    assert len(readings) > 2 * stolen_looks or queue.watch.patience <= 0
+    monkeypatch.setattr(steal, "seconds_of", seconds_of)
+    monkeypatch.setattr(steal, "WINDOW_SECONDS", 0.05)
+    queue.run([shell("first", f"cd {tmp_path}; until [ -e go ]; do sleep 0.01; done", most_seconds=60),
+               shell("second", f"cd {tmp_path}; ls go; touch go")], patience=patience)
+    assert verdicts(queue) == {"first": Verdict.PASSED, "second": Verdict.PASSED}
+    second = next(result for result in queue.results if result.job.title == "second")
+    assert (second.output() != "go\n") == overlaps
 
 
 def test_only_a_pass_is_remembered_and_only_for_its_inputs(queue):
