@@ -7,7 +7,7 @@ import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools/benchmarks"))
 
-from harness import load, tarnby, verdicts  # noqa: E402
+from harness import load, slots, tarnby, verdicts  # noqa: E402
 
 
 def record(waits_us, late_us=10, each=100):
@@ -23,6 +23,12 @@ def test_the_full_size_gives_every_process_cores_of_its_own():
     groups = [*pool.servers, pool.control, pool.clients, seats.observer_agent, seats.observer, seats.direct]
     assert sorted(core for group in groups for core in group) == list(range(32))
     assert len(pool.servers) == tarnby.FULL.servers + 1
+    assert seats.apart
+
+
+def test_the_wide_shape_gives_each_of_its_servers_a_core():
+    seats = tarnby.seat(tarnby.WIDE, list(range(32)), tarnby.TIGHT)
+    assert seats.pool.servers == [[core] for core in range(24)]
     assert seats.apart
 
 
@@ -51,6 +57,21 @@ def test_the_slice_in_which_an_event_begins_counts_against_it():
     assert (waits["p99_before"], waits["p99"], waits["p99_after"], waits["max_ms"]) == (200, 9000, 250, 9)
     assert waits["p99_ratio"] == 45
     assert waits["valid"]
+
+
+def pairs_of_seconds(count):
+    return [slots.Pair((1000 + at, 1001 + at), (1001 + at, 1002 + at)) for at in range(0, 2 * count, 2)]
+
+
+def test_slots_show_a_tenth_while_the_tail_drifts_by_more():
+    drifting = [wait for paused in range(200, 400, 10) for wait in (paused, paused * 1.1)]
+    found = slots.compare(record(drifting), "watched", pairs_of_seconds(20))
+    assert (found["low"], found["over_paused"], found["high"]) == pytest.approx((1.1, 1.1, 1.1))
+
+
+def test_one_disturbed_slot_widens_the_bounds():
+    found = slots.compare(record([200, 9000] + [200, 200] * 19), "watched", pairs_of_seconds(20))
+    assert (found["low"], found["high"]) == (1, 45)
 
 
 def test_a_late_observer_is_not_believed():

@@ -1,12 +1,16 @@
 """A pool whose servers each have a network namespace of their own, behind a link of limited speed."""
 
 import os
+import re
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, field
+from http.client import HTTPConnection
+from pathlib import Path
 
 from harness import bare_tcp, processes
 from harness.machine import Cores
@@ -15,6 +19,7 @@ from harness.pool import PROGRAM, Pool, keeping_logs
 # The clients and the directories are on the switch itself, so only servers have a limit.
 SWITCH = "10.214.0.1"
 DIRECTORY_PORTS = (7100, 7110, 7120)
+SERVER_HTTP_PORT = 7200
 
 
 @dataclass(frozen=True)
@@ -26,12 +31,16 @@ class Link:
     queue: str
     # The servers read under leases, as on bare metal. Otherwise they confirm each read with the backup.
     leased: bool = False
+    # Packets are received on a server's last core, as with a real card. Otherwise whoever sends a packet also
+    # runs the switch and the receiver's TCP. Only root may ask for this.
+    offloaded: bool = False
 
 
-def enter_namespaces() -> None:
+def enter_namespaces(as_root: bool = False) -> None:
     """Runs this script again where it may make networks. All that it starts there ends with it."""
     if os.getpid() != 1:
-        unshare = "unshare --map-root-user --net --pid --mount-proc --kill-child".split()
+        user = [] if as_root else ["--map-root-user"]
+        unshare = ["unshare", *user, "--net", "--pid", "--mount-proc", "--kill-child"]
         os.execvp(unshare[0], [*unshare, sys.executable, *sys.argv])
     subprocess.run("mount -t tmpfs -o huge=always,size=100% memory /dev/shm".split(), check=True)
     ip(["link set lo up", "link add switch type bridge", f"address add {SWITCH}/16 dev switch",
@@ -49,6 +58,13 @@ def entering(pid: int) -> list[str]:
 
 def ip(lines: Sequence[str], inside: Sequence[str] = ()) -> None:
     subprocess.run([*inside, "ip", "-batch", "-"], input="\n".join(lines), text=True, check=True)
+
+
+def receive_on(core: int, device: str, inside: Sequence[str] = ()) -> None:
+    """By receive packet steering. /sys shows the devices of the namespace in which it was mounted."""
+    mask = ",".join([f"{1 << core % 32:x}", *["0"] * (core // 32)])
+    script = f"mount -t sysfs sysfs /sys && echo {mask} > /sys/class/net/{device}/queues/rx-0/rps_cpus"
+    subprocess.run([*inside, "unshare", "--mount", "sh", "-c", script], check=True)
 
 
 def unplug(name: str) -> float:
@@ -113,7 +129,7 @@ class Rack(Pool):
         number = len(self.names("s"))
         name, address = f"s{number}", address_of(number)
         server = self.command("server", "--name", name, "--zone", name, "--listen", f"{address}:7000",
-                              *self.server_options)
+                              "--http", f"{address}:{SERVER_HTTP_PORT}", *self.server_options)
         preload = ["env", f"LD_PRELOAD={processes.BUILD / 'libone_clock.so'}"] if self.link.leased else []
         inside = self.plug_in_server(name, address)
         self.start(name, [*inside, *preload, *server], self.cores.of_server(number))
@@ -122,6 +138,31 @@ class Rack(Pool):
             return any(each["name"] == name and each["state"] == "up" for each in self.status()["servers"])
 
         processes.wait_until(has_joined, f"{name} to join", 30)
+        if self.link.offloaded:
+            self.offload(name, inside, self.cores.of_server(number))
+
+    def offload(self, name: str, inside: list[str], cores: list[int]) -> None:
+        """Moves the work on the server's packets, in both directions, off its shards' cores."""
+        *shards, card = cores
+        for thread in Path(f"/proc/{self.pid(name)}/task").iterdir():
+            if (thread / "comm").read_text().startswith("shard"):
+                os.sched_setaffinity(int(thread.name), shards)
+        receive_on(card, name)
+        receive_on(card, "eth0", inside)
+        # To wake a halted virtual core would cost the sender as much as the work that it hands over.
+        spin = ["chrt", "--idle", 0, "sh", "-c", "while :; do :; done"]
+        self.stack.enter_context(processes.running(spin, [card]))
+
+    def counts(self, name: str) -> Counter[str]:
+        """The server's reads, writes and refusals so far, and its rare events by name."""
+        with closing(HTTPConnection(address_of(int(name[1:])), SERVER_HTTP_PORT)) as connection:
+            connection.request("GET", "/metrics")
+            page = connection.getresponse().read().decode()
+        pattern = r'(?m)^pagepool_(?:shard_(reads|writes|refusals)_total|events_total.*event="(\w+)").* (\S+)$'
+        counts: Counter[str] = Counter()
+        for kind, event, count in re.findall(pattern, page):
+            counts[kind or event] += round(float(count))
+        return counts
 
 
 @contextmanager

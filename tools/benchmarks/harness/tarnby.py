@@ -22,11 +22,21 @@ READS = 0.8
 GUESTS_READS = 0.2
 DIRECT_READS = (READS * (1 - OBSERVER_SHARE) - GUESTS_READS * GUESTS_SHARE) / DIRECT_SHARE
 
-CORES_EACH_SERVER = 2
-CONTROL_CORES = 2
-OBSERVER_CORES = 2
-DIRECT_CORES = 4
-LEAST_GUEST_CORES = 8
+
+@dataclass(frozen=True)
+class Widths:
+    """Numbers of cores."""
+
+    server: int
+    spares: int  # Of servers.
+    control: int
+    observer: int
+    direct: int
+    least_for_guests: int
+
+
+ROOMY = Widths(server=2, spares=1, control=2, observer=2, direct=4, least_for_guests=8)
+TIGHT = Widths(server=1, spares=0, control=1, observer=1, direct=3, least_for_guests=2)
 
 
 @dataclass(frozen=True)
@@ -66,6 +76,8 @@ class Shape:
 
 
 FULL = Shape(servers=6, link_mbit=2000, shard_pages=2_400_000, machines=400, guests=64)
+# A drain takes away a 24th of its capacity, and not a sixth. The clients' cores limit its links' speed.
+WIDE = Shape(servers=24, link_mbit=400, shard_pages=200_000, machines=80, guests=2)
 SMALL = Shape(servers=5, link_mbit=200, shard_pages=30_000, machines=8, guests=8)
 
 
@@ -83,10 +95,10 @@ class Seats:
         return not set(self.pool.clients) & set(self.observer)
 
 
-def seat(shape: Shape, cores: list[int]) -> Seats:
+def seat(shape: Shape, cores: list[int], each: Widths = ROOMY) -> Seats:
     """Gives each server, a spare, the directories and each kind of client cores of their own, if it can."""
-    widths = [*[CORES_EACH_SERVER] * (shape.servers + 1), CONTROL_CORES, 1, OBSERVER_CORES, DIRECT_CORES]
-    if len(cores) < sum(widths) + LEAST_GUEST_CORES:
+    widths = [each.server] * (shape.servers + each.spares) + [each.control, 1, each.observer, each.direct]
+    if len(cores) < sum(widths) + each.least_for_guests:
         return Seats(Cores([cores], cores, cores), cores, cores, cores)
     *servers, control, agent, observer, direct = (
         cores[sum(widths[:i]):][:width] for i, width in enumerate(widths))

@@ -33,12 +33,20 @@ def waits(result: Result, start: float, end: float) -> Figures:
         "p99": p99["during"],
         "p99_after": p99["after"],
         "p99_ratio": p99["during"] / p99["before"],
+        "p99_over_after": p99["during"] / p99["after"],
         "p999": p999["during"],
         "max_ms": quantiles("all", 1)["during"] / 1000,
         "valid": all(late[name] <= MOST_LATENESS * p99[name] for name in ("before", "during")),
         "more": {"p50": p50, "p999": p999, "late_p99": late, "all_pages_p99": quantiles("all", 0.99),
                  "p99_each_second": [p99 for _, p99 in result.timeline("watched", 0.99, start, 1)]},
     }
+
+
+def extra_work(counted: Counter[str]) -> Figures:
+    """From the servers' counters. A refusal, which may be a redirection, leads to one more attempt."""
+    served = counted["reads"] + counted["writes"]
+    return {"parked_percent": 100 * counted["access_parked"] / served,
+            "refused_percent": 100 * counted["refusals"] / served, "counted": dict(counted)}
 
 
 def crowd_figures(results: Sequence[Result], offered: float, start: float, end: float,
