@@ -158,9 +158,9 @@ class Rack(Pool):
         with closing(HTTPConnection(address_of(int(name[1:])), SERVER_HTTP_PORT)) as connection:
             connection.request("GET", "/metrics")
             page = connection.getresponse().read().decode()
-        pattern = r'(?m)^pagepool_(?:shard_(reads|writes|refusals)_total|events_total.*event="(\w+)").* (\S+)$'
+        names = r'shard_(reads|writes|refusals)_total|events_total.*event="(\w+)"'
         counts: Counter[str] = Counter()
-        for kind, event, count in re.findall(pattern, page):
+        for kind, event, count in re.findall(rf"(?m)^pagepool_(?:{names}).* (\S+)$", page):
             counts[kind or event] += round(float(count))
         return counts
 
