@@ -22,14 +22,14 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pagepool.pc DESTINATION ${library_fold
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION ${doc_folder} RENAME copyright)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${PROJECT_SOURCE_DIR}/README.md DESTINATION ${doc_folder})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${doc_folder} PATTERN __pycache__ EXCLUDE)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${doc_folder})
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${doc_folder} PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/deploy/ DESTINATION share/pagepool PATTERN "*_test.yml" EXCLUDE PATTERN systemd EXCLUDE
         PATTERN packaging EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/deploy/systemd/ DESTINATION lib/systemd/system)
 install(PROGRAMS pagepool-generator DESTINATION lib/systemd/system-generators)
 
 find_package(Python REQUIRED COMPONENTS Interpreter)
-add_custom_command(OUTPUT pagepool.1 DEPENDS pagepool write_manual.py VERBATIM COMMAND
+add_custom_command(OUTPUT pagepool.1 DEPENDS pagepool write_manual.py help_texts.py VERBATIM COMMAND
   Python::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/write_manual.py $<TARGET_FILE:pagepool> pagepool.1)
 add_custom_target(manual_page ALL DEPENDS pagepool.1)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pagepool.1 DESTINATION share/man/man1)

@@ -1,4 +1,4 @@
-# docs/reference/operations.md says what to do about each alert. Scrape every process as job "pagepool".
+# docs/guide/alerts.md says what to do about each alert. Scrape every process as job "pagepool".
 groups:
   - name: pagepool
     rules:

@@ -1,6 +1,6 @@
 """Assembles a genome on a local pool while its servers come and go.
 
-Usage: python3 -m examples.demo BUILD_FOLDER lambda|ecoli|speed
+Usage: python3 -m examples.demo BUILD_FOLDER lambda|ecoli|speed|tutorial
 """
 
 import argparse
@@ -9,11 +9,11 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import ecoli, phage, speed
+from . import ecoli, phage, speed, tutorial
 from .programs import Failure, Workshop
 
 DEMOS = {"lambda": phage.demonstrate, "ecoli": ecoli.demonstrate,
-         "speed": speed.demonstrate}
+         "speed": speed.demonstrate, "tutorial": tutorial.fetch_reads}
 
 
 def main() -> None:

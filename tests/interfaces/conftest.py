@@ -7,6 +7,8 @@ from examples.demo.pool import Pool
 from examples.demo.programs import Workshop
 from tests.support.reports import reports_in
 
+PATIENT_SETTINGS = ["silence=30s", "link_timeout=10s", "host_lease=30s"]
+
 
 @pytest.fixture(scope="module")
 def workshop(tmp_path_factory):
@@ -19,6 +21,5 @@ def workshop(tmp_path_factory):
 @pytest.fixture(scope="module")
 def pool(workshop):
     """Shared by a file's tests, which may stop its servers for a moment."""
-    with Pool(workshop, 3, ["silence=30s", "link_timeout=10s",
-                            "host_lease=30s"]) as running:
+    with Pool(workshop, 3, PATIENT_SETTINGS) as running:
         yield running

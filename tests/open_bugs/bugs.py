@@ -1,7 +1,6 @@
 """The list of open bugs, which has a file for each, and the pages that are made from it."""
 
 import re
-import textwrap
 import tomllib
 from itertools import groupby
 from pathlib import Path
@@ -13,18 +12,18 @@ SECTION = re.compile(r"(?s)(?<=<!-- From tests/open_bugs/list -->\n).*?(?=<!-- E
 # The folders of `list`, worst first.
 HEADINGS = {
     "losses": "Lost data and wrong answers",
-    "hangs": "Holes, crashes and hangs",
+    "hangs": "Crashes and hangs",
     "outages": "The pool does not heal, or causes an outage",
     "other": "Other broken promises",
 }
-# Each page that lists bugs, with the kinds that it lists and the mark of their headings.
-PAGES = {"README.md": (["losses"], "###"), "docs/known-issues.md": (list(HEADINGS), "##")}
 
 
 class Bug(NamedTuple):
     kind: str
     name: str
-    text: str
+    text: str  # What a user would see.
+    likelihood: str = "Not known."
+    remedy: str = "No way around it is known."
     has_case: bool = True
     memory_gib: float = 2
 
@@ -39,21 +38,29 @@ def open_bugs() -> list[Bug]:
     return [Bug(file.parent.name, file.stem, **tomllib.loads(file.read_text())) for file in files]
 
 
-def known_issues(bugs: list[Bug], heading_mark: str) -> str:
+def losses(bugs: list[Bug]) -> list[str]:
+    lines = [f"- {bug.text}" for bug in bugs if bug.kind == "losses"]
+    if not lines:
+        return ["", "No open bug is known to lose data or to give a wrong answer."]
+    return ["", "These open bugs can lose data or give a wrong answer:", "", *lines]
+
+
+def every_bug(bugs: list[Bug]) -> list[str]:
     lines = []
     for kind, members in groupby(bugs, lambda bug: bug.kind):
-        lines += ["", f"{heading_mark} {HEADINGS[kind]}", ""]
+        lines += ["", f"## {HEADINGS[kind]}", ""]
         for bug in members:
-            mark = f"`{bug.name}`" if bug.has_case else "No test yet."
-            lines += textwrap.wrap(
-                f"- {bug.text} {mark}", 160, subsequent_indent="  ", break_on_hyphens=False
-            )
-    return "\n".join(lines or ["", "No open bug is known to lose data or to give a wrong answer."]) + "\n\n"
+            test = f"`{bug.name}`" if bug.has_case else "none yet"
+            lines += [f"- {bug.text}", f"  - *How likely:* {bug.likelihood}",
+                      f"  - *What to do:* {bug.remedy}", f"  - *Test:* {test}"]
+    return lines
+
+
+PAGES = {"README.md": losses, "docs/known-issues.md": every_bug}
 
 
 def page_for(bugs: list[Bug], page: str) -> str:
-    kinds, heading_mark = PAGES[page]
-    section = known_issues([bug for bug in bugs if bug.kind in kinds], heading_mark)
+    section = "\n".join(PAGES[page](bugs)) + "\n\n"
     text, places = SECTION.subn(lambda _: section, (ROOT / page).read_text())
     if places != 1:
         raise ValueError(f"{page} has no place for the known issues")

@@ -1,10 +1,11 @@
 # make demo              assemble lambda phage under load while a server is drained
 # make demo-ecoli        assemble E. coli through a replacement, a crash and a pause; time it with a drain
 # make demo-speed        time E. coli in the pool beside local memory
+# make tutorial          build and fetch what docs/guide/start.md needs
 # make package           build $(BUILD)/pagepool_*.deb
 # make bench-interfaces  time each interface into $(BUILD)/results/interfaces.json
 
-.PHONY: demo-programs demo demo-ecoli demo-speed package bench-interfaces
+.PHONY: demo-programs demo demo-ecoli demo-speed tutorial package bench-interfaces
 
 demo-programs: configure
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool assemble
@@ -17,6 +18,9 @@ demo-ecoli: demo-programs packages-ecoli
 
 demo-speed: demo-programs packages-ecoli
 	/usr/bin/python3 -m examples.demo $(BUILD) speed
+
+tutorial: product packages-demo
+	/usr/bin/python3 -m examples.demo $(BUILD) tutorial
 
 package: configure packages-package
 	cmake --build $(BUILD) -j $(JOBS) --target deb
