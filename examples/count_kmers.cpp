@@ -27,8 +27,8 @@ int main(int argc, char** argv) try {
     if (reads++ % ranks == rank) share.emplace_back(bases);
   });
 
-  auto writer = pagepool::HashTable::create("kmers", {.writers = ranks})
-                    .writer(rank, fmt::format("{}, share {} of {}", all.text(), rank, ranks));
+  const std::string input = fmt::format("the 31-mers of {}", all.text());
+  auto writer = pagepool::HashTable::create("kmers", input, {.writers = ranks}).writer(rank);
   std::vector<uint64_t> kmers;
   for (uint64_t i = 0; i < share.size(); ++i) {
     const uint64_t position = 4 * (i * ranks + rank) + 2;  // The read's line in plain FASTQ.
@@ -38,7 +38,7 @@ int main(int argc, char** argv) try {
                              [&](assembler::Strand kmer) { kmers.push_back(kmer.canonical()); });
     writer.add(kmers, position);
   }
-  writer.flush();
+  writer.finish();
 } catch (const std::exception& error) {
   std::cerr << "count_kmers: " << error.what() << '\n';
   return 1;

@@ -1,9 +1,11 @@
 # A ledger of a table's writers
 
+[One rule](whole-tables.md) has since replaced the ledger.
+
 ## The problem
 
 A table knew only each writer's position. So [a second input](bugs/second-input-gets-the-first-ones-counts.md) took the first one's position for its own progress, and a task that
-[ended unflushed](bugs/hard-exit-drops-keys.md) left no trace. Three rounds of exit hooks had each left a remainder. [The rules](../docs/internals/protocol/hash-table.md#owners-and-debts) now store both facts.
+[ended unflushed](bugs/hard-exit-drops-keys.md) left no trace. Three rounds of exit hooks had each left a remainder. The ledger stored both facts.
 
 ## Where it lies
 

@@ -1,11 +1,10 @@
-#include <optional>
-
 #include "calls.h"
 #include "pagepool/hash_table.h"
 #include "pagepool/hash_table.hpp"
 
 // These stand for the checks that callers get.
 #undef pagepool_table_look_up
+#undef pagepool_table_look_up_stored
 #undef pagepool_writer_add
 #undef pagepool_writer_insert
 
@@ -40,40 +39,53 @@ pagepool_status scan_by(decltype(&pagepool::HashTable::scan) scan, pagepool_tabl
   });
 }
 
-pagepool_status open_writer(pagepool_table* table, uint32_t number, pagepool_writer** writer,
-                            uint64_t* position, std::optional<const char*> input = {}) {
+pagepool_status look_up_by(decltype(&pagepool::HashTable::look_up) look_up, pagepool_table* table,
+                           const void* keys, size_t count, void* values, bool* found) {
   return guarded([&] {
-    *required(writer, "writer") = nullptr;
-    required(position, "position");
-    required(table, "table");
-    *writer = new pagepool_writer{
-        input ? table->writer(number, required(*input, "input")) : table->writer(number), table->shape()};
-    *position = (*writer)->writer.position();
+    const pagepool::TableShape shape = required(table, "table")->shape();
+    std::invoke(look_up, table, array_of<const std::byte>(keys, count, shape.key_size, "keys"),
+                array_of<std::byte>(values, count, shape.value_size, "values"),
+                std::span(found, found != nullptr ? count : 0));
+  });
+}
+
+template <typename Open>
+pagepool_status give_table(pagepool_table** table, const Open& open) {
+  return guarded([&] {
+    *required(table, "table") = nullptr;
+    *table = new pagepool_table{open()};
   });
 }
 
 }  // namespace
 
-pagepool_status pagepool_table_create(const char* name, const pagepool_table_shape* shape,
-                                      const pagepool_options* options, pagepool_table** table) {
-  return guarded([&] {
-    *required(table, "table") = nullptr;
+pagepool_status pagepool_table_create_for(const char* name, const char* input,
+                                          const pagepool_table_shape* shape, const pagepool_options* options,
+                                          pagepool_table** table) {
+  return give_table(table, [&] {
     const auto [key_size, value_size, counts, writers, neighbour_bits, expected_keys] =
         *required(shape, "shape");
-    const pagepool::TableShape converted{
-        key_size,       value_size,   counts, writers != 0 ? writers : pagepool::TableShape{}.writers,
-        neighbour_bits, expected_keys};
-    *table = new pagepool_table{
-        pagepool::HashTable::create(required(name, "name"), converted, options_from(options))};
+    return pagepool::HashTable::create(required(name, "name"), required(input, "input"),
+                                       {key_size, value_size, counts, writers, neighbour_bits, expected_keys},
+                                       options_from(options));
   });
 }
 
-pagepool_status pagepool_table_open(const char* name, const pagepool_options* options,
-                                    pagepool_table** table) {
-  return guarded([&] {
-    *required(table, "table") = nullptr;
-    *table = new pagepool_table{pagepool::HashTable::open(required(name, "name"), options_from(options))};
+pagepool_status pagepool_table_open_for(const char* name, const char* input, const pagepool_options* options,
+                                        pagepool_table** table) {
+  return give_table(table, [&] {
+    return pagepool::HashTable::open(required(name, "name"), required(input, "input"), options_from(options));
   });
+}
+
+pagepool_status pagepool_table_open_any(const char* name, const pagepool_options* options,
+                                        pagepool_table** table) {
+  return give_table(
+      table, [&] { return pagepool::HashTable::open_any(required(name, "name"), options_from(options)); });
+}
+
+pagepool_status pagepool_table_adopt(pagepool_table* table, const char* input, uint32_t writers) {
+  return guarded([&] { *table = {required(table, "table")->adopt(required(input, "input"), writers)}; });
 }
 
 void pagepool_table_close(pagepool_table* table) { delete table; }
@@ -86,14 +98,19 @@ pagepool_status pagepool_table_get_shape(pagepool_table* table, pagepool_table_s
   });
 }
 
+pagepool_status pagepool_table_get_input(pagepool_table* table, const char** input) {
+  // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): the header fills the name up with zeros.
+  return guarded([&] { *required(input, "input") = required(table, "table")->input().data(); });
+}
+
 pagepool_status pagepool_table_look_up(pagepool_table* table, const void* keys, size_t count, void* values,
                                        bool* found) {
-  return guarded([&] {
-    const pagepool::TableShape shape = required(table, "table")->shape();
-    table->look_up(array_of<const std::byte>(keys, count, shape.key_size, "keys"),
-                   array_of<std::byte>(values, count, shape.value_size, "values"),
-                   {found, found != nullptr ? count : 0});
-  });
+  return look_up_by(&pagepool::HashTable::look_up, table, keys, count, values, found);
+}
+
+pagepool_status pagepool_table_look_up_stored(pagepool_table* table, const void* keys, size_t count,
+                                              void* values, bool* found) {
+  return look_up_by(&pagepool::HashTable::look_up_stored, table, keys, count, values, found);
 }
 
 pagepool_status pagepool_table_scan(pagepool_table* table, uint32_t part, uint32_t parts,
@@ -120,12 +137,12 @@ pagepool_status pagepool_table_drop(pagepool_table* table) {
 
 pagepool_status pagepool_writer_open(pagepool_table* table, uint32_t number, pagepool_writer** writer,
                                      uint64_t* position) {
-  return open_writer(table, number, writer, position);
-}
-
-pagepool_status pagepool_writer_open_input(pagepool_table* table, uint32_t number, const char* input,
-                                           pagepool_writer** writer, uint64_t* position) {
-  return open_writer(table, number, writer, position, input);
+  return guarded([&] {
+    *required(writer, "writer") = nullptr;
+    required(position, "position");
+    *writer = new pagepool_writer{required(table, "table")->writer(number), table->shape()};
+    *position = (*writer)->writer.position();
+  });
 }
 
 pagepool_status pagepool_writer_add(pagepool_writer* writer, const void* keys, const void* amounts,
@@ -150,6 +167,15 @@ pagepool_status pagepool_writer_insert(pagepool_writer* writer, const void* keys
 
 pagepool_status pagepool_writer_flush(pagepool_writer* writer) {
   return guarded([&] { required(writer, "writer")->writer.flush(); });
+}
+
+pagepool_status pagepool_writer_finish(pagepool_writer* writer) {
+  return guarded([&] { required(writer, "writer")->writer.finish(); });
+}
+
+pagepool_status pagepool_writer_is_finished(pagepool_writer* writer, bool* is_finished) {
+  return guarded(
+      [&] { *required(is_finished, "is_finished") = required(writer, "writer")->writer.is_finished(); });
 }
 
 pagepool_status pagepool_writer_close(pagepool_writer* writer) {

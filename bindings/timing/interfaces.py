@@ -93,11 +93,13 @@ def time_table(
                    workshop.build / "time_table", language, "table", count)
         return [tuple(map(float, line.split()))]
     keys = numpy.frombuffer(os.urandom(8 * count), numpy.uint64)
-    table = pagepool.HashTable.create("table", config=pool.config)
+    table = pagepool.HashTable.create(
+        "table", input="random keys", writers=1, config=pool.config)
 
     def add() -> None:
         with table.writer(0) as writer:
             writer.add(keys, position=count)
+            writer.finish()
 
     def look_up() -> None:
         if (table.look_up(keys) != 1).any():

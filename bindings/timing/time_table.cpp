@@ -15,6 +15,8 @@ namespace {
 
 using Words = std::vector<uint64_t>;
 
+constexpr const char* kInput = "random keys";
+
 void print_seconds(const std::function<void()>& action) {
   const auto start = std::chrono::steady_clock::now();
   action();
@@ -22,11 +24,11 @@ void print_seconds(const std::function<void()>& action) {
 }
 
 void count_in_cpp(const char* name, const Words& keys, Words& counts) {
-  const HashTable table = HashTable::create(name);
+  const HashTable table = HashTable::create(name, kInput, {.writers = 1});
   print_seconds([&] {
     HashTable::Writer writer = table.writer(0);
     writer.add(keys, keys.size());
-    writer.flush();
+    writer.finish();
   });
   print_seconds([&] { table.look_up(keys, counts); });
   table.drop();
@@ -37,14 +39,15 @@ void check(pagepool_status status) {
 }
 
 void count_in_c(const char* name, const Words& keys, Words& counts) {
-  const pagepool_table_shape shape{.key_size = 8, .value_size = 8, .counts = true};
+  const pagepool_table_shape shape{.key_size = 8, .value_size = 8, .counts = true, .writers = 1};
   pagepool_table* table = nullptr;
-  check(pagepool_table_create(name, &shape, nullptr, &table));
+  check(pagepool_table_create_for(name, kInput, &shape, nullptr, &table));
   print_seconds([&] {
     pagepool_writer* writer = nullptr;
     uint64_t position = 0;
     check(pagepool_writer_open(table, 0, &writer, &position));
     check(pagepool_writer_add(writer, keys.data(), nullptr, keys.size(), keys.size()));
+    check(pagepool_writer_finish(writer));
     check(pagepool_writer_close(writer));
   });
   print_seconds(

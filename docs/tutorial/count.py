@@ -25,8 +25,8 @@ reads = dna.read_fastq(options.fastq)
 mine = reads[options.task::options.tasks]
 digest = hashlib.sha256(b" ".join(reads)).hexdigest()
 
-table = pagepool.HashTable.create("kmers", writers=options.tasks)
-writer = table.writer(options.task, input=digest)
+table = pagepool.HashTable.create("kmers", input=digest, writers=options.tasks)
+writer = table.writer(options.task)
 print(f"task {options.task}: starting at read {writer.position} of {len(mine)}", flush=True)
 for start in range(writer.position, len(mine), STEP):
     end = min(start + STEP, len(mine))
@@ -34,4 +34,5 @@ for start in range(writer.position, len(mine), STEP):
     if options.crash_at in range(start, end):
         os.kill(os.getpid(), signal.SIGKILL)
     writer.flush()
+writer.finish()
 print(f"task {options.task}: done")

@@ -8,7 +8,7 @@ import pagepool
 import dna
 
 try:
-    kmers, counts = pagepool.HashTable.open("kmers").scan()
+    kmers, counts = pagepool.HashTable.open_any("kmers").scan()
 except pagepool.Error as error:
     sys.exit(f"no report: {error}")
 print(f"{counts.sum()} k-mers, {len(kmers)} of them distinct")

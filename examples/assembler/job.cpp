@@ -46,12 +46,15 @@ Job Job::find(Memory& memory) {
 void Job::convert(Memory& memory) {
   Description description;
   memory.load(0, std::span(&description, 1));
-  if (description.magic == kMagic) return;
   const Job job = find(memory);
-  std::string bases(job.read_pages * kPageSize, kGap);
-  memory.load(kFirstReadPage, std::span(bases));
-  memory.grow(job.pages());
-  make_table(memory, job, bases);
+  if (description.magic != kMagic) {
+    std::string bases(job.read_pages * kPageSize, kGap);
+    memory.load(kFirstReadPage, std::span(bases));
+    memory.grow(job.pages());
+    make_table(memory, job, bases);
+  } else if (!adopt_table(memory, job)) {
+    return;
+  }
   const std::vector<std::byte> zeros(kPageSize);
   memory.store(kQueuePage, std::span(zeros));
   job.describe(memory);

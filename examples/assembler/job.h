@@ -34,7 +34,7 @@ struct Job {
   static Job plan(std::string_view bases, unsigned k, uint64_t chunks);
   /// The job that start() has put in `memory`.
   static Job find(Memory& memory);
-  /// If an earlier release saved the job, gives it an empty table and a full queue.
+  /// If an earlier release saved the job, gives it a full queue, and a table that this one can fill.
   static void convert(Memory& memory);
   /// Of all who have restored a job to the same `memory`, it is true for one.
   [[nodiscard]] static bool claim(Memory& memory, uint64_t claimant);

@@ -1,11 +1,10 @@
 #include "table.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <vector>
-
-#include "fingerprint.h"
 
 namespace pagepool::assembler {
 namespace {
@@ -31,6 +30,9 @@ class TablePages final : public PageArray {
   uint64_t first_;
 };
 
+/// The reads lie in the table's own region, so it can never meet others.
+std::string input_of(const Job& job) { return fmt::format("the {}-mers of this region's reads", job.k); }
+
 uint64_t estimate_distinct_kmers(std::string_view bases, unsigned k) {
   constexpr uint64_t kOneIn = 256;
   absl::flat_hash_set<Kmer> sample;
@@ -43,32 +45,36 @@ uint64_t estimate_distinct_kmers(std::string_view bases, unsigned k) {
 }  // namespace
 
 void make_table(Memory& memory, const Job& job, std::string_view bases) {
-  HashTable::create(std::make_shared<TablePages>(memory, job),
+  HashTable::create(std::make_shared<TablePages>(memory, job), input_of(job),
                     {.value_size = sizeof(uint32_t),
-                     .writers = kMaxChunks,
+                     .writers = static_cast<uint32_t>(job.chunks()),
                      .neighbour_bits = kEndBits,
                      .expected_keys = estimate_distinct_kmers(bases, job.k)});
 }
 
 HashTable open_table(Memory& memory, const Job& job) {
-  return HashTable::open(std::make_shared<TablePages>(memory, job));
+  return HashTable::open(std::make_shared<TablePages>(memory, job), input_of(job));
+}
+
+bool adopt_table(Memory& memory, const Job& job) {
+  const HashTable table = HashTable::open_any(std::make_shared<TablePages>(memory, job));
+  if (!table.input().empty()) return false;
+  std::ignore = table.adopt(input_of(job), static_cast<uint32_t>(job.chunks()));
+  return true;
 }
 
 bool count_chunk(Memory& memory, const Job& job, uint64_t chunk) {
   constexpr size_t kBasesAtOnce = 4096;
   const std::string bases = job.load_chunk(memory, chunk);
-  Fingerprint content;
-  content.add(bases);
-  const std::string input = fmt::format("{}, chunk {} of {}", content.text(), chunk, job.chunks());
   try {
-    HashTable::Writer writer = open_table(memory, job).writer(static_cast<uint32_t>(chunk), input);
+    HashTable::Writer writer = open_table(memory, job).writer(static_cast<uint32_t>(chunk));
     for (std::array<uint64_t, kBasesAtOnce> keys{}; writer.position() < bases.size();) {
       size_t count = 0;
       for_each_kmer(std::string_view(bases).substr(writer.position(), kBasesAtOnce + job.k - 1), job.k,
                     [&, k = job.k](Strand strand) { keys[count++] = strand.key(k); });
       writer.add(std::span(keys).first(count), writer.position() + kBasesAtOnce);
     }
-    writer.flush();
+    writer.finish();
     return true;
   } catch (const Error& error) {
     if (error.status() != Status::conflict) throw;

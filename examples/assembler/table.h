@@ -13,6 +13,8 @@ namespace pagepool::assembler {
 /// Makes the job's table of counts, at about the size that `bases` need.
 void make_table(Memory& memory, const Job& job, std::string_view bases);
 [[nodiscard]] HashTable open_table(Memory& memory, const Job& job);
+/// True if release 0.4.0 or 0.5.0 made the table, so that no chunk is known to be finished.
+[[nodiscard]] bool adopt_table(Memory& memory, const Job& job);
 
 /// Adds the chunk's k-mers to the table, from wherever an earlier worker got to. False if a later one has
 /// taken the chunk over.

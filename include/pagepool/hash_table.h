@@ -21,30 +21,42 @@ typedef struct pagepool_table_shape {
   uint32_t key_size;       /* 1 to 32 bytes. */
   uint32_t value_size;     /* 4 or 8 bytes for a count, and otherwise 0 to 32. */
   bool counts;             /* Whether it takes additions. If not, it takes insertions. */
-  uint32_t writers;        /* How many numbers there are for writers. Zero means 4096. */
+  uint32_t writers;        /* Must be given: how many shares the input has. */
   uint32_t neighbour_bits; /* Keys that differ only in so many low bits are stored together. */
   uint64_t expected_keys;  /* Only a hint. */
 } pagepool_table_shape;
 
-/* Makes the table, or joins it if another task has. `options` are for its own client, and may be NULL. */
-pagepool_status pagepool_table_create(const char* name, const pagepool_table_shape* shape,
-                                      const pagepool_options* options, pagepool_table** table);
-pagepool_status pagepool_table_open(const char* name, const pagepool_options* options,
-                                    pagepool_table** table);
+/* Makes the table of `input`, or joins it if another task has. `input` names the data of all shares by its
+ * content, and another gives PAGEPOOL_EXISTS. `options` are for the table's own client, and may be NULL. */
+pagepool_status pagepool_table_create_for(const char* name, const char* input,
+                                          const pagepool_table_shape* shape, const pagepool_options* options,
+                                          pagepool_table** table);
+pagepool_status pagepool_table_open_for(const char* name, const char* input, const pagepool_options* options,
+                                        pagepool_table** table);
+/* Opens whichever table has that name now. It gives no writer. */
+pagepool_status pagepool_table_open_any(const char* name, const pagepool_options* options,
+                                        pagepool_table** table);
+/* Says what a table of release 0.5.0 or before holds. The handle, which no other thread may be using, then
+ * gives writers. */
+pagepool_status pagepool_table_adopt(pagepool_table* table, const char* input, uint32_t writers);
 /* Frees the handle, which may be NULL. The table stays in the pool, and its writers go on. */
 void pagepool_table_close(pagepool_table* table);
 pagepool_status pagepool_table_get_shape(pagepool_table* table, pagepool_table_shape* shape);
+/* The name lasts until the handle is closed or adopts. It is empty if the table has yet to be adopted. */
+pagepool_status pagepool_table_get_input(pagepool_table* table, const char** input);
 
-/* A key that is missing gets zeros. `found` may be NULL. */
+/* A key that is missing gets zeros. `found` may be NULL. Like a scan and a seal, it gives PAGEPOOL_CONFLICT
+ * until every writer has finished. */
 pagepool_status pagepool_table_look_up(pagepool_table* table, const void* keys, size_t count, void* values,
                                        bool* found);
 /* False ends the scan with PAGEPOOL_RETRY. */
 typedef bool (*pagepool_visitor)(void* user, const void* keys, const void* values, size_t count);
-/* Visits each key of share `part`, from 1, of `parts`. Like sealing, it gives PAGEPOOL_CONFLICT while any
- * writer has taken keys and not flushed. */
+/* Visits each key of share `part`, from 1, of `parts`. */
 pagepool_status pagepool_table_scan(pagepool_table* table, uint32_t part, uint32_t parts,
                                     pagepool_visitor visit, void* user);
-/* The same for only what is stored so far, whatever writers still hold. */
+/* The same two for what is stored so far, in a table that may not be whole. */
+pagepool_status pagepool_table_look_up_stored(pagepool_table* table, const void* keys, size_t count,
+                                              void* values, bool* found);
 pagepool_status pagepool_table_scan_stored(pagepool_table* table, uint32_t part, uint32_t parts,
                                            pagepool_visitor visit, void* user);
 /* Makes the table read-only for good, after which it is read from a cache of 1 GiB or as limited. */
@@ -53,12 +65,7 @@ pagepool_status pagepool_table_limit_cache(pagepool_table* table, size_t bytes);
 /* Discards the table for every task. */
 pagepool_status pagepool_table_drop(pagepool_table* table);
 
-/* Takes over the writer with this number. The table has exactly its input up to `*position`. `input` names
- * that by its content and the task's share of it. If the number has had another, this gives PAGEPOOL_EXISTS.
- */
-pagepool_status pagepool_writer_open_input(pagepool_table* table, uint32_t number, const char* input,
-                                           pagepool_writer** writer, uint64_t* position);
-/* The same, where $PAGEPOOL_JOB stands for the input. */
+/* Takes over the writer of share `number`. The table has exactly that share up to `*position`. */
 pagepool_status pagepool_writer_open(pagepool_table* table, uint32_t number, pagepool_writer** writer,
                                      uint64_t* position);
 /* Each names the position that it reaches. If `amounts` is NULL, each key's count rises by 1. */
@@ -68,8 +75,10 @@ pagepool_status pagepool_writer_insert(pagepool_writer* writer, const void* keys
                                        size_t count, uint64_t position);
 /* Returns once everything so far is stored. */
 pagepool_status pagepool_writer_flush(pagepool_writer* writer);
-/* Flushes, and frees the writer even if that fails. It may be NULL. An exit with status 0 flushes the writers
- * that are still open, and has status 1 if that fails. */
+/* Flushes, and says that the share ends here, for good. */
+pagepool_status pagepool_writer_finish(pagepool_writer* writer);
+pagepool_status pagepool_writer_is_finished(pagepool_writer* writer, bool* is_finished);
+/* Flushes, and frees the writer even if that fails. It does not finish it. It may be NULL. */
 pagepool_status pagepool_writer_close(pagepool_writer* writer);
 
 #ifdef __cplusplus

@@ -20,7 +20,7 @@ struct TableShape {
   std::uint32_t key_size = 8;    ///< 1 to 32 bytes. Any bytes make a key.
   std::uint32_t value_size = 8;  ///< 4 or 8 bytes for a count, and otherwise 0 to 32.
   bool counts = true;            ///< Whether it takes add(). If not, it takes insert().
-  std::uint32_t writers = 4096;  ///< How many numbers there are for writers, up to 2^20.
+  std::uint32_t writers = 0;     ///< Must be given: how many shares the input has, up to 2^20.
   /// Up to 4. Keys that differ only in so many low bits of their first byte are stored together, and cost one
   /// read if they are looked up side by side. Groups of over about 100 bytes are parted.
   std::uint32_t neighbour_bits = 0;
@@ -69,6 +69,9 @@ class PageArray {
 
 /// Maps keys of one size to counts or to values of one size. Any thread may call it.
 ///
+/// A table holds one input, of which each of its writers has a share. It is whole once they have all
+/// finished. Until then look_up(), scan() and seal() throw `conflict`, and name the writers that have not.
+///
 /// Its calls wait out drains and failovers, and renew a lease that has lapsed. They throw Error if they
 /// cannot go on, which leaves the table sound: make the call again, or let a successor resume. `no_space`
 /// means that the table must grow and the pool has no room.
@@ -86,38 +89,43 @@ class HashTable {
 
   /// Makes the table in a region called `name`, or joins it if another task has. It connects a client of its
   /// own, with a timeout of at least a minute. Throws `exists` if the region holds anything else.
-  static HashTable create(std::string_view name, const TableShape& shape = {}, const Options& options = {});
-  /// Throws `no_region` unless the table has been made.
-  static HashTable open(std::string_view name, const Options& options = {});
-  /// The same in `pages`, which has at least one page.
-  static HashTable create(std::shared_ptr<PageArray> pages, const TableShape& shape);
-  static HashTable open(std::shared_ptr<PageArray> pages);
+  ///
+  /// `input`, of up to 255 bytes, names all that the keys and positions of any share depend on: the content
+  /// of the files in their order, say, and the program's settings. Every task gives the same.
+  static HashTable create(std::string_view name, std::string_view input, const TableShape& shape,
+                          const Options& options = {});
+  /// Throws `no_region` unless the table has been made, and `exists` if it holds another input.
+  static HashTable open(std::string_view name, std::string_view input, const Options& options = {});
+  /// Opens whichever table has that name now, even one that another job has made. It gives no writer.
+  static HashTable open_any(std::string_view name, const Options& options = {});
+  /// The same three in `pages`, which has at least one page.
+  static HashTable create(std::shared_ptr<PageArray> pages, std::string_view input, const TableShape& shape);
+  static HashTable open(std::shared_ptr<PageArray> pages, std::string_view input);
+  static HashTable open_any(std::shared_ptr<PageArray> pages);
+  /// Says what a table of release 0.5.0 or before holds, and returns it as open() would. Its writers keep
+  /// their positions, and have yet to finish unless it is sealed. Those releases can no longer use it.
+  [[nodiscard]] HashTable adopt(std::string_view input, std::uint32_t writers) const;
 
   [[nodiscard]] TableShape shape() const;
+  /// Empty for a table that has yet to be adopted. It lasts as long as this handle.
+  [[nodiscard]] std::string_view input() const;
 
-  /// Takes over the writer with this number, such as the task's rank. Once it returns, an earlier holder can
-  /// store nothing more: its flushes throw `conflict`.
-  ///
-  /// `input`, of up to 255 bytes, names all that the writer's positions depend on: the content of its files,
-  /// say, and its share of them. The number belongs to its first input for good. Any other gets `exists`.
-  [[nodiscard]] Writer writer(std::uint32_t number, std::string_view input) const;
-  /// The same, where the caller's job, or its having none, stands for the input. So nothing tells a rerun
-  /// from other input in the same job.
+  /// Takes over the writer of share `number`, from 0, such as the task's rank. Once it returns, an earlier
+  /// holder can store nothing more: its flushes throw `conflict`.
   [[nodiscard]] Writer writer(std::uint32_t number) const;
 
   /// Fills `values` with those of `keys`, and with zeros for keys that are missing. `found`, unless it is
-  /// empty, says which are there. It sees all that was stored before it began, even if a writer is
-  /// unfinished.
+  /// empty, says which are there.
   void look_up(KeyItems keys, Items<std::byte> values, std::span<bool> found = {}) const;
-  /// Visits each key of share `part`, from 1, of `parts`. A key's share never changes. It sees all that
-  /// writers had taken before it began, or throws `conflict` because one is unfinished.
+  /// Visits each key of share `part`, from 1, of `parts`. A key's share never changes.
   void scan(const std::function<void(const Entries&)>& visit, std::uint32_t part = 1,
             std::uint32_t parts = 1) const;
-  /// The same for only what was stored before it began, whatever writers still hold: to show progress, say.
+  /// The same two for a table that may not be whole. They see all that was stored before they began.
+  void look_up_stored(KeyItems keys, Items<std::byte> values, std::span<bool> found = {}) const;
   void scan_stored(const std::function<void(const Entries&)>& visit, std::uint32_t part = 1,
                    std::uint32_t parts = 1) const;
-  /// Makes the table read-only for good, after which it is read from a cache. Throws `conflict`, and changes
-  /// nothing, if a writer is unfinished. Tasks that call it together share the work.
+  /// Makes the table's region read-only for good, after which it is read from a cache. Tasks that call it
+  /// together share the work.
   void seal() const;
 
   /// As Client::limit_cache(), where the default is 1 GiB. This and drop() need a region of the table's own.
@@ -131,27 +139,23 @@ class HashTable {
   std::shared_ptr<Impl> impl_;
 };
 
-/// Puts one task's input in a table. One thread at a time may call it.
+/// Puts one share of the input in a table. One thread at a time may call it.
 ///
-/// Each call names the `position` in the input that it reaches, which must be above the last: a count of
-/// records, say, or an offset in a file. Calls are gathered in batches, and a batch is stored together with
-/// its position, wholly or not at all.
-///
-/// From its first call after a flush until its next flush, the table knows the writer as unfinished. If its
-/// task dies meanwhile it stays so, until a successor has flushed.
+/// Each call names the `position` in the share that it reaches, which must be above the last and below 2^63:
+/// a count of records, say, or an offset in a file. Calls are gathered in batches, and a batch is stored
+/// together with its position, wholly or not at all.
 class HashTable::Writer {
  public:
   class Impl;
 
   Writer(Writer&& other) noexcept;
-  /// Flushes, unless an exception is in flight or a flush has failed uninterrupted. If it cannot, it prints
-  /// why, and ends the program with status 1 unless a successor has taken over. Call flush() first to handle
-  /// a failure. An exit with status 0 does the same for a named table's writer that is not freed, or was
-  /// interrupted here. It waits 10 s for another thread's call.
+  /// Stores nothing. What was gathered is left to a successor, as if the task had died.
   ~Writer();
 
-  /// Where to go on from. At first the table has exactly the input up to here, which is 0 for a new writer.
+  /// Where to go on from. At first the table has exactly the share up to here, which is 0 for a new writer.
   [[nodiscard]] std::uint64_t position() const;
+  /// Whether this holder or an earlier one has stored the whole share.
+  [[nodiscard]] bool is_finished() const;
 
   /// Adds 1 to the count of each key. A count stops at its highest value. A call that throws has taken no
   /// key.
@@ -160,10 +164,10 @@ class HashTable::Writer {
   void add(KeyItems keys, Items<const std::byte> amounts, std::uint64_t position);
   /// Gives each key its value. Of two for one key, the one that is stored later stays.
   void insert(KeyItems keys, Items<const std::byte> values, std::uint64_t position);
-  /// Returns once everything up to position() is stored, and the writer is finished.
+  /// Returns once everything up to position() is stored.
   void flush();
-  /// Keeps the destructor from flushing, until more is added.
-  void abandon();
+  /// Flushes, and says that the share ends here, for good. It does nothing if the writer has finished.
+  void finish();
 
  private:
   friend class HashTable;

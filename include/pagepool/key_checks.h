@@ -104,6 +104,7 @@ pagepool::KeyedCall<Handle, Rest...> pagepool_checked(pagepool_status (*call)(Ha
 #endif
 
 #define pagepool_table_look_up(...) PAGEPOOL_CHECKED_(pagepool_table_look_up, __VA_ARGS__)
+#define pagepool_table_look_up_stored(...) PAGEPOOL_CHECKED_(pagepool_table_look_up_stored, __VA_ARGS__)
 #define pagepool_writer_add(...) PAGEPOOL_CHECKED_(pagepool_writer_add, __VA_ARGS__)
 #define pagepool_writer_insert(...) PAGEPOOL_CHECKED_(pagepool_writer_insert, __VA_ARGS__)
 

@@ -9,3 +9,5 @@
 **Cost.** A counter of its thread in each such call.
 
 **Test.** `test_an_exit_from_inside_a_call_fails_and_does_not_hang`.
+
+[One rule](../whole-tables.md#what-it-removed) has since replaced this fix and its tests.

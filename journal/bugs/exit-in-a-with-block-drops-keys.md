@@ -12,3 +12,5 @@ Nothing else in the library gathers what a call has accepted.
 **Cost.** A lock in each call of a writer. A program that leaks a writer whose keys cannot be stored now exits with 1.
 
 **Limits.** `_exit` runs no code, and ends the forked children of `multiprocessing`. A writer that another thread is calling is left alone, and so is one in a program's own `PageArray`, which may be gone.
+
+[One rule](../whole-tables.md#what-it-removed) has since replaced this fix and its tests.

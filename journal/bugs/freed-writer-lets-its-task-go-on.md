@@ -9,3 +9,5 @@
 **Cost.** With the pool away, Ctrl-C must be pressed twice.
 
 **Test.** `test_a_signal_in_a_flush_loses_no_keys_in_silence`. It replaces a test that required the task to go on with its keys unstored.
+
+[One rule](../whole-tables.md#what-it-removed) has since replaced this fix and its tests.

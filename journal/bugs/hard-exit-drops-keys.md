@@ -16,3 +16,5 @@
 
 **The rule that ends those.** A writer tells the table that it [owes keys](../writers-ledger.md#debts) before it gathers any, and `seal` and `scan` are refused until it or a successor has flushed.
 `TableDebts.*`, `test_a_task_that_ends_unflushed_is_named_until_it_is_run_again` and `table_debts.pml` check it.
+
+[One rule](../whole-tables.md#what-it-removed) has since replaced this fix and its tests.

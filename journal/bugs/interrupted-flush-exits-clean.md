@@ -9,3 +9,5 @@
 **Cost.** Such a task waits for the pool once more as it ends.
 
 **Test.** `test_a_signal_in_a_flush_loses_no_keys_in_silence`.
+
+[One rule](../whole-tables.md#what-it-removed) has since replaced this fix and its tests.

@@ -1,4 +1,4 @@
-# The bar on a dropped table's name has gaps (open)
+# The bar on a dropped table's name has gaps
 
 **Found by** the independent test of the writers' ledger, on real processes.
 
@@ -14,4 +14,5 @@ A restore lifts the bars of whoever last had the region, whoever restores it. On
 
 A rerun that is a week and 65,536 drops late passes too. That is by reading. It takes only plain use, and software could refuse it, so it is not outside the fault model.
 
-**A way out,** not tried: [a seal that requires every writer](seal-passes-a-failed-task.md) needs no memory of drops. It would not end the last row.
+**Fix.** [A table answers only once every writer has finished](../whole-tables.md), which needs no memory of drops. A reader names its input, which ends the last row.
+`test_a_table_that_is_made_anew_after_a_drop_is_never_whole_without_every_task` and `test_a_reader_is_refused_the_next_table_of_that_name` check it.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_task_that_takes_its_writer_again_keeps_its_keys`.
+
+[One rule](../whole-tables.md#what-it-removed) has since replaced this fix and its tests.

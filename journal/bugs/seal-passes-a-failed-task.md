@@ -1,4 +1,4 @@
-# A table is sealed without a failed task's keys (open)
+# A table is sealed without a failed task's keys
 
 **Found by** the independent test of the writers' ledger, on real processes.
 
@@ -11,5 +11,5 @@ A barrier that ignores statuses is enough, such as the shell's bare `wait`.
 
 **Cause.** [Finished means flushed](../writers-ledger.md#debts), and an unused number owes nothing. Python flushes a writer that it frees after an exception, where C++ does not.
 
-**Software can end it.** The manual's loop already sets `writers` to the number of tasks. A writer could say that its input has ended, and a seal could require that of each number.
-That would also end most of [the tables that are made anew](new-job-remakes-a-dropped-table.md). It was not tried.
+**Fix.** A table [needs every share's writer to finish](../whole-tables.md). `TableWholeness.NeedsEveryWriterToFinishWhetherItHasBegunOrFlushed` and
+`test_a_task_that_ends_unfinished_is_named_until_it_is_run_again` check it.

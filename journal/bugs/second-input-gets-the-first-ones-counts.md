@@ -13,3 +13,5 @@
 **Fix.** A writer's number belongs to its first [owner](../writers-ledger.md). The manual and the examples name their input by content and share. `count_kmers` takes several files.
 
 **Tests.** `TableOwners.*` and `test_table_inputs.py`.
+
+[One rule](../whole-tables.md#what-it-removed) has since replaced this fix and its tests.

@@ -1,4 +1,4 @@
-# A table mixes shares of different inputs (open)
+# A table mixes shares of different inputs
 
 **Found by** the independent test of the writers' ledger, on real processes.
 
@@ -10,4 +10,5 @@
 
 **Cause.** [Each writer has its own name](../writers-ledger.md#owners), and none is compared with another. So the ledger holds two digests, or shares of 2 and of 4, and nothing reads that.
 
-**Software can end it,** with a name for the whole input and its number of shares, beside each writer's. It was not tried.
+**Fix.** The table has [one name for its whole input, and its number of shares](../whole-tables.md), and neither has a default.
+`TableWholeness.AnotherInputOrNumberOfSharesIsRefusedEvenInASealedTable` and `test_the_examples_tasks_cannot_mix_two_inputs` check it.

@@ -1,4 +1,4 @@
-# A position with no name passes for any input's (open)
+# A position with no name passes for any input's
 
 **Found by** the independent test of the writers' ledger, on real processes.
 
@@ -11,4 +11,5 @@
 **The argument** was that a rerun and a run on other input make the same calls. They do, but the library need not guess. It can refuse to resume a position that has no name, until the program says that the input is the same.
 So the safest default is not in place, and the fault takes only plain use.
 
-**The price** is a rerun that 0.5.0's manual allows. Refusing only a *named* input on such a position breaks no program of that release, but stops the examples from resuming across the upgrade. Neither was tried.
+**Fix.** [An input must be named](../whole-tables.md), and a table of 0.5.0 gives no position until a program adopts it. The price is that every program of that release must be edited.
+`test_an_input_and_its_writers_must_be_named`, `TableWholeness.ATableOfAnEarlierRelease*` and the upgrade scenario `shared_table` check it.

@@ -7,3 +7,5 @@
 **Fix.** Only `KeyboardInterrupt` abandons it. So a task that fails otherwise may wait for its flush, which Ctrl-C can end.
 
 **Test.** `test_a_freed_writer_flushes_unless_ctrl_c_ended_its_block`.
+
+[One rule](../whole-tables.md#what-it-removed) has since replaced this fix and its tests.

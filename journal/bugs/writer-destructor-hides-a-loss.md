@@ -9,3 +9,5 @@
 **Cost and limits.** Other destructors do not run then.
 
 **Test.** `TableCalls.AWriterThatCannotStoreItsKeysAsItIsFreedEndsTheProgram`.
+
+[One rule](../whole-tables.md#what-it-removed) has since replaced this fix and its tests.

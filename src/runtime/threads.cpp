@@ -8,11 +8,6 @@
 #include "pagepool/pagepool.hpp"
 
 namespace pagepool {
-namespace {
-
-thread_local unsigned uncancelled_depth = 0;
-
-}  // namespace
 
 void allocate_thread_locals() {
   [[maybe_unused]] thread_local volatile int used = 0;
@@ -51,17 +46,9 @@ void start_detached_thread(std::function<void()> work) {
   detached.set_value();
 }
 
-Uncancelled::Uncancelled() {
-  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_);
-  ++uncancelled_depth;
-}
+Uncancelled::Uncancelled() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
 
-Uncancelled::~Uncancelled() {
-  --uncancelled_depth;
-  pthread_setcancelstate(before_, nullptr);
-}
-
-bool Uncancelled::is_held() { return uncancelled_depth > 0; }
+Uncancelled::~Uncancelled() { pthread_setcancelstate(before_, nullptr); }
 
 NoFileSizeSignal::NoFileSizeSignal() {
   sigemptyset(&signal_);

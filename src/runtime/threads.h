@@ -20,9 +20,6 @@ class Uncancelled {
   Uncancelled(const Uncancelled&) = delete;
   Uncancelled& operator=(const Uncancelled&) = delete;
 
-  /// Whether this thread has one, as it does inside each of the library's calls that wait.
-  [[nodiscard]] static bool is_held();
-
  private:
   int before_ = 0;
 };

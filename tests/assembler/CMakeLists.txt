@@ -1,1 +1,1 @@
-pagepool_test(assembler assembler)
+pagepool_test(assembler assembler pagepool_client)

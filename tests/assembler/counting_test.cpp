@@ -9,6 +9,7 @@
 #include "examples/assembler/work_queue.h"
 #include "examples/assembler/worker.h"
 #include "tests/assembler/genome.h"
+#include "tests/table/fake_pages.h"
 
 namespace pagepool::assembler {
 namespace {
@@ -106,7 +107,7 @@ TEST_F(Counting, CountsAreExactWhenWorkersRaceAndOutcomesAreHidden) {
 TEST_F(Counting, AChunkThatIsTakenOverAndThenResumedCountsOnce) {
   const uint64_t abandoned = WorkQueue(memory, job.chunks()).take().value_or(0);
   work(memory);
-  EXPECT_NE(table(), count_by_letters(bases));
+  EXPECT_THROW(table(), Error);
 
   EXPECT_EQ(finish_leftovers(memory), 1);
   count_chunk(memory, job, abandoned);
@@ -140,6 +141,23 @@ TEST_F(Counting, AJobOfAnEarlierReleaseIsCountedAnew) {
   Counts counts;
   scan_table(memory, saved.job, [&](Kmer kmer, uint32_t count) { counts[spell(kmer, kK)] += count; });
   EXPECT_EQ(counts, count_by_letters(bases));
+}
+
+TEST_F(Counting, ATableThatNamesNoInputIsAdoptedAndEveryChunkIsTakenAgain) {
+  const auto header =
+      hashing::Header::plan({.value_size = 4, .writers = kMaxChunks, .neighbour_bits = kEndBits}, "",
+                            hashing::Header::kSecondMagic);
+  FakeRegion earlier;
+  hashing::Storage(pages_of(earlier)).replace({header});
+  memory.grow(job.first_table_page() + header.end);
+  memory.store(job.first_table_page(), std::span<const std::byte>(earlier.pages[0].bytes));
+  for (WorkQueue queue(memory, job.chunks()); const auto chunk = queue.take();) queue.finish(*chunk);
+
+  Job::convert(memory);
+  work(memory);
+  Job::convert(memory);
+  EXPECT_EQ(finish_leftovers(memory), 0);
+  EXPECT_EQ(table(), count_by_letters(bases));
 }
 
 TEST(Worker, RefusesMemoryThatHoldsNoJob) {

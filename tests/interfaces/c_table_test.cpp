@@ -13,16 +13,17 @@ TEST(TableFromC, CountsResumesAndIsReadSealed) {
   const LocalPool pool({"--servers", "2", "--memory", "64MiB"});
   const std::string config = pool.config();
   const pagepool_options options{.config = config.c_str()};
-  const pagepool_table_shape shape{.key_size = 3, .value_size = 4, .counts = true};
+  const pagepool_table_shape shape{.key_size = 3, .value_size = 4, .counts = true, .writers = 2};
   pagepool_table* table = nullptr;
-  EXPECT_EQ(pagepool_table_open("codons", &options, &table), PAGEPOOL_NO_REGION);
-  ASSERT_EQ(pagepool_table_create("codons", &shape, &options, &table), PAGEPOOL_OK) << pagepool_last_error();
+  EXPECT_EQ(pagepool_table_open_for("codons", "liver", &options, &table), PAGEPOOL_NO_REGION);
+  ASSERT_EQ(pagepool_table_create_for("codons", "liver", &shape, &options, &table), PAGEPOOL_OK)
+      << pagepool_last_error();
 
   std::array<uint32_t, 3> numbers{10, 20, 30};
   for (const uint64_t reached : {0, 9}) {
     pagepool_writer* writer = nullptr;
     uint64_t position = 1;
-    ASSERT_EQ(pagepool_writer_open(table, 2, &writer, &position), PAGEPOOL_OK);
+    ASSERT_EQ(pagepool_writer_open(table, 1, &writer, &position), PAGEPOOL_OK);
     EXPECT_EQ(position, reached);
     EXPECT_EQ(pagepool_writer_add(writer, nullptr, nullptr, 3, 99), PAGEPOOL_INVALID);
     EXPECT_EQ(pagepool_writer_insert(writer, "ATG", numbers.data(), 1, 99), PAGEPOOL_INVALID);
@@ -37,18 +38,35 @@ TEST(TableFromC, CountsResumesAndIsReadSealed) {
     *static_cast<size_t*>(user) += count;
     return true;
   };
-  pagepool_writer* named = nullptr;
-  pagepool_writer* refused = nullptr;
-  uint64_t position = 1;
-  ASSERT_EQ(pagepool_writer_open_input(table, 3, "liver", &named, &position), PAGEPOOL_OK);
-  EXPECT_EQ(pagepool_writer_open_input(table, 3, "kidney", &refused, &position), PAGEPOOL_EXISTS);
-  EXPECT_EQ(pagepool_writer_open_input(table, 3, nullptr, &refused, &position), PAGEPOOL_INVALID);
-  EXPECT_EQ(pagepool_writer_add(named, nullptr, nullptr, 0, 1), PAGEPOOL_OK);
-  EXPECT_EQ(pagepool_table_seal(table), PAGEPOOL_CONFLICT);
-  EXPECT_EQ(pagepool_table_scan(table, 1, 1, visit, &keys), PAGEPOOL_CONFLICT);
-  EXPECT_EQ(pagepool_table_scan_stored(table, 1, 1, visit, &keys), PAGEPOOL_OK);
-  EXPECT_EQ(std::exchange(keys, 0), 2);
-  EXPECT_EQ(pagepool_writer_close(named), PAGEPOOL_OK);
+  pagepool_table* other = nullptr;
+  EXPECT_EQ(pagepool_table_create_for("codons", "kidney", &shape, &options, &other), PAGEPOOL_EXISTS);
+  EXPECT_EQ(pagepool_table_open_for("codons", "kidney", &options, &other), PAGEPOOL_EXISTS);
+  EXPECT_EQ(pagepool_table_open_for("codons", nullptr, &options, &other), PAGEPOOL_INVALID);
+  ASSERT_EQ(pagepool_table_open_any("codons", &options, &other), PAGEPOOL_OK);
+  const char* input = nullptr;
+  ASSERT_EQ(pagepool_table_get_input(other, &input), PAGEPOOL_OK);
+  EXPECT_STREQ(input, "liver");
+  pagepool_table_close(other);
+
+  for (const uint32_t number : {0, 1}) {
+    EXPECT_EQ(pagepool_table_seal(table), PAGEPOOL_CONFLICT);
+    EXPECT_EQ(pagepool_table_scan(table, 1, 1, visit, &keys), PAGEPOOL_CONFLICT);
+    EXPECT_EQ(pagepool_table_look_up(table, "TAA", 1, numbers.data(), nullptr), PAGEPOOL_CONFLICT);
+    EXPECT_EQ(pagepool_table_look_up_stored(table, "TAA", 1, numbers.data(), nullptr), PAGEPOOL_OK);
+    EXPECT_EQ(numbers[0], 21);
+    EXPECT_EQ(pagepool_table_scan_stored(table, 1, 1, visit, &keys), PAGEPOOL_OK);
+    EXPECT_EQ(std::exchange(keys, 0), 2);
+    pagepool_writer* writer = nullptr;
+    uint64_t position = 0;
+    ASSERT_EQ(pagepool_writer_open(table, number, &writer, &position), PAGEPOOL_OK);
+    for (const bool expected : {false, true}) {
+      bool is_finished = !expected;
+      EXPECT_EQ(pagepool_writer_is_finished(writer, &is_finished), PAGEPOOL_OK);
+      EXPECT_EQ(is_finished, expected);
+      EXPECT_EQ(pagepool_writer_finish(writer), PAGEPOOL_OK);
+    }
+    EXPECT_EQ(pagepool_writer_close(writer), PAGEPOOL_OK);
+  }
 
   ASSERT_EQ(pagepool_table_seal(table), PAGEPOOL_OK);
   std::array<bool, 3> found{};

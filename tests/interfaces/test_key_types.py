@@ -8,7 +8,8 @@ from .guide import CHECKOUT
 
 MANY = "one key count as many"
 CALLS = ["pagepool_writer_add(writer, %s, NULL, 1, 1)", "pagepool_writer_insert(writer, %s, NULL, 1, 1)",
-         "pagepool_table_look_up(table, %s, 1, NULL, NULL)"]
+         "pagepool_table_look_up(table, %s, 1, NULL, NULL)",
+         "pagepool_table_look_up_stored(table, %s, 1, NULL, NULL)"]
 C_CALLER = """
 #include <pagepool/hash_table.h>
 struct Padded { uint32_t a; uint8_t b; } padded[1][2];

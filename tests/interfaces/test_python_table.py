@@ -6,7 +6,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 import numpy
 import pytest
@@ -19,9 +19,17 @@ from examples.demo.programs import run
 from .guide import CHECKOUT
 
 
+def create_in(pool, name, **shape):
+    return pagepool.HashTable.create(name, input="keys", writers=1, config=pool.config, **shape)
+
+
+def open_in(pool, name):
+    return pagepool.HashTable.open(name, input="keys", config=pool.config)
+
+
 @pytest.fixture
 def create(pool, request):
-    return lambda **shape: pagepool.HashTable.create(request.node.name, config=pool.config, **shape)
+    return lambda **shape: create_in(pool, request.node.name, **shape)
 
 
 def compiled(workshop, pool, folder, source):
@@ -38,12 +46,13 @@ def test_c_keys_count_alike_in_each_form(workshop, pool, tmp_path):
 def test_a_table_grows_under_a_reader_and_a_successor(create, pool):
     keys = numpy.random.default_rng(1).integers(0, 200_000, 600_000, dtype="u8")
     with pool.agent():
-        reader, first = create(), create().writer(7)
+        reader, first = create(), create().writer(0)
         first.add(keys[:1000], position=1000)
         first.flush()
-        with create().writer(7) as second:
+        with create().writer(0) as second:
             first.add(keys[1000:2000], position=2000)
             second.add(keys[second.position:], position=len(keys))
+            second.finish()
         with pytest.raises(pagepool.Conflict):
             first.flush()
         create().seal()
@@ -63,7 +72,7 @@ def test_a_table_that_has_expired_is_made_again_only_on_purpose(create, pool, re
         with pytest.raises(pagepool.NoRegion, match="has expired"):
             create()
         client.create_region(request.node.name, 1)
-    assert len(create().scan()[0]) == 0
+    assert len(create().scan_stored()[0]) == 0
 
 
 def test_a_table_that_was_dropped_under_a_job_is_not_made_again_by_it(create, pool, request, monkeypatch):
@@ -84,11 +93,11 @@ def test_a_table_that_two_tasks_shared_is_not_made_again_after_their_own_drop(po
     monkeypatch.setenv("PAGEPOOL_JOB", job)
     name = f"shared{job}"
     for _ in range(2):
-        pagepool.HashTable.create(name, config=pool.config).drop()
-    pagepool.HashTable.create(name, config=pool.config)
-    pagepool.HashTable.open(name, config=pool.config).drop()
+        create_in(pool, name).drop()
+    create_in(pool, name)
+    open_in(pool, name).drop()
     with pytest.raises(pagepool.NoRegion, match="was dropped"):
-        pagepool.HashTable.create(name, config=pool.config)
+        create_in(pool, name)
 
 
 def test_long_keys_and_values_of_any_dtype(create):
@@ -96,6 +105,7 @@ def test_long_keys_and_values_of_any_dtype(create):
     keys = numpy.arange(24, dtype="u8").reshape(6, 4)
     with table.writer(0) as writer:
         writer.insert(keys[::2], numpy.array([0.5, -1, 0], "f4"), position=1)
+        writer.finish()
     assert table.look_up(keys).view("f4").tolist() == [0.5, 0, -1, 0, 0, 0]
     assert table.contains(keys).tolist() == [True, False] * 3
     assert table.contains(table.scan()[0]).all() and table.contains([keys[0].tobytes()]).all()
@@ -103,9 +113,10 @@ def test_long_keys_and_values_of_any_dtype(create):
 
 def test_a_set_has_no_values(create):
     table = create(key_size=3, value_size=0, counts=False)
-    assert len(table.scan()[0]) == 0
+    assert len(table.scan_stored()[0]) == 0
     with table.writer(0) as writer:
         writer.insert([b"ACG", b"ACG"], position=1)
+        writer.finish()
     assert table.scan()[0].tolist() == [b"ACG"]
 
 
@@ -121,7 +132,7 @@ def test_integers_mean_the_same_in_any_form_and_other_things_are_refused(create)
                           (bytearray(8), None), (memoryview(bytes(8)), None)]:
         with pytest.raises(pagepool.Invalid):
             writer.add(keys, amounts, position=9)
-    writer.flush()
+    writer.finish()
     assert table.look_up([5, 2**64 - 1]).tolist() == [20, 0]
 
 
@@ -135,7 +146,7 @@ def test_keys_may_be_records_unless_they_have_padding(create):
                 writer.add(numpy.zeros(2, dtype), position=2)
         with pytest.raises(pagepool.Invalid, match="addresses"):
             writer.add(numpy.array([(7, "ACGT")], "u8, O"), position=2)
-    assert table.look_up([bytes(16)]).tolist() == [2]
+    assert table.look_up_stored([bytes(16)]).tolist() == [2]
 
 
 def test_a_region_that_is_no_table_is_left_alone(create, pool, request):
@@ -152,7 +163,7 @@ def test_the_example_counts_as_jellyfish_does_however_often_it_runs(workshop, po
     reads.write_bytes(gzip.decompress(packed.read_bytes()))
     for rank, file in ((0, reads), (1, packed), (0, packed)):
         run("env", f"PAGEPOOL_CONFIG={pool.config}", workshop.build / "count_kmers", file, rank, 2)
-    keys, values = pagepool.HashTable.open("kmers", config=pool.config).scan()
+    keys, values = pagepool.HashTable.open_any("kmers", config=pool.config).scan()
     letters = numpy.frombuffer(b"ACGT", "u1")[keys.view("i8")[:, None] >> numpy.arange(60, -1, -2) & 3]
     kmers = letters.view("S31")[:, 0]
     counts.write_bytes(b"".join(b"%s %d\n" % entry for entry in zip(kmers.tolist(), values.tolist())))
@@ -162,102 +173,10 @@ def test_the_example_counts_as_jellyfish_does_however_often_it_runs(workshop, po
 def test_items_that_would_come_back_as_others_are_refused(create):
     table = create(counts=False)
     with pytest.raises(pagepool.Invalid, match="another order"):
-        table.contains(numpy.zeros(1, "u4,u4")[["f1", "f0"]])
+        table.contains_stored(numpy.zeros(1, "u4,u4")[["f1", "f0"]])
     for dtype in (">f8", ">i8", "<u4,>u4", [("pair", ">u4", (2,))]):
         with pytest.raises(pagepool.Invalid, match="big-endian"):
             table.writer(0).insert([1], numpy.ones(1, dtype), position=1)
-
-
-@pytest.mark.parametrize("kind, stored", [
-    (KeyboardInterrupt, 0), (SystemExit, 1), (GeneratorExit, 1), (EOFError, 1)])
-def test_a_freed_writer_flushes_unless_ctrl_c_ended_its_block(pool, kind, stored):
-    table = pagepool.HashTable.create(kind.__name__, config=pool.config)
-    try:
-        with table.writer(0) as writer:
-            writer.add([1], position=1)
-            raise kind
-    except kind:
-        pass
-    del writer
-    table.writer(1).add([2], position=1)
-    assert table.look_up([1, 2]).tolist() == [stored, 1]
-
-
-TASK_WITH_A_THREAD = """
-import os, pagepool, signal, sys, threading
-begun = threading.Event()
-threading.Thread(target=lambda: begun.set() or threading.Event().wait(), daemon=True).start()
-begun.wait()  # Its frame now keeps the globals.
-table = pagepool.HashTable.create(sys.argv[1], config=sys.argv[2])
-writer = table.writer(0)
-writer.add([1], position=1)
-"""
-
-
-@pytest.mark.parametrize("name, ending, status, stored", [
-    ("left", "try:\n with writer: sys.exit(0)\nfinally: os._exit(0)", 0, 1),
-    ("unfreed", "", 0, 1),
-    ("failed", "sys.exit(3)", 3, 0),
-    ("too-late", "table.seal()", 1, 0)], ids=range(4))
-def test_a_task_that_exits_with_0_has_stored_its_keys(pool, name, ending, status, stored):
-    task = subprocess.run([sys.executable, "-c", TASK_WITH_A_THREAD + ending, name, pool.config])
-    assert task.returncode == status
-    assert pagepool.HashTable.open(name, config=pool.config).look_up([1]).tolist() == [stored]
-
-
-WORKERS = """
-import multiprocessing, pagepool, sys
-def begin():
-    global writer
-    writer = pagepool.HashTable.create(sys.argv[1], config=sys.argv[2]).writer(0)
-def count(position):
-    writer.add([1], position=position)
-def count_to_the_end(position):
-    try:
-        with writer:
-            count(position)
-            raise EOFError
-    except EOFError:
-        pass
-if __name__ == "__main__":
-    for work, positions in ((count, [1, 2]), (count_to_the_end, [3])):
-        with multiprocessing.get_context(sys.argv[1]).Pool(1, begin) as workers:
-            workers.map(work, positions)
-"""
-
-
-@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
-def test_a_child_of_multiprocessing_has_stored_its_keys(pool, tmp_path, method):
-    (tmp_path / "job.py").write_text(WORKERS)
-    run(sys.executable, tmp_path / "job.py", method, pool.config)
-    assert pagepool.HashTable.open(method, config=pool.config).look_up([1]).tolist() == [3]
-
-
-def test_a_childs_call_that_could_not_store_is_made_again(create, monkeypatch):
-    def fail():
-        raise KeyError
-
-    table = create()
-    writer = table.writer(0)
-    monkeypatch.setattr("multiprocessing.parent_process", object)
-    with monkeypatch.context() as patch, pytest.raises(KeyError):
-        patch.setattr(writer, "flush", fail)
-        writer.add([1], position=1)
-    assert writer.position == 0
-    with pytest.raises(pagepool.Invalid):
-        writer.add([1, 2], position=2)
-    writer.add([1], position=1)
-    with writer:
-        writer.add([2], position=2)
-        assert table.look_up([1, 2]).tolist() == [1, 0]
-
-
-def test_a_task_that_takes_its_writer_again_keeps_its_keys(create):
-    for position in (1, 2, 3):
-        writer = create().writer(0)
-        writer.add([1], position=position)
-    writer.flush()
-    assert create().look_up([1]).tolist() == [3]
 
 
 def test_a_writer_whose_failure_was_raised_does_not_fail_its_successor(create, pool, monkeypatch):
@@ -269,26 +188,32 @@ def test_a_writer_whose_failure_was_raised_does_not_fail_its_successor(create, p
         writer.flush()
     with create().writer(0) as successor:
         successor.add([2], position=1)
-    assert create().look_up([1, 2]).tolist() == [0, 1]
+    assert create().look_up_stored([1, 2]).tolist() == [0, 1]
+
+
+TASK = """
+import os, pagepool, sys
+table = pagepool.HashTable.create(sys.argv[1], input="keys", writers=1, config=sys.argv[2])
+writer = table.writer(0)
+writer.add([1], position=1)
+"""
 
 
 def test_a_forked_child_may_exit_in_its_parents_block(pool):
     ending = "with writer:\n if os.fork() == 0: sys.exit(0)\n print(os.wait()[1])"
-    task = ("import os, pagepool, sys\n"
-            "writer = pagepool.HashTable.create('left', config=sys.argv[1]).writer(0)\n")
-    assert run(sys.executable, "-c", task + ending, pool.config) == "0\n"
+    assert run(sys.executable, "-c", TASK + ending, "left", pool.config) == "0\n"
 
 
-def test_a_forked_child_is_refused_its_parents_writer(pool):
-    ending = ("if os.fork() == 0:\n try: writer.add([1], position=2)\n"
+@pytest.mark.parametrize("call", ["add([1], position=2)", "flush()", "finish()"])
+def test_a_forked_child_is_refused_its_parents_writer(pool, call):
+    ending = (f"if os.fork() == 0:\n try: writer.{call}\n"
               " except pagepool.Invalid: print('refused', flush=True)\n os._exit(0)\nos.wait()")
-    assert run(sys.executable, "-c", TASK_WITH_A_THREAD + ending, "inherited", pool.config) == "refused\n"
+    assert run(sys.executable, "-c", TASK + ending, "inherited", pool.config) == "refused\n"
 
 
 def test_a_writer_is_freed_in_peace_after_its_task_has_dropped_the_table(pool):
-    task = ("import pagepool, sys; table = pagepool.HashTable.create('dropped', config=sys.argv[1]);"
-            "writer = table.writer(0); writer.add([1], position=1); table.drop(); del writer; print('on')")
-    assert run(sys.executable, "-c", task, pool.config) == "on\n"
+    ending = "table.drop(); del writer; print('on')"
+    assert run(sys.executable, "-c", TASK + ending, "dropped", pool.config) == "on\n"
 
 
 def test_a_writer_goes_on_after_an_exception_where_a_signal_would_raise_one(create):
@@ -304,7 +229,9 @@ def test_a_writer_goes_on_after_an_exception_where_a_signal_would_raise_one(crea
 
 
 def test_a_sealed_table_takes_a_limit_for_its_cache_until_it_is_read(create):
-    create().writer(0).add([7], position=1)
+    writer = create().writer(0)
+    writer.add([7], position=1)
+    writer.finish()
     create().seal()
     table = create()
     table.limit_cache(1 << 20)
@@ -324,93 +251,45 @@ def stalled(pool, *processes):
             pool.signal(process, signal.SIGCONT)
 
 
-INTERRUPTED_TASK = TASK_WITH_A_THREAD + """
-import weakref
-def is_waiting():
-    try:
-        return freed() is None or freed().position is None
-    except pagepool.Invalid:
-        return True
+INTERRUPTED_TASK = TASK + """
+import signal
 def interrupt(*_):
-    error = errors.pop() if is_waiting() else None
-    if errors:
-        signal.setitimer(signal.ITIMER_REAL, 0.05)
-    else:
-        os.write(1, b"raised\\n")
-    if error:
-        raise error
-freed, errors = weakref.ref(writer), eval(sys.argv[3])
+    try:
+        writer.position
+    except pagepool.Invalid:  # It is in its call.
+        raise KeyError
+    signal.setitimer(signal.ITIMER_REAL, 0.05)
 signal.signal(signal.SIGALRM, interrupt)
 input("ready\\n")
 signal.setitimer(signal.ITIMER_REAL, 0.05)
+try:
+    writer.finish()
+except KeyError:
+    input("raised\\n")
 """
 
 
-@pytest.mark.parametrize("errors, ending, status", [
-    ("[KeyError]", "del writer; os._exit(3)", 3),
-    ("[SystemExit(3)]", "del writer\nwhile True: os.getpid()", 3),
-    ("[KeyError] * 2", "del writer; os._exit(3)", 1),
-    ("[SystemExit]", "with writer: pass", 0)], ids=range(4))
-def test_a_signal_in_a_flush_loses_no_keys_in_silence(workshop, errors, ending, status):
+@pytest.mark.parametrize("goes_on", [True, False])
+def test_a_signal_in_a_finish_loses_no_keys_in_silence(workshop, goes_on):
     with Pool(workshop, 3, ["silence=120s", "host_lease=120s"]) as pool:
-        words = [sys.executable, "-c", INTERRUPTED_TASK + ending, "t", pool.config, errors]
+        words = [sys.executable, "-c", INTERRUPTED_TASK + "writer.finish()" * goes_on, "t", pool.config]
         with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as task:
             assert task.stdout.readline() == "ready\n"
             with stalled(pool, "s0", "s1", "s2"):
                 print(file=task.stdin, flush=True)
                 assert task.stdout.readline() == "raised\n"
-        assert task.returncode == status
-        assert status == 1 or pagepool.HashTable.open("t", config=pool.config).look_up([1]).tolist() == [1]
-
-
-BUSY_ENDING = """
-import ctypes
-input("ready\\n")
-threading.Thread(target=writer.flush, daemon=True).start()
-try:
-    while True: writer.position
-except pagepool.Invalid:
-    pass
-# This runs once the interpreter is gone, and before the library's handler.
-libc = ctypes.CDLL(None)
-libc.__cxa_atexit(libc.close, ctypes.c_void_p(1), None)
-"""
-
-
-@pytest.mark.parametrize("pool_returns", [True, False])
-def test_an_exit_waits_for_a_busy_writer_or_fails(workshop, pool_returns):
-    with Pool(workshop, 3, ["silence=120s", "host_lease=120s"]) as pool:
-        words = [sys.executable, "-c", TASK_WITH_A_THREAD + BUSY_ENDING, "t", pool.config]
-        with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as task:
-            assert task.stdout.readline() == "ready\n"
-            with stalled(pool, "s0", "s1", "s2"):
-                print(file=task.stdin, flush=True)
-                assert task.stdout.read() == ""
-                if not pool_returns:
-                    assert task.wait() == 1
-                    return
+            print(file=task.stdin, flush=True)
         assert task.returncode == 0
-        assert pagepool.HashTable.open("t", config=pool.config).look_up([1]).tolist() == [1]
-
-
-def test_an_exit_from_inside_a_call_fails_and_does_not_hang(workshop, tmp_path):
-    with Pool(workshop, 3, ["silence=120s", "host_lease=120s"]) as pool:
-        words = ["timeout", "100", *compiled(workshop, pool, tmp_path, "exit_in_a_call.c")]
-        with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                              stderr=subprocess.STDOUT) as task:
-            task.stdout.readline()
-            with stalled(pool, "s0", "s1", "s2"):
-                task.stdin.close()
-                assert b"a call was under way" in task.stdout.read() and task.wait() == 1
+        with nullcontext() if goes_on else pytest.raises(pagepool.Conflict):
+            assert open_in(pool, "t").look_up([1]).tolist() == [1]
 
 
 def test_calls_wait_for_the_directory_as_long_as_for_a_page(workshop):
     with Pool(workshop, 3, ["silence=30s", "host_lease=60s"]) as pool, ThreadPoolExecutor(3) as threads:
-        old = pagepool.HashTable.create("old", config=pool.config)
-        pagepool.HashTable.create("kept", config=pool.config)
+        old = create_in(pool, "old")
+        create_in(pool, "kept")
         with stalled(pool, "d0", "d1", "d2"):
-            calls = [threads.submit(pagepool.HashTable.create, "new", config=pool.config),
-                     threads.submit(pagepool.HashTable.open, "kept", config=pool.config),
+            calls = [threads.submit(create_in, pool, "new"), threads.submit(open_in, pool, "kept"),
                      threads.submit(old.drop)]
             assert not wait(calls, timeout=12).done  # A plain client gives up after 10 s.
         assert [call.exception() for call in calls] == [None] * 3
@@ -420,7 +299,7 @@ def test_calls_wait_for_the_directory_as_long_as_for_a_page(workshop):
 def test_an_outage_gives_unavailable_and_only_after_the_whole_timeout(workshop):
     # The third server keeps the lease from lapsing, and every write needs one of the other two.
     with Pool(workshop, 3, ["silence=120s", "host_lease=120s"]) as pool, ThreadPoolExecutor(4) as threads:
-        tables = [pagepool.HashTable.create(name, config=pool.config) for name in "abcd"]
+        tables = [create_in(pool, name) for name in "abcd"]
 
         def seconds_to_fail(table):
             start = time.monotonic()

@@ -4,6 +4,7 @@ import random
 import subprocess
 import sys
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import numpy
@@ -37,7 +38,7 @@ def reads_in(path: Path, count: int) -> Path:
 
 
 def counted() -> int:
-    return int(pagepool.HashTable.open("kmers").scan()[1].sum())
+    return int(pagepool.HashTable.open_any("kmers").scan()[1].sum())
 
 
 def test_the_example_refuses_another_sample_or_number_of_tasks(
@@ -54,6 +55,18 @@ def test_the_example_refuses_another_sample_or_number_of_tasks(
     assert counted() == 30 * KMERS_IN_READ
 
 
+@pytest.mark.parametrize("second", [["R2", "R1"], ["R2"]])
+def test_the_examples_tasks_cannot_mix_two_inputs(
+    workshop: Workshop, own_pool: Pool, tmp_path: Path, second: list[str],
+) -> None:
+    files = {name: reads_in(tmp_path / name, 31) for name in ("R1", "R2")}
+    run(workshop.build / "count_kmers", *files.values(), 0, 2)
+    with pytest.raises(Failure, match="CRC.*CRC"):
+        run(workshop.build / "count_kmers", *(files[name] for name in second), 1, 2)
+    with pytest.raises(pagepool.Conflict, match="writer 1 is unfinished"):
+        counted()
+
+
 def test_the_example_counts_several_files_and_pipes(
     workshop: Workshop, own_pool: Pool, tmp_path: Path,
 ) -> None:
@@ -64,11 +77,20 @@ def test_the_example_counts_several_files_and_pipes(
     assert counted() == 51 * KMERS_IN_READ
 
 
-def count_share(name: str, rank: int, ranks: int, stop: int | None = None) -> None:
+def count_share(name: str, rank: int, ranks: int, stop: int | None = None, sample: str = "numbers") -> None:
     mine = numpy.arange(1200)[rank::ranks]
-    with pagepool.HashTable.create(name).writer(rank, input=f"numbers, share {rank} of {ranks}") as writer:
+    with pagepool.HashTable.create(name, input=sample, writers=ranks).writer(rank) as writer:
         for at in range(writer.position, stop or len(mine), 50):
             writer.add(mine[at:at + 50], position=at + 50)
+        if stop is None:
+            writer.finish()
+
+
+def require_refusals(name: str, cause: str) -> None:
+    table = pagepool.HashTable.open_any(name)
+    for call in (table.scan, table.seal, partial(table.look_up, [1]), partial(table.contains, [1])):
+        with pytest.raises(pagepool.Conflict, match=cause):
+            call()
 
 
 def test_a_job_goes_on_only_with_as_many_tasks_and_in_any_job_and_from_a_checkpoint(
@@ -80,50 +102,69 @@ def test_a_job_goes_on_only_with_as_many_tasks_and_in_any_job_and_from_a_checkpo
     pool.run("restore", tmp_path / "saved", "restored")
     for table, job in ((name, "requeued"), ("restored", "later")):
         monkeypatch.setenv("PAGEPOOL_JOB", job)
-        for rank in range(3):
-            with pytest.raises(pagepool.Exists, match=f"share {rank} of 4.*share {rank} of 3"):
-                count_share(table, rank, 3)
+        for rank, ranks in ((0, 3), (7, 8)):
+            with pytest.raises(pagepool.Exists, match="4 writers"):
+                count_share(table, rank, ranks)
+        require_refusals(table, "writer 0 is unfinished, at position 150")
         for rank in range(4):
             count_share(table, rank, 4)
-        assert pagepool.HashTable.open(table).scan()[1].tolist() == [1] * 1200
+        assert pagepool.HashTable.open(table, input="numbers").scan()[1].tolist() == [1] * 1200
 
 
-def test_an_input_with_no_name_belongs_to_its_job(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_an_input_and_its_writers_must_be_named(name: str) -> None:
+    for call in (partial(pagepool.HashTable.create, writers=1), partial(pagepool.HashTable.create, input="a"),
+                 pagepool.HashTable.open):
+        with pytest.raises(TypeError, match="missing 1 required"):
+            call(name)
+    for bad in ("", None, Path("reads"), "\udcff", "x" * 256):
+        for call in (partial(pagepool.HashTable.create, writers=1), pagepool.HashTable.open):
+            with pytest.raises(pagepool.Invalid, match="an input's name"):
+                call(name, input=bad)
+
+
+def test_a_table_that_is_made_anew_after_a_drop_is_never_whole_without_every_task(
+    name: str, pool: Pool, monkeypatch: pytest.MonkeyPatch,
+) -> None:
     monkeypatch.setenv("PAGEPOOL_JOB", "first")
-    pagepool.HashTable.create(name).writer(0).add([1], position=5)
-    assert pagepool.HashTable.open(name).writer(0).position == 5
-    for job, given in (("second", '"second"'), ("", "no job")):
-        monkeypatch.setenv("PAGEPOOL_JOB", job)
-        with pytest.raises(pagepool.Exists, match=f'"first".*{given}'):
-            pagepool.HashTable.open(name).writer(0)
-    for bad in ("", Path("reads"), "\udcff", "x" * 256):
-        with pytest.raises(pagepool.Invalid, match="an input's name"):
-            pagepool.HashTable.open(name).writer(1, input=bad)
+    for rank in range(3):
+        count_share(name, rank, 4)
+    pool.run("region", "drop", name, "--yes")
+    monkeypatch.setenv("PAGEPOOL_JOB", "resubmitted")
+    count_share(name, 3, 4)
+    require_refusals(name, "writer 0 is unfinished.*2 more are unfinished: 1, 2")
+    for rank in range(3):
+        count_share(name, rank, 4)
+    assert pagepool.HashTable.open(name, input="numbers").scan()[1].tolist() == [1] * 1200
+
+
+def test_a_reader_is_refused_the_next_table_of_that_name(name: str) -> None:
+    count_share(name, 0, 1, sample="kidney")
+    with pytest.raises(pagepool.Exists, match='"kidney", and not "liver"'):
+        pagepool.HashTable.open(name, input="liver")
+    table = pagepool.HashTable.open_any(name)
+    assert (table.input, table.writers) == ("kidney", 1)
 
 
 TASK = """
 import os, pagepool, signal, sys
-table = pagepool.HashTable.create(sys.argv[1])
-writer = table.writer(7, input="a hundred")
-if writer.position == 0:
-    writer.add(range(100), position=1)
-"""
+table = pagepool.HashTable.create(sys.argv[1], input="a hundred", writers=1)
+with table.writer(0) as writer:
+    if writer.position == 0:
+        writer.add(range(100), position=1)
+    """
 
 
-@pytest.mark.parametrize("ending", ["os._exit(0)", "os.kill(os.getpid(), signal.SIGKILL)"], ids=range(2))
-def test_a_task_that_ends_unflushed_is_named_until_it_is_run_again(name: str, ending: str) -> None:
+@pytest.mark.parametrize("ending, stored", [
+    ("os._exit(0)", 0), ("os.kill(os.getpid(), signal.SIGKILL)", 0), ("sys.exit(0)", 0), ("raise OSError", 0),
+    ("writer.flush(); os._exit(0)", 100), ("pass", 100)], ids=range(6))
+def test_a_task_that_ends_unfinished_is_named_until_it_is_run_again(
+    name: str, ending: str, stored: int,
+) -> None:
     subprocess.run([sys.executable, "-c", TASK + ending, name])
-    table = pagepool.HashTable.open(name)
-    for call in (table.scan, table.seal):
-        with pytest.raises(pagepool.Conflict, match='writer 7 took from the input "a hundred"'):
-            call()
-    assert table.look_up([1]).tolist() == [0] and len(table.scan_stored()[0]) == 0
-    run(sys.executable, "-c", TASK, name)
+    require_refusals(name, '"a hundred" is not whole: writer 0')
+    table = pagepool.HashTable.open(name, input="a hundred")
+    assert len(table.scan_stored()[0]) == table.contains_stored(range(100)).sum() == stored
+    run(sys.executable, "-c", TASK + "writer.finish()", name)
+    assert table.writer(0).is_finished
     table.seal()
-    assert len(table.scan()[0]) == 100
-
-
-@pytest.mark.parametrize("call", ["seal", "scan"])
-def test_a_task_that_forgets_to_flush_cannot_read_and_drop_half_a_table(name: str, call: str) -> None:
-    with pytest.raises(Failure, match="\n.*Conflict.*has not flushed"):
-        run(sys.executable, "-c", f"{TASK}table.{call}()\ntable.drop()", name)
+    assert table.scan()[1].tolist() == [1] * 100

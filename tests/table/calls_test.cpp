@@ -11,7 +11,16 @@ using testing::ElementsAre;
 using Numbers = std::vector<uint64_t>;
 
 struct TableCalls : testing::Test {
-  HashTable create(const TableShape& shape = {}) { return HashTable::create(pages_of(region), shape); }
+  HashTable create(TableShape shape = {}) {
+    shape.writers = 1;
+    return HashTable::create(pages_of(region), kInput, shape);
+  }
+  /// Gives each of the keys itself as its count.
+  static void fill(const HashTable& table, const Numbers& keys) {
+    HashTable::Writer writer = table.writer(0);
+    writer.add(keys, keys, 1);
+    writer.finish();
+  }
 
   FakeRegion region;
 };
@@ -20,7 +29,7 @@ TEST_F(TableCalls, ATableThatIsFarTooSmallGrowsAndIsScannedInAnyNumberOfParts) {
   const HashTable table = create({.neighbour_bits = 2, .expected_keys = 10});
   Numbers keys(100'000);
   std::iota(keys.begin(), keys.end(), 0);
-  table.writer(0).add(keys, keys, 1);
+  fill(table, keys);
   Numbers counts(keys.size());
   table.look_up(keys, counts);
   EXPECT_TRUE(counts == keys);
@@ -42,6 +51,7 @@ TEST_F(TableCalls, KeysAndValuesOfEverySizeKeepTheLastValue) {
       writer.insert(key, expected[key] = std::string(value_size, static_cast<char>(dice() % 4)), position);
       if (position % 100 == 0) writer.flush();
     }
+    writer.finish();
     std::string keys;
     std::string values;
     for (const auto& [key, value] : expected) keys += key, values += value;
@@ -59,48 +69,16 @@ TEST_F(TableCalls, AmountsMixWithOnesAndACountStopsAtItsHighest) {
   writer.add(Numbers{0, 1}, 1);
   writer.add(Numbers{0, 1}, std::vector<uint32_t>{5, UINT32_MAX}, 2);
   writer.add(Numbers{0, 1, 2}, 3);
-  writer.flush();
+  writer.finish();
   std::vector<uint32_t> counts(4, 9);
   table.look_up(Numbers{0, 1, 2, 3}, counts);
   EXPECT_THAT(counts, ElementsAre(7, UINT32_MAX, 1, 0));
 }
 
-TEST_F(TableCalls, ASealedTableRefusesKeysAndStillTellsPositions) {
-  const HashTable table = create();
-  HashTable::Writer writer = table.writer(3);
-  writer.add(Numbers{}, 5);
-  writer.flush();
-  table.seal();
-  EXPECT_EQ(status_of([&] { writer.add(Numbers{1}, 6); }), Status::sealed);
-  EXPECT_EQ(status_of([&] { table.writer(3).add(Numbers{1}, 6); }), Status::sealed);
-  EXPECT_EQ(create().writer(3).position(), 5);
-}
-
-TEST_F(TableCalls, AWriterThatCannotStoreItsKeysAsItIsFreedEndsTheProgram) {
-  const HashTable table = create();
-  region.room = region.pages.size();
-  EXPECT_EXIT(table.writer(0).add(Numbers(200'000), 1), testing::ExitedWithCode(1), "cannot store: full");
-}
-
-TEST_F(TableCalls, AWriterIsFreedInPeaceOnceItHasFailedOrWasSucceededOrAbandoned) {
-  const HashTable table = create();
-  region.room = region.pages.size();
-  {
-    std::array writers{table.writer(0), table.writer(1), table.writer(2)};
-    writers[0].add(Numbers(200'000), 1);
-    EXPECT_EQ(status_of([&] { writers[0].flush(); }), Status::no_space);
-    writers[1].add(Numbers{1}, 1);
-    table.writer(1).add(Numbers{1}, 2);
-    writers[2].add(Numbers{2}, 1);
-    writers[2].abandon();
-  }
-  EXPECT_EQ(stored_counts_in(table), (Counts{{1, 1}}));
-}
-
 TEST_F(TableCalls, ATableWhoseRegionWasSealedUnderItGivesAllThatWasFlushed) {
   Numbers keys(100'000);  // So many that buckets must split.
   std::iota(keys.begin(), keys.end(), 0);
-  create().writer(0).add(keys, keys, 1);
+  fill(create(), keys);
   Numbers counts(keys.size());
   create().look_up(Numbers{7}, std::span(counts).first(1));
   region.is_sealed = true;
@@ -114,62 +92,62 @@ TEST_F(TableCalls, ATableWhoseRegionWasSealedUnderItGivesAllThatWasFlushed) {
 }
 
 TEST_F(TableCalls, AVisitorsErrorSealsNothing) {
-  create().writer(0).add(Numbers{1}, 1);
+  fill(create(), {1});
   const auto visit = [](const HashTable::Entries& /*entries*/) { throw Error(Status::sealed, "another"); };
   EXPECT_EQ(status_of([&] { create().scan(visit); }), Status::sealed);
   EXPECT_FALSE(region.is_sealed);
 }
 
 TEST_F(TableCalls, ACopyWithNewVersionsTakesWritersAndStillStopsTheirPredecessors) {
-  for (uint64_t position = 1; position <= 5; ++position) create().writer(0).add(Numbers{7}, position);
+  for (uint64_t position = 1; position <= 5; ++position) store(create().writer(0), Numbers{7}, position);
   for (FakeRegion::Page& page : region.pages) page.version = 1;
 
   HashTable::Writer first = create().writer(0);
   EXPECT_EQ(first.position(), 5);
   first.add(Numbers{8}, 6);
-  create().writer(0).add(Numbers{7}, 6);
+  store(create().writer(0), Numbers{7}, 6);
   EXPECT_EQ(status_of([&] { first.flush(); }), Status::conflict);
-  EXPECT_EQ(counts_in(create()), (Counts{{7, 6}}));
+  EXPECT_EQ(stored_counts_in(create()), (Counts{{7, 6}}));
 }
 
 TEST_F(TableCalls, AHintThatDoesNotFitCanBeLowered) {
   EXPECT_EQ(status_of([&] { create({.expected_keys = 1'000'000'000}); }), Status::no_space);
-  EXPECT_EQ(status_of([&] { create().seal(); }), Status::ok);
+  EXPECT_EQ(status_of([&] { create(); }), Status::ok);
 }
 
 TEST_F(TableCalls, MistakesAreRefused) {
-  EXPECT_EQ(status_of([&] { HashTable::open(pages_of(region)); }), Status::no_region);
-  for (const TableShape& shape : {TableShape{0},
-                                  {33},
-                                  {8, 2},
-                                  {8, 33, false},
-                                  {.writers = 0},
-                                  {.neighbour_bits = 5},
-                                  {.expected_keys = UINT64_MAX}})
+  EXPECT_EQ(status_of([&] { open_in(region); }), Status::no_region);
+  for (const TableShape& shape :
+       {TableShape{0}, {33}, {8, 2}, {8, 33, false}, {.neighbour_bits = 5}, {.expected_keys = UINT64_MAX}})
     EXPECT_EQ(status_of([&] { create(shape); }), Status::invalid);
   const HashTable table = create();
   EXPECT_EQ(status_of([&] { create({.key_size = 16}); }), Status::exists);
 
   HashTable::Writer writer = table.writer(0);
   Numbers two(2);
-  const std::vector<std::function<void()>> mistakes{[&] { std::ignore = table.writer(4096); },
+  const std::vector<std::function<void()>> mistakes{[&] { std::ignore = table.writer(1); },
                                                     [&] { writer.add(two, 0); },
                                                     [&] { writer.add(std::vector<uint32_t>(2), 1); },
                                                     [&] { writer.add(std::string(9, 'A'), 1); },
                                                     [&] { writer.add(two, Numbers{1}, 1); },
                                                     [&] { writer.insert(two, two, 1); },
-                                                    [&] { table.look_up(Numbers{1}, two); },
-                                                    [&] { table.look_up(two, two); },
-                                                    [&] { table.scan({}, 0, 2); }};
+                                                    [&] { table.look_up_stored(Numbers{1}, two); },
+                                                    [&] { table.look_up_stored(two, two); },
+                                                    [&] { table.scan_stored({}, 0, 2); }};
   for (const auto& mistake : mistakes) EXPECT_EQ(status_of(mistake), Status::invalid);
   EXPECT_EQ(writer.position(), 0);
 }
 
 // Checkpoints hold tables, so these must not change.
 TEST_F(TableCalls, AHeaderThatSomethingElseHasWrittenIsCorrupt) {
-  create({});
-  region.pages[0].bytes[offsetof(hashing::Header, key_size)] = std::byte{0};
-  EXPECT_EQ(status_of([&] { HashTable::open(pages_of(region)); }), Status::corrupt);
+  using hashing::Header;
+  for (const size_t offset :
+       {offsetof(Header, key_size), offsetof(Header, input), offsetof(Header, input.name)}) {
+    region = {};
+    create();
+    region.pages[0].bytes.at(offset) = std::byte{0};
+    EXPECT_EQ(status_of([&] { HashTable::open_any(pages_of(region)); }), Status::corrupt);
+  }
 }
 
 TEST(TableFormat, IsPinned) {
@@ -178,12 +156,13 @@ TEST(TableFormat, IsPinned) {
   const uint64_t hash = format.hash(reinterpret_cast<const std::byte*>(key.data()));
   EXPECT_THAT((Numbers{hash, format.line_of(hash), format.line_size(), offsetof(hashing::Header, seed)}),
               ElementsAre(6455851707495970801, 20, 192, 800));
-  EXPECT_THAT((Numbers{offsetof(hashing::Header, log), offsetof(hashing::Header, ledger),
-                       sizeof(hashing::Owner), sizeof(hashing::Debt)}),
-              ElementsAre(480, 784, 256, 16));
-  const hashing::Shape named = hashing::Header::plan({.key_size = 20}, "words").shape();
+  EXPECT_THAT((Numbers{offsetof(hashing::Header, log), offsetof(hashing::Header, input),
+                       sizeof(hashing::Header), hashing::Progress::at(5, true).word}),
+              ElementsAre(480, 816, 1080, 0x8000000000000005));
+  const hashing::Shape named = hashing::Header::plan({.key_size = 20, .writers = 1}, "words").shape();
   const auto* bytes = reinterpret_cast<const std::byte*>(key.data());
-  const hashing::BucketFormat<> parted(hashing::Header::plan({.neighbour_bits = 4}, "words").shape());
+  const hashing::BucketFormat<> parted(
+      hashing::Header::plan({.writers = 1, .neighbour_bits = 4}, "words").shape());
   EXPECT_THAT((Numbers{named.seed, hashing::BucketFormat<>(named).hash(bytes), parted.hash(bytes)}),
               ElementsAre(16443122822764258697U, 11164265718674446076U, 16065074636251143253U));
 }
@@ -191,14 +170,17 @@ TEST(TableFormat, IsPinned) {
 // The first checksum is from a table that 0.4.0 made.
 TEST(TableFormat, EachOpensWithItsOwnChecksum) {
   Numbers checksums;
-  for (const uint64_t magic : {hashing::Header::kFirstMagic, hashing::Header::kMagic}) {
+  using hashing::Header;
+  for (const uint64_t magic : {Header::kFirstMagic, Header::kSecondMagic, Header::kMagic}) {
     FakeRegion region;
     const hashing::Storage storage(pages_of(region));
-    storage.replace({hashing::Header::plan({.value_size = 4, .neighbour_bits = 4}, "words", magic)});
-    EXPECT_EQ(HashTable::open(pages_of(region)).shape().neighbour_bits, 4U);
+    Header header = Header::plan({.value_size = 4, .writers = 4096, .neighbour_bits = 4}, "words", magic);
+    if (magic == Header::kMagic) header.set_input(kInput, 4096);
+    storage.replace({header});
+    EXPECT_EQ(HashTable::open_any(pages_of(region)).shape().neighbour_bits, 4U);
     checksums.push_back(storage.header().checksum);
   }
-  EXPECT_THAT(checksums, ElementsAre(2802173123, 13380260104793009899U));
+  EXPECT_THAT(checksums, ElementsAre(2802173123, 13380260104793009899U, 8442086307283366258U));
 }
 
 }  // namespace

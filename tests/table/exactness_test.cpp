@@ -37,23 +37,24 @@ void finish(HashTable::Writer writer, uint32_t number, uint64_t flush_every = kR
     writer.add(keys_in(number, record), record + 1);
     if ((record + 1) % flush_every == 0) writer.flush();
   }
+  writer.finish();
 }
 
 /// Runs a job once for each of its requests, and calls `strike` just before that one.
 void strike_at_every_step(const std::function<void(const HashTable&)>& strike) {
   const Counts expected = counts_at({kRecords, kRecords});
   FakeRegion start;
-  make_tiny_table(start);
-  HashTable::open(pages_of(start)).writer(1).add(keys_in(1, 0), 1);
+  make_tiny_table(start, 2);
+  store(open_in(start).writer(1), keys_in(1, 0), 1);
   for (uint64_t step = 1;; ++step) {
     FakeRegion region = start;
-    const HashTable others = HashTable::open(pages_of(region));
+    const HashTable others = open_in(region);
     uint64_t steps = 0;
     try {
-      const HashTable victim = HashTable::open(pages_of(region, [&] {
+      const HashTable victim = open_in(region, [&] {
         if (++steps == step) strike(others);
         return false;
-      }));
+      });
       for (const uint32_t number : {0, 1}) finish(victim.writer(number), number);
       victim.seal();
     } catch (const Killed&) {  // Its successor comes next.
@@ -108,7 +109,7 @@ class Interleaving {
       turns_[self].wait(held, [&] { return running_ == self; });
       return dice_() % 16 == 0;
     };
-    EXPECT_THAT(status_of([&] { task(HashTable::open(pages_of(region, before))); }),
+    EXPECT_THAT(status_of([&] { task(open_in(region, before)); }),
                 testing::AnyOf(Status::ok, Status::conflict));
     const std::scoped_lock held(mutex_);
     std::erase(unfinished_, self);
@@ -138,11 +139,12 @@ void write_and_read_back(const HashTable& table) {
     writer.flush();
     const Counts least = counts_at({0, 0, record + 1});
     std::vector<uint64_t> counts(keys.size());
-    table.look_up(keys, counts);
+    table.look_up_stored(keys, counts);
     for (size_t i = 0; i < keys.size(); ++i) ASSERT_GE(counts[i], least.at(keys[i][0]));
     Counts scanned = stored_counts_in(table, 2);
     for (const auto& [key, count] : least) ASSERT_GE(scanned[key], count);
   }
+  writer.finish();
 }
 
 TEST(Exactness, RivalsAndReadersAreInterleavedAndOutcomesAreHidden) {
@@ -157,9 +159,9 @@ TEST(Exactness, RivalsAndReadersAreInterleavedAndOutcomesAreHidden) {
   const Counts expected = counts_at({kRecords, kRecords, kRecords});
   for (unsigned seed = 0; seed < 150 && !HasFailure(); ++seed) {
     FakeRegion region;
-    make_tiny_table(region);
+    make_tiny_table(region, 3);
     const Interleaving done(region, seed, {writing(0, 1), succeeding, writing(1, 2), write_and_read_back});
-    EXPECT_TRUE(counts_in(HashTable::open(pages_of(region))) == expected) << "with seed " << seed;
+    EXPECT_TRUE(counts_in(open_in(region)) == expected) << "with seed " << seed;
   }
 }
 
@@ -176,24 +178,25 @@ TEST(Exactness, NoBatchLandsAfterASuccessorHasLearnedItsPosition) {
     make_tiny_table(region);
     uint64_t learned = 0;
     const Interleaving::Task succeeding = [&](const HashTable& table) {
-      for (std::vector<uint64_t> count(1); count[0] == 0;) table.look_up(std::vector<LongKey>(1), count);
+      for (std::vector<uint64_t> count(1); count[0] == 0;)
+        table.look_up_stored(std::vector<LongKey>(1), count);
       learned = table.writer(0).position();
     };
     const Interleaving done(region, seed, {preceding, succeeding});
-    EXPECT_EQ(HashTable::open(pages_of(region)).writer(0).position(), learned) << "with seed " << seed;
+    EXPECT_EQ(open_in(region).writer(0).position(), learned) << "with seed " << seed;
   }
 }
 
 TEST(Exactness, AJobThatRunsOutOfRoomResumesOnceThereIsMore) {
   for (uint64_t room = 6;; ++room) {
     FakeRegion region{.room = room};
-    make_tiny_table(region);
-    const HashTable table = HashTable::open(pages_of(region));
+    make_tiny_table(region, 2);
+    const HashTable table = open_in(region);
     HashTable::Writer writer = table.writer(0);
     const auto go_on = [&] {
       for (uint64_t record = writer.position(); record < kRecords; ++record)
         writer.add(keys_in(0, record), record + 1);
-      writer.flush();
+      writer.finish();
       finish(table.writer(1), 1);
       table.seal();
     };

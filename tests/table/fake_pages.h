@@ -15,6 +15,8 @@ using Counts = std::map<uint64_t, uint64_t>;
 /// The longest, so that a bucket is soon full.
 using LongKey = std::array<uint64_t, 4>;
 
+inline constexpr std::string_view kInput = "liver";
+
 struct FakeRegion {
   struct Page {
     std::array<std::byte, kPageSize> bytes{};
@@ -86,15 +88,25 @@ inline std::shared_ptr<PageArray> pages_of(
   return std::make_shared<FakePages>(region, std::move(before));
 }
 
+inline HashTable open_in(
+    FakeRegion& region, FakePages::Hook before = [] { return false; }) {
+  return HashTable::open(pages_of(region, std::move(before)), kInput);
+}
+
+inline void store(HashTable::Writer writer, KeyItems keys, uint64_t position) {
+  writer.add(keys, position);
+  writer.flush();
+}
+
 /// So small that a few hundred keys take it through rounds, doublings of the log, and splits.
-inline void make_tiny_table(FakeRegion& region) {
-  hashing::Header header = hashing::Header::plan({.key_size = sizeof(LongKey), .writers = 4});
+inline void make_tiny_table(FakeRegion& region, uint32_t writers = 1) {
+  hashing::Header header = hashing::Header::plan({.key_size = sizeof(LongKey), .writers = writers});
   header.partitions = header.buckets.first_size = header.least_merged = 2;
   header.log.first_size = 1;
   header.most_batches = 3;
   header.batch_bytes = kPageSize;
   header.lay_out();
-  header.add_ledger();
+  header.set_input(kInput, writers);
   region.pages.resize(header.end);
   hashing::Storage(pages_of(region)).replace({header});
 }

@@ -26,7 +26,7 @@ struct TableLog : testing::Test {
     if (requests_left-- == 0) throw Error(Status::no_space, "full");
     return false;
   };
-  HashTable table = HashTable::create(pages_of(region, count_down), {});
+  HashTable table = HashTable::create(pages_of(region, count_down), kInput, {.writers = 48});
 };
 
 TEST_F(TableLog, AFlushThatIsTriedAgainKeepsItsPlace) {
@@ -34,7 +34,7 @@ TEST_F(TableLog, AFlushThatIsTriedAgainKeepsItsPlace) {
   for (int tries = 0; tries < 10; ++tries) fail_in_flush(writer);
   writer.flush();
   EXPECT_EQ(header().reserved_pages, header().stored_pages);
-  EXPECT_EQ(counts_in(table), (Counts{{0, 100'000}}));
+  EXPECT_EQ(stored_counts_in(table), (Counts{{0, 100'000}}));
 }
 
 TEST_F(TableLog, DoesNotGrowToHoldABatchOfEveryWriter) {

@@ -45,7 +45,7 @@ TEST(OvertakenMerge, TakesNoSliceFromALaterRound) {
     FakeRegion region;
     make_tiny_table(region);
     const Storage others(pages_of(region));
-    const HashTable table = HashTable::open(pages_of(region));
+    const HashTable table = open_in(region);
     HashTable::Writer writer = table.writer(0);
     store_batch(writer, 10);
     const Header header = others.header();

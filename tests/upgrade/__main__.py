@@ -25,7 +25,7 @@ SCENARIOS = {
     "through_faults": (rolling.through_faults, base_commit()),
     "with_its_memory": (rolling.with_its_memory, base_commit()),
     "cancel_a_stop": (commands.cancel_a_stop_with_losses, base_commit()),
-    "shared_table": (tables.shared_by_both_libraries, RELEASE_0_5_0),
+    "shared_table": (tables.handed_to_todays_library, RELEASE_0_5_0),
     "fence_at_level_3": (commands.fence_a_job_at_level_3, RELEASE_0_3_0),
     "parked_by_0_5_0": (stopped.parked_files_open, RELEASE_0_5_0),
     "memory_of_0_5_0": (stopped.memory_files_open, RELEASE_0_5_0),

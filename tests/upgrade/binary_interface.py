@@ -14,6 +14,17 @@ Node = dict[str, Any]
 # Programs built with two layouts of Options ask for these, so the loader must refuse them.
 WITHDRAWN = {"_ZN8pagepool6ClientC1ERKNS_7OptionsE@@PAGEPOOL_0",
              "_ZN8pagepool6ClientC2ERKNS_7OptionsE@@PAGEPOOL_0"}
+# Nor may a program that names no input get a table. So nothing can reach abandon().
+WITHDRAWN |= {f"{symbol}@@PAGEPOOL_0" for symbol in (
+    "pagepool_table_create", "pagepool_table_open",
+    "_ZN8pagepool9HashTable6createESt17basic_string_viewIcSt11char_traitsIcEE"
+    "RKNS_10TableShapeERKNS_7OptionsE",
+    "_ZN8pagepool9HashTable6createESt10shared_ptrINS_9PageArrayEERKNS_10TableShapeE",
+    "_ZN8pagepool9HashTable4openESt17basic_string_viewIcSt11char_traitsIcEERKNS_7OptionsE",
+    "_ZN8pagepool9HashTable4openESt10shared_ptrINS_9PageArrayEE",
+    "_ZN8pagepool9HashTable6Writer7abandonEv")}
+WITHDRAWN_CALLS = {"pagepool_table_create", "pagepool_table_open", "pagepool::HashTable::create",
+                   "pagepool::HashTable::open", "pagepool::Writer::abandon"}
 
 
 def declarations(include: Path) -> list[Node]:
@@ -60,7 +71,8 @@ def symbols_of(build: Path) -> set[str]:
 def main(build: Path) -> int:
     release = build_of(base_commit(), build)
     facts, symbols = facts_of(ROOT), symbols_of(build)
-    faults = [f"no longer true: {fact}" for fact in facts_of(release) - facts]
+    faults = [f"no longer true: {fact}" for fact in facts_of(release) - facts
+              if fact.split()[0] not in WITHDRAWN_CALLS]
     faults += [f"no longer exported: {symbol}" for symbol in symbols_of(release) - symbols - WITHDRAWN]
     faults += [f"still exported: {symbol}" for symbol in symbols & WITHDRAWN]
     if not any("Options holds" in fact for fact in facts_of(build_of(RELEASE_0_3_0, build)) - facts):

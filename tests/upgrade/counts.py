@@ -1,6 +1,7 @@
 """counts.py LIBRARY WRITERS: fills a hash table through the C library of any release, and checks it.
 
-All writers but the last must have finished before. Then every key must have been counted once by each.
+An earlier release runs the first writer, and today's the second and third. All but the last must have stored
+their keys before. Then every key must have been counted once by each.
 """
 
 import ctypes
@@ -9,6 +10,7 @@ from ctypes import byref, c_bool, c_size_t, c_uint32, c_uint64, c_void_p
 
 KEYS = 200_000
 BATCH = 50_000
+SHARES = 3
 
 
 class Shape(ctypes.Structure):
@@ -23,7 +25,12 @@ def main(library: ctypes.CDLL, writers: int) -> None:
 
     table, writer, position = c_void_p(), c_void_p(), c_uint64()
     keys, counts = (c_uint64 * KEYS)(*range(KEYS)), (c_uint64 * KEYS)()
-    call("table_create", b"counts", byref(Shape(8, 8, True, 8)), None, byref(table))
+    is_earlier = writers == 1
+    if is_earlier:
+        call("table_create", b"counts", byref(Shape(8, 8, True, 8)), None, byref(table))
+    else:
+        call("table_open_any", b"counts", None, byref(table))
+        call("table_adopt", table, b"numbers", SHARES)
     for number in range(writers):
         call("writer_open", table, number, byref(writer), byref(position))
         if number < writers - 1 and position.value != KEYS:
@@ -31,8 +38,11 @@ def main(library: ctypes.CDLL, writers: int) -> None:
         for start in range(position.value, KEYS, BATCH):
             call("writer_add", writer, byref(keys, 8 * start), None, c_size_t(BATCH), c_uint64(start + BATCH))
             call("writer_flush", writer)
+        if not is_earlier:
+            call("writer_finish", writer)
         call("writer_close", writer)
-    call("table_look_up", table, keys, c_size_t(KEYS), counts, None)
+    look_up = "table_look_up" if is_earlier or writers == SHARES else "table_look_up_stored"
+    call(look_up, table, keys, c_size_t(KEYS), counts, None)
     library.pagepool_table_close(table)
     if set(counts) != {writers}:
         sys.exit(f"the counts are {set(counts)}, and not {writers}")

@@ -1,40 +1,50 @@
-"""One hash table, which tasks on release 0.5.0's library and on today's fill in turn."""
+"""Hash tables that release 0.5.0's library has filled, in part or wholly, under today's."""
 
 import subprocess
 from pathlib import Path
 
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require
-from tests.upgrade.builds import LIBRARY
+from tests.upgrade.builds import LIBRARY, ROOT
 from tests.upgrade.programs import use
 
 MILLION = 1_000_000
 
 
-def shared_by_both_libraries(trial: Trial, new: Path) -> None:
+def handed_to_todays_library(trial: Trial, new: Path) -> None:
     old = trial.site.build
     trial.start()
-    program = trial.site.folder / "table_task"
-    subprocess.run(["gcc", "-O2", f"-I{old}/include", Path(__file__).with_name("table_task.c"), old / LIBRARY,
-                    "-o", program], check=True)
+    programs = {old: trial.site.folder / "old_task", new: trial.site.folder / "new_task"}
+    for build, flags in ((old, [f"-I{old}/include"]), (new, [f"-I{ROOT}/include", "-DNAMES_INPUT"])):
+        subprocess.run(["gcc", "-O2", *flags, Path(__file__).with_name("table_task.c"), build / LIBRARY,
+                        "-o", programs[build]], check=True)
 
-    def expect(output: str, build: Path, job: str, *words: object) -> None:
-        command = ["env", f"LD_PRELOAD={build / LIBRARY}", f"PAGEPOOL_JOB={job}", program, *words]
-        said = subprocess.check_output([str(word) for word in command], text=True)
+    def expect(output: str, build: Path, *words: object, library: Path | None = None) -> None:
+        command = ["env", f"LD_PRELOAD={(library or build) / LIBRARY}", programs[build], *words]
+        said = subprocess.run([str(word) for word in command], stdout=subprocess.PIPE,
+                              stderr=subprocess.STDOUT, text=True).stdout
         require(output in said and bool(output) == bool(said), f"{words} on {build} said {said!r}")
 
-    expect("", old, "a", 0, MILLION // 10)
-    expect("", new, "a", 0, MILLION, "die")
-    expect("", new, "a", 1, MILLION, "die")
-    # It writes the header, and doubles both the log and the buckets.
-    expect("", old, "a", 2, 3 * MILLION)
-    expect("belongs to an unnamed input of the job \"a\"", new, "b", 0, MILLION)
-    expect("Writer 1 is unfinished too", new, "a")
-    expect("", old, "a", 0, MILLION)
-    expect("its writer 1 took", new, "a")
-    expect("", new, "a", 1, 2 * MILLION)
-    for build in (new, old):
-        expect(f"0 {MILLION} {MILLION} {MILLION}\n", build, "a")
+    expect("", old, "begun", "create", 0, MILLION // 10)
+    expect("", old, "begun", "create", 1, MILLION, "die")
+    expect("", old, "begun", "create", 2, 3 * MILLION)
+    expect("pagepool_table_create", old, "begun", "create", library=new)
+    for way in ("create", "any"):
+        expect("from release 0.5.0", new, "begun", way)
+    expect("", new, "begun", "adopt", 0, MILLION)
+    expect("the table's header", old, "begun", "create", 1, MILLION)
+    expect("", new, "begun", "create", 1, 2 * MILLION)
+    expect("writer 2 is unfinished, at position 3000000", new, "begun", "create")
+    expect("", new, "begun", "adopt", 2, 3 * MILLION)
+    expect(f"0 {MILLION} {MILLION} {MILLION}\n", new, "begun", "create")
+
+    expect("", old, "sealed", "create", 0, MILLION)
+    for build, way in ((old, "create"), (new, "any")):
+        expect(f"0 {MILLION} 0 0\n", build, "sealed", way)
+    expect("from release 0.5.0", new, "sealed", "create", 0, MILLION)
+
+    expect("", new, "new", "create", 0, MILLION)
+    expect("is not a table", old, "new", "create", 1, MILLION)
     use(trial, new)
     trial.load("h1")
     trial.finish()

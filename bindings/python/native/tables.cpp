@@ -1,8 +1,6 @@
 #include "tables.h"
 
 #include <pybind11/stl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include "buffer.h"
 #include "pagepool/hash_table.hpp"
@@ -18,24 +16,34 @@ Options table_options(std::string config, int64_t timeout_us) {
   return {.config = std::move(config), .timeout = std::chrono::microseconds(timeout_us)};
 }
 
-Holder<HashTable> create_table(const std::string& name, const TableShape& shape, std::string config,
-                               int64_t timeout_us) {
-  return Holder<HashTable>(
-      new HashTable(HashTable::create(name, shape, table_options(std::move(config), timeout_us))));
+Holder<HashTable> hold(HashTable table) { return Holder<HashTable>(new HashTable(std::move(table))); }
+
+Holder<HashTable> create_table(const std::string& name, const std::string& input, const TableShape& shape,
+                               std::string config, int64_t timeout_us) {
+  return hold(HashTable::create(name, input, shape, table_options(std::move(config), timeout_us)));
 }
 
-Holder<HashTable> open_table(const std::string& name, std::string config, int64_t timeout_us) {
-  return Holder<HashTable>(
-      new HashTable(HashTable::open(name, table_options(std::move(config), timeout_us))));
+Holder<HashTable> open_table(const std::string& name, const std::string& input, std::string config,
+                             int64_t timeout_us) {
+  return hold(HashTable::open(name, input, table_options(std::move(config), timeout_us)));
 }
 
+Holder<HashTable> open_any_table(const std::string& name, std::string config, int64_t timeout_us) {
+  return hold(HashTable::open_any(name, table_options(std::move(config), timeout_us)));
+}
+
+Holder<HashTable> adopt(const HashTable& table, const std::string& input, uint32_t writers) {
+  return hold(table.adopt(input, writers));
+}
+
+template <auto kLookUp>
 void look_up(const HashTable& table, py::handle keys, py::handle values, py::handle found) {
   const Buffer from(keys, Use::kSource);
   const Buffer into(values, Use::kTarget);
   const Buffer flags(found, Use::kTarget);
   const Waiting waiting;
-  table.look_up(from.bytes(), into.bytes(),
-                {reinterpret_cast<bool*>(flags.bytes().data()), flags.bytes().size()});
+  (table.*kLookUp)(from.bytes(), into.bytes(),
+                   {reinterpret_cast<bool*>(flags.bytes().data()), flags.bytes().size()});
 }
 
 /// Memory that NumPy takes over without a copy. It grows by realloc(), which moves no large block.
@@ -67,57 +75,16 @@ std::pair<Column, Column> scan(const HashTable& table, uint32_t part, uint32_t p
   return all;
 }
 
-/// A destructor cannot raise what a signal's handler raised in it. So that comes a moment later, as the
-/// signal might have.
-void raise_soon(py::error_already_set& raised) {
-  const auto raise = [](void* pending) {
-    const auto error = py::reinterpret_steal<py::object>(static_cast<PyObject*>(pending));
-    PyErr_SetObject(py::type::handle_of(error).ptr(), error.ptr());
-    return -1;
-  };
-  if (Py_AddPendingCall(raise, raised.value().inc_ref().ptr()) != 0)
-    raised.discard_as_unraisable("freeing a table's writer");
-}
-
-[[noreturn]] void end_as_interrupted() {
-  std::ignore = std::fputs("pagepool: a second signal ended a freed table writer's flush\n", stderr);
-  std::_Exit(EXIT_FAILURE);
-}
-
-/// Only that one gets signals. Another that asked for the GIL during the exit would never end its call, for
-/// which the exit waits.
-bool is_main_thread() { return syscall(SYS_gettid) == getpid(); }
-
 /// A writer that refuses a second call during the first, whether of another thread or of a signal's handler.
 class GuardedWriter {
  public:
-  explicit GuardedWriter(Writer writer) : writer_(std::make_unique<Writer>(std::move(writer))) {}
-  /// Python goes on after this whatever happens, so a handler's exception waits until the keys are stored.
-  ~GuardedWriter() {
-    std::optional<py::error_already_set> raised;
-    {
-      const InterruptCheck check([&, thread = PyThreadState_Get()] {
-        if (!is_main_thread()) return false;
-        const WithGil held(thread);
-        if (PyErr_CheckSignals() == 0) return false;
-        if (raised) end_as_interrupted();
-        raised.emplace();
-        return false;
-      });
-      const WithoutGil released;
-      writer_.reset();
-    }
-    if (raised) raise_soon(*raised);
-  }
-  GuardedWriter(const GuardedWriter&) = delete;
-  GuardedWriter& operator=(const GuardedWriter&) = delete;
+  explicit GuardedWriter(Writer writer) : writer_(std::move(writer)) {}
 
   uint64_t position() { return idle().position(); }
-  void abandon() {
-    if (!is_busy_) writer_->abandon();
-  }
-  void flush() {
-    wait_for([](Writer& writer) { writer.flush(); });
+  bool is_finished() { return idle().is_finished(); }
+  template <void (Writer::*kCall)()>
+  void store() {
+    wait_for([](Writer& writer) { (writer.*kCall)(); });
   }
   void add_ones(py::handle keys, uint64_t position) {
     const Buffer from(keys, Use::kSource);
@@ -134,33 +101,29 @@ class GuardedWriter {
   Writer& idle() {
     if (is_busy_)
       throw Error(Status::invalid, "the writer is in another call: give each thread a writer of its own");
-    return *writer_;
+    return writer_;
   }
   template <typename Call>
   void wait_for(const Call& call) {
     Writer& writer = idle();
     is_busy_ = true;
     const std::unique_ptr<bool, void (*)(bool*)> turn(&is_busy_, [](bool* is_busy) { *is_busy = false; });
-    if (!is_main_thread()) {
-      const WithoutGil released;
-      return call(writer);
-    }
     const Waiting waiting;
     call(writer);
   }
 
-  std::unique_ptr<Writer> writer_;
+  Writer writer_;
   bool is_busy_ = false;  ///< The GIL guards it.
 };
 
-std::unique_ptr<GuardedWriter> take_writer(const HashTable& table, uint32_t number,
-                                           const std::optional<std::string>& input) {
-  std::optional<Writer> writer;
+Holder<GuardedWriter> take_writer(const HashTable& table, uint32_t number) {
+  // If a signal's handler has raised, the writer is freed with the GIL held again, as a Holder must be.
+  Holder<GuardedWriter> writer;
   {
     const Waiting waiting;
-    writer.emplace(input ? table.writer(number, *input) : table.writer(number));
+    writer.reset(new GuardedWriter(table.writer(number)));
   }
-  return std::make_unique<GuardedWriter>(std::move(*writer));
+  return writer;
 }
 
 }  // namespace
@@ -170,24 +133,30 @@ void declare_tables(py::module_& module) {
   py::class_<TableShape>(module, "TableShape")
       .def(py::init<uint32_t, uint32_t, bool, uint32_t, uint32_t, uint64_t>())
       .def_readonly("key_size", &TableShape::key_size)
-      .def_readonly("value_size", &TableShape::value_size);
+      .def_readonly("value_size", &TableShape::value_size)
+      .def_readonly("writers", &TableShape::writers);
 
   py::class_<Column>(module, "Column", py::buffer_protocol()).def_buffer(&Column::lend);
 
-  py::class_<GuardedWriter>(module, "Writer")
+  py::class_<GuardedWriter, Holder<GuardedWriter>>(module, "Writer")
       .def("position", &GuardedWriter::position)
       .def("add_ones", &GuardedWriter::add_ones)
       .def("add", &GuardedWriter::give_pairs<&Writer::add>)
       .def("insert", &GuardedWriter::give_pairs<&Writer::insert>)
-      .def("flush", &GuardedWriter::flush)
-      .def("abandon", &GuardedWriter::abandon);
+      .def("flush", &GuardedWriter::store<&Writer::flush>)
+      .def("finish", &GuardedWriter::store<&Writer::finish>)
+      .def("is_finished", &GuardedWriter::is_finished);
 
   py::class_<HashTable, Holder<HashTable>>(module, "HashTable")
       .def_static("create", &create_table, waits)
       .def_static("open", &open_table, waits)
+      .def_static("open_any", &open_any_table, waits)
+      .def("adopt", &adopt, waits)
+      .def("input", &HashTable::input)
       .def("shape", &HashTable::shape)
       .def("writer", &take_writer)
-      .def("look_up", &look_up)
+      .def("look_up", &look_up<&HashTable::look_up>)
+      .def("look_up_stored", &look_up<&HashTable::look_up_stored>)
       .def("scan", &scan<&HashTable::scan>, waits)
       .def("scan_stored", &scan<&HashTable::scan_stored>, waits)
       .def("seal", &HashTable::seal, waits)

@@ -3,22 +3,17 @@
 from __future__ import annotations
 
 import os
-import sys
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable
 from functools import cache
 from importlib import import_module
 from mmap import mmap
 from typing import Any
-from weakref import WeakValueDictionary
 
 from . import _native
 from ._client import _encoded, _microseconds
-from ._errors import Conflict, Error, Invalid, NoRegion
+from ._errors import Invalid
 
 _INTEGER_SIZES = (1, 2, 4, 8)
-
-_latest_writers: WeakValueDictionary[object, Writer] = WeakValueDictionary()
 
 
 @cache
@@ -27,10 +22,10 @@ def _numpy() -> Any:
     return import_module("numpy")
 
 
-def _is_child() -> bool:
-    """One of `multiprocessing` ends by _exit() or a signal, with no flush."""
-    parent = getattr(sys.modules.get("multiprocessing"), "parent_process", None)
-    return parent is not None and parent() is not None
+def _input(name: str) -> bytes:
+    if not isinstance(name, str):
+        raise Invalid(f"an input's name must be a str, unlike {name!r}")
+    return _encoded(name)
 
 
 def _dtype(size: int) -> str:
@@ -117,28 +112,36 @@ class HashTable:
     Many tasks fill it at once. It is exact when they die, and grows as it
     fills. Any thread may use it, but a child process must open its own.
 
+    It holds one input, of which each of its writers has a share. It is whole
+    once they have all finished. Until then look_up(), contains(), scan() and
+    seal() raise Conflict.
+
     An array has an item or a row for each key or value. Integers of another
     size are converted if they fit. What comes back is unsigned integers, or
     for other sizes raw items, which view() turns into any dtype.
     """
 
-    def __init__(
-        self, table: _native.HashTable, name: str,
-        config: str | os.PathLike[str],
-    ) -> None:
+    def __init__(self, table: _native.HashTable) -> None:
         self._table = table
-        self._place = name, os.fspath(config) or os.getenv("PAGEPOOL_CONFIG")
+        self.input = table.input()
         self.key_size = table.shape().key_size
         self.value_size = table.shape().value_size
+        self.writers = table.shape().writers
 
     @classmethod
     def create(
-        cls, name: str, *, key_size: int = 8, value_size: int = 8,
-        counts: bool = True, writers: int = 4096, neighbour_bits: int = 0,
+        cls, name: str, *, input: str, writers: int, key_size: int = 8,
+        value_size: int = 8, counts: bool = True, neighbour_bits: int = 0,
         expected_keys: int = 0, config: str | os.PathLike[str] = "",
         timeout: float = 60,
     ) -> HashTable:
-        """Makes the table, or joins it if another task has."""
+        """Makes the table, or joins it if another task has.
+
+        `input` names all that the keys and positions of any share depend on:
+        the content of the files in their order, say, and the program's
+        settings. `writers` is the number of shares. Raises Exists if the
+        table has others.
+        """
         shape = _native.TableShape(
             _number(key_size, 32, "key_size"),
             _number(value_size, 32, "value_size"), counts,
@@ -146,63 +149,70 @@ class HashTable:
             _number(neighbour_bits, 32, "neighbour_bits"),
             _number(expected_keys, 64, "expected_keys"))
         return cls(_native.HashTable.create(
-            _encoded(name), shape, os.fsencode(config),
-            _microseconds(timeout)), name, config)
+            _encoded(name), _input(input), shape, os.fsencode(config),
+            _microseconds(timeout)))
 
     @classmethod
     def open(
+        cls, name: str, *, input: str, config: str | os.PathLike[str] = "",
+        timeout: float = 60,
+    ) -> HashTable:
+        """Raises NoRegion if there is no table, or Exists if another's."""
+        return cls(_native.HashTable.open(
+            _encoded(name), _input(input), os.fsencode(config),
+            _microseconds(timeout)))
+
+    @classmethod
+    def open_any(
         cls, name: str, *, config: str | os.PathLike[str] = "",
         timeout: float = 60,
     ) -> HashTable:
-        """Raises NoRegion unless the table has been made."""
-        return cls(_native.HashTable.open(
-            _encoded(name), os.fsencode(config),
-            _microseconds(timeout)), name, config)
+        """Opens whichever table has that name now. It gives no writer."""
+        return cls(_native.HashTable.open_any(
+            _encoded(name), os.fsencode(config), _microseconds(timeout)))
 
-    def writer(self, number: int, input: str | None = None) -> Writer:
-        """Takes over the writer with this number, such as the task's rank.
+    def adopt(self, *, input: str, writers: int) -> HashTable:
+        """Says what a table of release 0.5.0 or before holds, and opens it.
 
-        `input` names all that its positions depend on: the content of its
-        files, say, and its share of them. Raises Exists if the number has had
-        another. Without one, $PAGEPOOL_JOB stands for it.
+        Its writers keep their positions, and have yet to finish unless it is
+        sealed. Those releases can no longer use it.
         """
-        if not isinstance(input, (str, type(None))):
-            raise Invalid(f"an input's name must be a str, unlike {input!r}")
-        number = _number(number, 32, "a writer's number")
-        # In `writer = table.writer(0)`, the last is freed too late to flush.
-        last = _latest_writers.get((self._place, number))
-        if last and not last._has_failed:
-            with suppress(Conflict, Invalid, NoRegion):
-                last.flush()
-        writer = Writer(self, self._table.writer(
-            number, None if input is None else _encoded(input)))
-        _latest_writers[self._place, number] = writer
-        return writer
+        return HashTable(self._table.adopt(
+            _input(input), _number(writers, 32, "writers")))
+
+    def writer(self, number: int) -> Writer:
+        """Takes over the writer of share `number`, such as the task's rank."""
+        return Writer(self, self._table.writer(
+            _number(number, 32, "a writer's number")))
 
     def look_up(self, keys: Any) -> Any:
         """The value of each key, or zeros if it is missing."""
-        return self._look_up(keys)[0]
+        return self._look_up(self._table.look_up, keys)[0]
 
     def contains(self, keys: Any) -> Any:
         """Whether each key is there."""
-        return self._look_up(keys)[1]
+        return self._look_up(self._table.look_up, keys)[1]
 
     def scan(self, part: int = 1, parts: int = 1) -> tuple[Any, Any]:
-        """The keys and the values of share `part`, from 1, of `parts`.
-
-        Raises Conflict while any writer has taken keys and not flushed.
-        """
+        """The keys and the values of share `part`, from 1, of `parts`."""
         return self._scan(self._table.scan, part, parts)
 
+    def look_up_stored(self, keys: Any) -> Any:
+        """Like look_up(), in what is stored so far."""
+        return self._look_up(self._table.look_up_stored, keys)[0]
+
+    def contains_stored(self, keys: Any) -> Any:
+        """Like contains(), in what is stored so far."""
+        return self._look_up(self._table.look_up_stored, keys)[1]
+
     def scan_stored(self, part: int = 1, parts: int = 1) -> tuple[Any, Any]:
-        """Like scan(), of only what is stored, whatever writers still hold."""
+        """Like scan(), of what is stored so far."""
         return self._scan(self._table.scan_stored, part, parts)
 
     def seal(self) -> None:
         """Makes the table read-only for good, so that reads are cached.
 
-        Raises Conflict while any writer has taken keys and not flushed. Tasks
-        that call it together share the work.
+        Tasks that call it together share the work.
         """
         self._table.seal()
 
@@ -224,99 +234,66 @@ class HashTable:
         return found, _numpy().ndarray(
             len(found), _dtype(self.value_size), values)
 
-    def _look_up(self, keys: Any) -> tuple[Any, Any]:
+    def _look_up(
+        self, call: Callable[[Any, Any, Any], None], keys: Any,
+    ) -> tuple[Any, Any]:
         keys = _items(keys, self.key_size, "a key")
         values = _numpy().empty(len(keys), _dtype(self.value_size))
         found = _numpy().empty(len(keys), bool)
-        self._table.look_up(keys, values, found)
+        call(keys, values, found)
         return values, found
 
 
 class Writer:
-    """Puts one task's input in a table. A `with` block flushes at its end.
+    """Puts one share of the input in a table. Only finish() ends the share.
 
-    Each call names the `position` in the input that it reaches, which must be
+    Each call names the `position` in the share that it reaches, which must be
     above the last. Calls are gathered in batches, and a batch is stored
-    together with its position, wholly or not at all. A child of
-    `multiprocessing` gathers calls only inside a `with` block.
+    together with its position, wholly or not at all. What is gathered when
+    the writer is freed is left to a successor, as if the task had died. A
+    `with` block that raises nothing flushes at its end.
     """
 
     def __init__(self, table: HashTable, writer: _native.Writer) -> None:
         self._table = table
         self._writer = writer
-        self._process = os.getpid()
-        self._is_in_block = False
-        # Its caller has been told that it could not store its keys.
-        self._has_failed = False
-        # Where a call began that must store its keys, and has not yet.
-        self._resume_at: int | None = None
 
     def __enter__(self) -> Writer:
-        self._is_in_block = True
         return self
 
     def __exit__(self, kind: object, error: object, trace: object) -> None:
-        self._is_in_block = False
-        if os.getpid() != self._process:
-            return  # The keys are the parent's to store.
-        if kind is KeyboardInterrupt:
-            self._writer.abandon()
-        elif (kind is None or _is_child()
-              or (isinstance(error, SystemExit) and not error.code)):
-            try:
-                self.flush()
-            except KeyboardInterrupt:
-                self._writer.abandon()
-                raise
+        if kind is None:
+            self.flush()
 
     @property
     def position(self) -> int:
         """Where to go on from: at first, and after any exception."""
-        taken = self._writer.position()
-        return taken if self._resume_at is None else self._resume_at
+        return self._writer.position()
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether this holder or an earlier one has stored the whole share."""
+        return self._writer.is_finished()
 
     def add(self, keys: Any, amounts: Any = None, *, position: int) -> None:
         """Adds its amount, or else 1, to the count of each key."""
         keys = _items(keys, self._table.key_size, "a key")
+        position = _number(position, 64, "a position")
         if amounts is None:
-            return self._give(self._writer.add_ones, position, keys)
+            return self._writer.add_ones(keys, position)
         amounts = _items(amounts, self._table.value_size, "an amount")
-        self._give(self._writer.add, position, keys, amounts)
+        self._writer.add(keys, amounts, position)
 
     def insert(self, keys: Any, values: Any = (), *, position: int) -> None:
         """Gives each key its value. Of two, the one stored later stays."""
-        self._give(self._writer.insert, position,
-                   _items(keys, self._table.key_size, "a key"),
-                   _items(values, self._table.value_size, "a value"))
+        self._writer.insert(_items(keys, self._table.key_size, "a key"),
+                            _items(values, self._table.value_size, "a value"),
+                            _number(position, 64, "a position"))
 
     def flush(self) -> None:
         """Returns once everything up to `position` is stored."""
-        with self._noting_failure():
-            self._writer.flush()
-        self._resume_at = None
+        self._writer.flush()
 
-    @contextmanager
-    def _noting_failure(self) -> Iterator[None]:
-        try:
-            yield
-        except Error as error:
-            self._has_failed |= not isinstance(error, Invalid)
-            raise
-        self._has_failed = False
-
-    def _give(
-        self, call: Callable[..., None], position: int, *arrays: Any,
-    ) -> None:
-        position = _number(position, 64, "a position")
-        if self._resume_at is None and (self._is_in_block or not _is_child()):
-            with self._noting_failure():
-                return call(*arrays, position)
-        taken = self._writer.position()
-        if self._resume_at in (None, taken):
-            self._resume_at = taken
-            with self._noting_failure():
-                call(*arrays, position)
-        elif position != taken:
-            raise Invalid(f"the call that reaches position {taken} may be "
-                          "stored already: make that one again first")
-        self.flush()
+    def finish(self) -> None:
+        """Flushes, and says that the share ends here, for good."""
+        self._writer.finish()

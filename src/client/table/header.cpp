@@ -14,17 +14,12 @@ constexpr double kRoomOfBuckets = 7;
 
 }  // namespace
 
-Owner Owner::of(Kind kind, std::string_view name) {
-  Owner owner{.kind = kind};
-  name.copy(owner.name.data(), owner.name.size());
-  return owner;
-}
-
 Header Header::plan(const TableShape& shape, std::string_view name, uint64_t magic) {
   require(shape.key_size >= 1 && shape.key_size <= kLongestItem, "a table's key has 1 to 32 bytes");
   require(shape.value_size <= kLongestItem, "a table's value has at most 32 bytes");
   require(!shape.counts || shape.value_size == 4 || shape.value_size == 8, "a count has 4 or 8 bytes");
-  require(shape.writers >= 1 && shape.writers <= 1U << 20U, "a table has 1 to 1048576 writers");
+  require(shape.writers >= 1 && shape.writers <= 1U << 20U,
+          "`writers` must be the number of shares of the table's input, from 1 to 1048576");
   require(shape.neighbour_bits <= 4, "neighbour_bits is at most 4");
   require(shape.expected_keys <= uint64_t{1} << 40U, "expected_keys is at most 2^40");
 
@@ -66,14 +61,18 @@ void Header::lay_out() {
   end = log.starts[0] + log.size();
 }
 
-void Header::add_ledger() {
-  ledger = end;
-  end = (debt_at(writers) + kPageSize - 1) / kPageSize;
+void Header::set_input(std::string_view name, uint64_t shares) {
+  input = {.shares = shares};
+  name.copy(input.name.data(), input.name.size());
 }
 
 TableShape Header::given_shape() const {
-  return {static_cast<uint32_t>(key_size), static_cast<uint32_t>(value_size),     counts != 0,
-          static_cast<uint32_t>(writers),  static_cast<uint32_t>(neighbour_bits), expected_keys};
+  return {.key_size = static_cast<uint32_t>(key_size),
+          .value_size = static_cast<uint32_t>(value_size),
+          .counts = counts != 0,
+          .writers = static_cast<uint32_t>(has_input() ? input.shares : writers),
+          .neighbour_bits = static_cast<uint32_t>(neighbour_bits),
+          .expected_keys = expected_keys};
 }
 
 }  // namespace pagepool::hashing

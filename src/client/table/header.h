@@ -23,7 +23,7 @@ struct Shape : TableShape {
 struct Area {
   uint64_t first_size = 0;
   uint64_t doublings = 0;
-  std::array<uint64_t, 36> starts{};
+  std::array<uint64_t, 37> starts{};
 
   [[nodiscard]] uint64_t size() const { return first_size << doublings; }
   /// The page at `column` within the `row`th stretch of `first_size` pages.
@@ -54,41 +54,30 @@ struct Mark {
   uint64_t depth = 0;
 };
 
+/// A writer's position, and whether its share ends there. A later one is higher, so fetch_max can store it.
+struct Progress {
+  static constexpr uint64_t kFinished = uint64_t{1} << 63U;
+  uint64_t word = 0;
+
+  [[nodiscard]] static Progress at(uint64_t position, bool is_finished) {
+    return {position | (is_finished ? kFinished : 0)};
+  }
+  [[nodiscard]] uint64_t position() const { return word & ~kFinished; }
+  [[nodiscard]] bool is_finished() const { return word >= kFinished; }
+  auto operator<=>(const Progress&) const = default;
+};
+
 /// Both only rise.
 struct WriterRecord {
   uint64_t holder = 0;
-  uint64_t position = 0;
-};
-
-/// A writer is unfinished while its stored position is below this one.
-struct Debt {
-  /// It has taken keys, and has not been asked to flush since.
-  static constexpr uint64_t kOpenEnded = UINT64_MAX;
-
-  uint64_t holder = 0;  ///< The one that may change it.
-  uint64_t position = 0;
-};
-
-/// Whose a writer's positions are.
-struct Owner {
-  enum class Kind : uint8_t {
-    kNobody,  ///< The number is unused, or only release 0.5.0 and earlier ones have used it.
-    kInput,
-    kJob,  ///< The program named no input. The name is empty if it had no job either.
-  };
-
-  /// The name must fit.
-  static Owner of(Kind kind, std::string_view name);
-  bool operator==(const Owner&) const = default;
-
-  Kind kind = Kind::kNobody;
-  std::array<char, 255> name{};  ///< Filled up with zeros.
+  Progress progress;
 };
 
 /// The start of page 0, which changes only by conditional writes.
 struct Header {
-  static constexpr uint64_t kFirstMagic = 0x31656c6261747070;  // "pptable1"
-  static constexpr uint64_t kMagic = 0x32656c6261747070;       // "pptable2"
+  static constexpr uint64_t kFirstMagic = 0x31656c6261747070;   // "pptable1"
+  static constexpr uint64_t kSecondMagic = 0x32656c6261747070;  // "pptable2"
+  static constexpr uint64_t kMagic = 0x33656c6261747070;        // "pptable3"
   /// The region is meant for a table, and has yet to get its room.
   static constexpr uint64_t kUnmadeMagic = 0x30656c6261747070;
   /// Its first word hands out the work of a merge.
@@ -104,17 +93,29 @@ struct Header {
   /// The next to store a batch first copies this to the writer's record and the list of addresses.
   struct LastBatch {
     uint64_t writer = 0;
-    uint64_t position = 0;
+    Progress progress;
     BatchAddress address;
+  };
+
+  /// What the table holds once it is whole. It is written once.
+  struct Input {
+    uint64_t shares = 0;           ///< The writers below this number have one each.
+    std::array<char, 256> name{};  ///< Filled up with zeros.
   };
 
   /// Throws `invalid` for a shape that is past the limits.
   static Header plan(const TableShape& shape, std::string_view name = {}, uint64_t magic = kMagic);
   /// Places the areas, once the sizes are set.
   void lay_out();
-  /// Places the ledger at the table's end.
-  void add_ledger();
-  [[nodiscard]] bool is_table() const { return magic == kMagic || magic == kFirstMagic; }
+  /// The name must fit.
+  void set_input(std::string_view name, uint64_t shares);
+  [[nodiscard]] bool has_input() const { return input.shares != 0; }
+  [[nodiscard]] std::string_view input_name() const {
+    return {input.name.begin(), std::ranges::find(input.name, '\0')};
+  }
+  [[nodiscard]] bool is_table() const {
+    return magic == kMagic || magic == kSecondMagic || magic == kFirstMagic;
+  }
   [[nodiscard]] TableShape given_shape() const;
   [[nodiscard]] Shape shape() const { return {given_shape(), seed, parted_bits}; }
   /// The log grows until a round has this many pages.
@@ -131,14 +132,10 @@ struct Header {
   [[nodiscard]] uint64_t address_at(uint64_t batch) const {
     return record_at(writers) + (batch - earlier_batches - 1) * sizeof(BatchAddress);
   }
-  [[nodiscard]] uint64_t owner_at(uint64_t writer) const {
-    return ledger * kPageSize + writer * sizeof(Owner);
-  }
-  [[nodiscard]] uint64_t debt_at(uint64_t writer) const { return owner_at(writers) + writer * sizeof(Debt); }
 
-  /// A writer's stored position, from a record that was read after this header.
-  [[nodiscard]] uint64_t position_of(uint64_t writer, const WriterRecord& record) const {
-    return std::max(record.position, last.writer == writer ? last.position : 0);
+  /// What a writer has stored, from a record that was read after this header.
+  [[nodiscard]] Progress progress_of(uint64_t writer, const WriterRecord& record) const {
+    return std::max(record.progress, last.writer == writer ? last.progress : Progress{});
   }
   [[nodiscard]] uint64_t depth() const { return buckets.doublings; }
   [[nodiscard]] uint64_t columns_in_partition() const { return buckets.first_size / partitions; }
@@ -147,7 +144,7 @@ struct Header {
   uint64_t key_size = 0;
   uint64_t value_size = 0;
   uint64_t counts = 0;
-  uint64_t writers = 0;
+  uint64_t writers = 0;  ///< How many have a record. An adopted table may have fewer shares.
   uint64_t neighbour_bits = 0;
   uint64_t expected_keys = 0;
   uint64_t partitions = 0;
@@ -163,17 +160,15 @@ struct Header {
   uint64_t stored_pages = 0;
   LastBatch last;
   uint64_t end = 0;  ///< The table's size in pages.
-  // To release 0.5.0 the word after each area is its start after a doubling that no table reaches. So it
-  // keeps those two words when it writes the header, unlike any after the last field.
   Area buckets;
-  uint64_t spare = 0;
   Area log;
-  uint64_t ledger = 0;    ///< The first page of the writers' owners and debts, or 0 if there are none yet.
   uint64_t checksum = 0;  ///< Of all the rest. Storage sets and checks it.
 
   // Zeros in the first format.
   uint64_t seed = 0;         ///< Without it, one share of another table would crowd into one share here.
   uint64_t parted_bits = 0;  ///< The highest neighbour bits, if a bucket would hold too few whole groups.
+
+  Input input;  ///< Zeros in the first two formats, until the table is adopted.
 };
 
 static_assert(std::has_unique_object_representations_v<Header> && sizeof(Header) <= kPageSize);

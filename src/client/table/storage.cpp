@@ -7,10 +7,12 @@
 namespace pagepool::hashing {
 namespace {
 
-/// Zeros mix to zero, so the first format keeps its checksum.
+/// Zeros mix to zero, so each earlier format keeps its checksum. An adopted table's differs, which stops the
+/// tasks of its own release.
 uint64_t checksum_of(const Header& header) {
+  const uint64_t of_input = header.has_input() ? crc32c(std::as_bytes(std::span(&header.input, 1))) : 0;
   return crc32c(std::as_bytes(std::span(&header, 1)).first(offsetof(Header, checksum))) ^
-         mix_bits(header.seed ^ mix_bits(header.parted_bits));
+         mix_bits(header.seed ^ mix_bits(header.parted_bits ^ mix_bits(of_input)));
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -45,41 +44,6 @@ class Storage {
   void read_bytes(uint64_t offset, MutableBytes into) const;
 
   std::shared_ptr<PageArray> pages_;
-};
-
-/// A value within one page, which changes by conditional writes of that page.
-template <typename Value>
-class Cell {
-  static_assert(kPageSize % sizeof(Value) == 0 && std::has_unique_object_representations_v<Value>);
-
- public:
-  explicit Cell(uint64_t offset) : page_(offset / kPageSize), index_(offset % kPageSize / sizeof(Value)) {}
-
-  /// As it was last read or replaced.
-  [[nodiscard]] const Value& value() const { return seen_.at(index_); }
-  void read(const Storage& storage) {
-    Page page{};
-    version_ = storage.run(Request::read({}, page_, std::as_writable_bytes(std::span(page)))).version;
-    seen_ = page;
-  }
-  /// Stores `value` unless the page has changed since. It may have done so even if this is false.
-  bool replace(const Storage& storage, const Value& value) {
-    Page page = seen_;
-    page.at(index_) = value;
-    const Request write = storage.run(Request::write_if({}, page_, std::as_bytes(std::span(page)), version_));
-    if (!write.ok()) return false;
-    seen_ = page;
-    version_ = write.version;
-    return true;
-  }
-
- private:
-  using Page = std::array<Value, kPageSize / sizeof(Value)>;
-
-  uint64_t page_;
-  size_t index_;
-  Page seen_{};
-  uint64_t version_ = 0;
 };
 
 /// Raises the word at a byte's offset in the table. It does no harm however late or often it lands.

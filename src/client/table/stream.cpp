@@ -3,12 +3,12 @@
 #include <fmt/core.h>
 
 #include <thread>
+#include <utility>
 
 #include "base/mix.h"
 #include "client/driver.h"
 #include "client/table/log.h"
 #include "client/table/merging.h"
-#include "client/table/owners.h"
 
 namespace pagepool::hashing {
 namespace {
@@ -21,95 +21,74 @@ uint64_t outdate_header(const Storage& storage) {
 /// A holder is a version of the header. One that is above the present version came with a copy of the table's
 /// bytes, as by `put`, and would keep out every new holder.
 void clear_copied_holder(const Storage& storage, uint64_t offset) {
-  Cell<uint64_t> holder(offset);
-  for (holder.read(storage); holder.value() > storage.header().version; holder.read(storage))
-    holder.replace(storage, 0);
-}
-
-/// Gives a ledger to a table of an earlier release, unless it takes no more keys.
-Header header_with_ledger(const Storage& storage) {
-  for (;;) {
-    SeenHeader header = storage.header();
-    if (header.ledger != 0 || header.phase >= Header::Phase::kSealing) return header;
-    header.add_ledger();
-    storage.pages().grow(header.end);
-    storage.replace(header);
+  for (std::array<uint64_t, kPageSize / sizeof(uint64_t)> words{};;) {
+    const auto page = std::as_writable_bytes(std::span(words));
+    const Request read = storage.run(Request::read({}, offset / kPageSize, page));
+    uint64_t& holder = words.at(offset % kPageSize / sizeof(uint64_t));
+    if (std::exchange(holder, 0) <= storage.header().version) return;
+    std::ignore = storage.run(Request::write_if({}, read.page, page, read.version));
   }
 }
-
-[[noreturn]] void fail_as_sealed() { throw Error(Status::sealed, "the table is sealed"); }
 
 }  // namespace
 
-Stream::Stream(Storage storage, uint32_t number, const Owner& owner)
+Stream::Stream(Storage storage, uint32_t number)
     : storage_(std::move(storage)), number_(number), dice_(mix_bits(number)) {
+  const Header header = storage_.header();
+  learn_progress(header);
+  if (stored_.is_finished()) return;
   try {
-    take_over(owner);
+    take_over(header);
   } catch (const Error& error) {
     if (!storage_.is_overtaken(error)) throw;
   }
-  const Header header = storage_.header();
-  if (header.phase >= Header::Phase::kSealing) {
-    // A job that is run again learns that it has nothing to add, and another job must not think so.
-    require_owner(storage_, header, number_, owner);
-    debtor_.reset();
-  }
-  position_ = look_up_position(header);
+  const uint64_t holder = learn_progress(storage_.header());
+  if (!stored_.is_finished()) require_holder(holder);
 }
 
 // A predecessor reads the header before it checks that it is the holder. So the second change of the header
 // stops any that had passed that check, and only then is its position final.
-void Stream::take_over(const Owner& owner) {
-  const Header header = header_with_ledger(storage_);
-  if (header.phase >= Header::Phase::kSealing) return;
-  claim_number(storage_, header, number_, owner);
+void Stream::take_over(const Header& header) {
   const uint64_t holder_at = header.record_at(number_) + offsetof(WriterRecord, holder);
   clear_copied_holder(storage_, holder_at);
   holder_ = outdate_header(storage_);
-  debtor_.emplace(storage_, header, number_, holder_);
   std::ignore = storage_.run(raise_word(holder_at, holder_));
   outdate_header(storage_);
 }
 
-uint64_t Stream::look_up_position(const Header& header) const {
+uint64_t Stream::learn_progress(const Header& header) {
+  const WriterRecord record = read_record(header);
+  // An earlier release sealed its tables with no writer finished.
+  stored_ = Progress::at(record.progress.word, header.phase >= Header::Phase::kSealing);
+  return record.holder;
+}
+
+WriterRecord Stream::read_record(const Header& header) const {
   const WriterRecord record = storage_.read<WriterRecord>(header.record_at(number_), 1).front();
-  if (record.holder != holder_ && debtor_ && header.phase != Header::Phase::kSealed) fail_as_succeeded();
-  return header.position_of(number_, record);
+  return {record.holder, header.progress_of(number_, record)};
 }
 
-void Stream::fail_as_succeeded() const {
-  throw Error(Status::conflict, fmt::format("another task has taken over the table's writer {}", number_));
+void Stream::require_holder(uint64_t holder) const {
+  if (holder != holder_)
+    throw Error(Status::conflict, fmt::format("another task has taken over the table's writer {}", number_));
 }
 
-// One that has been succeeded goes on, and is told when it stores its keys.
-void Stream::begin() {
-  if (debtor_ && debtor_->has_said(Debt::kOpenEnded)) return;
-  // A debt in a sealed table could never be paid.
-  if (!debtor_ || storage_.header().phase >= Header::Phase::kSealing) fail_as_sealed();
-  debtor_->owe(Debt::kOpenEnded);
-}
-
-void Stream::end_at(uint64_t position) {
-  if (!debtor_ || debtor_->is_paid_at(position)) return;
-  if (!debtor_->owe(position) && position != position_) fail_as_succeeded();
-}
-
-void Stream::store(Bytes batch, uint64_t position) {
+void Stream::store(Bytes batch, Progress progress) {
   const uint64_t pages = batch.size() / kPageSize;
   for (;; reserved_.reset()) {
     if (!reserved_) reserved_ = reserve(pages);
     const BatchAddress address{reserved_->round << BatchAddress::kPageBits | reserved_->reserved_pages};
-    if (write_batch(storage_, reserved_->log, address, batch) && commit(address, pages, position)) break;
+    if (write_batch(storage_, reserved_->log, address, batch) && commit(address, pages, progress)) break;
   }
   reserved_.reset();
   vain_waits_ = 0;
-  position_ = position;
+  stored_ = progress;
 }
 
 Header Stream::reserve(uint64_t pages) {
   for (unsigned conflicts = 0;;) {
     const SeenHeader header = storage_.header();
-    if (header.phase >= Header::Phase::kSealing) fail_as_sealed();
+    if (header.phase >= Header::Phase::kSealing) throw Error(Status::sealed, "the table is sealed");
     SeenHeader next = header;
     next.reserved_pages += pages;
     if (header.phase == Header::Phase::kMerging) {
@@ -153,20 +132,22 @@ bool Stream::changes_soon(const SeenHeader& header) {
   return false;
 }
 
-bool Stream::commit(BatchAddress address, uint64_t pages, uint64_t position) {
+bool Stream::commit(BatchAddress address, uint64_t pages, Progress progress) {
   for (unsigned conflicts = 0;; back_off(++conflicts)) {
     SeenHeader header = storage_.header();
-    if (look_up_position(header) == position) return true;  // An attempt landed unseen.
+    const WriterRecord record = read_record(header);
+    require_holder(record.holder);
+    if (record.progress == progress) return true;  // An attempt landed unseen.
     if (header.round != address.round() || header.phase != Header::Phase::kOpen) return false;
 
     const Header::LastBatch& last = header.last;
     std::vector copies{
-        raise_word(header.record_at(last.writer) + offsetof(WriterRecord, position), last.position)};
+        raise_word(header.record_at(last.writer) + offsetof(WriterRecord, progress), last.progress.word)};
     if (header.batches > header.earlier_batches)
       copies.push_back(raise_word(header.address_at(header.batches), last.address.word));
     storage_.run(copies);
 
-    header.last = {number_, position, address};
+    header.last = {number_, progress, address};
     header.stored_pages += pages;
     if (++header.batches - header.earlier_batches == header.most_batches)
       header.phase = Header::Phase::kMerging;

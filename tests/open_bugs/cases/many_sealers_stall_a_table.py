@@ -14,7 +14,7 @@ SEALER = r"""
 #include <cstdio>
 #include <pagepool/hash_table.hpp>
 int main() {
-  const auto table = pagepool::HashTable::open("t");
+  const auto table = pagepool::HashTable::open("t", "numbers");
   std::puts("open");
   std::fflush(stdout);
   std::getchar();
@@ -25,9 +25,10 @@ int main() {
 p = Local()
 p.servers(3, memory="1GiB")
 compile_client(SEALER, p.folder / "sealer")
-with pagepool.HashTable.create("t").writer(0) as writer:
+with pagepool.HashTable.create("t", input="numbers", writers=1).writer(0) as writer:
     for start in range(0, 2_000_000, 50_000):
         writer.add(numpy.arange(start, start + 50_000), position=start + 50_000)
+    writer.finish()
 barrier, release = os.pipe()
 tasks = [
     subprocess.Popen([p.folder / "sealer"], stdin=barrier, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)

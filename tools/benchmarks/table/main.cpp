@@ -64,7 +64,7 @@ uint64_t weigh(const Task& task) {
       if (file) file.write(reinterpret_cast<const char*>(&entry), sizeof entry);
     }
   };
-  HashTable::open("kmers").scan(visit, task.number + 1, task.tasks);
+  HashTable::open_any("kmers").scan(visit, task.number + 1, task.tasks);
   return sum;
 }
 
@@ -76,15 +76,17 @@ struct Reader {
     POOL_CHECK(std::ranges::count(counts, 0) == 0, "a key is missing");
   }
 
-  HashTable table = HashTable::open("kmers");
+  HashTable table = HashTable::open_any("kmers");
   std::vector<uint64_t> counts;
 };
 
 uint64_t run(const Task& task) {
   if (task.verb == "add") {
-    auto writer = HashTable::create("kmers", {.expected_keys = task.keys}).writer(task.number);
+    const std::string input = fmt::format("{} updates of {} keys", task.updates, task.keys);
+    auto writer = HashTable::create("kmers", input, {.writers = task.tasks, .expected_keys = task.keys})
+                      .writer(task.number);
     const uint64_t sum = feed(task, writer);
-    writer.flush();
+    writer.finish();
     return sum;
   }
   if (task.verb == "valkey") {
@@ -96,7 +98,7 @@ uint64_t run(const Task& task) {
     return feed(task, reader);
   }
   if (task.verb == "weigh") return weigh(task);
-  HashTable::open("kmers").seal();
+  HashTable::open_any("kmers").seal();
   return 0;
 }
 
