@@ -4,7 +4,7 @@
 [guessed the predecessor](bugs/overlapped-nbdkit-is-not-fenced.md) from the machine, the command line and the listening address, in 136 lines.
 Each wrong guess was a lost write, and a move to another machine was always one.
 
-**Rule.** A writer's name comes from the region's id, and a new writer takes that name over. Several writers must each say `shared=true`.
+**Rule.** A writer's name comes from the region's id, and a new writer takes that name over. Several writers must each give a name, as `writer=NAME`.
 
 ## Across jobs
 
@@ -32,13 +32,12 @@ For the second row's reason, that connection now waits for the takeover. Before,
 
 ## Shared writers
 
-They have a second name, which they never take over. Each export also holds a client with the other kind's name until it has taken that over. So the kinds never write together.
+Each has a name under one prefix, and takes that name over. A takeover of the prefix covers them all. Each export also holds a client with the other kind's name until it has taken that over. So the kinds never write together.
 
 A later shared export fences an earlier one's client of that name too. To count that as done would be wrong, since the later one may still be waiting for the
 dead writer's pages. So the earlier one joins again, checks that its own writer stands, and waits for itself. That fences the other's client in turn, so each pauses for a random time.
 
-A shared export cannot fence a killed shared one: the two look like neighbours, and a client has only one name. Its unanswered write is then in doubt as any program's is, until it is fenced.
-That is [an open bug](bugs/shared-nbdkit-writes-later.md).
+At first they all had one name, which none took over, so [a killed one was never fenced](bugs/shared-nbdkit-writes-later.md).
 
 ## A predecessor of 0.5.0
 

@@ -7,6 +7,8 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <cctype>
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
@@ -23,10 +25,7 @@ struct Plugin {
   /// Disks do not ask to be tried again, so the library must wait out any drain or failover.
   Options options{.timeout = std::chrono::minutes(1)};
   std::string region;
-  /// Lets several nbdkits write to the region. It is off because none of them then fences a killed one, whose
-  /// last write may still be on its way. Turn it on for writers that share a disk by design:
-  /// journal/one-writing-nbdkit.md.
-  bool is_shared = false;
+  std::string writer;  ///< Empty for the region's only one.
   /// Lets several connections to a Unix socket write and flush, as multi-conn needs. It is off because a
   /// tunnel to that socket would hide a hang-up. Turn it on if there is none:
   /// journal/bugs/nbd-tunnel-hides-a-hang-up.md.
@@ -88,6 +87,15 @@ bool parse_switch(const std::string& name, const char* value) {
   return is_on != 0;
 }
 
+std::string parse_writer(std::string_view name) {
+  const auto is_allowed = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_';
+  };
+  if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, is_allowed))
+    throw Error(Status::invalid, "writer= takes 1 to 64 letters, digits, dots, hyphens or underscores");
+  return std::string(name);
+}
+
 int configure(const char* key, const char* value) {
   return guarded([&, name = std::string(key)] {
     if (name == "config") {
@@ -101,8 +109,8 @@ int configure(const char* key, const char* value) {
         throw Error(Status::invalid, "timeout= takes a whole number of seconds, at least 1");
       }
       plugin().options.timeout = std::chrono::seconds(seconds);
-    } else if (name == "shared") {
-      plugin().is_shared = parse_switch(name, value);
+    } else if (name == "writer") {
+      plugin().writer = parse_writer(value);
     } else if (name == "direct") {
       plugin().is_direct = parse_switch(name, value);
     } else if (name == "other_users") {
@@ -111,7 +119,7 @@ int configure(const char* key, const char* value) {
       plugin().serves_other_machines = parse_switch(name, value);
     } else {
       throw Error(Status::invalid, "unknown parameter " + name +
-                                       "; give config=, region=, timeout=, shared=, direct=, "
+                                       "; give config=, region=, timeout=, writer=, direct=, "
                                        "other_users= or other_machines=");
     }
   });
@@ -144,10 +152,8 @@ int after_fork() {
   // From here on that bounds the renewal of a lease, which is part of an access.
   plugin().options.directory_timeout = std::chrono::ceil<std::chrono::milliseconds>(plugin().options.timeout);
   return guarded([] {
-    using enum RegionExport::Writers;
     plugin().options.context = std::make_shared<Context>();
-    plugin().served = std::make_unique<RegionExport>(plugin().options, plugin().region,
-                                                     plugin().is_shared ? kShared : kOne);
+    plugin().served = std::make_unique<RegionExport>(plugin().options, plugin().region, plugin().writer);
     plugin().options.context.reset();
   });
 }
@@ -210,7 +216,7 @@ nbdkit_plugin describe() noexcept {
       "region=NAME          The region to serve (required).\n"
       "config=FILE          The pool's TOML file (default: $PAGEPOOL_CONFIG).\n"
       "timeout=SECONDS      How long a request may wait before it is an I/O error (default: 60).\n"
-      "shared=true          Write beside other nbdkits that say so too, instead of taking over from them.\n"
+      "writer=NAME          Write beside nbdkits with other names, and take over from those with this one.\n"
       "direct=true          No tunnel leads to the Unix socket, so several connections may write.\n"
       "other_users=true     Serve every user of this machine on loopback, with no key.\n"
       "other_machines=true  Serve anyone who can reach nbdkit, with no key.";

@@ -8,22 +8,26 @@
 namespace pagepool {
 namespace {
 
-using Writers = RegionExport::Writers;
-
-Options as_writer(Options options, const Region& region, Writers writers) {
-  options.name = fmt::format("*/nbdkit-{}{}", region.id, writers == Writers::kShared ? "-shared" : "");
+Options as_only_writer(Options options, const Region& region) {
+  options.name = fmt::format("*/nbdkit-{}", region.id);
   return options;
 }
 
-Writers other_than(Writers writers) { return writers == Writers::kOne ? Writers::kShared : Writers::kOne; }
+/// With an empty `writer`, its takeover covers them all.
+Options as_named_writer(Options options, const Region& region, std::string_view writer) {
+  options.name = fmt::format("*/nbdkit-{}/{}", region.id, writer);
+  return options;
+}
 
 }  // namespace
 
-RegionExport::RegionExport(const Options& options, std::string_view region, Writers writers)
-    : writers_(writers),
-      reader_(options, region),
-      writer_(as_writer(options, reader_.region(), writers), region),
-      of_other_kind_(as_writer(options, reader_.region(), other_than(writers))),
+RegionExport::RegionExport(const Options& options, std::string_view region, std::string_view writer)
+    : reader_(options, region),
+      writer_(writer.empty() ? as_only_writer(options, reader_.region())
+                             : as_named_writer(options, reader_.region(), writer),
+              region),
+      of_other_kind_(writer.empty() ? as_named_writer(options, reader_.region(), "")
+                                    : as_only_writer(options, reader_.region())),
       namesake_(of_other_kind_) {
   if (writer_.region().id != reader_.region().id)
     throw Error(Status::no_region, fmt::format("region {} was dropped as nbdkit started", region));
@@ -35,7 +39,7 @@ BlockDevice& RegionExport::writer() {
   if (!hold) throw Error(Status::unavailable, "timed out waiting for an earlier nbdkit's writes");
   if (has_taken_over_) return writer_;
   fence_other_kind(deadline);
-  if (writers_ == Writers::kOne) writer_.take_over_name();
+  writer_.take_over_name();
   namesake_.reset();
   has_taken_over_ = true;
   return writer_;

@@ -74,6 +74,18 @@ TEST_F(Jobs, ANameForAllJobsIsTakenOverInEach) {
   for (const Task& task : {neighbour, own, later}) EXPECT_FALSE(is_fenced(task)) << task.enrol.job;
 }
 
+TEST_F(Jobs, ANameForAllJobsThatEndsWithASlashTakesOverThoseThatBeginWithIt) {
+  const std::array covered{join("17", "*/task/"), join("17", "*/task/a"), join("", "*/task/b/c")};
+  const std::array others{join("17", "*/task"), join("17", "*/tasks/a"), join("18", "task/a")};
+  take_over(join("18", "task/"));
+  const Task own = join("18", "*/task/");
+  const Task later = join("18", "*/task/a");
+  take_over(own);
+  for (const Task& task : covered) EXPECT_TRUE(is_fenced(task)) << task.enrol.name;
+  for (const Task& task : others) EXPECT_FALSE(is_fenced(task)) << task.enrol.name;
+  EXPECT_FALSE(is_fenced(later));
+}
+
 TEST_F(Jobs, ATakeoverSparesOnlyNamesakesOfOtherJobs) {
   const Task own = join("17", "task");
   const Task jobless = join("", "task");

@@ -60,6 +60,17 @@ TEST_F(Takeovers, OneWaitsForEvictedServersThatKnowItsPredecessor) {
   for (const char* name : {"running", "left"}) EXPECT_TRUE(takes_over(name)) << name;
 }
 
+TEST_F(Takeovers, OneOfAPrefixWaitsForEachNameThatItCovers) {
+  enrol("*/running/b");
+  const LinkId leaving = enrol("*/left/b");
+  lose_both_holders();
+  leave(leaving);
+  for (const char* name : {"*/running/", "*/left/"}) EXPECT_FALSE(takes_over(name)) << name;
+  for (const char* name : {"*/left", "*/left/a", "*/lef/"}) EXPECT_TRUE(takes_over(name)) << name;
+  bring_them_back();
+  for (const char* name : {"*/running/", "*/left/"}) EXPECT_TRUE(takes_over(name)) << name;
+}
+
 TEST_F(Takeovers, NorDoesANewLeaderWaitForNamesThatHadStopped) {
   leave(enrol("finished"));
   const LinkId other = enrol("other");

@@ -295,12 +295,12 @@ def writes(link):
 
 
 @pytest.mark.parametrize("old_kind, new_kind", [
-    ("shared=false", "shared=false"), ("shared=false", "shared=true"), ("shared=true", "shared=false")])
+    ([], []), ([], ["writer=left"]), (["writer=left"], []), (["writer=left"], ["writer=left"])])
 def test_a_new_nbdkit_takes_over_from_any_job_for_good(exports, old_kind, new_kind):
-    exports.start("idle", old_kind, job="16")
-    old = exports.serve("old", old_kind, job="17")
+    exports.start("idle", *old_kind, job="16")
+    old = exports.serve("old", *old_kind, job="17")
     assert writes(old)
-    new = exports.serve("new", new_kind, "timeout=61", job="18")
+    new = exports.serve("new", *new_kind, "timeout=61", job="18")
     assert new.call(Link.WRITE, b"new") is not None
     for link in (old, exports.connect("old")):
         assert not writes(link)
@@ -311,19 +311,36 @@ def test_a_new_nbdkit_takes_over_from_any_job_for_good(exports, old_kind, new_ki
     assert writes(new)
 
 
-def test_shared_nbdkits_all_write_whichever_is_connected_to_first(exports):
+def test_named_writers_all_write_whichever_is_connected_to_first(exports):
     sole = exports.serve("sole")
-    names = [f"shared{number}" for number in range(6)]
+    names = [f"named{number}" for number in range(6)]
     for name in names:
-        exports.start(name, "shared=true")
+        exports.start(name, f"writer={name}")
     links = [exports.connect(names.pop())]
     assert not writes(sole)
     with ThreadPoolExecutor(len(names)) as threads:
         links += threads.map(exports.connect, names)
     assert all(writes(link) for link in links)
+    assert writes(exports.serve("sole-again"))
+    assert not any(writes(link) for link in links)
 
 
-@pytest.mark.parametrize("options", [["-r"], ["-r", "shared=true"], ["--filter=cow"]])
+def test_a_restart_fences_the_killed_nbdkit_and_spares_a_living_twin(workshop, tmp_path):
+    settings = ["silence=30s", "link_timeout=10s", "host_lease=120s"]
+    with Pool(workshop, 2, settings) as pool, ExitStack() as stack:
+        exports = Exports(workshop, pool, tmp_path, stack)
+        killed, twin = exports.serve("killed", "writer=left"), exports.serve("twin", "writer=right")
+        assert writes(killed) and writes(twin)
+        exports.processes["killed"].kill()
+        exports.processes["killed"].wait()
+        assert writes(exports.serve("restarted", "writer=left"))
+        # Unless it is fenced, the killed one is listed until its lease ends.
+        writers = [host["name"].rpartition("/")[2] for host in pool.run("hosts")["hosts"]]
+        assert (writers.count("left"), writers.count("right")) == (1, 1)
+        assert writes(twin)
+
+
+@pytest.mark.parametrize("options", [["-r"], ["-r", "writer=left"], ["--filter=cow"]])
 def test_an_nbdkit_that_only_reads_neither_fences_nor_is_fenced(exports, options):
     early = exports.serve("early", *options)
     writer = exports.serve("writer")
@@ -384,7 +401,8 @@ def test_it_serves_as_a_user_who_cannot_read_the_pools_file(workshop, pool):
     ("regoin=disk", "unknown parameter regoin"),
     ("timeout=soon", "timeout="),
     ("direct=perhaps", "direct="),
-    ("shared=perhaps", "shared="),
+    ("writer=", "writer= takes"),
+    ("writer=left/", "writer= takes"),
     ("timeout=5", "region=NAME"),
 ])
 def test_a_bad_parameter_is_named(workshop, pool, parameter, cause):

@@ -1,5 +1,7 @@
 #include "directory/table/retirees.h"
 
+#include "directory/table/takeover_scope.h"
+
 namespace pagepool {
 
 void Retirees::take(const Retiree& retiree) {
@@ -24,8 +26,10 @@ void Retirees::describe(const std::function<void(const Change&)>& yield) const {
 }
 
 uint64_t Retirees::index_for(const std::string& name) const {
-  const auto found = by_name_.find(name);
-  return std::max(found != by_name_.end() ? found->second : 0, mark_.unnamed);
+  uint64_t index = mark_.unnamed;
+  for (auto at = by_name_.lower_bound(name); at != by_name_.end() && takeover_covers(name, at->first); ++at)
+    index = std::max(index, at->second);
+  return index;
 }
 
 }  // namespace pagepool

@@ -73,6 +73,7 @@ PLAIN: list[Scenario] = [
     block_device.nbd_paused_past_its_lease,
     block_device.nbd_flush_after_an_error,
     block_device.nbd_killed_in_a_write,
+    block_device.nbd_named_killed_in_a_write,
     leases.client_paused_behind_a_slow_link,
     leases.region_dropped_out_of_reach,
     leases.primary_and_reader_restored,

@@ -16,10 +16,10 @@ PART = 2000
 OLD = b"O"
 
 
-def serve_disk(trial: Trial, gateway: str, timeout: int = 60, shared: bool = False) -> Disk:
+def serve_disk(trial: Trial, gateway: str, timeout: int = 60, writer: str = "") -> Disk:
     trial.pool.launch(gateway, gateway, "nbdkit", "-f", "-i", address_of(gateway),
                       trial.site.build / "nbdkit-pagepool-plugin.so", "region=disk", f"timeout={timeout}",
-                      "other_machines=true", f"shared={shared}")
+                      "other_machines=true", *([f"writer={writer}"] if writer else []))
     return Disk(gateway)
 
 
@@ -49,9 +49,9 @@ def start(trial: Trial, lease: int, timeout: int) -> tuple[list[Change], Disk]:
              ("a write of part of a page", "h2", 2 * PAGE + 100, b"A" * PART),
              ("the zeroing of a page", "h3", 3 * PAGE, bytes(PAGE)),
              ("the zeroing of part of a page", "h4", 4 * PAGE + 100, bytes(PART))]
-    changes = [Change(name, gateway, serve_disk(trial, gateway, timeout, shared=True), offset, data)
+    changes = [Change(name, gateway, serve_disk(trial, gateway, timeout, writer=gateway), offset, data)
                for name, gateway, offset, data in kinds]
-    elsewhere = serve_disk(trial, "h5", shared=True)
+    elsewhere = serve_disk(trial, "h5", writer="h5")
     require(not elsewhere.can_trim(), "trim is offered, and no change here covers it")
     for change in changes:
         change.undo(elsewhere)
@@ -114,11 +114,11 @@ def nbd_flush_after_an_error(trial: Trial) -> None:
     trial.finish()
 
 
-def nbd_killed_in_a_write(trial: Trial) -> None:
+def kill_in_a_write(trial: Trial, writer: str) -> None:
     """The kernel goes on sending a killed nbdkit's page, after another machine's nbdkit has replaced it."""
     pool = trial.start(Shape(servers=3, settings={"host_lease": "60s", "link_timeout": "30s"}))
     pool.command("region", "create", "disk", "--size", "4KiB")
-    old = serve_disk(trial, "h1", timeout=1)
+    old = serve_disk(trial, "h1", timeout=1, writer=writer)
     require(old.write(0, b"A" * PAGE), "nbdkit does not work")
     trial.network.hold_pages(["h1"])
     require(not old.write(0, OLD * PAGE), "the page got through")
@@ -129,9 +129,19 @@ def nbd_killed_in_a_write(trial: Trial) -> None:
         return any(int(line.split()[2]) >= PAGE for line in sockets.splitlines())
 
     require(is_sending(), "the kernel does not hold the page")
-    new = serve_disk(trial, "h2")
+    new = serve_disk(trial, "h2", writer=writer)
     require(new.write(0, b"N" * PAGE) and new.flush(), "the successor cannot write")
     trial.network.heal()
     wait_for("the kernel to send the page", lambda: not is_sending())
     require(new.read(0, PAGE) == b"N" * PAGE, "the killed nbdkit's write replaced a flushed one")
     trial.finish()
+
+
+def nbd_killed_in_a_write(trial: Trial) -> None:
+    """An nbdkit's last page arrives after its successor has flushed."""
+    kill_in_a_write(trial, "")
+
+
+def nbd_named_killed_in_a_write(trial: Trial) -> None:
+    """The same for one of several writers, and a successor with its name."""
+    kill_in_a_write(trial, "left")

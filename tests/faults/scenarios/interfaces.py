@@ -23,7 +23,7 @@ def prepare_interfaces(trial: Trial) -> list[Process]:
         trial.pool.command("region", "create", region, "--size", "256KiB")
     plugin = trial.site.build / "nbdkit-pagepool-plugin.so"
     return [trial.pool.launch(name, name, "nbdkit", "-f", "-i", address_of(name), plugin, "region=disk",
-                              "other_machines=true", "shared=true")
+                              "other_machines=true", f"writer={name}")
             for name in GATEWAYS]
 
 
