@@ -2,6 +2,7 @@
  * Each batch adds 1 to a key that the split gives to the child. Any task may stop for any time between two accesses.
  *
  * The key's count is the number of batches that its bucket has taken, and no mark or look-up runs ahead of that.
+ * Nor does a look-up miss a batch that was stored before it began, if it goes by a header and mark that it remembers.
  */
 
 byte depth, batches, mark;
@@ -9,12 +10,35 @@ byte depth, batches, mark;
 byte version[2], has[2], count[2];
 bit is_split;
 
+/* Any earlier header may be the one that is remembered. Buckets only gain, so it is read at the call's first moment. */
+inline look_up_by_memory() {
+  select(known_depth : 0 .. depth); select(known_batches : 0 .. batches);
+  if
+#ifndef WITHOUT_MARKED_BATCHES
+  :: mark < known_batches
+#endif
+#ifndef WITHOUT_MARKED_DEPTH
+  :: known_depth == 1 && !is_split
+#endif
+#ifndef WITHOUT_DEPTH_IN_READ_BUCKET
+  :: known_depth == 0 && is_split
+#endif
+#ifndef WITHOUT_BATCHES_BESIDE_BUCKET
+  :: known_batches != batches
+#endif
+  :: else -> assert(count[known_depth] >= batches)
+  fi;
+  known_depth = 0; known_batches = 0
+}
+
 active proctype header() {
+  byte known_depth, known_batches;
 end:
   do
   :: atomic { depth == 0 -> depth = 1 }
   :: atomic { batches < BATCHES -> batches++ }
   :: assert(count[is_split] == has[is_split] && has[is_split] >= mark)
+  :: atomic { look_up_by_memory() }
   od
 }
 

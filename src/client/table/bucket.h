@@ -86,6 +86,14 @@ class BucketFormat {
     }
     return nullptr;
   }
+  /// The key's value in the bucket, or null.
+  [[nodiscard]] std::byte* find(Bucket& bucket, size_t home, const std::byte* key) const {
+    for (size_t left = lines_; left > 0; --left, home = after(home)) {
+      std::byte* line = &bucket.lines[home * line_size_];
+      if (std::byte* value = find(line, key); value != nullptr || !is_full(line)) return value;
+    }
+    return nullptr;
+  }
   /// The key's value, which is zeros if the key is new. Null if there is no room for it.
   [[nodiscard]] std::byte* claim(Bucket& bucket, size_t home, const std::byte* key) const {
     for (size_t left = lines_; left > 0; --left, home = after(home)) {

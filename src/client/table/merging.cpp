@@ -71,19 +71,19 @@ void try_to_merge(const Storage& storage, Applier& applier, const Header& header
 
 }  // namespace
 
-SeenHeader catch_up(const Storage& storage, SeenHeader header,
-                    absl::FunctionRef<bool(uint64_t partition)> wanted) {
+Merged catch_up(const Storage& storage, SeenHeader header,
+                absl::FunctionRef<bool(uint64_t partition)> wanted) {
   Applier applier(storage);
   for (const uint64_t batches = header.batches; header.batches > header.earlier_batches;
        header = storage.header()) {
-    const auto marks = storage.read<Mark>(Header::mark_at(0), header.partitions);
+    auto marks = storage.read<Mark>(Header::mark_at(0), header.partitions);
     std::vector<uint64_t> behind;
     for (uint64_t partition = 0; partition < marks.size(); ++partition) {
       const Mark& mark = marks[partition];
       if ((mark.batches < batches || mark.depth < header.depth()) && wanted(partition))
         behind.push_back(partition);
     }
-    if (behind.empty()) break;
+    if (behind.empty()) return {header, std::move(marks)};
 
     try {
       try_to_merge(storage, applier, header, take_share(storage, header, behind, marks), marks);
@@ -91,11 +91,11 @@ SeenHeader catch_up(const Storage& storage, SeenHeader header,
       if (!storage.is_overtaken(error)) throw;
     }
   }
-  return header;
+  return {header};
 }
 
 void try_to_end_round(const Storage& storage, const SeenHeader& header) {
-  SeenHeader next = catch_up(storage, header, [](uint64_t /*partition*/) { return true; });
+  SeenHeader next = catch_up(storage, header, [](uint64_t /*partition*/) { return true; }).header;
   if (next.round != header.round) return;
   next.phase = next.phase == Header::Phase::kSealing ? Header::Phase::kSealed : Header::Phase::kOpen;
   ++next.round;

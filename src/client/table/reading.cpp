@@ -1,13 +1,18 @@
 #include "client/table/reading.h"
 
 #include "client/table/bucket.h"
-#include "client/table/merging.h"
 #include "client/table/splitting.h"
 
 namespace pagepool::hashing {
 namespace {
 
 constexpr size_t kSearchesAtOnce = 2048;
+/// Reading so many whole pages takes about as long as the round trips that it saves.
+constexpr size_t kFewBuckets = 16;
+
+uint64_t page_of(const Header& header, uint64_t hash) {
+  return header.buckets.page(row_of(hash, header.depth()), scale(hash, header.buckets.first_size));
+}
 
 /// The search for keys that stand side by side and have one hash.
 struct Search {
@@ -22,6 +27,8 @@ struct Search {
 template <typename Format>
 void search_buckets(const Storage& storage, const Header& header, const Format format, Bytes keys,
                     MutableBytes values, std::span<bool> found) {
+  std::ranges::fill(values, std::byte{});
+  std::ranges::fill(found, false);
   const size_t count = keys.size() / format.key_size();
   const size_t most = std::min(count, kSearchesAtOnce);
   const auto lines = std::make_unique_for_overwrite<std::byte[]>(most * format.line_size());
@@ -47,9 +54,7 @@ void search_buckets(const Storage& storage, const Header& header, const Format f
       const uint64_t hash = format.hash(&keys[key * format.key_size()]);
       if (std::exchange(last, hash) != hash || searches.empty()) {
         if (searches.size() == most) break;
-        const uint64_t page =
-            header.buckets.page(row_of(hash, header.depth()), scale(hash, header.buckets.first_size));
-        searches.push_back({key, key, 0, page, format.line_of(hash)});
+        searches.push_back({key, key, 0, page_of(header, hash), format.line_of(hash)});
       }
       ++searches.back().end;
       ++searches.back().missing;
@@ -73,8 +78,58 @@ void search_buckets(const Storage& storage, const Header& header, const Format f
 
 }  // namespace
 
-void look_up(const Storage& storage, SeenHeader header, Bytes keys, MutableBytes values,
-             std::span<bool> found) {
+void Reader::look_up(Bytes keys, MutableBytes values, std::span<bool> found, bool is_whole) {
+  if (is_settled_) {
+    const Header& header = known_->merged.header;
+    with_format(header.shape(),
+                [&](const auto format) { search_buckets(storage_, header, format, keys, values, found); });
+  } else if (!try_known_buckets(keys, values, found, is_whole)) {
+    merge_and_look_up(keys, values, found, is_whole);
+  }
+}
+
+// A whole page gives a bucket's keys and its depth as of one moment.
+bool Reader::try_known_buckets(Bytes keys, MutableBytes values, std::span<bool> found, bool is_whole) {
+  std::unique_lock held(mutex_);
+  const std::shared_ptr<const Known> known = known_;
+  held.unlock();
+  // What was learned before the table was whole would need the header at every call.
+  if (!known || (is_whole && !known->has_last_batch)) return false;
+  const Header& header = known->merged.header;
+  const BucketFormat<> format(header.shape());
+  std::vector<uint64_t> pages;
+  for (size_t at = 0; at < keys.size(); at += format.key_size()) {
+    const uint64_t hash = format.hash(&keys[at]);
+    if (pages.empty() || pages.back() != page_of(header, hash)) pages.push_back(page_of(header, hash));
+    if (pages.size() > kFewBuckets || !known->merged.has(scale(hash, header.partitions))) return false;
+  }
+
+  std::vector<Bucket> buckets(pages.size());
+  std::vector<Request> reads;
+  for (const uint64_t page : pages) reads.push_back(Request::read({}, page, buckets[reads.size()].page()));
+  uint64_t batches = header.batches;
+  if (!known->has_last_batch) {
+    reads.push_back(Request::read_range({}, 0, offsetof(Header, batches),
+                                        std::as_writable_bytes(std::span(&batches, 1))));
+  }
+  storage_.run(reads);
+  const auto has_split = [&](const Bucket& bucket) { return bucket.depth > header.depth(); };
+  if (batches != header.batches || std::ranges::any_of(buckets, has_split)) return false;
+
+  std::ranges::fill(values, std::byte{});
+  for (size_t number = 0, read = 0; number * format.key_size() < keys.size(); ++number) {
+    const std::byte* key = &keys[number * format.key_size()];
+    const uint64_t hash = format.hash(key);
+    if (pages[read] != page_of(header, hash)) ++read;
+    const std::byte* value = format.find(buckets[read], format.line_of(hash), key);
+    if (value != nullptr) format.copy_value(values.data() + number * format.value_size(), value);
+    if (!found.empty()) found[number] = value != nullptr;
+  }
+  return true;
+}
+
+void Reader::merge_and_look_up(Bytes keys, MutableBytes values, std::span<bool> found, bool is_whole) {
+  SeenHeader header = storage_.header();
   with_format(header.shape(), [&](const auto format) {
     std::vector<bool> needed;
     const auto is_needed = [&](uint64_t partition) -> bool {
@@ -86,30 +141,43 @@ void look_up(const Storage& storage, SeenHeader header, Bytes keys, MutableBytes
       return needed[partition];
     };
     // A key leaves its bucket only in a split, and none begins until the header has doubled.
-    for (uint64_t depth = UINT64_MAX; depth != header.depth();) {
-      if (header.phase != Header::Phase::kSealed) header = catch_up(storage, header, is_needed);
-      depth = header.depth();
-      std::fill(values.begin(), values.end(), std::byte{});
-      std::fill(found.begin(), found.end(), false);
-      search_buckets(storage, header, format, keys, values, found);
-      if (header.phase != Header::Phase::kSealed) header = storage.header();
+    for (;;) {
+      Merged merged = catch_up(storage_, header, is_needed);
+      search_buckets(storage_, merged.header, format, keys, values, found);
+      const bool is_sealed = merged.header.phase == Header::Phase::kSealed;
+      header = is_sealed ? merged.header : storage_.header();
+      if (header.depth() == merged.header.depth())
+        return remember({std::move(merged), is_whole || is_sealed});
     }
   });
 }
 
+// The table had not doubled when the marks were read. So if all are up, every key fits, and it never will.
+void Reader::remember(Known known) {
+  bool is_settled = known.has_last_batch;
+  for (uint64_t partition = 0; is_settled && partition < known.merged.header.partitions; ++partition)
+    is_settled = known.merged.has(partition);
+  const std::lock_guard held(mutex_);
+  if (is_settled_) return;
+  known_ = std::make_shared<const Known>(std::move(known));
+  is_settled_ = is_settled;
+}
+
 // It starts from the first row, and goes on to the children that each bucket had when it was read. So a key
 // is visited once even if buckets split meanwhile.
-void scan(const Storage& storage, SeenHeader header, uint64_t part, uint64_t parts,
-          const std::function<void(const HashTable::Entries&)>& visit) {
+void Reader::scan(uint64_t part, uint64_t parts,
+                  const std::function<void(const HashTable::Entries&)>& visit) const {
+  SeenHeader header = storage_.header();
   const auto start_of = [&](uint64_t share) {
     return static_cast<uint64_t>(static_cast<__uint128_t>(header.buckets.first_size) * share / parts);
   };
   const uint64_t first = start_of(part);
   const uint64_t end = start_of(part + 1);
   const uint64_t width = header.columns_in_partition();
-  header = catch_up(storage, header, [&](uint64_t partition) {
+  const auto is_needed = [&](uint64_t partition) {
     return std::max(partition * width, first) < std::min((partition + 1) * width, end);
-  });
+  };
+  header = catch_up(storage_, header, is_needed).header;
 
   struct Place {
     uint64_t row = 0;
@@ -126,11 +194,11 @@ void scan(const Storage& storage, SeenHeader header, uint64_t part, uint64_t par
     waiting.resize(waiting.size() - places.size());
     std::vector<Request> reads;
     for (const Place& place : places) {
-      if (place.row >> header.depth() != 0) header = storage.header();
+      if (place.row >> header.depth() != 0) header = storage_.header();
       reads.push_back(
           Request::read({}, header.buckets.page(place.row, place.column), buckets[reads.size()].page()));
     }
-    storage.run(reads);
+    storage_.run(reads);
 
     size_t size = 0;
     for (size_t i = 0; i < places.size(); ++i) {
