@@ -29,13 +29,11 @@ My first version marked the memory at any eviction, which would have cleared an 
 Take a kill of those servers at time T, and a later kill with a return to images of T. Both leave the same bytes in every memory and in etcd, unless a count was stored in between. Only the clients knew more, and they may be gone.
 So no rule can tell the two apart, and one that refused the second would refuse to heal after any kill of two partners. To close the second that is left, etcd would have to store something for each write.
 
-**An image whose server still runs** is a pause that takes back memory, with the same process and id. If it has been evicted meanwhile, it rejoins with fewer heartbeats than the leader had heard, and is doubted.
-That misses an image which is younger than the time that it takes to rejoin, and one that no directory has evicted. To doubt every server that rejoins would close the first, and make each pause beside a crash wait for an operator.
-Partners could compare counts to narrow the second. Neither is built. The partner knows better here, so this is not outside the fault model: it stays open as `running-image-serves-old-pages`.
-A leader could also evict a member that joins with too few heartbeats. That needs slack, since siblings go on reporting for it while its `Join` is under way.
+**An image whose server still runs** is a pause that takes back memory, with the same process and id. At first only the leader's count of heartbeats could show it, and only after an eviction.
+Its partners now do: see [rounds](../running-images.md), which also says what is left.
 
-**The rule trusts `bare_metal` too far.** That setting says only that no hypervisor *hides*, so it is true of honest virtual machines, whose images are then believed. That stays open as `honest-vm-is-not-doubted`.
-The doubt should end only if the server's `Join` also says that it found no hypervisor.
+**The rule trusted `bare_metal` too far.** That setting says only that no hypervisor *hides*, so it is true of honest virtual machines, whose images were then believed.
+Now the server's `Join` must also say that it found none. That is judged once, as it joins, so setting `bare_metal` later no longer ends a wait: `declare-current` does.
 
 **The challenge,** by a model that did not write the rule, on real processes with 1,024 rewritten pages.
 
@@ -46,6 +44,3 @@ The doubt should end only if the server's `Join` also says that it found no hype
 | `bare_metal` rules out images | Refuted: 336 and 352 old pages, and none without the setting |
 
 **Tests.** `Doubts.*`, `DoubtedMemory.*`, `WokenServer.*`, `Heirs.*`, `doubted_copy.pml` and `old_image.pml`. The simulator's `old-image` trials put back real images, and its operator gives the word only where a copy is dead, so kills alone must heal without it.
-
-be1b2926 is a trial that doubts an honest virtual machine under `bare_metal`, and evicts a member that rejoins with too few heartbeats. Both cases pass with it. It was taken out because it has no model,
-and because a `Join` that has lain on an old link could evict a healthy server.

@@ -127,6 +127,7 @@ struct Access {
   ShardId primary{};  ///< Whom the backup passes it on to. All the rest speaks of the client's link there.
   uint64_t generation = 0;  ///< Of that link, which carries the answer.
   ClientId reader{};        ///< Whose link it is. The backup fills this in.
+  uint64_t round = 0;       ///< Likewise. As in PeerHello.
 };
 
 /// Any verdict but the first two and kSealed says only that this attempt had no effect.

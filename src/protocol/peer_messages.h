@@ -16,6 +16,7 @@ struct PeerHello {
   LifeId life{};             ///< The life that handed out both ids.
   uint64_t process = 0;      ///< From the Member that `to` names.
   uint64_t own_process = 0;  ///< From the Member that `from` names.
+  uint64_t round = 0;        ///< The sender's clock in server/links/rounds.h. Release 0.5.0 sends none.
 };
 
 /// The outcome of a client's latest write to a page, which a resend gets again.
@@ -47,7 +48,8 @@ struct Replicate {
   uint32_t checksum = 0;
   WriteRecord record;
   Form form{};
-  Version base;  ///< The only version that its patches may be applied to.
+  Version base;        ///< The only version that its patches may be applied to.
+  uint64_t round = 0;  ///< As in PeerHello.
 };
 
 struct Replicated {
@@ -60,6 +62,7 @@ struct Replicated {
   /// It confirms nothing: the patches did not fit, and the page's later writes are dropped until this one
   /// comes again, whole.
   bool needs_page = false;
+  uint64_t round = 0;  ///< As in PeerHello.
 };
 
 /// The heartbeat between partners, which also asks for a read lease.
@@ -69,6 +72,7 @@ struct Ping {
   Instant asked{};
   Duration lease{};  ///< Answering promises not to take over from the sender for this long.
   uint64_t finished_below = 0;
+  uint64_t round = 0;  ///< As in PeerHello.
 };
 
 struct Pong {
@@ -80,6 +84,7 @@ struct Pong {
   ClockId clock{};
   Duration wait{};       ///< How long messages have lately waited for the sender's thread.
   uint64_t applied = 0;  ///< The index of the sender's latest View.
+  uint64_t round = 0;    ///< As in PeerHello.
 };
 
 struct ClientConfirmation {

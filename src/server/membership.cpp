@@ -29,6 +29,7 @@ Membership::Membership(const ShardResources& resources, ShardId self, DirectoryL
                  .finished_below = [this](ShardId shard) { return replicator_.finished_below(shard); }}) {}
 
 void Membership::on_frame(LinkId link, const Frame& frame) {
+  if (context_.rounds.has_gone_back()) return;  // It leaves in its next turn.
   context_.time.on_message(context_.now);
   bool understood = true;
   if (Session* session = sessions_.find(link)) {
@@ -107,7 +108,8 @@ bool Membership::from_caller(LinkId link, ShardId from, const Frame& frame) {
       },
       [&](const Access& read) {
         well_formed = well_formed && read.primary == context_.self && is_well_formed(read, {});
-        Session* session = well_formed ? sessions_.find(read.reader, read.generation) : nullptr;
+        if (!well_formed || !context_.rounds.hear(from, read.round)) return;
+        Session* session = sessions_.find(read.reader, read.generation);
         if (session != nullptr) primary_.on_access(*session, read, {}, from);
       },
       [&](const Ask& ask) {
@@ -123,6 +125,10 @@ bool Membership::from_caller(LinkId link, ShardId from, const Frame& frame) {
         intake_.on_versions(link, from, chunk);
       },
       [&](const Ping& ping) {
+        const bool is_heartbeat = ping.number == 0;  // Those have a link of their own.
+        if (!(is_heartbeat ? context_.rounds.hear(from, ping.round)
+                           : callers_.keeps_order(link, from, ping.round)))
+          return;
         backup_.on_finished(from, ping.finished_below);
         callers_.on_ping(link, from, ping);
       },
@@ -146,6 +152,7 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
   partners_.on_heard(from, link);
   if (partners_.carries_heartbeats(from, link)) {
     return dispatch<Pong>(frame, [&](const Pong& pong) {
+      if (!context_.rounds.hear(from, pong.round)) return;
       partners_.on_heartbeat_answered(pong);
       stalls_.on_heartbeat_answered(from, pong.asked);
     });
@@ -153,6 +160,7 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
   if (frame.type == Replicated::kType) stalls_.on_heard(from);
   const Overloaded handle{
       [&](const Replicated& confirmation) {
+        if (!context_.rounds.hear(from, confirmation.round)) return;
         replicator_.on_replicated(from, confirmation);
         if (mover_.is_frozen(confirmation.key)) context_.turn_by(context_.now);
       },
@@ -160,6 +168,7 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
       [&](const PagesReceived& receipt) { transfers_.on_received(from, receipt); },
       [&](const Echo& echo) { trial_.on_return(echo, frame.payload); },
       [&](const Pong& pong) {
+        if (!context_.rounds.hear(from, pong.round)) return;
         stalls_.on_pong(from, pong.asked);
         partners_.on_pong(from, pong);
       },

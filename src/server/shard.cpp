@@ -98,6 +98,9 @@ void Shard::on_close(LinkId link, CloseReason reason, Instant now) {
 Instant Shard::on_turn(Instant now) {
   if (!refusal_.empty() || errand_.errand != Errand::kNone) return kNever;
   if (!std::exchange(has_started_, true)) start(now);
+  const bool is_told = directory_.take_resumption();
+  if (is_told) config_.machine.has_gone_back = true;
+  if (is_told || (membership_ && context()->rounds.has_gone_back())) on_evicted(Errand::kNone, now);
   read_bulletin(now);
   if (membership_ && directory_.joined() && membership_->replicator().has_damaged_draft()) {
     network_.note("left_for_damaged_draft");
@@ -130,7 +133,7 @@ void Shard::join() {
             position_,
             life_,
             {network_.key_prints(Role::kClient), pool_values(config_.settings)}};
-  join.heartbeats = vintage().heartbeats;
+  join.heartbeats = has_been_member() ? directory_.heartbeats() : vintage().heartbeats;
   join.inherits = *config_.inherits;
   join.boot = config_.boot;
   join.parked_for = config_.parked.stop;
@@ -184,6 +187,7 @@ void Shard::on_view(const View& view, Instant now) {
   const bool offers_memory = !has_been_member() && frames_.used() > 0;
   if (!membership_) {
     config_.on_admission();
+    config_.machine.has_gone_back = false;
     if (keeps_distrusted_memory()) start_empty(frames_, config_.profile);
     network_.log(fmt::format("shard {} has the id {}", config_.profile.shard_index, raw(view.self)));
     const ShardResources resources{network_,         settings_, frames_,
@@ -211,13 +215,19 @@ void Shard::leave(const Evicted& told, Instant now) {
 
 void Shard::on_evicted(Errand errand, Instant now) {
   if (!membership_) return directory_.drop(now);
+  if (context()->rounds.has_gone_back() && !std::exchange(config_.machine.has_gone_back, true))
+    directory_.share_resumption();
+  if (config_.machine.has_gone_back) {
+    network_.note("left_as_an_old_image");
+    network_.log("this machine has gone back to an old image, so the pages of this shard are doubted");
+  }
   directory_.rejoin(now);
   predecessor_ = membership_->context().self;
   network_.note("shard_learned_of_eviction");
   network_.log(fmt::format("the shard with id {} {}; it keeps its copies for merges and joins again",
                            raw(predecessor_), errand == Errand::kNone ? "was evicted" : "leaves as planned"));
   // An errand comes only on a live link. Any other eviction may be that of an image which has woken.
-  if (errand != Errand::kNone) membership_->note_end();
+  if (errand != Errand::kNone && !config_.machine.has_gone_back) membership_->note_end();
   last_vintage_ = vintage();
   membership_->retain_copies();
   membership_.reset();

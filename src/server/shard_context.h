@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "protocol/machine.h"
 #include "protocol/settings.h"
+#include "server/links/rounds.h"
 #include "server/local_table.h"
 #include "server/scheduling/copy_budget.h"
 #include "server/store/retained_copies.h"
@@ -44,6 +45,7 @@ class ShardContext : public ShardResources {
   const ShardId self;
   const LocalTable& table;
   const Copies& copies;
+  Rounds rounds;
   TimeAccount time;
   Instant now{};
   Instant next_turn{};

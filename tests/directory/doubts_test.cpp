@@ -18,7 +18,7 @@ class Doubts : public Stage {
     for (const char* name : {"s0", "s1"}) kill(name);
   }
 
-  void revive(const std::string& name, uint64_t heartbeats = 1000) {
+  void revive(const std::string& name, uint64_t heartbeats = 1000, MachineFacts machine = {}) {
     Join left = shard(name).join;
     left.retained_copies.push_back(left.shard);
     kill(name);
@@ -27,6 +27,7 @@ class Doubts : public Stage {
     join.retained_copies = left.retained_copies;
     join.inherits = true;
     join.heartbeats = heartbeats;
+    join.machine = machine;
     run_for(settings.return_wait + 5s);
     ASSERT_TRUE(server(name).is_complete());
   }
@@ -108,16 +109,22 @@ TEST_F(Doubts, MemoryThatSawItsIdEndNeedsNoWord) {
   EXPECT_TRUE(none_waits());
 }
 
-TEST_F(Doubts, DeclaringBareMetalEndsTheWait) {
-  revive("s0");
+TEST_F(Doubts, DeclaredBareMetalNeedsNoWord) {
   ASSERT_EQ(admin({{"command", "settings"}, {"set", {{"bare_metal", 1U}}}})["ok"], true);
-  run_for(1s);
+  revive("s0");
   EXPECT_TRUE(none_waits());
 }
 
-class WokenServer : public Stage, public testing::WithParamInterface<uint64_t> {};
+TEST_F(Doubts, AVirtualMachineIsDoubtedThoughNoHypervisorHides) {
+  ASSERT_EQ(admin({{"command", "settings"}, {"set", {{"bare_metal", 1U}}}})["ok"], true);
+  revive("s0", 1000, {.may_be_virtual = true});
+  EXPECT_TRUE(all_wait());
+}
 
-TEST_P(WokenServer, IsDoubtedOnlyIfItHasLostHeartbeats) {
+class WokenServer : public Stage, public testing::WithParamInterface<std::tuple<uint64_t, bool>> {};
+
+TEST_P(WokenServer, IsDoubtedOnlyIfItHasLostHeartbeatsOrAPeerHasToldIt) {
+  const auto [heartbeats, has_gone_back] = GetParam();
   start(2);
   create("r", 4096);
   ASSERT_EQ(admin({{"command", "rebalance"}, {"enabled", false}})["ok"], true);
@@ -129,16 +136,52 @@ TEST_P(WokenServer, IsDoubtedOnlyIfItHasLostHeartbeats) {
   run_until([&] { return server("s0").members.empty(); });
   kill("s1");
   run_for(2s);
-  shard("s0").join.heartbeats = GetParam();
+  shard("s0").join.heartbeats = heartbeats;
+  shard("s0").join.machine.has_gone_back = has_gone_back;
   set_state("s0", FakeShard::State::kRunning);
   run_for(20s);
   for (const auto& [range, run] : all_runs()) {
     ASSERT_EQ(run.phase(), Phase::kMerging);
-    EXPECT_EQ(run.awaits_sources(), GetParam() < 10);
+    EXPECT_EQ(run.awaits_sources(), heartbeats < 10 || has_gone_back);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Heartbeats, WokenServer, testing::Values(9, 10));
+INSTANTIATE_TEST_SUITE_P(Heartbeats, WokenServer, testing::Combine(testing::Values(9, 10), testing::Bool()));
+
+class JoinThatIsBehind : public Stage {
+ protected:
+  void SetUp() override {
+    start(3);
+    create("r", 4096);
+    deliver(leader().directory, shard("s0").link, Report{.heartbeats = 10}, now);
+    shard("s0").join.heartbeats = 9;
+  }
+
+  void expect_only_its_link_to_close(const Join& join) {
+    const LinkId link = leader().connect(Role::kServer, now);
+    deliver(leader().directory, link, join, now);
+    run_for(5s);
+    EXPECT_FALSE(leader().network.is_open(link));
+    EXPECT_EQ(leader().network.noted("join_with_too_few_heartbeats"), 1);
+    EXPECT_TRUE(server("s0").evicted.empty());
+  }
+};
+
+TEST_F(JoinThatIsBehind, EvictsNoHealthyServer) { expect_only_its_link_to_close(shard("s0").join); }
+
+TEST_F(JoinThatIsBehind, IsNotGivenAnIdThatHasWorked) {
+  Join first = shard("s0").join;
+  first.shard = kNoShard;
+  first.heartbeats = 20;
+  expect_only_its_link_to_close(first);
+}
+
+TEST_F(JoinThatIsBehind, GetsAnImageEvictedThoughNoPeerSuspectsIt) {
+  const ShardId image = shard("s0").join.shard;
+  leader().network.close(shard("s0").link);
+  leader().directory.on_close(shard("s0").link, CloseReason::kBroken, now);
+  run_until([&] { return table().member(image) == nullptr; });
+}
 
 }  // namespace
 }  // namespace pagepool

@@ -35,6 +35,12 @@ class Heirs : public Stage {
     shards.end()[-1].join.inherits = shards.end()[-2].join.inherits = true;
     run_for(1s);
   }
+  void report_from_all(const Report& report) {
+    for (FakeShard& each : shards) {
+      deliver(leader().directory, each.link, report, now);
+      each.join.heartbeats = report.heartbeats;
+    }
+  }
   bool is_dead(const Join& left) { return table().shard(left.shard).record.dead; }
   bool is_inherited(const Join& left) {
     return table().member(table().shard(left.shard).record.member.successor) != nullptr;
@@ -112,7 +118,7 @@ TEST_F(Heirs, MemoryThatLacksALaterIdIsOldAndAllItsIdsDie) {
 
 TEST_F(Heirs, SoIsMemoryThatLacksAHeartbeatWhichAnEarlierLeaderHeard) {
   auto memory = memory_of("s0");
-  for (FakeShard& each : shards) deliver(leader().directory, each.link, Report{.heartbeats = 10}, now);
+  report_from_all({.heartbeats = 10});
   kill("s0");
   run_until([&] { return server("s0").members.empty(); });
   run_for(1s);
@@ -126,8 +132,7 @@ TEST_F(Heirs, SoIsMemoryThatLacksAHeartbeatWhichAnEarlierLeaderHeard) {
 
 TEST_F(Heirs, AnOldImageIsKnownThoughTheLeaderDiedWithItsServer) {
   auto memory = memory_of("s0");
-  for (FakeShard& each : shards)
-    deliver(leader().directory, each.link, Report{.accesses = 1, .heartbeats = 10}, now);
+  report_from_all({.accesses = 1, .heartbeats = 10});
   run_for(2s);
   kill_leader();
   kill("s0");

@@ -13,12 +13,20 @@ byte has[3], image[3];
 bool down[3], dead[3], went_back[3], declared[3], false_word;
 bool has_left[3], image_has_left[3]; /* The memory says that its id has ended. */
 
+bool is_virtual[3], bare_metal; /* The setting is true only if no hypervisor hides, so each server knows. */
+
+#ifdef WITHOUT_ASKING_THE_MACHINE
+#define MAY_GO_BACK(n) (!bare_metal)
+#else
+#define MAY_GO_BACK(n) (!bare_metal || is_virtual[n])
+#endif
+
 #if defined(WITHOUT_DOUBT)
 #define DOUBTED(n) false
 #elif defined(WITHOUT_MARK_OF_THE_END)
-#define DOUBTED(n) (down[n] && !declared[n])
+#define DOUBTED(n) (down[n] && MAY_GO_BACK(n) && !declared[n])
 #else
-#define DOUBTED(n) (down[n] && !has_left[n] && !declared[n])
+#define DOUBTED(n) (down[n] && MAY_GO_BACK(n) && !has_left[n] && !declared[n])
 #endif
 
 #define IS_LISTED(n) (n != PARTIAL || second == PARTIAL)
@@ -51,6 +59,7 @@ inline befall(n) {
 #endif
   :: d_step { !dead[n] -> down[n] = true; dead[n] = true }
   :: d_step { /* Its new process is doubted afresh. */
+       is_virtual[n] ->
        down[n] = true; went_back[n] = true; has[n] = image[n]; has_left[n] = image_has_left[n];
 #ifndef WITHOUT_DOUBTING_EACH_PROCESS
        declared[n] = false
@@ -61,6 +70,11 @@ inline befall(n) {
 }
 
 init {
+  if
+  :: d_step { is_virtual[SURVIVOR] = true; is_virtual[FORMER] = true; is_virtual[PARTIAL] = true }
+  :: d_step { bare_metal = true; is_virtual[SURVIVOR] = true }
+  :: d_step { bare_metal = true; is_virtual[FORMER] = true; is_virtual[PARTIAL] = true }
+  fi;
   do
   :: d_step {
        latest < WRITES && !down[SURVIVOR] && !down[second] ->

@@ -120,6 +120,7 @@ TEST_F(Kill, MemoryShowsThatItsIdLeftForAnErrand) {
 
 TEST_F(Kill, AnyOtherEvictionLeavesItsCountOfHeartbeats) {
   back_up_a_write();
+  change(kRun, pair(kSecond, kSelf, 1));  // A reported count rises only after an answer.
   pass(kStageSettings.heartbeat);
   tell(directory(), Evicted{});
   pass(1s);
@@ -130,6 +131,7 @@ TEST_F(Kill, AnyOtherEvictionLeavesItsCountOfHeartbeats) {
 
 TEST_F(Kill, TheNewProcessOffersItsCopiesUnderANewId) {
   back_up_a_write();
+  change(kRun, pair(kSecond, kSelf, 1));  // A reported count rises only after an answer.
   pass(kStageSettings.heartbeat);
   EXPECT_EQ(network_.take<Report>(directory()).back().message.heartbeats, 2);
   start_again();

@@ -21,6 +21,7 @@
 #include "outage/old_image.h"
 #include "outage/planned.h"
 #include "outage/repeated_cuts.h"
+#include "outage/running_image.h"
 #include "outage/stale_memory.h"
 #include "outage/trial.h"
 #include "plan.h"
@@ -328,6 +329,7 @@ constexpr std::array kKinds{
     Kind{.name = "bad-memory", .draw = draw_plan_with_bad_memory, .interval = 19},
     Kind{.name = "lost-zone", .run = run_lost_zone_trial, .interval = 97, .first = 5},
     Kind{.name = "old-image", .run = run_old_image_trial, .interval = 67, .first = 9},
+    Kind{.name = "running-image", .run = run_running_image_trial, .interval = 71, .first = 10},
     Kind{.name = "crowd", .run = run_crowd_trial, .interval = 4999, .first = 101},
 };
 

@@ -6,8 +6,11 @@
 
 namespace pagepool::directory {
 
-/// ShardRecord::may_be_old of `former`, whose copies the joining shard has, in a pool at that format level.
-[[nodiscard]] bool may_be_old(const ShardRecord& former, const Join& join, uint32_t level);
+/// ShardRecord::may_be_old of `former`, whose copies the joining shard has.
+[[nodiscard]] bool may_be_old(const ShardRecord& former, const Join& join, const Term& term);
+/// Whether the Join has fewer heartbeats than a leader has heard from that member. Then it has been
+/// overtaken, or is from an old image of its machine.
+[[nodiscard]] bool is_behind(const Term& term, const ShardEntry& member, const Join& join);
 /// The servers whose word from an operator would end the wait of some pages.
 [[nodiscard]] std::vector<std::string> doubted_servers(const Term& term);
 /// Takes an operator's word that the memory which the server has now is the latest that it had.

@@ -13,7 +13,8 @@ enum class Cargo : uint8_t { kMessages, kCopies };
   const LinkId link = cargo == Cargo::kCopies ? context.network.dial_paced(member.address)
                                               : context.network.dial(member.address);
   const uint64_t own_process = context.table.members.at(context.self).process;
-  context.network.send(link, PeerHello{context.self, shard, context.table.life, member.process, own_process});
+  context.network.send(link, PeerHello{context.self, shard, context.table.life, member.process, own_process,
+                                       context.rounds.with(shard)});
   return link;
 }
 

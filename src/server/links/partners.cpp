@@ -130,7 +130,8 @@ void Partners::on_turn() {
 void Partners::ping(ShardId shard, Partner& partner) {
   partner.pinged = context_.now;
   ++pings_;
-  send(shard, Ping{pings_, context_.now, context_.settings.read_lease, hooks_.finished_below(shard)});
+  send(shard, Ping{pings_, context_.now, context_.settings.read_lease, hooks_.finished_below(shard),
+                   context_.rounds.with(shard)});
 }
 
 void Partners::probe() {
@@ -295,7 +296,8 @@ void Partners::send_heartbeat(ShardId shard, Line& line, bool is_due) {
     line.dialled = context_.now;
     is_due = true;
   }
-  if (is_due) context_.network.send(line.link, Ping{.asked = context_.now});
+  if (is_due)
+    context_.network.send(line.link, Ping{.asked = context_.now, .round = context_.rounds.with(shard)});
 }
 
 std::vector<ShardId> Partners::all_that(bool Partner::*are) const {

@@ -40,6 +40,11 @@ class Siblings {
   using LastWord = std::atomic<Instant>;
   [[nodiscard]] std::shared_ptr<LastWord> last_word_of(uint64_t process);
 
+  /// How often one of them has found that their machine has resumed an old image.
+  [[nodiscard]] uint32_t resumptions() const { return resumptions_.load(std::memory_order_relaxed); }
+  /// Several may find the same one, so each says how many it knew of.
+  void add_resumption(uint32_t known) { resumptions_.compare_exchange_strong(known, known + 1); }
+
  private:
   [[nodiscard]] std::shared_ptr<const Bulletin> latest(uint64_t& read);
 
@@ -50,6 +55,7 @@ class Siblings {
   std::shared_ptr<const Bulletin> bulletin_;
   std::map<uint64_t, std::weak_ptr<LastWord>> last_words_;
   alignas(64) std::atomic<uint64_t> posted_ = 0;  ///< Every message that a shard handles reads it.
+  std::atomic<uint32_t> resumptions_ = 0;         ///< Likewise.
 };
 
 }  // namespace pagepool

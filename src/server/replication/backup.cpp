@@ -22,6 +22,7 @@ bool arrived_whole(const Replicate& write, Bytes payload) {
 }  // namespace
 
 bool Backup::on_replicate(LinkId link, ShardId from, const Replicate& write, Bytes payload) {
+  if (!callers_.keeps_order(link, from, write.round)) return false;
   // Each link brings a page's writes in order. Two together would not, once some have been dropped behind a
   // gap.
   if (const LinkId other = std::exchange(primaries_[from].link, link); other != link) callers_.close(other);
@@ -53,13 +54,13 @@ bool Backup::apply(LinkId link, ShardId from, const Replicate& write, Bytes payl
   if (stored == Stored::kNeedsPage) {
     context_.network.note("patches_did_not_fit");
     gaps_[key] = {write.epoch, write.id};
-    context_.network.pack(link, Replicated{write.id, key, write.epoch, true});
+    context_.network.pack(link, Replicated{write.id, key, write.epoch, true, context_.rounds.with(from)});
     return true;
   }
   Sender& primary = primaries_[from];
   primary.forget_below(write.finished_below);
   primary.unfinished.push_back({write.id, key});
-  const Replicated confirmation{write.id, key, write.epoch};
+  const Replicated confirmation{write.id, key, write.epoch, false, context_.rounds.with(from)};
   write.form == Form::kPatches ? context_.network.pack(link, confirmation)
                                : context_.network.send(link, confirmation);
   return true;

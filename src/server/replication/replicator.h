@@ -120,7 +120,7 @@ class Replicator {
   void release_to(const Write& last);
   void send(Write& write, const Placement& placement);
   void send_to(ShardId shard, Write& write);
-  [[nodiscard]] Replicate message_of(const Write& write, Form form) const;
+  [[nodiscard]] Replicate message_of(const Write& write, Form form, ShardId to) const;
   [[nodiscard]] StoredPage page_after(const Write& write);
   void finish_acknowledged(Queues::iterator queue);
   /// False if that has ended the queue.

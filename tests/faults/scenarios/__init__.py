@@ -5,8 +5,8 @@ from functools import partial
 
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import (absences, agents, attested_reads, block_device, checks, clients, damage,
-                                    directories, evictions, holders, interfaces, late_doubts, leases, lives,
-                                    operations, overload, returns, room, seals, servers, sickness,
+                                    directories, evictions, holders, images, interfaces, late_doubts, leases,
+                                    lives, operations, overload, returns, room, seals, servers, sickness,
                                     small_operations, timeouts, volume)
 
 Scenario = Callable[[Trial], None]
@@ -65,6 +65,7 @@ PLAIN: list[Scenario] = [
     agents.guest_paused_and_guest_fenced,
     agents.agent_killed_and_stopped,
     agents.guests_scribble_flood_and_die,
+    images.running_image_resumed,
     lives.pool_made_again,
     lives.pool_made_again_under_nbdkit,
     lives.old_server_beside_a_new_pool,

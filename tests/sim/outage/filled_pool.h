@@ -12,8 +12,8 @@ class FilledPool {
  protected:
   static constexpr Duration kLook = 20ms;
 
-  FilledPool(World& world, const PoolShape& shape)
-      : world_(world), random_(world.random()), pool_(world, shape), referee_(pool_, true) {}
+  FilledPool(World& world, const PoolShape& shape, bool watch_shards = true)
+      : world_(world), random_(world.random()), pool_(world, shape), referee_(pool_, watch_shards) {}
 
   [[nodiscard]] const Table& table() const { return referee_.table().table(); }
 

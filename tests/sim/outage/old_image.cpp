@@ -11,10 +11,14 @@ class OldImageTrial final : private FilledPool {
   explicit OldImageTrial(World& world)
       : FilledPool(world, {.settings = {.return_wait = world.random().one_of({0s, 3s})},
                            .etcd_latency = world.random().one_of({1ms, 8ms}),
-                           .virtual_percent = 100,
+                           .virtual_percent = world.random().one_of({50U, 100U}),
                            .shard_capacity_pages = kShardPages}) {}
 
   void run() {
+    // Where bare metal is declared, no hypervisor hides.
+    pool_.configure = [this](Server& /*server*/, ShardConfig& config) {
+      config.machine.may_be_virtual = pool_.settings().bare_metal || random_.percent(50);
+    };
     start(random_.one_of({3U, 4U, 6U}), kShardPages / 2);
     key_ = random_.pick(programs_.front().pages());
     const Placement first = referee_.table().placement(key_);

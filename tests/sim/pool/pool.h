@@ -39,6 +39,7 @@ struct Server {
   Time stopped_at = kEndOfTime;
   const Server* earlier = nullptr;  ///< Whose memory it started with.
   const Server* later = nullptr;
+  bool is_taped = false;  ///< Its one shard can go back to an image in which it runs.
 
   /// The last start that has had its memory.
   [[nodiscard]] const Server& latest() const { return later != nullptr ? later->latest() : *this; }

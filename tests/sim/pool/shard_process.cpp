@@ -18,7 +18,8 @@ ShardProcess::ShardProcess(Wire& wire, Computer& computer, const Server& server,
       server_(server),
       blocks_(server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index]->memory_left()
                                         : nullptr),
-      shard_(*this, blocks_, config) {
+      config_(config),
+      shard_(server.is_taped ? tape_.new_network() : *this, blocks_, config) {
   const ShardProcess* last =
       server.earlier != nullptr ? server.earlier->shards[config.profile.shard_index] : nullptr;
   const bool was_distrusted = last != nullptr && !last->shard_.memory_loss().empty();
@@ -31,7 +32,29 @@ ShardProcess::ShardProcess(Wire& wire, Computer& computer, const Server& server,
   POOL_CHECK(may_be_half_wiped || shard_.memory_loss().empty() != is_old, "the memory of {} {}", name(),
              is_old ? "is an old copy, and passes" : shard_.memory_loss());
   wire.listen(*this, config.profile.address.port);
-  run(shard_);
+  tape_.insert(shard_);
+  server.is_taped ? run(tape_) : run(shard_);
+}
+
+void ShardProcess::resume_running_image(Time when, bool links_survive, bool clock_goes_back) {
+  world().trace("== {} goes back to an image in which it runs", name());
+  has_resumed_image_ = true;
+  const auto remake = [this] {
+    std::destroy_at(&shard_);
+    std::destroy_at(&blocks_);
+    config_.budget = std::make_shared<CopyBudget>();
+    std::construct_at(&shard_, tape_.new_network(), *std::construct_at(&blocks_), config_);
+  };
+  post([this, remake, when, links_survive, clock_goes_back] {
+    tape_.go_back(remake, links_survive, clock_goes_back);
+    stall(when);
+  });
+}
+
+void ShardProcess::note(std::string_view event) {
+  POOL_CHECK(event != "left_as_an_old_image" || has_resumed_image_, "{} takes itself for an old image",
+             name());
+  Actor::note(event);
 }
 
 void ShardProcess::die_after_stores(uint32_t stores, const std::function<void()>& on_death) {

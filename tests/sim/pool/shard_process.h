@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pool/blocks.h"
+#include "pool/tape.h"
 #include "server/shard.h"
 #include "world/actor.h"
 
@@ -25,6 +26,10 @@ class ShardProcess final : public Actor {
   void put_copy_back();
   /// The same with all that the kernel knows of it, as in a virtual machine that goes back to a snapshot.
   void go_back_to_image() { left_.emplace(&copy_.value()); }
+  void take_running_image() { tape_.end(); }
+  /// It stops now.
+  void resume_running_image(Time when, bool links_survive, bool clock_goes_back);
+  void note(std::string_view event) override;
   MutableBytes append(LinkId link, size_t size) override;
 
   [[nodiscard]] const Server& server() const { return server_; }
@@ -63,11 +68,14 @@ class ShardProcess final : public Actor {
   std::optional<Blocks> left_;  ///< Its memory as it was when it died in the middle of a handler.
   std::optional<Blocks> copy_;
   std::vector<std::byte> unsent_;
+  ShardConfig config_;
+  Tape tape_{*this};
   Shard shard_;
   std::vector<ShardId> ids_;
   bool has_run_short_ = false;
   bool died_before_it_served_ = false;  ///< By the end of the handler that first admitted it.
   bool leaves_old_copy_ = false;
+  bool has_resumed_image_ = false;
 };
 
 [[nodiscard]] inline ShardProcess* as_shard(Actor& actor) {

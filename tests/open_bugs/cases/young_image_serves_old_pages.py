@@ -1,17 +1,17 @@
-"""One server goes back to a snapshot in which it was running, while no directory leads. Its partners stay up.
+"""One server goes back to a snapshot in which it was running, one write later. Its partners stay up.
 
 The snapshot is its private memory and its memory file, taken and put back while it waits at one place.
 With --control nothing is put back.
 """
 
+import json
 import os
 import re
 import signal
-import time
 from pathlib import Path
 
 from tests.open_bugs.harness.calls import status_of
-from tests.open_bugs.harness.checks import CONTROL, need, require, verdict
+from tests.open_bugs.harness.checks import CONTROL, need, verdict
 from tests.open_bugs.harness.daemons import Local
 
 PAGES, PAGE = 1024, 4096
@@ -30,12 +30,16 @@ def stops_at(places):
     return False
 
 
-p = Local(silence="1s")
+def primary_of(page):
+    return json.loads(p.run("locate", "r", page, "--json"))["primary"]
+
+
+p = Local(heartbeat="1s", silence="4s")
 p.servers(3, memory="16MiB")
 client = p.client(timeout=30)
 region = client.create_region("r", PAGES)
 region.write_many(range(PAGES), b"o" * PAGE * PAGES)
-time.sleep(2)
+page = next(page for page in range(0, PAGES, 16) if primary_of(page) == "s0")
 process = Path(f"/proc/{p.pid('s0')}")
 memory, image, places = os.open(process / "mem", os.O_RDWR), {}, []
 need("idle moment", lambda: stops_at(places))
@@ -44,20 +48,15 @@ for first, end in re.findall(r"(\w+)-(\w+) rw-p ", (process / "maps").read_text(
         image[int(first, 16)] = os.pread(memory, size, int(first, 16))
 files = {path: open(path, "rb").read(24 << 20) for path in Path("/dev/shm").glob("pagepool-*-s0/*")}
 p.signal("s0", signal.SIGCONT)
-region.write_many(range(PAGES), b"n" * PAGE * PAGES)
-time.sleep(3)
-require(not p.evicted(), "taking the snapshot got the server evicted")
-
+region.write(page, b"n" * PAGE)
 need("idle moment", lambda: stops_at(places))
-p.crash("d0")
 if not CONTROL:
     for address, data in image.items():
         os.pwrite(memory, data, address)
     for path, data in files.items():
         with open(path, "r+b") as file:
             file.write(data)
-time.sleep(3)
 p.signal("s0", signal.SIGCONT)
-found = bytearray(PAGE * PAGES)
-status = status_of(lambda: region.read_many(range(PAGES), found, timeout=10))
-verdict(b"o" in found, f"reads gave {status}, and {found.count(b'o') // PAGE} of {PAGES} pages are old")
+found = bytearray(PAGE)
+status = status_of(lambda: region.read_many([page], found, timeout=10))
+verdict(b"o" in found, f"the read gave {status}, and {bytes(found[:1])!r} after the write of b'n'")
