@@ -1,11 +1,12 @@
 // Which types may be a hash table's keys. hash_table.h uses this too, so it keeps to C++11.
 #pragma once
 
+#include <array>
 #include <type_traits>
 
 namespace pagepool {
 
-/// Whether `Key` is known to hold no address.
+/// Whether `Key` is known to hold no address. A program may specialize it for a class of its own.
 template <typename Key, typename = void>
 struct HoldsNoAddress
     : std::integral_constant<bool, std::is_integral<Key>::value || std::is_enum<Key>::value> {};
@@ -30,7 +31,7 @@ struct CastsFromBytes<
 template <bool kOnlyAddresses>
 struct InnermostField {
   template <typename Field, typename = typename std::enable_if<!__is_aggregate(Field)>::type,
-            typename = typename std::enable_if<!(kOnlyAddresses && CastsFromBytes<Field>::value)>::type>
+            typename = typename std::enable_if<!(kOnlyAddresses && HoldsNoAddress<Field>::value)>::type>
   operator Field() const;  // NOLINT(google-explicit-constructor)
 };
 template <typename Key, typename... Before>
@@ -45,9 +46,16 @@ struct HasAddressField<Key, true, Before...>
           decltype(takes_address_after<Key, Before...>(0))::value, std::true_type,
           HasAddressField<Key, (sizeof...(Before) < 32), Before..., InnermostField<false>>>::type {};
 
+/// Nothing can look into a class that is no aggregate, if the cast has that fault.
+template <typename Key>
+struct MayHideAddress
+    : std::integral_constant<bool, CastsFromBytes<std::array<void*, 1>>::value&& __is_class(Key) &&
+                                       !__is_aggregate(Key) && sizeof(Key) >= sizeof(void*)> {};
+
 template <typename Key>
 struct HoldsNoAddress<Key, typename std::enable_if<CastsFromBytes<Key>::value>::type>
-    : std::integral_constant<bool, !HasAddressField<Key, __is_aggregate(Key)>::value> {};
+    : std::integral_constant<bool, !MayHideAddress<Key>::value &&
+                                       !HasAddressField<Key, __is_aggregate(Key)>::value> {};
 #endif
 #endif
 
@@ -62,4 +70,5 @@ struct IsPlainKey
 
 #define PAGEPOOL_NOT_PLAIN_                                                                               \
   "the keys' type may have padding or hold an address, which would make one key count as many: fill its " \
-  "gaps with fields, and copy what a pointer or view refers to into an array. "
+  "gaps with fields, and copy what a pointer or view refers to into an array. GCC 12 cannot see into a "  \
+  "class with a constructor or private members: specialize pagepool::HoldsNoAddress for it. "

@@ -36,8 +36,15 @@ CPP_CALLER = """
 struct Padded { uint32_t a; uint8_t b; };
 struct Named { uint64_t sample; std::string_view name; };
 class Kmer { public: constexpr explicit Kmer(const char* text) : bits_(*text) {} protected: uint64_t bits_; };
+#ifndef __clang__
+template <> struct pagepool::HoldsNoAddress<Kmer> : std::true_type {};
+#endif
+class Codon { public: constexpr explicit Codon(char base) : bases_{base} {} protected: char bases_[3]; };
 struct Whole { uint32_t a; std::array<char, 4> b; Kmer c[2]; };
 struct Listed { uint32_t a[2]; const char* names[2]; };
+struct Bigram { constexpr explicit Bigram(std::string_view a) : words{a, a} {} std::string_view words[2]; };
+class Hidden { protected: std::array<const char*, 1> names_; };
+struct Outer { uint64_t sample; Hidden inner[1]; };
 template <typename Key> void add(pagepool::HashTable::Writer& writer, std::span<Key> keys = {}) {
   writer.add(keys, 1);
 }
@@ -91,8 +98,9 @@ def test_the_cpp_calls_take_only_plain_keys(compiler: str) -> None:
     def check(*types: str) -> str:
         return complaints(compiler, "c++20", CPP_CALLER % "; ".join(f"add<{key}>(writer)" for key in types))
 
-    assert check("uint64_t", "const std::byte", "std::array<char, 16>", "char[16]", "Whole", "Kmer") == ""
+    sound = ["uint64_t", "const std::byte", "std::array<char, 16>", "char[16]", "Whole", "Kmer", "Codon"]
+    assert check(*sound) == ""
     unsound = ["Padded", "double", "const char*", "std::string_view", "std::span<char>", "Named",
-               "Listed", "std::array<std::string_view, 2>"]
+               "Listed", "std::array<std::string_view, 2>", "Bigram", "Hidden", "Outer"]
     refusals = [line for line in check(*unsound).splitlines() if "error:" in line]
     assert len(refusals) == len(unsound) and all(MANY in line for line in refusals)

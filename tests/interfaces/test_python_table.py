@@ -141,7 +141,7 @@ def test_keys_may_be_records_unless_they_have_padding(create):
     padded = numpy.dtype("u8, u1", align=True)
     with table.writer(0) as writer:
         writer.add(numpy.zeros(2, "u8, (2,)u4"), position=1)
-        for dtype in (padded, [("inner", padded, (1,))]):
+        for dtype in (padded, [("inner", padded, (1,))], [("wide", numpy.longdouble)]):
             with pytest.raises(pagepool.Invalid, match="padding"):
                 writer.add(numpy.zeros(2, dtype), position=2)
         with pytest.raises(pagepool.Invalid, match="addresses"):

@@ -42,6 +42,7 @@ def _has_padding(dtype: Any) -> bool:
     record = dtype.base
     fields = [record[name] for name in record.names or ()]
     return (0 < sum(field.itemsize for field in fields) < record.itemsize
+            or record.char in "gG"  # A long double has unused bytes.
             or any(map(_has_padding, fields)))
 
 
