@@ -84,6 +84,7 @@ class Redo {
   }
 
   [[nodiscard]] bool is_well_formed() const;
+  [[gnu::always_inline]] inline void fill_slot(uint32_t shape);
   /// It may be repeated from any point.
   void apply();
   void set_shape(MemoryChange::Shape shape);
