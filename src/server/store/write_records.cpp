@@ -1,6 +1,16 @@
 #include "server/store/write_records.h"
 
 namespace pagepool {
+namespace {
+
+Ledger::Note note_of(ShardId owner, const WriteRecord& record) {
+  return {owner,
+          record.conflict ? NoteKind::kConflict : NoteKind::kWrite,
+          {record.key, raw(record.client), record.sequence, record.version},
+          record.findings};
+}
+
+}  // namespace
 
 void WriteRecords::prefetch(PageKey key) const {
   if (const RecordBucket* bucket = buckets_.find(key / kBucketPages)) bucket->prefetch_end();
@@ -20,13 +30,14 @@ void WriteRecords::add(const WriteRecord& record, CellId cell, Keeper keeper) {
 
 void WriteRecords::add_to_change(std::span<const WriteRecord> records, Keeper keeper) {
   for (const WriteRecord& record : records) {
-    const Ledger::Note note{owner_,
-                            record.conflict ? NoteKind::kConflict : NoteKind::kWrite,
-                            {record.key, raw(record.client), record.sequence, record.version},
-                            record.findings};
+    const Ledger::Note note = note_of(owner_, record);
     add(record, records.size() == 1 ? ledger_.add_to_change(note) : ledger_.add_passing(note), keeper);
   }
   ledger_.pass_with_change();
+}
+
+void WriteRecords::replace_in_change(CellId draft, const WriteRecord& record) {
+  add(record, ledger_.add_to_change(note_of(owner_, record), draft), Keeper::kAny);
 }
 
 void WriteRecords::recover(CellId cell, const Ledger::Note& note) {

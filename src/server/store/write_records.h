@@ -33,6 +33,8 @@ class WriteRecords {
   /// Keeps records for which room has been made. They last from the next commit on, which Ledger::settle()
   /// must follow if there are several.
   void add_to_change(std::span<const WriteRecord> records, Keeper keeper);
+  /// The same for one, which takes the place of the note `draft`.
+  void replace_in_change(CellId draft, const WriteRecord& record);
   /// Takes up the note of an earlier process.
   void recover(CellId cell, const Ledger::Note& note);
   /// Takes out the records in `range`, and leaves their notes to the caller.
