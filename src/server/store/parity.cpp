@@ -42,7 +42,7 @@ template <typename Items>
 Parity parity_of(const Items& items) {
   Parity parity;
   items.for_each([&](auto place, const Items::Words& words) {
-    if (words != typename Items::Words{}) follow_change(parity, Seat(place), {}, words);
+    if (words != typename Items::Words{}) follow_change(parity, Seat(place), SummedWords(typename Items::Words{}), SummedWords(words));
   });
   return parity;
 }
@@ -113,7 +113,7 @@ class Restoration {
       const Seat seat(place);
       const auto damaged = words;
       for (size_t at = 0; at < words.size(); ++at) words[at] ^= bits[seat.column + at];
-      follow_change(parity, seat, damaged, words);
+      follow_change(parity, seat, SummedWords(damaged), SummedWords(words));
       bits = flipped(parity);
     }
     if (!fits(parity)) return false;

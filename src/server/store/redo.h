@@ -17,10 +17,11 @@ class Redo {
 
   /// For at most two frames, and once for each.
   [[gnu::always_inline]] void set_stamp(FrameId frame, const Stamp& stamp) {
-    follow(annex_.parities.stamps, Seat(frame), map_.sound_stamp(frame), stamp);
+    const SummedWords after(words_of(stamp));
+    follow(annex_.parities.stamps, Seat(frame), map_.sound_words(frame), after);
     const uint64_t index = std::exchange(stamp_count_, stamp_count_ + 1);
     change_.frames[index] = frame;
-    copy_words(change_.stamps[index], stamp);
+    store_words(change_.stamps[index], after.words);
   }
   /// For the first of those frames. The bytes must stay until commit().
   void set_page(Bytes page) {
@@ -36,12 +37,12 @@ class Redo {
     bytes_ = patches;
     copy_few_bytes(slot_.bytes.data(), patches);
   }
-  /// For one cell.
-  [[gnu::always_inline]] void set_cell(CellPlace place, const Cell& cell) {
-    follow(annex_.parities.cells, Seat(place), map_.cell(place), cell);
+  /// For one cell, which now holds `before`.
+  [[gnu::always_inline]] void set_cell(CellPlace place, const SummedCell& before, const SummedCell& after) {
+    follow(annex_.parities.cells, Seat(place), before, after);
     has_cell_ = 1;
     change_.place = place;
-    copy_words(change_.cell, cell);
+    store_words(change_.cell, after.words);
   }
   /// Whether the cells that are passing belong to their heirs. It holds for later changes too.
   void set_passed(bool have_passed) { have_passed_ = have_passed ? MemoryTotals::kPassed : 0; }
@@ -69,18 +70,11 @@ class Redo {
  private:
   using Payload = MemoryChange::Payload;
 
-  template <typename StampOrCell>
-  [[gnu::always_inline]] void follow(Parity& parity, Seat seat, const StampOrCell& before,
-                                     const StampOrCell& after) {
-    digest_change_ = digest_change_ + digest_of(after) - digest_of(before);
-    follow_change(parity, seat, words_of(before), words_of(after));
-  }
-  template <typename StampOrCell>
-  [[gnu::always_inline]] static void copy_words(StampOrCell& to, const StampOrCell& from) {
-    auto* out = reinterpret_cast<std::byte*>(&to);
-    const auto words = words_of(from);
-#pragma GCC unroll 8
-    for (size_t at = 0; at < words.size(); ++at) std::memcpy(out + at * kWordSize, &words[at], kWordSize);
+  template <size_t kSize>
+  [[gnu::always_inline]] void follow(Parity& parity, Seat seat, const SummedWords<kSize>& before,
+                                     const SummedWords<kSize>& after) {
+    digest_change_ = digest_change_ + digest_of_words(after.words) - digest_of_words(before.words);
+    follow_change(parity, seat, before, after);
   }
 
   [[nodiscard]] bool is_well_formed() const;
