@@ -10,8 +10,10 @@
 namespace pagepool {
 namespace {
 
+using testing::AllOf;
 using testing::AnyOf;
 using testing::HasSubstr;
+using testing::Not;
 
 constexpr ShardId kOld{1};
 constexpr ShardId kNew{2};
@@ -225,6 +227,71 @@ TEST(Recovery, DraftsOutgrowTheRootAndGiveTheirFramesBack) {
     }
   }
   EXPECT_TRUE(blocks.held.empty());
+}
+
+enum class Kind : uint8_t { kPatches, kPage, kConflict };
+
+/// The second write to page 1, whose first filled it with ones.
+UnfinishedWrite add_draft(Copies& copies, Kind kind, size_t findings) {
+  const StoredPage page = copies.pages.find(1).value();
+  UnfinishedWrite write{
+      1, record_of(1, 2, findings), {{Epoch{1}, 2}, page_checksum(1, filled(2))}, page.stamp.version};
+  write.record.version = 2;
+  write.record.conflict = kind == Kind::kConflict;
+  if (kind == Kind::kPatches) {
+    Step{Operation::write_range, 8, Bytes(filled(2)).first(100)}.append_to(write.patches);
+    write.stamp.checksum = page.checksum_after(write.patches);
+  }
+  EXPECT_TRUE(copies.drafts.add(kOld, write, kind == Kind::kPage ? filled(2) : std::vector<std::byte>{}));
+  return write;
+}
+
+/// Returns what the next process finds, and whether the kill came in time.
+std::pair<std::string, bool> kill_in_finish(Kind kind, size_t findings, int stores) {
+  HeapBlocks blocks;
+  bool is_killed = false;
+  {
+    Process first(blocks);
+    Copies copies = first.join(kOld);
+    EXPECT_TRUE(put(copies, 1, 1));
+    UnfinishedWrite write = add_draft(copies, kind, findings);
+    is_killed = blocks.kill_after(stores, [&] { EXPECT_TRUE(copies.finish(write)); });
+  }
+  Process next(blocks);
+  EXPECT_EQ(next.found.loss + next.found.refusal, "");
+  const auto made = next.retained.draft(kOld, 1, {Epoch{1}, 2}, next.frames).value();
+  return {next.inherited(kOld) + (made ? "and a draft of " + describe(*made) : ""), is_killed};
+}
+
+TEST(Recovery, AKillAsAWriteIsFinishedLeavesEitherItsDraftOrItsPageAndRecord) {
+  for (const Kind kind : {Kind::kPatches, Kind::kPage, Kind::kConflict}) {
+    for (const size_t findings : {1, 15}) {
+      const std::string before = kill_in_finish(kind, findings, 0).first;
+      const std::string after = kill_in_finish(kind, findings, INT_MAX).first;
+      EXPECT_EQ(before.find("draft") != std::string::npos, kind != Kind::kConflict) << before;
+      EXPECT_THAT(before, Not(HasSubstr("write 102")));
+      EXPECT_THAT(after, AllOf(HasSubstr("write 102"), Not(HasSubstr("draft"))));
+      for (int stores = 1;; ++stores) {
+        const auto [found, is_killed] = kill_in_finish(kind, findings, stores);
+        ASSERT_THAT(found, AnyOf(before, after)) << "after " << stores;
+        if (!is_killed) break;
+      }
+    }
+  }
+}
+
+TEST(Ledger, AFinishedDraftGivesBackEachCellThatItsRecordDoesNotKeep) {
+  HeapBlocks blocks;
+  Process process(blocks);
+  Copies copies = process.join(kOld);
+  ASSERT_TRUE(put(copies, 1, 1));
+  blocks.is_exhausted = true;
+  for (size_t count = 0; count < kLeastRootSize / sizeof(Cell) + kBlockSize / sizeof(Cell); ++count) {
+    UnfinishedWrite write = add_draft(copies, Kind::kConflict, 15);
+    ASSERT_TRUE(write.note != kNoCell && copies.finish(write)) << count;
+    copies.drafts.erase(write);
+    copies.records.erase(only(1));
+  }
 }
 
 TEST(Recovery, AMissingBlockIsNoticedAndTheMemoryCanBeUsedAgain) {

@@ -42,7 +42,8 @@ template <typename Items>
 Parity parity_of(const Items& items) {
   Parity parity;
   items.for_each([&](auto place, const Items::Words& words) {
-    if (words != typename Items::Words{}) follow_change(parity, Seat(place), SummedWords(typename Items::Words{}), SummedWords(words));
+    if (words != typename Items::Words{})
+      follow_change(parity, Seat(place), SummedWords(typename Items::Words{}), SummedWords(words));
   });
   return parity;
 }
