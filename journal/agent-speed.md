@@ -95,6 +95,11 @@ Matching direct links in every shape needs the split by shards above. Using thre
 
 ## The default
 
+**One thread.** Each thread that gets over 5,000 requests a second polls on a core of its own, so a Tarnby machine's 37,500 kept all four busy. In a trial at that rate three threads took 2.80 cores with a median read of 159 µs,
+and one took 1.00 with 126 µs. Over 400 machines one thread saves 1,200 cores and three quarters of the sockets. The cost falls on a machine that needs over about 100,000 blocking calls a second: it must now ask for more.
+
+### The earlier default
+
 One thread for every four cores, and at most four. Those relay over 1,000,000 deep accesses a second, which is more than a link of 25 Gbit/s carries, and ten times a Tarnby machine's load in blocking calls. One thread was just that load on the slower machine.
 More would add sockets to every server for rates that only loopback allows. Starting threads as load grows would be better, but a job connects before it loads, and a guest cannot change threads without a break.
 

@@ -5,7 +5,6 @@
 
 #include "pagepool/pagepool.hpp"
 #include "runtime/config.h"
-#include "runtime/resources.h"
 #include "tests/support/local_pool.h"
 
 namespace pagepool {
@@ -23,12 +22,24 @@ class TwoThreads : public testing::Test {
     ASSERT_TRUE(client->fetch_add(region, 0, 0, 1).ok());
   }
 
-  void start_agent(const char* awaited) {
-    agent.emplace(pool.command({"agent", "--threads", "2", "--state-dir", pool.dir()}));
+  void start_agent(const char* awaited, const char* threads = "2") {
+    agent.emplace(pool.command({"agent", "--threads", threads, "--state-dir", pool.dir()}));
     ASSERT_TRUE(eventually([&] { return agent->err().find(awaited) != std::string::npos; }));
   }
 
   [[nodiscard]] nlohmann::json listed() const { return pool.json({"hosts"})["hosts"]; }
+
+  void expect_service_with_no_directory_after_a_restart(const char* threads) {
+    const std::vector<DirectoryEntry> directories = load_config(pool.config()).directories;
+    for (const DirectoryEntry& entry : directories) pool.signal(entry.name, SIGSTOP);
+    agent->signal(SIGTERM);
+    agent->wait();
+    start_agent("serving", threads);
+    const Request addition = client->fetch_add(region, 0, 0, 1);
+    for (const DirectoryEntry& entry : directories) pool.signal(entry.name, SIGCONT);
+    ASSERT_EQ(addition.status, Status::ok);
+    EXPECT_EQ(addition.previous, 1);
+  }
 
   LocalPool pool{{"--servers", "2", "--memory", "64MiB", "--set", "host_lease=30s"}};
   std::optional<Child> agent;
@@ -45,15 +56,11 @@ TEST_F(TwoThreads, EachProcessHasOneAndTheNextProcessAnother) {
 
 TEST_F(TwoThreads, AGuestThatGetsTheOtherAfterARestartNeedsNoDirectory) {
   neighbour.reset();
-  const std::vector<DirectoryEntry> directories = load_config(pool.config()).directories;
-  for (const DirectoryEntry& entry : directories) pool.signal(entry.name, SIGSTOP);
-  agent->signal(SIGTERM);
-  agent->wait();
-  start_agent("serving");
-  const Request addition = client->fetch_add(region, 0, 0, 1);
-  for (const DirectoryEntry& entry : directories) pool.signal(entry.name, SIGCONT);
-  ASSERT_EQ(addition.status, Status::ok);
-  EXPECT_EQ(addition.previous, 1);
+  expect_service_with_no_directory_after_a_restart("2");
+}
+
+TEST_F(TwoThreads, NorDoesOneWhoseThreadARestartRemoves) {
+  expect_service_with_no_directory_after_a_restart("1");
 }
 
 TEST_F(TwoThreads, WhenOneIsFencedBothJoinAgainAndTheGuestsGoOn) {
@@ -73,13 +80,11 @@ TEST_F(TwoThreads, EachHasANameThatCanBeFenced) {
   EXPECT_EQ(pool.json({"fence", before[1]["name"].get<std::string>()})["host"], before[1]["id"]);
 }
 
-TEST(AgentThreads, ThereIsOneForEveryFourCoresUpToFour) {
+TEST(AgentThreads, ThereIsOneByDefault) {
   const LocalPool pool({"--servers", "2", "--memory", "64MiB"});
   const Child agent(pagepool_command({"agent", "--config", pool.config(), "--state-dir", pool.dir()}));
   ASSERT_TRUE(eventually([&] { return agent.err().find("joined") != std::string::npos; }));
-  const Resources resources = read_resources();
-  const double cores = std::min(static_cast<double>(resources.cores), resources.cpu_quota);
-  EXPECT_EQ(pool.json({"hosts"})["hosts"].size(), 1 + (cores > 4) + (cores > 8) + (cores > 12));
+  EXPECT_EQ(pool.json({"hosts"})["hosts"].size(), 1);
 }
 
 TEST(AgentThreads, NoneOrTooManyAreRefused) {

@@ -23,7 +23,7 @@ TREES = {"plain": "", "asan": "-asan", "tsan": "-tsan"}
 CORES_A_TIMED_JOB = 4
 USUAL_SECONDS = {"plain": 1.5, "asan": 2, "tsan": 2.5}
 WIDE_TESTS = {
-    "AgentThreads.ThereIsOneForEveryFourCoresUpToFour": 20,
+    "AgentThreads.ThereIsOneByDefault": 8,  # A default that went by the cores would show.
     "interfaces.assembler": 8,  # On four, under TSan, it takes half of its limit.
 }
 SEEDS_A_JOB = 200

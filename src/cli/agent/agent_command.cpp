@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 
-#include <cmath>
-
 #include "cli/agent/running_agent.h"
 #include "cli/agent/state_file.h"
 #include "cli/commands.h"
@@ -19,25 +17,15 @@ constexpr Duration kLookInterval = 100ms;
 constexpr Duration kRestForEachRun = 25us;
 constexpr uint64_t kUsualCache = uint64_t{1} << 30U;
 constexpr uint32_t kMostThreads = 16;
-/// So many relay more than a link of 25 Gbit/s carries, and each adds a socket to every shard.
-constexpr uint32_t kMostUsualThreads = 4;
-constexpr double kCoresForEachThread = 4;
 
 struct AgentOptions {
-  std::optional<uint32_t> threads;
+  /// More relay more, but each polls on a core of its own and adds a socket to every shard. Give more to a
+  /// machine that needs over about 100,000 blocking calls a second: journal/agent-speed.md.
+  uint32_t threads = 1;
   std::optional<Size> cache;
   std::optional<Address> http;
   std::string state_dir = "/dev/shm";
 };
-
-uint32_t thread_count(const AgentOptions& options, const Resources& resources) {
-  const double cores = std::min(static_cast<double>(resources.cores), resources.cpu_quota);
-  const auto usual = static_cast<uint32_t>(std::ceil(cores / kCoresForEachThread));
-  const uint32_t threads = options.threads.value_or(std::min(usual, kMostUsualThreads));
-  require(threads >= 1 && threads <= kMostThreads,
-          fmt::format("--threads must be from 1 to {}", kMostThreads));
-  return threads;
-}
 
 uint64_t cache_size(const AgentOptions& options, const Resources& resources) {
   if (!options.cache) return std::min(kUsualCache, resources.memory / 2);
@@ -72,7 +60,9 @@ Exit serve(const Invocation& call, const AgentOptions& options) {
   ignore_stray_signals();
   const Config config = call.config();
   const Resources resources = read_resources();
-  const RunningAgent::Size size{thread_count(options, resources), cache_size(options, resources)};
+  require(options.threads >= 1 && options.threads <= kMostThreads,
+          fmt::format("--threads must be from 1 to {}", kMostThreads));
+  const RunningAgent::Size size{options.threads, cache_size(options, resources)};
   const Address address = agent_address(config);
   const Endpoint::Log log = daemon_log("agent");
   const StopSignals signals;
@@ -107,9 +97,7 @@ void declare_agent(const Command& program) {
           "Programs that start while it runs use it, with no change. It needs only the host key. If it is "
           "restarted\nwithin half a lease, they go on without calling renew().\n\n"
           "Example:\n  pagepool agent --config host.toml")
-      .option("--threads", options->threads,
-              "Threads that relay, each with its own links to the servers [one for every four cores, and at "
-              "most 4]")
+      .option("--threads", options->threads, "Threads that relay, each with its own links to the servers")
       .option("--cache", options->cache,
               "The most memory for pages of sealed regions, which all programs share [1GiB, or half the "
               "memory if that is less]")
