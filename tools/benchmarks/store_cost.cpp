@@ -67,7 +67,11 @@ class Pair {
     const StoredPage before = primary_.copies.pages.find(key).value_or(StoredPage{});
     write.id = ++sequence_;
     write.base = before.stamp.version;
-    write.record = {key, ClientId{1}, sequence_, write.base.count + 1};
+    write.record.key = key;
+    write.record.client = ClientId{1};
+    write.record.sequence = sequence_;
+    write.record.version = write.base.count + 1;
+    write.record.findings.clear();
     write.patches.clear();
     if (adds) {
       const uint64_t sum = write.record.findings.emplace_back(word_at(before.data, 0)) + 1;
