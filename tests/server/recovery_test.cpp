@@ -229,25 +229,26 @@ TEST(Recovery, DraftsOutgrowTheRootAndGiveTheirFramesBack) {
   EXPECT_TRUE(blocks.held.empty());
 }
 
-enum class Kind : uint8_t { kPatches, kPage, kConflict };
+enum class DraftKind : uint8_t { kPatches, kPage, kConflict };
 
 /// The second write to page 1, whose first filled it with ones.
-UnfinishedWrite add_draft(Copies& copies, Kind kind, size_t findings) {
+UnfinishedWrite add_draft(Copies& copies, DraftKind kind, size_t findings) {
   const StoredPage page = copies.pages.find(1).value();
   UnfinishedWrite write{
       1, record_of(1, 2, findings), {{Epoch{1}, 2}, page_checksum(1, filled(2))}, page.stamp.version};
   write.record.version = 2;
-  write.record.conflict = kind == Kind::kConflict;
-  if (kind == Kind::kPatches) {
+  write.record.conflict = kind == DraftKind::kConflict;
+  if (kind == DraftKind::kPatches) {
     Step{Operation::write_range, 8, Bytes(filled(2)).first(100)}.append_to(write.patches);
     write.stamp.checksum = page.checksum_after(write.patches);
   }
-  EXPECT_TRUE(copies.drafts.add(kOld, write, kind == Kind::kPage ? filled(2) : std::vector<std::byte>{}));
+  EXPECT_TRUE(
+      copies.drafts.add(kOld, write, kind == DraftKind::kPage ? filled(2) : std::vector<std::byte>{}));
   return write;
 }
 
 /// Returns what the next process finds, and whether the kill came in time.
-std::pair<std::string, bool> kill_in_finish(Kind kind, size_t findings, int stores) {
+std::pair<std::string, bool> kill_in_finish(DraftKind kind, size_t findings, int stores) {
   HeapBlocks blocks;
   bool is_killed = false;
   {
@@ -264,11 +265,11 @@ std::pair<std::string, bool> kill_in_finish(Kind kind, size_t findings, int stor
 }
 
 TEST(Recovery, AKillAsAWriteIsFinishedLeavesEitherItsDraftOrItsPageAndRecord) {
-  for (const Kind kind : {Kind::kPatches, Kind::kPage, Kind::kConflict}) {
+  for (const DraftKind kind : {DraftKind::kPatches, DraftKind::kPage, DraftKind::kConflict}) {
     for (const size_t findings : {1, 15}) {
       const std::string before = kill_in_finish(kind, findings, 0).first;
       const std::string after = kill_in_finish(kind, findings, INT_MAX).first;
-      EXPECT_EQ(before.find("draft") != std::string::npos, kind != Kind::kConflict) << before;
+      EXPECT_EQ(before.find("draft") != std::string::npos, kind != DraftKind::kConflict) << before;
       EXPECT_THAT(before, Not(HasSubstr("write 102")));
       EXPECT_THAT(after, AllOf(HasSubstr("write 102"), Not(HasSubstr("draft"))));
       for (int stores = 1;; ++stores) {
@@ -287,7 +288,7 @@ TEST(Ledger, AFinishedDraftGivesBackEachCellThatItsRecordDoesNotKeep) {
   ASSERT_TRUE(put(copies, 1, 1));
   blocks.is_exhausted = true;
   for (size_t count = 0; count < kLeastRootSize / sizeof(Cell) + kBlockSize / sizeof(Cell); ++count) {
-    UnfinishedWrite write = add_draft(copies, Kind::kConflict, 15);
+    UnfinishedWrite write = add_draft(copies, DraftKind::kConflict, 15);
     ASSERT_TRUE(write.note != kNoCell && copies.finish(write)) << count;
     copies.drafts.erase(write);
     copies.records.erase(only(1));
