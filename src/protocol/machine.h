@@ -8,6 +8,7 @@
 #include "protocol/clock_id.h"
 #include "protocol/frame.h"
 #include "protocol/ids.h"
+#include "protocol/lulls.h"
 #include "protocol/packs.h"
 
 namespace pagepool {
@@ -37,17 +38,16 @@ class Network {
   /// The link takes messages at once, and sends them when both ends have proved the key.
   /// A failure arrives as on_close. There is no timeout.
   [[nodiscard]] virtual LinkId dial(const Address& address) = 0;
-  /// The same, for traffic that the caller paces and bounds, so that the system need not.
+  /// The same, for a bulk link, whose traffic the caller paces and bounds, so that the system need not.
   [[nodiscard]] virtual LinkId dial_paced(const Address& address) { return dial(address); }
   /// Sends what it can without waiting, then closes. No event follows for this link.
   virtual void close(LinkId link) = 0;
   /// Bytes queued on `link` that the system has not yet taken.
   [[nodiscard]] virtual size_t backlog(LinkId link) const = 0;
-  /// Says that nobody waits for what comes on `link`, so it is best read after the others. Its peer
-  /// paces it, as after dial_paced().
+  /// Makes `link` a bulk link: reading it is background work. Its peer paces it, as after dial_paced().
   virtual void mark_bulk(LinkId /*link*/) {}
-  /// For how long its thread has worked, system calls included, up to the last wait.
-  [[nodiscard]] virtual Duration time_worked() const { return {}; }
+  /// Of the turn that is under way.
+  [[nodiscard]] virtual Leeway leeway() const { return Leeway::kLull; }
   /// Which clock gave `now`. It changes if the process is restored from a checkpoint, so ask at each use.
   [[nodiscard]] virtual ClockId clock_id(Instant now) = 0;
   /// The date, as time since 1970. It may jump, so it is only for showing to people.
@@ -127,6 +127,8 @@ class Machine {
   /// cheap when nothing is due. Returning `now` asks for another turn as soon as waiting events have been
   /// served.
   virtual Instant on_turn(Instant now) = 0;
+  /// As of the end of its last turn.
+  [[nodiscard]] virtual Background background() const { return {}; }
 };
 
 }  // namespace pagepool

@@ -70,6 +70,8 @@ size_t Endpoint::backlog(LinkId link) const { return links_.backlog(*this, link)
 
 void Endpoint::mark_bulk(LinkId link) { links_.mark_bulk(*this, link); }
 
+Leeway Endpoint::leeway() const { return schedule_.leeway(); }
+
 MutableBytes Endpoint::append(LinkId link, size_t size) { return links_.append(*this, link, size); }
 
 uint64_t Endpoint::draw_secret() { return random_value<uint64_t>(); }

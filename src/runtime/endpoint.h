@@ -74,7 +74,7 @@ class Endpoint final : public Network {
   void close(LinkId link) override;
   [[nodiscard]] size_t backlog(LinkId link) const override;
   void mark_bulk(LinkId link) override;
-  [[nodiscard]] Duration time_worked() const override { return loop_.time_worked(); }
+  [[nodiscard]] Leeway leeway() const override;
   [[nodiscard]] ClockId clock_id(Instant now) override { return clock_.id(now); }
   [[nodiscard]] Duration date(Instant /*now*/) const override {
     return std::chrono::system_clock::now().time_since_epoch();

@@ -50,7 +50,8 @@ class Loop {
   /// Any thread, but one at a time. Returns when something has happened, or after `timeout`, which may be
   /// zero or less.
   void wait(Duration timeout, Events& events) const;
-  /// Reads sockets and hands frames to machines. Runs posted functions.
+  /// Reads sockets and hands frames to machines. Runs posted functions. Does a step of background work if
+  /// nothing else is ready, and otherwise those that are owed.
   void dispatch(Events& events, LongRound long_round = LongRound::kGoesOn);
   /// Gives a turn to each machine that had events, was touched or is due, and then sends what is queued.
   /// Returns when to settle next if nothing happens before: a time that has passed, a later one or kNever.
@@ -70,8 +71,6 @@ class Loop {
   void run(Duration busy_poll = {}, const std::function<bool()>& stays_awake = {});
   /// The longest that run() has taken between two waits, in the last minute or two.
   [[nodiscard]] Duration longest_turn() const;
-  /// All that it has taken between waits.
-  [[nodiscard]] Duration time_worked() const;
   /// Any thread. Makes run() settle once more and return.
   void stop();
   /// Any thread. Ends a wait(), now or when the next one starts.

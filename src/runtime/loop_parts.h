@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "runtime/background_work.h"
 #include "runtime/event_queue.h"
 #include "runtime/links/link_table.h"
 #include "runtime/longest_turn.h"
@@ -17,7 +18,7 @@ struct Loop::Parts {
   LinkTable links{queue.descriptor()};
   Schedule schedule;
   LongestTurn longest_turn;
-  Duration time_worked{};
+  BackgroundWork background{links, schedule};
   std::atomic<bool> stopping = false;
   std::mutex posted_mutex;
   std::vector<std::function<void()>> posted;

@@ -18,6 +18,7 @@ size_t Schedule::add_seat() {
 void Schedule::remove_seat(size_t seat) {
   seats_[seat].machine = nullptr;
   seats_[seat].due = kNever;
+  set_background(seat, {});
   vacant_.push_back(seat);
 }
 
@@ -46,8 +47,35 @@ void Schedule::run_turns() {
     const Instant due = seats_[seat].machine->on_turn(clock_now());
     seats_[seat].due = due;
     earliest_ = std::min(earliest_, due);
+    set_background(seat, seats_[seat].machine->background());
   }
   running_.clear();
+}
+
+void Schedule::run_turns(Leeway leeway) {
+  for (const size_t seat : reserving_) {
+    if (seats_[seat].background.is_ready) touch(seat);
+  }
+  leeway_ = leeway;
+  run_turns();
+  leeway_ = Leeway::kNone;
+}
+
+void Schedule::set_background(size_t seat, const Background& background) {
+  const bool had = std::exchange(seats_[seat].background, background).reservation.share > 0;
+  const bool has = background.reservation.share > 0;
+  if (has && !had) reserving_.push_back(seat);
+  if (had && !has) std::erase(reserving_, seat);
+}
+
+Background Schedule::background() const {
+  Background all;
+  for (const size_t seat : reserving_) {
+    const Background& one = seats_[seat].background;
+    if (one.reservation.share > all.reservation.share) all.reservation = one.reservation;
+    all.is_ready = all.is_ready || one.is_ready;
+  }
+  return all;
 }
 
 }  // namespace pagepool

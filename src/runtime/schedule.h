@@ -20,6 +20,11 @@ class Schedule {
 
   /// Gives one turn to each machine that was touched or is due.
   void run_turns();
+  /// The same with leeway, and also to each whose background work is ready.
+  void run_turns(Leeway leeway);
+  [[nodiscard]] Leeway leeway() const { return leeway_; }
+  /// The largest reservation of any machine, and whether any is ready.
+  [[nodiscard]] Background background() const;
   /// No machine wants a turn before this.
   [[nodiscard]] Instant next_turn() const { return touched_.empty() ? earliest_ : Instant{}; }
 
@@ -28,14 +33,18 @@ class Schedule {
     Machine* machine = nullptr;
     Instant due = kNever;
     bool touched = false;
+    Background background;
   };
 
   void touch_due(Instant now);
+  void set_background(size_t seat, const Background& background);
 
   std::vector<Seat> seats_;
   std::vector<size_t> vacant_;
   std::vector<size_t> touched_;
   std::vector<size_t> running_;
+  std::vector<size_t> reserving_;  ///< The seats that have background work.
+  Leeway leeway_ = Leeway::kNone;
   /// At or before every seat's `due`. Machines move their deadlines at almost every turn and seldom meet one,
   /// so a bound that is corrected by a scan when it passes is cheaper than a heap.
   Instant earliest_ = kNever;

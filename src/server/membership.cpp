@@ -178,19 +178,18 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
 }
 
 Instant Membership::on_turn() {
-  context_.time.on_turn(context_.next_turn, context_.now);
-  context_.time.count_work(context_.network.time_worked(), context_.now);
-  if (context_.now < context_.next_turn) return context_.next_turn;
+  const Leeway leeway = context_.network.leeway();
+  // Messages wait for the whole round that such a turn interrupts.
+  if (leeway != Leeway::kReserved) context_.time.on_turn(context_.next_turn, context_.now);
+  const bool copies_are_due = background_.is_ready && leeway != Leeway::kNone;
+  if (context_.now < context_.next_turn && !copies_are_due) return context_.next_turn;
   context_.next_turn = kNever;
   if (context_.now >= next_heartbeat_) heartbeat();
   if (partners_.take_news()) report();
   context_.turn_by(next_heartbeat_);
 
   // First, so that the probe does not wait behind this turn's chunks.
-  const bool copies = transfers_.is_active() || creditor_.is_active() || trial_.is_active();
-  if (copies && context_.budget.claim_probe(context_.now)) partners_.probe();
-  creditor_.on_turn();
-  intake_.on_turn();
+  if (copies_priority() && context_.budget.claim_probe(context_.now)) partners_.probe();
   takeover_.on_turn();
   // Before the mover, so that a slice that has just thawed gets a turn before the next one freezes.
   primary_.on_turn();
@@ -198,8 +197,7 @@ Instant Membership::on_turn() {
   holders_.on_turn();
   mover_.on_turn();
   repairer_.on_turn();
-  transfers_.on_turn();
-  trial_.on_turn();
+  copy(leeway);
   confirmed_.on_turn();
   scrubber_.on_turn();
   let_some_go();
@@ -207,6 +205,31 @@ Instant Membership::on_turn() {
   context_.turn_by(context_.frames.tidy(context_.now));
   context_.network.send_packs();
   return context_.next_turn;
+}
+
+std::optional<Priority> Membership::copies_priority() const {
+  const Priority none{kPriorities};
+  const Priority most = std::min({transfers_.priority().value_or(none), creditor_.priority().value_or(none),
+                                  intake_.is_active() ? Priority::kRepair : none,
+                                  trial_.is_active() ? Priority::kRebalance : none});
+  return most != none ? std::optional(most) : std::nullopt;
+}
+
+// A turn without leeway forgets when copies wanted their next, so they are ready until they have had one.
+void Membership::copy(Leeway leeway) {
+  bool is_ready = true;
+  if (leeway != Leeway::kNone || !copies_priority()) {
+    const Instant next_turn = std::exchange(context_.next_turn, kNever);
+    creditor_.on_turn();
+    intake_.on_turn();
+    transfers_.on_turn();
+    trial_.on_turn();
+    is_ready = context_.next_turn <= context_.now;
+    context_.turn_by(next_turn);
+  }
+  const auto priority = copies_priority();
+  background_ = priority ? Background{context_.reservation_for(*priority), is_ready} : Background{};
+  if (leeway != Leeway::kNone) forced_steps_ += leeway == Leeway::kReserved ? 1 : -1;
 }
 
 void Membership::heartbeat() {
@@ -232,6 +255,7 @@ void Membership::heartbeat() {
   ++heartbeats_;
   note_standing(copies_.notes.standing().seen);
   directory_.on_heartbeat(make_report(), context_.now);
+  forced_steps_ = 0;
 
   if (heartbeats_ % kHeartbeatsPerSweep != 0) return;
   sessions_.prune();
@@ -257,6 +281,12 @@ Report Membership::make_report() {
   report.sending =
       transfers_.bottleneck() != Bottleneck::kNone ? transfers_.bottleneck() : mover_.bottleneck();
   report.receiving = creditor_.bottleneck();
+  if (forced_steps_ > 0) {
+    if (transfers_.priority() && report.sending != Bottleneck::kCeiling)
+      report.sending = Bottleneck::kAccesses;
+    if (creditor_.priority() && report.receiving != Bottleneck::kMemory)
+      report.receiving = Bottleneck::kAccesses;
+  }
   if (context_.now >= next_client_list_) {
     next_client_list_ = context_.now + context_.settings.host_retirement / kClientListsPerRetirement;
     sessions_.start_list();

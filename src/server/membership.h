@@ -37,6 +37,7 @@ class Membership {
   void on_frame(LinkId link, const Frame& frame);
   void on_close(LinkId link);
   [[nodiscard]] Instant on_turn();
+  [[nodiscard]] Background background() const { return background_; }
 
   /// Turns its copies into retained ones. It must be destroyed next.
   void retain_copies() {
@@ -71,6 +72,8 @@ class Membership {
   void change_copy(Range range, const Placement& before, const Placement& after);
   void echo_handovers();
 
+  [[nodiscard]] std::optional<Priority> copies_priority() const;
+  void copy(Leeway leeway);
   void heartbeat();
   void count_run(Range range, const Placement& placement, bool is_in);
   void survey_table();
@@ -113,6 +116,9 @@ class Membership {
   absl::btree_map<ShardId, uint64_t> replicas_;
   absl::btree_map<ShardId, uint64_t> sources_;
   absl::btree_map<PageKey, uint64_t> primary_extents_;
+  Background background_;
+  /// Since the last heartbeat: steps of copies that went before accesses, less those that had a lull.
+  int64_t forced_steps_ = 0;
   bool survey_is_stale_ = true;
   bool was_stopped_ = false;  ///< Since the last heartbeat.
   bool queued_ = false;       ///< As of the last heartbeat.

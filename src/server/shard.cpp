@@ -118,6 +118,11 @@ Instant Shard::on_turn(Instant now) {
   return std::min(directory_.due(), shard != nullptr ? shard->on_turn() : kNever);
 }
 
+Background Shard::background() const {
+  const bool takes_turns = membership_ && refusal_.empty() && errand_.errand == Errand::kNone;
+  return takes_turns ? membership_->background() : Background{};
+}
+
 Vintage Shard::vintage() const {
   if (!membership_) return last_vintage_;
   return {life_, context()->self, context()->copies.notes.standing().heartbeats};

@@ -77,6 +77,7 @@ class Shard final : public Machine {
   void prefetch(std::span<const Frame> frames) const override;
   void on_close(LinkId link, CloseReason reason, Instant now) override;
   Instant on_turn(Instant now) override;
+  [[nodiscard]] Background background() const override;
 
   /// For the directory, which hears of it at the next heartbeat.
   void set_stopping(Stopping stopping) { directory_.set_stopping(stopping); }

@@ -8,6 +8,8 @@
 #include "server/links/rounds.h"
 #include "server/local_table.h"
 #include "server/scheduling/copy_budget.h"
+#include "server/scheduling/reservations.h"
+#include "server/scheduling/time_account.h"
 #include "server/store/retained_copies.h"
 
 namespace pagepool {
@@ -69,6 +71,13 @@ class ShardContext : public ShardResources {
     }
     erasable_.unwanted.assign(range, true);
     turn_by(now);
+  }
+
+  [[nodiscard]] ReservedShare reservation_for(Priority priority) const {
+    return reservation_of(priority, table.drain_has_rate, time.is_pressed(now));
+  }
+  [[nodiscard]] Claim claim_for(Priority priority) const {
+    return {priority, reservation_for(priority).share};
   }
 
   /// Asks for a turn no later than `when`. Each turn forgets all such requests, so parts repeat theirs.

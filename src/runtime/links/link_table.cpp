@@ -1,6 +1,7 @@
 #include "runtime/links/link_table.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include "base/prefetch.h"
 #include "runtime/links/unproved.h"
@@ -8,9 +9,8 @@
 namespace pagepool {
 namespace {
 
-/// A chunk of 15 pages, with its headers and records, and about how long it takes to store.
+/// A chunk of 15 pages, with its headers and records.
 constexpr size_t kChunkSize = size_t{66} << 10U;
-constexpr Duration kChunkTime = 50us;
 /// A server's link carries the writes of hundreds of clients, and behind them the Pings that reads wait for.
 /// With one read a round, as a client's gets, a busy shard would take in new work faster than it ends the
 /// old.
@@ -63,6 +63,8 @@ void LinkTable::remove(Link& link) {
   if (link.local && (link.stage == Stage::kConnecting || link.stage == Stage::kProving) && link.socket)
     close_unproved(std::move(link.socket));
   strangers_.remove(link.id);
+  if (link.bulk) std::erase(bulk_, link.id);
+  if (link.has_bulk_input) std::erase(readable_bulk_, link.id);
   link.output.clear(chunks_);
   link.input.clear(chunks_);
   vacant_.push_back(slot_of(link.id));
@@ -174,22 +176,29 @@ void LinkTable::watch_open(Link& link) const {
   watch(link, (is_paused(link) ? 0U : EPOLLIN) | (link.output.size() == 0 ? 0U : EPOLLOUT));
 }
 
-void LinkTable::on_event(LinkId id, uint32_t events) {
+LinkTable::Read LinkTable::on_event(LinkId id, uint32_t events) {
   Link* link = find(id);
-  if (link == nullptr || link->stage == Stage::kFailed) return;
-  if (link->stage == Stage::kListening) return accept_from(*link);
-  if (link->stage == Stage::kConnecting) return greet(*link);
-  if (link->stage == Stage::kSharing) return share_memory(*link);
-  if (link->rings) return on_bell(*link);
-  if (link->stage == Stage::kOpen && (events & EPOLLOUT) != 0) {
-    send(*link);
-    link->owner->touch();
+  if (link == nullptr || link->stage == Stage::kFailed) return Read::kNow;
+  if (link->pacer == Pacer::kCaller && link->stage == Stage::kOpen) make_bulk(*link);
+  const Read read = link->bulk ? Read::kLater : Read::kNow;
+  serve(*link, events);
+  return read;
+}
+
+void LinkTable::serve(Link& link, uint32_t events) {
+  if (link.stage == Stage::kListening) return accept_from(link);
+  if (link.stage == Stage::kConnecting) return greet(link);
+  if (link.stage == Stage::kSharing) return share_memory(link);
+  if (link.rings) return on_bell(link);
+  if (link.stage == Stage::kOpen && (events & EPOLLOUT) != 0) {
+    send(link);
+    link.owner->touch();
   }
   if ((events & ~EPOLLOUT) == 0) return;
-  if (link->bulk) return readable_bulk_.push_back(id);
-  for (int reads = link->from_server ? kReadsOfServer : 1; reads > 0 && receive(*link, kReadSize); --reads) {
-    link = find(id);
-    if (link == nullptr || link->stage != Stage::kOpen || link->bulk) return;
+  if (link.bulk) return note_bulk_input(link);
+  const LinkId id = link.id;
+  for (int reads = link.from_server ? kReadsOfServer : 1; reads > 0 && receive(link, kReadSize); --reads) {
+    if (link.id != id || link.stage != Stage::kOpen || link.bulk) return;
   }
 }
 
@@ -199,28 +208,40 @@ void LinkTable::prefetch(LinkId id) const {
 
 void LinkTable::mark_bulk(const Endpoint& owner, LinkId id) {
   Link* link = find(owner, id);
-  if (link != nullptr && !std::exchange(link->bulk, true)) leave_pace_to_caller(link->socket);
+  if (link == nullptr || link->bulk) return;
+  make_bulk(*link);
+  leave_pace_to_caller(link->socket);
 }
 
-void LinkTable::read_bulk_links(Instant began, bool crowded) {
-  began = std::min(began, bulk_owed_since_);
-  bulk_owed_since_ = crowded ? began : kNever;
-  if (readable_bulk_.empty()) return;
-  flush();
-  size_t allowed = kChunkSize * std::max<size_t>((clock_now() - began) / (2 * kChunkTime), 1);
-  // The first link cannot keep the others waiting for long, since it brings only what it has had credit for.
-  for (const LinkId id : readable_bulk_) {
-    // After a long round of accesses, copies are owed more than one read takes.
-    for (bool has_more = true; has_more && allowed > 0;) {
-      Link* link = find(id);
-      if (link == nullptr || link->stage == Stage::kFailed) break;
-      const size_t most = std::min(allowed, kReadSize);
-      allowed -= most;
-      has_more = receive(*link, most);
-    }
+void LinkTable::make_bulk(Link& link) {
+  if (!std::exchange(link.bulk, true)) bulk_.push_back(link.id);
+}
+
+void LinkTable::note_bulk_input(Link& link) {
+  if (!std::exchange(link.has_bulk_input, true)) readable_bulk_.push_back(link.id);
+}
+
+void LinkTable::look_for_bulk_input() {
+  std::vector<pollfd> sockets;
+  for (const LinkId id : bulk_) {
+    const Link& link = *find(id);
+    const bool is_heard = link.stage == Stage::kOpen && !is_paused(link);
+    sockets.push_back({.fd = is_heard ? link.socket.get() : -1, .events = POLLIN});
   }
-  readable_bulk_.clear();
-  if (crowded) bulk_owed_since_ = clock_now();
+  if (poll(sockets.data(), sockets.size(), 0) <= 0) return;
+  for (size_t index = 0; index < sockets.size(); ++index) {
+    if (sockets[index].revents != 0) note_bulk_input(*find(bulk_[index]));
+  }
+}
+
+void LinkTable::read_bulk_chunk() {
+  if (readable_bulk_.empty()) return;
+  const LinkId id = readable_bulk_.front();
+  readable_bulk_.erase(readable_bulk_.begin());
+  Link& link = *find(id);
+  link.has_bulk_input = false;
+  const bool has_more = link.stage != Stage::kFailed && receive(link, kChunkSize);
+  if (has_more && link.id == id && !is_paused(link)) note_bulk_input(link);
 }
 
 /// Counts every case, but logs at most ten a second: a stranger must not be able to fill the disk.

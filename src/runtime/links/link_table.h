@@ -37,15 +37,18 @@ class LinkTable {
   void mark_bulk(const Endpoint& owner, LinkId id);
 
   // For the loop.
-  /// What it reads may wait for deliver_group(), which must follow the last event of a round.
-  void on_event(LinkId id, uint32_t events);
+  enum class Read : uint8_t { kNow, kLater };
+  /// What it reads may wait for deliver_group(), which must follow the last event of a round. A bulk link is
+  /// left for read_bulk_chunk().
+  Read on_event(LinkId id, uint32_t events);
   /// Brings the link into the cache, ahead of its event.
   void prefetch(LinkId id) const;
   void deliver_group();
-  /// Sends the answers that are ready, and then reads from the bulk links that on_event() found readable: one
-  /// chunk, or for half as long as the other links have taken since `began`. A `crowded` round may have
-  /// had no room for the events of bulk links, so its time stays owed to them.
-  void read_bulk_links(Instant began, bool crowded);
+  [[nodiscard]] bool has_bulk_input() const { return !readable_bulk_.empty(); }
+  /// Finds it without waiting for the links' events.
+  void look_for_bulk_input();
+  /// From one of the links that have input, which take turns.
+  void read_bulk_chunk();
   /// Does what does not wait on a socket, and reports the failures that happened inside calls from machines.
   void run_chores();
   /// One send for each link that was written to, in the order of their first writes.
@@ -77,7 +80,8 @@ class LinkTable {
     bool is_unreachable = false;
     bool written = false;  ///< It is in written_.
     bool bulk = false;
-    bool from_server = false;  ///< A server dialled it.
+    bool has_bulk_input = false;  ///< It is in readable_bulk_.
+    bool from_server = false;     ///< A server dialled it.
     bool local = false;
     bool awake = false;     ///< It is in awake_.
     uint32_t interest = 0;  ///< What epoll watches for.
@@ -126,6 +130,10 @@ class LinkTable {
   [[nodiscard]] static bool is_paused(const Link& link);
   void watch_open(Link& link) const;
 
+  void serve(Link& link, uint32_t events);
+  void make_bulk(Link& link);
+  void note_bulk_input(Link& link);
+
   // link_input.cpp
   /// Whether more may be waiting.
   bool receive(Link& link, size_t most);
@@ -162,8 +170,8 @@ class LinkTable {
   std::vector<std::unique_ptr<Link>> slots_;
   std::vector<uint32_t> vacant_;
   uint64_t links_made_ = 0;
+  std::vector<LinkId> bulk_;
   std::vector<LinkId> readable_bulk_;
-  Instant bulk_owed_since_ = kNever;
   bool keeps_rings_awake_ = false;
   ChunkPool chunks_;
   Chunk shared_input_;

@@ -11,7 +11,19 @@ constexpr Duration kLongestWaitForMemory = 20ms;
 }  // namespace
 
 Creditor::~Creditor() {
-  for (const Outstanding& credit : outstanding_) context_.budget.settle(credit.pages);
+  for (const Outstanding& credit : outstanding_) settle(credit);
+}
+
+void Creditor::settle(const Outstanding& credit) {
+  context_.budget.settle(credit.pages);
+  --outstanding_of_.at(raw(credit.priority));
+}
+
+std::optional<Priority> Creditor::priority() const {
+  for (size_t rank = 0; rank < kPriorities; ++rank) {
+    if (!lines_.at(rank).empty() || outstanding_of_.at(rank) > 0) return static_cast<Priority>(rank);
+  }
+  return std::nullopt;
 }
 
 void Creditor::on_ask(LinkId link, const Ask& ask) {
@@ -37,7 +49,7 @@ void Creditor::on_chunk(LinkId link, uint64_t transfer) {
     return credit.link == link && credit.transfer == transfer;
   });
   if (used == outstanding_.end()) return;
-  context_.budget.settle(used->pages);
+  settle(*used);
   outstanding_.erase(used);
 }
 
@@ -60,7 +72,7 @@ void Creditor::on_turn() {
   // Otherwise a sender that has paused, or has given its transfer up, would keep its part of the window.
   while (!outstanding_.empty() && context_.reached(outstanding_.front().expires)) {
     context_.network.note("credit_expired");
-    context_.budget.settle(outstanding_.front().pages);
+    settle(outstanding_.front());
     set_aside(outstanding_.front());
     outstanding_.pop_front();
   }
@@ -107,7 +119,7 @@ bool Creditor::give_one(std::deque<Applicant>& line, Priority priority) {
   }
   const auto wanted = static_cast<uint32_t>(std::min<uint64_t>(applicant.wanted, applicant.chunk));
   const uint32_t pages =
-      context_.budget.take(Direction::kIn, priority, wanted, context_.time, booking_, context_.now);
+      context_.budget.take(Direction::kIn, context_.claim_for(priority), wanted, booking_, context_.now);
   if (pages == 0) {
     bottleneck_ = booking_.cause;
     context_.turn_by(booking_.at);
@@ -115,8 +127,9 @@ bool Creditor::give_one(std::deque<Applicant>& line, Priority priority) {
   }
   receipts_.release(applicant.link);
   context_.network.send(applicant.link, Credit{applicant.transfer, pages});
-  outstanding_.push_back(
-      {applicant.link, applicant.transfer, pages, context_.now + context_.budget.credit_lifetime()});
+  outstanding_.push_back({applicant.link, applicant.transfer, pages,
+                          context_.now + context_.budget.credit_lifetime(), priority});
+  ++outstanding_of_.at(raw(priority));
   context_.turn_by(outstanding_.front().expires);
   line.pop_front();
   applicant.wanted -= pages;

@@ -25,7 +25,8 @@ class Creditor {
   void acknowledge(LinkId link, PagesReceived receipt);
   void on_turn();
 
-  [[nodiscard]] bool is_active() const { return bottleneck_ != Bottleneck::kNone || !outstanding_.empty(); }
+  /// The most urgent of the transfers that want credit or have it, if there is any.
+  [[nodiscard]] std::optional<Priority> priority() const;
   /// Why a transfer is waiting for credit, if one is.
   [[nodiscard]] Bottleneck bottleneck() const { return bottleneck_; }
 
@@ -46,9 +47,11 @@ class Creditor {
     uint64_t transfer = 0;
     uint32_t pages = 0;
     Instant expires{};
+    Priority priority{};
   };
 
   [[nodiscard]] bool awaits_elective_credit(LinkId link, uint64_t transfer) const;
+  void settle(const Outstanding& credit);
   void set_aside(const Outstanding& unused);
   void reclaim(LinkId link, uint64_t transfer);
   [[nodiscard]] bool give_one(std::deque<Applicant>& line, Priority priority);
@@ -59,6 +62,7 @@ class Creditor {
   std::array<std::deque<Applicant>, kPriorities> lines_;
   std::deque<Outstanding> outstanding_;
   std::deque<Silent> silent_;
+  std::array<size_t, kPriorities> outstanding_of_{};
   HeldMessages<PagesReceived> receipts_{context_};
   CopyBudget::Booking booking_;
   Instant memory_awaited_until_ = kNever;

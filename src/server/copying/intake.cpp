@@ -3,7 +3,7 @@
 namespace pagepool {
 namespace {
 
-/// To match so many takes about half of kChunkWork.
+/// To match so many takes about half as long as to store a chunk.
 constexpr size_t kVersionsInSlice = 256;
 
 Bytes page_at(Bytes payload, size_t index) { return payload.subspan(index * kPageSize, kPageSize); }
@@ -53,13 +53,12 @@ void Intake::on_versions(LinkId link, ShardId from, const Versions& chunk) {
 }
 
 void Intake::on_turn() {
-  for (slices_left_ = context_.time.chunks_owed(busy_seen_); slices_left_ > 0 && !matching_.empty();
-       --slices_left_) {
-    Matching& chunk = matching_.front();
-    if (callers_.has(chunk.link)) {
-      if (!match_slice(chunk)) continue;
-      context_.network.send(chunk.link, chunk.answer);
-    }
+  if (matching_.empty()) return;
+  Matching& chunk = matching_.front();
+  if (!callers_.has(chunk.link)) {
+    matching_.pop_front();
+  } else if (match_slice(chunk)) {
+    context_.network.send(chunk.link, chunk.answer);
     matching_.pop_front();
   }
   if (!matching_.empty()) context_.turn_by(context_.now);
@@ -78,10 +77,7 @@ bool Intake::match_slice(Matching& chunk) {
                    chunk.wanted.end());
   Range slice{chunk.matched_to, answer.range.end};
   if (wanted.size() > kVersionsInSlice) slice.end = wanted[kVersionsInSlice].key;
-  if (const Range part = context_.retained_copies.prefix(slice); part != slice) {
-    slice = part;
-    slices_left_ = 1;  // It is the work of many.
-  }
+  slice = context_.retained_copies.prefix(slice);
   wanted = {wanted.begin(), std::ranges::lower_bound(wanted, slice.end, {}, &PageVersion::key)};
   reuse(slice, wanted, false);
   for (const uint32_t offset : lacking_of(copies_.pages, slice, wanted))

@@ -24,7 +24,10 @@ class Intake {
   void on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes payload);
   /// Takes what it can from this shard's retained copies, and tells the sender what it still lacks.
   void on_versions(LinkId link, ShardId from, const Versions& chunk);
+  /// One step of background work.
   void on_turn();
+
+  [[nodiscard]] bool is_active() const { return !matching_.empty(); }
 
  private:
   /// A chunk of versions. It is small on a link but takes long to match, so a turn does only a slice of one.
@@ -52,8 +55,6 @@ class Intake {
   Mender& mender_;
   Repairer& repairer_;
   std::deque<Matching> matching_;
-  Duration busy_seen_{};
-  int64_t slices_left_ = 0;  ///< In this turn.
 };
 
 }  // namespace pagepool

@@ -74,8 +74,8 @@ void LinkTrial::on_turn() {
   const ShardId mirror = next_mirror();
   if (mirror == kNoShard) return;
 
-  const uint32_t pages = context_.budget.take(Direction::kIn, Priority::kRebalance, kMostChunkPages,
-                                              context_.time, booking_, context_.now);
+  const uint32_t pages = context_.budget.take(Direction::kIn, Claim{Priority::kRebalance}, kMostChunkPages,
+                                              booking_, context_.now);
   context_.turn_by(booking_.at);
   if (pages == 0) return;
   outstanding_.push_back({++sent_, pages, context_.now + context_.budget.credit_lifetime()});

@@ -1,5 +1,7 @@
 #include "server/copying/transfers.h"
 
+#include <ranges>
+
 #include "base/prefetch.h"
 
 namespace pagepool {
@@ -13,6 +15,8 @@ constexpr size_t kMostUnmended = 16;
 constexpr uint64_t kMostKeysUnmatched = 16384;
 /// Credit counts no write records.
 constexpr size_t kMostBacklog = size_t{16} << 20U;
+/// A shard may come this many of its mean waits late, which is two rounds of its loop.
+constexpr int kLatenessInWaits = 4;
 /// The first may be the fault of one connection, or of a pause.
 constexpr uint32_t kStallsToBeUnreachable = 2;
 
@@ -172,18 +176,34 @@ void Transfers::on_turn() {
     if (is_over(transfer)) transfer->comparison_.reset();
   }
   std::erase_if(running_, is_over);
-  chunks_left_ = context_.time.chunks_owed(busy_seen_);
-  checks_left_ = chunks_left_;
+  has_checked_ = false;
+  for (const auto& transfer : running_) {
+    if (transfer->comparison_) follow_comparison(*transfer);
+  }
+  send_one();
   for (const auto& transfer : running_) advance(*transfer);
   ask_for_credit();
   asks_.on_turn();
 }
 
+std::optional<Priority> Transfers::priority() const {
+  if (running_.empty()) return std::nullopt;
+  return std::ranges::min(running_ |
+                          std::views::transform([](const auto& each) { return each->plan_.priority; }));
+}
+
+// None waits for long behind the others, since each asks for no more until it has used its credit.
+void Transfers::send_one() {
+  for (const auto& transfer : running_) {
+    if (transfer->credits_.empty() || !send_chunk(*transfer)) continue;
+    transfer->credits_.pop_front();
+    if (std::ranges::any_of(running_, [](const auto& each) { return !each->credits_.empty(); }))
+      context_.turn_by(context_.now);
+    return;
+  }
+}
+
 void Transfers::advance(Transfer& transfer) {
-  if (transfer.comparison_) follow_comparison(transfer);
-  for (; !transfer.credits_.empty() && chunks_left_ > 0 && send_chunk(transfer); --chunks_left_)
-    transfer.credits_.pop_front();
-  if (!transfer.credits_.empty() && chunks_left_ == 0) context_.turn_by(context_.now);
   // Pages that were written after it had asked need credit too.
   if (transfer.asked_pages_ == 0 && transfer.credits_.empty()) transfer.asked_to_ = transfer.sent_to_;
 
@@ -212,7 +232,7 @@ void Transfers::follow_comparison(Transfer& transfer) {
   const PageKey compared_to = transfer.comparison_->acknowledged_to_;
   if (plan.purpose != Purpose::kFill) return transfer.allow_to(compared_to);
   const PageStore& pages = context_.copies.pages;
-  for (; transfer.allowed_to_ < compared_to && checks_left_ > 0; --checks_left_) {
+  if (transfer.allowed_to_ < compared_to && !std::exchange(has_checked_, true)) {
     const Range rest{transfer.allowed_to_, compared_to};
     transfer.allow_to(plan.differences->add_damaged(pages, rest, plan.third_copies_since));
   }
@@ -229,9 +249,13 @@ bool Transfers::send_chunk(Transfer& transfer) {
   const bool is_left_over = transfer.sent_to_ == transfer.asked_to_;
   const Range rest{transfer.sent_to_, is_left_over ? transfer.allowed_to_ : transfer.asked_to_};
   if (rest.empty()) return false;
-  const Range credited = plan.prefix(source.pages, rest, transfer.credits_[0]).range;
+  const auto [credited, pages] = plan.prefix(source.pages, rest, transfer.credits_[0]);
+  // A chunk that cannot go yet takes no time on the link.
+  const bool is_held = plan.purpose == Purpose::kMove && replicator_.any_in(credited);
+  if (!is_held &&
+      !context_.reached(context_.budget.send_at(context_.claim_for(plan.priority), pages, context_.now)))
+    return false;
   const Range range = plan.purpose == Purpose::kCompare ? credited : source.records.prefix(credited);
-  if (range != credited) chunks_left_ = 1;  // It is the work of many.
   transfer.asked_to_ = std::max(transfer.asked_to_, range.end);
   if (plan.purpose == Purpose::kCompare) {
     send_versions(transfer, link, range);
@@ -239,7 +263,7 @@ bool Transfers::send_chunk(Transfer& transfer) {
   }
   transfer.taken_to_ = std::max(transfer.taken_to_, range.end);
   // A move's pages are frozen from here on. Writes reach a fill's receiver anyway, but never a move's.
-  if (plan.purpose == Purpose::kMove && replicator_.any_in(range)) return false;
+  if (is_held && replicator_.any_in(range)) return false;
 
   chunk_.pages.clear();
   chunk_data_.clear();
@@ -329,11 +353,11 @@ bool Transfers::wants_credit(Transfer& transfer) {
       transfer.asked_to_ - transfer.acknowledged_to_ >= kMostKeysUnmatched)
     return false;
   const bool has_asked_enough =
-      transfer.turned_down_
-          ? transfer.asked_to_ != transfer.acknowledged_to_
-          : transfer.asked_pages_ > 0 &&
-                transfer.asked_pages_ >=
-                    context_.budget.pages_ahead(transfer.plan_.priority, rates_.rate_of(transfer.leaving_));
+      transfer.turned_down_ ? transfer.asked_to_ != transfer.acknowledged_to_
+                            : transfer.asked_pages_ > 0 &&
+                                  transfer.asked_pages_ >=
+                                      context_.budget.pages_ahead(context_.claim_for(transfer.plan_.priority),
+                                                                  rates_.rate_of(transfer.leaving_));
   if (has_asked_enough && bottleneck_ != Bottleneck::kCeiling) bottleneck_ = Bottleneck::kReceiver;
   return !has_asked_enough;
 }
@@ -360,8 +384,8 @@ bool Transfers::ask(Transfer& transfer) {
       other->at_ceiling_ = other->at_ceiling_ || rates_.are_of_one_job(other->leaving_, transfer.leaving_);
     return true;
   }
-  const uint32_t pages =
-      context_.budget.take(Direction::kOut, plan.priority, wanted, context_.time, booking_, context_.now);
+  const uint32_t pages = context_.budget.take(Direction::kOut, context_.claim_for(plan.priority), wanted,
+                                              booking_, context_.now);
   if (pages == 0) {
     bottleneck_ = booking_.cause;
     context_.turn_by(booking_.at);
@@ -382,7 +406,8 @@ bool Transfers::ask(Transfer& transfer) {
 }
 
 uint32_t Transfers::under_ceiling(const Transfer& transfer, uint32_t pages, uint64_t rate) {
-  const Ceiling::Offer offer = rates_.ceiling_of(transfer.leaving_).offer(pages, rate, context_.now);
+  const Ceiling::Offer offer = rates_.ceiling_of(transfer.leaving_)
+                                   .offer(pages, rate, context_.now, kLatenessInWaits * context_.time.wait());
   return context_.reached(offer.at) ? offer.pages : 0;
 }
 

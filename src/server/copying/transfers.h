@@ -98,7 +98,7 @@ class Transfer {
 };
 
 /// The sending half of the one routine that serves moves, fills, merges and mends.
-/// It asks for credit as the server's budget allows, and sends a chunk as soon as its credit comes.
+/// It asks for credit as the server's budget allows, and sends the chunks for which credit has come.
 class Transfers {
  public:
   Transfers(ShardContext& context, const Callers& callers, Partners& partners, const Replicator& replicator,
@@ -111,6 +111,7 @@ class Transfers {
   void on_credit(ShardId from, const Credit& credit);
   void on_received(ShardId from, const PagesReceived& receipt);
   void on_link_lost(ShardId shard);
+  /// One step of background work, which sends one chunk at most.
   void on_turn();
 
   /// Adds the shards that have let pages go unanswered yet again since the last call.
@@ -118,7 +119,8 @@ class Transfers {
     std::ranges::move(std::exchange(unreached_, {}), std::back_inserter(troubles));
   }
 
-  [[nodiscard]] bool is_active() const { return !running_.empty(); }
+  /// The most urgent of the transfers, if there is any.
+  [[nodiscard]] std::optional<Priority> priority() const;
   /// What keeps the transfers from going faster, if any has more to ask for.
   [[nodiscard]] Bottleneck bottleneck() const { return bottleneck_; }
   /// For Report::paced.
@@ -130,6 +132,7 @@ class Transfers {
   [[nodiscard]] bool is_at_epoch(Range range, Epoch epoch) const;
   [[nodiscard]] bool has_failed(const Transfer& pulled) const;
   void advance(Transfer& transfer);
+  void send_one();
   void on_stall(ShardId receiver);
   void follow_comparison(Transfer& transfer);
   [[nodiscard]] bool send_chunk(Transfer& transfer);
@@ -157,9 +160,7 @@ class Transfers {
   CopyBudget::Booking booking_;
   Rates rates_{context_.table};
   Bottleneck bottleneck_{};
-  Duration busy_seen_{};
-  int64_t chunks_left_ = 0;  ///< In this turn.
-  int64_t checks_left_ = 0;  ///< Likewise.
+  bool has_checked_ = false;  ///< In this turn, pages that a comparison found equal.
   uint64_t last_attempt_ = 0;
   Pages chunk_;
   std::vector<Bytes> chunk_data_;

@@ -20,7 +20,8 @@ class Ceiling {
     Instant at{};  ///< When they may go.
   };
 
-  [[nodiscard]] Offer offer(uint32_t wanted, uint64_t rate, Instant now) {
+  /// A shard that had to wait for a lull may make up for `lateness` at once.
+  [[nodiscard]] Offer offer(uint32_t wanted, uint64_t rate, Instant now, Duration lateness = {}) {
     const auto pages = static_cast<uint32_t>(std::clamp<uint64_t>(rate / (1s / kLongestChunk), 1, wanted));
     const auto per_second = static_cast<double>(rate);
     rate_ = std::min(rate_, per_second);
@@ -28,7 +29,7 @@ class Ceiling {
     rate_ = per_second;
     earned_ = std::min(earned_, pages + per_second * seconds(kLongestArrears));
     const Duration gap = gap_for(pages, per_second);
-    spaced_to_ = std::clamp(spaced_to_, now - gap - kGrain, now);
+    spaced_to_ = std::clamp(spaced_to_, now - gap - std::max(kGrain, lateness), now);
     return {pages, std::max(spaced_to_ + gap, now + time_for(pages - earned_, per_second))};
   }
   void spend(uint32_t pages, uint64_t rate) {

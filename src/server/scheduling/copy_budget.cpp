@@ -8,14 +8,14 @@
 namespace pagepool {
 namespace {
 
-/// Among accesses, a chunk that nobody waits for is this short, unless it would then have so few pages that
-/// its packets cost more than they do.
-constexpr Duration kGentleChunkTime = 70us;
-constexpr uint32_t kFewChunkPages = 8;
-/// It has more than those if each shard would otherwise get chunks more often than this.
-constexpr Duration kBetweenChunksOfShard = 370us;
-/// Each chunk costs both shards several packets, and a repair cannot slow down to spare accesses.
-constexpr Duration kRepairChunkTime = 500us;
+/// How long a chunk takes at the allowed pace. An access may have to wait behind one, so a drain's holds the
+/// link for about 100 us. But each costs both shards several packets, so those that must hurry are larger.
+constexpr std::array<Duration, kPriorities> kChunkTimes{200us, 500us, 160us, 160us};
+/// Chunks that catch up leave this much faster than their pace, or else as fills this share of the link.
+constexpr double kCatchUp = 1.25;
+constexpr double kFullLink = 0.95;
+/// A delay below this is taken for noise.
+constexpr Duration kLeastQueue = 100us;
 constexpr Duration kShortestRound = 3ms;
 constexpr int kSteadyRounds = 5;
 constexpr size_t kProbesPerRound = 8;
@@ -27,11 +27,6 @@ constexpr Duration kQuiet = 1s;
 /// On a machine too noisy to be measured in this many rounds, the first copies search instead.
 constexpr int kRoundsOfTrial = 160;
 constexpr Duration kLongestTrial = 2s;
-
-/// The share of a full link, or of a busy shard's time, that each priority is owed.
-constexpr std::array<double, kPriorities> kFloors{1.0 / 3, 1.0 / 3, 1.0 / 8, 0};
-/// A shard sends and stores about this many pages in the time that a lone access takes, with its replica.
-constexpr double kPagesForAccess = 6;
 
 }  // namespace
 
@@ -49,52 +44,30 @@ Meter& CopyBudget::add_meter() {
   return meters_.emplace_back();
 }
 
-double CopyBudget::floor_of(Priority priority) const {
-  const double foreground = std::max(in_.foreground, out_.foreground);
-  const double share = kFloors.at(raw(priority));
-  // On a server that has always been saturated, the foreground is the only measure of the capacity.
-  return std::max({kLeastPace, share * steering_.capacity(), share / (1 - share) * foreground});
-}
-
-/// Among saturated threads a search finds far less than the port carries, so a share of that is too little.
-/// Accesses then measure the shards' time. They fall as copies rise, so copies cannot shut them out.
-double CopyBudget::floor_on_threads(Priority priority) const {
-  if (priority > Priority::kRepair || !gauge_.only_threads_are_full()) return 0;
-  const double owed = kFloors.at(raw(priority));
-  double idle_pace = kMostChunkPages / seconds(kChunkWork) * static_cast<double>(meters_.size());
-  if (steering_.known_capacity() > 0) idle_pace = std::min(idle_pace, steering_.known_capacity());
-  return std::min(owed / (1 - owed) * kPagesForAccess * accesses_, owed * idle_pace);
-}
-
 bool CopyBudget::is_serving(Instant now) const { return now < last_access_ + kQuiet; }
 
-/// A shard that comes late, because it slept or had a long turn, may make up for this much and no more.
-Duration CopyBudget::lateness() const {
-  return std::max({kChunkTime / 2, gauge_.lasting_delay(), 2 * gauge_.thread_delay()});
+bool CopyBudget::is_gentle(Claim claim, Instant now) const {
+  return claim.priority >= Priority::kDrain && is_serving(now);
 }
 
-double CopyBudget::pace_of(const Lane& lane, Priority priority) const {
+double CopyBudget::floor_of(Claim claim) const {
+  // Among saturated threads a search finds far less than the port carries.
+  const double known = gauge_.only_threads_are_full() ? steering_.known_capacity() : 0;
+  // On a server that has always been saturated, the foreground is the only measure of the capacity.
+  const double foreground = std::max(in_.foreground, out_.foreground) / (1 - claim.share);
+  return std::max(kLeastPace, claim.share * std::max({steering_.capacity(), known, foreground}));
+}
+
+double CopyBudget::pace_of(const Lane& lane, Claim claim) const {
   const double allowed = &lane == &in_ ? steering_.allowed_in() : steering_.allowed();
-  return std::max({allowed - lane.foreground, floor_of(priority), floor_on_threads(priority)});
+  return std::max(allowed - lane.foreground, floor_of(claim));
 }
 
-Duration CopyBudget::chunk_time_of(Priority priority) const {
-  return priority == Priority::kRepair && accesses_ >= 1 ? kRepairChunkTime : kChunkTime;
-}
-
-/// An access may have to wait behind one chunk, on the link and on the shard, so a chunk is short on both.
-/// But each costs several packets, so on a long route it may take as long as a round trip does.
-uint32_t CopyBudget::chunk_pages(double pace, Duration length) const {
-  const double pages =
-      std::max(pace, steering_.allowed()) * seconds(std::max(length, gauge_.calm_round_trip()));
+/// On a long route a chunk may take as long as a round trip does.
+uint32_t CopyBudget::chunk_pages(double pace, Priority priority) const {
+  const Duration length = std::max(kChunkTimes.at(raw(priority)), gauge_.calm_round_trip());
+  const double pages = std::max(pace, steering_.allowed()) * seconds(length);
   return static_cast<uint32_t>(std::clamp<double>(pages, 1, kMostChunkPages));
-}
-
-uint32_t CopyBudget::gentle_chunk_pages(double pace) const {
-  const uint32_t for_shards = chunk_pages(pace, kBetweenChunksOfShard / std::ssize(meters_));
-  const uint32_t least =
-      for_shards > kFewChunkPages ? for_shards : std::min(chunk_pages(pace), kFewChunkPages);
-  return std::max(least, chunk_pages(pace, kGentleChunkTime));
 }
 
 /// The delay that counts as a queue. Long routes jitter in proportion, and on a slow link a few pages take
@@ -107,26 +80,25 @@ Duration CopyBudget::link_tolerance() const {
 }
 
 // It leaves room for a queue that is just long enough to be noticed. A floor holds however long the queue is.
-uint32_t CopyBudget::window_of(const Lane& lane, Priority priority) const {
-  const double pace = pace_of(lane, priority);
-  // A repair may take most of a shard's time, so credit for its whole pace would lengthen the waits
-  // themselves.
-  const Duration room = priority <= Priority::kRepair ? link_tolerance() : tolerance();
-  const double pages = std::max({pace * seconds(gauge_.calm_round_trip() + 2 * room),
-                                 floor_of(priority) * seconds(2 * gauge_.covered_round_trip()),
-                                 floor_on_threads(priority) * seconds(gauge_.longest_for_threads())});
+// The wait for lulls is covered at the speed that copies make, so credit never piles up at a slow thread.
+uint32_t CopyBudget::window_of(const Lane& lane, Claim claim) const {
+  const double pace = pace_of(lane, claim);
+  const Duration queued = gauge_.only_threads_are_full() ? Duration{} : gauge_.round_trip();
+  const double pages = std::max(pace * seconds(gauge_.calm_round_trip() + 2 * link_tolerance()),
+                                floor_of(claim) * seconds(2 * queued)) +
+                       std::min(pace, lane.copies) * seconds(gauge_.wait_for_lulls());
   // An echo crosses twice as many ports as a chunk does.
-  return (static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) +
-          2 * chunk_pages(pace, chunk_time_of(priority))) *
+  return (static_cast<uint32_t>(std::min<double>(pages, 1U << 14U)) + 2 * chunk_pages(pace, claim.priority)) *
          (is_in_trial() ? 2 : 1);
 }
 
-uint32_t CopyBudget::pages_ahead(Priority priority, uint64_t ceiling) const {
+uint32_t CopyBudget::pages_ahead(Claim claim, uint64_t ceiling) const {
   const auto held = lock();
-  const uint32_t window = window_of(out_, priority);
+  const uint32_t window = window_of(out_, claim);
   if (ceiling == 0) return window;
-  const double needed = static_cast<double>(ceiling) * seconds(gauge_.round_trip() + 2 * tolerance());
-  return static_cast<uint32_t>(std::min<double>(window, std::ceil(needed)));
+  const Duration round_trip = gauge_.round_trip() + 2 * link_tolerance() + gauge_.wait_for_lulls();
+  return static_cast<uint32_t>(
+      std::min<double>(window, std::ceil(static_cast<double>(ceiling) * seconds(round_trip))));
 }
 
 Duration CopyBudget::credit_lifetime() const {
@@ -134,57 +106,65 @@ Duration CopyBudget::credit_lifetime() const {
   return std::max<Duration>(20ms, 8 * gauge_.round_trip());
 }
 
-uint32_t CopyBudget::take(Direction direction, Priority priority, uint32_t wanted, const TimeAccount& shard,
-                          Booking& booking, Instant now) {
+uint32_t CopyBudget::take(Direction direction, Claim claim, uint32_t wanted, Booking& booking, Instant now) {
   if (now < booking.at) return 0;
   const auto held = lock();
   measure_foreground(now);
   end_round_if_due(now);
   Lane& lane = lane_of(direction);
-  if (booking.pages == 0 && now < booking.paid_to) {
-    booking.wait(booking.paid_to, Bottleneck::kAccesses);
-  } else if (booking.pages == 0) {
-    book(lane, priority, wanted, booking, now);
-  }
+  if (booking.pages == 0) book(lane, claim, wanted, booking, now);
   if (now < booking.at) return 0;
 
-  const uint32_t pages = std::min(wanted, std::exchange(booking.pages, 0));
+  const uint32_t pages = std::min(wanted, booking.pages);
   if (direction == Direction::kIn) {
-    if (outstanding_ + pages > window_of(lane, priority)) {
+    if (outstanding_ + pages > window_of(lane, claim)) {
       ++slots_lost_;
-      booking.wait(now + time_for(pages, pace_of(lane, priority)), Bottleneck::kLink);
+      booking.pages = 0;
+      const bool is_for_threads = is_serving(now) && gauge_.thread_delay() > link_tolerance();
+      booking.wait(now + time_for(pages, pace_of(lane, claim)),
+                   is_for_threads ? Bottleneck::kAccesses : Bottleneck::kLink);
       return 0;
     }
+    booking.at = space(lane, claim, pages, now);
+    if (now < booking.at) return 0;
     ++slots_used_;
     outstanding_ += pages;
   }
-  if (is_serving(now)) {
-    double pace = std::max(shard.copy_pace(kFloors.at(raw(priority))), kLeastPace);
-    if (priority >= Priority::kRepair) pace = std::min(pace, shard.bearable_pace(now));
-    if (priority >= Priority::kDrain) pace = std::min(pace, shard.elective_pace());
-    booking.paid_to = std::max(booking.paid_to, now - lateness()) + time_for(pages, pace);
-  }
+  booking.pages = 0;
   return pages;
 }
 
-void CopyBudget::book(Lane& lane, Priority priority, uint32_t wanted, Booking& booking, Instant now) {
+void CopyBudget::book(Lane& lane, Claim claim, uint32_t wanted, Booking& booking, Instant now) {
   // A higher priority that could use more books its next slot before its last has ended.
-  for (size_t higher = 0; higher < raw(priority); ++higher) {
+  for (size_t higher = 0; higher < raw(claim.priority); ++higher) {
     if (now >= lane.booked_until.at(higher)) continue;
     return booking.wait(lane.booked_until.at(higher), Bottleneck::kPriority);
   }
-  const double pace = pace_of(lane, priority);
-  const bool is_gentle = priority >= Priority::kDrain && is_serving(now);
-  const uint32_t pages =
-      std::min(wanted, is_gentle ? gentle_chunk_pages(pace) : chunk_pages(pace, chunk_time_of(priority)));
+  const double pace = pace_of(lane, claim);
+  const uint32_t pages = std::min(wanted, chunk_pages(pace, claim.priority));
   const Duration length = time_for(pages, pace);
-  const Instant start = std::max(lane.free_at, now - lateness());
-  lane.free_at = lane.booked_until.at(raw(priority)) = start + length;
+  // A shard that comes late, because it slept or waited for a lull, may make up for this much and no more.
+  const Duration lateness = std::max({kLeastQueue, gauge_.lasting_delay(), gauge_.wait_for_lulls()});
+  const Instant start = std::max(lane.free_at, now - lateness);
+  lane.free_at = lane.booked_until.at(raw(claim.priority)) = start + length;
   lane.booked += length;
-  const bool yields =
-      steering_.is_backing_off() || pace == std::max(floor_of(priority), floor_on_threads(priority));
+  const bool yields = steering_.is_backing_off() || pace == floor_of(claim);
   booking.wait(start, yields ? Bottleneck::kAccesses : Bottleneck::kLink);
   booking.pages = pages;
+}
+
+Instant CopyBudget::send_at(Claim claim, uint32_t pages, Instant now) {
+  const auto held = lock();
+  return space(out_, claim, pages, now);
+}
+
+Instant CopyBudget::space(Lane& lane, Claim claim, uint32_t pages, Instant now) {
+  if (!is_gentle(claim, now)) return now;
+  if (now < lane.spaced_to) return lane.spaced_to;
+  const double link = std::max(steering_.capacity(), steering_.known_capacity());
+  const double pace = std::max(kCatchUp * pace_of(lane, claim), kFullLink * link - lane.foreground);
+  lane.spaced_to = std::max(lane.spaced_to, now - tolerance()) + time_for(pages, pace);
+  return now;
 }
 
 void CopyBudget::settle(uint32_t pages) {
@@ -230,7 +210,8 @@ void CopyBudget::measure_foreground(Instant now) {
   const double weight = std::min(1.0, seconds(length) / seconds(2 * shortest_round()));
   in_.foreground += (rates.foreground_in - in_.foreground) * weight;
   out_.foreground += (rates.foreground_out - out_.foreground) * weight;
-  accesses_ += (rates.accesses - accesses_) * weight;
+  in_.copies += (rates.copies_in - in_.copies) * weight;
+  out_.copies += (rates.copies_out - out_.copies) * weight;
   if (rates.accesses > 0) last_access_ = now - length;
 }
 
@@ -244,11 +225,14 @@ void CopyBudget::end_round_if_due(Instant now) {
   const Traffic<double> rates = rates_since(round_reading_, now);
   if (probed) gauge_.end_round(now, steering_.is_backing_off());
 
-  // Credit is also late if one connection carries no more. Holding back would then spare no access here.
+  // Credit is also late if one connection carries no more, or if it waits for lulls. Holding back would then
+  // spare no access here.
+  const bool is_excused = gauge_.only_threads_are_full();
   const bool slow_elsewhere =
-      is_serving(now) && gauge_.delay() + gauge_.thread_delay() <= gauge_.usual_delay() + link_tolerance();
+      is_serving(now) && (is_excused || gauge_.delay() <= gauge_.usual_delay() + tolerance());
   // On a long route, a probe that waits behind one chunk shows no queue.
-  const Duration chunk_wait = (gauge_.calm_round_trip() + time_for(chunk_pages(0), steering_.allowed())) / 2;
+  const Duration chunk_time = time_for(chunk_pages(0, Priority::kAwaited), steering_.allowed());
+  const Duration chunk_wait = (gauge_.calm_round_trip() + chunk_time) / 2;
   // With too few probes, copies have paused or the server has, and the round says nothing of a queue.
   const Steering::Round round{
       .end = now,
@@ -257,7 +241,8 @@ void CopyBudget::end_round_if_due(Instant now) {
       .foreground = std::max(in_.foreground, out_.foreground),
       .paced = std::max(in_.booked, out_.booked) > length * 4 / 5 && slots_lost_ < slots_used_ / 4 + 1,
       .starved = probed && !slow_elsewhere && slots_lost_ > slots_used_ / 2 + 1,
-      .queued = probed && gauge_.delay() > gauge_.usual_delay() + std::max(tolerance(), chunk_wait),
+      .queued =
+          probed && !is_excused && gauge_.delay() > gauge_.usual_delay() + std::max(tolerance(), chunk_wait),
       .serving = is_serving(now),
       .trial = is_in_trial()};
   steering_.on_round(round);

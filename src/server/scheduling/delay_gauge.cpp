@@ -9,9 +9,12 @@ namespace {
 constexpr size_t kMostProbes = 256;
 /// A delay that has lasted for one to two of these becomes the usual one.
 constexpr Duration kMemory = 250ms;
-/// Credit covers the wait for threads, and a shard that has more to store takes longer over a round. So a
-/// longer wait counts as a queue, or the two would feed each other and shut accesses out.
+/// A longer wait for threads excuses a probe only if it explains all of its round trip.
 constexpr Duration kLongestWait = 1ms;
+/// A busy shard has several rounds of accesses between two lulls.
+constexpr int kWaitsForLull = 12;
+/// By then each end has taken its reservation.
+constexpr Duration kLongestWaitForLulls = 6ms;
 
 }  // namespace
 
@@ -23,12 +26,11 @@ void DelayGauge::on_probe(Duration round_trip, Duration shortest, Duration wait)
 
 Duration DelayGauge::thread_delay() const { return 2 * std::min(wait_, kLongestWait); }
 
-Duration DelayGauge::covered_round_trip() const {
-  return wait_ > kLongestWait ? std::min(round_trip(), shortest_ + thread_delay()) : round_trip();
-}
+Duration DelayGauge::wait_for_lulls() const { return std::min(kWaitsForLull * wait_, kLongestWaitForLulls); }
 
+// At each end a message may wait out one round of the loop, and its answer the next.
 bool DelayGauge::only_threads_are_full() const {
-  return wait_ > kLongestWait / 2 && round_trip() <= longest_for_threads();
+  return wait_ > kLongestWait / 2 && round_trip() <= 4 * wait_;
 }
 
 void DelayGauge::end_round(Instant now, bool yielding) {

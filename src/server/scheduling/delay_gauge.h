@@ -26,15 +26,15 @@ class DelayGauge {
   /// that grew slowly enough would become usual.
   [[nodiscard]] Duration usual_delay() const { return std::min(least_, earlier_least_); }
   /// A round trip to a typical partner when there is no queue.
-  [[nodiscard]] Duration calm_round_trip() const { return shortest_ + usual_delay(); }
+  [[nodiscard]] Duration calm_round_trip() const {
+    return shortest_ + (only_threads_are_full() ? Duration{} : usual_delay());
+  }
   [[nodiscard]] Duration round_trip() const { return shortest_ + lasting_delay(); }
   /// How much of a round trip may go on waiting for threads. A message may just miss a round of the loop at
   /// each end, and then waits twice as long as the average one.
   [[nodiscard]] Duration thread_delay() const;
-  /// The round trip that a floor's credit covers: any queue at a port, but only so much of one for threads.
-  [[nodiscard]] Duration covered_round_trip() const;
-  /// At each end a message may wait out one round of the loop, and its answer the next.
-  [[nodiscard]] Duration longest_for_threads() const { return 4 * wait_; }
+  /// How long credit and its chunk may wait for lulls, at both ends together.
+  [[nodiscard]] Duration wait_for_lulls() const;
   /// Whether threads are saturated, and the wait for them explains the whole round trip, so that no port is.
   [[nodiscard]] bool only_threads_are_full() const;
 

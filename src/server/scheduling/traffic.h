@@ -9,6 +9,9 @@
 
 namespace pagepool {
 
+/// With its headers, such a chunk still fits the 64 KiB that the system's network code handles as one.
+inline constexpr uint32_t kMostChunkPages = 15;
+
 /// How long `pages` take at `pace` pages a second.
 [[nodiscard]] inline Duration time_for(double pages, double pace) {
   POOL_CHECK(pace > 0, "a pace of {} pages a second", pace);

@@ -16,6 +16,7 @@ constexpr uint64_t kWorkForByte = 8;
 /// As in the runtime's loop.
 constexpr size_t kSocketsInRound = 256;
 constexpr size_t kReadSize = size_t{128} << 10U;
+constexpr size_t kChunkSize = size_t{32} << 10U;  ///< A read ends with the frame that passes this.
 constexpr int kReadsOfServer = 16;
 
 /// Whether what waits is from a partner, and no copy.
@@ -70,6 +71,8 @@ LinkId Actor::dial(const Address& address) {
   world().trace("{} dials {}:{} as link {}", name_, address.hostname, address.port, raw(socket.id));
   return socket.id;
 }
+
+LinkId Actor::dial_paced(const Address& address) { return *bulk_.insert(dial(address)).first; }
 
 void Actor::close(LinkId link) {
   if (link == kNoLink || sockets_.erase(link) == 0) return;
@@ -144,14 +147,59 @@ void Actor::run_tasks() {
   }
 }
 
-// One step at a time: a read of each socket that was ready when the round began, and then a turn.
+std::vector<Socket*>::iterator Actor::find_bulk_input() {
+  return std::ranges::find_if(readable_, [&](const Socket* socket) {
+    return bulk_.contains(socket->id) && socket->deaf_until <= world().now();
+  });
+}
+
+bool Actor::has_background_work() {
+  return machine_->background().is_ready || (!bulk_.empty() && find_bulk_input() != readable_.end());
+}
+
+// One thing at a time: a read of each socket that was ready when the round began, and then a turn.
+// Background work has the lulls, and comes in between when it is owed time.
 void Actor::serve_in_rounds() {
   run_tasks();
-  if (!std::exchange(owes_turn_, true)) {
-    const auto end = readable_.begin() + static_cast<ptrdiff_t>(std::min(readable_.size(), kSocketsInRound));
-    round_.assign(readable_.begin(), end);
-    readable_.erase(readable_.begin(), end);
+  if (!owes_turn_) {
+    std::erase_if(readable_, [&](Socket* socket) {
+      if (round_.size() == kSocketsInRound || bulk_.contains(socket->id)) return false;
+      round_.push_back(socket);
+      return true;
+    });
+    owes_turn_ = !round_.empty();
   }
+  const Time began = std::max(busy_until_, world().now());
+  const auto spent = [&] { return std::max(busy_until_, began) - began; };
+  ReservedShare reserved = machine_->background().reservation;
+  if (reserved.share == 0 && has_background_work()) reserved = kUrgent;
+  if (!owes_turn_ || (reserved.share > 0 && debt_.is_due(reserved))) {
+    const Leeway leeway = owes_turn_ ? Leeway::kReserved : Leeway::kLull;
+    step(leeway);
+    debt_.on_step(leeway, spent(), alive() && has_background_work());
+  } else {
+    continue_round();
+    if (reserved.share > 0) debt_.on_foreground(spent(), reserved);
+  }
+  if (!alive()) return;
+  if (owes_turn_ || machine_->background().is_ready) wake_at(std::max(busy_until_, world().now()));
+  for (const Socket* socket : readable_) wake_at(std::max({busy_until_, world().now(), socket->deaf_until}));
+}
+
+void Actor::step(Leeway leeway) {
+  if (const auto found = find_bulk_input(); found != readable_.end()) {
+    Socket& socket = **found;
+    readable_.erase(found);
+    read(socket, kChunkSize);
+    socket.listed = !socket.arrived.empty();
+    if (socket.listed) readable_.push_back(&socket);
+  }
+  leeway_ = leeway;
+  turn();
+  leeway_ = Leeway::kNone;
+}
+
+void Actor::continue_round() {
   if (round_.empty()) {
     owes_turn_ = false;
     turn();
@@ -167,14 +215,11 @@ void Actor::serve_in_rounds() {
       if (socket.listed) readable_.push_back(&socket);
     }
   }
-  if (owes_turn_) wake_at(std::max(busy_until_, world().now()));
-  for (const Socket* socket : readable_) wake_at(std::max({busy_until_, world().now(), socket->deaf_until}));
 }
 
 void Actor::spend(size_t bytes) {
   if (!work_.takes_time()) return;
   busy_until_ = std::max(busy_until_, world().now()) + work_.time_for(bytes);
-  time_worked_ += work_.time_for(bytes);
 }
 
 void Actor::serve_at_once() {

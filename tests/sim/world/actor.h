@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 #include <functional>
@@ -56,9 +57,11 @@ class Actor : public Network {
   void on_readable(Socket& socket);
 
   LinkId dial(const Address& address) override;
+  LinkId dial_paced(const Address& address) override;
+  void mark_bulk(LinkId link) override { bulk_.insert(link); }
   void close(LinkId link) override;
   [[nodiscard]] size_t backlog(LinkId link) const override;
-  [[nodiscard]] Duration time_worked() const override { return time_worked_; }
+  [[nodiscard]] Leeway leeway() const override { return work_.takes_time() ? leeway_ : Leeway::kLull; }
   ClockId clock_id(Instant /*now*/) override { return computer_.clock_id; }
   uint64_t draw_secret() override { return world().draw_secret(); }
   void note(std::string_view event) override;
@@ -84,6 +87,11 @@ class Actor : public Network {
   void serve();
   void serve_at_once();
   void serve_in_rounds();
+  void continue_round();
+  /// Of background work, as in the runtime's loop.
+  void step(Leeway leeway);
+  [[nodiscard]] std::vector<Socket*>::iterator find_bulk_input();
+  [[nodiscard]] bool has_background_work();
   void run_tasks();
   void read(Socket& socket, size_t most_bytes = SIZE_MAX);
   void spend(size_t bytes);
@@ -107,7 +115,9 @@ class Actor : public Network {
   std::vector<Outgoing> outgoing_;
   Work work_;
   Time busy_until_{};
-  Duration time_worked_{};
+  absl::btree_set<LinkId> bulk_;
+  BackgroundDebt debt_;
+  Leeway leeway_ = Leeway::kNone;
   std::deque<Socket*> round_;  ///< The sockets that it has yet to read before its next turn.
   int reads_ = 0;              ///< Of the first of those, in this round.
   bool owes_turn_ = false;
