@@ -65,37 +65,6 @@ TEST_F(Links, ThoseOfServersHaveHigherDescriptorsThanThoseOfLaterClients) {
   EXPECT_GT(std::ranges::min(of_server), std::ranges::max(of_client));
 }
 
-TEST_F(Links, OneForCopiesIsOwedTheTimeOfRoundsThatHadNoRoomForIt) {
-  server.react = [&](LinkId link) { server.endpoint.mark_bulk(link); };
-  const LinkId link = client.endpoint.dial_paced(address);
-  const auto send = [&](size_t pages) {
-    for (; pages > 0; --pages) client.endpoint.send(link, Numbered{}, pattern(4096, 0));
-  };
-  // This widens the socket's window.
-  send(1024);
-  ASSERT_TRUE(run_until([&] { return server.heard.size() == 1024; }));
-  server.heard.clear();
-
-  constexpr size_t kOverOneChunk = 20;
-  Loop::Events events;
-  events.ready.fill({EPOLLIN, {.u64 = raw(kNoLink)}});
-  events.count = events.ready.size();
-  loop.dispatch(events);
-  send(kOverOneChunk);
-  std::ignore = loop.settle();
-  const auto holds_all = [](int descriptor) {
-    int unread = 0;
-    return ioctl(descriptor, FIONREAD, &unread) == 0 && std::cmp_greater(unread, kOverOneChunk * 4096) &&
-           isfdtype(descriptor, S_IFSOCK) == 1;
-  };
-  for (int tries = 0; tries == 0 || std::ranges::none_of(extra_descriptors(), holds_all); ++tries) {
-    ASSERT_LT(tries, 6000);
-    std::this_thread::sleep_for(10ms);
-  }
-  step();
-  EXPECT_GE(server.heard.size(), kOverOneChunk - 1);
-}
-
 TEST_F(Links, TheSystemPacesNeitherEndOfALinkForCopies) {
   server.react = [&](LinkId link) { server.endpoint.mark_bulk(link); };
   client.endpoint.send(client.endpoint.dial_paced(address), Numbered{0});

@@ -39,8 +39,10 @@ struct Listener final : Machine {
   void on_close(LinkId /*link*/, CloseReason reason, Instant /*now*/) override { closed.push_back(reason); }
   Instant on_turn(Instant now) override {
     turns.push_back(now);
+    leeways.push_back(endpoint.leeway());
     return now < alarm ? alarm : kNever;
   }
+  [[nodiscard]] Background background() const override { return work; }
 
   [[nodiscard]] uint64_t noted(std::string_view event) const {
     return endpoint.notes().contains(event) ? endpoint.notes().at(event) : 0;
@@ -54,6 +56,8 @@ struct Listener final : Machine {
   std::vector<Heard> heard;
   std::vector<CloseReason> closed;
   std::vector<Instant> turns;
+  std::vector<Leeway> leeways;
+  Background work;
 };
 
 /// One loop, on the test's thread, with a listener on it.

@@ -106,21 +106,6 @@ TEST_F(Turns, PostedWorkRunsOnTheLoopsThreadInOrder) {
   EXPECT_EQ(done, expected);
 }
 
-TEST_F(Turns, AMachineLearnsHowLongItsThreadHasWorked) {
-  const Instant began = clock_now();
-  Duration worked{};
-  loop.post([] { std::this_thread::sleep_for(5ms); });
-  loop.post([&] {
-    loop.post([&] {
-      worked = server.endpoint.time_worked();
-      loop.stop();
-    });
-  });
-  loop.run();
-  EXPECT_GE(worked, 5ms);
-  EXPECT_LT(worked, clock_now() - began);
-}
-
 TEST_F(Turns, AWaitHasItsOwnDeadlineWhateverTheLastOneWas) {
   Loop::Events events;
   for (const Duration abandoned : {Duration(1h), Duration(5ms)}) {

@@ -1,37 +1,49 @@
-#include "server/scheduling/copy_brake.h"
+#include "server/scheduling/call_pressure.h"
 
 #include <gtest/gtest.h>
+
+#include "server/scheduling/reservations.h"
 
 namespace pagepool {
 namespace {
 
-class Braking : public testing::Test {
+class Pressure : public testing::Test {
  protected:
-  /// The pace after 10,000 such accesses a second.
+  /// The share that a repair keeps after 10,000 such accesses a second.
   double hear(Duration span, uint32_t queued_us, uint32_t patience_us = 47'000) {
     for (const Instant end = now + span; now < end; now += 100us)
-      brake.on_access({.patience_us = patience_us, .queued_us = queued_us}, now);
-    return brake.pace(now);
+      pressure.on_access({.patience_us = patience_us, .queued_us = queued_us}, now);
+    return reservation_of(Priority::kRepair, false, pressure.is_on(now)).share;
   }
 
-  CopyBrake brake;
+  CallPressure pressure;
   Instant now{1h};
 };
 
-TEST_F(Braking, CopiesSlowWhileShortCallsQueueAndNeverStop) {
-  EXPECT_EQ(hear(100ms, 10'000), CopyBrake::kLeastPace);
-  EXPECT_EQ(hear(6s, 500), CopyBrake::kMostPace);
+TEST_F(Pressure, ARepairGivesWayWhileShortCallsQueueAndNeverStops) {
+  EXPECT_EQ(hear(10ms, 4'000), 1.0 / 32);
+  EXPECT_EQ(hear(300ms, 500), 1.0 / 3);
 }
 
-TEST_F(Braking, ItEndsWithTheAccesses) {
-  ASSERT_EQ(hear(1s, 10'000), CopyBrake::kLeastPace);
-  EXPECT_EQ(brake.pace(now + 1s), CopyBrake::kMostPace);
+TEST_F(Pressure, ItEndsWithTheAccesses) {
+  ASSERT_LT(hear(1s, 10'000), 0.1);
+  EXPECT_FALSE(pressure.is_on(now + 300ms));
 }
 
-TEST_F(Braking, NeitherPatientCallsNorOneStallSlowCopies) {
-  EXPECT_EQ(hear(1s, 40'000, 1'000'000), CopyBrake::kMostPace);
-  hear(20ms, 150'000);
-  EXPECT_EQ(hear(50ms, 500), CopyBrake::kMostPace);
+TEST_F(Pressure, NeitherPatientCallsNorAFewSlowOnesPress) {
+  EXPECT_EQ(hear(1s, 40'000, 1'000'000), 1.0 / 3);
+  for (int burst = 0; burst < 100; ++burst) {
+    hear(400us, 150'000);
+    ASSERT_EQ(hear(4ms, 500), 1.0 / 3);
+  }
+}
+
+TEST(Reservations, AnOperatorsRateAndAnAwaitedCopyHoldAgainstAnyLoad) {
+  EXPECT_EQ(reservation_of(Priority::kDrain, true, true).share, 1.0 / 3);
+  EXPECT_EQ(reservation_of(Priority::kAwaited, false, true).share, 1.0 / 3);
+  EXPECT_EQ(reservation_of(Priority::kDrain, false, false).share, 1.0 / 8);
+  EXPECT_EQ(reservation_of(Priority::kDrain, false, true).share, 1.0 / 32);
+  EXPECT_EQ(reservation_of(Priority::kRebalance, true, false).share, 1.0 / 32);
 }
 
 }  // namespace

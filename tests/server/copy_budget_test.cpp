@@ -2,8 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include "server/scheduling/reservations.h"
+
 namespace pagepool {
 namespace {
+
+Claim claim_of(Priority priority) { return {priority, reservation_of(priority, false, false).share}; }
 
 /// A server whose accesses keep messages waiting for a millisecond on average.
 class BusyThreads : public testing::Test {
@@ -51,7 +55,7 @@ class BusyThreads : public testing::Test {
     meter_.set({.foreground_out = accesses * kPageSize, .copies_in = stored_, .accesses = accesses});
   }
   uint32_t give_credit(Priority priority) {
-    return budget_.take(Direction::kIn, priority, kMostChunkPages, {}, booking_, now_);
+    return budget_.take(Direction::kIn, claim_of(priority), kMostChunkPages, booking_, now_);
   }
 
   CopyBudget budget_;
@@ -78,82 +82,54 @@ TEST_F(BusyThreads, DoNotExplainAQueueAtThePort) {
   EXPECT_FALSE(are_all_that_is_full(20ms, 20ms));
 }
 
-/// The largest chunk on a server with accesses, up to a pace of about 100,000 pages a second.
-uint32_t largest_chunk(Priority priority, int shards) {
-  CopyBudget budget;
-  while (--shards > 0) std::ignore = budget.add_meter();
-  Meter& meter = budget.add_meter();
-  CopyBudget::Booking booking;
-  uint32_t largest = 0;
-  Instant now{1h};
-  for (uint64_t accesses = 0, lately = 0; lately < 100;) {
-    lately = 0;
-    for (const Instant end = now + 1ms; now < end; now += 10us) {
-      meter.set({.accesses = ++accesses});
-      const uint32_t pages = budget.take(Direction::kOut, priority, kMostChunkPages, {}, booking, now);
-      largest = std::max(largest, pages);
-      lately += pages;
-    }
-  }
-  return largest;
-}
-
-TEST(Chunks, ADrainsAreShorterThanARepairs) {
-  EXPECT_EQ(largest_chunk(Priority::kDrain, 8), 8U);
-  EXPECT_EQ(largest_chunk(Priority::kRepair, 8), kMostChunkPages);
-}
-
-TEST(Chunks, UnlessOneShardGetsThemAll) { EXPECT_EQ(largest_chunk(Priority::kDrain, 1), kMostChunkPages); }
-
-/// A shard behind an endless link, which takes 4 us for each page that it sends.
-class LoadedShard : public testing::Test {
+/// A server with accesses, behind a link that shows no queue.
+class Chunks : public testing::Test {
  protected:
-  static constexpr Duration kPageWork = 4us;
-
-  /// Returns the share of its time that copies took, while accesses took `percent`.
-  double copy_for(Duration length, int percent, Priority priority = Priority::kDrain) {
-    constexpr Duration kStep = 20us;
-    Duration copying{};
-    for (const Instant end = now_ + length; now_ < end; now_ += kStep) {
-      meter_.set({.accesses = ++accesses_});
-      account_.count_work(worked_, now_);
-      const Duration work =
-          kPageWork * budget_.take(Direction::kOut, priority, kMostChunkPages, account_, booking_, now_);
-      copying += work;
-      worked_ += work + kStep * percent / 100;
+  /// Raises the pace to about `pages` a millisecond, and returns the largest chunk.
+  uint32_t speed_up_to(uint32_t pages, Priority priority) {
+    uint32_t largest = 0;
+    for (uint64_t lately = 0; lately < pages;) {
+      lately = 0;
+      for (const Instant end = now_ + 1ms; now_ < end; now_ += 10us) {
+        meter_.set({.accesses = ++accesses_});
+        const uint32_t taken =
+            budget_.take(Direction::kOut, claim_of(priority), kMostChunkPages, booking_, now_);
+        largest = std::max(largest, taken);
+        lately += taken;
+      }
     }
-    return seconds(copying) / seconds(length);
+    return largest;
+  }
+
+  /// How many chunks of six pages may leave in `span`, if all have credit.
+  int sent_in(Duration span, Priority priority) {
+    constexpr int kCredits = 100;
+    int sent = 0;
+    for (const Instant end = now_ + span; now_ <= end && sent < kCredits; now_ += 1us)
+      sent += budget_.send_at(claim_of(priority), 6, now_) == now_ ? 1 : 0;
+    return sent;
   }
 
   CopyBudget budget_;
   Meter& meter_ = budget_.add_meter();
   CopyBudget::Booking booking_;
-  TimeAccount account_;
   uint64_t accesses_ = 0;
-  Duration worked_{};
   Instant now_{1h};
 };
 
-TEST_F(LoadedShard, GivesADrainOnlyWhatLeavesItSomeSlack) {
-  copy_for(2s, 10);
-  EXPECT_GT(copy_for(100ms, 10), 0.45);
-  EXPECT_NEAR(0.6 + copy_for(100ms, 60), 0.66, 0.03);
+TEST_F(Chunks, ADrainsHoldALinkOfTwoGigabitsForAboutATenthOfAMillisecond) {
+  EXPECT_NEAR(speed_up_to(38, Priority::kDrain), 6, 1);
 }
 
-TEST_F(LoadedShard, StillDrainsWhenItHasNoSlack) {
-  copy_for(2s, 100);
-  EXPECT_NEAR(copy_for(100ms, 100), 0.032, 0.002);
-}
+TEST_F(Chunks, ARepairsAreWhole) { EXPECT_EQ(speed_up_to(38, Priority::kRepair), kMostChunkPages); }
 
-TEST_F(LoadedShard, KeepsNoSlackFromARepair) {
-  copy_for(2s, 70, Priority::kRepair);
-  EXPECT_GT(copy_for(100ms, 70, Priority::kRepair), 0.3);
-}
+TEST_F(Chunks, SoAreADrainsOnAFastLink) { EXPECT_EQ(speed_up_to(120, Priority::kDrain), kMostChunkPages); }
 
-TEST_F(LoadedShard, SoonForgetsAPauseInTheMiddleOfItsWork) {
-  copy_for(2s, 10);
-  worked_ += 1min;
-  EXPECT_GT(copy_for(100ms, 10), 0.42);
+TEST_F(Chunks, ADrainsLeaveEvenlyThoughTheirCreditComesAtOnce) {
+  speed_up_to(38, Priority::kDrain);
+  EXPECT_LE(sent_in(100us, Priority::kDrain), 3);
+  EXPECT_NEAR(sent_in(6ms, Priority::kDrain), 50, 10);
+  EXPECT_EQ(sent_in(100us, Priority::kRepair), 100);
 }
 
 }  // namespace

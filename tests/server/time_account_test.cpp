@@ -7,8 +7,6 @@ namespace {
 
 class Account : public testing::Test {
  protected:
-  static constexpr double kShardsPace = kMostChunkPages / seconds(kChunkWork);
-
   /// For a second, the shard is idle for `gap` and then works on messages for `span`.
   void serve(Duration gap, Duration span) {
     for (const Instant end = now_ + 1s; now_ < end;) {
@@ -21,27 +19,24 @@ class Account : public testing::Test {
   Instant now_{1h};
 };
 
-TEST_F(Account, AShardThatKeepsUpHoldsNoCopiesBack) {
+TEST_F(Account, AShardThatKeepsUpHasNextToNoWait) {
   serve(10us, 30us);
   EXPECT_LT(account_.wait(), 20us);
-  EXPECT_GT(account_.copy_pace(0), kShardsPace);
 }
 
-TEST_F(Account, OneThatIsAlwaysBehindGivesThemTheirFloorUntilTheLoadGoes) {
+TEST_F(Account, OneThatIsAlwaysBehindHasHalfARoundUntilTheLoadGoes) {
   serve(100us, 2ms);
   EXPECT_NEAR(seconds(account_.wait()), 0.001, 0.0001);
-  EXPECT_DOUBLE_EQ(account_.copy_pace(0.125), 0.125 * kShardsPace);
   serve(10us, 30us);
-  EXPECT_GT(account_.copy_pace(0.125), kShardsPace);
+  EXPECT_LT(account_.wait(), 20us);
 }
 
-TEST_F(Account, StallsShowInLateTurnsAndCostCopiesLittle) {
+TEST_F(Account, StallsShowInLateTurns) {
   for (int stall = 0; stall < 100; ++stall) {
     const Instant due = now_ + 12ms;
     account_.on_turn(due, now_ = due + 4ms);
   }
   EXPECT_NEAR(seconds(account_.wait()), 0.0005, 0.00005);
-  EXPECT_NEAR(account_.copy_pace(0.125) / kShardsPace, 1, 0.1);
 }
 
 TEST_F(Account, IdleTimeIsNoWaitEvenIfAMessageAsksForATurnLongPast) {

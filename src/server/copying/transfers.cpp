@@ -250,11 +250,6 @@ bool Transfers::send_chunk(Transfer& transfer) {
   const Range rest{transfer.sent_to_, is_left_over ? transfer.allowed_to_ : transfer.asked_to_};
   if (rest.empty()) return false;
   const auto [credited, pages] = plan.prefix(source.pages, rest, transfer.credits_[0]);
-  // A chunk that cannot go yet takes no time on the link.
-  const bool is_held = plan.purpose == Purpose::kMove && replicator_.any_in(credited);
-  if (!is_held &&
-      !context_.reached(context_.budget.send_at(context_.claim_for(plan.priority), pages, context_.now)))
-    return false;
   const Range range = plan.purpose == Purpose::kCompare ? credited : source.records.prefix(credited);
   transfer.asked_to_ = std::max(transfer.asked_to_, range.end);
   if (plan.purpose == Purpose::kCompare) {
@@ -263,7 +258,9 @@ bool Transfers::send_chunk(Transfer& transfer) {
   }
   transfer.taken_to_ = std::max(transfer.taken_to_, range.end);
   // A move's pages are frozen from here on. Writes reach a fill's receiver anyway, but never a move's.
-  if (is_held && replicator_.any_in(range)) return false;
+  if (plan.purpose == Purpose::kMove && replicator_.any_in(range)) return false;
+  const Claim claim = context_.claim_for(plan.priority);
+  if (!context_.reached(context_.budget.send_at(claim, pages, context_.now))) return false;
 
   chunk_.pages.clear();
   chunk_data_.clear();
