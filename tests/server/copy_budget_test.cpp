@@ -121,7 +121,7 @@ TEST_F(Chunks, ADrainsHoldALinkOfTwoGigabitsForAboutATenthOfAMillisecond) {
   EXPECT_NEAR(speed_up_to(38, Priority::kDrain), 6, 1);
 }
 
-TEST_F(Chunks, ARepairsAreWhole) { EXPECT_EQ(speed_up_to(38, Priority::kRepair), kMostChunkPages); }
+TEST_F(Chunks, ARepairsAreWhole) { EXPECT_EQ(speed_up_to(50, Priority::kRepair), kMostChunkPages); }
 
 TEST_F(Chunks, SoAreADrainsOnAFastLink) { EXPECT_EQ(speed_up_to(120, Priority::kDrain), kMostChunkPages); }
 

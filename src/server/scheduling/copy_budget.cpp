@@ -8,9 +8,11 @@
 namespace pagepool {
 namespace {
 
-/// How long a chunk takes at the allowed pace. An access may have to wait behind one, so a drain's holds the
-/// link for about 100 us. But each costs both shards several packets, so those that must hurry are larger.
+/// How long a chunk takes at the allowed pace, among accesses. An access may have to wait behind one, so a
+/// drain's holds the link for about 100 us. But each costs both shards several packets, so those that must
+/// hurry are larger.
 constexpr std::array<Duration, kPriorities> kChunkTimes{200us, 500us, 160us, 160us};
+constexpr Duration kIdleChunkTime = 200us;
 /// Chunks that catch up leave this much faster than their pace, or else as fills this share of the link.
 constexpr double kCatchUp = 1.25;
 constexpr double kFullLink = 0.95;
@@ -65,7 +67,8 @@ double CopyBudget::pace_of(const Lane& lane, Claim claim) const {
 
 /// On a long route a chunk may take as long as a round trip does.
 uint32_t CopyBudget::chunk_pages(double pace, Priority priority) const {
-  const Duration length = std::max(kChunkTimes.at(raw(priority)), gauge_.calm_round_trip());
+  const Duration own = is_serving(foreground_reading_.time) ? kChunkTimes.at(raw(priority)) : kIdleChunkTime;
+  const Duration length = std::max(own, gauge_.calm_round_trip());
   const double pages = std::max(pace, steering_.allowed()) * seconds(length);
   return static_cast<uint32_t>(std::clamp<double>(pages, 1, kMostChunkPages));
 }
@@ -230,6 +233,9 @@ void CopyBudget::end_round_if_due(Instant now) {
   const bool is_excused = gauge_.only_threads_are_full();
   const bool slow_elsewhere =
       is_serving(now) && (is_excused || gauge_.delay() <= gauge_.usual_delay() + tolerance());
+  // Probes that are excused would not show a search the end of the link either.
+  const double known = steering_.known_capacity();
+  const bool may_rise = !is_excused || known == 0 || steering_.allowed() < known / 2;
   // On a long route, a probe that waits behind one chunk shows no queue.
   const Duration chunk_time = time_for(chunk_pages(0, Priority::kAwaited), steering_.allowed());
   const Duration chunk_wait = (gauge_.calm_round_trip() + chunk_time) / 2;
@@ -239,7 +245,8 @@ void CopyBudget::end_round_if_due(Instant now) {
       .length = length,
       .throughput = std::max(rates.foreground_in + rates.copies_in, rates.foreground_out + rates.copies_out),
       .foreground = std::max(in_.foreground, out_.foreground),
-      .paced = std::max(in_.booked, out_.booked) > length * 4 / 5 && slots_lost_ < slots_used_ / 4 + 1,
+      .paced =
+          may_rise && std::max(in_.booked, out_.booked) > length * 4 / 5 && slots_lost_ < slots_used_ / 4 + 1,
       .starved = probed && !slow_elsewhere && slots_lost_ > slots_used_ / 2 + 1,
       .queued =
           probed && !is_excused && gauge_.delay() > gauge_.usual_delay() + std::max(tolerance(), chunk_wait),
