@@ -233,9 +233,6 @@ void CopyBudget::end_round_if_due(Instant now) {
   const bool is_excused = gauge_.only_threads_are_full();
   const bool slow_elsewhere =
       is_serving(now) && (is_excused || gauge_.delay() <= gauge_.usual_delay() + tolerance());
-  // Probes that are excused would not show a search the end of the link either.
-  const double known = steering_.known_capacity();
-  const bool may_rise = !is_excused || known == 0 || steering_.allowed() < known / 2;
   // On a long route, a probe that waits behind one chunk shows no queue.
   const Duration chunk_time = time_for(chunk_pages(0, Priority::kAwaited), steering_.allowed());
   const Duration chunk_wait = (gauge_.calm_round_trip() + chunk_time) / 2;
@@ -245,13 +242,13 @@ void CopyBudget::end_round_if_due(Instant now) {
       .length = length,
       .throughput = std::max(rates.foreground_in + rates.copies_in, rates.foreground_out + rates.copies_out),
       .foreground = std::max(in_.foreground, out_.foreground),
-      .paced =
-          may_rise && std::max(in_.booked, out_.booked) > length * 4 / 5 && slots_lost_ < slots_used_ / 4 + 1,
+      .paced = std::max(in_.booked, out_.booked) > length * 4 / 5 && slots_lost_ < slots_used_ / 4 + 1,
       .starved = probed && !slow_elsewhere && slots_lost_ > slots_used_ / 2 + 1,
       .queued =
           probed && !is_excused && gauge_.delay() > gauge_.usual_delay() + std::max(tolerance(), chunk_wait),
       .serving = is_serving(now),
-      .trial = is_in_trial()};
+      .trial = is_in_trial(),
+      .blind = is_excused};
   steering_.on_round(round);
   in_.booked = out_.booked = {};
   slots_used_ = slots_lost_ = 0;

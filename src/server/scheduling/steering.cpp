@@ -117,7 +117,8 @@ void Steering::change_pace(const Round& round, bool queued) {
   }
   if (allowed_ >= usual) backing_off_ = false;
   if (!searching_) allowed_ = std::min(allowed_, usual);
-  if (is_rechecking(round)) allowed_ = std::min(allowed_, known_ * kServingShare);
+  const bool is_blind = round.blind && round.serving && known_ > 0;
+  if (is_rechecking(round) || is_blind) allowed_ = std::min(allowed_, known_ * kServingShare);
   POOL_CHECK(std::isfinite(allowed_) && allowed_ > 0, "copies would be paced at {}", allowed_);
 }
 

@@ -25,6 +25,7 @@ class Steering {
     bool queued = false;    ///< Round trips to most other servers took longer than they do without copies.
     bool serving = false;   ///< There are accesses to protect.
     bool trial = false;     ///< The copies are only for searching, so one search follows another.
+    bool blind = false;     ///< Saturated threads would hide a queue at the port.
   };
 
   /// A trial begins at a pace that fits 50 Mbit/s. In a queue it would take that for the route's length.
