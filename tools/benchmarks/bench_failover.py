@@ -16,6 +16,7 @@ CLIENTS = 400
 CROWD = machine.scaled(3000)
 PAUSED_CLIENTS = 10
 RATE = machine.scaled(200_000)
+DRAIN_RATE = 200_000_000
 LOAD = {"hosts": CLIENTS, "rate": RATE}
 
 HEADLINES = (
@@ -27,6 +28,8 @@ HEADLINES = (
     "return_whole_s",
     "directory_gap_ms",
     "paused_hosts_drain_ratio",
+    "busy_rate_share",
+    "deep_rate_share",
     "overload_kept",
     "overload_growth_mb",
     "overload_evictions",
@@ -144,6 +147,31 @@ def paused_clients(pool: Pool) -> Figures:
     return {"paused_hosts_drain_ratio": sum(seconds["paused"]) / sum(seconds["running"]), "drains_s": seconds}
 
 
+def share_of_rate(pool: Pool, options: load.Options, name: str) -> Figures:
+    """How much of its `--rate` a replacement makes under a load."""
+    old, new = next(back_and_forth(pool))
+    size = pool.server(old)["pages_held"] * PAGE_BYTES
+    with load.under_load(pool, options) as traffic:
+        start = time.monotonic()
+        pool.replace(old, new, ["--rate", f"{DRAIN_RATE}B/s"])
+        end = time.monotonic()
+        result = traffic.stop()
+    before, during = result.window("all", start - 2, start), result.window("all", start, end)
+    return {
+        f"{name}_rate_share": size / DRAIN_RATE / (end - start),
+        f"{name}_rate_p99_us": f"{before.quantile_us(0.99):.0f} to {during.quantile_us(0.99):.0f}",
+    }
+
+
+def busy_rate(pool: Pool) -> Figures:
+    return share_of_rate(pool, {"hosts": CLIENTS, "rate": machine.scaled(150_000)}, "busy")
+
+
+def deep_rate(pool: Pool) -> Figures:
+    """These batches leave a shard no lull."""
+    return share_of_rate(pool, {"hosts": 32, "depth": 256, "timeout": "20s"}, "deep")
+
+
 def peak_rate(pool: Pool) -> float:
     return max(load.steady(pool, {"hosts": CLIENTS, "depth": depth}, 2)["accesses_per_s"] for depth in (1, 4))
 
@@ -245,6 +273,8 @@ PARTS: dict[str, tuple[Callable[[Pool], Figures], int]] = {
     "return": (come_back, 4),
     "directory": (directory, 4),
     "paused-hosts": (paused_clients, 4),
+    "busy-rate": (busy_rate, 1),
+    "deep-rate": (deep_rate, 1),
     "overload": (overload, 1),
     "crowd": (crowd, 1),
     "idle-repair": (idle_repair, 1),
