@@ -58,6 +58,16 @@ TEST_F(Credits, ARepairGoesBeforeADrainThatAskedFirst) {
   EXPECT_EQ(counts[second_], 0U);
 }
 
+TEST_F(Credits, AReceiverReservesTimeForItsMostUrgentSenderUntilAllIsSent) {
+  EXPECT_EQ(shard_.background().reservation.share, 0);
+  tell(second_, Ask{1, Priority::kDrain, 1});
+  EXPECT_EQ(shard_.background().reservation.share, 1.0 / 8);
+  tell(third_, Ask{1, Priority::kRepair, 1});
+  EXPECT_EQ(shard_.background().reservation.share, 1.0 / 3);
+  credits_in(50ms, {second_, third_});
+  EXPECT_EQ(shard_.background().reservation.share, 0);
+}
+
 TEST_F(Credits, UnusedCreditStopsMoreUntilItExpires) {
   tell(second_, Ask{1, Priority::kDrain, kMany});
   EXPECT_GT(credits_in(10ms, {})[second_], 0U);
