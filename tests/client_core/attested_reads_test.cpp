@@ -98,6 +98,17 @@ TEST_F(AttestedRead, OneIsSentBetweenClocksThatSeemSteadyUnlessBareMetalIsDeclar
   EXPECT_TRUE(reads_by(kB));
 }
 
+TEST_F(AttestedRead, OneIsSentOnALinkThatHasBeenIdleForSoLongThatDriftWouldUseUpTheLease) {
+  hear_renewals(true, ClockId{7}, ClockId{7});
+  pass(120ms);
+  EXPECT_TRUE(reads_by(kA));
+  pass(120ms);
+  EXPECT_TRUE(reads_by(kA));
+  pass(130ms);
+  EXPECT_TRUE(reads_by(kB));
+  EXPECT_TRUE(reads_by(kA));
+}
+
 TEST_F(AttestedRead, NoneIsSentWhereALeaseServesOrShardsDoNotAttest) {
   tell(directory(), Members{.settings = {{"bare_metal", 1}}});
   hear_renewals(true, kSteadyClock, ClockId{2});

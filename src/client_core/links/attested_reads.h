@@ -6,8 +6,9 @@
 
 namespace pagepool {
 
-/// Sends accesses. Where no clock can time a read lease, a read goes through the page's backup, which attests
-/// the primary by passing it on. The primary then need not ask the backup, and answers on its own link.
+/// Sends accesses. Where no clock can time a read lease, and on a link that has been idle, a read goes
+/// through the page's backup, which attests the primary by passing it on. The primary then need not ask the
+/// backup, and answers on its own link.
 ///
 /// A read that the backup bounces, or that stays unanswered, is sent again, straight to the primary. It keeps
 /// its tag, and either answer will do.

@@ -20,11 +20,14 @@ class ClientClock {
   /// Whether the client's clock proves that it stamped `sent` less than `length` after this shard's clock
   /// read `asked`.
   [[nodiscard]] bool is_within(Instant sent, Instant asked, Duration length, const Settings& settings) const {
-    const Reading& reading = newer_.here < asked ? newer_ : older_;
-    if (reading.here >= asked) return false;
-    // A stop of our clock can only shorten `before_asking`, which makes the read look later.
-    const Duration before_asking = asked - reading.here;
-    return sent < reading.there + before_asking - settings.drift_over(before_asking) + length;
+    const auto proves = [&](const Reading& reading) {
+      if (reading.here >= asked) return false;
+      // A stop of our clock can only shorten `before_asking`, which makes the read look later.
+      const Duration before_asking = asked - reading.here;
+      return sent < reading.there + before_asking - settings.drift_over(before_asking) + length;
+    };
+    // A reading that has waited in a queue makes every read look later by as much.
+    return proves(newer_) || proves(older_);
   }
 
  private:
