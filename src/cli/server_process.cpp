@@ -44,6 +44,7 @@ std::vector<Descriptor> open_files(MemoryFolder& memory, uint32_t shards) {
 ShardThread::ShardThread(const Config& config, const ShardConfig& shard_config, const Address& listen,
                          BlockSource& blocks, Endpoint::Log log)
     : endpoint(loop, config, Role::kServer, std::move(log)), shard(endpoint, blocks, shard_config) {
+  loop.put_peers_first();
   endpoint.listen(listen, shard_config.profile.shards);
   endpoint.attach(shard);
 }

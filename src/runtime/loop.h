@@ -57,6 +57,9 @@ class Loop {
   /// Returns when to settle next if nothing happens before: a time that has passed, a later one or kNever.
   Instant settle();
 
+  /// For a shard, before it has links: those to other servers do not wait behind those of clients.
+  void put_peers_first();
+
   /// From now on a local link that has been read gets no bell, which spares both of its ends a system call
   /// for each message. So has_ring_input() must come before each wait().
   void keep_rings_awake();

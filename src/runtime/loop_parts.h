@@ -7,6 +7,7 @@
 #include "runtime/event_queue.h"
 #include "runtime/links/link_table.h"
 #include "runtime/longest_turn.h"
+#include "runtime/peer_priority.h"
 #include "runtime/schedule.h"
 
 namespace pagepool {
@@ -19,6 +20,7 @@ struct Loop::Parts {
   Schedule schedule;
   LongestTurn longest_turn;
   BackgroundWork background{links, schedule};
+  PeerPriority peers{links, schedule};
   std::atomic<bool> stopping = false;
   std::mutex posted_mutex;
   std::vector<std::function<void()>> posted;

@@ -88,6 +88,10 @@ LinkTable::Link* LinkTable::find_heard(LinkId id) const {
   return link != nullptr && link->stage != Stage::kFailed && link->stage != Stage::kSharing ? link : nullptr;
 }
 
+bool LinkTable::has_lone_request() const {
+  return group_.frames.size() == 1 && !group_.frames.front().packed && !is_peer(group_.senders.front().id);
+}
+
 void LinkTable::deliver_group() {
   group_.links = group_.input_size = 0;
   if (group_.frames.empty()) return;

@@ -261,6 +261,8 @@ void LinkTable::open(Link& link, Instant now) {
   link.stage = Stage::kOpen;
   if (role == Role::kServer) close_first_at_death(link);
   link.from_server = link.accepted && role == Role::kServer;
+  link.peer = tells_peers_apart_ && role == Role::kServer && link.pacer == Pacer::kSystem && !link.bulk;
+  if (link.peer) peers_.push_back(link.id);
   link.max_frame_size = link.accepted && role != Role::kServer ? kMaxClientFrameSize : kMaxTrustedFrameSize;
   if (link.accepted) {
     link.owner->machine_->on_accept(link.id, role, now);

@@ -63,6 +63,7 @@ void LinkTable::remove(Link& link) {
   if (link.local && (link.stage == Stage::kConnecting || link.stage == Stage::kProving) && link.socket)
     close_unproved(std::move(link.socket));
   strangers_.remove(link.id);
+  if (link.peer) std::erase(peers_, link.id);
   if (link.bulk) std::erase(bulk_, link.id);
   if (link.has_bulk_input) std::erase(readable_bulk_, link.id);
   link.output.clear(chunks_);
@@ -213,7 +214,18 @@ void LinkTable::mark_bulk(const Endpoint& owner, LinkId id) {
   leave_pace_to_caller(link->socket);
 }
 
+bool LinkTable::is_peer(LinkId id) const {
+  const Link* link = find(id);
+  return link != nullptr && link->peer;
+}
+
+void LinkTable::read_peers() {
+  for (const LinkId id : readable_among(peers_)) on_event(id, EPOLLIN);
+  deliver_group();
+}
+
 void LinkTable::make_bulk(Link& link) {
+  if (std::exchange(link.peer, false)) std::erase(peers_, link.id);
   if (!std::exchange(link.bulk, true)) bulk_.push_back(link.id);
 }
 
@@ -221,17 +233,23 @@ void LinkTable::note_bulk_input(Link& link) {
   if (!std::exchange(link.has_bulk_input, true)) readable_bulk_.push_back(link.id);
 }
 
-void LinkTable::look_for_bulk_input() {
+std::vector<LinkId> LinkTable::readable_among(const std::vector<LinkId>& ids) const {
   std::vector<pollfd> sockets;
-  for (const LinkId id : bulk_) {
+  for (const LinkId id : ids) {
     const Link& link = *find(id);
     const bool is_heard = link.stage == Stage::kOpen && !is_paused(link);
     sockets.push_back({.fd = is_heard ? link.socket.get() : -1, .events = POLLIN});
   }
-  if (poll(sockets.data(), sockets.size(), 0) <= 0) return;
+  std::vector<LinkId> readable;
+  if (poll(sockets.data(), sockets.size(), 0) <= 0) return readable;
   for (size_t index = 0; index < sockets.size(); ++index) {
-    if (sockets[index].revents != 0) note_bulk_input(*find(bulk_[index]));
+    if (sockets[index].revents != 0) readable.push_back(ids[index]);
   }
+  return readable;
+}
+
+void LinkTable::look_for_bulk_input() {
+  for (const LinkId id : readable_among(bulk_)) note_bulk_input(*find(id));
 }
 
 void LinkTable::read_bulk_chunk() {

@@ -35,6 +35,8 @@ class LinkTable {
   /// Breaks the links whose key `owner` no longer has.
   void break_withdrawn(const Endpoint& owner);
   void mark_bulk(const Endpoint& owner, LinkId id);
+  /// From now on a link between two servers that is not a bulk link opens as a *peer's*.
+  void tell_peers_apart() { tells_peers_apart_ = true; }
 
   // For the loop.
   enum class Read : uint8_t { kNow, kLater };
@@ -44,6 +46,12 @@ class LinkTable {
   /// Brings the link into the cache, ahead of its event.
   void prefetch(LinkId id) const;
   void deliver_group();
+  /// Whether all that waits for deliver_group() is one message, from no peer.
+  [[nodiscard]] bool has_lone_request() const;
+  [[nodiscard]] bool has_peers() const { return !peers_.empty(); }
+  [[nodiscard]] bool is_peer(LinkId id) const;
+  /// Delivers what they have sent, without waiting for their events.
+  void read_peers();
   [[nodiscard]] bool has_bulk_input() const { return !readable_bulk_.empty(); }
   /// Finds it without waiting for the links' events.
   void look_for_bulk_input();
@@ -82,6 +90,7 @@ class LinkTable {
     bool bulk = false;
     bool has_bulk_input = false;  ///< It is in readable_bulk_.
     bool from_server = false;     ///< A server dialled it.
+    bool peer = false;         ///< It is in peers_.
     bool local = false;
     bool awake = false;     ///< It is in awake_.
     uint32_t interest = 0;  ///< What epoll watches for.
@@ -131,6 +140,7 @@ class LinkTable {
   void watch_open(Link& link) const;
 
   void serve(Link& link, uint32_t events);
+  [[nodiscard]] std::vector<LinkId> readable_among(const std::vector<LinkId>& ids) const;
   void make_bulk(Link& link);
   void note_bulk_input(Link& link);
 
@@ -170,8 +180,10 @@ class LinkTable {
   std::vector<std::unique_ptr<Link>> slots_;
   std::vector<uint32_t> vacant_;
   uint64_t links_made_ = 0;
+  std::vector<LinkId> peers_;
   std::vector<LinkId> bulk_;
   std::vector<LinkId> readable_bulk_;
+  bool tells_peers_apart_ = false;
   bool keeps_rings_awake_ = false;
   ChunkPool chunks_;
   Chunk shared_input_;
