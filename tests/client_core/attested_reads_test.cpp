@@ -20,6 +20,16 @@ class AttestedRead : public ClientStory {
            Renewed{.sent = sent, .stamp = now + kShardsAhead, .clock = clock, .attests = attests});
     }
     answer_keep_alives();
+    use_link_to_primary();
+  }
+
+  /// So that only the clocks decide the next read's way.
+  void use_link_to_primary() {
+    submit(read);
+    for (const ShardId shard : {kA, kB}) {
+      for (const auto& sent : network.take<Access>(link(shard))) answer(kA, sent.message, Verdict::kDone);
+    }
+    ASSERT_EQ(outcome(read), "ok");
   }
 
   /// Whether a read goes to `shard` first, and ends with the primary's answer.
@@ -100,12 +110,23 @@ TEST_F(AttestedRead, OneIsSentBetweenClocksThatSeemSteadyUnlessBareMetalIsDeclar
 
 TEST_F(AttestedRead, OneIsSentOnALinkThatHasBeenIdleForSoLongThatDriftWouldUseUpTheLease) {
   hear_renewals(true, ClockId{7}, ClockId{7});
-  pass(120ms);
+  pass(120ms, false);
   EXPECT_TRUE(reads_by(kA));
-  pass(120ms);
+  pass(120ms, false);
   EXPECT_TRUE(reads_by(kA));
-  pass(130ms);
+  pass(130ms, false);
   EXPECT_TRUE(reads_by(kB));
+  EXPECT_TRUE(reads_by(kA));
+}
+
+TEST_F(AttestedRead, NoneIsSentOnAnIdleLinkWhoseLastAccessMetAQueue) {
+  hear_renewals(true, ClockId{7}, ClockId{7});
+  submit(read);
+  const Access queued = access_at(kA);
+  pass(10ms, false);
+  answer(kA, queued, Verdict::kDone);
+  ASSERT_EQ(outcome(read), "ok");
+  pass(300ms, false);
   EXPECT_TRUE(reads_by(kA));
 }
 

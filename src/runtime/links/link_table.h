@@ -90,7 +90,7 @@ class LinkTable {
     bool bulk = false;
     bool has_bulk_input = false;  ///< It is in readable_bulk_.
     bool from_server = false;     ///< A server dialled it.
-    bool peer = false;         ///< It is in peers_.
+    bool peer = false;            ///< It is in peers_.
     bool local = false;
     bool awake = false;     ///< It is in awake_.
     uint32_t interest = 0;  ///< What epoll watches for.
