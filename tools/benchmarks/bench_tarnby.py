@@ -201,6 +201,10 @@ def running_slice(shape: tarnby.Shape, arguments: argparse.Namespace) -> Iterato
     options = ["--shards", 1, "--memory", shape.server_bytes]
     with rack.empty_rack(seats.pool, shape.servers, options, arguments.set, link) as pool, \
             ExitStack() as stack:
+        if arguments.wide:
+            # A thread that touches new memory would take a shard's one core for milliseconds at a time.
+            for number in range(shape.servers):
+                pool.seat_threads(f"s{number}", seats.pool.of_server(number), seats.pool.clients)
         observed = int(shape.pages * OBSERVER_PAGES)
         for name, pages in ((REGION, observed), (crowd.REGION, shape.pages - observed)):
             pool.call("region", "create", name, "--size", pages * PAGE_BYTES)

@@ -141,12 +141,15 @@ class Rack(Pool):
         if self.link.offloaded:
             self.offload(name, inside, self.cores.of_server(number))
 
+    def seat_threads(self, name: str, shards: list[int], others: list[int]) -> None:
+        for thread in Path(f"/proc/{self.pid(name)}/task").iterdir():
+            is_shard = (thread / "comm").read_text().startswith("shard")
+            os.sched_setaffinity(int(thread.name), shards if is_shard else others)
+
     def offload(self, name: str, inside: list[str], cores: list[int]) -> None:
         """Moves the work on the server's packets, in both directions, off its shards' cores."""
         *shards, card = cores
-        for thread in Path(f"/proc/{self.pid(name)}/task").iterdir():
-            if (thread / "comm").read_text().startswith("shard"):
-                os.sched_setaffinity(int(thread.name), shards)
+        self.seat_threads(name, shards, cores)
         receive_on(card, name)
         receive_on(card, "eth0", inside)
         # To wake a halted virtual core would cost the sender as much as the work that it hands over.
