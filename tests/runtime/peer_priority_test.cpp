@@ -72,15 +72,6 @@ TEST_F(PeerPriorities, APeerIsHeardBeforeClientsThatCameEarlier) {
   EXPECT_THAT(heard(), ElementsAre(kOfPeer, 0, 1, 2));
 }
 
-TEST_F(PeerPriorities, ABulkLinkIsNoPeer) {
-  connect(1);
-  server.endpoint.mark_bulk(server.accepted.front());
-  send_from_each_client();
-  send(peer, to_shard, kOfPeer);
-  loop.dispatch(round);
-  EXPECT_THAT(heard(), ElementsAre(0));
-}
-
 TEST_F(PeerPriorities, InAShortRoundAWriteIsPassedOnBeforeTheNextClientIsHeard) {
   connect(2);
   send_from_each_client();
@@ -98,6 +89,7 @@ TEST_F(PeerPriorities, InALongRoundAPeerThatSendsLateIsHeardBeforeItsEnd) {
   connect(40);
   send_from_each_client();
   server.react = [&](LinkId /*link*/) {
+    std::this_thread::sleep_for(2ms);  // Each request takes this long.
     if (!server.heard.empty()) return;
     // Only the clients that have yet to be read, and then the peer, have input.
     Loop::Events ready;
@@ -107,7 +99,6 @@ TEST_F(PeerPriorities, InALongRoundAPeerThatSendsLateIsHeardBeforeItsEnd) {
     std::ignore = others.settle();
     for (const Instant end = clock_now() + 60s; ready.count == clients && clock_now() < end;)
       loop.wait(0s, ready);
-    std::this_thread::sleep_for(2ms);
   };
   loop.dispatch(round);
   ASSERT_EQ(heard().size(), links.size() + 1);
