@@ -1,4 +1,4 @@
-# A task that took its writer again lost its own keys
+# A task that took its writer again loses its own keys (open)
 
 **Found by** the tester of clients and connectors. `writer = table.writer(0)` in a loop stored 10 keys of 100, at a position that claimed them all.
 
@@ -12,4 +12,12 @@
 
 **Test.** `test_a_task_that_takes_its_writer_again_keeps_its_keys`.
 
-[One rule](../whole-tables.md#what-it-removed) has since replaced this fix and its tests.
+[One rule](../whole-tables.md#what-it-removed) has since removed this fix and its tests, and does not cover the case.
+The same loop with a `finish()` at its end gives a whole table with 10 keys of 100. Now that freeing a writer stores nothing, so does C++, and so does a task that adds in one function and calls `table.writer(0).finish()` in another.
+
+**Ways to fix it,** none of them built. Each refuses a successor's `add` and `finish` until its caller has asked for `position`.
+
+| When | Covers | Cost |
+|---|---|---|
+| This process left gathered keys under that number | One process | A registry in the process. It misses workers of `multiprocessing` that hand a writer on |
+| The writer's record shows an earlier holder | All of it, with no new stored state | A task that adds its share in one call, and never asks, fails only when it is run again |

@@ -21,8 +21,11 @@ def handed_to_todays_library(trial: Trial, new: Path) -> None:
 
     def expect(output: str, build: Path, *words: object, library: Path | None = None) -> None:
         command = ["env", f"LD_PRELOAD={(library or build) / LIBRARY}", programs[build], *words]
-        said = subprocess.run([str(word) for word in command], stdout=subprocess.PIPE,
-                              stderr=subprocess.STDOUT, text=True).stdout
+        done = subprocess.run([str(word) for word in command], stdout=subprocess.PIPE,
+                              stderr=subprocess.STDOUT, text=True)
+        said = done.stdout
+        # 127 is the loader's status for a missing symbol.
+        require(done.returncode == (127 if library else 0), f"{words} ended with {done.returncode}: {said!r}")
         require(output in said and bool(output) == bool(said), f"{words} on {build} said {said!r}")
 
     expect("", old, "begun", "create", 0, MILLION // 10)
