@@ -1,4 +1,4 @@
-// Records calls and returns for a linearizability checker. docs/benchmarks.md has the format.
+// Records calls and returns for a linearizability checker. docs/internals/benchmarks.md has the format.
 #pragma once
 
 #include <atomic>

@@ -34,7 +34,7 @@ class Tally {
   void record_wrong() { ++wrong_; }
   void merge(const Tally& other);
 
-  /// docs/benchmarks.md lists the keys. `length` is how long accesses were being started.
+  /// docs/internals/benchmarks.md lists the keys. `length` is how long accesses were being started.
   [[nodiscard]] nlohmann::json report(Duration length) const;
 
  private:

@@ -7,7 +7,7 @@
 
 namespace pagepool {
 
-/// Sends the commands of docs/admin.md to whichever directory leads. Calls block. One thread uses it.
+/// Sends the commands of docs/reference/admin.md to the leading directory. Calls block. One thread uses it.
 class AdminClient {
  public:
   static constexpr Duration kPatience = 5s;

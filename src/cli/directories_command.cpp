@@ -1,4 +1,4 @@
-// directories: adds and removes the directories of a running pool. docs/operations.md has the procedure.
+// directories: adds and removes the directories of a running pool. See docs/reference/operations.md.
 #include <fmt/format.h>
 
 #include "cli/commands.h"

@@ -1,4 +1,4 @@
-// keys: the three steps that replace a running pool's keys. docs/keys.md has the procedure.
+// keys: the three steps that replace a running pool's keys. docs/reference/keys.md has the procedure.
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>

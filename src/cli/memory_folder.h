@@ -1,4 +1,4 @@
-// A server keeps its pages in files on a tmpfs, so that they outlive its process. docs/restarting.md.
+// A server keeps its pages in files on a tmpfs, so they outlive its process. docs/reference/restarting.md.
 #pragma once
 
 #include <filesystem>

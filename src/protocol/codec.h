@@ -1,5 +1,5 @@
 // Turns messages into bytes and back. The struct is a message's only definition, and grows only at its end:
-// docs/formats.md has the rules.
+// docs/internals/formats.md has the rules.
 #pragma once
 
 #include "protocol/codec/numbered.h"

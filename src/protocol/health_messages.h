@@ -1,4 +1,4 @@
-// How the directory learns what page traffic meets on its way to a shard. docs/health.md has the rules.
+// How the directory learns what page traffic meets on its way to a shard. See docs/reference/health.md.
 #pragma once
 
 #include <vector>

@@ -1,4 +1,4 @@
-// What the directory's table says of pages, shards and clients. docs/protocol/table.md gives the rules.
+// What the directory's table says of pages, shards and clients. See docs/internals/protocol/table.md.
 #pragma once
 
 #include <algorithm>
@@ -53,7 +53,7 @@ struct Lineage {
   bool operator==(const Lineage&) const = default;
 };
 
-/// Where a run stands. It follows from the roles, and is never stored. docs/protocol/recovery.md.
+/// Where a run stands. It follows from the roles, and is never stored. docs/internals/protocol/recovery.md.
 enum class Phase : uint8_t {
   kWhole,    ///< `primary` and `backup` have every page, and nothing is under way.
   kMoving,   ///< So they have, and one of the two is being moved to `target` or `incoming`.

@@ -1,5 +1,5 @@
 // The pool's TOML file, which clients, servers, directories and operators all read. See
-// docs/configuration.md.
+// docs/reference/configuration.md.
 #pragma once
 
 #include <filesystem>

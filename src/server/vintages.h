@@ -1,4 +1,4 @@
-// Whether a server's memory may replace its parked file, or the file its memory. docs/protocol/absences.md.
+// Whether a server's memory may replace its parked file, or the reverse. docs/internals/protocol/absences.md.
 #pragma once
 
 #include <algorithm>

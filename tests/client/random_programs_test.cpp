@@ -1,4 +1,4 @@
-// Holds random programs to docs/batches.md. --gtest_random_seed=N draws other programs.
+// Holds random programs to docs/reference/batches.md. --gtest_random_seed=N draws other programs.
 #include "tests/client/random_program.h"
 
 #include <csignal>

@@ -1,4 +1,4 @@
-// The rules that come before any evidence. docs/health.md has them.
+// The rules that come before any evidence. docs/reference/health.md has them.
 #include "tests/directory/stage.h"
 
 namespace pagepool {

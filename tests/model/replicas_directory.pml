@@ -1,4 +1,4 @@
-/* The table of transitions in docs/protocol/table.md. An entry's index serves as its fresh epoch. */
+/* The table of transitions in docs/internals/protocol/table.md. An entry's index serves as its fresh epoch. */
 
 #define ROOM (top <= CHANGES)
 #define QUIET (!NOW.merging && NOW.backup != NONE && NOW.incoming == NONE && NOW.target == NONE)

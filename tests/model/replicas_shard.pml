@@ -1,4 +1,4 @@
-/* A shard: replication.md, recovery.md and moves.md in docs/protocol. */
+/* A shard: replication.md, recovery.md and moves.md in docs/internals/protocol. */
 
 #define RUNS(k) (!shard[k].retained_copy && !HAS(dead, k))
 #define LEADS (RUNS(n) && MINE.primary == n)

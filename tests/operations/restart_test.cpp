@@ -33,7 +33,7 @@ TEST(RollingRestart, OfEveryProcessFailsNoAccessAndRisksNoPage) {
   }
 }
 
-// The steps are those of docs/operations.md.
+// The steps are those of docs/reference/operations.md.
 TEST(Replacement, OfADirectoryMachineAtANewAddressFailsNoAccess) {
   const TemporaryFolder new_disk;
   std::optional<Child> member;

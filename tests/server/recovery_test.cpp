@@ -428,7 +428,7 @@ TEST(Recovery, WithNoMemoryAWriteIsRefusedWholeAndPlacementsStillFit) {
   EXPECT_EQ(Process(blocks).inherited(kOld), state);
 }
 
-// If this fails, the format has changed: see docs/formats.md.
+// If this fails, the format has changed: see docs/internals/formats.md.
 TEST(Recovery, TheFormatIsThatOfVersion1) {
   const Stamp stamp{1, {Epoch{2}, 3}, 4, 5, 1};
   const Cell cell{ShardId{1}, ShardId{2}, 3, NoteKind::kLineage, 5, 6, 7, {8, 9, 10, 11, 12, 13}};

@@ -6,7 +6,7 @@ namespace pagepool::sim {
 namespace {
 
 constexpr std::string_view kHeading =
-    "All figures are simulated, with the data scaled down. docs/testing.md explains them.\n"
+    "All figures are simulated, with the data scaled down. docs/internals/testing.md explains them.\n"
     "                                             queue   RTT |         % of   most   most  longest queue, "
     "us "
     "            p99, us        expired\n"

@@ -6,7 +6,7 @@ namespace pagepool::sim::overload {
 namespace {
 
 constexpr std::string_view kHeading =
-    "All figures are simulated, with slowed servers. docs/testing.md explains them.\n"
+    "All figures are simulated, with slowed servers. docs/internals/testing.md explains them.\n"
     "                 machines    %       timeout        RTT pauses jitter |    peak   % of that         "
     "p99, us\n"
     "seed limit pool x guests reads pages      ms  load   us    ms     ms |     /s  onset  later  before  "

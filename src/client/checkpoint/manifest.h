@@ -1,4 +1,4 @@
-// The text file that says what a checkpoint consists of. docs/checkpoints.md gives the format.
+// The text file that says what a checkpoint consists of. docs/reference/checkpoints.md gives the format.
 #pragma once
 
 #include <sys/types.h>

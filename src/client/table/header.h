@@ -1,4 +1,4 @@
-// Where a hash table keeps what. docs/protocol/hash-table.md has the rules. This is a stored format: a
+// Where a hash table keeps what: see docs/internals/protocol/hash-table.md. This is a stored format: a
 // checkpoint holds it, so a change that earlier releases cannot ignore needs another magic number.
 #pragma once
 

@@ -9,7 +9,7 @@
 namespace pagepool {
 
 /// Reckons the lease on the leader's clock, so that the leader can vouch for it once every shard that knew of
-/// it has gone. It never reads the client's clock, which may stand still. docs/protocol/leases.md.
+/// it has gone. It never reads the client's clock, which may stand still. docs/internals/protocol/leases.md.
 class LeadersWord {
  public:
   /// The leader's clock, as of news that names all evictions until then.

@@ -13,7 +13,7 @@ using Json = nlohmann::json;
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-/// Ends a command before it has changed anything. docs/admin.md lists the codes.
+/// Ends a command before it has changed anything. docs/reference/admin.md lists the codes.
 class Rejection : public std::runtime_error {
  public:
   Rejection(const char* code, const std::string& error, uint64_t missing_bytes = 0)

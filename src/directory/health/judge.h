@@ -1,4 +1,4 @@
-// The one place that decides, unasked, that a server has failed. docs/health.md has the rules and their
+// Only this decides, unasked, that a server has failed. docs/reference/health.md has the rules and their
 // reasons. A mistake here costs a repair, never a page.
 #pragma once
 

@@ -8,7 +8,7 @@ namespace pagepool::directory {
 [[nodiscard]] std::string why_not_restart(const Term& term, const ServerEntry& server, bool allow_same_zone);
 
 /// Takes the servers that are queued for a restart through its steps, one at a time. All that it needs is in
-/// the table, so the next leader goes on. docs/protocol/absences.md.
+/// the table, so the next leader goes on. docs/internals/protocol/absences.md.
 class Restarter {
  public:
   Restarter(Term& term, Chooser& chooser, MovePlanner& mover)

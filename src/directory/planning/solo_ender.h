@@ -8,7 +8,7 @@ namespace pagepool::directory {
 
 /// Follows the survivors that have had no backup, since a run can be merged without its survivor only once
 /// nobody can read from that. It gives them witnesses, and takes away a witness or an incoming backup whose
-/// grants would hold up their reads. docs/protocol/recovery.md has the rules.
+/// grants would hold up their reads. docs/internals/protocol/recovery.md has the rules.
 class SoloEnder {
  public:
   SoloEnder(Term& term, RepairPlanner& repairer) : term_(term), repairer_(repairer) {}

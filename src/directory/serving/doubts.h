@@ -1,5 +1,5 @@
 // Memory that has passed to a new process may be an old image of a virtual machine.
-// docs/protocol/recovery.md.
+// docs/internals/protocol/recovery.md.
 #pragma once
 
 #include "directory/term/term.h"

@@ -15,7 +15,7 @@ namespace pagepool::directory {
 /// The ids of a stopped pool whose shards have started without their memory, or distrust it.
 [[nodiscard]] std::vector<const ShardEntry*> emptied_shards(const Term& term);
 
-/// Stops the whole pool, and starts it again. docs/protocol/absences.md.
+/// Stops the whole pool, and starts it again. docs/internals/protocol/absences.md.
 class PoolStop {
  public:
   explicit PoolStop(Term& term) : term_(term) {}

@@ -1,4 +1,4 @@
-// Every change that a run can undergo: docs/protocol/table.md, as pure functions. `next` is a fresh
+// Every change that a run can undergo: docs/internals/protocol/table.md, as pure functions. `next` is a fresh
 // epoch.
 #pragma once
 

@@ -5,7 +5,7 @@
 namespace pagepool::directory {
 
 /// Finds out when no client is left that could read from an evicted shard. That is the only way to end the
-/// reads of a survivor which needs no grant, and may be just cut off. docs/protocol/recovery.md.
+/// reads of a survivor which needs no grant, and may be just cut off. docs/internals/protocol/recovery.md.
 class LastReaders {
  public:
   LastReaders(const Table& table, const Retirees& retirees) : table_(table), retirees_(retirees) {}

@@ -41,7 +41,7 @@ class Term {
   void record(const Change& change) { log_.record(change); }
 
   /// Logs `text`, and keeps it for `pagepool events`. `kind` is a string literal in snake_case, which
-  /// docs/events.md lists. `asker` is the link of whoever asked for what happened, if anyone did.
+  /// docs/reference/watching.md lists. `asker` is the link of whoever asked for it, if anyone did.
   void add_event(std::string_view kind, std::string text, LinkId asker = kNoLink);
   /// The operator whose command is being run, who is then the asker of every event.
   LinkId commander{};

@@ -1,5 +1,5 @@
 // How a shard's memory is laid out. Another release may read it, so this is a stored format:
-// docs/protocol/memory.md describes it, and docs/formats.md says how it may change.
+// docs/internals/protocol/memory.md describes it, and docs/internals/formats.md says how it may change.
 #pragma once
 
 #include <array>
