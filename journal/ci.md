@@ -220,6 +220,7 @@ knows how long it may spread them. One always runs, so a host with no room at al
 
 One of the seven was no timing. `other_interfaces` has four Python threads that write the same pages through one client, and retry. Since permits, a retry that another thread has overtaken gives `ambiguous`,
 as documented, and the scenario knew no cause for that status. Losing answers for 1.3 s in place of 0.3 showed it twice. The scenario now accepts it only beside another thread's write to that page, and the checker requires that it never landed.
+A model that had not written that change found it as strict as the promise allows, and stricter in that such a write must not land. Four threads on eight hot pages often overlap, so the cause is easily met, and an `ambiguous` on a first try could pass. Only the client's unit tests would catch that.
 
 ## Before a merge
 

@@ -41,3 +41,9 @@ As a process of its own the model's reader took the search from 0.4 to 33 millio
 ## Cost
 
 A handle keeps the marks. A `look_up_stored` that finds a new batch has wasted one trip, before a merge of about ten.
+
+## An independent check
+
+A model that had not written this kept handles open, two threads on each, while 23 tables grew, were finished, sealed, dropped, and remade or restored.
+Writers were killed and paused, readers slept through doublings, and servers crashed, lost their memory, paused and were drained.
+Each of 102,000 look-ups of 1 to 18 keys was held to what was stored before it began and after it ended. None was wrong, and a planted error in those bounds was caught.

@@ -47,3 +47,5 @@ A pool at level 6 has no such client.
 **Cost.** Two clients for each nbdkit, on one thread, and a third until its first writable connection. That connection needs a directory. A second nbdkit that is started with no `-r`, only to look, stops the first one's writes.
 
 **Tests.** The scenario `nbd_killed_in_a_write`, the tests that use `Exports` in `tests/interfaces/test_nbd.py`, and `Jobs.ANameForAllJobsIsTakenOverInEach`.
+
+**An independent check,** by a model, found the tests of `writer=` at least as strict as those of `shared=`. It also started 100 nbdkits, with and without names, and connected, paused and killed them in random order. None wrote after a later one of its name or of none had opened.

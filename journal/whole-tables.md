@@ -52,3 +52,23 @@ the last writer to finish is never copied to its record, so only a header that h
 Every program of 0.5.0 that uses a table must be edited, in two or three lines. A task must know its input's name before it adds a key, which for a digest means reading the input first.
 Positions lose a bit. A finish with nothing gathered stores an empty batch. A flush has a read and two writes fewer than with the ledger, and the 272 bytes for each writer are gone.
 A handle reads 16 bytes for each writer at each whole-table call until one succeeds.
+
+## An independent check
+
+A model that had not written this read each test that it replaced, and ran it on real processes.
+
+| Replaced | Verdict |
+|---|---|
+| `debts_test`, `owners_test`, three of `calls_test`, and `table_debts.pml` | As strict. Each refusal that they pinned has a counterpart, and an unfinished writer is refused in more cases |
+| The tests of exits, signals and `multiprocessing` | As strict for a task that ends: it is refused where it used to be flushed. No test now shows that an exit during a call does not hang. By hand it did not, from a C handler, a Python handler or beside a busy thread |
+| `test_a_task_that_takes_its_writer_again_keeps_its_keys` | **Not replaced,** and [its bug is back](bugs/retaken-writer-drops-its-own-keys.md). The rule covers a task that ends, and not one that goes on with another writer |
+| `shared_table` | It had stopped checking its tasks' exit status, so a crash in silence could pass. It does so again |
+| `counts.py`, and reads that became `*_stored` | As strict |
+| `binary_interface` | Looser by the withdrawn calls, as is meant. It passes over their facts by name, so over any overload of C++'s `create` and `open` |
+
+| What is left | A loss? |
+|---|---|
+| Other data under one input's name | No. A rerun skips what is below its position, so the library never sees the keys that differ |
+| A table that 0.5.0 sealed counts as whole | No. That release stored neither the number of shares nor their ends, and a writer at position 0 may have had an empty share. The reference now says so |
+
+Tasks and a reader of 0.5.0 ran or were paused while new tasks adopted their table, 25 times. Seventy of 75 writers resumed midway, and every count was right.

@@ -21,3 +21,4 @@ In strict C99, glibc replaces `_Static_assert` with a macro that drops the messa
 **Cost.** C programs with struct keys must name the fields once at each call. A program that was built with an older header and padded keys got `invalid`, and now crashes.
 
 **Tests.** `tests/interfaces/test_key_types.py`, and `test_c_keys_count_alike_in_each_form`.
+A model that had not written them found them as strict as those that they replaced, whose refusals at run time are now refusals to compile. It also found [two more kinds of key](string-views-count-as-addresses.md).
