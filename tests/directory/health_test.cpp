@@ -306,6 +306,47 @@ TEST_F(Sickness, ABusyServerIsHotByItsBytesThoughOthersServeAsManyAccesses) {
   EXPECT_LE(health_rounds_until("s0", "sick"), 10);
 }
 
+TEST_F(Sickness, AFullPortIsHotThoughTheOthersCarryTwoThirdsAsMuch) {
+  begin(5);
+  stall = 600ms;
+  for (const char* name : {"s1", "s2", "s3", "s4"}) shard(name).report.carried = 4'000'000;
+  shard("s0").report.carried = 6'000'000;
+  shard("s0").busy = true;
+  tell_all_clients(&FakeClient::stalling, {"s0"});
+  health_rounds(12);
+  EXPECT_EQ(sick(), Json::array());
+}
+
+TEST_F(Sickness, ServersThatStarveInTurnAreNotTakenForHotPages) {
+  begin(6);
+  stall = 600ms;
+  for (const char* name : {"s0", "s1"}) {
+    tell_all_clients(&FakeClient::stalling, {name});
+    health_rounds(7);
+  }
+  EXPECT_EQ(sick(), Json::array({"s0", "s1"}));
+  EXPECT_EQ(evictions(), 2);
+}
+
+TEST_F(Sickness, StallsOfAServerThatMergesCountOnlyAfterwards) {
+  begin(5);
+  const auto [range, run] = all_runs().front();
+  const Names pair{name_of(run.primary), name_of(run.backup)};
+  copying = false;
+  for (const std::string& name : pair) set_state(name, FakeShard::State::kPaused);
+  run_until([&] { return evictions() == 2; });
+  for (const std::string& name : pair) set_state(name, FakeShard::State::kRunning);
+  health_rounds(2);
+  const auto merge = [&, key = range.first] { return table().runs().find(key)->value; };
+  ASSERT_EQ(merge().phase(), Phase::kMerging);
+  const std::string merger = name_of(merge().primary);
+  tell_all_clients(&FakeClient::stalling, {merger});
+  health_rounds(8);
+  ASSERT_EQ(sick(), Json::array());
+  copying = true;
+  EXPECT_NEAR(health_rounds_until(merger, "sick"), 5, 1);
+}
+
 TEST_F(Sickness, AStarvedServerGoesThoughOnlyOneMachineHasClients) {
   start(4);
   ASSERT_EQ(create("r", 1024).status, Status::ok);

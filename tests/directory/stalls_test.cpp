@@ -55,104 +55,31 @@ TEST_F(Stalls, APoolThatHasCalmedDownEvictsQuicklyAgain) {
   EXPECT_LE(time_to_evict("s1"), settings.silence + 2 * settings.heartbeat);
 }
 
-class PunctualServers : public Stalls {
+class CalmPool : public Stalls {
  protected:
-  /// Longer than the brief silence, and shorter than `silence`.
-  static constexpr Duration kStall = 190ms;
-
   void SetUp() override {
     Stalls::SetUp();
-    run_for(20s);
-  }
-  /// By about 90 ms, in a stall that is too short for its partners to miss it.
-  void report_late(const std::string& name) {
-    stall(name, settings.heartbeat);
-    run_for(settings.heartbeat - 5ms);
-    stall(name, 95ms);
+    run_for(25s);
   }
 };
 
-TEST_F(PunctualServers, OneThatStopsIsEvictedSoonerAndAwaited) {
+TEST_F(CalmPool, RidesOutAStallOf150MsWheneverItBegins) {
+  for (Duration phase{}; phase < settings.heartbeat; phase += kStep) {
+    run_for(1min + phase);  // No earlier stall is a warning.
+    stall("s1", 150ms);
+    ASSERT_EQ(evictions(), 0) << phase / 1ms;
+  }
+}
+
+TEST_F(CalmPool, EvictsAServerThatStopsAfterTheSilenceAndAwaitsIt) {
   const ShardId stopped = shard("s1").join.shard;
-  const Duration took = time_to_evict("s1");
-  EXPECT_GT(took, settings.brief_silence());
-  EXPECT_LT(took, kStall);
+  EXPECT_LE(time_to_evict("s1"), settings.silence + 2 * settings.heartbeat);
   EXPECT_TRUE(table().shard(stopped).record.member.stalled);
 }
 
-TEST_F(PunctualServers, OneLateReportRestoresTheFullSilenceForAll) {
-  stall("s0", 90ms);
-  stall("s1", kStall);
-  EXPECT_EQ(evictions(), 0);
-}
-
-TEST_F(PunctualServers, AServersOwnLatenessRestoresIt) {
-  stall("s1", 90ms);
-  stall("s1", kStall);
-  EXPECT_EQ(evictions(), 0);
-}
-
-TEST_F(PunctualServers, AStallThatItsPartnersNoticedIsRememberedForLonger) {
-  stall("s0", 90ms);
-  stall("s1", kStall);
-  run_for(70s);
-  stall("s1", kStall);
-  EXPECT_EQ(evictions(), 0);
-}
-
-TEST_F(PunctualServers, AShortStallIsSoonForgotten) {
-  stall("s1", 90ms);
-  run_for(20s);
-  EXPECT_LT(time_to_evict("s1"), kStall);
-}
-
-TEST_F(PunctualServers, AStallMustBeTwiceAsLongAsItsLastToPassForAStop) {
-  report_late("s1");
-  run_for(70s);
-  stall("s1", kStall);
-  EXPECT_EQ(evictions(), 0);
-}
-
-TEST_F(PunctualServers, OrAsThoseOfTheOthers) {
-  report_late("s0");
-  run_for(70s);
-  stall("s1", kStall);
-  EXPECT_EQ(evictions(), 0);
-}
-
-TEST_F(PunctualServers, UntilThoseAreForgotten) {
-  report_late("s0");
-  run_for(10min);
-  EXPECT_LT(time_to_evict("s1"), kStall);
-}
-
-TEST_F(PunctualServers, ANewLeaderDoesNotKnowThemYet) {
-  kill_leader();
-  run_for(10s);
-  stall("s1", kStall);
-  EXPECT_EQ(evictions(), 0);
-}
-
-TEST_F(PunctualServers, ABusyOneGetsTheFullSilence) {
-  shard("s1").busy = true;
-  run_for(1s);
-  stall("s1", kStall);
-  EXPECT_EQ(evictions(), 0);
-}
-
-TEST_F(PunctualServers, OneThatItsPartnersHearStays) {
+TEST_F(CalmPool, KeepsAServerThatItsPartnersHear) {
   for (FakeShard& each : shards) each.reaches_directory = each.join.profile.server != "s1";
   run_for(1s);
-  EXPECT_EQ(evictions(), 0);
-}
-
-TEST_F(PunctualServers, OneThatStopsTogetherWithAnyOtherStays) {
-  ASSERT_EQ(admin({{"command", "rebalance"}, {"enabled", false}}).at("ok"), true);
-  add_server("empty");
-  run_for(22s);
-  set_state("empty", State::kPaused);
-  stall("s1", kStall);
-  EXPECT_FALSE(server("s1").members.empty());
   EXPECT_EQ(evictions(), 0);
 }
 

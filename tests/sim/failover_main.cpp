@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "batch_options.h"
 #include "failover/study.h"
+#include "protocol/settings.h"
 
 namespace pagepool::sim::failover {
 namespace {
@@ -40,7 +41,12 @@ int run(int argc, char** argv) {
   app.add_option("--copies", story.copies, "Written pages on each server")
       ->check(CLI::Range(1000, 1'000'000))
       ->capture_default_str();
+  int64_t silence_ms = Settings{}.silence / 1ms;
+  app.add_option("--silence", silence_ms, "That setting, in ms")
+      ->check(CLI::Range(40, 1000))
+      ->capture_default_str();
   CLI11_PARSE(app, argc, argv);
+  story.silence = silence_ms * 1ms;
 
   fmt::print("{}", kHeading);
   const BatchResult result = run_batch(batch, [&](uint64_t seed) { return run_story(story, seed); });

@@ -5,7 +5,7 @@
 
 #include <bitset>
 
-#include "directory/health/punctuality.h"
+#include "directory/health/slowness.h"
 #include "directory/term/watch.h"
 
 namespace pagepool::directory {
@@ -76,7 +76,8 @@ struct ServerHistory {
   ShardId newest_shard{};
   std::array<Duration, kRounds> stalls{};  ///< The latest first, as is the next.
   std::bitset<kRounds> failed;
-  SickReason reason{};  ///< Of the latest.
+  SickReason reason{};   ///< Of the latest, as is the next.
+  bool starved = false;  ///< It could not keep up with a load that is usual in the pool.
   /// It had copies when it fell sick, and has not been evicted since. Even if they have been moved, clients
   /// go on sending it accesses until it answers one in time or is evicted.
   bool known_to_clients = false;
@@ -135,7 +136,6 @@ struct History {
   absl::btree_map<ServerId, ServerHistory> servers;
   absl::btree_map<ServerPair, Instant> bad_links;  ///< When one last suspected the other.
   Slowness slowness{kMemory};                      ///< Of the whole pool.
-  Punctuality punctuality;
 
   std::optional<Minority> minority;
   std::optional<Instant>

@@ -9,10 +9,12 @@ constexpr uint32_t kProbesToWatch = 4;
 constexpr size_t kControls = 3;
 /// In health rounds.
 constexpr uint64_t kReturnsRemembered = 60;
-/// Times the median server's accesses, or its bytes.
-constexpr double kHot = 2;
-/// A second. Heartbeats alone differ from server to server.
+/// Times the median server's accesses, or its bytes. A full port or thread caps a server's work, so one that
+/// is overloaded may do only a little more than the rest. One that is starved does no more than they do.
+constexpr double kHot = 1.25;
+/// A second. Heartbeats and chance make smaller loads differ from server to server.
 constexpr double kLeastHotBytes = 1e6;
+constexpr double kLeastHotRate = kLeastHotBytes / kPageSize;
 /// The judge looks at every shard. Where events never cease, it rests many times as long as that takes.
 constexpr Duration kRestForEachShard = 15us;
 constexpr int64_t kShardsWithoutRest = 256;
@@ -22,7 +24,6 @@ constexpr int kJudgementsInBurst = 8;
 }  // namespace
 
 void Health::on_report(ShardId shard, const Report& report) {
-  history_.punctuality.on_report(reports(), term_.table.shard(shard), report);
   if (report.troubles.empty()) return;
   complaints_.on_report(shard, report);
   const ServerEntry& sender = *term_.table.shard(shard).server;
@@ -51,7 +52,7 @@ Instant Health::run() {
   const Duration rest = std::min(shards * kRestForEachShard, watch.tick() * 3 / 2);
   if (now + kJudgementsInBurst * rest < paid_to_) return paid_to_ - kJudgementsInBurst * rest;
   const Duration period = std::max(watch.accused().empty() ? watch.tick() : watch.tick() / 5, rest * 5 / 4);
-  if (judging_.fires(now, period, watch.revision() + history_.punctuality.revision())) {
+  if (judging_.fires(now, period, watch.revision())) {
     paid_to_ = std::max(paid_to_, now) + rest;
     history_.observe(reports());
     if (health_round_.fires(now, health_round_of(term_.settings))) hold_round();
@@ -81,10 +82,16 @@ void Health::hold_round() {
   const auto is_taking_parts = [&](const ShardEntry* shard) {
     return term_.views.is_taking_parts(shard->id());
   };
+  absl::btree_set<ServerId> merging;
+  term_.table.for_each_damaged([&](Range /*range*/, const Placement& run) {
+    if (run.phase() == Phase::kMerging && run.primary != kNoShard)
+      merging.insert(term_.table.shard(run.primary).record.server);
+  });
   for (const auto& [id, server] : term_.table.servers()) {
     if (std::ranges::any_of(server.members, is_taking_parts)) continue;
     // One that has stopped altogether is judged by its silence.
-    if (server.is_complete() && std::ranges::any_of(server.members, was_heard)) check(server, reasons[id]);
+    if (server.is_complete() && std::ranges::any_of(server.members, was_heard))
+      check(server, reasons[id], merging.contains(id));
   }
   begin_probe_runs();
 }
@@ -111,7 +118,7 @@ void Health::begin_probe_runs() {
   for (const ServerEntry* control : controls) probe_runs_.begin(*control, kProbesToWatch);
 }
 
-void Health::check(const ServerEntry& server, SickReason complaint) {
+void Health::check(const ServerEntry& server, SickReason complaint, bool merges) {
   ServerHistory& history = history_.servers.at(server.record.id);
   const ShardId newest = std::ranges::max(server.members, {}, &ShardEntry::id)->id();
   const ShardId former = std::exchange(history.newest_shard, newest);
@@ -126,10 +133,12 @@ void Health::check(const ServerEntry& server, SickReason complaint) {
       std::ranges::none_of(server.members, [&](const ShardEntry* shard) {
         return term_.watch.contact(shard->id()).served > term_.now() - health_round_of(term_.settings);
       });
-  const bool starves = is_starved(server);
+  // Every client keeps retrying the pages that it merges, and such bursts overflow a port with a short queue.
+  if (merges && complaint == SickReason::kStalls && !server.is_sick()) complaint = SickReason::kNone;
+  history.starved = !merges && is_starved(server);
   // One machine's links time out because of it, and that word alone would evict nobody.
-  if (starves && complaint == SickReason::kCutFromOnlyHost) complaint = SickReason::kStalls;
-  const bool is_excused = term_.watch.is_busy(server) && !is_cut_off && !starves;
+  if (history.starved && complaint == SickReason::kCutFromOnlyHost) complaint = SickReason::kStalls;
+  const bool is_excused = term_.watch.is_busy(server) && !is_cut_off && !history.starved;
   history.reason = is_excused ? SickReason::kNone : diagnose(server, complaint);
   history.failed <<= 1;
   history.failed[0] = history.reason != SickReason::kNone;
@@ -159,7 +168,7 @@ bool Health::is_starved(const ServerEntry& server) const {
     return hottest > std::max(kHot * rates[(rates.size() - 1) / 2], least);
   };
   // A port is full with fewer whole pages than the others serve small operations.
-  return !is_hot(&Loads::OfShard::rate, 0) && !is_hot(&Loads::OfShard::carried, kLeastHotBytes);
+  return !is_hot(&Loads::OfShard::rate, kLeastHotRate) && !is_hot(&Loads::OfShard::carried, kLeastHotBytes);
 }
 
 SickReason Health::diagnose(const ServerEntry& server, SickReason complaint) const {

@@ -4,6 +4,7 @@
 #include "directory/health/complaints.h"
 #include "directory/health/judge.h"
 #include "directory/planning/move_planner.h"
+#include "directory/term/trigger.h"
 
 namespace pagepool::directory {
 
@@ -29,7 +30,7 @@ class Health {
   void pass_newcomers();
   void hold_round();
   void begin_probe_runs();
-  void check(const ServerEntry& server, SickReason complaint);
+  void check(const ServerEntry& server, SickReason complaint, bool merges);
   [[nodiscard]] bool is_starved(const ServerEntry& server) const;
   [[nodiscard]] SickReason diagnose(const ServerEntry& server, SickReason complaint) const;
   [[nodiscard]] bool has_shown_recovery(const ServerEntry& server) const;

@@ -59,8 +59,6 @@ class Judge : Reports {
     const auto is_lost = [&](const ShardEntry* shard) { return has_failed(*shard); };
     if (std::ranges::all_of(server.members, is_forsaken) || std::ranges::any_of(server.members, is_lost))
       return Action{Kind::kEvictSilent, &server};
-    if (history_.punctuality.has_stopped_alone(*this, server) && is_whole())
-      return Action{Kind::kEvictSilent, &server};
     if (watch.since(std::min(history_.of(server).missed_alone_since, now_)) > longest &&
         can_do_without(server))
       return Action{Kind::kEvictUnheard, &server};
@@ -179,7 +177,8 @@ class Judge : Reports {
     const ServerHistory& past = history_.of(server);
     const HealthRecord health = server.record.health;
     const bool is_failing = past.failed[0] && past.failed.count() >= kFailuresToBeSick;
-    if (is_failing && past.reason == SickReason::kStalls && server.usage.copies > 0) {
+    // The pages of a starved server are no hotter than others, so they cannot be the cause.
+    if (is_failing && past.reason == SickReason::kStalls && !past.starved && server.usage.copies > 0) {
       if (is_in_doubt()) return std::nullopt;
       if (const ServerEntry* other = blamed_in_vain_before(server))
         return Action{Kind::kDoubt, &server, other};

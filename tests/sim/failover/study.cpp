@@ -9,7 +9,7 @@ namespace {
 constexpr PortOptions kRackPort{1'250'000'000, size_t{4} << 20U};
 constexpr double kAccessesForServer = 11'700;
 constexpr uint64_t kRegionPagesForServer = 1U << 20U;
-/// For the leader to learn that the servers are punctual.
+/// For the link trials to end, and the pool to be long at rest.
 constexpr Duration kAcquaintance = 21s;
 constexpr Duration kStallLength = 2s;
 
@@ -121,7 +121,8 @@ class Study {
   Story story_;
   World world_;
   Pool pool_{world_,
-             {.wire = {.latency = 25us, .batching_percent = 0},
+             {.settings = {.heartbeat = story_.silence / 4, .silence = story_.silence},
+              .wire = {.latency = 25us, .batching_percent = 0},
               .etcd_latency = 3ms,
               .shard_capacity_pages = 4 * kRegionPagesForServer,
               .link_trials = true,

@@ -19,6 +19,7 @@ struct Story {
   uint32_t machines = 0;
   uint32_t guests = 0;  ///< Of each machine's agent. With none, a machine has one client and no agent.
   uint64_t copies = 0;  ///< Written pages on a server.
+  Duration silence{};   ///< The setting, which lasts four heartbeats.
 };
 
 struct Findings {
