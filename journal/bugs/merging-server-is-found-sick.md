@@ -1,6 +1,15 @@
-# A healthy server is found sick during its merges (open)
+# A healthy server was found sick during its merges
 
-**Seen.** `pagepool-sim --trace --first 103014122`, built with GCC, fails with "s0 was evicted with no fault". Servers are only killed in that plan. s0 starts again at 2.9 s, and the faults end at 3.5 s.
-At 5.3 s the leader finds s0 sick for stalls, and at 5.8 s, as its merges end, evicts it. The check stops the run there, and no check of data had failed by then.
+**Seen.** Seed 103014122 of the simulator, built with GCC at 819f1bf6, failed with "s0 was evicted with no fault". Servers are only killed in that plan.
 
-**Cause.** Not traced. A guess is that clients count waits for pages that are being merged, or for killed servers, as stalls of s0. It was one seed in about 100,000, and whether 0.5.0 does the same is not known.
+**Cause.** s0 was the primary of most of the merges. Every client retried its writes to those pages, each with a page of payload, and the bursts overflowed the short queue of s0's port.
+A dropped frame silenced its link for up to 200 ms, so all four clients reported stalls of s0. Its quickest heartbeats met no queue, so it was not busy. The eviction waited for a whole pool,
+and so came just as the merges, and with them the cause, had ended.
+
+**A wrong guess** was that clients count the wait for a merging page as a stall. They time only renewals, which a shard answers by itself.
+
+**Fix.** Stalls do not count against a server while it is the primary of a merge. Such a server could not be evicted anyway, since the pool is not whole.
+
+**Cost.** A server that does stall during a long merge hands over its other primaries only afterwards.
+
+**Test.** `Sickness.StallsOfAServerThatMergesCountOnlyAfterwards`.

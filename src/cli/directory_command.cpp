@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/directory_survey.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/units.h"
 #include "service/etcd/etcd_store.h"
@@ -34,18 +35,29 @@ class DirectoryProcess {
  public:
   DirectoryProcess(const Invocation& call, const Config& config, const DirectoryEntry& own,
                    const EtcdCluster& etcd)
-      : endpoint_(loop_, config, Role::kServer, etcd.log),
+      : survey_(
+            [call, config, own, etcd] {
+              Config present = config;
+              present.directories = with_present_members(etcd, call, own).members;
+              return present;
+            },
+            own.name),
+        endpoint_(loop_, config, Role::kServer, etcd.log),
         store_(etcd, [this](StoreAnswer answer) { deliver(std::move(answer)); }),
         directory_(endpoint_, store_, config.settings, own.name, random_value<uint64_t>(),
                    endpoint_.handshakes()) {
+    directory_.set_survey([this] { return survey_.poll(); });
     endpoint_.listen(own.address);
     endpoint_.attach(directory_);
     if (own.http.port != 0) {
       const auto etcd_health = [call, own, etcd](KeyRange keys) {
         return health_of(with_present_members(etcd, call, own), own, std::move(keys));
       };
-      http_.emplace(own.http,
-                    directory_pages(loop_, endpoint_, directory_, config.credentials.pool, etcd_health));
+      HttpPages pages = directory_pages(loop_, endpoint_, directory_, config.credentials.pool, etcd_health);
+      pages["/directories.json"] = [this] {
+        return HttpReply{.type = "application/json", .body = survey_.await()};
+      };
+      http_.emplace(own.http, std::move(pages));
     }
     thread_ = std::thread([this] { loop_.run(); });
   }
@@ -82,6 +94,7 @@ class DirectoryProcess {
     });
   }
 
+  DirectorySurvey survey_;
   Loop loop_;
   Endpoint endpoint_;
   EtcdStore store_;

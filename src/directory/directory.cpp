@@ -68,7 +68,7 @@ void Directory::follow_role(Instant now) {
     leader_.reset();
   } else if (!leader_ && log_->leads()) {
     tunnels_ = std::make_unique<directory::Tunnels>(network_);
-    leader_ = std::make_unique<directory::Leader>(*tunnels_, *log_, settings_, now);
+    leader_ = std::make_unique<directory::Leader>(*tunnels_, *log_, settings_, survey_, now);
     if (stopping_) leader_->begin_stop();
   }
 }

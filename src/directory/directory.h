@@ -6,6 +6,7 @@
 #include <string>
 
 #include "directory/store.h"
+#include "directory/survey.h"
 #include "protocol/levels.h"
 #include "protocol/machine.h"
 #include "protocol/settings.h"
@@ -46,6 +47,8 @@ class Directory final : public Machine {
   void on_close(LinkId link, CloseReason reason, Instant now) override;
   Instant on_turn(Instant now) override;
   void on_store(const StoreAnswer& answer, Instant now);
+  /// Without one, it does not know the `directories` command.
+  void set_survey(Survey survey) { survey_ = std::move(survey); }
 
   [[nodiscard]] bool leads() const;
   /// Whether it has committed, or caught up with the log, within the last `takeover`.
@@ -72,6 +75,7 @@ class Directory final : public Machine {
   Network& network_;
   const Handshakes& handshakes_;
   Settings settings_;
+  Survey survey_;
   std::unique_ptr<ReplicatedLog> log_;
   std::unique_ptr<directory::Tunnels> tunnels_;  ///< The leader's network.
   std::unique_ptr<directory::Leader> leader_;    ///< Only while leading.

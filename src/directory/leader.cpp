@@ -15,7 +15,8 @@ constexpr const char* kRestored = "the pool's etcd was restored from an old copy
 
 }  // namespace
 
-Leader::Leader(Network& network, ReplicatedLog& log, const Settings& settings, Instant now)
+Leader::Leader(Network& network, ReplicatedLog& log, const Settings& settings, const Survey& survey,
+               Instant now)
     : log_(log),
       term_(network, log.table(), log.writer(), settings, now),
       planner_(term_),
@@ -26,7 +27,7 @@ Leader::Leader(Network& network, ReplicatedLog& log, const Settings& settings, I
       regions_(term_, planner_.chooser, clients_, caches_, times_),
       traffic_(term_, times_),
       events_(term_),
-      admin_(term_, planner_, clients_, traffic_, corrupt_, settings_, log.leader_name()) {
+      admin_(term_, planner_, clients_, traffic_, corrupt_, settings_, survey, log.leader_name()) {
   term_.add_event("leader", log.leader_name() + " leads" + describe_differences(settings, term_));
 }
 

@@ -14,7 +14,7 @@ namespace pagepool::directory {
 /// part that deals with it.
 class Leader {
  public:
-  Leader(Network& network, ReplicatedLog& log, const Settings& settings, Instant now);
+  Leader(Network& network, ReplicatedLog& log, const Settings& settings, const Survey& survey, Instant now);
 
   /// False if it connected before this term: what it brings may be older than what the last leader was told.
   [[nodiscard]] bool on_accept(LinkId link, Role role, Instant connected, Instant now);

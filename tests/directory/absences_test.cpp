@@ -102,6 +102,18 @@ TEST_F(Absences, EachServerLeavesAloneWithNoPrimariesAndGetsThemBackUnderAnyLead
   EXPECT_EQ(status()["restart"], Json({{"restarted", kNames}}));
 }
 
+TEST_F(Absences, ARestartPassesOverAServerThatWasDrainedAndSwitchedOff) {
+  copying = false;
+  ASSERT_EQ(admin({{"command", "drain"}, {"server", "s3"}})["ok"], true);
+  ASSERT_EQ(admin({{"command", "restart"}, {"servers", {"s3"}}, {"force", true}})["ok"], true);
+  shard("s3").stopping = Stopping::kUnlessCancelled;
+  copying = true;
+  run_until([&] { return status_of("s3")["state"] == "drained"; });
+  ASSERT_EQ(step_of("s3"), AbsenceStep::kQueued);
+  kill("s3");
+  run_until([&] { return step_of("s3") == AbsenceStep::kNone; });
+}
+
 TEST_F(Absences, NoServerLeavesUntilAllHaveAnsweredTheRollCall) {
   restart_all();
   run_until([&] { return step_of("s0") == AbsenceStep::kHandingOver; });

@@ -328,6 +328,26 @@ TEST_F(Sickness, ServersThatStarveInTurnAreNotTakenForHotPages) {
   EXPECT_EQ(evictions(), 2);
 }
 
+TEST_F(Sickness, AServerThatStarvesIntoSilenceGetsNoPagesBackUntilItsProbationIsOver) {
+  begin(5);
+  const auto starve_and_stop = [&](const std::string& name, int rounds) {
+    stall = 600ms;
+    tell_all_clients(&FakeClient::stalling, {name});
+    health_rounds(rounds);
+    tell_all_clients(&FakeClient::stalling, {});
+    set_state(name, FakeShard::State::kPaused);
+    health_rounds(1);
+    set_state(name, FakeShard::State::kRunning);
+    health_rounds(5);
+  };
+  starve_and_stop("s0", 2);
+  EXPECT_EQ(sick(), Json::array()) << "one pause can spoil two health rounds";
+  starve_and_stop("s1", 3);
+  EXPECT_EQ(sick(), Json::array({"s1"}));
+  EXPECT_EQ(status_of("s1")["copies"], 0);
+  EXPECT_LE(health_rounds_until("s1", "up"), 10);
+}
+
 TEST_F(Sickness, StallsOfAServerThatMergesCountOnlyAfterwards) {
   begin(5);
   const auto [range, run] = all_runs().front();

@@ -98,6 +98,35 @@ TEST(Health, TellsALostMemberFromALostQuorum) {
   EXPECT_EQ(fetch(pool, "s0", "/health").out, "serving\n");
 }
 
+TEST(Health, TheCheckFailsOnceAnEtcdMemberIsDown) {
+  const LocalPool pool;
+  EXPECT_EQ(pool.json({"status", "--check"}).at("directories").size(), 3);
+  pool.signal("etcd2", SIGKILL);
+  Finished check;
+  ASSERT_TRUE(eventually([&] { return (check = pool.run({"status", "--check"})).code == 1; }));
+  EXPECT_THAT(check.out, testing::StartsWith("NO SPARE DIRECTORY"));
+  EXPECT_THAT(check.out, ContainsRegex("\nd2 +[0-9.:]+ +(leader|standby) +down"));
+  pool.restart("etcd2");
+  EXPECT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
+}
+
+TEST(Health, TheCheckBearsOneDirectoryThatIsDownButNotTwo) {
+  const LocalPool pool;
+  const auto comes_to_list_as_down = [&](const std::string& name) {
+    return eventually([&] {
+      return testing::Value(pool.run({"status"}).out,
+                            ContainsRegex("\n" + name + " +[0-9.:]+ +down +in quorum"));
+    });
+  };
+  pool.signal("d1", SIGKILL);
+  ASSERT_TRUE(comes_to_list_as_down("d1"));
+  EXPECT_TRUE(eventually([&] { return pool.run({"status", "--check"}).code == 0; }));
+  pool.signal("d2", SIGSTOP);
+  EXPECT_TRUE(comes_to_list_as_down("d2"));
+  EXPECT_EQ(pool.run({"status", "--check"}).code, 1);
+  pool.signal("d2", SIGCONT);
+}
+
 TEST(Health, APortInUseStopsAServerBeforeItJoins) {
   const LocalPool pool;
   PortReservation ports(1);
@@ -117,8 +146,9 @@ TEST(Dashboard, ShowsServersMovesAndLatencyAndKeepsNamesAsText) {
   ASSERT_TRUE(eventually([&] { return !pool.status().at("p99").empty(); }));
   const std::string leader = pool.status().at("leader");
   const std::string page = rendered(url_of(pool, leader, "/"));
-  for (const char* shown : {"Every page has two copies", "<td>s3</td>", "of 256 MiB", "<td>&lt;img src=x",
-                            "Draining s0", "s0 → s", "<tbody id=\"jobs\"><tr><td>", "<path d=\"M"}) {
+  for (const char* shown :
+       {"Every page has two copies", "<td>s3</td>", "of 256 MiB", "<td>&lt;img src=x", "Draining s0",
+        "s0 → s", "<td>d2</td>", "in quorum", "<tbody id=\"jobs\"><tr><td>", "<path d=\"M"}) {
     EXPECT_THAT(page, HasSubstr(shown));
   }
   EXPECT_THAT(page, Not(ContainsRegex("NaN|undefined|<img|//")));
@@ -135,6 +165,13 @@ TEST(Deploy, AlertsFireOnTheirSymptomsAndOnNothingElse) {
 TEST(Deploy, TheEtcdUnitClosesNoFolderThatMayHoldItsData) {
   EXPECT_THAT(file_contents(kDeploy / "systemd/pagepool-etcd@.service"),
               Not(ContainsRegex("\n(ProtectSystem|ProtectHome|PrivateTmp|DynamicUser|\\w+Paths)=")));
+}
+
+TEST(Deploy, TheServerUnitHoldsUpNoTargetAndStillStopsAtAShutdown) {
+  const std::string unit = file_contents(kDeploy / "systemd/pagepool-server@.service");
+  for (const char* line : {"DefaultDependencies=no", "After=sysinit.target basic.target",
+                           "Conflicts=shutdown.target", "Before=shutdown.target"})
+    EXPECT_THAT(unit, HasSubstr("\n" + std::string(line) + "\n"));
 }
 
 TEST(Deploy, SystemdAcceptsTheUnits) {

@@ -1,15 +1,22 @@
 // status, locate and hosts, which change nothing.
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "cli/admin_client.h"
 #include "cli/commands.h"
 #include "cli/operator/text.h"
 #include "cli/operator/waiting.h"
+#include "pagepool/pagepool.hpp"
 
 namespace pagepool {
 namespace {
 
 using nlohmann::json;
+
+constexpr const char* kNoSpareDirectory =
+    "NO SPARE DIRECTORY: one more loss would stop failovers. Start the directories and etcd members that "
+    "are down.\n";
 
 std::string describe_format(const json& format) {
   std::string text = fmt::format("Format level {}.", printable(format.at("level")));
@@ -21,12 +28,42 @@ std::string describe_format(const json& format) {
                      printable(format.at("newest")));
 }
 
+/// Empty from the leader of an earlier release. A check gives a process that is just starting time to answer.
+json survey_directories(AdminClient& admin, bool check) try {
+  const Instant deadline = clock_now() + (check ? AdminClient::kPatience : 0s);
+  for (;; std::this_thread::sleep_for(100ms)) {
+    json survey = admin.call({{"command", "directories"}}, 2 * AdminClient::kPatience);
+    if (!survey.at("directories_at_risk") || clock_now() >= deadline) return survey;
+  }
+} catch (const Error& error) {
+  if (error.status() != Status::invalid) throw;
+  return json::object();
+}
+
+std::string describe_directories(const json& status) {
+  if (!status.contains("directories")) return {};
+  std::vector<TextRow> rows{{"DIRECTORY", "ADDRESS", "STATE", "ETCD MEMBER"}};
+  for (const json& directory : status.at("directories")) {
+    const char* role = directory.at("name") == status.at("leader") ? "leader" : "standby";
+    rows.push_back({printable(directory.at("name")), printable(directory.at("address")),
+                    directory.at("runs") ? role : "down",
+                    directory.at("etcd_in_quorum") ? "in quorum" : "down"});
+  }
+  return "\n\n" + format_table(rows);
+}
+
 Exit status(const Invocation& call, bool check) {
   const Config config = call.config();
   AdminClient admin(config);
-  const json reply = check ? confirmed_status(admin) : admin.status();
-  call.report(reply, describe_status(reply) + '\n' + describe_format(reply.at("format")));
-  const bool is_well = reply.at("every_page_has_two_copies") && reply.value("sick_servers", json()).empty() &&
+  // A survey waits for machines that are down, which a script that polls should not have to.
+  const json survey = check || !call.json ? survey_directories(admin, check) : json::object();
+  json reply = check ? confirmed_status(admin) : admin.status();
+  reply.update(survey);
+  const bool at_risk = reply.value("directories_at_risk", false);
+  call.report(reply, fmt::format("{}{}\n{}{}", at_risk ? kNoSpareDirectory : "", describe_status(reply),
+                                 describe_format(reply.at("format")), describe_directories(reply)));
+  const bool is_well = !at_risk && reply.at("every_page_has_two_copies") &&
+                       reply.value("sick_servers", json()).empty() &&
                        reply.value("missing_servers", json()).empty() &&
                        reply.value("pages_in_one_zone_unasked", uint64_t{0}) == 0 &&
                        reply.value("servers_with_deleted_memory", json()).empty() &&
@@ -94,8 +131,8 @@ void declare_status(const Command& program) {
   auto check = std::make_shared<bool>(false);
   program.subcommand("status", "Show whether every page has two copies, the servers, and what is moving")
       .flag("--check", *check,
-            "Ask every server afresh, and exit with 1 unless every page has two copies and no server is "
-            "sick, missing, on old keys or without its memory's files")
+            "Ask every server afresh, and exit with 1 unless every page has two copies, no server is "
+            "sick, missing, on old keys or without its memory's files, and the directories can bear a loss")
       .run([check](const Invocation& call) { return status(call, *check); });
 
   auto page = std::make_shared<PageName>();

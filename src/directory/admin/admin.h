@@ -6,6 +6,7 @@
 #include "directory/serving/corrupt_pages.h"
 #include "directory/serving/pool_settings.h"
 #include "directory/serving/traffic.h"
+#include "directory/survey.h"
 
 namespace pagepool::directory {
 
@@ -13,13 +14,14 @@ namespace pagepool::directory {
 class Admin {
  public:
   Admin(Term& term, Planner& planner, ClientService& clients, const Traffic& traffic,
-        const CorruptPages& corrupt, PoolSettings& settings, std::string leader_name)
+        const CorruptPages& corrupt, PoolSettings& settings, const Survey& survey, std::string leader_name)
       : term_(term),
         planner_(planner),
         clients_(clients),
         traffic_(traffic),
         corrupt_(corrupt),
         settings_(settings),
+        survey_(survey),
         leader_name_(std::move(leader_name)) {}
 
   /// Empty if the call is an order that a later one may have overtaken. Its link must then be closed.
@@ -46,6 +48,7 @@ class Admin {
   [[nodiscard]] Json fence(const Fields& fields);
   [[nodiscard]] Json events(const Fields& fields) const;
   [[nodiscard]] Json settings(const Fields& fields);
+  [[nodiscard]] Json directories(const Fields& fields) const;
   [[nodiscard]] Json keys(const Fields& fields) const;
   [[nodiscard]] Json upgrade(const Fields& fields);
   [[nodiscard]] Json declare_dead(const Fields& fields);
@@ -91,6 +94,7 @@ class Admin {
   const Traffic& traffic_;
   const CorruptPages& corrupt_;
   PoolSettings& settings_;
+  const Survey& survey_;
   std::string leader_name_;
   Arrival last_order_;  ///< Of the link that it came by.
 };

@@ -65,11 +65,19 @@ Json Admin::run(const Fields& fields) {
   }
   if (command == "settings") return settings(fields);
   if (command == "keys") return keys(fields);
+  if (command == "directories" && survey_) return directories(fields);
   if (command == "upgrade") return upgrade(fields);
   if (command != "status") throw Rejection("invalid", fmt::format("there is no command \"{}\"", command));
   fields.allow({"roll_call"});
   if (fields.has_number("roll_call")) return status(fields.number("roll_call"));
   return status(fields.flag_or("roll_call", false) ? begin_roll_call(term_) : 0);
+}
+
+Json Admin::directories(const Fields& fields) const {
+  fields.allow({});
+  const std::optional<std::string> reply = survey_();
+  if (!reply) throw Rejection("busy", "the directories and etcd's members have yet to answer");
+  return Json::parse(*reply);
 }
 
 Json Admin::locate(const Fields& fields) const {

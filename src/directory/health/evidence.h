@@ -76,8 +76,9 @@ struct ServerHistory {
   ShardId newest_shard{};
   std::array<Duration, kRounds> stalls{};  ///< The latest first, as is the next.
   std::bitset<kRounds> failed;
-  SickReason reason{};   ///< Of the latest, as is the next.
-  bool starved = false;  ///< It could not keep up with a load that is usual in the pool.
+  SickReason reason{};  ///< Of the latest.
+  /// Like `failed`: it could not keep up with a load that is usual in the pool.
+  std::bitset<kRounds> starved;
   /// It had copies when it fell sick, and has not been evicted since. Even if they have been moved, clients
   /// go on sending it accesses until it answers one in time or is evicted.
   bool known_to_clients = false;

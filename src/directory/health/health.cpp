@@ -12,6 +12,8 @@ constexpr uint64_t kReturnsRemembered = 60;
 /// Times the median server's accesses, or its bytes. A full port or thread caps a server's work, so one that
 /// is overloaded may do only a little more than the rest. One that is starved does no more than they do.
 constexpr double kHot = 1.25;
+/// The same for a partner. It has many, so one of them is usually a little above the median.
+constexpr double kHotPartner = 2;
 /// A second. Heartbeats and chance make smaller loads differ from server to server.
 constexpr double kLeastHotBytes = 1e6;
 constexpr double kLeastHotRate = kLeastHotBytes / kPageSize;
@@ -135,10 +137,11 @@ void Health::check(const ServerEntry& server, SickReason complaint, bool merges)
       });
   // Every client keeps retrying the pages that it merges, and such bursts overflow a port with a short queue.
   if (merges && complaint == SickReason::kStalls && !server.is_sick()) complaint = SickReason::kNone;
-  history.starved = !merges && is_starved(server);
+  history.starved <<= 1;
+  history.starved[0] = !merges && is_starved(server);
   // One machine's links time out because of it, and that word alone would evict nobody.
-  if (history.starved && complaint == SickReason::kCutFromOnlyHost) complaint = SickReason::kStalls;
-  const bool is_excused = term_.watch.is_busy(server) && !is_cut_off && !history.starved;
+  if (history.starved[0] && complaint == SickReason::kCutFromOnlyHost) complaint = SickReason::kStalls;
+  const bool is_excused = term_.watch.is_busy(server) && !is_cut_off && !history.starved[0];
   history.reason = is_excused ? SickReason::kNone : diagnose(server, complaint);
   history.failed <<= 1;
   history.failed[0] = history.reason != SickReason::kNone;
@@ -157,15 +160,17 @@ bool Health::is_starved(const ServerEntry& server) const {
     return false;
   const auto is_hot = [&](double Loads::OfShard::*measure, double least) {
     std::vector<double> rates;
-    double hottest = 0;
+    double hottest_partner = 0;
     for (const auto& [id, other] : term_.table.servers()) {
       if (other.members.empty() || other.usage.copies == 0) continue;
       rates.push_back(loads_.rate(other, measure));
-      if (&other == &server || (server.partners.contains(id) && term_.watch.is_busy(other)))
-        hottest = std::max(hottest, rates.back());
+      if (server.partners.contains(id) && term_.watch.is_busy(other))
+        hottest_partner = std::max(hottest_partner, rates.back());
     }
     std::ranges::sort(rates);
-    return hottest > std::max(kHot * rates[(rates.size() - 1) / 2], least);
+    const double median = rates[(rates.size() - 1) / 2];
+    return loads_.rate(server, measure) > std::max(kHot * median, least) ||
+           hottest_partner > std::max(kHotPartner * median, least);
   };
   // A port is full with fewer whole pages than the others serve small operations.
   return !is_hot(&Loads::OfShard::rate, kLeastHotRate) && !is_hot(&Loads::OfShard::carried, kLeastHotBytes);

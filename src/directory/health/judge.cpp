@@ -18,6 +18,8 @@ constexpr int kLongSilences = 4;
 /// Of the health rounds that are remembered. One pause, however long, spoils at most three before it ends in
 /// an eviction.
 constexpr size_t kFailuresToBeSick = 4;
+/// Of those in which it was heard, one pause spoils only the first and the last.
+constexpr size_t kStarvedToStayOut = 3;
 constexpr size_t kReturnsToBeSick = 3;
 // In health rounds.
 constexpr uint64_t kFirstProbation = 10;
@@ -57,8 +59,12 @@ class Judge : Reports {
       return watch.silence_of(*shard) > patience && !has_partner_in_touch(*shard);
     };
     const auto is_lost = [&](const ShardEntry* shard) { return has_failed(*shard); };
-    if (std::ranges::all_of(server.members, is_forsaken) || std::ranges::any_of(server.members, is_lost))
+    if (std::ranges::all_of(server.members, is_forsaken) || std::ranges::any_of(server.members, is_lost)) {
+      // One that has starved into silence recovers once it is empty, and would get its pages straight back.
+      if (history_.of(server).starved.count() >= kStarvedToStayOut && !server.is_sick() && can_spare(server))
+        return Action{.kind = Kind::kDeclareSick, .server = &server, .reason = SickReason::kStalls};
       return Action{Kind::kEvictSilent, &server};
+    }
     if (watch.since(std::min(history_.of(server).missed_alone_since, now_)) > longest &&
         can_do_without(server))
       return Action{Kind::kEvictUnheard, &server};
@@ -178,7 +184,7 @@ class Judge : Reports {
     const HealthRecord health = server.record.health;
     const bool is_failing = past.failed[0] && past.failed.count() >= kFailuresToBeSick;
     // The pages of a starved server are no hotter than others, so they cannot be the cause.
-    if (is_failing && past.reason == SickReason::kStalls && !past.starved && server.usage.copies > 0) {
+    if (is_failing && past.reason == SickReason::kStalls && !past.starved[0] && server.usage.copies > 0) {
       if (is_in_doubt()) return std::nullopt;
       if (const ServerEntry* other = blamed_in_vain_before(server))
         return Action{Kind::kDoubt, &server, other};

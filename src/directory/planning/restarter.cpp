@@ -74,7 +74,9 @@ void Restarter::begin_next(bool draining) {
 
 bool Restarter::drops_order(const ServerEntry& server) {
   const bool is_new = server.record.process != server.record.absence.process;
-  if (!is_new && !server.record.declared_dead) return false;
+  const bool has_left =
+      server.record.declared_dead || (server.members.empty() && term_.stays_drained(server));
+  if (!is_new && !has_left) return false;
   term_.put_absence(server, {is_new ? AbsenceStep::kRestarted : AbsenceStep::kNone});
   return true;
 }

@@ -4,6 +4,7 @@
 const PAGE_BYTES = 4096;
 const MOVES_SHOWN = 6;
 const HOT_PAGES_SHOWN = 3;
+let directoriesAtRisk = false;
 const byId = (id) => document.getElementById(id);
 
 function element(tag, className, ...children) {
@@ -53,6 +54,7 @@ function healthOf(status) {
   if (status.pages_short_of_copies) return ["warn", `${status.pages_short_of_copies} pages lack a second copy`];
   if (status.unconfirmed_servers.length) return ["warn", `Cannot hear ${status.unconfirmed_servers.join(", ")}`];
   if (status.missing_servers.length) return ["warn", `Missing: ${status.missing_servers.join(", ")}`];
+  if (directoriesAtRisk) return ["warn", "No directory or etcd member to spare"];
   if (status.pages_in_one_zone) return ["warn", `${status.pages_in_one_zone} pages have both copies in one zone`];
   if (status.reserve_missing_bytes) return ["warn", "The reserve for repairs is in use"];
   return ["good", "Every page has two copies"];
@@ -173,4 +175,19 @@ async function refresh() {
   setTimeout(refresh, 1000);
 }
 
+// Apart from the status, since it waits for machines that are down.
+async function refreshDirectories() {
+  try {
+    const survey = await (await fetch("directories.json", { signal: AbortSignal.timeout(10000) })).json();
+    const state = (isUp, text) => element("span", isUp ? "badge up" : "badge down", isUp ? text : "down");
+    directoriesAtRisk = survey.directories_at_risk;
+    byId("directories").replaceChildren(...survey.directories.map(({ name, address, runs, etcd_in_quorum }) =>
+      row(name, address, state(runs, "up"), state(etcd_in_quorum, "in quorum"))));
+  } catch {
+    byId("directories").replaceChildren();
+  }
+  setTimeout(refreshDirectories, 5000);
+}
+
 refresh();
+refreshDirectories();

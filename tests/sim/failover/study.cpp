@@ -136,7 +136,9 @@ class Study {
 Findings study(const Story& story, uint64_t seed) { return Study(story, seed).run(); }
 
 std::string broken_promises(const Story& story, const Findings& found) {
-  if (found.longest > (story.fault == Fault::kKill ? 50ms : 150ms)) return "an access waits long";
+  // The accesses that pile up during the silence take up to three quarters as long again.
+  const Duration after_stop = story.silence <= 100ms ? 150ms : story.silence * 7 / 4;
+  if (found.longest > (story.fault == Fault::kKill ? 50ms : after_stop)) return "an access waits long";
   if (story.fault == Fault::kKill && found.failed > 0) return "a kill fails calls";
   if (found.inquiries > story.machines / 10) return "clients crowd to the directory";
   return {};

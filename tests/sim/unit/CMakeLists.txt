@@ -16,9 +16,11 @@ if(NOT PAGEPOOL_SANITIZE)
   add_test(NAME sim_links_tarnby COMMAND pagepool-sim-links --tarnby 10 --first 2 --seeds 2)
   add_test(NAME sim_overload COMMAND pagepool-sim-overload --jobs 2)
   add_test(NAME sim_failover COMMAND pagepool-sim-failover --first 3 --seeds 2 --copies 2000 --jobs 2)
+  add_test(NAME sim_failover_short_silence COMMAND pagepool-sim-failover --first 4 --seeds 1 --copies 2000 --silence 100)
   add_test(NAME sim_judging COMMAND pagepool-sim-judging --seeds 3 --jobs 2)
   add_test(NAME sim_judging_amid_copies COMMAND pagepool-sim-judging --kind 10 --servers 12 --seeds 12 --jobs 2)
-  set_tests_properties(sim_failover sim_judging sim_judging_amid_copies PROPERTIES LABELS sim TIMEOUT 600)
+  set_tests_properties(sim_failover sim_failover_short_silence sim_judging sim_judging_amid_copies
+                       PROPERTIES LABELS sim TIMEOUT 600)
   set_tests_properties(sim_overload sim_scale sim_links sim_links_measured sim_links_slowed sim_links_tarnby
                        PROPERTIES LABELS sim TIMEOUT 600)
 endif()

@@ -1,0 +1,7 @@
+# A rolling restart waited for a server that had been drained and switched off
+
+**Cause.** A queued restart was dropped only for a server that was declared dead, and nobody declares a drained one dead.
+
+**Fix.** It is also dropped once a drained server is no longer a member.
+
+**Test.** `Absences.ARestartPassesOverAServerThatWasDrainedAndSwitchedOff`.
