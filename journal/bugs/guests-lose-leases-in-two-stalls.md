@@ -12,4 +12,4 @@ Not borrowing from an old welcome, as for a shard's word, would not help: no oth
 
 **Cost.** None. **Test.** `GuestsAtNewShards.KeepThemThoughTheLeaderVouchesLongAfterTheWelcome`.
 
-**Left.** Direct clients lost their leases after kills in two runs of `tools/promise-check`. That was not traced. Nine runs of 12 kills and stalls in turn, with 20 idle clients, did not show it again.
+**Left.** Direct clients lost their leases after kills in two runs of `tools/promise-check`. [The likely cause](direct-clients-lose-leases.md) is a change of leader meanwhile.

@@ -8,7 +8,7 @@ namespace {
 
 class FaultsInTurn {
  public:
-  explicit FaultsInTurn(uint64_t seed) : world_(seed, getenv("TRACE") != nullptr) {
+  explicit FaultsInTurn(uint64_t seed) : world_(seed, false) {
     for (uint32_t left = random_.between(2, 4); left > 0; --left) servers_.push_back(&pool_.add_server());
     world_.run_for(1s);
     for (const char* name : {"h0", "h1", "h2"}) {
@@ -24,7 +24,8 @@ class FaultsInTurn {
     Server*& server = servers_[turn_++ % servers_.size()];
     const bool kills = random_.percent(50);
     const Duration length = random_.spread(10ms, 3s);
-    const std::string story = fmt::format("{} of {} is {} for {} ms; ", server->name(), servers_.size(), kills ? "dead" : "stalled", length / 1ms);
+    const std::string story = fmt::format("{} of {} is {} for {} ms; ", server->name(), servers_.size(),
+                                          kills ? "dead" : "stalled", length / 1ms);
     if (kills) {
       pool_.stop(*server, Server::State::kKilled);
     } else {
@@ -37,7 +38,8 @@ class FaultsInTurn {
   }
 
   [[nodiscard]] bool all_have_leases() const {
-    return std::ranges::all_of(clients_, [](const Client* client) { return client->client().lease().held(); });
+    return std::ranges::all_of(clients_,
+                               [](const Client* client) { return client->client().lease().held(); });
   }
 
  private:
@@ -50,7 +52,7 @@ class FaultsInTurn {
 };
 
 TEST(Leases, OutlastServersThatFailInTurn) {
-  for (uint64_t seed = atoi(getenv("FROM")); seed <= static_cast<uint64_t>(atoi(getenv("TO"))); ++seed) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
     FaultsInTurn faults(seed);
     ASSERT_TRUE(faults.all_have_leases());
     std::string story;
