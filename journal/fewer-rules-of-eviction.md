@@ -43,6 +43,11 @@ Three of ten servers were limited to 600 packets a second. None was found sick i
 **Still open.** One round in which a third of the servers stall raises the usual stall above a quarter of a round, and then nobody can be singled out for six rounds.
 An empty server passes its probation, since probes are sent one at a time. And finding any of this takes four seconds.
 
+## Reports in trouble
+
+A shard with a suspect or a stall sent its own report at every heartbeat, so a starved pool of 2,560 shards could send the leader 51,200 a second. Suspects are now sent when they change, and stalls are added up
+for half a health round. By arithmetic a server of eight shards then sends at most 41 a second for those, where a healthy one sends 27 and it sent 160. Carrying both in the speaker's report would save the rest, but needs a new format.
+
 ## Not done
 
 A server that is throttled in pauses of 9 ms could be found by how late it wakes. But it wakes about 4 ms late on average, and one that shares a core with a busy thread up to 3 ms, by arithmetic.

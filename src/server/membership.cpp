@@ -296,7 +296,6 @@ Report Membership::make_report() {
   report.heartbeats = heartbeats_;
   report.queued = queued_;
   report.drops_writes = backup_.drops_writes();
-  report.missed = partners_.missed();
   report.withheld = takeover_.stranded();
   mender_.report_to(report.withheld);
   report.spent_copies = context_.retained_copies.spent(context_.now);

@@ -47,23 +47,10 @@ TEST_F(Heartbeats, ACallersLinkEndsWithTheViewThatEvictsIt) {
   EXPECT_FALSE(network_.is_open(member));
 }
 
-TEST_F(Heartbeats, APartnerIsReportedTheMomentThatItIsMissed) {
-  pass(kStageSettings.heartbeat / 2);
-  answer_heartbeats();
-  pass(kStageSettings.heartbeat / 2);
-  EXPECT_TRUE(beat_for(kStageSettings.brief_silence() - kStageSettings.heartbeat, [] {}).missed.empty());
-  pass(kStageSettings.heartbeat / 2);
-  const Report report = network_.take_one<Report>(directory());
-  EXPECT_EQ(report.missed, std::vector{kSecond});
-  EXPECT_TRUE(report.suspects.empty());
-  answer_heartbeats();
-  EXPECT_TRUE(beat_for(kStageSettings.heartbeat, [] {}).missed.empty());
-}
-
-TEST_F(Heartbeats, AShardThatWasItselfStoppedMissesNobody) {
+TEST_F(Heartbeats, AShardThatWasItselfStoppedSuspectsNobody) {
   answer_heartbeats();
   pass(1s);
-  EXPECT_TRUE(network_.take<Report>(directory()).back().message.missed.empty());
+  EXPECT_TRUE(network_.take<Report>(directory()).back().message.suspects.empty());
 }
 
 TEST_F(Heartbeats, ALinkForWritesThatStaysSilentIsSuspectedAllTheSame) {
@@ -184,9 +171,7 @@ TEST_F(RestingLinks, TellOfAFinishedWriteAtTheNextHeartbeat) {
 TEST_F(RestingLinks, ShowASilentServerAsSoon) {
   sibling_hears_ = false;
   answered_.clear();
-  pings_in(kStageSettings.brief_silence());
-  EXPECT_EQ(partners_->missed(), std::vector{kThird});
-  pings_in(kStageSettings.silence - kStageSettings.brief_silence());
+  pings_in(kStageSettings.silence);
   EXPECT_EQ(partners_->suspects(), std::vector{kThird});
   EXPECT_EQ(pings_in(500ms), 2) << "more would only queue";
 }

@@ -160,6 +160,52 @@ TEST_F(OneHeartbeat, DoesNotHoldBackAChangeOfState) {
   EXPECT_THAT(reporters, ElementsAre(0));
 }
 
+/// A shard that is not the speaker, and whose every Report is answered.
+class InTrouble : public testing::Test {
+ protected:
+  static constexpr ShardId kPartner{9};
+
+  void join() {
+    ASSERT_TRUE(link.redial_if_due(now));
+    link.on_view({.self = ShardId{2}}, now);
+  }
+  std::vector<Report> beat_for(Duration span, const Report& report) {
+    std::vector<Report> sent;
+    for (const Instant end = now + span; now < end; now += settings.heartbeat) {
+      EXPECT_TRUE(siblings.is_speaker(ShardId{1}, now, settings.heartbeat));
+      link.on_heartbeat(report, now);
+      for (const auto& [each, none] : network.take<Report>(link.link())) sent.push_back(each);
+      link.on_view({.self = ShardId{2}}, now);
+    }
+    return sent;
+  }
+
+  const Settings settings;
+  Instant now{1h};
+  FakeNetwork network;
+  Siblings siblings;
+  DirectoryLink link{network, settings, {{"directory", 1}}, &siblings};
+};
+
+TEST_F(InTrouble, AShardTellsEachLeaderOfASuspectOnce) {
+  join();
+  EXPECT_EQ(beat_for(1s, {.suspects = {kPartner}}).size(), 1);
+  link.rejoin(now);
+  join();
+  EXPECT_EQ(beat_for(1s, {.suspects = {kPartner}}).size(), 1);
+  EXPECT_EQ(beat_for(1s, {}).size(), 1);
+}
+
+TEST_F(InTrouble, AShardAddsUpItsStallsButTellsOfALostPathAtOnce) {
+  join();
+  ASSERT_EQ(beat_for(1s, {}).size(), 1);
+  std::vector<Report> sent = beat_for(1s, {.troubles = {{kPartner, 40ms}}});
+  std::ranges::move(beat_for(500ms, {}), std::back_inserter(sent));
+  ASSERT_EQ(sent.size(), 2);
+  EXPECT_EQ(sent[0].troubles.at(0).stalled + sent[1].troubles.at(0).stalled, 20 * 40ms);
+  EXPECT_EQ(beat_for(settings.heartbeat, {.troubles = {{.shard = kPartner, .unreachable = true}}}).size(), 1);
+}
+
 TEST_F(OneHeartbeat, BringsNewsOfClientsToEveryShardAndSaysThatItHas) {
   start();
   position.index = 11;

@@ -116,7 +116,6 @@ void Partners::request_grant(ShardId shard) {
 }
 
 void Partners::on_turn() {
-  if (context_.reached(next_miss_)) look_for_missed();
   if (!std::exchange(grants_wanted_, false)) return;
   for (auto& [shard, partner] : partners_) {
     // One request at a time: reads that arrive meanwhile ask again when its answer wakes them.
@@ -157,7 +156,6 @@ void Partners::on_heard(ShardId shard, LinkId link) {
   Partner& partner = *found->second;
   partner.heard = context_.now;
   partner.missed_heartbeats = 0;
-  partner.missed = false;
   // Not at every message, since other threads read it.
   if (partner.server_heard->load(std::memory_order_relaxed) < context_.now - 1ms)
     partner.server_heard->store(context_.now, std::memory_order_relaxed);
@@ -232,22 +230,6 @@ void Partners::on_heartbeat(const absl::btree_set<ShardId>& named) {
     send_heartbeat(shard, partner->heartbeat, beat.heartbeat);
     beat_on_writes(shard, *partner, beat.writes);
   }
-  look_for_missed();
-}
-
-// By a timer of its own, since the directory waits for the last partner's word.
-void Partners::look_for_missed() {
-  next_miss_ = kNever;
-  for (auto& [shard, partner] : partners_) {
-    if (partner->missed || partner->missed_heartbeats < kMostMissed) continue;
-    const Instant due = partner->heard + context_.settings.brief_silence();
-    context_.turn_by(std::max(due, context_.now));
-    if (context_.now < due) {
-      next_miss_ = std::min(next_miss_, due);
-    } else {
-      partner->missed = news_ = true;
-    }
-  }
 }
 
 bool Partners::take_queued() {
@@ -300,10 +282,10 @@ void Partners::send_heartbeat(ShardId shard, Line& line, bool is_due) {
     context_.network.send(line.link, Ping{.asked = context_.now, .round = context_.rounds.with(shard)});
 }
 
-std::vector<ShardId> Partners::all_that(bool Partner::*are) const {
+std::vector<ShardId> Partners::suspects() const {
   std::vector<ShardId> shards;
   for (const auto& [shard, partner] : partners_) {
-    if ((*partner).*are) shards.push_back(shard);
+    if (partner->suspected) shards.push_back(shard);
   }
   return shards;
 }

@@ -96,11 +96,10 @@ class Partners {
   void on_turn();
   void drop_evicted();
 
-  [[nodiscard]] std::vector<ShardId> suspects() const { return all_that(&Partner::suspected); }
-  [[nodiscard]] std::vector<ShardId> missed() const { return all_that(&Partner::missed); }
+  [[nodiscard]] std::vector<ShardId> suspects() const;
   /// Whether all heartbeats since the last call have waited in a queue.
   [[nodiscard]] bool take_queued();
-  /// True once after either list has grown.
+  /// True once after the suspects have grown.
   [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
 
  private:
@@ -124,7 +123,6 @@ class Partners {
     uint32_t breaks = 0;    ///< Of the link for writes, since that was last heard.
     int64_t confirmed = 0;  ///< What that link has brought since the last heartbeat, but for Pongs.
     bool suspected = false;
-    bool missed = false;  ///< It has not been heard for Settings::brief_silence().
     bool full = false;
     bool grant_wanted = false;
     uint64_t awaited_ping = 0;  ///< Parked reads wait for the answer to this one.
@@ -151,8 +149,6 @@ class Partners {
   /// Its link for writes does not work, whatever the others do.
   [[nodiscard]] bool is_cut(const Partner& partner) const;
   void suspect(Partner& partner);
-  void look_for_missed();
-  [[nodiscard]] std::vector<ShardId> all_that(bool Partner::*are) const;
   template <typename Test>
   void drop_if(Test test);
 
@@ -166,7 +162,6 @@ class Partners {
   uint64_t heartbeats_ = 0;
   uint32_t queued_for_ = 0;  ///< Heartbeats in a row.
   ShardId last_probed_{};
-  Instant next_miss_ = kNever;
   bool grants_wanted_ = false;
   bool news_ = false;
 };
