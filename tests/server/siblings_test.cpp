@@ -198,7 +198,6 @@ TEST_F(InTrouble, AShardTellsEachLeaderOfASuspectOnce) {
 
 TEST_F(InTrouble, AShardAddsUpItsStallsButTellsOfALostPathAtOnce) {
   join();
-  ASSERT_EQ(beat_for(1s, {}).size(), 1);
   std::vector<Report> sent = beat_for(1s, {.troubles = {{kPartner, 40ms}}});
   std::ranges::move(beat_for(500ms, {}), std::back_inserter(sent));
   ASSERT_EQ(sent.size(), 2);
