@@ -9,7 +9,7 @@ namespace pagepool::sim::failover {
 namespace {
 
 constexpr std::string_view kHeading =
-    "All figures are simulated. docs/testing.md explains them.\n"
+    "All figures are simulated. docs/internals/testing.md explains them.\n"
     "                machines | evicted longest failed          asked the   whole     p99, us\n"
     "seed fault pool x guests |      ms wait ms  calls refusals directory      ms  repair settled\n";
 constexpr std::array kFaults{"kill", "stop", "stall"};

@@ -10,7 +10,7 @@
 
 namespace pagepool::directory {
 
-/// Runs the commands in docs/admin.md.
+/// Runs the commands in docs/reference/admin.md.
 class Admin {
  public:
   Admin(Term& term, Planner& planner, ClientService& clients, const Traffic& traffic,
