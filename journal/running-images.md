@@ -44,6 +44,13 @@ Eight bytes in each access, replicated write and acknowledgement, or about one w
 | One that is under two round trips old when its machine stops. An idle pair makes those in two heartbeats, or in a second where links rest | Yes, by the hash chain and its further rules. So it is not outside the fault model |
 | One of a backup that is promoted while its primary is away, before it hears any peer or leader that has heard it since | Not if there is no such peer or leader in reach: the run is then that of a backup that paused at the image, beside a primary that was cut off then. But a leader could hold the promotion until the backup's peers have answered, and it does not |
 
+Closing the first would take four rules, none of which is modelled yet.
+
+1. A backup names the last write that it stored, by id and fingerprint, in each grant and attested read. It refuses a write that does not follow that one.
+2. A read waits for an unfinished write to its page that the backup has named, since the lost future may have finished it.
+3. A backup numbers its acknowledgements and receipts, and its peer sends back the highest.
+4. A shard on a virtual machine reads under no lease, and reports a fence, a seal or a move only two round trips after it has learned of it.
+
 ## Tests
 
 `OldImage.*`, `JoinThatIsBehind.*`, `WokenServer.*`, `running_image.pml`, `woken_member.pml`, and the scenario `running_image_resumed`, which puts a real process's memory back.
