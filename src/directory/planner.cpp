@@ -1,5 +1,7 @@
 #include "directory/planner.h"
 
+#include <cmath>
+
 namespace pagepool::directory {
 namespace {
 
@@ -71,10 +73,17 @@ void Planner::share_out_rates() {
   absl::btree_map<ShardId, CopyOrders> orders;
   for (const auto& [job, senders] : leaving_by_sender) {
     const bool drains = job != ServerId{};
-    const uint64_t rate = drains ? drain_rate(table.servers().at(job)) : table.rebalance().bytes_per_second;
-    const uint64_t shares = std::max<size_t>(copying[job].size(), 1);
-    const uint64_t share = rate > 0 ? std::max<uint64_t>(rate / kPageSize / shares, 1) : 0;
+    const ServerEntry* drained = drains ? &table.servers().at(job) : nullptr;
+    const uint64_t rate = drains ? drainer.rate_of(*drained) : table.rebalance().bytes_per_second;
+    const auto weight_of = [&](ShardId sender) {
+      return static_cast<double>(drains ? drainer.weight_of(*drained, sender) : 1);
+    };
+    double total = 0;
+    for (const ShardId shard : copying[job]) total += weight_of(shard);
     for (const auto& [shard, leaving] : senders) {
+      const double part = weight_of(shard) / std::max(total, weight_of(shard));
+      const double pages = part * static_cast<double>(rate) / kPageSize;
+      const uint64_t share = rate > 0 ? std::max<uint64_t>(std::llround(pages), 1) : 0;
       CopyOrders& own = orders[shard];
       own.drains = own.drains || drains;
       const ServerEntry& server = *table.shard(shard).server;

@@ -157,7 +157,7 @@ TEST_F(Logs, ALeaderWithoutEtcdStepsDownAndComesBack) {
 
 TEST_F(Logs, AStoppingLeaderFinishesItsMovesAndHandsOverAtOnce) {
   start(4);
-  create("r", 4096);
+  create("r", 65'536);
   copying = false;
   admin({{"command", "drain"}, {"server", "s0"}});
   Directory& old = leader().directory;

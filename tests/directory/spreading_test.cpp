@@ -133,7 +133,8 @@ TEST_F(Spreading, TheTimeLeftOfADrainLeavesUnwrittenPagesOutOfItsSpeed) {
   written = {};
   run_for(1s);
   admin({{"command", "drain"}, {"server", "s0"}});
-  run_for(750ms);
+  const uint64_t copies = server("s0").usage.copies;
+  run_until([&] { return server("s0").usage.copies < copies * 3 / 4; });
   // Only unwritten pages have left so far, and all the rest are written.
   copying = false;
   written = kEverything;

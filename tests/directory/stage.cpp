@@ -272,11 +272,14 @@ void Stage::sample(FakeShard& shard) {
 bool Stage::can_afford(FakeShard& shard, uint64_t pages) {
   if (shard.pages_per_second == 0) return true;
   shard.paid_to = std::min(shard.paid_to, now);
-  if (now < shard.paid_to + Duration{1s} * pages / shard.pages_per_second) {
+  shard.paid_pages +=
+      (now - std::exchange(shard.paid_to, now)) / 1.0s * static_cast<double>(shard.pages_per_second);
+  if (shard.paid_pages < static_cast<double>(pages)) {
     shard.has_work = true;
     return false;
   }
   shard.paid_to = kNever;
+  shard.paid_pages -= static_cast<double>(pages);
   return true;
 }
 
@@ -287,8 +290,9 @@ void Stage::work(FakeShard& shard) {
       continue;
     if (run.target != kNoShard) {
       const Range slice = range.clipped_to({range.first, range.first + run.slice});
-      if (!can_afford(shard, written_in(slice))) return;
-      shard.pages_sent += written_in(slice);
+      const uint64_t pages = run.swaps() ? 0 : written_in(slice);
+      if (pages > 0 && !can_afford(shard, pages)) return;
+      shard.pages_sent += pages;
       copies_moved += slice.size();
       deliver(directory, shard.link, Publish{slice, run.since}, now);
     } else if (run.incoming != kNoShard && owners_.at(run.incoming)->state == FakeShard::State::kRunning) {

@@ -75,6 +75,7 @@ struct FakeShard {
   uint64_t pages_sent = 0;
   uint64_t likely_pages = 0;
   Instant paid_to = kNever;
+  double paid_pages = 0;
   std::string refusal;
   Evicted told;  ///< With an errand, its process has ended.
 };

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "directory/balancing/hot_spots.h"
+#include "directory/balancing/region_shares.h"
 
 namespace pagepool::directory {
 namespace {
@@ -14,6 +15,7 @@ constexpr size_t kMostRelievers = 16;
 constexpr size_t kMostEffort = 8192;
 constexpr size_t kMostEffortWhileBusy = 256;
 constexpr size_t kEffortOfPair = 32;
+constexpr size_t kMostStartsInTurn = 128;
 
 double fullness_of(const ServerEntry* server) {
   return static_cast<double>(server->usage.planned_copies()) / static_cast<double>(server->capacity);
@@ -35,21 +37,22 @@ bool Fullness::run() {
   even_ = EvenFullness(round_.servers());
 
   delayed_ = false;
-  bool started = false;
-  for (;; started = true) {
+  for (size_t started = 0; started < kMostStartsInTurn; ++started) {
     std::optional<Choice> choice;
     for (const Search search : {Search::kBest, Search::kWide, Search::kAnyPartner}) {
       if (!choice && (search == Search::kBest || !delayed_)) choice = choose(search);
     }
-    if (!choice) return started || delayed_;
+    if (!choice) return started > 0 || delayed_;
     start(choice->replica, *choice->to);
     // The servers' planned copies do not show the rest, so another choice would count on its room.
-    if (!rest_.range.empty()) return true;
+    if (!rest_.range.empty()) break;
   }
+  return true;
 }
 
 void Fullness::start(const Replica& replica, const ShardEntry& to) {
   split_extents_.erase(round_.term.table.extent_of(replica.range.first).first);
+  cursor_ = replica.range.end;
   rest_ = {round_.start(replica, to), replica.holder->id(), to.id()};
 }
 
@@ -169,12 +172,20 @@ std::optional<Fullness::Choice> Fullness::choose(Search search) {
 
 std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& giver, const ServerEntry& taker,
                                                          Search search) {
+  const auto any = choose_run(giver, taker, search, [](Range /*range*/, bool /*primary*/) { return true; });
+  if (!any) return std::nullopt;
+  RegionShares shares(round_.term.table, taker, even_.copies_of(taker));
+  const auto due = choose_run(giver, taker, search,
+                              [&](Range range, bool primary) { return shares.is_due(range, primary); });
+  return due ? due : any;
+}
+
+std::optional<Fullness::Choice> Fullness::choose_run(const ServerEntry& giver, const ServerEntry& taker,
+                                                     Search search,
+                                                     const std::function<bool(Range, bool)>& is_wanted) {
   std::optional<Choice> best;
   std::tuple<bool, Drawbacks, int64_t, uint64_t> best_rank;
   const bool primary_wanted = wants_primary(giver, taker);
-  const auto may_move = [&](Range range) {
-    return !round_.is_held(range) && improves(giver, taker, range.size()) && !is_being_gathered(range);
-  };
   const auto consider = [&](const Replica& replica) {
     const auto offer = round_.offer(taker, replica);
     if (!offer || (offer->drawbacks.new_partner && search != Search::kAnyPartner)) return;
@@ -193,10 +204,16 @@ std::optional<Fullness::Choice> Fullness::choose_between(const ServerEntry& give
       best_rank = rank;
     }
   };
+  const auto consider_all = [&](const ShardEntry& shard, bool primary) {
+    const auto may_move = [&](Range range) {
+      return !round_.is_held(range) && improves(giver, taker, range.size()) && is_wanted(range, primary) &&
+             !is_being_gathered(range);
+    };
+    std::ranges::for_each(round_.mover.replicas_on(shard, primary, may_move, cursor_), consider);
+  };
   for (const ShardEntry* shard : giver.members) {
-    std::ranges::for_each(round_.mover.replicas_on(*shard, primary_wanted, may_move), consider);
-    if (search != Search::kBest)
-      std::ranges::for_each(round_.mover.replicas_on(*shard, !primary_wanted, may_move), consider);
+    consider_all(*shard, primary_wanted);
+    if (search != Search::kBest) consider_all(*shard, !primary_wanted);
   }
   return best;
 }

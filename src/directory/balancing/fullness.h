@@ -52,6 +52,10 @@ class Fullness {
   [[nodiscard]] std::optional<Choice> choose(Search search);
   [[nodiscard]] std::optional<Choice> choose_between(const ServerEntry& giver, const ServerEntry& taker,
                                                      Search search);
+  /// Of the runs that `is_wanted`, given whether they are primaries.
+  [[nodiscard]] std::optional<Choice> choose_run(const ServerEntry& giver, const ServerEntry& taker,
+                                                 Search search,
+                                                 const std::function<bool(Range, bool)>& is_wanted);
   /// Whether the run `range` is in an extent whose runs are being brought together. Moving one of them would
   /// have the others sent after it, or itself sent back, and then it would be moved again, for ever.
   [[nodiscard]] bool is_being_gathered(Range range);
@@ -67,7 +71,8 @@ class Fullness {
   /// Those surveyed in this run(). One may have thousands of runs, and each of them asks.
   absl::btree_map<PageKey, SplitExtent> split_extents_;
   EvenFullness even_;
-  size_t turn_ = 0;       ///< Which taker is tried first.
+  PageKey cursor_ = 0;  ///< Where the last move ended. Searches go on from there, and so pass over few runs.
+  size_t turn_ = 0;     ///< Which taker is tried first.
   bool delayed_ = false;  ///< A good move was found, and had to wait.
 };
 

@@ -158,7 +158,8 @@ Range HotSpots::start(const Spot& spot) {
   const auto offer = round_.offer(**taker, *replica);
   if (!offer || !round_.term.watch.is_ready(replica->mate->id())) return {};
   if (round_.pages_that_fit(*replica, *offer->shard) < spot.range.size()) return {};
-  if (!round_.can_start(*replica, *offer->shard)) return spot.range;
+  // One at a time, however short: every client may hold a hot page, and each must be told.
+  if (!round_.mover.can_send(*replica, 1) || !round_.can_start(*replica, *offer->shard)) return spot.range;
   round_.term.outbox.note(spot.range.size() == 1 ? "hot_page_moved" : "hot_extent_moved");
   const Range rest = round_.start(*replica, *offer->shard);
   round_.hold({spot.range.first, rest.first});

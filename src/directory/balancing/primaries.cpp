@@ -1,5 +1,7 @@
 #include "directory/balancing/primaries.h"
 
+#include "directory/balancing/region_shares.h"
+
 namespace pagepool::directory {
 namespace {
 
@@ -19,10 +21,11 @@ bool wants_primaries(const Round& round, const ServerEntry& server) {
 }
 
 /// The primaries that `shard` backs up and would do better to have, from the server with the most to spare.
-std::vector<Replica> worth_taking(const Round& round, const ShardEntry& shard) {
+std::vector<Replica> worth_taking(const Round& round, const ShardEntry& shard,
+                                  const std::function<bool(Range)>& is_wanted) {
   // A part of an extent would be sent back to the rest.
   const auto may_swap = [&](Range range) {
-    return range == round.term.table.extent_of(range.first) && !round.is_held(range);
+    return range == round.term.table.extent_of(range.first) && !round.is_held(range) && is_wanted(range);
   };
   std::vector<Replica> replicas;
   for (const Replica& backup : round.mover.replicas_on(shard, false, may_swap)) {
@@ -36,21 +39,35 @@ std::vector<Replica> worth_taking(const Round& round, const ShardEntry& shard) {
   return replicas;
 }
 
+/// Those that are within its server's share of their regions, or any if there are none.
+std::vector<Replica> worth_taking(const Round& round, const ShardEntry& shard) {
+  RegionShares shares(round.term.table, *shard.server,
+                      static_cast<double>(shard.server->usage.planned_copies()));
+  auto due = worth_taking(round, shard, [&](Range range) { return shares.is_due(range, true); });
+  return !due.empty() ? due : worth_taking(round, shard, [](Range /*range*/) { return true; });
+}
+
+/// Starts as many swaps as `shard` wants and can have at a time. False if there is none to make.
+bool take_primaries(Round& round, const ShardEntry& shard) {
+  bool found = false;
+  while (wants_primaries(round, *shard.server) && surplus(shard.usage) < 0 &&
+         round.chooser.accepts(shard, 0)) {
+    const std::vector<Replica> replicas = worth_taking(round, shard);
+    found = found || !replicas.empty();
+    const auto next = std::ranges::find_if(
+        replicas, [&](const Replica& replica) { return round.can_start(replica, shard); });
+    if (next == replicas.end()) break;
+    round.mover.swap(*next);
+  }
+  return found;
+}
+
 }  // namespace
 
 bool even_out_primaries(Round& round) {
   bool found = false;
   for (const ServerEntry* server : round.servers()) {
-    for (const ShardEntry* shard : server->members) {
-      if (!wants_primaries(round, *server)) break;
-      if (surplus(shard->usage) >= 0 || !round.chooser.accepts(*shard, 0)) continue;
-      for (const Replica& replica : worth_taking(round, *shard)) {
-        found = true;
-        if (!round.can_start(replica, *shard)) continue;
-        round.mover.swap(replica);
-        break;
-      }
-    }
+    for (const ShardEntry* shard : server->members) found = take_primaries(round, *shard) || found;
   }
   return found;
 }

@@ -5,7 +5,7 @@ namespace {
 
 /// Accesses a second, on average, below which no shard can be called overloaded.
 constexpr double kQuietShard = 100;
-/// Moves that a shard receives at a time: one to copy, and one to take its place.
+/// Long moves that a shard receives at a time: one to copy, and one to take its place.
 constexpr size_t kArrivals = 2;
 /// Of an overcommitted shard's memory. Moves may fill the first part in any case, and never more than the
 /// second.
@@ -97,13 +97,19 @@ Placement Round::home_of(Range extent) const {
   return std::ranges::max_element(runs, {}, pages_of_pair)->value;
 }
 
+bool Round::has_free_lane(const ShardEntry& shard) const {
+  return MovePlanner::can_receive(shard) &&
+         mover.backlog(shard, [&](const Move& move) { return move.to == shard.id(); }).wants_more(kArrivals);
+}
+
 bool Round::has_free_lane(const ServerEntry& server) const {
-  return std::ranges::any_of(
-      server.members, [&](const ShardEntry* shard) { return MovePlanner::can_receive(*shard, kArrivals); });
+  return std::ranges::any_of(server.members, [&](const ShardEntry* shard) { return has_free_lane(*shard); });
 }
 
 bool Round::can_start(const Replica& replica, const ShardEntry& to) const {
-  return mover.can_send(replica, 1) && MovePlanner::can_receive(to, kArrivals);
+  const ShardEntry& sender = replica.sender();
+  return mover.can_send(replica) && has_free_lane(to) &&
+         mover.backlog(sender, [&](const Move& move) { return move.sender == sender.id(); }).wants_more(1);
 }
 
 Range Round::start(const Replica& replica, const ShardEntry& to) {

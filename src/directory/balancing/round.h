@@ -61,6 +61,7 @@ class Round {
   void expire_holds();
 
  private:
+  [[nodiscard]] bool has_free_lane(const ShardEntry& shard) const;
   [[nodiscard]] uint64_t uncounted_on(const ShardEntry& shard) const;
   [[nodiscard]] uint64_t most_written_in(const Replica& replica) const;
 

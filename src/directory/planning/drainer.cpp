@@ -2,17 +2,24 @@
 
 #include "directory/planning/drain_conditions.h"
 #include "directory/planning/witnesses.h"
+#include "protocol/beat.h"
 
 namespace pagepool::directory {
 namespace {
 
-/// A sender is given its next run to move while it still copies the last, so that the beat, the commit and
-/// the revocation that come first cost no time. It gets more while they have fewer pages than this between
-/// them.
-constexpr uint64_t kPagesAhead = 1024;
-constexpr size_t kMostAhead = 4;
-/// With `--batch`, moves may be so short that they spend all their time waiting for commits.
-constexpr size_t kMostBatchesAhead = 32;
+/// Bounds a turn. The end of any move brings another.
+constexpr size_t kMostStartsInTurn = 512;
+/// The partners of one shard have so many times Settings::move_slice_pages in hand between them, or so long a
+/// time of the drain's rate if that is less.
+constexpr uint64_t kSlicesAheadOfPartners = 32;
+constexpr Duration kTimeAheadOfPartners = 100ms;
+/// A partner is handed primaries in pieces of about this part of all that it has to send. Clients must learn
+/// of each piece, so an extent is not cut into many.
+constexpr uint64_t kPiecesOfPartner = 32;
+constexpr uint64_t kMostPiecesOfExtent = 8;
+/// In multiples of Settings::move_slice_pages, the longest slice of a swap that must keep up with a high
+/// rate.
+constexpr uint64_t kLongestSlice = 4;
 
 /// So few backups are gone in a moment, whatever the order.
 constexpr uint64_t kFewBackups = 4096;
@@ -23,14 +30,6 @@ constexpr size_t kPartnersToSendAll = 5;
 constexpr uint64_t kRateOfPartners = 300'000;
 /// Fewer have no speed to spare.
 constexpr size_t kManyPartners = 12;
-
-/// Only a shard itself can send its primaries, through its one link. So it swaps them with their backups, and
-/// its partners send every page. A replacement's own link is the limit anyway, and it is to take over the
-/// primaries. `--batch` asks for the steps of a move to be taken for the pages themselves.
-bool partners_send(const ServerEntry& server) {
-  const DrainOrder& order = server.record.drain;
-  return order.replacement.empty() && order.batch == 0 && server.partners.size() >= kPartnersToSendAll;
-}
 
 /// Each primary that leaves adds to the load of the servers that stay, and it is they that send the backups.
 /// So they send most of them first. A replacement takes that load instead, and a sick server cannot wait.
@@ -56,39 +55,14 @@ bool gives_up_backups(const ServerEntry& server) {
          (server.usage.primaries == 0 && server.record.health.reason != SickReason::kCutFromOnlyHost);
 }
 
-/// Whether the moves off `shard` that pass the test are fewer than `least`, or short and fewer than `most`.
-template <typename Test>
-bool are_few(const ShardEntry& shard, size_t least, size_t most, const Test& test) {
-  size_t moves = 0;
-  uint64_t pages = 0;
-  shard.moves.for_each(kEverything, [&](Range range, const Move& move) {
-    if (move.from != shard.id() || !test(move)) return;
-    ++moves;
-    pages += range.size();
-  });
-  return moves < least || (pages < kPagesAhead && moves < most);
+/// Slices that have swapped wait for the rest, since each is to follow its neighbour to the same server.
+bool swaps_within(const ShardEntry& shard, Range extent) {
+  return std::ranges::any_of(shard.moves.entries(extent), [](const auto& move) { return move.value.swaps; });
 }
 
-bool wants_move(const Replica& replica) {
-  const ShardEntry& shard = *replica.holder;
-  if (replica.is_primary) {
-    if (shard.usage.leaving > shard.usage.leaving_primaries && holds_primaries_back(shard)) return false;
-    return are_few(shard, 2, shard.server->record.drain.batch > 0 ? kMostBatchesAhead : kMostAhead,
-                   [](const Move& move) { return move.of_primary() && !move.swaps; });
-  }
-  if (partners_send(*shard.server))
-    return are_few(shard, 1, kMostAhead, [&](const Move& move) { return move.sender == replica.mate->id(); });
-  return are_few(shard, backups_at_once(shard), kMostAhead,
-                 [](const Move& move) { return !move.of_primary(); });
-}
-
-/// A swap gives a partner more accesses to serve while it sends, so it waits until that partner has nothing
-/// else left to send. A sick server cannot wait.
-bool wants_swap(const Replica& primary) {
-  const ShardEntry& partner = *primary.mate;
-  return (primary.holder->server->is_sick() || !partner.idle.contains(primary.holder->id())) &&
-         are_few(*primary.holder, 1, kMostAhead,
-                 [&](const Move& move) { return move.swaps && move.to == partner.id(); });
+/// One shard's part of its server's rate.
+uint64_t pages_per_second_of(const ShardEntry& shard, uint64_t bytes_per_second) {
+  return bytes_per_second / kPageSize / shard.server->members.size();
 }
 
 /// A rate of zero is no limit.
@@ -108,16 +82,57 @@ Replica left_behind(const Table& table, Range range, const Move& move) {
 Need sparing_need(const Replica& replica) {
   Need need = replica.need();
   need.spares_small_zones = !need.keep_zones_apart;
+  need.spreads_arrivals = true;
   return need;
 }
 
 }  // namespace
 
-uint64_t drain_rate(const ServerEntry& server) {
+size_t Drainer::partners_of(const ServerEntry& server) const {
+  const auto drain = drains_.find(server.record.id);
+  return drain != drains_.end() ? drain->second.partners : 0;
+}
+
+// Only a shard itself can send its primaries, through its one link. So it swaps them with their backups, and
+// its partners send every page. A replacement's own link is the limit anyway, and it is to take over the
+// primaries. `--batch` asks for the steps of a move to be taken for the pages themselves.
+bool Drainer::partners_send(const ServerEntry& server) const {
+  const DrainOrder& order = server.record.drain;
+  return order.replacement.empty() && order.batch == 0 && partners_of(server) >= kPartnersToSendAll;
+}
+
+uint64_t Drainer::rate_of(const ServerEntry& server) const {
   const uint64_t given = server.record.drain.bytes_per_second;
-  if (given > 0 || server.is_sick() || !partners_send(server) || server.partners.size() < kManyPartners)
+  if (given > 0 || server.is_sick() || !partners_send(server) || partners_of(server) < kManyPartners)
     return given;
   return kRateOfPartners * kPageSize * server.record.profile.shards;
+}
+
+// By what each partner had to send, so that they end together. With equal parts, the last few would have to
+// carry the whole rate.
+uint64_t Drainer::weight_of(const ServerEntry& server, ShardId sender) const {
+  if (!partners_send(server)) return 1;
+  const auto& shared = drains_.at(server.record.id).shared;
+  if (const auto partner = shared.find(sender); partner != shared.end()) return partner->second;
+  // One of its own shards, with primaries that no partner can take.
+  return std::max<uint64_t>(server.record.drain.copies / std::max<size_t>(shared.size(), 1), 1);
+}
+
+void Drainer::note_partners(const ServerEntry& server, Drain& drain) {
+  drain.partners = std::max(drain.partners, server.partners.size());
+  absl::flat_hash_map<ShardId, uint64_t> shared;
+  for (const ShardEntry* shard : server.members) {
+    for (const auto& [partner, pages] : shard->partners) shared[partner] += pages;
+  }
+  for (const auto& [partner, pages] : shared) drain.shared[partner] = std::max(drain.shared[partner], pages);
+}
+
+uint64_t Drainer::pages_ahead_of_partner(const ShardEntry& shard) const {
+  const uint64_t rate = pages_per_second_of(shard, rate_of(*shard.server));
+  const uint64_t slice = term_.settings.move_slice_pages;
+  uint64_t all = kSlicesAheadOfPartners * slice;
+  if (rate > 0) all = std::min<uint64_t>(all, rate / (1s / kTimeAheadOfPartners));
+  return std::max(all / std::max(shard.partners.size(), kPartnersToSendAll), slice);
 }
 
 uint64_t copies_left_on(const ServerEntry& server) {
@@ -158,6 +173,7 @@ void Drainer::run() {
   for (const auto& [id, server] : term_.table.servers()) {
     if (!server.is_emptying()) continue;
     Drain& drain = drains_.try_emplace(id, Drain{.last_unblocked = term_.now()}).first->second;
+    note_partners(server, drain);
     drain.progress.pages_sent += newly_sent[id];
     drain.progress.blocked = {};
     const uint64_t left = copies_left_to_send(server, drain.progress.pages_sent);
@@ -212,11 +228,12 @@ std::string_view Drainer::trouble_with_replacement(const ServerEntry& server) co
 
 void Drainer::start_moves(const ServerEntry& server, Drain& drain) {
   drain.lacks_zone = false;
-  for (bool started = true; started;) {
-    started = false;
+  for (size_t started = 0; started < kMostStartsInTurn;) {
+    const size_t before = started;
     for (const ShardEntry* shard : server.members) {
-      for (const bool primary : {false, true}) started = start_one(*shard, primary, drain) || started;
+      for (const bool primary : {false, true}) started += start_one(*shard, primary, drain) ? 1 : 0;
     }
+    if (started == before) return;
   }
 }
 
@@ -256,29 +273,79 @@ std::string_view Drainer::why_nothing_moves(const ServerEntry& server, const Dra
   return "waiting for a server that is in touch and has room";
 }
 
+uint64_t Drainer::piece_of(const Replica& primary) const {
+  const ShardEntry& shard = *primary.holder;
+  const uint64_t extent = term_.table.extent_of(primary.range.first).size();
+  const auto written = static_cast<uint64_t>(mover_.density(shard) * static_cast<double>(extent));
+  const uint64_t pieces = std::min(extent * kPiecesOfPartner / weight_of(*shard.server, primary.mate->id()),
+                                   2 * written / pages_ahead_of_partner(shard));
+  const uint64_t count = std::clamp<uint64_t>(pieces, 1, kMostPiecesOfExtent);
+  return (extent + count - 1) / count;
+}
+
+bool Drainer::wants_move(const Replica& replica) const {
+  const ShardEntry& shard = *replica.holder;
+  const bool is_by_partner = !replica.is_primary && partners_send(*shard.server);
+  Backlog backlog = mover_.backlog(is_by_partner ? *replica.mate : shard, [&](const Move& move) {
+    return move.from == shard.id() && !move.swaps && move.of_primary() == replica.is_primary &&
+           (!is_by_partner || move.sender == replica.mate->id());
+  });
+  // With `--batch`, moves may be so short that they spend all their time waiting for commits.
+  if (replica.is_primary && shard.server->record.drain.batch > 0) backlog.enough_of_many = backlog.enough;
+  if (replica.is_primary)
+    return backlog.wants_more(2) &&
+           (shard.usage.leaving == shard.usage.leaving_primaries || !holds_primaries_back(shard));
+  if (!is_by_partner) return backlog.wants_more(backups_at_once(shard));
+  backlog.enough = pages_ahead_of_partner(shard);
+  return backlog.wants_more(2) && !swaps_within(shard, term_.table.extent_of(replica.range.first));
+}
+
+// A swap gives a partner more accesses to serve while it sends. So it gets only what it is about to send, and
+// only once it has nothing else. A sick server cannot wait.
+bool Drainer::start_swap(Replica primary) {
+  const ShardEntry& shard = *primary.holder;
+  const ShardEntry& partner = *primary.mate;
+  const bool is_sick = shard.server->is_sick();
+  Backlog backlog = mover_.backlog(partner, [&](const Move& move) {
+    return move.from == shard.id() && (move.swaps || (!is_sick && move.sender == partner.id()));
+  });
+  if (is_sick) {
+    if (backlog.wants_more(1)) mover_.swap(primary);
+    return backlog.wants_more(1);
+  }
+  // One piece is handed over while the last is sent.
+  const double density = mover_.density(shard);
+  const uint64_t piece = piece_of(primary);
+  backlog.enough = std::max(pages_ahead_of_partner(shard),
+                            static_cast<uint64_t>(density * static_cast<double>(piece)) + 1);
+  if (partner.idle.contains(shard.id()) || !backlog.wants_more(1)) return false;
+  primary.range.end = std::min(primary.range.end, primary.range.first + piece);
+  // A shard publishes two slices a beat. A longer slice is counted in keys, and the usual one in written
+  // pages.
+  const uint64_t usual = term_.settings.move_slice_pages;
+  const uint64_t slice = std::min<uint64_t>(pages_per_second_of(shard, rate_of(*shard.server)) / (1s / kBeat),
+                                            kLongestSlice * usual);
+  mover_.swap(primary, density * static_cast<double>(slice) > static_cast<double>(usual) ? slice : 0);
+  return true;
+}
+
 bool Drainer::start_one(const ShardEntry& shard, bool primary, Drain& drain) {
   const DrainOrder& order = shard.server->record.drain;
   if (!primary && !gives_up_backups(*shard.server)) return false;
   const bool swaps = primary && (shard.server->is_sick() || partners_send(*shard.server));
   std::vector<Replica> replicas = mover_.replicas_on(shard, primary);
-  std::ranges::stable_sort(replicas, {},
-                           [](const Replica& replica) { return moves_sent_by(replica.sender()); });
+  // The partner with the fewest moves comes first, since a shard has only so many swaps at a time.
+  std::ranges::stable_sort(replicas, {}, [&](const Replica& replica) {
+    return swaps || !primary ? replica.mate->moves.size() : 0;
+  });
   for (Replica replica : replicas) {
     if (!mover_.can_send(replica)) continue;
     if (swaps && chooser_.accepts(*replica.mate, 0)) {
-      if (!wants_swap(replica)) continue;
-      mover_.swap(replica);
-      return true;
+      if (start_swap(replica)) return true;
+      continue;
     }
     if (!wants_move(replica)) continue;
-    const ShardEntry* target = choose_target(replica, drain);
-    if (target == nullptr) {
-      // The last free pages of a pool may lie in pieces smaller than the run.
-      const Range whole = std::exchange(replica.range, only(replica.range.first));
-      target = choose_target(replica, drain);
-      if (target != nullptr)
-        replica.range.end = whole.first + std::clamp<uint64_t>(free_pages(*target), 1, whole.size());
-    }
+    const ShardEntry* target = find_room(replica, drain);
     if (target == nullptr || !MovePlanner::can_receive(*target)) continue;
     if (primary && order.batch > 0)
       replica.range.end = std::min(replica.range.end, replica.range.first + order.batch);
@@ -286,6 +353,24 @@ bool Drainer::start_one(const ShardEntry& shard, bool primary, Drain& drain) {
     return true;
   }
   return false;
+}
+
+const ShardEntry* Drainer::find_room(Replica& replica, Drain& drain) {
+  const Range whole = replica.range;
+  const Range extent = term_.table.extent_of(whole.first);
+  // The other pieces of an extent will follow the first.
+  if (whole.first == extent.first && whole != extent && partners_send(*replica.holder->server)) {
+    Replica all = replica;
+    all.range = extent;
+    if (const ShardEntry* target = choose_target(all, drain)) return target;
+  }
+  if (const ShardEntry* target = choose_target(replica, drain)) return target;
+  // The last free pages of a pool may lie in pieces smaller than the run.
+  replica.range = only(whole.first);
+  const ShardEntry* target = choose_target(replica, drain);
+  if (target != nullptr)
+    replica.range.end = whole.first + std::clamp<uint64_t>(free_pages(*target), 1, whole.size());
+  return target;
 }
 
 const ShardEntry* Drainer::choose_target(const Replica& replica, Drain& drain) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "directory/planning/drain_forecast.h"
 #include "directory/planning/move_planner.h"
 
@@ -10,10 +12,6 @@ struct DrainProgress {
   std::string_view blocked;  ///< Why nothing moves, if it should.
   DrainForecast forecast;
 };
-
-/// The most bytes a second that a server's drain may copy, or zero for no limit. Unless the operator says,
-/// many partners share a rate: each could fill its link, but its accesses would then wait far longer.
-[[nodiscard]] uint64_t drain_rate(const ServerEntry& server);
 
 /// Empties the servers that the table says are draining or sick.
 class Drainer {
@@ -26,6 +24,11 @@ class Drainer {
 
   /// Some drain has copies left, is not paused, and has not been blocked for Settings::rebalance_delay.
   [[nodiscard]] bool is_busy() const { return busy_; }
+  /// The most bytes a second that a server's drain may copy, or zero for no limit. Unless the operator says,
+  /// many partners share a rate: each could fill its link, but its accesses would then wait far longer.
+  [[nodiscard]] uint64_t rate_of(const ServerEntry& server) const;
+  /// The weight by which `sender` shares that rate.
+  [[nodiscard]] uint64_t weight_of(const ServerEntry& server, ShardId sender) const;
   [[nodiscard]] DrainProgress progress(const ServerEntry& server) const;
   [[nodiscard]] bool is_safe_to_switch_off(const ServerEntry& server) const;
 
@@ -33,9 +36,21 @@ class Drainer {
   struct Drain {
     DrainProgress progress;
     Instant last_unblocked{};
+    /// The most partners that it has had, since each is one no longer once it has finished.
+    size_t partners = 0;
+    absl::flat_hash_map<ShardId, uint64_t> shared;  ///< Likewise, the most pages that each has had with it.
     bool lacks_zone = false;  ///< The only places for some copy are in the zone of its page's other copy.
   };
 
+  [[nodiscard]] size_t partners_of(const ServerEntry& server) const;
+  [[nodiscard]] bool partners_send(const ServerEntry& server) const;
+  /// Backlog::enough for one partner of `shard`.
+  [[nodiscard]] uint64_t pages_ahead_of_partner(const ShardEntry& shard) const;
+  /// How much of the extent of `primary` its partner is handed at a time.
+  [[nodiscard]] uint64_t piece_of(const Replica& primary) const;
+  [[nodiscard]] bool wants_move(const Replica& replica) const;
+  [[nodiscard]] bool start_swap(Replica primary);
+  static void note_partners(const ServerEntry& server, Drain& drain);
   void advance(const ServerEntry& server, Drain& drain);
   /// Cancels one move of a slower drain that keeps a copy on `server` from leaving. False if there is none.
   [[nodiscard]] bool overtake_slower_drain(const ServerEntry& server, Drain& drain);
@@ -45,6 +60,8 @@ class Drainer {
   void start_moves(const ServerEntry& server, Drain& drain);
   [[nodiscard]] std::string_view why_nothing_moves(const ServerEntry& server, const Drain& drain) const;
   [[nodiscard]] bool start_one(const ShardEntry& shard, bool primary, Drain& drain);
+  /// May cut `replica` short, to what there is room for.
+  [[nodiscard]] const ShardEntry* find_room(Replica& replica, Drain& drain);
   [[nodiscard]] const ShardEntry* choose_target(const Replica& replica, Drain& drain);
   [[nodiscard]] const ShardEntry* choose(const Need& need, const ServerEntry* only);
   /// Null unless its drain names one that the table lists.

@@ -20,21 +20,27 @@ std::optional<Replica> MovePlanner::replica_at(PageKey key, bool primary) const 
 }
 
 std::vector<Replica> MovePlanner::replicas_on(const ShardEntry& shard, bool primary,
-                                              const std::function<bool(Range)>& may_move) const {
+                                              const std::function<bool(Range)>& may_move,
+                                              PageKey from) const {
   std::vector<Replica> replicas;
+  const auto find_in = [&](const RangeSet& shared, Range keys) {
+    while (const auto* span = shared.first_from(keys.first)) {
+      keys.first = std::max(keys.first, span->range.first);
+      if (keys.empty()) break;
+      const Replica replica = replica_at(keys.first, primary).value();
+      if (!may_move || may_move(replica.range)) {
+        replicas.push_back(replica);
+        return true;
+      }
+      keys.first = replica.range.end;
+    }
+    return false;
+  };
   for (const auto& [partner, pages] : shard.partners) {
     const auto& idle = primary ? shard.idle : term_.table.shard(partner).idle;
     const auto shared = idle.find(primary ? partner : shard.id());
-    if (shared == idle.end()) continue;
-    PageKey from = 0;
-    while (const auto* span = shared->second.first_from(from)) {
-      const Replica replica = replica_at(std::max(from, span->range.first), primary).value();
-      if (!may_move || may_move(replica.range)) {
-        replicas.push_back(replica);
-        break;
-      }
-      from = replica.range.end;
-    }
+    if (shared != idle.end() && !find_in(shared->second, {from, kEverything.end}))
+      find_in(shared->second, {0, from});
   }
   return replicas;
 }
@@ -44,9 +50,25 @@ bool MovePlanner::can_send(const Replica& replica, size_t most) const {
          term_.watch.is_ready(replica.holder->id()) && term_.watch.is_ready(replica.mate->id());
 }
 
-bool MovePlanner::can_receive(const ShardEntry& shard, size_t most) {
+bool MovePlanner::can_receive(const ShardEntry& shard) {
   return shard.repairing == 0 &&
-         count_moves(shard, [&](const Move& move) { return move.to == shard.id(); }) < most;
+         count_moves(shard, [&](const Move& move) { return move.to == shard.id(); }) < kMostMoves;
+}
+
+double MovePlanner::density(const ShardEntry& shard) const {
+  const uint64_t held = term_.watch.contact(shard.id()).pages_held;
+  return held < shard.usage.copies ? static_cast<double>(held) / static_cast<double>(shard.usage.copies) : 1;
+}
+
+Backlog MovePlanner::backlog(const ShardEntry& shard, const std::function<bool(const Move&)>& test) const {
+  Backlog found;
+  shard.moves.for_each(kEverything, [&](Range range, const Move& move) {
+    if (!test(move)) return;
+    ++found.moves;
+    found.pages +=
+        static_cast<uint64_t>(density(term_.table.shard(move.from)) * static_cast<double>(range.size()));
+  });
+  return found;
 }
 
 uint64_t MovePlanner::start(const Replica& replica, const ShardEntry& to) {

@@ -22,6 +22,27 @@ struct Replica {
   }
 };
 
+/// Moves that a shard has been given and has yet to finish. It gets the next before the last has ended, so
+/// that the beat, the commit and the revocation between them cost no time, however few written pages each
+/// has.
+struct Backlog {
+  static constexpr uint64_t kPagesAhead = 1024;
+  /// Moves share their sender's pace, so many at once make small chunks and end in bursts. It gets more than
+  /// a few only if they are very short.
+  static constexpr size_t kFewMoves = 4;
+  static constexpr size_t kMostMoves = 32;
+
+  size_t moves = 0;
+  uint64_t pages = 0;  ///< Those that are likely to be written.
+  uint64_t enough = kPagesAhead;
+  uint64_t enough_of_many = kPagesAhead / 2;
+
+  [[nodiscard]] bool wants_more(size_t least_moves) const {
+    return moves < least_moves ||
+           (moves < kMostMoves && pages < (moves < kFewMoves ? enough : enough_of_many));
+  }
+};
+
 /// Starts and ends moves, and decides on what their senders ask for.
 class MovePlanner {
  public:
@@ -32,8 +53,10 @@ class MovePlanner {
   /// Empty unless the run at `key` is idle.
   [[nodiscard]] std::optional<Replica> replica_at(PageKey key, bool primary) const;
   /// For each partner of `shard`, the first replica of that kind which `shard` shares with it and `may_move`.
+  /// The search begins at the key `from`, and wraps round.
   [[nodiscard]] std::vector<Replica> replicas_on(const ShardEntry& shard, bool primary,
-                                                 const std::function<bool(Range)>& may_move = {}) const;
+                                                 const std::function<bool(Range)>& may_move = {},
+                                                 PageKey from = 0) const;
 
   /// The most moves that a shard sends, or receives, at a time. It only bounds the shard's lists: how fast
   /// they go is for the servers' copy budgets.
@@ -41,8 +64,12 @@ class MovePlanner {
 
   /// Both holders are ready, and the sender has no repair and fewer than `most` moves to send.
   [[nodiscard]] bool can_send(const Replica& replica, size_t most = kMostMoves) const;
-  /// `shard` has no repair, and fewer than `most` moves arriving.
-  [[nodiscard]] static bool can_receive(const ShardEntry& shard, size_t most = kMostMoves);
+  /// `shard` has no repair, and fewer than kMostMoves arriving.
+  [[nodiscard]] static bool can_receive(const ShardEntry& shard);
+  /// The part of a shard's copies that is written. Shards say how many pages they hold, and not which.
+  [[nodiscard]] double density(const ShardEntry& shard) const;
+  /// Of the moves in which `shard` has a part, those that pass the test.
+  [[nodiscard]] Backlog backlog(const ShardEntry& shard, const std::function<bool(const Move&)>& test) const;
   /// A primary's range is cut to the longest intent. Returns the pages that will move.
   uint64_t start(const Replica& replica, const ShardEntry& to);
   /// Starts to make the backup of a primary replica its primary, which copies no page.
