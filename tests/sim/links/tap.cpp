@@ -38,6 +38,8 @@ void Tap::on_sent(Socket& from, const Frame& frame) {
     if ((senders[from.peer->owner] -= credit.pages) <= 0) senders.erase(from.peer->owner);
   });
   if_holds<Pages>(frame, [&](const Pages& chunk) {
+    // A move of pages that were never written asks for no credit.
+    if (chunk.pages.empty() && !priorities_.contains({from.owner, chunk.transfer})) return;
     const auto priority = raw(priorities_.at({from.owner, chunk.transfer}));
     const Time now = from.owner->world().now();
     sent_.at(priority).add(now, chunk.pages.size());
@@ -48,6 +50,7 @@ void Tap::on_sent(Socket& from, const Frame& frame) {
 void Tap::on_delivered(Socket& to, const Frame& frame) {
   if (frame.type == View::kType) sources_[to.owner].has_news = true;
   if_holds<Pages>(frame, [&](const Pages& chunk) {
+    if (chunk.pages.empty() && !priorities_.contains({to.peer->owner, chunk.transfer})) return;
     auto& ports = ports_.at(raw(priorities_.at({to.peer->owner, chunk.transfer})));
     for (const std::string& port : {"from " + to.peer->computer->name, "to " + to.computer->name})
       ports[port].add(to.owner->world().now(), chunk.pages.size());
