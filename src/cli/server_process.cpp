@@ -4,7 +4,6 @@
 
 #include <future>
 
-#include "runtime/core_sharing.h"
 #include "cli/daemon.h"
 #include "pagepool/pagepool.hpp"
 #include "runtime/own_clock.h"
@@ -100,13 +99,10 @@ ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, 
   for (const auto& each : shards_) {
     if (!each->shard.refusal().empty()) throw Error(Status::invalid, each->shard.refusal());
   }
-  const char* trial = std::getenv("TRIAL_LOAD");
-  const auto sharing = std::make_shared<CoreSharing>(shards_.size(), trial ? std::atof(trial) : 1e-9);
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardThread& shard = *shards_[index];
-    shard.thread = std::thread([&shard, sharing, index, limit = config.settings.busy_poll] {
-      CoreSharer sharer(*sharing, index);
-      shard.loop.run(limit, [&] { return is_in_a_move(shard.shard); }, &sharer);
+    shard.thread = std::thread([&shard, limit = config.settings.busy_poll] {
+      shard.loop.run(limit, [&] { return is_in_a_move(shard.shard); });
     });
     pthread_setname_np(shard.thread.native_handle(), fmt::format("shard{}", index).c_str());
   }

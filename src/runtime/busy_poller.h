@@ -24,7 +24,7 @@ class BusyPoller {
     if (until <= start) return void(look(Duration{}));
     Instant now = start;
     bool found = false;
-    if (eager || is_busy()) {
+    if (eager || usual_gap_ < limit_ / 2) {
       for (const Instant end = eager ? until : std::min(until, start + limit_);
            now < end && shyness_.lets_poll(now);) {
         found = look(Duration{});
@@ -40,10 +40,6 @@ class BusyPoller {
     }
     if (found) usual_gap_ += (std::min(now - start, 2 * limit_) - usual_gap_) / 16;
   }
-
-  /// Whether requests come often enough for polling.
-  [[nodiscard]] bool is_busy() const { return usual_gap_ < limit_ / 2; }
-  [[nodiscard]] bool has_rival(Instant now) const { return !shyness_.lets_poll(now); }
 
  private:
   Duration limit_;

@@ -12,8 +12,6 @@
 
 namespace pagepool {
 
-class CoreSharer;
-
 class Endpoint;
 
 /// An epoll loop that drives any number of machines, each through an Endpoint.
@@ -73,7 +71,7 @@ class Loop {
 
   /// Settles, waits and dispatches until stop(). While events come often, it polls for up to `busy_poll`
   /// before it sleeps. Unless that is zero, it also polls for as long as `stays_awake` says.
-  void run(Duration busy_poll = {}, const std::function<bool()>& stays_awake = {}, CoreSharer* sharer = nullptr);
+  void run(Duration busy_poll = {}, const std::function<bool()>& stays_awake = {});
   /// The longest that run() has taken between two waits, in the last minute or two.
   [[nodiscard]] Duration longest_turn() const;
   /// Any thread. Makes run() settle once more and return.
