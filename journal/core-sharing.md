@@ -4,7 +4,7 @@
 
 **Trial.** A poller yields after each look, so several can take turns on one core, and nobody has to wake them. Each thread reported its load every 2 ms, and a server kept its pollers on as few cores as left each under a limit.
 More cores came at once, and went after a calm second. A rival for a core, or a part in a move, set all threads free. Shared cores were those that Linux had already given to the first threads, so that two servers do not choose the same.
-The code is in the commit "Try gathering lightly loaded pollers on fewer cores". It has no tests.
+The code is in 63c9e3af. It has no tests.
 
 Four servers of four shards had four cores each, on a quiet AMD EPYC virtual machine of 32. The load was Zipf, with 80% reads, from 100 clients. Each cell has three runs of 4 s, and no access failed or was wrong.
 
