@@ -107,6 +107,8 @@ TEST_F(Absences, ARestartPassesOverAServerThatWasDrainedAndSwitchedOff) {
   ASSERT_EQ(admin({{"command", "drain"}, {"server", "s3"}})["ok"], true);
   ASSERT_EQ(admin({{"command", "restart"}, {"servers", {"s3"}}, {"force", true}})["ok"], true);
   shard("s3").stopping = Stopping::kUnlessCancelled;
+  run_for(100ms);  // Or the drain could end before the leader has heard that.
+  EXPECT_EQ(step_of("s3"), AbsenceStep::kQueued);
   copying = true;
   run_until([&] { return status_of("s3")["state"] == "drained"; });
   ASSERT_EQ(step_of("s3"), AbsenceStep::kQueued);
