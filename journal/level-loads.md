@@ -31,6 +31,7 @@ Half of the copies can go before any primary, so the least that partners can hol
 | Swap a piece once the partner has under two moves | The average was 0.39, 0.51 and 0.52. Pieces overtook the last long backup. Now a piece waits until only one piece is left to send: 0.28, 0.31, 0.35 |
 | Weights by what each partner has left | A move counts whole until it ends, so with three moves each the weights were wrong, and each change cost every sender a view. Weights now stay as they began |
 | Counting all of a partner's moves off the server | That included those which it *received*, so it stopped sending for a third of the drain, and took 4.6 parts at the end |
+| Counting the most partners that the drain has had | After one of five crashed, the other four still sent everything. In story 7 of `pagepool-sim-links`, p99 was then 1.67 times that before, where 1.5 is allowed. Failed partners no longer count |
 | Eight pieces for every extent; backups in pieces too | Not kept. On paper each piece redirects each client about twice, which is 0.4% of Tarnby's accesses, near enough to p99 to matter. A 32nd of a pair's pages makes two or three pieces there |
 
 **Costs.** More commits, revocations and folds for each extent. Up to four times as many pages frozen by the swaps of a fast drain, though each for no longer. Partners still end up with all of the server's primaries.

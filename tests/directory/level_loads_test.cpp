@@ -135,6 +135,26 @@ TEST_F(FastDrains, SwapInSlicesThatKeepUpWithTheRate) {
   EXPECT_EQ(slice_at(300'000), 3000);
 }
 
+using DrainsOntoFive = Stage;
+
+TEST_F(DrainsOntoFive, TheServerSendsItsOwnPrimariesOnceAPartnerHasFailed) {
+  start(6);
+  ASSERT_EQ(create("r", 1'000'000).status, Status::ok);
+  copying = false;
+  admin({{"command", "drain"}, {"server", "s0"}});
+  run_for(100ms);
+  kill("s1");
+  run_until([&] { return evictions() > 0; });
+  copying = true;
+  bool has_sent = false;
+  run_until([&] {
+    for (const auto& [range, move] : table().moves().entries(kEverything))
+      has_sent = has_sent || (move.of_primary() && !move.swaps);
+    return server("s0").usage.copies == 0;
+  });
+  EXPECT_TRUE(has_sent);
+}
+
 class Layouts : public Stage {
  protected:
   void make_regions(int count, uint64_t pages) {

@@ -90,7 +90,7 @@ Need sparing_need(const Replica& replica) {
 
 size_t Drainer::partners_of(const ServerEntry& server) const {
   const auto drain = drains_.find(server.record.id);
-  return drain != drains_.end() ? drain->second.partners : 0;
+  return drain != drains_.end() ? drain->second.partners.size() : 0;
 }
 
 // Only a shard itself can send its primaries, through its one link. So it swaps them with their backups, and
@@ -118,8 +118,12 @@ uint64_t Drainer::weight_of(const ServerEntry& server, ShardId sender) const {
   return std::max<uint64_t>(server.record.drain.copies / std::max<size_t>(shared.size(), 1), 1);
 }
 
-void Drainer::note_partners(const ServerEntry& server, Drain& drain) {
-  drain.partners = std::max(drain.partners, server.partners.size());
+void Drainer::note_partners(const ServerEntry& server, Drain& drain) const {
+  absl::erase_if(drain.partners, [&](ServerId id) {
+    const auto partner = term_.table.servers().find(id);
+    return partner == term_.table.servers().end() || partner->second.members.empty();
+  });
+  for (const auto& [partner, pages] : server.partners) drain.partners.insert(partner);
   absl::flat_hash_map<ShardId, uint64_t> shared;
   for (const ShardEntry* shard : server.members) {
     for (const auto& [partner, pages] : shard->partners) shared[partner] += pages;

@@ -36,9 +36,9 @@ class Drainer {
   struct Drain {
     DrainProgress progress;
     Instant last_unblocked{};
-    /// The most partners that it has had, since each is one no longer once it has finished.
-    size_t partners = 0;
-    absl::flat_hash_map<ShardId, uint64_t> shared;  ///< Likewise, the most pages that each has had with it.
+    /// Also those that have sent all they had, and so are partners no longer. Not those that have failed.
+    absl::btree_set<ServerId> partners;
+    absl::flat_hash_map<ShardId, uint64_t> shared;  ///< The most pages that each shard has had with it.
     bool lacks_zone = false;  ///< The only places for some copy are in the zone of its page's other copy.
   };
 
@@ -50,7 +50,7 @@ class Drainer {
   [[nodiscard]] uint64_t piece_of(const Replica& primary) const;
   [[nodiscard]] bool wants_move(const Replica& replica) const;
   [[nodiscard]] bool start_swap(Replica primary);
-  static void note_partners(const ServerEntry& server, Drain& drain);
+  void note_partners(const ServerEntry& server, Drain& drain) const;
   void advance(const ServerEntry& server, Drain& drain);
   /// Cancels one move of a slower drain that keeps a copy on `server` from leaving. False if there is none.
   [[nodiscard]] bool overtake_slower_drain(const ServerEntry& server, Drain& drain);
