@@ -57,6 +57,16 @@ The simplest took 7% to 46% off p99, for up to 10% more p50. With offloading it 
 What was built differs from that column in three ways, none of them timed alone. It sends early only after a lone request, since deep batches need their writes to share packets.
 It does not send straight after the peers' events. And it polls the peers every 2 ms of a long round, so that leases keep running.
 
+These are closed loops on four servers of one shard, behind links that never fill, in three alternate runs before and after both changes. No access was refused.
+
+| Clients | Thousands a second: before | After | p99, ms: before | After | Parked, %: before | After |
+|---|---|---|---|---|---|---|
+| 20 | 103, 106, 108 | 109, 110, 115 | 0.94, 0.90, 0.88 | 0.78, 0.73, 0.77 | 0 | 0 |
+| 400 | 141, 150, 136 | 150, 143, 150 | 18, 15, 19 | 13, 15, 15 | 1.2, 0.6, 1.5 | 0.2, 0.3, 0.4 |
+| 100 at depth 4 | 210, 209, 229 | 210, 205, 239 | 7.1, 7.4, 8.1 | 7.2, 7.1, 7.0 | Under 0.1 | Under 0.1 |
+| 20 with batches of 256 | 645, 743, 732 | 700, 739, 741 | 8.2, 7.2, 7.2 | 7.9, 7.4, 7.6 | 0.3, 0.1, 0.1 | 0 |
+| 3,000 | 56, 66, 54 | **92, 105, 94** | 214, 315, 361 | **58, 109, 226** | 66, 47, 52 | 21, 22, 19 |
+
 ## Against 0.5.0
 
 Three alternate runs of `--guests 2 --shard-pages 300000`, without offloading. The new programs also have [copies in lulls](copies-in-lulls.md) and [level loads](level-loads.md).
@@ -81,6 +91,7 @@ No answer was wrong, and no access failed.
 
 ## What is left
 
+- Behind the queue of 3,000 clients a fifth of accesses are still parked. The likely cause is that readings of the clients' clocks arrive late by varying amounts.
 - A replacement's longest wait has doubled, and 0.23% of its accesses are parked. Neither has been traced.
 - Among 24 servers 2.4% are parked in a drain. A lease is renewed only by reads, and each partner there has a few hundred a second, so it may simply lapse between them.
 - With offloading, p99 stays near 380 µs at any of these loads, so queues do not set it. One lead is the heartbeat, whose turn sends two `Ping`s to each partner and checks 32 cold pages at once.
