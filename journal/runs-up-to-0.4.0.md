@@ -253,7 +253,7 @@ hypervisor's for 40, 104 and 10 s in all. In the second run the pool's batches r
 A busy shard polls, which buys latency with CPU. With `busy_poll = "0s"` the same load takes 7.5 to 8.0 cores, and p50 rises from 137–174 µs
 to 219–266 µs, over five alternating rounds. The [journal](cpu-for-each-access.md) has what is known of the misses.
 
-**Between virtual machines** a read goes [through the backup](../docs/internals/protocol/replication.md#attested-reads), since it cannot use a lease. These are medians
+**Between virtual machines** a read goes [through the backup](../docs/internals/protocol/replication.md#quorum-reads), since it cannot use a lease. These are medians
 in µs, from three runs of `make bench-reads` with release 0.3.0. Plain TCP misses the target too, over the same two and three hops.
 
 | | Under leases, or straight | Through the backup | Multiple | Target |

@@ -16,7 +16,7 @@ All steady clocks used to have the id zero, which would have looked shared, so e
 The word does not overrule a processor that does report a hypervisor, so a pool may mix bare metal with honest virtual machines.
 A pool that 0.3.0 made has no stored value, and that means false whatever a file says.
 
-**Cost.** On undeclared bare metal every read is [attested](../../docs/internals/protocol/replication.md#attested-reads), as between virtual machines. It was not timed on bare metal.
+**Cost.** On undeclared bare metal every read is [attested](../../docs/internals/protocol/replication.md#quorum-reads), as between virtual machines. It was not timed on bare metal.
 
 **Tests.** `ShardLeases.AClockThatSeemsSteadyIsTrustedOnlyWhileThePoolDeclaresBareMetal`, which catches the planted `believe-a-hidden-hypervisor`.
 In the simulator, a pool whose clocks can all stop is undeclared and half of its hypervisors hide. The other pools are declared, and so still read under leases.
