@@ -13,7 +13,7 @@ It is that of Ceph's mClock: a reservation, then what is left, up to a limit. Th
 
 | Choice | Other options | Why |
 |---|---|---|
-| A step is an ordinary turn with *leeway* | A second entry point, `on_lull()` | The parts keep their order within a turn, so no copy runs on a table that the mover has not seen. Tests and fuzzers that only give turns still copy |
+| A step is a turn with *leeway*. One that is forced [does nothing else](bugs/reserved-turns-slow-a-backlog.md) | A second entry point, `on_lull()` | The parts keep their order within a turn, so no copy runs on a table that the mover has not seen. Tests and fuzzers that only give turns still copy |
 | Lulls pay the debt off, and it is forced only after 1 or 2 ms | Force a step whenever 50 µs is owed | With a third reserved, nearly every step would be forced. An earlier trial of copies without priority had p99 1.3 to 1.5 times that of paused slots, against 1.1 to 1.3 in lulls |
 | The same | Reserve only after a long time with no lull | One brief lull now and then would starve a repair. `Debt.BriefLullsDoNotCostThemTheirShare` |
 | A debt is paid in the middle of a round, and bulk links are polled for it | Pay at the end of the round, with credit for several rounds | Deep batches make rounds of 10 ms and more. Credit for those was thousands of pages, and [made the rounds longer still](shard-time.md#a-repairs-share) |
@@ -46,3 +46,8 @@ Three alternate pairs on a quiet VM of 32 cores (AMD EPYC), of `make bench-tarnb
 | Thousands of copies a second | 57, 39, 29 | 44, 35, 44 |
 
 So drains are half as fast again, and a kill is far gentler. A drain's tail is no better, and onto five others its ratio is worse.
+
+Three later pairs with 0.5.0, at 300,000 pages a shard and with other changes too, showed two costs. The repair was slower: 37, 28 and 42 thousand copies a second, against 63, 53 and 59.
+A replacement's longest wait was 16 to 23 ms, against 6 to 8.
+
+**Left.** An operator's `--rate` is still only a limit, because no shard is told that a drain has one. Under a lasting overload of short calls a repair gets a 32nd.

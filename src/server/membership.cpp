@@ -179,9 +179,16 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
 
 Instant Membership::on_turn() {
   const Leeway leeway = context_.network.leeway();
-  // Messages wait for the whole round that such a turn interrupts.
-  if (leeway != Leeway::kReserved) context_.time.on_turn(context_.next_turn, context_.now);
-  const bool copies_are_due = background_.is_ready && leeway != Leeway::kNone;
+  // That time is the copies' own, and other work done in the middle of a round would only be done twice.
+  if (leeway == Leeway::kReserved) {
+    mover_.on_turn();
+    repairer_.on_turn();
+    copy(leeway);
+    context_.network.send_packs();
+    return context_.next_turn;
+  }
+  context_.time.on_turn(context_.next_turn, context_.now);
+  const bool copies_are_due = background_.is_ready && leeway == Leeway::kLull;
   if (context_.now < context_.next_turn && !copies_are_due) return context_.next_turn;
   context_.next_turn = kNever;
   if (context_.now >= next_heartbeat_) heartbeat();
