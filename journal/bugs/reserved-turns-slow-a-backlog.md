@@ -16,3 +16,6 @@ a millisecond. They copied next to nothing, but each did all of the shard's othe
 **Wrong guesses** were the repair's third, which had not begun, and the first two rows.
 
 **Fix.** Such a turn runs only the mover, the repairer and the copies, in their usual order. Seed 13, of the same story, went from 371 to 313 ms.
+
+The simulator's bound on a turn's work then failed seed 11 of `pagepool-sim-overload`, with 2,443 items against 2,000: a reserved turn had taken what the round's messages paid, and left their work to the next.
+A round is now judged whole, as it was before there were such turns, and a reserved turn by itself, with nothing paid.

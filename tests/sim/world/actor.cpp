@@ -319,9 +319,12 @@ void Actor::lose(Socket& socket) {
 void Actor::turn() {
   const Instant now = clock();
   Instant next{};
+  // A reserved turn does none of its round's work, so the round's messages pay for none of its own.
+  const bool is_apart = leeway_ == Leeway::kReserved;
+  const uint64_t of_round = is_apart ? std::exchange(work_in_turn_, 0) : 0;
   count_in_turn([&] { next = machine_->on_turn(now); });
-  const uint64_t work = std::exchange(work_in_turn_, 0);
-  const uint64_t allowed = kMostWorkInTurn + std::exchange(work_paid_for_, 0);
+  const uint64_t work = std::exchange(work_in_turn_, of_round);
+  const uint64_t allowed = kMostWorkInTurn + (is_apart ? 0 : std::exchange(work_paid_for_, 0));
   POOL_CHECK(work <= allowed || (job_ != Job::kShard && job_ != Job::kAgent),
              "{} works on {} items in one turn, and may on {}", name_, work, allowed);
   finish_step();
