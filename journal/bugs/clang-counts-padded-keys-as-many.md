@@ -18,7 +18,7 @@ A struct goes through `PAGEPOOL_STRUCT_KEYS(keys, fields...)`, which checks that
 The macros now name their first two arguments, so commas in the amounts do no harm. Keys that are a compound literal need parentheses, and the first error says so.
 In strict C99, glibc replaces `_Static_assert` with a macro that drops the message, so the header puts the keyword back.
 
-**Cost.** C programs with struct keys must name the fields once at each call. A program that was built with an older header and padded keys got `invalid`, and now crashes.
+**Cost.** C programs with struct keys must name the fields once at each call. A program that was built with an older header and padded keys got `invalid`. It can no longer open a table, so only one that mixes old and new object files reaches that call, and crashes.
 
 **Tests.** `tests/interfaces/test_key_types.py`, and `test_c_keys_count_alike_in_each_form`.
 A model that had not written them found them as strict as those that they replaced, whose refusals at run time are now refusals to compile. It also found [two more kinds of key](string-views-count-as-addresses.md).
