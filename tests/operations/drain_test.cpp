@@ -155,6 +155,9 @@ TEST(Drain, AndItsCommandOutliveTheLeadersMachine) {
   pool.signal(leader, SIGKILL);
   pool.signal("etcd" + leader.substr(1), SIGKILL);
   EXPECT_EQ(waiting.wait().code, 0) << waiting.err();
+  // The check fails while no etcd member is spare.
+  pool.restart("etcd" + leader.substr(1));
+  ASSERT_TRUE(eventually([&] { return pool.run({"status"}).out.find("NO SPARE") == std::string::npos; }));
   switch_off(pool, "s0");
 }
 
