@@ -127,8 +127,9 @@ TEST(AClientsLink, CarriesNoMessageOfAnOperatorAServerOrAReplica) {
 
   const Address server = parse_address(server_in(pool, "s0").at("address").get<std::string>());
   const PeerHello hello = hello_for(pool, directory, server);
-  EXPECT_FALSE(is_answered(pool, Role::kClient, server, hello, Ping{1}));
-  EXPECT_TRUE(is_answered(pool, Role::kServer, server, hello, Ping{1}));
+  const Ping heartbeat{};  // Any other would have to know the round that the two shards have reached.
+  EXPECT_FALSE(is_answered(pool, Role::kClient, server, hello, heartbeat));
+  EXPECT_TRUE(is_answered(pool, Role::kServer, server, hello, heartbeat));
 
   const Join join{.profile = {.server = "third", .zone = "z", .address = server, .capacity_pages = 1024},
                   .process = 1};
