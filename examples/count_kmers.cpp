@@ -29,10 +29,11 @@ int main(int argc, char** argv) try {
 
   const std::string input = fmt::format("the 31-mers of {}", all.text());
   auto writer = pagepool::HashTable::create("kmers", input, {.writers = ranks}).writer(rank);
+  const uint64_t stored = writer.position();
   std::vector<uint64_t> kmers;
   for (uint64_t i = 0; i < share.size(); ++i) {
     const uint64_t position = 4 * (i * ranks + rank) + 2;  // The read's line in plain FASTQ.
-    if (position <= writer.position()) continue;
+    if (position <= stored) continue;
     kmers.clear();
     assembler::for_each_kmer(share[i], 31,
                              [&](assembler::Strand kmer) { kmers.push_back(kmer.canonical()); });

@@ -15,9 +15,14 @@
 [One rule](../whole-tables.md#what-it-removed) has since removed this fix and its tests, and does not cover the case.
 The same loop with a `finish()` at its end gives a whole table with 10 keys of 100. Now that freeing a writer stores nothing, so does C++, and so does a task that adds in one function and calls `table.writer(0).finish()` in another.
 
-**Ways to fix it,** none of them built. Each refuses a successor's `add` and `finish` until its caller has asked for `position`.
+**Ways to fix it.** Each refuses a successor's `add` and `finish` until its caller has asked for `position`.
 
 | When | Covers | Cost |
 |---|---|---|
 | This process left gathered keys under that number | One process | A registry in the process. It misses workers of `multiprocessing` that hand a writer on |
 | The writer's record shows an earlier holder | All of it, with no new stored state | A task that adds its share in one call, and never asks, fails only when it is run again |
+
+**The second is built.** It is tested by `AWriterThatIsTakenAgainDoesNothingUntilItsPositionIsRead` and `test_a_task_that_takes_its_writer_again_cannot_skip_what_it_had_gathered`.
+Two unit tests and one in Python took a writer again without asking, and now check its position first.
+
+**Still open, in C.** `pagepool_writer_open` always hands the position out, so the library cannot tell who reads it. That is `c-writer-skips-its-own-keys`. A call that named where it starts, as well as where it ends, would end this in every language.

@@ -187,8 +187,18 @@ def test_a_writer_whose_failure_was_raised_does_not_fail_its_successor(create, p
     with pytest.raises(pagepool.Fenced):
         writer.flush()
     with create().writer(0) as successor:
+        assert successor.position == 0
         successor.add([2], position=1)
     assert create().look_up_stored([1, 2]).tolist() == [0, 1]
+
+
+def test_a_task_that_takes_its_writer_again_cannot_skip_what_it_had_gathered(create):
+    table = create()
+    table.writer(0).add([1], position=1)
+    with pytest.raises(pagepool.Invalid, match="read its position, which is 0"):
+        table.writer(0).add([2], position=2)
+    with pytest.raises(pagepool.Invalid, match="read its position, which is 0"):
+        table.writer(0).finish()
 
 
 TASK = """

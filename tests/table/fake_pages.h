@@ -94,6 +94,7 @@ inline HashTable open_in(
 }
 
 inline void store(HashTable::Writer writer, KeyItems keys, uint64_t position) {
+  EXPECT_LT(writer.position(), position);
   writer.add(keys, position);
   writer.flush();
 }

@@ -68,6 +68,19 @@ struct TableWholeness : testing::Test {
   FakeRegion region;
 };
 
+TEST_F(TableWholeness, AWriterThatIsTakenAgainDoesNothingUntilItsPositionIsRead) {
+  open().writer(0).add(Keys(100), 1);
+  HashTable::Writer successor = open().writer(0);
+  const auto is_refused = ThrowsMessage<Error>(HasSubstr("read its position, which is 0"));
+  EXPECT_THAT([&] { successor.add(Keys(100), 2); }, is_refused);
+  EXPECT_THAT([&] { successor.finish(); }, is_refused);
+  fill(std::move(successor));
+  fill(open().writer(1));
+  std::vector<uint64_t> count(1);
+  open().look_up(Keys(1), count);
+  EXPECT_EQ(count[0], 600);
+}
+
 TEST_F(TableWholeness, NeedsEveryWriterToFinishWhetherItHasBegunOrFlushed) {
   fill(open().writer(0));
   EXPECT_THAT(answers(), Each(Status::conflict));

@@ -35,8 +35,9 @@ void clear_copied_holder(const Storage& storage, uint64_t offset) {
 Stream::Stream(Storage storage, uint32_t number)
     : storage_(std::move(storage)), number_(number), dice_(mix_bits(number)) {
   const Header header = storage_.header();
-  learn_progress(header);
+  const uint64_t predecessor = learn_progress(header);
   if (stored_.is_finished()) return;
+  has_predecessor_ = predecessor != 0;
   try {
     take_over(header);
   } catch (const Error& error) {

@@ -15,6 +15,7 @@ class Stream {
 
   /// As of the last batch that is known to be stored.
   [[nodiscard]] Progress stored() const { return stored_; }
+  [[nodiscard]] bool has_predecessor() const { return has_predecessor_; }
   /// `batch` is whole pages. If this throws, the batch may be stored or not, and must be the next one given.
   void store(Bytes batch, Progress progress);
 
@@ -38,6 +39,7 @@ class Stream {
   Storage storage_;
   uint32_t number_;
   uint64_t holder_ = 0;
+  bool has_predecessor_ = false;
   Progress stored_;
   std::optional<Header> reserved_;  ///< What reserve() gave for a batch that is not known to be stored.
   unsigned vain_waits_ = 0;

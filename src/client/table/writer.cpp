@@ -18,6 +18,7 @@ void HashTable::Writer::Impl::take(Items<const std::byte> keys,
                                              position_, position));
   }
   if (position >= hashing::Progress::kFinished) throw Error(Status::invalid, "a position must be below 2^63");
+  require_known_position();
   if (storing_ || keys_.size() + values_.size() + keys.bytes.size() > header_.batch_bytes)
     store(/*is_last=*/false);
   if (is_finished()) {
@@ -35,6 +36,15 @@ void HashTable::Writer::Impl::take(Items<const std::byte> keys,
   }
   keys_.insert(keys_.end(), keys.bytes.begin(), keys.bytes.end());
   position_ = position;
+}
+
+// What a predecessor had gathered is gone, and a caller that has not asked would go on from after it.
+void HashTable::Writer::Impl::require_known_position() const {
+  if (has_told_position_ || !stream_.has_predecessor()) return;
+  throw Error(Status::invalid,
+              fmt::format("this writer has been taken before, and what that holder had not flushed is not "
+                          "stored: read its position, which is {}, and go on from there",
+                          position_));
 }
 
 void HashTable::Writer::Impl::sort_by_partition() {
@@ -70,6 +80,7 @@ void HashTable::Writer::Impl::sort_by_partition() {
 
 void HashTable::Writer::Impl::store(bool is_last) {
   guard_.check();
+  if (is_last) require_known_position();
   if (storing_) store_batch();
   const auto reached = hashing::Progress::at(position_, is_last);
   if (reached <= stream_.stored()) return;
@@ -89,7 +100,7 @@ HashTable::Writer::Writer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {
 HashTable::Writer::Writer(Writer&& other) noexcept = default;
 HashTable::Writer::~Writer() = default;
 
-uint64_t HashTable::Writer::position() const { return impl_->position(); }
+uint64_t HashTable::Writer::position() const { return impl_->tell_position(); }
 
 bool HashTable::Writer::is_finished() const { return impl_->is_finished(); }
 
