@@ -23,6 +23,6 @@ The same loop with a `finish()` at its end gives a whole table with 10 keys of 1
 | The writer's record shows an earlier holder | All of it, with no new stored state | A task that adds its share in one call, and never asks, fails only when it is run again |
 
 **The second is built.** It is tested by `AWriterThatIsTakenAgainDoesNothingUntilItsPositionIsRead` and `test_a_task_that_takes_its_writer_again_cannot_skip_what_it_had_gathered`.
-Two unit tests and one in Python took a writer again without asking, and now check its position first.
+Two unit tests and two in Python took a writer again without asking, and now check its position first.
 
 **Still open, in C.** `pagepool_writer_open` always hands the position out, so the library cannot tell who reads it. That is `c-writer-skips-its-own-keys`. A call that named where it starts, as well as where it ends, would end this in every language.

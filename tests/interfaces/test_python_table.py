@@ -205,7 +205,7 @@ TASK = """
 import os, pagepool, sys
 table = pagepool.HashTable.create(sys.argv[1], input="keys", writers=1, config=sys.argv[2])
 writer = table.writer(0)
-writer.add([1], position=1)
+writer.add([1], position=writer.position + 1)
 """
 
 
