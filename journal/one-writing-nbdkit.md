@@ -49,3 +49,11 @@ A pool at level 6 has no such client.
 **Tests.** The scenario `nbd_killed_in_a_write`, the tests that use `Exports` in `tests/interfaces/test_nbd.py`, and `Jobs.ANameForAllJobsIsTakenOverInEach`.
 
 **An independent check,** by a model, found the tests of `writer=` at least as strict as those of `shared=`. It also started 100 nbdkits, with and without names, and connected, paused and killed them in random order. None wrote after a later one of its name or of none had opened.
+
+## The model
+
+`tests/model/takeover.pml` came after the code. Three nbdkits hold in 0.7 M states, and each of eleven rules is needed. The directory's four uses of the prefix match it, by reading.
+It leaves out timeouts, which `readmission.pml` has, and a leader of 0.5.0. The simulator takes over no prefix.
+
+**Wrong guess:** that exports always rank by their starts. An idle named export whose helper has been fenced joins again with a new id. It then fences an unnamed one that started later and has not yet taken over.
+Spin finds that with one such join, and nothing without. No write is lost, since the later one is refused. So the model asserts only that an export which has opened is safe from one that checks its writer afterwards, and the manual says so.

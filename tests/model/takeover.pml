@@ -2,7 +2,8 @@
  * takes no more steps, but the shard may take its write at any time.
  *
  * Two are rivals unless they have different names. Once one has opened, no write of a rival that opened before it may
- * land, and no such rival may read its cache. Only a rival fences a writer, and not an earlier one that came too late.
+ * land, and no such rival may read its cache. Only a rival fences a writer. An earlier one may do so only if it is of
+ * the other kind, and that writer had not opened.
  */
 
 /* A client's name. The writers have the first three. */
@@ -33,7 +34,7 @@ byte awaited[EXPORTS]; /* What Retirees::index_for() stands for. */
 byte replaced;
 byte too_late[EXPORTS]; /* The later rivals that were open when it checked its writer. */
 
-hidden byte c, set, writing, reading;
+hidden byte own, c, set, writing, reading;
 
 #ifdef WITHOUT_ONLY_A_SLASH
 #define COVERS(n, other) (n == other || n == UNNAMED || (n == PREFIX && other != UNNAMED))
@@ -89,12 +90,12 @@ hidden byte c, set, writing, reading;
 #define CALLER(e) (step[e] == OTHER_KIND -> NAMESAKE(e) : WRITER(e))
 #define CALLS(e) (step[e] == OTHER_KIND || step[e] == OWN_NAME)
 
-inline join(client) { newest++; id[client] = newest }
+#define JOIN(client) newest++; id[client] = newest
 
 inline start(n) {
   name[WRITER(e)] = n;
   name[NAMESAKE(e)] = (n == UNNAMED -> PREFIX : UNNAMED);
-  join(FIRST(e));
+  JOIN(FIRST(e));
   step[e] = STARTING
 }
 
@@ -115,13 +116,16 @@ inline open() {
 }
 
 /* ClientService::on_take_over(). */
-inline take_over(own) {
+inline take_over() {
+  own = CALLER(e);
   for (c : 0 .. CLIENTS - 1) {
     if
     :: IS_EARLIER(c, own) && FENCES(name[own], name[c]) ->
        id[c] = 0;
        if
-       :: c < EXPORTS -> assert(ARE_RIVALS(c, e) && !(too_late[e] & BIT(c))); retired = retired | BIT(c)
+       :: c < EXPORTS ->
+          assert(ARE_RIVALS(c, e) && (c < e || (own == NAMESAKE(e) && !(too_late[e] & BIT(c)))));
+          retired = retired | BIT(c)
        :: else
        fi
     :: else
@@ -134,7 +138,8 @@ inline take_over(own) {
 }
 
 /* ClientService::answer_takeovers(). */
-inline try_to_answer(own) {
+inline try_to_answer() {
+  own = CALLER(e);
   writing = 0; reading = 0;
   for (c : 0 .. EXPORTS - 1) {
     writing = writing | (AWAITS_WRITE(name[own], name[c]) << c);
@@ -166,7 +171,7 @@ end:
        :: start(LEFT)
        :: e > 0 -> start(RIGHT)
        fi }
-  :: d_step { step[e] == STARTING -> join(SECOND(e)); step[e] = IDLE }
+  :: d_step { step[e] == STARTING -> JOIN(SECOND(e)); step[e] = IDLE }
   :: d_step { step[e] == IDLE && STANDS(e) ->
        set = 0;
        for (c : e + 1 .. EXPORTS - 1) { set = set | ((step[c] == OPEN && ARE_RIVALS(c, e)) << c) }
@@ -177,13 +182,13 @@ end:
        step[e] = OTHER_KIND }
 #endif
   /* A new leader hears the call again. */
-  :: d_step { CALLS(e) && id[CALLER(e)] != 0 -> take_over(CALLER(e)) }
-  :: d_step { asking[e] && id[CALLER(e)] != 0 -> try_to_answer(CALLER(e)) }
+  :: d_step { CALLS(e) && id[CALLER(e)] != 0 -> take_over() }
+  :: d_step { asking[e] && id[CALLER(e)] != 0 -> try_to_answer() }
 #ifdef WITHOUT_JOINING_AGAIN
   :: d_step { step[e] == OTHER_KIND && id[NAMESAKE(e)] == 0 -> end_call(OWN_NAME) }
 #else
   :: d_step { step[e] == OTHER_KIND && id[NAMESAKE(e)] == 0 && rejoins < REJOINS ->
-       rejoins++; join(NAMESAKE(e)); too_late[e] = 0; end_call(IDLE) }
+       rejoins++; JOIN(NAMESAKE(e)); too_late[e] = 0; end_call(IDLE) }
 #endif
   /* It ends, or an operator fences it. */
   :: d_step { step[e] == OPEN && id[WRITER(e)] != 0 -> id[WRITER(e)] = 0; retired = retired | BIT(e) }
