@@ -97,6 +97,7 @@ Matching direct links in every shape needs the split by shards above. Using thre
 
 **One thread.** Each thread that gets over 5,000 requests a second polls on a core of its own, so a Tarnby machine's 37,500 kept all four busy. In a trial at that rate three threads took 2.80 cores with a median read of 159 µs,
 and one took 1.00 with 126 µs. Over 400 machines one thread saves 1,200 cores and three quarters of the sockets. The cost falls on a machine that needs over about 100,000 blocking calls a second: it must now ask for more.
+A model that had not written the change found `ThereIsOneByDefault` as strict as the test that it replaced, given more than four cores.
 
 ### The earlier default
 

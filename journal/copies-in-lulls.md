@@ -51,3 +51,17 @@ Three later pairs with 0.5.0, at 300,000 pages a shard and with other changes to
 A replacement's longest wait was 16 to 23 ms, against 6 to 8.
 
 **Left.** An operator's `--rate` is still only a limit, because no shard is told that a drain has one. Under a lasting overload of short calls a repair gets a 32nd.
+
+## Are the new tests as strict?
+
+A model that had not written the change read them. None of those that went had guarded data.
+
+| Gone | Now | Verdict |
+|---|---|---|
+| `LoadedShard.StillDrains…`, `KeepsNoSlackFromARepair`, `SoonForgetsAPause…`, and the paces in `Account.*` | `Debt.*`, `Reservations.*` | As strict: the same shares, within narrower bounds |
+| `LoadedShard.GivesADrainOnlyWhatLeavesItSomeSlack` | Nothing | It went with its rule, which was the partial fix of [a drain's tail](bugs/drain-doubles-the-tail.md). A drain may now fill every lull |
+| `Braking.*` | `Pressure.*` | Looser by design. One stall of 20 ms used to leave a repair its pace. It now cuts the reservation to a 32nd for 200 ms |
+| `Links.OneForCopiesIsOwedTheTimeOfRounds…` | `Lulls.ARoundWithNoRoomForABulkLinksEvent…` | Narrower. It shows that the link is read within a crowded round, but not that more than one chunk is. `Debt.*` check the amount with a loop of their own, and so does the simulator |
+| `Chunks.ADrainsAreShorter…`, `UnlessOneShardGetsThemAll` | `Chunks.*` | As strict for the new sizes |
+| The mutant `links/no-share-of-time` | `server/no-share-of-time` | Narrower. It is now left to a unit test, so no simulated repair is shown to fail without its share |
+| The simulator's bound on a turn's work | A reserved turn is judged apart from its round | As strict. Such a turn gets no allowance for the round's messages, and no longer resets the round's count |

@@ -52,3 +52,14 @@ for half a health round. By arithmetic a server of eight shards then sends at mo
 
 A server that is throttled in pauses of 9 ms could be found by how late it wakes. But it wakes about 4 ms late on average, and one that shares a core with a busy thread up to 3 ms, by arithmetic.
 That margin is too thin to take pages away on. The rules for cuts, unheard servers and sickness remain separate.
+
+## Are the new tests as strict?
+
+A model that had not written the change read them.
+
+| Test | Verdict |
+|---|---|
+| `sim_failover` after a stop, 350 ms for 150 | **Looser, and it must be.** A stall of 150 ms that begins just before a heartbeat is a silence of 200, and no write can go on before the eviction. That forces about 225 ms. The other 100 are the backlog, and could still be cut. The margin is no wider: 350 over 321, where it was 150 over 130 |
+| `sim_failover_short_silence` | It keeps 150 ms, but with other settings, so it says nothing of the default |
+| `CalmPool.*` for `PunctualServers.*` | As strict for what remains. One stall of 150 ms at every phase stands for those of 190 ms at one phase. The rest tested only the deleted rule |
+| `heartbeats_test` | **It had lost a check.** Only the deleted test of `missed` showed that a shard does not suspect a silent partner early, and the directory's tests have fake shards. `APartnerIsSuspectedOnlyAfterTheSilence` now does |

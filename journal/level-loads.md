@@ -64,3 +64,8 @@ The rebalancer took the first run of each pair of shards, by key, and so the old
 
 It now prefers a run that keeps the taker within its share of that region, and takes any if there is none. Which servers give and take is as before, so it still comes to rest.
 Two other rules were weighed, and not built. A random key favours the long extents of late regions. The region of which the taker has least would never be one that has a single run, so shares are rounded by lot.
+
+## Tests that changed
+
+A model that had not written the change found both as strict, since no assertion changed. `AStoppingLeaderFinishesItsMoves…` needs a larger region to have copies left once its moves end.
+`TheTimeLeftOfADrainLeavesUnwrittenPagesOutOfItsSpeed` waits until a quarter has moved, in place of 750 ms.

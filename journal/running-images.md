@@ -55,3 +55,7 @@ Closing the first would take four rules, none of which is modelled yet.
 
 `OldImage.*`, `JoinThatIsBehind.*`, `WokenServer.*`, `running_image.pml`, `woken_member.pml`, and the scenario `running_image_resumed`, which puts a real process's memory back.
 The simulator's `running-image` trials record all that a shard is given, and play it to a new one. Every other trial fails if a shard takes itself for an image.
+
+A model that had not written the change read the tests that it replaced. `WokenServer` and `DoubtedMemory` keep their old cases and add others. The two `Heirs` and two `Kill` tests changed only their setup.
+`DeclaringBareMetalEndsTheWait` pinned what the rule now forbids. Its successors are as strict for a setting that is made beforehand, and no test says what one made afterwards does.
+On a virtual machine `DoubtedMemory` never takes its branch for bare metal, so only the directory's unit test covers that.

@@ -21,7 +21,7 @@ Test: `BusyThreads.DoNotLetARepairFillAKnownLink`. The first three rows are of t
 since memory outlives its process. That may be enough, but we have not shown it.
 
 **That cause** is that the survivors cannot carry the load beside a third of their links in copies. A standing queue then cuts every link to a few attempts, and the busiest machine falls behind until the repair ends.
-Copies now [yield to calls that are about to fail](../copies-yield-to-calls.md). Tests: `Braking.*`, and seed 13 of `pagepool-sim-overload`.
+Copies now [yield to calls that are about to fail](../copies-yield-to-calls.md). Tests: `Pressure.*`, and seed 13 of `pagepool-sim-overload`.
 
 At the final pace no access failed in five alternate pairs with 0891cfe (on fd76ac44, with one of its runs and two of 0891cfe's invalid), nor in [three with 0.4.0](../cost-of-the-fixes.md). Behind slow links some still do, which is listed as `kill-overloads-survivors`.
 

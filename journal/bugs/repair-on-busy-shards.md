@@ -47,4 +47,4 @@ Those are single runs of two survivors on a busy machine, with 12 µs added to e
 in turn with 19%, 39% and 31% for 27ce46e5. It served 82,000 to 98,000 accesses a second meanwhile, against 47,000 to 71,000, but it has other changes too. The case was 1.9 to 2.9 times slower than with no load, and the old code 2.4 to 3.0, so it often misses the bug.
 A third of the time may not buy a third of the idle speed, if bursts of megabytes leave the cache. That was not measured.
 
-**Tests.** The case of this name in `tests/open_bugs`, `BusyThreads.*` and `Links.OneForCopiesIsOwedTheTimeOfRoundsThatHadNoRoomForIt`.
+**Tests.** The case of this name in `tests/open_bugs`, `BusyThreads.*` and `Lulls.ARoundWithNoRoomForABulkLinksEventIsInterruptedForIt`.
