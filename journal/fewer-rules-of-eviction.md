@@ -62,4 +62,4 @@ A model that had not written the change read them.
 | `sim_failover` after a stop, 350 ms for 150 | **Looser, and it must be.** A stall of 150 ms that begins just before a heartbeat is a silence of 200, and no write can go on before the eviction. That forces about 225 ms. The other 100 are the backlog, and could still be cut. The margin is no wider: 350 over 321, where it was 150 over 130 |
 | `sim_failover_short_silence` | It keeps 150 ms, but with other settings, so it says nothing of the default |
 | `CalmPool.*` for `PunctualServers.*` | As strict for what remains. One stall of 150 ms at every phase stands for those of 190 ms at one phase. The rest tested only the deleted rule |
-| `heartbeats_test` | **It had lost a check.** Only the deleted test of `missed` showed that a shard does not suspect a silent partner early, and the directory's tests have fake shards. `APartnerIsSuspectedOnlyAfterTheSilence` now does |
+| `heartbeats_test` | **It has lost a check.** Only the deleted test of `missed` showed that a shard does not suspect a silent partner early, and the directory's tests have fake shards. A test of that is still wanted |
