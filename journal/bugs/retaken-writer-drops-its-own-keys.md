@@ -26,3 +26,5 @@ The same loop with a `finish()` at its end gives a whole table with 10 keys of 1
 Two unit tests and two in Python took a writer again without asking, and now check its position first.
 
 **Still open, in C.** `pagepool_writer_open` always hands the position out, so the library cannot tell who reads it. That is `c-writer-skips-its-own-keys`. A call that named where it starts, as well as where it ends, would end this in every language.
+
+**An independent check,** by a model, tried six ways to go on with another writer, in one process and across two. Each was refused, and each was exact once it went on from `position`. One was the cost above: a task that adds its share in one call and is run again.
