@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "server/scheduling/reservations.h"
 
 namespace pagepool {
 namespace {
@@ -23,6 +24,8 @@ constexpr int kSteadyRounds = 5;
 constexpr size_t kProbesPerRound = 8;
 /// Pages a second, so that a copy ends whatever else happens.
 constexpr double kLeastPace = 256;
+/// Pressure takes no more of a repair's reservation than leaves it this, or on a slow link it would not end.
+constexpr double kLeastPressedRepairPace = 4'000;
 /// How long after its last access a server still counts as serving.
 constexpr Duration kQuiet = 1s;
 
@@ -55,9 +58,14 @@ bool CopyBudget::is_gentle(Claim claim, Instant now) const {
 double CopyBudget::floor_of(Claim claim) const {
   // Among saturated threads a search finds far less than the port carries.
   const double known = gauge_.only_threads_are_full() ? steering_.known_capacity() : 0;
-  // On a server that has always been saturated, the foreground is the only measure of the capacity.
-  const double foreground = std::max(in_.foreground, out_.foreground) / (1 - claim.share);
-  return std::max(kLeastPace, claim.share * std::max({steering_.capacity(), known, foreground}));
+  const auto pace_for = [&](double share) {
+    // On a server that has always been saturated, the foreground is the only measure of the capacity.
+    const double foreground = std::max(in_.foreground, out_.foreground) / (1 - share);
+    return std::max(kLeastPace, share * std::max({steering_.capacity(), known, foreground}));
+  };
+  if (claim.priority != Priority::kRepair) return pace_for(claim.share);
+  const double whole = pace_for(reservation_of(Priority::kRepair, false, false).share);
+  return std::max(pace_for(claim.share), std::min(whole, kLeastPressedRepairPace));
 }
 
 double CopyBudget::pace_of(const Lane& lane, Claim claim) const {
