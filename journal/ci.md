@@ -222,6 +222,9 @@ One of the seven was no timing. `other_interfaces` has four Python threads that 
 as documented, and the scenario knew no cause for that status. Losing answers for 1.3 s in place of 0.3 showed it twice. The scenario now accepts it only beside another thread's write to that page, and the checker requires that it never landed.
 A model that had not written that change found it as strict as the promise allows, and stricter in that such a write must not land. Four threads on eight hot pages often overlap, so the cause is easily met, and an `ambiguous` on a first try could pass. Only the client's unit tests would catch that.
 
+The next run took 3,642 s, with 2 to 20% stolen and other work beside it from its 18th minute: builds 586 s, untimed jobs 875, timed tests 1,440, scenarios 645 and the lone ones 95. No scenario failed for time, so the new rule has
+yet to meet a bad spell. Twelve jobs failed, for six causes that all repeated: three bugs in the product, and three tests that another change had outdated. The mutants alone were 869 s, and the last 400 s of their stage.
+
 ## Before a merge
 
 The trial was to put back the livelock of [`run_unfinished`](../src/client/batches.cpp), by reverting its two fixes. The test that hangs is in a file that those commits do not touch.
