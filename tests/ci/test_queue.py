@@ -66,7 +66,7 @@ def test_a_job_has_its_own_network_and_memory_and_leaves_no_process(queue, tmp_p
 
 
 @pytest.mark.parametrize("stolen_share, patience, overlaps", [(0.5, 6000, False), (0.1, 6000, True),
-                                                              (0.5, 0.01, True)])
+                                                              (0.5, 0.01, True), (0.5, 0, True)])
 def test_jobs_go_one_by_one_while_cores_are_stolen_and_there_is_time(queue, monkeypatch, tmp_path,
                                                                      stolen_share, patience, overlaps):
     looks = itertools.count()

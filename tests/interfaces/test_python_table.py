@@ -294,6 +294,36 @@ def test_a_signal_in_a_finish_loses_no_keys_in_silence(workshop, goes_on):
             assert open_in(pool, "t").look_up([1]).tolist() == [1]
 
 
+TASK_THAT_EXITS_IN_A_CALL = TASK + """
+import threading, time
+input("ready\\n")
+threading.Thread(target=writer.finish, daemon=True).start()
+try:
+    while writer.position:
+        time.sleep(0.01)
+except pagepool.Invalid:  # The thread is in its call.
+    sys.exit(7)
+"""
+
+
+def test_a_task_may_exit_while_a_thread_is_in_its_writers_call(workshop):
+    with Pool(workshop, 3, ["silence=120s", "host_lease=120s"]) as pool:
+        words = [sys.executable, "-c", TASK_THAT_EXITS_IN_A_CALL, "t", pool.config]
+        with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as task:
+            assert task.stdout.readline() == "ready\n"
+            with stalled(pool, "s0", "s1", "s2"):
+                print(file=task.stdin, flush=True)
+                assert task.wait() == 7
+        table = open_in(pool, "t")
+        with pytest.raises(pagepool.Conflict):
+            table.look_up([1])
+        successor = table.writer(0)
+        assert successor.position == 0
+        successor.add([1], position=1)
+        successor.finish()
+        assert table.look_up([1]).tolist() == [1]
+
+
 def test_calls_wait_for_the_directory_as_long_as_for_a_page(workshop):
     with Pool(workshop, 3, ["silence=30s", "host_lease=60s"]) as pool, ThreadPoolExecutor(3) as threads:
         old = create_in(pool, "old")

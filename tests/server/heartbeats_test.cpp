@@ -47,6 +47,16 @@ TEST_F(Heartbeats, ACallersLinkEndsWithTheViewThatEvictsIt) {
   EXPECT_FALSE(network_.is_open(member));
 }
 
+TEST_F(Heartbeats, APartnerIsSuspectedAtTheFirstHeartbeatAfterAWholeSilenceAndUntilItAnswers) {
+  pass(kStageSettings.heartbeat / 2);
+  answer_heartbeats();
+  pass(kStageSettings.heartbeat / 2);
+  EXPECT_TRUE(beat_for(kStageSettings.silence - kStageSettings.heartbeat, [] {}).suspects.empty());
+  EXPECT_EQ(beat_for(kStageSettings.heartbeat, [] {}).suspects, std::vector{kSecond});
+  answer_heartbeats();
+  EXPECT_TRUE(beat_for(kStageSettings.heartbeat, [] {}).suspects.empty());
+}
+
 TEST_F(Heartbeats, AShardThatWasItselfStoppedSuspectsNobody) {
   answer_heartbeats();
   pass(1s);
@@ -171,7 +181,9 @@ TEST_F(RestingLinks, TellOfAFinishedWriteAtTheNextHeartbeat) {
 TEST_F(RestingLinks, ShowASilentServerAsSoon) {
   sibling_hears_ = false;
   answered_.clear();
-  pings_in(kStageSettings.silence);
+  pings_in(kStageSettings.silence - kStageSettings.heartbeat);
+  EXPECT_TRUE(partners_->suspects().empty());
+  pings_in(kStageSettings.heartbeat);
   EXPECT_EQ(partners_->suspects(), std::vector{kThird});
   EXPECT_EQ(pings_in(500ms), 2) << "more would only queue";
 }
