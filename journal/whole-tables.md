@@ -61,7 +61,7 @@ A model that had not written this read each test that it replaced, and ran it on
 |---|---|
 | `debts_test`, `owners_test`, three of `calls_test`, and `table_debts.pml` | As strict. Each refusal that they pinned has a counterpart, and an unfinished writer is refused in more cases |
 | The tests of exits, signals and `multiprocessing` | As strict for a task that ends: it is refused where it used to be flushed. No test now shows that an exit during a call does not hang. By hand it did not, from a C handler, a Python handler or beside a busy thread |
-| `test_a_task_that_takes_its_writer_again_keeps_its_keys` | **Not replaced,** and [its bug is back](bugs/retaken-writer-drops-its-own-keys.md). The rule covers a task that ends, and not one that goes on with another writer |
+| `test_a_task_that_takes_its_writer_again_keeps_its_keys` | **Not replaced,** and [its bug came back](bugs/retaken-writer-drops-its-own-keys.md). The rule covers a task that ends, and not one that goes on with another writer |
 | `shared_table` | It had stopped checking its tasks' exit status, so a crash in silence could pass. It does so again |
 | `counts.py`, and reads that became `*_stored` | As strict |
 | `binary_interface` | Looser by the withdrawn calls, as is meant. It passes over their facts by name, so over any overload of C++'s `create` and `open` |

@@ -135,13 +135,17 @@ pagepool_status pagepool_table_drop(pagepool_table* table) {
   return guarded([&] { required(table, "table")->drop(); });
 }
 
-pagepool_status pagepool_writer_open(pagepool_table* table, uint32_t number, pagepool_writer** writer,
-                                     uint64_t* position) {
+pagepool_status pagepool_writer_take(pagepool_table* table, uint32_t number, pagepool_writer** writer) {
   return guarded([&] {
     *required(writer, "writer") = nullptr;
-    required(position, "position");
     *writer = new pagepool_writer{required(table, "table")->writer(number), table->shape()};
-    *position = (*writer)->writer.position();
+  });
+}
+
+pagepool_status pagepool_writer_get_position(pagepool_writer* writer, uint64_t* position) {
+  return guarded([&] {
+    required(position, "position");
+    *position = required(writer, "writer")->writer.position();
   });
 }
 

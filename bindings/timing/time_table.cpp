@@ -44,8 +44,7 @@ void count_in_c(const char* name, const Words& keys, Words& counts) {
   check(pagepool_table_create_for(name, kInput, &shape, nullptr, &table));
   print_seconds([&] {
     pagepool_writer* writer = nullptr;
-    uint64_t position = 0;
-    check(pagepool_writer_open(table, 0, &writer, &position));
+    check(pagepool_writer_take(table, 0, &writer));
     check(pagepool_writer_add(writer, keys.data(), nullptr, keys.size(), keys.size()));
     check(pagepool_writer_finish(writer));
     check(pagepool_writer_close(writer));

@@ -65,9 +65,11 @@ pagepool_status pagepool_table_limit_cache(pagepool_table* table, size_t bytes);
 /* Discards the table for every task. */
 pagepool_status pagepool_table_drop(pagepool_table* table);
 
-/* Takes over the writer of share `number`. The table has exactly that share up to `*position`. */
-pagepool_status pagepool_writer_open(pagepool_table* table, uint32_t number, pagepool_writer** writer,
-                                     uint64_t* position);
+/* Takes over the writer of share `number`. */
+pagepool_status pagepool_writer_take(pagepool_table* table, uint32_t number, pagepool_writer** writer);
+/* Where to go on from. At first the table has exactly the share up to here. A writer that has been taken
+ * before takes no keys and does not finish until this is called. */
+pagepool_status pagepool_writer_get_position(pagepool_writer* writer, uint64_t* position);
 /* Each names the position that it reaches. If `amounts` is NULL, each key's count rises by 1. */
 pagepool_status pagepool_writer_add(pagepool_writer* writer, const void* keys, const void* amounts,
                                     size_t count, uint64_t position);

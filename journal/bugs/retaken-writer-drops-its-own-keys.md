@@ -1,4 +1,4 @@
-# A task that took its writer again loses its own keys (open)
+# A task that took its writer again loses its own keys
 
 **Found by** the tester of clients and connectors. `writer = table.writer(0)` in a loop stored 10 keys of 100, at a position that claimed them all.
 
@@ -25,6 +25,6 @@ The same loop with a `finish()` at its end gives a whole table with 10 keys of 1
 **The second is built.** It is tested by `AWriterThatIsTakenAgainDoesNothingUntilItsPositionIsRead` and `test_a_task_that_takes_its_writer_again_cannot_skip_what_it_had_gathered`.
 Two unit tests and two in Python took a writer again without asking, and now check its position first.
 
-**Still open, in C.** `pagepool_writer_open` always hands the position out, so the library cannot tell who reads it. That is `c-writer-skips-its-own-keys`. A call that named where it starts, as well as where it ends, would end this in every language.
+[C has the same rule](c-writer-skips-its-own-keys.md).
 
 **An independent check,** by a model, tried six ways to go on with another writer, in one process and across two. Each was refused, and each was exact once it went on from `position`. One was the cost above: a task that adds its share in one call and is run again.

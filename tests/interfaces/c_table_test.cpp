@@ -23,7 +23,8 @@ TEST(TableFromC, CountsResumesAndIsReadSealed) {
   for (const uint64_t reached : {0, 9}) {
     pagepool_writer* writer = nullptr;
     uint64_t position = 1;
-    ASSERT_EQ(pagepool_writer_open(table, 1, &writer, &position), PAGEPOOL_OK);
+    ASSERT_EQ(pagepool_writer_take(table, 1, &writer), PAGEPOOL_OK);
+    ASSERT_EQ(pagepool_writer_get_position(writer, &position), PAGEPOOL_OK);
     EXPECT_EQ(position, reached);
     EXPECT_EQ(pagepool_writer_add(writer, nullptr, nullptr, 3, 99), PAGEPOOL_INVALID);
     EXPECT_EQ(pagepool_writer_insert(writer, "ATG", numbers.data(), 1, 99), PAGEPOOL_INVALID);
@@ -58,7 +59,8 @@ TEST(TableFromC, CountsResumesAndIsReadSealed) {
     EXPECT_EQ(std::exchange(keys, 0), 2);
     pagepool_writer* writer = nullptr;
     uint64_t position = 0;
-    ASSERT_EQ(pagepool_writer_open(table, number, &writer, &position), PAGEPOOL_OK);
+    ASSERT_EQ(pagepool_writer_take(table, number, &writer), PAGEPOOL_OK);
+    ASSERT_EQ(pagepool_writer_get_position(writer, &position), PAGEPOOL_OK);
     for (const bool expected : {false, true}) {
       bool is_finished = !expected;
       EXPECT_EQ(pagepool_writer_is_finished(writer, &is_finished), PAGEPOOL_OK);
@@ -76,6 +78,36 @@ TEST(TableFromC, CountsResumesAndIsReadSealed) {
   EXPECT_EQ(pagepool_table_scan(table, 1, 1, visit, &keys), PAGEPOOL_OK);
   EXPECT_EQ(keys, 2);
   EXPECT_EQ(pagepool_table_drop(table), PAGEPOOL_OK);
+  pagepool_table_close(table);
+}
+
+TEST(TableFromC, AWriterThatIsTakenAgainCannotSkipWhatWasGathered) {
+  const LocalPool pool({"--servers", "2", "--memory", "64MiB"});
+  const std::string config = pool.config();
+  const pagepool_options options{.config = config.c_str()};
+  const pagepool_table_shape shape{.key_size = 3, .value_size = 4, .counts = true, .writers = 1};
+  pagepool_table* table = nullptr;
+  ASSERT_EQ(pagepool_table_create_for("codons", "liver", &shape, &options, &table), PAGEPOOL_OK);
+  pagepool_writer* earlier = nullptr;
+  ASSERT_EQ(pagepool_writer_take(table, 0, &earlier), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_add(earlier, "ATG", nullptr, 1, 1), PAGEPOOL_OK);
+
+  pagepool_writer* later = nullptr;
+  ASSERT_EQ(pagepool_writer_take(table, 0, &later), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_get_position(later, nullptr), PAGEPOOL_INVALID);
+  EXPECT_EQ(pagepool_writer_add(later, "TAA", nullptr, 1, 2), PAGEPOOL_INVALID);
+  EXPECT_EQ(pagepool_writer_finish(later), PAGEPOOL_INVALID);
+  uint64_t position = 1;
+  ASSERT_EQ(pagepool_writer_get_position(later, &position), PAGEPOOL_OK);
+  EXPECT_EQ(position, 0);
+  EXPECT_EQ(pagepool_writer_add(later, "ATGTAA", nullptr, 2, 2), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_finish(later), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_close(later), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_close(earlier), PAGEPOOL_CONFLICT);
+
+  std::array<uint32_t, 2> counts{};
+  ASSERT_EQ(pagepool_table_look_up(table, "ATGTAA", 2, counts.data(), nullptr), PAGEPOOL_OK);
+  EXPECT_THAT(counts, testing::ElementsAre(1, 1));
   pagepool_table_close(table);
 }
 

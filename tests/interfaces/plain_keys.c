@@ -12,7 +12,7 @@ int main(void) {
   uint64_t row_count = 0;
   int wrong = 0;
   if (pagepool_table_create_for("plain", "keys", &shape, NULL, &table) ||
-      pagepool_writer_open(table, 0, &writer, &at))
+      pagepool_writer_take(table, 0, &writer) || pagepool_writer_get_position(writer, &at))
     return 1;
   wrong += pagepool_writer_add(writer, PAGEPOOL_STRUCT_KEYS(next++, a, b), NULL, 1, ++at) != PAGEPOOL_OK;
   wrong += pagepool_writer_add(writer, (const void*)whole, NULL, 1, ++at) != PAGEPOOL_OK;

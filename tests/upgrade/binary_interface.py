@@ -23,8 +23,10 @@ WITHDRAWN |= {f"{symbol}@@PAGEPOOL_0" for symbol in (
     "_ZN8pagepool9HashTable4openESt17basic_string_viewIcSt11char_traitsIcEERKNS_7OptionsE",
     "_ZN8pagepool9HashTable4openESt10shared_ptrINS_9PageArrayEE",
     "_ZN8pagepool9HashTable6Writer7abandonEv")}
+# It gave the position unasked, so nothing showed that a program had ignored it.
+WITHDRAWN.add("pagepool_writer_open@@PAGEPOOL_0")
 WITHDRAWN_CALLS = {"pagepool_table_create", "pagepool_table_open", "pagepool::HashTable::create",
-                   "pagepool::HashTable::open", "pagepool::Writer::abandon"}
+                   "pagepool::HashTable::open", "pagepool::Writer::abandon", "pagepool_writer_open"}
 
 
 def declarations(include: Path) -> list[Node]:

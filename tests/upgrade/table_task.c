@@ -47,7 +47,13 @@ int main(int argc, char** argv) {
   }
   pagepool_writer* writer = NULL;
   uint64_t at = 0;
-  check(pagepool_writer_open(table, (uint32_t)strtoul(argv[3], NULL, 10), &writer, &at));
+  const uint32_t number = (uint32_t)strtoul(argv[3], NULL, 10);
+#ifdef NAMES_INPUT
+  check(pagepool_writer_take(table, number, &writer));
+  check(pagepool_writer_get_position(writer, &at));
+#else
+  check(pagepool_writer_open(table, number, &writer, &at));
+#endif
   for (uint64_t keys[kStep]; at < strtoul(argv[4], NULL, 10); at += kStep) {
     for (size_t i = 0; i < kStep; ++i) keys[i] = at + i;
     check(pagepool_writer_add(writer, keys, NULL, kStep, at + kStep));
