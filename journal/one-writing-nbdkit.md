@@ -15,7 +15,7 @@ A takeover spares namesakes of other jobs, and a job that is submitted again has
 | The writer has no job, or a fixed one | `pagepool fence --job` would no longer stop a job's nbdkit |
 | A client with no job joins just before the writer, and takes over for it | Two starts can interleave, so that each writer is later than both helpers. Closing that took four clients on paper |
 | A flag on the call | A new field, level 6, and a new call in three languages |
-| A name that begins with `*/` is one name for all jobs (chosen) | One condition in the directory. A leader of 0.5.0 lacks it, but directories are upgraded before programs |
+| A name that begins with `*/` is one name for all jobs (chosen) | One condition in the directory. A leader of 0.5.0 lacks it, so [its answer is refused](bugs/named-nbdkit-under-an-old-directory.md) |
 
 ## When it takes over
 

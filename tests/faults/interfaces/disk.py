@@ -2,15 +2,28 @@
 
 import ctypes
 from ctypes import c_size_t, c_uint64, c_void_p
+from functools import cache
 
 from tests.faults.harness.network import address_of
 from tests.faults.harness.waiting import wait_for
 
 
+@cache
+def libnbd() -> ctypes.CDLL:
+    library = ctypes.CDLL("libnbd.so.0")
+    library.nbd_create.restype = c_void_p
+    return library
+
+
+def try_to_connect(gateway: str) -> c_void_p | None:
+    handle = c_void_p(libnbd().nbd_create())
+    failed = libnbd().nbd_connect_tcp(handle, address_of(gateway).encode(), b"10809")
+    return None if failed else handle
+
+
 class Disk:
     def __init__(self, gateway: str) -> None:
-        self.library = ctypes.CDLL("libnbd.so.0")
-        self.library.nbd_create.restype = c_void_p
+        self.library = libnbd()
         self.gateway = gateway
         self.reconnections = 0
         self.handle = self._await_connection()
@@ -21,12 +34,7 @@ class Disk:
         self.handle = self._await_connection()
 
     def _await_connection(self) -> c_void_p:
-        return wait_for(f"nbdkit on {self.gateway}", lambda: self._connect(self.gateway))
-
-    def _connect(self, gateway: str) -> c_void_p | None:
-        handle = c_void_p(self.library.nbd_create())
-        failed = self.library.nbd_connect_tcp(handle, address_of(gateway).encode(), b"10809")
-        return None if failed else handle
+        return wait_for(f"nbdkit on {self.gateway}", lambda: try_to_connect(self.gateway))
 
     def read(self, offset: int, size: int) -> bytes | None:
         buffer = ctypes.create_string_buffer(size)

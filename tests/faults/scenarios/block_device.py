@@ -16,10 +16,14 @@ PART = 2000
 OLD = b"O"
 
 
-def serve_disk(trial: Trial, gateway: str, timeout: int = 60, writer: str = "") -> Disk:
+def launch_nbdkit(trial: Trial, gateway: str, timeout: int = 60, writer: str = "") -> None:
     trial.pool.launch(gateway, gateway, "nbdkit", "-f", "-i", address_of(gateway),
                       trial.site.build / "nbdkit-pagepool-plugin.so", "region=disk", f"timeout={timeout}",
                       "other_machines=true", *([f"writer={writer}"] if writer else []))
+
+
+def serve_disk(trial: Trial, gateway: str, timeout: int = 60, writer: str = "") -> Disk:
+    launch_nbdkit(trial, gateway, timeout, writer)
     return Disk(gateway)
 
 
@@ -114,25 +118,29 @@ def nbd_flush_after_an_error(trial: Trial) -> None:
     trial.finish()
 
 
-def kill_in_a_write(trial: Trial, writer: str) -> None:
-    """The kernel goes on sending a killed nbdkit's page, after another machine's nbdkit has replaced it."""
-    pool = trial.start(Shape(servers=3, settings={"host_lease": "60s", "link_timeout": "30s"}))
-    pool.command("region", "create", "disk", "--size", "4KiB")
+def is_sending(trial: Trial) -> bool:
+    sockets = subprocess.check_output([*trial.network.enter("h1"), "ss", "-Htn"], text=True)
+    return any(int(line.split()[2]) >= PAGE for line in sockets.splitlines())
+
+
+def kill_with_a_page_unsent(trial: Trial, writer: str) -> None:
+    trial.pool.command("region", "create", "disk", "--size", "4KiB")
     old = serve_disk(trial, "h1", timeout=1, writer=writer)
     require(old.write(0, b"A" * PAGE), "nbdkit does not work")
     trial.network.hold_pages(["h1"])
     require(not old.write(0, OLD * PAGE), "the page got through")
-    pool["h1"].kill_process()
+    trial.pool["h1"].kill_process()
+    require(is_sending(trial), "the kernel does not hold the page")
 
-    def is_sending() -> bool:
-        sockets = subprocess.check_output([*trial.network.enter("h1"), "ss", "-Htn"], text=True)
-        return any(int(line.split()[2]) >= PAGE for line in sockets.splitlines())
 
-    require(is_sending(), "the kernel does not hold the page")
+def kill_in_a_write(trial: Trial, writer: str) -> None:
+    """The kernel goes on sending a killed nbdkit's page, after another machine's nbdkit has replaced it."""
+    trial.start(Shape(servers=3, settings={"host_lease": "60s", "link_timeout": "30s"}))
+    kill_with_a_page_unsent(trial, writer)
     new = serve_disk(trial, "h2", writer=writer)
     require(new.write(0, b"N" * PAGE) and new.flush(), "the successor cannot write")
     trial.network.heal()
-    wait_for("the kernel to send the page", lambda: not is_sending())
+    wait_for("the kernel to send the page", lambda: not is_sending(trial))
     require(new.read(0, PAGE) == b"N" * PAGE, "the killed nbdkit's write replaced a flushed one")
     trial.finish()
 
