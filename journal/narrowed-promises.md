@@ -18,7 +18,7 @@ The verdicts below come from reading the code and the journal. Nothing was measu
 | A killed server is waited for under systemd, and returning pages are not read | They stay. Only the repair waits, and every page is still checked when it is served |
 | A first stall of over 100 ms evicts | A bug, [since fixed](bugs/short-stall-evicts-a-server.md) |
 | A busy server can be sick | A bug where load alone causes it: `load-evicts-servers` |
-| `--rate` is sure only under 75% of a link | No rate can hold beyond what accesses leave, and a port that copies fill [raises p99 6 to 26 times](copy-budget.md). Below that it is a bug: `drain-misses-its-rate` |
+| `--rate` is sure only under 75% of a link | No rate can hold beyond what accesses leave, and a port that copies fill [raises p99 6 to 26 times](copy-budget.md). Below that it was a bug, until [the rate became a reservation](copies-in-lulls.md) |
 | Programs of 0.2.0 are refused | It stays. Its stored data still opens |
 | Speed targets left the manual | They were aims, and are still missed |
 | The guide no longer said that its examples are tested | They are, and it says so again |

@@ -112,6 +112,7 @@ struct Ask {
   uint64_t transfer = 0;
   Priority priority{};
   uint32_t pages = 0;
+  bool has_rate = false;  ///< Its pages leave one of View::rated.
 };
 
 /// The transfer may send one chunk of up to this many pages, and should do so at once.

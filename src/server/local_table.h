@@ -31,7 +31,7 @@ struct LocalTable {
   absl::btree_map<uint32_t, uint64_t> grown_regions;  ///< The most pages that each may have.
   uint64_t pages_per_second = 0;
   std::vector<Pace> paces;
-  bool drain_has_rate = false;                        ///< As in View.
+  std::vector<ShardId> rated;                         ///< As in View.
   bool revokes_ahead = false;                         ///< As in View.
   Priority elective_priority = Priority::kRebalance;  ///< Of the moves and backup moves that it sends.
 

@@ -214,12 +214,12 @@ Instant Membership::on_turn() {
   return context_.next_turn;
 }
 
-std::optional<Priority> Membership::copies_priority() const {
-  const Priority none{kPriorities};
-  const Priority most = std::min({transfers_.priority().value_or(none), creditor_.priority().value_or(none),
-                                  intake_.is_active() ? Priority::kRepair : none,
-                                  trial_.is_active() ? Priority::kRebalance : none});
-  return most != none ? std::optional(most) : std::nullopt;
+std::optional<CopyClass> Membership::copies_priority() const {
+  std::optional<CopyClass> most = transfers_.most_urgent();
+  keep_most_urgent(most, creditor_.most_urgent());
+  if (intake_.is_active()) keep_most_urgent(most, CopyClass{Priority::kRepair});
+  if (trial_.is_active()) keep_most_urgent(most, CopyClass{Priority::kRebalance});
+  return most;
 }
 
 // A turn without leeway forgets when copies wanted their next, so they are ready until they have had one.
@@ -289,9 +289,9 @@ Report Membership::make_report() {
       transfers_.bottleneck() != Bottleneck::kNone ? transfers_.bottleneck() : mover_.bottleneck();
   report.receiving = creditor_.bottleneck();
   if (forced_steps_ > 0) {
-    if (transfers_.priority() && report.sending != Bottleneck::kCeiling)
+    if (transfers_.most_urgent() && report.sending != Bottleneck::kCeiling)
       report.sending = Bottleneck::kAccesses;
-    if (creditor_.priority() && report.receiving != Bottleneck::kMemory)
+    if (creditor_.most_urgent() && report.receiving != Bottleneck::kMemory)
       report.receiving = Bottleneck::kAccesses;
   }
   if (context_.now >= next_client_list_) {

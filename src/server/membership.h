@@ -72,7 +72,7 @@ class Membership {
   void change_copy(Range range, const Placement& before, const Placement& after);
   void echo_handovers();
 
-  [[nodiscard]] std::optional<Priority> copies_priority() const;
+  [[nodiscard]] std::optional<CopyClass> copies_priority() const;
   void copy(Leeway leeway);
   void heartbeat();
   void count_run(Range range, const Placement& placement, bool is_in);

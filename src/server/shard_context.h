@@ -73,11 +73,11 @@ class ShardContext : public ShardResources {
     turn_by(now);
   }
 
-  [[nodiscard]] ReservedShare reservation_for(Priority priority) const {
-    return reservation_of(priority, table.drain_has_rate, time.is_pressed(now));
+  [[nodiscard]] ReservedShare reservation_for(CopyClass copies) const {
+    return reservation_of(copies, time.is_pressed(now));
   }
-  [[nodiscard]] Claim claim_for(Priority priority) const {
-    return {priority, reservation_for(priority).share};
+  [[nodiscard]] Claim claim_for(CopyClass copies) const {
+    return {copies.priority, reservation_for(copies).share};
   }
 
   /// Asks for a turn no later than `when`. Each turn forgets all such requests, so parts repeat theirs.

@@ -390,6 +390,22 @@ TEST_F(Orders, AShardThatSendsForTwoDrainsGetsARateForEach) {
   EXPECT_GT(shared, 0);
 }
 
+TEST_F(Orders, SendersHearWhichDrainHasAnOperatorsRate) {
+  start_with({"a", "b", "c", "d", "e", "f"}, 8192);
+  copying = false;
+  const auto rated = [&] {
+    run_for(1s);
+    std::set<ShardId> all;
+    for (const FakeShard& each : shards) all.insert(each.rated.begin(), each.rated.end());
+    return all;
+  };
+  drain("a", {{"rate", 64 * kPageSize}});
+  drain("b");
+  EXPECT_EQ(rated(), std::set{shard("a").join.shard});
+  drain("a", {{"rate", 0}});
+  EXPECT_TRUE(rated().empty());
+}
+
 TEST_F(Orders, ADrainDoesNotWaitForASlowerOneToMoveTheOtherCopy) {
   start_with({"a", "b", "c", "d", "e", "f"}, 8192);
   copying = false;

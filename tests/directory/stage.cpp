@@ -182,6 +182,7 @@ void Stage::listen(FakeShard& shard) {
     shard.format_level = view.format_level;
     shard.pages_per_second = view.pages_per_second;
     shard.paces = view.paces;
+    shard.rated = view.rated;
     shard.likely_pages = view.likely_pages;
     shard.has_work = shard.has_work || !view.runs.empty();
     for (const pagepool::Run& run : view.runs) {

@@ -72,6 +72,7 @@ struct FakeShard {
   uint32_t format_level = 0;
   uint64_t pages_per_second = 0;
   std::vector<Pace> paces;
+  std::vector<ShardId> rated;
   uint64_t pages_sent = 0;
   uint64_t likely_pages = 0;
   Instant paid_to = kNever;

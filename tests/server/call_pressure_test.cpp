@@ -13,7 +13,7 @@ class Pressure : public testing::Test {
   double hear(Duration span, uint32_t queued_us, uint32_t patience_us = 47'000) {
     for (const Instant end = now + span; now < end; now += 100us)
       pressure.on_access({.patience_us = patience_us, .queued_us = queued_us}, now);
-    return reservation_of(Priority::kRepair, false, pressure.is_on(now)).share;
+    return reservation_of({Priority::kRepair}, pressure.is_on(now)).share;
   }
 
   CallPressure pressure;
@@ -39,11 +39,11 @@ TEST_F(Pressure, NeitherPatientCallsNorAFewSlowOnesPress) {
 }
 
 TEST(Reservations, AnOperatorsRateAndAnAwaitedCopyHoldAgainstAnyLoad) {
-  EXPECT_EQ(reservation_of(Priority::kDrain, true, true).share, 1.0 / 3);
-  EXPECT_EQ(reservation_of(Priority::kAwaited, false, true).share, 1.0 / 3);
-  EXPECT_EQ(reservation_of(Priority::kDrain, false, false).share, 1.0 / 8);
-  EXPECT_EQ(reservation_of(Priority::kDrain, false, true).share, 1.0 / 32);
-  EXPECT_EQ(reservation_of(Priority::kRebalance, true, false).share, 1.0 / 32);
+  EXPECT_EQ(reservation_of({Priority::kDrain, true}, true).share, 1.0 / 3);
+  EXPECT_EQ(reservation_of({Priority::kAwaited}, true).share, 1.0 / 3);
+  EXPECT_EQ(reservation_of({Priority::kDrain}, false).share, 1.0 / 8);
+  EXPECT_EQ(reservation_of({Priority::kDrain}, true).share, 1.0 / 32);
+  EXPECT_EQ(reservation_of({Priority::kRebalance, true}, false).share, 1.0 / 32);
 }
 
 }  // namespace

@@ -68,6 +68,16 @@ TEST_F(Credits, AReceiverReservesTimeForItsMostUrgentSenderUntilAllIsSent) {
   EXPECT_EQ(shard_.background().reservation.share, 0);
 }
 
+TEST_F(Credits, AReceiverReservesAThirdForADrainWhileItHasARate) {
+  tell(third_, Ask{1, Priority::kDrain, kMany});
+  tell(second_, Ask{1, Priority::kDrain, kMany, true});
+  credits_in(10ms, {second_, third_});
+  EXPECT_EQ(shard_.background().reservation.share, 1.0 / 3);
+  tell(second_, Ask{1, Priority::kDrain, 1, false});
+  credits_in(50ms, {second_, third_});
+  EXPECT_EQ(shard_.background().reservation.share, 1.0 / 8);
+}
+
 TEST_F(Credits, UnusedCreditStopsMoreUntilItExpires) {
   tell(second_, Ask{1, Priority::kDrain, kMany});
   EXPECT_GT(credits_in(10ms, {})[second_], 0U);

@@ -34,6 +34,8 @@ class TwoJobs : public ShardStage {
     view.newest_client = kNewestClient;
     view.pages_per_second = own_rate;
     view.paces = {{kJob, {kSecond}, partners_rate}};
+    view.drains = true;
+    view.rated = rated_;
     tell(directory(), view);
     for (const auto& [revoke, none] : network_.take<Revoke>(client)) tell(client, Revoked{revoke.id});
     pass(1ms);
@@ -47,6 +49,8 @@ class TwoJobs : public ShardStage {
     }
     return pages;
   }
+
+  std::vector<ShardId> rated_;
 };
 
 TEST_F(TwoJobs, AJobWithNoLimitPassesOneThatWaitsForItsRate) {
@@ -61,6 +65,22 @@ TEST_F(TwoJobs, AJobWithAPaceKeepsToIt) {
   EXPECT_TRUE(network_.take<Filled>(directory()).empty());
   EXPECT_EQ(shard_.stats().counters.pages_sent, 1);
   EXPECT_EQ(reported_for_job(), 0);
+}
+
+TEST_F(TwoJobs, AnOperatorsRateIsReservedHereAndAtTheReceiver) {
+  rated_ = {kSecond};
+  begin(0, 1);
+  EXPECT_EQ(shard_.background().reservation.share, 1.0 / 3);
+  pass(1100ms);
+  EXPECT_TRUE(network_.take_one<Ask>(bulk(kThird)).has_rate);
+}
+
+TEST_F(TwoJobs, TheRateOfOneReservesNothingForTheOther) {
+  rated_ = {kSelf};
+  begin(0, 1);
+  EXPECT_EQ(shard_.background().reservation.share, 1.0 / 8);
+  pass(1100ms);
+  EXPECT_FALSE(network_.take_one<Ask>(bulk(kThird)).has_rate);
 }
 
 TEST_F(TwoJobs, ARepairIsReportedApartFromBoth) {

@@ -16,12 +16,16 @@ Creditor::~Creditor() {
 
 void Creditor::settle(const Outstanding& credit) {
   context_.budget.settle(credit.pages);
-  --outstanding_of_.at(raw(credit.priority));
+  --outstanding_of(credit.copies);
 }
 
-std::optional<Priority> Creditor::priority() const {
+std::optional<CopyClass> Creditor::most_urgent() const {
   for (size_t rank = 0; rank < kPriorities; ++rank) {
-    if (!lines_.at(rank).empty() || outstanding_of_.at(rank) > 0) return static_cast<Priority>(rank);
+    const auto [without_rate, with_rate] = outstanding_of_.at(rank);
+    const std::deque<Applicant>& line = lines_.at(rank);
+    if (line.empty() && without_rate + with_rate == 0) continue;
+    const auto has_rate = [](const Applicant& applicant) { return applicant.copies.has_rate; };
+    return CopyClass{static_cast<Priority>(rank), with_rate > 0 || std::ranges::any_of(line, has_rate)};
   }
   return std::nullopt;
 }
@@ -35,8 +39,9 @@ void Creditor::on_ask(LinkId link, const Ask& ask) {
   if (known != line.end()) {
     known->wanted += ask.pages;
     known->chunk = std::max(known->chunk, ask.pages);
+    known->copies.has_rate = ask.has_rate;
   } else if (line.size() < kMostApplicants) {
-    line.push_back({link, ask.transfer, ask.pages, ask.pages, ask.priority});
+    line.push_back({link, ask.transfer, ask.pages, ask.pages, {ask.priority, ask.has_rate}});
   } else {
     callers_.close(link);
   }
@@ -80,9 +85,9 @@ void Creditor::on_turn() {
   while (!silent_.empty() && context_.now > silent_.front().since + context_.settings.link_timeout)
     silent_.pop_front();
   bottleneck_ = Bottleneck::kNone;
-  for (size_t rank = 0; rank < kPriorities; ++rank) {
-    while (!lines_.at(rank).empty()) {
-      if (!give_one(lines_.at(rank), static_cast<Priority>(rank))) return;
+  for (std::deque<Applicant>& line : lines_) {
+    while (!line.empty()) {
+      if (!give_one(line)) return;
     }
   }
 }
@@ -102,24 +107,24 @@ void Creditor::reclaim(LinkId link, uint64_t transfer) {
     return silent.applicant.link == link && silent.applicant.transfer == transfer;
   });
   if (found == silent_.end()) return;
-  lines_.at(raw(found->applicant.priority)).push_back(found->applicant);
+  lines_.at(raw(found->applicant.copies.priority)).push_back(found->applicant);
   silent_.erase(found);
   context_.turn_by(context_.now);
 }
 
-bool Creditor::give_one(std::deque<Applicant>& line, Priority priority) {
+bool Creditor::give_one(std::deque<Applicant>& line) {
   Applicant applicant = line.front();
   if (!callers_.has(applicant.link)) {
     line.pop_front();
     return true;
   }
-  if (priority != Priority::kAwaited && !has_memory()) {
+  if (applicant.copies.priority != Priority::kAwaited && !has_memory()) {
     bottleneck_ = Bottleneck::kMemory;
     return false;
   }
   const auto wanted = static_cast<uint32_t>(std::min<uint64_t>(applicant.wanted, applicant.chunk));
-  const uint32_t pages =
-      context_.budget.take(Direction::kIn, context_.claim_for(priority), wanted, booking_, context_.now);
+  const uint32_t pages = context_.budget.take(Direction::kIn, context_.claim_for(applicant.copies), wanted,
+                                              booking_, context_.now);
   if (pages == 0) {
     bottleneck_ = booking_.cause;
     context_.turn_by(booking_.at);
@@ -128,8 +133,8 @@ bool Creditor::give_one(std::deque<Applicant>& line, Priority priority) {
   receipts_.release(applicant.link);
   context_.network.send(applicant.link, Credit{applicant.transfer, pages});
   outstanding_.push_back({applicant.link, applicant.transfer, pages,
-                          context_.now + context_.budget.credit_lifetime(), priority});
-  ++outstanding_of_.at(raw(priority));
+                          context_.now + context_.budget.credit_lifetime(), applicant.copies});
+  ++outstanding_of(applicant.copies);
   context_.turn_by(outstanding_.front().expires);
   line.pop_front();
   applicant.wanted -= pages;

@@ -26,7 +26,7 @@ class Creditor {
   void on_turn();
 
   /// The most urgent of the transfers that want credit or have it, if there is any.
-  [[nodiscard]] std::optional<Priority> priority() const;
+  [[nodiscard]] std::optional<CopyClass> most_urgent() const;
   /// Why a transfer is waiting for credit, if one is.
   [[nodiscard]] Bottleneck bottleneck() const { return bottleneck_; }
 
@@ -36,7 +36,7 @@ class Creditor {
     uint64_t transfer = 0;
     uint64_t wanted = 0;
     uint32_t chunk = 0;  ///< The most that its own link should carry at once.
-    Priority priority{};
+    CopyClass copies;
   };
   struct Silent {
     Applicant applicant;
@@ -47,14 +47,17 @@ class Creditor {
     uint64_t transfer = 0;
     uint32_t pages = 0;
     Instant expires{};
-    Priority priority{};
+    CopyClass copies;
   };
 
   [[nodiscard]] bool awaits_elective_credit(LinkId link, uint64_t transfer) const;
+  [[nodiscard]] size_t& outstanding_of(CopyClass copies) {
+    return outstanding_of_.at(raw(copies.priority)).at(copies.has_rate ? 1 : 0);
+  }
   void settle(const Outstanding& credit);
   void set_aside(const Outstanding& unused);
   void reclaim(LinkId link, uint64_t transfer);
-  [[nodiscard]] bool give_one(std::deque<Applicant>& line, Priority priority);
+  [[nodiscard]] bool give_one(std::deque<Applicant>& line);
   [[nodiscard]] bool has_memory();
 
   ShardContext& context_;
@@ -62,7 +65,8 @@ class Creditor {
   std::array<std::deque<Applicant>, kPriorities> lines_;
   std::deque<Outstanding> outstanding_;
   std::deque<Silent> silent_;
-  std::array<size_t, kPriorities> outstanding_of_{};
+  /// How many of those each priority has, without a rate and with one.
+  std::array<std::array<size_t, 2>, kPriorities> outstanding_of_{};
   HeldMessages<PagesReceived> receipts_{context_};
   CopyBudget::Booking booking_;
   Instant memory_awaited_until_ = kNever;

@@ -1,7 +1,5 @@
 #include "server/copying/transfers.h"
 
-#include <ranges>
-
 #include "base/prefetch.h"
 
 namespace pagepool {
@@ -186,10 +184,10 @@ void Transfers::on_turn() {
   asks_.on_turn();
 }
 
-std::optional<Priority> Transfers::priority() const {
-  if (running_.empty()) return std::nullopt;
-  return std::ranges::min(running_ |
-                          std::views::transform([](const auto& each) { return each->plan_.priority; }));
+std::optional<CopyClass> Transfers::most_urgent() const {
+  std::optional<CopyClass> most;
+  for (const auto& transfer : running_) keep_most_urgent(most, class_of(*transfer));
+  return most;
 }
 
 // None waits for long behind the others, since each asks for no more until it has used its credit.
@@ -259,7 +257,7 @@ bool Transfers::send_chunk(Transfer& transfer) {
   transfer.taken_to_ = std::max(transfer.taken_to_, range.end);
   // A move's pages are frozen from here on. Writes reach a fill's receiver anyway, but never a move's.
   if (plan.purpose == Purpose::kMove && replicator_.any_in(range)) return false;
-  const Claim claim = context_.claim_for(plan.priority);
+  const Claim claim = context_.claim_for(class_of(transfer));
   if (!context_.reached(context_.budget.send_at(claim, pages, context_.now))) return false;
 
   chunk_.pages.clear();
@@ -350,11 +348,11 @@ bool Transfers::wants_credit(Transfer& transfer) {
       transfer.asked_to_ - transfer.acknowledged_to_ >= kMostKeysUnmatched)
     return false;
   const bool has_asked_enough =
-      transfer.turned_down_ ? transfer.asked_to_ != transfer.acknowledged_to_
-                            : transfer.asked_pages_ > 0 &&
-                                  transfer.asked_pages_ >=
-                                      context_.budget.pages_ahead(context_.claim_for(transfer.plan_.priority),
-                                                                  rates_.rate_of(transfer.leaving_));
+      transfer.turned_down_
+          ? transfer.asked_to_ != transfer.acknowledged_to_
+          : transfer.asked_pages_ > 0 &&
+                transfer.asked_pages_ >= context_.budget.pages_ahead(context_.claim_for(class_of(transfer)),
+                                                                     rates_.rate_of(transfer.leaving_));
   if (has_asked_enough && bottleneck_ != Bottleneck::kCeiling) bottleneck_ = Bottleneck::kReceiver;
   return !has_asked_enough;
 }
@@ -381,7 +379,7 @@ bool Transfers::ask(Transfer& transfer) {
       other->at_ceiling_ = other->at_ceiling_ || rates_.are_of_one_job(other->leaving_, transfer.leaving_);
     return true;
   }
-  const uint32_t pages = context_.budget.take(Direction::kOut, context_.claim_for(plan.priority), wanted,
+  const uint32_t pages = context_.budget.take(Direction::kOut, context_.claim_for(class_of(transfer)), wanted,
                                               booking_, context_.now);
   if (pages == 0) {
     bottleneck_ = booking_.cause;
@@ -397,7 +395,8 @@ bool Transfers::ask(Transfer& transfer) {
                         since_chunk < kLongestHold;
   transfer.asked_pages_ += pages;
   transfer.asked_to_ = plan.prefix(store, rest, pages).range.end;
-  asks_.send(partners_.bulk_link(plan.to), {transfer.attempt_, plan.priority, pages}, may_wait);
+  asks_.send(partners_.bulk_link(plan.to),
+             {transfer.attempt_, plan.priority, pages, class_of(transfer).has_rate}, may_wait);
   context_.turn_by(transfer.last_progress_ + context_.settings.link_timeout);
   return true;
 }

@@ -120,7 +120,7 @@ class Transfers {
   }
 
   /// The most urgent of the transfers, if there is any.
-  [[nodiscard]] std::optional<Priority> priority() const;
+  [[nodiscard]] std::optional<CopyClass> most_urgent() const;
   /// What keeps the transfers from going faster, if any has more to ask for.
   [[nodiscard]] Bottleneck bottleneck() const { return bottleneck_; }
   /// For Report::paced.
@@ -128,6 +128,9 @@ class Transfers {
 
  private:
   [[nodiscard]] const Copies* source_of(const TransferPlan& plan) const;
+  [[nodiscard]] CopyClass class_of(const Transfer& transfer) const {
+    return {transfer.plan_.priority, rates_.is_reserved(transfer.leaving_)};
+  }
   [[nodiscard]] Transfer* find(ShardId receiver, uint64_t attempt);
   [[nodiscard]] bool is_at_epoch(Range range, Epoch epoch) const;
   [[nodiscard]] bool has_failed(const Transfer& pulled) const;

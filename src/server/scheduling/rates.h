@@ -19,6 +19,10 @@ class Rates {
     const Pace* pace = pace_of(leaving);
     return pace != nullptr ? pace->pages_per_second : table_.pages_per_second;
   }
+  /// Whether an operator gave that rate.
+  [[nodiscard]] bool is_reserved(ShardId leaving) const {
+    return std::ranges::count(table_.rated, leaving) > 0;
+  }
   [[nodiscard]] Ceiling& ceiling_of(ShardId leaving) {
     const Pace* pace = pace_of(leaving);
     return pace != nullptr ? paced_ceilings_[pace->job] : ceiling_;

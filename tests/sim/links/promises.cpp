@@ -51,7 +51,8 @@ std::string broken_promises(const Story& story, const Findings& found) {
     // Each chunk costs four packets, whatever its size.
     if (story.jitters) require(found.chunk_pages >= 4, "a ceiling makes chunks tiny", found.chunk_pages);
     // Copies that were held up catch up at twice the rate.
-    require(found.peak_rate <= (story.jitters ? 2.1 : 1.5) * story.ceiling, "the rate is not smooth",
+    const bool is_held_up = story.jitters || story.demand == Demand::kSaturated;
+    require(found.peak_rate <= (is_held_up ? 2.1 : 1.5) * story.ceiling, "the rate is not smooth",
             found.peak_rate / story.ceiling);
   }
   require(found.drain_in_repair <= 0.1, "a drain does not give way to a repair", found.drain_in_repair);

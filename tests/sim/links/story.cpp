@@ -50,6 +50,14 @@ Story mostly_writes(Chore chore, double ceiling) {
   return story;
 }
 
+/// The rate needs about a quarter of shards that have no lulls.
+Story rate_on_saturated_shards() {
+  Story story = short_of_cpu(Chore::kReplace, Demand::kSaturated, 10'000, 0);
+  story.copies = 160'000;
+  story.ceiling = 0.22;
+  return story;
+}
+
 Story onto_eleven_others() {
   Story story = short_of_cpu(Chore::kDrain, Demand::kThird, 100, 0);
   story.servers = 12;
@@ -117,6 +125,7 @@ Story draw_story(uint64_t seed) {
       mostly_writes(Chore::kDrain, 0.6),
       mostly_writes(Chore::kReplace, 0.29),
       onto_eleven_others(),
+      rate_on_saturated_shards(),
   };
   Random random(seed);
   Story story = kPlots.at((seed - 1) % kPlots.size());

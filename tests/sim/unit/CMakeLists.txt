@@ -13,6 +13,7 @@ if(NOT PAGEPOOL_SANITIZE)
   add_test(NAME sim_links COMMAND pagepool-sim-links --seeds 21 --jobs 2)
   add_test(NAME sim_links_measured COMMAND pagepool-sim-links --measured-at 1 --seeds 6 --jobs 2)
   add_test(NAME sim_links_slowed COMMAND pagepool-sim-links --measured-at 4 --seeds 2 --jobs 2)
+  add_test(NAME sim_links_rate COMMAND pagepool-sim-links --first 23 --seeds 1)
   add_test(NAME sim_links_tarnby COMMAND pagepool-sim-links --tarnby 10 --first 2 --seeds 2)
   add_test(NAME sim_overload COMMAND pagepool-sim-overload --jobs 2)
   add_test(NAME sim_failover COMMAND pagepool-sim-failover --first 3 --seeds 2 --copies 2000 --jobs 2)
@@ -22,5 +23,6 @@ if(NOT PAGEPOOL_SANITIZE)
   set_tests_properties(sim_failover sim_failover_short_silence sim_judging sim_judging_amid_copies
                        PROPERTIES LABELS sim TIMEOUT 600)
   set_tests_properties(sim_overload sim_scale sim_links sim_links_measured sim_links_slowed sim_links_tarnby
+                       sim_links_rate
                        PROPERTIES LABELS sim TIMEOUT 600)
 endif()
