@@ -12,12 +12,6 @@
 namespace pagepool {
 namespace {
 
-/// A move changes a shard's load. One that slept because it had little would wake for each of its first
-/// accesses.
-bool is_in_a_move(const Shard& shard) {
-  return shard.context() != nullptr && !shard.context()->table.moving.empty();
-}
-
 std::string file_of(uint32_t shard) { return fmt::format("shard-{}", shard); }
 
 /// With fewer, no shard would read the other files, and the pool would give up their pages.
@@ -101,9 +95,7 @@ ServerProcess::ServerProcess(const Config& config, const ShardProfile& profile, 
   }
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardThread& shard = *shards_[index];
-    shard.thread = std::thread([&shard, limit = config.settings.busy_poll] {
-      shard.loop.run(limit, [&] { return is_in_a_move(shard.shard); });
-    });
+    shard.thread = std::thread([&shard, limit = config.settings.busy_poll] { shard.loop.run(limit); });
     pthread_setname_np(shard.thread.native_handle(), fmt::format("shard{}", index).c_str());
   }
 }

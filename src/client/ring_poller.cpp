@@ -5,10 +5,6 @@
 namespace pagepool {
 namespace {
 
-/// A guest polls longer than a shard does. A busy agent takes a millisecond or two to come round to each
-/// guest, and that is when it can least afford to wake them.
-constexpr int kTimesShardsLimit = 8;
-
 /// Time spent polling would then be taken from the program's own work.
 bool has_cpu_quota() {
   static const Resources resources = read_resources();
@@ -19,7 +15,7 @@ bool has_cpu_quota() {
 
 void RingPoller::start(Duration limit) {
   if (poller_ || limit == 0s || has_cpu_quota()) return;
-  poller_.emplace(kTimesShardsLimit * limit, Shyness::kOfGuest);
+  poller_.emplace(limit, Shyness::kOfGuest);
   loop_.keep_rings_awake();
 }
 
@@ -34,7 +30,7 @@ void RingPoller::wait(std::unique_lock<std::mutex>& lock, Instant until, bool ma
   };
   if (may_poll && poller_ && loop_.has_awake_rings()) {
     lock.unlock();
-    poller_->wait(until, false, [&](Duration timeout) {
+    poller_->wait(until, [&](Duration timeout) {
       lock.lock();
       return look(timeout);
     });

@@ -16,17 +16,15 @@ class BusyPoller {
   explicit BusyPoller(Duration limit, Shyness::Rule rule = Shyness::kOfDaemon)
       : limit_(limit), usual_gap_(limit), shyness_(rule) {}
 
-  /// Returns once `look(timeout)` has found something, or at `until`. If `eager`, it polls however seldom
-  /// requests come.
+  /// Returns once `look(timeout)` has found something, or at `until`.
   template <typename Look>
-  void wait(Instant until, bool eager, Look look) {
+  void wait(Instant until, Look look) {
     const Instant start = clock_now();
     if (until <= start) return void(look(Duration{}));
     Instant now = start;
     bool found = false;
-    if (eager || usual_gap_ < limit_ / 2) {
-      for (const Instant end = eager ? until : std::min(until, start + limit_);
-           now < end && shyness_.lets_poll(now);) {
+    if (usual_gap_ < limit_ / 2) {
+      for (const Instant end = std::min(until, start + limit_); now < end && shyness_.lets_poll(now);) {
         found = look(Duration{});
         if (found) break;
         sched_yield();

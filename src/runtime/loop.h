@@ -70,8 +70,8 @@ class Loop {
   [[nodiscard]] bool has_ring_input(bool will_sleep);
 
   /// Settles, waits and dispatches until stop(). While events come often, it polls for up to `busy_poll`
-  /// before it sleeps. Unless that is zero, it also polls for as long as `stays_awake` says.
-  void run(Duration busy_poll = {}, const std::function<bool()>& stays_awake = {});
+  /// before it sleeps.
+  void run(Duration busy_poll = {});
   /// The longest that run() has taken between two waits, in the last minute or two.
   [[nodiscard]] Duration longest_turn() const;
   /// Any thread. Makes run() settle once more and return.
