@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "client_core/order/stripes.h"
 #include "protocol/operations.h"
 
 namespace pagepool {
@@ -44,6 +45,10 @@ void Lineup::line_up(std::span<Request> requests, bool is_alone) {
   }
   std::ranges::sort(written_);
   if (has_marks_) places_.resize(requests.size());
+}
+
+void Lineup::group(size_t places) {
+  if (!has_marks_ && starting_ == State::kUnstarted) order_ = order_by_stripes(requests_, places);
 }
 
 void Lineup::enter(uint64_t cut_at, bool is_queue) {
@@ -94,7 +99,9 @@ bool Lineup::can_start() const {
 }
 
 void Lineup::start_next(ClientCore& core, Instant now) {
-  core.foresee(requests_.subspan(next()));
+  core.foresee([&](size_t count) {
+    return next_ + count < requests_.size() ? &requests_[index_at(next_ + count)] : nullptr;
+  });
   Request& request = requests_[next()];
   const bool writes = is_a_write(request);
   const bool is_ordered = keeps_order(request);

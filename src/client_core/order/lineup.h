@@ -30,13 +30,16 @@ class Lineup : private Gate {
   /// Takes the requests that are not finished. One that is `ambiguous` is only handed back. A write that
   /// `is_alone` may go as one with another call's.
   void line_up(std::span<Request> requests, bool is_alone);
+  /// Then lets new work start in the order that takes the fewest packets. Not for a batch that submit() has
+  /// cut.
+  void group(size_t places);
   /// Gives them their numbers, under the lock. `cut_at` is that of a batch which submit() has cut, or zero.
   /// Failures start oldest first. In a queue, new work starts after them, and otherwise where it lies.
   void enter(uint64_t cut_at, bool is_queue);
 
   [[nodiscard]] bool has_unstarted() const { return unstarted_ > 0; }
   /// The index of the first of those to start.
-  [[nodiscard]] size_t next() const { return order_.empty() ? next_ : order_[next_]; }
+  [[nodiscard]] size_t next() const { return index_at(next_); }
   /// Whether there is a next request, and it need not wait for others to end.
   [[nodiscard]] bool can_start() const;
   void start_next(ClientCore& core, Instant now);
@@ -66,6 +69,7 @@ class Lineup : private Gate {
     uint64_t write = UINT64_MAX;
   };
 
+  [[nodiscard]] size_t index_at(size_t turn) const { return order_.empty() ? turn : order_[turn]; }
   [[nodiscard]] size_t index_of(const Request& request) const { return &request - requests_.data(); }
   [[nodiscard]] Permits::Place place_of(const Request& request) const;
   [[nodiscard]] bool keeps_order(const Request& request) const;
