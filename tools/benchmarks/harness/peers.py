@@ -37,10 +37,10 @@ class Peer:
 
 
 @contextmanager
-def filled_floor(pages: int, shards: int, backups: int = 1) -> Iterator[Peer]:
+def filled_floor(pages: int, shards: int, backups: int = 1, processes_each: int = 0) -> Iterator[Peer]:
     """One process for each shard of the pool. Its backups are on the next servers."""
     cores = machine.plan_cores(shards)
-    ports = processes.free_ports(SERVERS * machine.shards(shards))
+    ports = processes.free_ports(SERVERS * (processes_each or machine.shards(shards)))
     floor = Peer(cores, "floor", pages, ports, [])
     with ExitStack() as stack:
         for i, port in enumerate(ports):
