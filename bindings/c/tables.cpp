@@ -7,6 +7,8 @@
 #undef pagepool_table_look_up_stored
 #undef pagepool_writer_add
 #undef pagepool_writer_insert
+#undef pagepool_writer_update
+#undef pagepool_writer_erase
 
 struct pagepool_table : pagepool::HashTable {};
 
@@ -49,6 +51,27 @@ pagepool_status look_up_by(decltype(&pagepool::HashTable::look_up) look_up, page
   });
 }
 
+pagepool_status count_by(decltype(&pagepool::HashTable::count_keys) count_keys, pagepool_table* table,
+                         uint32_t part, uint32_t parts, uint64_t* count) {
+  return guarded([&] {
+    required(count, "count");
+    *count = std::invoke(count_keys, required(table, "table"), part, parts);
+  });
+}
+
+pagepool::TableShape shape_from(const pagepool_table_shape* shape) {
+  const auto [key_size, value_size, counts, writers, neighbour_bits, expected_keys] =
+      *required(shape, "shape");
+  return {key_size, value_size, counts, writers, neighbour_bits, expected_keys};
+}
+
+pagepool::Field field_from(const pagepool_field& field) {
+  // A number that is too large must stay an unknown one.
+  return {required(field.name, "a field's name"),
+          static_cast<pagepool::Field::Type>(std::min(field.type, 255U)),
+          static_cast<pagepool::Field::Rule>(std::min(field.rule, 255U)), field.count};
+}
+
 template <typename Open>
 pagepool_status give_table(pagepool_table** table, const Open& open) {
   return guarded([&] {
@@ -63,11 +86,21 @@ pagepool_status pagepool_table_create_for(const char* name, const char* input,
                                           const pagepool_table_shape* shape, const pagepool_options* options,
                                           pagepool_table** table) {
   return give_table(table, [&] {
-    const auto [key_size, value_size, counts, writers, neighbour_bits, expected_keys] =
-        *required(shape, "shape");
-    return pagepool::HashTable::create(required(name, "name"), required(input, "input"),
-                                       {key_size, value_size, counts, writers, neighbour_bits, expected_keys},
+    return pagepool::HashTable::create(required(name, "name"), required(input, "input"), shape_from(shape),
                                        options_from(options));
+  });
+}
+
+pagepool_status pagepool_table_create_with_fields(const char* name, const char* input,
+                                                  const pagepool_table_shape* shape,
+                                                  const pagepool_field* fields, size_t field_count,
+                                                  const pagepool_options* options, pagepool_table** table) {
+  return give_table(table, [&] {
+    std::vector<pagepool::Field> all;
+    for (const pagepool_field& field : std::span(required(fields, "fields"), field_count))
+      all.push_back(field_from(field));
+    return pagepool::HashTable::create_with_fields(required(name, "name"), required(input, "input"),
+                                                   shape_from(shape), all, options_from(options));
   });
 }
 
@@ -98,6 +131,18 @@ pagepool_status pagepool_table_get_shape(pagepool_table* table, pagepool_table_s
   });
 }
 
+pagepool_status pagepool_table_get_field(pagepool_table* table, size_t number, pagepool_field* field) {
+  return guarded([&] {
+    const std::vector<pagepool::Field>& all = required(table, "table")->fields();
+    if (number >= all.size())
+      throw pagepool::Error(pagepool::Status::out_of_range,
+                            fmt::format("the table has {} fields", all.size()));
+    const auto& [name, type, rule, count] = all[number];
+    *required(field, "field") = {name.c_str(), static_cast<uint32_t>(type), static_cast<uint32_t>(rule),
+                                 count};
+  });
+}
+
 pagepool_status pagepool_table_get_input(pagepool_table* table, const char** input) {
   // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): the header fills the name up with zeros.
   return guarded([&] { *required(input, "input") = required(table, "table")->input().data(); });
@@ -121,6 +166,20 @@ pagepool_status pagepool_table_scan(pagepool_table* table, uint32_t part, uint32
 pagepool_status pagepool_table_scan_stored(pagepool_table* table, uint32_t part, uint32_t parts,
                                            pagepool_visitor visit, void* user) {
   return scan_by(&pagepool::HashTable::scan_stored, table, part, parts, visit, user);
+}
+
+pagepool_status pagepool_table_count_keys(pagepool_table* table, uint32_t part, uint32_t parts,
+                                          uint64_t* count) {
+  return count_by(&pagepool::HashTable::count_keys, table, part, parts, count);
+}
+
+pagepool_status pagepool_table_count_keys_stored(pagepool_table* table, uint32_t part, uint32_t parts,
+                                                 uint64_t* count) {
+  return count_by(&pagepool::HashTable::count_keys_stored, table, part, parts, count);
+}
+
+pagepool_status pagepool_table_merge(pagepool_table* table) {
+  return guarded([&] { required(table, "table")->merge(); });
 }
 
 pagepool_status pagepool_table_seal(pagepool_table* table) {
@@ -167,6 +226,39 @@ pagepool_status pagepool_writer_insert(pagepool_writer* writer, const void* keys
     writer->writer.insert(array_of<const std::byte>(keys, count, shape.key_size, "keys"),
                           array_of<const std::byte>(values, count, shape.value_size, "values"), position);
   });
+}
+
+pagepool_status pagepool_writer_update(pagepool_writer* writer, const void* keys, const void* values,
+                                       size_t count, uint64_t position, const char* const* only) {
+  return guarded([&] {
+    const pagepool::TableShape& shape = required(writer, "writer")->shape;
+    std::vector<std::string> names;
+    if (only != nullptr) required(*only, "the first of `only`");
+    for (; only != nullptr && *only != nullptr; ++only) names.emplace_back(*only);
+    writer->writer.update(array_of<const std::byte>(keys, count, shape.key_size, "keys"),
+                          array_of<const std::byte>(values, count, shape.value_size, "values"), position,
+                          names);
+  });
+}
+
+pagepool_status pagepool_writer_erase(pagepool_writer* writer, const void* keys, size_t count,
+                                      uint64_t position) {
+  return guarded([&] {
+    const pagepool::TableShape& shape = required(writer, "writer")->shape;
+    writer->writer.erase(array_of<const std::byte>(keys, count, shape.key_size, "keys"), position);
+  });
+}
+
+pagepool_status pagepool_writer_retain(pagepool_writer* writer, const char* field, long double at_least,
+                                       long double at_most, uint64_t position) {
+  return guarded([&] {
+    required(writer, "writer")->writer.retain({field != nullptr ? field : "", at_least, at_most}, position);
+  });
+}
+
+pagepool_status pagepool_writer_barrier(pagepool_writer* writer, uint64_t step, uint64_t timeout_us) {
+  const std::chrono::microseconds timeout(std::min<uint64_t>(timeout_us, INT64_MAX));
+  return guarded([&] { required(writer, "writer")->writer.barrier(step, timeout); });
 }
 
 pagepool_status pagepool_writer_flush(pagepool_writer* writer) {

@@ -1,17 +1,21 @@
 // A hash table that many tasks fill at once. It is exact when they die, and grows as it fills.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <ranges>
 #include <span>
+#include <string>
 #include <string_view>
 #include <type_traits>
+#include <vector>
 
 #include "pagepool/pagepool.hpp"
 #include "pagepool/plain_key.hpp"
+#include "pagepool/table_fields.hpp"
 
 namespace pagepool {
 
@@ -94,12 +98,18 @@ class HashTable {
   /// of the files in their order, say, and the program's settings. Every task gives the same.
   static HashTable create(std::string_view name, std::string_view input, const TableShape& shape,
                           const Options& options = {});
+  /// The same for values with named fields, which take update(). The shape's `value_size` must be that of a
+  /// struct of the fields, and its `counts` is ignored.
+  static HashTable create_with_fields(std::string_view name, std::string_view input, const TableShape& shape,
+                                      const std::vector<Field>& fields, const Options& options = {});
   /// Throws `no_region` unless the table has been made, and `exists` if it holds another input.
   static HashTable open(std::string_view name, std::string_view input, const Options& options = {});
   /// Opens whichever table has that name now, even one that another job has made. It gives no writer.
   static HashTable open_any(std::string_view name, const Options& options = {});
-  /// The same three in `pages`, which has at least one page.
+  /// The same four in `pages`, which has at least one page.
   static HashTable create(std::shared_ptr<PageArray> pages, std::string_view input, const TableShape& shape);
+  static HashTable create_with_fields(std::shared_ptr<PageArray> pages, std::string_view input,
+                                      const TableShape& shape, const std::vector<Field>& fields);
   static HashTable open(std::shared_ptr<PageArray> pages, std::string_view input);
   static HashTable open_any(std::shared_ptr<PageArray> pages);
   /// Says what a table of release 0.5.0 or before holds, and returns it as open() would. Its writers keep
@@ -107,6 +117,8 @@ class HashTable {
   [[nodiscard]] HashTable adopt(std::string_view input, std::uint32_t writers) const;
 
   [[nodiscard]] TableShape shape() const;
+  /// Empty for a table of counts or plain values.
+  [[nodiscard]] const std::vector<Field>& fields() const;
   /// Empty for a table that has yet to be adopted. It lasts as long as this handle.
   [[nodiscard]] std::string_view input() const;
 
@@ -120,10 +132,16 @@ class HashTable {
   /// Visits each key of share `part`, from 1, of `parts`. A key's share never changes.
   void scan(const std::function<void(const Entries&)>& visit, std::uint32_t part = 1,
             std::uint32_t parts = 1) const;
-  /// The same two for a table that may not be whole. They see all that was stored before they began.
+  /// How many keys that share has. It takes about as long as its scan.
+  [[nodiscard]] std::uint64_t count_keys(std::uint32_t part = 1, std::uint32_t parts = 1) const;
+  /// The same three for a table that may not be whole. They see all that was stored before they began.
   void look_up_stored(KeyItems keys, Items<std::byte> values, std::span<bool> found = {}) const;
   void scan_stored(const std::function<void(const Entries&)>& visit, std::uint32_t part = 1,
                    std::uint32_t parts = 1) const;
+  [[nodiscard]] std::uint64_t count_keys_stored(std::uint32_t part = 1, std::uint32_t parts = 1) const;
+  /// Merges what is stored now, which the next look-ups would otherwise have to. Tasks that call it together
+  /// share the work.
+  void merge() const;
   /// Makes the table's region read-only for good, after which it is read from a cache. Tasks that call it
   /// together share the work.
   void seal() const;
@@ -164,8 +182,21 @@ class HashTable::Writer {
   void add(KeyItems keys, Items<const std::byte> amounts, std::uint64_t position);
   /// Gives each key its value. Of two for one key, the one that is stored later stays.
   void insert(KeyItems keys, Items<const std::byte> values, std::uint64_t position);
+  /// Joins each value to its key's, by the rules of the fields. If `only` names any fields, the rest stay as
+  /// they are. A key that is missing is added.
+  void update(KeyItems keys, Items<const std::byte> values, std::uint64_t position,
+              const std::vector<std::string>& only = {});
+  /// Removes those of the keys that are there. One that is given again later starts afresh.
+  void erase(KeyItems keys, std::uint64_t position);
+  /// Erases every key outside the range, whichever writer gave it, as the table stands when this is stored.
+  /// So one writer calls it, between two barriers.
+  void retain(const FieldRange& range, std::uint64_t position);
   /// Returns once everything up to position() is stored.
   void flush();
+  /// Flushes, and waits until every writer has called it with this `step` or a higher one. Steps are from 1.
+  /// A task that is run again passes at once those that are over. Throws `retry` after `timeout`, and names
+  /// the writers that have not come. It may follow finish().
+  void barrier(std::uint64_t step, std::chrono::microseconds timeout = std::chrono::hours(1));
   /// Flushes, and says that the share ends here, for good. It does nothing if the writer has finished.
   void finish();
 

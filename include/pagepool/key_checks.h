@@ -107,5 +107,7 @@ pagepool::KeyedCall<Handle, Rest...> pagepool_checked(pagepool_status (*call)(Ha
 #define pagepool_table_look_up_stored(...) PAGEPOOL_CHECKED_(pagepool_table_look_up_stored, __VA_ARGS__)
 #define pagepool_writer_add(...) PAGEPOOL_CHECKED_(pagepool_writer_add, __VA_ARGS__)
 #define pagepool_writer_insert(...) PAGEPOOL_CHECKED_(pagepool_writer_insert, __VA_ARGS__)
+#define pagepool_writer_update(...) PAGEPOOL_CHECKED_(pagepool_writer_update, __VA_ARGS__)
+#define pagepool_writer_erase(...) PAGEPOOL_CHECKED_(pagepool_writer_erase, __VA_ARGS__)
 
 #endif

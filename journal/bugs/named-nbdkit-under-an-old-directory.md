@@ -15,5 +15,6 @@ It does not know that `*/` makes one name for all jobs either, so it also spared
 **Fix.** A leader repeats a name that begins with `*/` in its answer. Without that, the client library gives `unavailable`, and says to upgrade the directories.
 
 **Cost.** While a directory of 0.5.0 leads, a new nbdkit refuses its first writable connection. One that has taken over goes on.
+The old leader has carried out the refused takeover as far as it could. So it may have fenced a running namesake, and the disk then has no writer until the directories are upgraded.
 
 **Test.** `nbdkit_after_a_rollback`, in `tests/upgrade`. Without the fix the successor opens while the kernel still holds its predecessor's page.

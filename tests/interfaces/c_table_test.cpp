@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <cmath>
 #include <utility>
 
 #include "pagepool/hash_table.h"
@@ -108,6 +109,60 @@ TEST(TableFromC, AWriterThatIsTakenAgainCannotSkipWhatWasGathered) {
   std::array<uint32_t, 2> counts{};
   ASSERT_EQ(pagepool_table_look_up(table, "ATGTAA", 2, counts.data(), nullptr), PAGEPOOL_OK);
   EXPECT_THAT(counts, testing::ElementsAre(1, 1));
+  pagepool_table_close(table);
+}
+
+TEST(TableFromC, FieldsAreUpdatedAndKeysErased) {
+  const LocalPool pool({"--servers", "2", "--memory", "64MiB"});
+  const std::string config = pool.config();
+  const pagepool_options options{.config = config.c_str()};
+  struct Codon {
+    uint16_t count;
+    float best;
+  };
+  const pagepool_table_shape shape{.key_size = 3, .value_size = sizeof(Codon), .writers = 2};
+  std::array<pagepool_field, 2> fields{
+      {{"count", PAGEPOOL_U16, PAGEPOOL_RULE_ADD, 1}, {"best", PAGEPOOL_F32, 256, 1}}};
+  pagepool_table* table = nullptr;
+  const auto create = [&] {
+    return pagepool_table_create_with_fields("codons", "liver", &shape, fields.data(), 2, &options, &table);
+  };
+  EXPECT_EQ(create(), PAGEPOOL_INVALID);
+  EXPECT_THAT(pagepool_last_error(), testing::HasSubstr("\"best\" has an unknown rule"));
+  fields[1].rule = PAGEPOOL_RULE_MAX;
+  ASSERT_EQ(create(), PAGEPOOL_OK);
+  pagepool_field field{};
+  EXPECT_EQ(pagepool_table_get_field(table, 2, &field), PAGEPOOL_OUT_OF_RANGE);
+  ASSERT_EQ(pagepool_table_get_field(table, 1, &field), PAGEPOOL_OK);
+  EXPECT_THAT(field, testing::FieldsAre(testing::StrEq("best"), PAGEPOOL_F32, PAGEPOOL_RULE_MAX, 1));
+
+  pagepool_writer* first = nullptr;
+  pagepool_writer* second = nullptr;
+  ASSERT_EQ(pagepool_writer_take(table, 0, &first), PAGEPOOL_OK);
+  ASSERT_EQ(pagepool_writer_take(table, 1, &second), PAGEPOOL_OK);
+  std::array<Codon, 3> codons{{{1, -3}, {2, -2}, {3, -1}}};
+  const std::array<const char*, 2> only{"best", nullptr};
+  EXPECT_EQ(pagepool_writer_update(first, "ATGTAACCC", codons.data(), 3, 1, nullptr), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_update(first, "TAA", &codons[2], 1, 2, &only[1]), PAGEPOOL_INVALID);
+  EXPECT_EQ(pagepool_writer_update(first, "TAA", &codons[2], 1, 2, only.data()), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_barrier(first, 1, 1000), PAGEPOOL_RETRY);
+  EXPECT_EQ(pagepool_writer_barrier(second, 1, UINT64_MAX), PAGEPOOL_OK);
+  uint64_t keys = 0;
+  EXPECT_EQ(pagepool_table_count_keys(table, 1, 1, &keys), PAGEPOOL_CONFLICT);
+  EXPECT_EQ(pagepool_table_count_keys_stored(table, 1, 1, &keys), PAGEPOOL_OK);
+  EXPECT_EQ(keys, 3);
+  EXPECT_EQ(pagepool_writer_retain(second, "count", 2, INFINITY, 1), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_erase(second, "CCC", 1, 2), PAGEPOOL_OK);
+  for (pagepool_writer* writer : {first, second}) {
+    EXPECT_EQ(pagepool_writer_finish(writer), PAGEPOOL_OK);
+    EXPECT_EQ(pagepool_writer_close(writer), PAGEPOOL_OK);
+  }
+
+  EXPECT_EQ(pagepool_table_merge(table), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_table_count_keys(table, 1, 1, &keys), PAGEPOOL_OK);
+  EXPECT_EQ(keys, 1);
+  ASSERT_EQ(pagepool_table_look_up(table, "TAA", 1, codons.data(), nullptr), PAGEPOOL_OK);
+  EXPECT_THAT(codons[0], testing::FieldsAre(2, -1));
   pagepool_table_close(table);
 }
 

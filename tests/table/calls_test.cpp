@@ -2,6 +2,7 @@
 #include <random>
 
 #include "client/table/bucket.h"
+#include "client/table/filter.h"
 #include "tests/table/fake_pages.h"
 
 namespace pagepool {
@@ -157,7 +158,7 @@ TEST(TableFormat, IsPinned) {
   EXPECT_THAT((Numbers{hash, format.line_of(hash), format.line_size(), offsetof(hashing::Header, seed)}),
               ElementsAre(6455851707495970801, 20, 192, 800));
   EXPECT_THAT((Numbers{offsetof(hashing::Header, log), offsetof(hashing::Header, input),
-                       sizeof(hashing::Header), hashing::Progress::at(5, true).word}),
+                       offsetof(hashing::Header, edits), hashing::Progress::at(5, true).word}),
               ElementsAre(480, 816, 1080, 0x8000000000000005));
   const hashing::Shape named = hashing::Header::plan({.key_size = 20, .writers = 1}, "words").shape();
   const auto* bytes = reinterpret_cast<const std::byte*>(key.data());
@@ -175,12 +176,23 @@ TEST(TableFormat, EachOpensWithItsOwnChecksum) {
     FakeRegion region;
     const hashing::Storage storage(pages_of(region));
     Header header = Header::plan({.value_size = 4, .writers = 4096, .neighbour_bits = 4}, "words", magic);
-    if (magic == Header::kMagic) header.set_input(kInput, 4096);
+    if (magic == Header::kMagic) header.input = {4096, {"liver"}};
     storage.replace({header});
     EXPECT_EQ(HashTable::open_any(pages_of(region)).shape().neighbour_bits, 4U);
     checksums.push_back(storage.header().checksum);
   }
   EXPECT_THAT(checksums, ElementsAre(2802173123, 13380260104793009899U, 8442086307283366258U));
+}
+
+TEST(TableFormat, ThatOfEditsIsPinned) {
+  FakeRegion region;
+  const HashTable table = HashTable::create_with_fields(
+      pages_of(region), kInput, {.value_size = 8, .writers = 1},
+      {{"count", Field::Type::u16, Field::Rule::add}, {"owner", Field::Type::i32, Field::Rule::first}});
+  const hashing::Header header = hashing::Storage(pages_of(region)).header();
+  EXPECT_THAT((Numbers{sizeof(hashing::Header), sizeof(hashing::Filter), header.checksum,
+                       hashing::BucketFormat(header.shape()).entry_size()}),
+              ElementsAre(1384, 18, 12648134766611421530U, 17));
 }
 
 }  // namespace

@@ -141,4 +141,14 @@ inline Status status_of(const std::function<void()>& call) {
   return Status::ok;
 }
 
+/// The message of the Error that `call` throws, or nothing.
+inline std::string message_of(const std::function<void()>& call) {
+  try {
+    call();
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "";
+}
+
 }  // namespace pagepool

@@ -147,6 +147,7 @@ void declare_checkpoints(py::module_& module) {
 void declare_client(py::module_& module) {
   py::class_<Region>(module, "Region")
       .def_property_readonly("name", [](const Region& region) { return py::bytes(region.name); })
+      .def_readonly("id", &Region::id)
       .def_readonly("pages", &Region::pages);
 
   py::class_<Client, ClientHolder>(module, "Client")

@@ -11,6 +11,10 @@ namespace {
 
 namespace py = pybind11;
 using Writer = HashTable::Writer;
+/// A name, a type, a rule and a count.
+using FieldTuple = std::tuple<std::string, uint8_t, uint8_t, uint32_t>;
+/// A double alone would round large integers.
+using Bound = std::variant<int64_t, uint64_t, double>;
 
 Options table_options(std::string config, int64_t timeout_us) {
   return {.config = std::move(config), .timeout = std::chrono::microseconds(timeout_us)};
@@ -19,8 +23,21 @@ Options table_options(std::string config, int64_t timeout_us) {
 Holder<HashTable> hold(HashTable table) { return Holder<HashTable>(new HashTable(std::move(table))); }
 
 Holder<HashTable> create_table(const std::string& name, const std::string& input, const TableShape& shape,
-                               std::string config, int64_t timeout_us) {
-  return hold(HashTable::create(name, input, shape, table_options(std::move(config), timeout_us)));
+                               const std::optional<std::vector<FieldTuple>>& given, std::string config,
+                               int64_t timeout_us) {
+  const Options options = table_options(std::move(config), timeout_us);
+  if (!given) return hold(HashTable::create(name, input, shape, options));
+  std::vector<Field> fields;
+  for (const auto& [field, type, rule, count] : *given)
+    fields.push_back({field, Field::Type{type}, Field::Rule{rule}, count});
+  return hold(HashTable::create_with_fields(name, input, shape, fields, options));
+}
+
+std::vector<FieldTuple> fields_of(const HashTable& table) {
+  std::vector<FieldTuple> all;
+  for (const auto& [name, type, rule, count] : table.fields())
+    all.emplace_back(name, static_cast<uint8_t>(type), static_cast<uint8_t>(rule), count);
+  return all;
 }
 
 Holder<HashTable> open_table(const std::string& name, const std::string& input, std::string config,
@@ -96,6 +113,24 @@ class GuardedWriter {
     const Buffer second(values, Use::kSource);
     wait_for([&](Writer& writer) { (writer.*kCall)(first.bytes(), second.bytes(), position); });
   }
+  void update(py::handle keys, py::handle values, uint64_t position, const std::vector<std::string>& only) {
+    const Buffer first(keys, Use::kSource);
+    const Buffer second(values, Use::kSource);
+    wait_for([&](Writer& writer) { writer.update(first.bytes(), second.bytes(), position, only); });
+  }
+  void erase(py::handle keys, uint64_t position) {
+    const Buffer from(keys, Use::kSource);
+    wait_for([&](Writer& writer) { writer.erase(from.bytes(), position); });
+  }
+  void retain(const std::string& field, Bound at_least, Bound at_most, uint64_t position) {
+    const auto widen = [](auto bound) { return static_cast<long double>(bound); };
+    wait_for([&](Writer& writer) {
+      writer.retain({field, std::visit(widen, at_least), std::visit(widen, at_most)}, position);
+    });
+  }
+  void barrier(uint64_t step, int64_t timeout_us) {
+    wait_for([&](Writer& writer) { writer.barrier(step, std::chrono::microseconds(timeout_us)); });
+  }
 
  private:
   Writer& idle() {
@@ -143,6 +178,10 @@ void declare_tables(py::module_& module) {
       .def("add_ones", &GuardedWriter::add_ones)
       .def("add", &GuardedWriter::give_pairs<&Writer::add>)
       .def("insert", &GuardedWriter::give_pairs<&Writer::insert>)
+      .def("update", &GuardedWriter::update)
+      .def("erase", &GuardedWriter::erase)
+      .def("retain", &GuardedWriter::retain)
+      .def("barrier", &GuardedWriter::barrier)
       .def("flush", &GuardedWriter::store<&Writer::flush>)
       .def("finish", &GuardedWriter::store<&Writer::finish>)
       .def("is_finished", &GuardedWriter::is_finished);
@@ -154,6 +193,10 @@ void declare_tables(py::module_& module) {
       .def("adopt", &adopt, waits)
       .def("input", &HashTable::input)
       .def("shape", &HashTable::shape)
+      .def("fields", &fields_of)
+      .def("count_keys", &HashTable::count_keys, waits)
+      .def("count_keys_stored", &HashTable::count_keys_stored, waits)
+      .def("merge", &HashTable::merge, waits)
       .def("writer", &take_writer)
       .def("look_up", &look_up<&HashTable::look_up>)
       .def("look_up_stored", &look_up<&HashTable::look_up_stored>)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeVar, Union
 
 from . import _native
 from ._errors import (
-    BY_STATUS, Ambiguous, Error, Interrupted, Invalid, Unfinished,
+    BY_STATUS, Ambiguous, Error, Interrupted, Invalid, NoRegion, Unfinished,
 )
 from ._native import Batch, CheckpointOptions, Operation
 
@@ -54,6 +54,14 @@ def _size(pages: int) -> int:
 def _encoded(name: str) -> bytes:
     """An older client may have given a region a name that is not UTF-8."""
     return str.encode(name, errors="surrogateescape")
+
+
+def _pinned(config: str | os.PathLike[str]) -> bytes:
+    """The pool's file, by a name that another process can use."""
+    path = os.fsencode(config) or os.environb.get(b"PAGEPOOL_CONFIG", b"")
+    if not path or os.path.isabs(path):
+        return path
+    return os.path.join(os.getcwdb(), path)
 
 
 def _name_of(region: _native.Region) -> str:
@@ -151,6 +159,10 @@ class Client:
             os.fsencode(config), _encoded(name), _microseconds(timeout),
             _microseconds(directory_timeout), max(max_in_flight, 0),
             _encoded(job))
+        self._connect_again = None if name else partial(
+            Client, os.fsdecode(_pinned(config)), timeout=timeout,
+            directory_timeout=directory_timeout, max_in_flight=max_in_flight,
+            job=job)
 
     def __enter__(self) -> Client:
         return self
@@ -272,6 +284,13 @@ class Client:
         raise failure.pop()  # A variable would tie it to its own traceback.
 
 
+def _open_again(connect: Callable[[], Client], name: str, id: int) -> Region:
+    region = connect().open_region(name)
+    if region._region.id != id:
+        raise NoRegion(f"the region {name} has been dropped and made again")
+    return region
+
+
 class Region:
     """A named array of pages, from Client.create_region or open_region.
 
@@ -294,6 +313,14 @@ class Region:
         self._region = region
         self.name = _name_of(region)
         self.pages = region.pages
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Each copy connects a client of its own, with the same options."""
+        if self._client._connect_again is None:
+            raise Invalid("a region of a client that has a name cannot be "
+                          "pickled, since a takeover would not fence its copy")
+        return _open_again, (
+            self._client._connect_again, self.name, self._region.id)
 
     def grow(self, pages: int) -> None:
         """Adds pages of zeros until the region has at least `pages`.

@@ -2,24 +2,20 @@
 
 from __future__ import annotations
 
+import math
 import os
-from collections.abc import Callable
-from functools import cache
-from importlib import import_module
+from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property
 from mmap import mmap
-from typing import Any
+from typing import Any, NamedTuple
 
-from . import _native
-from ._client import _encoded, _microseconds
-from ._errors import Invalid
+from . import _fields, _native
+from ._arrays import numpy as _numpy
+from ._client import _encoded, _microseconds, _pinned
+from ._errors import Exists, Invalid
 
 _INTEGER_SIZES = (1, 2, 4, 8)
-
-
-@cache
-def _numpy() -> Any:
-    """The rest of the package works without it."""
-    return import_module("numpy")
+_PIECE_BYTES = 8 << 20
 
 
 def _input(name: str) -> bytes:
@@ -107,34 +103,104 @@ def _items(given: Any, size: int, what: str) -> Any:
     return array
 
 
+def _bound(value: float) -> int | float:
+    """An int stays one, since a float would round it."""
+    if not hasattr(value, "__float__"):
+        raise Invalid(f"a bound must be a number, unlike {value!r}")
+    return int(value) if hasattr(value, "__index__") else float(value)
+
+
+class _Options(NamedTuple):
+    """What it takes to open a table again."""
+    name: str
+    config: bytes
+    timeout_us: int
+
+    @staticmethod
+    def of(
+        name: str, config: str | os.PathLike[str], timeout: float,
+    ) -> _Options:
+        return _Options(name, _pinned(config), _microseconds(timeout))
+
+
+def _open_again(options: _Options, input: str, may_write: bool) -> HashTable:
+    """A table that has taken the name since must hold the same input."""
+    name, config = _encoded(options.name), options.config
+    table = (
+        _native.HashTable.open(name, _input(input), config, options.timeout_us)
+        if may_write
+        else _native.HashTable.open_any(name, config, options.timeout_us))
+    if table.input() != input:
+        raise Exists(f'the table now holds the input "{table.input()}", and '
+                     f'not "{input}"')
+    return HashTable(table, options, may_write)
+
+
 class HashTable:
-    """Maps keys of one size to counts, or to values of one size.
+    """Maps keys of one size to counts, records, or values of one size.
 
     Many tasks fill it at once. It is exact when they die, and grows as it
-    fills. Any thread may use it, but a child process must open its own.
+    fills. Any thread may use it, but a child process must open its own, as
+    unpickling it does. A `with` block closes it.
 
     It holds one input, of which each of its writers has a share. It is whole
     once they have all finished. Until then look_up(), contains(), scan() and
     seal() raise Conflict.
 
     An array has an item or a row for each key or value. Integers of another
-    size are converted if they fit. What comes back is unsigned integers, or
-    for other sizes raw items, which view() turns into any dtype.
+    size are converted if they fit. What comes back has the table's `dtype`:
+    records if it has fields, and otherwise unsigned integers, or for other
+    sizes raw items, which view() turns into any dtype.
     """
 
-    def __init__(self, table: _native.HashTable) -> None:
-        self._table = table
+    def __init__(
+        self, table: _native.HashTable, options: _Options, may_write: bool,
+    ) -> None:
+        self._open: _native.HashTable | None = table
+        self._options = options
+        self._may_write = may_write
+        self.name = options.name
         self.input = table.input()
         self.key_size = table.shape().key_size
         self.value_size = table.shape().value_size
         self.writers = table.shape().writers
+        self.fields = _fields.described(table.fields())
+        self._fields = table.fields()
+
+    def __enter__(self) -> HashTable:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _open_again, (self._options, self.input, self._may_write)
+
+    def close(self) -> None:
+        """Frees this handle. The table stays, and its writers go on."""
+        self._open = None
+
+    @cached_property
+    def dtype(self) -> Any:
+        """Of the values that come back."""
+        if self._fields:
+            return _fields.dtype_of(self._fields)
+        return _numpy().dtype(_dtype(self.value_size))
+
+    @property
+    def _table(self) -> _native.HashTable:
+        table = self._open
+        if table is None:
+            raise Invalid("the table is closed")
+        return table
 
     @classmethod
     def create(
         cls, name: str, *, input: str, writers: int, key_size: int = 8,
-        value_size: int = 8, counts: bool = True, neighbour_bits: int = 0,
-        expected_keys: int = 0, config: str | os.PathLike[str] = "",
-        timeout: float = 60,
+        value_size: int = 8, counts: bool = True,
+        fields: Iterable[tuple[str, Any, str]] | None = None,
+        neighbour_bits: int = 0, expected_keys: int = 0,
+        config: str | os.PathLike[str] = "", timeout: float = 60,
     ) -> HashTable:
         """Makes the table, or joins it if another task has.
 
@@ -142,7 +208,14 @@ class HashTable:
         the content of the files in their order, say, and the program's
         settings. `writers` is the number of shares. Raises Exists if the
         table has others.
+
+        `fields` takes the place of `value_size` and `counts`. Each is a name,
+        a dtype, and a rule: "add", "min", "max", "or", "first" or "last".
         """
+        native = None if fields is None else _fields.native_fields(fields)
+        if native is not None:
+            value_size = _fields.dtype_of(native).itemsize
+        options = _Options.of(name, config, timeout)
         shape = _native.TableShape(
             _number(key_size, 32, "key_size"),
             _number(value_size, 32, "value_size"), counts,
@@ -150,8 +223,8 @@ class HashTable:
             _number(neighbour_bits, 32, "neighbour_bits"),
             _number(expected_keys, 64, "expected_keys"))
         return cls(_native.HashTable.create(
-            _encoded(name), _input(input), shape, os.fsencode(config),
-            _microseconds(timeout)))
+            _encoded(name), _input(input), shape, native, options.config,
+            options.timeout_us), options, may_write=True)
 
     @classmethod
     def open(
@@ -159,9 +232,10 @@ class HashTable:
         timeout: float = 60,
     ) -> HashTable:
         """Raises NoRegion if there is no table, or Exists if another's."""
+        options = _Options.of(name, config, timeout)
         return cls(_native.HashTable.open(
-            _encoded(name), _input(input), os.fsencode(config),
-            _microseconds(timeout)))
+            _encoded(name), _input(input), options.config, options.timeout_us,
+        ), options, may_write=True)
 
     @classmethod
     def open_any(
@@ -169,8 +243,10 @@ class HashTable:
         timeout: float = 60,
     ) -> HashTable:
         """Opens whichever table has that name now. It gives no writer."""
+        options = _Options.of(name, config, timeout)
         return cls(_native.HashTable.open_any(
-            _encoded(name), os.fsencode(config), _microseconds(timeout)))
+            _encoded(name), options.config, options.timeout_us,
+        ), options, may_write=False)
 
     def adopt(self, *, input: str, writers: int) -> HashTable:
         """Says what a table of release 0.5.0 or before holds, and opens it.
@@ -179,7 +255,8 @@ class HashTable:
         sealed. Those releases can no longer use it.
         """
         return HashTable(self._table.adopt(
-            _input(input), _number(writers, 32, "writers")))
+            _input(input), _number(writers, 32, "writers"),
+        ), self._options, may_write=True)
 
     def writer(self, number: int) -> Writer:
         """Takes over the writer of share `number`, such as the task's rank."""
@@ -198,6 +275,17 @@ class HashTable:
         """The keys and the values of share `part`, from 1, of `parts`."""
         return self._scan(self._table.scan, part, parts)
 
+    def scan_pieces(
+        self, part: int = 1, parts: int = 1,
+    ) -> Iterator[tuple[Any, Any]]:
+        """Gives what scan() would, some 8 MiB at a time."""
+        return self._pieces(self.scan, part, parts)
+
+    def count_keys(self, part: int = 1, parts: int = 1) -> int:
+        """How many keys that share has. It takes as long as its scan."""
+        return self._table.count_keys(
+            _number(part, 32, "part"), _number(parts, 32, "parts"))
+
     def look_up_stored(self, keys: Any) -> Any:
         """Like look_up(), in what is stored so far."""
         return self._look_up(self._table.look_up_stored, keys)[0]
@@ -209,6 +297,24 @@ class HashTable:
     def scan_stored(self, part: int = 1, parts: int = 1) -> tuple[Any, Any]:
         """Like scan(), of what is stored so far."""
         return self._scan(self._table.scan_stored, part, parts)
+
+    def scan_pieces_stored(
+        self, part: int = 1, parts: int = 1,
+    ) -> Iterator[tuple[Any, Any]]:
+        """Like scan_pieces(), of what is stored so far."""
+        return self._pieces(self.scan_stored, part, parts)
+
+    def count_keys_stored(self, part: int = 1, parts: int = 1) -> int:
+        """Like count_keys(), of what is stored so far."""
+        return self._table.count_keys_stored(
+            _number(part, 32, "part"), _number(parts, 32, "parts"))
+
+    def merge(self) -> None:
+        """Merges what is stored now, as the next look-ups would have to.
+
+        Tasks that call it together share the work.
+        """
+        self._table.merge()
 
     def seal(self) -> None:
         """Makes the table read-only for good, so that reads are cached.
@@ -225,6 +331,25 @@ class HashTable:
         """Discards the table for every task."""
         self._table.drop()
 
+    @staticmethod
+    def _pieces(
+        scan: Callable[[int, int], tuple[Any, Any]], part: int, parts: int,
+    ) -> Iterator[tuple[Any, Any]]:
+        """A share is the sum of its halves, so pieces double while small."""
+        if not 1 <= _number(part, 32, "part") <= _number(parts, 32, "parts"):
+            raise Invalid("a part is numbered from 1 to the number of parts")
+        part, parts = int(part), int(parts)
+        pieces = 1 << min(20, 32 - parts.bit_length())
+        done = 0
+        while done < pieces:
+            keys, values = scan((part - 1) * pieces + done + 1, parts * pieces)
+            done += 1
+            is_small = keys.nbytes + values.nbytes < _PIECE_BYTES // 2
+            if is_small and done % 2 == 0:
+                pieces, done = pieces // 2, done // 2
+            if len(keys):
+                yield keys, values
+
     def _scan(
         self, call: Callable[[int, int], tuple[Any, Any]], part: int,
         parts: int,
@@ -232,14 +357,13 @@ class HashTable:
         keys, values = call(
             _number(part, 32, "part"), _number(parts, 32, "parts"))
         found = _numpy().frombuffer(keys, _dtype(self.key_size))
-        return found, _numpy().ndarray(
-            len(found), _dtype(self.value_size), values)
+        return found, _numpy().ndarray(len(found), self.dtype, values)
 
     def _look_up(
         self, call: Callable[[Any, Any, Any], None], keys: Any,
     ) -> tuple[Any, Any]:
         keys = _items(keys, self.key_size, "a key")
-        values = _numpy().empty(len(keys), _dtype(self.value_size))
+        values = _numpy().empty(len(keys), self.dtype)
         found = _numpy().empty(len(keys), bool)
         call(keys, values, found)
         return values, found
@@ -290,6 +414,47 @@ class Writer:
         self._writer.insert(_items(keys, self._table.key_size, "a key"),
                             _items(values, self._table.value_size, "a value"),
                             _number(position, 64, "a position"))
+
+    def update(self, keys: Any, values: Any, *, position: int) -> None:
+        """Joins each value to its key's, by the rules of the fields.
+
+        `values` is NumPy records, or a dict with an array or one number for
+        each field. Fields that it lacks stay as they are. A key that is
+        missing is added.
+        """
+        if not self._table.fields:
+            raise Invalid("only a table with fields takes update()")
+        keys = _items(keys, self._table.key_size, "a key")
+        records, names = _fields.records_of(
+            values, self._table.dtype, len(keys))
+        self._writer.update(
+            keys, records, _number(position, 64, "a position"), names)
+
+    def erase(self, keys: Any, *, position: int) -> None:
+        """Removes those of the keys that are there."""
+        self._writer.erase(_items(keys, self._table.key_size, "a key"),
+                           _number(position, 64, "a position"))
+
+    def retain(
+        self, field: str = "", *, at_least: float = -math.inf,
+        at_most: float = math.inf, position: int,
+    ) -> None:
+        """Erases every key whose field, or count, is outside the bounds.
+
+        It goes for the keys of all writers, as the table stands when this is
+        stored. So one writer calls it, between two barriers.
+        """
+        self._writer.retain(field, _bound(at_least), _bound(at_most),
+                            _number(position, 64, "a position"))
+
+    def barrier(self, step: int, *, timeout: float = 3600) -> None:
+        """Flushes, and waits until every writer has reached `step`, from 1.
+
+        A task that is run again passes at once the steps that are over.
+        Raises Retry after `timeout`, and names the writers that have not come.
+        """
+        self._writer.barrier(
+            _number(step, 64, "a step"), _microseconds(timeout))
 
     def flush(self) -> None:
         """Returns once everything up to `position` is stored."""

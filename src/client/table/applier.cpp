@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "client/table/filter.h"
 #include "client/table/splitting.h"
 
 namespace pagepool::hashing {
@@ -33,7 +34,13 @@ std::vector<Applier::Update> Applier::sort_by_bucket(const Header& header, Parti
                                  all_columns = header.buckets.first_size](const auto format) {
       uint64_t offset = 0;
       for (uint64_t slice = 0; slice < slices.size(); ++slice) {
-        const size_t step = slices[slice].has_values ? format.entry_size() : format.key_size();
+        if (slices[slice].form == Form::kFilter) {
+          for (uint64_t bucket = 0; bucket < columns << depth; ++bucket)
+            visit(bucket, Record{offset, 0, slice});
+          offset += slices[slice].size;
+          continue;
+        }
+        const size_t step = format.record_size(slices[slice].form);
         for (const uint64_t end = offset + slices[slice].size; offset < end; offset += step) {
           const uint64_t hash = format.hash(bytes + offset);
           const uint64_t column = scale(hash, all_columns) - first_column;
@@ -68,6 +75,8 @@ Applier::Outcome Applier::try_updates(const Header& header, std::span<const Slic
     reads.push_back(Request::read({}, update.page, buckets_[reads.size()].page()));
   storage_.run(reads);
 
+  const Shape shape = header.shape();
+  const FieldRules rules(header);
   std::vector<Request> writes;
   std::vector<Update> written;
   for (size_t i = 0; i < updates.size(); ++i) {
@@ -77,7 +86,7 @@ Applier::Outcome Applier::try_updates(const Header& header, std::span<const Slic
     const std::span fresh(std::ranges::partition_point(updates[i].records, is_taken),
                           updates[i].records.end());
     if (fresh.empty()) continue;
-    if (!fill(header.shape(), slices, fresh, bucket)) return Outcome::kFull;
+    if (!fill(shape, rules, slices, fresh, bucket)) return Outcome::kFull;
     bucket.batches = slices.back().batch;
     writes.push_back(Request::write_if({}, updates[i].page, bucket.page(), reads[i].version));
     written.push_back(updates[i]);
@@ -90,14 +99,25 @@ Applier::Outcome Applier::try_updates(const Header& header, std::span<const Slic
   return Outcome::kDone;
 }
 
-bool Applier::fill(const Shape& shape, std::span<const Slice> slices, std::span<const Record> records,
-                   Bucket& bucket) const {
-  return with_format(shape, [slices, records, &bucket, bytes = bytes_.data()](const auto format) {
+bool Applier::fill(const Shape& shape, const FieldRules& rules, std::span<const Slice> slices,
+                   std::span<const Record> records, Bucket& bucket) const {
+  return with_format(shape, [slices, records, &rules, &bucket, bytes = bytes_.data()](const auto format) {
     for (const Record record : records) {
       const std::byte* key = bytes + record.offset;
+      const Form form = slices[record.slice].form;
+      if (form == Form::kFilter) {
+        format.retain(bucket, std::bind_front(&Filter::keeps, load<Filter>(key)));
+        continue;
+      }
+      const std::byte* given = form == Form::kKeys ? kOne.data() : key + format.key_size();
+      const auto chosen = form == Form::kEdits ? load<FieldMask>(given + format.value_size()) : kAllFields;
+      if (chosen == 0) {
+        format.erase(bucket, record.line, key);
+        continue;
+      }
       std::byte* value = format.claim(bucket, record.line, key);
       if (value == nullptr) return false;
-      format.update(value, slices[record.slice].has_values ? key + format.key_size() : kOne.data());
+      rules.empty() ? format.update(value, given) : rules.update(value, given, chosen);
     }
     return true;
   });

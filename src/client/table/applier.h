@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/table/bucket.h"
+#include "client/table/fields.h"
 #include "client/table/log.h"
 
 namespace pagepool::hashing {
@@ -40,9 +41,10 @@ class Applier {
                                                    std::span<const Slice> slices);
   [[nodiscard]] Outcome try_updates(const Header& header, std::span<const Slice> slices,
                                     std::span<const Update> updates, std::vector<Update>& again);
-  /// False if they do not fit.
-  [[nodiscard]] bool fill(const Shape& shape, std::span<const Slice> slices, std::span<const Record> records,
-                          Bucket& bucket) const;
+  /// False if a key does not fit when its record's turn comes, even if later ones erase. So every task finds
+  /// a bucket full at the same record, however many batches it takes at once.
+  [[nodiscard]] bool fill(const Shape& shape, const FieldRules& rules, std::span<const Slice> slices,
+                          std::span<const Record> records, Bucket& bucket) const;
 
   const Storage& storage_;
   // Kept between calls, since new memory costs more than the work does.

@@ -35,6 +35,24 @@ struct Bucket {
   return hash & ((uint64_t{1} << depth) - 1);
 }
 
+/// `bytes` need not be aligned.
+template <typename Value>
+[[nodiscard]] Value load(const std::byte* bytes) {
+  Value value{};
+  std::memcpy(&value, bytes, sizeof value);
+  return value;
+}
+
+template <typename Number>
+[[nodiscard]] Number saturated_sum(Number held, Number amount) {
+  if constexpr (std::is_integral_v<Number>) {
+    if (!__builtin_add_overflow(held, amount, &held)) return held;
+    return amount > 0 ? std::numeric_limits<Number>::max() : std::numeric_limits<Number>::min();
+  } else {
+    return held + amount;
+  }
+}
+
 /// The sizes within a bucket. If `kKeySize` is not zero it is the key's, and the compiler makes use of that.
 template <size_t kKeySize = 0>
 class BucketFormat {
@@ -47,7 +65,14 @@ class BucketFormat {
 
   [[nodiscard]] size_t key_size() const { return kKeySize != 0 ? kKeySize : shape_.key_size; }
   [[nodiscard]] size_t value_size() const { return shape_.value_size; }
-  [[nodiscard]] size_t entry_size() const { return key_size() + value_size(); }
+  [[nodiscard]] size_t entry_size() const {
+    return key_size() + value_size() + (shape_.notes_set_fields ? 1 : 0);
+  }
+  /// In a batch of keys, in any form.
+  [[nodiscard]] size_t record_size(Form form) const {
+    return key_size() + (form == Form::kKeys ? 0 : value_size()) +
+           (form == Form::kEdits ? sizeof(FieldMask) : 0);
+  }
   [[nodiscard]] size_t line_size() const { return line_size_; }
   [[nodiscard]] size_t lines() const { return lines_; }
   /// The mean load at which a full bucket is six standard deviations away.
@@ -107,6 +132,40 @@ class BucketFormat {
     }
     return nullptr;
   }
+  /// Copies another bucket's entry, for which there must be room.
+  void put(Bucket& bucket, uint64_t hash, const std::byte* entry) const {
+    std::copy(entry + key_size(), entry + entry_size(), claim(bucket, line_of(hash), entry));
+  }
+  /// Keys that had found the line full move back, so that each is still in the first from its own with room.
+  void erase(Bucket& bucket, size_t home, const std::byte* key) const {
+    std::byte* const value = find(bucket, home, key);
+    if (value == nullptr) return;
+    size_t hole = static_cast<size_t>(value - bucket.lines.data()) / line_size_;
+    bool was_full = is_full(&bucket.lines[hole * line_size_]);
+    remove(&bucket.lines[hole * line_size_], value - key_size());
+    for (size_t at = after(hole); was_full && at != hole; at = after(at)) {
+      std::byte* const line = &bucket.lines[at * line_size_];
+      was_full = is_full(line);
+      const auto steps_from = [&](size_t start) { return (at + lines_ - start) % lines_; };
+      for (std::byte* entry = line; entry < line + entries_in(line) * entry_size(); entry += entry_size()) {
+        const uint64_t hashed = hash(entry);
+        if (steps_from(line_of(hashed)) < steps_from(hole)) continue;
+        put(bucket, hashed, entry);
+        remove(line, entry);
+        hole = at;
+        break;
+      }
+    }
+  }
+  /// Erases the keys whose values `keeps` refuses.
+  template <typename Keeps>
+  void retain(Bucket& bucket, const Keeps& keeps) const {
+    const Bucket whole = bucket;
+    bucket.lines = {};
+    for_each(whole, [&](const std::byte* key) {
+      if (keeps(key + key_size())) put(bucket, hash(key), key);
+    });
+  }
   void copy_value(std::byte* to, const std::byte* from) const {
     if (value_size() == 8) {
       std::memcpy(to, from, 8);
@@ -145,13 +204,17 @@ class BucketFormat {
     return word;
   }
 
+  /// It leaves zeros, which claim() gives to the next key.
+  void remove(std::byte* line, std::byte* entry) const {
+    const size_t left = entries_in(line) - 1;
+    std::memmove(entry, line + left * entry_size(), entry_size());
+    std::memset(line + left * entry_size(), 0, entry_size());
+    line[line_size_ - 1] = static_cast<std::byte>(left);
+  }
+
   template <typename Count>
   static void add(std::byte* value, const std::byte* given) {
-    Count count = 0;
-    Count amount = 0;
-    std::memcpy(&count, value, sizeof count);
-    std::memcpy(&amount, given, sizeof amount);
-    if (__builtin_add_overflow(count, amount, &count)) count = std::numeric_limits<Count>::max();
+    const Count count = saturated_sum(load<Count>(value), load<Count>(given));
     std::memcpy(value, &count, sizeof count);
   }
 

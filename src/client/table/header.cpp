@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/table/barrier_layout.h"
 #include "client/table/bucket.h"
 #include "runtime/require.h"
 
@@ -12,9 +13,17 @@ namespace {
 constexpr double kRoomOfTable = 9;
 constexpr double kRoomOfBuckets = 7;
 
+bool needs_set_fields(const StoredFields& fields) {
+  return std::ranges::any_of(fields, [](const StoredField& field) {
+    return field.rule == Field::Rule::min || field.rule == Field::Rule::max ||
+           field.rule == Field::Rule::first;
+  });
+}
+
 }  // namespace
 
-Header Header::plan(const TableShape& shape, std::string_view name, uint64_t magic) {
+Header Header::plan(const TableShape& shape, std::string_view name, uint64_t magic,
+                    const StoredFields& fields) {
   require(shape.key_size >= 1 && shape.key_size <= kLongestItem, "a table's key has 1 to 32 bytes");
   require(shape.value_size <= kLongestItem, "a table's value has at most 32 bytes");
   require(!shape.counts || shape.value_size == 4 || shape.value_size == 8, "a count has 4 or 8 bytes");
@@ -23,7 +32,8 @@ Header Header::plan(const TableShape& shape, std::string_view name, uint64_t mag
   require(shape.neighbour_bits <= 4, "neighbour_bits is at most 4");
   require(shape.expected_keys <= uint64_t{1} << 40U, "expected_keys is at most 2^40");
 
-  const uint64_t pages = shape.expected_keys / BucketFormat({shape}).likely_keys() + 1;
+  const uint64_t pages =
+      shape.expected_keys / BucketFormat(Shape{shape, 0, 0, needs_set_fields(fields)}).likely_keys() + 1;
   const uint64_t partitions = std::clamp<uint64_t>(std::bit_ceil(pages / 1024), 256, 16384);
   Header header{.magic = magic,
                 .key_size = shape.key_size,
@@ -37,7 +47,8 @@ Header Header::plan(const TableShape& shape, std::string_view name, uint64_t mag
                 .least_merged = 4096,
                 .batch_bytes = std::max<uint64_t>(4 << 20, partitions * kPageSize),
                 .buckets = {(pages + partitions - 1) / partitions * partitions},
-                .log = {256}};
+                .log = {256},
+                .edits = {fields}};
   header.lay_out();
   if (magic == kFirstMagic) return header;
 
@@ -64,7 +75,11 @@ void Header::lay_out() {
 void Header::set_input(std::string_view name, uint64_t shares) {
   input = {.shares = shares};
   name.copy(input.name.data(), input.name.size());
+  edits.barrier_page = end;
+  end += BarrierLayout(*this).pages();
 }
+
+Shape Header::shape() const { return {given_shape(), seed, parted_bits, needs_set_fields(edits.fields)}; }
 
 TableShape Header::given_shape() const {
   return {.key_size = static_cast<uint32_t>(key_size),

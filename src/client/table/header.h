@@ -14,10 +14,28 @@ namespace pagepool::hashing {
 struct Shape : TableShape {
   uint64_t seed = 0;
   uint64_t parted_bits = 0;
+  /// A FieldMask follows each value in a bucket, since some rule must tell a field that was never given from
+  /// 0.
+  bool notes_set_fields = false;
 
   /// Keys that differ only in so many low bits have one hash.
   [[nodiscard]] uint64_t group_bits() const { return neighbour_bits - parted_bits; }
 };
+
+/// A bit for each field, from the lowest.
+using FieldMask = uint8_t;
+inline constexpr FieldMask kAllFields = 0xff;
+
+struct StoredField {
+  std::array<char, 32> name{};  ///< Ends with a zero.
+  Field::Type type{};
+  Field::Rule rule{};
+  uint8_t offset = 0;
+  uint8_t count = 0;  ///< 0 past the last field.
+
+  bool operator==(const StoredField&) const = default;
+};
+using StoredFields = std::array<StoredField, 8>;
 
 /// An array of pages that doubles by taking new ones at the table's end, so that none ever moves.
 struct Area {
@@ -42,10 +60,19 @@ struct BatchAddress {
   [[nodiscard]] uint64_t first_page() const { return word & ((uint64_t{1} << kPageBits) - 1); }
 };
 
+/// What each record of a batch is.
+enum class Form : uint8_t {
+  kKeys = 0,  ///< A key, whose count rises by 1.
+  kEdits =
+      1,  ///< A key, a value, and a FieldMask of what counts in that. With no bit set, it erases the key.
+  kPairs = 2,   ///< A key and a value.
+  kFilter = 3,  ///< A Filter, which each partition has once.
+};
+
 /// A batch begins with one of these for each partition and one for its end. Its records follow.
 struct SliceStart {
-  uint64_t offset : 63;
-  uint64_t has_values : 1;  ///< If not, a record is only a key, whose count rises by 1.
+  uint64_t offset : 62;
+  uint64_t form : 2;
 };
 
 /// How far every bucket of a partition has come. Both only rise.
@@ -103,11 +130,21 @@ struct Header {
     std::array<char, 256> name{};  ///< Filled up with zeros.
   };
 
+  /// What a table needs to be edited.
+  struct Edits {
+    StoredFields fields{};
+    uint64_t last_filter = 0;   ///< The number of the last batch that has one.
+    uint64_t barrier_page = 0;  ///< 0 until the table has its input.
+
+    bool operator==(const Edits&) const = default;
+  };
+
   /// Throws `invalid` for a shape that is past the limits.
-  static Header plan(const TableShape& shape, std::string_view name = {}, uint64_t magic = kMagic);
+  static Header plan(const TableShape& shape, std::string_view name = {}, uint64_t magic = kMagic,
+                     const StoredFields& fields = {});
   /// Places the areas, once the sizes are set.
   void lay_out();
-  /// The name must fit.
+  /// The name must fit. It also puts the barrier's pages at the table's end.
   void set_input(std::string_view name, uint64_t shares);
   [[nodiscard]] bool has_input() const { return input.shares != 0; }
   [[nodiscard]] std::string_view input_name() const {
@@ -117,7 +154,10 @@ struct Header {
     return magic == kMagic || magic == kSecondMagic || magic == kFirstMagic;
   }
   [[nodiscard]] TableShape given_shape() const;
-  [[nodiscard]] Shape shape() const { return {given_shape(), seed, parted_bits}; }
+  [[nodiscard]] Shape shape() const;
+  [[nodiscard]] std::span<const StoredField> fields() const {
+    return {edits.fields.begin(), std::ranges::find(edits.fields, 0, &StoredField::count)};
+  }
   /// The log grows until a round has this many pages.
   [[nodiscard]] uint64_t pages_in_round() const;
 
@@ -169,6 +209,7 @@ struct Header {
   uint64_t parted_bits = 0;  ///< The highest neighbour bits, if a bucket would hold too few whole groups.
 
   Input input;  ///< Zeros in the first two formats, until the table is adopted.
+  Edits edits;  ///< Likewise.
 };
 
 static_assert(std::has_unique_object_representations_v<Header> && sizeof(Header) <= kPageSize);

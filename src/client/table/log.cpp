@@ -60,7 +60,7 @@ std::optional<std::vector<Slice>> find_slices(const Storage& storage, const Head
     const uint64_t end = starts[(i + 1) * width - 1].offset;
     if (first == end) continue;
     slices.push_back({after + 1 + i, addresses[i].first_page() * kPageSize + first, end - first,
-                      starts[i * width].has_values != 0});
+                      static_cast<Form>(starts[i * width].form)});
   }
   return slices;
 }

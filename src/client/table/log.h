@@ -19,7 +19,7 @@ struct Slice {
   uint64_t batch = 0;
   uint64_t offset = 0;  ///< In the log.
   uint64_t size = 0;
-  bool has_values = false;
+  Form form{};
 };
 
 /// Writes whole pages that were reserved at `address`. False if their round has closed.

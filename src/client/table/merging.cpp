@@ -11,7 +11,8 @@ uint64_t partitions_in_share(const Header& header, uint64_t merged) {
   constexpr uint64_t kPagesInShare = 512;
   const uint64_t unmerged =
       header.stored_pages * (header.batches - merged) / (header.batches - header.earlier_batches);
-  const uint64_t records = unmerged * kPageSize / header.key_size;
+  const uint64_t records =
+      header.edits.last_filter > merged ? UINT64_MAX : unmerged * kPageSize / header.key_size;
   const uint64_t pages = unmerged + std::min(records, header.buckets.size()) + 1;
   return std::clamp<uint64_t>(std::bit_floor(header.partitions * kPagesInShare / pages), 1,
                               header.partitions);

@@ -1,6 +1,7 @@
 #include "client/table/reading.h"
 
 #include "client/table/bucket.h"
+#include "client/table/share.h"
 #include "client/table/splitting.h"
 
 namespace pagepool::hashing {
@@ -21,9 +22,36 @@ struct Search {
   size_t missing = 0;
   uint64_t page = 0;
   size_t line = 0;
+  uint64_t version = 0;  ///< Of the page, when its first line was read.
 };
 
-/// Reads one line for each search, and again for those that must go on to the next line.
+/// Gives the keys from `first` up to `end` what a whole bucket has for them.
+template <typename Format>
+void search_page(const Format& format, Bucket& bucket, size_t first, size_t end, Bytes keys,
+                 MutableBytes values, std::span<bool> found) {
+  static constexpr std::array<std::byte, kLongestItem> kZeros{};
+  for (size_t number = first; number < end; ++number) {
+    const std::byte* key = &keys[number * format.key_size()];
+    const std::byte* value = format.find(bucket, format.line_of(format.hash(key)), key);
+    format.copy_value(values.data() + number * format.value_size(), value != nullptr ? value : kZeros.data());
+    if (!found.empty()) found[number] = value != nullptr;
+  }
+}
+
+template <typename Format>
+void search_pages(const Storage& storage, const Format& format, std::span<const Search> searches, Bytes keys,
+                  MutableBytes values, std::span<bool> found) {
+  std::vector<Bucket> buckets(searches.size());
+  std::vector<Request> reads;
+  for (const Search& search : searches)
+    reads.push_back(Request::read({}, search.page, buckets[reads.size()].page()));
+  storage.run(reads);
+  for (size_t i = 0; i < searches.size(); ++i)
+    search_page(format, buckets[i], searches[i].first, searches[i].end, keys, values, found);
+}
+
+/// Reads one line for each search, and again for those that must go on to the next line. An erasure moves
+/// keys to earlier lines, so if the page has changed between two reads, it is read whole.
 template <typename Format>
 void search_buckets(const Storage& storage, const Header& header, const Format format, Bytes keys,
                     MutableBytes values, std::span<bool> found) {
@@ -68,10 +96,17 @@ void search_buckets(const Storage& storage, const Header& header, const Format f
       }
       storage.run(reads);
       size_t kept = 0;
+      std::vector<Search> changed;
       for (size_t i = 0; i < searches.size(); ++i) {
-        if (!is_over(searches[i], &lines[i * format.line_size()])) searches[kept++] = searches[i];
+        if (left == format.lines()) searches[i].version = reads[i].version;
+        if (searches[i].version != reads[i].version) {
+          changed.push_back(searches[i]);
+        } else if (!is_over(searches[i], &lines[i * format.line_size()])) {
+          searches[kept++] = searches[i];
+        }
       }
       searches.resize(kept);
+      search_pages(storage, format, changed, keys, values, found);
     }
   }
 }
@@ -116,14 +151,9 @@ bool Reader::try_known_buckets(Bytes keys, MutableBytes values, std::span<bool> 
   const auto has_split = [&](const Bucket& bucket) { return bucket.depth > header.depth(); };
   if (batches != header.batches || std::ranges::any_of(buckets, has_split)) return false;
 
-  std::ranges::fill(values, std::byte{});
   for (size_t number = 0, read = 0; number * format.key_size() < keys.size(); ++number) {
-    const std::byte* key = &keys[number * format.key_size()];
-    const uint64_t hash = format.hash(key);
-    if (pages[read] != page_of(header, hash)) ++read;
-    const std::byte* value = format.find(buckets[read], format.line_of(hash), key);
-    if (value != nullptr) format.copy_value(values.data() + number * format.value_size(), value);
-    if (!found.empty()) found[number] = value != nullptr;
+    if (pages[read] != page_of(header, format.hash(&keys[number * format.key_size()]))) ++read;
+    search_page(format, buckets[read], number, number + 1, keys, values, found);
   }
   return true;
 }
@@ -168,11 +198,9 @@ void Reader::remember(Known known) {
 void Reader::scan(uint64_t part, uint64_t parts,
                   const std::function<void(const HashTable::Entries&)>& visit) const {
   SeenHeader header = storage_.header();
-  const auto start_of = [&](uint64_t share) {
-    return static_cast<uint64_t>(static_cast<__uint128_t>(header.buckets.first_size) * share / parts);
-  };
-  const uint64_t first = start_of(part);
-  const uint64_t end = start_of(part + 1);
+  const Share share(header, part, parts);
+  const uint64_t first = share.first_column();
+  const uint64_t end = share.end_column();
   const uint64_t width = header.columns_in_partition();
   const auto is_needed = [&](uint64_t partition) {
     return std::max(partition * width, first) < std::min((partition + 1) * width, end);
@@ -202,10 +230,15 @@ void Reader::scan(uint64_t part, uint64_t parts,
 
     size_t size = 0;
     for (size_t i = 0; i < places.size(); ++i) {
-      for (uint64_t depth = std::bit_width(places[i].row); depth < buckets[i].depth; ++depth)
-        waiting.push_back({places[i].row + (uint64_t{1} << depth), places[i].column});
+      const Place& place = places[i];
+      for (uint64_t depth = std::bit_width(place.row); depth < buckets[i].depth; ++depth) {
+        const uint64_t child = place.row + (uint64_t{1} << depth);
+        if (share.meets(place.column, child, depth + 1)) waiting.push_back({child, place.column});
+      }
+      const bool is_covered = share.covers(place.column, place.row, buckets[i].depth);
       with_format(header.shape(), [&](const auto format) {
         format.for_each(buckets[i], [&](const std::byte* key) {
+          if (!is_covered && !share.has(place.column, format.hash(key))) return;
           std::memcpy(&keys[size * format.key_size()], key, format.key_size());
           format.copy_value(&values[size++ * format.value_size()], key + format.key_size());
         });

@@ -18,6 +18,9 @@ class Reader {
   void look_up(Bytes keys, MutableBytes values, std::span<bool> found, bool is_whole);
   /// `part` is from 0.
   void scan(uint64_t part, uint64_t parts, const std::function<void(const HashTable::Entries&)>& visit) const;
+  void merge() const {
+    std::ignore = catch_up(storage_, storage_.header(), [](uint64_t /*partition*/) { return true; });
+  }
 
  private:
   struct Known {

@@ -19,7 +19,7 @@ void divide(const Shape& shape, Bucket& parent, Bucket& child) {
     format.for_each(whole, [&](const std::byte* key) {
       const uint64_t hash = format.hash(key);
       Bucket& half = ((hash >> whole.depth) & 1U) != 0 ? child : parent;
-      format.copy_value(format.claim(half, format.line_of(hash), key), key + format.key_size());
+      format.put(half, hash, key);
     });
   });
 }

@@ -11,8 +11,10 @@ namespace {
 /// tasks of its own release.
 uint64_t checksum_of(const Header& header) {
   const uint64_t of_input = header.has_input() ? crc32c(std::as_bytes(std::span(&header.input, 1))) : 0;
+  const uint64_t of_edits =
+      header.edits != Header::Edits{} ? crc32c(std::as_bytes(std::span(&header.edits, 1))) : 0;
   return crc32c(std::as_bytes(std::span(&header, 1)).first(offsetof(Header, checksum))) ^
-         mix_bits(header.seed ^ mix_bits(header.parted_bits ^ mix_bits(of_input)));
+         mix_bits(header.seed ^ mix_bits(header.parted_bits ^ mix_bits(of_input ^ mix_bits(of_edits))));
 }
 
 }  // namespace

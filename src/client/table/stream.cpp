@@ -7,6 +7,8 @@
 
 #include "base/mix.h"
 #include "client/driver.h"
+#include "client/table/barrier.h"
+#include "client/table/bucket.h"
 #include "client/table/log.h"
 #include "client/table/merging.h"
 
@@ -79,11 +81,20 @@ void Stream::store(Bytes batch, Progress progress) {
   for (;; reserved_.reset()) {
     if (!reserved_) reserved_ = reserve(pages);
     const BatchAddress address{reserved_->round << BatchAddress::kPageBits | reserved_->reserved_pages};
-    if (write_batch(storage_, reserved_->log, address, batch) && commit(address, pages, progress)) break;
+    if (write_batch(storage_, reserved_->log, address, batch) && commit(address, batch, progress)) break;
   }
   reserved_.reset();
   vain_waits_ = 0;
   stored_ = progress;
+}
+
+// Every writer of a sealed table has finished, which is all that a barrier could still wait for.
+void Stream::wait_for_others(const Header& header, uint64_t step, std::chrono::microseconds timeout) const {
+  try {
+    pass_barrier(storage_, header, number_, step, timeout);
+  } catch (const Error& error) {
+    if (!storage_.is_overtaken(error)) throw;
+  }
 }
 
 Header Stream::reserve(uint64_t pages) {
@@ -133,7 +144,7 @@ bool Stream::changes_soon(const SeenHeader& header) {
   return false;
 }
 
-bool Stream::commit(BatchAddress address, uint64_t pages, Progress progress) {
+bool Stream::commit(BatchAddress address, Bytes batch, Progress progress) {
   for (unsigned conflicts = 0;; back_off(++conflicts)) {
     SeenHeader header = storage_.header();
     const WriterRecord record = read_record(header);
@@ -149,7 +160,9 @@ bool Stream::commit(BatchAddress address, uint64_t pages, Progress progress) {
     storage_.run(copies);
 
     header.last = {number_, progress, address};
-    header.stored_pages += pages;
+    header.stored_pages += batch.size() / kPageSize;
+    if (static_cast<Form>(load<SliceStart>(batch.data()).form) == Form::kFilter)
+      header.edits.last_filter = header.batches + 1;
     if (++header.batches - header.earlier_batches == header.most_batches)
       header.phase = Header::Phase::kMerging;
     if (storage_.replace(header)) return true;

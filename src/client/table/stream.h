@@ -18,6 +18,8 @@ class Stream {
   [[nodiscard]] bool has_predecessor() const { return has_predecessor_; }
   /// `batch` is whole pages. If this throws, the batch may be stored or not, and must be the next one given.
   void store(Bytes batch, Progress progress);
+  /// As pass_barrier(), once everything is stored.
+  void wait_for_others(const Header& header, uint64_t step, std::chrono::microseconds timeout) const;
 
  private:
   void take_over(const Header& header);
@@ -29,7 +31,7 @@ class Stream {
   /// Gives the batches that are being written a while to be stored, since closing the round wastes them.
   [[nodiscard]] bool changes_soon(const SeenHeader& header);
   /// False if the batch's round has closed without it.
-  [[nodiscard]] bool commit(BatchAddress address, uint64_t pages, Progress progress);
+  [[nodiscard]] bool commit(BatchAddress address, Bytes batch, Progress progress);
   /// The progress in it is as of `header` or later.
   [[nodiscard]] WriterRecord read_record(const Header& header) const;
   void require_holder(uint64_t holder) const;

@@ -84,6 +84,7 @@ Header adopt(const Storage& storage, std::string_view input, uint32_t writers) {
       ++number;
     }
     header.set_input(input, writers);
+    storage.pages().grow(header.end);
     storage.replace(header);
   }
   require_input(header, input);
