@@ -21,7 +21,7 @@ RECORDS = "records.jsonl.gz"
 @dataclass
 class Station:
     config: Path
-    folder: Path  # For its logs, process ids and records.
+    folder: Path  # For its logs, process ids and records. Its name stands for the machine in reports.
 
     def command(self, *words: object) -> processes.Command:
         return [PROGRAM, *words, "--config", self.config]
@@ -55,8 +55,10 @@ class Station:
         (self.folder / f"{kind}.{name}.pid").unlink()
 
     def record(self, kind: str, **figures: object) -> None:
-        with gzip.open(self.folder / RECORDS, "at") as file:
-            print(json.dumps({"kind": kind, **figures}), file=file)
+        line = json.dumps({"kind": kind, "machine": self.folder.name, **figures}) + "\n"
+        # In one write, since several steps may run at once.
+        with (self.folder / RECORDS).open("ab", buffering=0) as file:
+            file.write(gzip.compress(line.encode()))
 
 
 def behind(agent: str) -> dict[str, str]:
