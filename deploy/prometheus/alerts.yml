@@ -38,6 +38,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.server }} is sick. pagepool status says why."
+      - alert: PagepoolServerThrottled
+        expr: max by (server) (pagepool_server_throttled) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} is short of CPU time, so its partners serve its pages."
       - alert: PagepoolServerKeepsRejoining
         expr: changes((max by (server) (pagepool_server_membership))[15m:10s]) >= 4
         labels: {severity: warning}

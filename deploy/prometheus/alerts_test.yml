@@ -48,6 +48,7 @@ tests:
       - {series: 'pagepool_server_membership{server="s3"}', values: 1+1x20}
       - {series: 'pagepool_server_sick{server="s2",reason="stalls"}', values: 1+0x19 stale}
       - {series: 'pagepool_server_sick{server="s2",reason="drops_out"}', values: _x20 1}
+      - {series: 'pagepool_server_throttled{server="s4"}', values: 1+0x20}
       - {series: pagepool_evictions_stopped, values: 1+0x20}
       - {series: pagepool_pages_in_one_zone, values: 6+0x20}
       - {series: pagepool_reserve_missing_bytes, values: 4096+0x20}
@@ -75,6 +76,7 @@ tests:
           - {labels: '{alertname="PagepoolRepairStalled"}', value: 1}
           - {labels: '{alertname="PagepoolServersUnconfirmed"}', value: 1}
           - {labels: '{alertname="PagepoolServerSick"}', value: 1}
+          - {labels: '{alertname="PagepoolServerThrottled"}', value: 1}
           - {labels: '{alertname="PagepoolEvictionsStopped"}', value: 1}
           - {labels: '{alertname="PagepoolCopiesInOneZone"}', value: 1}
           - {labels: '{alertname="PagepoolReserveInUse"}', value: 1}

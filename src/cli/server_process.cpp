@@ -39,6 +39,7 @@ ShardThread::ShardThread(const Config& config, const ShardConfig& shard_config, 
                          BlockSource& blocks, Endpoint::Log log)
     : endpoint(loop, config, Role::kServer, std::move(log)), shard(endpoint, blocks, shard_config) {
   loop.put_peers_first();
+  loop.watch_cpu();
   endpoint.listen(listen, shard_config.profile.shards);
   endpoint.attach(shard);
 }

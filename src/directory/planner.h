@@ -44,7 +44,7 @@ class Planner {
   Health health{term_, chooser, repairer, mover, loads};
   Drainer drainer{term_, chooser, mover};
   Restarter restarter{term_, chooser, mover};
-  Balancer balancer{term_, chooser, mover, loads, folder_};
+  Balancer balancer{term_, chooser, mover, loads, health.throttling(), folder_};
 
  private:
   SoloEnder solo_ender_{term_, repairer};

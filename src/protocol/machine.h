@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "protocol/clock_id.h"
+#include "protocol/cpu_shares.h"
 #include "protocol/frame.h"
 #include "protocol/ids.h"
 #include "protocol/lulls.h"
@@ -48,6 +49,8 @@ class Network {
   virtual void mark_bulk(LinkId /*link*/) {}
   /// Of the turn that is under way.
   [[nodiscard]] virtual Leeway leeway() const { return Leeway::kLull; }
+  /// Of the thread that runs the machine, if that is measured.
+  [[nodiscard]] virtual CpuShares cpu_shares() const { return {}; }
   /// Which clock gave `now`. It changes if the process is restored from a checkpoint, so ask at each use.
   [[nodiscard]] virtual ClockId clock_id(Instant now) = 0;
   /// The date, as time since 1970. It may jump, so it is only for showing to people.

@@ -75,6 +75,7 @@ class Endpoint final : public Network {
   [[nodiscard]] size_t backlog(LinkId link) const override;
   void mark_bulk(LinkId link) override;
   [[nodiscard]] Leeway leeway() const override;
+  [[nodiscard]] CpuShares cpu_shares() const override { return loop_.cpu_shares(); }
   [[nodiscard]] ClockId clock_id(Instant now) override { return clock_.id(now); }
   [[nodiscard]] Duration date(Instant /*now*/) const override {
     return std::chrono::system_clock::now().time_since_epoch();

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "base/time.h"
+#include "protocol/cpu_shares.h"
 #include "runtime/system.h"
 
 namespace pagepool {
@@ -74,6 +75,9 @@ class Loop {
   void run(Duration busy_poll = {});
   /// The longest that run() has taken between two waits, in the last minute or two.
   [[nodiscard]] Duration longest_turn() const;
+  /// Has run() measure cpu_shares(), which are otherwise zero.
+  void watch_cpu();
+  [[nodiscard]] CpuShares cpu_shares() const;
   /// Any thread. Makes run() settle once more and return.
   void stop();
   /// Any thread. Ends a wait(), now or when the next one starts.

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "runtime/background_work.h"
+#include "runtime/cpu_gauge.h"
 #include "runtime/event_queue.h"
 #include "runtime/links/link_table.h"
 #include "runtime/longest_turn.h"
@@ -19,6 +20,7 @@ struct Loop::Parts {
   LinkTable links{queue.descriptor()};
   Schedule schedule;
   LongestTurn longest_turn;
+  CpuGauge cpu;
   BackgroundWork background{links, schedule};
   PeerPriority peers{links, schedule};
   std::atomic<bool> stopping = false;

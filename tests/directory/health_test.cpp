@@ -263,6 +263,18 @@ TEST_F(Sickness, EachRelapseDoublesTheProbation) {
   }
 }
 
+TEST_F(Sickness, ProbationWaitsUntilTheServerHasItsCpuAgain) {
+  begin(5);
+  tell_all_clients(&FakeClient::stalling, {"s0"});
+  health_rounds_until("s0", "sick");
+  tell_all_clients(&FakeClient::stalling, {});
+  shard("s0").cpu = {.denied = 50};
+  health_rounds(30);
+  EXPECT_EQ(sick(), Json({"s0"}));
+  shard("s0").cpu = {};
+  EXPECT_LE(health_rounds_until("s0", "up"), 12);
+}
+
 TEST_F(Sickness, ABusyServerIsNotSickHoweverItStalls) {
   begin(4);
   shard("s0").busy = true;

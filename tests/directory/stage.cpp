@@ -228,6 +228,7 @@ void Stage::report(FakeShard& shard) {
   if (followed > report.settled) report.followed = followed;
   report.retired_writers = shard.retired_writers;
   report.queued = shard.busy;
+  report.cpu = shard.cpu;
   report.drops_writes = shard.drops_writes;
   report.stopping = shard.stopping;
   report.keeping = keeping;

@@ -50,6 +50,7 @@ struct FakeShard {
   std::set<std::string> cannot_hear;
   bool full = false;
   bool busy = false;
+  CpuShares cpu;
   bool drops_writes = false;
   Duration work_in_a_second{};
   Stopping stopping{};

@@ -37,6 +37,10 @@ TextRow sickness_lines(const json& servers) {
           fmt::format("SICK: {}, because {}. It is trusted again once it has been well for {} s more.",
                       printable(server.at("name")), printable(sickness.at("explanation")),
                       count(sickness, "probation_left_s")));
+    } else if (server.value("throttled", false)) {
+      lines.push_back(
+          fmt::format("THROTTLED: {} has lately been short of CPU time, so it serves only as a backup.",
+                      printable(server.at("name"))));
     }
   }
   return lines;

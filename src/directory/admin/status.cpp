@@ -286,6 +286,7 @@ Json Admin::describe(const ServerEntry& server, bool confirmed) const {
           {"pages_sent", sent},
           {"accesses_per_s", std::llround(planner_.loads.rate(server))},
           {"sickness", describe_sickness(server)},
+          {"throttled", planner_.health.throttling().is_throttled(server)},
           {"drain_cancels", server.record.drain_cancels},
           {"drain", server.is_draining() ? describe(server, server.record.drain, confirmed) : Json()}};
 }

@@ -9,8 +9,9 @@ namespace pagepool::directory {
 /// Decides when the pool may be rebalanced, and takes turns between the reasons for it.
 class Balancer {
  public:
-  Balancer(Term& term, Chooser& chooser, MovePlanner& mover, const Loads& loads, const Folder& folder)
-      : term_(term), round_(term, chooser, mover, loads), tidier_(round_, folder) {}
+  Balancer(Term& term, Chooser& chooser, MovePlanner& mover, const Loads& loads, const Throttling& throttling,
+           const Folder& folder)
+      : term_(term), round_(term, chooser, mover, loads, throttling), tidier_(round_, folder) {}
 
   void set_order(const RebalanceOrder& order);
   /// Balances without the usual delay, even if rebalancing is off, until there is nothing left to do.
@@ -32,6 +33,7 @@ class Balancer {
   Fullness fullness_{round_};
   Tidier tidier_;
   Trigger trigger_;
+  Trigger relief_;
   uint64_t orders_ = 0;
   uint64_t shard_changes_ = 0;
   Instant members_changed_{};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "directory/balancing/loads.h"
+#include "directory/health/throttling.h"
 #include "directory/planning/move_planner.h"
 
 namespace pagepool::directory {
@@ -12,13 +13,19 @@ inline constexpr double kNearlyFull = 0.9;
 /// way to start a move.
 class Round {
  public:
-  Round(Term& leaders_term, Chooser& pool_chooser, MovePlanner& pool_mover, const Loads& pool_loads)
-      : term(leaders_term), chooser(pool_chooser), mover(pool_mover), loads(pool_loads) {}
+  Round(Term& leaders_term, Chooser& pool_chooser, MovePlanner& pool_mover, const Loads& pool_loads,
+        const Throttling& pool_throttling)
+      : term(leaders_term),
+        chooser(pool_chooser),
+        mover(pool_mover),
+        loads(pool_loads),
+        throttling(pool_throttling) {}
 
   Term& term;
   Chooser& chooser;
   MovePlanner& mover;
   const Loads& loads;
+  const Throttling& throttling;
 
   /// Takes stock. False if no server is ready.
   [[nodiscard]] bool begin();

@@ -57,6 +57,7 @@ Instant Health::run() {
   if (judging_.fires(now, period, watch.revision())) {
     paid_to_ = std::max(paid_to_, now) + rest;
     history_.observe(reports());
+    throttling_.observe();
     if (health_round_.fires(now, health_round_of(term_.settings))) hold_round();
     // Each action takes away its own ground, so this ends.
     while (const std::optional<Action> action = judge(reports(), history_)) carry_out(*action);
@@ -145,7 +146,8 @@ void Health::check(const ServerEntry& server, SickReason complaint, bool merges)
   history.reason = is_excused ? SickReason::kNone : diagnose(server, complaint);
   history.failed <<= 1;
   history.failed[0] = history.reason != SickReason::kNone;
-  if (history.failed[0] || has_returned) {
+  // An empty server passes its probes with little CPU time.
+  if (history.failed[0] || has_returned || throttling_.lacks_cpu(server)) {
     history.well_for = 0;
   } else if (!server.is_sick() || has_shown_recovery(server)) {
     ++history.well_for;

@@ -3,6 +3,7 @@
 #include "directory/balancing/loads.h"
 #include "directory/health/complaints.h"
 #include "directory/health/judge.h"
+#include "directory/health/throttling.h"
 #include "directory/planning/move_planner.h"
 #include "directory/term/trigger.h"
 
@@ -21,6 +22,7 @@ class Health {
   Instant run();
 
   [[nodiscard]] Reports reports() const { return {term_.table, term_.watch, term_.settings}; }
+  [[nodiscard]] const Throttling& throttling() const { return throttling_; }
   /// How much longer a sick server must stay well to be trusted.
   [[nodiscard]] Duration probation_left(const ServerEntry& server) const;
   /// Why the judge leaves a fault to the operator. Empty unless it does.
@@ -48,6 +50,7 @@ class Health {
   ProbeRuns probe_runs_{term_, chooser_};
   Complaints complaints_{term_};
   History history_;
+  Throttling throttling_{term_};
   std::string doubt_;
   Instant paid_to_ = Instant::min();
   Trigger judging_;

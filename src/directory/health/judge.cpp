@@ -24,7 +24,6 @@ constexpr size_t kReturnsToBeSick = 3;
 // In health rounds.
 constexpr uint64_t kFirstProbation = 10;
 constexpr uint32_t kMostDoublings = 8;
-constexpr uint64_t kForgivenAfter = 3600;
 constexpr int kSymptomFollowsWithin = 30;
 
 class Judge : Reports {
@@ -195,7 +194,8 @@ class Judge : Reports {
       return Action{.kind = Kind::kDeclareSick, .server = &server, .reason = reason};
     if (should_evict(server, past)) return Action{Kind::kEvictSick, &server};
     if (server.is_sick() && past.well_for >= probation_of(server)) return Action{Kind::kTrust, &server};
-    if (health.sick_count > 0 && past.well_for >= kForgivenAfter) return Action{Kind::kForgive, &server};
+    if (health.sick_count > 0 && std::cmp_greater_equal(past.well_for, kForgivenAfter))
+      return Action{Kind::kForgive, &server};
     return std::nullopt;
   }
 
@@ -250,8 +250,8 @@ std::optional<Action> judge(const Reports& reports, const History& history) {
   return Judge(reports, history).decide();
 }
 
-uint64_t probation_of(const ServerEntry& server) {
-  return kFirstProbation << (std::clamp(server.record.health.sick_count, 1U, kMostDoublings + 1) - 1);
+uint64_t probation_after(uint32_t strikes) {
+  return kFirstProbation << (std::clamp(strikes, 1U, kMostDoublings + 1) - 1);
 }
 
 }  // namespace pagepool::directory

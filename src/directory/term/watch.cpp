@@ -74,6 +74,7 @@ void Watch::on_report(ShardId shard, const Report& report) {
   contact.drops_writes = report.drops_writes;
   contact.queued <<= 1;
   contact.queued[0] = report.queued;
+  contact.cpu = report.cpu;
 
   std::vector<ShardId> suspects = report.suspects;
   std::erase_if(suspects, [&](ShardId suspect) { return suspect == shard || !contacts_.contains(suspect); });
@@ -95,6 +96,7 @@ void Watch::on_line(const SiblingLine& line) {
   contact.accesses = std::max(contact.accesses, line.accesses);
   contact.queued <<= 1;
   contact.queued[0] = line.queued;
+  contact.cpu = line.cpu;
 }
 
 void Watch::count_pages_sent(Contact& contact, const Report& report) {

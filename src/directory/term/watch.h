@@ -32,6 +32,7 @@ struct Contact {
   uint64_t accesses = 0;
   Instant served = Instant::min();  ///< When that count was last seen to rise.
   std::bitset<32> queued;           ///< What its latest Reports said of that.
+  CpuShares cpu;
   RetiredWriters retired_writers;
   std::optional<uint64_t> pages_sent;
   ServerId job{};  ///< The drain for which it sends, unless a Report says otherwise.

@@ -106,6 +106,20 @@ def server_stutters(trial: Trial) -> None:
     trial.finish()
 
 
+def server_is_throttled(trial: Trial) -> None:
+    """Its pauses are too short to be stalls."""
+    pool = trial.start()
+    trial.usual_load()
+    with stuttering(pool["s0"], runs=0.002, rests=0.018):
+        wait_for("it to be named", lambda: pool.server("s0")["throttled"])
+        wait_for("its primaries to leave", lambda: not pool.server("s0")["primaries"])
+        pool.command("rebalance", "--now", "--wait")
+        require(not pool.server("s0")["primaries"], "it took primaries back while it was throttled")
+        trial.sweep()
+    wait_for("it to be well", lambda: not pool.server("s0")["throttled"])
+    trial.finish()
+
+
 def server_loses_packets(trial: Trial) -> None:
     trial.start()
     trial.usual_load()
