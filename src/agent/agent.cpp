@@ -14,7 +14,7 @@ Agent::Agent(Network& network, const Settings& settings, ClientProfile profile, 
       handshakes_(handshakes),
       nonce_(profile.nonce),
       starts_(profile.starts),
-      connection_(network, settings, std::move(profile), no_accesses_),
+      connection_(network, settings, std::move(profile), route_watcher_),
       tunnel_(network, settings_, routes_, address) {
   on_saved(0);
 }
@@ -299,6 +299,7 @@ Instant Agent::on_turn(Instant now) {
   const Instant tunnel = tunnel_.on_turn(now);
   if (std::exchange(links_closed_, routes_.shards.closed()) != routes_.shards.closed())
     relay_.on_links_changed();
+  if (std::exchange(route_watcher_.have_changed, false)) relay_.on_routes_changed();
   return connection_.lease().state() == Lease::State::kExpired
              ? now
              : std::min({leases, relay, connection, tunnel});

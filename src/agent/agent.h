@@ -89,6 +89,13 @@ class Agent final : public Machine {
     Instant deadline{};
   };
 
+  /// An agent has no accesses of its own.
+  struct RouteWatcher final : ConnectionUser {
+    void on_routes_changed(Instant /*now*/) override { have_changed = true; }
+
+    bool have_changed = false;
+  };
+
   // Each of these returns false if the message is not one that a working peer could have sent.
   [[nodiscard]] bool from_caller(LinkId link, const Newcomer& caller, const Frame& frame, Instant now);
   [[nodiscard]] bool from_guest(agent::Guest& guest, const Frame& frame, Instant now);
@@ -103,7 +110,7 @@ class Agent final : public Machine {
   const Handshakes& handshakes_;
   uint64_t nonce_;
   uint64_t starts_;
-  ConnectionUser no_accesses_;
+  RouteWatcher route_watcher_;
   PoolConnection connection_;
   const Settings& settings_ = connection_.settings();
   Routes routes_ = connection_.routes();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <optional>
 #include <span>
 
@@ -37,6 +39,8 @@ class Relay {
   [[nodiscard]] bool on_answer(ShardLink& link, Answer answer, Bytes payload, bool packed, Instant now);
   /// Tells guests of the attempts whose links have gone.
   void on_links_changed();
+  /// Has the guests whose refusals stood try again.
+  void on_routes_changed();
   /// Sends the attempts that have room now, and gives up those whose calls have ended.
   [[nodiscard]] Instant on_turn(Instant now);
 
@@ -89,6 +93,7 @@ class Relay {
   Guest* end(Slot slot);
   void keep_turn(const Passage& passage, Instant now);
   void give_up(Slot slot);
+  void add_waiting(LinkId guest);
   void on_not_here(const Passage& passage, bool named, Instant now);
   void refuse(LinkId guest, uint64_t tag, Verdict verdict) const;
   void bounce(LinkId guest, uint64_t tag, Bounced::Cause cause) const;
@@ -102,6 +107,7 @@ class Relay {
   Passages passages_;
   Lines lines_;
   SharedReads shared_;
+  absl::btree_set<LinkId> waiting_guests_;
   // The first and the last of a streak of redirections that have led nowhere.
   Instant futile_since_{};
   Instant futile_at_ = Instant::min();

@@ -156,6 +156,13 @@ struct Answer {
   uint32_t checksum = 0;
   Allowance allowance{};
   bool is_repeat = false;  ///< The outcome is that of an earlier attempt with this write's number.
+  /// Level 6. This refusal would only be repeated, until a TryAgain comes on this link or the routes change.
+  bool stands = false;
+};
+
+/// Level 6. Some refusal that stood no longer does.
+struct TryAgain {
+  static constexpr MessageType kType{19};
 };
 
 /// Where pages are. For each page the client keeps the Location with the highest epoch.

@@ -77,6 +77,26 @@ TEST_F(Relaying, AnAttemptWhoseLinkBreaksIsCalledUnansweredAndIsNotSentAgain) {
   EXPECT_TRUE(network.take<Access>(link(kB)).empty());
 }
 
+TEST_F(Relaying, AGuestWhoseRefusalStoodIsToldWhenToTryAgain) {
+  const LinkId guest = join(7);
+  const LinkId bystander = join(8);
+  const auto refuse = [&](uint64_t tag) {
+    tell(guest, lone_read(tag));
+    tell(link(kA),
+         Answer{.tag = network.take_one<Access>(link(kA)).tag, .verdict = Verdict::kBusy, .stands = true});
+    EXPECT_TRUE(network.take_one<Answer>(guest).stands);
+    EXPECT_TRUE(network.take<TryAgain>(guest).empty());
+  };
+  refuse(1);
+  tell(link(kA), TryAgain{});
+  EXPECT_EQ(network.take<TryAgain>(guest).size(), 1);
+  refuse(2);
+  agent.on_close(link(kA), CloseReason::kBroken, now);
+  agent.on_turn(now);
+  EXPECT_EQ(network.take<TryAgain>(guest).size(), 1);
+  EXPECT_TRUE(network.take<TryAgain>(bystander).empty());
+}
+
 TEST_F(Relaying, OneGuestsRedirectionServesAll) {
   const LinkId first = join(7);
   const LinkId second = join(8);

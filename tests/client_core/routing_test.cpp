@@ -58,6 +58,36 @@ TEST_F(Routing, ABusyShardIsAskedAgainAfterGrowingPauses) {
   EXPECT_EQ(outcome(read), "ok");
 }
 
+TEST_F(Routing, AnAccessWhoseRefusalStandsIsSentAgainOnlyWhenTheShardSaysSo) {
+  read.timeout = 10s;
+  submit(read);
+  tell(link(kA), Answer{.tag = access_at(kA).tag, .verdict = Verdict::kUnavailable, .stands = true});
+  pass(900ms);
+  EXPECT_TRUE(quiet(kA));
+  tell(link(kA), TryAgain{});
+  answer(kA, access_at(kA), Verdict::kDone);
+  EXPECT_EQ(outcome(read), "ok");
+}
+
+TEST_F(Routing, ARefusalDoesNotStandOnceThePageIsKnownToHaveMoved) {
+  submit(read);
+  tell(link(kB), Mapping{keys_of(region), kOnB});
+  tell(link(kA), Answer{.tag = access_at(kA).tag, .verdict = Verdict::kBusy, .stands = true});
+  pass(1ms);
+  EXPECT_EQ(access_at(kB).epoch, kOnB.epoch);
+}
+
+TEST_F(Routing, AnAccessThatAwaitsAFailoverGoesBackToAPrimaryThatReturns) {
+  submit(read);
+  (void)access_at(kA);
+  cut(link(kA));
+  tell(link(kB), Answer{.tag = access_at(kB).tag, .verdict = Verdict::kNotHere, .stands = true});
+  pass(50ms);
+  EXPECT_TRUE(quiet(kB));
+  welcome(kA, Standing::kContinued);
+  EXPECT_EQ(access_at(kA).key, key(5));
+}
+
 TEST_F(Routing, ABrokenLinkSendsAccessesToTheBackupWithoutTheDirectory) {
   submit(read);
   cut(link(kA));

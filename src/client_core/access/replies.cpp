@@ -6,6 +6,13 @@
 #include "protocol/scan.h"
 
 namespace pagepool {
+namespace {
+
+Status failure_of(Verdict refusal) {
+  return refusal == Verdict::kUnavailable ? Status::unavailable : Status::retry;
+}
+
+}  // namespace
 
 bool Replies::on_answer(ShardLink& link, const Answer& answer, Bytes payload, Instant now) {
   if (parts_.sender.take_bounce(answer, now)) return true;
@@ -33,7 +40,7 @@ bool Replies::on_answer(ShardLink& link, const Answer& answer, Bytes payload, In
     return status.has_value();
   }
   if (!payload.empty() || (answer.verdict == Verdict::kSealed && !flight.writes())) return false;
-  on_refused(slot, answer.verdict, named.contains(flight.key), now);
+  on_refused(slot, answer, named.contains(flight.key), now);
   return true;
 }
 
@@ -81,10 +88,14 @@ bool Replies::on_read(Slot slot, const Answer& answer, Bytes payload, Instant no
   return true;
 }
 
-void Replies::on_refused(Slot slot, Verdict verdict, bool named, Instant now) {
+void Replies::on_refused(Slot slot, const Answer& answer, bool named, Instant now) {
   Flight& flight = parts_.flights[slot];
+  const Verdict verdict = answer.verdict;
   flight.state = Flight::State::kPaused;  // This attempt, at least, had no effect.
-  if (verdict == Verdict::kNotHere) {
+  if (parts_.routes.stands(answer, flight.key, flight.attempt.epoch)) {
+    if (verdict != Verdict::kNotHere) flight.failure = failure_of(verdict);
+    parts_.waits.await_change(slot, now);
+  } else if (verdict == Verdict::kNotHere) {
     on_not_here(slot, named, now);
   } else if (verdict == Verdict::kSealed) {
     parts_.endings.finish(slot, parts_.writes.on_sealed(slot), now);
@@ -93,7 +104,7 @@ void Replies::on_refused(Slot slot, Verdict verdict, bool named, Instant now) {
   } else if (verdict == Verdict::kCorrupt && !carries_page(flight.request->operation)) {
     parts_.endings.finish(slot, Status::corrupt, now);
   } else {
-    flight.failure = verdict == Verdict::kUnavailable ? Status::unavailable : Status::retry;
+    flight.failure = failure_of(verdict);
     parts_.waits.pause(slot, now);
   }
 }

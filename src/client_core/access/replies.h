@@ -19,7 +19,7 @@ class Replies {
 
  private:
   [[nodiscard]] bool on_read(Slot slot, const Answer& answer, Bytes payload, Instant now);
-  void on_refused(Slot slot, Verdict verdict, bool named, Instant now);
+  void on_refused(Slot slot, const Answer& answer, bool named, Instant now);
   void on_not_here(Slot slot, bool named, Instant now);
   void try_new_place(Slot slot, Instant now);
 

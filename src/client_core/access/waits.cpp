@@ -6,6 +6,8 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kLongestWaitForAgent = 100ms;
+/// The shard that refused may be cut off from the directory, and never hear of the change.
+constexpr Duration kLongestWaitForChange = 1s;
 
 }  // namespace
 
@@ -16,6 +18,13 @@ void Waits::pause(Slot slot, Instant now) {
   // On a grid, so that one sweep serves many.
   const Instant end = now + flight.backoff.take_pause() - now.time_since_epoch() % 250us;
   flights_.set_due(slot, std::min(end, flight.deadline));
+}
+
+void Waits::await_change(Slot slot, Instant now) {
+  Flight& flight = flights_[slot];
+  flight.state = Flight::State::kPaused;
+  flight.place = 0;
+  flights_.set_due(slot, std::min(now + kLongestWaitForChange, flight.deadline));
 }
 
 // In line and with no timer, because a batch may be far larger than what its links can hold.

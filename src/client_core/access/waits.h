@@ -21,6 +21,8 @@ class Waits {
   Waits(const Routes& routes, Flights& flights) : routes_(routes), flights_(flights) {}
 
   void pause(Slot slot, Instant now);
+  /// After a refusal that stands. Whatever ends it is also a change of the routes.
+  void await_change(Slot slot, Instant now);
   void wait_for_room(Slot slot, ShardId shard, Instant now);
   // These two return false if the access has too little time left for that, and should end.
   [[nodiscard]] bool wait_for_allowance(Slot slot, ShardId shard, Instant now);

@@ -8,8 +8,8 @@ namespace pagepool {
 
 struct ShardLink;
 
-/// What a PoolConnection tells and asks of the accesses and the cache that depend on it. As it stands it is
-/// right for an agent, which has neither of its own.
+/// What a PoolConnection tells and asks of the accesses and the cache that depend on it. The defaults are
+/// for an agent, which has neither of its own.
 class ConnectionUser {
  public:
   virtual ~ConnectionUser() = default;
@@ -18,7 +18,7 @@ class ConnectionUser {
   virtual void on_lease_ended(Instant /*now*/) {}
   /// The client is back from a timeout, and shards have dropped the records of its old id's writes.
   virtual void on_new_id() {}
-  /// A link has come up or gone down, or a mapping has changed.
+  /// A link has come up or gone down, a mapping has changed, or a shard has said to try again.
   virtual void on_routes_changed(Instant /*now*/) {}
 
   // These two return false if the message is not one that an honest peer could have sent.

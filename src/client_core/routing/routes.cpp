@@ -24,11 +24,19 @@ ShardLink* Routes::choose(PageKey key, const Location& location, Instant now) co
   return nullptr;
 }
 
+bool Routes::awaits_failover(PageKey key) const {
+  const ShardLink* primary = shards.find(mappings.locate(key).second.primary);
+  return primary != nullptr && !primary->ready();
+}
+
+bool Routes::stands(const Answer& refusal, PageKey key, Epoch epoch) const {
+  return refusal.stands && !mappings.has_changed(key, epoch) &&
+         (refusal.verdict != Verdict::kNotHere || awaits_failover(key));
+}
+
 void Routes::on_futile_redirection(PageKey key, bool named, Duration lasted, Instant now) const {
   // Every client meets a failover at once. The directory tells them all unasked, and has no time to spare.
-  const ShardLink* primary = shards.find(mappings.locate(key).second.primary);
-  const bool awaits_failover = primary != nullptr && !primary->ready();
-  if (!named || (lasted >= kTrustingTime && !awaits_failover)) locator.ask(key, now);
+  if (!named || (lasted >= kTrustingTime && !awaits_failover(key))) locator.ask(key, now);
 }
 
 bool Routes::has_room(const ShardLink& link, bool writes) const {

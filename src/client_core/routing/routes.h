@@ -26,6 +26,11 @@ struct Routes {
   /// said where it is. That has been going on for `lasted`.
   void on_futile_redirection(PageKey key, bool named, Duration lasted, Instant now) const;
 
+  /// Whether `refusal`, of an attempt under `epoch`, would be repeated until the routes change.
+  [[nodiscard]] bool stands(const Answer& refusal, PageKey key, Epoch epoch) const;
+  /// The page's primary is a member, but out of reach.
+  [[nodiscard]] bool awaits_failover(PageKey key) const;
+
   Network& network;
   const Lease& lease;
   MappingCache& mappings;

@@ -7,6 +7,7 @@
 #include "server/access/confirmed_writes.h"
 #include "server/access/forwarding.h"
 #include "server/access/heat_sampler.h"
+#include "server/access/waiting_clients.h"
 #include "server/copying/mender.h"
 #include "server/copying/mover.h"
 #include "server/copying/repairer.h"
@@ -100,6 +101,7 @@ class Primary {
 
   ShardContext& context_;
   Parts parts_;
+  WaitingClients waiting_{context_, parts_.sessions, parts_.partners};
   std::vector<Parked> parked_;
   size_t newly_parked_ = 0;  ///< Since the last turn.
   TurnPace pace_;

@@ -44,6 +44,7 @@ class Sessions {
   [[nodiscard]] Session* find(LinkId link);
   /// The same, for the client's link of that generation.
   [[nodiscard]] Session* find(ClientId client, uint64_t generation);
+  [[nodiscard]] bool has(LinkId link) const { return sessions_.contains(link); }
   [[nodiscard]] bool is_running(Instant lease_end) const;
   void end(LinkId link);
   /// Ends its session, if it has one.

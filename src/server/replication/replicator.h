@@ -20,7 +20,7 @@ struct ReplyTo {
   }
 
   void send(Network& network, Verdict verdict, uint64_t version = 0, Bytes payload = {}) const {
-    const Answer answer{tag, verdict, version, 0, allowance, is_repeat};
+    const Answer answer{tag, verdict, version, 0, allowance, is_repeat, stands};
     packed ? network.pack(link, answer, payload) : network.send(link, answer, payload);
   }
   /// The answer that a write with this outcome gets, the first time and every time.
@@ -34,6 +34,7 @@ struct ReplyTo {
   Allowance allowance{};
   bool packed = false;
   bool is_repeat = false;
+  bool stands = false;
 };
 
 /// The writes that this shard has ordered as primary and its backups have yet to acknowledge.
