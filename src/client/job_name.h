@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
 #include <cstdlib>
 
 #include "protocol/names.h"
@@ -16,6 +17,18 @@ namespace pagepool {
   require(job.empty() || is_valid_name(job), fmt::format("a job's name, as in PAGEPOOL_JOB, {}", kNameRule));
   require(is_utf8(job), "a job's name, as in PAGEPOOL_JOB, must be UTF-8");
   return job;
+}
+
+/// Zero unless the environment says.
+[[nodiscard]] inline uint64_t attempt_of_job() {
+  const char* inherited = std::getenv("PAGEPOOL_ATTEMPT");  // NOLINT(concurrency-mt-unsafe): likewise.
+  const std::string_view text = inherited != nullptr ? inherited : "";
+  uint64_t attempt = 0;
+  if (text.empty()) return attempt;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), attempt);
+  require(error == std::errc{} && end == text.end() && attempt > 0,
+          "PAGEPOOL_ATTEMPT must be a whole number from 1 up");
+  return attempt;
 }
 
 }  // namespace pagepool

@@ -50,6 +50,53 @@ TEST_F(Takeovers, OneWhosePredecessorsHadStoppedBeforeDoesNotWait) {
   EXPECT_TRUE(takes_over("new"));
 }
 
+class Attempts : public Stage {
+ protected:
+  void SetUp() override { start(2); }
+
+  LinkId enrol(uint64_t attempt, const std::string& job = "17") {
+    const LinkId link = leader().connect(Role::kClient, now);
+    const Enrol enrol{.name = "task", .nonce = ids_.size() + 1, .job = job, .attempt = attempt};
+    ids_[link] = ask<Enrolled>(link, enrol).client;
+    return link;
+  }
+  bool takes_over(LinkId link) {
+    deliver(leader().directory, link, RegionCall{1, RegionVerb::kTakeOver}, now);
+    run_for(2s);
+    return !leader().network.take<RegionReply>(link).empty();
+  }
+  bool is_fenced(LinkId link) { return !table().clients().contains(ids_.at(link)); }
+
+ private:
+  std::map<LinkId, ClientId> ids_;
+};
+
+TEST_F(Attempts, AnEarlierOneThatComesLateIsFencedItselfAlsoByTheNextLeader) {
+  const LinkId successor = enrol(2);
+  EXPECT_TRUE(takes_over(successor));
+  kill_leader();
+  const LinkId late = enrol(1);
+  EXPECT_FALSE(takes_over(late));
+  EXPECT_TRUE(is_fenced(late));
+  EXPECT_FALSE(is_fenced(successor));
+}
+
+TEST_F(Attempts, ALaterOneFencesAnEarlierOneThatJoinedAfterIt) {
+  const LinkId successor = enrol(2);
+  const LinkId late = enrol(1);
+  EXPECT_TRUE(takes_over(successor));
+  EXPECT_TRUE(is_fenced(late));
+}
+
+TEST_F(Attempts, ArrivalDecidesUnlessBothAreKnownAndDifferWithinOneJob) {
+  LinkId last = enrol(2);
+  for (const auto& [attempt, job] : {std::pair(2, "17"), {0, "17"}, {3, "17"}, {2, ""}, {1, ""}}) {
+    const LinkId next = enrol(attempt, job);
+    EXPECT_TRUE(takes_over(next)) << attempt << job;
+    EXPECT_TRUE(is_fenced(std::exchange(last, next))) << attempt << job;
+  }
+}
+
 TEST_F(Takeovers, OneWaitsForEvictedServersThatKnowItsPredecessor) {
   enrol("running");
   const LinkId leaving = enrol("left");
