@@ -87,6 +87,20 @@ def test_a_client_has_its_own_job_or_the_environments(pool, monkeypatch):
         assert (jobs[first.id], jobs[second.id]) == ("17", "18")
 
 
+def test_a_task_of_an_earlier_attempt_cannot_take_its_name_back(pool, monkeypatch):
+    def client_of(attempt):
+        monkeypatch.setenv("PAGEPOOL_ATTEMPT", attempt)
+        return pagepool.Client(pool.config, name="task", job="requeued")
+
+    with client_of("2") as successor, client_of("1") as late:
+        with pytest.raises(pagepool.Fenced):
+            late.take_over_name()
+        successor.take_over_name()
+    for wrong in ("0", "-1", "2x", "9" * 20):
+        with pytest.raises(pagepool.Invalid, match="PAGEPOOL_ATTEMPT"):
+            client_of(wrong)
+
+
 def test_every_status_has_a_class():
     header = (CHECKOUT / "include/pagepool/request.hpp").read_text()
     statuses = set(re.findall(r"case Status::(\w+):", header))
