@@ -8,7 +8,10 @@
 namespace pagepool {
 namespace {
 
-constexpr Duration kMeanGap = 50ms;
+/// Between alarms, on average. They cost a thread that is often awake next to nothing.
+constexpr Duration kIdleGap = 50ms;
+constexpr Duration kBusyGap = 10ms;
+constexpr double kBusy = 0.2;
 /// Longer than a sleeping thread takes to wake.
 constexpr Duration kLate = 1ms;
 constexpr Duration kMemoryOfWork = 250ms;
@@ -27,16 +30,19 @@ void CpuGauge::sample(Instant began, Instant ended) {
   const Duration cpu_time = clock_();
   const Duration used = cpu_time - std::exchange(cpu_time_, cpu_time);
   const Duration denied = std::max(std::exchange(worked_, {}) - used, Duration{});
+  const Duration gap = used_ < kBusy ? kIdleGap : kBusyGap;
   if (const Instant last = std::exchange(sampled_, ended); last != kNever) {
     const double length = seconds(ended - last);
-    // One pause, however long, counts for no more than a gap.
-    const double weight = std::min(length, seconds(kMeanGap)) / seconds(kMemoryOfWork);
+    // One pause, however long, counts for no more than an idle gap.
+    const double counted = std::min(length, seconds(kIdleGap));
+    const double weight = counted / seconds(kMemoryOfWork);
     used_ += (seconds(used) / length - used_) * weight;
     denied_at_work_ += (seconds(denied) / length - denied_at_work_) * weight;
-    denied_asleep_ += ((began - due_ > kLate ? 1 : 0) - denied_asleep_) / kMemoryOfAlarms;
+    denied_asleep_ +=
+        ((began - due_ > kLate ? 1 : 0) - denied_asleep_) * counted / (kMemoryOfAlarms * seconds(gap));
   }
   // Random gaps keep step with no period of a quota.
-  due_ = ended + kMeanGap / 2 + Duration(random_()) % kMeanGap;
+  due_ = ended + gap / 2 + Duration(random_()) % gap;
 }
 
 CpuShares CpuGauge::shares() const {

@@ -14,6 +14,14 @@ class GaugedThread {
 
   CpuShares work(Duration span) { return run(span, 200us, false); }
   CpuShares idle(Duration span) { return run(span, 20us, true); }
+  CpuShares poll(Duration span) {
+    for (const Instant end = now_ + span; now_ < end;) {
+      pass_to(now_ + 100us);
+      cpu_time_ += 100us;
+      gauge_.on_turn(now_, now_);
+    }
+    return gauge_.shares();
+  }
   void throttle(Duration stopped, Duration period) { std::tie(stopped_, period_) = {stopped, period}; }
   CpuShares pause(Duration span) {
     const Instant began = std::exchange(now_, now_ + span);
@@ -65,9 +73,21 @@ TEST(CpuGauge, AnIdleThreadFindsOutToo) {
   for (const Duration period : {10ms, 25ms, 50ms, 100ms}) {
     GaugedThread thread;
     thread.throttle(period / 2, period);
-    EXPECT_NEAR(thread.idle(10s).denied, 50, 18) << period.count();
+    thread.idle(10s);
+    double sum = 0;
+    for (int reading = 0; reading < 100; ++reading) sum += thread.idle(1s).denied;
+    EXPECT_NEAR(sum / 100, 50, 15) << period.count();
     thread.throttle({}, period);
-    EXPECT_LE(thread.idle(10s).denied, 1) << period.count();
+    EXPECT_LE(thread.idle(15s).denied, 1) << period.count();
+  }
+}
+
+TEST(CpuGauge, OneThatPollsBetweenItsTurnsFindsOutSoon) {
+  for (const Duration period : {10ms, 100ms}) {
+    GaugedThread thread;
+    thread.poll(1s);
+    thread.throttle(period / 2, period);
+    EXPECT_GE(thread.poll(700ms).denied, 30) << period.count();
   }
 }
 
