@@ -1,7 +1,7 @@
 #pragma once
 
 #include "directory/balancing/loads.h"
-#include "directory/health/throttling.h"
+#include "directory/balancing/throttling.h"
 #include "directory/planning/move_planner.h"
 
 namespace pagepool::directory {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "directory/balancing/loads.h"
+#include "directory/balancing/throttling.h"
 #include "directory/health/complaints.h"
 #include "directory/health/judge.h"
-#include "directory/health/throttling.h"
 #include "directory/planning/move_planner.h"
 #include "directory/term/trigger.h"
 

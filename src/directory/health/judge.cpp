@@ -1,6 +1,7 @@
 #include "directory/health/judge.h"
 
 #include "directory/planning/capacity.h"
+#include "directory/term/probation.h"
 #include "protocol/health_timing.h"
 
 namespace pagepool::directory {
@@ -21,9 +22,7 @@ constexpr size_t kFailuresToBeSick = 4;
 /// Of those in which it was heard, one pause spoils only the first and the last.
 constexpr size_t kStarvedToStayOut = 3;
 constexpr size_t kReturnsToBeSick = 3;
-// In health rounds.
-constexpr uint64_t kFirstProbation = 10;
-constexpr uint32_t kMostDoublings = 8;
+/// In health rounds.
 constexpr int kSymptomFollowsWithin = 30;
 
 class Judge : Reports {
@@ -194,8 +193,7 @@ class Judge : Reports {
       return Action{.kind = Kind::kDeclareSick, .server = &server, .reason = reason};
     if (should_evict(server, past)) return Action{Kind::kEvictSick, &server};
     if (server.is_sick() && past.well_for >= probation_of(server)) return Action{Kind::kTrust, &server};
-    if (health.sick_count > 0 && std::cmp_greater_equal(past.well_for, kForgivenAfter))
-      return Action{Kind::kForgive, &server};
+    if (health.sick_count > 0 && past.well_for >= kForgivenAfter) return Action{Kind::kForgive, &server};
     return std::nullopt;
   }
 
@@ -250,8 +248,6 @@ std::optional<Action> judge(const Reports& reports, const History& history) {
   return Judge(reports, history).decide();
 }
 
-uint64_t probation_after(uint32_t strikes) {
-  return kFirstProbation << (std::clamp(strikes, 1U, kMostDoublings + 1) - 1);
-}
+uint64_t probation_of(const ServerEntry& server) { return probation_after(server.record.health.sick_count); }
 
 }  // namespace pagepool::directory

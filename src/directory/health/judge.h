@@ -30,12 +30,8 @@ struct Action {
 /// What to do next, if anything. Once that is done and noted in the history, ask again.
 [[nodiscard]] std::optional<Action> judge(const Reports& reports, const History& history);
 
-// In health rounds.
-inline constexpr int kForgivenAfter = 3600;
-[[nodiscard]] uint64_t probation_after(uint32_t strikes);
-[[nodiscard]] inline uint64_t probation_of(const ServerEntry& server) {
-  return probation_after(server.record.health.sick_count);
-}
+/// In health rounds.
+[[nodiscard]] uint64_t probation_of(const ServerEntry& server);
 
 /// Calls `visit(range, run, from, to)` for each two servers that a move or a repair needs to be linked. `to`
 /// is the one that is getting a copy.

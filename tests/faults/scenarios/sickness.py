@@ -111,7 +111,7 @@ def server_is_throttled(trial: Trial) -> None:
     pool = trial.start()
     trial.usual_load()
     with stuttering(pool["s0"], runs=0.002, rests=0.018):
-        wait_for("it to be named", lambda: pool.server("s0")["throttled"])
+        wait_for("it to be named", lambda: bool(pool.server("s0")["throttled"]))
         wait_for("its primaries to leave", lambda: not pool.server("s0")["primaries"])
         pool.command("rebalance", "--now", "--wait")
         require(not pool.server("s0")["primaries"], "it took primaries back while it was throttled")

@@ -1,8 +1,8 @@
-#include "directory/health/throttling.h"
+#include "directory/balancing/throttling.h"
 
 #include <fmt/core.h>
 
-#include "directory/health/judge.h"
+#include "directory/term/probation.h"
 #include "protocol/health_timing.h"
 
 namespace pagepool::directory {
