@@ -8,9 +8,9 @@
 namespace pagepool::directory {
 namespace {
 
-/// In percent. One pause, however long, makes at most 20.
+/// In percent, over what the median server is denied. One pause, however long, makes at most 20.
 constexpr uint32_t kLeastDenied = 30;
-/// Times what the median server is denied.
+/// Times that.
 constexpr uint32_t kMoreDenied = 3;
 /// Where all share their cores, the thread with the most work waits the most. So a server that uses this many
 /// times the median's time, or over this percentage more, is only busy.
@@ -55,7 +55,7 @@ void Throttling::observe() {
   const CpuShares usual{median_of(shares, &CpuShares::used), median_of(shares, &CpuShares::denied)};
   for (const auto& [server, own] : shares) {
     const bool is_busy = own.used > kMoreUsed * usual.used && own.used > usual.used + kLeastMoreUsed;
-    if (own.denied >= std::max(kLeastDenied, kMoreDenied * usual.denied) && !is_busy)
+    if (own.denied >= std::max(usual.denied + kLeastDenied, kMoreDenied * usual.denied) && !is_busy)
       on_lack(*server, own, usual);
   }
 }
