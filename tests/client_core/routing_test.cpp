@@ -1,3 +1,4 @@
+#include "protocol/levels.h"
 #include "tests/client_core/client_story.h"
 
 namespace pagepool {
@@ -54,6 +55,23 @@ TEST_F(Routing, ABusyShardIsAskedAgainAfterGrowingPauses) {
     EXPECT_TRUE(quiet(kA));
     pass(300us);
   }
+  answer(kA, access_at(kA), Verdict::kDone);
+  EXPECT_EQ(outcome(read), "ok");
+}
+
+TEST_F(Routing, RetriesThinOutAsTheWaitGrowsOnceShardsTellOfFailovers) {
+  tell(directory(), Members{.format_level = kLevel6});
+  read.timeout = 10s;
+  submit(read);
+  int tries = 0;
+  for (const Instant end = now + 1s; now < end; pass(1ms)) {
+    for (const auto& sent : network.take<Access>(link(kA))) {
+      answer(kA, sent.message, Verdict::kBusy);
+      ++tries;
+    }
+  }
+  EXPECT_LE(tries, 18);
+  pass(200ms);
   answer(kA, access_at(kA), Verdict::kDone);
   EXPECT_EQ(outcome(read), "ok");
 }

@@ -105,7 +105,7 @@ void Replies::on_refused(Slot slot, const Answer& answer, bool named, Instant no
     parts_.endings.finish(slot, Status::corrupt, now);
   } else {
     flight.failure = failure_of(verdict);
-    parts_.waits.pause(slot, now);
+    parts_.waits.pause_after_refusal(slot, now);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "client_core/access/waits.h"
 
 #include "client_core/common/pacing.h"
+#include "protocol/levels.h"
 
 namespace pagepool {
 namespace {
@@ -11,21 +12,26 @@ constexpr Duration kLongestWaitForChange = 1s;
 
 }  // namespace
 
-void Waits::pause(Slot slot, Instant now) {
+void Waits::pause_for(Slot slot, Duration length, Instant now) {
   Flight& flight = flights_[slot];
   flight.state = Flight::State::kPaused;
   flight.place = 0;  // Or what is refused again and again would keep the front of the line for ever.
   // On a grid, so that one sweep serves many.
-  const Instant end = now + flight.backoff.take_pause() - now.time_since_epoch() % 250us;
+  const Instant end = now + length - now.time_since_epoch() % 250us;
   flights_.set_due(slot, std::min(end, flight.deadline));
 }
 
-void Waits::await_change(Slot slot, Instant now) {
+void Waits::pause(Slot slot, Instant now) { pause_for(slot, flights_[slot].backoff.take_pause(), now); }
+
+// An older shard does not say when a failover has ended, so it must be asked often.
+void Waits::pause_after_refusal(Slot slot, Instant now) {
+  if (routes_.directory.format_level() < kLevel6) return pause(slot, now);
   Flight& flight = flights_[slot];
-  flight.state = Flight::State::kPaused;
-  flight.place = 0;
-  flights_.set_due(slot, std::min(now + kLongestWaitForChange, flight.deadline));
+  const Duration spent = now - flight.attempt.ticket.sent;
+  pause_for(slot, flight.backoff.take_growing_pause(spent, flight.deadline - now), now);
 }
+
+void Waits::await_change(Slot slot, Instant now) { pause_for(slot, kLongestWaitForChange, now); }
 
 // In line and with no timer, because a batch may be far larger than what its links can hold.
 void Waits::wait_for_room(Slot slot, ShardId shard, Instant now) {

@@ -21,6 +21,7 @@ class Waits {
   Waits(const Routes& routes, Flights& flights) : routes_(routes), flights_(flights) {}
 
   void pause(Slot slot, Instant now);
+  void pause_after_refusal(Slot slot, Instant now);
   /// After a refusal that stands. Whatever ends it is also a change of the routes.
   void await_change(Slot slot, Instant now);
   void wait_for_room(Slot slot, ShardId shard, Instant now);
@@ -47,6 +48,7 @@ class Waits {
   /// A shard, an access's place, and its slot.
   using Place = std::tuple<ShardId, uint64_t, Slot>;
 
+  void pause_for(Slot slot, Duration length, Instant now);
   void leave_line(Slot slot);
   [[nodiscard]] bool admit_from_lines(Instant now, absl::FunctionRef<void(Slot)> attempt);
 
