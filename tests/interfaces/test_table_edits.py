@@ -8,11 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 import pytest
+from numpy.ma import masked_array
 
 import pagepool
 
 TASKS = 3
 FIELDS = [("count", "u2", "add"), ("edges", "2u1", "or"), ("weight", "f4", "max"), ("owner", "u4", "first")]
+DTYPE = numpy.dtype([field[:2] for field in FIELDS], align=True)
 
 
 @pytest.fixture
@@ -102,6 +104,11 @@ def test_records_go_in_by_name_and_come_back_with_their_types(create):
     ({"colour": 1}, "no field 'colour'"), ({"count": 70_000}, '"count" is uint16, and cannot be 70000'),
     ({"count": numpy.array([-1, 1])}, "cannot be -1"), ({"count": [1.5, 2]}, '"count" .* only integers'),
     ({"weight": "a"}, '"weight" .* only numbers'), ({"edges": [1, 2]}, r'"edges" needs .* \(2, 2\)'),
+    ({"weight": 1e39}, '"weight" .* so large'),
+    ({"count": masked_array([1, 2], [0, 1])}, '"count" has masked'),
+    ({"edges": [masked_array([1, 2], [0, 1])] * 2}, '"edges" has masked'),
+    (masked_array(numpy.ones(2, [("count", "u8")]), [(0,), (1,)]), '"count" has masked'),
+    (masked_array(numpy.ones(2, DTYPE), [False, True]), "masked"),
     (numpy.zeros(2, "V12"), "NumPy records"), ({}, "at least one field")])
 def test_a_wrong_value_is_refused_by_name(create, values, cause):
     writer = create(fields=FIELDS).writer(0)

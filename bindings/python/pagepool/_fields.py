@@ -52,8 +52,18 @@ def dtype_of(fields: Iterable[NativeField]) -> Any:
     return numpy().dtype(each, align=True)
 
 
+def _is_masked(given: Any) -> bool:
+    if isinstance(given, (list, tuple)):
+        return any(_is_masked(item) for item in given
+                   if not isinstance(item, (int, float)))
+    return bool(numpy().ma.is_masked(given))
+
+
 def _fitted(given: Any, dtype: Any, name: str) -> Any:
-    """NumPy itself would cut off what does not fit."""
+    """NumPy itself would cut off what does not fit, and drop a mask."""
+    if _is_masked(given):
+        raise Invalid(f'the field "{name}" has masked elements: leave their '
+                      "keys out, or give filled() of it")
     array = numpy().asarray(given)
     if dtype.kind != "f" and not hasattr(given, "dtype"):
         # NumPy would make floats of large integers beside small ones.
@@ -64,7 +74,15 @@ def _fitted(given: Any, dtype: Any, name: str) -> Any:
     if not is_sound:
         raise Invalid(f'the field "{name}" is {dtype}, and takes only '
                       f"{'numbers' if dtype.kind == 'f' else 'integers'}")
-    if dtype.kind != "f" and array.dtype != dtype and array.size:
+    if array.dtype == dtype or not array.size:
+        return array
+    if dtype.kind == "f":
+        with numpy().errstate(over="ignore"):
+            narrow = array.astype(dtype)
+        if (numpy().isinf(narrow) != numpy().isinf(array)).any():
+            raise Invalid(f'the field "{name}" is {dtype}, and cannot hold so '
+                          "large a number")
+    else:
         limits = numpy().iinfo(dtype)
         for extreme in (int(array.min()), int(array.max())):
             if not limits.min <= extreme <= limits.max:
