@@ -8,8 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
-
-struct Stopped {};
+using Stopped = CountedPages::Stopped;
 
 /// With no time to wait. The message is empty if it passes.
 std::string try_barrier(const HashTable& table, uint32_t number, uint64_t step) {
@@ -85,28 +84,6 @@ TEST(TableBarrier, NobodyWaitsForATaskThatDiedAfterItArrived) {
     }
   }
 }
-
-/// Counts the accesses to each page, and stops its task once that has used up its `allowance`.
-class CountedPages final : public PageArray {
- public:
-  explicit CountedPages(FakeRegion& region) : region_(region) {}
-
-  void run(std::span<Request> batch) override {
-    if (allowance-- == 0) throw Stopped();
-    for (Request& request : batch) {
-      ++accesses[request.page];
-      region_.apply(request);
-    }
-  }
-  void grow(uint64_t /*pages*/) override {}
-  void seal() override {}
-
-  uint64_t allowance = 0;
-  std::map<uint64_t, uint64_t> accesses;
-
- private:
-  FakeRegion& region_;
-};
 
 TEST(TableBarrier, NoPageHearsFromEveryTask) {
   constexpr uint32_t kWriters = 6400;

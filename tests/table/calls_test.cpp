@@ -192,7 +192,7 @@ TEST(TableFormat, ThatOfEditsIsPinned) {
   const hashing::Header header = hashing::Storage(pages_of(region)).header();
   EXPECT_THAT((Numbers{sizeof(hashing::Header), sizeof(hashing::Filter), header.checksum,
                        hashing::BucketFormat(header.shape()).entry_size()}),
-              ElementsAre(1384, 18, 12648134766611421530U, 17));
+              ElementsAre(1392, 18, 3316722704533384736U, 17));
 }
 
 }  // namespace

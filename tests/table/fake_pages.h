@@ -83,6 +83,30 @@ class FakePages final : public PageArray {
   Hook before_;
 };
 
+/// Counts the accesses to each page, and stops its task once that has used up its `allowance`.
+class CountedPages final : public PageArray {
+ public:
+  struct Stopped {};
+
+  explicit CountedPages(FakeRegion& region) : region_(region) {}
+
+  void run(std::span<Request> batch) override {
+    if (allowance-- == 0) throw Stopped();
+    for (Request& request : batch) {
+      ++accesses[request.page];
+      region_.apply(request);
+    }
+  }
+  void grow(uint64_t /*pages*/) override {}
+  void seal() override {}
+
+  uint64_t allowance = 0;
+  std::map<uint64_t, uint64_t> accesses;
+
+ private:
+  FakeRegion& region_;
+};
+
 inline std::shared_ptr<PageArray> pages_of(
     FakeRegion& region, FakePages::Hook before = [] { return false; }) {
   return std::make_shared<FakePages>(region, std::move(before));

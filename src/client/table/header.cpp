@@ -76,7 +76,8 @@ void Header::set_input(std::string_view name, uint64_t shares) {
   input = {.shares = shares};
   name.copy(input.name.data(), input.name.size());
   edits.barrier_page = end;
-  end += BarrierLayout(*this).pages();
+  edits.claims_page = end + BarrierLayout(*this).pages();
+  end = claim_at(partitions - 1) / kPageSize + 1;
 }
 
 Shape Header::shape() const { return {given_shape(), seed, parted_bits, needs_set_fields(edits.fields)}; }

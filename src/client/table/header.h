@@ -135,6 +135,7 @@ struct Header {
     StoredFields fields{};
     uint64_t last_filter = 0;   ///< The number of the last batch that has one.
     uint64_t barrier_page = 0;  ///< 0 until the table has its input.
+    uint64_t claims_page = 0;   ///< Likewise.
 
     bool operator==(const Edits&) const = default;
   };
@@ -144,7 +145,7 @@ struct Header {
                      const StoredFields& fields = {});
   /// Places the areas, once the sizes are set.
   void lay_out();
-  /// The name must fit. It also puts the barrier's pages at the table's end.
+  /// The name must fit. It also puts the pages of the barrier and the claims at the table's end.
   void set_input(std::string_view name, uint64_t shares);
   [[nodiscard]] bool has_input() const { return input.shares != 0; }
   [[nodiscard]] std::string_view input_name() const {
@@ -167,6 +168,9 @@ struct Header {
   }
   [[nodiscard]] uint64_t record_at(uint64_t writer) const {
     return mark_at(partitions) + writer * sizeof(WriterRecord);
+  }
+  [[nodiscard]] uint64_t claim_at(uint64_t partition) const {
+    return edits.claims_page * kPageSize + partition * sizeof(uint64_t);
   }
   /// Batches are numbered from 1, and this one is of the present round.
   [[nodiscard]] uint64_t address_at(uint64_t batch) const {

@@ -1,37 +1,11 @@
 #include "client/table/merging.h"
 
 #include "client/table/applier.h"
+#include "client/table/claims.h"
 #include "client/table/splitting.h"
 
 namespace pagepool::hashing {
 namespace {
-
-/// How many partitions are merged together, so that each round trip carries enough.
-uint64_t partitions_in_share(const Header& header, uint64_t merged) {
-  constexpr uint64_t kPagesInShare = 512;
-  const uint64_t unmerged =
-      header.stored_pages * (header.batches - merged) / (header.batches - header.earlier_batches);
-  const uint64_t records =
-      header.edits.last_filter > merged ? UINT64_MAX : unmerged * kPageSize / header.key_size;
-  const uint64_t pages = unmerged + std::min(records, header.buckets.size()) + 1;
-  return std::clamp<uint64_t>(std::bit_floor(header.partitions * kPagesInShare / pages), 1,
-                              header.partitions);
-}
-
-/// Tickets only spread the tasks out. Once they have gone round, a share that is unfinished is simply done
-/// again, since its task may be dead.
-Partitions take_share(const Storage& storage, const Header& header, const std::vector<uint64_t>& behind,
-                      std::span<const Mark> marks) {
-  uint64_t merged = header.batches;
-  for (const uint64_t partition : behind) merged = std::min(merged, marks[partition].batches);
-  const uint64_t share = partitions_in_share(header, merged);
-  const uint64_t ticket = storage.run(Request::fetch_add({}, Header::kTicketPage, 0, 1)).previous;
-  auto first = std::ranges::lower_bound(behind, ticket * share % header.partitions);
-  // If the ticket's own share is done, the next that is not would draw every task.
-  if (first == behind.end() || *first / share != ticket % (header.partitions / share))
-    first = std::ranges::lower_bound(behind, behind[scale(mix_bits(ticket), behind.size())] / share * share);
-  return {*first, *std::prev(std::ranges::lower_bound(behind, (*first / share + 1) * share)) + 1};
-}
 
 void raise_marks(const Storage& storage, Partitions partitions, size_t field, uint64_t value) {
   std::vector<Request> writes;
@@ -75,6 +49,7 @@ void try_to_merge(const Storage& storage, Applier& applier, const Header& header
 Merged catch_up(const Storage& storage, SeenHeader header,
                 absl::FunctionRef<bool(uint64_t partition)> wanted) {
   Applier applier(storage);
+  Claims claims(storage);
   for (const uint64_t batches = header.batches; header.batches > header.earlier_batches;
        header = storage.header()) {
     auto marks = storage.read<Mark>(Header::mark_at(0), header.partitions);
@@ -85,9 +60,12 @@ Merged catch_up(const Storage& storage, SeenHeader header,
         behind.push_back(partition);
     }
     if (behind.empty()) return {header, std::move(marks)};
+    uint64_t merged = header.batches;
+    for (const uint64_t partition : behind) merged = std::min(merged, marks[partition].batches);
 
     try {
-      try_to_merge(storage, applier, header, take_share(storage, header, behind, marks), marks);
+      if (const std::optional<Partitions> share = claims.take(header, behind, merged))
+        try_to_merge(storage, applier, header, *share, marks);
     } catch (const Error& error) {
       if (!storage.is_overtaken(error)) throw;
     }

@@ -1,4 +1,4 @@
-// Brings buckets up to date with the log. Whoever needs that does it, and nobody waits for anybody.
+// Brings buckets up to date with the log. Whoever needs that does it, and nobody waits long for anybody.
 #pragma once
 
 #include <absl/functional/function_ref.h>
