@@ -8,6 +8,7 @@ namespace {
 
 using std::chrono::microseconds;
 
+/// So many takeovers are no longer counted: anyone may have the share.
 constexpr uint64_t kMostTakeovers = 255;
 
 /// A claim is this, plus the number of times that the share has been taken over.
@@ -63,7 +64,7 @@ std::optional<Partitions> Claims::take_any(const Header& header, std::span<const
   std::vector<Partitions> free;
   for (const Partitions share : shares) {
     const uint64_t takeovers = claims[share.first] % (kMostTakeovers + 1);
-    if (claims[share.first] < first_claim(header) ||
+    if (claims[share.first] < first_claim(header) || takeovers == kMostTakeovers ||
         stood_still_ >= patience * (1 << std::min<uint64_t>(takeovers, 6)))
       free.push_back(share);
   }
@@ -79,6 +80,12 @@ std::optional<Partitions> Claims::take_any(const Header& header, std::span<const
   pause_ = std::min(std::max(pause_ + pause_ / 2, patience / 8), kLongestPause);
   Context::Impl::sleep_for(pause_);
   return std::nullopt;
+}
+
+void Claims::give_up(const Header& header, Partitions share) const {
+  if (header.edits.claims_page != 0)
+    std::ignore =
+        storage_.run(raise_word(header.claim_at(share.first), first_claim(header) + kMostTakeovers));
 }
 
 bool Claims::try_to_claim(const Header& header, Partitions share, uint64_t claim) {

@@ -17,6 +17,8 @@ class Claims {
   /// at work on them all, it pauses and gives nothing.
   [[nodiscard]] std::optional<Partitions> take(const Header& header, std::span<const uint64_t> behind,
                                                uint64_t merged);
+  /// Lets the next task have the share at once.
+  void give_up(const Header& header, Partitions share) const;
 
  private:
   [[nodiscard]] std::optional<Partitions> take_any(const Header& header, std::span<const Partitions> shares,

@@ -63,10 +63,12 @@ Merged catch_up(const Storage& storage, SeenHeader header,
     uint64_t merged = header.batches;
     for (const uint64_t partition : behind) merged = std::min(merged, marks[partition].batches);
 
+    std::optional<Partitions> share;
     try {
-      if (const std::optional<Partitions> share = claims.take(header, behind, merged))
-        try_to_merge(storage, applier, header, *share, marks);
+      share = claims.take(header, behind, merged);
+      if (share) try_to_merge(storage, applier, header, *share, marks);
     } catch (const Error& error) {
+      if (share && error.status() == Status::no_space) claims.give_up(header, *share);
       if (!storage.is_overtaken(error)) throw;
     }
   }

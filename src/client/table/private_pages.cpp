@@ -39,14 +39,21 @@ PrivatePages::Copies PrivatePages::fetch_originals(std::span<const Request> batc
   for (auto& [page, copy] : originals) {
     if (page < end_) reads.push_back(Request::read({}, page, copy.bytes));
   }
-  sealed_.run(reads);
+  shared_.run(reads);
   for (const Request& read : reads) originals.at(read.page).version = read.version;
   return originals;
+}
+
+void PrivatePages::copy_first(uint64_t pages) {
+  std::vector<Request> wanted(pages);
+  for (uint64_t page = 0; page < pages; ++page) wanted[page].page = page;
+  written_ = fetch_originals(wanted);
 }
 
 void PrivatePages::run(std::span<Request> batch) {
   Copies originals = fetch_originals(batch);
   const std::lock_guard held(mutex_);
+  if (written_.size() > most_pages_) throw Error(Status::no_space, "too much is unmerged");
   for (Request& request : batch) {
     if (request.into == nullptr) written_.insert(originals.extract(request.page));
     (written_.contains(request.page) ? written_ : originals).at(request.page).apply(request);

@@ -7,12 +7,17 @@
 
 namespace pagepool::hashing {
 
-/// A sealed region's pages, with this process's writes laid over them in its own memory. Readers merge a
-/// table's last batches here if its region was sealed before they could be merged there.
+/// A region's pages, with this process's writes laid over them in its own memory. Readers merge a
+/// table's last batches here if its region was sealed before they could be merged there, or has no room for
+/// them.
 class PrivatePages final : public PageArray {
  public:
-  /// No page of `sealed` from `end` on was ever written.
-  PrivatePages(Storage sealed, uint64_t end) : sealed_(std::move(sealed)), end_(end) {}
+  /// Pages from `end` on count as never written. A write past `most_pages` throws `no_space`.
+  PrivatePages(Storage shared, uint64_t end, uint64_t most_pages = UINT64_MAX)
+      : shared_(std::move(shared)), end_(end), most_pages_(most_pages) {}
+
+  /// Keeps so many pages as they are now. Nothing may have been written yet.
+  void copy_first(uint64_t pages);
 
   void run(std::span<Request> batch) override;
   void grow(uint64_t /*pages*/) override {}
@@ -31,8 +36,9 @@ class PrivatePages final : public PageArray {
   /// The pages of `batch` that have not been written here.
   [[nodiscard]] Copies fetch_originals(std::span<const Request> batch);
 
-  Storage sealed_;
+  Storage shared_;
   uint64_t end_;
+  uint64_t most_pages_;
   std::mutex mutex_;
   Copies written_;
 };

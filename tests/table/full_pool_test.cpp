@@ -1,0 +1,60 @@
+#include "client/table/private_view.h"
+#include "client/table/reading.h"
+#include "tests/table/fake_pages.h"
+
+namespace pagepool {
+namespace {
+
+constexpr uint64_t kKeys = 400;
+
+/// Its batches are stored, and do not fit in its buckets.
+class TableInAFullPool : public testing::Test {
+ protected:
+  TableInAFullPool() {
+    make_tiny_table(start);
+    for (uint64_t key = 0; key < kKeys; ++key) keys.push_back({key});
+    store(open_in(start).writer(0), std::span(keys).first(100), 1);
+    open_in(start).merge();
+    store(open_in(start).writer(0), keys, 2);
+    start.room = start.pages.size();
+    for (uint64_t key = 0; key < kKeys; ++key) expected[key] = key < 100 ? 2 : 1;
+  }
+
+  FakeRegion start;
+  std::vector<LongKey> keys;
+  Counts expected;
+};
+
+TEST_F(TableInAFullPool, ItCanBeReadButNotMerged) {
+  const HashTable table = open_in(start);
+  EXPECT_EQ(status_of([&] { table.merge(); }), Status::no_space);
+  EXPECT_EQ(stored_counts_in(table, 3), expected);
+  std::vector<uint64_t> counts(2);
+  table.look_up_stored(std::span(keys).subspan(99, 2), counts);
+  EXPECT_THAT(counts, testing::ElementsAre(2, 1));
+}
+
+TEST_F(TableInAFullPool, AReaderTakesOnlySoMuchMemory) {
+  const hashing::Reader reader(hashing::private_view_of(hashing::Storage(pages_of(start)), 5));
+  EXPECT_EQ(status_of([&] { reader.merge(); }), Status::no_space);
+}
+
+TEST_F(TableInAFullPool, RoomComesAtEveryStepOfALookUpAndOthersUseTheLogAgain) {
+  for (uint64_t step = 1, steps = 1; steps >= step - 1; ++step) {
+    FakeRegion region = start;
+    steps = 0;
+    const HashTable reader = open_in(region, [&] {
+      if (++steps != step) return false;
+      region.room = 1000;
+      for (uint64_t position = 3; position < 8; ++position)
+        store(open_in(region).writer(0), std::vector<LongKey>(300, {kKeys}), position);
+      return false;
+    });
+    std::vector<uint64_t> counts(kKeys);
+    reader.look_up_stored(keys, counts);
+    for (uint64_t key = 0; key < kKeys; ++key) ASSERT_EQ(counts[key], expected[key]) << "at step " << step;
+  }
+}
+
+}  // namespace
+}  // namespace pagepool
