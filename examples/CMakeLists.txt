@@ -12,3 +12,6 @@ target_link_libraries(assemble PRIVATE assembler CLI11::CLI11)
 
 add_executable(count_kmers count_kmers.cpp)
 target_link_libraries(count_kmers PRIVATE assembler)
+
+add_executable(clean_graph clean_graph.cpp)
+target_link_libraries(clean_graph PRIVATE assembler)
