@@ -107,9 +107,9 @@ def server_stutters(trial: Trial) -> None:
 
 
 def server_is_throttled(trial: Trial) -> None:
-    """Its pauses are too short to be stalls."""
+    """Its pauses are too short to be stalls. The load is light, so that the others have their CPU time."""
     pool = trial.start()
-    trial.usual_load()
+    trial.load("h1", "--rate", 200)
     with stuttering(pool["s0"], runs=0.002, rests=0.018):
         wait_for("it to be named", lambda: bool(pool.server("s0")["throttled"]))
         wait_for("its primaries to leave", lambda: not pool.server("s0")["primaries"])
