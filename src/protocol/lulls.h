@@ -3,19 +3,10 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <cstdlib>
 
 #include "base/time.h"
 
 namespace pagepool {
-
-inline long trial_switch(const char* name) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atol(text) : 0;
-}
-inline const long kTrialHold = trial_switch("X_HOLD");
-inline const long kTrialRound = trial_switch("X_ROUND");
-inline const long kTrialLink = trial_switch("X_LINK");
 
 /// Whether a turn may do a step of background work, and why.
 enum class Leeway : uint8_t {
@@ -28,7 +19,6 @@ enum class Leeway : uint8_t {
 struct ReservedShare {
   double share = 0;     ///< Of the thread's time. Zero if there is no such work.
   Duration patience{};  ///< For how long it waits for a lull before it takes that.
-  Duration most_of_round = Duration::max();
 };
 
 struct Background {
@@ -43,14 +33,10 @@ inline constexpr ReservedShare kUrgent{1.0 / 3, 200us};
 /// lulls never makes other work wait for more than one step.
 class BackgroundDebt {
  public:
-  void on_round() { earned_in_round_ = {}; }
-
   /// The thread has done other work for `span`.
   void on_foreground(Duration span, const ReservedShare& reservation) {
     waited_ += span;
-    const auto whole = std::chrono::round<Duration>(span * (reservation.share / (1 - reservation.share)));
-    const Duration earned = std::max(std::min(whole, reservation.most_of_round - earned_in_round_), span / 31);
-    earned_in_round_ += earned;
+    const auto earned = std::chrono::round<Duration>(span * (reservation.share / (1 - reservation.share)));
     owed_ = std::min(owed_ + earned, kMost);
   }
 
@@ -72,7 +58,6 @@ class BackgroundDebt {
   static constexpr Duration kMostOverdraft = 250us;
 
   Duration owed_{};
-  Duration earned_in_round_{};
   Duration waited_{};  ///< Since nothing was owed.
 };
 

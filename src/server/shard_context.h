@@ -74,12 +74,9 @@ class ShardContext : public ShardResources {
   }
 
   [[nodiscard]] ReservedShare reservation_for(CopyClass copies) const {
-    ReservedShare share = reservation_of(copies, time.is_pressed(now));
-    if (kTrialRound > 0 && copies.priority == Priority::kRepair) share.most_of_round = kTrialRound * 1us;
-    return share;
+    return reservation_of(copies, time.is_pressed(now));
   }
   [[nodiscard]] Claim claim_for(CopyClass copies) const {
-    if (kTrialLink > 0 && copies.priority == Priority::kRepair) return {copies.priority, 1.0 / 3};
     return {copies.priority, reservation_for(copies).share};
   }
 

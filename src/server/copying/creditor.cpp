@@ -68,7 +68,7 @@ bool Creditor::awaits_elective_credit(LinkId link, uint64_t transfer) const {
   const auto is_that = [&](const Applicant& other) {
     return other.link == link && other.transfer == transfer;
   };
-  return std::ranges::any_of(std::span(lines_).subspan(raw(kTrialHold ? Priority::kRepair : Priority::kDrain)),
+  return std::ranges::any_of(std::span(lines_).subspan(raw(Priority::kDrain)),
                              [&](const auto& line) { return std::ranges::any_of(line, is_that); });
 }
 

@@ -391,7 +391,7 @@ bool Transfers::ask(Transfer& transfer) {
     transfer.last_progress_ = context_.now;
   // It goes with this turn's chunk, or else with the next if that is likely to come soon.
   const Duration since_chunk = context_.now - transfer.last_chunk_;
-  const bool may_wait = (is_elective(plan.priority) || (kTrialHold && plan.priority == Priority::kRepair)) && transfer.asked_pages_ > 0 && since_chunk > 0s &&
+  const bool may_wait = is_elective(plan.priority) && transfer.asked_pages_ > 0 && since_chunk > 0s &&
                         since_chunk < kLongestHold;
   transfer.asked_pages_ += pages;
   transfer.asked_to_ = plan.prefix(store, rest, pages).range.end;

@@ -42,7 +42,7 @@ void Accesses::begin_any() {
   Client& client = *random.pick(clients_);
   const PageKey key = random.pick(pages_);
   const Placement& run = referee_.table().placement(key);
-  if (spared_.contains(run.primary) || spared_.contains(run.backup)) return;
+  if (run.backup == kNoShard || spared_.contains(run.primary) || spared_.contains(run.backup)) return;
   begin(client, key, random.percent(reads_percent_) ? Operation::read : Operation::write);
 }
 
@@ -55,7 +55,7 @@ void Accesses::begin(Client& client, PageKey key, Operation operation) {
   const auto call = calls_.emplace(calls_.end());
   call->request = {.operation = operation, .region = region_of(key), .page = page_of(key)};
   call->request.from = call->request.into = call->buffer.data();
-  call->request.timeout = kept_open_ == 0 && !referee_.table().table().moves().empty() ? 100ms : 10s;
+  call->request.timeout = 10s;
   client.post([=, this, &client] {
     const PageHistory::Call began = referee_.begin(client, *call);
     client.submit(*call, [=, this, &client, was_still = is_still(key)] {

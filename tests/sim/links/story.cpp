@@ -126,7 +126,6 @@ Story draw_story(uint64_t seed) {
       mostly_writes(Chore::kReplace, 0.29),
       onto_eleven_others(),
       rate_on_saturated_shards(),
-      short_of_cpu(Chore::kRepair, Demand::kThird, 3000, 0),
   };
   Random random(seed);
   Story story = kPlots.at((seed - 1) % kPlots.size());

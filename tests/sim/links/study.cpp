@@ -8,13 +8,13 @@ namespace pagepool::sim {
 namespace {
 
 constexpr uint64_t kPagesForShard = 1U << 20U;
-constexpr uint32_t kClients = 100;
+constexpr uint32_t kClients = 8;
 constexpr Duration kBurst = 20ms;
 constexpr Duration kPause = 300ms;
 constexpr Duration kShortestStall = 1ms;
 constexpr Duration kSpell = 15ms;
 constexpr double kSpellsPerSecond = 10;
-constexpr Work kWork{.for_frame = 12us, .for_page = 4us};
+constexpr Work kWork{.for_frame = 5us, .for_page = 4us};
 
 Settings settings_of(const Story& story) {
   Settings settings{.clock_drift_percent = 1};
@@ -63,7 +63,6 @@ class Study {
     do_chore();
     findings.length = world_.now() - began;
     findings.p99 = accesses.take_tail();
-    world_.run_for(100ms); std::ignore = accesses.take_tail(); world_.run_for(400ms); findings.p99_before = accesses.take_tail();
     measure(findings);
     return findings;
   }
@@ -171,7 +170,7 @@ class Study {
     const double primaries = 2 * static_cast<double>(pages.size()) / static_cast<double>(story_.copies);
     // A replacement ends up with the accesses of all whom it replaces.
     const double full = story_.link() * primaries / (story_.chore == Chore::kReplace ? story_.leaving : 1);
-    if (story_.demand == Demand::kThird) accesses.keep_rate(trial_switch("X_LOAD"));
+    if (story_.demand == Demand::kThird) accesses.keep_rate(full / 3);
     if (story_.demand == Demand::kBursts) accesses.keep_rate(full * 2 / 3, kBurst);
     if (story_.demand == Demand::kSaturated)
       accesses.keep_open(static_cast<size_t>(full * seconds(story_.round_trip) * 1.5 + 16 * primaries));
