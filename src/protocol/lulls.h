@@ -15,10 +15,16 @@ enum class Leeway : uint8_t {
   kReserved,  ///< Other work is ready, and the turn may be in the middle of a round of it.
 };
 
+/// No background work that has a reservation gets less of the thread.
+inline constexpr double kLeastShare = 1.0 / 32;
+
 /// What a machine's background work has of the thread when lulls do not suffice.
 struct ReservedShare {
   double share = 0;     ///< Of the thread's time. Zero if there is no such work.
   Duration patience{};  ///< For how long it waits for a lull before it takes that.
+  /// The most that one round of other work earns it, beyond kLeastShare. Rounds grow with their queue, so its
+  /// share then falls to what that work can spare.
+  Duration most_of_round = Duration::max();
 };
 
 struct Background {
@@ -33,10 +39,18 @@ inline constexpr ReservedShare kUrgent{1.0 / 3, 200us};
 /// lulls never makes other work wait for more than one step.
 class BackgroundDebt {
  public:
+  void begin_round() { earned_in_round_ = {}; }
+
   /// The thread has done other work for `span`.
   void on_foreground(Duration span, const ReservedShare& reservation) {
     waited_ += span;
-    const auto earned = std::chrono::round<Duration>(span * (reservation.share / (1 - reservation.share)));
+    const auto earned_at = [&](double share) {
+      return std::chrono::round<Duration>(span * (share / (1 - share)));
+    };
+    const Duration earned =
+        std::min(earned_at(reservation.share),
+                 std::max(reservation.most_of_round - earned_in_round_, earned_at(kLeastShare)));
+    earned_in_round_ += earned;
     owed_ = std::min(owed_ + earned, kMost);
   }
 
@@ -58,6 +72,7 @@ class BackgroundDebt {
   static constexpr Duration kMostOverdraft = 250us;
 
   Duration owed_{};
+  Duration earned_in_round_{};
   Duration waited_{};  ///< Since nothing was owed.
 };
 

@@ -13,7 +13,10 @@ class BackgroundWork {
   BackgroundWork(LinkTable& links, Schedule& schedule) : links_(links), schedule_(schedule) {}
 
   /// Time before this may have gone by in a wait, and earns nothing.
-  void begin_round(Instant now) { counted_to_ = now; }
+  void begin_round(Instant now) {
+    counted_to_ = now;
+    debt_.begin_round();
+  }
   /// The round's events were all of bulk links.
   void use_lull();
   /// Counts the other work since the last call, and does the steps that are due.

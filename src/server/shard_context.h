@@ -74,7 +74,7 @@ class ShardContext : public ShardResources {
   }
 
   [[nodiscard]] ReservedShare reservation_for(CopyClass copies) const {
-    return reservation_of(copies, time.is_pressed(now));
+    return reservation_of(copies, time.calls(now));
   }
   [[nodiscard]] Claim claim_for(CopyClass copies) const {
     return {copies.priority, reservation_for(copies).share};

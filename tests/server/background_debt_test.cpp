@@ -34,6 +34,20 @@ TEST_F(Debt, CopiesGetTheirShareOfAThreadThatHasNoLull) {
   }
 }
 
+TEST_F(Debt, ABoundOnEachRoundCutsTheShareAsRoundsGrowButNotToNothing) {
+  const auto share_in_rounds_of = [&](Duration round) {
+    Duration taken{};
+    for (Duration served{}; served < 1s; served += round) {
+      debt_.begin_round();
+      taken += serve(round, {1.0 / 3, 1ms, 100us});
+    }
+    return seconds(taken) / seconds(taken + 1s);
+  };
+  EXPECT_NEAR(share_in_rounds_of(200us), 1.0 / 3, 0.002);
+  EXPECT_NEAR(share_in_rounds_of(1ms), 0.11, 0.01);
+  EXPECT_NEAR(share_in_rounds_of(50ms), kLeastShare, 0.003);
+}
+
 TEST_F(Debt, TheyGoBeforeNoAccessWhileLullsGiveThemAsMuch) {
   for (int spell = 0; spell < 100; ++spell) {
     ASSERT_EQ(serve(1400us, {1.0 / 8, 2ms}), 0s);

@@ -7,7 +7,7 @@
 namespace pagepool {
 namespace {
 
-Claim claim_of(Priority priority) { return {priority, reservation_of({priority}, false).share}; }
+Claim claim_of(Priority priority) { return {priority, reservation_of({priority}, Calls::kPatient).share}; }
 
 /// A server whose accesses keep messages waiting for a millisecond on average.
 class BusyThreads : public testing::Test {

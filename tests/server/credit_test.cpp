@@ -148,9 +148,18 @@ TEST_F(Receipting, NoneWaitsOnAShardWithNoAccesses) {
   EXPECT_THAT(acknowledged(), ElementsAre(0));
 }
 
-TEST_F(Receipting, ARepairsDoesNotWait) {
+TEST_F(Receipting, ARepairsWaitsLikewise) {
   serve_a_read();
   fill_window(Priority::kRepair);
+  send_chunk(0);
+  EXPECT_THAT(acknowledged(), IsEmpty());
+  pass(1ms);
+  EXPECT_THAT(acknowledged(), ElementsAre(0));
+}
+
+TEST_F(Receipting, OneThatAnAccessAwaitsDoesNotWait) {
+  serve_a_read();
+  fill_window(Priority::kAwaited);
   send_chunk(0);
   EXPECT_THAT(acknowledged(), ElementsAre(0));
 }

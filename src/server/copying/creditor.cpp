@@ -60,15 +60,15 @@ void Creditor::on_chunk(LinkId link, uint64_t transfer) {
 
 void Creditor::acknowledge(LinkId link, PagesReceived receipt) {
   const bool may_wait = receipt.receipt == Receipt::kStored && booking_.at < context_.now + kLongestHold &&
-                        awaits_elective_credit(link, receipt.transfer);
+                        awaits_unhurried_credit(link, receipt.transfer);
   receipts_.send(link, std::move(receipt), may_wait);
 }
 
-bool Creditor::awaits_elective_credit(LinkId link, uint64_t transfer) const {
+bool Creditor::awaits_unhurried_credit(LinkId link, uint64_t transfer) const {
   const auto is_that = [&](const Applicant& other) {
     return other.link == link && other.transfer == transfer;
   };
-  return std::ranges::any_of(std::span(lines_).subspan(raw(Priority::kDrain)),
+  return std::ranges::any_of(std::span(lines_).subspan(raw(Priority::kRepair)),
                              [&](const auto& line) { return std::ranges::any_of(line, is_that); });
 }
 

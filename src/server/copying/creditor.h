@@ -21,7 +21,7 @@ class Creditor {
   void on_ask(LinkId link, const Ask& ask);
   /// A chunk has come, and has used the transfer's oldest credit.
   void on_chunk(LinkId link, uint64_t transfer);
-  /// Answers a chunk. If it was stored for a drain or a rebalance, the answer may wait for the next credit.
+  /// Answers a chunk. If it was stored and no access awaits it, the answer may wait for the next credit.
   void acknowledge(LinkId link, PagesReceived receipt);
   void on_turn();
 
@@ -50,7 +50,7 @@ class Creditor {
     CopyClass copies;
   };
 
-  [[nodiscard]] bool awaits_elective_credit(LinkId link, uint64_t transfer) const;
+  [[nodiscard]] bool awaits_unhurried_credit(LinkId link, uint64_t transfer) const;
   [[nodiscard]] size_t& outstanding_of(CopyClass copies) {
     return outstanding_of_.at(raw(copies.priority)).at(copies.has_rate ? 1 : 0);
   }

@@ -391,8 +391,8 @@ bool Transfers::ask(Transfer& transfer) {
     transfer.last_progress_ = context_.now;
   // It goes with this turn's chunk, or else with the next if that is likely to come soon.
   const Duration since_chunk = context_.now - transfer.last_chunk_;
-  const bool may_wait = is_elective(plan.priority) && transfer.asked_pages_ > 0 && since_chunk > 0s &&
-                        since_chunk < kLongestHold;
+  const bool may_wait = plan.priority != Priority::kAwaited && transfer.asked_pages_ > 0 &&
+                        since_chunk > 0s && since_chunk < kLongestHold;
   transfer.asked_pages_ += pages;
   transfer.asked_to_ = plan.prefix(store, rest, pages).range.end;
   asks_.send(partners_.bulk_link(plan.to),

@@ -64,7 +64,7 @@ double CopyBudget::floor_of(Claim claim) const {
     return std::max(kLeastPace, share * std::max({steering_.capacity(), known, foreground}));
   };
   if (claim.priority != Priority::kRepair) return pace_for(claim.share);
-  const double whole = pace_for(reservation_of({Priority::kRepair}, false).share);
+  const double whole = pace_for(reservation_of({Priority::kRepair}, Calls::kPatient).share);
   return std::max(pace_for(claim.share), std::min(whole, kLeastPressedRepairPace));
 }
 

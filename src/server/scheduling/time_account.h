@@ -25,8 +25,7 @@ class TimeAccount {
   [[nodiscard]] Duration busy() const { return busy_; }
   /// How long a message that comes at a random moment has lately waited for the shard, on average.
   [[nodiscard]] Duration wait() const { return std::chrono::round<Duration>(wait_); }
-  /// As in CallPressure.
-  [[nodiscard]] bool is_pressed(Instant now) const { return pressure_.is_on(now); }
+  [[nodiscard]] Calls calls(Instant now) const { return pressure_.calls(now); }
 
  private:
   Instant since_ = kNever;

@@ -168,6 +168,7 @@ void Actor::serve_in_rounds() {
       return true;
     });
     owes_turn_ = !round_.empty();
+    debt_.begin_round();
   }
   const Time began = std::max(busy_until_, world().now());
   const auto spent = [&] { return std::max(busy_until_, began) - began; };
