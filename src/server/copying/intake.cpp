@@ -133,11 +133,14 @@ Receipt Intake::store(const Pages& chunk, Bytes payload) {
     return !pages.find(page.key) && !(reuses && context_.retained_copies.has_trace_of(page.key));
   };
   if (context_.frames.full() && std::ranges::any_of(chunk.pages, needs_room)) return Receipt::kFull;
+  // A free frame is cold, so each is fetched while the one before is filled.
+  if (!chunk.pages.empty()) context_.frames.prefetch_free(0);
   std::vector<WriteRecord> records = chunk.records;
   std::ranges::stable_sort(records, {}, &WriteRecord::key);
   std::vector<bool> is_kept(records.size());
   for (size_t index = 0; const PageHeader& page : chunk.pages) {
     const Bytes data = page_at(payload, index++);
+    if (index < chunk.pages.size()) context_.frames.prefetch_free(1);
     // Only in a merge can another sender still have it sound.
     if (page.damaged && chunk.purpose != Purpose::kMerge) mender_.give_up(page.key);
     if (page.damaged && pages.find(page.key).value_or(StoredPage{}).stamp.version == page.version) continue;

@@ -20,6 +20,15 @@ std::optional<FrameId> FramePool::take() {
   return frame;
 }
 
+void FramePool::prefetch_free(size_t ahead) const {
+  if (open_.empty()) return;
+  const uint32_t index = *open_.begin();
+  const auto& free = blocks_[index].free;
+  if (ahead >= free.size()) return;
+  const FrameId frame = index * kBlockPages + free[free.size() - 1 - ahead] % kBlockPages;
+  prefetch_bytes({data(frame), kPageSize});
+}
+
 std::optional<FrameId> FramePool::take_for_notes() {
   // Only one, since more could empty a block, which would go back to the system just as it is needed.
   if (open_.empty() && !returned_.empty()) free_some(returned_.begin(), 1);

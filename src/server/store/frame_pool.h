@@ -33,6 +33,8 @@ class FramePool {
 
   /// Empty only if the system has no memory. The capacity is for callers to respect: see full().
   [[nodiscard]] std::optional<FrameId> take();
+  /// Starts to bring into the cache the frame that take() is likely to give after `ahead` others.
+  void prefetch_free(size_t ahead) const;
   /// Takes constant time. tidy() does the work, so that dropping a large region stalls nobody. Until then a
   /// new process would find the pages. They are `owner`'s, and all that it has of at most kBlockPages `keys`.
   void give_back(std::vector<FramedPage> pages, ShardId owner = kNoShard, Range keys = {});
