@@ -50,7 +50,20 @@ So drains are half as fast again, and a kill is far gentler. A drain's tail is n
 Three later pairs with 0.5.0, at 300,000 pages a shard and with other changes too, showed two costs. The repair was slower: 37, 28 and 42 thousand copies a second, against 63, 53 and 59.
 A replacement's longest wait was 16 to 23 ms, against 6 to 8.
 
-**Left.** An operator's `--rate` is still only a limit, because no shard is told that a drain has one. Under a lasting overload of short calls a repair gets a 32nd.
+**Left.** Under a lasting overload of short calls a repair gets a 32nd. Its speed is taken up in [a later entry](a-repair-takes-part-of-a-round.md).
+
+## An operator's rate
+
+At first it was only a limit, because no shard was told that a drain had one. A View now names the shards that such copies leave, and each `Ask` passes that on. One flag for a shard would have given a third to a drain
+with no rate beside one with. Telling receivers through the directory would have cost a View for each at every move.
+
+| | Before | After |
+|---|---|---|
+| Simulated shards with no lull, in % of the link | 13.7, all that an eighth gives (story 14) | 21.7 of the 22 asked for (story 23) |
+| Four servers under 400 clients at depth 4, `--rate 200MB/s`, one run of 6 s on a busy machine | 156 MB/s | 187 |
+| The same at 100,000 accesses a second | 186 | 193 |
+
+Those runs include the drain's start and end. The case of `drain-misses-its-rate` made 99% both before and after, so the story took its place. **It costs** accesses what the rate takes: in that story p99 goes from 5 to 12 ms, against 9 with an eighth.
 
 ## Are the new tests as strict?
 

@@ -58,3 +58,29 @@ and 257 to 441 with it, where 435 is allowed. The p99 of the whole drain average
 
 **So 2.4 µs is below what TCP alone costs here.** The pool takes twice the control over loopback. Behind a slow link it takes four times, since its chunks are half as long there and each wakes a thread up to four times.
 [Longer chunks](copy-budget.md#wrong-guesses) lengthen the tail, and [a thread for copies](what-a-drain-waits-for.md#copying-off-the-shards-thread) only moves the cost.
+
+## Cold frames
+
+A profile of an idle replacement over loopback, on a Xeon, at 5.3 µs a page:
+
+| Share of the servers' CPU | |
+|---|---|
+| The kernel, which is about what bare TCP takes in all | 41% |
+| Storing into a cold frame, and the stores that wait behind it | 15% |
+| The sender's fetching and packing | 12% |
+| Two checksums | 6% |
+| Indexes, messages, clocks and freeing, none over 1.5% | 26% |
+
+| In a separate program | ns for a page |
+|---|---|
+| `memmove` into a cold frame | 759 |
+| Streaming stores, and with the fence that a commit needs | 345, 487 |
+| **Fetching the next frame meanwhile** | 425 |
+| The sender's fetch, check and copy; its copy alone | 539; 482 |
+
+Fetching ahead is kept, since it needs no intrinsics. In `make bench-copy` on four busy cores, in two alternate pairs of three runs, a receiver's time for a page went from 2.4 to 2.8 µs to 1.9 to 2.5. Bare TCP was
+also cheaper in those later runs, so the ratio to it did not fall: 2.0 to 2.2 before, and 2.0 to 2.9 after.
+
+**1.4 times bare TCP is out of reach this way.** It leaves about 1 µs, and the two copies and two checksums that bare TCP lacks take 1.1. Pages would have to go from frames to the socket, and from it into frames, before they are checked.
+
+By layout, an idle replacement made 190 thousand copies a second of one dense region, 196 to 212 of one that was a fifth written, and 112 to 134 of 600 regions of 250 pages. [Short runs](level-loads.md#small-and-sparse-runs) wait for beats.
