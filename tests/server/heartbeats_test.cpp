@@ -119,6 +119,55 @@ TEST_F(Heartbeats, AnswersThatComeSteadilyButVeryLateAreAStall) {
   EXPECT_EQ(troubles[0].stalled / 1ms, kStageSettings.heartbeat / 1ms);
 }
 
+/// A shard that is primary of one run for each of 20 backups.
+class ManyPartners : public ShardStage {
+ protected:
+  static constexpr uint32_t kPartners = 20;
+
+  void SetUp() override {
+    start(pair(kSelf, kSecond, 1));
+    View view{.self = kSelf, .position = {1, 2}, .horizon = Epoch{1}, .newest = ShardId{kPartners + 1}};
+    for (uint32_t id = 3; id <= kPartners + 1; ++id) {
+      view.members.push_back({ShardId{id}, address_of(ShardId{id})});
+      Placement placement = pair(kSelf, ShardId{id}, 1);
+      placement.extent = page_key(id, 0);
+      view.runs.push_back({only(placement.extent), placement});
+    }
+    tell(directory(), view);
+    pass(kStageSettings.heartbeat);
+    std::ignore = take_pings();
+  }
+
+  size_t take_pings() {
+    size_t pings = 0;
+    for (uint32_t id = 2; id <= kPartners + 1; ++id) {
+      for (const LinkId link : {partner(ShardId{id}), network_.link_to(address_of(ShardId{id}))})
+        pings += network_.take<Ping>(link).size();
+    }
+    return pings;
+  }
+  size_t pings_of_turn_after(Duration wait) {
+    shard_.on_turn(now_ += wait);
+    return take_pings();
+  }
+};
+
+TEST_F(ManyPartners, EachIsPingedInATurnOfItsOwnSoThatAccessesGoBetween) {
+  EXPECT_EQ(pings_of_turn_after(kStageSettings.heartbeat), 2);
+  for (uint32_t turn = 1; turn < kPartners; ++turn) EXPECT_EQ(pings_of_turn_after(20us), 2);
+  EXPECT_EQ(pings_of_turn_after(20us), 0);
+}
+
+TEST_F(ManyPartners, AllArePingedWithinATenthOfTheIntervalHoweverFewTheTurns) {
+  EXPECT_EQ(pings_of_turn_after(kStageSettings.heartbeat), 2);
+  EXPECT_EQ(pings_of_turn_after(kStageSettings.heartbeat / 20), kPartners - 2);
+  EXPECT_EQ(pings_of_turn_after(kStageSettings.heartbeat / 20), kPartners);
+}
+
+TEST_F(ManyPartners, AHeartbeatThatIsLatePingsAllAtOnce) {
+  EXPECT_EQ(pings_of_turn_after(kStageSettings.heartbeat + kStageSettings.heartbeat / 10), 2 * kPartners);
+}
+
 /// A shard's links to one partner in a large pool. The test plays that partner, and the shard's sibling.
 class RestingLinks : public ShardStage {
  protected:
@@ -143,6 +192,7 @@ class RestingLinks : public ShardStage {
       context_->now += kStageSettings.heartbeat;
       if (sibling_hears_) *siblings_.last_word_of(0) = context_->now - 1ms;
       partners_->on_heartbeat({kThird});
+      partners_->on_turn();
       for (const LinkId link : {writes_, heartbeats_}) {
         for (const auto& [ping, none] : network_.take<Ping>(link)) {
           ++pings;

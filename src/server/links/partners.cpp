@@ -16,6 +16,8 @@ constexpr size_t kMostShardsWithoutRest = 64;
 constexpr int kTurnsOfRestingLink = 3;
 /// Few partners answer at each heartbeat while links rest, and the queue may be theirs.
 constexpr uint32_t kQueuedAtRest = 3;
+/// The Pings of a heartbeat all leave within this part of its interval.
+constexpr int kSpreadsInHeartbeat = 10;
 
 }  // namespace
 
@@ -116,6 +118,7 @@ void Partners::request_grant(ShardId shard) {
 }
 
 void Partners::on_turn() {
+  if (!unsent_beats_.empty()) send_some_beats();
   if (!std::exchange(grants_wanted_, false)) return;
   for (auto& [shard, partner] : partners_) {
     // One request at a time: reads that arrive meanwhile ask again when its answer wakes them.
@@ -220,15 +223,19 @@ void Partners::on_heartbeat(const absl::btree_set<ShardId>& named) {
     return now - partner.needed > settings.link_timeout;
   });
   ++heartbeats_;
+  // From when it was due, so that a shard whose turns come late sends all of its Pings at once.
+  Instant deadline = std::min(now, std::exchange(next_heartbeat_, now + settings.heartbeat));
+  const Duration spacing = settings.heartbeat / kSpreadsInHeartbeat / (std::ssize(partners_) + 1);
   for (auto& [shard, partner] : partners_) {
     // It creeps up, so that a route which has become longer is not taken for a queue for ever.
     if (partner->shortest < settings.grace()) partner->shortest += partner->shortest / 128;
-    const Beat beat = do_links_rest() ? plan_beat(shard, *partner) : Beat{};
+    Beat beat = do_links_rest() ? plan_beat(shard, *partner) : Beat{};
     if (beat.writes || partner->writes.missed > 0) ++partner->writes.missed;
+    if (beat.heartbeat || partner->heartbeat.missed > 0) ++partner->heartbeat.missed;
     const bool silent = ++partner->missed_heartbeats > kMostMissed && now - partner->heard > settings.silence;
     if (silent || is_cut(*partner)) suspect(*partner);
-    send_heartbeat(shard, partner->heartbeat, beat.heartbeat);
-    beat_on_writes(shard, *partner, beat.writes);
+    mend_links(shard, *partner, beat);
+    if (beat.writes || beat.heartbeat) unsent_beats_.push_back({shard, beat, deadline += spacing});
   }
 }
 
@@ -261,25 +268,34 @@ Partners::Beat Partners::plan_beat(ShardId shard, Partner& partner) const {
   return beat;
 }
 
-void Partners::beat_on_writes(ShardId shard, Partner& partner, bool is_due) {
-  if (partner.writes.link == kNoLink || is_stuck(partner.writes, partner.writes.dialled)) {
-    redial(shard, partner);
-  } else if (is_due) {
-    ping(shard, partner);
-  }
-}
-
-// It asks for no lease, so it needs no order with the Pings that do.
-void Partners::send_heartbeat(ShardId shard, Line& line, bool is_due) {
-  if (is_due || line.missed > 0) ++line.missed;
-  if (line.link == kNoLink || is_stuck(line, line.dialled)) {
+// A new link gets a Ping whether or not it rests. redial() sends its own.
+void Partners::mend_links(ShardId shard, Partner& partner, Beat& beat) {
+  if (Line& line = partner.heartbeat; line.link == kNoLink || is_stuck(line, line.dialled)) {
     hang_up(line.link);
     line.link = dial(shard);
     line.dialled = context_.now;
-    is_due = true;
+    beat.heartbeat = true;
   }
-  if (is_due)
-    context_.network.send(line.link, Ping{.asked = context_.now, .round = context_.rounds.with(shard)});
+  if (partner.writes.link == kNoLink || is_stuck(partner.writes, partner.writes.dialled)) {
+    redial(shard, partner);
+    beat.writes = false;
+  }
+}
+
+// Each Ping costs a system call, and its Pong another. An access would wait behind them all, so a turn sends
+// only one partner's, unless turns are so rare that the others would be late.
+void Partners::send_some_beats() {
+  do {
+    const auto [shard, beat, deadline] = unsent_beats_.front();
+    unsent_beats_.pop_front();
+    const auto found = partners_.find(shard);
+    if (found == partners_.end()) continue;
+    // It asks for no lease, so it needs no order with the Pings that do.
+    if (const LinkId link = found->second->heartbeat.link; beat.heartbeat && link != kNoLink)
+      context_.network.send(link, Ping{.asked = context_.now, .round = context_.rounds.with(shard)});
+    if (beat.writes) ping(shard, *found->second);
+  } while (!unsent_beats_.empty() && unsent_beats_.front().deadline <= context_.now);
+  if (!unsent_beats_.empty()) context_.turn_by(context_.now);
 }
 
 std::vector<ShardId> Partners::suspects() const {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <deque>
 #include <functional>
 #include <vector>
 
@@ -91,7 +92,7 @@ class Partners {
   }
   void on_pong(ShardId shard, const Pong& pong);
   void on_close(LinkId link);
-  /// Pings everybody. Links to `named` are kept up, and others are closed once they fall idle.
+  /// The next turns ping everybody. Links to `named` are kept up, and others are closed once they fall idle.
   void on_heartbeat(const absl::btree_set<ShardId>& named);
   void on_turn();
   void drop_evicted();
@@ -141,10 +142,15 @@ class Partners {
     bool writes = true;
     bool heartbeat = true;
   };
+  struct UnsentBeat {
+    ShardId shard{};
+    Beat beat;
+    Instant deadline{};
+  };
   [[nodiscard]] bool do_links_rest() const;
   [[nodiscard]] Beat plan_beat(ShardId shard, Partner& partner) const;
-  void beat_on_writes(ShardId shard, Partner& partner, bool is_due);
-  void send_heartbeat(ShardId shard, Line& line, bool is_due);
+  void mend_links(ShardId shard, Partner& partner, Beat& beat);
+  void send_some_beats();
   [[nodiscard]] bool is_stuck(const Line& line, Instant since) const;
   /// Its link for writes does not work, whatever the others do.
   [[nodiscard]] bool is_cut(const Partner& partner) const;
@@ -157,6 +163,8 @@ class Partners {
   Hooks hooks_;
   absl::btree_map<ShardId, std::unique_ptr<Partner>> partners_;
   absl::btree_map<LinkId, ShardId> links_;
+  std::deque<UnsentBeat> unsent_beats_;
+  Instant next_heartbeat_{};
   QueueGauge queue_;
   uint64_t pings_ = 0;
   uint64_t heartbeats_ = 0;
