@@ -94,8 +94,8 @@ class PlayedPool:
         threading.Thread(target=self.follow_leader, daemon=True).start()
         processes.wait_until(lambda: self.status().get("leader"), "a leader", 40)
         self.pool.call("rebalance", "--off")
-        if settings:
-            self.pool.call("settings", *(f"--set={setting}" for setting in settings))
+        for setting in settings:  # Some must change before others can.
+            self.pool.call("settings", f"--set={setting}")
 
     def troupe(self, kind: str, groups: Iterable[int]) -> Troupe:
         command = [processes.BUILD / "stand-ins", self.pool.folder / "pool.toml", kind]
