@@ -25,6 +25,25 @@ TEST_F(DirectoryCalls, ACreateIsRepeatedUnchangedAtTheNextLeader) {
   EXPECT_GT(network.take_one<RegionCall>(directory()).tag, first.tag);
 }
 
+TEST_F(DirectoryCalls, ACallAndThoseBehindItTimeOutOnlyOnceItMakesNoProgress) {
+  const Duration timeout = ClientProfile{}.directory_timeout;
+  join();
+  client.call(RegionVerb::kCreate, "vast", 10, now);
+  client.call(RegionVerb::kList, "", 0, now);
+  turn();
+  const uint64_t tag = network.take_one<RegionCall>(directory()).tag;
+  for (int news = 0; news < 5; ++news) {
+    tell(directory(), RegionProgress{tag});
+    pass(timeout * 3 / 4);
+  }
+  EXPECT_TRUE(results.empty());
+
+  tell(directory(), RegionProgress{tag + 1});
+  pass(timeout / 2);
+  ASSERT_EQ(results.size(), 2);
+  EXPECT_EQ(results[0].status, Status::unavailable);
+}
+
 TEST_F(DirectoryCalls, AGuestKeepsItsPlaceInLineForAsLongAsItsCallsWait) {
   const Address agent{"@agent"};
   const ClientProfile profile{.directories = {agent}, .name = "guest", .nonce = 1};

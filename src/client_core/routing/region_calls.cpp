@@ -59,6 +59,11 @@ bool RegionCalls::on_reply(RegionReply& reply) {
   return true;
 }
 
+void RegionCalls::on_progress(uint64_t tag, Instant now) {
+  if (calls_.empty() || calls_.front().message.tag != tag) return;
+  for (Call& call : calls_) call.deadline = std::max(call.deadline, now + profile_.directory_timeout);
+}
+
 void RegionCalls::on_lease_expired() {
   for (Call& call : calls_) call.has_lapsed = changes_the_pool(call.message.verb);
   std::erase_if(calls_, [&](const Call& call) {

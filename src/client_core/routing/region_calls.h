@@ -28,6 +28,8 @@ class RegionCalls {
   void on_members() { enrolled_at_ = enrolled_at_.value_or(shards_.order()); }
   /// Ignores a reply that is not to the current call. False if it is, and makes no sense.
   [[nodiscard]] bool on_reply(RegionReply& reply);
+  /// If `tag` is the current call's, it and those behind it have their whole timeout again.
+  void on_progress(uint64_t tag, Instant now);
   /// No call that changes the pool, and was made before now, is sent from now on.
   void on_lease_expired();
   void fail_all(Status status, const std::string& message);

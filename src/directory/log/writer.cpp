@@ -33,7 +33,7 @@ void LogWriter::record(const Change& change) {
     queue_.push_back({.after = table_.position()});
   queue_.back().changes += encode_change(change);
   if (const auto* run = std::get_if<Run>(&change)) save_runs(run->range);
-  if (const auto* drop = std::get_if<DropRegion>(&change))
+  if (const auto* drop = std::get_if<DropRegion>(&change); drop != nullptr && !drop->keeps_runs)
     save_runs(placed_keys(table_.regions().at(drop->id)));
   save_client(client_changed_by(change));
   table_.apply(change);

@@ -87,18 +87,6 @@ uint32_t next_region_id(const Table& table, bool first_of_term) {
   return next + static_cast<uint32_t>((table.position().term >> 1U) % (longest + 1));
 }
 
-void cancel_growth(Term& term, RegionRecord record) {
-  const Range added{keys_of(record.region).end, placed_keys(record).end};
-  term.outbox.note("growth_cancelled");
-  term.views.on_dropped(added);
-  term.record(Run{added, {}});
-  record.growing_to = 0;
-  if (record.growths.back().first_page == record.region.pages) record.growths.pop_back();
-  term.views.on_resized(added.first);
-  term.record(record);
-  term.views.flush();  // A View lists drops last, and the next growth places these pages again.
-}
-
 RegionMaker::RegionMaker(Term& term, Chooser& chooser, RegionRecord record, RequestId caller)
     : term_(term), chooser_(chooser), record_(std::move(record)), caller_(caller) {
   record_.restoring = record_.checkpoint != 0;
@@ -139,8 +127,7 @@ RegionMaker::Progress RegionMaker::advance() {
     if (runs == kRunsPerTurn) return Progress::kUnderWay;
     const uint64_t placed = place({next_, term_.table.extent_of(next_).end});
     if (placed == 0) {
-      grows ? cancel_growth(term_, term_.table.regions().at(region().id))
-            : term_.drop_region(region().id, {});
+      grows ? term_.sweeper.cancel_growth(region().id) : term_.drop_region(region().id, {});
       return Progress::kNoSpace;
     }
     next_ += placed;
@@ -169,7 +156,7 @@ RegionMaker::Progress RegionMaker::finish_growth() {
   if (!(is_known && term_.has_settled(announced_)) && term_.now() < patience_end_) return Progress::kWaiting;
   record_ = term_.table.regions().at(region().id);
   if (!is_known) {
-    cancel_growth(term_, record_);
+    term_.sweeper.cancel_growth(region().id);
     return Progress::kUnheard;
   }
   record_.region.pages = std::exchange(record_.growing_to, 0);

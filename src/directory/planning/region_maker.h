@@ -12,9 +12,6 @@ namespace pagepool::directory {
 /// holds. If it does, that program refuses the region: see RegionReply::issuers.
 [[nodiscard]] uint32_t next_region_id(const Table& table, bool first_of_term);
 
-/// Takes back the runs of a growth that will not finish. No client has used them.
-void cancel_growth(Term& term, RegionRecord record);
-
 /// Places the runs of a new region, or those that one grows by, a few commits' worth at a time. The region
 /// gets its name or its new size only with the last.
 class RegionMaker {

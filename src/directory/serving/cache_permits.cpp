@@ -89,10 +89,10 @@ void CachePermits::answer(ClientId client, Holder& holder) {
   if (!term_.table.clients().contains(client) || term_.outbox.peer(holder.link) == nullptr) return;
   Permit permit{term_.settings.host_lease};
   for (const uint32_t region : holder.regions) {
-    const auto found = term_.table.regions().find(region);
-    if (found == term_.table.regions().end()) {
+    const RegionRecord* record = term_.table.ready_region(region);
+    if (record == nullptr) {
       permit.dropped.push_back(region);
-    } else if (found->second.sealed && region != recall_.region) {
+    } else if (record->sealed && region != recall_.region) {
       permit.regions.push_back(region);
     }
   }

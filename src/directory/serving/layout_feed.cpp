@@ -73,13 +73,13 @@ LayoutFeed::Changed LayoutFeed::catch_up(Follower& follower) {
   }
   uint64_t oldest = follower.regions.empty() ? table.totals().index : follower.index;
   for (const auto& [region, index] : follower.added) {
-    const auto found = table.regions().find(region);
-    if (found == table.regions().end()) {
+    const RegionRecord* record = table.ready_region(region);
+    if (record == nullptr) {
       changed.dropped.insert(region);
     } else if (changes.goes_back_to(index)) {
       oldest = std::min(oldest, index);
     } else {
-      changed.pages.assign(keys_of(found->second.region), {});
+      changed.pages.assign(keys_of(record->region), {});
       changed.grown.insert(region);
     }
   }
@@ -91,9 +91,12 @@ LayoutFeed::Changed LayoutFeed::catch_up(Follower& follower) {
                              ? index > added->second
                              : index > follower.index && follower.regions.contains(region);
     if (!is_news) continue;
+    if (table.ready_region(region) == nullptr) {
+      changed.dropped.insert(region);
+      continue;
+    }
     changed.pages.assign(range, {});
     if (is_growth) changed.grown.insert(region);
-    if (!table.regions().contains(region)) changed.dropped.insert(region);
   }
   paid_to_ += (std::ssize(follower.added) + std::ssize(entries)) * kTimeForLookup;
 
@@ -113,10 +116,8 @@ void LayoutFeed::tell(LinkId link, Follower& follower) {
       news.runs.push_back({range, location_of(run)});
     });
   });
-  for (const uint32_t region : changed.grown) {
-    if (!changed.dropped.contains(region))
-      news.last_pages.push_back(keys_of(term_.table.regions().at(region).region).end - 1);
-  }
+  for (const uint32_t region : changed.grown)
+    news.last_pages.push_back(keys_of(term_.table.regions().at(region).region).end - 1);
   paid_to_ += kTimeForFollower + std::ssize(news.runs) * kTimeForRun;
   if (!std::exchange(follower.needs_position, false) && news.runs.empty() && news.dropped.empty()) return;
   term_.views.flush();  // Clients must know of the shards that a run names, and shards of the run.

@@ -45,8 +45,8 @@ void RegionCloser::end() {
 // Until a merge has its sources, its evicted replicas may be serving without knowing that they are evicted.
 bool RegionCloser::awaits_evicted_shards() const {
   bool awaits = false;
-  term_.table.runs().for_each(keys_of(region_), [&](Range /*range*/, const Placement& run) {
-    awaits = awaits || run.awaits_sources();
+  term_.table.for_each_damaged([&](Range range, const Placement& run) {
+    awaits = awaits || (region_of(range.first) == region_.id && run.awaits_sources());
   });
   return awaits;
 }

@@ -109,10 +109,14 @@ const Region* Table::region_named(const std::string& name) const {
   return found != region_ids_.end() ? &regions_.at(found->second).region : nullptr;
 }
 
+const RegionRecord* Table::ready_region(uint32_t id) const {
+  const auto found = regions_.find(id);
+  return found != regions_.end() && found->second.ready ? &found->second : nullptr;
+}
+
 // A new epoch alone is of no use to a client, and accesses that named it would wait until the primary had it.
 void Table::note_layout_change(const Run& run) {
-  const auto region = regions_.find(region_of(run.range.first));
-  if (region == regions_.end() || !region->second.ready) return;
+  if (ready_region(region_of(run.range.first)) == nullptr) return;
   bool differs = false;
   runs_.for_each(run.range, [&](Range /*range*/, Placement old) {
     old.epoch = run.placement.epoch;
@@ -238,11 +242,15 @@ void Table::take(const FinishRegion& finish) {
 void Table::take(const DropRegion& drop) {
   const RegionRecord record = regions_.at(drop.id);
   const Range keys = placed_keys(record);
-  take(Run{keys, {}});
   if (record.ready) layout_changes_.add(totals_.index, keys);
   pins_.erase(pins_.lower_bound(keys.first), pins_.lower_bound(keys.end));
   if (record.ready) region_ids_.erase(record.region.name);
-  regions_.erase(drop.id);
+  if (drop.keeps_runs) {
+    regions_.at(drop.id).ready = false;
+  } else {
+    take(Run{keys, {}});
+    regions_.erase(drop.id);
+  }
   remember(drop.caller, record.region);
   if (drop.leaves_trace) take(trace_of(record));
 }

@@ -174,6 +174,8 @@ class Table {
   [[nodiscard]] const std::map<uint32_t, RegionRecord>& regions() const { return regions_; }
   /// Null unless the region is ready.
   [[nodiscard]] const Region* region_named(const std::string& name) const;
+  /// Likewise.
+  [[nodiscard]] const RegionRecord* ready_region(uint32_t id) const;
   [[nodiscard]] const std::map<ClientId, ClientRecord>& clients() const { return clients_; }
   /// Clients that were retired for silence, and have not been fenced since. Their clients may come back.
   [[nodiscard]] const std::map<ClientId, ClientRecord>& timed_out() const { return timed_out_; }

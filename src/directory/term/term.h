@@ -2,8 +2,8 @@
 
 #include "directory/table/transitions.h"
 #include "directory/term/stop_call.h"
+#include "directory/term/sweeper.h"
 #include "directory/term/trigger.h"
-#include "directory/term/views.h"
 
 namespace pagepool::directory {
 
@@ -23,6 +23,7 @@ class Term {
   Outbox outbox;
   Watch watch;
   Views views;
+  Sweeper sweeper;
 
   [[nodiscard]] Instant now() const { return watch.now(); }
   /// What is sent from now on waits for a later commit, which proves that we still led when it was decided.
@@ -33,7 +34,7 @@ class Term {
   void put_shard(const ShardRecord& record);
   void put_absence(const ServerEntry& server, const Absence& absence);
   void forget_shard(ShardId shard);
-  void drop_region(uint32_t region, RequestId caller);
+  void drop_region(uint32_t region, RequestId caller) { sweeper.drop_region(region, caller); }
   void seal_region(uint32_t region);
   void retire_client(ClientId client);
   void put_settings(const SettingsRecord& record);

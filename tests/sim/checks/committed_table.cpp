@@ -27,11 +27,25 @@ void CommittedTable::on_commit(const StoreTransaction& transaction) {
   for (const Change& change : entry->changes) apply(change);
 }
 
+// To shards and clients a region has gone with the first change of its drop, so here it goes whole.
 void CommittedTable::apply(const Change& change) {
+  const auto* run = std::get_if<Run>(&change);
+  const auto* drop = std::get_if<DropRegion>(&change);
+  if (drop != nullptr && drop->keeps_runs) {
+    being_swept_.insert(drop->id);
+    return apply(DropRegion{drop->id, drop->caller, drop->leaves_trace});
+  }
+  const uint32_t region = run != nullptr ? region_of(run->range.first) : drop != nullptr ? drop->id : 0;
+  if (being_swept_.contains(region) && !table_.regions().contains(region)) {
+    Totals totals = table_.totals();
+    if (run != nullptr)
+      totals.horizon = std::max({totals.horizon, run->placement.epoch, run->placement.since});
+    ++totals.index;
+    return table_.restore(totals);
+  }
   std::optional<Run> changed;
-  if (const auto* run = std::get_if<Run>(&change)) changed = *run;
-  if (const auto* drop = std::get_if<DropRegion>(&change))
-    changed = {placed_keys(table_.regions().at(drop->id))};
+  if (run != nullptr) changed = *run;
+  if (drop != nullptr) changed = {placed_keys(table_.regions().at(drop->id))};
   if (const auto* shard = std::get_if<ShardRecord>(&change)) {
     pool_.world().trace("== commit: n{} at {}{}{}", raw(shard->member.id), shard->member.address.hostname,
                         shard->member.evicted ? " evicted" : "", shard->dead ? " dead" : "");

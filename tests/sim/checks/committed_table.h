@@ -50,6 +50,7 @@ class CommittedTable {
 
   Pool& pool_;
   Table table_;
+  absl::btree_set<uint32_t> being_swept_;
   bool frozen_ = false;
   std::vector<Listener> listeners_;
   std::function<void(const ShardEntry&)> on_eviction_ = [](const ShardEntry& /*shard*/) {};

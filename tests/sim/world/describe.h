@@ -8,6 +8,7 @@
 #include "protocol/directory_messages.h"
 #include "protocol/layout_messages.h"
 #include "protocol/peer_messages.h"
+#include "protocol/region_progress.h"
 #include "protocol/view_part.h"
 
 namespace pagepool::sim {
@@ -19,7 +20,7 @@ using AnyMessage =
                  Abandon, Filled, Adopt, Enrol, Enrolled, Members, Presence, Leave, RegionCall, RegionReply,
                  AdminCall, AdminReply, Disowned, Bounced, GuestConfirmations, GuestRetired, Carried,
                  GuestsPresent, FollowLayouts, LayoutNews, AskPermit, Permit, Recall, ProbeRequest, Probe,
-                 Echoed, ViewPart, AwaitingView, Detour, TryAgain>;
+                 Echoed, ViewPart, AwaitingView, Detour, TryAgain, RegionProgress>;
 
 /// Calls `handle(message)` with whichever message of the protocol `frame` holds. False if it holds none.
 template <typename Handle>
