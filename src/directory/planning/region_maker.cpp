@@ -10,7 +10,9 @@ namespace {
 
 constexpr uint64_t kExtentsPerShard = 16;
 constexpr uint64_t kMostExtentPages = 1U << 18U;
-constexpr int kRunsPerTurn = 512;
+constexpr size_t kRunsPerTurn = 512;
+/// Choices of a pair, which spread a region over the largest pool. Each is dear, and so is telling the pair.
+constexpr uint64_t kEnoughChoices = 32768;
 constexpr uint32_t kLaterSkipDivisor = 4096;
 
 int64_t primary_surplus(const ShardEntry& shard) {
@@ -105,6 +107,7 @@ RegionMaker::RegionMaker(Term& term, Chooser& chooser, RegionRecord record, uint
 void RegionMaker::begin(uint64_t first) {
   uint64_t shards = 0;
   const std::vector<const ServerEntry*> servers = chooser_.takers();
+  takers_ = servers.size();
   for (const ServerEntry* server : servers) shards += server->members.size();
   const uint64_t pages = placed_keys(record_).size() - first;
   uint64_t extent_pages = extent_pages_for(term_.table, pages, shards);
@@ -119,18 +122,44 @@ void RegionMaker::begin(uint64_t first) {
   keeps_zones_apart_ = must_part_new_pages(term_);
   next_ = page_key(region().id, first);
   term_.record(record_);
+
+  // The last sixteenth is placed singly, and evens out the shards.
+  const uint64_t bundled = pages / extent_pages * 15 / 16;
+  bundle_ = bundled / kEnoughChoices;
+  if (bundle_ < 2) return;
+  const PageKey start = term_.table.extent_of(next_).end;
+  stride_ = {start, start + bundled / bundle_ * extent_pages};
+}
+
+bool RegionMaker::take_next_extents() {
+  if (next_ == stride_.end) next_ += (bundle_ - 1) * stride_.size();
+  if (next_ == placed_keys(record_).end) return false;
+  const PageKey end = term_.table.extent_of(next_).end;
+  for (uint64_t count = 0; count < (stride_.contains(next_) ? bundle_ : 1); ++count)
+    due_.push_back({next_ + count * stride_.size(), end + count * stride_.size()});
+  next_ = end;
+  return true;
+}
+
+// A stall must not undo many seconds' work.
+RegionMaker::Progress RegionMaker::wait_or_give_up() {
+  stuck_since_ = std::min(stuck_since_, term_.now());
+  if (chooser_.takers().size() < takers_ && term_.now() - stuck_since_ < term_.settings.grace())
+    return Progress::kWaiting;
+  has_given_up_ = true;
+  record_.growing_to != 0 ? term_.sweeper.cancel_growth(region().id) : term_.drop_region(region().id, {});
+  return term_.sweeper.is_busy() ? Progress::kUnderWay : Progress::kNoSpace;
 }
 
 RegionMaker::Progress RegionMaker::advance() {
+  if (has_given_up_) return Progress::kNoSpace;
   const bool grows = record_.growing_to != 0;
-  for (int runs = 0; next_ < placed_keys(record_).end; ++runs) {
-    if (runs == kRunsPerTurn) return Progress::kUnderWay;
-    const uint64_t placed = place({next_, term_.table.extent_of(next_).end});
-    if (placed == 0) {
-      grows ? term_.sweeper.cancel_growth(region().id) : term_.drop_region(region().id, {});
-      return Progress::kNoSpace;
-    }
-    next_ += placed;
+  for (size_t runs = 0; !due_.empty() || take_next_extents();) {
+    if (runs >= kRunsPerTurn) return Progress::kUnderWay;
+    const size_t placed = place_some();
+    if (placed == 0) return wait_or_give_up();
+    stuck_since_ = kNever;
+    runs += placed;
   }
   if (grows) return finish_growth();
   term_.record(FinishRegion{region().id, caller_});
@@ -164,31 +193,42 @@ RegionMaker::Progress RegionMaker::finish_growth() {
   return Progress::kMade;
 }
 
-uint64_t RegionMaker::place(Range range) {
+size_t RegionMaker::place_some() {
+  if (due_.size() > 1 && place(due_)) return std::exchange(due_, {}).size();
+  Range& range = due_.back();
   // The last free pages of a pool may lie in pieces smaller than an extent.
   for (uint64_t pages = range.size(); pages > 0; pages /= 2) {
-    Need need{.pages = pages,
-              .keep_zones_apart = keeps_zones_apart_,
-              .allowances = &allowances_,
-              .spares_small_zones = true};
-    const ShardEntry* primary = chooser_.choose(need);
-    need.beside = primary;
-    const ShardEntry* backup = primary != nullptr ? chooser_.choose(need) : nullptr;
-    if (backup == nullptr) continue;
-    // A shard's accesses go to its backups when it fails, so each pair takes turns as far as evenness allows.
-    const int64_t lead = leads_[{primary->id(), backup->id()}] - leads_[{backup->id(), primary->id()}];
-    if (primary_surplus(*backup) < primary_surplus(*primary) + 2 * lead) std::swap(primary, backup);
-    leads_[{primary->id(), backup->id()}] += static_cast<int64_t>(pages);
-    const PageKey extent = term_.table.extent_of(range.first).first;
-    term_.put_run({range.first, range.first + pages},
-                  transition::create(extent, primary->id(), backup->id(), term_.table.next_epoch()));
-    for (const ShardEntry* shard : {primary, backup}) {
-      const auto allowance = allowances_.find(shard->record.server);
-      if (allowance != allowances_.end()) allowance->second -= std::min(allowance->second, pages);
-    }
-    return pages;
+    if (!place(std::array{Range{range.first, range.first + pages}})) continue;
+    range.first += pages;
+    if (range.empty()) due_.pop_back();
+    return 1;
   }
   return 0;
+}
+
+bool RegionMaker::place(std::span<const Range> ranges) {
+  const uint64_t pages = ranges.size() * ranges.front().size();
+  Need need{.pages = pages,
+            .keep_zones_apart = keeps_zones_apart_,
+            .allowances = &allowances_,
+            .spares_small_zones = true};
+  const ShardEntry* primary = chooser_.choose(need);
+  need.beside = primary;
+  const ShardEntry* backup = primary != nullptr ? chooser_.choose(need) : nullptr;
+  if (backup == nullptr) return false;
+  // A shard's accesses go to its backups when it fails, so each pair takes turns as far as evenness allows.
+  const int64_t lead = leads_[{primary->id(), backup->id()}] - leads_[{backup->id(), primary->id()}];
+  if (primary_surplus(*backup) < primary_surplus(*primary) + 2 * lead) std::swap(primary, backup);
+  leads_[{primary->id(), backup->id()}] += static_cast<int64_t>(pages);
+  for (const Range range : ranges) {
+    const PageKey extent = term_.table.extent_of(range.first).first;
+    term_.put_run(range, transition::create(extent, primary->id(), backup->id(), term_.table.next_epoch()));
+  }
+  for (const ShardEntry* shard : {primary, backup}) {
+    const auto allowance = allowances_.find(shard->record.server);
+    if (allowance != allowances_.end()) allowance->second -= std::min(allowance->second, pages);
+  }
+  return true;
 }
 
 }  // namespace pagepool::directory

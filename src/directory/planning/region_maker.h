@@ -32,8 +32,13 @@ class RegionMaker {
   [[nodiscard]] Progress finish_growth();
   /// Whether every shard that can serve the region's first page knows of the growth.
   [[nodiscard]] bool is_known_at_first_page() const;
-  /// Returns how much of the front of `range` it found room for.
-  [[nodiscard]] uint64_t place(Range range);
+  /// Fills `due_`. False if no pages are left.
+  [[nodiscard]] bool take_next_extents();
+  /// Places all of `due_`, or else part of it. Returns how many runs that made.
+  [[nodiscard]] size_t place_some();
+  /// Gives ranges of one size to one pair. False if none has room for them all.
+  [[nodiscard]] bool place(std::span<const Range> ranges);
+  [[nodiscard]] Progress wait_or_give_up();
 
   Term& term_;
   Chooser& chooser_;
@@ -42,6 +47,13 @@ class RegionMaker {
   Allowances allowances_;
   bool keeps_zones_apart_ = false;
   PageKey next_ = 0;
+  std::vector<Range> due_;  ///< Taken from `next_`, and not yet placed.
+  /// In a vast region the pairs of these extents come `bundle_` times, in the same order.
+  Range stride_;
+  uint64_t bundle_ = 1;
+  size_t takers_ = 0;  ///< When it began.
+  Instant stuck_since_ = kNever;
+  bool has_given_up_ = false;
   uint64_t announced_ = 0;  ///< The index at which shards hear of a growth.
   Instant patience_end_{};
   /// The pages that it has given each primary and backup.
