@@ -113,7 +113,7 @@ Instant Leader::on_turn(Instant now) {
     if (planner_.repairer.is_behind() || planner_.returns.is_behind()) due = now;
     if (!log.is_backed_up() && regions_.make_changes()) due = now;
     term_.views.flush();
-    clients_.welcome_announced();
+    if (clients_.welcome_announced()) due = now;
     if (planner_.has_stopped()) log.resign();
   } else if (regions_.is_in_slices() && !log.is_backed_up() && regions_.make_changes()) {
     due = now;
@@ -122,8 +122,7 @@ Instant Leader::on_turn(Instant now) {
   if (regions_.send_layouts()) due = now;
   if (regions_.has_layouts_waiting()) due = std::min(due, now + term_.watch.tick() / 16);
   due = std::min(due, feed_.run());
-  term_.outbox.release();
-  return due;
+  return term_.outbox.end_turn() ? now : due;
 }
 
 std::string Leader::status() const {

@@ -50,11 +50,8 @@ size_t LayoutSender::send(LinkId link, RegionReply reply, const RegionRecord& re
                         [&](const LocatedRun& run) { packer.add(run.range, run.location); });
     packed->second = codec::encode(only_layout);
   }
-  const std::string fields = codec::encode(reply) + packed->second;
-  const MutableBytes room = term_.outbox.append(link, sizeof(FrameHeader) + fields.size());
-  copy_bytes(room.subspan(sizeof(FrameHeader)), std::as_bytes(std::span(fields)));
-  seal_frame(room.data(), term_.outbox.pool(), RegionReply::kType, fields.size(), 0);
-  return runs + fields.size() / kCopiedBytesForRun;
+  term_.outbox.send_joined(link, reply, packed->second);
+  return runs + packed->second.size() / kCopiedBytesForRun;
 }
 
 }  // namespace pagepool::directory

@@ -14,16 +14,17 @@ namespace pagepool::directory {
 /// The table's shards at one moment, cut up as in member_digest.h.
 class MemberParts {
  public:
-  enum class Evicted : bool { kLeftOut, kListed };
+  /// Shards get a View. Clients get Members, without the evicted.
+  enum class Readers : bool { kShards, kClients };
 
-  MemberParts(const Table& table, Evicted evicted);
+  MemberParts(const Table& table, Readers readers);
 
-  /// Adds to `members` the parts that differ from those of whoever has the digest `known`. Returns a bit for
-  /// each other part.
-  [[nodiscard]] uint64_t add_to(std::vector<Member>& members, std::span<const uint64_t> known) const;
+  /// Adds to `encoded`, a message for the readers, the parts that differ from those of whoever has the digest
+  /// `known`. Returns a bit for each other part.
+  [[nodiscard]] uint64_t add_to(std::string& encoded, std::span<const uint64_t> known) const;
 
  private:
-  std::array<std::vector<Member>, kMemberParts> parts_;
+  std::array<std::string, kMemberParts> parts_;
   MemberDigest digest_;
 };
 

@@ -10,7 +10,7 @@ Peer* Outbox::peer(LinkId link) {
 }
 
 void Outbox::release() {
-  for (; !held_.empty() && held_.front().ticket <= log_.committed(); held_.pop_front()) {
+  for (; is_any_due() && frames_in_turn_ < kFramesPerTurn; held_.pop_front(), ++frames_in_turn_) {
     const Held& held = held_.front();
     held_bytes_ -= held.frame.size();
     if (held.frame.empty()) {
@@ -19,6 +19,20 @@ void Outbox::release() {
       copy_bytes(network_.append(held.link, held.frame.size()), held.frame);
     }
   }
+}
+
+bool Outbox::end_turn() {
+  release();
+  frames_in_turn_ = 0;
+  return is_any_due();
+}
+
+void Outbox::send_fields(LinkId link, MessageType type, std::string_view first, std::string_view rest) {
+  const size_t size = first.size() + rest.size();
+  const MutableBytes room = append(link, sizeof(FrameHeader) + size);
+  copy_bytes(room.subspan(sizeof(FrameHeader)), std::as_bytes(std::span(first)));
+  copy_bytes(room.last(rest.size()), std::as_bytes(std::span(rest)));
+  seal_frame(room.data(), pool(), type, size, 0);
 }
 
 void Outbox::close_all() {
@@ -40,7 +54,10 @@ void Outbox::close(LinkId link) {
 }
 
 MutableBytes Outbox::append(LinkId link, size_t size) {
-  if (held_.empty() && log_.ticket() == log_.committed()) return network_.append(link, size);
+  if (held_.empty() && log_.ticket() == log_.committed() && frames_in_turn_ < kFramesPerTurn) {
+    ++frames_in_turn_;
+    return network_.append(link, size);
+  }
   held_bytes_ += size;
   return held_.emplace_back(Held{log_.ticket(), link, std::vector<std::byte>(size)}).frame;
 }
