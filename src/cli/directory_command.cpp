@@ -59,6 +59,7 @@ class DirectoryProcess {
       };
       http_.emplace(own.http, std::move(pages));
     }
+    loop_.keep_turns_short();
     thread_ = std::thread([this] { loop_.run(); });
   }
 

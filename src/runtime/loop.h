@@ -54,6 +54,8 @@ class Loop {
   /// Reads sockets and hands frames to machines. Runs posted functions. Does a step of background work if
   /// nothing else is ready, and otherwise those that are owed.
   void dispatch(Events& events, LongRound long_round = LongRound::kGoesOn);
+  /// From now on run() dispatches with LongRound::kBreaksOff.
+  void keep_turns_short() { long_round_ = LongRound::kBreaksOff; }
   /// Gives a turn to each machine that had events, was touched or is due, and then sends what is queued.
   /// Returns when to settle next if nothing happens before: a time that has passed, a later one or kNever.
   Instant settle();
@@ -100,6 +102,7 @@ class Loop {
  private:
   friend class Endpoint;
   std::unique_ptr<Parts> parts_;
+  LongRound long_round_ = LongRound::kGoesOn;
 };
 
 }  // namespace pagepool

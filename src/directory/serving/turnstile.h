@@ -13,6 +13,8 @@ namespace pagepool::directory {
 ///
 /// Other clients are few, and never wait: they would try the standbys, which would then challenge the leader.
 ///
+/// A new leader needs its shards before its guests, so those that return wait while shards await their Views.
+///
 /// Every shard hears of each new one too, so a large pool admits those in batches.
 class Turnstile {
  public:
@@ -22,18 +24,23 @@ class Turnstile {
   void on_join(LinkId link, const Join& join);
   void on_enrol(LinkId link, const Enrol& enrol);
   void on_leave(LinkId link, ClientId client);
-  void run();
+  /// True if more can be let in at once.
+  [[nodiscard]] bool run();
 
  private:
+  using Line = std::deque<std::pair<LinkId, Enrol>>;
+
   [[nodiscard]] bool must_wait(LinkId link) const;
   void admit_shards();
+  void admit_first(Line& line);
 
   Term& term_;
   ClientService& clients_;
   ShardService& shards_;
   std::map<LinkId, Join> new_shards_;
   Instant next_batch_ = Instant::min();
-  std::deque<std::pair<LinkId, Enrol>> joining_;
+  Line joining_;
+  Line returning_;
   std::deque<ClientId> leaving_;
 };
 
