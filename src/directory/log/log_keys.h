@@ -10,8 +10,10 @@ namespace pagepool {
 /// index that its changes follow.
 class LogKeys {
  public:
-  /// The next key of the log.
-  void add(uint64_t index) { known_.push_back(index); }
+  /// The next key of the log, or the last again if this directory tried to write that and another did.
+  void add(uint64_t index) {
+    if (known_.empty() || known_.back() != index) known_.push_back(index);
+  }
   /// Nothing is left below `index`.
   void forget_below(uint64_t index);
   /// Forgets the first keys below `limit`, `most` at most, and returns the index below which they lie.

@@ -188,7 +188,11 @@ void ReplicatedLog::step_down(std::string_view reason, Instant now) {
     network_.note("directory_stepped_down");
     network_.log(fmt::format("no longer leading: {}", reason));
   }
-  if (!is_settled()) reader_.start_over();
+  if (writer_ && writer_->committed() == 0) {
+    table_.take_back_term();  // Another standby was quicker. To read a large table again takes seconds.
+  } else if (!is_settled()) {
+    reader_.start_over();
+  }
   writer_.reset();
   heeding_ = false;
   caught_up_.reset();

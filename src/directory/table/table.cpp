@@ -1,5 +1,7 @@
 #include "directory/table/table.h"
 
+#include "base/check.h"
+
 namespace pagepool {
 namespace {
 
@@ -17,6 +19,12 @@ void Table::apply(const Change& change) {
   ++totals_.index;
   if (const Run* run = std::get_if<Run>(&change)) note_layout_change(*run);
   restore(change);
+}
+
+void Table::take_back_term() {
+  POOL_CHECK(terms_.back().index + 1 == totals_.index, "change {} began no term", totals_.index);
+  terms_.pop_back();
+  --totals_.index;
 }
 
 void Table::restore(const Change& change) {

@@ -127,6 +127,8 @@ class Table {
 
   /// Applies the next change of the log.
   void apply(const Change& change);
+  /// Undoes the last change, which must be a BeginTerm.
+  void take_back_term();
   /// Applies a change of a snapshot, which leaves the position alone.
   void restore(const Change& change);
   /// Yields the changes that restore an empty table to this one.
