@@ -243,11 +243,38 @@ TEST_F(Logs, ANewLeaderDropsAHalfMadeRegion) {
   run_for(4 * kStep);
   kill_leader();
   EXPECT_EQ(leader().network.noted("half_made_region_dropped"), 1);
-  EXPECT_TRUE(table().runs().empty());
+  run_until([&] { return table().runs().empty(); }, 4 * kStep);
   const uint32_t dropped = table().totals().newest_region;
   EXPECT_NE(dropped, 0);
   EXPECT_GT(create("r", 64).regions.at(0).id, dropped);
   expect_views_agree();
+}
+
+TEST_F(Logs, AStandbyThatLosesTheRaceToLeadKeepsItsTable) {
+  start(2);
+  create("r", 64);
+  add_directory();
+  run_for(1s);
+  const uint64_t old_term = table().position().term;
+  leader().running = false;
+  std::vector<FakeProcess*> standbys;
+  for (FakeProcess& process : processes) {
+    if (process.running) standbys.push_back(&process);
+  }
+  for (FakeProcess* standby : standbys) {
+    run_until([&] {
+      for (FakeProcess* any : standbys) {
+        if (any->directory.table().position().term != old_term) any->etcd = FakeProcess::Etcd::kStalls;
+      }
+      return standby->etcd == FakeProcess::Etcd::kStalls;
+    });
+  }
+  for (FakeProcess* standby : standbys) standby->etcd = FakeProcess::Etcd::kWorks;
+  for (int steps = 0; steps < 100; ++steps) {
+    step();
+    for (FakeProcess* standby : standbys) ASSERT_EQ(standby->directory.table().pages(), 64);
+  }
+  expect_standbys_agree();
 }
 
 TEST_F(Logs, HaltsOnARestoredEtcd) {

@@ -69,9 +69,11 @@ TEST_F(Slices, ADropIsAnsweredWhenItsRoomIsFreeAndLaterCallsWaitForThat) {
 }
 
 TEST_F(Slices, ShardsHearOfADropAtOnceAndOfNoRepairOfItsRuns) {
-  begin();
+  start(4, kRoomy);
+  create("r", 8 * kPages);
   send(drop_of("r"));
-  run_into_drop();
+  run_until([&] { return table().runs().size() < 8 * kRuns; });
+  step();
   kill("s0");
   uint64_t damaged = 0;
   run_until([&] {
@@ -132,6 +134,73 @@ TEST_F(Slices, ANewLeaderTakesBackAGrowthAndTheNextIsHeardOf) {
   EXPECT_EQ(ask<RegionReply>(leader().connect(Role::kOperator, now), growth).status, Status::ok);
   EXPECT_EQ(table().pages(), kPages);
   expect_views_agree();
+}
+
+TEST_F(Slices, PairsRepeatInAVastGrowthWhichIsStillWholeAndEven) {
+  constexpr uint64_t kExtent = kPages / kRuns;
+  start(20, {.shards = 4, .overcommit = true});
+  keys = keys_of(create("r", kPages + 5).regions.at(0));
+  const uint64_t pages = 10 * kPages + 7;
+  const RegionCall growth{1, RegionVerb::kGrow, "r", pages, keys.first};
+  ASSERT_EQ(ask<RegionReply>(leader().connect(Role::kOperator, now), growth).status, Status::ok);
+  EXPECT_EQ(table().pages(), pages);
+  EXPECT_TRUE(table().runs().gaps({keys.first, keys.first + pages}).empty());
+
+  size_t repeats = 0;
+  std::map<Epoch, std::pair<ShardId, ShardId>> pairs;
+  for (const auto& [range, run] : all_runs()) {
+    ASSERT_TRUE(table().extent_of(range.first).covers(range));
+    pairs[run.epoch] = {run.primary, run.backup};
+  }
+  for (auto pair = pairs.begin(); std::next(pair) != pairs.end(); ++pair)
+    repeats += static_cast<size_t>(pair->second == std::next(pair)->second);
+  EXPECT_GT(repeats, pairs.size() / 2);
+  for (const auto& [id, server] : table().servers()) {
+    EXPECT_NEAR(server.usage.copies, 2 * pages / 20, 4 * kExtent);
+    EXPECT_NEAR(server.usage.primaries, pages / 20, pages / 20 / 100);
+  }
+  // Any part of it is spread too.
+  std::set<ShardId> holders;
+  for (const auto& [range, run] : table().runs().entries({keys.end, keys.end + 400 * kExtent}))
+    holders.insert({run.primary, run.backup});
+  EXPECT_GT(holders.size(), shards.size() * 9 / 10);
+}
+
+TEST_F(Slices, GoOnDuringACommitButOnlyForAFewMore) {
+  start(4, kRoomy);
+  send({1, RegionVerb::kCreate, "r", 8 * kPages});
+  step();
+  leader().etcd = FakeProcess::Etcd::kStalls;
+  const size_t before = table().runs().size();
+  run_for(50 * kStep);
+  EXPECT_GT(table().runs().size(), before);
+  EXPECT_LT(table().runs().size(), kRuns);
+}
+
+class SlicesInAStall : public Slices {
+ protected:
+  /// Every link to the leader breaks for so long, when half of the region is placed.
+  Status create_through(Duration stall) {
+    start(4, {.capacity_pages = kPages * 3 / 4});
+    const LinkId link = send({1, RegionVerb::kCreate, "r", kPages});
+    run_until([&] { return table().runs().size() > kRuns * 3 / 4; });
+    for (FakeShard& one : shards) {
+      one.reaches_directory = false;
+      leader().network.close(one.link);
+      leader().directory.on_close(one.link, CloseReason::kBroken, now);
+    }
+    run_for(stall);
+    for (FakeShard& one : shards) one.reaches_directory = true;
+    run_for(1s);
+    return leader().network.take_one<RegionReply>(link).status;
+  }
+};
+
+TEST_F(SlicesInAStall, AShortOneIsWaitedOut) { EXPECT_EQ(create_through(settings.grace() / 2), Status::ok); }
+
+TEST_F(SlicesInAStall, AfterALongOneTheCallerIsToldToTryAgain) {
+  EXPECT_EQ(create_through(2 * settings.grace()), Status::unavailable);
+  EXPECT_TRUE(table().regions().empty());
 }
 
 TEST_F(Slices, CallersHearOfProgressAndOfNoneWhileNothingMoves) {

@@ -56,6 +56,53 @@ TEST_F(JobAtOnce, HoldsUpNoDirectClientAndEnrolsNoGuestThatHasGone) {
   EXPECT_EQ(others(), before + 1);
 }
 
+TEST_F(JobAtOnce, ReturnsToANewLeaderBehindItsShards) {
+  start_job_at(kLevel6);
+  run_until([&] { return others() == kGuests; });
+  for (FakeShard& one : shards) one.reaches_directory = false;
+  kill_leader();
+  step();
+  agent_ = leader().connect(Role::kClient, now);
+  std::ignore = ask<Enrolled>(agent_, Enrol{"agent", kGuests + 1});
+  for (FakeShard& one : shards) one.reaches_directory = true;
+  step();
+  const auto awaits_view = [](const FakeShard& one) { return one.next_report == kNever; };
+  for (const auto& [id, guest] : table().clients()) {
+    if (guest.nonce <= kGuests) carry(guest.nonce, Enrol{"task", guest.nonce, id});
+  }
+  size_t welcomed = 0;
+  const auto count = [&] { return welcomed += leader().network.take<Carried>(agent_).size(); };
+  run_until([&] { return std::ranges::none_of(shards, awaits_view); });
+  EXPECT_LT(count(), kGuests / 2);
+  run_until([&] { return count() == kGuests; }, 100ms);
+}
+
+using ClientsAtOnce = Stage;
+
+TEST_F(ClientsAtOnce, GetTheMembersAndTheirChangesOverSeveralTurns) {
+  constexpr size_t kClients = 1500;
+  start(8, {.shards = 32});
+  std::vector<LinkId> links;
+  for (uint64_t nonce = 1; nonce <= kClients; ++nonce)
+    deliver(leader().directory, links.emplace_back(leader().connect(Role::kClient, now)), Enrol{"", nonce},
+            now);
+  const auto expect_members = [&](size_t members, size_t most_in_turn) {
+    size_t told = 0;
+    run_until([&] {
+      const size_t before = told;
+      for (const LinkId link : links) {
+        for (const auto& [news, payload] : leader().network.take<Members>(link))
+          told += static_cast<size_t>(news.members.size() == members);
+      }
+      EXPECT_LE(told - before, most_in_turn);
+      return told == kClients;
+    });
+  };
+  expect_members(256, 512);
+  add_server("new");
+  expect_members(1, 1024);
+}
+
 using ServersAtOnce = Stage;
 
 TEST_F(ServersAtOnce, AreAdmittedInAFewBatches) {

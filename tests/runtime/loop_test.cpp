@@ -94,6 +94,24 @@ TEST_F(Turns, ALongRoundBreaksOffForDeadlinesAndLosesNoEvent) {
   EXPECT_EQ(client.heard.size(), kLinks);
 }
 
+TEST_F(Turns, PostedWorkDoesNotWaitForTheRestOfARoundThatBrokeOff) {
+  constexpr size_t kLinks = 40;
+  Listener client(loop, config, Role::kClient);
+  for (size_t i = 0; i < kLinks; ++i) client.endpoint.send(client.endpoint.dial(address), Numbered{});
+  ASSERT_TRUE(run_until([&] { return server.heard.size() == kLinks; }));
+  for (const LinkId link : server.accepted) server.endpoint.send(link, Numbered{});
+
+  size_t heard_before_work = kLinks;
+  client.react = [&](LinkId /*link*/) {
+    if (client.heard.empty()) loop.post([&] { heard_before_work = client.heard.size(); });
+    if (client.heard.size() == kLinks - 1) loop.stop();
+    std::this_thread::sleep_for(10ms);
+  };
+  loop.keep_turns_short();
+  loop.run();
+  EXPECT_LT(heard_before_work, kLinks / 2);
+}
+
 TEST_F(Turns, PostedWorkRunsOnTheLoopsThreadInOrder) {
   std::thread runner([&] { loop.run(); });
   std::vector<int> done;
