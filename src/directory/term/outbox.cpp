@@ -10,7 +10,9 @@ Peer* Outbox::peer(LinkId link) {
 }
 
 void Outbox::release() {
-  for (; is_any_due() && frames_in_turn_ < kFramesPerTurn; held_.pop_front(), ++frames_in_turn_) {
+  // Nothing may wait for many turns, however much each adds.
+  const size_t share = std::max(kFramesPerTurn, (frames_in_turn_ + held_.size()) / 4);
+  for (; is_any_due() && frames_in_turn_ < share; held_.pop_front(), ++frames_in_turn_) {
     const Held& held = held_.front();
     held_bytes_ -= held.frame.size();
     if (held.frame.empty()) {
