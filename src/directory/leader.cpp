@@ -122,7 +122,8 @@ Instant Leader::on_turn(Instant now) {
   if (regions_.send_layouts()) due = now;
   if (regions_.has_layouts_waiting()) due = std::min(due, now + term_.watch.tick() / 16);
   due = std::min(due, feed_.run());
-  return term_.outbox.end_turn() ? now : due;
+  term_.outbox.release();
+  return due;
 }
 
 std::string Leader::status() const {

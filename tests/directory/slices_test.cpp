@@ -13,7 +13,7 @@ class Slices : public MixedStage {
   static constexpr size_t kSlice = directory::Sweeper::kRunsInSlice;
   static constexpr size_t kRuns = 12 * kSlice;
   static constexpr uint64_t kPages = kRuns << 18U;
-  static constexpr ServerOptions kRoomy{.overcommit = true};
+  static inline const ServerOptions kRoomy{.overcommit = true};
 
   void begin() {
     start(4, kRoomy);
@@ -70,19 +70,21 @@ TEST_F(Slices, ADropIsAnsweredWhenItsRoomIsFreeAndLaterCallsWaitForThat) {
 
 TEST_F(Slices, ShardsHearOfADropAtOnceAndOfNoRepairOfItsRuns) {
   start(4, kRoomy);
-  create("r", 8 * kPages);
+  create("other", 100);
+  keys = keys_of(create("r", 5 * kPages).regions.at(0));
   send(drop_of("r"));
-  run_until([&] { return table().runs().size() < 8 * kRuns; });
+  run_until([&] { return table().region_named("r") == nullptr; });
   step();
   kill("s0");
   uint64_t damaged = 0;
   run_until([&] {
     damaged = std::max(damaged, table().damaged_pages());
-    for (const FakeShard& one : shards) EXPECT_TRUE(one.runs.empty());
-    return table().regions().empty();
+    for (const FakeShard& one : shards) EXPECT_EQ(one.runs.first_from(keys.first), nullptr);
+    return table().regions().size() == 1;
   });
-  EXPECT_GT(damaged, 0);
-  EXPECT_EQ(table().damaged_pages(), 0);
+  EXPECT_GT(damaged, 100);
+  run_until_whole();
+  expect_views_agree();
 }
 
 TEST_F(Slices, ANewLeaderGoesOnWithADropAndAnswersItsCallAgain) {

@@ -59,6 +59,7 @@ TEST_F(JobAtOnce, HoldsUpNoDirectClientAndEnrolsNoGuestThatHasGone) {
 TEST_F(JobAtOnce, ReturnsToANewLeaderBehindItsShards) {
   start_job_at(kLevel6);
   run_until([&] { return others() == kGuests; });
+  run_for(100ms);
   for (FakeShard& one : shards) one.reaches_directory = false;
   kill_leader();
   step();
@@ -79,7 +80,7 @@ TEST_F(JobAtOnce, ReturnsToANewLeaderBehindItsShards) {
 
 using ClientsAtOnce = Stage;
 
-TEST_F(ClientsAtOnce, GetTheMembersAndTheirChangesOverSeveralTurns) {
+TEST_F(ClientsAtOnce, GetTheMembersOverSeveralTurnsAndThenTheirChanges) {
   constexpr size_t kClients = 1500;
   start(8, {.shards = 32});
   std::vector<LinkId> links;
@@ -100,7 +101,7 @@ TEST_F(ClientsAtOnce, GetTheMembersAndTheirChangesOverSeveralTurns) {
   };
   expect_members(256, 512);
   add_server("new");
-  expect_members(1, 1024);
+  expect_members(1, kClients);
 }
 
 using ServersAtOnce = Stage;

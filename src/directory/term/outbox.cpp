@@ -10,9 +10,7 @@ Peer* Outbox::peer(LinkId link) {
 }
 
 void Outbox::release() {
-  // Nothing may wait for many turns, however much each adds.
-  const size_t share = std::max(kFramesPerTurn, (frames_in_turn_ + held_.size()) / 4);
-  for (; is_any_due() && frames_in_turn_ < share; held_.pop_front(), ++frames_in_turn_) {
+  for (; !held_.empty() && held_.front().ticket <= log_.committed(); held_.pop_front()) {
     const Held& held = held_.front();
     held_bytes_ -= held.frame.size();
     if (held.frame.empty()) {
@@ -21,12 +19,6 @@ void Outbox::release() {
       copy_bytes(network_.append(held.link, held.frame.size()), held.frame);
     }
   }
-}
-
-bool Outbox::end_turn() {
-  release();
-  frames_in_turn_ = 0;
-  return is_any_due();
 }
 
 void Outbox::send_fields(LinkId link, MessageType type, std::string_view first, std::string_view rest) {
@@ -56,10 +48,7 @@ void Outbox::close(LinkId link) {
 }
 
 MutableBytes Outbox::append(LinkId link, size_t size) {
-  if (held_.empty() && log_.ticket() == log_.committed() && frames_in_turn_ < kFramesPerTurn) {
-    ++frames_in_turn_;
-    return network_.append(link, size);
-  }
+  if (held_.empty() && log_.ticket() == log_.committed()) return network_.append(link, size);
   held_bytes_ += size;
   return held_.emplace_back(Held{log_.ticket(), link, std::vector<std::byte>(size)}).frame;
 }

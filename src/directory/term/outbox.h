@@ -52,10 +52,8 @@ class Outbox final : public ForwardingNetwork {
   /// No earlier than that of any link so far, even of one that is still in its handshake.
   [[nodiscard]] Arrival latest_arrival(Instant now) const { return {now, arrivals_}; }
 
-  /// Passes on what no longer has to wait for a commit, up to this turn's share.
+  /// Passes on whatever no longer has to wait.
   void release();
-  /// The same, at the end of a turn. True if more could go at once.
-  [[nodiscard]] bool end_turn();
   /// Ends the term: closes every link, and drops what is held.
   void close_all();
   [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
@@ -76,20 +74,15 @@ class Outbox final : public ForwardingNetwork {
   /// To make room for them later would stop the leader for 10 ms.
   static constexpr size_t kExpectedLinks = 262144;
 
-  /// Each may take a system call, and a change to the members is a frame for every shard and agent.
-  static constexpr size_t kFramesPerTurn = 1024;
-
   struct Held {
     uint64_t ticket = 0;
     LinkId link{};
     std::vector<std::byte> frame;  ///< Empty to close the link.
   };
 
-  [[nodiscard]] bool is_any_due() const { return !held_.empty() && held_.front().ticket <= log_.committed(); }
   void send_fields(LinkId link, MessageType type, std::string_view first, std::string_view rest);
 
   const LogWriter& log_;
-  size_t frames_in_turn_ = 0;
   absl::node_hash_map<LinkId, Peer> peers_;
   uint64_t arrivals_ = 0;
   std::deque<Held> held_;
