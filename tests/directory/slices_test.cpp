@@ -74,7 +74,7 @@ TEST_F(Slices, ShardsHearOfADropAtOnceAndOfNoRepairOfItsRuns) {
   keys = keys_of(create("r", 5 * kPages).regions.at(0));
   send(drop_of("r"));
   run_until([&] { return table().region_named("r") == nullptr; });
-  step();
+  run_for(2 * kStep);
   kill("s0");
   uint64_t damaged = 0;
   run_until([&] {
