@@ -33,17 +33,20 @@ Each cell is µs near p99, before the drain and then during it. Each column is o
 
 † In the first trial, a message that was read together with a later one had that one's time of arrival, so some of its wait for the thread passed for the link's. That was 200 and 1,120 µs onto five others.
 
+The other traced runs had these p99s. Replaced: 821 and 1,356, and with 0.7% stolen 1,123 and 2,775. Onto five others, in that run: 1,093 and 3,519. Among 24 servers: 480 and 1,080, mostly from stalls of the observer's agent.
+With `--offload`, replaced: 504 and 583, and 501 and 585. Offloaded, onto five others: 508 and 908.
+
 | Share of the shards' time in the slice, % | Sends | Receives | Accesses and the loop | Renewals | Heartbeats, leases, probes | Copies |
 |---|---|---|---|---|---|---|
 | No drain | 39 to 45 | 13 to 15 | 9 to 12 | 2 | 1 | |
 | Replaced, the mean of seven shards | 35 to 40 | 12 to 14 | 9 to 11 | 2 | 2 | 5 to 7 |
 
-- **The slice's p99 is a queue of system calls.** Three quarters of it is other accesses' sends and receives. A send takes about 16 µs here, since it also runs the switch and the receiver's TCP. Writes are most of the tail, because each meets three queues.
+- **The slice's p99 is a queue of system calls.** Two thirds of it is other accesses' sends and receives. A send takes about 16 µs here, since it also runs the switch and the receiver's TCP. Writes are most of the tail, because each meets three queues.
 - **A step of copying delays more than those who meet it.** Everything in the queue that forms behind it starts that much later, and the table charges that to their sends.
 - **Onto five others, the queue grows with the load.** p99 afterwards was 1.15 and 2.2 times that before, with no copy at all.
 - **Among 24 servers the heartbeat was half of p99,** with or without a drain. A turn sent 46 `Ping`s, and the next round read 46 `Pong`s before any client. That is about 1% of the time.
 - **Parking does not set p99 there.** The 2.4% that are parked for a lease are no fewer without a drain, and each waits one round trip.
-- **The longest wait is a write to a frozen page.** It was 12.5 and 13.2 ms in the two replacements whose trace could show that: a beat of 10 ms and a commit. Of their slices, 92% and 92% were decided within 6 ms of their beat, and 2% and 3% after 12 ms or more.
+- **The longest wait is a write to a frozen page.** It was 12.5 and 13.2 ms in the two replacements whose trace could show that: a beat of 10 ms and a commit. Of their slices, 91% and 92% were decided within 6 ms of their beat, and 2% and 3% after 12 ms or more.
   Only 43 and 23 writes of the whole pool were parked for a millisecond or more, and the observer makes a tenth of the accesses. So a run's longest wait is a matter of luck, from a few ms to over 20, and three runs cannot show that it has doubled.
 
 ## Options
