@@ -15,8 +15,7 @@ namespace pagepool {
 
 /// The part of the directory's table that one shard has heard of.
 struct LocalTable {
-  LocalRuns runs;         ///< Only those with a copy on this shard, or that list it as a partial backup.
-  RangeMap<bool> moving;  ///< Those of which a copy is being moved.
+  LocalRuns runs;  ///< Only those with a copy on this shard, or that list it as a partial backup.
   absl::btree_map<ShardId, Member> members;
   MemberDigest member_digest;
   uint64_t applied = 0;  ///< It has every change that concerns this shard, up to this index.

@@ -263,17 +263,6 @@ TEST_F(DrainedMoves, OneRevocationCoversTheNextGibibyteAndNoMore) {
   EXPECT_EQ(revoked(), std::vector{kLarge});
 }
 
-TEST_F(DrainedMoves, KeepTheShardAwakeUntilTheLastEnds) {
-  const auto& moving = shard_.context()->table.moving;
-  EXPECT_TRUE(moving.empty());
-  show(kRun, kThird, true);
-  show(kNext, kThird, true);
-  show(kRun, kNoShard, true);
-  EXPECT_FALSE(moving.empty());
-  show(kNext, kNoShard, false);
-  EXPECT_TRUE(moving.empty());
-}
-
 TEST_F(DrainedMoves, InBatchesEachHasItsOwnRevocation) {
   std::vector<Range> moved;
   for (PageKey key = kNext.first; key < kNext.first + 5; ++key)
