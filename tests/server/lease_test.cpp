@@ -160,6 +160,26 @@ TEST_F(ShardLeases, AParkedAccessEndsWithTheLeaseThatItWasSentUnder) {
   EXPECT_EQ(shard_.stats().counters.writes, 0U);
 }
 
+TEST_F(ShardLeases, AWriteTakesAnEarlyRenewalAlongOnlyWhileReadsUseTheLease) {
+  constexpr Duration kLease = kStageSettings.read_lease;
+  uint64_t sequence = 0;
+  // The first heartbeat is before all this, and the others only come in pass().
+  const auto pings_with_write = [&](Duration later) {
+    Access message = access(Operation::write, 1);
+    message.sequence = ++sequence;
+    message.checksum = page_checksum(kPage, filled(1));
+    std::ignore = network_.take<Ping>(partner(kSecond));
+    deliver(shard_, client_, message, now_ += later, filled(1));
+    return network_.take<Ping>(partner(kSecond)).size();
+  };
+  EXPECT_EQ(pings_with_write(kLease * 3 / 10), 0);
+  ASSERT_FALSE(reads_alone());
+  EXPECT_EQ(pings_with_write(kLease / 10), 0);
+  EXPECT_EQ(pings_with_write(kLease / 5), 1);
+  EXPECT_EQ(pings_with_write(kLease / 10), 0);
+  EXPECT_EQ(pings_with_write(kLease), 0);
+}
+
 TEST_F(ShardLeases, AClockThatSeemsSteadyIsTrustedOnlyWhileThePoolDeclaresBareMetal) {
   ASSERT_FALSE(reads_alone());
   ASSERT_TRUE(reads_alone());

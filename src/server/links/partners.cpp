@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxWriteBacklog = size_t{8} << 20U;
 constexpr int kRenewalsPerLease = 2;
+/// Those that share a packet with a write cost next to nothing, and spare most of the others.
+constexpr int kRenewalsWithWrites = 4;
 /// Counting heartbeats as well as time keeps a shard that was itself paused from blaming everybody.
 constexpr uint32_t kMostMissed = 2;
 /// A pool of up to so many shards would gain too little by resting.
@@ -107,7 +109,18 @@ Partners::Grant Partners::grant_from(ShardId shard) {
   if (partner == nullptr) return {};
   const Duration length = context_.settings.read_lease;
   if (length > 0s && context_.now - partner->pinged > length / kRenewalsPerLease) ping(shard, *partner);
+  partner->grant_used = context_.now;
   return partner->grant;
+}
+
+void Partners::on_write_sent(ShardId shard) {
+  const auto found = partners_.find(shard);
+  if (found == partners_.end()) return;
+  Partner& partner = *found->second;
+  const Duration length = context_.settings.read_lease;
+  if (context_.now < partner.grant_used + length &&
+      context_.now - partner.pinged > length / kRenewalsWithWrites)
+    ping(shard, partner);
 }
 
 void Partners::request_grant(ShardId shard) {

@@ -73,6 +73,8 @@ class Partners {
   [[nodiscard]] Grant grant_from(ShardId shard);
   /// Asks for a grant in this turn, and wakes parked accesses when it comes.
   void request_grant(ShardId shard);
+  /// Asks early for the next grant, in the packet of that write, if reads are using them.
+  void on_write_sent(ShardId shard);
   /// Times a round trip to the next partner in turn, for the copy budget.
   void probe();
   /// Links to the shard, if there is no link yet.
@@ -119,6 +121,7 @@ class Partners {
     Instant heard{};  ///< On any link.
     std::shared_ptr<Siblings::LastWord> server_heard;
     Instant pinged{};
+    Instant grant_used = Instant::min();
     Instant needed{};
     uint32_t missed_heartbeats = 0;
     uint32_t breaks = 0;    ///< Of the link for writes, since that was last heard.
