@@ -46,6 +46,11 @@ bench-leader: bench-program
 	cmake --build $(BUILD) -j $(JOBS) --target idle-servers
 	$(BENCH) tools/benchmarks/bench_leader.py $(BENCH_FLAGS)
 
+.PHONY: bench-shards
+bench-shards: bench-program
+	cmake --build $(BUILD) -j $(JOBS) --target small-load peers
+	$(BENCH) tools/benchmarks/bench_shards.py $(BENCH_FLAGS)
+
 .PHONY: bench-copy
 bench-copy: bench-program
 	cmake --build $(BUILD) -j $(JOBS) --target bare-copy
