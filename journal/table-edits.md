@@ -39,6 +39,8 @@ Its 3,917 unitigs equalled BCALM's, also through a drain, a killed server and si
 It misses the target of being no slower than BCALM with clipping. An update is 19 bytes for each base, with no combining in the writer, and each unitig is walked from both ends.
 The file has 173 lines, of which 143 are not blank, comments or includes. It uses the assembler's reader and k-mers.
 
+Plain counting, by `count_kmers` on the same reads and busy cores, took 4.2 to 11.4 s before these changes and 4.1 to 12.9 s after, in six alternate runs of each. That shows no cost, and could hide a small one.
+
 ## Not done
 
 - Tables still connect a client each. They renew a lapsed lease by themselves, which they must not do to the program's client, and a cache's limit is the client's.
