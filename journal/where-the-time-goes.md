@@ -71,3 +71,8 @@ No answer was wrong. Among 64 servers **20,168 of 8.4 million accesses failed** 
 | A move waits for its slowest machine | Nine tenths of the senders were done in under half of the drain's time. Nothing gives a slow machine's part to another |
 
 A real card carries a hundred times these tunnels' packets, so the first cause would be small at Tarnby. The others need only one slow machine.
+
+## After the changes
+
+Shards now [poll only while it repays](pollers-follow-the-load.md), [say when to try again](standing-refusals.md), and hand over their primaries [when throttled](throttled-servers.md). None of that has met a real hypervisor, or a network that is short of packets.
+Do the same 64 servers and 400 agents now keep their tail, and fail no access?
