@@ -51,6 +51,9 @@ Closing the first would take four rules, none of which is modelled yet.
 3. A backup numbers its acknowledgements and receipts, and its peer sends back the highest.
 4. A shard on a virtual machine reads under no lease, and reports a fence, a seal or a move only two round trips after it has learned of it.
 
+The first two alone would not end the entry, and would add fields to every quorum read and replicated write. The fourth adds two round trips to each move. No one rule was found that covers them,
+because a fence or a move is heard only by the leader, whom a read does not consult. [Marks](leaders-image.md) do not help: an image's position is in the leader's history.
+
 ## Tests
 
 `OldImage.*`, `JoinThatIsBehind.*`, `WokenServer.*`, `running_image.pml`, `woken_member.pml`, and the scenario `running_image_resumed`, which puts a real process's memory back.
