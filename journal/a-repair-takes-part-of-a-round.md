@@ -39,6 +39,22 @@ On real processes, three servers over loopback on eight cores of a busy machine,
 | Thousand copies a second before, one run each | 160 | 124 | 74 | 28 |
 | After | 177 | 143 | 91 | 60 |
 
+## In the slice
+
+Three alternate pairs on a quiet VM of 32 cores (AMD EPYC), of `make bench-tarnby BENCH_FLAGS='--servers 5 --guests 2 --shard-pages 300000 --parts kill'`, with a fifth more accesses, so that four survivors carry the load of six.
+No answer was wrong and no access failed. The hypervisor took 0.4% of the second run after.
+
+| | Before | After |
+|---|---|---|
+| Thousands of copies a second | 33, 29, 33 | 39, 25, 36 |
+| p99, ms | 5.8, 5.6, 5.4 | 4.3, 10.1, 4.9 |
+| p99 afterwards, with no copies | 7.8, 1.8, 2.0 | 1.5, 7.9, 1.6 |
+| p99.9, ms | 12, 10, 10 | 12, 15, 13 |
+| Longest wait, ms | 25, 24, 21 | 21, 26, 21 |
+
+So the two calm pairs gain a seventh in speed and a sixth in p99, and the third loses. **The targets, 53 thousand and twice the p99 afterwards, are missed.** In two runs of six the survivors had a p99 of 8 ms with no repair at all, so
+they have next to nothing to spare. The simulator's gain in the tail did not carry over. A p99 above 3 ms suggests that calls are still pressed at times: count that time next, and then try 75 µs.
+
 **It costs** a repair among short calls that keep a shard busy without pressing it: with rounds of 1 ms it has a seventh of the thread, and had a third.
 
 ## What it does not mend

@@ -79,7 +79,8 @@ A profile of an idle replacement over loopback, on a Xeon, at 5.3 µs a page:
 | The sender's fetch, check and copy; its copy alone | 539; 482 |
 
 Fetching ahead is kept, since it needs no intrinsics. In `make bench-copy` on four busy cores, in two alternate pairs of three runs, a receiver's time for a page went from 2.4 to 2.8 µs to 1.9 to 2.5. Bare TCP was
-also cheaper in those later runs, so the ratio to it did not fall: 2.0 to 2.2 before, and 2.0 to 2.9 after.
+also cheaper in those later runs, so the ratio to it did not fall: 2.0 to 2.2 before, and 2.0 to 2.9 after. **On a quiet EPYC it gained nothing that six runs each could show:** a receiver took 2.6 to 3.3 µs before and 2.4 to 3.9 after, and all servers
+2.0 to 2.6 times bare TCP before and 2.1 to 2.8 after.
 
 **1.4 times bare TCP is out of reach this way.** It leaves about 1 µs, and the two copies and two checksums that bare TCP lacks take 1.1. Pages would have to go from frames to the socket, and from it into frames, before they are checked.
 
