@@ -123,8 +123,8 @@ class Table {
   ~Table() = default;
   Table(const Table&) = delete;
   Table& operator=(const Table&) = delete;
-  Table(Table&&) = default;
-  Table& operator=(Table&&) = default;
+  Table(Table&&) noexcept = default;
+  Table& operator=(Table&&) noexcept = default;
 
   /// Applies the next change of the log.
   void apply(const Change& change);
