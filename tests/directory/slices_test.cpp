@@ -157,9 +157,10 @@ TEST_F(Slices, PairsRepeatInAVastGrowthWhichIsStillWholeAndEven) {
   for (auto pair = pairs.begin(); std::next(pair) != pairs.end(); ++pair)
     repeats += static_cast<size_t>(pair->second == std::next(pair)->second);
   EXPECT_GT(repeats, pairs.size() / 2);
+  const double share = static_cast<double>(pages) / 20;
   for (const auto& [id, server] : table().servers()) {
-    EXPECT_NEAR(server.usage.copies, 2 * pages / 20, 4 * kExtent);
-    EXPECT_NEAR(server.usage.primaries, pages / 20, pages / 20 / 100);
+    EXPECT_NEAR(server.usage.copies, 2 * share, 4 * kExtent);
+    EXPECT_NEAR(server.usage.primaries, share, share / 100);
   }
   // Any part of it is spread too.
   std::set<ShardId> holders;
