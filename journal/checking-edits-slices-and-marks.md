@@ -8,7 +8,7 @@ A model that had written none of these read each, and tried to break it on real 
 |---|---|---|
 | `update` stored the numbers under a NumPy mask | Giving the new call each input that the older calls refuse | [Fixed](bugs/update-reads-masked-values.md) |
 | A drop can fail after a drained server is switched off | Timing new clients and regions beside each ordinary event | [Open](bugs/drop-fails-after-a-drain.md). It is older than these changes |
-| A standby that lost the race to lead would have taken back its term and not its mark | Reading the two changes together | Told to both authors before they met |
+| A standby that lost the race to lead would have taken back its term and not its mark | Reading the two changes together | Avoided when they were merged: a term's first commit has no mark |
 | A leader's image can promote an old replica, which was said to be beyond software | The runs look alike only because a commit takes effect before a majority of servers has heard of it | It is a trade-off against failing over with half of the servers away |
 
 ## What held
