@@ -62,6 +62,24 @@ Commit 7ad80824 sends a quarter of the queue instead, and took 2.6 and 2.7. It s
 **A new leader gained little there:** 2.6 and 2.7 s against 2.6 and 2.8, with the played machines on two cores. At 2,560 shards on those cores, the shards did not get through their handshakes for 6 s.
 The leader then evicted them by the dozen, and leaders deposed each other. That is [still open](../docs/known-issues.md).
 
+## On a quiet machine
+
+An AMD EPYC, three runs each, alternately, with three pools side by side. "After" also has the marks of [a leader's image](bugs/leaders-image-repeats-tickets.md), for which a new region waits.
+
+| | Before | After |
+|---|---|---|
+| Making the first 40 TB, s | 7.7, 8.6, 9.1 | 3.8, 3.8, 3.5 |
+| Each later one, s | 3.6 to 5.1 | 2.8 to 4.2, and **7.4 and 21.8** |
+| Making 200 TB, s | Timed out | 6.1, 9.6, 4.6 |
+| Dropping that, s | Not reached | 4.2, no result, 2.3 |
+| Dropping 40 TB, s | 0.8 to 2.2, with turns of up to 435 ms | 1.1 to 2.8, and **5.7** |
+| At 512 shards: making 40 TB, and dropping it, s | 2.6 to 2.9, and 0.4 | 1.2 to 1.4, and 0.6 |
+| The longest turn there, ms | 60 to 64 | 22 to 25 |
+| A new leader, s | 7.1, 6.7, 8.1 | 6.8, 4.1, 4.1 |
+| The longest turn up to then, ms | 179, 178, 156 | **365, 316**, 126 |
+
+On this machine the old drop of 40 TB deposed nobody. The new leader's longer turn is not explained.
+
 ## What still grows
 
 | Work | ms, on the busy machine | Grows with | A cure |
