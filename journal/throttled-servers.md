@@ -41,8 +41,22 @@ The finding is not committed. A new leader makes it again from the first reports
 | 50 ms | Before | 87, 91, 86 | 53, 55, 52 | In one run |
 | | With alarms every 50 ms | 97, 97, 96 | 46, 46, 45 | Both |
 
+With alarms every 10 ms in a busy thread, and with [standing refusals and growing pauses](standing-refusals.md), which were not timed apart:
+
+| Pauses, share of the peak | | Longest wait, ms | p99 after six seconds, ms |
+|---|---|---|---|
+| 5 ms, 60% | Before | 207, 89, 207 | 25, 23, 26 |
+| | Now | 41, 68, 61 | 5.4, 5.2, 5.2 |
+| 5 ms, 85% | Before | 3,872, 832, 713 | 1,141, 273, 294 |
+| | Now | **3,660, 540, 595** | 16, 7.8, 8.3 |
+| 50 ms, 85% | Before | 225, 914, 804 | 59, 62, 45 |
+| | Now | 101, 119, 142 | 50, 46, 49 |
+
+The first run of each side shared its host with others. With pauses of 50 ms the rule for stalls also evicted three servers before, and one now.
+
 ## What stands in the way
 
+- At 85% of the peak with short pauses, the aim of 300 ms is missed. We did not trace whether the time goes on finding the server or on its swaps, which it makes at the rebalancer's priority.
 - It stays a backup, so p99 stays at one pause, where it was 0.8 ms. A fifth of the pages have their backup on such a server. Only an eviction or a drain ends that.
 - Pages with both replicas on throttled servers stay where they are.
 - A server that is short of packets and not of CPU time is not seen. Later runs on separate machines were bound that way, with their shards 90% idle. `long-waits-at-full-count` stays open.
