@@ -76,3 +76,27 @@ A real card carries a hundred times these tunnels' packets, so the first cause w
 
 Shards now [poll only while it repays](pollers-follow-the-load.md), [say when to try again](standing-refusals.md), and hand over their primaries [when throttled](throttled-servers.md). None of that has met a real hypervisor, or a network that is short of packets.
 Do the same 64 servers and 400 agents now keep their tail, and fail no access?
+
+**No.** But the second set of machines was far weaker: the hypervisor took 15% to 30% of the average server, idle or not, and over a quarter of about 20 of them. So 2b503903 ran on it too, straight afterwards and with the newer generator.
+
+| On the second set, one run each | 2b503903 | f6f0a362 |
+|---|---|---|
+| 25,600 processes open a region: half, 90%, last, s | | 1.3, 1.4, 3.0. The last had 63% stolen |
+| The fill, thousand writes a second, over spans of 10 s | 12 to 21, for 60 s | 11 to 43, for 240 s. It was stopped at about 40% |
+| Refusals meanwhile, thousands a second | 52 to 212 | 3 to 82, and mostly under 20 |
+| Servers' cores in the fill: computing or polling, network, stolen, idle | 8%, 17%, 25%, 50% | 5%, 16%, 19%, 59% |
+| 40,000 accesses a second: median and p99, s | 17, 30 | 13, 30. A drain began after 25 s, and did not end in 45 |
+| Failed after 30 s | 624,000 of 1.8 million | 751,000 of 2.2 million |
+| Evictions | 15 in 2 minutes | 26 in 7 minutes |
+| Wrong answers | 0 | 0 |
+
+So the changes cut refusals under a closed loop about tenfold, and do nothing for an open load that is past the pool's capacity. Servers were called throttled 176 times, and the leader changed three times.
+
+## What stands in the way
+
+| | The measurement |
+|---|---|
+| **An overloaded pool still collapses where packets are the limit.** A call that times out is made again as a new one, so its pauses start afresh | 200,000 to 370,000 refusals a second beside 40,000 accesses. Clients' machines had more threads waiting for a core than they had cores |
+| **The judge takes a pool that is slow everywhere for many faults** | Of the 26 evictions, 13 were for silence, 9 for a pair that could not reach each other and 3 for stalls. We had stopped no server. Three times some pages had no replica in service |
+| **Upkeep costs a packet for each link,** and not for each machine | Idle networks were at 11% of the 24% that they can reach |
+| **These machines are not Tarnby's** | The sets differ by more than the changes do: the same code filled at 115,000 writes a second on one, and 16,000 on the other |
