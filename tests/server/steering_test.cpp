@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace pagepool {
 namespace {
 
@@ -103,6 +105,29 @@ TEST_F(Steer, ATrialWhoseThreadWasSlowHoldsNoDrainBack) {
     steering_.on_round({.end = now_ += kRound, .throughput = 3000, .starved = true, .trial = true});
   now_ += 1h;
   copy_for(1s);
+  EXPECT_NEAR(share(), 0.65, 0.05);
+}
+
+TEST_F(Steer, ATrialThatCarriedMoreAfterItsOnlyResultGoesByThat) {
+  const double whole = std::exchange(link_, link_ / 2);
+  while (steering_.capacity() == 0) run(kRound, {.trial = true});
+  link_ = whole;
+  for (int round = 0; round < 10; ++round)
+    steering_.on_round({.end = now_ += kRound, .throughput = link_, .paced = true, .trial = true});
+  now_ += 1h;
+  run(1s, {.serving = true, .blind = true});
+  EXPECT_NEAR(share(), 0.65, 0.05);
+}
+
+TEST_F(Steer, ASearchThatSaturatedThreadsEndedIsRepeatedAtOnce) {
+  for (int round = 0; round < 10; ++round)
+    steering_.on_round({.end = now_ += kRound, .throughput = link_, .trial = true});
+  now_ += 1h;
+  copy_for(6 * kRound);
+  noisy_ = true;
+  copy_for(4 * kRound);
+  noisy_ = false;
+  run(150ms, {.serving = true, .blind = true});
   EXPECT_NEAR(share(), 0.65, 0.05);
 }
 

@@ -65,10 +65,14 @@ bool Steering::is_rechecking(const Round& round) const {
 }
 
 void Steering::start_afresh(Instant now) {
-  const double known = trusted_ || capacity() == 0 ? known_ : capacity();
+  // A trial's last search has no result, but the link did carry what it reached. That alone is no capacity,
+  // since a slow thread may have been the limit.
+  const double carried = last_.trial ? reached_ : 0;
+  const double known = trusted_ || capacity() == 0 ? known_ : std::max(capacity(), carried);
   const bool trusted = trusted_;
   *this = {};
   known_ = known;
+  carried_ = carried;
   trusted_ = trusted;
   allowed_ = known > 0 ? std::min(kFirstPace, known * kServingShare / kQuickGrowth) : kFirstPace;
   pushed_ = now;  // The pace is about to rise, so rounds must be short.
@@ -98,7 +102,9 @@ void Steering::on_round(const Round& round) {
   } else if (searching_ && (queued || starved)) {
     end_search(round);
   }
-  if (round.paced && !round.queued && round.end >= next_search_) searching_ = true;
+  // Saturated threads pass for a queue until the gauge has learnt how long the wait for them is.
+  const bool was_misled = round.blind && agreements_ == 0 && capacity() < carried_ * (1 - kAgreement);
+  if (round.paced && !round.queued && (round.end >= next_search_ || was_misled)) searching_ = true;
   last_ = round;
   change_pace(round, queued);
 }

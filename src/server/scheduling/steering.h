@@ -77,6 +77,7 @@ class Steering {
   Instant turnover_{};
   int agreements_ = 0;  ///< Searches that have found the present capacity again.
   double known_ = 0;    ///< What they agreed on, or else the most that the trial found.
+  double carried_ = 0;  ///< What the trial's unfinished search reached.
   bool trusted_ = false;
 };
 
