@@ -115,8 +115,6 @@ Instant Leader::on_turn(Instant now) {
     term_.views.flush();
     if (clients_.welcome_announced()) due = now;
     if (planner_.has_stopped()) log.resign();
-  } else if (regions_.is_in_slices() && !log.is_backed_up() && regions_.make_changes()) {
-    due = now;
   }
   events_.run();
   if (regions_.send_layouts()) due = now;

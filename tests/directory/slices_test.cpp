@@ -169,15 +169,15 @@ TEST_F(Slices, PairsRepeatInAVastGrowthWhichIsStillWholeAndEven) {
   EXPECT_GT(holders.size(), shards.size() * 9 / 10);
 }
 
-TEST_F(Slices, GoOnDuringACommitButOnlyForAFewMore) {
+TEST_F(Slices, LeaveTheTimeOfEachCommitToTheShardsReports) {
   start(4, kRoomy);
-  send({1, RegionVerb::kCreate, "r", 8 * kPages});
+  send({1, RegionVerb::kCreate, "r", kPages});
   step();
   leader().etcd = FakeProcess::Etcd::kStalls;
+  step();
   const size_t before = table().runs().size();
   run_for(50 * kStep);
-  EXPECT_GT(table().runs().size(), before);
-  EXPECT_LT(table().runs().size(), kRuns);
+  EXPECT_EQ(table().runs().size(), before);
 }
 
 class SlicesInAStall : public Slices {
