@@ -78,7 +78,22 @@ An AMD EPYC, three runs each, alternately, with three pools side by side. "After
 | A new leader, s | 7.1, 6.7, 8.1 | 6.8, 4.1, 4.1 |
 | The longest turn up to then, ms | 179, 178, 156 | **365, 316**, 126 |
 
-On this machine the old drop of 40 TB deposed nobody. The new leader's longer turn is not explained.
+On this machine the old drop of 40 TB deposed nobody. The new leader's longer turn is not explained, nor is the run with no result, whose log was lost. That did not recur in 36 more drops.
+
+## Slices during a commit
+
+"After" took a slice in every turn, even while a commit was in flight (commit daa2cf0a). Its slow cases had one sign: shards left the leader as silent, and up to twice the bytes went to etcd. Probably a turn's 256 events were
+too few beside a slice, so a shard seemed silent and the region was taken back and made again. Three alternating runs, each with four pools on eight cores:
+
+| | In every turn | Only between commits |
+|---|---|---|
+| Making 200 TB, s | 5.7 to 8.9, and 12.9 and 17.4 | 9.7 to 12.2 |
+| Making 40 TB, s | 3.4 to 5.4, and 7.7 and 8.2 | 4.0 to 6.6 |
+| Dropping 200 TB, s | 2.3 to 3.7 | 3.2 to 5.8 |
+| Makings, of 48, in which shards left the leader | 8, and up to 735 shards | 1, with 2 shards |
+| The longest turn, ms | 61 to 92 | 51 to 67 |
+
+**Only between commits is chosen,** since the call no longer times out and a leader that does not hear its shards is worse than a slow call. To have both, give reading as much time as the last slice took.
 
 ## What still grows
 
