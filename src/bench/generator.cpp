@@ -264,6 +264,8 @@ Finding Generator::judge(Access& access) {
 }
 
 void Generator::finish(Access& access, Time now, bool succeeded) {
+  trace::put(trace::kEnd, (access.operation != Operation::read ? 1 : 0) + (holding_of(access.index) != Holding::kNone ? 2 : 0),
+             page_key(access.request.region, access.request.page), uint32_t((now - access.intended).count()));
   tally_.record({.intended = access.intended - start_,
                  .ended = now - start_,
                  .holding = holding_of(access.index),

@@ -156,6 +156,7 @@ struct Answer {
   uint32_t checksum = 0;
   Allowance allowance{};
   bool is_repeat = false;  ///< The outcome is that of an earlier attempt with this write's number.
+  PageKey key = 0;
 };
 
 /// Where pages are. For each page the client keeps the Location with the highest epoch.

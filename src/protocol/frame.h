@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/trace.h"
 #include "protocol/codec.h"
 #include "protocol/codec/packed.h"
 
@@ -111,6 +112,7 @@ template <typename... Messages, typename Handle, typename Foresee = NoForesight>
   const auto attempt = [&]<typename Message>(std::type_identity<Message> /*which*/) {
     if (frame.type != Message::kType) return false;
     const auto deliver = [&](auto& message, [[maybe_unused]] Bytes payload) {
+      trace::mark(trace::kIn, message);
       if constexpr (std::is_invocable_v<Handle&, Message&, Bytes>) {
         handle(message, payload);
       } else {

@@ -66,6 +66,7 @@ class Network {
   /// What is sent on a closed link is discarded.
   template <typename Message>
   [[nodiscard]] MutableBytes start(LinkId link, const Message& message, size_t payload_size) {
+    trace::mark(trace::kOut, message, raw(link));
     if (Pack* earlier = packs_.find(link)) send_pack(link, *earlier);
     return write_frame(pool_, message, payload_size, [&](size_t size) { return make_room(link, size); });
   }
@@ -79,6 +80,7 @@ class Network {
   /// that is sent on the link. The machine must call send_packs() before its turn ends.
   template <Packable Message>
   void pack(LinkId link, const Message& message, Bytes payload = {}) {
+    trace::mark(trace::kOut, message, raw(link));
     Pack& open = packs_.open(link);
     if (!open.takes(Message::kType)) send_pack(link, open);
     open.add(message, payload);

@@ -26,6 +26,7 @@ void BackgroundWork::take_owed() {
 }
 
 void BackgroundWork::step(Leeway leeway) {
+  const trace::Scope scope(trace::kCopy);
   links_.read_bulk_chunk();
   schedule_.run_turns(leeway);
   links_.flush();

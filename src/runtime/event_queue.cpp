@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/check.h"
+#include "base/trace.h"
 
 namespace pagepool {
 namespace {
@@ -40,6 +41,8 @@ size_t EventQueue::wait(Duration timeout, std::span<epoll_event> ready) {
 }
 
 size_t EventQueue::take(int timeout_ms, std::span<epoll_event> ready) {
+  trace::on_poll();
+  const trace::Scope scope(timeout_ms == 0 ? trace::self.state : uint16_t{trace::kSleep});
   const int count = epoll_wait(epoll_.get(), ready.data(), static_cast<int>(ready.size()), timeout_ms);
   POOL_CHECK(count >= 0 || errno == EINTR, "epoll_wait failed with errno {}", errno);
   const auto found = ready.first(std::max(count, 0));

@@ -39,6 +39,7 @@ void Schedule::touch_due(Instant now) {
 }
 
 void Schedule::run_turns() {
+  const trace::Scope scope(trace::kTurn);
   if (const Instant now = clock_now(); now >= earliest_) touch_due(now);
   running_.swap(touched_);
   for (const size_t seat : running_) {

@@ -196,17 +196,18 @@ Instant Membership::on_turn() {
   context_.turn_by(next_heartbeat_);
 
   // First, so that the probe does not wait behind this turn's chunks.
-  if (copies_priority() && context_.budget.claim_probe(context_.now)) partners_.probe();
+  if (copies_priority() && context_.budget.claim_probe(context_.now)) { const trace::Scope scope(trace::kPing, true); partners_.probe(); }
   takeover_.on_turn();
   // Before the mover, so that a slice that has just thawed gets a turn before the next one freezes.
-  primary_.on_turn();
-  partners_.on_turn();
-  holders_.on_turn();
+  { const trace::Scope scope(trace::kAccess, true); primary_.on_turn(); }
+  { const trace::Scope scope(trace::kPing, true); partners_.on_turn(); }
+  { const trace::Scope scope(trace::kRevoke, true); holders_.on_turn(); }
   mover_.on_turn();
   repairer_.on_turn();
   copy(leeway);
-  confirmed_.on_turn();
+  { const trace::Scope scope(trace::kRenew, true); confirmed_.on_turn(); }
   scrubber_.on_turn();
+  const trace::Scope scope(trace::kFree, true);
   let_some_go();
   if (copies_.erase_some()) context_.turn_by(context_.now);
   context_.turn_by(context_.frames.tidy(context_.now));
@@ -240,6 +241,7 @@ void Membership::copy(Leeway leeway) {
 }
 
 void Membership::heartbeat() {
+  const trace::Scope scope(trace::kBeat, true);
   // Heartbeats leave as a round of work ends, so after a long one their answers may meet no queue.
   const bool was_kept = heartbeats_ > 0 && context_.now - next_heartbeat_ > context_.settings.heartbeat / 2;
   // A shard that has been stopped finds a queue when it wakes, but is not busy.

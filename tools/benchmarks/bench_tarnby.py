@@ -4,6 +4,8 @@ import argparse
 import os
 import shlex
 import signal
+import struct
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -25,6 +27,11 @@ CONTROL_S = 12
 CONTROL_MINUTES = 10
 STALL_S = 2
 MOST_STOLEN = 0.005
+
+
+def set_control(word: int, value: int) -> None:
+    with open("/dev/shm/trace/control", "r+b") as file:
+        os.pwrite(file.fileno(), struct.pack("Q", value), 8 * word)
 
 
 @dataclass
@@ -50,6 +57,8 @@ class Slice:
 
     def record(self, server: str, event: Callable[[], Optional[Figures]]) -> tuple[Figures, load.Result]:
         """The event's own figures, and the waits of accesses to that server's pages meanwhile."""
+        generation = time.monotonic_ns()
+        set_control(0, generation)
         with self.observing(server) as observer:
             before = self.counts()
             start = time.monotonic()
@@ -59,6 +68,11 @@ class Slice:
             counted = sum(rises, Counter[str]())
             time.sleep(verdicts.AFTER_S)
             result = observer.stop()
+        set_control(0, 0)
+        windows = ["B", start - 6, start, "D", start, end]
+        traced = subprocess.run(["build/trace_report", *map(str, [generation, *windows])], capture_output=True, text=True)
+        served = (counted["reads"] + counted["writes"]) / 1e4
+        print("@", traced.stdout.replace("\n", "\n@ "), *(f"{name} {count / served:.0f}" for name, count in counted.items() if name.startswith(("p_", "refus", "lease_d")) and count > served / 2))
         return {**verdicts.waits(result, start, end), **verdicts.extra_work(counted), **found}, result
 
     def observe(self, server: str, event: Callable[[], Optional[Figures]]) -> Figures:
@@ -208,6 +222,7 @@ def running_slice(shape: tarnby.Shape, arguments: argparse.Namespace) -> Iterato
         observed = int(shape.pages * OBSERVER_PAGES)
         for name, pages in ((REGION, observed), (crowd.REGION, shape.pages - observed)):
             pool.call("region", "create", name, "--size", pages * PAGE_BYTES)
+        set_control(1, next(each["id"] for each in pool.call("region", "list")["regions"] if each["name"] == REGION))
         load.fill(pool)
         alone = replace(pool, cores=replace(pool.cores, clients=seats.observer_agent))
         agents.start_agents(stack, alone, [OBSERVER], 1)
@@ -224,6 +239,7 @@ def run_parts(bed: Slice, names: list[str]) -> Figures:
         if false := max(0, bed.pool.status()["evictions"] - evictions - expected):
             figures[name]["false_evictions"] = false
         program.show(name, figures[name])
+        print("@", name, *(f"{key}={value:.4g}" for key, value in figures[name].items() if key in ("tarnby_minutes", "p99_before", "p99", "p99_after", "max_ms", "over_paused")))
     return figures
 
 
@@ -270,6 +286,12 @@ if __name__ == "__main__":
     parser.add_argument("--drain", default="", help="their other options, as in --drain='--batch 64'")
     chosen = parser.parse_args()
     rack.enter_namespaces(as_root=chosen.offload)
+    os.mkdir("/dev/shm/trace")
+    with open("/dev/shm/trace/control", "wb") as made:
+        made.truncate(4096)
+    set_control(1, 1)
+    for number in os.environ.get("SWITCHES", "").split():
+        set_control(1 + int(number), 1)
     program.main("tarnby", lambda: measure(chosen),
                  ("false_evictions", "shape", *PARTS, "direct", "guests", "stolen", "valid"),
                  ["false_evictions"])

@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/trace.h"
+
 namespace pagepool {
 namespace {
 
@@ -14,6 +16,17 @@ FrameReader::Arrival nothing(ssize_t count) {
 }
 
 ssize_t read_from(int socket, std::span<iovec> pieces) {
+  if (trace::on()) {
+    alignas(cmsghdr) char room[128];
+    msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size(), .msg_control = room, .msg_controllen = sizeof room};
+    const ssize_t count = ::recvmsg(socket, &message, 0);
+    if (const cmsghdr* stamp = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr; stamp != nullptr && stamp->cmsg_type == SCM_TIMESTAMPNS) {
+      timespec at;
+      memcpy(&at, CMSG_DATA(stamp), sizeof at);
+      trace::self.rx = at.tv_sec * 1'000'000'000 + at.tv_nsec;
+    }
+    return count;
+  }
   if (pieces.size() == 1) return ::recv(socket, pieces[0].iov_base, pieces[0].iov_len, 0);
   msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   return ::recvmsg(socket, &message, 0);

@@ -31,11 +31,14 @@ FrameReader::Arrival LinkTable::read_unproved(Link& link, MutableBytes room) {
 bool LinkTable::receive(Link& link, size_t most) {
   const LinkId id = link.id;
   const MutableBytes room = shared_input_.filled().subspan(group_.input_size, most);
+  trace::self.rx = 0;
   const auto read = [&] {
+    const trace::Scope scope(trace::kRecv);
     if (link.rings) return link.input.read(*link.rings, room);
     return link.local ? read_unproved(link, room) : link.input.read(link.socket.get(), room);
   };
   FrameReader::Arrival arrival = read();
+  rx_ = trace::self.rx;
   if (arrival.ended) {
     fail(link, CloseReason::kBroken);
     return false;
@@ -75,7 +78,7 @@ bool LinkTable::parse(Link& link, Bytes stream) {
     }
     if (group_.frames.size() == Group::kMostFrames && !outlives_delivery()) return false;
     group_.frames.push_back(*parsed.frame);
-    group_.senders.push_back({id});
+    group_.senders.push_back({id, false, rx_});
     stream = stream.subspan(parsed.size);
     // Each frame of a handshake decides how the next is read.
     if (link.stage != Stage::kOpen && !outlives_delivery()) return false;
@@ -101,10 +104,12 @@ void LinkTable::deliver_group() {
     last->owner->machine_->prefetch({group_.frames.data(), group_.frames.size()});
 
   for (size_t index = 0; index < group_.frames.size(); ++index) {
-    const auto [id, answer_now] = group_.senders[index];
+    const auto [id, answer_now, rx] = group_.senders[index];
     Link* link = find_heard(id);
     if (link == nullptr) continue;
     if (link->stage == Stage::kOpen) {
+      trace::self.rx = rx;
+      const trace::Scope scope(trace::state_for(raw(group_.frames[index].type)));
       link->owner->machine_->on_frame(id, group_.frames[index], now);
     } else {
       continue_handshake(*link, group_.frames[index], now);

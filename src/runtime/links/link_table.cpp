@@ -75,6 +75,7 @@ void LinkTable::remove(Link& link) {
 bool LinkTable::adopt(Link& link, Descriptor socket, uint32_t interest) {
   epoll_event event{interest, {.u64 = raw(link.id)}};
   if (!socket || epoll_ctl(epoll_, EPOLL_CTL_ADD, socket.get(), &event) != 0) return false;
+  if (const int on = 1; trace::on()) setsockopt(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
   link.socket = std::move(socket);
   link.interest = interest;
   return true;
@@ -135,6 +136,7 @@ MutableBytes LinkTable::append(const Endpoint& owner, LinkId id, size_t size) {
   if (link->output.size() >= kAmpleOutput && owner.role_ == Role::kClient && !link->local &&
       link->stage == Stage::kOpen && (link->interest & EPOLLOUT) == 0)
     send(*link);
+  if (!link->written || link->cause >= trace::kBeat) link->cause = trace::self.state;
   if (!std::exchange(link->written, true)) written_.push_back(id);
   return link->output.append(size, chunks_);
 }
@@ -157,6 +159,8 @@ void LinkTable::flush(Link& link) {
 }
 
 bool LinkTable::send_some(Link& link) {
+  const trace::Scope scope(link.cause >= trace::kBeat ? link.cause : uint16_t{trace::kSend}, true);
+  trace::put(trace::kSyscall, 0, 0, uint32_t(raw(link.id)));
   return link.rings ? link.output.send(*link.rings, chunks_) : link.output.send(link.socket.get(), chunks_);
 }
 

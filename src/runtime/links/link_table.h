@@ -84,6 +84,7 @@ class LinkTable {
     Stage stage{};
     Pacer pacer{};
     Role role{};  ///< Whose key it proved.
+    uint16_t cause = 0;
     bool accepted = false;
     bool is_unreachable = false;
     bool written = false;  ///< It is in written_.
@@ -110,6 +111,7 @@ class LinkTable {
     struct Sender {
       LinkId id = kNoLink;
       bool answer_now = false;  ///< The frame is the last request of its read.
+      int64_t rx = 0;
     };
 
     boost::container::static_vector<Frame, kMostFrames> frames;
@@ -198,6 +200,7 @@ class LinkTable {
   Instant crowd_waits_since_ = kNever;  ///< When connections were last left unaccepted.
   Resolver resolver_;
   Instant quiet_until_{};
+  int64_t rx_ = 0;
 };
 
 }  // namespace pagepool

@@ -44,6 +44,7 @@ void Scrubber::on_turn() {
 }
 
 void Scrubber::check(uint64_t pages) {
+  const trace::Scope scope(trace::kScrub, true);
   for (; pages > 0; --pages) {
     const auto page = context_.copies.pages.first_in({next_, kEverything.end});
     next_ = page ? page->key + 1 : 0;

@@ -16,11 +16,11 @@ namespace pagepool {
 /// Where an access's answer goes.
 struct ReplyTo {
   [[nodiscard]] static ReplyTo of(const Access& access, LinkId link, Allowance allowance) {
-    return {link, access.tag, allowance, is_small(access.operation)};
+    return {link, access.tag, allowance, is_small(access.operation), false, access.key};
   }
 
   void send(Network& network, Verdict verdict, uint64_t version = 0, Bytes payload = {}) const {
-    const Answer answer{tag, verdict, version, 0, allowance, is_repeat};
+    const Answer answer{tag, verdict, version, 0, allowance, is_repeat, key};
     packed ? network.pack(link, answer, payload) : network.send(link, answer, payload);
   }
   /// The answer that a write with this outcome gets, the first time and every time.
@@ -34,6 +34,7 @@ struct ReplyTo {
   Allowance allowance{};
   bool packed = false;
   bool is_repeat = false;
+  PageKey key = 0;
 };
 
 /// The writes that this shard has ordered as primary and its backups have yet to acknowledge.
