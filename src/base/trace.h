@@ -56,7 +56,7 @@ inline void begin() {
   uint64_t role = 0;
   if (strncmp(name, "shard", 5) == 0) role = 3;
   else if (agent != nullptr && strcmp(agent, "observer") == 0) role = command.find("--state-dir") != std::string::npos ? 2 : 1;
-  if (role == 0) return;
+  if (role == 0 || (role != 1 && getenv("VARIANTS") != nullptr)) return;
   const size_t bytes = size_t(atoi(size)) << (role == 1 ? 19 : 20);
   const int file = open(("/dev/shm/trace/t" + std::to_string(gettid())).c_str(), O_RDWR | O_CREAT, 0600);
   if (ftruncate(file, bytes) != 0) abort();

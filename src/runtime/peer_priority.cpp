@@ -26,11 +26,11 @@ void PeerPriority::begin_round(Loop::Events& events, Instant now) {
 
 void PeerPriority::between_events() {
   if (!links_.has_peers()) return;
-  if (is_short_round_ && links_.has_lone_request()) {
+  if (trace::option(4) == 0 && is_short_round_ && links_.has_lone_request()) {
     links_.deliver_group();
     links_.flush();
   }
-  if (clock_now() - looked_ < kLongestPeersWait) return;
+  if (clock_now() - looked_ < (trace::option(3) != 0 ? Duration(std::chrono::microseconds(trace::option(3))) : kLongestPeersWait)) return;
   links_.read_peers();
   schedule_.run_turns();
   links_.flush();

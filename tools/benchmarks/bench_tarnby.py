@@ -4,7 +4,9 @@ import argparse
 import os
 import shlex
 import signal
+import random
 import struct
+import threading
 import subprocess
 import time
 from collections import Counter
@@ -22,7 +24,7 @@ from harness.program import Figures
 
 OBSERVER = "observer"
 OBSERVER_PAGES = 0.04
-CONTROL_S = 12
+CONTROL_S = int(os.environ.get("CONTROL_S", 12))
 # Bare TCP sends as fast as a drain that would take this long at Tarnby.
 CONTROL_MINUTES = 10
 STALL_S = 2
@@ -32,6 +34,32 @@ MOST_STOLEN = 0.005
 def set_control(word: int, value: int) -> None:
     with open("/dev/shm/trace/control", "r+b") as file:
         os.pwrite(file.fileno(), struct.pack("Q", value), 8 * word)
+
+
+@contextmanager
+def varying() -> Iterator[None]:
+    """VARIANTS is a list such as `0=0 1=5000,3=200`, which take turns in random order."""
+    variants, lines, over = os.environ.get("VARIANTS", "").split(), [], threading.Event()
+
+    def vary() -> None:
+        while variants:
+            for variant in random.sample(variants, len(variants)):
+                chosen = dict(map(int, each.split("=")) for each in variant.split(","))
+                for number in range(1, 12):
+                    set_control(1 + number, chosen.get(number, 0))
+                time.sleep(0.015)
+                start = time.monotonic()
+                if over.wait(0.1):
+                    return
+                lines.append(f"{variant} {start} {time.monotonic()}\n")
+
+    thread = threading.Thread(target=vary)
+    thread.start()
+    yield
+    over.set()
+    thread.join()
+    with open("/dev/shm/trace/slots", "w") as file:
+        file.writelines(lines)
 
 
 @dataclass
@@ -62,7 +90,8 @@ class Slice:
         with self.observing(server) as observer:
             before = self.counts()
             start = time.monotonic()
-            found = event() or {}
+            with varying():
+                found = event() or {}
             end = time.monotonic()
             rises = (now - before.get(name, now) for name, now in self.counts().items())
             counted = sum(rises, Counter[str]())
@@ -199,6 +228,7 @@ PARTS: dict[str, tuple[Callable[[Slice], Figures], int]] = {
     "replace-slots": (replacement_in_slots, 0),
     "stall": (stall, 1),
     "others": (onto_others, 0),
+    "five": (control, 0),
     "others-slots": (onto_others_in_slots, 0),
     "kill": (kill, 1),
 }

@@ -1,6 +1,7 @@
 // TRIAL: divides the waits near p99 among causes. Arguments: generation, then NAME FROM TO for each window.
 #include <algorithm>
 #include <filesystem>
+#include <cmath>
 #include <map>
 #include <unordered_map>
 #include <vector>
@@ -26,7 +27,7 @@ void charge(Bill& bill, int thread, int64_t from, int64_t to, bool stalls = true
 }
 Bill account(const M& end, int& tries) {
   Bill bill;
-  const int64_t begin = end.t - end.aux;
+  const int64_t begin = end.t - end.aux - 30'000;
   const auto& all = marks[end.key];
   auto it = std::upper_bound(all.begin(), all.end(), end.t, [](int64_t v, const M& e) { return v < e.t; });
   M cur = end;
@@ -40,7 +41,7 @@ Bill account(const M& end, int& tries) {
       if (cur.kind != kIn && same && m.kind == kPark) why = m.type;
       if (cur.kind == kIn ? m.kind == kOut && m.type == cur.type && !same : m.kind == kIn && same) { prev = &m; break; }
     }
-    if (prev == nullptr) { bill[threads[cur.thread].role == 1 ? (cur.kind == kOut ? "late" : "bounce") : "lost"] += cur.t - begin; return bill; }
+    if (prev == nullptr) { bill[threads[cur.thread].role == 1 ? (cur.kind == kOut ? "late" : "bounce") : "lost"] += std::max<int64_t>(0, cur.t - begin - 30'000); return bill; }
     if (cur.kind != kIn) {
       if (why >= 0) bill[kWhy[why]] += cur.t - prev->t; else charge(bill, cur.thread, prev->t, cur.t);
     } else {
@@ -79,6 +80,24 @@ int main(int argc, char** argv) {
   }
   for (auto& [key, list] : marks) std::stable_sort(list.begin(), list.end(), [](auto& a, auto& b) { return a.t < b.t; });
   std::sort(ends.begin(), ends.end(), [](auto& a, auto& b) { return a.aux < b.aux; });
+  std::map<std::string, std::vector<std::pair<int64_t, int64_t>>> slots;
+  std::ifstream file("/dev/shm/trace/slots");
+  std::string name;
+  for (double from, to; file >> name >> from >> to;) slots[name].emplace_back(from * 1e9, to * 1e9);
+  for (auto& [variant, spans] : slots) {
+    std::vector<std::vector<uint32_t>> each(spans.size());
+    std::vector<uint32_t> all, reads;
+    for (const M& m : ends) {
+      const auto it = std::upper_bound(spans.begin(), spans.end(), std::pair<int64_t, int64_t>(m.t - m.aux, 0));
+      if (it == spans.begin() || m.t - m.aux > (it - 1)->second) continue;
+      each[it - 1 - spans.begin()].push_back(m.aux / 1000), all.push_back(m.aux / 1000);
+      if (!(m.type & 1)) reads.push_back(m.aux / 1000);
+    }
+    double sum = 0, squares = 0, n = 0;
+    for (auto& one : each) if (one.size() > 20) { const double v = std::log(one[one.size() * .99]); sum += v, squares += v * v, ++n; }
+    if (n > 1) printf("%s %u/%u r%u g%.0f~%.0f; ", variant.c_str(), all[all.size() / 2], all[all.size() * .99], reads[reads.size() * .99], std::exp(sum / n), 100 * std::sqrt((squares / n - sum * sum / n / n) / (n - 1)));
+  }
+  if (!slots.empty()) return 0;
   for (int arg = 2; arg + 2 < argc; arg += 3) {
     const int64_t from = atof(argv[arg + 1]) * 1e9, to = atof(argv[arg + 2]) * 1e9;
     std::vector<M> in, any;

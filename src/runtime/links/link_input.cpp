@@ -78,7 +78,7 @@ bool LinkTable::parse(Link& link, Bytes stream) {
     }
     if (group_.frames.size() == Group::kMostFrames && !outlives_delivery()) return false;
     group_.frames.push_back(*parsed.frame);
-    group_.senders.push_back({id, false, rx_});
+    group_.senders.push_back({id, false, parsed.size == stream.size() ? rx_ : 0});
     stream = stream.subspan(parsed.size);
     // Each frame of a handshake decides how the next is read.
     if (link.stage != Stage::kOpen && !outlives_delivery()) return false;
@@ -115,7 +115,7 @@ void LinkTable::deliver_group() {
       continue_handshake(*link, group_.frames[index], now);
     }
     // Answers go while they and their socket are in the cache. What else was written waits to share a packet.
-    if (answer_now && link->id == id && link->written) flush(*link);
+    if (answer_now && link->id == id && link->written && (trace::option(4) == 0 || !tells_peers_apart_ || link->peer)) flush(*link);
   }
   group_.frames.clear();
   group_.senders.clear();

@@ -136,16 +136,38 @@ MutableBytes LinkTable::append(const Endpoint& owner, LinkId id, size_t size) {
   if (link->output.size() >= kAmpleOutput && owner.role_ == Role::kClient && !link->local &&
       link->stage == Stage::kOpen && (link->interest & EPOLLOUT) == 0)
     send(*link);
+  if (const auto state = trace::self.state; tells_peers_apart_ && trace::option(1) != 0 && !link->written &&
+      (state == trace::kBeat || state == trace::kRenew || state == trace::kRevoke)) {
+    if (link->output.size() == 0) unhurried_.emplace_back(id, clock_now() + std::chrono::microseconds(trace::option(1)));
+    link->cause = state;
+    return link->output.append(size, chunks_);
+  }
   if (!link->written || link->cause >= trace::kBeat) link->cause = trace::self.state;
   if (!std::exchange(link->written, true)) written_.push_back(id);
   return link->output.append(size, chunks_);
 }
 
 void LinkTable::flush() {
+  if (trace::option(4) != 0) flush_peers();
   for (const LinkId id : written_) {
     if (Link* link = find(id); link != nullptr && link->written) flush(*link);
   }
   written_.clear();
+  while (!unhurried_.empty() && unhurried_.front().second < clock_now()) send_unhurried();
+}
+
+bool LinkTable::send_unhurried() {
+  if (unhurried_.empty()) return false;
+  Link* link = find(unhurried_.front().first);
+  unhurried_.pop_front();
+  if (link != nullptr && link->output.size() > 0) flush(*link);
+  return true;
+}
+
+void LinkTable::flush_peers() {
+  for (const LinkId id : written_) {
+    if (Link* link = find(id); link != nullptr && link->written && link->peer) flush(*link);
+  }
 }
 
 void LinkTable::flush(Link& link) {

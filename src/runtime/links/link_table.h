@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/static_vector.hpp>
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -61,6 +62,9 @@ class LinkTable {
   void run_chores();
   /// One send for each link that was written to, in the order of their first writes.
   void flush();
+  void flush_peers();
+  bool send_unhurried();
+  [[nodiscard]] bool has_unhurried() const { return !unhurried_.empty(); }
   [[nodiscard]] Instant next_chore() const;
   /// From now on a local link that has been read gets no bell until let_rings_sleep().
   void keep_rings_awake() { keeps_rings_awake_ = true; }
@@ -201,6 +205,7 @@ class LinkTable {
   Resolver resolver_;
   Instant quiet_until_{};
   int64_t rx_ = 0;
+  std::deque<std::pair<LinkId, Instant>> unhurried_;
 };
 
 }  // namespace pagepool

@@ -116,6 +116,7 @@ void Partners::request_grant(ShardId shard) {
 }
 
 void Partners::on_turn() {
+  if (next_beat_ != kNever) beat_some();
   if (!std::exchange(grants_wanted_, false)) return;
   for (auto& [shard, partner] : partners_) {
     // One request at a time: reads that arrive meanwhile ask again when its answer wakes them.
@@ -220,7 +221,21 @@ void Partners::on_heartbeat(const absl::btree_set<ShardId>& named) {
     return now - partner.needed > settings.link_timeout;
   });
   ++heartbeats_;
-  for (auto& [shard, partner] : partners_) {
+  beaten_to_ = kNoShard;
+  next_beat_ = now;
+  beat_some();
+}
+
+void Partners::beat_some() {
+  const trace::Scope scope(trace::kBeat, true);
+  const Instant now = context_.now;
+  const Settings& settings = context_.settings;
+  while (context_.reached(next_beat_)) {
+    const auto next = partners_.upper_bound(beaten_to_);
+    if (next == partners_.end()) return void(next_beat_ = kNever);
+    auto& [shard, partner] = *next;
+    beaten_to_ = shard;
+    next_beat_ += std::chrono::microseconds(trace::option(2));
     // It creeps up, so that a route which has become longer is not taken for a queue for ever.
     if (partner->shortest < settings.grace()) partner->shortest += partner->shortest / 128;
     const Beat beat = do_links_rest() ? plan_beat(shard, *partner) : Beat{};

@@ -135,6 +135,7 @@ class Partners {
   [[nodiscard]] LinkId dial(ShardId shard);
   void redial(ShardId shard, Partner& partner);
   void hang_up(LinkId& link);
+  void beat_some();
   void ping(ShardId shard, Partner& partner);
   /// The links of one partner that get a Ping at this heartbeat.
   struct Beat {
@@ -162,6 +163,8 @@ class Partners {
   uint64_t heartbeats_ = 0;
   uint32_t queued_for_ = 0;  ///< Heartbeats in a row.
   ShardId last_probed_{};
+  ShardId beaten_to_{};
+  Instant next_beat_ = kNever;
   bool grants_wanted_ = false;
   bool news_ = false;
 };
