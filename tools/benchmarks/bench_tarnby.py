@@ -101,7 +101,7 @@ class Slice:
         windows = ["B", start - 6, start, "D", start, end]
         traced = subprocess.run(["build/trace_report", *map(str, [generation, *windows])], capture_output=True, text=True)
         served = (counted["reads"] + counted["writes"]) / 1e4
-        print("@", traced.stdout.replace("\n", "\n@ "), *(f"{name} {count / served:.0f}" for name, count in counted.items() if name.startswith(("p_", "refus", "lease_d")) and count > served / 2))
+        print("@", traced.stdout.replace("\n", "\n@ "), *(f"{name} {count / served:.0f}" for name, count in counted.items() if name.startswith(("p_", "refus", "lease_d")) and count > served / 2), *(f"{name[2:]}:{count}" for name, count in sorted(counted.items()) if name.startswith("h_")))
         return {**verdicts.waits(result, start, end), **verdicts.extra_work(counted), **found}, result
 
     def observe(self, server: str, event: Callable[[], Optional[Figures]]) -> Figures:

@@ -39,10 +39,16 @@ Bill account(const M& end, int& tries) {
       const M& m = *--it;
       const bool same = m.thread == cur.thread || (threads[m.thread].role == 1 && threads[cur.thread].role == 1);
       if (cur.kind != kIn && same && m.kind == kPark) why = m.type;
+      if (cur.kind == kOut && threads[cur.thread].role == 1) {  // The agent's refusals and bounces leave no mark.
+        if (m.kind == kIn && m.type == 15 && threads[m.thread].role == 2) { prev = &m; break; }
+        continue;
+      }
       if (cur.kind == kIn ? m.kind == kOut && m.type == cur.type && !same : m.kind == kIn && same) { prev = &m; break; }
     }
     if (prev == nullptr) { bill[threads[cur.thread].role == 1 ? (cur.kind == kOut ? "late" : "bounce") : "lost"] += std::max<int64_t>(0, cur.t - begin - 30'000); return bill; }
-    if (cur.kind != kIn) {
+    if (cur.kind == kOut && threads[cur.thread].role == 1) {
+      bill["retry"] += cur.t - prev->t;
+    } else if (cur.kind != kIn) {
       if (why >= 0) bill[kWhy[why]] += cur.t - prev->t; else charge(bill, cur.thread, prev->t, cur.t);
     } else {
       const auto& sends = threads[prev->thread].sends[prev->aux];

@@ -69,6 +69,7 @@ class Primary {
     Instant deadline{};
     ShardId attester{};
     std::unique_ptr<std::vector<std::byte>> payload;
+    Instant since{};
   };
 
   [[nodiscard]] Progress attempt(const Call& call);

@@ -183,6 +183,7 @@ void Mover::take_decision(Move& move, Range decided, const Placement& placement)
   }
   for (; !move.slices.empty() && !move.slices.front().range.overlaps(move.remaining);
        move.slices.pop_front()) {
+    context_.network.note(std::array{"h_c0", "h_c2", "h_c4", "h_c6", "h_c8", "h_c10", "h_c12"}[std::clamp<int64_t>((context_.now - move.slices.front().beat) / 2ms, 0, 6)]);
     // An outage says nothing of how long the next decision will take.
     const Duration waited = std::clamp(context_.now - move.slices.front().beat, kLead, 4 * usual_wait_);
     usual_wait_ += (waited - usual_wait_) / 16;
