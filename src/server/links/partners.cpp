@@ -230,7 +230,8 @@ void Partners::beat_some() {
   const trace::Scope scope(trace::kBeat, true);
   const Instant now = context_.now;
   const Settings& settings = context_.settings;
-  while (context_.reached(next_beat_)) {
+  if (trace::option(5) != 0) context_.turn_by(now);
+  for (bool first = trace::option(5) != 0; first || context_.reached(next_beat_); first = false) {
     const auto next = partners_.upper_bound(beaten_to_);
     if (next == partners_.end()) return void(next_beat_ = kNever);
     auto& [shard, partner] = *next;
