@@ -37,7 +37,7 @@ inline volatile Control& control() {
   static Control* const page = [] {
     const int file = open("/dev/shm/trace/control", O_RDWR);
     if (file < 0) return new Control{};
-    auto* found = static_cast<Control*>(mmap(nullptr, 4096, PROT_READ, MAP_SHARED, file, 0));
+    auto* found = static_cast<Control*>(mmap(nullptr, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
     close(file);
     return found;
   }();
@@ -56,6 +56,7 @@ inline void begin() {
   uint64_t role = 0;
   if (strncmp(name, "shard", 5) == 0) role = 3;
   else if (agent != nullptr && strcmp(agent, "observer") == 0) role = command.find("--state-dir") != std::string::npos ? 2 : 1;
+  if (command.find("--dependent") != std::string::npos) role = 1;
   if (role == 0 || (role != 1 && getenv("VARIANTS") != nullptr)) return;
   const size_t bytes = size_t(atoi(size)) << (role == 1 ? 19 : 20);
   const int file = open(("/dev/shm/trace/t" + std::to_string(gettid())).c_str(), O_RDWR | O_CREAT, 0600);

@@ -1,6 +1,8 @@
 """Empties a server under load, and measures the rate of the drain and its effect on the tail."""
 
 import argparse
+import os
+import bench_tarnby
 import shlex
 import signal
 import statistics
@@ -130,7 +132,10 @@ def run_once(pool: Pool, traffic: str, kind: str, arguments: argparse.Namespace)
             if sleepers:
                 sleepers.process.send_signal(signal.SIGSTOP)
             before = pool.commits()
-            empty_it(pool, shlex.split(arguments.drain))
+            bench_tarnby.set_control(0, 7)
+            with bench_tarnby.varying():
+                empty_it(pool, shlex.split(arguments.drain))
+            bench_tarnby.set_control(0, 0)
             commits = pool.commits() - before
 
         measured = drain.measure(pool, clients, run_drain)
@@ -138,6 +143,8 @@ def run_once(pool: Pool, traffic: str, kind: str, arguments: argparse.Namespace)
             sleepers.process.send_signal(signal.SIGCONT)
             sleepers.stop(may_fail=True)
         looped = replace(measured, result=loop.stop()).latency("all") if loop else None
+    os.system("echo @ $(build/trace_report 7); rm /dev/shm/trace/t*")
+    print("@ before", looped and (looped["accesses_per_s_before"], looped["p99_us_before"]))
     copies = pool.pages_sent() - sent_before
     shrinks = kind in ("others", "two")
     watched, late = measured.latency("watched", shrinks), measured.latency("late")
@@ -209,4 +216,7 @@ if __name__ == "__main__":
     chosen = parser.parse_args()
     if chosen.link != "loopback":
         rack.enter_namespaces()
+    os.mkdir("/dev/shm/trace")
+    with open("/dev/shm/trace/control", "wb") as made:
+        made.truncate(4096)
     program.main("drain", lambda: measure(chosen), ("valid", *HEADLINES))

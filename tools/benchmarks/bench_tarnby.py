@@ -36,6 +36,11 @@ def set_control(word: int, value: int) -> None:
         os.pwrite(file.fileno(), struct.pack("Q", value), 8 * word)
 
 
+def copied() -> int:
+    with open("/dev/shm/trace/control", "rb") as file:
+        return struct.unpack("Q", os.pread(file.fileno(), 8, 8 * 15))[0]
+
+
 @contextmanager
 def varying() -> Iterator[None]:
     """VARIANTS is a list such as `0=0 1=5000,3=200`, which take turns in random order."""
@@ -48,10 +53,10 @@ def varying() -> Iterator[None]:
                 for number in range(1, 12):
                     set_control(1 + number, chosen.get(number, 0))
                 time.sleep(0.015)
-                start = time.monotonic()
+                start, before = time.monotonic(), copied()
                 if over.wait(0.1):
                     return
-                lines.append(f"{variant} {start} {time.monotonic()}\n")
+                lines.append(f"{variant} {start} {time.monotonic()} {copied() - before}\n")
 
     thread = threading.Thread(target=vary)
     thread.start()

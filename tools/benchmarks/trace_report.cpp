@@ -89,7 +89,8 @@ int main(int argc, char** argv) {
   std::map<std::string, std::vector<std::pair<int64_t, int64_t>>> slots;
   std::ifstream file("/dev/shm/trace/slots");
   std::string name;
-  for (double from, to; file >> name >> from >> to;) slots[name].emplace_back(from * 1e9, to * 1e9);
+  std::map<std::string, double> copies;
+  for (double from, to, pages; file >> name >> from >> to >> pages;) slots[name].emplace_back(from * 1e9, to * 1e9), copies[name] += pages / (to - from);
   for (auto& [variant, spans] : slots) {
     std::vector<std::vector<uint32_t>> each(spans.size());
     std::vector<uint32_t> all, reads;
@@ -101,6 +102,7 @@ int main(int argc, char** argv) {
     }
     double sum = 0, squares = 0, n = 0;
     for (auto& one : each) if (one.size() > 20) { const double v = std::log(one[one.size() * .99]); sum += v, squares += v * v, ++n; }
+    if (n > 1) printf("[%.0fk n%.0f] ", copies[variant] / spans.size() / 1000, double(all.size()) / spans.size());
     if (n > 1) printf("%s %u/%u r%u g%.0f~%.0f; ", variant.c_str(), all[all.size() / 2], all[all.size() * .99], reads[reads.size() * .99], std::exp(sum / n), 100 * std::sqrt((squares / n - sum * sum / n / n) / (n - 1)));
   }
   if (!slots.empty()) return 0;

@@ -286,6 +286,7 @@ bool Transfers::send_chunk(Transfer& transfer) {
   auto out = payload.begin();
   for (const Bytes data : chunk_data_) out = std::copy(data.begin(), data.end(), out);
 
+  __atomic_fetch_add(&trace::control().switches[14], chunk_data_.size(), __ATOMIC_RELAXED);
   context_.counters.copy_bytes_out += payload.size();
   transfer.last_chunk_ = transfer.last_progress_ = context_.now;
   transfer.sent_to_ = range.end;
