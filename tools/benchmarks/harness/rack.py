@@ -111,7 +111,7 @@ class Rack(Pool):
             processes.running(["unshare", "--net", "sh", "-c", "echo ready; exec cat"], self.cores.control))
         processes.await_line(holder, "ready")
         inside = entering(holder.pid)
-        ip([f"link add {name} type veth peer name eth0 netns {holder.pid}",
+        ip([f"link add {name} mtu {os.environ.get('MTU', 1500)} type veth peer name eth0 mtu {os.environ.get('MTU', 1500)} netns {holder.pid}",
             f"link set {name} master switch up"])
         self.stack.callback(ip, [f"link delete {name}"])
         ip(["link set lo up", "link set eth0 up", f"address add {address}/16 dev eth0"], inside)
