@@ -5,6 +5,10 @@
 namespace pagepool {
 namespace {
 
+/// A guest polls longer than a shard does. A busy agent takes a millisecond or two to come round to each
+/// guest, and that is when it can least afford to wake them.
+constexpr int kTimesShardsLimit = 8;
+
 /// Time spent polling would then be taken from the program's own work.
 bool has_cpu_quota() {
   static const Resources resources = read_resources();
@@ -15,7 +19,7 @@ bool has_cpu_quota() {
 
 void RingPoller::start(Duration limit) {
   if (poller_ || limit == 0s || has_cpu_quota()) return;
-  poller_.emplace(limit, Shyness::kOfGuest);
+  poller_.emplace(kTimesShardsLimit * limit, Shyness::kOfGuest);
   loop_.keep_rings_awake();
 }
 
