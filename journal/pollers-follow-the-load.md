@@ -9,10 +9,27 @@
 |---|---|---|---|
 | In a move | A shard polled until the move ended | Only while events come often, as at any other time | All eight shards of a machine spun for a few hundred accesses a second each |
 | A daemon's rival | Only a gap in the clock of over 500 µs counted | Gaps of over 30 µs add up, and it sleeps while they take about a tenth of its core | A hypervisor, a tunnel or interrupts may take the core in short pieces |
-| A guest | Polled while answers came within 1.6 ms | Within 0.2 ms | A wake-up is a small part of a longer wait. Over loopback the two limits [had been level](agent-speed.md) |
 
 Guests still ignore short gaps, since those are mostly other guests, and resting for them had made the agent slower.
-Only the first rule rests on a measurement, the one above. The other two have not been timed under real steal, and it is a guess that the stolen time came in short gaps.
+Only the first rule rests on a measurement, the one above. It is a guess that the stolen time came in short gaps.
+
+cd4743f9 made both changes, and also cut a guest's polling from 3.2 ms to 0.4. It ran in turn with its parent on a quiet machine of 32 cores. The parent's first run was disturbed by the hypervisor, and gave no figures for the agent.
+
+| | Before | With all three |
+|---|---|---|
+| `make bench-drain`, a replacement with 400,000 pages: p99 before it, µs | 803, 549, 520 | **680, 647, 705** |
+| The longest access before it, ms | 12, 2.8, 3.1 | **19, 11, 12** |
+| p99 during it, µs | 2,621, 6,554, 950 | 1,769, 1,343, 844 |
+| Thousands of copies a second | 81, 86, 87 | 83, 86, 85 |
+| An agent's cores at 37,400 accesses a second | 1.0, 1.0 | 1.0, 1.0, 1.0 |
+| Thousands a second through it: 8 blocking processes | 78, 58 | **33, 44, 38** |
+| 48 of them | 89, 51 | **43, 40, 44** |
+| 8 with 16 in flight | 199, 205 | **114, 115, 127** |
+
+**Wrong guess.** The two limits for guests [had been level](agent-speed.md) in an earlier trial. The agent's one thread stayed full while it relayed less, which points to its waking guests. So the long limit is back.
+That was not timed by itself, and guests on a small machine will again poll for answers that take a millisecond.
+
+The tail before the drain is about a quarter longer. No move is under way then, so that is the likely price of resting for short gaps. If the rule shows no gain under real steal, it should go: set `least_gap` to 500 µs.
 
 ## A crew (tried, and not kept)
 
