@@ -32,7 +32,11 @@ def main(library: ctypes.CDLL, writers: int) -> None:
         call("table_open_any", b"counts", None, byref(table))
         call("table_adopt", table, b"numbers", SHARES)
     for number in range(writers):
-        call("writer_open", table, number, byref(writer), byref(position))
+        if is_earlier:
+            call("writer_open", table, number, byref(writer), byref(position))
+        else:
+            call("writer_take", table, number, byref(writer))
+            call("writer_get_position", writer, byref(position))
         if number < writers - 1 and position.value != KEYS:
             sys.exit(f"writer {number} is at {position.value}")
         for start in range(position.value, KEYS, BATCH):
