@@ -82,6 +82,14 @@ pagepool::CheckpointOptions from_c(const pagepool_checkpoint_options& given) {
   return options;
 }
 
+std::vector<std::string> names_from_c(const char* const* names, size_t count) {
+  std::vector<std::string> copies;
+  for (const char* name : std::span(required(names, "names"), count)) copies.emplace_back(required(name, "a name"));
+  return copies;
+}
+
+pagepool::Replace replacing(bool replace) { return replace ? pagepool::Replace::yes : pagepool::Replace::no; }
+
 template <typename Call>
 pagepool_status on_checkpoint(const pagepool_checkpoint_options* options, pagepool_checkpoint_result* result,
                               const Call& call) {
@@ -307,6 +315,45 @@ pagepool_status pagepool_restore(pagepool_client* client, const char* folder, co
                                  pagepool_checkpoint_result* result) {
   return on_checkpoint(options, result, [&](const auto& chosen) {
     return required(client, "client")->restore(required(folder, "folder"), required(name, "name"), chosen);
+  });
+}
+
+pagepool_status pagepool_checkpoint_all(pagepool_client* client, const char* const* names, size_t count,
+                                        const char* folder, bool replace,
+                                        const pagepool_checkpoint_options* options,
+                                        pagepool_checkpoint_result* result) {
+  return on_checkpoint(options, result, [&](const auto& chosen) {
+    return required(client, "client")
+        ->checkpoint_all(names_from_c(names, count), required(folder, "folder"), chosen, replacing(replace));
+  });
+}
+
+pagepool_status pagepool_take_snapshot(pagepool_client* client, const char* const* names, size_t count,
+                                       uint64_t* snapshot) {
+  return guarded([&] {
+    *required(snapshot, "snapshot") = 0;
+    *snapshot = required(client, "client")->take_snapshot(names_from_c(names, count));
+  });
+}
+
+pagepool_status pagepool_save_snapshot(pagepool_client* client, uint64_t snapshot, const char* folder,
+                                       bool replace, const pagepool_checkpoint_options* options,
+                                       pagepool_checkpoint_result* result) {
+  return on_checkpoint(options, result, [&](const auto& chosen) {
+    return required(client, "client")
+        ->save_snapshot(snapshot, required(folder, "folder"), chosen, replacing(replace));
+  });
+}
+
+pagepool_status pagepool_drop_snapshot(pagepool_client* client, uint64_t snapshot) {
+  return guarded([&] { required(client, "client")->drop_snapshot(snapshot); });
+}
+
+pagepool_status pagepool_restore_all(pagepool_client* client, const char* folder, bool replace,
+                                     const pagepool_checkpoint_options* options,
+                                     pagepool_checkpoint_result* result) {
+  return on_checkpoint(options, result, [&](const auto& chosen) {
+    return required(client, "client")->restore_all(required(folder, "folder"), chosen, replacing(replace));
   });
 }
 

@@ -20,9 +20,12 @@ struct CheckpointOptions {
   std::function<void(std::uint64_t done, std::uint64_t total)> progress;
 };
 
+/// Whether a save may discard a checkpoint of other regions, or a restore may drop regions that are in its way.
+enum class Replace : std::uint8_t { no, yes };
+
 struct CheckpointResult {
   bool complete = false;      ///< True for the last share of a save, and the last of a restore to finish.
-  std::uint64_t pages = 0;    ///< The size of the region.
+  std::uint64_t pages = 0;    ///< The size of the region, or of all of them.
   std::uint64_t written = 0;  ///< How many of those the checkpoint holds. The rest were never written.
   std::uint64_t copied = 0;   ///< How many this call saved, restored or checked.
 };

@@ -174,8 +174,8 @@ typedef struct pagepool_checkpoint_result {
   uint64_t copied;  /* How many this call saved, restored or checked. */
 } pagepool_checkpoint_result;
 
-/* In these four, `options` and `result` may be NULL. After a failure, the same call goes on from there. */
-/* Saves a region. Gives PAGEPOOL_CONFLICT if it is written meanwhile. A failure leaves the last one whole. */
+/* In all of these, `options` and `result` may be NULL. After a failure, the same call goes on from there. */
+/* Saves a region as of one moment, while clients may write it. A failure leaves the last one whole. */
 pagepool_status pagepool_checkpoint(pagepool_client* client, const char* name, const char* folder,
                                     const pagepool_checkpoint_options* options,
                                     pagepool_checkpoint_result* result);
@@ -183,10 +183,28 @@ pagepool_status pagepool_checkpoint(pagepool_client* client, const char* name, c
 pagepool_status pagepool_replace_checkpoint(pagepool_client* client, const char* name, const char* folder,
                                             const pagepool_checkpoint_options* options,
                                             pagepool_checkpoint_result* result);
+/* Saves up to 64 regions as of the same moment. `replace` is as for the call above. */
+pagepool_status pagepool_checkpoint_all(pagepool_client* client, const char* const* names, size_t count,
+                                        const char* folder, bool replace,
+                                        const pagepool_checkpoint_options* options,
+                                        pagepool_checkpoint_result* result);
+/* Marks this moment in the regions, for any client to save once. It ends after a minute without a saver. */
+pagepool_status pagepool_take_snapshot(pagepool_client* client, const char* const* names, size_t count,
+                                       uint64_t* snapshot);
+/* Saves its regions as they were then, and ends it. Gives PAGEPOOL_CONFLICT if it has ended too soon. */
+pagepool_status pagepool_save_snapshot(pagepool_client* client, uint64_t snapshot, const char* folder,
+                                       bool replace, const pagepool_checkpoint_options* options,
+                                       pagepool_checkpoint_result* result);
+/* Frees a snapshot's memory at once, unless it has ended already. */
+pagepool_status pagepool_drop_snapshot(pagepool_client* client, uint64_t snapshot);
 /* Makes a region, which nobody can open until all of it is in. A bad file gives PAGEPOOL_CORRUPT. */
 pagepool_status pagepool_restore(pagepool_client* client, const char* folder, const char* name,
                                  const pagepool_checkpoint_options* options,
                                  pagepool_checkpoint_result* result);
+/* Restores every region under its own name. With `replace` it drops those that have such a name now. */
+pagepool_status pagepool_restore_all(pagepool_client* client, const char* folder, bool replace,
+                                     const pagepool_checkpoint_options* options,
+                                     pagepool_checkpoint_result* result);
 /* Checks every byte of a checkpoint. It needs no pool. */
 pagepool_status pagepool_verify_checkpoint(const char* folder, const pagepool_checkpoint_options* options,
                                            pagepool_checkpoint_result* result);

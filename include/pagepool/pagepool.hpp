@@ -174,9 +174,9 @@ class Client {
   std::uint64_t count_written(const Region& region);
 
   /// Saves a region's written pages and their versions in `folder`, in place of the region's last checkpoint
-  /// there. A failure leaves that one whole, and the same call then goes on from where this one stopped.
-  /// Throws `conflict` if any client writes the region between the start of the first part and the end of the
-  /// last, or if the last waits in vain for another, `exists` if the region does not descend from the
+  /// there. They are those of one moment, and clients may go on writing. A failure leaves the last one whole.
+  /// Throws `conflict` if the region is written and no snapshot covers the save, as after a failover or in a
+  /// save of several parts, or if the last part waits in vain for another, `exists` if the region does not descend from the
   /// folder's checkpoint, `no_space` if the disk is full, `invalid` for any other fault of the disk, or the
   /// status of a page that cannot be had, such as `lease_expired`. `name` means what it does to
   /// drop_region(), so a later region of that name gives `no_region` until this client opens it.
@@ -185,11 +185,28 @@ class Client {
   /// The same, but it discards the folder's checkpoint whatever region that is of.
   CheckpointResult replace_checkpoint(std::string_view name, const std::string& folder,
                                       const CheckpointOptions& options = {});
-  /// Makes a region from the checkpoint in `folder`. Nobody can open it until every part is in and checked.
+  /// As checkpoint(), for up to 64 regions, which it saves as of the same moment in one checkpoint.
+  CheckpointResult checkpoint_all(const std::vector<std::string>& names, const std::string& folder,
+                                  const CheckpointOptions& options = {}, Replace replace = Replace::no);
+  /// Marks this moment in the regions, for any client to save once, and returns the snapshot's id. It holds
+  /// every write that was acknowledged before this call, and none that begins after it. It ends once nobody
+  /// has been saving it for a minute. Throws `unavailable` if a server is out of touch for some seconds.
+  std::uint64_t take_snapshot(const std::vector<std::string>& names);
+  /// As checkpoint_all(), for a snapshot's regions as they were then, also in several parts. Success ends the
+  /// snapshot. Throws `conflict`, with the cause, if it has ended too soon.
+  CheckpointResult save_snapshot(std::uint64_t snapshot, const std::string& folder,
+                                 const CheckpointOptions& options = {}, Replace replace = Replace::no);
+  /// Frees a snapshot's memory at once, unless it has ended already.
+  void drop_snapshot(std::uint64_t snapshot);
+  /// Makes a region from the checkpoint in `folder`, or from its region of that name if it has several. Nobody can open it until every part is in and checked.
   /// After a failure, make the same call again or drop the region. Throws as create_region() and
   /// verify_checkpoint() do, or the status of a page that cannot be written.
   CheckpointResult restore(const std::string& folder, std::string_view name,
                            const CheckpointOptions& options = {});
+  /// Restores every region of the checkpoint, under its own name. Throws `exists`, and changes nothing, if
+  /// another region has such a name. With Replace::yes it checks the files and then drops those regions.
+  CheckpointResult restore_all(const std::string& folder, const CheckpointOptions& options = {},
+                               Replace replace = Replace::no);
   /// The regions that restore() has made and not finished. They hold their names and their room.
   std::vector<Region> list_unfinished_restores();
 

@@ -92,7 +92,7 @@ struct Region {
   std::string name;
 };
 
-/// `scan` and `restore` are the library's own, for checkpoints.
+/// `scan`, `restore` and the last two are the library's own, for checkpoints.
 enum class Operation : std::uint8_t {
   read,
   write,
@@ -107,6 +107,8 @@ enum class Operation : std::uint8_t {
   fetch_min,
   fetch_max,
   tally,
+  read_snapshot,
+  scan_snapshot,
 };
 
 /// The buffer of a compare_swap. `Value` is any plain type of 8 or 16 bytes with no padding, which is

@@ -1,5 +1,5 @@
-// `checkpoint` and `restore`. The library does the work.
-#include <fmt/core.h>
+// `checkpoint`, `restore` and `snapshot`. The library does the work.
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -15,12 +15,16 @@ namespace pagepool {
 namespace {
 
 struct Arguments {
-  std::string region;
+  std::vector<std::string> words;  ///< The regions' names, and for `checkpoint` then the folder.
+  std::optional<std::string> region;
   std::string folder;
+  std::optional<uint64_t> snapshot;
   std::optional<std::string> verify;
   std::string part = "1/1";
   Duration timeout = 30s;
   bool replace = false;
+
+  [[nodiscard]] Replace replacing() const { return replace ? Replace::yes : Replace::no; }
 };
 
 /// Shows how far a save or a restore has come, unless it is over within a second.
@@ -75,7 +79,7 @@ Exit report(const Invocation& call, const Arguments& arguments, const Checkpoint
 }
 
 Exit verify(const Invocation& call, const Arguments& arguments) {
-  require(arguments.region.empty(), "--verify takes only the checkpoint's folder");
+  require(arguments.words.empty() && !arguments.snapshot, "--verify takes only the checkpoint's folder");
   const CheckpointResult result =
       run_part(arguments, [&](const auto& options) { return verify_checkpoint(*arguments.verify, options); });
   return report(call, arguments, result, fmt::format("The checkpoint in {} is whole", *arguments.verify),
@@ -83,40 +87,69 @@ Exit verify(const Invocation& call, const Arguments& arguments) {
 }
 
 Exit checkpoint(const Invocation& call, const Arguments& arguments) {
-  require(!arguments.folder.empty(), "give the region's NAME and a DIR. See `pagepool checkpoint --help`.");
+  std::vector<std::string> names = arguments.words;
+  require(arguments.snapshot || names.size() >= 2,
+          "give the region's NAME and a DIR. See `pagepool checkpoint --help`.");
+  require(!arguments.snapshot || names.size() == 1, "with --snapshot, give only the DIR");
+  const std::string folder = names.back();
+  names.pop_back();
   const CheckpointResult result = run_part(arguments, [&](const auto& options) {
-    const auto save = arguments.replace ? &Client::replace_checkpoint : &Client::checkpoint;
     Client client = connect(call);
     client.limit_cache(0);  // It reads each page once.
-    return (client.*save)(arguments.region, arguments.folder, options);
+    return arguments.snapshot ? client.save_snapshot(*arguments.snapshot, folder, options, arguments.replacing())
+                              : client.checkpoint_all(names, folder, options, arguments.replacing());
   });
-  return report(
-      call, arguments, result, fmt::format("Saved {} to {}", arguments.region, arguments.folder),
-      "saved. The checkpoint is not complete until the last part succeeds, so keep the writers paused");
+  const std::string saved = arguments.snapshot ? fmt::format("snapshot {}", *arguments.snapshot)
+                                               : fmt::format("{}", fmt::join(names, ", "));
+  return report(call, arguments, result, fmt::format("Saved {} to {}", saved, folder),
+                fmt::format("saved. The checkpoint is not complete until the last part succeeds{}",
+                            arguments.snapshot ? "" : ", so keep the writers paused"));
 }
 
-std::string describe_expiry(Client& client, const std::string& name) {
+std::string describe_expiries(Client& client, const std::vector<std::string>& names) {
+  std::string text;
   for (const RegionInfo& info : client.describe_regions()) {
-    if (info.region.name == name && info.expires_in)
-      return fmt::format("\nIt expires in {} s. 'pagepool region expire' changes that.",
-                         info.expires_in->count());
+    if (std::ranges::count(names, info.region.name) == 0 || !info.expires_in) continue;
+    text += fmt::format("\n{} expires in {} s. 'pagepool region expire' changes that.",
+                        names.size() > 1 ? info.region.name : "It", info.expires_in->count());
   }
-  return "";
+  return text;
 }
 
 Exit restore(const Invocation& call, const Arguments& arguments) {
-  std::string expiry;
+  require(!arguments.replace || !arguments.region, "--replace restores every region, so give no NAME");
+  std::vector<std::string> names;
+  std::string expiries;
   const CheckpointResult result = run_part(arguments, [&](const auto& options) {
     checkpoints::check_arguments(arguments.folder, options);
-    const bool had_expiry = checkpoints::find_manifest(arguments.folder).expires_in_s != 0;
+    bool had_expiry = false;
+    for (const checkpoints::SavedRegion& saved : checkpoints::find_manifest(arguments.folder).regions()) {
+      had_expiry = had_expiry || saved.expires_in_s != 0;
+      names.push_back(saved.name);
+    }
+    if (arguments.region) names = {*arguments.region};
     Client client = connect(call);
-    const CheckpointResult part = client.restore(arguments.folder, arguments.region, options);
-    if (had_expiry && part.complete) expiry = describe_expiry(client, arguments.region);
+    const CheckpointResult part = arguments.region
+                                      ? client.restore(arguments.folder, *arguments.region, options)
+                                      : client.restore_all(arguments.folder, options, arguments.replacing());
+    if (had_expiry && part.complete) expiries = describe_expiries(client, names);
     return part;
   });
   return report(call, arguments, result,
-                fmt::format("Restored {} from {}", arguments.region, arguments.folder),
-                "restored. The region cannot be opened until every part is", expiry);
+                fmt::format("Restored {} from {}", fmt::join(names, ", "), arguments.folder),
+                "restored. The region cannot be opened until every part is", expiries);
+}
+
+Exit take_snapshot(const Invocation& call, const Arguments& arguments) {
+  const uint64_t id = connect(call).take_snapshot(arguments.words);
+  call.report({{"id", id}}, std::to_string(id));
+  return Exit::kOk;
+}
+
+Exit drop_snapshot(const Invocation& call, uint64_t id) {
+  connect(call).drop_snapshot(id);
+  call.report({{"id", id}}, fmt::format("Snapshot {} has ended.", id));
+  return Exit::kOk;
 }
 
 }  // namespace
@@ -130,26 +163,34 @@ void declare_checkpoints(const Command& program) {
         .option("--timeout", arguments->timeout, "How long to keep trying a page")
         .footer(footer);
   };
-  declare("checkpoint", "Save a region's pages and versions, as of one moment",
-          "It fails if the region is written meanwhile, and a failure leaves the last checkpoint in DIR "
-          "whole.\nAfter an interruption, the same command goes on from where it stopped.\nPart N/N waits "
-          "for the others, and fails once they have saved nothing for twice --timeout.")
-      .option("NAME", arguments->region, "The region")
-      .option("DIR", arguments->folder, "The checkpoint's folder, which is made if need be")
+  declare("checkpoint", "Save regions' pages and versions, as of one moment",
+          "Programs may go on writing, and a failure leaves the last checkpoint in DIR whole.\nSeveral parts "
+          "need a --snapshot, or regions that nobody writes.\nPart N/N waits for the others, and fails once "
+          "they have saved nothing for twice --timeout.")
+      .option("NAME", arguments->words, "The regions, and then DIR: the checkpoint's folder, which is made if need be")
+      .option("--snapshot", arguments->snapshot, "Save this one from 'pagepool snapshot take'. Give only DIR")
       .flag("--replace", arguments->replace,
-            "Discard a checkpoint in DIR that cannot be read, or that the region does not descend from")
+            "Discard a checkpoint in DIR that cannot be read, or that the regions do not descend from")
       .option("--verify", {"DIR", "", [arguments](const auto& text) { arguments->verify = text; }},
               "Instead, check every byte of a checkpoint. It needs no pool")
       .run([arguments](const Invocation& call) {
         return arguments->verify ? verify(call, *arguments) : checkpoint(call, *arguments);
       });
-  declare(
-      "restore", "Make a region from a checkpoint",
-      "Nobody can open the region until all of it is in and checked.\nAfter an interruption, run the same "
-      "command again, or drop the region.")
+  declare("restore", "Make regions from a checkpoint",
+          "Nobody can open a region until all of it is in and checked.\nAfter an interruption, run the same "
+          "command again, or drop the region.")
       .required("DIR", arguments->folder, "The checkpoint's folder")
-      .required("NAME", arguments->region, "The region to make")
+      .option("NAME", arguments->region, "The one region to make. Without it, every region gets its own name")
+      .flag("--replace", arguments->replace, "Check the files, and drop the regions that have those names now")
       .run([arguments](const Invocation& call) { return restore(call, *arguments); });
+
+  const Command snapshot = program.subcommand("snapshot", "Mark a moment in some regions, to save it in parts");
+  snapshot.subcommand("take", "Print the id for 'checkpoint --snapshot'. It ends after a minute without a saver")
+      .required("NAME", arguments->words, "The regions")
+      .run([arguments](const Invocation& call) { return take_snapshot(call, *arguments); });
+  snapshot.subcommand("drop", "Free the memory of a snapshot that will not be saved")
+      .required("ID", arguments->snapshot, "As 'status' shows it")
+      .run([arguments](const Invocation& call) { return drop_snapshot(call, arguments->snapshot.value_or(0)); });
 }
 
 }  // namespace pagepool

@@ -101,6 +101,7 @@ Instant Leader::on_turn(Instant now) {
   if (caches_.run()) due = now;
   settings_.run();
   traffic_.run();
+  term_.snapshots.run();
   term_.views.send_complete();
   if (term_.views.has_more_to_send()) due = now;
 
@@ -172,6 +173,7 @@ void Leader::on_report(ShardId shard, const Report& report) {
   if (!term_.table.extends(report.position)) return doubt_history(server, report.position);
   log_.writer().on_vouched(report.position.index);
   term_.watch.on_report(shard, report);
+  term_.snapshots.on_report(term_.table.shard(shard), report);
   planner_.loads.on_report(shard, report);
   planner_.health.on_report(shard, report);
   clients_.on_report(report);

@@ -19,6 +19,7 @@ namespace pagepool {
          (operation != Operation::read_range || fits_page(operation, access.offset, access.operand)) &&
          (operation != Operation::write || access.operand <= kMostSuperseded) &&
          (operation != Operation::scan || access.operand != 0) &&
+         (operation != Operation::scan_snapshot || access.offset != 0) &&
          (operation != Operation::restore || is_restorable(access.operand)) &&
          (!is_write(operation) || (access.sequence != 0 && access.primary == kNoShard)) &&
          (payload.empty() || access.primary == kNoShard) && is_plausible(access.sent);

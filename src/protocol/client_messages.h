@@ -112,7 +112,7 @@ struct Access {
   /// As in Request. For a plain write, how many of the client's earlier writes it supersedes: they were never
   /// sent, take effect just before it, and each count as a version. For read_range, the length.
   uint64_t operand = 0;
-  uint32_t offset = 0;  ///< For read_range.
+  uint32_t offset = 0;  ///< For read_range, and as is_of_snapshot() says.
   uint32_t checksum = 0;
   Instant lease_end{};  ///< As in the last Renew before it. From then on the shard refuses the access.
   ClockId clock{};      ///< Which clock `sent` was read from.
@@ -145,7 +145,8 @@ enum class Verdict : uint8_t {
 };
 
 /// A read that is done carries the page or the range as its payload, unless `version` is 0. A small write
-/// with an outcome carries its Findings, and is a conflict only if all of its steps are.
+/// with an outcome carries its Findings, and is a conflict only if all of its steps are. The `version` of a
+/// scan_snapshot is the snapshot's id if it shows the cut, and zero if it may show later writes.
 struct Answer {
   static constexpr MessageType kType{15};
   static constexpr bool kFixed = true;

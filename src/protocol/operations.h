@@ -10,10 +10,20 @@ namespace pagepool {
 
 inline constexpr uint32_t kWordSize = sizeof(uint64_t);
 
-[[nodiscard]] constexpr bool is_known(Operation operation) { return operation <= Operation::tally; }
+[[nodiscard]] constexpr bool is_known(Operation operation) { return operation <= Operation::scan_snapshot; }
+
+/// Its operand is a snapshot's id. Such a scan has its length as its offset.
+[[nodiscard]] constexpr bool is_of_snapshot(Operation operation) {
+  return operation == Operation::read_snapshot || operation == Operation::scan_snapshot;
+}
+
+[[nodiscard]] constexpr bool is_scan(Operation operation) {
+  return operation == Operation::scan || operation == Operation::scan_snapshot;
+}
 
 [[nodiscard]] constexpr bool is_write(Operation operation) {
-  return operation != Operation::read && operation != Operation::scan && operation != Operation::read_range;
+  return operation != Operation::read && operation != Operation::scan && operation != Operation::read_range &&
+         !is_of_snapshot(operation);
 }
 
 /// Whether an Access has the page as its payload.
@@ -72,6 +82,8 @@ inline constexpr uint32_t kWordSize = sizeof(uint64_t);
          (!is_small(operation) ||
           fits_page(operation, request.offset, is_on_word(operation) ? kWordSize : request.length)) &&
          (operation != Operation::scan || request.operand != 0) &&
+         (!is_of_snapshot(operation) || request.operand != 0) &&
+         (operation != Operation::scan_snapshot || request.offset != 0) &&
          (operation != Operation::restore || is_restorable(request.operand)) &&
          (size_of_input(request) == 0 || request.from != nullptr) &&
          (size_of_output(request) == 0 || request.into != nullptr);

@@ -130,7 +130,16 @@ struct PageHeader {
   bool damaged = false;  ///< Known not to match its checksum. It is copied so that it stays an error.
 };
 
-/// Every page and write record that the sender has in `range`. The payload is the pages, in order.
+/// What one snapshot has of the pages that a move sends: those written since its cut, as they were then.
+struct MovedPreImages {
+  uint64_t snapshot = 0;
+  bool is_spoiled = false;  ///< The sender has given it up, so the pages may have changed without a trace.
+  std::vector<PageKey> unwritten;
+  std::vector<PageHeader> pages;
+};
+
+/// Every page and write record that the sender has in `range`. The payload is the pages, in order, and then
+/// the pre-images.
 struct Pages {
   static constexpr MessageType kType{36};
   static constexpr bool kFixed = true;
@@ -143,6 +152,7 @@ struct Pages {
   std::vector<PageHeader> pages;
   std::vector<WriteRecord> records;
   ShardId destination{};  ///< Of a mend that the receiver is only to pass on.
+  std::vector<MovedPreImages> pre_images;  ///< Level 6.
 };
 
 /// A chunk of a comparison: the version of every page that the sender has in `range`. The lists have an

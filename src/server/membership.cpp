@@ -42,6 +42,7 @@ void Membership::on_frame(LinkId link, const Frame& frame) {
   } else if (!detours_.pass_on(link, frame)) {
     prober_.on_frame(link, frame);
   }
+  snapshots_.make_room();
   // A burst of accesses can keep the turn, and so the heartbeat, waiting for longer than a server may be
   // silent.
   if (context_.now - reported_ > 2 * context_.settings.heartbeat && context_.now > next_heartbeat_) report();
@@ -163,6 +164,7 @@ bool Membership::from_partner(LinkId link, ShardId from, const Frame& frame) {
         if (!context_.rounds.hear(from, confirmation.round)) return;
         replicator_.on_replicated(from, confirmation);
         if (mover_.is_frozen(confirmation.key)) context_.turn_by(context_.now);
+        snapshots_.on_write_finished();
       },
       [&](const Credit& credit) { transfers_.on_credit(from, credit); },
       [&](const PagesReceived& receipt) { transfers_.on_received(from, receipt); },
@@ -193,6 +195,8 @@ Instant Membership::on_turn() {
   context_.next_turn = kNever;
   if (context_.now >= next_heartbeat_) heartbeat();
   if (partners_.take_news()) report();
+  snapshots_.on_turn();
+  if (snapshots_.take_news()) report();
   context_.turn_by(next_heartbeat_);
 
   // First, so that the probe does not wait behind this turn's chunks.
@@ -278,12 +282,12 @@ Report Membership::make_report() {
       context_.table.closed_to_seal && replicator_.any_in({page_key(closed, 0), page_key(closed + 1, 0)});
   const absl::btree_set<ClientId> retired_writers = replicator_.retired_writers();
   // An evicted primary that still reads under our lease does not show the unfinished writes that we hold.
-  if (!delays_seal && context_.now >= callers_.evicted_leases_end()) {
+  if (!delays_seal && !snapshots_.delays_cut() && context_.now >= callers_.evicted_leases_end()) {
     followed_ = table_.applied;
     if (retired_writers.empty()) settled_ = followed_;
   }
   const ShardCounters& counters = context_.counters;
-  Report report{settled_, partners_.suspects(), context_.frames.used(), counters.reads + counters.writes,
+  Report report{settled_, partners_.suspects(), context_.frames.used() - snapshots_.frames(), counters.reads + counters.writes,
                 counters.pages_sent};
   report.sending =
       transfers_.bottleneck() != Bottleneck::kNone ? transfers_.bottleneck() : mover_.bottleneck();
@@ -299,6 +303,7 @@ Report Membership::make_report() {
     sessions_.start_list();
   }
   report.leased_clients = sessions_.next_of_list();
+  report.snapshots = snapshots_.states();
   report.paced = transfers_.take_paced();
   report.heartbeats = heartbeats_;
   report.queued = queued_;

@@ -93,22 +93,23 @@ class Membership {
   Holders holders_{context_, sessions_};
   ConfirmedWrites confirmed_{context_, copies_.records};
   Replicator replicator_{context_, copies_, partners_};
+  Snapshots snapshots_{context_, replicator_};
   Foresight foresight_{copies_.pages, replicator_};
   Mender mender_{context_, copies_, partners_, replicator_};
   Backup backup_{context_, copies_, callers_};
   Scrubber scrubber_{context_, mender_};
-  Transfers transfers_{context_, callers_, partners_, replicator_, mender_};
+  Transfers transfers_{context_, callers_, partners_, replicator_, mender_, snapshots_};
   Creditor creditor_{context_, callers_};
   LinkTrial trial_{context_, partners_};
   Takeover takeover_{context_, directory_, callers_, backup_, transfers_};
   Repairer repairer_{context_, directory_, partners_, replicator_, transfers_, takeover_, mender_};
-  Intake intake_{context_, copies_, callers_, creditor_, mender_, repairer_};
+  Intake intake_{context_, copies_, callers_, creditor_, mender_, repairer_, snapshots_};
   Mover mover_{context_, {directory_, partners_, holders_, replicator_, transfers_}};
   Forwarding forwarding_;
   HeatSampler heat_;
   Primary primary_{context_,
                    {sessions_, partners_, holders_, replicator_, confirmed_, forwarding_, mover_, repairer_,
-                    takeover_, mender_, heat_, directory_}};
+                    takeover_, mender_, heat_, directory_, snapshots_}};
 
   std::vector<std::pair<LinkId, Handover>> handovers_;  ///< Sources that wait for this shard to serve.
   absl::btree_set<ShardId> named_;                      ///< The other shards in this one's placements.

@@ -82,7 +82,8 @@ class Histories : public Saved, public testing::WithParamInterface<uint32_t> {
       return false;
     }
     if (part == parts_) {
-      EXPECT_EQ(contents_of("table"), before) << "a write was overlooked";
+      // A single part saves a snapshot, which note_saved() expects to be of the moment before.
+      EXPECT_TRUE(parts_ == 1 || contents_of("table") == before) << "a write was overlooked";
       note_saved(before);
     }
     return true;

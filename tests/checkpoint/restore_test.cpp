@@ -121,21 +121,21 @@ TEST_F(Restores, BlocksThatChangePlacesAreRefused) {
 
 TEST_F(Restores, ANewerFormatIsNeitherReadNorReplaced) {
   const fs::path file = files().back();
-  write_text(file, "pagepool-checkpoint 3\nof which nothing is known\n");
+  write_text(file, "pagepool-checkpoint 4\nof which nothing is known\n");
   EXPECT_TRUE(
-      throws(Status::invalid, file.string() + " is in format 3", [&] { client.restore(folder, "copy"); }));
-  EXPECT_TRUE(throws(Status::invalid, "is in format 3", [&] { save(); }));
+      throws(Status::invalid, file.string() + " is in format 4", [&] { client.restore(folder, "copy"); }));
+  EXPECT_TRUE(throws(Status::invalid, "is in format 4", [&] { save(); }));
 }
 
 TEST_F(Restores, AManifestWhoseFormatIsDamagedIsNotTakenForANewerOne) {
   const fs::path file = files().back();
   const std::string text = file_contents(file);
-  write_text(file, flipped(text, text.find('1'), 1));
+  write_text(file, flipped(text, text.find('1'), 2));
   change(0);
   EXPECT_TRUE(save().complete);
   EXPECT_EQ(restored(), contents_of("table"));
 
-  write_text(file, "pagepool-checkpoint 3\nand more damage\n");
+  write_text(file, "pagepool-checkpoint 4\nand more damage\n");
   EXPECT_TRUE(client.replace_checkpoint("table", folder).complete);
   EXPECT_EQ(restored(), contents_of("table"));
 }

@@ -40,12 +40,22 @@ TEST_F(Checkpoints, ANewOneReplacesTheLastAndNothingElse) {
   EXPECT_EQ(restored(), contents_of("table"));
 }
 
-TEST_F(Checkpoints, AWriteToAnyPageFailsItAndLeavesTheLastOne) {
+TEST_F(Checkpoints, AWriteToAnyPageDuringASaveIsLeftOut) {
+  Client narrow({.config = pool.config(), .max_in_flight = 3});
+  // One that is saved already, one that is yet to be read, and two that were never written.
+  for (const uint64_t page : {0, 1498, 2, 1999}) {
+    const Contents before = contents_of("table");
+    EXPECT_TRUE(narrow.checkpoint("table", folder, after(1, [&] { change(page); })).complete);
+    EXPECT_EQ(restored(), before);
+  }
+}
+
+TEST_F(Checkpoints, WithNoSnapshotAWriteToAnyPageFailsItAndLeavesTheLastOne) {
   save();
   // One that is saved already, one that is yet to be read, and two that were never written.
   for (const uint64_t page : {0, 1498, 2, 1999}) {
     EXPECT_TRUE(throws(Status::conflict, "region table was written while",
-                       [&] { client.checkpoint("table", folder, after(1, [&] { change(page); })); }));
+                       [&] { save_in_two_parts([&] { change(page); }); }));
     EXPECT_EQ(restored(), original);
     EXPECT_EQ(files().size(), 2U);
   }
@@ -53,7 +63,7 @@ TEST_F(Checkpoints, AWriteToAnyPageFailsItAndLeavesTheLastOne) {
 
 TEST_F(Checkpoints, AWriteOfTheSameBytesCountsToo) {
   const auto rewrite = [&] { ASSERT_TRUE(client.write(region, 0, page_of_words(1)).ok()); };
-  EXPECT_EQ(thrown_by([&] { client.checkpoint("table", folder, after(1, rewrite)); }), Status::conflict);
+  EXPECT_EQ(thrown_by([&] { save_in_two_parts(rewrite); }), Status::conflict);
 }
 
 TEST_F(Checkpoints, PartsShareTheWrittenPagesAndARestoreMayUseAnotherNumber) {

@@ -81,6 +81,13 @@ class Saved : public testing::Test {
   CheckpointResult save(uint32_t part = 1, uint32_t parts = 1) {
     return client.checkpoint("table", folder, {part, parts});
   }
+  /// Parts take no snapshot. `meanwhile` runs once the last has begun to read.
+  void save_in_two_parts(std::function<void()> meanwhile) {
+    save(1, 2);
+    CheckpointOptions last = after(1, std::move(meanwhile));
+    last.part = last.parts = 2;
+    client.checkpoint("table", folder, last);
+  }
   /// Whether the last of `parts` fails for want of part `missing`.
   testing::AssertionResult misses(uint32_t missing, uint32_t parts) {
     return throws(Status::conflict, fmt::format("part {}/{} has not been saved", missing, parts), [&] {

@@ -42,15 +42,21 @@ TEST_F(Growth, ACheckpointHasThePagesThatAnotherClientAdded) {
   EXPECT_EQ(client.count_written(region), 1);
 }
 
-TEST_F(Growth, ASaveFailsIfTheSizeChangesThoughNoPageDoes) {
+TEST_F(Growth, ASaveHasTheSizeAtItsCutAndWithNoSnapshotFailsIfThatChanges) {
   const std::string folder = pool.dir() / "saved";
   ASSERT_TRUE(client.write(region, 0, buffer).ok());
   Client other(patient());
-  const CheckpointOptions growing{.progress = [&](uint64_t /*done*/, uint64_t /*total*/) {
-    other.grow(other.open_region("table"), 2 * kPages);
+  uint64_t pages = 2 * kPages;
+  CheckpointOptions growing{.progress = [&](uint64_t /*done*/, uint64_t /*total*/) {
+    other.grow(other.open_region("table"), pages);
   }};
+  EXPECT_EQ(client.checkpoint("table", folder, growing).pages, kPages);
+
+  pages = 3 * kPages;
+  client.checkpoint("table", folder, {1, 2});
+  growing.part = growing.parts = 2;
   EXPECT_EQ(thrown_by([&] { client.checkpoint("table", folder, growing); }), Status::conflict);
-  EXPECT_EQ(client.checkpoint("table", folder).pages, 2 * kPages);
+  EXPECT_EQ(client.checkpoint("table", folder).pages, 3 * kPages);
 }
 
 TEST_F(Growth, GetAndPutSeeAGrowthThatComesWhileTheyCopy) {

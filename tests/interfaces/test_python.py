@@ -394,8 +394,9 @@ def test_a_checkpoint_comes_back_or_names_its_fault(client, region, tmp_path):
     data = os.urandom(2 * PAGE_SIZE)
     for _ in range(3):
         region.write_many([1, 60], data)
+    client.checkpoint(region.name, tmp_path, parts=2)
     with pytest.raises(pagepool.Conflict, match="was written while"):
-        client.checkpoint(region.name, tmp_path, progress=lambda *_: (
+        client.checkpoint(region.name, tmp_path, part=2, parts=2, progress=lambda done, total: done and (
             region.write(1, data[:PAGE_SIZE])))
     assert not client.checkpoint(region.name, tmp_path, parts=2).complete
     assert client.checkpoint(region.name, tmp_path, part=2, parts=2).complete
@@ -413,6 +414,31 @@ def test_a_checkpoint_comes_back_or_names_its_fault(client, region, tmp_path):
         client.restore(tmp_path, "other")
     with pytest.raises(pagepool.Invalid, match="whole numbers"):
         client.checkpoint(region.name, tmp_path, part=-1)
+
+
+def test_a_snapshot_takes_several_regions_back(client, region, tmp_path):
+    other = client.create_region(region.name + " too", 4)
+    names = [region.name, other.name]
+    first, later = os.urandom(PAGE_SIZE), os.urandom(PAGE_SIZE)
+    other.write(3, first)
+    snapshot = client.take_snapshot(names)
+    for each in (region, other):
+        each.write(3, later)
+    assert client.save_snapshot(snapshot, tmp_path / "then") == (True, 68, 1, 1)
+    assert client.checkpoint(names, tmp_path / "now").written == 2
+
+    with pytest.raises(pagepool.Exists):
+        client.restore_all(tmp_path / "then")
+    assert client.restore_all(tmp_path / "then", replace=True).complete
+    back = bytearray(PAGE_SIZE)
+    assert client.open_region(region.name).read_many([3], back) == [0]
+    assert client.open_region(other.name).read_many([3], back) == [1] and back == first
+
+    dropped = client.take_snapshot(other.name)
+    client.drop_snapshot(dropped)
+    with pytest.raises(pagepool.Conflict, match="saved or dropped"):
+        client.save_snapshot(dropped, tmp_path / "never")
+    client.drop_region(other.name)
 
 
 def test_a_new_region_replaces_a_checkpoint_only_if_told(client, region, tmp_path):

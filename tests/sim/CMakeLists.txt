@@ -1,5 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS world/*.cpp pool/*.cpp checks/*.cpp load/*.cpp faults/*.cpp scale/*.cpp
-     crowd/*.cpp failover/*.cpp judging/*.cpp links/*.cpp outage/*.cpp overload/*.cpp remade/*.cpp sick/*.cpp)
+     crowd/*.cpp failover/*.cpp judging/*.cpp links/*.cpp outage/*.cpp overload/*.cpp remade/*.cpp sick/*.cpp
+     snapshots/*.cpp)
 list(APPEND sources plan.cpp runner.cpp trial.cpp)
 add_library(pagepool_simulator STATIC ${sources})
 pagepool_join_sources(pagepool_simulator ${sources})

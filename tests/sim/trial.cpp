@@ -28,6 +28,7 @@
 #include "remade/leaders_image.h"
 #include "remade/trial.h"
 #include "sick/trial.h"
+#include "snapshots/trial.h"
 
 namespace pagepool::sim {
 namespace {
@@ -332,6 +333,7 @@ constexpr std::array kKinds{
     Kind{.name = "old-image", .run = run_old_image_trial, .interval = 67, .first = 9},
     Kind{.name = "running-image", .run = run_running_image_trial, .interval = 71, .first = 10},
     Kind{.name = "leaders-image", .run = run_leaders_image_trial, .interval = 59, .first = 11},
+    Kind{.name = "snapshots", .run = run_snapshot_trial, .interval = 7, .first = 3},
     Kind{.name = "crowd", .run = run_crowd_trial, .interval = 4999, .first = 101},
 };
 

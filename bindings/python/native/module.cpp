@@ -141,6 +141,7 @@ void declare_checkpoints(py::module_& module) {
       .def_readonly("pages", &CheckpointResult::pages)
       .def_readonly("written", &CheckpointResult::written)
       .def_readonly("copied", &CheckpointResult::copied);
+  py::enum_<Replace>(module, "Replace").value("no", Replace::no).value("yes", Replace::yes);
   module.def("verify_checkpoint", &verify_checkpoint, Waits());
 }
 
@@ -166,8 +167,11 @@ void declare_client(py::module_& module) {
       .def("limit_cache", &Client::limit_cache, Waits())
       .def("drop_region", &Client::drop_region, Waits())
       .def("list_regions", &Client::list_regions, Waits())
-      .def("checkpoint", &Client::checkpoint, Waits())
-      .def("replace_checkpoint", &Client::replace_checkpoint, Waits())
+      .def("checkpoint_all", &Client::checkpoint_all, Waits())
+      .def("take_snapshot", &Client::take_snapshot, Waits())
+      .def("save_snapshot", &Client::save_snapshot, Waits())
+      .def("drop_snapshot", &Client::drop_snapshot, Waits())
+      .def("restore_all", &Client::restore_all, Waits())
       .def("restore", &Client::restore, Waits())
       .def("renew", &Client::renew, Waits())
       .def("id", &Client::id, Waits());

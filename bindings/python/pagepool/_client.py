@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeVar, Union
@@ -119,7 +119,7 @@ def _only_previous(batch: Batch) -> int:
 class CheckpointResult(NamedTuple):
     #: True for the last part of a save, and the last of a restore to finish.
     complete: bool
-    #: The size of the region.
+    #: The size of the region, or of all of them.
     pages: int
     #: How many of those the checkpoint holds. The rest were never written.
     written: int
@@ -130,6 +130,15 @@ class CheckpointResult(NamedTuple):
 def _result_of(done: _native.CheckpointResult) -> CheckpointResult:
     return CheckpointResult(
         done.complete, done.pages, done.written, done.copied)
+
+
+def _names(names: str | Sequence[str]) -> list[bytes]:
+    several = [names] if isinstance(names, (str, bytes)) else names
+    return [_encoded(name) for name in several]
+
+
+def _replacing(replace: bool) -> _native.Replace:
+    return _native.Replace.yes if replace else _native.Replace.no
 
 
 def verify_checkpoint(
@@ -215,15 +224,16 @@ class Client:
         self._connection().limit_cache(size)
 
     def checkpoint(
-        self, name: str, folder: Folder, *, part: int = 1, parts: int = 1,
-        timeout: float = 30, progress: Progress | None = None,
+        self, name: str | Sequence[str], folder: Folder, *, part: int = 1,
+        parts: int = 1, timeout: float = 30, progress: Progress | None = None,
         replace: bool = False,
     ) -> CheckpointResult:
-        """Saves a region, or share `part`, from 1, of `parts`.
+        """Saves a region, or a list of them, as of one moment.
 
-        Raises Conflict if any client writes the region meanwhile. A failure
-        leaves the folder's last checkpoint whole, and the same call then goes
-        on from where this one stopped. `timeout` is for each page.
+        Clients may go on writing. Raises Conflict if they do and no snapshot
+        covers the save: after a failover, or if this call does only share
+        `part`, from 1, of `parts`. A failure leaves the folder's last
+        checkpoint whole. `timeout` is for each page.
         `progress(done, total)` is called with pages, ten times a second.
 
         Part `parts` waits for the others, so start it last or beside them.
@@ -232,9 +242,33 @@ class Client:
         """
         options = CheckpointOptions(
             part, parts, _microseconds(timeout), progress)
-        native = self._connection()
-        save = native.replace_checkpoint if replace else native.checkpoint
-        return _result_of(save(_encoded(name), os.fsencode(folder), options))
+        return _result_of(self._connection().checkpoint_all(
+            _names(name), os.fsencode(folder), options, _replacing(replace)))
+
+    def take_snapshot(self, name: str | Sequence[str]) -> int:
+        """Marks this moment in the regions, for any client to save once.
+
+        Returns its id. It ends once nobody has been saving it for a minute.
+        """
+        return self._connection().take_snapshot(_names(name))
+
+    def save_snapshot(
+        self, snapshot: int, folder: Folder, *, part: int = 1, parts: int = 1,
+        timeout: float = 30, progress: Progress | None = None,
+        replace: bool = False,
+    ) -> CheckpointResult:
+        """As checkpoint(), for a snapshot's regions as they were then.
+
+        Success ends the snapshot. Raises Conflict if it has ended too soon.
+        """
+        options = CheckpointOptions(
+            part, parts, _microseconds(timeout), progress)
+        return _result_of(self._connection().save_snapshot(
+            snapshot, os.fsencode(folder), options, _replacing(replace)))
+
+    def drop_snapshot(self, snapshot: int) -> None:
+        """Frees a snapshot's memory at once, unless it has ended already."""
+        self._connection().drop_snapshot(snapshot)
 
     def restore(
         self, folder: Folder, name: str, *, part: int = 1, parts: int = 1,
@@ -249,6 +283,21 @@ class Client:
             part, parts, _microseconds(timeout), progress)
         return _result_of(self._connection().restore(
             os.fsencode(folder), _encoded(name), options))
+
+    def restore_all(
+        self, folder: Folder, *, part: int = 1, parts: int = 1,
+        timeout: float = 30, progress: Progress | None = None,
+        replace: bool = False,
+    ) -> CheckpointResult:
+        """Restores every region of the checkpoint, under its own name.
+
+        Raises Exists if another region has such a name. With `replace` it
+        checks the files and then drops those regions.
+        """
+        options = CheckpointOptions(
+            part, parts, _microseconds(timeout), progress)
+        return _result_of(self._connection().restore_all(
+            os.fsencode(folder), options, _replacing(replace)))
 
     def renew(self) -> None:
         """Takes a new lease after LeaseExpired.

@@ -29,6 +29,11 @@ class CheckpointOptions:
     ) -> None: ...
 
 
+class Replace:
+    no: Replace
+    yes: Replace
+
+
 class CheckpointResult:
     complete: bool
     pages: int
@@ -56,12 +61,22 @@ class Client:
     def drop_region(self, name: bytes) -> None: ...
     def list_regions(self) -> list[Region]: ...
 
-    def checkpoint(
-        self, name: bytes, folder: bytes, options: CheckpointOptions,
+    def checkpoint_all(
+        self, names: list[bytes], folder: bytes, options: CheckpointOptions,
+        replace: Replace,
     ) -> CheckpointResult: ...
 
-    def replace_checkpoint(
-        self, name: bytes, folder: bytes, options: CheckpointOptions,
+    def take_snapshot(self, names: list[bytes]) -> int: ...
+
+    def save_snapshot(
+        self, snapshot: int, folder: bytes, options: CheckpointOptions,
+        replace: Replace,
+    ) -> CheckpointResult: ...
+
+    def drop_snapshot(self, snapshot: int) -> None: ...
+
+    def restore_all(
+        self, folder: bytes, options: CheckpointOptions, replace: Replace,
     ) -> CheckpointResult: ...
 
     def restore(

@@ -65,7 +65,7 @@ void Conveyor::send() {
                              .page = block.entries[i].page,
                              .into = block.pages[i].data(),
                              .from = block.pages[i].data(),
-                             .operand = operation_ == Operation::restore ? block.entries[i].version : 0,
+                             .operand = operation_ == Operation::restore ? block.entries[i].version : bulk_.snapshot,
                              .timeout = bulk_.timeout});
   }
   lane.unfinished = block.count;
@@ -100,7 +100,7 @@ void Conveyor::finish() {
 }
 
 void read_written(const Bulk& bulk, Range pages, const Conveyor::Done& take) {
-  Conveyor conveyor(bulk, Operation::read, take);
+  Conveyor conveyor(bulk, bulk.snapshot != 0 ? Operation::read_snapshot : Operation::read, take);
   for_each_written(bulk, pages, [&](Range stretch) {
     for (uint64_t page = stretch.first; page < stretch.end; ++page) conveyor.add(page);
   });

@@ -51,7 +51,7 @@ class Conveyor {
         operation_(operation),
         done_(std::move(done)),
         lanes_(std::clamp<size_t>(bulk.in_flight / Block::kPages, 2,
-                                  operation == Operation::read ? kMostReadLanes : kMostLanes)) {}
+                                  operation == Operation::restore ? kMostLanes : kMostReadLanes)) {}
   /// Waits for the requests that still use its blocks.
   ~Conveyor() { bulk_.client.flush(); }
   Conveyor(const Conveyor&) = delete;

@@ -16,12 +16,17 @@ constexpr uint64_t kLongestScan = uint64_t{1} << 18U;
 constexpr uint64_t kMostStretchesInShare = 2048;
 
 Request scan_of(const Bulk& bulk, Range range, Scan& into) {
-  return {.operation = Operation::scan,
-          .region = bulk.region.id,
-          .page = range.first,
-          .into = reinterpret_cast<std::byte*>(&into),
-          .operand = range.size(),
-          .timeout = bulk.timeout};
+  Request scan{.operation = Operation::scan,
+               .region = bulk.region.id,
+               .page = range.first,
+               .into = reinterpret_cast<std::byte*>(&into),
+               .operand = range.size(),
+               .timeout = bulk.timeout};
+  if (bulk.snapshot == 0) return scan;
+  scan.operation = Operation::scan_snapshot;
+  scan.operand = bulk.snapshot;
+  scan.offset = static_cast<uint32_t>(std::min(range.size(), kLongestScan));
+  return scan;
 }
 
 /// Scans the start of each range, none of which is empty.
@@ -30,6 +35,8 @@ std::vector<Scan> scan_each(const Bulk& bulk, std::span<const Range> ranges) {
   std::vector<Request> requests;
   for (const Range range : ranges) requests.push_back(scan_of(bulk, range, scans[requests.size()]));
   if (!bulk.client.run(requests)) bulk.fail(*std::ranges::find_if_not(requests, &Request::ok));
+  if (bulk.on_scanned)
+    bulk.on_scanned(std::ranges::count(requests, bulk.snapshot, &Request::version) == std::ssize(requests));
   return scans;
 }
 

@@ -17,6 +17,10 @@ struct Bulk {
   std::chrono::microseconds timeout = std::chrono::seconds(30);
   size_t in_flight = Options{}.max_in_flight;  ///< What the client allows.
   Context* context = nullptr;                  ///< The client's, if it is known.
+  /// Scans and reads show the cut of this snapshot, where the servers still can, and otherwise the present.
+  uint64_t snapshot = 0;
+  /// With a snapshot, it is told after each round of scans whether all of them showed the cut.
+  std::function<void(bool show_the_cut)> on_scanned;
 
   [[nodiscard]] Range all() const { return {0, region.pages}; }
   /// Throws the Error that names a failed request.

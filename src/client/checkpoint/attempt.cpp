@@ -216,7 +216,8 @@ Path made(Path folder) {
 
 }  // namespace
 
-Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool replaces, Meanwhile meanwhile)
+Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool replaces, Meanwhile meanwhile,
+                 Advice advice)
     : folder_(made(std::move(folder))),
       sharing_(folder_),
       plan_(std::move(plan)),
@@ -225,7 +226,8 @@ Attempt::Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool 
       patience_(2 * std::min<std::chrono::microseconds>(options.timeout, std::chrono::years(1))),
       replaces_(replaces),
       checks_later_(options.part == options.parts),
-      meanwhile_(std::move(meanwhile)) {
+      meanwhile_(std::move(meanwhile)),
+      advice_(std::move(advice)) {
   last_id_ = check_last().value_or(Manifest{}).id;
   repeats_ = last_id_ == plan_.manifest.id;
   std::ranges::for_each(other_checkpoints(folder_, plan_.manifest.id), remove_uncommitted);
@@ -259,11 +261,11 @@ std::optional<Manifest> Attempt::check_last() const {
     if (replaces_) return std::nullopt;
     throw Error(error.status(), fmt::format("{}. {}", error.what(), kHowToReplace));
   }
-  const std::string_view reason = why_not_descended(plan_.manifest, last);
+  const std::string reason = why_not_descended(plan_.manifest, last);
   if (replaces_ || reason.empty()) return last;
   throw Error(Status::exists,
               fmt::format("{} holds a checkpoint of region {}. Today's region {} does not descend from it, "
-                          "since it {}. Restore it or choose another folder. {}",
+                          "since {}. Restore it or choose another folder. {}",
                           folder_.string(), last.region, plan_.manifest.region, reason, kHowToReplace));
 }
 
@@ -364,8 +366,9 @@ std::vector<uint32_t> Attempt::find_damaged() {
   return damaged;
 }
 
-void Attempt::commit(uint64_t expires_in_s, const std::function<bool()>& is_unchanged) {
-  plan_.manifest.expires_in_s = expires_in_s;
+void Attempt::commit(std::span<const uint64_t> expiries_s, const std::function<bool()>& is_unchanged) {
+  if (plan_.manifest.several.empty()) plan_.manifest.expires_in_s = expiries_s.front();
+  for (size_t index = 0; SavedRegion & region : plan_.manifest.several) region.expires_in_s = expiries_s[index++];
   const CommitFolder own(folder_, sharing_);
   check_last();
   const std::vector<Path> older = other_checkpoints(folder_, plan_.manifest.id);
@@ -410,8 +413,8 @@ void Attempt::fail_as_written() const {
       Status::conflict,
       fmt::format(
           "region {} was written while the checkpoint was being taken, or grew, so {} holds what it held "
-          "before. Pause every writer, and run {} again",
-          plan_.manifest.region, folder_.string(), plan_.parts > 1 ? "every part" : "it"));
+          "before. {}",
+          plan_.manifest.region, folder_.string(), advice_()));
 }
 
 void Attempt::fail_as_overtaken() const {

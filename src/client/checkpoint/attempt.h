@@ -23,11 +23,14 @@ namespace pagepool::checkpoints {
 class Attempt {
  public:
   using Meanwhile = std::function<void()>;
+  /// Says why no snapshot has kept the pages as they were, and what to do about it.
+  using Advice = std::function<std::string()>;
 
   /// Throws `exists` if the folder has a checkpoint that this one does not descend from, and otherwise if it
   /// has one that cannot be read, unless `replaces`. `meanwhile` is called now and then while it waits or
   /// reads.
-  Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool replaces, Meanwhile meanwhile);
+  Attempt(Path folder, Plan plan, const CheckpointOptions& options, bool replaces, Meanwhile meanwhile,
+          Advice advice);
 
   /// Whether file `number`, from 1, is left from an earlier try.
   [[nodiscard]] bool can_skip(uint32_t number) const { return !repeats_ && find_file(number); }
@@ -39,8 +42,9 @@ class Attempt {
   void await_files();
   /// Reads every file back. Those that it returns must be saved again before commit().
   [[nodiscard]] std::vector<uint32_t> find_damaged();
-  /// Makes this the folder's checkpoint. Throws `conflict` unless the region `is_unchanged()`.
-  void commit(uint64_t expires_in_s, const std::function<bool()>& is_unchanged);
+  /// Makes this the folder's checkpoint. Throws `conflict` unless `is_unchanged()`. `expiries_s` has an entry
+  /// for each region.
+  void commit(std::span<const uint64_t> expiries_s, const std::function<bool()>& is_unchanged);
 
  private:
   /// The folder's checkpoint, if it has one and this one may replace it without being told to.
@@ -58,6 +62,7 @@ class Attempt {
   bool replaces_;
   bool checks_later_;  ///< This is the last part, and find_damaged() is yet to come.
   Meanwhile meanwhile_;
+  Advice advice_;
   /// The folder has this very checkpoint already. Its files are saved again, in case they are damaged.
   uint64_t last_id_ = 0;  ///< Of the folder's checkpoint when this began.
   bool repeats_ = false;

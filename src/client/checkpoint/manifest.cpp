@@ -15,28 +15,52 @@
 namespace pagepool::checkpoints {
 namespace {
 
+int format_for(const Manifest& manifest) {
+  if (!manifest.several.empty()) return 3;
+  return manifest.expires_in_s != 0 ? 2 : 1;
+}
+
 std::string to_text(const Manifest& manifest) {
   std::string text =
       fmt::format("pagepool-checkpoint {}\nid {:016x}\nregion {}\npages {}\nsums {} {} {}\n",
-                  manifest.expires_in_s != 0 ? 2 : 1, manifest.id, manifest.region, manifest.pages,
+                  format_for(manifest), manifest.id, manifest.region, manifest.pages,
                   manifest.sums.written, manifest.sums.versions, manifest.sums.checksums);
   if (manifest.expires_in_s != 0) text += fmt::format("expires-in {}\n", manifest.expires_in_s);
+  for (const SavedRegion& region : manifest.several) {
+    text += fmt::format("member {:016x} {} {} {} {} {} {} {}\n", region.id, region.pages, region.sums.written,
+                        region.sums.versions, region.sums.checksums, region.expires_in_s, region.files.size(),
+                        region.name);
+  }
   for (const FileFacts& file : manifest.files) {
     text += fmt::format("part {} {} {} {:08x}\n", file.written, file.versions, file.end, file.checksum);
   }
   return text + fmt::format("checksum {:08x}\n", crc32c(std::as_bytes(std::span(text))));
 }
 
-bool is_consistent(const Manifest& manifest) {
+bool is_consistent(const SavedRegion& region, std::span<const FileFacts> files) {
+  if (region.id == 0 || region.files.empty() || region.files.end > files.size()) return false;
   uint64_t written = 0;
   uint64_t versions = 0;
-  for (const FileFacts& file : manifest.files) {
-    if (file.written > file.end || file.end > manifest.pages) return false;
+  for (const FileFacts& file : files.subspan(region.files.first, region.files.size())) {
+    if (file.written > file.end || file.end > region.pages) return false;
     written += file.written;
     versions += file.versions;
   }
-  return manifest.pages > 0 && manifest.pages <= kMaxRegionPages && written == manifest.sums.written &&
-         versions == manifest.sums.versions;
+  return region.pages > 0 && region.pages <= kMaxRegionPages && written == region.sums.written &&
+         versions == region.sums.versions;
+}
+
+bool is_consistent(const Manifest& manifest) {
+  const std::vector<SavedRegion> regions = manifest.regions();
+  uint64_t pages = 0;
+  PageSums sums;
+  for (const SavedRegion& region : regions) {
+    if (!is_consistent(region, manifest.files)) return false;
+    pages += region.pages;
+    sums += region.sums;
+  }
+  return pages == manifest.pages && sums == manifest.sums && regions.back().files.end == manifest.files.size() &&
+         std::ranges::adjacent_find(regions, std::greater_equal(), &SavedRegion::name) == regions.end();
 }
 
 Manifest parse_manifest(const Path& path, const std::string& text) {
@@ -51,6 +75,15 @@ Manifest parse_manifest(const Path& path, const std::string& text) {
   in >> label >> manifest.pages;
   in >> label >> manifest.sums.written >> manifest.sums.versions >> manifest.sums.checksums;
   if (in >> label && label == "expires-in") in >> manifest.expires_in_s >> label;
+  for (uint64_t first = 0; in && label == "member"; in >> label) {
+    SavedRegion& region = manifest.several.emplace_back();
+    uint64_t files = 0;
+    in >> std::hex >> region.id >> std::dec >> region.pages;
+    in >> region.sums.written >> region.sums.versions >> region.sums.checksums >> region.expires_in_s >> files;
+    std::getline(in.ignore(), region.name);
+    region.files = {first, first + files};
+    first += files;
+  }
   for (; in && label == "part"; in >> label) {
     FileFacts& file = manifest.files.emplace_back();
     in >> file.written >> file.versions >> file.end >> std::hex >> file.checksum >> std::dec;

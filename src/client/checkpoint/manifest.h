@@ -16,7 +16,7 @@ namespace pagepool::checkpoints {
 using Path = std::filesystem::path;
 
 /// The newest. A manifest is written in the oldest format that can hold it.
-inline constexpr uint64_t kFormat = 2;
+inline constexpr uint64_t kFormat = 3;
 inline constexpr uint32_t kMostParts = 4096;
 
 /// What one file of pages holds.
@@ -27,13 +27,31 @@ struct FileFacts {
   uint32_t checksum = 0;  ///< Of its last block, which continues from those of all the others.
 };
 
+/// One region of a checkpoint.
+struct SavedRegion {
+  uint64_t id = 0;  ///< What a checkpoint of this region alone would have.
+  std::string name;
+  uint64_t pages = 0;
+  PageSums sums;
+  uint64_t expires_in_s = 0;
+  Range files;  ///< Their places in Manifest::files.
+};
+
+/// For several regions, `region` lists their names, and `pages` and `sums` are their totals.
 struct Manifest {
+  /// In the order of their names.
+  [[nodiscard]] std::vector<SavedRegion> regions() const {
+    return several.empty() ? std::vector{SavedRegion{id, region, pages, sums, expires_in_s, {0, files.size()}}}
+                           : several;
+  }
+
   uint64_t id = 0;  ///< Tells its files from those of any other. Never zero.
   std::string region;
   uint64_t pages = 0;
   PageSums sums;
   std::vector<FileFacts> files;
   uint64_t expires_in_s = 0;  ///< What the region had left, or zero for no expiry. It needs format 2.
+  std::vector<SavedRegion> several;  ///< Empty for one region. It needs format 3.
 };
 
 inline constexpr std::string_view kCommitPrefix = "pagepool-commit-";

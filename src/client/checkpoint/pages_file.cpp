@@ -59,8 +59,11 @@ PagesReader::PagesReader(Path path, const Manifest& manifest, uint32_t number)
       id_(manifest.id),
       number_(number),
       facts_(manifest.files.at(number - 1)) {
-  for (const FileFacts& earlier : std::span(manifest.files).first(number - 1))
-    first_ = std::max(first_, earlier.end);
+  for (const SavedRegion& region : manifest.regions()) {
+    if (!region.files.contains(number - 1)) continue;
+    for (size_t earlier = region.files.first; earlier + 1 < number; ++earlier)
+      first_ = std::max(first_, manifest.files[earlier].end);
+  }
   const uint64_t size = size_of_file(file_.descriptor(), file_.path());
   if (size >= kPageSize) {
     file_.transfer(0, *peeked_, kPageSize);

@@ -53,7 +53,7 @@ class PagesReader {
   uint64_t id_;
   uint32_t number_;
   FileFacts facts_;
-  uint64_t first_ = 0;  ///< The pages of earlier files come before this one.
+  uint64_t first_ = 0;  ///< The pages of its region's earlier files come before this one.
   BlockPointer peeked_ = make_block();
 };
 

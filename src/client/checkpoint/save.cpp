@@ -1,54 +1,36 @@
+// The calls that take snapshots and save regions.
 #include <fmt/core.h>
 
-#include "client/checkpoint/attempt.h"
-#include "client/session.h"
+#include "client/checkpoint/saver.h"
+#include "protocol/levels.h"
+#include "runtime/require.h"
 
 namespace pagepool {
 namespace {
 
 using namespace checkpoints;
 
-[[noreturn]] void fail_as_dropped(std::string_view name) {
-  throw Error(
-      Status::no_region,
-      fmt::format("region {} has been dropped. To save a later one of that name, open it first", name));
+std::vector<std::string> in_order(std::vector<std::string> names) {
+  require(!names.empty() && names.size() <= kMostRegionsInSnapshot,
+          fmt::format("give 1 to {} regions, not {}", kMostRegionsInSnapshot, names.size()));
+  std::ranges::sort(names);
+  if (const auto twice = std::ranges::adjacent_find(names); twice != names.end())
+    throw Error(Status::invalid, fmt::format("region {} is given twice", *twice));
+  return names;
 }
 
-template <typename Look>
-auto unless_dropped(const Bulk& bulk, const Look& look) {
-  try {
-    return look(bulk);
-  } catch (const Error& error) {
-    if (error.status() != Status::no_region) throw;
-    fail_as_dropped(bulk.region.name);
-  }
-}
-
-std::vector<PageSums> sum_to_plan(const Bulk& bulk, uint32_t parts) {
-  return unless_dropped(
-      bulk, [&](const Bulk& all) { return sum_shares(all, all.all(), shares_to_sum(all.region, parts)); });
-}
-
-/// Zero if it has no expiry. Also if no directory answers, or it has disowned the client: pages must be saved
-/// even then, and a guess could end a restored region too soon.
-uint64_t seconds_left(Client& client, const Region& region) {
-  try {
-    for (const RegionInfo& info : client.describe_regions()) {
-      if (info.region.id == region.id && info.expires_in) return info.expires_in->count();
-    }
-  } catch (const Error& error) {
-    if (error.status() == Status::interrupted) throw;
-  }
-  return 0;
+/// Each part has a file of each region, and readers accept a manifest of 1 MiB.
+void check_parts(size_t regions, const CheckpointOptions& options) {
+  require(regions * options.parts <= kMostParts,
+          fmt::format("{} regions can be saved in {} parts at most", regions, kMostParts / regions));
 }
 
 }  // namespace
 
-Client::Impl::Opened Client::Impl::open_to_save(std::string_view name) {
-  const Region meant = region_meant_by(name);
+Client::Impl::Opened Client::Impl::open_to_save(const Region& meant) {
   {
     const Context::Impl::Lock held = driver_.lock();
-    const auto last = last_opened_.find(name);
+    const auto last = last_opened_.find(meant.name);
     if (last != last_opened_.end() && last->second.region.id == meant.id && last->second.checkpoint)
       return last->second;
   }
@@ -63,66 +45,103 @@ Client::Impl::Opened Client::Impl::open_again(const Region& meant) {
   fail_as_dropped(meant.name);
 }
 
-CheckpointResult Client::Impl::save(Client& client, std::string_view name, const std::string& folder,
+std::vector<Region> Client::Impl::open_to_save(const std::vector<std::string>& names) {
+  std::vector<Region> regions;
+  for (const std::string& name : in_order(names)) regions.push_back(open_to_save(region_meant_by(name)).region);
+  return regions;
+}
+
+Saver Client::Impl::saver_of(Client& client, const std::vector<Region>& regions,
+                             const CheckpointOptions& options) {
+  check_parts(regions.size(), options);
+  std::vector<Saver::Source> sources;
+  for (const Region& region : regions) {
+    const uint64_t restored_from = open_to_save(region).checkpoint.value_or(0);
+    const Context::Impl::Lock held = driver_.lock();
+    sources.push_back({region, core_->issuer_of(region.id), restored_from});
+  }
+  return {client, *this, std::move(sources), options};
+}
+
+CallResult Client::Impl::ask_of_snapshot(RegionVerb verb, SnapshotCall call) {
+  driver_.check_may_wait();
+  {
+    const Context::Impl::Lock held = driver_.lock();
+    require(core_->format_level() >= kLevel6, "snapshots need format level 6, which 'pagepool upgrade' gives");
+  }
+  const PageKey key = call.regions.empty() ? 0 : keys_of(call.regions.front()).first;
+  return ask({.verb = verb, .key = key, .snapshot = std::move(call)});
+}
+
+// Regions that nobody writes need no snapshot, and must be saved even from a pool that cannot take one.
+CheckpointResult Client::Impl::save(Client& client, const std::vector<std::string>& names,
+                                    const std::string& folder, const CheckpointOptions& options,
+                                    bool replaces) {
+  const Uncancelled whole = begin_waiting_call();
+  const NoFileSizeSignal quiet;
+  check_arguments(folder, options);
+  std::vector<Region> regions = open_to_save(names);
+  std::string advice = "Pause every writer, or save a snapshot, and run every part again";
+  std::optional<SnapshotHold> snapshot;
+  try {
+    if (options.parts == 1) {
+      CallResult taken = ask_of_snapshot(RegionVerb::kTakeSnapshot, {.regions = regions});
+      snapshot.emplace(*this, taken.snapshot, true);
+      regions = std::move(taken.regions);
+    }
+  } catch (const Error& error) {
+    if (error.status() == Status::interrupted) throw;
+    advice = fmt::format("Pause every writer, or run it again later: {}", error.what());
+  }
+  Saver saver = saver_of(client, regions, options);
+  if (!snapshot || !saver.plan_at_cut(*snapshot)) {
+    saver.plan_at_rest(snapshot ? fmt::format("Run it again: {}", snapshot->why_it_failed()) : advice);
+    snapshot.reset();
+  }
+  return saver.save(folder, replaces);
+}
+
+CheckpointResult Client::Impl::save(Client& client, uint64_t id, const std::string& folder,
                                     const CheckpointOptions& options, bool replaces) {
   const Uncancelled whole = begin_waiting_call();
   const NoFileSizeSignal quiet;
   check_arguments(folder, options);
-  Opened opened = open_to_save(name);
-  opened.region.pages = unless_dropped({client, opened.region, options.timeout}, present_pages);
-  const Bulk bulk{client, opened.region, options.timeout, places(), context()};
-  const uint64_t issuer = [&] {
-    const Context::Impl::Lock held = driver_.lock();
-    return core_->issuer_of(opened.region.id);
-  }();
-  const Plan plan = make_plan(issuer, bulk.region, opened.checkpoint.value_or(0),
-                              sum_to_plan(bulk, options.parts), options.parts);
-  CheckpointResult result{.pages = plan.manifest.pages, .written = plan.manifest.sums.written};
-  uint64_t skipped = 0;
-  uint64_t total = 0;
-  const auto report = [&] {
-    if (options.progress) options.progress(std::min(skipped + result.copied, total), total);
-  };
-  Attempt attempt(folder, plan, options, replaces, report);
-  const auto save_file = [&](uint32_t number) {
-    attempt.save_file(number, [&](PagesWriter& file) {
-      read_written(bulk, plan.jobs[number - 1].pages, [&](BlockPointer& block) {
-        result.copied += block->count;
-        file.append(block);
-        report();
-      });
-    });
-  };
-
-  std::vector<uint32_t> unsaved;
-  for (uint32_t number = 1; number <= plan.jobs.size(); ++number) {
-    if (plan.jobs[number - 1].part != options.part) continue;
-    const uint64_t pages = plan.manifest.files[number - 1].written;
-    total += pages;
-    if (attempt.can_skip(number)) {
-      skipped += pages;
-    } else {
-      unsaved.push_back(number);
-    }
-  }
-  std::ranges::for_each(unsaved, save_file);
-  if (options.part < options.parts) return result;
-
-  attempt.await_files();
-  std::ranges::for_each(attempt.find_damaged(), save_file);
-  attempt.commit(seconds_left(client, bulk.region), [&] { return is_unchanged(bulk, plan.manifest.sums); });
-  result.complete = true;
+  Saver saver = saver_of(client, ask_of_snapshot(RegionVerb::kUseSnapshot, {.id = id}).regions, options);
+  SnapshotHold snapshot(*this, id, false);
+  if (!saver.plan_at_cut(snapshot))
+    throw Error(Status::conflict, fmt::format("{}. Take another snapshot", snapshot.why_it_failed()));
+  const CheckpointResult result = saver.save(folder, replaces);
+  if (result.complete) snapshot.end_with_this();
   return result;
 }
 
 CheckpointResult Client::checkpoint(std::string_view name, const std::string& folder,
                                     const CheckpointOptions& options) {
-  return impl_->save(*this, name, folder, options, false);
+  return checkpoint_all({std::string(name)}, folder, options);
 }
 
 CheckpointResult Client::replace_checkpoint(std::string_view name, const std::string& folder,
                                             const CheckpointOptions& options) {
-  return impl_->save(*this, name, folder, options, true);
+  return checkpoint_all({std::string(name)}, folder, options, Replace::yes);
+}
+
+CheckpointResult Client::checkpoint_all(const std::vector<std::string>& names, const std::string& folder,
+                                        const CheckpointOptions& options, Replace replace) {
+  return impl_->save(*this, names, folder, options, replace == Replace::yes);
+}
+
+uint64_t Client::take_snapshot(const std::vector<std::string>& names) {
+  const Uncancelled whole = begin_waiting_call();
+  return impl_->ask_of_snapshot(RegionVerb::kTakeSnapshot, {.regions = impl_->open_to_save(names)}).snapshot;
+}
+
+CheckpointResult Client::save_snapshot(uint64_t snapshot, const std::string& folder,
+                                       const CheckpointOptions& options, Replace replace) {
+  return impl_->save(*this, snapshot, folder, options, replace == Replace::yes);
+}
+
+void Client::drop_snapshot(uint64_t snapshot) {
+  impl_->ask_of_snapshot(RegionVerb::kEndSnapshot, {.id = snapshot});
 }
 
 }  // namespace pagepool

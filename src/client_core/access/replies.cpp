@@ -59,7 +59,7 @@ bool Replies::on_read(Slot slot, const Answer& answer, Bytes payload, Instant no
   Request& request = *flight.request;
   const bool fills_cache = flight.attempt.fills_cache;
   const size_t size = fills_cache ? kPageSize : size_of_output(request);
-  const bool has_bytes = request.operation == Operation::scan || answer.version != 0;
+  const bool has_bytes = is_scan(request.operation) || answer.version != 0;
   if (answer.verdict != Verdict::kDone || payload.size() != (has_bytes ? size : 0)) return false;
   // The shard has checked a range, and the frame's checksum has covered it since.
   const bool has_page = has_bytes && (fills_cache || request.operation != Operation::read_range);

@@ -55,6 +55,7 @@ bool RegionCalls::on_reply(RegionReply& reply) {
   if (dropped || is_missing) mappings_.forget(call.name);
   finish(reply.status, std::move(reply.message), std::move(reply.regions));
   results_.back().checkpoint = reply.checkpoint;
+  results_.back().snapshot = reply.snapshot;
   results_.back().facts = std::move(reply.facts);
   return true;
 }

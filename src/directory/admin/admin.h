@@ -80,6 +80,7 @@ class Admin {
   [[nodiscard]] Json describe_format() const;
   [[nodiscard]] Json describe_absences() const;
   [[nodiscard]] Json describe_rebalancing() const;
+  [[nodiscard]] Json describe_snapshots() const;
   [[nodiscard]] std::string_view state_of(const ServerEntry& server, bool confirmed = true) const;
   [[nodiscard]] Stopping stopping_of(const ServerEntry& server) const;
   /// It is not in service, and no operator has said that it need not be.

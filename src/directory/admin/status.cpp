@@ -160,6 +160,7 @@ Json Admin::status(uint64_t roll_call) const {
               {"table_index", table.totals().index},
               {"format", describe_format()},
               {"rebalance", describe_rebalancing()},
+              {"snapshots", describe_snapshots()},
               {"servers", Json::array()},
               {"p99", Json::array()}};
   add_troubled(status, table, "unavailable", unavailable_by_region(term_));
@@ -344,6 +345,30 @@ Json Admin::describe_rebalancing() const {
           {"rate", order.bytes_per_second},
           {"active", planner_.balancer.is_active()},
           {"copies_moved", planner_.balancer.copies_moved()}};
+}
+
+Json Admin::describe_snapshots() const {
+  Json snapshots = Json::array();
+  for (const auto& [id, entry] : term_.snapshots.all()) {
+    if (entry.order.is_closed) continue;
+    Json names = Json::array();
+    uint64_t pages = 0;
+    for (const Region& region : entry.regions) {
+      names.push_back(region.name);
+      pages += region.pages;
+    }
+    uint64_t unsaved = 0;
+    entry.unsaved.for_each(kEverything, [&](Range keys, const auto& /*in*/) { unsaved += keys.size(); });
+    uint64_t held = 0;
+    for (const auto& [shard, pre_images] : entry.pre_images) held += pre_images;
+    snapshots.push_back({{"id", id},
+                         {"regions", names},
+                         {"pages", pages},
+                         {"pages_saved", pages - unsaved},
+                         {"pages_held", held},
+                         {"age_s", (term_.now() - entry.taken) / 1s}});
+  }
+  return snapshots;
 }
 
 Json Admin::name_of(ShardId shard) const {

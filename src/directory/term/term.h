@@ -1,6 +1,7 @@
 #pragma once
 
 #include "directory/table/transitions.h"
+#include "directory/term/snapshot_book.h"
 #include "directory/term/stop_call.h"
 #include "directory/term/sweeper.h"
 #include "directory/term/trigger.h"
@@ -24,6 +25,7 @@ class Term {
   Watch watch;
   Views views;
   Sweeper sweeper;
+  SnapshotBook snapshots{table, watch, views};
 
   [[nodiscard]] Instant now() const { return watch.now(); }
   /// What is sent from now on waits for a later commit, which proves that we still led when it was decided.

@@ -15,6 +15,7 @@
 #include "server/links/holders.h"
 #include "server/replication/replicator.h"
 #include "server/scheduling/turn_pace.h"
+#include "server/snapshots.h"
 
 namespace pagepool {
 
@@ -34,6 +35,7 @@ class Primary {
     Mender& mender;
     HeatSampler& heat;
     const DirectoryLink& directory;
+    Snapshots& snapshots;
   };
 
   Primary(ShardContext& context, Parts parts) : context_(context), parts_(parts) {}
@@ -75,6 +77,8 @@ class Primary {
   [[nodiscard]] Progress attempt(const Call& call);
   [[nodiscard]] Progress read(const Call& call, const Placement& placement);
   [[nodiscard]] Progress read_range(const Call& call);
+  [[nodiscard]] Progress read_snapshot(const Call& call);
+  Progress send_page(const Call& call, const StoredPage& page);
   [[nodiscard]] Progress scan(const Call& call);
   [[nodiscard]] bool holds_lease(const Call& call, ShardId grantor);
   [[nodiscard]] bool has_heard_no_more(const Call& call, ShardId holder);

@@ -9,7 +9,9 @@ constexpr size_t kVersionsInSlice = 256;
 Bytes page_at(Bytes payload, size_t index) { return payload.subspan(index * kPageSize, kPageSize); }
 
 bool arrived_whole(const Pages& chunk, Bytes payload) {
-  if (payload.size() != chunk.pages.size() * kPageSize) return false;
+  size_t pages = chunk.pages.size();
+  for (const MovedPreImages& moved : chunk.pre_images) pages += moved.pages.size();
+  if (payload.size() != pages * kPageSize) return false;
   for (size_t index = 0; const PageHeader& page : chunk.pages) {
     const Bytes data = page_at(payload, index++);
     if (!chunk.range.contains(page.key) || (!page.damaged && page_checksum(page.key, data) != page.checksum))
@@ -35,6 +37,8 @@ void Intake::on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes paylo
              })) {
     receipt = store(chunk, payload);
   }
+  if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMove)
+    snapshots_.take_from(chunk, payload.subspan(chunk.pages.size() * kPageSize));
   if (receipt == Receipt::kStored && chunk.purpose == Purpose::kMerge)
     repairer_.on_merged(chunk.origin, chunk.range);
   if (receipt == Receipt::kFull && chunk.purpose == Purpose::kMerge) repairer_.on_no_room(chunk.range);

@@ -6,6 +6,7 @@
 #include "server/copying/mender.h"
 #include "server/copying/repairer.h"
 #include "server/links/callers.h"
+#include "server/snapshots.h"
 
 namespace pagepool {
 
@@ -13,13 +14,14 @@ namespace pagepool {
 class Intake {
  public:
   Intake(ShardContext& context, Copies& copies, Callers& callers, Creditor& creditor, Mender& mender,
-         Repairer& repairer)
+         Repairer& repairer, Snapshots& snapshots)
       : context_(context),
         copies_(copies),
         callers_(callers),
         creditor_(creditor),
         mender_(mender),
-        repairer_(repairer) {}
+        repairer_(repairer),
+        snapshots_(snapshots) {}
 
   void on_pages(LinkId link, ShardId from, const Pages& chunk, Bytes payload);
   /// Takes what it can from this shard's retained copies, and tells the sender what it still lacks.
@@ -54,6 +56,7 @@ class Intake {
   Creditor& creditor_;
   Mender& mender_;
   Repairer& repairer_;
+  Snapshots& snapshots_;
   std::deque<Matching> matching_;
 };
 

@@ -54,6 +54,11 @@ const Copies* Transfers::source_of(const TransferPlan& plan) const {
   return plan.origin == context_.self ? &context_.copies : plan.retained.lock().get();
 }
 
+PageStore::Prefix Transfers::prefix_of(const TransferPlan& plan, Range part, uint32_t pages) const {
+  const PageStore::Prefix chunk = plan.prefix(source_of(plan)->pages, part, pages);
+  return plan.purpose == Purpose::kMove ? snapshots_.limit(chunk, pages) : chunk;
+}
+
 void Transfers::on_pull(ShardId from, const Pull& pull) {
   const bool is_merge = pull.purpose == Purpose::kMerge;
   TransferPlan plan{pull.purpose, Priority::kAwaited, from, pull.epoch, pull.origin, pull.range};
@@ -247,7 +252,7 @@ bool Transfers::send_chunk(Transfer& transfer) {
   const bool is_left_over = transfer.sent_to_ == transfer.asked_to_;
   const Range rest{transfer.sent_to_, is_left_over ? transfer.allowed_to_ : transfer.asked_to_};
   if (rest.empty()) return false;
-  const auto [credited, pages] = plan.prefix(source.pages, rest, transfer.credits_[0]);
+  const auto [credited, pages] = prefix_of(plan, rest, transfer.credits_[0]);
   const Range range = plan.purpose == Purpose::kCompare ? credited : source.records.prefix(credited);
   transfer.asked_to_ = std::max(transfer.asked_to_, range.end);
   if (plan.purpose == Purpose::kCompare) {
@@ -277,6 +282,8 @@ bool Transfers::send_chunk(Transfer& transfer) {
   chunk_.origin = plan.origin;
   chunk_.range = range;
   chunk_.destination = plan.destination;
+  chunk_.pre_images.clear();
+  if (plan.purpose == Purpose::kMove) snapshots_.append_to(chunk_, chunk_data_);
   // Answers that wait in a pack were given before the freeze, so they leave before the copy does.
   if (plan.purpose == Purpose::kMove) context_.network.send_packs();
   asks_.release(link);
@@ -368,7 +375,7 @@ bool Transfers::ask(Transfer& transfer) {
     context_.turn_by(context_.now);
     return true;
   }
-  const uint32_t written = plan.prefix(store, rest, kMostPagesAsked).pages;
+  const uint32_t written = prefix_of(plan, rest, kMostPagesAsked).pages;
   // A chunk with no pages takes a slot like any other, but costs the operator's rate nothing.
   const uint64_t rate = written > 0 ? rates_.rate_of(transfer.leaving_) : 0;
   const uint32_t wanted = rate != 0 ? under_ceiling(transfer, written, rate) : std::max(written, 1U);
@@ -394,7 +401,7 @@ bool Transfers::ask(Transfer& transfer) {
   const bool may_wait = plan.priority != Priority::kAwaited && transfer.asked_pages_ > 0 &&
                         since_chunk > 0s && since_chunk < kLongestHold;
   transfer.asked_pages_ += pages;
-  transfer.asked_to_ = plan.prefix(store, rest, pages).range.end;
+  transfer.asked_to_ = prefix_of(plan, rest, pages).range.end;
   asks_.send(partners_.bulk_link(plan.to),
              {transfer.attempt_, plan.priority, pages, class_of(transfer).has_rate}, may_wait);
   context_.turn_by(transfer.last_progress_ + context_.settings.link_timeout);

@@ -10,6 +10,7 @@
 #include "server/links/callers.h"
 #include "server/replication/replicator.h"
 #include "server/scheduling/rates.h"
+#include "server/snapshots.h"
 
 namespace pagepool {
 
@@ -102,8 +103,8 @@ class Transfer {
 class Transfers {
  public:
   Transfers(ShardContext& context, const Callers& callers, Partners& partners, const Replicator& replicator,
-            Mender& mender)
-      : context_(context), callers_(callers), partners_(partners), replicator_(replicator), mender_(mender) {}
+            Mender& mender, const Snapshots& snapshots)
+      : context_(context), callers_(callers), partners_(partners), replicator_(replicator), mender_(mender), snapshots_(snapshots) {}
 
   [[nodiscard]] std::shared_ptr<Transfer> start(const TransferPlan& plan);
   /// Starts a transfer that another shard wants. It ends at the first mishap, since that shard asks again.
@@ -128,6 +129,8 @@ class Transfers {
 
  private:
   [[nodiscard]] const Copies* source_of(const TransferPlan& plan) const;
+  /// As TransferPlan::prefix(). A move's pre-images count too.
+  [[nodiscard]] PageStore::Prefix prefix_of(const TransferPlan& plan, Range part, uint32_t pages) const;
   [[nodiscard]] CopyClass class_of(const Transfer& transfer) const {
     return {transfer.plan_.priority, rates_.is_reserved(transfer.leaving_)};
   }
@@ -153,6 +156,7 @@ class Transfers {
   Partners& partners_;
   const Replicator& replicator_;
   Mender& mender_;
+  const Snapshots& snapshots_;
   /// In the order in which they ask. One that nobody else holds has been given up.
   std::vector<std::shared_ptr<Transfer>> running_;
   std::vector<std::shared_ptr<Transfer>> pulled_;

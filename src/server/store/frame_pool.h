@@ -75,6 +75,8 @@ class FramePool {
 
   [[nodiscard]] uint64_t used() const { return used_; }
   [[nodiscard]] bool full() const { return used_ >= capacity_; }
+  /// Whether frames that are only borrowed must go back, so that the pool is never full() because of them.
+  [[nodiscard]] bool nearly_full() const { return used_ + capacity_ / 32 + 1 >= capacity_; }
 
   /// Maps the blocks of an earlier process. count_frames() or wipe() must follow.
   void inherit_blocks();

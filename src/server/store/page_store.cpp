@@ -159,22 +159,41 @@ PageStore::Prefix PageStore::prefix(Range range, uint32_t pages) const {
   return {range, pages - left};
 }
 
-Scan PageStore::describe(Range range) const {
+template <typename StampFor>
+Scan PageStore::describe_by(Range range, StampFor stamp_for) const {
   Scan found{.covered = static_cast<uint32_t>(std::min<uint64_t>(range.size(), UINT32_MAX))};
   PageKey next = kEverything.end;
+  uint64_t seen = 0;
   scan({range.first, range.first + found.covered}, [&](PageKey key, const Entry& entry) {
     const auto offset = static_cast<uint32_t>(key - range.first);
-    if (found.sums.written == Scan::kMostWritten || (key != next && found.count == found.stretches.size())) {
+    if (seen++ == Scan::kMostWritten || (key != next && found.count == found.stretches.size())) {
       found.covered = offset;
       return false;
     }
+    const std::optional<PageStamp> stamp = stamp_for(key, entry);
+    if (!stamp) return true;
     if (key != next) found.stretches[found.count++].offset = offset;
     ++found.stretches[found.count - 1].pages;
-    found.sums += {1, stamp_of(entry).version.count, stamp_of(entry).checksum};
+    found.sums += {1, stamp->version.count, stamp->checksum};
     next = key + 1;
     return true;
   });
   return found;
+}
+
+Scan PageStore::describe(Range range) const {
+  return describe_by(range, [&](PageKey /*key*/, const Entry& entry) {
+    const Stamp& stamp = stamp_of(entry);
+    return std::optional(PageStamp{stamp.version, stamp.checksum});
+  });
+}
+
+Scan PageStore::describe(Range range,
+                         absl::FunctionRef<std::optional<StoredPage>(const StoredPage&)> in_place_of) const {
+  return describe_by(range, [&](PageKey key, const Entry& entry) {
+    const std::optional<StoredPage> page = in_place_of(view(key, entry));
+    return page ? std::optional(page->stamp) : std::nullopt;
+  });
 }
 
 std::vector<PageVersion> PageStore::versions_in(Range range) const {
