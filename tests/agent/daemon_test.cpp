@@ -57,6 +57,22 @@ class Daemon : public testing::Test {
   std::array<std::byte, kPageSize> page{};
 };
 
+TEST_F(Daemon, AGuestSavesASnapshotAndTheCacheTakesNoneOfItsPages) {
+  start_agent();
+  Client client(options());
+  ASSERT_TRUE(is_guest(client));
+  const Region region = client.create_region("pages", 8);
+  ASSERT_TRUE(client.write(region, 3, page).ok());
+  const uint64_t snapshot = client.take_snapshot({"pages"});
+  ASSERT_TRUE(client.write(region, 3, page).ok());
+  client.seal(region);
+  const std::string folder = pool.dir() / "saved";
+  client.save_snapshot(snapshot, folder);
+  EXPECT_EQ(client.read(region, 3, page).version, 2U);
+  client.restore(folder, "copy");
+  EXPECT_EQ(client.read(client.open_region("copy"), 3, page).version, 1U);
+}
+
 TEST_F(Daemon, GuestsShareItsSocketsAndEachHasItsOwnWrites) {
   start_agent();
   Client first(options());

@@ -123,6 +123,30 @@ TEST_F(CInterface, ACheckpointIsStoppedFinishedCheckedAndRestored) {
   EXPECT_EQ(pagepool_replace_checkpoint(client, "copy", folder, nullptr, nullptr), PAGEPOOL_OK);
 }
 
+TEST_F(CInterface, ASnapshotIsSavedAndTakesItsRegionsBack) {
+  const TemporaryFolder files;
+  const char* folder = files.path().c_str();
+  const std::array names{"pages", "more"};
+  pagepool_region more{};
+  ASSERT_EQ(pagepool_create_region(client, "more", 2, &more), PAGEPOOL_OK);
+  uint64_t snapshot = 0;
+  EXPECT_EQ(pagepool_take_snapshot(client, nullptr, 2, &snapshot), PAGEPOOL_INVALID);
+  ASSERT_EQ(pagepool_take_snapshot(client, names.data(), names.size(), &snapshot), PAGEPOOL_OK);
+  Page page{"later"};
+  pagepool_request write = pagepool_write_request(&more, 1, page.data());
+  ASSERT_EQ(pagepool_run(client, &write), PAGEPOOL_OK);
+
+  pagepool_checkpoint_result result{};
+  ASSERT_EQ(pagepool_save_snapshot(client, snapshot, folder, false, nullptr, &result), PAGEPOOL_OK);
+  EXPECT_THAT(result, testing::FieldsAre(true, 10, 0, 0));
+  EXPECT_EQ(pagepool_drop_snapshot(client, snapshot), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_restore_all(client, folder, false, nullptr, nullptr), PAGEPOOL_EXISTS);
+  ASSERT_EQ(pagepool_restore_all(client, folder, true, nullptr, nullptr), PAGEPOOL_OK);
+  ASSERT_EQ(pagepool_checkpoint_all(client, names.data(), names.size(), folder, false, nullptr, &result),
+            PAGEPOOL_OK);
+  EXPECT_EQ(result.written, 0);
+}
+
 TEST_F(CInterface, ATallyAddsToItsKeyAndConflictsWithOthers) {
   const std::array<uint64_t, 4> added{7, 5, 8, 1};
   std::array batch{pagepool_tally_request(&region, 0, 16, 1, added.data()),

@@ -4,6 +4,7 @@ import random
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -109,6 +110,33 @@ def test_a_job_goes_on_only_with_as_many_tasks_and_in_any_job_and_from_a_checkpo
         for rank in range(4):
             count_share(table, rank, 4)
         assert pagepool.HashTable.open(table, input="numbers").scan()[1].tolist() == [1] * 1200
+
+
+def test_a_table_that_is_saved_while_it_grows_is_exact_once_its_tasks_run_again(
+    name: str, pool: Pool, tmp_path: Path,
+) -> None:
+    keys, batch, ranks = 120_000, 2000, 3
+    saved: list[Path] = []
+
+    def count(table: str, rank: int) -> None:
+        with pagepool.HashTable.create(table, input="numbers", writers=ranks).writer(rank) as writer:
+            for at in range(writer.position, keys, batch):
+                writer.add(numpy.arange(at, at + batch), position=at + batch)
+                if table == name and rank == 0 and at % (10 * batch) == 0:
+                    saved.append(tmp_path / str(at))
+                    pool.run("checkpoint", name, saved[-1])
+            writer.finish()
+
+    def count_all(table: str) -> list[int]:
+        with ThreadPoolExecutor(ranks) as tasks:
+            list(tasks.map(partial(count, table), range(ranks)))
+        return list(pagepool.HashTable.open(table, input="numbers").scan()[1].tolist())
+
+    assert count_all(name) == [ranks] * keys and len(saved) == 6
+    for folder in saved:
+        pool.run("restore", folder, f"from {folder.name}")
+        assert count_all(f"from {folder.name}") == [ranks] * keys
+        pool.run("region", "drop", f"from {folder.name}", "--yes")
 
 
 def test_an_input_and_its_writers_must_be_named(name: str) -> None:
