@@ -84,7 +84,8 @@ pagepool::CheckpointOptions from_c(const pagepool_checkpoint_options& given) {
 
 std::vector<std::string> names_from_c(const char* const* names, size_t count) {
   std::vector<std::string> copies;
-  for (const char* name : std::span(required(names, "names"), count)) copies.emplace_back(required(name, "a name"));
+  for (const char* name : std::span(required(names, "names"), count))
+    copies.emplace_back(required(name, "a name"));
   return copies;
 }
 

@@ -20,7 +20,8 @@ struct CheckpointOptions {
   std::function<void(std::uint64_t done, std::uint64_t total)> progress;
 };
 
-/// Whether a save may discard a checkpoint of other regions, or a restore may drop regions that are in its way.
+/// Whether a save may discard a checkpoint of other regions, or a restore may drop regions that are in its
+/// way.
 enum class Replace : std::uint8_t { no, yes };
 
 struct CheckpointResult {

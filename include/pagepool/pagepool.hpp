@@ -176,10 +176,10 @@ class Client {
   /// Saves a region's written pages and their versions in `folder`, in place of the region's last checkpoint
   /// there. They are those of one moment, and clients may go on writing. A failure leaves the last one whole.
   /// Throws `conflict` if the region is written and no snapshot covers the save, as after a failover or in a
-  /// save of several parts, or if the last part waits in vain for another, `exists` if the region does not descend from the
-  /// folder's checkpoint, `no_space` if the disk is full, `invalid` for any other fault of the disk, or the
-  /// status of a page that cannot be had, such as `lease_expired`. `name` means what it does to
-  /// drop_region(), so a later region of that name gives `no_region` until this client opens it.
+  /// save of several parts, or if the last part waits in vain for another, `exists` if the region does not
+  /// descend from the folder's checkpoint, `no_space` if the disk is full, `invalid` for any other fault of
+  /// the disk, or the status of a page that cannot be had, such as `lease_expired`. `name` means what it does
+  /// to drop_region(), so a later region of that name gives `no_region` until this client opens it.
   CheckpointResult checkpoint(std::string_view name, const std::string& folder,
                               const CheckpointOptions& options = {});
   /// The same, but it discards the folder's checkpoint whatever region that is of.
@@ -198,9 +198,10 @@ class Client {
                                  const CheckpointOptions& options = {}, Replace replace = Replace::no);
   /// Frees a snapshot's memory at once, unless it has ended already.
   void drop_snapshot(std::uint64_t snapshot);
-  /// Makes a region from the checkpoint in `folder`, or from its region of that name if it has several. Nobody can open it until every part is in and checked.
-  /// After a failure, make the same call again or drop the region. Throws as create_region() and
-  /// verify_checkpoint() do, or the status of a page that cannot be written.
+  /// Makes a region from the checkpoint in `folder`, or from its region of that name if it has several.
+  /// Nobody can open it until every part is in and checked. After a failure, make the same call again or drop
+  /// the region. Throws as create_region() and verify_checkpoint() do, or the status of a page that cannot be
+  /// written.
   CheckpointResult restore(const std::string& folder, std::string_view name,
                            const CheckpointOptions& options = {});
   /// Restores every region of the checkpoint, under its own name. Throws `exists`, and changes nothing, if

@@ -96,8 +96,9 @@ Exit checkpoint(const Invocation& call, const Arguments& arguments) {
   const CheckpointResult result = run_part(arguments, [&](const auto& options) {
     Client client = connect(call);
     client.limit_cache(0);  // It reads each page once.
-    return arguments.snapshot ? client.save_snapshot(*arguments.snapshot, folder, options, arguments.replacing())
-                              : client.checkpoint_all(names, folder, options, arguments.replacing());
+    return arguments.snapshot
+               ? client.save_snapshot(*arguments.snapshot, folder, options, arguments.replacing())
+               : client.checkpoint_all(names, folder, options, arguments.replacing());
   });
   const std::string saved = arguments.snapshot ? fmt::format("snapshot {}", *arguments.snapshot)
                                                : fmt::format("{}", fmt::join(names, ", "));
@@ -167,7 +168,8 @@ void declare_checkpoints(const Command& program) {
           "Programs may go on writing, and a failure leaves the last checkpoint in DIR whole.\nSeveral parts "
           "need a --snapshot, or regions that nobody writes.\nPart N/N waits for the others, and fails once "
           "they have saved nothing for twice --timeout.")
-      .option("NAME", arguments->words, "The regions, and then DIR: the checkpoint's folder, which is made if need be")
+      .option("NAME", arguments->words,
+              "The regions, and then DIR: the checkpoint's folder, which is made if need be")
       .option("--snapshot", arguments->snapshot, "Save this one from 'pagepool snapshot take'. Give only DIR")
       .flag("--replace", arguments->replace,
             "Discard a checkpoint in DIR that cannot be read, or that the regions do not descend from")
@@ -181,16 +183,21 @@ void declare_checkpoints(const Command& program) {
           "command again, or drop the region.")
       .required("DIR", arguments->folder, "The checkpoint's folder")
       .option("NAME", arguments->region, "The one region to make. Without it, every region gets its own name")
-      .flag("--replace", arguments->replace, "Check the files, and drop the regions that have those names now")
+      .flag("--replace", arguments->replace,
+            "Check the files, and drop the regions that have those names now")
       .run([arguments](const Invocation& call) { return restore(call, *arguments); });
 
-  const Command snapshot = program.subcommand("snapshot", "Mark a moment in some regions, to save it in parts");
-  snapshot.subcommand("take", "Print the id for 'checkpoint --snapshot'. It ends after a minute without a saver")
+  const Command snapshot =
+      program.subcommand("snapshot", "Mark a moment in some regions, to save it in parts");
+  snapshot
+      .subcommand("take", "Print the id for 'checkpoint --snapshot'. It ends after a minute without a saver")
       .required("NAME", arguments->words, "The regions")
       .run([arguments](const Invocation& call) { return take_snapshot(call, *arguments); });
   snapshot.subcommand("drop", "Free the memory of a snapshot that will not be saved")
       .required("ID", arguments->snapshot, "As 'status' shows it")
-      .run([arguments](const Invocation& call) { return drop_snapshot(call, arguments->snapshot.value_or(0)); });
+      .run([arguments](const Invocation& call) {
+        return drop_snapshot(call, arguments->snapshot.value_or(0));
+      });
 }
 
 }  // namespace pagepool

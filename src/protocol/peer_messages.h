@@ -151,7 +151,7 @@ struct Pages {
   Range range;
   std::vector<PageHeader> pages;
   std::vector<WriteRecord> records;
-  ShardId destination{};  ///< Of a mend that the receiver is only to pass on.
+  ShardId destination{};                   ///< Of a mend that the receiver is only to pass on.
   std::vector<MovedPreImages> pre_images;  ///< Level 6.
 };
 

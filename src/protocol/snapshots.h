@@ -25,8 +25,8 @@ enum class Spoil : uint8_t {
 };
 
 struct SnapshotOrder {
-  uint64_t id = 0;         ///< The table's index when its regions were closed.
-  bool is_closed = false;  ///< The cut has yet to come, and writes to `kept` wait for it.
+  uint64_t id = 0;          ///< The table's index when its regions were closed.
+  bool is_closed = false;   ///< The cut has yet to come, and writes to `kept` wait for it.
   std::vector<Range> kept;  ///< The keys that are not saved yet. They only shrink.
 };
 

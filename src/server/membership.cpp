@@ -287,8 +287,8 @@ Report Membership::make_report() {
     if (retired_writers.empty()) settled_ = followed_;
   }
   const ShardCounters& counters = context_.counters;
-  Report report{settled_, partners_.suspects(), context_.frames.used() - snapshots_.frames(), counters.reads + counters.writes,
-                counters.pages_sent};
+  Report report{settled_, partners_.suspects(), context_.frames.used() - snapshots_.frames(),
+                counters.reads + counters.writes, counters.pages_sent};
   report.sending =
       transfers_.bottleneck() != Bottleneck::kNone ? transfers_.bottleneck() : mover_.bottleneck();
   report.receiving = creditor_.bottleneck();

@@ -11,12 +11,15 @@ class Snapshots : public Saved {
   /// Writes every page of the table, whether or not it was written.
   void change_all() {
     std::vector<Request> writes;
-    for (uint64_t page = 0; page < region.pages; ++page) writes.push_back(Request::fetch_add(region, page, 8, 1));
+    for (uint64_t page = 0; page < region.pages; ++page)
+      writes.push_back(Request::fetch_add(region, page, 8, 1));
     ASSERT_TRUE(client.run(writes));
   }
   uint64_t word_of(const std::string& name, uint64_t page) {
     uint64_t word = 0;
-    EXPECT_TRUE(client.read_range(client.open_region(name), page, 0, std::as_writable_bytes(std::span(&word, 1))).ok());
+    EXPECT_TRUE(
+        client.read_range(client.open_region(name), page, 0, std::as_writable_bytes(std::span(&word, 1)))
+            .ok());
     return word;
   }
   nlohmann::json snapshots() { return pool.status().at("snapshots"); }
@@ -72,7 +75,9 @@ TEST_F(Snapshots, WhatIsSavedIsFreedBeforeTheSaveEnds) {
 TEST_F(Snapshots, ItOutlastsADrainAndARestartOfEveryServer) {
   const uint64_t id = client.take_snapshot({"table"});
   change_all();
-  const auto keep = [&] { EXPECT_THROW(client.save_snapshot(id, folder, after(0, [] { throw Interruption{}; })), Interruption); };
+  const auto keep = [&] {
+    EXPECT_THROW(client.save_snapshot(id, folder, after(0, [] { throw Interruption{}; })), Interruption);
+  };
   const std::string drained = primary();
   pool.json({"drain", drained, "--wait"});
   pool.json({"drain", drained, "--cancel"});
@@ -91,7 +96,8 @@ TEST_F(Snapshots, AFailoverFailsTheSaveWithItsCauseAndLeavesTheLastCheckpoint) {
   change_all();
   const std::string crashed = primary();
   pool.signal(crashed, SIGKILL);
-  EXPECT_TRUE(throws(Status::conflict, "server " + crashed + " was evicted", [&] { client.save_snapshot(id, folder); }));
+  EXPECT_TRUE(throws(Status::conflict, "server " + crashed + " was evicted",
+                     [&] { client.save_snapshot(id, folder); }));
   EXPECT_EQ(restored(), original);
 }
 
@@ -103,7 +109,8 @@ TEST_F(Snapshots, PagesThatAreReadAfterItsEndDoNotPassForItsOwn) {
     pool.json({"snapshot", "drop", snapshots().at(0).at("id").dump()});
     change_all();
   };
-  EXPECT_TRUE(throws(Status::conflict, "saved or dropped", [&] { narrow.checkpoint("table", folder, after(1, spoil)); }));
+  EXPECT_TRUE(throws(Status::conflict, "saved or dropped",
+                     [&] { narrow.checkpoint("table", folder, after(1, spoil)); }));
   EXPECT_EQ(restored(), original);
 }
 

@@ -250,10 +250,10 @@ std::string describe_status(const json& status) {
   const bool recent = !p99.empty() && p99.back().at("age_s") < 5;
   TextRow closing = movement_lines(status);
   for (const json& snapshot : status.value("snapshots", json::array())) {
-    closing.push_back(fmt::format("Snapshot {} of {}, {} s old: {} of {} saved. It holds {} of memory.",
-                                  count(snapshot, "id"), names_in(snapshot.at("regions")),
-                                  count(snapshot, "age_s"), format_pages(snapshot.at("pages_saved")),
-                                  format_pages(snapshot.at("pages")), format_pages(snapshot.at("pages_held"))));
+    closing.push_back(fmt::format(
+        "Snapshot {} of {}, {} s old: {} of {} saved. It holds {} of memory.", count(snapshot, "id"),
+        names_in(snapshot.at("regions")), count(snapshot, "age_s"), format_pages(snapshot.at("pages_saved")),
+        format_pages(snapshot.at("pages")), format_pages(snapshot.at("pages_held"))));
   }
   if (status.contains("bare_metal")) closing.push_back(describe_bare_metal(status.at("bare_metal")));
   return fmt::format("{}\n{}{}\n\n{}\n\n{}", fmt::join(health_lines(status), "\n"), totals_of(status),

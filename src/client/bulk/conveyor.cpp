@@ -60,13 +60,14 @@ void Conveyor::send() {
              lane.unfinished.load());
   lane.requests.clear();
   for (size_t i = 0; i < block.count; ++i) {
-    lane.requests.push_back({.operation = operation_,
-                             .region = bulk_.region.id,
-                             .page = block.entries[i].page,
-                             .into = block.pages[i].data(),
-                             .from = block.pages[i].data(),
-                             .operand = operation_ == Operation::restore ? block.entries[i].version : bulk_.snapshot,
-                             .timeout = bulk_.timeout});
+    lane.requests.push_back(
+        {.operation = operation_,
+         .region = bulk_.region.id,
+         .page = block.entries[i].page,
+         .into = block.pages[i].data(),
+         .from = block.pages[i].data(),
+         .operand = operation_ == Operation::restore ? block.entries[i].version : bulk_.snapshot,
+         .timeout = bulk_.timeout});
   }
   lane.unfinished = block.count;
   const size_t started = bulk_.client.submit(lane.requests, [&lane](Request& /*request*/) {

@@ -368,7 +368,8 @@ std::vector<uint32_t> Attempt::find_damaged() {
 
 void Attempt::commit(std::span<const uint64_t> expiries_s, const std::function<bool()>& is_unchanged) {
   if (plan_.manifest.several.empty()) plan_.manifest.expires_in_s = expiries_s.front();
-  for (size_t index = 0; SavedRegion & region : plan_.manifest.several) region.expires_in_s = expiries_s[index++];
+  for (size_t index = 0; SavedRegion & region : plan_.manifest.several)
+    region.expires_in_s = expiries_s[index++];
   const CommitFolder own(folder_, sharing_);
   check_last();
   const std::vector<Path> older = other_checkpoints(folder_, plan_.manifest.id);

@@ -21,10 +21,9 @@ int format_for(const Manifest& manifest) {
 }
 
 std::string to_text(const Manifest& manifest) {
-  std::string text =
-      fmt::format("pagepool-checkpoint {}\nid {:016x}\nregion {}\npages {}\nsums {} {} {}\n",
-                  format_for(manifest), manifest.id, manifest.region, manifest.pages,
-                  manifest.sums.written, manifest.sums.versions, manifest.sums.checksums);
+  std::string text = fmt::format("pagepool-checkpoint {}\nid {:016x}\nregion {}\npages {}\nsums {} {} {}\n",
+                                 format_for(manifest), manifest.id, manifest.region, manifest.pages,
+                                 manifest.sums.written, manifest.sums.versions, manifest.sums.checksums);
   if (manifest.expires_in_s != 0) text += fmt::format("expires-in {}\n", manifest.expires_in_s);
   for (const SavedRegion& region : manifest.several) {
     text += fmt::format("member {:016x} {} {} {} {} {} {} {}\n", region.id, region.pages, region.sums.written,
@@ -59,7 +58,8 @@ bool is_consistent(const Manifest& manifest) {
     pages += region.pages;
     sums += region.sums;
   }
-  return pages == manifest.pages && sums == manifest.sums && regions.back().files.end == manifest.files.size() &&
+  return pages == manifest.pages && sums == manifest.sums &&
+         regions.back().files.end == manifest.files.size() &&
          std::ranges::adjacent_find(regions, std::greater_equal(), &SavedRegion::name) == regions.end();
 }
 
@@ -79,7 +79,8 @@ Manifest parse_manifest(const Path& path, const std::string& text) {
     SavedRegion& region = manifest.several.emplace_back();
     uint64_t files = 0;
     in >> std::hex >> region.id >> std::dec >> region.pages;
-    in >> region.sums.written >> region.sums.versions >> region.sums.checksums >> region.expires_in_s >> files;
+    in >> region.sums.written >> region.sums.versions >> region.sums.checksums >> region.expires_in_s >>
+        files;
     std::getline(in.ignore(), region.name);
     region.files = {first, first + files};
     first += files;

@@ -41,8 +41,9 @@ struct SavedRegion {
 struct Manifest {
   /// In the order of their names.
   [[nodiscard]] std::vector<SavedRegion> regions() const {
-    return several.empty() ? std::vector{SavedRegion{id, region, pages, sums, expires_in_s, {0, files.size()}}}
-                           : several;
+    return several.empty()
+               ? std::vector{SavedRegion{id, region, pages, sums, expires_in_s, {0, files.size()}}}
+               : several;
   }
 
   uint64_t id = 0;  ///< Tells its files from those of any other. Never zero.
@@ -50,7 +51,7 @@ struct Manifest {
   uint64_t pages = 0;
   PageSums sums;
   std::vector<FileFacts> files;
-  uint64_t expires_in_s = 0;  ///< What the region had left, or zero for no expiry. It needs format 2.
+  uint64_t expires_in_s = 0;         ///< What the region had left, or zero for no expiry. It needs format 2.
   std::vector<SavedRegion> several;  ///< Empty for one region. It needs format 3.
 };
 

@@ -62,8 +62,8 @@ Plan make_plan(uint64_t issuer, const Region& region, uint64_t restored_from,
             .parts = parts};
   for (const PageSums& sums : shares) plan.manifest.sums += sums;
   const uint64_t written = plan.manifest.sums.written;
-  const uint64_t full =
-      std::max(std::clamp(written / 2, kSmallFilePages, kLargeFilePages), written / (kMostFullFiles / regions) + 1);
+  const uint64_t full = std::max(std::clamp(written / 2, kSmallFilePages, kLargeFilePages),
+                                 written / (kMostFullFiles / regions) + 1);
 
   std::vector<FileFacts>& files = plan.manifest.files;
   const auto begin_file = [&](uint32_t part) {
@@ -96,7 +96,8 @@ Plan join_plans(std::span<const Plan> plans) {
   for (const Plan& plan : plans) {
     const Manifest& own = plan.manifest;
     for (const Plan::Job& job : plan.jobs) joined.jobs.push_back({job.part, job.pages, ids.size()});
-    all.several.push_back({own.id, own.region, own.pages, own.sums, 0, {all.files.size(), joined.jobs.size()}});
+    all.several.push_back(
+        {own.id, own.region, own.pages, own.sums, 0, {all.files.size(), joined.jobs.size()}});
     all.files.insert(all.files.end(), own.files.begin(), own.files.end());
     all.region += ids.empty() ? own.region : ", " + own.region;
     all.pages += own.pages;

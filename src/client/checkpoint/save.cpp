@@ -47,7 +47,8 @@ Client::Impl::Opened Client::Impl::open_again(const Region& meant) {
 
 std::vector<Region> Client::Impl::open_to_save(const std::vector<std::string>& names) {
   std::vector<Region> regions;
-  for (const std::string& name : in_order(names)) regions.push_back(open_to_save(region_meant_by(name)).region);
+  for (const std::string& name : in_order(names))
+    regions.push_back(open_to_save(region_meant_by(name)).region);
   return regions;
 }
 
@@ -67,7 +68,8 @@ CallResult Client::Impl::ask_of_snapshot(RegionVerb verb, SnapshotCall call) {
   driver_.check_may_wait();
   {
     const Context::Impl::Lock held = driver_.lock();
-    require(core_->format_level() >= kLevel6, "snapshots need format level 6, which 'pagepool upgrade' gives");
+    require(core_->format_level() >= kLevel6,
+            "snapshots need format level 6, which 'pagepool upgrade' gives");
   }
   const PageKey key = call.regions.empty() ? 0 : keys_of(call.regions.front()).first;
   return ask({.verb = verb, .key = key, .snapshot = std::move(call)});

@@ -42,8 +42,8 @@ Plan Saver::sum_and_plan() {
     const std::vector<PageSums> shares = unless_dropped(bulk_of(source), [&](const Bulk& bulk) {
       return sum_shares(bulk, bulk.all(), shares_to_sum(bulk.region, options_.parts, sources_.size()));
     });
-    plans.push_back(
-        make_plan(source.issuer, source.region, source.restored_from, shares, options_.parts, sources_.size()));
+    plans.push_back(make_plan(source.issuer, source.region, source.restored_from, shares, options_.parts,
+                              sources_.size()));
   }
   return join_plans(plans);
 }

@@ -9,7 +9,8 @@ namespace pagepool::checkpoints {
 class SnapshotHold {
  public:
   /// With `ends_it`, the snapshot goes with this object.
-  SnapshotHold(Client::Impl& client, uint64_t id, bool ends_it) : client_(client), id_(id), ends_it_(ends_it) {}
+  SnapshotHold(Client::Impl& client, uint64_t id, bool ends_it)
+      : client_(client), id_(id), ends_it_(ends_it) {}
   ~SnapshotHold();
   SnapshotHold(const SnapshotHold&) = delete;
   SnapshotHold& operator=(const SnapshotHold&) = delete;

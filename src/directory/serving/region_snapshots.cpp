@@ -34,7 +34,8 @@ bool RegionService::on_snapshot_call(Call call) {
 // It needs no proof of leadership, since only the shards' answers show that a snapshot stands.
 void RegionService::describe_snapshot(const Call& call, uint64_t id) {
   term_.outbox.send(
-      call.link, RegionReply{.tag = call.caller.tag, .regions = term_.snapshots.find(id)->regions, .snapshot = id});
+      call.link,
+      RegionReply{.tag = call.caller.tag, .regions = term_.snapshots.find(id)->regions, .snapshot = id});
 }
 
 void RegionService::begin_cut(const Call& call) {

@@ -13,7 +13,9 @@ constexpr Duration kBetweenTries = 5 * kLongestCut;
 }  // namespace
 
 SnapshotCutter::SnapshotCutter(Term& term, std::vector<Region> regions)
-    : term_(term), regions_(std::move(regions)), deadline_(term.now() + kPatienceForCut * term.settings.grace()) {}
+    : term_(term),
+      regions_(std::move(regions)),
+      deadline_(term.now() + kPatienceForCut * term.settings.grace()) {}
 
 SnapshotCutter::Progress SnapshotCutter::advance() {
   term_.watch.on_waiting();

@@ -14,7 +14,8 @@ constexpr Duration kBetweenReleases = 500ms;
 std::string_view what_spoiled(Spoil spoil) {
   if (spoil == Spoil::kLateCut) return "did not hear of the cut in time, and let its writes go on";
   if (spoil == Spoil::kNoRoom) return "had no room for the pages that were written before they were saved";
-  return spoil == Spoil::kDamage ? "found one of its pages damaged" : "took pages from one that had given it up";
+  return spoil == Spoil::kDamage ? "found one of its pages damaged"
+                                 : "took pages from one that had given it up";
 }
 
 std::vector<Range> ranges_in(const RangeSet& keys) {
@@ -82,8 +83,9 @@ bool SnapshotBook::has_primaries_in(const ShardEntry& shard, const Entry& entry)
   bool has_any = false;
   for (const Range keys : entry.order.kept) {
     shard.runs.for_each(keys, [&](Range named, const auto& /*in*/) {
-      table_.runs().for_each(
-          named, [&](Range /*part*/, const Placement& run) { has_any = has_any || run.primary == shard.id(); });
+      table_.runs().for_each(named, [&](Range /*part*/, const Placement& run) {
+        has_any = has_any || run.primary == shard.id();
+      });
     });
   }
   return has_any;

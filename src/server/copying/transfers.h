@@ -104,7 +104,12 @@ class Transfers {
  public:
   Transfers(ShardContext& context, const Callers& callers, Partners& partners, const Replicator& replicator,
             Mender& mender, const Snapshots& snapshots)
-      : context_(context), callers_(callers), partners_(partners), replicator_(replicator), mender_(mender), snapshots_(snapshots) {}
+      : context_(context),
+        callers_(callers),
+        partners_(partners),
+        replicator_(replicator),
+        mender_(mender),
+        snapshots_(snapshots) {}
 
   [[nodiscard]] std::shared_ptr<Transfer> start(const TransferPlan& plan);
   /// Starts a transfer that another shard wants. It ends at the first mishap, since that shard asks again.

@@ -61,7 +61,8 @@ void Chains::extend(Chain& chain) {
       adds ? Request::fetch_add(region, page, 0, word) : Request::write(region, page, chain.call.buffer);
   const auto done = [this, &chain, adds, word, began = world_.now()] {
     const Request& request = chain.call.request;
-    links_.push_back({chain.call.key(), request.version, adds ? request.previous + word : word, began, world_.now()});
+    links_.push_back(
+        {chain.call.key(), request.version, adds ? request.previous + word : word, began, world_.now()});
     world_.after(world_.random().up_to(longest_pause),
                  [this, &chain] { chain.client->post([this, &chain] { extend(chain); }); });
   };
@@ -92,7 +93,8 @@ void Chains::check(const Image& image, Time asked, Time answered) const {
     }
     earliest = std::max(earliest, link.began);
     if (link.version < version) continue;
-    POOL_CHECK(link.word == page->second.second, "a snapshot has wrong bytes for {}", describe_page(link.key));
+    POOL_CHECK(link.word == page->second.second, "a snapshot has wrong bytes for {}",
+               describe_page(link.key));
     ++matched;
   }
   POOL_CHECK(matched == image.size(), "a snapshot has a version that nobody wrote");

@@ -70,8 +70,10 @@ class SnapshotTrial {
     const Region& region = random_.pick(regions_);
     const uint64_t choice = random_.below(100);
     if (choice < 50) {
-      pool_.admin().call(
-          {{"command", "move"}, {"region", region.name}, {"page", random_.below(region.pages)}, {"to", server}});
+      pool_.admin().call({{"command", "move"},
+                          {"region", region.name},
+                          {"page", random_.below(region.pages)},
+                          {"to", server}});
     } else if (choice < 85 && !std::exchange(drains_, true)) {
       pool_.admin().call({{"command", "drain"}, {"server", server}, {"batch", random_.one_of({0, 0, 4})}});
       world_.after(random_.spread(50ms, 800ms), [this, server] {
@@ -108,7 +110,8 @@ class SnapshotTrial {
     const std::vector<Server*> servers = pool_.running_servers();
     Server& server = *random_.pick(servers);
     Computer& victim = *server.computer;
-    const Time end = world_.now() + (random_.percent(60) ? random_.spread(2ms, 100ms) : random_.spread(100ms, 2s));
+    const Time end =
+        world_.now() + (random_.percent(60) ? random_.spread(2ms, 100ms) : random_.spread(100ms, 2s));
     faults_end_ = std::max(faults_end_, end);
     DirectoryProcess* leader = pool_.leader();
     const uint64_t choice = random_.below(100);
@@ -174,7 +177,8 @@ class SnapshotTrial {
   }
 
   const PageCall& look(Operation operation, uint64_t snapshot, PageKey key, uint64_t length = 0) {
-    if (random_.percent(10)) world_.run_for(random_.up_to(operation == Operation::read_snapshot ? 50ms : 300ms));
+    if (random_.percent(10))
+      world_.run_for(random_.up_to(operation == Operation::read_snapshot ? 50ms : 300ms));
     look_.request = {.operation = operation,
                      .region = region_of(key),
                      .page = page_of(key),
@@ -183,7 +187,10 @@ class SnapshotTrial {
                      .offset = static_cast<uint32_t>(length)};
     bool is_done = false;
     uint64_t failures = 0;
-    saver_->post([&] { run_until_ok(*saver_, look_, [&] { is_done = true; }, failures); });
+    saver_->post([&] {
+      run_until_ok(
+          *saver_, look_, [&] { is_done = true; }, failures);
+    });
     POOL_CHECK(world_.run_until([&] { return is_done; }, 60s, 1ms), "a snapshot's page is never served");
     return look_;
   }
@@ -219,8 +226,8 @@ class SnapshotTrial {
 
   World& world_;
   Random& random_;
-  Weather weather_ = random_.one_of(
-      {Weather::kCalm, Weather::kCramped, Weather::kMoving, Weather::kMoving, Weather::kStormy, Weather::kStormy});
+  Weather weather_ = random_.one_of({Weather::kCalm, Weather::kCramped, Weather::kMoving, Weather::kMoving,
+                                     Weather::kStormy, Weather::kStormy});
   Pool pool_;
   CommittedTable table_{pool_};
   Errands errands_{pool_};
