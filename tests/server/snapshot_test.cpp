@@ -15,9 +15,13 @@ class ShardSnapshots : public ShardStage {
     ASSERT_EQ(store(kPage, 0xaa), Verdict::kDone);
   }
 
-  void announce(std::vector<SnapshotOrder> all) {
+  static View next_view() {
     View view{.self = kSelf, .position = {1, kId}, .horizon = Epoch{1}, .newest = kThird};
     view.newest_client = kNewestClient;
+    return view;
+  }
+  void announce(std::vector<SnapshotOrder> all) {
+    View view = next_view();
     view.snapshots = {true, std::move(all)};
     tell(directory(), view);
   }
@@ -58,7 +62,9 @@ class ShardSnapshots : public ShardStage {
     intent.target = target;
     intent.since = Epoch{2};
     intent.slice = 256;
-    change(kRun, intent);
+    View view = next_view();
+    view.runs.push_back({kRun, intent});
+    tell(directory(), view);
     pass(Settings{}.revoke_deadline);
     give_credit(target);
   }

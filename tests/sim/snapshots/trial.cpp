@@ -156,6 +156,11 @@ class SnapshotTrial {
     forecast();
     world_.run_for(random_.up_to(30ms));
     chains_->longest_pause = 200us;
+    // The shards then hear of each step at different times.
+    if (DirectoryProcess* leader = pool_.leader(); leader != nullptr && random_.percent(70)) {
+      leader->computer().slowness = random_.spread(1ms, 8ms);
+      leader->computer().slow_until = world_.now() + 100ms;
+    }
     Saved saved{.asked = world_.now()};
     world_.after(100ms, [this] { chains_->longest_pause = 20ms; });
     const CallResult taken = call_and_wait(*saver_, {.verb = RegionVerb::kTakeSnapshot,
