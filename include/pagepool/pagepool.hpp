@@ -104,6 +104,20 @@ struct RegionInfo {
   std::optional<std::chrono::seconds> expires_in;
 };
 
+/// What a client's tenant uses and has left. A page counts once, although the pool holds two copies.
+struct SpaceInfo {
+  struct Share {
+    std::string region;
+    std::vector<std::string> readers;
+  };
+
+  std::string tenant;
+  std::uint64_t used_pages = 0;
+  std::optional<std::uint64_t> quota_pages;
+  std::uint64_t available_pages = 0;  ///< The largest region that both the quota and the pool have room for.
+  std::vector<Share> shares;          ///< Its regions that other tenants may read.
+};
+
 /// Runs when a request is complete: in poll(), flush() or ~Client(), or else on the background thread. A
 /// Context runs one at a time, so a slow one delays the rest, and one that outlasts the lease may cost it. It
 /// may submit(). It must not throw or destroy a Client. A call that waits gives `invalid` there.
@@ -169,6 +183,14 @@ class Client {
   /// Has the pool drop the region once `from_now` has passed, whether or not it is in use. Each call replaces
   /// the last, and zero means never. Throws `no_region`, `invalid` or `unavailable`.
   void set_expiry(const Region& region, std::chrono::seconds from_now);
+  /// Lets another tenant read the region, which it opens as "OWNER::NAME". Throws `no_region`, `denied` if
+  /// this client's tenant is not the owner, `invalid` if there is no such tenant, or `unavailable`.
+  void share(const Region& region, std::string_view tenant);
+  /// Takes that back. Its reads then give `no_region` once their server has heard, and from a cache within a
+  /// lease.
+  void unshare(const Region& region, std::string_view tenant);
+  /// Throws `unavailable`.
+  SpaceInfo describe_space();
   /// How many of an open region's pages have ever been written. It asks the servers, and reads no page.
   /// Throws the status of any page that cannot be had.
   std::uint64_t count_written(const Region& region);

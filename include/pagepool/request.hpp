@@ -29,7 +29,7 @@ enum class Status : std::uint8_t {
   out_of_range,   ///< The page is past the end of the region.
   no_space,       ///< The pool or a server is full. Request::in_doubt tells whether a write may have landed.
   invalid,        ///< A bad argument or setting, or use of a client after fork().
-  denied,         ///< The pool did not accept this client's key.
+  denied,         ///< The pool did not accept this client's key, or its tenant may only read the region.
   fenced,         ///< The pool has retired this client for good. Only a new Client can go on.
   sealed,         ///< The region is read-only for good. The write had no effect and never will.
   /// The call could be a rerun or new work, so nothing was sent. A write may have landed in an earlier run.

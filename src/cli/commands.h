@@ -7,6 +7,8 @@ namespace pagepool {
 
 void declare_init(const Command& program);
 void declare_keys(const Command& program);
+void declare_tenant(const Command& program);
+void declare_df(const Command& program);
 void declare_bench(const Command& program);
 void declare_directory(const Command& program);
 void declare_directories(const Command& program);

@@ -19,6 +19,7 @@ struct RegionOptions {
   Size size;
   std::chrono::seconds expiry{};
   bool if_missing = false;
+  std::string reader;
   Consent consent;
 };
 
@@ -180,12 +181,22 @@ Exit seal(const Invocation& call, const RegionOptions& options) {
   return Exit::kOk;
 }
 
+Exit set_reader(const Invocation& call, const RegionOptions& options, bool shares) {
+  Client client({call.config_path});
+  const Region region = client.open_region(options.name);
+  shares ? client.share(region, options.reader) : client.unshare(region, options.reader);
+  call.report({{"name", region.name}, {"tenant", options.reader}, {"shared", shares}},
+              shares ? fmt::format("{} can read it, as {}::{}.", options.reader, client.describe_space().tenant, region.name)
+                     : fmt::format("{} is not shared with {}.", region.name, options.reader));
+  return Exit::kOk;
+}
+
 }  // namespace
 
 void declare_region(const Command& program) {
   auto options = std::make_shared<RegionOptions>();
   const Command region =
-      program.subcommand("region", "Create, grow, list, seal and drop regions: named arrays of pages");
+      program.subcommand("region", "Create, grow, list, seal, share and drop regions: named arrays of pages");
   region.subcommand("create", "Reserve room for two copies of a new region, which reads as zeros")
       .required("NAME", options->name, "The region's name")
       .required("--size", options->size, "Such as 1GiB. It is rounded up to whole 4 KiB pages")
@@ -205,6 +216,14 @@ void declare_region(const Command& program) {
       .required("NAME", options->name, "The region's name")
       .flag("--yes", options->consent.given, Consent::kHelp)
       .run([options](const Invocation& call) { return seal(call, *options); });
+  region.subcommand("share", "Let another tenant read a region")
+      .required("NAME", options->name, "The region's name")
+      .required("TENANT", options->reader, "The other tenant's name")
+      .run([options](const Invocation& call) { return set_reader(call, *options, true); });
+  region.subcommand("unshare", "Stop another tenant from reading a region")
+      .required("NAME", options->name, "The region's name")
+      .required("TENANT", options->reader, "The other tenant's name")
+      .run([options](const Invocation& call) { return set_reader(call, *options, false); });
   region.subcommand("drop", "Discard a region and its pages, for every client")
       .required("NAME", options->name, "The region's name")
       .flag("--yes", options->consent.given, Consent::kHelp)

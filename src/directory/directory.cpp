@@ -26,6 +26,7 @@ void Directory::on_accept(LinkId link, Role role, Instant now) {
   if (!leader_ || !leader_->on_accept(link, role, now - handshakes_.caller_waited, now))
     return network_.close(link);
   leader_->set_levels(link, handshakes_.caller);
+  leader_->set_tenant_key(link, network_.tenant_key_of(link));
 }
 
 void Directory::on_frame(LinkId link, const Frame& frame, Instant now) {

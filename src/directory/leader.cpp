@@ -50,6 +50,7 @@ void Leader::on_guest(LinkId link, LinkId carrier, Levels levels, Instant now) {
   guest.levels = levels;
   guest.carrier = carrier;
   guest.agent = term_.outbox.peer(carrier)->client;
+  guest.tenant_key = term_.outbox.peer(carrier)->tenant_key;
 }
 
 void Leader::on_guests_present(std::span<const GuestStamp> stamps, Instant now) {
@@ -211,7 +212,10 @@ bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {
   bool accepted = true;
   const auto on_ask = [&](AskPermit& ask) { accepted = caches_.on_ask(link, client, std::move(ask)); };
   const auto on_follow = [&](const FollowLayouts& follow) { accepted = feed_.on_follow(link, follow); };
-  const auto on_presence = [&](const Presence& presence) {
+  const auto on_presence = [&](Presence& presence) {
+    // A tenant has the say of one machine, however many it names, and one machine's word evicts nobody.
+    const TenantId tenant = term_.outbox.peer(link)->tenant_key.tenant;
+    if (tenant != kDefaultTenant && presence.machine != MachineId{}) presence.machine = MachineId{raw(tenant)};
     clients_.on_presence(client, presence);
     traffic_.on_presence(term_.outbox.peer(link)->job, presence);
     planner_.health.on_presence(link, client, presence);

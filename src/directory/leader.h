@@ -29,6 +29,7 @@ class Leader {
   void on_commit();
 
   void set_levels(LinkId link, Levels levels) { term_.outbox.peer(link)->levels = levels; }
+  void set_tenant_key(LinkId link, TenantKeyId key) { term_.outbox.peer(link)->tenant_key = key; }
   void close_links() { term_.outbox.close_all(); }
   void begin_stop() { planner_.begin_stop(); }
   [[nodiscard]] std::string status() const;

@@ -142,6 +142,7 @@ enum class Verdict : uint8_t {
   kFull,
   kSealed,       ///< No attempt at this write has landed, and none will.
   kNotAttested,  ///< From a backup that cannot pass a read on. The attempt goes on.
+  kDenied,       ///< Level 6. A write to a region that is shared with the client's tenant for reading.
 };
 
 /// A read that is done carries the page or the range as its payload, unless `version` is 0. A small write

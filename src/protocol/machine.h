@@ -11,6 +11,7 @@
 #include "protocol/ids.h"
 #include "protocol/lulls.h"
 #include "protocol/packs.h"
+#include "protocol/tenants.h"
 
 namespace pagepool {
 
@@ -58,6 +59,8 @@ class Network {
   /// For each key of a role that this process accepts, a number that tells it from others and does not give
   /// it away. The one in use comes first.
   [[nodiscard]] virtual std::vector<uint64_t> key_prints(Role /*role*/) const { return {}; }
+  /// Which tenant's key the dialler of an accepted link has proved.
+  [[nodiscard]] virtual TenantKeyId tenant_key_of(LinkId /*link*/) const { return {}; }
   /// A random number that nothing which this or any other process has said gives away.
   [[nodiscard]] virtual uint64_t draw_secret() = 0;
   /// Counts a rare branch. `event` is a string literal in snake_case.

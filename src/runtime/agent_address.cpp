@@ -14,7 +14,9 @@ Address agent_address(const Config& config) {
   if (name == nullptr || *name == '\0') name = "default";
   require(is_valid_name(name) && std::string_view(name).size() <= 64,
           "PAGEPOOL_AGENT must be a name of up to 64 characters");
-  return {fmt::format("@pagepool/{:08x}/{}", raw(config.credentials.pool), name)};
+  const TenantId tenant = config.credentials.tenant_key.tenant;
+  return {fmt::format("@pagepool/{:08x}{}/{}", raw(config.credentials.pool),
+                      tenant == kDefaultTenant ? "" : fmt::format("-{:x}", raw(tenant)), name)};
 }
 
 }  // namespace pagepool

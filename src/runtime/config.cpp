@@ -71,9 +71,10 @@ class ConfigReader {
   Config read() {
     const toml::table root = parse_file();
     allow_only(root,
-               {"pool", "require_agent", "keys", "next_keys", "previous_keys", "directory", "settings"});
+               {"pool", "require_agent", "tenant", "keys", "next_keys", "previous_keys", "directory", "settings"});
     Config config;
     config.credentials = read_credentials(root);
+    if (root.contains("tenant")) read_tenant(section(root, "tenant"), config.credentials);
     if (const toml::node* flag = root.get("require_agent")) {
       if (!flag->is_boolean()) refuse(flag->source(), "require_agent: expected true or false");
       config.require_agent = flag->as_boolean()->get();
@@ -174,6 +175,16 @@ class ConfigReader {
         refuse(spares.source(), fmt::format("[keys] has no {} key", name_of(role)));
     }
     return credentials;
+  }
+
+  void read_tenant(const toml::table& table, Credentials& credentials) const {
+    allow_only(table, {"name", "id", "serial"});
+    credentials.tenant_name = field(table, "name", parse_name);
+    credentials.tenant_key = {field(table, "id", parse_hex<TenantId>),
+                              field(table, "serial", parse_hex<uint64_t>)};
+    if (credentials.tenant_key.tenant == kDefaultTenant) refuse(table.source(), "a tenant's id is not zero");
+    if (credentials.key(Role::kOperator) || credentials.key(Role::kServer))
+      refuse(table.source(), "a tenant's file has only a host key");
   }
 
   DirectoryEntry read_directory(const toml::table& table) {
@@ -285,6 +296,10 @@ std::string format_config(const Config& config) {
   const Credentials& credentials = config.credentials;
   std::string text = fmt::format("pool = \"{}\"\n", format_hex(credentials.pool));
   if (config.require_agent) text += "require_agent = true\n";
+  if (const auto& [tenant, serial] = credentials.tenant_key; tenant != kDefaultTenant) {
+    text += fmt::format("\n[tenant]\nname = {}\nid = \"{}\"\nserial = \"{}\"\n",
+                        toml_string(credentials.tenant_name), format_hex(tenant), format_hex(serial));
+  }
   text += format_keys("keys", credentials.keys);
   if (credentials.spare_keys != Keys{}) text += format_keys(spare_table(credentials), credentials.spare_keys);
   for (const DirectoryEntry& entry : config.directories) text += format_directory(entry);

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "protocol/levels.h"
@@ -22,6 +23,9 @@ struct Credentials {
   /// While keys are rotated, these open a link as well: first the next ones, and then the previous ones.
   Keys spare_keys;
   bool spares_are_previous = false;
+  /// In a tenant's file, whose only keys are that tenant's. They take the place of the host keys.
+  TenantKeyId tenant_key;
+  std::string tenant_name;
 
   [[nodiscard]] const std::optional<Key>& key(Role role) const { return keys.at(raw(role)); }
   [[nodiscard]] const std::optional<Key>& spare_key(Role role) const { return spare_keys.at(raw(role)); }

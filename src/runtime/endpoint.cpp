@@ -74,6 +74,8 @@ Leeway Endpoint::leeway() const { return schedule_.leeway(); }
 
 MutableBytes Endpoint::append(LinkId link, size_t size) { return links_.append(*this, link, size); }
 
+TenantKeyId Endpoint::tenant_key_of(LinkId link) const { return links_.tenant_key_of(*this, link); }
+
 uint64_t Endpoint::draw_secret() { return random_value<uint64_t>(); }
 
 std::vector<uint64_t> Endpoint::key_prints(Role role) const {

@@ -81,6 +81,7 @@ class Endpoint final : public Network {
     return std::chrono::system_clock::now().time_since_epoch();
   }
   [[nodiscard]] std::vector<uint64_t> key_prints(Role role) const override;
+  [[nodiscard]] TenantKeyId tenant_key_of(LinkId link) const override;
   [[nodiscard]] uint64_t draw_secret() override;
   void note(std::string_view event) override { ++notes_[event]; }
   void log(std::string_view line) override;

@@ -27,14 +27,16 @@ class ClientRoster {
   [[nodiscard]] Standing standing_of_retired(ClientId client) const {
     return has_timed_out(client) ? Standing::kTimedOut : Standing::kRetired;
   }
-  /// Whether the id is live, and `proof` is its ticket, or its client's nonce if it has none.
-  [[nodiscard]] bool is_live(ClientId client, uint64_t proof) const;
+  /// Whether the id is live, and `proof` is its ticket, or its client's nonce if it has none. `holder` is
+  /// the key of the link that the proof came by.
+  [[nodiscard]] bool is_live(ClientId client, uint64_t proof, TenantKeyId holder = {}) const;
   [[nodiscard]] const ClientDigest& digest() const { return digest_; }
 
  private:
   struct KnownTicket {
     ClientId client{};
     uint64_t ticket = 0;
+    TenantKeyId holder;
   };
 
   /// Forgets the clients of the other parts, and returns those that were live.

@@ -10,6 +10,7 @@
 #include "protocol/peer_messages.h"
 #include "server/client_roster.h"
 #include "server/local_runs.h"
+#include "server/region_owners.h"
 
 namespace pagepool {
 
@@ -24,6 +25,7 @@ struct LocalTable {
   ShardId newest{};
   Epoch horizon{};
   ClientRoster roster;
+  RegionOwners owners;
   uint32_t closed_region = 0;  ///< As in View.
   bool closed_to_seal = false;
   absl::btree_set<uint32_t> sealed_regions;

@@ -1,10 +1,8 @@
 #include <fmt/core.h>
 
-#include "cli/agent/running_agent.h"
-#include "cli/agent/state_file.h"
+#include "cli/agent/kept_agent.h"
 #include "cli/commands.h"
 #include "cli/daemon.h"
-#include "runtime/agent_address.h"
 #include "runtime/require.h"
 #include "runtime/units.h"
 #include "service/server_size.h"
@@ -25,6 +23,7 @@ struct AgentOptions {
   std::optional<Size> cache;
   std::optional<Address> http;
   std::string state_dir = "/dev/shm";
+  std::vector<std::string> tenants;
 };
 
 uint64_t cache_size(const AgentOptions& options, const Resources& resources) {
@@ -36,56 +35,34 @@ uint64_t cache_size(const AgentOptions& options, const Resources& resources) {
   return options.cache->bytes;
 }
 
-/// Returns why the agent cannot go on, or nothing if it was told to stop.
-std::optional<std::string> watch(RunningAgent& agent, size_t threads, AgentStateFile& file,
-                                 const StopSignals& signals, const Endpoint::Log& log) {
-  RunningAgent::Condition last;
-  std::vector<ClientId> told;
-  while (!signals.wait(kLookInterval + kRestForEachRun * static_cast<int64_t>(last.runs))) {
-    RunningAgent::Condition found = agent.condition();
-    if (found.end) return found.end;
-    if (found.revision != last.revision) {
-      if (const AgentState state = agent.state(); !state.threads.empty() && file.save(state))
-        agent.on_saved(state);
-    }
-    if (found.ids.size() == threads && std::exchange(told, found.ids) != found.ids) {
-      for (const ClientId id : told) log(fmt::format("joined the pool as client {}", raw(id)));
-    }
-    last = std::move(found);
-  }
-  return std::nullopt;
-}
-
 Exit serve(const Invocation& call, const AgentOptions& options) {
   ignore_stray_signals();
-  const Config config = call.config();
+  std::vector<Config> configs{call.config()};
+  for (const std::string& path : options.tenants) {
+    require(!path.empty(), "--tenant: give the name of a file");
+    configs.push_back(load_config(path));
+  }
   const Resources resources = read_resources();
   require(options.threads >= 1 && options.threads <= kMostThreads,
           fmt::format("--threads must be from 1 to {}", kMostThreads));
-  const RunningAgent::Size size{options.threads, cache_size(options, resources)};
-  const Address address = agent_address(config);
-  const Endpoint::Log log = daemon_log("agent");
+  const RunningAgent::Size size{options.threads, cache_size(options, resources) / configs.size(), configs.size()};
+  const bool polls = may_poll(size.threads * size.agents, resources);
   const StopSignals signals;
-  AgentStateFile file(options.state_dir, address, log);
-  for (AgentState saved = file.load();; saved = {}) {
-    for (agent::SavedState& thread : saved.threads) ++thread.starts;
-    RunningAgent agent(config, address, size, log, saved);
-    // Before the first hello, since shards refuse one that does not come from a later start than the last.
-    if (!saved.threads.empty()) file.save(saved);
-    std::optional<HttpServer> http;
-    if (options.http) http.emplace(*options.http, agent.pages());
-    agent.start(may_poll(size.threads, resources) ? config.settings.busy_poll : Duration{});
-    log(fmt::format("serving this machine's programs at {}", format_address(address)));
-    report_ready();
-    const std::optional<std::string> end = watch(agent, size.threads, file, signals, log);
-    http.reset();
-    const AgentState needed = agent.stop();
-    if (!end && !needed.threads.empty() && file.save(needed)) return Exit::kOk;
-    file.remove();
-    agent.leave();
-    if (!end) return Exit::kOk;
-    log(fmt::format("starting afresh: {}", *end));
+  std::deque<KeptAgent> agents;
+  for (const Config& config : configs) {
+    agents.emplace_back(config, KeptAgent::Options{size, polls ? config.settings.busy_poll : Duration{},
+                                                   agents.empty() ? options.http : std::nullopt, options.state_dir});
   }
+  report_ready();
+  for (size_t runs = 0; !signals.wait(kLookInterval + kRestForEachRun * static_cast<int64_t>(runs));) {
+    runs = 0;
+    for (KeptAgent& agent : agents) {
+      agent.tend();
+      runs += agent.runs();
+    }
+  }
+  for (KeptAgent& agent : agents) agent.stop();
+  return Exit::kOk;
 }
 
 }  // namespace
@@ -101,6 +78,8 @@ void declare_agent(const Command& program) {
       .option("--cache", options->cache,
               "The most memory for pages of sealed regions, which all programs share [1GiB, or half the "
               "memory if that is less]")
+      .option("--tenant", options->tenants,
+              "A further tenant's file. Each gets its own threads, links and equal part of the cache")
       .option("--http", options->http, "Where it serves metrics and its health check")
       .option("--state-dir", options->state_dir,
               "Where it keeps what the next agent needs to start with no directory")

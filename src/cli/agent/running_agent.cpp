@@ -21,15 +21,15 @@ RunningAgent::RunningAgent(const Config& config, const Address& address, Size si
     std::optional<agent::SavedState> own;
     if (index < saved.threads.size()) own.emplace(saved.threads[index]).regions = regions;
     threads_.emplace_back(config, index, address, log, own ? &*own : nullptr);
-    threads_.back().agent().limit_descriptors(descriptors.rlim_cur / size.threads);
+    threads_.back().agent().limit_descriptors(descriptors.rlim_cur / (size.threads * size.agents));
     for (const agent::SavedState& other : saved.threads)
       threads_.back().agent().keep_up_with(other.enrolled.at);
   }
   if (size.cache_bytes >= PageCacheLayout::kLeastBytes) share_cache(size.cache_bytes);
   Endpoint& first = threads_.front().endpoint();
   first.listen(address);
-  first.pass_callers_to([this](Descriptor socket, uint32_t process) {
-    threads_[shares_.thread_of(process, clock_now())].take(std::move(socket), threads_.size());
+  first.pass_callers_to([this, takers = size.threads * size.agents](Descriptor socket, uint32_t process) {
+    threads_[shares_.thread_of(process, clock_now())].take(std::move(socket), takers);
   });
 }
 

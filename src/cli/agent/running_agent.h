@@ -17,6 +17,7 @@ class RunningAgent {
   struct Size {
     size_t threads = 1;
     size_t cache_bytes = 0;
+    size_t agents = 1;  ///< So many share the process's descriptors.
   };
   /// Of all the threads together.
   struct Condition {

@@ -25,7 +25,8 @@ bool Replies::on_answer(ShardLink& link, const Answer& answer, Bytes payload, In
     link.allowance.on_late_answer(now);  // Its call has ended.
     return true;
   }
-  if (flight.attempt.link != link.id || answer.verdict > Verdict::kSealed) return false;
+  const bool is_denied = answer.verdict == Verdict::kDenied && flight.writes();
+  if (flight.attempt.link != link.id || (answer.verdict > Verdict::kSealed && !is_denied)) return false;
   link.allowance.on_answered(flight.attempt.ticket, now);
   if (answer.verdict <= Verdict::kConflict) {
     if (!flight.writes()) return on_read(slot, answer, payload, now);
@@ -99,6 +100,8 @@ void Replies::on_refused(Slot slot, const Answer& answer, bool named, Instant no
     on_not_here(slot, named, now);
   } else if (verdict == Verdict::kSealed) {
     parts_.endings.finish(slot, parts_.writes.on_sealed(slot), now);
+  } else if (verdict == Verdict::kDenied) {
+    parts_.endings.finish(slot, Status::denied, now);
   } else if (verdict == Verdict::kFull) {
     parts_.endings.finish(slot, Status::no_space, now);
   } else if (verdict == Verdict::kCorrupt && !carries_page(flight.request->operation)) {

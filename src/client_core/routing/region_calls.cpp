@@ -56,6 +56,7 @@ bool RegionCalls::on_reply(RegionReply& reply) {
   finish(reply.status, std::move(reply.message), std::move(reply.regions));
   results_.back().checkpoint = reply.checkpoint;
   results_.back().facts = std::move(reply.facts);
+  results_.back().space = std::move(reply.space);
   return true;
 }
 

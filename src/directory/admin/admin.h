@@ -50,6 +50,10 @@ class Admin {
   [[nodiscard]] Json settings(const Fields& fields);
   [[nodiscard]] Json directories(const Fields& fields) const;
   [[nodiscard]] Json keys(const Fields& fields) const;
+  [[nodiscard]] Json tenants(const Fields& fields);
+  [[nodiscard]] Json add_tenant(const Fields& fields);
+  [[nodiscard]] Json change_tenant(const Fields& fields);
+  [[nodiscard]] Json remove_tenant(const Fields& fields);
   [[nodiscard]] Json upgrade(const Fields& fields);
   [[nodiscard]] Json declare_dead(const Fields& fields);
   [[nodiscard]] Json declare_current(const Fields& fields);

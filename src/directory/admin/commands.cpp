@@ -18,6 +18,7 @@ bool is_order(const Fields& fields) {
     return std::ranges::any_of(std::array{"enabled", "paused", "rate", "now"},
                                [&](const char* name) { return fields.has(name); });
   return command == "cancel_drain" || command == "restart" || command == "declare_current" ||
+         command == "add_tenant" || command == "change_tenant" || command == "remove_tenant" ||
          (command == "settings" && fields.has("set"));
 }
 
@@ -64,6 +65,10 @@ Json Admin::run(const Fields& fields) {
     return top();
   }
   if (command == "settings") return settings(fields);
+  if (command == "tenants") return tenants(fields);
+  if (command == "add_tenant") return add_tenant(fields);
+  if (command == "change_tenant") return change_tenant(fields);
+  if (command == "remove_tenant") return remove_tenant(fields);
   if (command == "keys") return keys(fields);
   if (command == "directories" && survey_) return directories(fields);
   if (command == "upgrade") return upgrade(fields);

@@ -88,8 +88,9 @@ void CachePermits::sweep_some() {
 void CachePermits::answer(ClientId client, Holder& holder) {
   if (!term_.table.clients().contains(client) || term_.outbox.peer(holder.link) == nullptr) return;
   Permit permit{term_.settings.host_lease};
+  const TenantId tenant = term_.outbox.peer(holder.link)->tenant_key.tenant;
   for (const uint32_t region : holder.regions) {
-    const RegionRecord* record = term_.table.ready_region(region);
+    const RegionRecord* record = term_.table.readable_region(tenant, region);
     if (record == nullptr) {
       permit.dropped.push_back(region);
     } else if (record->sealed && region != recall_.region) {

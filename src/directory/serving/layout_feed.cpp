@@ -23,6 +23,7 @@ bool LayoutFeed::on_follow(LinkId link, const FollowLayouts& follow) {
   if (term_.outbox.peer(link)->carrier != kNoLink) return false;
   Follower& follower = followers_[link];
   follower.mark = follow.mark;
+  follower.tenant = term_.outbox.peer(link)->tenant_key.tenant;
   for (const auto& [region, index] : follow.layouts) follower.added[region] = index;
   return true;
 }
@@ -73,7 +74,7 @@ LayoutFeed::Changed LayoutFeed::catch_up(Follower& follower) {
   }
   uint64_t oldest = follower.regions.empty() ? table.totals().index : follower.index;
   for (const auto& [region, index] : follower.added) {
-    const RegionRecord* record = table.ready_region(region);
+    const RegionRecord* record = table.readable_region(follower.tenant, region);
     if (record == nullptr) {
       changed.dropped.insert(region);
     } else if (changes.goes_back_to(index)) {
@@ -91,7 +92,7 @@ LayoutFeed::Changed LayoutFeed::catch_up(Follower& follower) {
                              ? index > added->second
                              : index > follower.index && follower.regions.contains(region);
     if (!is_news) continue;
-    if (table.ready_region(region) == nullptr) {
+    if (table.readable_region(follower.tenant, region) == nullptr) {
       changed.dropped.insert(region);
       continue;
     }

@@ -30,6 +30,7 @@ class LayoutFeed {
     uint64_t mark = 0;
     uint64_t told = 0;  ///< The index that it was last sent.
     bool needs_position = false;
+    TenantId tenant{};  ///< A region that it may not read is, to it, one that was dropped.
   };
   struct Changed {
     RangeSet pages;

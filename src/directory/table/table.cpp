@@ -53,6 +53,7 @@ void Table::describe_members(const std::function<void(const Change&)>& yield) co
   for (const auto& [id, server] : servers_) yield(server.record);
   for (const auto& [id, shard] : shards_) yield(shard.record);
   retirees_.describe(yield);
+  for (const auto& [id, tenant] : tenants_.records()) yield(tenant);
 }
 
 void Table::describe_regions(const std::function<void(const Change&)>& yield) const {
@@ -122,6 +123,19 @@ const Region* Table::region_named(const std::string& name) const {
 const RegionRecord* Table::ready_region(uint32_t id) const {
   const auto found = regions_.find(id);
   return found != regions_.end() && found->second.ready ? &found->second : nullptr;
+}
+
+const RegionRecord* Table::readable_region(TenantId tenant, uint32_t id) const {
+  const RegionRecord* record = ready_region(id);
+  return record != nullptr && record->ownership.lets_read(tenant) ? record : nullptr;
+}
+
+uint64_t Table::pages_of(TenantId tenant) const {
+  uint64_t pages = 0;
+  for (const auto& [id, record] : regions_) {
+    if (record.ownership.owner == tenant) pages += placed_keys(record).size();
+  }
+  return pages;
 }
 
 // A new epoch alone is of no use to a client, and accesses that named it would wait until the primary had it.

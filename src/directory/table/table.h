@@ -14,6 +14,7 @@
 #include "directory/table/layout_changes.h"
 #include "directory/table/marks.h"
 #include "directory/table/retirees.h"
+#include "directory/table/tenants.h"
 
 namespace pagepool {
 
@@ -182,6 +183,11 @@ class Table {
   [[nodiscard]] const Region* region_named(const std::string& name) const;
   /// Likewise.
   [[nodiscard]] const RegionRecord* ready_region(uint32_t id) const;
+  /// Likewise, and unless `tenant` may read it.
+  [[nodiscard]] const RegionRecord* readable_region(TenantId tenant, uint32_t id) const;
+  [[nodiscard]] const Tenants& tenants() const { return tenants_; }
+  /// What counts against its quota. That includes what is being made or grown.
+  [[nodiscard]] uint64_t pages_of(TenantId tenant) const;
   [[nodiscard]] const std::map<ClientId, ClientRecord>& clients() const { return clients_; }
   /// Clients that were retired for silence, and have not been fenced since. Their clients may come back.
   [[nodiscard]] const std::map<ClientId, ClientRecord>& timed_out() const { return timed_out_; }
@@ -235,6 +241,8 @@ class Table {
   void take(const EventRecord& event);
   void take(const TimeLed& time) { time_led_ = time; }
   void take(const SettingsRecord& record) { settings_ = record; }
+  void take(const TenantRecord& record) { tenants_.take(record); }
+  void take(const ForgetTenant& forget) { tenants_.take(forget); }
   void forget_expiry(const std::string& name);
   void unlist(ClientId client);
   void remember(RequestId caller, const Region& region);
@@ -265,6 +273,7 @@ class Table {
   Retirees retirees_;
   TimeLed time_led_;
   SettingsRecord settings_;
+  Tenants tenants_;
 
   ClientLookup client_lookup_;
   std::map<std::string, uint32_t> region_ids_;

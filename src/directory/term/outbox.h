@@ -32,6 +32,7 @@ struct Peer {
   std::vector<PageKey> layouts;  ///< For an agent: the ends of the last few layouts that it was sent.
   std::string caller;            ///< For events.
   std::string job;               ///< For a client: what its waits are listed under.
+  TenantKeyId tenant_key;        ///< A guest has its agent's.
 };
 
 /// The leader's links. Everything that is sent or closed here waits until the changes that were recorded

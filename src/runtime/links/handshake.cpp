@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/sha256.h"
 #include "runtime/system.h"
+#include "runtime/tenant_keys.h"
 
 namespace pagepool {
 namespace {
@@ -16,6 +17,7 @@ struct Greeting {
   Role role{};
   Token nonce{};
   Levels levels;
+  TenantKeyId tenant_key;
 };
 
 struct Challenge {
@@ -48,6 +50,7 @@ struct Transcript {
   Levels listener_levels;
   bool local = false;
   std::string connection;
+  TenantKeyId tenant_key;
 };
 
 Token sign(const Key& key, std::string_view text) {
@@ -70,7 +73,7 @@ Handshake::Handshake(const Credentials& credentials, std::optional<Role> diallin
 }
 
 std::vector<std::byte> Handshake::greeting() const {
-  return framed(credentials_.pool, Greeting{role_, dialler_nonce_, dialler_levels_});
+  return framed(credentials_.pool, Greeting{role_, dialler_nonce_, dialler_levels_, tenant_key_});
 }
 
 std::vector<std::byte> Handshake::denial() const { return framed(credentials_.pool, Denial{}); }
@@ -86,10 +89,17 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
       step = {Outcome::kNoCommonLevel, framed(credentials_.pool, Denial{true, listener_levels_})};
       return;
     }
+    tenant_key_ = greeting.tenant_key;
+    // An agent serves only the tenant of its own file, whatever other keys that has.
+    if (derives_key() && (connection_ || role_ != Role::kClient || tenant_key_.tenant == kDefaultTenant ||
+                          !credentials_.key(Role::kServer))) {
+      step = {Outcome::kDenied, denial()};
+      return;
+    }
     awaiting_ = Awaiting::kResponse;
-    Challenge challenge{listener_nonce_, proof(credentials_.key(role_).value(), "listener"),
+    Challenge challenge{listener_nonce_, proof(credentials_.key(key_role()).value(), "listener"),
                         listener_levels_};
-    if (const auto& spare = credentials_.spare_key(role_)) challenge.spare_proof = proof(*spare, "listener");
+    if (const auto& spare = credentials_.spare_key(key_role())) challenge.spare_proof = proof(*spare, "listener");
     step = {Outcome::kPending, framed(credentials_.pool, challenge)};
   };
   const auto on_challenge = [&](const Challenge& challenge) {
@@ -127,12 +137,12 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
 Token Handshake::proof(const Key& key, const char* side) const {
   const std::string text = codec::encode(
       Transcript{side, credentials_.pool, kProtocolVersion, role_, dialler_nonce_, listener_nonce_,
-                 dialler_levels_, listener_levels_, connection_.has_value(), connection_.value_or("")});
-  return sign(key, text);
+                 dialler_levels_, listener_levels_, connection_.has_value(), connection_.value_or(""), tenant_key_});
+  return sign(derives_key() ? derive_tenant_key(key, tenant_key_) : key, text);
 }
 
 std::optional<Key> Handshake::key_proved_by(const Token& token, const char* side) const {
-  for (const Key& key : credentials_.all_keys(role_)) {
+  for (const Key& key : credentials_.all_keys(key_role())) {
     const Token expected = proof(key, side);
     if (CRYPTO_memcmp(&token, &expected, sizeof token) == 0) return key;
   }

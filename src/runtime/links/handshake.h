@@ -10,7 +10,7 @@ namespace pagepool {
 
 /// One end of the exchange in which both ends of a link prove one role's key, without sending it:
 ///
-///     dialler:   Greeting   role, nonce, format levels
+///     dialler:   Greeting   role, nonce, format levels, and a tenant's key id if it has one
 ///     listener:  Challenge  nonce, format levels, HMAC(key, "listener", pool, version, and all of those)
 ///     dialler:   Response   HMAC(key, "dialler", the same)
 ///
@@ -29,7 +29,7 @@ class Handshake {
   struct Step {
     Outcome outcome{};
     std::vector<std::byte> reply;  ///< To send, whatever the outcome.
-    uint64_t key_print = 0;        ///< Of the key that was proved.
+    uint64_t key_print = 0;        ///< Of the key that was proved, or that it is derived from.
   };
 
   /// A dialler names its role. A listener learns the role from the Greeting.
@@ -44,6 +44,9 @@ class Handshake {
   /// Tells a peer of another pool or version why the link ends. It needs to read only the header.
   [[nodiscard]] std::vector<std::byte> denial() const;
   [[nodiscard]] Role role() const { return role_; }
+  [[nodiscard]] TenantKeyId tenant_key() const { return tenant_key_; }
+  /// Whose key Step::key_print is of.
+  [[nodiscard]] Role key_role() const { return derives_key() ? Role::kServer : role_; }
   [[nodiscard]] Levels own_levels() const { return dials_ ? dialler_levels_ : listener_levels_; }
   /// The other end's, once it has spoken.
   [[nodiscard]] Levels peer_levels() const { return dials_ ? listener_levels_ : dialler_levels_; }
@@ -51,6 +54,8 @@ class Handshake {
  private:
   enum class Awaiting : uint8_t { kGreeting, kChallenge, kResponse };
 
+  [[nodiscard]] bool derives_key() const { return tenant_key_ != credentials_.tenant_key; }
+  /// `key` is one of key_role()'s.
   [[nodiscard]] Token proof(const Key& key, const char* side) const;
   /// The key of ours that `token` proves, if any.
   [[nodiscard]] std::optional<Key> key_proved_by(const Token& token, const char* side) const;
@@ -60,6 +65,7 @@ class Handshake {
   std::optional<std::string> connection_;
   Awaiting awaiting_;
   Role role_;
+  TenantKeyId tenant_key_ = credentials_.tenant_key;
   Token dialler_nonce_{};
   Token listener_nonce_{};
   Levels dialler_levels_;

@@ -224,10 +224,13 @@ void LinkTable::continue_handshake(Link& link, const Frame& frame, Instant now) 
                         peer_hostname(link.socket), descriptor_limit()));
         return fail(link, CloseReason::kBroken);
       }
-      link.role = link.handshake->role();
+      link.role = link.handshake->key_role();
+      link.tenant_key = link.handshake->tenant_key();
       link.key_print = step.key_print;
       return link.local ? share_memory(link) : open(link, now);
     case Handshake::Outcome::kDenied:
+      if (link.handshake->tenant_key() != TenantKeyId{})
+        return deny(link, "the tenant's key is wrong, or is from before the pool's server key was replaced");
       return deny(link, fmt::format("our {} keys differ", name_of(link.handshake->role())));
     case Handshake::Outcome::kNoCommonLevel: {
       const Levels ours = link.handshake->own_levels();

@@ -121,6 +121,12 @@ size_t LinkTable::backlog(const Endpoint& owner, LinkId id) const {
   return link == nullptr ? 0 : link->output.size();
 }
 
+TenantKeyId LinkTable::tenant_key_of(const Endpoint& owner, LinkId id) const {
+  const Link* link = find(owner, id);
+  // A link that has gone must not pass for the default tenant's.
+  return link != nullptr ? link->tenant_key : TenantKeyId{TenantId{UINT64_MAX}};
+}
+
 MutableBytes LinkTable::append(const Endpoint& owner, LinkId id, size_t size) {
   Link* link = find(owner, id);
   if (link != nullptr && link->output.size() > kMaxBacklog) {

@@ -30,6 +30,7 @@ class LinkTable {
   void look_up_ahead(const Address& address) { std::ignore = resolver_.resolve(address, clock_now()); }
   [[nodiscard]] MutableBytes append(const Endpoint& owner, LinkId id, size_t size);
   [[nodiscard]] size_t backlog(const Endpoint& owner, LinkId id) const;
+  [[nodiscard]] TenantKeyId tenant_key_of(const Endpoint& owner, LinkId id) const;
   void close(const Endpoint& owner, LinkId id);
   void close_all(const Endpoint& owner);
   /// Breaks the links whose key `owner` no longer has.
@@ -83,7 +84,7 @@ class LinkTable {
     Descriptor socket;
     Stage stage{};
     Pacer pacer{};
-    Role role{};  ///< Whose key it proved.
+    Role role{};  ///< Whose key it proved, or that one is derived from.
     bool accepted = false;
     bool is_unreachable = false;
     bool written = false;  ///< It is in written_.
@@ -98,7 +99,8 @@ class LinkTable {
     SendQueue output;
     FrameReader input;
     std::unique_ptr<Handshake> handshake;
-    uint64_t key_print = 0;  ///< Of the key that it proved.
+    uint64_t key_print = 0;  ///< Of the key of `role`.
+    TenantKeyId tenant_key;
     Address dialled;         ///< Of a local link that this end opened.
     std::string network;     ///< Likewise: own_network(), read before the socket took a descriptor.
     std::unique_ptr<SharedRings> rings;  ///< Of a local link that is open.

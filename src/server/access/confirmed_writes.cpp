@@ -21,7 +21,7 @@ void ConfirmedWrites::learn_from_agent(LinkId agent, GuestConfirmations& news) {
     const ClientRoster& roster = context_.table.roster;
     if (roster.is_retired(guest.client))
       context_.network.send(agent, GuestRetired{guest.client, roster.standing_of_retired(guest.client)});
-    if (!roster.is_live(guest.client, guest.nonce)) continue;
+    if (!roster.is_live(guest.client, guest.nonce, context_.network.tenant_key_of(agent))) continue;
     if (news.pass_on) news_.insert(guest.client);
     learn(guest.client, std::move(guest.confirmation));
   }

@@ -73,6 +73,7 @@ class Primary {
   };
 
   [[nodiscard]] Progress attempt(const Call& call);
+  [[nodiscard]] std::optional<Progress> stop_if_forbidden(const Call& call);
   [[nodiscard]] Progress read(const Call& call, const Placement& placement);
   [[nodiscard]] Progress read_range(const Call& call);
   [[nodiscard]] Progress scan(const Call& call);

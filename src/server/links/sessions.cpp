@@ -28,6 +28,7 @@ void Sessions::open(LinkId link, const ClientHello& hello) {
   const Instant lease_end = continued ? known.lease_end : context_.now + length;
   sessions_[link] = {.link = link,
                      .client = hello.client,
+                     .tenant_key = network.tenant_key_of(link),
                      .lease_end = lease_end,
                      .lease_length = length,
                      .leased = continued};

@@ -17,6 +17,7 @@ namespace pagepool {
 struct Session {
   LinkId link{};
   ClientId client{};
+  TenantKeyId tenant_key;  ///< An agent's guests have the same.
   Instant lease_end{};
   Duration lease_length{};  ///< What the client was last told, which is what its next Renew counts by.
   bool leased = false;      ///< False while a client that had no lease here has yet to ask for one.
