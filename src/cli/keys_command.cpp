@@ -87,7 +87,8 @@ void declare_keys(const Command& program) {
   step("switch", "Second: use the new keys, and still accept the old").run([options](const Invocation& call) {
     return rewrite(
         call, options->dir, [](Config& pool) { switch_over(pool.credentials); },
-        "Once the programs that have only the old host key have ended, run 'pagepool keys finish'.");
+        "If the server key is new, give each tenant what 'pagepool tenant file' writes.\n"
+        "Once the programs that have only an old key have ended, run 'pagepool keys finish'.");
   });
   step("finish", "Third: forget the old keys, once every server has the new")
       .flag("--force", options->force, "Do not ask the pool")

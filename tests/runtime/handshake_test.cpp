@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "pagepool/pagepool.hpp"
+#include "runtime/tenant_keys.h"
 #include "tests/runtime/raw_peer.h"
 
 namespace pagepool {
@@ -68,6 +69,68 @@ TEST_F(Authentication, AWithdrawnKeyLosesItsLinksAndNoOtherDoes) {
   new_client.endpoint.send(kept, Numbered{1});
   ASSERT_TRUE(run_until([&] { return !server.heard.empty(); }));
   EXPECT_THAT(server.closed, ElementsAre(CloseReason::kBroken, CloseReason::kBroken));
+}
+
+constexpr TenantKeyId kPlantsKey{TenantId{7}, 1};
+
+Config as_tenant(const Config& pool, TenantKeyId key) { return {tenant_credentials(pool.credentials, "plants", key)}; }
+
+TEST_F(Authentication, TheListenerLearnsWhichTenantsKeyWasProved) {
+  Listener tenant(loop, as_tenant(config, kPlantsKey), Role::kClient);
+  Listener plain(loop, config, Role::kClient);
+  std::ignore = tenant.endpoint.dial(address);
+  ASSERT_TRUE(run_until([&] { return server.accepted.size() == 1; }));
+  std::ignore = plain.endpoint.dial(address);
+  ASSERT_TRUE(run_until([&] { return server.accepted.size() == 2; }));
+  EXPECT_EQ(server.endpoint.tenant_key_of(server.accepted[0]), kPlantsKey);
+  EXPECT_EQ(server.endpoint.tenant_key_of(server.accepted[1]), TenantKeyId{});
+  EXPECT_THAT(server.roles, ElementsAre(Role::kClient, Role::kClient));
+}
+
+TEST_F(Authentication, ATenantsKeyIsNotAnothers) {
+  Config wrong = as_tenant(config, kPlantsKey);
+  wrong.credentials.tenant_key.tenant = TenantId{8};
+  EXPECT_THAT(expect_denied(wrong, Role::kClient), HasSubstr("the tenant's key is wrong"));
+}
+
+TEST_F(Authentication, ATenantsOldKeyIsNotItsNext) {
+  Config wrong = as_tenant(config, kPlantsKey);
+  ++wrong.credentials.tenant_key.serial;
+  expect_denied(wrong, Role::kClient);
+}
+
+TEST_F(Authentication, ATenantsKeyIsNotTheHostKey) {
+  Config wrong = as_tenant(config, kPlantsKey);
+  wrong.credentials.tenant_key = {};
+  expect_denied(wrong, Role::kClient);
+}
+
+TEST_F(Authentication, TheHostKeyGivesNoTenantsKey) {
+  Config wrong = as_tenant(config, kPlantsKey);
+  wrong.credentials.keys[raw(Role::kClient)] = derive_tenant_key(*config.credentials.key(Role::kClient), kPlantsKey);
+  expect_denied(wrong, Role::kClient);
+}
+
+TEST_F(Authentication, ATenantsKeyIsNotAnOperators) {
+  Config wrong = as_tenant(config, kPlantsKey);
+  wrong.credentials.keys[raw(Role::kOperator)] = wrong.credentials.key(Role::kClient);
+  expect_denied(wrong, Role::kOperator);
+}
+
+TEST_F(Authentication, ATenantsLinkLastsAsLongAsTheServerKeyThatItsKeyComesFrom) {
+  Credentials next = config.credentials;
+  next.keys = generate_credentials().keys;
+  Credentials both = next;
+  both.spare_keys = config.credentials.keys;
+  server.endpoint.set_credentials(both);
+  Listener tenant(loop, as_tenant(config, kPlantsKey), Role::kClient);
+  std::ignore = tenant.endpoint.dial(address);
+  ASSERT_TRUE(run_until([&] { return server.accepted.size() == 1; }));
+  server.endpoint.set_credentials(both);
+  run_until_quiet();
+  EXPECT_THAT(server.closed, IsEmpty());
+  server.endpoint.set_credentials(next);
+  EXPECT_TRUE(run_until([&] { return !tenant.closed.empty(); }));
 }
 
 TEST_F(Authentication, AClientsKeyIsNotAServers) {

@@ -25,12 +25,17 @@ class FakeNetwork final : public Network {
     bool open = true;
     size_t backlog = 0;
     std::vector<std::vector<std::byte>> frames;  ///< Sent and not yet taken.
+    TenantKeyId tenant_key;
   };
 
   FakeNetwork() : Network(PoolId{1}) {}
 
   /// A new link, to be announced with on_accept().
-  [[nodiscard]] LinkId accept() { return dial({}); }
+  [[nodiscard]] LinkId accept(TenantKeyId key = {}) {
+    const LinkId id = dial({});
+    links_.at(id).tenant_key = key;
+    return id;
+  }
   [[nodiscard]] Link& link(LinkId id) { return links_.at(id); }
   [[nodiscard]] bool is_open(LinkId id) const { return links_.at(id).open; }
   [[nodiscard]] size_t noted(std::string_view event) const { return notes_.count(event); }
@@ -74,6 +79,7 @@ class FakeNetwork final : public Network {
   [[nodiscard]] size_t backlog(LinkId id) const override { return links_.at(id).backlog; }
   ClockId clock_id(Instant /*now*/) override { return clock_id_; }
   void set_clock_id(ClockId id) { clock_id_ = id; }
+  [[nodiscard]] TenantKeyId tenant_key_of(LinkId id) const override { return links_.at(id).tenant_key; }
   uint64_t draw_secret() override { return ++secrets_drawn_; }
   void note(std::string_view event) override { notes_.insert(event); }
   void log(std::string_view line) override { lines_.emplace_back(line); }

@@ -29,14 +29,14 @@ std::string TableNames::job_of(ClientId client) const {
   return found->second.job.substr(0, found->second.job.find('/'));  // Its steps share their regions.
 }
 
-std::optional<TableNames::Refusal> TableNames::refuses_to_make(const std::string& name,
+std::optional<TableNames::Refusal> TableNames::refuses_to_make(const std::string& name, const std::string& own_name,
                                                                ClientId caller) const {
   const std::string job = job_of(caller);
   const ExpiredRegion* expired = term_.table.expired_region(name);
   if (expired != nullptr && (expired->job.empty() || job.empty() || expired->job == job))
-    return lost_table(name, true);
+    return lost_table(own_name, true);
   for (const DroppedRegion& dropped : term_.table.dropped_regions().in_order()) {
-    if (dropped.name == name && bars(dropped, job)) return lost_table(name, dropped.has_expired);
+    if (dropped.name == name && bars(dropped, job)) return lost_table(own_name, dropped.has_expired);
   }
   return refuses_another_table();
 }

@@ -1,0 +1,60 @@
+# Tenants and quotas
+
+## The problem
+
+In a trial with two teams, one user dropped the other's region. One team's hash table grew by itself to 73% of the pool, so the other's region and the operator's drain were refused.
+No command showed a user what was free. Every program had the same host key, and that key could do anything to any region.
+
+The promises: a tenant can neither see, read, write, drop nor fence what is another's, even with a guessed id. Servers enforce that, also behind an agent. An owner can share a region for reading.
+A quota gives a clear error and loses nothing. `host.toml` goes on working. [The rules](../docs/internals/protocol/tenants.md) are in the manual.
+
+The options below were weighed by reading the code. Only the chosen ones were built, and nothing has been timed.
+
+## Keys
+
+| Option | Verdict |
+|---|---|
+| Random keys, stored in the table | They would cross the network in the clear, in views, and a server could check none before its first view |
+| Derived from the host key | Every program of the default tenant could work out every tenant's |
+| **Derived from the server key and a key id** | Chosen. A listener needs no list. The price: `tenant add` needs `pool.toml`, and a new server key means a new file for each tenant |
+
+A derived key never stops passing the handshake. So somebody with a replaced key of A and a live client of B could open a link as A and show B's ticket.
+One cure is a list of present keys in every view. The chosen one puts the key id into the ticket's hash. Then a revocation is exactly a fence, with the fence's wait, and shards hear nothing of tenants' keys.
+The default tenant's tickets and handshakes have the same bytes as before.
+
+## The agent
+
+| Option | Verdict |
+|---|---|
+| One set of links for all tenants, and each guest's tenant in its ticket | The fewest links. But agent and guest must prove a key to each other. A key common to all lets one tenant pose as the agent and take another's tickets. A key from which the tenants' derive puts every tenant's data on every compute machine. The cache, the layouts, shared reads and the news of seals and drops would each need a check |
+| **One daemon with a whole agent for each tenant's file** | Chosen. `src/agent` did not change. A machine holds only the keys of the tenants that run there. The price: a thread and a link to every shard for each tenant on the machine, a cache cut into equal parts, and a restart to add one |
+
+If machines come to run many tenants at once, the links are what will hurt. The next step would be to start a tenant's agent at its first guest.
+
+## Names
+
+A tenant field beside each name would have touched regions, expiries, dropped tables, dropped restores and every operator's command. Storing `plants::maize` and translating in `RegionService` touches none of those,
+and is also the name that a reader and an operator type. One colon would not do, since clients and regions already have names like `host:17`. `tenant add` refuses a name that begins a region of the default tenant.
+Clients' names are not translated: a takeover compares tenants instead.
+
+## Owners at shards
+
+| Option | Verdict |
+|---|---|
+| In each placement | It can never be missing, but every transition must carry it, and a share would rewrite every run |
+| The tenant in the region's id | No table at all, but ids have 28 bits, which must also skip at random, and old regions have any id |
+| **A list in the view, like sealed regions** | Chosen. One hash look-up for each access, and only a test of emptiness in a pool with no tenants |
+
+The aim was that an unknown owner means refusal. That holds for every tenant but the default one: a region with no entry is the default tenant's, since views of level 5 list none. So the default tenant is kept out only because the entry
+comes no later than the first run, which a test checks. To list the default tenant's regions too would make that fail safe. It needs all of them sent as the level rises, and lengthens every complete view.
+
+A refused read is `kNotHere` and not a denial. The directory answers a share before every shard has heard of it, and a denial would fail a rightful reader. The client asks the directory, which either says `no_region` or lets it try again.
+
+## Quotas
+
+A quota is charged in `RegionService::has_room`, which every create, growth and restore passes in turn. The sum is worked out from the regions' records each time, at most 16,384, so no counter can drift.
+It is a limit and no reservation: reserving would need an answer for a pool that has lost a server.
+
+## State
+
+STATE
