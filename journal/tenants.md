@@ -27,7 +27,7 @@ The default tenant's tickets and handshakes have the same bytes as before.
 | Option | Verdict |
 |---|---|
 | One set of links for all tenants, and each guest's tenant in its ticket | The fewest links. But agent and guest must prove a key to each other. A key common to all lets one tenant pose as the agent and take another's tickets. A key from which the tenants' derive puts every tenant's data on every compute machine. The cache, the layouts, shared reads and the news of seals and drops would each need a check |
-| **One daemon with a whole agent for each tenant's file** | Chosen. `src/agent` did not change. A machine holds only the keys of the tenants that run there. The price: a thread and a link to every shard for each tenant on the machine, a cache cut into equal parts, and a restart to add one |
+| **One daemon with a whole agent for each tenant's file** | Chosen. `src/agent` needs to know nothing of tenants. A machine holds only the keys of the tenants that run there. The price: a thread and a link to every shard for each tenant on the machine, a cache cut into equal parts, and a restart to add one |
 
 If machines come to run many tenants at once, the links are what will hurt. The next step would be to start a tenant's agent at its first guest.
 
@@ -57,4 +57,40 @@ It is a limit and no reservation: reserving would need an answer for a pool that
 
 ## State
 
-STATE
+**Nothing here has been compiled or run.** It was written and reviewed by reading alone, while the machine was taken. Expect errors from the compiler, and mistakes in the tests' set-up.
+
+| Written | Where |
+|---|---|
+| Messages, tickets | `protocol/tenants.h`, `tickets.cpp`, `View::owners`, three verbs, `Verdict::kDenied` |
+| Keys, file, handshake | `runtime/tenant_keys.cpp`, `config.cpp`, `links/handshake.cpp` |
+| Directory | `table/tenants.cpp`, `admin/tenants.cpp`, `serving/tenant_space.cpp`, `region_service.cpp`, `client_service.cpp` |
+| Server | `region_owners.h`, `Primary::stop_if_forbidden` |
+| Agent | `cli/agent/kept_agent.cpp`, which takes over the loop of `agent_command.cpp` for every agent. An agent that the directory refuses now also ends the links of guests that wait |
+| Client, commands | `client/tenancy.cpp`, `cli/tenant_commands.cpp`, `region share` and `unshare` |
+| Tests | `tenants_test.cpp` in `tests/server`, `tests/directory` and `tests/operations`, and seven in `tests/runtime/handshake_test.cpp` |
+| Planted bugs | In `tests/sim/mutants`: `server/serve-any-tenant`, `reader-writes`, `ticket-of-any-key`, and `directory/change-any-tenants-region`, `owner-is-never-told`, `take-over-across-tenants`, `old-key-keeps-its-clients`, `quota-ignores-use`. `client-id-without-nonce` is adapted |
+| Manual | `docs/reference/tenants.md`, `docs/internals/protocol/tenants.md`, and lines elsewhere |
+
+To do before it is merged, in order:
+
+1. `make format`, `make all`, `make pin-fields`, `make reference`, `make lint SINCE=main`. After a rebase, check that the new fields and alternatives are still last.
+2. `runtime_test --gtest_filter='Authentication.*'`, `server_test --gtest_filter='ShardOfTenants.*'`, `directory_test --gtest_filter='TwoTenants.*'` and `operations_test --gtest_filter='*Teams.*:TenantCommands.*'`, plain and under both sanitizers.
+3. All of `agent_test`, `cli_test`, `protocol_test`, `client_core_test`, `directory_test` and `server_test`, then the planted bugs above, and `make upgrade`.
+4. Seeds. `Primary::attempt`, tickets and enrolment have changed, though for the default tenant they should do and send what they did. The simulator has no tenants: its network needs `tenant_key_of`, and its referee a check that no access crosses tenants.
+5. A tester, with two tenants under faults. A benchmark of reads before and after: each gains a call and a test, and with tenants a look-up.
+
+Not built, or not tested:
+
+| | |
+|---|---|
+| Limits of clients and regions for each tenant | One can use up the pool's 262,144 and 16,384 |
+| `fence --tenant` | An operator's fence by job covers every tenant's job of that name. `top` adds their rows together, and `hosts` shows the tenant only in JSON |
+| `share`, `unshare` and `describe_space` in C and Python | The commands do it. No test uses a tenant's file from C, Python or nbdkit, or for a checkpoint |
+| A wait in `unshare` | A shard that is cut off from the directory serves the reader until it is back |
+| `keys finish` | It does not know whether tenants have their new files. Only the handshake is tested across a new server key |
+| Metrics | An agent's are only those of its first tenant. None shows a quota |
+| Complaints | No test shows that a tenant counts as one machine. In a pool whose only busy tenant is one such, clients' complaints weigh less than they did |
+| A revocation that a new leader finishes | No test forces it |
+| A tenant's samples | They can make another's region look used, in `region list` and `top` |
+| A takeover's wait | It also waits for another tenant's retired namesakes. It fences none |
+| Fair shares, an account of who did what, a key for monitoring, wiping dropped pages | Not begun |

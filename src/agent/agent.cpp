@@ -146,7 +146,9 @@ void Agent::from_directory(LinkId link, const Frame& frame, Instant now) {
   if (frame.type == Members::kType) ++memberships_;
   if (frame.type == Enrolled::kType) refusal_.clear();
   std::ignore = dispatch<Refused>(frame, [&](const Refused& refused) {
-    if (std::exchange(refusal_, refused.reason) != refused.reason) network_.log("cannot join: " + refusal_);
+    if (std::exchange(refusal_, refused.reason) == refused.reason) return;
+    network_.log("cannot join: " + refusal_);
+    tunnel_.close_all();  // The guests that wait dial again, and are told why.
   });
   connection_.on_frame(link, frame, now);
   if (frame.type == Members::kType || frame.type == Presence::kType)

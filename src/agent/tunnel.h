@@ -26,6 +26,10 @@ class Tunnel {
   void from_guest(LinkId link, const Frame& frame, Instant now);
   void from_directory(const Carried& carried, Bytes payload);
   void close(LinkId link, Instant now);
+  /// Only while the agent has no directory.
+  void close_all() {
+    while (!by_link_.empty()) forget(by_link_.begin()->first);
+  }
   void watch_processes(Departures::HasEnded has_ended) { departures_.watch_with(std::move(has_ended)); }
   /// Tells the guests, if they are new.
   void pass_on_settings(const std::vector<SettingValue>& values);

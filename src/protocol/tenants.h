@@ -27,19 +27,19 @@ struct TenantKeyId {
 };
 
 /// Who may use a region.
-struct Ownership {
+struct RegionRights {
   TenantId owner{};
   std::vector<TenantId> readers;
 
   [[nodiscard]] bool lets_read(TenantId tenant) const {
     return tenant == owner || std::ranges::find(readers, tenant) != readers.end();
   }
-  bool operator==(const Ownership&) const = default;
+  bool operator==(const RegionRights&) const = default;
 };
 
 struct OwnedRegion {
   uint32_t region = 0;
-  Ownership ownership;
+  RegionRights ownership;
 };
 
 struct SharedRegion {

@@ -28,7 +28,7 @@ class RegionOwners {
   }
 
  private:
-  absl::flat_hash_map<uint32_t, Ownership> regions_;  ///< Never iterated.
+  absl::flat_hash_map<uint32_t, RegionRights> regions_;  ///< Never iterated.
 };
 
 }  // namespace pagepool

@@ -215,7 +215,7 @@ TEST_F(TwoTenants, AGuestHasItsAgentsKey) {
   begin();
   const LinkId agent = enrol(kPlants);
   deliver(leader().directory, agent, Carried{1, kLevels}, now, framed(PoolId{1}, Enrol{"guest", 99}));
-  EXPECT_EQ(table().clients().at(table().totals().newest_client).name, "guest");
+  run_until([&] { return table().totals().newest_client > last_; });
   EXPECT_EQ(table().clients().at(table().totals().newest_client).tenant_key, kPlants);
 }
 

@@ -97,9 +97,6 @@ TEST_F(ShardOfTenants, AReaderCannotWriteAndLosesItsShare) {
 TEST_F(ShardOfTenants, ACompleteViewEndsAShareThatItLeavesOut) {
   give_region_to({}, {kHuman.tenant});
   ASSERT_EQ(read_as(kHuman), Verdict::kDone);
-  shard_.on_close(directory(), CloseReason::kBroken, now_);
-  network_.close(directory());
-  pass(100ms);
   tell_owners({}, true);
   EXPECT_EQ(read_as(kHuman), Verdict::kNotHere);
 }

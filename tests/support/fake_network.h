@@ -79,7 +79,9 @@ class FakeNetwork final : public Network {
   [[nodiscard]] size_t backlog(LinkId id) const override { return links_.at(id).backlog; }
   ClockId clock_id(Instant /*now*/) override { return clock_id_; }
   void set_clock_id(ClockId id) { clock_id_ = id; }
-  [[nodiscard]] TenantKeyId tenant_key_of(LinkId id) const override { return links_.at(id).tenant_key; }
+  [[nodiscard]] TenantKeyId tenant_key_of(LinkId id) const override {
+    return links_.contains(id) ? links_.at(id).tenant_key : TenantKeyId{};
+  }
   uint64_t draw_secret() override { return ++secrets_drawn_; }
   void note(std::string_view event) override { notes_.insert(event); }
   void log(std::string_view line) override { lines_.emplace_back(line); }

@@ -36,7 +36,7 @@ TenantId Tenants::owner_of(std::string_view stored) const {
 
 std::string Tenants::prefix_of(TenantId id) const {
   const TenantRecord* record = find(id);
-  return (record != nullptr ? record->name : "\t").append(kSeparator);
+  return (record != nullptr ? record->name : "\t") + std::string(kSeparator);
 }
 
 std::string Tenants::stored_name(TenantId caller, std::string_view name) const {
