@@ -34,9 +34,10 @@ int main(int count, char** arguments) {
   for (const int number : {SIGPIPE, SIGXFSZ}) std::ignore = std::signal(number, SIG_IGN);
   // In the order of --help.
   const std::vector<Declaration> declarations{
-      declare_up_and_down, declare_status,      declare_top,      declare_events,    declare_region, declare_df,
-      declare_checkpoints, declare_put_and_get, declare_movement, declare_absences,  declare_failures,
-      declare_settings,    declare_upgrade,     declare_init,     declare_keys, declare_tenant,      declare_directories,
-      declare_bench,       declare_server,      declare_agent,    declare_directory, declare_etcd};
+      declare_up_and_down, declare_status,      declare_top,         declare_events,   declare_region,
+      declare_df,          declare_checkpoints, declare_put_and_get, declare_movement, declare_absences,
+      declare_failures,    declare_settings,    declare_upgrade,     declare_init,     declare_keys,
+      declare_tenant,      declare_directories, declare_bench,       declare_server,   declare_agent,
+      declare_directory,   declare_etcd};
   return run_program(std::span(arguments, count), declarations);
 }

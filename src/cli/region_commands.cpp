@@ -186,7 +186,8 @@ Exit set_reader(const Invocation& call, const RegionOptions& options, bool share
   const Region region = client.open_region(options.name);
   shares ? client.share(region, options.reader) : client.unshare(region, options.reader);
   call.report({{"name", region.name}, {"tenant", options.reader}, {"shared", shares}},
-              shares ? fmt::format("{} can read it, as {}::{}.", options.reader, client.describe_space().tenant, region.name)
+              shares ? fmt::format("{} can read it, as {}::{}.", options.reader,
+                                   client.describe_space().tenant, region.name)
                      : fmt::format("{} is not shared with {}.", region.name, options.reader));
   return Exit::kOk;
 }

@@ -26,8 +26,9 @@ Command::Target tenant_name_target(std::string& name) {
 }
 
 Command::Target quota_target(uint64_t& pages) {
-  return {"SIZE", "",
-          [&pages](const std::string& text) { pages = text == "none" ? kNoQuota : parse_size(text) / kPageSize; }};
+  return {"SIZE", "", [&pages](const std::string& text) {
+            pages = text == "none" ? kNoQuota : parse_size(text) / kPageSize;
+          }};
 }
 
 std::string quota_text(uint64_t pages) { return pages == kNoQuota ? "none" : format_pages(pages); }
@@ -38,7 +39,8 @@ uint64_t draw_tenant_number() { return random_value<uint64_t>() >> 11U | 1U; }
 TenantKeyId key_id_of(AdminClient& admin, const std::string& name) {
   const json reply = admin.call({{"command", "tenants"}});
   for (const json& tenant : reply.at("tenants")) {
-    if (tenant.at("name") == name) return {TenantId{tenant.at("id").get<uint64_t>()}, tenant.at("serial").get<uint64_t>()};
+    if (tenant.at("name") == name)
+      return {TenantId{tenant.at("id").get<uint64_t>()}, tenant.at("serial").get<uint64_t>()};
   }
   throw Error(Status::invalid, "there is no tenant named " + name);
 }
@@ -58,7 +60,8 @@ bool is_file_of_tenant(const TenantOptions& options, PoolId pool) {
 }
 
 /// Runs `order` between writing the file and putting it in place, so that a bad path changes nothing.
-void issue_file(Config config, const TenantOptions& options, TenantKeyId key, const std::function<void()>& order) {
+void issue_file(Config config, const TenantOptions& options, TenantKeyId key,
+                const std::function<void()>& order) {
   require(options.name != kDefaultTenantName,
           "the default tenant's file is host.toml, and 'pagepool keys' replaces its key");
   require(config.credentials.key(Role::kServer).has_value(),
@@ -76,8 +79,9 @@ void issue_file(Config config, const TenantOptions& options, TenantKeyId key, co
 }
 
 Exit report_file(const Invocation& call, const TenantOptions& options, std::string_view news) {
-  call.report({{"tenant", options.name}, {"written", options.out}},
-              fmt::format("{}Wrote {}, which is all that the programs of {} need.", news, options.out, options.name));
+  call.report(
+      {{"tenant", options.name}, {"written", options.out}},
+      fmt::format("{}Wrote {}, which is all that the programs of {} need.", news, options.out, options.name));
   return Exit::kOk;
 }
 
@@ -91,7 +95,9 @@ Exit add_tenant(const Invocation& call, const TenantOptions& options) {
                               {"serial", key.serial},
                               {"quota_pages", options.quota_pages}});
   });
-  return report_file(call, options, fmt::format("Added {}. Its quota is {}.\n", options.name, quota_text(options.quota_pages)));
+  return report_file(
+      call, options,
+      fmt::format("Added {}. Its quota is {}.\n", options.name, quota_text(options.quota_pages)));
 }
 
 Exit write_tenant_file(const Invocation& call, const TenantOptions& options) {
@@ -105,8 +111,9 @@ Exit rekey_tenant(const Invocation& call, const TenantOptions& options) {
   const Config config = call.config();
   AdminClient admin(config);
   const TenantKeyId key{key_id_of(admin, options.name).tenant, draw_tenant_number()};
-  issue_file(config, options, key,
-             [&] { admin.call({{"command", "change_tenant"}, {"id", raw(key.tenant)}, {"serial", key.serial}}); });
+  issue_file(config, options, key, [&] {
+    admin.call({{"command", "change_tenant"}, {"id", raw(key.tenant)}, {"serial", key.serial}});
+  });
   await_revocation(admin);
   return report_file(call, options, "The old key is refused, and the clients that had it are fenced.\n");
 }
@@ -137,7 +144,8 @@ Exit list_tenants(const Invocation& call) {
   std::vector<TextRow> rows{{"TENANT", "QUOTA", "USED", "REGIONS"}};
   for (const json& tenant : tenants) {
     const json& quota = tenant.at("quota_pages");
-    rows.push_back({printable(tenant.at("name")), quota_text(quota.is_null() ? kNoQuota : quota.get<uint64_t>()),
+    rows.push_back({printable(tenant.at("name")),
+                    quota_text(quota.is_null() ? kNoQuota : quota.get<uint64_t>()),
                     format_pages(tenant.at("used_pages")), printable(tenant.at("regions"))});
   }
   call.report({{"tenants", tenants}}, format_table(rows));
@@ -174,10 +182,11 @@ void declare_tenant(const Command& program) {
   constexpr const char* kQuotaHelp = "The most that its regions may add up to, such as 10TB, or none";
   constexpr const char* kOutHelp = "Where to write the tenant's file. This needs the pool's pool.toml";
   auto options = std::make_shared<TenantOptions>();
-  const Command tenant =
-      program.subcommand("tenant", "Add, list, change and remove tenants: teams with their own regions and quotas");
+  const Command tenant = program.subcommand(
+      "tenant", "Add, list, change and remove tenants: teams with their own regions and quotas");
   const auto about_one = [&](const char* name, const char* help) {
-    return tenant.subcommand(name, help).required("NAME", tenant_name_target(options->name), "The tenant's name");
+    return tenant.subcommand(name, help)
+        .required("NAME", tenant_name_target(options->name), "The tenant's name");
   };
   about_one("add", "Add a tenant, and write the file that its programs need")
       .required("--quota", quota_target(options->quota_pages), kQuotaHelp)

@@ -215,7 +215,8 @@ bool Leader::from_client(LinkId link, ClientId client, const Frame& frame) {
   const auto on_presence = [&](Presence& presence) {
     // A tenant has the say of one machine, however many it names, and one machine's word evicts nobody.
     const TenantId tenant = term_.outbox.peer(link)->tenant_key.tenant;
-    if (tenant != kDefaultTenant && presence.machine != MachineId{}) presence.machine = MachineId{raw(tenant)};
+    if (tenant != kDefaultTenant && presence.machine != MachineId{})
+      presence.machine = MachineId{raw(tenant)};
     clients_.on_presence(client, presence);
     traffic_.on_presence(term_.outbox.peer(link)->job, presence);
     planner_.health.on_presence(link, client, presence);

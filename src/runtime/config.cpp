@@ -70,8 +70,8 @@ class ConfigReader {
 
   Config read() {
     const toml::table root = parse_file();
-    allow_only(root,
-               {"pool", "require_agent", "tenant", "keys", "next_keys", "previous_keys", "directory", "settings"});
+    allow_only(root, {"pool", "require_agent", "tenant", "keys", "next_keys", "previous_keys", "directory",
+                      "settings"});
     Config config;
     config.credentials = read_credentials(root);
     if (root.contains("tenant")) read_tenant(section(root, "tenant"), config.credentials);

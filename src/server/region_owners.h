@@ -16,7 +16,8 @@ class RegionOwners {
     for (const auto& [region, ownership] : view.owners) regions_[region] = ownership;
     if (view.complete) return;
     for (const Run& run : view.runs) {
-      if (!run.placement.exists() && page_of(run.range.first) == 0) regions_.erase(region_of(run.range.first));
+      if (!run.placement.exists() && page_of(run.range.first) == 0)
+        regions_.erase(region_of(run.range.first));
     }
   }
 

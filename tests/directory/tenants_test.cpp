@@ -24,7 +24,11 @@ class TwoTenants : public MixedStage {
     ASSERT_EQ(add("human", kHuman)["ok"], true);
   }
   Json add(const std::string& name, TenantKeyId key) {
-    return admin({{"command", "add_tenant"}, {"name", name}, {"id", raw(key.tenant)}, {"serial", key.serial}, {"quota_pages", 100}});
+    return admin({{"command", "add_tenant"},
+                  {"name", name},
+                  {"id", raw(key.tenant)},
+                  {"serial", key.serial},
+                  {"quota_pages", 100}});
   }
   Json change(TenantKeyId key, const char* field, uint64_t value) {
     return admin({{"command", "change_tenant"}, {"id", raw(key.tenant)}, {field, value}});
@@ -51,19 +55,29 @@ class TwoTenants : public MixedStage {
   RegionReply make(TenantKeyId key, const std::string& name, uint64_t pages = 10) {
     return call(key, {.verb = RegionVerb::kCreate, .name = name, .pages = pages});
   }
-  RegionReply open(TenantKeyId key, const std::string& name) { return call(key, {.verb = RegionVerb::kOpen, .name = name}); }
-  RegionReply act(TenantKeyId key, RegionVerb verb, const Region& region, uint64_t pages = 20, const std::string& reader = "human") {
-    return call(key, {.verb = verb, .name = region.name, .pages = pages, .key = page_key(region.id, 0), .expiry_s = 1, .reader = reader});
+  RegionReply open(TenantKeyId key, const std::string& name) {
+    return call(key, {.verb = RegionVerb::kOpen, .name = name});
+  }
+  RegionReply act(TenantKeyId key, RegionVerb verb, const Region& region, uint64_t pages = 20,
+                  const std::string& reader = "human") {
+    return call(key, {.verb = verb,
+                      .name = region.name,
+                      .pages = pages,
+                      .key = page_key(region.id, 0),
+                      .expiry_s = 1,
+                      .reader = reader});
   }
   std::vector<std::string> names(TenantKeyId key) {
     std::vector<std::string> all;
-    for (const Region& region : call(key, {.verb = RegionVerb::kDescribe}).regions) all.push_back(region.name);
+    for (const Region& region : call(key, {.verb = RegionVerb::kDescribe}).regions)
+      all.push_back(region.name);
     return all;
   }
   TenantSpace space(TenantKeyId key) { return call(key, {.verb = RegionVerb::kMeasure}).space; }
 
-  static constexpr std::array kChanges{RegionVerb::kDrop,  RegionVerb::kSeal,    RegionVerb::kGrow, RegionVerb::kSetExpiry,
-                                       RegionVerb::kShare, RegionVerb::kUnshare, RegionVerb::kFinishRestore};
+  static constexpr std::array kChanges{RegionVerb::kDrop,         RegionVerb::kSeal,  RegionVerb::kGrow,
+                                       RegionVerb::kSetExpiry,    RegionVerb::kShare, RegionVerb::kUnshare,
+                                       RegionVerb::kFinishRestore};
   uint64_t nonces_ = 0;
   ClientId last_{};
 };
@@ -162,7 +176,8 @@ TEST_F(TwoTenants, AQuotaStopsNewRegionsGrowthAndRestores) {
   EXPECT_EQ(refusal.status, Status::no_space);
   EXPECT_THAT(refusal.message, HasSubstr("over its quota of 100 pages"));
   EXPECT_EQ(act(kPlants, RegionVerb::kGrow, region, 101).status, Status::no_space);
-  EXPECT_EQ(call(kPlants, {.verb = RegionVerb::kRestore, .name = "old", .pages = 41, .checkpoint = 5}).status, Status::no_space);
+  EXPECT_EQ(call(kPlants, {.verb = RegionVerb::kRestore, .name = "old", .pages = 41, .checkpoint = 5}).status,
+            Status::no_space);
   EXPECT_EQ(space(kPlants).available_pages, 40);
   EXPECT_EQ(make(kHuman, "data", 100).status, Status::ok);
   EXPECT_EQ(act(kPlants, RegionVerb::kGrow, region, 100).status, Status::ok);
@@ -178,7 +193,8 @@ TEST_F(TwoTenants, CallsThatComeTogetherCannotPassAQuota) {
   begin();
   const std::array links{enrol(kPlants), enrol(kPlants)};
   deliver(leader().directory, links[0], RegionCall{1, RegionVerb::kCreate, "one", 60}, now);
-  EXPECT_EQ(ask<RegionReply>(links[1], RegionCall{1, RegionVerb::kCreate, "two", 60}).status, Status::no_space);
+  EXPECT_EQ(ask<RegionReply>(links[1], RegionCall{1, RegionVerb::kCreate, "two", 60}).status,
+            Status::no_space);
   EXPECT_EQ(table().pages(), 60);
 }
 
@@ -248,7 +264,8 @@ TEST_F(TwoTenants, ANewOneTakesNeitherANameThatIsUsedNorTheDefaultTenantsRegions
   begin();
   const TenantKeyId key{TenantId{9}, 1};
   ASSERT_EQ(make({}, "fungi::data").status, Status::ok);
-  for (const char* name : {"plants", "default", "fungi"}) EXPECT_EQ(add(name, key)["code"], "refused") << name;
+  for (const char* name : {"plants", "default", "fungi"})
+    EXPECT_EQ(add(name, key)["code"], "refused") << name;
   EXPECT_EQ(add("plants", kPlants)["ok"], true);
   EXPECT_EQ(open({}, "fungi::data").status, Status::ok);
 }

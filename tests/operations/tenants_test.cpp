@@ -20,8 +20,9 @@ class Teams : public testing::TestWithParam<bool> {
       pool.json({"tenant", "add", name, "--quota", "16MiB", "--out", file(name)});
     write_text(file("default"), format_config(load_config(pool.config()).limited_to(Role::kClient)));
     if (!GetParam()) return;
-    agent.emplace(pagepool_command({"agent", "--config", file("default"), "--tenant", file("plants"), "--tenant",
-                                    file("human"), "--state-dir", pool.dir(), "--cache", "48MiB"}));
+    agent.emplace(
+        pagepool_command({"agent", "--config", file("default"), "--tenant", file("plants"), "--tenant",
+                          file("human"), "--state-dir", pool.dir(), "--cache", "48MiB"}));
     ASSERT_TRUE(eventually([&] { return pool.json({"hosts"}).at("hosts").size() == 3; })) << agent->err();
   }
 
@@ -101,7 +102,8 @@ TEST_P(Teams, AReaderOfASharedRegionCannotWriteAndIsStoppedByTheServers) {
   EXPECT_EQ(write.status, Status::denied);
   EXPECT_THAT(human.explain(write), HasSubstr("only for reading"));
   EXPECT_EQ(human.fetch_add(shared, 0, 0, 1).status, Status::denied);
-  EXPECT_THAT(run_as("human", {"region", "drop", "plants::genome", "--yes"}), FailsWith(4, "can only be read"));
+  EXPECT_THAT(run_as("human", {"region", "drop", "plants::genome", "--yes"}),
+              FailsWith(4, "can only be read"));
   ASSERT_EQ(human.read(shared, 0, got).status, Status::ok);
   EXPECT_EQ(got, page_of_bytes(1));
 
@@ -144,7 +146,8 @@ TEST_P(Teams, AQuotaGivesAClearErrorAndLosesNothing) {
   Client plants(as("plants"));
   const Region region = plants.create_region("data", 3072);
   ASSERT_EQ(plants.write(region, 0, page_of_bytes(1)).status, Status::ok);
-  EXPECT_THAT(run_as("plants", {"region", "create", "more", "--size", "5MiB"}), FailsWith(1, "over its quota"));
+  EXPECT_THAT(run_as("plants", {"region", "create", "more", "--size", "5MiB"}),
+              FailsWith(1, "over its quota"));
   EXPECT_EQ(status_of([&] { plants.grow(region, 4097); }), Status::no_space);
   const auto space = nlohmann::json::parse(run_as("plants", {"df", "--json"}).out);
   EXPECT_EQ(space.at("used_pages"), 3072);
@@ -206,7 +209,8 @@ TEST(TenantCommands, NameWhatIsWrongAndChangeNothing) {
   const std::string out = pool.dir() / "plants.toml";
   const std::string other = pool.dir() / "other.toml";
   pool.json({"tenant", "add", "plants", "--quota", "1MiB", "--out", out});
-  const auto before = std::tuple(pool.json({"tenant", "list"}), file_contents(out), file_contents(pool.config()));
+  const auto before =
+      std::tuple(pool.json({"tenant", "list"}), file_contents(out), file_contents(pool.config()));
   const std::vector<std::tuple<Words, int, std::string>> cases{
       {{"tenant", "add", "plants", "--quota", "1MiB", "--out", out}, 1, "already"},
       {{"tenant", "add", "a::b", "--quota", "1MiB", "--out", other}, 2, "name"},
@@ -218,7 +222,8 @@ TEST(TenantCommands, NameWhatIsWrongAndChangeNothing) {
       {{"tenant", "remove", "default"}, 2, "cannot be removed"}};
   for (const auto& [words, code, cause] : cases)
     EXPECT_THAT(pool.run(words), FailsWith(code, cause)) << testing::PrintToString(words);
-  EXPECT_EQ(std::tuple(pool.json({"tenant", "list"}), file_contents(out), file_contents(pool.config())), before);
+  EXPECT_EQ(std::tuple(pool.json({"tenant", "list"}), file_contents(out), file_contents(pool.config())),
+            before);
   EXPECT_FALSE(std::filesystem::exists(other));
 
   pool.json({"tenant", "file", "plants", "--out", other});

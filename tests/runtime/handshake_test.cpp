@@ -73,7 +73,9 @@ TEST_F(Authentication, AWithdrawnKeyLosesItsLinksAndNoOtherDoes) {
 
 constexpr TenantKeyId kPlantsKey{TenantId{7}, 1};
 
-Config as_tenant(const Config& pool, TenantKeyId key) { return {tenant_credentials(pool.credentials, "plants", key)}; }
+Config as_tenant(const Config& pool, TenantKeyId key) {
+  return {tenant_credentials(pool.credentials, "plants", key)};
+}
 
 TEST_F(Authentication, TheListenerLearnsWhichTenantsKeyWasProved) {
   Listener tenant(loop, as_tenant(config, kPlantsKey), Role::kClient);
@@ -107,7 +109,8 @@ TEST_F(Authentication, ATenantsKeyIsNotTheHostKey) {
 
 TEST_F(Authentication, TheHostKeyGivesNoTenantsKey) {
   Config wrong = as_tenant(config, kPlantsKey);
-  wrong.credentials.keys[raw(Role::kClient)] = derive_tenant_key(*config.credentials.key(Role::kClient), kPlantsKey);
+  wrong.credentials.keys[raw(Role::kClient)] =
+      derive_tenant_key(*config.credentials.key(Role::kClient), kPlantsKey);
   expect_denied(wrong, Role::kClient);
 }
 

@@ -32,7 +32,10 @@ class ShardOfTenants : public ShardStage {
     const LinkId link = network_.accept(key);
     shard_.on_accept(link, Role::kClient, now_);
     last_ = ClientId{raw(last_) + 1};
-    tell(link, ClientHello{.client = last_, .shard = kSelf, .generation = 1, .ticket = ticket_of(last_, kTickets, enrolled)});
+    tell(link, ClientHello{.client = last_,
+                           .shard = kSelf,
+                           .generation = 1,
+                           .ticket = ticket_of(last_, kTickets, enrolled)});
     return link;
   }
   LinkId join(TenantKeyId key) { return join(key, key); }

@@ -45,13 +45,15 @@ Exit serve(const Invocation& call, const AgentOptions& options) {
   const Resources resources = read_resources();
   require(options.threads >= 1 && options.threads <= kMostThreads,
           fmt::format("--threads must be from 1 to {}", kMostThreads));
-  const RunningAgent::Size size{options.threads, cache_size(options, resources) / configs.size(), configs.size()};
+  const RunningAgent::Size size{options.threads, cache_size(options, resources) / configs.size(),
+                                configs.size()};
   const bool polls = may_poll(size.threads * size.agents, resources);
   const StopSignals signals;
   std::deque<KeptAgent> agents;
   for (const Config& config : configs) {
-    agents.emplace_back(config, KeptAgent::Options{size, polls ? config.settings.busy_poll : Duration{},
-                                                   agents.empty() ? options.http : std::nullopt, options.state_dir});
+    agents.emplace_back(config,
+                        KeptAgent::Options{size, polls ? config.settings.busy_poll : Duration{},
+                                           agents.empty() ? options.http : std::nullopt, options.state_dir});
   }
   report_ready();
   for (size_t runs = 0; !signals.wait(kLookInterval + kRestForEachRun * static_cast<int64_t>(runs));) {

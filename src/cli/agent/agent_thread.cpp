@@ -14,8 +14,8 @@ ClientProfile profile_of(const Config& config, size_t index, const agent::SavedS
   const std::string suffix = index == 0 ? "" : fmt::format(".{}", index);
   const std::string& tenant = config.credentials.tenant_name;
   return {.directories = config.directory_addresses(),
-          .name = fmt::format("{}:agent:{}{}{}{}", own_hostname(), getpid(), suffix, tenant.empty() ? "" : ":",
-                              tenant),
+          .name = fmt::format("{}:agent:{}{}{}{}", own_hostname(), getpid(), suffix,
+                              tenant.empty() ? "" : ":", tenant),
           .nonce = saved != nullptr ? saved->nonce : random_value<uint64_t>(),
           .machine = own_machine(),
           .starts = saved != nullptr ? saved->starts : 0};

@@ -11,8 +11,8 @@ KeptAgent::KeptAgent(Config config, Options options)
     : config_(std::move(config)),
       options_(std::move(options)),
       address_(agent_address(config_)),
-      log_(daemon_log(config_.credentials.tenant_name.empty() ? "agent"
-                                                              : "agent of " + config_.credentials.tenant_name)),
+      log_(daemon_log(
+          config_.credentials.tenant_name.empty() ? "agent" : "agent of " + config_.credentials.tenant_name)),
       file_(options_.state_dir, address_, log_) {
   start(file_.load());
 }

@@ -64,12 +64,14 @@ Json Admin::add_tenant(const Fields& fields) {
   const std::string prefix = record.name + std::string(Tenants::kSeparator);
   for (const auto& [id, region] : term_.table.regions()) {
     if (!region.region.name.starts_with(prefix)) continue;
-    throw Rejection("refused", fmt::format("the default tenant has a region named {}, which would pass for one "
-                                           "of this tenant's: choose another name",
-                                           region.region.name));
+    throw Rejection("refused",
+                    fmt::format("the default tenant has a region named {}, which would pass for one "
+                                "of this tenant's: choose another name",
+                                region.region.name));
   }
   term_.record(record);
-  term_.add_event("tenant_added", fmt::format("tenant {} is added, with {}", record.name, describe_quota(record)));
+  term_.add_event("tenant_added",
+                  fmt::format("tenant {} is added, with {}", record.name, describe_quota(record)));
   return Json::object();
 }
 
@@ -88,7 +90,8 @@ Json Admin::change_tenant(const Fields& fields) {
   if (after.quota_pages != before.quota_pages)
     term_.add_event("tenant_changed", fmt::format("tenant {} now has {}", after.name, describe_quota(after)));
   if (after.key != before.key) {
-    term_.add_event("tenant_changed", fmt::format("tenant {} has a new key, so its clients are fenced", after.name));
+    term_.add_event("tenant_changed",
+                    fmt::format("tenant {} has a new key, so its clients are fenced", after.name));
     clients_.on_key_revoked();
   }
   return Json::object();
@@ -101,11 +104,13 @@ Json Admin::remove_tenant(const Fields& fields) {
   const TenantRecord* tenant = term_.table.tenants().find(id);
   if (tenant == nullptr) return Json::object();
   if (term_.table.pages_of(id) > 0) {
-    throw Rejection("refused", fmt::format("tenant {0} still has regions. Drop them first, with the file that "
-                                           "'pagepool tenant file {0}' writes",
-                                           tenant->name));
+    throw Rejection("refused",
+                    fmt::format("tenant {0} still has regions. Drop them first, with the file that "
+                                "'pagepool tenant file {0}' writes",
+                                tenant->name));
   }
-  term_.add_event("tenant_removed", fmt::format("tenant {} is removed, so its clients are fenced", tenant->name));
+  term_.add_event("tenant_removed",
+                  fmt::format("tenant {} is removed, so its clients are fenced", tenant->name));
   term_.record(ForgetTenant{id});
   clients_.on_key_revoked();
   return Json::object();

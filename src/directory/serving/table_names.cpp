@@ -29,7 +29,8 @@ std::string TableNames::job_of(ClientId client) const {
   return found->second.job.substr(0, found->second.job.find('/'));  // Its steps share their regions.
 }
 
-std::optional<TableNames::Refusal> TableNames::refuses_to_make(const std::string& name, const std::string& own_name,
+std::optional<TableNames::Refusal> TableNames::refuses_to_make(const std::string& name,
+                                                               const std::string& own_name,
                                                                ClientId caller) const {
   const std::string job = job_of(caller);
   const ExpiredRegion* expired = term_.table.expired_region(name);

@@ -22,7 +22,8 @@ class TableNames {
   explicit TableNames(Term& term) : term_(term) {}
 
   /// `name` is the table's for the region, and `own_name` the caller's.
-  [[nodiscard]] std::optional<Refusal> refuses_to_make(const std::string& name, const std::string& own_name, ClientId caller) const;
+  [[nodiscard]] std::optional<Refusal> refuses_to_make(const std::string& name, const std::string& own_name,
+                                                       ClientId caller) const;
   /// For a region that is about to be made.
   void stamp_new(RegionRecord& record, ClientId caller, bool is_table) const;
   /// Stores that `caller` uses the region as a table, unless it refuses that.

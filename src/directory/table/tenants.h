@@ -8,8 +8,8 @@ namespace pagepool {
 
 /// The table's tenants, and how their regions are named.
 ///
-/// The table stores tenant `plants`'s region `maize` as `plants::maize`, which is also what other tenants call
-/// it. The default tenant's names are stored as they are, and others call its `maize` `default::maize`.
+/// The table stores tenant `plants`'s region `maize` as `plants::maize`, which is also what other tenants
+/// call it. The default tenant's names are stored as they are, and others call its `maize` `default::maize`.
 class Tenants {
  public:
   static constexpr std::string_view kSeparator = "::";

@@ -99,7 +99,8 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
     awaiting_ = Awaiting::kResponse;
     Challenge challenge{listener_nonce_, proof(credentials_.key(key_role()).value(), "listener"),
                         listener_levels_};
-    if (const auto& spare = credentials_.spare_key(key_role())) challenge.spare_proof = proof(*spare, "listener");
+    if (const auto& spare = credentials_.spare_key(key_role()))
+      challenge.spare_proof = proof(*spare, "listener");
     step = {Outcome::kPending, framed(credentials_.pool, challenge)};
   };
   const auto on_challenge = [&](const Challenge& challenge) {
@@ -135,9 +136,9 @@ Handshake::Step Handshake::on_frame(const Frame& frame) {
 }
 
 Token Handshake::proof(const Key& key, const char* side) const {
-  const std::string text = codec::encode(
-      Transcript{side, credentials_.pool, kProtocolVersion, role_, dialler_nonce_, listener_nonce_,
-                 dialler_levels_, listener_levels_, connection_.has_value(), connection_.value_or(""), tenant_key_});
+  const std::string text = codec::encode(Transcript{
+      side, credentials_.pool, kProtocolVersion, role_, dialler_nonce_, listener_nonce_, dialler_levels_,
+      listener_levels_, connection_.has_value(), connection_.value_or(""), tenant_key_});
   return sign(derives_key() ? derive_tenant_key(key, tenant_key_) : key, text);
 }
 

@@ -101,8 +101,8 @@ class LinkTable {
     std::unique_ptr<Handshake> handshake;
     uint64_t key_print = 0;  ///< Of the key of `role`.
     TenantKeyId tenant_key;
-    Address dialled;         ///< Of a local link that this end opened.
-    std::string network;     ///< Likewise: own_network(), read before the socket took a descriptor.
+    Address dialled;      ///< Of a local link that this end opened.
+    std::string network;  ///< Likewise: own_network(), read before the socket took a descriptor.
     std::unique_ptr<SharedRings> rings;  ///< Of a local link that is open.
   };
 
