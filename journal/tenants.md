@@ -57,7 +57,18 @@ It is a limit and no reservation: reserving would need an answer for a pool that
 
 ## State
 
-**Nothing here has been compiled or run.** It was written and reviewed by reading alone, while the machine was taken. Expect errors from the compiler, and mistakes in the tests' set-up.
+**It has never run as real processes.** So no tenant command, and nothing of the agent's daemon, has been run. All that follows was built by GCC at `-O0`, with no sanitizer.
+
+| Has run | Result |
+|---|---|
+| Builds of `pagepool` and of the `server`, `directory`, `runtime`, `agent`, `protocol` and `operations` tests | No warning |
+| The new unit tests: `TwoTenants` (19), `ShardOfTenants` (8), and the seven of the handshake | Pass |
+| `protocol_test` (32), the 64 of `agent_test` outside its daemon and guest files, and 105 of `server_test` on accesses, guests, leases, views and moves | Pass |
+| Other tests of `server_test` and `directory_test` | None failed, but both runs were cut off for time, the second after 311 tests |
+| Six planted bugs, all in one build: `serve-any-tenant` and the five of the directory | The tests of each guard fail |
+| clang-format, `make pin-fields` and the reference of commands | Done. All 200 planted bugs still apply |
+
+**Not run:** `Teams` and `TenantCommands` (compiled only), the agent's daemon tests, the planted bugs `reader-writes` and `ticket-of-any-key`, every other suite, the bindings' and simulators' builds, an optimised or Clang build, sanitizers, lint, seeds, `make upgrade` and any benchmark.
 
 | Written | Where |
 |---|---|
@@ -73,7 +84,7 @@ It is a limit and no reservation: reserving would need an answer for a pool that
 
 To do before it is merged, in order:
 
-1. `make format`, `make all`, `make pin-fields`, `make reference`, `make lint SINCE=main`. After a rebase, check that the new fields and alternatives are still last.
+1. `make all` and `make lint SINCE=main`. After a rebase, check that the new fields and alternatives are still last, and run `make pin-fields` and `make reference` again.
 2. `runtime_test --gtest_filter='Authentication.*'`, `server_test --gtest_filter='ShardOfTenants.*'`, `directory_test --gtest_filter='TwoTenants.*'` and `operations_test --gtest_filter='*Teams.*:TenantCommands.*'`, plain and under both sanitizers.
 3. All of `agent_test`, `cli_test`, `protocol_test`, `client_core_test`, `directory_test` and `server_test`, then the planted bugs above, and `make upgrade`.
 4. Seeds. `Primary::attempt`, tickets and enrolment have changed, though for the default tenant they should do and send what they did. The simulator has no tenants: its network needs `tenant_key_of`, and its referee a check that no access crosses tenants.
