@@ -27,6 +27,25 @@ TEST_F(Attesting, APrimaryNeedsNoGrantFromTheAttester) {
   EXPECT_EQ(answer(client_).verdict, Verdict::kDone);
 }
 
+TEST_F(Attesting, AReadNeedsNobodysWordOnlyWithACacheLeaseAndAfterTheSeal) {
+  join(pair(kSelf, kSecond, 1));
+  const auto is_answered_alone = [&](bool has_cache_lease) {
+    Access read = access(Operation::read, 1);
+    read.has_cache_lease = has_cache_lease;
+    tell(client_, read);
+    const auto answers = network_.take<Answer>(client_);
+    return answers.size() == 1 && answers[0].message.verdict == Verdict::kDone;
+  };
+  EXPECT_FALSE(is_answered_alone(true));
+  View view{.self = kSelf, .position = {1, 1}, .horizon = Epoch{1}, .newest = kThird};
+  view.newest_client = kNewestClient;
+  view.sealed_regions = {region_of(kPage)};
+  tell(directory(), view);
+  std::ignore = network_.take<Answer>(client_);
+  EXPECT_FALSE(is_answered_alone(false));
+  EXPECT_TRUE(is_answered_alone(true));
+}
+
 TEST_F(Attesting, AShardThatIsNoLongerTheBackupCannotStandForIt) {
   join(pair(kSelf, kSecond, 1));
   read_through(kThird);

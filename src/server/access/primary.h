@@ -74,6 +74,7 @@ class Primary {
 
   [[nodiscard]] Progress attempt(const Call& call);
   [[nodiscard]] Progress read(const Call& call, const Placement& placement);
+  [[nodiscard]] Progress answer_read(const Call& call);
   [[nodiscard]] Progress read_range(const Call& call);
   [[nodiscard]] Progress scan(const Call& call);
   [[nodiscard]] bool holds_lease(const Call& call, ShardId grantor);
