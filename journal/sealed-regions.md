@@ -54,3 +54,12 @@ cache in small pages. But the thread that fills the cache also keeps every call'
 page takes milliseconds. Just after a seal, calls in `region_sealed_under_load` returned 50, 59, 60 and 108 ms late on a
 busy machine. With small pages none was late in four runs. A deadline is a promise, so the cache uses small pages. The
 assembler's times were taken before this change.
+
+## Reads that miss the cache
+
+Between virtual machines each went through the backup, though its page cannot change. A grant does two things: it shows that the page is not old, and that no drop or fence has been missed. A primary that knows of the seal needs
+none for the first, and the reader's cache lease stands for the second. `sealed_read.pml` holds in 4.8 million states, and fails without any one of its three rules.
+
+The first trial put the flag in the read's unused `sequence`. An agent of 0.5.0 would pass that on for a shared read whose other guests had no cache lease. It drops a new field, so the flag is one.
+
+With `read_lease` at 0, so that other reads go through the backup, lone sealed reads were 1.57, 1.61 and 1.61 times as quick as those of an unsealed twin. Before, the two were level. They were not timed beside leased reads.
