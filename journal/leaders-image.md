@@ -1,7 +1,5 @@
 # Marks: a leader's image is as easy to tell as a restored etcd
 
-*Marks are built, and are not in the tree. They have had about 32,000 of the 300,000 simulator seeds that a safety rule needs. Reverting the commit "Take marks out until they have had their seeds" brings them back.*
-
 ## The problem
 
 A restored etcd has a new leader, so it has a new term and a new key, and no shard's position is in its history. An image of a running leader keeps both. Two bugs followed, each found by reading:

@@ -70,4 +70,4 @@ A second model found the replaced tests as strict. On real processes it restored
 ## Left
 
 A leader whose running process is put back from an image, together with its etcd, keeps its term and its key. If it then gives out an id again, shards that are cut off from it take both clients. A nonce told them
-apart. That breaks the assumption that etcd keeps what it has committed, and unlike a restored copy it also defeats the check of bookmarks, once the index has caught up. Since nonces could tell, it is [an open bug](bugs/leaders-image-repeats-tickets.md).
+apart. That breaks the assumption that etcd keeps what it has committed, and unlike a restored copy it also defeats the check of bookmarks, once the index has caught up. Since nonces could tell, it was [a bug](bugs/leaders-image-repeats-tickets.md), which [marks](leaders-image.md) have ended.

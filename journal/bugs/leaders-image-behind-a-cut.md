@@ -1,7 +1,5 @@
 # A leader's image goes on behind a cut (open)
 
-*This is what will be left once [marks](../leaders-image.md) are in. Until then it is part of [the wider bug](leaders-image-repeats-tickets.md).*
-
 **Found by** reading, while designing [marks](../leaders-image.md). It has not been run.
 
 **Cause.** Only a shard that has heard of a lost commit can show the image up. If all of those are cut off while others answer, the image may evict them, or outlast the 1,024 marks by which it would know them.

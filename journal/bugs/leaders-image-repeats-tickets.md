@@ -1,11 +1,13 @@
-# A leader that resumes a running image gives out the same tickets again (open)
+# A leader that resumes a running image gives out the same tickets again
 
-**Found by** the independent check of [tickets](../tickets.md), by reading. It has not been run.
+**Found by** the independent check of [tickets](../tickets.md), by reading. The simulator's `leaders-image` trials show it without the fix.
 
 **Cause.** A ticket is a keyed hash of a client's id, under a key that each leader draws once. An image of the running leader keeps its term and its key. If its etcd goes back with it, it gives out an id a second time,
 and a shard that is cut off from it takes both clients. They then share a lease and write records. Their sequence numbers count nanoseconds and hardly collide, so no wrong answer has been worked out, nor ruled out. A shard that does reach it shows a later bookmark, but only until the index has caught up.
 
-**Why it is on the list.** It had been put outside the fault model. But the nonces of level 5 told the two clients apart, so software can.
+**Fix.** [Marks and vouching](../leaders-image.md). The options below were weighed before that.
+
+**Why it was on the list.** It had been put outside the fault model. But the nonces of level 5 told the two clients apart, so software can.
 
 | Option | Verdict |
 |---|---|

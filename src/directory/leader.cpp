@@ -157,25 +157,36 @@ void Leader::on_join(LinkId link, const Join& join) {
   // A server left over from another life must not stop a pool that has servers of its own. Until it has one,
   // etcd may have been wiped by mistake, and an empty pool that looks healthy would hide that.
   if (is_shut_out(term_.table, join) && disowns(link, {join.life, join.position})) return;
-  const std::string reporter = is_valid_name(join.profile.server) ? join.profile.server : "a server";
-  doubt_ = {term_.prove_leadership(), describe_lost_history(reporter, join.position, term_.table.position())};
+  doubt_history(is_valid_name(join.profile.server) ? join.profile.server : "a server", join.position);
+}
+
+void Leader::doubt_history(std::string_view reporter, Position seen) {
+  doubt_ = {term_.prove_leadership(), describe_lost_history(reporter, seen, term_.table.position())};
+}
+
+// A link can outlast the return of this machine to an image, so a Join is not the only news of that.
+void Leader::on_report(ShardId shard, const Report& report) {
+  const std::string& server = term_.table.shard(shard).server->name();
+  if (!term_.table.extends(report.position)) return doubt_history(server, report.position);
+  log_.writer().on_vouched(report.position.index);
+  term_.watch.on_report(shard, report);
+  planner_.loads.on_report(shard, report);
+  planner_.health.on_report(shard, report);
+  clients_.on_report(report);
+  traffic_.on_report(report);
+  corrupt_.on_report(shard, report);
+  term_.views.answer(shard);
+  for (const SiblingLine& line : report.siblings) {
+    if (line.position.term == term_.table.position().term && !term_.table.extends(line.position))
+      return doubt_history(server, line.position);
+    if (!term_.views.on_line(shard, line)) continue;
+    term_.watch.on_line(line);
+    planner_.loads.on_count(line.shard, line.accesses);
+  }
 }
 
 bool Leader::from_shard(ShardId shard, const Frame& frame) {
-  const auto on_report = [&](const Report& report) {
-    term_.watch.on_report(shard, report);
-    planner_.loads.on_report(shard, report);
-    planner_.health.on_report(shard, report);
-    clients_.on_report(report);
-    traffic_.on_report(report);
-    corrupt_.on_report(shard, report);
-    term_.views.answer(shard);
-    for (const SiblingLine& line : report.siblings) {
-      if (!term_.views.on_line(shard, line)) continue;
-      term_.watch.on_line(line);
-      planner_.loads.on_count(line.shard, line.accesses);
-    }
-  };
+  const auto take_report = [&](const Report& report) { on_report(shard, report); };
   const auto on_request = [&](const auto& request) {
     if (!request.range.empty()) planner_.mover.on_request(shard, request);
   };
@@ -187,7 +198,7 @@ bool Leader::from_shard(ShardId shard, const Frame& frame) {
     if (!request.range.empty()) planner_.repairer.adopt(shard, request);
   };
   const auto on_awaiting = [&](const AwaitingView& /*awaiting*/) { term_.watch.on_heard(shard); };
-  return dispatch<Report>(frame, on_report) || dispatch<AwaitingView>(frame, on_awaiting) ||
+  return dispatch<Report>(frame, take_report) || dispatch<AwaitingView>(frame, on_awaiting) ||
          dispatch<Echoed>(frame, on_echoed) || dispatch<Publish, Abandon, Filled>(frame, on_request) ||
          dispatch<Adopt>(frame, on_adopt);
 }

@@ -43,6 +43,9 @@ class Leader {
   [[nodiscard]] bool call_region(LinkId link, ClientId client, const Frame& frame);
   void answer_calls();
   void on_join(LinkId link, const Join& join);
+  void on_report(ShardId shard, const Report& report);
+  /// Halts, once a commit has shown that this is not merely a deposed leader.
+  void doubt_history(std::string_view reporter, Position seen);
   /// If `seen` is not in this table's history, tells the peer why, closes its link and returns true.
   [[nodiscard]] bool disowns(LinkId link, Bookmark seen);
   void forget(LinkId link);

@@ -66,7 +66,11 @@ struct Version {
 struct Position {
   uint64_t term = 0;
   uint64_t index = 0;
+  uint32_t mark = 0;  ///< The last hash of the history that the log has by then, if any. Level 6.
 };
+
+/// Every mark has it.
+inline constexpr uint32_t kMarkBit = uint32_t{1} << 31U;
 
 /// How far someone has followed a pool's history. It is all zeros until a directory has answered.
 struct Bookmark {

@@ -166,7 +166,7 @@ bool Shard::has_cells_for(const View& view) {
 }
 
 void Shard::on_view(const View& view, Instant now) {
-  const bool follows = view.position.index >= position_.index && (view.complete || directory_.joined());
+  const bool follows = view.position.index >= position_.index && directory_.is_next(view);
   if (!follows || (membership_ && view.self != membership_->context().self)) {
     network_.note("outdated_directory_refused");
     return directory_.drop(now);

@@ -176,7 +176,7 @@ TEST_F(Clients, BadInputIsNamedAndChangesNothing) {
   add_server("roomless", {.capacity_pages = 0});
   run_for(50ms);
   EXPECT_FALSE(shard("roomless").refusal.empty());
-  EXPECT_EQ(table().position().index, index + 1);
+  EXPECT_EQ(table().position().index, index + 2) << "the event and its mark";
   EXPECT_EQ(table().events().at("server_refused").size(), 1);
 }
 

@@ -209,7 +209,7 @@ TEST_F(Logs, SnapshotsBoundEtcdAndServeALateStandby) {
 }
 
 TEST_F(Logs, ASnapshotHasEachClientAsItWasAtTheCut) {
-  constexpr uint64_t kClients = 4000;
+  constexpr uint64_t kClients = 8000;
   settings.snapshot_log_bytes = 4096;
   start(3);
   std::vector<LinkId> links;

@@ -6,17 +6,28 @@ namespace {
 
 class ManyRegions : public Stage {
  protected:
-  /// Only the leader runs meanwhile, which is much quicker than a step of every shard for each region.
+  /// Only the leader and the region's own shards run meanwhile, which is much quicker than a step of all.
   void create_many(size_t regions, uint64_t pages) {
     const LinkId link = leader().connect(Role::kOperator, now);
     for (size_t index = 0; index < regions; ++index) {
       deliver(leader().directory, link,
               RegionCall{index + 1, RegionVerb::kCreate, "r" + std::to_string(index), pages}, now);
       std::vector<Sent<RegionReply>> replies;
-      while ((replies = leader().network.take<RegionReply>(link)).empty()) leader().step(etcd, now);
+      while ((replies = leader().network.take<RegionReply>(link)).empty()) {
+        leader().step(etcd, now);
+        vouch_for_newest_region();
+      }
       ASSERT_EQ(replies.front().message.status, Status::ok) << replies.front().message.message;
       if (index % 16 == 0) step();
     }
+  }
+  void vouch_for_newest_region() {
+    const auto vouch = [&](Range /*range*/, const Placement& run) {
+      for (const ShardId id : {run.primary, run.backup})
+        deliver(leader().directory, shards.at(raw(id) - 1).link, Report{.position = table().position()}, now);
+    };
+    const RegionRecord& newest = table().regions().rbegin()->second;
+    if (!newest.ready) table().runs().for_each(keys_of(newest.region), vouch);
   }
 };
 

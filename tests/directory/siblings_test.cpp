@@ -127,12 +127,17 @@ TEST_F(Speaker, InALargePoolIsAllThatHearsOfANewClientBeforeThatGetsItsId) {
   deliver(leader().directory, link, Enrol{"task", 100}, now);
   run_for(2 * kStep);
   EXPECT_THAT(leader().network.take<Enrolled>(link), IsEmpty());
-  EXPECT_EQ(enrolled_by(speak({line_of(1), line_of(2)})).size(), 1);
+  const View news = speak({line_of(1), line_of(2)});
+  EXPECT_EQ(enrolled_by(news).size(), 1);
+  Report vouching{.siblings = {line_of(1), line_of(2)}, .position = news.position};
+  for (SiblingLine& line : vouching.siblings) line.position = news.position;
+  deliver(leader().directory, shards[0].link, vouching, now);
   run_until([&] { return !leader().network.take<Enrolled>(link).empty(); }, 2 * settings.heartbeat);
   EXPECT_THAT(views_for(1), IsEmpty());
 
-  std::ignore = enrol();
-  EXPECT_EQ(enrolled_by(views_for(1).at(0)).size(), 2) << "its server was silent, so it is told itself";
+  const ClientId second = enrol();
+  EXPECT_THAT(enrolled_by(views_for(1).at(0)), ElementsAre(second))
+      << "its server was silent, so it is told itself";
 }
 
 using NewLeader = Stage;

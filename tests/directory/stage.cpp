@@ -176,6 +176,7 @@ void Stage::listen(FakeShard& shard) {
       shard.next_report = now;
       owners_[view.self] = &shard;
     }
+    shard.must_vouch = shard.must_vouch || view.asks_to_vouch;
     shard.join.shard = view.self;
     shard.join.position = view.position;
     shard.join.life = view.life;
@@ -217,8 +218,9 @@ bool Stage::misses(const FakeShard& shard, ShardId other, Duration span) const {
 
 void Stage::report(FakeShard& shard) {
   const auto has_just_died = [&](const FakeShard& one) { return one.stopped_at + kStep == now; };
-  if (now < shard.next_report && std::ranges::none_of(shards, has_just_died)) return;
-  shard.next_report = now + settings.heartbeat;
+  const bool is_due = now >= shard.next_report || std::ranges::any_of(shards, has_just_died);
+  if (!std::exchange(shard.must_vouch, false) && !is_due) return;
+  if (is_due) shard.next_report = now + settings.heartbeat;
   Report& report = shard.report;
   const uint64_t followed = std::min(shard.join.position.index, shard.follows_to);
   report = {.settled = std::min(followed, shard.settles_to),
@@ -227,6 +229,7 @@ void Stage::report(FakeShard& shard) {
             .carried = report.carried};
   if (followed > report.settled) report.followed = followed;
   report.retired_writers = shard.retired_writers;
+  report.position = shard.join.position;
   report.queued = shard.busy;
   report.cpu = shard.cpu;
   report.drops_writes = shard.drops_writes;

@@ -69,6 +69,7 @@ struct FakeShard {
   Report report;
   Instant next_report{};
   Instant next_sample{};
+  bool must_vouch = false;
   bool has_work = false;
   uint32_t format_level = 0;
   uint64_t pages_per_second = 0;

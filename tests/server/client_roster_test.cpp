@@ -92,6 +92,15 @@ TEST(ClientRoster, ACompleteViewReplacesTheKeysOfThePartsThatItKeeps) {
   EXPECT_TRUE(roster.is_live(kLate, ticket_of(kLate, other)));
 }
 
+TEST(ClientRoster, ACompleteViewWithNoKeyForAnIdEndsItsTicket) {
+  ClientRoster roster;
+  roster.follow(news_of({1, 2000}));
+  ASSERT_TRUE(roster.is_live(kLate, ticket_of(kLate, kKey)));
+  roster.follow({.complete = true, .enrolled = {{kLate, 7}}, .newest_client = kLate});
+  EXPECT_FALSE(roster.is_live(kLate, ticket_of(kLate, kKey)));
+  EXPECT_TRUE(roster.is_live(kLate, 7));
+}
+
 TEST(ClientRoster, AJobComesAndGoesWithNoWorkForEachOfItsIds) {
   const Range job{5, 128'005};
   const uint64_t before = items_worked_on;

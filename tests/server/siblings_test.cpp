@@ -160,6 +160,20 @@ TEST_F(OneHeartbeat, DoesNotHoldBackAChangeOfState) {
   EXPECT_THAT(reporters, ElementsAre(0));
 }
 
+TEST_F(OneHeartbeat, TakesNoShardIntoAnotherHistory) {
+  position.mark = kMarkBit + 1;
+  start();
+  position = {1, 11, kMarkBit + 2};
+  tell(1, {.earlier_marks = {kMarkBit + 1}});
+  View answer = for_siblings_of(0);
+  answer.earlier_marks = {kMarkBit + 1};
+  position = {1, 12, kMarkBit + 3};
+  tell(0, answer);
+  for (const uint32_t index : {1, 2}) std::ignore = threads[index].shard.on_turn(now);
+  EXPECT_EQ(applied(1), 11);
+  EXPECT_EQ(applied(2), 12);
+}
+
 /// A shard that is not the speaker, and whose every Report is answered.
 class InTrouble : public testing::Test {
  protected:

@@ -25,6 +25,7 @@
 #include "outage/stale_memory.h"
 #include "outage/trial.h"
 #include "plan.h"
+#include "remade/leaders_image.h"
 #include "remade/trial.h"
 #include "sick/trial.h"
 
@@ -330,6 +331,7 @@ constexpr std::array kKinds{
     Kind{.name = "lost-zone", .run = run_lost_zone_trial, .interval = 97, .first = 5},
     Kind{.name = "old-image", .run = run_old_image_trial, .interval = 67, .first = 9},
     Kind{.name = "running-image", .run = run_running_image_trial, .interval = 71, .first = 10},
+    Kind{.name = "leaders-image", .run = run_leaders_image_trial, .interval = 59, .first = 11},
     Kind{.name = "crowd", .run = run_crowd_trial, .interval = 4999, .first = 101},
 };
 

@@ -16,6 +16,9 @@ ClientId client_changed_by(const Change& change) {
   return {};
 }
 
+/// Release 0.5.0 must be able to read the head, to say why it cannot lead.
+Position stored_position(const Table& table) { return {table.position().term, table.position().index}; }
+
 }  // namespace
 
 LogWriter::LogWriter(StoreKeys keys, Table& table, LogKeys& log_keys, Head head,
@@ -29,15 +32,32 @@ LogWriter::LogWriter(StoreKeys keys, Table& table, LogKeys& log_keys, Head head,
       supported_(supported) {}
 
 void LogWriter::record(const Change& change) {
-  if (queue_.empty() || queue_.back().changes.size() >= kBatchBytes)
-    queue_.push_back({.after = table_.position()});
-  queue_.back().changes += encode_change(change);
+  if (queue_.empty() || queue_.back().changes.size() >= kBatchBytes) {
+    mark();
+    queue_.push_back({.after = stored_position(table_)});
+  }
+  append(change);
+  is_marked_ = false;
+}
+
+void LogWriter::mark() {
+  // The first commit has only the term, which is taken back if another standby was quicker.
+  if (is_marked_ || level_ < kLevel6 || committed_ == 0) return;
+  prove_leadership();
+  append(Mark{table_.position().index + 1, hash_ | kMarkBit, vouched_});
+  is_marked_ = true;
+}
+
+void LogWriter::append(const Change& change) {
+  const std::string encoded = encode_change(change);
+  hash_ = crc32c(std::as_bytes(std::span(encoded)), hash_);
+  queue_.back().changes += encoded;
   if (const auto* run = std::get_if<Run>(&change)) save_runs(run->range);
   if (const auto* drop = std::get_if<DropRegion>(&change); drop != nullptr && !drop->keeps_runs)
     save_runs(placed_keys(table_.regions().at(drop->id)));
   save_client(client_changed_by(change));
   table_.apply(change);
-  queue_.back().until = table_.position();
+  queue_.back().until = stored_position(table_);
 }
 
 void LogWriter::raise_level(uint32_t level) {
@@ -47,7 +67,7 @@ void LogWriter::raise_level(uint32_t level) {
 }
 
 void LogWriter::prove_leadership() {
-  if (queue_.empty()) queue_.push_back({table_.position(), table_.position()});
+  if (queue_.empty()) queue_.push_back({stored_position(table_), stored_position(table_)});
 }
 
 void LogWriter::resign() {
@@ -58,6 +78,7 @@ void LogWriter::resign() {
 void LogWriter::begin() {
   StoreTransaction transaction{keys_.head(), stored_head_};
   prove_leadership();
+  if (queue_.size() == 1) mark();
   add_batch(transaction);
   // Only with an empty queue is the table what this commit makes it.
   if (!chunks_.empty()) {

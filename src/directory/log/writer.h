@@ -23,6 +23,10 @@ class LogWriter {
 
   /// Applies `change` to the table and queues it.
   void record(const Change& change);
+  /// From level 6, records a Mark if anything has been recorded since the last.
+  void mark();
+  /// For Mark::vouched.
+  void on_vouched(uint64_t index) { vouched_ = std::max(vouched_, index); }
   /// The pool's format level rises with the commit that completes what has been recorded so far.
   void raise_level(uint32_t level);
   [[nodiscard]] uint32_t level() const { return level_; }
@@ -60,6 +64,7 @@ class LogWriter {
 
   [[nodiscard]] bool is_deleting() const { return old_log_ || old_chunks_; }
   [[nodiscard]] bool is_snapshot_due() const;
+  void append(const Change& change);
   void add_batch(StoreTransaction& transaction);
   void cut_snapshot(StoreTransaction& transaction);
   void save(const Change& change);
@@ -80,6 +85,9 @@ class LogWriter {
   uint32_t level_ = head_.level;
   std::deque<Batch> queue_;
   std::optional<StoreTransaction> transaction_;
+  uint32_t hash_ = table_.marks().last();  ///< Of that Mark, and of all that has been recorded since.
+  bool is_marked_ = true;
+  uint64_t vouched_ = 0;
   uint64_t committed_ = 0;
   bool resigning_ = false;
   bool completes_snapshot_ = false;

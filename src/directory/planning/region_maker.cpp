@@ -161,7 +161,33 @@ RegionMaker::Progress RegionMaker::advance() {
     stuck_since_ = kNever;
     runs += placed;
   }
-  if (grows) return finish_growth();
+  return grows ? finish_growth() : finish_new();
+}
+
+bool RegionMaker::take_back() {
+  if (record_.growing_to != 0 || has_given_up_) return false;
+  term_.drop_region(region().id, {});
+  return true;
+}
+
+// If this leader is an old image, a shard may hold another region with this id. That one would not vouch.
+RegionMaker::Progress RegionMaker::finish_new() {
+  const bool is_news = announced_ == 0;
+  if (is_news) announced_ = term_.table.totals().index;
+  bool waits = false;
+  for (const auto& [id, shard] : term_.table.shards()) {
+    // No other region has a higher id.
+    if (term_.format_level() < kLevel6 || shard.evicted() ||
+        shard.runs.first_from(keys_of(region()).first) == nullptr ||
+        term_.watch.contact(id).vouched >= announced_)
+      continue;
+    // By then the chooser has missed it too.
+    if (term_.watch.silence_of(shard) > term_.settings.grace() + term_.watch.tick() && take_back())
+      return Progress::kTakenBack;
+    if (is_news) term_.views.ask_to_vouch(id);
+    waits = true;
+  }
+  if (waits) return Progress::kWaiting;
   term_.record(FinishRegion{region().id, caller_});
   return Progress::kMade;
 }

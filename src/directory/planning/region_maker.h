@@ -16,7 +16,7 @@ namespace pagepool::directory {
 /// gets its name or its new size only with the last.
 class RegionMaker {
  public:
-  enum class Progress : uint8_t { kUnderWay, kWaiting, kMade, kNoSpace, kUnheard };
+  enum class Progress : uint8_t { kUnderWay, kWaiting, kMade, kNoSpace, kUnheard, kTakenBack };
 
   /// If `record` names a checkpoint, the region is one that is being restored.
   RegionMaker(Term& term, Chooser& chooser, RegionRecord record, RequestId caller);
@@ -24,11 +24,14 @@ class RegionMaker {
   RegionMaker(Term& term, Chooser& chooser, RegionRecord record, uint64_t pages);
 
   [[nodiscard]] Progress advance();
+  /// Gives up a new region, which then leaves no trace. A growth goes on. Returns whether it gave up.
+  [[nodiscard]] bool take_back();
   [[nodiscard]] const Region& region() const { return record_.region; }
 
  private:
   /// Gets ready to place the pages from `first` on.
   void begin(uint64_t first);
+  [[nodiscard]] Progress finish_new();
   [[nodiscard]] Progress finish_growth();
   /// Whether every shard that can serve the region's first page knows of the growth.
   [[nodiscard]] bool is_known_at_first_page() const;
@@ -54,7 +57,7 @@ class RegionMaker {
   size_t takers_ = 0;  ///< When it began.
   Instant stuck_since_ = kNever;
   bool has_given_up_ = false;
-  uint64_t announced_ = 0;  ///< The index at which shards hear of a growth.
+  uint64_t announced_ = 0;  ///< The index at which shards hear of a growth, or of a new region's last run.
   Instant patience_end_{};
   /// The pages that it has given each primary and backup.
   absl::flat_hash_map<std::pair<ShardId, ShardId>, int64_t> leads_;

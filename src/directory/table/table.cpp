@@ -49,6 +49,7 @@ void Table::describe_members(const std::function<void(const Change&)>& yield) co
   yield(totals_);
   yield(rebalance_);
   for (const Position start : terms_) yield(BeginTerm{start});
+  std::ranges::for_each(marks_.in_order(), std::cref(yield));
   for (const auto& [id, server] : servers_) yield(server.record);
   for (const auto& [id, shard] : shards_) yield(shard.record);
   retirees_.describe(yield);
@@ -69,7 +70,8 @@ bool Table::extends(Position position) const {
   if (position.index == 0) return true;
   uint64_t last = totals_.index;
   for (auto start = terms_.rbegin(); start != terms_.rend(); ++start) {
-    if (start->term == position.term) return start->index < position.index && position.index <= last;
+    if (start->term == position.term)
+      return start->index < position.index && position.index <= last && marks_.agree_with(position);
     last = start->index;
   }
   return false;

@@ -12,6 +12,7 @@
 #include "directory/table/dropped_regions.h"
 #include "directory/table/fenced_nonces.h"
 #include "directory/table/layout_changes.h"
+#include "directory/table/marks.h"
 #include "directory/table/retirees.h"
 
 namespace pagepool {
@@ -137,7 +138,10 @@ class Table {
   /// keeps the nonces in order.
   void describe_records(const std::function<void(const Change&)>& yield) const;
 
-  [[nodiscard]] Position position() const { return {terms_.empty() ? 0 : terms_.back().term, totals_.index}; }
+  [[nodiscard]] Position position() const {
+    return {terms_.empty() ? 0 : terms_.back().term, totals_.index, marks_.last()};
+  }
+  [[nodiscard]] const Marks& marks() const { return marks_; }
   [[nodiscard]] LifeId life() const { return LifeId{terms_.empty() ? 0 : terms_.front().term}; }
   [[nodiscard]] Bookmark bookmark() const { return {life(), position()}; }
   /// Whether this table's history passes through `position`.
@@ -226,6 +230,7 @@ class Table {
   void take(const RetirementMark& mark) { retirees_.take(mark); }
   void take(const Pin& pin);
   void take(const BeginTerm& begin) { terms_.push_back(begin.start); }
+  void take(const Mark& mark) { marks_.take(mark); }
   void take(const Totals& totals);
   void take(const EventRecord& event);
   void take(const TimeLed& time) { time_led_ = time; }
@@ -243,6 +248,7 @@ class Table {
 
   Totals totals_;
   std::vector<Position> terms_;
+  Marks marks_;
   RangeMap<Placement> runs_;
   std::map<ShardId, ShardEntry> shards_;
   std::map<ServerId, ServerEntry> servers_;

@@ -18,12 +18,14 @@ class ClientNews {
     ClientId newest{};                 ///< The highest id handed out by then.
     std::vector<LiveClient> enrolled;  ///< Those with no ticket.
     Range ticketed;
+    std::vector<KeyOfTickets> new_keys;  ///< Of clients that had the leader's own.
     std::vector<Range> retired;
     std::vector<Range> timed_out;
   };
 
   /// Ids must come in order, and all tickets under one key.
   void on_enrolled(const ClientRecord& client);
+  void on_new_key(const ClientRecord& client);
   /// Returns whether that takes a further range.
   bool on_retired(ClientId client);
   bool on_timed_out(ClientId client);

@@ -32,7 +32,10 @@ void Watch::observe(Instant now) {
   now_ = now;
 }
 
-void Watch::on_admission(ShardId shard) { contacts_[shard] = {.heard = now_, .seen = true}; }
+void Watch::on_admission(ShardId shard) {
+  contacts_[shard] = {.heard = now_, .seen = true};
+  least_vouched_ = {};
+}
 
 void Watch::on_join(ShardId shard, LinkId link, bool proven) {
   Contact& contact = contacts_.at(shard);
@@ -58,6 +61,7 @@ void Watch::on_report(ShardId shard, const Report& report) {
   if (!std::exchange(contact.proven, true)) ++revision_;
   contact.followed = std::max(report.followed, report.settled);
   contact.settled = report.settled;
+  contact.vouched = std::max(contact.vouched, report.position.index);
   contact.heartbeats = std::max(contact.heartbeats, report.heartbeats);
   contact.retired_writers = {report.retired_writers.empty() ? 0 : report.followed, report.retired_writers};
   pages_held_ += report.pages_held - std::exchange(contact.pages_held, report.pages_held);
@@ -90,6 +94,7 @@ void Watch::on_line(const SiblingLine& line) {
   contact.heard = now_;
   contact.followed = std::max(contact.followed, line.settled);
   contact.settled = std::max(contact.settled, line.settled);
+  contact.vouched = std::max(contact.vouched, line.position.index);
   contact.heartbeats = std::max(contact.heartbeats, line.heartbeats);
   pages_held_ += line.pages_held - std::exchange(contact.pages_held, line.pages_held);
   if (line.accesses > contact.accesses) contact.served = now_;
@@ -203,6 +208,16 @@ bool Watch::have_followed_runs(const Table& table, uint64_t index) const {
     const auto& [id, shard] = listed;
     return shard.evicted() || has_lost_touch(id) || contact(id).followed >= std::min(index, shard.changed_at);
   });
+}
+
+const Contact* Watch::last_to_vouch() const {
+  const auto known = contacts_.find(least_vouched_.second);
+  if (known != contacts_.end() && known->second.vouched == least_vouched_.first) return &known->second;
+  if (contacts_.empty()) return nullptr;
+  least_vouched_ = {UINT64_MAX, kNoShard};
+  for (const auto& [id, contact] : contacts_)
+    least_vouched_ = std::min(least_vouched_, {contact.vouched, id});
+  return &contact(least_vouched_.second);
 }
 
 bool Watch::has_lost_touch(ShardId shard) const {

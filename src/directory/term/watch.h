@@ -27,6 +27,7 @@ struct Contact {
   uint32_t idle_joins = 0;  ///< Since it last showed that what the leader sends it arrives.
   uint64_t followed = 0;    ///< The index up to which it has acted on the table: Report::followed.
   uint64_t settled = 0;     ///< That, and finished the writes of clients retired by then: Report::settled.
+  uint64_t vouched = 0;     ///< Its history is the leader's up to this index: Report::position.
   uint64_t heartbeats = 0;
   uint64_t pages_held = 0;
   uint64_t accesses = 0;
@@ -103,6 +104,8 @@ class Watch {
   [[nodiscard]] size_t servers_missed(const Table& table) const;
   /// Whether every member has acted on the changes to its runs up to `index`, or has lost touch.
   [[nodiscard]] bool have_followed_runs(const Table& table, uint64_t index) const;
+  /// The member that has vouched for the least, or null if there is none.
+  [[nodiscard]] const Contact* last_to_vouch() const;
   [[nodiscard]] bool is_probed(const ServerEntry& server) const;
   /// Its link broke, or it is silent. A shard that has yet to find a new leader is neither this nor in touch.
   [[nodiscard]] bool has_lost_touch(ShardId shard) const;
@@ -158,7 +161,9 @@ class Watch {
   size_t unseen_ = 0;
   absl::btree_map<ServerId, uint64_t> pages_sent_;
   uint64_t pages_held_ = 0;
-  absl::flat_hash_map<ShardId, Contact> contacts_;  ///< Never iterated.
+  absl::flat_hash_map<ShardId, Contact> contacts_;  ///< Its order has no effect.
+  /// What last_to_vouch() found, which holds until that member vouches for more.
+  mutable std::pair<uint64_t, ShardId> least_vouched_;
   absl::btree_map<ServerId, Instant> heard_before_eviction_;
   absl::btree_map<uint64_t, Instant> kept_out_until_;  ///< By process.
   absl::btree_map<ShardId, Instant> offered_;

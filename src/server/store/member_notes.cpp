@@ -1,11 +1,30 @@
 #include "server/store/member_notes.h"
 
 namespace pagepool {
+namespace {
+
+// The cell is full, so the position's mark shares the word of the lease, which is then in milliseconds.
+uint64_t pack_lease(Duration lease, uint32_t mark) {
+  if (mark == 0) return static_cast<uint64_t>(lease / 1ns);
+  return uint64_t{mark} << 32U |
+         static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(lease).count());
+}
+
+uint32_t mark_in(uint64_t word) {
+  const auto high = static_cast<uint32_t>(word >> 32U);
+  return (high & kMarkBit) != 0 ? high : 0;
+}
+
+Duration lease_in(uint64_t word) {
+  return mark_in(word) != 0 ? static_cast<uint32_t>(word) * 1ms : static_cast<int64_t>(word) * 1ns;
+}
+
+}  // namespace
 
 void MemberNotes::set_standing(const Standing& standing) {
   standing_ = standing;
   const auto& [life, position] = standing.seen;
-  const auto lease = static_cast<uint64_t>(standing.longest_lease / 1ns);
+  const uint64_t lease = pack_lease(standing.longest_lease, position.mark);
   const std::array more{standing.scrubbers_place, standing.heartbeats};
   standing_cell_ = ledger_.put(
       {owner_, NoteKind::kMember, {raw(life), position.term, position.index, lease}, more}, standing_cell_);
@@ -71,8 +90,8 @@ void MemberNotes::recover(CellId cell, const Ledger::Note& note) {
   if (note.kind == NoteKind::kLineage) {
     formers_.assign({words[0], words[1]}, {static_cast<ShardId>(words[2]), kNoCell});
   } else if (words[2] >= standing_.seen.position.index && note.more_words[1] >= standing_.heartbeats) {
-    standing_ = {{LifeId{words[0]}, {words[1], words[2]}},
-                 static_cast<int64_t>(words[3]) * 1ns,
+    standing_ = {{LifeId{words[0]}, {words[1], words[2], mark_in(words[3])}},
+                 lease_in(words[3]),
                  note.more_words[0],
                  note.more_words[1]};
   }

@@ -68,7 +68,7 @@ enum class NoteKind : uint8_t {
   kMore,      ///< No note, but further words of one.
   kWrite,     ///< A WriteRecord's key, client, sequence, version and findings.
   kConflict,  ///< Likewise.
-  kMember,    ///< Life, term, index, longest read lease in ns, scrubber's place, and heartbeats.
+  kMember,    ///< Life, term, index, longest read lease and mark, scrubber's place, and heartbeats.
   kLineage,   ///< The two ends of a range, and the former replica in its placement.
   kDraft,     ///< As for kWrite, with more before and after the findings: see Drafts::add().
 };

@@ -1,5 +1,6 @@
-"""A snapshot of a running server, as a hypervisor would take it, but for its registers and its sockets."""
+"""A snapshot of a running daemon, as a hypervisor would take it, but for its sockets."""
 
+import ctypes
 import os
 import re
 from pathlib import Path
@@ -8,6 +9,22 @@ from tests.faults.harness.process import Process
 from tests.faults.harness.waiting import log
 
 LARGEST_MAPPING = 16 << 20  # Larger private ones are only reserved.
+PTRACE_DETACH, PTRACE_GETREGSET, PTRACE_SETREGSET, PTRACE_SEIZE = 17, 0x4204, 0x4205, 0x4206
+GENERAL_REGISTERS, ANY_THREAD = 1, 0x40000000
+LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def ptrace(request: int, thread: int, address: int = 0, data: int = 0) -> None:
+    if LIBC.ptrace(request, thread, ctypes.c_void_p(address), ctypes.c_void_p(data)) != 0:
+        raise OSError(ctypes.get_errno(), f"ptrace {request:#x} of {thread}")
+
+
+def copy_registers(request: int, paused_thread: int, registers: bytearray) -> None:
+    span = (ctypes.c_size_t * 2)(ctypes.addressof(ctypes.c_char.from_buffer(registers)), len(registers))
+    ptrace(PTRACE_SEIZE, paused_thread)
+    os.waitpid(paused_thread, ANY_THREAD)
+    ptrace(request, paused_thread, GENERAL_REGISTERS, ctypes.addressof(span))
+    ptrace(PTRACE_DETACH, paused_thread)
 
 
 def waiting_places(process: Process) -> list[list[str]] | None:
@@ -30,6 +47,9 @@ class Image:
         self.process = paused
         self.places = waiting_places(paused)
         self.descriptors = descriptors(paused)
+        self.registers = {int(task.name): bytearray(1024) for task in (paused.proc / "task").iterdir()}
+        for thread, registers in self.registers.items():
+            copy_registers(PTRACE_GETREGSET, thread, registers)
         names = re.findall(r"(?m) rw-s .* (/\S+/shard-\d+)$", (paused.proc / "maps").read_text())
         self.files = {Path(name): Path(name).read_bytes() for name in set(names)}
         with (paused.proc / "mem").open("rb", 0) as memory:
@@ -47,6 +67,8 @@ class Image:
         return all(same)
 
     def put_back(self) -> None:
+        for thread, registers in self.registers.items():
+            copy_registers(PTRACE_SETREGSET, thread, registers)
         with (self.process.proc / "mem").open("r+b", 0) as memory:
             for address, data in self.memory.items():
                 os.pwrite(memory.fileno(), data, address)

@@ -18,9 +18,10 @@ struct PoolShape {
   uint32_t virtual_percent = 0;  ///< The share of computers whose clocks can stop.
   uint32_t zones = 0;            ///< Zero gives each server its own.
   uint64_t shard_capacity_pages = uint64_t{1} << 20U;
-  bool link_trials = false;       ///< Without limited ports, a trial would never find a queue.
-  Work shard_work;                ///< By default a shard takes no time.
-  Levels first_levels = kLevels;  ///< Of each directory's first start. The pool is made at their newest.
+  bool link_trials = false;        ///< Without limited ports, a trial would never find a queue.
+  Work shard_work;                 ///< By default a shard takes no time.
+  Levels first_levels = kLevels;   ///< Of each directory's first start. The pool is made at their newest.
+  bool tapes_directories = false;  ///< Their first starts can go back to an image in which they run.
 };
 
 /// One start of a memory server.

@@ -39,6 +39,10 @@ void Tape::call(std::function<void()> step) {
   if (!ended_) steps_.push_back(std::move(step));
 }
 
+void Tape::call(std::function<void(Instant now)> step, Instant now) {
+  call([this, step = std::move(step), now] { step(now - clock_behind_); });
+}
+
 uint64_t Tape::ask(const std::function<uint64_t()>& question) {
   if (!is_muted_) return ended_ ? question() : answers_.emplace_back(question());
   POOL_CHECK(!answers_.empty(), "{} does not repeat its past", actor_.name());
@@ -85,9 +89,8 @@ size_t Tape::TapedNetwork::backlog(LinkId link) const {
   return tape_.ask([&] { return tape_.actor_.backlog(link); });
 }
 
-uint64_t Tape::TapedNetwork::draw_secret() {
-  return tape_.ask([&] { return tape_.actor_.draw_secret(); });
-}
+// The system's generator goes back with the image.
+uint64_t Tape::TapedNetwork::draw_secret() { return ++secrets_; }
 
 void Tape::TapedNetwork::note(std::string_view event) {
   if (!tape_.is_muted_) tape_.actor_.note(event);

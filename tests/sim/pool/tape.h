@@ -18,6 +18,10 @@ class Tape final : public Machine {
   [[nodiscard]] Network& new_network() { return network_.emplace(*this); }
   void insert(Machine& machine) { machine_ = &machine; }
 
+  /// For any other input to the machine.
+  void call(std::function<void(Instant now)> step, Instant now);
+  [[nodiscard]] bool is_playing() const { return is_muted_; }
+
   void end();
   /// Replaces the machine by `remake`, and plays the tape to it. Call it on the actor's thread.
   void go_back(const std::function<void()>& remake, bool links_survive, bool clock_goes_back);
@@ -44,6 +48,7 @@ class Tape final : public Machine {
    private:
     Tape& tape_;
     std::vector<std::byte> unsent_;
+    uint64_t secrets_ = 0;
   };
 
   void call(std::function<void()> step);

@@ -53,6 +53,7 @@ class MonthStudy {
     uint64_t event_bytes = 0;  // The log of events starts empty, and has a bound of its own.
     std::map<std::string, size_t> events;
     large_.table().describe([&](const Change& change) {
+      if (std::holds_alternative<Mark>(change)) return;  // Likewise.
       const auto* event = std::get_if<EventRecord>(&change);
       (event != nullptr ? event_bytes : bytes) += encode_change(change).size();
       if (event != nullptr) ++events[event->kind];
@@ -60,6 +61,7 @@ class MonthStudy {
     POOL_CHECK(
         std::ranges::all_of(events, [](const auto& kind) { return kind.second <= kMostEventsOfAKind; }),
         "the log of events has no bound");
+    POOL_CHECK(large_.table().marks().in_order().size() <= Marks::kKept * 5 / 4, "old marks are kept");
     return {{"table_runs", large_.table().runs().size()},
             {"table_bytes", bytes},
             {"event_bytes", event_bytes},
