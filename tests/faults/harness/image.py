@@ -8,7 +8,7 @@ from pathlib import Path
 from tests.faults.harness.process import Process
 from tests.faults.harness.waiting import log
 
-LARGEST_MAPPING = 16 << 20  # Larger private ones are only reserved.
+LARGEST_MAPPING = 64 << 20  # A thread's heap in glibc. Larger private ones are only reserved.
 PTRACE_DETACH, PTRACE_GETREGSET, PTRACE_SETREGSET, PTRACE_SEIZE = 17, 0x4204, 0x4205, 0x4206
 GENERAL_REGISTERS, ANY_THREAD = 1, 0x40000000
 LIBC = ctypes.CDLL(None, use_errno=True)
