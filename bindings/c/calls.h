@@ -6,6 +6,10 @@
 #include "pagepool/pagepool.h"
 #include "pagepool/pagepool.hpp"
 
+struct pagepool_client : pagepool::Client {
+  using Client::Client;
+};
+
 namespace pagepool::c {
 
 /// Keeps the cause for pagepool_last_error().

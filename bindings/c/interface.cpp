@@ -9,10 +9,6 @@
 #include "pagepool/pagepool.h"
 #include "pagepool/pagepool.hpp"
 
-struct pagepool_client : pagepool::Client {
-  using Client::Client;
-};
-
 namespace {
 
 using pagepool::Error;

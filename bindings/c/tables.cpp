@@ -72,6 +72,13 @@ pagepool::Field field_from(const pagepool_field& field) {
           static_cast<pagepool::Field::Rule>(std::min(field.rule, 255U)), field.count};
 }
 
+std::vector<pagepool::Field> fields_from(const pagepool_field* fields, size_t count) {
+  std::vector<pagepool::Field> all;
+  for (const pagepool_field& field : std::span(required(fields, "fields"), count))
+    all.push_back(field_from(field));
+  return all;
+}
+
 template <typename Open>
 pagepool_status give_table(pagepool_table** table, const Open& open) {
   return guarded([&] {
@@ -96,11 +103,9 @@ pagepool_status pagepool_table_create_with_fields(const char* name, const char* 
                                                   const pagepool_field* fields, size_t field_count,
                                                   const pagepool_options* options, pagepool_table** table) {
   return give_table(table, [&] {
-    std::vector<pagepool::Field> all;
-    for (const pagepool_field& field : std::span(required(fields, "fields"), field_count))
-      all.push_back(field_from(field));
     return pagepool::HashTable::create_with_fields(required(name, "name"), required(input, "input"),
-                                                   shape_from(shape), all, options_from(options));
+                                                   shape_from(shape), fields_from(fields, field_count),
+                                                   options_from(options));
   });
 }
 
@@ -115,6 +120,33 @@ pagepool_status pagepool_table_open_any(const char* name, const pagepool_options
                                         pagepool_table** table) {
   return give_table(
       table, [&] { return pagepool::HashTable::open_any(required(name, "name"), options_from(options)); });
+}
+
+pagepool_status pagepool_create_table(pagepool_client* client, const char* name, const char* input,
+                                      const pagepool_table_shape* shape, const pagepool_field* fields,
+                                      size_t field_count, pagepool_table** table) {
+  return give_table(table, [&] {
+    required(client, "client");
+    required(name, "name");
+    required(input, "input");
+    if (field_count == 0) return pagepool::HashTable::create(*client, name, input, shape_from(shape));
+    return pagepool::HashTable::create_with_fields(*client, name, input, shape_from(shape),
+                                                   fields_from(fields, field_count));
+  });
+}
+
+pagepool_status pagepool_open_table(pagepool_client* client, const char* name, const char* input,
+                                    pagepool_table** table) {
+  return give_table(table, [&] {
+    return pagepool::HashTable::open(*required(client, "client"), required(name, "name"),
+                                     required(input, "input"));
+  });
+}
+
+pagepool_status pagepool_open_any_table(pagepool_client* client, const char* name, pagepool_table** table) {
+  return give_table(table, [&] {
+    return pagepool::HashTable::open_any(*required(client, "client"), required(name, "name"));
+  });
 }
 
 pagepool_status pagepool_table_adopt(pagepool_table* table, const char* input, uint32_t writers) {

@@ -71,6 +71,14 @@ pagepool_status pagepool_table_open_for(const char* name, const char* input, con
 /* Opens whichever table has that name now. It gives no writer. */
 pagepool_status pagepool_table_open_any(const char* name, const pagepool_options* options,
                                         pagepool_table** table);
+/* The same through the program's own client, which must stay open until the table and its writers are closed.
+ * They leave it to the program to renew its lease. A table without fields has a `field_count` of 0. */
+pagepool_status pagepool_create_table(pagepool_client* client, const char* name, const char* input,
+                                      const pagepool_table_shape* shape, const pagepool_field* fields,
+                                      size_t field_count, pagepool_table** table);
+pagepool_status pagepool_open_table(pagepool_client* client, const char* name, const char* input,
+                                    pagepool_table** table);
+pagepool_status pagepool_open_any_table(pagepool_client* client, const char* name, pagepool_table** table);
 /* Says what a table of release 0.5.0 or before holds. The handle, which no other thread may be using, then
  * gives writers. */
 pagepool_status pagepool_table_adopt(pagepool_table* table, const char* input, uint32_t writers);

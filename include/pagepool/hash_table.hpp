@@ -76,7 +76,7 @@ class PageArray {
 /// A table holds one input, of which each of its writers has a share. It is whole once they have all
 /// finished. Until then look_up(), scan() and seal() throw `conflict`, and name the writers that have not.
 ///
-/// Its calls wait out drains and failovers, and renew a lease that has lapsed. They throw Error if they
+/// Its calls wait out drains and failovers, and renew a lapsed lease of their own. They throw Error if they
 /// cannot go on, which leaves the table sound: make the call again, or let a successor resume. `no_space`
 /// means that the table must grow and the pool has no room.
 class HashTable {
@@ -106,6 +106,15 @@ class HashTable {
   static HashTable open(std::string_view name, std::string_view input, const Options& options = {});
   /// Opens whichever table has that name now, even one that another job has made. It gives no writer.
   static HashTable open_any(std::string_view name, const Options& options = {});
+  /// The same four through the program's own client, which must outlive the table's handles and writers. They
+  /// use its cache, and a fence of it stops them. They never renew its lease: a call throws `lease_expired`,
+  /// and can be made again after Client::renew().
+  static HashTable create(Client& client, std::string_view name, std::string_view input,
+                          const TableShape& shape);
+  static HashTable create_with_fields(Client& client, std::string_view name, std::string_view input,
+                                      const TableShape& shape, const std::vector<Field>& fields);
+  static HashTable open(Client& client, std::string_view name, std::string_view input);
+  static HashTable open_any(Client& client, std::string_view name);
   /// The same four in `pages`, which has at least one page.
   static HashTable create(std::shared_ptr<PageArray> pages, std::string_view input, const TableShape& shape);
   static HashTable create_with_fields(std::shared_ptr<PageArray> pages, std::string_view input,
@@ -146,7 +155,8 @@ class HashTable {
   /// together share the work.
   void seal() const;
 
-  /// As Client::limit_cache(), where the default is 1 GiB. This and drop() need a region of the table's own.
+  /// Client::limit_cache() of its client. One of its own has 1 GiB by default. This and drop() need a region
+  /// of the table's own.
   void limit_cache(std::size_t bytes) const;
   /// Discards the table for every task.
   void drop() const;

@@ -3,7 +3,7 @@ pagepool_test(interfaces assembler pagepool_block_device pagepool_test_support)
 # Python, nbdkit and outside projects cannot load a sanitized library.
 set(scripts assembler)
 if(NOT PAGEPOOL_SANITIZE)
-  list(APPEND scripts agent clean_graph guide key_types manual memory_limit nbd package python python_local python_numpy python_retries python_small python_table slurm_script source table_edits table_inputs)
+  list(APPEND scripts agent clean_graph guide key_types manual memory_limit nbd package python python_local python_numpy python_retries python_small python_table slurm_script source table_clients table_edits table_inputs)
 endif()
 
 # They are long, so they start first. Those that compile keep to a few cores, since other tests have deadlines.

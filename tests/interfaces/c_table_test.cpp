@@ -5,10 +5,45 @@
 #include <utility>
 
 #include "pagepool/hash_table.h"
+#include "pagepool/pagepool.hpp"
 #include "tests/support/local_pool.h"
 
 namespace pagepool {
 namespace {
+
+TEST(TableFromC, UsesTheProgramsClient) {
+  const LocalPool pool({"--servers", "2", "--memory", "64MiB"});
+  const std::string config = pool.config();
+  const pagepool_options options{.config = config.c_str()};
+  pagepool_client* client = nullptr;
+  ASSERT_EQ(pagepool_connect(&options, &client), PAGEPOOL_OK);
+  const pagepool_table_shape shape{.key_size = 3, .value_size = 4, .counts = true, .writers = 1};
+  const pagepool_field field{"most", PAGEPOOL_U32, PAGEPOOL_RULE_MAX, 1};
+  std::array<pagepool_table*, 4> tables{};
+  auto& [counts, records, named, any] = tables;
+  EXPECT_EQ(pagepool_create_table(nullptr, "counts", "liver", &shape, nullptr, 0, &counts), PAGEPOOL_INVALID);
+  ASSERT_EQ(pagepool_create_table(client, "counts", "liver", &shape, nullptr, 0, &counts), PAGEPOOL_OK);
+  ASSERT_EQ(pagepool_create_table(client, "records", "liver", &shape, &field, 1, &records), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_open_table(client, "counts", "kidney", &named), PAGEPOOL_EXISTS);
+  ASSERT_EQ(pagepool_open_table(client, "counts", "liver", &named), PAGEPOOL_OK);
+  ASSERT_EQ(pagepool_open_any_table(client, "records", &any), PAGEPOOL_OK);
+  pagepool_field found{};
+  ASSERT_EQ(pagepool_table_get_field(any, 0, &found), PAGEPOOL_OK);
+  EXPECT_STREQ(found.name, "most");
+
+  pagepool_writer* writer = nullptr;
+  ASSERT_EQ(pagepool_writer_take(counts, 0, &writer), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_add(writer, "ATGATG", nullptr, 2, 1), PAGEPOOL_OK);
+  EXPECT_EQ(pagepool_writer_close(writer), PAGEPOOL_OK);
+  uint32_t count = 0;
+  EXPECT_EQ(pagepool_table_look_up_stored(named, "ATG", 1, &count, nullptr), PAGEPOOL_OK);
+  EXPECT_EQ(count, 2);
+  uint64_t id = 0;
+  ASSERT_EQ(pagepool_client_id(client, &id), PAGEPOOL_OK);
+  EXPECT_EQ(Client({.config = config}).id(), id + 1);
+  for (pagepool_table* table : tables) pagepool_table_close(table);
+  pagepool_close(client);
+}
 
 TEST(TableFromC, CountsResumesAndIsReadSealed) {
   const LocalPool pool({"--servers", "2", "--memory", "64MiB"});

@@ -183,3 +183,45 @@ def test_a_pickled_region_is_the_same_one_or_refused(pool):
             pickle.loads(pickled)
     with pagepool.Client(pool.config, name="task") as client, pytest.raises(pagepool.Invalid, match="fence"):
         pickle.dumps(client.open_region("pickled"))
+
+
+def test_a_region_ends_with_its_block_and_leaves_its_client_and_pages(pool):
+    with pagepool.Client(pool.config, timeout=60) as client:
+        with client.create_region("block", 1) as region:
+            add_one(region)
+        for use in (add_one, pickle.dumps, pagepool.Region.seal):
+            with pytest.raises(pagepool.Invalid, match="region is closed"):
+                use(region)
+        assert add_one(client.open_region("block")) == 1
+
+
+def test_floats_come_back_as_floats_to_every_handle(create, pool):
+    table = create(dtype=float, counts=False)
+    with table.writer(0) as writer:
+        writer.insert([1, 2], [0.5, 7], position=1)
+        writer.insert([2], numpy.array([-2.25], "f4"), position=2)
+        with pytest.raises(pagepool.Invalid, match="takes insert"):
+            writer.add([1], position=3)
+        writer.finish()
+    other = pagepool.HashTable.open_any(table.name, config=pool.config)
+    assert other.look_up([1, 2, 3]).tolist() == [0.5, -2.25, 0]
+    assert other.scan()[1].dtype == float and other.fields == []
+    with pytest.raises(pagepool.Exists, match="f64"):
+        create(dtype="i8", counts=False)
+
+
+def test_rows_of_floats_are_summed(create):
+    table = create(dtype="2f4")
+    with table.writer(0) as writer:
+        writer.add([1, 1, 2], [[0.5, 1], [0.25, -3], [4, 4]], position=1)
+        writer.add([2], position=2)
+    assert table.look_up_stored([1, 2]).tolist() == [[0.75, -2], [5, 5]]
+    assert table.scan_stored()[1].shape == (2, 2)
+
+
+def test_floats_are_retained_by_their_value(create):
+    table = create(dtype="f4")
+    with table.writer(0) as writer:
+        writer.add([1, 2], [-0.5, 0.5], position=1)
+        writer.retain(at_least=0, position=2)
+    assert table.scan_stored()[0].tolist() == [2]

@@ -16,21 +16,29 @@ using FieldTuple = std::tuple<std::string, uint8_t, uint8_t, uint32_t>;
 /// A double alone would round large integers.
 using Bound = std::variant<int64_t, uint64_t, double>;
 
-Options table_options(std::string config, int64_t timeout_us) {
-  return {.config = std::move(config), .timeout = std::chrono::microseconds(timeout_us)};
+/// The program's client, or else what one of the table's own needs: the pool's file, a timeout and a job.
+using Way = std::variant<std::tuple<std::string, int64_t, std::string>, Client*>;
+
+Options options_for(const Way& way) {
+  const auto& [config, timeout_us, job] = std::get<0>(way);
+  return {.config = config, .timeout = std::chrono::microseconds(timeout_us), .job = job};
 }
 
 Holder<HashTable> hold(HashTable table) { return Holder<HashTable>(new HashTable(std::move(table))); }
 
-Holder<HashTable> create_table(const std::string& name, const std::string& input, const TableShape& shape,
-                               const std::optional<std::vector<FieldTuple>>& given, std::string config,
-                               int64_t timeout_us) {
-  const Options options = table_options(std::move(config), timeout_us);
-  if (!given) return hold(HashTable::create(name, input, shape, options));
+Holder<HashTable> create_table(const Way& way, const std::string& name, const std::string& input,
+                               const TableShape& shape, const std::optional<std::vector<FieldTuple>>& given) {
+  const auto* client = std::get_if<Client*>(&way);
+  if (!given) {
+    return hold(client != nullptr ? HashTable::create(**client, name, input, shape)
+                                  : HashTable::create(name, input, shape, options_for(way)));
+  }
   std::vector<Field> fields;
   for (const auto& [field, type, rule, count] : *given)
     fields.push_back({field, Field::Type{type}, Field::Rule{rule}, count});
-  return hold(HashTable::create_with_fields(name, input, shape, fields, options));
+  return hold(client != nullptr
+                  ? HashTable::create_with_fields(**client, name, input, shape, fields)
+                  : HashTable::create_with_fields(name, input, shape, fields, options_for(way)));
 }
 
 std::vector<FieldTuple> fields_of(const HashTable& table) {
@@ -40,13 +48,16 @@ std::vector<FieldTuple> fields_of(const HashTable& table) {
   return all;
 }
 
-Holder<HashTable> open_table(const std::string& name, const std::string& input, std::string config,
-                             int64_t timeout_us) {
-  return hold(HashTable::open(name, input, table_options(std::move(config), timeout_us)));
+Holder<HashTable> open_table(const Way& way, const std::string& name, const std::string& input) {
+  const auto* client = std::get_if<Client*>(&way);
+  return hold(client != nullptr ? HashTable::open(**client, name, input)
+                                : HashTable::open(name, input, options_for(way)));
 }
 
-Holder<HashTable> open_any_table(const std::string& name, std::string config, int64_t timeout_us) {
-  return hold(HashTable::open_any(name, table_options(std::move(config), timeout_us)));
+Holder<HashTable> open_any_table(const Way& way, const std::string& name) {
+  const auto* client = std::get_if<Client*>(&way);
+  return hold(client != nullptr ? HashTable::open_any(**client, name)
+                                : HashTable::open_any(name, options_for(way)));
 }
 
 Holder<HashTable> adopt(const HashTable& table, const std::string& input, uint32_t writers) {
@@ -165,6 +176,7 @@ Holder<GuardedWriter> take_writer(const HashTable& table, uint32_t number) {
 
 void declare_tables(py::module_& module) {
   const py::call_guard<Waiting> waits;
+  const py::keep_alive<0, 1> keeps_client;
   py::class_<TableShape>(module, "TableShape")
       .def(py::init<uint32_t, uint32_t, bool, uint32_t, uint32_t, uint64_t>())
       .def_readonly("key_size", &TableShape::key_size)
@@ -187,17 +199,17 @@ void declare_tables(py::module_& module) {
       .def("is_finished", &GuardedWriter::is_finished);
 
   py::class_<HashTable, Holder<HashTable>>(module, "HashTable")
-      .def_static("create", &create_table, waits)
-      .def_static("open", &open_table, waits)
-      .def_static("open_any", &open_any_table, waits)
-      .def("adopt", &adopt, waits)
+      .def_static("create", &create_table, waits, keeps_client)
+      .def_static("open", &open_table, waits, keeps_client)
+      .def_static("open_any", &open_any_table, waits, keeps_client)
+      .def("adopt", &adopt, waits, keeps_client)
       .def("input", &HashTable::input)
       .def("shape", &HashTable::shape)
       .def("fields", &fields_of)
       .def("count_keys", &HashTable::count_keys, waits)
       .def("count_keys_stored", &HashTable::count_keys_stored, waits)
       .def("merge", &HashTable::merge, waits)
-      .def("writer", &take_writer)
+      .def("writer", &take_writer, keeps_client)
       .def("look_up", &look_up<&HashTable::look_up>)
       .def("look_up_stored", &look_up<&HashTable::look_up_stored>)
       .def("scan", &scan<&HashTable::scan>, waits)

@@ -163,6 +163,8 @@ class Client:
             Client, os.fsdecode(_pinned(config)), timeout=timeout,
             directory_timeout=directory_timeout, max_in_flight=max_in_flight,
             job=job)
+        self._table_way = (
+            _pinned(config), _microseconds(timeout), _encoded(job))
 
     def __enter__(self) -> Client:
         return self
@@ -171,7 +173,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Leaves the pool, as soon as no other thread is in a call."""
+        """Leaves the pool, once no other thread's call or table uses it."""
         self._open = None
 
     @property
@@ -284,6 +286,16 @@ class Client:
         raise failure.pop()  # A variable would tie it to its own traceback.
 
 
+class _NoClient(Client):
+    """What a region has once it is closed."""
+
+    def __init__(self) -> None:
+        pass
+
+    def _connection(self) -> _native.Client:
+        raise Invalid("the region is closed")
+
+
 def _open_again(connect: Callable[[], Client], name: str, id: int) -> Region:
     region = connect().open_region(name)
     if region._region.id != id:
@@ -314,8 +326,20 @@ class Region:
         self.name = _name_of(region)
         self.pages = region.pages
 
+    def __enter__(self) -> Region:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Frees this handle, and a client that only it uses. The pages stay."""
+        self._client = _NoClient()
+
     def __reduce__(self) -> tuple[Any, ...]:
         """Each copy connects a client of its own, with the same options."""
+        if isinstance(self._client, _NoClient):
+            raise Invalid("the region is closed")
         if self._client._connect_again is None:
             raise Invalid("a region of a client that has a name cannot be "
                           "pickled, since a takeover would not fence its copy")

@@ -128,23 +128,21 @@ class Writer:
     def is_finished(self) -> bool: ...
 
 
+_Way = tuple[bytes, int, bytes] | Client
+
+
 class HashTable:
     @staticmethod
     def create(
-        name: bytes, input: bytes, shape: TableShape,
-        fields: list[tuple[str, int, int, int]] | None, config: bytes,
-        timeout_us: int,
+        way: _Way, name: bytes, input: bytes, shape: TableShape,
+        fields: list[tuple[str, int, int, int]] | None,
     ) -> "HashTable": ...
 
     @staticmethod
-    def open(
-        name: bytes, input: bytes, config: bytes, timeout_us: int,
-    ) -> "HashTable": ...
+    def open(way: _Way, name: bytes, input: bytes) -> "HashTable": ...
 
     @staticmethod
-    def open_any(
-        name: bytes, config: bytes, timeout_us: int,
-    ) -> "HashTable": ...
+    def open_any(way: _Way, name: bytes) -> "HashTable": ...
     def adopt(self, input: bytes, writers: int) -> "HashTable": ...
     def input(self) -> str: ...
     def shape(self) -> TableShape: ...

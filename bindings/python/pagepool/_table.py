@@ -11,11 +11,13 @@ from typing import Any, NamedTuple
 
 from . import _fields, _native
 from ._arrays import numpy as _numpy
-from ._client import _encoded, _microseconds, _pinned
+from ._client import Client, _encoded, _microseconds, _pinned
 from ._errors import Exists, Invalid
 
 _INTEGER_SIZES = (1, 2, 4, 8)
 _PIECE_BYTES = 8 << 20
+#: A table that has only a dtype stores that as a field of this name.
+_SOLE_FIELD = "value_"
 
 
 def _input(name: str) -> bytes:
@@ -111,25 +113,33 @@ def _bound(value: float) -> int | float:
 
 
 class _Options(NamedTuple):
-    """What it takes to open a table again."""
+    """What it takes to open a table again, with a client of its own."""
     name: str
-    config: bytes
-    timeout_us: int
+    way: tuple[bytes, int, bytes] | None
 
-    @staticmethod
-    def of(
-        name: str, config: str | os.PathLike[str], timeout: float,
-    ) -> _Options:
-        return _Options(name, _pinned(config), _microseconds(timeout))
+
+def _way(
+    name: str, client: Client | None, config: str | os.PathLike[str],
+    timeout: float | None,
+) -> tuple[tuple[bytes, int, bytes] | _native.Client, _Options]:
+    if client is None:
+        patience = _microseconds(60 if timeout is None else timeout)
+        way = _pinned(config), patience, b""
+        return way, _Options(name, way)
+    if not isinstance(client, Client):
+        raise Invalid(f"`client` must be a Client, unlike {client!r}")
+    if config or timeout is not None:
+        raise Invalid("a table has the config and the timeout of its `client`")
+    return client._connection(), _Options(
+        name, client._table_way if client._connect_again else None)
 
 
 def _open_again(options: _Options, input: str, may_write: bool) -> HashTable:
     """A table that has taken the name since must hold the same input."""
-    name, config = _encoded(options.name), options.config
-    table = (
-        _native.HashTable.open(name, _input(input), config, options.timeout_us)
-        if may_write
-        else _native.HashTable.open_any(name, config, options.timeout_us))
+    assert options.way
+    name = _encoded(options.name)
+    table = (_native.HashTable.open(options.way, name, _input(input))
+             if may_write else _native.HashTable.open_any(options.way, name))
     if table.input() != input:
         raise Exists(f'the table now holds the input "{table.input()}", and '
                      f'not "{input}"')
@@ -149,8 +159,8 @@ class HashTable:
 
     An array has an item or a row for each key or value. Integers of another
     size are converted if they fit. What comes back has the table's `dtype`:
-    records if it has fields, and otherwise unsigned integers, or for other
-    sizes raw items, which view() turns into any dtype.
+    the one that it was made with, or records if it has fields. Otherwise it is
+    unsigned integers, or for other sizes raw items, which view() converts.
     """
 
     def __init__(
@@ -164,8 +174,11 @@ class HashTable:
         self.key_size = table.shape().key_size
         self.value_size = table.shape().value_size
         self.writers = table.shape().writers
-        self.fields = _fields.described(table.fields())
         self._fields = table.fields()
+        fields = _fields.described(self._fields)
+        is_plain = [field[0] for field in fields] == [_SOLE_FIELD]
+        self._sole_rule = fields[0][2] if is_plain else ""
+        self.fields = [] if is_plain else fields
 
     def __enter__(self) -> HashTable:
         return self
@@ -174,6 +187,9 @@ class HashTable:
         self.close()
 
     def __reduce__(self) -> tuple[Any, ...]:
+        if self._options.way is None:
+            raise Invalid("a table of a client that has a name cannot be "
+                          "pickled, since a takeover would not fence its copy")
         return _open_again, (self._options, self.input, self._may_write)
 
     def close(self) -> None:
@@ -183,9 +199,15 @@ class HashTable:
     @cached_property
     def dtype(self) -> Any:
         """Of the values that come back."""
+        if self._sole_rule:
+            return self._record_dtype[_SOLE_FIELD]
         if self._fields:
-            return _fields.dtype_of(self._fields)
+            return self._record_dtype
         return _numpy().dtype(_dtype(self.value_size))
+
+    @cached_property
+    def _record_dtype(self) -> Any:
+        return _fields.dtype_of(self._fields)
 
     @property
     def _table(self) -> _native.HashTable:
@@ -200,7 +222,8 @@ class HashTable:
         value_size: int = 8, counts: bool = True,
         fields: Iterable[tuple[str, Any, str]] | None = None,
         neighbour_bits: int = 0, expected_keys: int = 0,
-        config: str | os.PathLike[str] = "", timeout: float = 60,
+        config: str | os.PathLike[str] = "", timeout: float | None = None,
+        client: Client | None = None, dtype: Any = None,
     ) -> HashTable:
         """Makes the table, or joins it if another task has.
 
@@ -211,11 +234,21 @@ class HashTable:
 
         `fields` takes the place of `value_size` and `counts`. Each is a name,
         a dtype, and a rule: "add", "min", "max", "or", "first" or "last".
+
+        `dtype` takes the place of `value_size`, for counts or values that are
+        floats or signed integers, or rows of them. The table remembers it.
+
+        With the program's `client` it connects none of its own. Its calls
+        then raise LeaseExpired, and can be made again after client.renew().
         """
+        if dtype is not None:
+            if fields is not None:
+                raise Invalid("give a table `fields` or a `dtype`, not both")
+            fields = [(_SOLE_FIELD, dtype, "add" if counts else "last")]
         native = None if fields is None else _fields.native_fields(fields)
         if native is not None:
             value_size = _fields.dtype_of(native).itemsize
-        options = _Options.of(name, config, timeout)
+        way, options = _way(name, client, config, timeout)
         shape = _native.TableShape(
             _number(key_size, 32, "key_size"),
             _number(value_size, 32, "value_size"), counts,
@@ -223,30 +256,28 @@ class HashTable:
             _number(neighbour_bits, 32, "neighbour_bits"),
             _number(expected_keys, 64, "expected_keys"))
         return cls(_native.HashTable.create(
-            _encoded(name), _input(input), shape, native, options.config,
-            options.timeout_us), options, may_write=True)
+            way, _encoded(name), _input(input), shape, native,
+        ), options, may_write=True)
 
     @classmethod
     def open(
         cls, name: str, *, input: str, config: str | os.PathLike[str] = "",
-        timeout: float = 60,
+        timeout: float | None = None, client: Client | None = None,
     ) -> HashTable:
         """Raises NoRegion if there is no table, or Exists if another's."""
-        options = _Options.of(name, config, timeout)
-        return cls(_native.HashTable.open(
-            _encoded(name), _input(input), options.config, options.timeout_us,
-        ), options, may_write=True)
+        way, options = _way(name, client, config, timeout)
+        table = _native.HashTable.open(way, _encoded(name), _input(input))
+        return cls(table, options, may_write=True)
 
     @classmethod
     def open_any(
         cls, name: str, *, config: str | os.PathLike[str] = "",
-        timeout: float = 60,
+        timeout: float | None = None, client: Client | None = None,
     ) -> HashTable:
         """Opens whichever table has that name now. It gives no writer."""
-        options = _Options.of(name, config, timeout)
-        return cls(_native.HashTable.open_any(
-            _encoded(name), options.config, options.timeout_us,
-        ), options, may_write=False)
+        way, options = _way(name, client, config, timeout)
+        table = _native.HashTable.open_any(way, _encoded(name))
+        return cls(table, options, may_write=False)
 
     def adopt(self, *, input: str, writers: int) -> HashTable:
         """Says what a table of release 0.5.0 or before holds, and opens it.
@@ -402,6 +433,9 @@ class Writer:
 
     def add(self, keys: Any, amounts: Any = None, *, position: int) -> None:
         """Adds its amount, or else 1, to the count of each key."""
+        if self._table._sole_rule:
+            return self._give(
+                "add", keys, 1 if amounts is None else amounts, position)
         keys = _items(keys, self._table.key_size, "a key")
         position = _number(position, 64, "a position")
         if amounts is None:
@@ -411,6 +445,8 @@ class Writer:
 
     def insert(self, keys: Any, values: Any = (), *, position: int) -> None:
         """Gives each key its value. Of two, the one stored later stays."""
+        if self._table._sole_rule:
+            return self._give("last", keys, values, position)
         self._writer.insert(_items(keys, self._table.key_size, "a key"),
                             _items(values, self._table.value_size, "a value"),
                             _number(position, 64, "a position"))
@@ -424,9 +460,19 @@ class Writer:
         """
         if not self._table.fields:
             raise Invalid("only a table with fields takes update()")
+        self._update(keys, values, position)
+
+    def _give(self, rule: str, keys: Any, values: Any, position: int) -> None:
+        if rule != self._table._sole_rule:
+            raise Invalid("a table of values takes insert(), not add()"
+                          if rule == "add" else
+                          "a table of counts takes add(), not insert()")
+        self._update(keys, {_SOLE_FIELD: values}, position)
+
+    def _update(self, keys: Any, values: Any, position: int) -> None:
         keys = _items(keys, self._table.key_size, "a key")
         records, names = _fields.records_of(
-            values, self._table.dtype, len(keys))
+            values, self._table._record_dtype, len(keys))
         self._writer.update(
             keys, records, _number(position, 64, "a position"), names)
 
@@ -444,6 +490,8 @@ class Writer:
         It goes for the keys of all writers, as the table stands when this is
         stored. So one writer calls it, between two barriers.
         """
+        if self._table._sole_rule and not field:
+            field = _SOLE_FIELD
         self._writer.retain(field, _bound(at_least), _bound(at_most),
                             _number(position, 64, "a position"))
 
