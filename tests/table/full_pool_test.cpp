@@ -56,5 +56,25 @@ TEST_F(TableInAFullPool, RoomComesAtEveryStepOfALookUpAndOthersUseTheLogAgain) {
   }
 }
 
+// The other's merge needs no room, so it neither doubles the table nor ends the round.
+TEST(PrivateViewOfATable, AMarkThatAnotherRaisesVouchesForNoBucketThatWasCopiedBefore) {
+  FakeRegion region;
+  make_tiny_table(region);
+  const std::vector<LongKey> keys{{1}, {2}, {3}, {4}, {5}, {6}};
+  store(open_in(region).writer(0), keys, 1);
+  for (uint64_t step = 1, steps = 1; steps >= step - 1; ++step) {
+    FakeRegion shared = region;
+    steps = 0;
+    const hashing::Storage storage(pages_of(shared, [&] {
+      if (++steps == step) open_in(shared).merge();
+      return false;
+    }));
+    hashing::Reader reader(hashing::private_view_of(storage, 1000));
+    std::vector<uint64_t> counts(keys.size());
+    reader.look_up(std::as_bytes(std::span(keys)), std::as_writable_bytes(std::span(counts)), {}, false);
+    ASSERT_THAT(counts, testing::Each(1)) << "at step " << step;
+  }
+}
+
 }  // namespace
 }  // namespace pagepool
