@@ -18,6 +18,7 @@
 #include "pool_memory.h"
 #include "sequences.h"
 #include "table.h"
+#include "tips.h"
 #include "walk.h"
 #include "work_queue.h"
 #include "worker.h"
@@ -115,11 +116,10 @@ std::unique_ptr<Memory> allocate(const Assembly& assembly, const std::string& na
   return std::make_unique<PoolMemory>(assembly.config, name, pages);
 }
 
-std::vector<std::string> find_contigs(const Assembly& assembly, Memory& table, const Job& job) {
+Findings share_walk(const Assembly& assembly, Memory& table, const Job& job, Walk::Goal goal) {
   // Paths differ in length, so the queue needs several chunks for each worker to even them out.
   constexpr uint64_t kChunksPerWorker = 4;
-  const auto start = Clock::now();
-  const Walk plan = Walk::plan(job, job.thresholds, assembly.workers * kChunksPerWorker);
+  const Walk plan = Walk::plan(job, job.thresholds, assembly.workers * kChunksPerWorker, goal);
   const std::string name = Walk::region_for(table.region().name);
   const std::unique_ptr<Memory> results =
       assembly.local ? allocate(assembly, name, plan.pages())
@@ -128,10 +128,27 @@ std::vector<std::string> find_contigs(const Assembly& assembly, Memory& table, c
   if (assembly.local) {
     work_in_threads(assembly, [&] { walk(table, *results); });
   } else {
-    work_in_processes(assembly, table, {"--walk"}, "walking", WorkQueue(*results, plan.chunks));
+    work_in_processes(assembly, table, {"--walk"}, goal == Walk::Goal::kTips ? "clipping" : "walking",
+                      WorkQueue(*results, plan.chunks));
   }
-  Findings paths = plan.gather(table, *results);
-  fmt::print(stderr, "{} distinct {}-mers\n", paths.totals.distinct, job.k);
+  return plan.gather(table, *results);
+}
+
+/// Returns the k-mers that it has erased. The workers only read, and have ended by then.
+std::vector<std::pair<Kmer, uint32_t>> clip(const Assembly& assembly, Memory& table, const Job& job) {
+  if (tips_in(table, job) == Tips::kKeep) return {};
+  const auto start = Clock::now();
+  const Findings tips = share_walk(assembly, table, job, Walk::Goal::kTips);
+  auto clipped = clip_tips(table, job, tips.contigs);
+  fmt::print(stderr, "clipped {} tips in {:.2f} s\n", tips.contigs.size(), seconds_since(start));
+  return clipped;
+}
+
+std::vector<std::string> find_contigs(const Assembly& assembly, Memory& table, const Job& job,
+                                      size_t clipped) {
+  const auto start = Clock::now();
+  Findings paths = share_walk(assembly, table, job, Walk::Goal::kContigs);
+  fmt::print(stderr, "{} distinct {}-mers\n", paths.totals.distinct + clipped, job.k);
   std::vector<std::string> contigs = complete_contigs(table, job, job.thresholds, std::move(paths));
   fmt::print(stderr, "walked in {:.2f} s\n", seconds_since(start));
   return contigs;
@@ -231,7 +248,7 @@ std::unique_ptr<Memory> begin(const Assembly& assembly, std::string bases) {
   job.thresholds = given_or(assembly, {});
   fmt::format_to_n(job.inputs.data(), job.inputs.size(), "{}", fmt::join(assembly.inputs, " "));
   std::unique_ptr<Memory> memory = allocate(assembly, region_name(assembly), job.pages());
-  job.start(*memory, std::move(bases));
+  job.start(*memory, std::move(bases), assembly.keeps_tips ? Tips::kKeep : Tips::kClip);
   return memory;
 }
 
@@ -251,15 +268,18 @@ void assemble(const Assembly& assembly) {
              assembly.local ? "local memory" : "region " + memory->region().name);
   count(assembly, *memory, job);
 
-  const std::vector<std::string> contigs = find_contigs(assembly, *memory, job);
+  const auto clipped = clip(assembly, *memory, job);
+  const std::vector<std::string> contigs = find_contigs(assembly, *memory, job, clipped.size());
   write_fasta(OutputFile(assembly.contigs_path), contigs);
   fmt::print(stderr, "{}\nassembled in {:.2f} s\n", summary(contigs), seconds_since(start));
 
   if (assembly.counts_path.empty()) return;
   OutputFile file(assembly.counts_path);
-  scan_table(*memory, job, [&](Kmer kmer, uint32_t count) {
+  const auto write = [&](Kmer kmer, uint32_t count) {
     file.write(fmt::format("{} {}\n", spell(kmer, job.k), count));
-  });
+  };
+  scan_table(*memory, job, write);
+  for (const auto& [kmer, count] : clipped) write(kmer, count);
   file.close();
 }
 

@@ -15,6 +15,7 @@ struct Assembly {
   std::string config;
   std::string checkpoint_folder;
   std::string restore_folder;
+  bool keeps_tips = false;
   bool local = false;
   unsigned k = 31;
   // A restored job keeps its own where these are not given.

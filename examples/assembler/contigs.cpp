@@ -14,12 +14,6 @@ namespace {
 /// own cache.
 constexpr size_t kBatchStrands = 512;
 
-std::string reverse_complement(std::string bases) {
-  std::ranges::reverse(bases);
-  for (char& base : bases) base = kBases[3 - kBases.find(base)];
-  return bases;
-}
-
 void add_circles(Memory& table, const Job& job, Thresholds thresholds, std::vector<std::string>& contigs) {
   absl::flat_hash_set<Kmer> used;
   const auto mark = [&](const std::string& bases) {

@@ -1,7 +1,8 @@
 #include "graph.h"
 
 #include <algorithm>
-#include <numeric>
+
+#include "paths.h"
 
 namespace pagepool::assembler {
 namespace {
@@ -26,20 +27,32 @@ std::optional<uint64_t> Graph::only_base(size_t first) const {
   return best;
 }
 
-std::vector<std::optional<Strand>> Graph::steps(std::span<const Strand> from) {
-  keys_.resize(8 * from.size());
+uint32_t Graph::highest(size_t first) const {
+  return std::ranges::max(std::span(counts_).subspan(first, kBases.size()));
+}
+
+void Graph::look_after(std::span<const Strand> from) {
+  keys_.resize(4 * from.size());
   counts_.resize(keys_.size());
   const unsigned k = job_.k;
   for (size_t i = 0; i < from.size(); ++i) {
-    const Strand here = from[i];
-    const Strand back = here.followed_by(0, k).flipped();  // The way back is the same whichever base follows.
-    for (uint64_t base = 0; base < kBases.size(); ++base) {
-      keys_[8 * i + base] = here.followed_by(base, k).key(k);
-      keys_[8 * i + 4 + base] = back.followed_by(base, k).key(k);
-    }
+    for (uint64_t base = 0; base < kBases.size(); ++base)
+      keys_[4 * i + base] = from[i].followed_by(base, k).key(k);
   }
-  table_.look_up(keys_, counts_);
+  table_.look_up_stored(keys_, counts_);
+}
 
+void Graph::look_around(std::span<const Strand> from) {
+  both_ways_.clear();
+  for (const Strand here : from) {
+    both_ways_.push_back(here);
+    both_ways_.push_back(here.followed_by(0, job_.k).flipped());  // It is the same whichever base follows.
+  }
+  look_after(both_ways_);
+}
+
+std::vector<std::optional<Strand>> Graph::steps(std::span<const Strand> from) {
+  look_around(from);
   std::vector<std::optional<Strand>> next(from.size());
   for (size_t i = 0; i < from.size(); ++i) {
     const std::optional<uint64_t> base = only_base(8 * i);
@@ -51,24 +64,27 @@ std::vector<std::optional<Strand>> Graph::steps(std::span<const Strand> from) {
   return next;
 }
 
-std::vector<std::string> Graph::walks(std::span<const Strand> starts) {
-  std::vector<std::string> bases;
-  for (const Strand start : starts) bases.push_back(spell(start.forward, job_.k));
-  std::vector<Strand> reached(starts.begin(), starts.end());
-  std::vector<size_t> walking(starts.size());
-  std::iota(walking.begin(), walking.end(), 0);
-  while (!reached.empty()) {
-    const std::vector<std::optional<Strand>> next = steps(reached);
-    reached.clear();
-    for (size_t i = 0; i < next.size(); ++i) {
-      const size_t walk = walking[i];
-      if (!next[i] || next[i]->forward == starts[walk].forward) continue;
-      bases[walk].push_back(kBases[next[i]->forward & 3U]);
-      walking[reached.size()] = walk;
-      reached.push_back(*next[i]);
-    }
+std::vector<std::string> Graph::walks(std::span<const Strand> starts, size_t longest) {
+  return walk_paths(starts, job_.k, longest, [this](std::span<const Strand> from) { return steps(from); });
+}
+
+std::vector<Strand> Graph::dead_ends(std::span<const Strand> among) {
+  look_after(among);
+  std::vector<Strand> ends;
+  for (size_t i = 0; i < among.size(); ++i) {
+    if (highest(4 * i) < min_count_) ends.push_back(among[i]);
   }
-  return bases;
+  return ends;
+}
+
+std::vector<bool> Graph::joins_stronger(std::span<const Strand> ends) {
+  look_around(ends);
+  std::vector<bool> joins;
+  for (size_t i = 0; i < ends.size(); ++i) {
+    joins.push_back(highest(8 * i) >= min_count_ &&
+                    highest(8 * i + 4) > counts_[8 * i + 4 + (ends[i].reverse & 3U)]);
+  }
+  return joins;
 }
 
 }  // namespace pagepool::assembler

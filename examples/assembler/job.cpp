@@ -51,7 +51,7 @@ void Job::convert(Memory& memory) {
     std::string bases(job.read_pages * kPageSize, kGap);
     memory.load(kFirstReadPage, std::span(bases));
     memory.grow(job.pages());
-    make_table(memory, job, bases);
+    make_table(memory, job, bases, Tips::kKeep);
   } else if (!adopt_table(memory, job)) {
     return;
   }
@@ -74,10 +74,10 @@ bool Job::claim(Memory& memory, uint64_t claimant) {
   }
 }
 
-void Job::start(Memory& memory, std::string bases) const {
+void Job::start(Memory& memory, std::string bases, Tips tips) const {
   bases.resize(read_pages * kPageSize, kGap);
   memory.store(kFirstReadPage, std::span(bases));
-  make_table(memory, *this, bases);
+  make_table(memory, *this, bases, tips);
   describe(memory);
 }
 

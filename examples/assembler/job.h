@@ -17,6 +17,8 @@ struct Thresholds {
   uint64_t min_length = 100;  ///< Shorter contigs are left out.
 };
 
+enum class Tips : bool { kKeep, kClip };
+
 /// How a job lays out its memory: this description, the work queue, the reads, then the k-mer table.
 /// The reads are cut into chunks, which workers count one at a time.
 struct Job {
@@ -40,7 +42,7 @@ struct Job {
   [[nodiscard]] static bool claim(Memory& memory, uint64_t claimant);
 
   /// Writes the reads, an empty table and this description to `memory`, which has pages() pages of zeros.
-  void start(Memory& memory, std::string bases) const;
+  void start(Memory& memory, std::string bases, Tips tips = Tips::kKeep) const;
   /// Writes only this description.
   void describe(Memory& memory) const;
   /// The bases of every k-mer that begins in the chunk.

@@ -55,6 +55,12 @@ struct Strand {
   return letters;
 }
 
+[[nodiscard]] inline std::string reverse_complement(std::string bases) {
+  std::ranges::reverse(bases);
+  for (char& base : bases) base = kBases[3 - kBases.find(base)];
+  return bases;
+}
+
 /// The same in every process, unlike the hashes of the standard library and Abseil.
 [[nodiscard]] inline uint64_t hash(Kmer kmer) {
   kmer = (kmer ^ (kmer >> 30U)) * 0xbf58476d1ce4e5b9U;

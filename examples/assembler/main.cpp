@@ -42,6 +42,7 @@ int run(int argc, char** argv) {
   app.add_option("--min-length", assembly.min_length, "Shorter contigs are left out")
       ->default_str(std::to_string(Thresholds{}.min_length))
       ->check(CLI::Range(1, 1 << 30));
+  auto* tips = app.add_flag("--keep-tips", assembly.keeps_tips, "Do not clip short dead ends");
   app.add_option("--workers", assembly.workers, "How many count at once")->check(CLI::Range(1, 256));
   app.add_option("--chunks-per-worker", assembly.chunks_per_worker,
                  "More take less memory (default: one for each 16 M bases)")
@@ -59,12 +60,13 @@ int run(int argc, char** argv) {
   app.add_option("--restore", assembly.restore_folder, "Go on with the job that was saved in this folder")
       ->excludes(reads)
       ->excludes(local)
+      ->excludes(tips)
       ->excludes(k);
   app.add_option("--most-chunks", most_chunks, "With --join, stop after this many");
   auto* join = app.add_option("--join", region, "Be one more worker for the job in this region")
                    ->excludes(reads)
                    ->excludes(local);
-  app.add_flag("--walk", walks, "With --join, help to walk the table once it is sealed")->needs(join);
+  app.add_flag("--walk", walks, "With --join, help to walk the table once it is counted")->needs(join);
   CLI11_PARSE(app, argc, argv);
 
   if (!region.empty()) {

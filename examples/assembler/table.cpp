@@ -44,16 +44,20 @@ uint64_t estimate_distinct_kmers(std::string_view bases, unsigned k) {
 
 }  // namespace
 
-void make_table(Memory& memory, const Job& job, std::string_view bases) {
+void make_table(Memory& memory, const Job& job, std::string_view bases, Tips tips) {
   HashTable::create(std::make_shared<TablePages>(memory, job), input_of(job),
                     {.value_size = sizeof(uint32_t),
-                     .writers = static_cast<uint32_t>(job.chunks()),
+                     .writers = static_cast<uint32_t>(job.chunks() + (tips == Tips::kClip ? 1 : 0)),
                      .neighbour_bits = kEndBits,
                      .expected_keys = estimate_distinct_kmers(bases, job.k)});
 }
 
 HashTable open_table(Memory& memory, const Job& job) {
   return HashTable::open(std::make_shared<TablePages>(memory, job), input_of(job));
+}
+
+Tips tips_in(Memory& memory, const Job& job) {
+  return open_table(memory, job).shape().writers > job.chunks() ? Tips::kClip : Tips::kKeep;
 }
 
 bool adopt_table(Memory& memory, const Job& job) {
@@ -83,14 +87,10 @@ bool count_chunk(Memory& memory, const Job& job, uint64_t chunk) {
 }
 
 void scan_part(const HashTable& table, const Job& job, uint64_t part, uint64_t parts,
-               const std::function<void(Strand, uint32_t)>& visit) {
-  const auto visit_each = [&](const HashTable::Entries& entries) {
-    for (size_t i = 0; i < entries.size; ++i) {
-      visit(Strand::of_key(static_cast<const uint64_t*>(entries.keys)[i], job.k),
-            static_cast<const uint32_t*>(entries.values)[i]);
-    }
-  };
-  table.scan(visit_each, static_cast<uint32_t>(part + 1), static_cast<uint32_t>(parts));
+               const std::function<void(Strand, uint32_t)>& visit, decltype(&HashTable::scan) scan) {
+  const auto visit_each =
+      each_entry<uint32_t>([&](uint64_t key, uint32_t count) { visit(Strand::of_key(key, job.k), count); });
+  (table.*scan)(visit_each, static_cast<uint32_t>(part + 1), static_cast<uint32_t>(parts));
 }
 
 void scan_table(Memory& memory, const Job& job, const std::function<void(Kmer, uint32_t)>& visit) {

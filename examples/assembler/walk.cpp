@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "table.h"
+#include "tips.h"
 #include "work_queue.h"
 
 namespace pagepool::assembler {
@@ -28,21 +29,27 @@ struct alignas(kPageSize) Report {
 
 uint64_t pages_for(uint64_t bytes) { return (bytes + kPageSize - 1) / kPageSize; }
 
-/// The workers share the last of the table's work by sealing it together.
-HashTable seal_table(Memory& memory, const Job& job) {
+/// The workers share the last of the table's work by merging or sealing it together.
+HashTable prepare_table(Memory& memory, const Job& job, const Walk& plan) {
   HashTable table = open_table(memory, job);
-  table.seal();
+  plan.goal == Walk::Goal::kTips ? table.merge() : table.seal();
   return table;
+}
+
+Findings walk_chunk(const HashTable& table, const Job& job, const Walk& plan, uint64_t chunk) {
+  const auto find = plan.goal == Walk::Goal::kTips ? find_tips : find_paths;
+  return find(table, job, plan.thresholds, chunk, plan.chunks);
 }
 
 }  // namespace
 
-Walk Walk::plan(const Job& job, Thresholds thresholds, uint64_t chunks) {
+Walk Walk::plan(const Job& job, Thresholds thresholds, uint64_t chunks, Goal goal) {
   chunks = std::clamp<uint64_t>(chunks, 1, kMaxChunks);
   // A contig has a letter for each of its k-mers, and k more with its line's end.
+  // Tips that find no room are left for the first process to find again.
   const uint64_t kmers = job.read_pages * kPageSize / thresholds.min_count;
   const uint64_t fewest_in_contig = std::max<uint64_t>(thresholds.min_length, job.k) - job.k + 1;
-  return {thresholds, chunks, pages_for(kmers + kmers / fewest_in_contig * job.k) + chunks};
+  return {thresholds, chunks, pages_for(kmers + kmers / fewest_in_contig * job.k) + chunks, goal};
 }
 
 uint64_t Walk::pages() const { return kFirstReportPage + chunks + contig_pages; }
@@ -54,14 +61,14 @@ void Walk::start(Memory& results) const {
 
 Findings Walk::gather(Memory& table, Memory& results) const {
   const Job job = Job::find(table);
-  const HashTable counts = seal_table(table, job);
+  const HashTable counts = prepare_table(table, job, *this);
   const std::vector<uint64_t> leftovers = WorkQueue(results, chunks).unfinished();
   std::vector<Report> reports(chunks);
   results.load(kFirstReportPage, std::span(reports));
   Findings all;
   for (uint64_t chunk = 0; chunk < chunks; ++chunk) {
     if (std::ranges::binary_search(leftovers, chunk)) {
-      all.add(find_paths(counts, job, thresholds, chunk, chunks));
+      all.add(walk_chunk(counts, job, *this, chunk));
       continue;
     }
     std::string text(pages_for(reports[chunk].bytes) * kPageSize, '\n');
@@ -73,13 +80,14 @@ Findings Walk::gather(Memory& table, Memory& results) const {
 
 void walk(Memory& table, Memory& results) {
   const Job job = Job::find(table);
-  const HashTable counts = seal_table(table, job);
   Description description;
   results.load(0, std::span(&description, 1));
   const Walk& plan = description.walk;
+  if (plan.chunks == 0) return;  // It has yet to start.
+  const HashTable counts = prepare_table(table, job, plan);
   WorkQueue queue(results, plan.chunks);
   while (const auto chunk = queue.take()) {
-    const Findings found = find_paths(counts, job, plan.thresholds, *chunk, plan.chunks);
+    const Findings found = walk_chunk(counts, job, plan, *chunk);
     std::string text = absl::StrJoin(found.contigs, "\n");
     const uint64_t pages = pages_for(text.size());
     const uint64_t taken = results.add(kTakenPage, 0, pages);

@@ -4,6 +4,7 @@
 
 #include "examples/assembler/kmer.h"
 #include "examples/assembler/local_memory.h"
+#include "examples/assembler/tips.h"
 #include "examples/assembler/walk.h"
 #include "examples/assembler/work_queue.h"
 #include "examples/assembler/worker.h"
@@ -19,22 +20,44 @@ constexpr unsigned kK = 21;
 
 /// Assembles sequences, each seen the given number of times.
 std::vector<std::string> contigs_of(const std::map<std::string, uint32_t>& sequences, unsigned k = kK,
-                                    uint64_t min_length = 50) {
+                                    uint64_t min_length = 50, Tips tips = Tips::kKeep) {
   std::string bases;
   for (const auto& [sequence, times] : sequences) {
     for (uint32_t time = 0; time < times; ++time) bases += sequence + kGap;
   }
   const Job job = Job::plan(bases, k, 1);
   LocalMemory table(job.pages());
-  job.start(table, bases);
+  job.start(table, bases, tips);
   work(table);
 
-  const Walk plan = Walk::plan(job, {.min_count = 1, .min_length = min_length}, 3);
-  LocalMemory results(plan.pages());
-  plan.start(results);
-  std::ignore = WorkQueue(results, plan.chunks).take();  // By a worker that then dies.
-  walk(table, results);
-  return complete_contigs(table, job, plan.thresholds, plan.gather(table, results));
+  const Thresholds thresholds{.min_count = 1, .min_length = min_length};
+  const auto find = [&](Walk::Goal goal) {
+    const Walk plan = Walk::plan(job, thresholds, 3, goal);
+    LocalMemory results(plan.pages());
+    plan.start(results);
+    std::ignore = WorkQueue(results, plan.chunks).take();  // By a worker that then dies.
+    walk(table, results);
+    return plan.gather(table, results);
+  };
+  if (tips == Tips::kClip) clip_tips(table, job, find(Walk::Goal::kTips).contigs);
+  return complete_contigs(table, job, thresholds, find(Walk::Goal::kContigs));
+}
+
+TEST(Graph, ClipsOnlyADeadEndThatIsShortAndWeakerThanWhatItJoins) {
+  const std::string genome = random_genome(1000, 1);
+  const auto branch = [&](size_t at, size_t length) {
+    return genome.substr(at - 40, 40) + (genome[at] == 'A' ? 'C' : 'A') + random_genome(length - kK, 2);
+  };
+  const auto assemble = [&](const std::string& other, uint32_t times, Tips tips) {
+    return contigs_of({{genome, 3}, {other, times}}, kK, 1, tips);
+  };
+  for (const size_t at : {500, 990}) {
+    EXPECT_THAT(assemble(branch(at, 3 * kK - 1), 2, Tips::kKeep), SizeIs(3));
+    EXPECT_THAT(assemble(branch(at, 3 * kK - 1), 2, Tips::kClip), ElementsAre(first_strand(genome)));
+    EXPECT_THAT(assemble(branch(at, 3 * kK), 2, Tips::kClip), SizeIs(3));
+    EXPECT_THAT(assemble(branch(at, 30), 3, Tips::kClip), SizeIs(3));
+  }
+  EXPECT_THAT(assemble(random_genome(30, 3), 1, Tips::kClip), SizeIs(2));
 }
 
 TEST(Graph, JoinsOverlappingReadsAndIgnoresARareError) {

@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import random
 import re
 import signal
 import threading
@@ -302,3 +303,18 @@ def test_of_two_jobs_that_restore_at_once_one_gets_the_region(
             wake_quick()
             assert output_of(quick) == wanted
     assert pool.run("status")["regions"] == 0
+
+
+def test_a_tip_is_clipped_and_still_counted(workshop, pool, tmp_path):
+    genome = "".join(random.Random(1).choices("ACGT", k=1000))
+    misread = genome[400:500] + ("C" if genome[500] == "A" else "A") + genome[501:510]
+    reads, counts = tmp_path / "reads.fa", tmp_path / "counts"
+    reads.write_text(f">right\n{genome}\n" * 5 + f">wrong\n{misread}\n" * 3)
+
+    def lengths_and_counts(*options):
+        contigs = assemble(workshop, pool, reads, "--counts", counts, *options)
+        return re.findall(r"length=(\d+)", contigs), sorted(counts.read_text().splitlines())
+
+    lengths, all_counts = lengths_and_counts("--keep-tips")
+    assert lengths == ["530", "500"] and len(all_counts) == 980
+    assert lengths_and_counts() == (["1000"], all_counts)
