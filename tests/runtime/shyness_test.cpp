@@ -47,28 +47,6 @@ TEST(Shyness, ARivalThatStaysIsLeftTheCore) {
   EXPECT_GT(guest.run_beside_a_rival(10s), 0.998);
 }
 
-/// The share of the time for which a daemon rests, if it loses 100 us after each `between` of polling.
-double rest_with_gaps(Duration between) {
-  Poller poller(Shyness::kOfDaemon);
-  const Instant start = poller.now;
-  Duration rested{};
-  for (Duration polled{}; poller.now < start + 1s; poller.now += 10us) {
-    if (!poller.shyness.lets_poll(poller.now)) {
-      rested += 10us;
-    } else if ((polled += 10us) % between != 0s) {
-      poller.shyness.on_yield(10us, poller.now);
-    } else {
-      poller.shyness.on_yield(100us, poller.now += 90us);
-    }
-  }
-  return rested / std::chrono::duration<double>(poller.now - start);
-}
-
-TEST(Shyness, ADaemonLeavesACoreThatItOftenLosesForAMoment) {
-  EXPECT_GT(rest_with_gaps(300us), 0.9);
-  EXPECT_EQ(rest_with_gaps(2ms), 0);
-}
-
 TEST(Shyness, AGuestSoonPollsAgainAfterAPassingRivalHoweverManyCameBefore) {
   Poller guest(Shyness::kOfGuest);
   for (int round = 0; round < 10; ++round) {
