@@ -20,6 +20,8 @@ from harness.program import Figures
 
 OBSERVER = "observer"
 OBSERVER_PAGES = 0.04
+# However few the crowd has. The generator drops an arrival whose client is full, and two fill in 0.2 s.
+OBSERVER_GUESTS = tarnby.FULL.guests
 CONTROL_S = 12
 # Bare TCP sends as fast as a drain that would take this long at Tarnby.
 CONTROL_MINUTES = 10
@@ -40,7 +42,7 @@ class Slice:
     @contextmanager
     def observing(self, server: str) -> Iterator[load.Load]:
         """One machine has cores of its own, as every real one does, so its waits are the pool's doing."""
-        options = {"hosts": self.shape.guests, "threads": 1, "rate": self.shape.rate * tarnby.OBSERVER_SHARE,
+        options = {"hosts": OBSERVER_GUESTS, "threads": 1, "rate": self.shape.rate * tarnby.OBSERVER_SHARE,
                    "watch": server, "spin": self.seats.apart, "pin": self.seats.apart, "slice": "20ms",
                    "filled": True, "sole_writer": True}
         with agents.on_machine(OBSERVER), load.launched(self.pool, options, self.seats.observer) as observer:
