@@ -29,7 +29,8 @@ cd4743f9 made both changes, and also cut a guest's polling from 3.2 ms to 0.4. I
 **Wrong guess.** The two limits for guests [had been level](agent-speed.md) in an earlier trial. The agent's one thread stayed full while it relayed less, which points to its waking guests. So the long limit is back.
 That was not timed by itself, and guests on a small machine will again poll for answers that take a millisecond.
 
-The tail before the drain is about a quarter longer. No move is under way then, so that is the likely price of resting for short gaps. If the rule shows no gain under real steal, it should go: set `least_gap` to 500 µs.
+The tail before the drain is about a quarter longer. No move is under way then, so that is the likely price of resting for short gaps.
+[Timed by itself](what-sets-p99.md#polling-and-the-steps-of-copying), that rule made p99 in a drain longer on the rack, and gained nothing with 1% stolen. So it is gone. It was never timed by itself on machines that lose a tenth or more.
 
 ## A crew (tried, and not kept)
 

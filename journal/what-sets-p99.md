@@ -9,8 +9,8 @@ backwards, hop by hop, and charged to whatever the thread that held it was doing
 
 Options were compared within one run, with the shards' logs off. They took turns in random order, for 0.1 s each. A figure is then the geometric mean of the slots' p99s, with its standard error.
 
-All runs are of `bench-tarnby` on an AMD EPYC virtual machine of 32 cores. The slice has `--guests 2 --shard-pages 300000`. No answer was wrong. Three of twelve runs counted 1,100 to 5,400 failed accesses. Each was the first on its
-machine to use so much memory, so we suspect arrivals that were dropped while the pool was filled. We did not trace them.
+All runs are of `bench-tarnby` on an AMD EPYC virtual machine of 32 cores. The slice has `--guests 2 --shard-pages 300000`. No answer was wrong. Three of twelve runs counted 1,100 to 5,400 failed accesses.
+They point to [the observer's own stall](bugs/bench-observer-drops-arrivals.md).
 
 ## Where the time goes
 
@@ -73,3 +73,29 @@ In the drain among 24 its slots had 708 against 892, but ± 25%.
 | Reading the whole round first | It gains 12% to 15% only on shards that are nearly full. The median is 5% to 9% worse there and in the slice, and deep batches were not timed |
 
 **Wrong guesses** were that parked reads set p99 among 24 servers, and that a write's second and third queue could be skipped for free.
+
+## Polling, and the steps of copying
+
+A smaller trial, 073426be, switched three more options in the same way, during drains and with no log. Each cell is p99 in µs with its standard error, and then thousands of copies a second.
+In the rows with a †, the last two options ran together with the first.
+
+| | As it was | **Polling through short gaps** | Chunks of 4 pages, not 9 to 15 | A step either reads or sends |
+|---|---|---|---|---|
+| Slice, no drain† | 641 ± 4% | 652 ± 5% | 699 ± 4% | 748 ± 5% |
+| Replaced† | 658 ± 5%, 40 | 686 ± 5%, 39 | 675 ± 5%, 38 | 675 ± 5%, 39 |
+| Again† | 628 ± 6%, 39 | 593 ± 6%, 38 | 624 ± 5%, 39 | 632 ± 5%, 38 |
+| Onto five others† | 1,289 ± 11%, 59 | 1,203 ± 9%, 57 | 1,128 ± 11%, 57 | 1,289 ± 12%, 56 |
+| Again | 1,374 ± 8%, 54 | 1,546 ± 7%, 54 | 1,399 ± 7%, 50 | |
+| With 1% stolen | 2,789 ± 6%, 36 | 2,881 ± 5%, 34 | 2,713 ± 5%, 33 | |
+| Rack with leases, replaced† | 1,401 ± 16%, 114 | 1,047 ± 14%, 111 | 1,014 ± 23%, 109 | 1,018 ± 20%, 103 |
+| Again | 1,026 ± 10%, 106 | 723 ± 6%, 102 | 747 ± 6%, 105 | |
+| Without leases, and disturbed† | 11,678 ± 33%, 89 | 10,207 ± 34%, 87 | 7,963 ± 36%, 92 | 11,459 ± 34%, 92 |
+| Loopback, replaced | 1,541 ± 30%, 686 | 901 ± 33%, 926 | 933 ± 26%, 576 | |
+
+The slice's row with no drain shows the noise: its last three cells ran the same code, and differ by 15%.
+
+**Chosen: polling through short gaps,** which takes back the second rule of [polling that follows the load](pollers-follow-the-load.md). It takes 25% to 42% off p99 in three of the four runs with four shards a server, though the hypervisor took over 0.5% in those on the rack. It changes nothing in the slice.
+Small chunks gain as much there, but the two do not add up. The likely reason is that a large chunk's interrupt was the gap that sent a shard to sleep. Small chunks also cost up to a sixth of the speed, and split steps gained nothing.
+
+A chain of dependent reads beside the rack's load, with leases, made 8,859 reads a second before the second drain. It made 6,459 as it was, 6,693 with polling, 6,748 with chunks of 4, and 6,910 with chunks of 7, which had 99 thousand copies a second.
+Its median rose only from 94 µs to 105 or 108, and its p99 from 320 to about 1,000. So no option brings its slowdown of 28% to 37% near the target of 15%.
