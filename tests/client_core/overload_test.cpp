@@ -1,3 +1,4 @@
+#include "protocol/levels.h"
 #include "tests/client_core/client_story.h"
 
 namespace pagepool {
@@ -133,7 +134,77 @@ TEST_F(Overload, TimeoutsAloneHoldNothingBack) {
     for (Request& read : reads) submit(read);
     EXPECT_EQ(network.take<Access>(link(kA)).size(), reads.size());
     pass(100ms);
+    for (Request& read : reads) read.page += reads.size();
   }
+}
+
+/// A program that makes its call again as soon as it has run out of time.
+class Repeats : public Overload {
+ protected:
+  void SetUp() override {
+    Overload::SetUp();
+    tell(directory(), Members{.format_level = kLevel6});
+  }
+
+  /// Returns how many attempts that makes. Each gets `refusal`, if there is one.
+  int repeat_for(Duration span, std::optional<Answer> refusal) {
+    int tries = 0;
+    for (const Instant end = now + span; now < end; pass(1ms)) {
+      if (write.status != Status::in_flight) submit(write);
+      for (const auto& sent : network.take<Access>(link(kA))) {
+        ++tries;
+        if (!refusal) continue;
+        refusal->tag = sent.message.tag;
+        tell(link(kA), *refusal);
+      }
+    }
+    return tries;
+  }
+  /// Until a call ends with over a timeout of its pause still to come.
+  void repeat_into_a_long_pause(const Answer& refusal) {
+    repeat_for(6s, refusal);
+    while (repeat_for(1ms, refusal) == 0) continue;
+    while (write.status == Status::in_flight) pass(1ms);
+  }
+
+  Request write = Request::write(region, 0, buffer);
+};
+
+TEST_F(Repeats, ThinOutWhileTheyAreRefused) {
+  repeat_for(6s, Answer{.verdict = Verdict::kBusy});
+  EXPECT_NEAR(repeat_for(5s, Answer{.verdict = Verdict::kBusy}), 10, 1);
+}
+
+TEST_F(Repeats, ThinOutWithNoAnswerOnlyOnceTheyHaveOutlastedAFailover) {
+  EXPECT_EQ(repeat_for(290ms, std::nullopt), 4);
+  repeat_for(6s, std::nullopt);
+  EXPECT_NEAR(repeat_for(5s, std::nullopt), 9, 1);
+}
+
+TEST_F(Repeats, EndUnsentAsTheLastAttemptDidAndHoldBackNoOtherAccess) {
+  repeat_into_a_long_pause({.verdict = Verdict::kUnavailable});
+  submit(reads[0]);
+  EXPECT_EQ(access_at(kA).operation, Operation::read);
+  submit(write);
+  pass(100ms);
+  EXPECT_TRUE(quiet(kA));
+  EXPECT_EQ(outcome(write), "unavailable");
+}
+
+TEST_F(Repeats, AreSentAtOnceWhenTheShardSaysSoBetweenTwoOfThem) {
+  repeat_into_a_long_pause({.verdict = Verdict::kUnavailable, .stands = true});
+  tell(link(kA), TryAgain{});
+  submit(write);
+  EXPECT_FALSE(quiet(kA));
+}
+
+TEST_F(Repeats, AreNotHeldBackTheFirstTime) {
+  write.timeout = 5s;
+  submit(write);
+  std::ignore = access_at(kA);
+  while (write.status == Status::in_flight) pass(1ms);
+  submit(write);
+  EXPECT_FALSE(quiet(kA));
 }
 
 TEST_F(Overload, AnAttemptThatTimedOutKeepsItsPlaceUntilTheShardHasReadIt) {

@@ -18,7 +18,28 @@ void Waits::pause_for(Slot slot, Duration length, Instant now) {
   flight.place = 0;  // Or what is refused again and again would keep the front of the line for ever.
   // On a grid, so that one sweep serves many.
   const Instant end = now + length - now.time_since_epoch() % 250us;
+  flight.backoff.pause_until(end);
   flights_.set_due(slot, std::min(end, flight.deadline));
+}
+
+void Waits::keep_backoff(Slot slot, Instant now) {
+  Flight& flight = flights_[slot];
+  if (flight.state == Flight::State::kQueued) return;
+  if (flight.state == Flight::State::kSent)
+    flight.backoff.pause_until(now + flight.backoff.take_late_pause(now - flight.attempt.ticket.sent));
+  backoffs_.keep({flight.key, flight.writes()}, {flight.backoff, flight.failure}, now);
+}
+
+bool Waits::inherit(Slot slot, Instant now) {
+  Flight& flight = flights_[slot];
+  const std::optional<Unfinished> last = backoffs_.take({flight.key, flight.writes()}, now);
+  if (!last) return false;
+  flight.backoff = last->backoff;
+  const Instant resumes = flight.backoff.on_repeated();
+  if (resumes <= now) return false;
+  flight.failure = last->failure;
+  pause_for(slot, resumes - now, now);
+  return true;
 }
 
 void Waits::pause(Slot slot, Instant now) { pause_for(slot, flights_[slot].backoff.take_pause(), now); }

@@ -33,6 +33,15 @@ class Waits {
   void keep_place(Slot slot, Instant now) {
     if (const Flight& flight = flights_[slot]; flight.place != 0) kept_.keep(flight.key, flight.place, now);
   }
+  /// It has run out of time. The next call for its page goes on with its pauses.
+  void keep_backoff(Slot slot, Instant now);
+  /// Before a call's first attempt. True if it repeats one whose pause has yet to end, and now waits for
+  /// that.
+  [[nodiscard]] bool holds_repeat(Slot slot, Instant now) {
+    return !backoffs_.empty() && flights_[slot].state == Flight::State::kQueued && inherit(slot, now);
+  }
+  /// The routes have changed, which ends every pause.
+  void forget_backoffs() { backoffs_ = {}; }
   /// Takes it out of its line, if it is in one.
   void stop_waiting(Slot slot) {
     if (flights_[slot].state == Flight::State::kWaiting) leave_line(slot);
@@ -47,7 +56,12 @@ class Waits {
  private:
   /// A shard, an access's place, and its slot.
   using Place = std::tuple<ShardId, uint64_t, Slot>;
+  struct Unfinished {
+    Backoff backoff;
+    Status failure{};
+  };
 
+  [[nodiscard]] bool inherit(Slot slot, Instant now);
   void pause_for(Slot slot, Duration length, Instant now);
   void leave_line(Slot slot);
   [[nodiscard]] bool admit_from_lines(Instant now, absl::FunctionRef<void(Slot)> attempt);
@@ -57,6 +71,8 @@ class Waits {
   absl::btree_set<Place> lines_;
   std::vector<Place> places_;  ///< By slot, for those that are kWaiting.
   KeptPlaces<PageKey> kept_;
+  /// By page, and whether they wrote: a page that takes no writes may still be read.
+  KeptPlaces<std::pair<PageKey, bool>, Unfinished> backoffs_;
 };
 
 }  // namespace pagepool

@@ -13,22 +13,23 @@ namespace pagepool {
 /// back, a backlog would be served in random order, and some accesses would wait several times its length.
 ///
 /// A place is kept for at least kSpan, unless there are too many.
-template <typename Key>
+template <typename Key, typename Place = uint64_t>
 class KeptPlaces {
  public:
-  void keep(const Key& key, uint64_t place, Instant now) {
+  void keep(const Key& key, const Place& place, Instant now) {
     forget_old(now);
     if (newer_.size() < kMost) newer_.try_emplace(key, place);
   }
 
   /// Each place is given only once.
-  [[nodiscard]] std::optional<uint64_t> take(const Key& key, Instant now) {
+  [[nodiscard]] std::optional<Place> take(const Key& key, Instant now) {
     forget_old(now);
     for (auto* places : {&older_, &newer_}) {
       if (const auto entry = places->extract(key)) return entry.mapped();
     }
     return std::nullopt;
   }
+  [[nodiscard]] bool empty() const { return older_.empty() && newer_.empty(); }
 
  private:
   static constexpr Duration kSpan = 50ms;
@@ -41,8 +42,8 @@ class KeptPlaces {
     began_ = now;
   }
 
-  absl::flat_hash_map<Key, uint64_t> older_;
-  absl::flat_hash_map<Key, uint64_t> newer_;
+  absl::flat_hash_map<Key, Place> older_;
+  absl::flat_hash_map<Key, Place> newer_;
   Instant began_ = Instant::min();  ///< Of `newer_`.
 };
 
