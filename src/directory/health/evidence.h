@@ -6,6 +6,7 @@
 #include <bitset>
 
 #include "directory/health/slowness.h"
+#include "directory/health/wariness.h"
 #include "directory/term/watch.h"
 
 namespace pagepool::directory {
@@ -57,6 +58,8 @@ struct Reports {
 struct ServerHistory {
   /// The health rounds by which a server is judged.
   static constexpr size_t kRounds = 6;
+  /// Of those. One pause, however long, spoils at most three before it ends in an eviction.
+  static constexpr size_t kFailuresToBeSick = 4;
 
   void begin_round(Duration stalled) {
     ++age;
@@ -69,6 +72,9 @@ struct ServerHistory {
   Instant spared_until = Instant::min();  ///< It fell silent together with another server.
   Instant missed_alone_since = kNever;
   Instant blamed_until = Instant::min();  ///< It has been evicted for a cut.
+  Instant found_at_fault = kNever;        ///< It was evicted or found sick then, and has yet to be well.
+  Instant hung_up_since = kNever;         ///< With all its shards.
+  Instant failing_since = kNever;         ///< In enough health rounds to be sick.
 
   uint64_t age = 0;  ///< In health rounds, as are the next two.
   uint64_t well_for = 0;
@@ -121,7 +127,7 @@ class Stragglers {
 
 /// None of it is committed, so a new leader starts afresh.
 struct History {
-  /// Of bad links and of silences.
+  /// Of bad links, silences and mistakes.
   static constexpr Duration kMemory = 60s;
 
   /// Takes in the present moment. Afterwards every server of the table has an entry.
@@ -137,6 +143,7 @@ struct History {
   absl::btree_map<ServerId, ServerHistory> servers;
   absl::btree_map<ServerPair, Instant> bad_links;  ///< When one last suspected the other.
   Slowness slowness{kMemory};                      ///< Of the whole pool.
+  Wariness wariness{kMemory};
 
   std::optional<Minority> minority;
   std::optional<Instant>
@@ -151,6 +158,7 @@ struct History {
 
  private:
   void observe_servers(const Reports& reports);
+  void observe_recovery(const Watch& watch, const ServerEntry& server);
   void observe_links(const Reports& reports);
   void spare_stragglers(const Reports& reports);
 
