@@ -4,6 +4,7 @@ import argparse
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import load, machine, outage, program
 from harness.machine import PAGE_BYTES, Cores
@@ -36,6 +37,22 @@ def throttle(pool: Pool, pause: float) -> None:
             time.sleep(pause)
 
 
+def time_handover(pool: Pool, fault: float) -> Figures:
+    """Until `status` names both, and until they have a tenth of their primaries left. Nothing if they never do."""
+    found: Figures = {}
+    most = 0
+    while "handed_over_ms" not in found and time.monotonic() < fault + SECONDS:
+        servers = [server for server in pool.status()["servers"] if server["name"] in THROTTLED]
+        primaries = sum(server["primaries"] for server in servers)
+        most = max(most, primaries)
+        if all(server.get("throttled") for server in servers):
+            found.setdefault("named_ms", (time.monotonic() - fault) * 1000)
+        if primaries <= most / 10:
+            found["handed_over_ms"] = (time.monotonic() - fault) * 1000
+        time.sleep(0.02)
+    return found
+
+
 def part(name: str, arguments: argparse.Namespace) -> Figures:
     size = program.pages(arguments, PAGES) * PAGE_BYTES
     options = ["--shards", 1, "--memory", max(size // 2, 2**28)]
@@ -45,7 +62,9 @@ def part(name: str, arguments: argparse.Namespace) -> Figures:
         rate = arguments.load * load.steady(pool, {"hosts": CLIENTS, "depth": 4}, 2)["accesses_per_s"]
         with load.under_load(pool, {"hosts": CLIENTS, "rate": rate, "patience": "10s"}) as traffic:
             fault = time.monotonic()
-            throttle(pool, PARTS[name])
+            with ThreadPoolExecutor() as threads:
+                handover = threads.submit(time_handover, pool, fault)
+                throttle(pool, PARTS[name])
             status = pool.status()
             result = traffic.stop(may_fail=True)
     figures = {
@@ -56,6 +75,7 @@ def part(name: str, arguments: argparse.Namespace) -> Figures:
         "failed": result.report["failed"],
         "evictions": status["evictions"],
         "named": sum(bool(server.get("throttled") or server["sickness"]) for server in status["servers"]),
+        **handover.result(),
     }
     return {f"{name}_{key}": value for key, value in figures.items()}
 
