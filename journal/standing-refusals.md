@@ -24,4 +24,5 @@ Neither was measured under load by itself. Over twelve kinds of fault on real pr
 
 ## What is left
 
-Waits for one page, such as a damaged one, still poll. A program that makes a new call after each timeout starts the pauses again, so a slow backup still draws about nine attempts in each 100 ms, where it drew 22.
+Waits for one page, such as a damaged one, still poll. A program that made a new call after each timeout started the pauses again, so a slow backup still drew about nine attempts in each 100 ms, where it had drawn 22.
+[Repeated calls](repeated-calls.md) now keep them.
