@@ -19,6 +19,9 @@ A program that drops a failed access and goes on to another page is not slowed. 
 
 The first repeat is never held back. A program that waits 5 s, mends something and tries once more expects that try to be sent.
 
+The first version went on with all of the old call's pauses, and paused after any attempt without an answer. That slowed the backlog after a failover: the longest wait after a stop rose from 321 to 380 ms in `sim_failover`,
+and from 569 to 1,119 in `sim_overload`, and both failed. Now earlier calls count only beyond the 300 ms that a failover takes, and an attempt that is still in a queue keeps its place instead.
+
 ## Figures
 
 Simulated, with every link between servers cut, and half of the clients behind agents. Accesses have waited for over five seconds.

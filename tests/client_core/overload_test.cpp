@@ -146,16 +146,20 @@ class Repeats : public Overload {
     tell(directory(), Members{.format_level = kLevel6});
   }
 
-  /// Returns how many attempts that makes. Each gets `refusal`, if there is one.
+  /// Returns how many attempts that makes. Each gets `refusal`, or with none is passed by a later read.
   int repeat_for(Duration span, std::optional<Answer> refusal) {
     int tries = 0;
     for (const Instant end = now + span; now < end; pass(1ms)) {
       if (write.status != Status::in_flight) submit(write);
       for (const auto& sent : network.take<Access>(link(kA))) {
         ++tries;
-        if (!refusal) continue;
-        refusal->tag = sent.message.tag;
-        tell(link(kA), *refusal);
+        if (refusal) {
+          refusal->tag = sent.message.tag;
+          tell(link(kA), *refusal);
+        } else {
+          pass(1ms);
+          learn(kNoLimit);
+        }
       }
     }
     return tries;

@@ -38,7 +38,7 @@ def throttle(pool: Pool, pause: float) -> None:
 
 
 def time_handover(pool: Pool, fault: float) -> Figures:
-    """Until `status` names both, and until they have a tenth of their primaries left. Nothing if they never do."""
+    """Until `status` names both, and until they have a tenth of their primaries left, if that happens."""
     found: Figures = {}
     most = 0
     while "handed_over_ms" not in found and time.monotonic() < fault + SECONDS:
