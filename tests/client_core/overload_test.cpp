@@ -202,6 +202,16 @@ TEST_F(Repeats, AreSentAtOnceWhenTheShardSaysSoBetweenTwoOfThem) {
   EXPECT_FALSE(quiet(kA));
 }
 
+TEST_F(Repeats, AreSentAtOnceIfTheShardSaidSoTooLateForTheLastOne) {
+  repeat_into_a_long_pause({.verdict = Verdict::kUnavailable, .stands = true});
+  submit(write);
+  pass(94ms);
+  tell(link(kA), TryAgain{});
+  ASSERT_EQ(outcome(write), "unavailable");
+  submit(write);
+  EXPECT_FALSE(quiet(kA));
+}
+
 TEST_F(Repeats, AreNotHeldBackTheFirstTime) {
   write.timeout = 5s;
   submit(write);

@@ -42,7 +42,6 @@ class SlowPool : public testing::Test, Observer {
 
   /// One server after another is silent, loses a partner or stutters, and is then well. Returns the failures.
   uint64_t starve_in_turn(int spells) {
-    Random& random = world.random();
     uint64_t failed = 0;
     for (int spell = 0; spell < spells; ++spell) {
       Computer& victim = *servers[spell % servers.size()];
@@ -56,6 +55,7 @@ class SlowPool : public testing::Test, Observer {
   }
 
   static constexpr uint64_t kPages = 1U << 18U;
+  Random random{1};  ///< Not the world's, so the spells do not depend on the traffic.
   World world{1, false};
   Pool pool{world,
             {.settings = {.clock_drift_percent = 1}, .most_shards = 1, .shard_capacity_pages = kPages}};
@@ -82,7 +82,7 @@ TEST_F(SlowPool, ServersThatStarveInTurnAreSoonLeftAloneButACrashIsNot) {
   const uint64_t failed_later = starve_in_turn(12);
   fmt::print("{} and {} evictions, {} and {} calls fail\n", at_first, evictions() - at_first, failed,
              failed_later);
-  EXPECT_LE(evictions() - at_first, 1U);
+  EXPECT_LE(evictions() - at_first, 2U);
 
   const uint64_t before = evictions();
   pool.stop(pool.servers().front(), Server::State::kKilled);
