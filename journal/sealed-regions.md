@@ -54,3 +54,19 @@ cache in small pages. But the thread that fills the cache also keeps every call'
 page takes milliseconds. Just after a seal, calls in `region_sealed_under_load` returned 50, 59, 60 and 108 ms late on a
 busy machine. With small pages none was late in four runs. A deadline is a promise, so the cache uses small pages. The
 assembler's times were taken before this change.
+
+## Reads that miss the cache
+
+Between virtual machines each went through the backup, though its page cannot change. A grant does two things: it shows that the page is not old, and that no drop or fence has been missed. A primary that knows of the seal needs
+no new one for the first, and the reader's cache lease stands for the second. `sealed_read.pml` holds in 4.8 million states, and fails without any one of its three rules.
+
+The first version (c3301060) asked for no grant at all. Reading it beside [running images](running-images.md) showed a hole, which the model lacks images to find: an image from before the last write, or from before a move's
+pages came, can hear of the seal or the move from the directory, and only its backup's word would show it up. So the read is now only backdated to the shard's last such news, and passes through every rule of an ordinary read.
+That allows a subset of what the model does. It costs one round trip to each backup after each piece of news. The alternative was to remember the news of each run, which would spare those trips in a drain and cost a field in every run.
+
+The first trial put the flag in the read's unused `sequence`. An agent of 0.5.0 would pass that on for a shared read whose other guests had no cache lease. It drops a new field, so the flag is one.
+
+With `read_lease` at 0, so that other reads go through the backup, lone sealed reads were 1.57, 1.61 and 1.61 times as quick as those of an unsealed twin. Before, the two were level. They were not timed beside leased reads.
+
+**Tests.** `ReadsOfSealedPages.*`, `Sealed.AReadSaysThatItHasACacheLeaseOnlyWhileThatRuns` and `SharingReads.TheAttemptHasACacheLeaseOnlyIfEachGuestHas` catch six planted bugs, one for each rule and place. 2,000 seeds backdated 12,695 reads.
+`sealed_reads_miss_the_cache` takes real processes through a cut from the backup, a drain, a kill, a fence, a drop and a new region of the same name. No trial resumes an image of a primary of sealed pages, so only unit tests show the rule about images.

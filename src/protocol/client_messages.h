@@ -128,6 +128,9 @@ struct Access {
   uint64_t generation = 0;  ///< Of that link, which carries the answer.
   ClientId reader{};        ///< Whose link it is. The backup fills this in.
   uint64_t round = 0;       ///< Likewise. As in PeerHello.
+  /// Each client that this read serves had a cache lease for the region during its call. An older agent drops
+  /// this, and an older shard ignores it.
+  bool has_cache_lease = false;
 };
 
 /// Any verdict but the first two and kSealed says only that this attempt had no effect.

@@ -71,6 +71,21 @@ TEST_F(SharingReads, TheAttemptNamesEachGuestAndTheEarliestLease) {
   EXPECT_EQ(sharer.nonce, 80);
 }
 
+TEST_F(SharingReads, TheAttemptHasACacheLeaseOnlyIfEachGuestHas) {
+  for (const unsigned leased : {1U, 2U, 3U}) {
+    for (const auto& [guest, bit] : {std::pair{second, 1U}, {third, 2U}}) {
+      Access access = read(10 * leased + bit);
+      access.has_cache_lease = (leased & bit) != 0;
+      tell(guest, access);
+    }
+    answer(under_way);
+    const auto sent = network.take<Access>(link(kA));
+    ASSERT_EQ(sent.size(), 1);
+    under_way = sent[0].message;
+    EXPECT_EQ(under_way.has_cache_lease, leased == 3);
+  }
+}
+
 TEST_F(SharingReads, AfterARefusalEachAsksAlone) {
   answer(share().at(0).message, Verdict::kBusy);
   EXPECT_EQ(network.take_one<Answer>(third).verdict, Verdict::kBusy);

@@ -87,6 +87,24 @@ TEST_F(Sealed, APermitCountsFromItsAskingLessTheDrift) {
   EXPECT_TRUE(is_cached()) << "the pages outlast the permit";
 }
 
+TEST_F(Sealed, AReadSaysThatItHasACacheLeaseOnlyWhileThatRuns) {
+  uint64_t page = 0;
+  const auto next_miss_says_so = [&] {
+    read = Request::read(region, page++, buffer);
+    submit(read);
+    const Access access = access_at(kA);
+    send_page(access, 7);
+    return access.has_cache_lease;
+  };
+  hear_of_seal();
+  tell(directory(), Members{.format_level = kLevel6});
+  EXPECT_FALSE(next_miss_says_so());
+  permit();
+  EXPECT_TRUE(next_miss_says_so());
+  pass(settings.host_lease);
+  EXPECT_FALSE(next_miss_says_so());
+}
+
 TEST_F(Sealed, AClientPastItsLeaseIsRefusedThoughItsPermitRuns) {
   warm_up();
   const Instant lease_end = client.lease().end();

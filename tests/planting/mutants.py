@@ -26,8 +26,10 @@ LINKS_SIMULATOR = "pagepool-sim-links"
 OVERLOAD_SIMULATOR = "pagepool-sim-overload"
 # For those in FOLDER/judging, which evict servers that have not failed.
 JUDGING_SIMULATOR = "pagepool-sim-judging"
-# For those in FOLDER/server and FOLDER/directory, which a seed shows only by luck.
-UNIT_TESTS = {"server": "server_test", "directory": "directory_test"}
+# For those in the folders of these parts, which a seed shows only by luck.
+UNIT_TESTS = {part: f"{part}_test" for part in ("server", "directory", "client_core", "agent")}
+# Its other tests start pools, so a busy machine could fail them.
+UNTIMED_TESTS = {"agent_test": "SharingReads.*"}
 # Seeds show these soon enough, so the simulator must catch them too.
 ALSO_SIMULATED = ("directory/end-solo-unheard", "directory/merge-past-solo-survivor",
                   "server/finish-small-write-on-damage")
@@ -71,7 +73,8 @@ def is_caught_growing(name: str, mutated: Path) -> bool:
 
 
 def is_caught_by_a_test(name: str, mutated: Path, true: Path) -> bool:
-    done = subprocess.run([mutated, "--gtest_fail_fast"], capture_output=True, errors="replace")
+    command = [str(mutated), "--gtest_fail_fast", f"--gtest_filter={UNTIMED_TESTS.get(mutated.name, '*')}"]
+    done = subprocess.run(command, capture_output=True, errors="replace")
     # A test also fails by breaking one of the product's invariants, which ends its program.
     ending = r"\[ RUN      \] ([\w./]+)\n\Z" if "broken invariant" in done.stderr else "(?!)"
     failure = re.search(r"(?m)^\[  FAILED  \] ([\w./]+)", done.stdout) or re.search(ending, done.stdout)

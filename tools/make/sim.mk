@@ -29,7 +29,7 @@ endif
 
 mutants: configure
 	cmake --build $(BUILD) -j $(JOBS) --target pagepool-sim pagepool-sim-judging pagepool-sim-scale pagepool-sim-links \
-	  pagepool-sim-overload server_test directory_test
+	  pagepool-sim-overload server_test directory_test client_core_test agent_test
 	/usr/bin/python3 -m tests.planting.mutants --build $(BUILD) --jobs $(JOBS) $(SHARE) $(MUTANTS) \
 	  $(if $(RECORD),--record)
 

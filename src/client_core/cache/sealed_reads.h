@@ -40,6 +40,7 @@ class SealedReads {
   /// Completes `request` if it is a read that the cache can answer. `now` was read during the program's call.
   [[nodiscard]] bool serve(Request& request, Instant now) const;
 
+  [[nodiscard]] bool has_cache_lease(uint32_t region, Instant now) const { return gate_.admits(region, now); }
   /// Whether `request`, which is about to be sent, should fetch its whole page for keep(). It is only so if
   /// the client has heard of the seal already: an earlier read could be overtaken by a write.
   [[nodiscard]] bool wants_page_of(const Request& request, size_t under_way);

@@ -42,6 +42,8 @@ class Primary {
   void on_access(Session& session, const Access& access, Bytes payload, ShardId attester = kNoShard);
   /// Tries the parked accesses again if they may go now, and refuses those whose time is up.
   void on_turn();
+  /// Must be told of each seal, and of each change to a run of a sealed region.
+  void on_sealed_news() { pings_before_sealed_news_ = parts_.partners.pings(); }
 
   [[nodiscard]] size_t parked() const { return parked_.size(); }
 
@@ -73,6 +75,7 @@ class Primary {
   };
 
   [[nodiscard]] Progress attempt(const Call& call);
+  [[nodiscard]] Call backdate_if_sealed(Call read) const;
   [[nodiscard]] Progress read(const Call& call, const Placement& placement);
   [[nodiscard]] Progress read_range(const Call& call);
   [[nodiscard]] Progress scan(const Call& call);
@@ -104,6 +107,7 @@ class Primary {
   WaitingClients waiting_{context_, parts_.sessions, parts_.partners};
   std::vector<Parked> parked_;
   size_t newly_parked_ = 0;  ///< Since the last turn.
+  uint64_t pings_before_sealed_news_ = 0;
   TurnPace pace_;
   Instant first_deadline_ = kNever;
   Recycler<std::vector<std::byte>> buffers_;

@@ -29,6 +29,7 @@ int run(int count, char** arguments) {
   program.add_flag("--insist", workload.insist, "With --batch, run the writes that end unsent again");
   program.add_option("--small-batch", workload.small_batch, "Run small operations in batches of this many");
   program.add_flag("--renew", workload.renew, "Renew after lease_expired");
+  program.add_option("--cache-bytes", workload.cache_bytes, "The most for each client's own cache");
   CLI11_PARSE(program, count, arguments)
 
   std::signal(SIGTERM, [](int /*signal*/) { stop_requested = true; });

@@ -54,6 +54,7 @@ Recorder::Recorder(Workload workload)
                                          .timeout = workload_.timeout_ms * 1ms,
                                          .max_in_flight = workload_.depth,
                                          .context = workload_.batch ? nullptr : context_}));
+    if (workload_.cache_bytes) clients_.back()->limit_cache(*workload_.cache_bytes);
     region_ = clients_.back()->open_region(workload_.region);
   }
   versions_.resize(region_.pages);

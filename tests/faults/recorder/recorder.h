@@ -29,6 +29,7 @@ struct Workload {
   bool batch = false;        ///< See Recorder::run_batches().
   uint32_t small_batch = 0;  ///< See Recorder::run_small_batches().
   bool renew = false;        ///< After `lease_expired`.
+  std::optional<size_t> cache_bytes;
 };
 
 class Recorder {

@@ -81,6 +81,7 @@ PLAIN: list[Scenario] = [
     leases.primary_and_reader_restored,
     seals.region_sealed_under_load,
     seals.cached_region_dropped,
+    seals.sealed_reads_miss_the_cache,
     sickness.full_server_closed_to_clients,
     sickness.new_server_closed_to_clients,
     sickness.server_closed_to_the_only_client,

@@ -14,8 +14,9 @@ from tests.faults.harness.waiting import require, wait_for
 from tests.faults.scenarios.clients import PAST_THE_LEASE_SECONDS, require_shut_out, versions
 
 
-def start_agent(trial: Trial, machine: str, threads: int = 1) -> Process:
-    agent = trial.pool.launch(f"agent-{machine}", machine, trial.site.program, "agent", "--threads", threads)
+def start_agent(trial: Trial, machine: str, threads: int = 1, options: tuple[object, ...] = ()) -> Process:
+    agent = trial.pool.launch(f"agent-{machine}", machine, trial.site.program, "agent", "--threads", threads,
+                              *options)
     wait_for("the agent to join", lambda: "joined" in agent.log_path.read_text())
     return agent
 

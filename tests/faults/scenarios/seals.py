@@ -6,8 +6,10 @@ from tests.faults.harness.client import Client
 from tests.faults.harness.pool import DIRECTORIES, REGION, Shape
 from tests.faults.harness.trial import Trial
 from tests.faults.harness.waiting import require, wait_for
+from tests.faults.scenarios.agents import guest, name_of, start_agent
 
 LEASE_SECONDS = 2
+SMALL_CACHE_PAGES = 32
 
 
 def statuses_from_now(client: Client, seconds: float, reads: bool = True) -> set[str]:
@@ -74,3 +76,49 @@ def cached_region_dropped(trial: Trial) -> None:
     trial.network.heal()
     wait_for("no_region", lambda: statuses_from_now(deaf, 0.1) == {"no_region"})
     trial.stop([lapsing, fenced, deaf])
+
+
+def sealed_reads_miss_the_cache(trial: Trial) -> None:
+    """Between virtual machines they need no backup, and yet follow moves and failovers, and end at a drop."""
+    pool = trial.start(Shape(stopping_clocks=True, settings={
+        "read_lease": "0s", "silence": "30s", "link_timeout": "30s", "host_lease": f"{LEASE_SECONDS}s"}))
+    (primary, backup), pages = max(pool.pages_by_pair().items(), key=lambda pair: len(pair[1]))
+    start_agent(trial, "h2", options=("--cache", SMALL_CACHE_PAGES * 4096))
+    reads = ("--reads", 1, "--rate", 1000, "--cache-bytes", SMALL_CACHE_PAGES * 4096)
+    readers = [trial.load("h1", "--hosts", 1, *reads, hot=pages, stopping_clock=True),
+               guest(trial, "h2", *reads, stopping_clock=True), guest(trial, "h2", *reads)]
+    writer = trial.load("h3")
+    trial.allowed |= {"sealed", "fenced", "no_region"}
+    pool.command("region", "seal", REGION)
+    trial.stop([writer])
+
+    def await_misses(when: str) -> None:
+        marks = {reader: reader.mark() for reader in readers}
+        wait_for(f"more pages than a cache holds to be read {when}", lambda: all(
+            len({call.page for call in reader.returns(mark) if call.answered} & set(pages))
+            > 2 * SMALL_CACHE_PAGES for reader, mark in marks.items()))
+
+    await_misses("after the seal")
+    trial.network.cut([backup], [primary])
+    await_misses("without their backup")
+    place = pool.locate(pages[0])
+    require((place["primary"], place["backup"]) == (primary, backup), "a failover let the reads through")
+    trial.network.heal()
+
+    pool.command("drain", primary, "--batch", "1")
+    pool[backup].kill()
+    pool.await_drain(primary)
+    trial.settle()
+    trial.sweep()
+
+    direct, fenced, neighbour = readers
+    pool.command("fence", name_of(trial, fenced))
+    require("ok" not in statuses_from_now(fenced, 0.3), "a fenced guest was served")
+    trial.await_service([direct, neighbour])
+    trial.network.cut(["h1"], DIRECTORIES)
+    pool.command("region", "drop", REGION)
+    pool.command("region", "create", REGION, "--size", f"{pool.shape.pages * 4}KiB")
+    for reader in (direct, neighbour):
+        require("ok" not in statuses_from_now(reader, 0.3), "a dropped region was read")
+    trial.network.heal()
+    trial.stop(readers)
