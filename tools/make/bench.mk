@@ -60,3 +60,8 @@ bench-copy: bench-program
 bench-counts: bench-program
 	cmake --build $(BUILD) -j $(JOBS) --target stand-ins
 	$(BENCH) tools/benchmarks/bench_counts.py $(BENCH_FLAGS)
+
+.PHONY: bench-trips
+bench-trips: bench-program
+	cmake --build $(BUILD) -j $(JOBS) --target time-look-ups time-sealed-reads
+	$(BENCH) tools/benchmarks/bench_trips.py $(BENCH_FLAGS)
