@@ -25,15 +25,24 @@ So a wary judge believes a closed connection at once only if the partners' suspi
 
 ## Figures
 
-Simulated, one seed, in two series of twelve spells, under a load so light that a repair costs nothing. A call has 100 ms, and one that fails is made again.
+Simulated, one seed, in two series of twelve spells. A call has 100 ms, and one that fails is made again, so failed calls measure the time spent waiting.
+For the heavy loads the test was changed to ports of 20 Mbit/s, 16,384 pages and at most 3,000 open accesses.
 
-| | Evictions | Calls that fail |
-|---|---|---|
-| Before | 11, then 9 | 805, then 602 |
-| With the delay alone | 6, then 4 | 1,100, then 2,404 |
-| And with the rule for closed connections | **6, then 0** | 1,100, then 2,032 |
+| Accesses a second | | Evictions | Calls that fail |
+|---|---|---|---|
+| 50, where a repair costs nothing | Before | 11, then 10 | 915, then 595 |
+| | With the delay, believing every closed connection | 5, then 4 | 1,114, then 2,956 |
+| | Now | **5, then 0** | 1,250, then **2,407** |
+| 1,500 | Before | 7, then 8 | 909, then 721 thousand |
+| | With only [repeated calls' pauses](repeated-calls.md) | 6, then 7 | 863, then 580 thousand |
+| | Now | **4, then 0** | 740, then 696 thousand |
+| 2,500 | Before | 7, then 7 | 2.1, then 1.9 million |
+| | With only those pauses | 6, then 8 | 1.9, then 2.1 million |
+| | Now | **5, then 0** | 1.7, then 1.9 million |
 
-**It costs** what the last column shows: where evictions are free, waiting out a stall is three times as bad for the pages behind it. And a machine that loses power in such a pool keeps its pages waiting for up to 8.8 s.
-The gain is the repairs that are not made, and the pages that do not lose both replicas. That has not been measured on machines that are short of packets.
+So the evictions end, but **accesses wait no less**: about as long behind full ports, and four times as long where evictions are free. We kept the rule for what the table does not count. Each eviction leaves pages with one replica, and on those
+machines some pages had none in service three times. It has not been measured on machines that are short of packets.
+
+On real processes, servers that were stopped in turn were evicted after 0.2, 0.4, 1.1, 2.2, 4.4, 8.8 and 8.8 s, and one that was then killed after 0.04 s. A machine that loses power in such a pool waits as a stopped one does.
 
 A new leader forgets the mistakes, and on those machines the leader changed three times.

@@ -21,6 +21,7 @@ The first repeat is never held back. A program that waits 5 s, mends something a
 
 The first version went on with all of the old call's pauses, and paused after any attempt without an answer. That slowed the backlog after a failover: the longest wait after a stop rose from 321 to 380 ms in `sim_failover`,
 and from 569 to 1,119 in `sim_overload`, and both failed. Now earlier calls count only beyond the 300 ms that a failover takes, and an attempt that is still in a queue keeps its place instead.
+The second of those had another cause too: a call that was woken, and then ended unsent, left its old pause of a second to the next.
 
 ## Figures
 
@@ -29,7 +30,7 @@ Simulated, with every link between servers cut, and half of the clients behind a
 | | Before | Now |
 |---|---|---|
 | Attempts a second that reach a shard, for each waiting access | 10.0 | 1.0 |
-| From the end of the cuts until no call fails | 100 ms | 100 ms |
+| From the end of the cuts until no call fails | 100 ms | 200 ms |
 
 Those refusals stand. One that does not, or an attempt that gets no answer, is repeated twice a second.
 
