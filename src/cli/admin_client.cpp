@@ -34,10 +34,11 @@ std::string no_leader_among(const std::vector<DirectoryEntry>& directories) {
 
 }  // namespace
 
-AdminClient::AdminClient(const Config& config, Bookmark seen)
+AdminClient::AdminClient(const Config& config, Bookmark seen, Role role)
     : directories_(config.directories),
       link_timeout_(config.settings.link_timeout),
-      endpoint_(loop_, config, Role::kOperator) {
+      role_(role),
+      endpoint_(loop_, config, role) {
   mailbox_.seen = seen;
   endpoint_.attach(mailbox_);
 }
@@ -62,6 +63,9 @@ json AdminClient::call(const json& request, Duration patience) {
                   "the directory does not accept this command: " + endpoint_.handshakes().denial);
     }
     if (clock_now() < deadline) continue;
+    if (role_ == Role::kClient && endpoint_.handshakes().agreed_level.value_or(kLevel6) < kLevel6)
+      throw Error(Status::denied,
+                  "the directories are of an earlier release, which needs the operator's key");
     const std::string local_fault = endpoint_.local_fault().describe(clock_now());
     throw Error(Status::unavailable,
                 busy.value_or(local_fault.empty() ? no_leader_among(directories_) : local_fault));

@@ -12,9 +12,9 @@ class AdminClient {
  public:
   static constexpr Duration kPatience = 5s;
 
-  /// Throws Error(invalid) if `config` lacks the operator's key.
+  /// Throws Error(invalid) if `config` lacks the key of `role`. A client may ask only about one job.
   /// It deals only with the pool whose history holds `seen`, or else with the first that answers.
-  explicit AdminClient(const Config& config, Bookmark seen = {});
+  explicit AdminClient(const Config& config, Bookmark seen = {}, Role role = Role::kOperator);
 
   /// Returns a reply that says "ok", repeating the call while there is no leader or it is busy.
   /// Throws Error: `unavailable` after `patience`, `denied`, or the directory's refusal.
@@ -42,6 +42,7 @@ class AdminClient {
 
   std::vector<DirectoryEntry> directories_;
   Duration link_timeout_;
+  Role role_;
   size_t current_ = 0;
   LinkId link_{};
   Loop loop_;

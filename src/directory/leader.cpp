@@ -138,6 +138,10 @@ void Leader::on_commit() {
 bool Leader::from_stranger(LinkId link, Role role, const Frame& frame) {
   term_.prove_leadership();
   if (role == Role::kServer) return dispatch<Join>(frame, [&](const Join& join) { on_join(link, join); });
+  if (frame.type == AdminCall::kType) {
+    const auto call = codec::decode<AdminCall>(frame.fields);
+    return call && Admin::is_open_to_clients(call->json) && from_operator(link, frame);
+  }
   return dispatch<Enrol>(frame, [&](const Enrol& enrol) {
     if (!disowns(link, enrol.seen) && !disowns(link, enrol.seen_by_others)) turnstile_.on_enrol(link, enrol);
   });

@@ -316,6 +316,19 @@ TEST_F(Relaying, PresencesGoInOneListAndEachJobsWaitsInOneSum) {
   EXPECT_FALSE(network.is_open(guests[3]));
 }
 
+TEST_F(Relaying, AJobsUsageGoesInOneSumHoweverManyGuestsItHas) {
+  for (int count = 0; count < 50; ++count) {
+    const LinkId guest = accept();
+    tell(guest, Enrol{.name = "task", .nonce = raw(guest), .job = "17"});
+    tell(directory(), network.take_one<Carried>(directory()), framed(network.pool(), Enrolled{ClientId{7}}));
+    tell(guest, Presence{.usage = {1, 2, 3, 4, 6, 5}});
+  }
+  pass(settings.host_lease / 5);
+  const auto carried = network.take<Carried>(directory());
+  ASSERT_EQ(carried.size(), 1);
+  EXPECT_EQ(carried[0].payload, framed(network.pool(), Presence{.usage = {50, 100, 150, 200, 300, 250}}));
+}
+
 TEST_F(Relaying, APackedLayoutIsLearntAndNotPassedOn) {
   const LinkId guest = accept();
   tell(guest, Enrol{"guest", raw(guest)});

@@ -1,7 +1,9 @@
 // events, top, and what `region list` tells.
+#include <fstream>
 #include <thread>
 
 #include "pagepool/pagepool.hpp"
+#include "runtime/config.h"
 #include "tests/operations/busy_pool.h"
 
 namespace pagepool {
@@ -170,6 +172,48 @@ TEST(Top, NamesTheServerThatHurtsTheJobsAndTheHotPage) {
   EXPECT_THAT(pool.run({"top"}).out, ContainsRegex("\nlight +[0-9]+ +[0-9.]+ m?s"));
   EXPECT_THAT(fetch(pool, pool.status().at("leader"), "/metrics").out,
               HasSubstr("pagepool_job_p99_seconds{name=\"light\"} "));
+}
+
+TEST(Top, NamesABulkWriterAndTheLightJobBesideItAlsoToThatJob) {
+  const LocalPool pool({"--servers", "3", "--memory", "256MiB", "--directories", "1"});
+  const Child agent(pool.command({"agent"}));
+  ASSERT_TRUE(eventually([&] { return agent.err().find("joined the pool") != std::string::npos; }));
+  const std::string host_file = pool.dir() / "host.toml";
+  std::ofstream(host_file) << format_config(load_config(pool.config()).limited_to(Role::kClient));
+  std::filesystem::permissions(host_file, std::filesystem::perms::owner_read);
+  const auto in_job = [&](const std::string& job, const Words& arguments) {
+    Words words{"env", "PAGEPOOL_JOB=" + job};
+    std::ranges::copy(pool.command(arguments), std::back_inserter(words));
+    std::ranges::replace(words, pool.config(), host_file);
+    return words;
+  };
+  const auto load = [&](const std::string& job, const Words& options) {
+    Words words{"bench", "--region", job, "--size", "4MiB", "--duration", "0", "--timeout", "60s"};
+    words.insert(words.end(), options.begin(), options.end());
+    return in_job(job, words);
+  };
+  const Child light(load("light", {"--small", "--reads", "1", "--blocking"}));
+  const Child bulk(load("bulk", {"--reads", "0", "--depth", "128"}));
+  json top;
+  ASSERT_TRUE(eventually([&] {
+    top = pool.json({"top"});
+    return top.at("heaviest_job") == "bulk" && top.at("held_up_job") == "light" &&
+           named(top.at("jobs"), "light").at("reads_per_s") > 0 &&
+           named(top.at("jobs"), "bulk").at("writes_per_s") > 0;
+  })) << top
+      << light.err() << bulk.err();
+  const json writer = named(top.at("jobs"), "bulk");
+  EXPECT_NEAR(writer.at("written_bytes_per_s").get<double>() / kPageSize,
+              writer.at("writes_per_s").get<double>(), 1);
+  EXPECT_EQ(named(top.at("jobs"), "light").at("written_bytes_per_s"), 0);
+
+  const Finished own = Child(in_job("light", {"top"})).wait();
+  EXPECT_THAT(own.out, HasSubstr("Free: 248 MiB.\nMost load: bulk")) << own;
+  EXPECT_THAT(own.out, ContainsRegex("\nlight +[0-9]+ +0 "));
+  EXPECT_THAT(Child(in_job("", {"top", "--job", "typo"})).wait().out, HasSubstr("No job named typo"));
+  EXPECT_THAT(Child(in_job("", {"top"})).wait(), FailsWith(2, "give --job"));
+  EXPECT_THAT(fetch(pool, "d0", "/metrics").out,
+              HasSubstr("pagepool_job_own_waiting_ratio{name=\"light\"} "));
 }
 
 }  // namespace

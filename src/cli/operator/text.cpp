@@ -142,8 +142,10 @@ TextRow health_lines(const json& status) {
 }
 
 std::string totals_of(const json& status) {
-  return fmt::format("Leader {}. Regions: {} ({}). Clients: {}.", printable(status.at("leader")),
-                     count(status, "regions"), format_pages(status.at("pages")), count(status, "hosts"));
+  const json free = status.value("stop", json()).is_null() ? status.value("free_bytes", json()) : json();
+  return fmt::format("Leader {}. Regions: {} ({}). Clients: {}.{}", printable(status.at("leader")),
+                     count(status, "regions"), format_pages(status.at("pages")), count(status, "hosts"),
+                     free.is_null() ? "" : fmt::format(" Free: {}.", format_size(free)));
 }
 
 std::string server_table(const json& servers) {
@@ -187,8 +189,9 @@ TextRow movement_lines(const json& status) {
 }  // namespace
 
 std::string format_table(const std::vector<TextRow>& rows) {
-  std::vector<size_t> widths(rows.front().size());
+  std::vector<size_t> widths;
   for (const TextRow& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
     for (size_t i = 0; i + 1 < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size() + 2);
   }
   std::string text;

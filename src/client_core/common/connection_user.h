@@ -32,8 +32,8 @@ class ConnectionUser {
 
   /// For a Renew. Writes are numbered from 1.
   [[nodiscard]] virtual Confirmation confirmation() const { return {.floor = 1}; }
-  /// Adds how long accesses have taken since the last Presence.
-  virtual void report_waits(Presence& /*presence*/) {}
+  /// Adds the accesses since the last Presence, and how long they took.
+  virtual void report_waits(Presence& /*presence*/, Instant /*now*/) {}
   /// Whether the directory may think that this client has a permit to read its cache.
   [[nodiscard]] virtual bool may_have_permit() const { return false; }
 };

@@ -24,6 +24,8 @@ class Admin {
         survey_(survey),
         leader_name_(std::move(leader_name)) {}
 
+  /// Whether a caller with only the host key may make this call.
+  [[nodiscard]] static bool is_open_to_clients(const std::string& text);
   /// Empty if the call is an order that a later one may have overtaken. Its link must then be closed.
   [[nodiscard]] std::optional<Json> call(const std::string& text);
   /// Counts a server as confirmed only if it has answered `roll_call`. With zero, its latest report will do.
@@ -47,6 +49,7 @@ class Admin {
   [[nodiscard]] Json clients(const Fields& fields) const;
   [[nodiscard]] Json fence(const Fields& fields);
   [[nodiscard]] Json events(const Fields& fields) const;
+  [[nodiscard]] Json top(const Fields& fields) const;
   [[nodiscard]] Json settings(const Fields& fields);
   [[nodiscard]] Json directories(const Fields& fields) const;
   [[nodiscard]] Json keys(const Fields& fields) const;
@@ -76,6 +79,8 @@ class Admin {
   [[nodiscard]] Json describe_sickness(const ServerEntry& server) const;
   /// Those that have said which keys they accept, and lack one that this directory uses.
   [[nodiscard]] Json servers_with_old_keys() const;
+  /// The size of the largest region that could be made now. Null if overcommitted servers lift the limit.
+  [[nodiscard]] Json free_bytes() const;
   [[nodiscard]] Json hot_pages() const;
   [[nodiscard]] Json describe_format() const;
   [[nodiscard]] Json describe_absences() const;

@@ -59,10 +59,7 @@ Json Admin::run(const Fields& fields) {
   if (command == "declare_dead") return declare_dead(fields);
   if (command == "declare_current") return declare_current(fields);
   if (command == "events") return events(fields);
-  if (command == "top") {
-    fields.allow({});
-    return top();
-  }
+  if (command == "top") return top(fields);
   if (command == "settings") return settings(fields);
   if (command == "keys") return keys(fields);
   if (command == "directories" && survey_) return directories(fields);

@@ -137,6 +137,7 @@ Json Admin::status(uint64_t roll_call) const {
               {"leader", leader_name_},
               {"leads", true},
               {"pages", table.pages()},
+              {"free_bytes", free_bytes()},
               {"pages_short_of_copies", table.damaged_pages() + table.copies_on_evicted_shards()},
               {"pages_in_one_zone", pages_in_one_zone(table)},
               {"pages_in_one_zone_unasked", pages_in_one_zone_unasked(term_)},
@@ -192,6 +193,12 @@ Json Admin::status(uint64_t roll_call) const {
                              {"accesses", second.waits.accesses()}});
   }
   return status;
+}
+
+Json Admin::free_bytes() const {
+  const std::optional<uint64_t> pages =
+      room_for_new_pages(term_, servers_that_take_copies(term_.table, nullptr));
+  return pages ? Json(*pages * kPageSize) : Json();
 }
 
 Json Admin::unconfirmed_servers(uint64_t roll_call) const {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "directory/planning/zones.h"
 
 namespace pagepool::directory {
@@ -60,6 +62,30 @@ std::optional<std::string> find_missing_zone(const Term& term, std::span<const S
       "a page's copies belong in two zones, and only {} is in service. Bring back {} in {}, declare each "
       "server outside {} dead, or set allow_one_zone",
       takers.front()->zone(), absent->second.name(), absent->second.zone(), takers.front()->zone());
+}
+
+std::optional<Shortfall> find_shortfall_for_new_pages(const Term& term,
+                                                      std::span<const ServerEntry* const> takers,
+                                                      uint64_t pages) {
+  auto shortfall = find_shortfall(term.table, takers, pages);
+  if (shortfall || term.settings.allow_one_zone) return shortfall;
+  shortfall = find_shortfall_of_zones(takers, term.table.pages() + pages);
+  if (shortfall) shortfall->explanation += ". The setting allow_one_zone lifts that";
+  return shortfall;
+}
+
+std::optional<uint64_t> room_for_new_pages(const Term& term, std::span<const ServerEntry* const> takers) {
+  const auto fits = [&](uint64_t pages) { return !find_shortfall_for_new_pages(term, takers, pages); };
+  if (find_missing_zone(term, takers)) return 0;
+  uint64_t too_many = 1;
+  for (const ServerEntry* server : takers) too_many += server->capacity;
+  if (fits(too_many)) return std::nullopt;
+  uint64_t room = 0;
+  while (too_many - room > 1) {
+    const uint64_t middle = std::midpoint(room, too_many);
+    (fits(middle) ? room : too_many) = middle;
+  }
+  return room;
 }
 
 uint64_t pages_in_one_zone(const Table& table) {

@@ -2,6 +2,7 @@
 // its run at once, since a former replica counts only together with every partial backup.
 #pragma once
 
+#include "directory/planning/capacity.h"
 #include "directory/term/term.h"
 
 namespace pagepool::directory {
@@ -18,6 +19,13 @@ namespace pagepool::directory {
 /// If it does, and `takers` are all in one: what is awaited, and what to do.
 [[nodiscard]] std::optional<std::string> find_missing_zone(const Term& term,
                                                            std::span<const ServerEntry* const> takers);
+
+/// Why `takers` have no room for `pages` more, if they have none.
+[[nodiscard]] std::optional<Shortfall> find_shortfall_for_new_pages(
+    const Term& term, std::span<const ServerEntry* const> takers, uint64_t pages);
+/// The most pages for which they have. Empty if overcommitted servers lift the limit.
+[[nodiscard]] std::optional<uint64_t> room_for_new_pages(const Term& term,
+                                                         std::span<const ServerEntry* const> takers);
 
 /// The pages that the loss of one zone could take both copies of, temporary ones included.
 [[nodiscard]] uint64_t pages_in_one_zone(const Table& table);

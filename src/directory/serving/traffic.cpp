@@ -21,11 +21,17 @@ void merge(Rows& into, const Rows& from) {
 
 void Traffic::on_presence(const std::string& job, const Presence& presence) {
   std::span<const uint32_t> waits = presence.waits;
-  if (waits.empty()) return;
+  if (!presence.tells_of_accesses()) return;
   const bool has_row = latest_.jobs.size() < kMostRows || latest_.jobs.contains(job);
   const auto [row, is_new] = latest_.jobs.try_emplace(has_row ? job : "(others)");
-  if (is_new) row->second.since = earlier_.jobs.contains(row->first) ? latest_.start : term_.now();
-  row->second.waits.add(waits);
+  JobTraffic& traffic = row->second;
+  if (is_new) {
+    const auto earlier = earlier_.jobs.find(row->first);
+    traffic.since = earlier != earlier_.jobs.end() ? latest_.start : term_.now();
+    if (earlier != earlier_.jobs.end()) traffic.best = earlier->second.best_so_far();
+  }
+  traffic.waits.add(waits);
+  traffic.usage.add(presence.usage);
 
   const uint64_t weight = kParts * std::min(presence.sample_weight, kMostWeight);
   std::span<const PageKey> samples = presence.samples;
@@ -65,7 +71,7 @@ void Traffic::run() {
 Traffic::Window Traffic::recent() const {
   Window both = earlier_;
   for (const auto& [name, job] : latest_.jobs) {
-    if (const auto [row, is_new] = both.jobs.emplace(name, job); !is_new) row->second.waits.add(job.waits);
+    if (const auto [row, is_new] = both.jobs.emplace(name, job); !is_new) row->second.add(job);
   }
   merge(both.servers, latest_.servers);
   merge(both.regions, latest_.regions);

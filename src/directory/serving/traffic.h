@@ -1,24 +1,19 @@
 #pragma once
 
+#include "directory/serving/job_traffic.h"
 #include "directory/serving/region_times.h"
-#include "directory/serving/wait_counts.h"
 
 namespace pagepool::directory {
 
-/// The waits that clients have reported in the last five to ten seconds, by job, server and region.
+/// The accesses that clients have reported in the last five to ten seconds, by job, server and region.
 /// It also notes which regions are in use.
 class Traffic {
  public:
-  struct Job {
-    WaitCounts waits;
-    Instant since{};  ///< The window's start, or the job's first report if it was quiet until then.
-  };
-
   /// A job's counts are exact. Those of servers and regions are estimates, and only their ratios have
   /// meaning.
   struct Window {
     Instant start{};
-    std::map<std::string, Job> jobs;
+    std::map<std::string, JobTraffic> jobs;
     std::map<ServerId, WaitCounts> servers;  ///< By the page's primary.
     std::map<uint32_t, WaitCounts> regions;
   };

@@ -31,7 +31,10 @@ function scaled(value, step, units) {
 const size = (pages) => scaled(pages * PAGE_BYTES, 1024, ["B", "KiB", "MiB", "GiB", "TiB", "PiB"]);
 const amount = (count) => scaled(count, 1000, ["", "k", "M", "G"]);
 const delay = (microseconds) => scaled(microseconds, 1000, ["µs", "ms", "s"]);
-const percent = (share) => `${Math.floor(100 * share)}%`;
+const rate = (bytes) => scaled(bytes, 1000, ["B/s", "KB/s", "MB/s", "GB/s", "TB/s"]);
+const percent = (share) => share > 0 && share < 0.01 ? "<1%" : `${Math.floor(100 * share)}%`;
+const duration = (seconds) => seconds < 60 ? `${seconds} s` : `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
+const known = (value, format) => value === null ? "–" : format(value);
 
 function gauge(kind, share, label) {
   const fill = element("div", "fill");
@@ -70,6 +73,7 @@ function drawTotals(status) {
     Clients: status.hosts,
     Regions: status.regions,
     "Size of regions": size(status.pages),
+    Free: known(status.free_bytes, (bytes) => size(bytes / PAGE_BYTES)),
   };
   byId("totals").replaceChildren(...Object.entries(totals).map(([name, value]) =>
     element("div", "", element("dt", "", name), element("dd", "", value))));
@@ -77,13 +81,26 @@ function drawTotals(status) {
 
 const waitCells = (waits) => waits ? [delay(waits.p99_us), percent(waits.share)] : ["–", "–"];
 
+function drawJobs({ jobs, heaviest_job, held_up_job }) {
+  const times = (slowdown) => `${slowdown.toFixed(1)}×`;
+  byId("jobs").replaceChildren(...jobs.map((job) => row(job.name,
+    gauge("load", job.load_share, percent(job.load_share)),
+    known(job.reads_per_s, amount), known(job.writes_per_s, amount),
+    known(job.read_bytes_per_s, rate), known(job.written_bytes_per_s, rate),
+    known(job.own_waiting_share, percent), known(job.slowdown, times), waitCells(job.waits)[0])));
+  byId("verdict").textContent = [
+    !jobs.length && "No job has used the pool lately.",
+    heaviest_job && `Most load: ${heaviest_job}.`,
+    held_up_job && `Held up: ${held_up_job}.`,
+  ].filter(Boolean).join(" ");
+}
+
 function drawTop(top) {
-  for (const kind of ["jobs", "regions"]) {
-    byId(kind).replaceChildren(...top[kind].map(({ name, accesses_per_s, waits }) =>
-      row(name, amount(accesses_per_s), ...waitCells(waits))));
-  }
+  drawJobs(top);
+  byId("regions").replaceChildren(...top.regions.map(({ name, accesses_per_s, waits }) =>
+    row(name, amount(accesses_per_s), ...waitCells(waits))));
   const pages = top.hot_pages.slice(0, HOT_PAGES_SHOWN).map((hot) =>
-    `${hot.page} of ${hot.region} on ${hot.server}, ${amount(hot.accesses_per_s)} a second`);
+    `page ${hot.page} of ${hot.region} on ${hot.server}, ${amount(hot.accesses_per_s)} a second`);
   byId("hot").textContent = pages.length ? `Hottest pages: ${pages.join("; ")}.` : "";
 }
 
@@ -94,7 +111,7 @@ function drawServers(servers, top) {
     const state = server.in_touch || server.state === "down" ? server.state : "silent";
     const held = `${(100 * server.fullness).toFixed(1)}%, ${size(server.copies)} of ${size(server.capacity_pages)}`;
     return row(server.name, element("span", `badge ${state}`, state), server.zone,
-      gauge("fullness", server.fullness, held),
+      gauge("fullness", server.fullness, server.capacity_pages ? held : "–"),
       gauge("load", server.accesses_per_s / busiest, amount(server.accesses_per_s)),
       ...waitCells(waits.get(server.name)));
   }));
@@ -104,8 +121,8 @@ function drainCard({ name, drain }) {
   const done = 1 - drain.copies_left / Math.max(drain.copies_total, drain.copies_left, 1);
   const facts = drain.safe_to_switch_off ? ["safe to switch off"] : [
     `${size(drain.copies_left)} left`,
-    drain.rate && `at most ${scaled(drain.rate, 1000, ["B/s", "KB/s", "MB/s", "GB/s"])}`,
-    drain.seconds_left && `${Math.floor(drain.seconds_left / 60)} min ${drain.seconds_left % 60} s to go`,
+    drain.rate && `at most ${rate(drain.rate)}`,
+    drain.seconds_left && `${duration(drain.seconds_left)} to go`,
     drain.limit && `bound by ${drain.limit} at ${drain.limit_server}`,
     drain.paused && "paused",
     drain.blocked && `blocked: ${drain.blocked}`,

@@ -56,7 +56,24 @@ void add_traffic(Metrics& metrics, const json& rows, const std::string& kind, co
   }
 }
 
+void add_usage(Metrics& metrics, const json& job) {
+  const Metrics::Labels name{{"name", job.at("name")}};
+  metrics.add("job_load_ratio", "The job's share of the pool's load lately.", job.at("load_share"), name);
+  if (job.at("reads_per_s").is_null()) return;
+  metrics.add("job_reads_per_second", "The job's reads lately.", job.at("reads_per_s"), name);
+  metrics.add("job_writes_per_second", "The job's writes lately.", job.at("writes_per_s"), name);
+  metrics.add("job_read_bytes_per_second", "What the job has read lately.", job.at("read_bytes_per_s"), name);
+  metrics.add("job_written_bytes_per_second", "What the job has written lately.",
+              job.at("written_bytes_per_s"), name);
+  metrics.add("job_own_waiting_ratio", "The share of its own time in which the job has waited lately.",
+              job.at("own_waiting_share"), name);
+  if (const json& slowdown = job.at("slowdown"); !slowdown.is_null())
+    metrics.add("job_slowdown_ratio", "How many times as long as at its best the job's accesses take.",
+                slowdown, name);
+}
+
 void add_top(Metrics& metrics, const json& top) {
+  for (const json& job : top.at("jobs")) add_usage(metrics, job);
   add_traffic(metrics, top.at("jobs"), "job", "name");
   add_traffic(metrics, top.at("servers"), "server", "server");
   add_traffic(metrics, top.at("regions"), "region", "region");
@@ -68,6 +85,8 @@ void add_top(Metrics& metrics, const json& top) {
 void add_pool(Metrics& metrics, const json& status) {
   const auto add = [&](const char* field, const char* help) { metrics.add(field, help, status.at(field)); };
   add("pages", "Pages in all regions.");
+  if (!status.at("free_bytes").is_null())
+    add("free_bytes", "The room for new regions, and for regions to grow.");
   add("pages_short_of_copies", "Pages without two whole copies.");
   add("pages_unavailable", "Pages that wait for a server to come back.");
   add("pages_lost", "Pages of which no copy is left.");
