@@ -59,11 +59,12 @@ class Troupe:
 
 
 class PlayedPool:
-    """The leader has the first core. The standbys, etcd and this script share the second."""
+    """The leader has the first core. The standbys, etcd and this script share a quarter of the cores."""
 
     def __init__(self, stack: ExitStack, folder: Path, settings: Sequence[str], is_verbose: bool) -> None:
         self.stack, self.is_verbose = stack, is_verbose
-        self.own, control, self.rest = machine.ALLOWED[:1], machine.ALLOWED[1:2], machine.ALLOWED[2:]
+        end = 1 + max(len(machine.ALLOWED) // 4, 1)
+        self.own, control, self.rest = machine.ALLOWED[:1], machine.ALLOWED[1:end], machine.ALLOWED[end:]
         os.sched_setaffinity(0, control)
         self.pool = Pool(folder, machine.Cores([], control, []), [])
         self.directories: dict[str, "subprocess.Popen[str]"] = {}
