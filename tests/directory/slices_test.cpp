@@ -138,8 +138,8 @@ TEST_F(Slices, ANewLeaderTakesBackAGrowthAndTheNextIsHeardOf) {
   expect_views_agree();
 }
 
-TEST_F(Slices, PairsRepeatInAVastGrowthWhichIsStillWholeAndEven) {
-  constexpr uint64_t kExtent = kPages / kRuns;
+TEST_F(Slices, AVastGrowthGetsLargerExtentsAndIsStillWholeAndEven) {
+  constexpr uint64_t kExtent = 2 * kPages / kRuns;
   start(20, {.shards = 4, .overcommit = true});
   keys = keys_of(create("r", kPages + 5).regions.at(0));
   const uint64_t pages = 10 * kPages + 7;
@@ -148,23 +148,17 @@ TEST_F(Slices, PairsRepeatInAVastGrowthWhichIsStillWholeAndEven) {
   EXPECT_EQ(table().pages(), pages);
   EXPECT_TRUE(table().runs().gaps({keys.first, keys.first + pages}).empty());
 
-  size_t repeats = 0;
-  std::map<Epoch, std::pair<ShardId, ShardId>> pairs;
-  for (const auto& [range, run] : all_runs()) {
-    ASSERT_TRUE(table().extent_of(range.first).covers(range));
-    pairs[run.epoch] = {run.primary, run.backup};
-  }
-  for (auto pair = pairs.begin(); std::next(pair) != pairs.end(); ++pair)
-    repeats += static_cast<size_t>(pair->second == std::next(pair)->second);
-  EXPECT_GT(repeats, pairs.size() / 2);
+  EXPECT_EQ(table().extent_of(keys.first).size(), kExtent / 2);
+  EXPECT_EQ(table().extent_of(keys.end).size(), kExtent);
+  for (const auto& [range, run] : all_runs()) ASSERT_EQ(table().extent_of(range.first), range);
   const double share = static_cast<double>(pages) / 20;
   for (const auto& [id, server] : table().servers()) {
-    EXPECT_NEAR(server.usage.copies, 2 * share, 4 * kExtent);
+    EXPECT_NEAR(server.usage.copies, 2 * share, 2 * kExtent);
     EXPECT_NEAR(server.usage.primaries, share, share / 100);
   }
   // Any part of it is spread too.
   std::set<ShardId> holders;
-  for (const auto& [range, run] : table().runs().entries({keys.end, keys.end + 400 * kExtent}))
+  for (const auto& [range, run] : table().runs().entries({keys.end, keys.end + 200 * kExtent}))
     holders.insert({run.primary, run.backup});
   EXPECT_GT(holders.size(), shards.size() * 9 / 10);
 }

@@ -9,10 +9,10 @@ namespace pagepool::directory {
 namespace {
 
 constexpr uint64_t kExtentsPerShard = 16;
-constexpr uint64_t kMostExtentPages = 1U << 18U;
-constexpr size_t kRunsPerTurn = 512;
-/// Choices of a pair, which spread a region over the largest pool. Each is dear, and so is telling the pair.
-constexpr uint64_t kEnoughChoices = 32768;
+constexpr uint64_t kLargeExtentPages = 1U << 18U;
+/// These spread a region over the largest pool, so a vast one gets larger extents instead of more.
+constexpr uint64_t kEnoughExtents = 32768;
+constexpr int kRunsPerTurn = 512;
 constexpr uint32_t kLaterSkipDivisor = 4096;
 
 int64_t primary_surplus(const ShardEntry& shard) {
@@ -22,7 +22,7 @@ int64_t primary_surplus(const ShardEntry& shard) {
 
 uint64_t extent_pages_of(uint64_t to_share_out, uint64_t shards) {
   const uint64_t share = to_share_out / (kExtentsPerShard * std::max<uint64_t>(shards, 1));
-  return std::clamp<uint64_t>(std::bit_floor(share), 1, kMostExtentPages);
+  return std::clamp<uint64_t>(std::bit_floor(share), 1, kLargeExtentPages);
 }
 
 /// The first region is cut finely enough to spread over every shard. Each later one gets the part of that
@@ -31,7 +31,7 @@ uint64_t extent_pages_of(uint64_t to_share_out, uint64_t shards) {
 /// of regions, beyond one run for each region and each GiB.
 uint64_t extent_pages_for(const Table& table, uint64_t pages, uint64_t shards) {
   const uint64_t to_share_out = std::min(table.pages() + pages, pages * (table.regions().size() + 1));
-  return extent_pages_of(to_share_out, shards);
+  return std::max(extent_pages_of(to_share_out, shards), std::bit_floor(pages / kEnoughExtents));
 }
 
 uint64_t room_of(const ServerEntry& server) {
@@ -122,23 +122,6 @@ void RegionMaker::begin(uint64_t first) {
   keeps_zones_apart_ = must_part_new_pages(term_);
   next_ = page_key(region().id, first);
   term_.record(record_);
-
-  // The last sixteenth is placed singly, and evens out the shards.
-  const uint64_t bundled = pages / extent_pages * 15 / 16;
-  bundle_ = bundled / kEnoughChoices;
-  if (bundle_ < 2) return;
-  const PageKey start = term_.table.extent_of(next_).end;
-  stride_ = {start, start + bundled / bundle_ * extent_pages};
-}
-
-bool RegionMaker::take_next_extents() {
-  if (next_ == stride_.end) next_ += (bundle_ - 1) * stride_.size();
-  if (next_ == placed_keys(record_).end) return false;
-  const PageKey end = term_.table.extent_of(next_).end;
-  for (uint64_t count = 0; count < (stride_.contains(next_) ? bundle_ : 1); ++count)
-    due_.push_back({next_ + count * stride_.size(), end + count * stride_.size()});
-  next_ = end;
-  return true;
 }
 
 // A stall must not undo many seconds' work.
@@ -154,12 +137,12 @@ RegionMaker::Progress RegionMaker::wait_or_give_up() {
 RegionMaker::Progress RegionMaker::advance() {
   if (has_given_up_) return Progress::kNoSpace;
   const bool grows = record_.growing_to != 0;
-  for (size_t runs = 0; !due_.empty() || take_next_extents();) {
-    if (runs >= kRunsPerTurn) return Progress::kUnderWay;
-    const size_t placed = place_some();
+  for (int runs = 0; next_ < placed_keys(record_).end; ++runs) {
+    if (runs == kRunsPerTurn) return Progress::kUnderWay;
+    const uint64_t placed = place_some({next_, term_.table.extent_of(next_).end});
     if (placed == 0) return wait_or_give_up();
     stuck_since_ = kNever;
-    runs += placed;
+    next_ += placed;
   }
   return grows ? finish_growth() : finish_new();
 }
@@ -219,21 +202,15 @@ RegionMaker::Progress RegionMaker::finish_growth() {
   return Progress::kMade;
 }
 
-size_t RegionMaker::place_some() {
-  if (due_.size() > 1 && place(due_)) return std::exchange(due_, {}).size();
-  Range& range = due_.back();
+uint64_t RegionMaker::place_some(Range range) {
   // The last free pages of a pool may lie in pieces smaller than an extent.
-  for (uint64_t pages = range.size(); pages > 0; pages /= 2) {
-    if (!place(std::array{Range{range.first, range.first + pages}})) continue;
-    range.first += pages;
-    if (range.empty()) due_.pop_back();
-    return 1;
-  }
-  return 0;
+  uint64_t pages = range.size();
+  while (pages > 0 && !place({range.first, range.first + pages})) pages /= 2;
+  return pages;
 }
 
-bool RegionMaker::place(std::span<const Range> ranges) {
-  const uint64_t pages = ranges.size() * ranges.front().size();
+bool RegionMaker::place(Range range) {
+  const uint64_t pages = range.size();
   Need need{.pages = pages,
             .keep_zones_apart = keeps_zones_apart_,
             .allowances = &allowances_,
@@ -246,10 +223,8 @@ bool RegionMaker::place(std::span<const Range> ranges) {
   const int64_t lead = leads_[{primary->id(), backup->id()}] - leads_[{backup->id(), primary->id()}];
   if (primary_surplus(*backup) < primary_surplus(*primary) + 2 * lead) std::swap(primary, backup);
   leads_[{primary->id(), backup->id()}] += static_cast<int64_t>(pages);
-  for (const Range range : ranges) {
-    const PageKey extent = term_.table.extent_of(range.first).first;
-    term_.put_run(range, transition::create(extent, primary->id(), backup->id(), term_.table.next_epoch()));
-  }
+  const PageKey extent = term_.table.extent_of(range.first).first;
+  term_.put_run(range, transition::create(extent, primary->id(), backup->id(), term_.table.next_epoch()));
   for (const ShardEntry* shard : {primary, backup}) {
     const auto allowance = allowances_.find(shard->record.server);
     if (allowance != allowances_.end()) allowance->second -= std::min(allowance->second, pages);

@@ -35,12 +35,10 @@ class RegionMaker {
   [[nodiscard]] Progress finish_growth();
   /// Whether every shard that can serve the region's first page knows of the growth.
   [[nodiscard]] bool is_known_at_first_page() const;
-  /// Fills `due_`. False if no pages are left.
-  [[nodiscard]] bool take_next_extents();
-  /// Places all of `due_`, or else part of it. Returns how many runs that made.
-  [[nodiscard]] size_t place_some();
-  /// Gives ranges of one size to one pair. False if none has room for them all.
-  [[nodiscard]] bool place(std::span<const Range> ranges);
+  /// Returns how much of the front of `range` it found room for.
+  [[nodiscard]] uint64_t place_some(Range range);
+  /// False if no pair has room for it.
+  [[nodiscard]] bool place(Range range);
   [[nodiscard]] Progress wait_or_give_up();
 
   Term& term_;
@@ -50,10 +48,6 @@ class RegionMaker {
   Allowances allowances_;
   bool keeps_zones_apart_ = false;
   PageKey next_ = 0;
-  std::vector<Range> due_;  ///< Taken from `next_`, and not yet placed.
-  /// In a vast region the pairs of these extents come `bundle_` times, in the same order.
-  Range stride_;
-  uint64_t bundle_ = 1;
   size_t takers_ = 0;  ///< When it began.
   Instant stuck_since_ = kNever;
   bool has_given_up_ = false;
