@@ -97,7 +97,7 @@ Instant Leader::on_turn(Instant now) {
   if (doubt_) return kNever;
   Instant due = planner_.health.run();
   clients_.run();
-  if (turnstile_.run()) due = now;
+  due = std::min(due, turnstile_.run());
   if (caches_.run()) due = now;
   settings_.run();
   traffic_.run();

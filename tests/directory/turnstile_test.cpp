@@ -56,26 +56,38 @@ TEST_F(JobAtOnce, HoldsUpNoDirectClientAndEnrolsNoGuestThatHasGone) {
   EXPECT_EQ(others(), before + 1);
 }
 
-TEST_F(JobAtOnce, ReturnsToANewLeaderBehindItsShards) {
-  start_job_at(kLevel6);
-  run_until([&] { return others() == kGuests; });
-  run_for(100ms);
+TEST_F(JobAtOnce, ReturnsToANewLeaderAgentByAgentAndBehindItsShards) {
+  constexpr uint64_t kAgents = 60;
+  start_at(kLevel6, 8, {.shards = 64});
+  std::vector<Enrol> agents;
+  for (uint64_t nonce = 1; nonce <= kAgents; ++nonce) {
+    agent_ = leader().connect(Role::kClient, now);
+    agents.push_back({"agent", nonce, ask<Enrolled>(agent_, Enrol{"agent", nonce}).client});
+    for (uint64_t guest = 1; guest <= 100; ++guest) carry(guest, Enrol{"task", nonce * 1000 + guest});
+  }
+  const ClientId direct = ask<Enrolled>(leader().connect(Role::kClient, now), Enrol{"direct", 999}).client;
+  run_until([&] { return others() == kAgents * 101; });
+  create("r", 1U << 20U);
   for (FakeShard& one : shards) one.reaches_directory = false;
   kill_leader();
   step();
-  agent_ = leader().connect(Role::kClient, now);
-  std::ignore = ask<Enrolled>(agent_, Enrol{"agent", kGuests + 1});
   for (FakeShard& one : shards) one.reaches_directory = true;
   step();
+  std::vector<LinkId> links;
+  agents.push_back({"direct", 999, direct});
+  for (const Enrol& enrol : agents)
+    deliver(leader().directory, links.emplace_back(leader().connect(Role::kClient, now)), enrol, now);
+  const auto is_welcomed = [&](LinkId link) { return !leader().network.take<Enrolled>(link).empty(); };
+  const LinkId last = links.back();
+  links.pop_back();
+  run_until([&] { return is_welcomed(last); }, 4 * kStep);
+
   const auto awaits_view = [](const FakeShard& one) { return one.next_report == kNever; };
-  for (const auto& [id, guest] : table().clients()) {
-    if (guest.nonce <= kGuests) carry(guest.nonce, Enrol{"task", guest.nonce, id});
-  }
-  size_t welcomed = 0;
-  const auto count = [&] { return welcomed += leader().network.take<Carried>(agent_).size(); };
+  ASSERT_TRUE(std::ranges::any_of(shards, awaits_view));
   run_until([&] { return std::ranges::none_of(shards, awaits_view); });
-  EXPECT_LT(count(), kGuests / 2);
-  run_until([&] { return count() == kGuests; }, 100ms);
+  std::erase_if(links, is_welcomed);
+  EXPECT_GT(links.size(), kAgents * 2 / 3);
+  run_until([&] { return std::erase_if(links, is_welcomed) > 0 && links.empty(); }, 70ms);
 }
 
 using ClientsAtOnce = Stage;

@@ -6,9 +6,11 @@ namespace {
 constexpr size_t kMostShardsWithoutBatches = 256;
 /// Several times what it takes to send one a View.
 constexpr Duration kPauseForEachShard = 60us;
-constexpr size_t kReturnsPerTurn = 1024;
-/// Some, since shards may keep coming.
-constexpr size_t kReturnsBesideViews = 64;
+/// About what the return of one takes.
+constexpr Duration kPauseForEachGuest = 10us;
+/// So many times that while shards await their Views. It must end, since shards may keep coming.
+constexpr int kSlowerBesideViews = 16;
+constexpr Duration kLongestAgentBurst = 10ms;
 
 }  // namespace
 
@@ -37,13 +39,13 @@ bool Turnstile::must_wait(LinkId link) const {
 }
 
 void Turnstile::on_enrol(LinkId link, const Enrol& enrol) {
-  const bool returns = term_.table.clients().contains(enrol.client);
-  const bool shards_come_first =
-      term_.outbox.peer(link)->carrier != kNoLink && (term_.views.has_more_to_send() || !returning_.empty());
-  if (!(returns ? shards_come_first : must_wait(link))) return clients_.on_enrol(link, enrol);
-  Line& line = returns ? returning_ : joining_;
+  const bool brings_guests = term_.table.client_lookup().guests_of(enrol.client) > 0;
+  if (!brings_guests && (term_.table.clients().contains(enrol.client) || !must_wait(link)))
+    return clients_.on_enrol(link, enrol);
+  Line& line = brings_guests ? agents_ : joining_;
   if (line.size() == ClientService::kMostClients) return term_.outbox.close(link);
   line.emplace_back(link, enrol);
+  admit_agents();
 }
 
 void Turnstile::on_leave(LinkId link, ClientId client) {
@@ -60,15 +62,26 @@ void Turnstile::admit_first(Line& line) {
   line.pop_front();
 }
 
-bool Turnstile::run() {
+Instant Turnstile::admit_agents() {
+  const int slower = term_.views.has_more_to_send() ? kSlowerBesideViews : 1;
+  const Duration passed = term_.now() - std::exchange(agents_seen_, term_.now());
+  owed_for_agents_ = std::max(owed_for_agents_ - passed / slower, -kLongestAgentBurst);
+  while (!agents_.empty() && owed_for_agents_ <= Duration{}) {
+    const auto& [link, enrol] = agents_.front();
+    if (term_.outbox.peer(link) != nullptr)
+      owed_for_agents_ += term_.table.client_lookup().guests_of(enrol.client) * kPauseForEachGuest;
+    admit_first(agents_);
+  }
+  return agents_.empty() ? kNever : term_.now() + owed_for_agents_;
+}
+
+Instant Turnstile::run() {
   admit_shards();
   shards_.run();
   for (; !leaving_.empty() && term_.views.has_room_for_clients(); leaving_.pop_front())
     clients_.on_leave(leaving_.front());
   while (!joining_.empty() && term_.views.has_room_for_clients()) admit_first(joining_);
-  const size_t most = term_.views.has_more_to_send() ? kReturnsBesideViews : kReturnsPerTurn;
-  for (size_t left = std::min(returning_.size(), most); left > 0; --left) admit_first(returning_);
-  return !returning_.empty();
+  return admit_agents();
 }
 
 }  // namespace pagepool::directory

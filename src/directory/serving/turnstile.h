@@ -11,9 +11,10 @@ namespace pagepool::directory {
 /// Lets guests join and leave only as fast as the shards can be told. A job's processes come and go all at
 /// once, and the news of them would otherwise keep the leader from etcd until it lost the lead.
 ///
-/// Other clients are few, and never wait: they would try the standbys, which would then challenge the leader.
+/// Other clients are few, and would soon try the standbys, which would then challenge the leader.
 ///
-/// A new leader needs its shards before its guests, so those that return wait while shards await their Views.
+/// A new leader needs its shards first. So it lets in agents at a pace that goes by their guests, since
+/// merely to read those would keep the shards' messages waiting until the shards gave up.
 ///
 /// Every shard hears of each new one too, so a large pool admits those in batches.
 class Turnstile {
@@ -24,14 +25,16 @@ class Turnstile {
   void on_join(LinkId link, const Join& join);
   void on_enrol(LinkId link, const Enrol& enrol);
   void on_leave(LinkId link, ClientId client);
-  /// True if more can be let in at once.
-  [[nodiscard]] bool run();
+  /// Returns when more can be let in.
+  [[nodiscard]] Instant run();
 
  private:
   using Line = std::deque<std::pair<LinkId, Enrol>>;
 
   [[nodiscard]] bool must_wait(LinkId link) const;
   void admit_shards();
+  /// Returns when the next may come.
+  Instant admit_agents();
   void admit_first(Line& line);
 
   Term& term_;
@@ -40,7 +43,9 @@ class Turnstile {
   std::map<LinkId, Join> new_shards_;
   Instant next_batch_ = Instant::min();
   Line joining_;
-  Line returning_;
+  Line agents_;
+  Duration owed_for_agents_{};  ///< As of `agents_seen_`. Negative while some may come at once.
+  Instant agents_seen_{};
   std::deque<ClientId> leaving_;
 };
 
