@@ -124,6 +124,9 @@ class PlayedPool:
         """Since the start. Also brings `terms` and `longest_turn_s` up to date."""
         sums: Counts = defaultdict(float)
         for name, process in self.directories.items():
+            if process.poll() is not None:
+                last_words = (self.pool.folder / f"{name}.log").read_text()[-500:]
+                raise processes.Failure(f"{name} ended with code {process.returncode}: {last_words}")
             page, = self.pool.pages_of_directories("/metrics", name)
             metrics = {key: float(value) for key, value in re.findall(r"(?m)^pagepool_(\w+) (\S+)$", page)}
             self.terms[name] = metrics["directory_terms_total"]
