@@ -64,6 +64,8 @@ A call in the library was not built: it would be needed in three languages, and 
 
 The sum of the servers' free memory would promise what the reserve and the zones then refuse. So the directory bisects with the very test that it applies to a new region. A test makes a region of exactly that size, and fails to make one a page larger.
 
+With 320 servers of 8 shards, each its own zone, 38 steps took 0.7 ms for the servers and 1.5 ms for the zones, of the 3.9 to 4.5 ms of a whole status (three runs). So it bisects by the servers first, and weighs the zones again only if they refuse that answer.
+
 ## In a browser
 
 Chromium showed the dashboard empty, during a drain, with a server down, and narrow and dark, with no script error. A server that was down read "0.0%, 0 B of 0 B", a short drain "0 min 13 s to go",

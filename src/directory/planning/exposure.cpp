@@ -75,17 +75,23 @@ std::optional<Shortfall> find_shortfall_for_new_pages(const Term& term,
 }
 
 std::optional<uint64_t> room_for_new_pages(const Term& term, std::span<const ServerEntry* const> takers) {
-  const auto fits = [&](uint64_t pages) { return !find_shortfall_for_new_pages(term, takers, pages); };
+  const auto most_up_to = [](uint64_t limit, const auto& is_short) {
+    if (!is_short(limit)) return limit;
+    uint64_t room = 0;
+    while (limit - room > 1) {
+      const uint64_t middle = std::midpoint(room, limit);
+      (is_short(middle) ? limit : room) = middle;
+    }
+    return room;
+  };
   if (find_missing_zone(term, takers)) return 0;
   uint64_t too_many = 1;
   for (const ServerEntry* server : takers) too_many += server->capacity;
-  if (fits(too_many)) return std::nullopt;
-  uint64_t room = 0;
-  while (too_many - room > 1) {
-    const uint64_t middle = std::midpoint(room, too_many);
-    (fits(middle) ? room : too_many) = middle;
-  }
-  return room;
+  // Many zones are slow to weigh, and seldom lower what the servers allow.
+  uint64_t room =
+      most_up_to(too_many, [&](uint64_t pages) { return find_shortfall(term.table, takers, pages); });
+  room = most_up_to(room, [&](uint64_t pages) { return find_shortfall_for_new_pages(term, takers, pages); });
+  return room < too_many ? std::optional(room) : std::nullopt;
 }
 
 uint64_t pages_in_one_zone(const Table& table) {
