@@ -1,14 +1,15 @@
 // clean_graph READS RANK RANKS ROUNDS prints one task's share of the unitigs of the 31-mers that occur twice
 // or more, after so many rounds of clipping tips. It leaves out circles. If it dies, run it again.
 #include <absl/strings/numbers.h>
+#include <fmt/core.h>
 
 #include <bit>
 #include <iostream>
 #include <pagepool/hash_table.hpp>
 
-#include "assembler/fingerprint.h"
+#include "assembler/census.h"
 #include "assembler/paths.h"
-#include "assembler/sequences.h"
+#include "assembler/share.h"
 #include "assembler/table.h"
 
 namespace {
@@ -90,17 +91,15 @@ int main(int argc, char** argv) try {
   if (argc != 5 || !absl::SimpleAtoi(argv[2], &rank) || !absl::SimpleAtoi(argv[3], &ranks) ||
       !absl::SimpleAtoi(argv[4], &rounds) || rank >= ranks)
     throw std::invalid_argument("give READS RANK RANKS ROUNDS, with a RANK from 0 that is below RANKS");
-  Fingerprint all;
-  std::vector<std::string> reads;
-  for_each_sequence({argv[1]}, [&, number = uint64_t{0}](std::string_view bases) mutable {
-    all.add(bases);
-    if (number++ % ranks == rank) reads.emplace_back(bases);
-  });
+  Census census(kK + 1);
+  const Share share = Share::read({argv[1]}, rank, ranks, std::ref(census));
+  const std::vector<std::string>& reads = share.reads;
+  const uint64_t keys = census.distinct() * 5 / 4;  // For a while it has both nodes and solid 31-mers.
   using enum Field::Type;
   using enum Field::Rule;
   const auto table = HashTable::create_with_fields(
-      "graph", fmt::format("the graph of {}, after {} rounds", all.text(), rounds),
-      {.value_size = sizeof(Node), .writers = ranks},
+      "graph", fmt::format("the graph of {}, after {} rounds", share.input, rounds),
+      {.value_size = sizeof(Node), .writers = ranks, .expected_keys = keys},
       {{"count", u8, add}, {"edges", u8, bit_or}, {"tips", u8, bit_or}, {"cut", u8, bit_or}});
   HashTable::Writer writer = table.writer(rank);
   const auto scan = [&](const auto& visit) { table.scan_stored(each_entry<Node>(visit), rank + 1, ranks); };

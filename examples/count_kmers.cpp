@@ -5,9 +5,8 @@
 #include <iostream>
 #include <pagepool/hash_table.hpp>
 
-#include "assembler/fingerprint.h"
 #include "assembler/kmer.h"
-#include "assembler/sequences.h"
+#include "assembler/share.h"
 
 namespace assembler = pagepool::assembler;
 
@@ -18,16 +17,8 @@ int main(int argc, char** argv) try {
       rank >= ranks)
     throw std::invalid_argument("give READS... RANK RANKS, with a RANK from 0 that is below RANKS");
 
-  // The input must be known before any of it is added, and a pipe can be read only once.
-  assembler::Fingerprint all;
-  std::vector<std::string> share;
-  uint64_t reads = 0;
-  assembler::for_each_sequence({argv + 1, argv + argc - 2}, [&](std::string_view bases) {
-    all.add(bases);
-    if (reads++ % ranks == rank) share.emplace_back(bases);
-  });
-
-  const std::string input = fmt::format("the 31-mers of {}", all.text());
+  const auto [share, all] = assembler::Share::read({argv + 1, argv + argc - 2}, rank, ranks);
+  const std::string input = fmt::format("the 31-mers of {}", all);
   auto writer = pagepool::HashTable::create("kmers", input, {.writers = ranks}).writer(rank);
   const uint64_t stored = writer.position();
   std::vector<uint64_t> kmers;

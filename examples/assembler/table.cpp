@@ -1,10 +1,11 @@
 #include "table.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <vector>
+
+#include "census.h"
 
 namespace pagepool::assembler {
 namespace {
@@ -33,23 +34,16 @@ class TablePages final : public PageArray {
 /// The reads lie in the table's own region, so it can never meet others.
 std::string input_of(const Job& job) { return fmt::format("the {}-mers of this region's reads", job.k); }
 
-uint64_t estimate_distinct_kmers(std::string_view bases, unsigned k) {
-  constexpr uint64_t kOneIn = 256;
-  absl::flat_hash_set<Kmer> sample;
-  for_each_kmer(bases, k, [&](Strand strand) {
-    if (hash(strand.canonical()) % kOneIn == 0) sample.insert(strand.canonical());
-  });
-  return kOneIn * sample.size();
-}
-
 }  // namespace
 
 void make_table(Memory& memory, const Job& job, std::string_view bases, Tips tips) {
+  Census census(job.k);
+  census(bases);
   HashTable::create(std::make_shared<TablePages>(memory, job), input_of(job),
                     {.value_size = sizeof(uint32_t),
                      .writers = static_cast<uint32_t>(job.chunks() + (tips == Tips::kClip ? 1 : 0)),
                      .neighbour_bits = kEndBits,
-                     .expected_keys = estimate_distinct_kmers(bases, job.k)});
+                     .expected_keys = census.distinct()});
 }
 
 HashTable open_table(Memory& memory, const Job& job) {

@@ -1,0 +1,25 @@
+#include "share.h"
+
+#include <fmt/core.h>
+#include <zlib.h>
+
+namespace pagepool::assembler {
+
+Share Share::read(const std::vector<std::string>& paths, uint32_t rank, uint32_t ranks,
+                  const SequenceVisitor& visit) {
+  Share share;
+  uint64_t reads = 0;
+  uint64_t size = 0;
+  uLong crc = 0;
+  for_each_sequence(paths, [&](std::string_view bases) {
+    for (const std::string_view part : {bases, std::string_view("\n")})
+      crc = crc32_z(crc, reinterpret_cast<const Bytef*>(part.data()), part.size());
+    size += bases.size();
+    visit(bases);
+    if (reads++ % ranks == rank) share.reads.emplace_back(bases);
+  });
+  share.input = fmt::format("{} bases with CRC {:08x}", size, crc);
+  return share;
+}
+
+}  // namespace pagepool::assembler
