@@ -107,7 +107,10 @@ std::optional<uint64_t> PageCacheReader::read(PageKey key, size_t offset, Mutabl
 void PageCacheReader::prefetch(PageKey key, size_t offset, size_t size) const {
   const PageCacheLayout::Place home = layout_.home_of(key);
   __builtin_prefetch(&layout_.labels(home.set)[home.way]);
-  __builtin_prefetch(&layout_.page(home)[offset % kPageSize / kWord]);
+  // A read checks the whole of each quarter that it touches.
+  const size_t first = offset % kPageSize / kQuarterBytes * kQuarterBytes;
+  for (size_t at = first; at < first + kQuarterBytes; at += 64)
+    __builtin_prefetch(&layout_.page(home)[at / kWord]);
   __builtin_prefetch(&layout_.page(home)[(offset + size - 1) % kPageSize / kWord]);
 }
 
