@@ -62,18 +62,20 @@ TEST(PrivateViewOfATable, AMarkThatAnotherRaisesVouchesForNoBucketThatWasCopiedB
   make_tiny_table(region);
   const std::vector<LongKey> keys{{1}, {2}, {3}, {4}, {5}, {6}};
   store(open_in(region).writer(0), keys, 1);
-  for (uint64_t step = 1, steps = 1; steps >= step - 1; ++step) {
-    FakeRegion shared = region;
-    steps = 0;
-    const hashing::Storage storage(pages_of(shared, [&] {
-      if (++steps == step) open_in(shared).merge();
-      return false;
-    }));
-    hashing::Reader reader(hashing::private_view_of(storage, 1000));
-    std::vector<uint64_t> counts(keys.size());
-    reader.look_up(std::as_bytes(std::span(keys)), std::as_writable_bytes(std::span(counts)), {}, false);
-    ASSERT_THAT(counts, testing::Each(1)) << "at step " << step;
+  const hashing::Storage view = hashing::private_view_of(hashing::Storage(pages_of(region)), 1000);
+  // A split copies buckets so, before they have the batch.
+  const hashing::Header header = view.header();
+  for (uint64_t column = 0; column < header.buckets.size(); ++column) {
+    std::array<std::byte, kPageSize> page{};
+    const Request read = view.run(Request::read({}, header.buckets.page(0, column), page));
+    ASSERT_TRUE(view.run(Request::write_if({}, read.page, page, read.version)).ok());
   }
+  open_in(region).merge();
+
+  std::vector<uint64_t> counts(keys.size());
+  hashing::Reader(view).look_up(std::as_bytes(std::span(keys)), std::as_writable_bytes(std::span(counts)), {},
+                                /*is_whole=*/false);
+  EXPECT_THAT(counts, testing::Each(1));
 }
 
 }  // namespace
