@@ -42,7 +42,7 @@ With 4,096 random requests under way, each pair of a primary and a backup has fo
 The runs before had reads and writes ahead of their additions, and those after did not. On two shards of a busy Xeon, one pair of runs gave 3.4 before and 3.7 after, so the gain over few shards is not certain.
 A batch gains nothing unless it has several requests for each extent, and `submit` is unchanged. The sort takes 12 bytes for each request. Large batches of whole pages are sorted too, and were not timed.
 
-**Tests.** `Stripes.*` and `LargeBatches.*`.
+**Tests.** `Stripes.*` and `LargeBatches.*`. Both of the latter fail with a sort that is not stable.
 
 ## What was tried for whole pages
 

@@ -27,7 +27,16 @@ cd4743f9 made both changes, and also cut a guest's polling from 3.2 ms to 0.4. I
 | 8 with 16 in flight | 199, 205 | **114, 115, 127** |
 
 **Wrong guess.** The two limits for guests [had been level](agent-speed.md) in an earlier trial. The agent's one thread stayed full while it relayed less, which points to its waking guests. So the long limit is back.
-That was not timed by itself, and guests on a small machine will again poll for answers that take a millisecond.
+Guests on a small machine will again poll for answers that take a millisecond.
+
+With it back, `make bench-trips BENCH_FLAGS='--parts guests'` is level with 0.5.0. The two ran in turn on 32 cores, and the hypervisor took 7 and 25 s of the third pair. The short limit was not run again on this load.
+
+| Thousands a second through one thread | 0.5.0 | With the long limit |
+|---|---|---|
+| 8 blocking processes | 80, 92, 98 | 98, 82, 53 |
+| 8 with 16 in flight | 381, 290, 315 | 329, 327, 227 |
+
+`BusyPoller.*` fails if a poller always polls, and if it never learns the gap between events.
 
 The tail before the drain is about a quarter longer. No move is under way then, so that is the likely price of resting for short gaps.
 [Timed by itself](what-sets-p99.md#polling-and-the-steps-of-copying), that rule made p99 in a drain longer on the rack, and gained nothing with 1% stolen. So it is gone. It was never timed by itself on machines that lose a tenth or more.
