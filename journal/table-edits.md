@@ -36,14 +36,45 @@ A job that filtered k-mers, clipped tips and walked unitigs needed five tables a
 An `or` of the edges that reads show would not give BCALM's graph, which joins any two solid k-mers that overlap. With the overlaps as keys the two are the same, and no edge is looked up.
 Its 3,917 unitigs equalled BCALM's, also through a drain, a killed server and six killed tasks. After three rounds both versions gave the same 3,219.
 
-It misses the target of being no slower than BCALM with clipping. An update is 19 bytes for each base, with no combining in the writer, and each unitig is walked from both ends.
-The file has 173 lines, of which 143 are not blank, comments or includes. It uses the assembler's reader and k-mers.
+Plain counting, by `count_kmers` on the same reads and busy cores, took 4.2 to 11.4 s before these changes and 4.1 to 12.9 s after, in six alternate runs of each.
 
-Plain counting, by `count_kmers` on the same reads and busy cores, took 4.2 to 11.4 s before these changes and 4.1 to 12.9 s after, in six alternate runs of each. That shows no cost, and could hide a small one.
+### Making it quicker
+
+Three rounds, four tasks, the same reads and four busy cores. The wall clock varied by half with the machine's load, so these are CPU seconds, from one to four runs each. All gave the same 3,219 unitigs.
+
+| Step | Tasks | Servers, in whole seconds | |
+|---|---|---|---|
+| 30-mers with eight counts: 20 bytes for each base | 29.0 | 12 | |
+| Count 31-mers, `retain` the solid ones, give the 30-mers their edges, `retain` those: 13 bytes | 23.3 to 25.3 | 12 | The guess was 40% less. The table still doubled to 256 MiB |
+| Size the table from a sample of 1 in 256 | 19.8 to 21.8 | 6 | The sample costs 0.9 s |
+| Prefetch the whole KiB that a cached read checks | 18.6, 20.3 | | A task's last walk took 1.8 and 2.1 s, against 2.3 and 2.4 |
+| BCALM 2 | 23.9 to 26.3 | | |
+
+A first trial of the prefetch showed nothing, because the library had failed to build. Single cached reads in 128 MiB took 690 to 740 ns with it, and 710 to 910 without. Within 1 MiB they took 442 to 478, against 394 to 632.
+
+The last walk is about two fifths of the tasks' CPU. Each unitig is walked from both ends, each step checks a KiB for its 64 bytes, and each task fills a cache of its own. To walk once, walkers would have to meet by claims, which a sealed table cannot take.
+
+## The program's client
+
+| Option | |
+|---|---|
+| All of a process's tables share one hidden client | It needs no new call. But `limit_cache` is documented for each table, and the program would still have two clients |
+| Tables take the program's client, and renew it | A renewal hides that others may have taken over the program's other work |
+| They take it, and report `lease_expired` (chosen) | The program needs its usual loop. Writers are fenced by words in the table, so that is the same within one client |
+
+The directory bars a dropped table's name once a second *client* has used it. Tasks that are threads of one client do not count as two, which costs them only the early refusal: a table that was made anew still never becomes whole.
+
+A `dtype` is stored as a single field, so the format is as it was. To learn it from the first insertion would change what documented programs get back.
+
+## The assembler's tips
+
+Its table has counts of k-mers and no edges, and is in the checkpoints of earlier releases. So it keeps that table, with one more writer that erases, and shares only the walk and the length of a tip with `clean_graph`.
+Looking up both sides of every trusted k-mer in the unsealed table took 23 s, of a job of 52. Looking only at those within 2 of the threshold took 2.3 s, with the last merge, and found the same 13 tips.
+
+## A test that proved nothing
+
+The first test of "a private view copies the marks first" had another task merge at every step of a look-up, and passed without the rule. Its table of two partitions never copies a bucket and then leaves it unmerged. The test now makes that copy itself.
 
 ## Not done
 
-- Tables still connect a client each. They renew a lapsed lease by themselves, which they must not do to the program's client, and a cache's limit is the client's.
-- The assembler does not clip tips.
-- The barrier has run with 150 processes, and with 6,400 writers on pages in memory. Every flush still goes through the header.
-- No test forces the rule that a private view copies the marks first.
+- Every flush still goes through the header.
