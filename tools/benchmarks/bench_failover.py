@@ -64,6 +64,9 @@ def kill(pool: Pool) -> Figures:
     result, fault, repaired = kill_server(pool, LOAD)
     return {
         **outage.figures("kill", result, fault),
+        "kill_p99_us_before": result.window("all", fault - 2, fault - 0.1).quantile_us(0.99),
+        "kill_p99_us": result.window("all", fault, repaired).quantile_us(0.99),
+        "kill_p99_us_after": result.window("all", repaired, repaired + 2).quantile_us(0.99),
         "repair_s": repaired - fault,
         "repair_mb_s": repair_mb_s(pool, repaired - fault),
     }

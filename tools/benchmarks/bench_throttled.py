@@ -38,19 +38,20 @@ def throttle(pool: Pool, pause: float) -> None:
 
 
 def time_handover(pool: Pool, fault: float) -> Figures:
-    """Until `status` names both, and until they have a tenth of their primaries left, if that happens."""
+    """Those whose backup is the other throttled server stay, so it ends with the last primary to leave."""
     found: Figures = {}
-    most = 0
-    while "handed_over_ms" not in found and time.monotonic() < fault + SECONDS:
+    counts: list[int] = []
+    while time.monotonic() < fault + SECONDS:
         servers = [server for server in pool.status()["servers"] if server["name"] in THROTTLED]
+        since_ms = (time.monotonic() - fault) * 1000
         primaries = sum(server["primaries"] for server in servers)
-        most = max(most, primaries)
         if all(server.get("throttled") for server in servers):
-            found.setdefault("named_ms", (time.monotonic() - fault) * 1000)
-        if primaries <= most / 10:
-            found["handed_over_ms"] = (time.monotonic() - fault) * 1000
-        time.sleep(0.02)
-    return found
+            found.setdefault("named_ms", since_ms)
+        if counts and primaries < counts[-1]:
+            found["handed_over_ms"] = since_ms
+        counts.append(primaries)
+        time.sleep(0.05)
+    return {**found, "primaries_left": counts[-1] / counts[0]}
 
 
 def part(name: str, arguments: argparse.Namespace) -> Figures:
